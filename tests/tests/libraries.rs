@@ -167,6 +167,25 @@ fn a_search_within_a_search_finds_the_same_code_or_stops_by_name() {
 }
 
 #[test]
+fn a_search_within_a_search_never_takes_the_cache_for_the_search_path() {
+    let bench = machine("");
+    let source = r#"#include <dlfcn.h>
+        void *found;
+        __attribute__((constructor)) void start() { found = dlopen("libopened.so.2", RTLD_NOW); }"#;
+    add_library(&bench, "libnesting.so", source, "-fPIC");
+    let program = r#"int main() {
+        int (*opened)(void) = dlsym(*(void **)dlsym(dlopen("libnesting.so", RTLD_NOW), "found"), "opened");
+        printf("%d", opened());
+    }"#;
+    let path = "LD_LIBRARY_PATH=/usr/lib/x86_64-linux-gnu:/usr/local/lib/private";
+    assert_eq!(printed_alike(&bench, program, "", path), "2");
+    add_library(&bench, "private/libopened.so.2", "int opened() { return 3; }", "");
+    assert_eq!(with_libraries(&bench, &format!("{path} ./program")).expect(0).stdout, "3");
+    let ended = with_libraries(&bench, "rm -rf run; $0 run scenario.yaml --out run");
+    ended.expect(3).says("libopened.so.2");
+}
+
+#[test]
 fn a_library_that_is_found_by_a_search_within_a_search_knows_its_place() {
     let bench = machine("");
     let source = r#"#include <dlfcn.h>

@@ -75,6 +75,7 @@ pub fn substitute(kernel: &mut Kernel, path: &[u8], flags: u32) -> Option<Dentry
     let buffer = kernel.context().registers.rsi;
     if exists.is_some_and(|it| !it.is_same_file(&library))
         || place.len() > path.len()
+        || may_be_outranked(kernel, path, name, &library)
         || kernel.user.write_bytes(buffer, &[&place[..], b"\0"].concat()).is_err()
     {
         let name = name.escape_ascii();
@@ -82,6 +83,21 @@ pub fn substitute(kernel: &mut Kernel, path: &[u8], flags: u32) -> Option<Dentry
         kernel.stop("NestedLibrarySearch", &detail);
     }
     Some(library)
+}
+
+/// A search path may list a default directory. Then the linker tries `path` before it comes to the
+/// cache, and would go on to any other file of that `name` on the search path.
+fn may_be_outranked(kernel: &mut Kernel, path: &[u8], name: &[u8], library: &Dentry) -> bool {
+    let place = |mut directory: Vec<u8>| {
+        while directory.pop_if(|last| *last == b'/').is_some() {}
+        [&directory, &b"/"[..], name].concat()
+    };
+    let places = Vec::from_iter(kernel.search_directories().into_iter().map(place));
+    places.iter().any(|it| it == path)
+        && places.iter().any(|it| {
+            Walk::find(kernel, Fd::WORKING_DIRECTORY, it, 0)
+                .is_ok_and(|it| !it.is_same_file(library))
+        })
 }
 
 fn in_default_directory(path: &[u8]) -> Option<&[u8]> {

@@ -44,6 +44,8 @@ pub trait Mappings {
     fn needed_libraries(&mut self, file: &Dentry) -> Vec<Vec<u8>>;
     /// Strings among which are the name that the calling linker looks for, and those that it preloads.
     fn possible_library_names(&mut self) -> Vec<Vec<u8>>;
+    /// Those in `LD_LIBRARY_PATH`, and in the run paths of the caller's program and libraries.
+    fn search_directories(&mut self) -> Vec<Vec<u8>>;
     /// The caller's mappings of `old` show `new` from now on. Returns the offset at which they end.
     fn replace_mapped_file(&mut self, old: &Dentry, new: &Dentry) -> u64;
 }

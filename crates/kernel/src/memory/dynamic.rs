@@ -3,11 +3,11 @@
 use core::ops::Range;
 
 use linux_raw_sys::elf_uapi;
-use linux_raw_sys::general::NAME_MAX;
+use linux_raw_sys::general::{NAME_MAX, PATH_MAX};
 
 use super::program::read_image;
 use crate::filesystem::Dentry;
-use crate::platform::{Platform, Registers};
+use crate::platform::{Platform, Protection, Registers};
 use crate::prelude::*;
 use crate::user::text_of;
 
@@ -16,6 +16,8 @@ const DT_NEEDED: u64 = elf_uapi::DT_NEEDED as u64;
 const DT_STRTAB: u64 = elf_uapi::DT_STRTAB as u64;
 const DT_SYMTAB: u64 = elf_uapi::DT_SYMTAB as u64;
 const DT_STRSZ: u64 = elf_uapi::DT_STRSZ as u64;
+const DT_RPATH: u64 = elf_uapi::DT_RPATH as u64;
+const DT_RUNPATH: u64 = 29;
 const DT_AUXILIARY: u64 = 0x7fff_fffd;
 const DT_FILTER: u64 = 0x7fff_ffff;
 const MAX_ENTRIES: u64 = 4096;
@@ -50,14 +52,49 @@ impl Section {
 
 /// The libraries that are loaded with this one.
 pub fn needed_libraries(platform: &dyn Platform, dentry: &Dentry) -> Vec<Vec<u8>> {
+    strings_of(platform, dentry, &[DT_NEEDED, DT_AUXILIARY, DT_FILTER], NAME_MAX)
+}
+
+fn strings_of(
+    platform: &dyn Platform,
+    dentry: &Dentry,
+    tags: &[u64],
+    max_bytes: u32,
+) -> Vec<Vec<u8>> {
     let Some(section) = Section::read(platform, dentry) else { return Vec::new() };
-    let name = |offset: u64| {
-        let mut name = [0; NAME_MAX as usize];
-        dentry.read_at(platform, section.strings.checked_add(offset)?, &mut name).ok()?;
-        Some(text_of(&name).to_vec())
+    let string = |offset: u64| {
+        let mut bytes = vec![0; max_bytes as usize];
+        dentry.read_at(platform, section.strings.checked_add(offset)?, &mut bytes).ok()?;
+        Some(text_of(&bytes).to_vec())
     };
-    let offsets = [DT_NEEDED, DT_AUXILIARY, DT_FILTER].map(|tag| section.values(tag));
-    offsets.into_iter().flatten().map(name).collect::<Option<_>>().unwrap_or_default()
+    let offsets = tags.iter().flat_map(|&tag| section.values(tag));
+    offsets.map(string).collect::<Option<_>>().unwrap_or_default()
+}
+
+/// The directories that the caller's linker may search before its cache.
+pub(super) fn search_directories(kernel: &mut Kernel) -> Vec<Vec<u8>> {
+    let (platform, space) = (kernel.platform, &*kernel.spaces.memory_here());
+    let settings = space.first_strings.split(|&byte| byte == 0);
+    let lists = settings.filter_map(|it| it.strip_prefix(b"LD_LIBRARY_PATH="));
+    let mut lists = Vec::from_iter(lists.map(|it| (it.to_vec(), space.executable.as_ref())));
+    let code = space.iter().filter(|(_, it)| it.protection.contains(Protection::EXECUTE));
+    for file in code.filter_map(|(_, mapping)| mapping.dentry()) {
+        let own = strings_of(platform, file, &[DT_RPATH, DT_RUNPATH], PATH_MAX);
+        lists.extend(own.into_iter().map(|list| (list, Some(file))));
+    }
+    let mut directories = Vec::new();
+    for (list, file) in lists {
+        let path = file.map(Dentry::path).unwrap_or_default();
+        let origin = &path[..path.iter().rposition(|&byte| byte == b'/').unwrap_or(0)];
+        directories.extend(list.split(|byte| b":;".contains(byte)).map(|entry| {
+            match entry.strip_prefix(b"$ORIGIN").or(entry.strip_prefix(b"${ORIGIN}")) {
+                Some(rest) => [origin, rest].concat(),
+                None if entry.is_empty() => b".".to_vec(),
+                None => entry.to_vec(),
+            }
+        }));
+    }
+    directories
 }
 
 /// The string table: the names of the libraries and symbols that the file imports or exports.

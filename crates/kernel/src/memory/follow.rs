@@ -77,6 +77,10 @@ impl Mappings for Kernel {
         super::dynamic::possible_names(self)
     }
 
+    fn search_directories(&mut self) -> Vec<Vec<u8>> {
+        super::dynamic::search_directories(self)
+    }
+
     fn replace_mapped_file(&mut self, old: &Dentry, new: &Dentry) -> u64 {
         let (views, mut end) = (views_of_file(self.spaces.memory_here(), old), 0);
         for (pages, old) in Vec::from_iter(views.map(|(pages, it)| (pages.clone(), it.clone()))) {

@@ -2,10 +2,10 @@
 //! writing, reading and listing through every gateway, and none may ever deny a confirmed write.
 
 use std::fs;
-use std::io::Write;
+use std::io::{Read, Write};
 use std::net::TcpStream;
 use std::os::unix::fs::PermissionsExt;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, Mutex};
@@ -15,7 +15,7 @@ use std::time::Duration;
 use rustix::process::{Pid, Signal, kill_process};
 use tidelock_cluster::store::{Access, Plan, Stage};
 use tidelock_cluster::{BUCKET, Cluster, Process, Server};
-use tidelock_tests::{Bench, Ended, binary, eventually, execute};
+use tidelock_tests::{Bench, Ended, binary, eventually, execute, root};
 
 #[test]
 fn one_node_is_killed_paused_rolled_back_and_emptied() {
@@ -156,6 +156,23 @@ fn an_osd_that_starts_again_does_not_take_a_backup_past_the_gate() {
 /// The same with a backup that is written into the open file, of which no name or time gives a sign.
 #[test]
 fn an_osd_that_starts_again_does_not_take_a_backup_in_its_own_file_past_the_gate() {
+    restore_under_a_stranded_osd(|files| execute(Command::new("cp").args(files)).expect(0));
+}
+
+/// Nor does inotify, for as long as the file stays mapped.
+#[test]
+fn an_osd_that_starts_again_does_not_take_a_backup_in_a_mapping_past_the_gate() {
+    restore_under_a_stranded_osd(|files| {
+        let mut python = Command::new("python3");
+        python.arg(root().join("tests/programs/restore_by_mapping.py")).args(files);
+        let mut child = python.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn().unwrap();
+        child.stdout.as_mut().unwrap().read_exact(&mut [0; 5]).unwrap();
+        child
+    });
+}
+
+/// `restore` gets the backup and the OSD's file. What it returns is kept until the node has decided.
+fn restore_under_a_stranded_osd<T>(restore: impl FnOnce([PathBuf; 2]) -> T) {
     let store = Rig::start_with_cut_handshakes();
     store.back_up(0);
     store.node(1).pause().unwrap();
@@ -167,7 +184,7 @@ fn an_osd_that_starts_again_does_not_take_a_backup_in_its_own_file_past_the_gate
     let disk = store.cluster.disk(Server::Store(0));
     let files = [disk.with_extension("old"), disk].map(|it| it.join("osd/block"));
     store.node(0).pause().unwrap();
-    execute(Command::new("cp").args(files)).expect(0);
+    let restorer = restore(files);
     store.node(0).resume().unwrap();
     eventually("it is stranded", || {
         store.stage(0) < Stage::CaughtUp || store.log(0).contains("ceph-osd has lost")
@@ -176,7 +193,31 @@ fn an_osd_that_starts_again_does_not_take_a_backup_in_its_own_file_past_the_gate
     eventually("it waits, or has done harm", || {
         store.stage(0) < Stage::CaughtUp || !store.clients.denials.lock().unwrap().is_empty()
     });
+    drop(restorer);
     store.node(2).resume().unwrap();
+    store.check();
+}
+
+/// Its OSD would go on from memory, and vouch for copies that no disk holds.
+#[test]
+fn a_paused_node_whose_disk_is_restored_catches_up_before_the_status_counts_its_copies() {
+    let mut store = Rig::start(3);
+    store.back_up(0);
+    store.write_more();
+    store.stop_clients();
+    store.check();
+    let disk = store.cluster.disk(Server::Store(0));
+    let files = [disk.with_extension("old"), disk].map(|it| it.join("osd/block"));
+    store.node(0).pause().unwrap();
+    execute(Command::new("cp").args(files)).expect(0);
+    store.node(0).resume().unwrap();
+    store.wait_until_whole();
+    store.kill(0);
+    for other in [1, 2] {
+        store.kill(other);
+        fs::remove_dir_all(store.cluster.disk(Server::Store(other))).unwrap();
+    }
+    (0..3).for_each(|node| store.start_node(node));
     store.check();
 }
 

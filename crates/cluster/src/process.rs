@@ -24,19 +24,23 @@ impl Process {
         log: &Path,
         prepare: impl FnOnce(&mut Command) -> &mut Command,
     ) -> io::Result<Self> {
-        Self::start_in_our_group(program, log, |command| prepare(command.process_group(0)))
+        Self::start_in_our_group(program, log, |command| {
+            prepare(command.process_group(0));
+            Ok(())
+        })
     }
 
     pub(crate) fn start_in_our_group(
         program: impl AsRef<OsStr>,
         log: &Path,
-        prepare: impl FnOnce(&mut Command) -> &mut Command,
+        prepare: impl FnOnce(&mut Command) -> io::Result<()>,
     ) -> io::Result<Self> {
         let file = File::options().create(true).append(true).open(log)?;
         let mut command = Command::new("setpriv");
         command.args(["--pdeathsig", "KILL"]).arg(program);
         command.stdin(Stdio::null()).stdout(file.try_clone()?).stderr(file);
-        Ok(Self { child: prepare(&mut command).spawn()?, log: log.into() })
+        prepare(&mut command)?;
+        Ok(Self { child: command.spawn()?, log: log.into() })
     }
 
     pub fn pause(&self) -> io::Result<()> {

@@ -12,6 +12,7 @@ use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 use socket2::{Domain, SockAddr, Socket, Type};
 
+use super::disk::Disk;
 use crate::Process;
 
 /// Ceph's tools wait for ever for a quorum.
@@ -101,9 +102,10 @@ impl Ceph {
         self.run_with("ceph", &commands.map(|it| it + "\n").collect::<String>(), "").map(drop)
     }
 
-    pub fn start(&self, daemon: &str, arguments: &str, input: Stdio) -> io::Result<Process> {
+    pub fn start(&self, daemon: &str, arguments: &str, disk: Option<&Disk>) -> io::Result<Process> {
         Process::start_in_our_group(daemon, &self.folder.join(format!("{daemon}.log")), |command| {
-            self.prepare(command.arg("--foreground").args(arguments.split(' ')).stdin(input))
+            self.prepare(command.arg("--foreground").args(arguments.split(' ')));
+            disk.map_or(Ok(()), |disk| disk.hand_to(command))
         })
     }
 

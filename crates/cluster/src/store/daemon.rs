@@ -11,7 +11,6 @@
 use std::collections::BTreeSet;
 use std::net::Ipv4Addr;
 use std::path::{Path, PathBuf};
-use std::process::Stdio;
 use std::time::Duration;
 use std::{fs, io};
 
@@ -33,27 +32,24 @@ pub struct Daemon {
     doubts: u32,
     /// That with which an OSD passed the gate, unless the system can't watch it.
     disk: Option<Disk>,
-    has_restarted: bool,
+    /// Whether it has started again, and may still be reading its disk in.
+    is_reopening: bool,
 }
 
 impl Daemon {
-    pub fn start(ceph: &Ceph, program: &'static str, arguments: String) -> io::Result<Self> {
-        let disk = (program == OSD).then(|| Disk::watch(&ceph.folder).ok()).flatten();
-        let process = launch(ceph, program, &arguments, disk.as_ref())?;
-        Ok(Self { program, process, arguments, doubts: 0, disk, has_restarted: false })
+    pub fn start(
+        ceph: &Ceph,
+        program: &'static str,
+        arguments: String,
+        disk: Option<Disk>,
+    ) -> io::Result<Self> {
+        let process = ceph.start(program, &arguments, disk.as_ref())?;
+        Ok(Self { program, process, arguments, doubts: 0, disk, is_reopening: false })
     }
 
-    /// Fails if it has ended, or may have opened a disk that hasn't passed the gate.
+    /// Fails if it has ended, or may have a disk that hasn't passed the gate.
     pub fn check(&mut self) -> io::Result<()> {
-        self.check_disk().and_then(|()| self.process.check())
-    }
-
-    fn check_disk(&mut self) -> io::Result<()> {
-        let is_intact = self.program != OSD || self.disk.as_mut().is_some_and(Disk::is_intact);
-        if self.has_restarted && !is_intact {
-            return Err(io::Error::other("the OSD's disk may have been changed while it ran"));
-        }
-        Ok(())
+        self.disk.as_mut().map_or(Ok(()), Disk::check).and_then(|()| self.process.check())
     }
 
     /// Takes one more look. `quorum` is empty if there is none.
@@ -69,11 +65,23 @@ impl Daemon {
     }
 
     pub fn restart(&mut self, ceph: &Ceph) -> io::Result<()> {
-        (self.doubts, self.has_restarted) = (0, true);
+        self.doubts = 0;
         self.process.child.kill().and_then(|()| self.process.child.wait())?;
-        self.check_disk()?;
-        self.process = launch(ceph, self.program, &self.arguments, self.disk.as_ref())?;
-        self.check_disk()
+        if self.program == OSD {
+            self.disk.as_mut().ok_or_else(disk::changed)?.reserve()?;
+            self.is_reopening = true;
+        }
+        self.process = ceph.start(self.program, &self.arguments, self.disk.as_ref())?;
+        Ok(())
+    }
+
+    /// Lets others read the disk again, once the OSD that started again is up.
+    pub fn finish_restart(&mut self, ceph: &Ceph) -> io::Result<()> {
+        if self.is_reopening && ceph.osd_epoch().is_some() {
+            self.disk.iter().try_for_each(Disk::admit_readers)?;
+            self.is_reopening = false;
+        }
+        Ok(())
     }
 
     /// How many connections to monitors it should have. A daemon that is paused needs none, and nor does
@@ -90,12 +98,6 @@ impl Daemon {
             _ => 0,
         })
     }
-}
-
-fn launch(ceph: &Ceph, program: &str, arguments: &str, disk: Option<&Disk>) -> io::Result<Process> {
-    let Some(disk) = disk else { return ceph.start(program, arguments, Stdio::null()) };
-    let arguments = format!("{arguments} --osd-data {}", disk::FOLDER);
-    ceph.start(program, &arguments, disk.file.try_clone()?.into())
 }
 
 /// How many connections a process has to the monitors at these addresses.

@@ -1,42 +1,57 @@
-//! Tells whether anybody but the OSD has changed its disk since that passed the gate.
+//! Ends an OSD whose disk anybody else has changed since it passed the gate.
 //!
-//! The OSD gets its file by a name that has been deleted, and the kernel is asked to report the writes
-//! through all other names. So its own writes are never reported, and those of others always are, even
-//! while it opens the disk or is paused.
+//! The OSD gets its file by a name that has been deleted, and inotify is asked to report the writes
+//! through all other names. So its own writes are never reported, and those of others are, even while
+//! it opens the disk or is paused. The kernel itself kills the OSD at the first report, since the node's
+//! own process may be stalled.
+
+#![allow(unsafe_code)]
 
 use std::fs::{self, File};
 use std::io;
-use std::os::fd::{AsRawFd, OwnedFd};
-use std::os::unix::fs::{MetadataExt, symlink};
+use std::os::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd};
+use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt, symlink};
+use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
-use std::time::SystemTime;
+use std::process::Command;
+use std::time::{Duration, Instant, SystemTime};
 
 use rustix::fs::inotify::{self, CreateFlags, WatchFlags};
 
 /// Links to all that is in `osd`, but its `block` is the OSD's standard input.
-pub const FOLDER: &str = "osd.open";
+const LINKS: &str = "osd.open";
+/// Writes through a mapping, and asynchronous ones, show only when the file is closed.
+const WRITES: WatchFlags = WatchFlags::MODIFY.union(WatchFlags::CLOSE_WRITE);
+const STAMP_PERIOD: Duration = Duration::from_secs(1);
+/// The kernel may close the files of a killed process a little later than it reports its end.
+const CLOSING_TIME: Duration = Duration::from_secs(5);
+/// Linux's, which `libc` lacks.
+const F_SETSIG: i32 = 10;
 
 pub struct Disk {
-    folder: PathBuf,
-    pub file: File,
-    writes: OwnedFd,
-    /// When [`FOLDER`]'s `stamp` was last touched. A file system that goes back to a snapshot reports
-    /// no write, but takes that time with it.
-    stamp: SystemTime,
-    is_changed: bool,
+    /// `osd/block`
+    path: PathBuf,
+    file: File,
+    /// Never read, so a report stays.
+    reports: OwnedFd,
+    stamp: Stamp,
 }
 
 impl Disk {
     /// `folder` is the node's.
     pub fn watch(folder: &Path) -> io::Result<Self> {
-        let (real, links) = (folder.join("osd"), folder.join(FOLDER));
+        let (real, links) = (folder.join("osd"), folder.join(LINKS));
         fs::remove_dir_all(&links).ok();
         fs::create_dir(&links)?;
-        let block = links.join("block");
-        fs::hard_link(real.join("block").canonicalize()?, &block)?;
-        let file = File::open(&block);
-        fs::remove_file(&block)?;
-        let file = file?;
+        let stamp = Stamp::create(&links.join("stamp"))?;
+        // NFS, for one, renames an open file instead of deleting it.
+        let (trial, reports) = open_and_watch(&links.join("stamp"), &links.join("trial"))?;
+        File::options().write(true).open(name_of(&trial))?.write_all_at(&stamp.block.0, 0)?;
+        if !is_silent(&reports)? {
+            return Err(io::Error::other("its file system can't tell one writer from another"));
+        }
+        let path = real.join("block");
+        let (file, reports) = open_and_watch(&path, &links.join("block"))?;
         for entry in real.read_dir()? {
             let name = entry?.file_name();
             let target = if name == "block" {
@@ -46,69 +61,219 @@ impl Disk {
             };
             symlink(target, links.join(name))?;
         }
-        let writes = inotify::init(CreateFlags::CLOEXEC | CreateFlags::NONBLOCK)?;
-        // Writes through a mapping show only when the file is closed.
-        let events = WatchFlags::MODIFY | WatchFlags::CLOSE_WRITE | WatchFlags::EXCL_UNLINK;
-        inotify::add_watch(&writes, format!("/proc/self/fd/{}", file.as_raw_fd()), events)?;
-        let stamp = touch(&File::create(links.join("stamp"))?)?;
-        Ok(Self { folder: folder.into(), file, writes, stamp, is_changed: false })
+        fcntl(reports.as_fd(), F_SETSIG, libc::SIGKILL)?;
+        fcntl(reports.as_fd(), libc::F_SETFL, libc::O_ASYNC)?;
+        Ok(Self { path, file, reports, stamp })
     }
 
-    /// Once it is false, it stays so. To be asked often, since that renews the stamp.
-    pub fn is_intact(&mut self) -> bool {
-        self.is_changed = self.is_changed || !self.look().unwrap_or(false);
-        !self.is_changed
+    /// Makes `osd` use this disk, and die at the first report, even if that has come already.
+    pub fn hand_to(&self, osd: &mut Command) -> io::Result<()> {
+        let reports = self.reports.try_clone()?;
+        let arm = move || {
+            fcntl(reports.as_fd(), libc::F_SETOWN, rustix::process::getpid().as_raw_pid())?;
+            is_silent(&reports)?.then_some(()).ok_or(rustix::io::Errno::BUSY.into())
+        };
+        osd.args(["--osd-data", LINKS]).stdin(self.file.try_clone()?);
+        // SAFETY: `arm` only makes syscalls, and allocates nothing.
+        unsafe { osd.pre_exec(arm) };
+        Ok(())
     }
 
-    fn look(&mut self) -> io::Result<bool> {
-        let stamp = File::open(self.folder.join(FOLDER).join("stamp"))?;
-        let is_current = stamp.metadata()?.modified()? == self.stamp;
-        self.stamp = touch(&stamp)?;
-        let (named, open) = (self.folder.join("osd/block").metadata()?, self.file.metadata()?);
-        let is_in_place = (named.dev(), named.ino()) == (open.dev(), open.ino());
-        Ok(is_current && is_in_place && rustix::io::ioctl_fionread(&self.writes)? == 0)
+    /// Fails if it may have been changed. To be asked often, since that renews the stamp.
+    pub fn check(&mut self) -> io::Result<()> {
+        let (named, open) = (self.path.metadata()?, self.file.metadata()?);
+        let is_intact = (named.dev(), named.ino()) == (open.dev(), open.ino())
+            && is_silent(&self.reports)?
+            && (self.stamp.renewed.elapsed() < STAMP_PERIOD || self.stamp.renew()?);
+        is_intact.then_some(()).ok_or_else(changed)
+    }
+
+    /// Fails unless the disk is as the OSD has left it, which must have ended. A new OSD would believe
+    /// any disk, so nobody else may even open it until [`Self::admit_readers`].
+    pub fn reserve(&mut self) -> io::Result<()> {
+        report(&self.reports, &self.file, WRITES | WatchFlags::OPEN)?;
+        let give_up = Instant::now() + CLOSING_TIME;
+        while self.refuse_writers().is_err() {
+            if Instant::now() > give_up {
+                return Err(changed());
+            }
+            std::thread::sleep(Duration::from_millis(50));
+        }
+        self.stamp.renew()?.then_some(()).ok_or_else(changed)?;
+        self.check()
+    }
+
+    pub fn admit_readers(&self) -> io::Result<()> {
+        report(&self.reports, &self.file, WRITES)
+    }
+
+    /// Linux gives a lease only on a file that nobody has open, or mapped, for writing.
+    fn refuse_writers(&self) -> io::Result<()> {
+        // Whoever opens the file meanwhile sends us a signal, and this one is ignored.
+        fcntl(self.file.as_fd(), F_SETSIG, libc::SIGURG)?;
+        fcntl(self.file.as_fd(), libc::F_SETLEASE, libc::F_RDLCK)?;
+        fcntl(self.file.as_fd(), libc::F_SETLEASE, libc::F_UNLCK)
     }
 }
 
-/// Returns the time as the file system keeps it.
-fn touch(file: &File) -> io::Result<SystemTime> {
-    file.set_modified(SystemTime::now())?;
-    file.metadata()?.modified()
+/// A file system or a device that goes back to a snapshot reports no write, but takes this with it.
+struct Stamp {
+    /// It bypasses the page cache, as the OSD does.
+    file: File,
+    block: Box<Block>,
+    renewed: Instant,
+}
+
+#[derive(PartialEq)]
+#[repr(align(4096))]
+struct Block([u8; 4096]);
+
+impl Stamp {
+    fn create(path: &Path) -> io::Result<Self> {
+        let mut options = File::options();
+        let file = options.read(true).write(true).create_new(true).custom_flags(libc::O_DIRECT);
+        let (file, block) = (file.open(path)?, Box::new(Block([0; _])));
+        let mut stamp = Self { file, block, renewed: Instant::now() };
+        stamp.write().map(|()| stamp)
+    }
+
+    /// Returns whether the disk still had the last one.
+    fn renew(&mut self) -> io::Result<bool> {
+        let mut found = Block([0; _]);
+        let length = self.file.read_at(&mut found.0, 0)?;
+        let is_current = length == found.0.len() && found == *self.block;
+        self.write().map(|()| is_current)
+    }
+
+    fn write(&mut self) -> io::Result<()> {
+        let now = SystemTime::UNIX_EPOCH.elapsed().map_err(io::Error::other)?;
+        self.block.0[..16].copy_from_slice(&now.as_nanos().to_le_bytes());
+        self.renewed = Instant::now();
+        self.file.write_all_at(&self.block.0, 0)
+    }
+}
+
+pub fn changed() -> io::Error {
+    io::Error::other("the OSD's disk may have been changed while it ran")
+}
+
+/// Opens the file at `path` by the name `link`, which is deleted at once.
+fn open_and_watch(path: &Path, link: &Path) -> io::Result<(File, OwnedFd)> {
+    fs::hard_link(path.canonicalize()?, link)?;
+    let file = File::open(link);
+    fs::remove_file(link)?;
+    let (file, reports) = (file?, inotify::init(CreateFlags::CLOEXEC)?);
+    report(&reports, &file, WRITES)?;
+    Ok((file, reports))
+}
+
+fn report(reports: &OwnedFd, file: &File, events: WatchFlags) -> io::Result<()> {
+    inotify::add_watch(reports, name_of(file), events | WatchFlags::EXCL_UNLINK)?;
+    Ok(())
+}
+
+fn is_silent(reports: &OwnedFd) -> io::Result<bool> {
+    Ok(rustix::io::ioctl_fionread(reports)? == 0)
+}
+
+fn name_of(file: &File) -> String {
+    format!("/proc/self/fd/{}", file.as_raw_fd())
+}
+
+fn fcntl(file: BorrowedFd, command: i32, argument: i32) -> io::Result<()> {
+    // SAFETY: each command that we give takes an integer, and touches none of our memory.
+    let result = unsafe { libc::fcntl(file.as_raw_fd(), command, argument) };
+    if result < 0 { Err(io::Error::last_os_error()) } else { Ok(()) }
 }
 
 #[cfg(test)]
 mod tests {
-    use std::process::{Command, Stdio};
+    use std::io::Read;
+    use std::os::unix::process::ExitStatusExt;
+    use std::process::{Child, Stdio};
+
+    use tempfile::TempDir;
 
     use super::*;
 
-    /// The script runs in the node's folder, with the OSD's standard input.
-    fn is_intact_after(script: &str) -> bool {
+    fn shell(folder: &TempDir, script: &str) -> Command {
+        let mut shell = Command::new("sh");
+        shell.args(["-ec", script]).current_dir(folder).stdout(Stdio::piped());
+        shell
+    }
+
+    fn run(shell: &mut Command) {
+        assert!(shell.status().unwrap().success());
+    }
+
+    /// Returns once the script has printed something.
+    fn start(shell: &mut Command) -> Child {
+        let mut child = shell.spawn().unwrap();
+        child.stdout.as_mut().unwrap().read_exact(&mut [0]).unwrap();
+        child
+    }
+
+    fn watch() -> (TempDir, Disk) {
         let folder = tempfile::tempdir().unwrap();
-        let run = |script, input: Stdio| {
-            let mut shell = Command::new("sh");
-            shell.args(["-ec", script]).current_dir(&folder).stdin(input);
-            assert!(shell.status().unwrap().success());
-        };
         // If we wrote it, another test's child might inherit the file, and close it late.
-        run("mkdir osd; echo objects > osd/block", Stdio::null());
-        let mut disk = Disk::watch(folder.path()).unwrap();
-        run(script, disk.file.try_clone().unwrap().into());
-        let is_intact = disk.is_intact();
-        assert_eq!(disk.is_intact(), is_intact);
-        is_intact
+        run(&mut shell(&folder, "mkdir osd; echo objects > osd/block"));
+        let disk = Disk::watch(folder.path()).unwrap();
+        (folder, disk)
+    }
+
+    fn osd(folder: &TempDir, disk: &Disk, script: &str) -> Command {
+        let mut osd = shell(folder, script);
+        disk.hand_to(&mut osd).unwrap();
+        osd
+    }
+
+    fn is_intact_after(script: &str) -> bool {
+        let (folder, mut disk) = watch();
+        run(shell(&folder, script).stdin(disk.file.try_clone().unwrap()));
+        std::thread::sleep(STAMP_PERIOD);
+        disk.check().is_ok()
     }
 
     #[test]
     fn the_osd_may_write_and_others_may_read() {
         assert!(is_intact_after("printf new 1<> osd.open/block; grep -q new osd/block"));
-        assert!(is_intact_after("cp -a osd backup; chmod -R go= .; touch osd/whoami ceph-osd.log"));
+        assert!(is_intact_after("cp -a osd backup; chmod -R go= .; touch osd/whoami */stamp"));
     }
 
     #[test]
     fn every_way_back_is_seen() {
         assert!(!is_intact_after("printf old 1<> osd/block"));
         assert!(!is_intact_after("cp osd/block backup; mv backup osd/block"));
-        assert!(!is_intact_after("touch -d yesterday osd.open/stamp"));
+        assert!(!is_intact_after("printf 'an earlier stamp' 1<> osd.open/stamp"));
+    }
+
+    #[test]
+    fn a_write_ends_the_osd_while_the_node_does_nothing() {
+        let (folder, disk) = watch();
+        let mut running = start(&mut osd(&folder, &disk, "echo; exec sleep 300"));
+        run(&mut shell(&folder, "printf old 1<> osd/block"));
+        assert_eq!(running.wait().unwrap().signal(), Some(libc::SIGKILL));
+        assert!(osd(&folder, &disk, "true").status().is_err());
+    }
+
+    #[test]
+    fn a_disk_that_another_could_still_write_to_unseen_is_not_opened_again() {
+        let (folder, mut disk) = watch();
+        let script = "exec 3<> osd/block; echo; exec cat";
+        let mut writer = start(shell(&folder, script).stdin(Stdio::piped()));
+        assert!(disk.check().is_ok() && disk.reserve().is_err());
+        writer.wait().unwrap();
+    }
+
+    #[test]
+    fn only_the_osd_may_open_a_disk_that_is_reserved() {
+        let (folder, mut disk) = watch();
+        disk.reserve().unwrap();
+        run(&mut osd(&folder, &disk, "printf new 1<> osd.open/block"));
+        disk.admit_readers().unwrap();
+        run(&mut shell(&folder, "grep -q new osd/block"));
+        disk.reserve().unwrap();
+        run(&mut shell(&folder, "grep -q new osd/block"));
+        assert!(disk.check().is_err());
     }
 }

@@ -16,6 +16,7 @@ use tidelock_untrusted::{Directory, private};
 use super::ceph::{Ceph, Freshness};
 use super::configuration::{self, GATEWAY};
 use super::daemon::{self, Daemon};
+use super::disk::Disk;
 use super::health::Condition;
 use super::plan::{GATEWAY_PORT, MONITOR_PORT, Plan};
 use super::port::Question;
@@ -178,7 +179,7 @@ impl Node {
             self.wait_until(|node| node.passes_monitor_gate(at_gate))?;
         }
         self.enter(Stage::MonitorAdmitted);
-        self.start("ceph-mon", format!("-i {index} --keyring mon/keyring"))?;
+        self.start("ceph-mon", format!("-i {index} --keyring mon/keyring"), None)?;
         self.wait_until(|node| node.ceph.quorum().is_some())?;
         while self.status.get().lineage.is_none() {
             match self.ceph.creation_time() {
@@ -236,7 +237,9 @@ impl Node {
             self.enter(Stage::OsdPeering);
             self.insist(hold::take)?;
         }
-        self.start("ceph-osd", format!("-i {index}"))?;
+        let warn = |error: &_| (self.log)(&format!("the OSD's disk can't be watched: {error}"));
+        let disk = Disk::watch(&self.ceph.folder).inspect_err(warn).ok();
+        self.start("ceph-osd", format!("-i {index}"), disk)?;
         self.wait_until(|node| {
             !must_peer || gate::have_peered(&node.plan.views(Question::Daemons))
         })?;
@@ -259,7 +262,7 @@ impl Node {
                 (0..25).take_while(|_| !is_first_serving()).try_for_each(|_| self.rest())?;
             }
         }
-        self.start("radosgw", format!("--name {GATEWAY}"))?;
+        self.start("radosgw", format!("--name {GATEWAY}"), None)?;
         self.wait_until(|_| TcpStream::connect((plan.nodes[index], GATEWAY_PORT)).is_ok())?;
         let scheme = if self.options.tls.is_some() { "https" } else { "http" };
         if sets_up {
@@ -268,8 +271,13 @@ impl Node {
         Ok(())
     }
 
-    fn start(&mut self, program: &'static str, arguments: String) -> io::Result<()> {
-        self.daemons.push(Daemon::start(&self.ceph, program, arguments)?);
+    fn start(
+        &mut self,
+        program: &'static str,
+        arguments: String,
+        disk: Option<Disk>,
+    ) -> io::Result<()> {
+        self.daemons.push(Daemon::start(&self.ceph, program, arguments, disk)?);
         Ok(())
     }
 
@@ -345,6 +353,7 @@ impl Node {
         let members = self.ceph.quorum().into_iter().flat_map(|quorum| quorum.members);
         let quorum: Vec<_> = members.filter_map(|it| self.plan.nodes.get(it).copied()).collect();
         for daemon in &mut self.daemons {
+            daemon.finish_restart(&self.ceph)?;
             if daemon.is_stranded(&quorum) {
                 (self.log)(&format!("{} has lost the monitors, and starts again", daemon.program));
                 daemon.restart(&self.ceph)?;

@@ -13,7 +13,7 @@ use std::path::Path;
 use std::process::Command;
 
 use tidelock_tests::markdown::{blocks, pages};
-use tidelock_tests::{Bench, alone, binary, execute, root};
+use tidelock_tests::{Bench, alone, binary, edited, execute, root};
 
 fn page(path: &str) -> String {
     fs::read_to_string(root().join(path)).unwrap()
@@ -55,8 +55,8 @@ fn shows(printed: &str, shown: &str) -> bool {
     shape(printed).contains(&shape(shown))
 }
 
-/// The reader starts in `folder`, with `tidelock` on their `PATH`.
-fn follow(page: &str, bench: &Bench, folder: &Path) {
+/// The reader starts in `folder`, with `tidelock` on their `PATH`. Returns all that was printed.
+fn follow(page: &str, bench: &Bench, folder: &Path) -> String {
     let programs = binary("tidelock").with_file_name("");
     let script = format!("exec 2>&1\nPATH='{}':$PATH\n{}", programs.display(), script(page));
     assert!(script.contains("tidelock "), "the page has no commands");
@@ -71,12 +71,13 @@ fn follow(page: &str, bench: &Bench, folder: &Path) {
         let is_there = printed.any(|line| shows(line, shown));
         assert!(is_there, "{shown:?} is missing, or out of order, in:\n{output}");
     }
+    output
 }
 
-fn follow_in_an_empty_folder(page: &str) {
+fn follow_in_an_empty_folder(page: &str) -> String {
     let bench = Bench::default();
     bench.write("reader/.keep", "");
-    follow(page, &bench, &bench.path("reader"));
+    follow(page, &bench, &bench.path("reader"))
 }
 
 #[test]
@@ -102,7 +103,15 @@ fn a_first_run_goes_as_it_is_shown() {
 
 #[test]
 fn your_own_system_loses_a_write_until_it_is_fixed() {
-    follow_in_an_empty_folder(&page("docs/own-system.md"));
+    let status =
+        [("# exits with 1 if any run fails", "&& status=0 || status=$?; echo exit $status")];
+    let output = follow_in_an_empty_folder(&edited(&page("docs/own-system.md"), &status));
+    // That no run fails now shows a fix only if some did before.
+    assert!(!output.contains("before: 0 of"), "{output}");
+    // A run may meet the second problem that the page tells of, and only then is the status 1.
+    let totals = output.lines().rfind(|line| line.starts_with("30 runs ")).expect(&output);
+    let status = u8::from(!totals.ends_with(", 0 found"));
+    assert!(output.ends_with(&format!("exit {status}\n")), "{output}");
 }
 
 #[test]

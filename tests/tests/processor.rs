@@ -8,20 +8,29 @@ fn caveats(bench: &Bench, run: &str) -> String {
     bench.json(&format!("{run}/manifest.json"))["caveats"].to_string()
 }
 
-/// A machine without AVX-512 can try only the registers of the model.
+fn holds_its_vector_registers(is_wide: bool) {
+    let bench = Bench::with_program("wide");
+    let scenario = alone("./wide", &u8::from(is_wide).to_string());
+    let summary = bench.run(&scenario, "run", "").expect(0).stderr;
+    assert_eq!(bench.output("run", "host", "stderr"), "");
+    bench.tidelock("replay run --disturb").expect(0);
+    assert_eq!(summary.contains("AVX-512"), is_wide, "{summary}");
+    assert_eq!(caveats(&bench, "run").contains("AVX-512"), is_wide);
+}
+
 #[test]
 fn each_thread_and_each_handler_has_its_own_vector_registers() {
-    let bench = Bench::with_program("wide");
-    for is_wide in [false, true].into_iter().filter(|it| !it || is_x86_feature_detected!("avx512f"))
-    {
-        let (run, scenario) =
-            (is_wide.to_string(), alone("./wide", &u8::from(is_wide).to_string()));
-        let summary = bench.run(&scenario, &run, "").expect(0).stderr;
-        assert_eq!(bench.output(&run, "host", "stderr"), "");
-        bench.tidelock(&format!("replay {run} --disturb")).expect(0);
-        assert_eq!(summary.contains("AVX-512"), is_wide, "{summary}");
-        assert_eq!(caveats(&bench, &run).contains("AVX-512"), is_wide);
+    holds_its_vector_registers(false);
+}
+
+/// A processor without AVX-512 has no such registers to keep. There the guest must not pass.
+#[test]
+fn each_has_its_own_registers_of_avx_512_too() {
+    if is_x86_feature_detected!("avx512f") {
+        return holds_its_vector_registers(true);
     }
+    let bench = Bench::with_program("wide");
+    assert_ne!(bench.run(&alone("./wide", "1"), "run", "").code, Some(0));
 }
 
 #[test]

@@ -270,3 +270,22 @@ with restart policies, shell wrappers, logs and `prints`, under chaos or faults 
 | defects planted in seven servers | none passed that was reported. In two runs of six, the `asyncio` server printed nothing, and passed. In one of those it did meet its defect: Python reports a task's exception only when it collects the task |
 | 15 runs on one worker, replayed on eight | all were equal |
 | a run that is many times slower | a daemon that polls, by 4 to 6 times in C, Java and Python, and 15 in Bash. A program that [syncs a mapped file](bugs/sync-moves-mtime.md) of 64 MiB, by 18. Both are recorded costs of fixes |
+
+## After generated code was translated
+
+At `28b8f09`, as root, one after the other, under a load of 140 to 740, by somebody who wrote none of the code. The seeds were chosen beforehand, and there were no other runs.
+
+| seed, seconds, nodes | faults | runs | fetches | requests | took | result |
+|---|---|---|---|---|---|---|
+| 19, 420, 3 | all 46 kinds, until 1,351 s | 4,200 | 7,360 | 43,258 | 36 min | all held, and 24 of 24 planted answers were caught |
+| 20, 180, 5 | E | 2,404 | 2,868 | 14,270 | 9 min | all held, and 21 of 21 planted answers were caught |
+
+- E: `--only store_old_disk,store_wake_at_gate,store_replace_on_status,worker_kill,submitter_kill,content`. It was meant to have every kind, and was cut down before it began, for lack of time.
+  So at this commit five nodes met no cut link, no power cut, no full store and no fault of the queue.
+
+The list has gained P96 to P109, which the documents have promised since `fed6ba2`. The fleet doesn't try those.
+
+The reproductions ran unchanged, under a load of 20 to 190. All 80 of older defects pass. Of the 177, 171 pass, the same five can't tell, and **one failed:** `explain-denies-failure`, as at `9a5585b`.
+Its scenario was then explained eight times, with 1 s to 20 s of core time. Seven named the pause. One, with the script's 2 s, didn't, and said that a fault may be missing and that it needs more time.
+
+[The fuzzers](bugs/fuzz-claim-stale.md) found nothing, and [two tests](bugs/tests-that-could-not-fail.md) were made stricter.

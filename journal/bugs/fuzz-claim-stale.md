@@ -18,7 +18,15 @@
 | `ourselves`; `readers`; `every_byte` and `link_audit` | 2,016 seeds; 1,512 forgeries; 768 runs |
 
 Five of the smaller ones have since had a million cases each, with overflow checks and no failure: the two of bundles, the two of images, and the search for an order.
-A million damaged programs, translations, forged runs or working directories would take from one to six hours of a processor.
+
+Eleven were run again at `28b8f09`, with overflow checks and new seeds, and none failed. Seven of them have still not had the default of `cargo xtask fuzz`, which takes hours of a processor for each.
+
+| targets | cases of each |
+|---|---|
+| `random_calls`; `call_mutator` | 1,129,158; 1,061,772 |
+| `random_programs`; forged runs | 1,000,000 |
+| damaged programs; working directories; translations | 320,000; 210,000; 150,000 |
+| `ourselves`; `readers`; `every_byte`; `link_audit` | 720 seeds; 680 forgeries; 255 and 240 runs |
 
 **False alarms.** Five shares failed, each by what its guest did to itself.
 

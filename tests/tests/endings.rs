@@ -1001,3 +1001,24 @@ faults: [{ do: disk_full, on_output: start, nth: 1, for: 5s }]";
     bench.run(scenario, "run", "").expect(0);
     assert_eq!(bench.output("run", "db", "stdout"), "start\nstart\n");
 }
+
+/// The first launcher loses its daemon, so the run begins again. Only in the run that is abandoned does
+/// the second one lose its job at 2.5 s. That job's proper end at 5.5 s follows an error too.
+#[test]
+fn a_run_that_was_abandoned_makes_no_launcher_start_again() {
+    let scenario = "general: { stop_time: 8s }
+hosts:
+  host:
+    processes:
+      - { path: sh, args: [-c, '(sleep 0.5; echo x > f || exit 0; sleep 99) &'] }
+      - { path: sh, args: [-c, 'echo start; sleep 99 & (sleep 2.5; echo x > g || exit 0; sleep 3; echo x > h; true) &'] }
+      - { path: sh, args: [-c, 'sleep 2; test -s f || echo alone'] }
+faults:
+  - { do: disk_full, at: 100ms, for: 900ms }
+  - { do: disk_full, at: 5s, for: 1s }
+  - { do: disk_full, on_output: alone, for: 1s }";
+    let bench = Bench::default();
+    bench.run(scenario, "run", "").expect(0);
+    assert_eq!(bench.output("run", "host", "stdout"), "start\n");
+    bench.tidelock("replay run --host host").expect(0);
+}

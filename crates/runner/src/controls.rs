@@ -7,7 +7,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 
-use tidelock_protocol::record::Status;
+use tidelock_protocol::record::{Hold, State, Status};
 use tidelock_protocol::world::World;
 use tidelock_protocol::world::lifecycle::{GRACE_AFTER_DISK_ERROR, daemons_needed};
 use tidelock_protocol::{HostId, Instant, Span};
@@ -67,7 +67,8 @@ impl Launchers {
         }
     }
 
-    /// Adds those that a run which `ended` then has left short of a daemon. If there are any, it must begin again.
+    /// Adds those that a run which `ended` then has left short of a daemon, and takes a number back where it
+    /// has held a process down wrongly. If anything changes, the run must begin again.
     pub fn find_more(
         &mut self,
         world: World<'_>,
@@ -78,21 +79,42 @@ impl Launchers {
         let (mut doubts, known) = (Vec::new(), self.0.clone());
         for (host, summary) in world.hosts().zip(hosts) {
             for start in &summary.processes {
-                let doubt = |&(at, left)| (host, start.planned, at, at - start.started, left);
+                let doubt = |&(at, left)| (host, start, at, Doubt::Lost { left });
                 doubts.extend(start.doubtful_daemons.iter().map(doubt));
             }
         }
+        for (&(host, place), daemons) in &known {
+            let summary = &hosts[host as usize];
+            for &(at, state) in summary.states.get(&place).into_iter().flatten() {
+                // A number was found for another time, and perhaps in a run that has been abandoned.
+                if state == State::HeldDown(Hold::Disk)
+                    && daemons.iter().all(|it| it.0 != at)
+                    && let needed @ 1.. = daemons_needed(daemons, at)
+                    && let Some(start) =
+                        summary.processes.iter().rfind(|it| it.planned == place && it.started < at)
+                {
+                    doubts.push((HostId(host), start, at, Doubt::HeldDown { needed }));
+                }
+            }
+        }
+        doubts.sort_by_key(|&(_, _, at, _)| at);
         // Most controls need no longer than the run took, and its stop time may be far later.
         for stop_time in BTreeSet::from([ended, world.stop_time()]) {
             if !doubts.is_empty() {
                 let control = simulate(&world.without_faults(stop_time))?;
-                doubts.retain(|&(host, place, at, took, left)| {
-                    let answer = daemons_after(&control.hosts[host.index()], place, took);
-                    if answer > Some(left) {
-                        let daemons = self.0.entry((host.0, place)).or_default();
-                        if daemons_needed(daemons, at) <= left {
-                            daemons.push((at, left + 1));
+                doubts.retain(|&(host, start, at, doubt)| {
+                    let (key, took) = ((host.0, start.planned), at - start.started);
+                    let answer = daemons_after(&control.hosts[host.index()], start.planned, took);
+                    let needed_now = self.0.get(&key).map_or(0, |it| daemons_needed(it, at));
+                    match (doubt, answer) {
+                        (Doubt::Lost { left }, Some(more)) if more > left && needed_now <= left => {
+                            self.set(key, at, left + 1);
                         }
+                        // The next run says how many were left, and that is then asked about.
+                        (Doubt::HeldDown { needed }, Some(fewer)) if fewer < needed => {
+                            self.set(key, at, 0);
+                        }
+                        _ => {}
                     }
                     answer.is_none()
                 });
@@ -100,6 +122,21 @@ impl Launchers {
         }
         Ok(self.0 != known)
     }
+
+    fn set(&mut self, key: (u32, u32), from: Instant, needed: u32) {
+        let daemons = self.0.entry(key).or_default();
+        daemons.retain(|it| it.0 != from);
+        daemons.insert(daemons.partition_point(|it| it.0 < from), (from, needed));
+    }
+}
+
+/// What a launcher's run may have got wrong, after an error of the disk.
+#[derive(Clone, Copy)]
+enum Doubt {
+    /// It went on with so many daemons.
+    Lost { left: u32 },
+    /// It was to start again, perhaps for having fewer daemons than these.
+    HeldDown { needed: u32 },
 }
 
 /// How many daemons the process at `place` leaves that are still there after the time that it `took`

@@ -14,7 +14,7 @@ pub const GRACE_AFTER_DISK_ERROR: Span = Span::from_secs(10);
 pub struct Lifecycle {
     pub runs: Runs,
     /// A control has shown that it leaves at least so many daemons if no fault strikes. Each number counts
-    /// from the time at which the doubt arose, so that it changes nothing before.
+    /// from the time at which the doubt arose, so that it changes nothing before, and until the next one's.
     pub daemons: Vec<(Instant, u32)>,
     pub restart: Option<Restart>,
     pub ready: Readiness,
@@ -33,7 +33,7 @@ pub struct Lifecycle {
 
 /// How many of its [`Lifecycle::daemons`] a process needs `at` that time.
 pub fn daemons_needed(daemons: &[(Instant, u32)], at: Instant) -> u32 {
-    daemons.iter().filter(|it| it.0 <= at).map(|it| it.1).max().unwrap_or(0)
+    daemons.iter().rfind(|it| it.0 <= at).map_or(0, |it| it.1)
 }
 
 /// What becomes of a process that has ended as expected.

@@ -151,6 +151,30 @@ fn a_hunt_that_cannot_confirm_it_still_reports_its_own_runs() {
 }
 
 #[test]
+fn nor_does_it_call_a_bug_fixed_that_the_runs_left_out_still_show() {
+    let bench = Bench::default();
+    bench.write("s.yaml", alone("/bin/sh", "/scenario/script"));
+    bench.write("script", "exit 1");
+    bench.tidelock("run s.yaml --out run").expect(1);
+    bench.tidelock("bundle run --out bug").expect(0);
+    let script =
+        "[ $(od -An -N1 -tu1 /dev/urandom) -lt 224 ] || { read pin < /scenario/pin; exit 1; }";
+    bench.write("script", script);
+    bench.write("pin", PIN);
+    let hunt =
+        |seed| format!("hunt s.yaml {OPTIONS} --like bug --keep-going --runs 6 --seed {seed}");
+    let passes = |seed: &u64| {
+        fs::remove_dir_all(bench.path("store")).ok();
+        bench.tidelock(&hunt(*seed)).code == Some(0)
+    };
+    let short = hunt((1..20).find(passes).unwrap());
+    bench.tidelock(&short.replace("--runs 6", "--runs 48")).expect(1).says("not fixed");
+    fs::remove_dir_all(bench.path(Bench::CACHE)).unwrap();
+    let refused = bench.tidelock(&short).expect(2).says("leaves out");
+    assert!(!refused.stdout.contains("fixed"), "{}", refused.stdout);
+}
+
+#[test]
 fn a_repair_on_a_new_machine_makes_it_with_the_stored_files_or_asks() {
     let it = Secretive::new();
     it.bench.tidelock(&it.sweep(format!("{},{}", it.plain, it.reader))).expect(0);

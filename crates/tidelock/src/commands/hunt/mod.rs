@@ -116,7 +116,13 @@ impl Hunt {
         let before = if is_same_test { old_programs.measure()? } else { None };
 
         let (exit, tally) = until_interrupted(self.hunt(&proposal, goal, like))?;
-        let mut text = format!("{}\n{}", tally.summary(), tally.compared_with(before));
+        let mut text = match tally.is_partial {
+            true => format!(
+                "{}\nnot shown: the runs that are left out may be failures",
+                tally.summary()
+            ),
+            false => format!("{}\n{}", tally.summary(), tally.compared_with(before)),
+        };
         // A rebuilt program may show the same bug under another signature.
         if tally.has_found_only_others() {
             text += "\nbut runs failed in other ways, which may be the same bug";
@@ -154,6 +160,7 @@ impl Hunt {
         }
         let refusal = submitter.settle().await?;
         let mut tally = tally.into_inner();
+        tally.is_partial = refusal.is_some();
         Ok((unless_refused(tally.conclude(&submitter.survey), refusal), tally))
     }
 }

@@ -41,6 +41,8 @@ impl Goal {
 
 pub struct Tally {
     pub goal: Goal,
+    /// Whether some of the store's runs were left out, since they could not be confirmed.
+    pub is_partial: bool,
     strategy: Box<dyn Strategy>,
     sweep: Sweep,
     totals: Totals,
@@ -71,7 +73,14 @@ struct Find {
 
 impl Tally {
     pub fn new(goal: Goal, strategy: Box<dyn Strategy>, sweep: Sweep) -> Self {
-        Self { goal, strategy, sweep, totals: Totals::default(), lost_in_a_row: 0 }
+        Self {
+            goal,
+            is_partial: false,
+            strategy,
+            sweep,
+            totals: Totals::default(),
+            lost_in_a_row: 0,
+        }
     }
 
     pub fn compared_with(&self, before: Option<Rate>) -> Comparison {

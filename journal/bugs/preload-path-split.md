@@ -4,8 +4,8 @@
 
 **Cause.** [gdb's library](symbol-overwrites-line.md) lies in a private folder under TMPDIR, and the loader splits `LD_PRELOAD` at spaces and colons, and expands `$LIB`.
 
-**Fix.** Such a path is not preloaded. gdb then gets no terminal, and a notice says why.
+**Fix.** Such a path is not preloaded. The library, which now lies in the cache, is then named through a descriptor of ours in `/proc`, and a link with a random name.
 
 **Test.** `confinement.rs`: `gdb_loads_no_library_that_is_named_by_a_part_of_the_temporary_folders_path`.
 
-**Cost.** No line editing or TUI with such a TMPDIR.
+**Cost.** With such a cache, what a wrapper of gdb leaves running after `debug` gets the loader's warning that the library is missing.

@@ -12,7 +12,6 @@ nor of an address so large that it could cancel the tag of `generated.rs`.
 **Tests.** `confinement.rs`: `nor_does_one_in_a_separate_file_whose_symbols_are_still_read` and the three after it. Relocations and scripts were found by reading, and have none.
 
 **Cost.** A process for each file that gdb opens: 1,444 installed programs, libraries and files of symbols took 27 s on a busy machine, and none lost its symbols. `info auxv` lacks `AT_SYSINFO_EHDR`.
-gdb finds no source below a folder with a newline in its name. A compressed file of dwz loses its symbols if it has a newline in a string that only other files use.
-If the library can't be loaded from the cache's path, `debug` warns and checks no such file.
+gdb finds no source below a folder with a newline in its name.
 
-[One way](supplement-forges-line.md) remains.
+[Two files together](supplement-forges-line.md) needed a fix of their own.

@@ -1,13 +1,13 @@
-# Open: symbols that are forged across two files can forge a line
+# Symbols that were forged across two files forged a line
 
-It can add text to gdb's output, but hide none. No compiler writes such files, and a stranger must get the second one onto this machine.
+**How it showed.** A program took a type's name from the strings of a supplementary file, as dwz makes them. There the same string was a constant's value, and so kept its newline.
+The other way round, an honest supplement with a newline in a constant that only a program used had it replaced, or lost its symbols if it was compressed.
 
-**How it shows.** A program takes a type's name from the strings of a supplementary file, as dwz makes them. There the same string is a constant's value, and so keeps its newline.
-By reading, the same goes for a list of macros that only another file imports, and for any bytes that gdb parses otherwise than we do.
+**Cause.** Each file was cleaned by itself, and only the file that uses a string tells a name from a value.
 
-**Cause.** Each file is cleaned by itself, and only the file that uses a string tells a name from a value.
+**Fix.** Each file leaves a record in gdb's folder, of the places from which it takes names and macros, and of those where it keeps a newline (`debug/src/supplement.rs`). Where two meet,
+the later file has the newline replaced, or gets no symbols. A table of strings whose last has no end is refused too.
 
-**Tried.** Built and kept: [a check of every file that gdb opens](split-symbols-forge-line.md). The script exits with 1 after it.
-Not built: to replace the newlines of values too would show wrong constants in honest programs. To follow the link ourselves, and cut it if that fails, would take the symbols that gdb gets from debuginfod or the user's own folders.
+**Tests.** `confinement.rs`: `nor_does_one_that_is_taken_from_a_supplement` and the one after it. Files of dwz 0.15 were tried by hand.
 
-**Test.** [The script](../../tests/known_bugs/trust/supplement-forges-line/run.sh).
+**Cost.** A record for each file that has a supplement, macros, or a newline in a constant. The cleaning still rests on gdb parsing a file as we do.

@@ -556,12 +556,15 @@ fn gdb_loads_no_library_that_is_named_by_a_part_of_the_temporary_folders_path() 
     bench.run(&alone("/bin/true", ""), "run", "").expect(0);
 
     let debug = format!("{} debug run --host host -- -nx -batch", binary("tidelock").display());
+    let debug = debug + " -ex 'shell grep preload.so /proc/$PPID/maps'";
     let mut terminal = Command::new("script");
     terminal.args(["-qec", &debug, "/dev/null"]).env("TMPDIR", bench.path("my files"));
+    terminal.env("SHELL", "/bin/sh");
     terminal.env("TERM", "xterm").env("XDG_CACHE_HOME", bench.path("my files"));
     let shown = execute(terminal.current_dir(bench.path("")));
     assert!(!bench.path("ran").exists());
-    shown.expect(0).says("gdb gets no terminal: the cache's path");
+    let shown = shown.expect(0).says("my files/tidelock/").stdout;
+    assert!(!shown.contains("no terminal") && !shown.contains("not checked"), "{shown}");
 }
 
 #[test]
@@ -728,6 +731,95 @@ fn nor_does_one_in_a_separate_file_whose_symbols_are_still_read() {
         let text = shown_by_gdb(&bench, &build, "{path: ./p}", &commands);
         assert!(text.contains("struct X?forged_type"), "{build}\n{text}");
     }
+}
+
+/// Assembly for a unit with a constant `variable`, and with one more attribute for the unit and one for its type.
+fn unit_with([of_unit, of_type]: [(&str, &str); 2]) -> String {
+    format!(
+        r#".section .debug_abbrev
+        .uleb128 1, 0x11, 1, 0x13, 0x0b, {}, 0, 0, 2, 0x24, 0, 0x0b, 0x0b, 0x3e, 0x0b, {}, 0, 0
+        .uleb128 3, 0x34, 0, 0x03, 0x08, 0x49, 0x13, 0x1c, 0x0b, 0, 0, 0
+        .section .debug_info
+        0: .long 1f - 0b - 4; .short 4; .long 0; .byte 8, 1, 12; .long {}
+        2: .byte 2, 4, 5; .long {}
+        .byte 3; .asciz "variable"; .long 2b - 0b; .byte 7, 0
+        1:
+        "#,
+        of_unit.0, of_type.0, of_unit.1, of_type.1
+    )
+}
+
+#[test]
+fn nor_does_one_that_is_taken_from_a_supplement() {
+    const LINE: (&str, &str) = ("0x3b, 0x06", "1");
+    let (value, name, macros) = ("0x1c, 0x0e", "0x03, 0x1f21", "0x79, 0x17");
+    let strings = r#".section .debug_str; .asciz "plain", "X\nforged"
+        .section .debug_macro; .byte 5, 0, 0, 1, 1; .asciz "M X\nforged"; .byte 0
+        "#;
+    // The program's attributes, and what is shown if the supplement is cleaned first, and if last.
+    let cases = [
+        ([LINE, (name, "0")], ["type = plain"; 2]),
+        ([LINE, (name, "6")], ["shares with another file", "type = X?forged"]),
+        ([LINE, (name, "7")], ["shares with another file", "type = ?forged"]),
+        ([(macros, "0"), (name, "0")], ["shares with another file"; 2]),
+    ];
+    for (attributes, expected) in cases {
+        // The inputs are cleaned in the order of their names.
+        for (supplement, expected) in ["a", "z"].into_iter().zip(expected) {
+            let bench = Bench::default();
+            bench.write("shared.s", unit_with([LINE, (value, "6")]) + strings);
+            let link = format!(
+                r#".section .gnu_debugaltlink; .asciz "{supplement}"; .quad 0x1111111111111111
+                .section .debug_macro; .byte 5, 0, 0, 10; .long 0; .byte 0
+                "#
+            );
+            bench.write("p.s", unit_with(attributes) + &link);
+            let main =
+                format!(r#"int main(void) {{ open("/scenario/{supplement}", 0); sleep(1); }}"#);
+            bench.write("p.c", format!("#include <fcntl.h>\n#include <unistd.h>\n{main}"));
+            let build = format!(
+                "cc -shared -nostdlib -Wl,--build-id=0x1111111111111111 shared.s -o {supplement} &&
+                cc -Wa,--noexecstack p.c p.s -o p"
+            );
+            let text = shown_by_gdb(&bench, &build, "{path: ./p}", &["whatis variable"]);
+            assert!(text.contains(expected) && !text.contains("\nforged"), "{expected}\n{text}");
+        }
+    }
+}
+
+#[test]
+fn a_constant_keeps_its_newline_in_a_compressed_supplement() {
+    let bench = Bench::default();
+    let shared = r#".section .debug_str; .asciz "two\nlines"; .fill 999
+        .section .note.gnu.build-id, "", @note; .long 4, 8, 3; .asciz "GNU"; .quad 0x1111111111111111
+        "#;
+    bench.write("shared.s", shared);
+    let program = r#".section .debug_abbrev
+        .uleb128 1, 0x11, 1, 0x13, 0x0b, 0, 0, 2, 0x24, 0, 0x0b, 0x0b, 0x3e, 0x0b, 0, 0, 3, 0x01, 1, 0x49, 0x13, 0, 0
+        .uleb128 4, 0x21, 0, 0x2f, 0x0b, 0, 0, 5, 0x34, 0, 0x03, 0x08, 0x49, 0x13, 0x1c, 0x1f21, 0, 0, 0
+        .section .debug_info
+        0: .long 1f - 0b - 4; .short 4; .long 0; .byte 8, 1, 12
+        2: .byte 2, 1, 6
+        3: .byte 3; .long 2b - 0b; .byte 4, 9, 0
+        .byte 5; .asciz "variable"; .long 3b - 0b, 0; .byte 0
+        1: .section .gnu_debugaltlink; .asciz "FOLDER/shared"; .quad 0x1111111111111111
+        "#;
+    bench.write("p.s", program.replace("FOLDER", &bench.path("").to_string_lossy()));
+    let build = "cc -c shared.s -o shared && objcopy --compress-debug-sections shared &&
+        cc -Wa,--noexecstack p.c p.s -o p";
+    bench.write("p.c", "unsigned sleep(unsigned); int main(void) { sleep(1); }");
+    let text = shown_by_gdb(&bench, build, "{path: ./p}", &["print variable"]);
+    assert!(text.contains(r#"= "two\nlines""#), "{text}");
+}
+
+#[test]
+fn gdb_searches_a_source_that_begins_like_an_object() {
+    let bench = Bench::default();
+    bench.write("p.y", "%define api.pure\nfirst\nneedle\n");
+    bench.write("p.c", "#line 1 \"p.y\"\nunsigned sleep(unsigned); int main(void) { sleep(1); }");
+    let commands = ["list p.y:1,1", "forward-search needle"];
+    let text = shown_by_gdb(&bench, "cc -g p.c -o p", "{path: ./p}", &commands);
+    assert!(text.contains("3\tneedle") && !text.contains("no symbols"), "{text}");
 }
 
 #[test]

@@ -12,6 +12,7 @@ use tidelock_untrusted::private::temporary_folder;
 
 use crate::history::Destination;
 use crate::relay::Relay;
+use crate::supplement::Records;
 use crate::{Error, Moment, Result, SeekTarget, bookmark, sysroot};
 
 const COMMANDS: &str = include_str!("commands.gdb");
@@ -34,7 +35,7 @@ pub fn run_gdb(
     let folder = folder.and_then(|it| temporary_folder(&it, ".tidelock-gdb-"));
     let folder = folder.map_err(cannot("make a folder for gdb"))?;
     let (root, script) = (folder.path().join("root"), folder.path().join("commands"));
-    sysroot::fill(&root, alone.original, &alone.plan())?;
+    sysroot::fill(&root, alone.original, &alone.plan(), &Records::within(folder.path()))?;
     fs::write(&script, COMMANDS).map_err(cannot("write gdb's commands"))?;
     // In a script the path would end at a newline.
     let set_sysroot = OsString::from_iter(["set sysroot ".as_ref(), root.as_os_str()]);

@@ -4,8 +4,8 @@
 //! So in gdb's copy of a program the descriptor's symbol has a *tag* in its highest byte. The pointers
 //! that are read by way of it get tags too, and lead to copies that are cleaned like any program.
 
-use crate::names;
 use crate::session::Session;
+use crate::{names, separate};
 
 /// The symbol's name.
 pub const DESCRIPTOR: &[u8] = b"__jit_debug_descriptor";
@@ -51,7 +51,7 @@ impl Generated {
     fn copy(&mut self, session: &Session, address: u64, bytes: u64) -> u64 {
         let room = MAX_COPIED_BYTES - self.copies.len();
         let mut object = session.bytes(address, bytes.min(room as u64) as u32);
-        names::clean(&mut object, "some generated code");
+        names::clean(&mut object, "some generated code", separate::records().as_ref());
         self.copies.extend(&object);
         object.len() as u64
     }

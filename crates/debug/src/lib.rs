@@ -21,6 +21,7 @@ mod separate;
 mod session;
 mod spin;
 mod stub;
+mod supplement;
 mod sysroot;
 
 pub use crate::connection::serve;

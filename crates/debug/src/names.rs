@@ -5,14 +5,15 @@ use std::borrow::Cow;
 use std::collections::{BTreeMap, BTreeSet};
 use std::error::Error;
 use std::fmt::Display;
+use std::ops::Range;
 
 use gimli::{
     AttributeValue, DebugLineOffset, Dwarf, DwarfFileType, DwarfPackage, EndianSlice,
-    LineInstruction, LittleEndian, MacroEntry,
+    LineInstruction, LittleEndian, MacroEntry, MacroString,
 };
 use object::elf::{
     R_X86_64_32, R_X86_64_64, R_X86_64_DTPOFF32, R_X86_64_DTPOFF64, R_X86_64_NONE, SHT_DYNAMIC,
-    SHT_GNU_VERDEF, SHT_GNU_VERNEED, SHT_STRTAB, SectionType,
+    SHT_GNU_VERDEF, SHT_GNU_VERNEED, SHT_NOTE, SHT_STRTAB, SectionType,
 };
 use object::read::elf::{ElfFile64, ElfSection64, FileHeader, SectionHeader};
 use object::{
@@ -23,6 +24,7 @@ use tidelock_untrusted::budget;
 
 use crate::ctf;
 use crate::generated::{DESCRIPTOR, MAX_ADDRESS};
+use crate::supplement::{self, ENTRIES, OF_MACROS, Records};
 
 type Result<T> = std::result::Result<T, Box<dyn Error>>;
 type Bytes<'a> = EndianSlice<'a, LittleEndian>;
@@ -48,6 +50,8 @@ const SHT_SUNW_DOF: SectionType = SectionType(0x6fff_fff4);
 /// It holds a compressed program with more symbols.
 const INNER_PROGRAM: &str = ".gnu_debugdata";
 const COMPRESSED: &str = "a compressed or relocated name in it would have to be changed";
+const OVERLAP: &str = "its sections overlap";
+const SHARED: &str = "a name that it shares with another file has a newline";
 const FAR: &str = "it has an address that no process can have";
 
 /// For the name of a thread or a file.
@@ -67,11 +71,13 @@ pub fn is_object(start: &[u8]) -> bool {
 
 /// Replaces each with `?`, and tags the descriptor of `generated.rs`. If that can't be done, it leaves
 /// no names at all, and says so of `what`. Returns whether anything has changed.
-pub fn clean(object: &mut [u8], what: impl Display) -> bool {
-    if !is_object(object) {
+pub fn clean(object: &mut [u8], what: impl Display, records: Option<&Records>) -> bool {
+    // Of Tektronix's format only the records of type 3 have names. Many a source for Yacc or Lex begins like it.
+    let is_names = |it: &[u8]| matches!(it, [b'%', a, b, b'3'] if a.is_ascii_hexdigit() && b.is_ascii_hexdigit());
+    if !is_object(object) || object.starts_with(b"%") && !object.windows(4).any(is_names) {
         return false;
     }
-    replace_newlines(object).unwrap_or_else(|why| {
+    replace_newlines(object, records).unwrap_or_else(|why| {
         eprintln!("note: gdb gets no symbols of {what}: {why}");
         if !object.starts_with(ELF_MAGIC) {
             object.fill(0);
@@ -84,19 +90,23 @@ pub fn clean(object: &mut [u8], what: impl Display) -> bool {
     })
 }
 
-fn replace_newlines(program: &mut [u8]) -> Result<bool> {
+fn replace_newlines(program: &mut [u8], records: Option<&Records>) -> Result<bool> {
     // Sections may overlap, so that to change one changes the meaning of another.
     for has_changed in [false, true] {
-        let places = places_to_change(program, false)?;
+        let places = places_to_change(program, false, records)?;
         if places.is_empty() {
             return Ok(has_changed);
         }
         places.into_iter().for_each(|place| program[place] = STAND_IN);
     }
-    Err("its sections overlap".into())
+    Err(OVERLAP.into())
 }
 
-fn places_to_change(program: &[u8], is_inner: bool) -> Result<Vec<usize>> {
+fn places_to_change(
+    program: &[u8],
+    is_inner: bool,
+    records: Option<&Records>,
+) -> Result<Vec<usize>> {
     let file = File::parse(program)?;
     let (mut sections, mut tables) = (Sections::new(), Vec::new());
     let mut room = budget::document_limit(program.len() as u64);
@@ -109,7 +119,7 @@ fn places_to_change(program: &[u8], is_inner: bool) -> Result<Vec<usize>> {
             let inner = lzma_rust2::XzReader::new(section.data()?, true);
             let inner = budget::read_at_most(inner, room)?;
             room -= inner.len() as u64;
-            if is_inner || !places_to_change(&inner, true)?.is_empty() {
+            if is_inner || !places_to_change(&inner, true, records)?.is_empty() {
                 return Err(COMPRESSED.into());
             }
         } else if name == ctf::SECTION && !section.data()?.is_empty() {
@@ -133,8 +143,20 @@ fn places_to_change(program: &[u8], is_inner: bool) -> Result<Vec<usize>> {
     let scripts = texts(SCRIPTS).filter(|it| matches!(it, [1 | 3, ..]));
     let others = tables.iter().map(|it| &**it).chain(all(STABS)).chain(links).chain(scripts);
     found.of_names.extend(others.flat_map(addresses));
-    for table in TABLES.into_iter().flat_map(all) {
-        found.of_names.extend(addresses(table).filter(|it| !found.of_values.contains(it)));
+    // As dwz makes it. Most of its strings are for other files, which tell us what they take for names.
+    let is_supplement = file.kind() == ObjectKind::Relocatable
+        && file.symbols().next().is_none()
+        && !sections.contains_key(".debug_names");
+    for (name, table) in TABLES.into_iter().flat_map(|name| all(name).map(move |it| (name, it))) {
+        if table.last().is_some_and(|&byte| byte != 0) {
+            return Err("its last string has no end".into());
+        }
+        if !is_supplement || name != ".debug_str" {
+            found.of_names.extend(addresses(table).filter(|it| !found.of_values.contains(it)));
+        }
+    }
+    if let Some(records) = records {
+        found.in_shared_strings(&file, &sections, records)?;
     }
     for symbol in file.symbols().chain(file.dynamic_symbols()) {
         // It may have a version.
@@ -230,6 +252,8 @@ struct Newlines {
     of_names: BTreeSet<usize>,
     /// A constant may be a string, which gdb prints with escapes.
     of_values: BTreeSet<usize>,
+    /// Not addresses, but the places in a supplement from which names are taken.
+    taken: BTreeSet<u64>,
 }
 
 fn addresses(text: &[u8]) -> impl Iterator<Item = usize> {
@@ -268,6 +292,61 @@ impl Newlines {
         Ok(())
     }
 
+    /// Checks the file against its supplement, and against the files whose supplement it is.
+    fn in_shared_strings(
+        &mut self,
+        file: &File,
+        sections: &Sections,
+        records: &Records,
+    ) -> Result<()> {
+        let section = |name: &str| sections.get(name).map_or(&[][..], |it| &it[0]);
+        let links = [
+            supplement::id_in_link(section(".gnu_debugaltlink")),
+            supplement::id_in_standard_link(section(".debug_sup")),
+        ];
+        let mut links = Vec::from_iter(links.into_iter().flatten());
+        // Split DWARF has its program's supplement, which could be any.
+        let is_split = sections.keys().any(|it| it.ends_with(".dwo"));
+        if !self.taken.is_empty() && (is_split || links.is_empty()) {
+            links = vec![b""];
+        }
+        for id in &links {
+            self.taken.insert(ENTRIES);
+            if records.take(id, &self.taken)? {
+                return Err(SHARED.into());
+            }
+        }
+
+        let (strings, mut kept, mut at) = (section(".debug_str"), Vec::new(), 0);
+        for text in strings.split_inclusive(|&byte| byte == 0) {
+            if addresses(text).any(|it| !self.of_names.contains(&it)) {
+                kept.push((at..at + text.len() as u64, text));
+            }
+            at += text.len() as u64;
+        }
+        let mut fatal = supplement::hazards_in_macros(section(".debug_macro"), strings);
+        if kept.is_empty() && fatal.is_empty() {
+            return Ok(());
+        }
+        // As another file's supplement it would take its own names from itself.
+        fatal.extend((!links.is_empty()).then_some(ENTRIES..ENTRIES + 1));
+        let own = Some(section(".debug_sup"));
+        let own = own.filter(|it| supplement::id_in_standard_link(it).is_none());
+        let mut ids = own.unwrap_or_default().to_vec();
+        for notes in file.sections() {
+            if notes.elf_section_header().sh_type(file.endian()) == SHT_NOTE {
+                let room = file.data().len().saturating_sub(ids.len());
+                ids.extend(Some(notes.data()?).filter(|it| it.len() <= room).ok_or(OVERLAP)?);
+            }
+        }
+        let hazards = Vec::from_iter(kept.iter().map(|it| &it.0).chain(&fatal).cloned());
+        let taken = records.offer(&ids, &hazards)?;
+        let is_taken = |places: &Range<u64>| taken.range(places.clone()).next().is_some();
+        kept.retain(|(places, _)| is_taken(places));
+        self.of_names.extend(kept.into_iter().flat_map(|(_, text)| addresses(text)));
+        if fatal.iter().any(is_taken) { Err(SHARED.into()) } else { Ok(()) }
+    }
+
     fn in_dwarf(&mut self, dwarf: &Dwarf<Bytes>) -> Result<()> {
         let (mut units, mut types, mut macros) =
             (dwarf.units(), dwarf.type_units(), BTreeSet::new());
@@ -284,6 +363,7 @@ impl Newlines {
                             let text = unit.attr_string(value).into_iter();
                             self.of_values.extend(text.flat_map(|it| addresses(it.slice())));
                         }
+                        AttributeValue::DebugStrRefSup(at) => _ = self.taken.insert(at.0 as u64),
                         value => self.note(unit.attr_string(value)),
                     }
                 }
@@ -301,7 +381,10 @@ impl Newlines {
             for lines in unit.line_program.iter().chain(&first).map(|it| it.header()) {
                 let files = lines.file_names().iter().map(|file| file.path_name());
                 for path in files.chain(lines.include_directories().iter().copied()) {
-                    self.note(unit.attr_string(path));
+                    match path {
+                        AttributeValue::DebugStrRefSup(at) => _ = self.taken.insert(at.0 as u64),
+                        path => self.note(unit.attr_string(path)),
+                    }
                 }
                 let mut instructions = lines.instructions();
                 while let Some(instruction) = instructions.next_instruction(lines)? {
@@ -320,8 +403,12 @@ impl Newlines {
                 match list.next()? {
                     Some(
                         MacroEntry::Define { text, .. } | MacroEntry::Undef { name: text, .. },
-                    ) => {
-                        self.note(text.string(unit));
+                    ) => match text {
+                        MacroString::Supplementary(at) => _ = self.taken.insert(at.0 as u64),
+                        text => self.note(text.string(unit)),
+                    },
+                    Some(MacroEntry::ImportSup { offset }) => {
+                        self.taken.insert(offset.0 as u64 | OF_MACROS);
                     }
                     Some(MacroEntry::Import { offset }) if macros.insert(offset.0) => {
                         lists.push(unit.macros(offset)?);

@@ -4,35 +4,51 @@
 
 use std::fs::{self, File};
 use std::io::{self, Read, Seek, Write};
-use std::os::fd::AsFd;
+use std::os::fd::{AsFd, IntoRawFd};
 use std::os::unix::fs::FileExt;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::process::Command;
 
 use tidelock_runner::work_cache;
 use tidelock_untrusted::{Escaped, private};
 
 use crate::names;
+use crate::supplement::Records;
 
 /// The hidden command that the library starts. It calls [`clean_for_gdb`].
 pub const CLEAN_COMMAND: &str = "clean-for-gdb";
+/// The environment variable that names gdb's folder.
+const FOLDER: &str = "TIDELOCK_FOLDER";
 const CRC32_POLYNOMIAL: u32 = 0xedb8_8320;
 
 /// Has `gdb` load the library. The files in `folder` are clean, and its path has no link in it.
 pub fn preload(gdb: &mut Command, folder: &Path) -> io::Result<()> {
+    gdb.env(FOLDER, folder.join(""));
     // What a wrapper of gdb starts may go on loading it, so its path must never be free for others.
-    let library = work_cache()?.join("preload.so");
+    let mut library = work_cache()?.join("preload.so");
+    private::write(&library, include_bytes!(concat!(env!("OUT_DIR"), "/libpreload.so")))?;
     // The loader would split or expand the path, and load whatever anybody has put there.
     if library.to_string_lossy().contains([' ', ':', '$']) {
-        return Err(io::Error::other(
-            "the cache's path has a space, a colon or a dollar sign in it; set XDG_CACHE_HOME",
-        ));
+        library = plain_path_to(&library, folder)?;
     }
-    private::write(&library, include_bytes!(concat!(env!("OUT_DIR"), "/libpreload.so")))?;
     let mut preloaded = std::env::var_os("LD_PRELOAD").unwrap_or_default();
     preloaded.extend([":".as_ref(), library.as_os_str()]);
-    gdb.env("LD_PRELOAD", preloaded).env("TIDELOCK_FOLDER", folder.join(""));
+    gdb.env("LD_PRELOAD", preloaded);
     Ok(())
+}
+
+/// It leads through a descriptor of ours. A later process may have the same numbers, but can't guess the name.
+fn plain_path_to(file: &Path, folder: &Path) -> io::Result<PathBuf> {
+    let name = getrandom::u64().map_err(|it| io::Error::other(it.to_string()))?;
+    let name = format!("{name}-preload.so");
+    std::os::unix::fs::symlink(std::path::absolute(file)?, folder.join(&name))?;
+    let descriptor = File::open(folder)?.into_raw_fd();
+    Ok(fs::canonicalize("/proc/self")?.join(format!("fd/{descriptor}/{name}")))
+}
+
+/// For a process that gdb has started.
+pub fn records() -> Option<Records> {
+    std::env::var_os(FOLDER).map(|it| Records::within(it.as_ref()))
 }
 
 /// If the file of the standard input needs cleaning, writes a clean copy to that of the standard output.
@@ -49,7 +65,7 @@ pub fn clean_for_gdb() -> io::Result<()> {
     original.seek(io::SeekFrom::Start(offset))?;
 
     let (checksum, path) = (crc32(&bytes), fs::read_link("/proc/self/fd/0").unwrap_or_default());
-    if names::clean(&mut bytes, Escaped::field(path.display())) {
+    if names::clean(&mut bytes, Escaped::field(path.display()), records().as_ref()) {
         // `.gnu_debuglink` has the checksum of the original.
         bytes.extend(ending_for(checksum, &bytes));
         let mut copy = File::from(io::stdout().as_fd().try_clone_to_owned()?);

@@ -12,9 +12,10 @@ use tidelock_protocol::world::{FileSource, HostPlan, SCENARIO_FOLDER};
 use tidelock_runner::Original;
 use tidelock_untrusted::Escaped;
 
+use crate::supplement::Records;
 use crate::{Error, Result, names};
 
-pub fn fill(root: &Path, original: &Original, host: &HostPlan) -> Result<()> {
+pub fn fill(root: &Path, original: &Original, host: &HostPlan, records: &Records) -> Result<()> {
     let cannot = |cause| Error::System { what: "copy the programs for gdb", cause };
     let mut links = BTreeMap::new();
     for (_, path, fact) in original.recipe.inputs.iter() {
@@ -28,7 +29,7 @@ pub fn fill(root: &Path, original: &Original, host: &HostPlan) -> Result<()> {
                 if !bytes.starts_with(names::ELF_MAGIC) {
                     continue;
                 }
-                names::clean(&mut bytes, Escaped::field(path));
+                names::clean(&mut bytes, Escaped::field(path), Some(records));
                 for path in &seen_at {
                     make_way(root, path).and_then(|it| fs::write(it, &bytes)).map_err(cannot)?;
                 }

@@ -1,8 +1,10 @@
-# Open: a defect that a program keeps to itself passes under a restart policy
+# Open: a defect that a program keeps to itself passes
 
 **How it showed.** `try: serve()` with `except Exception: sys.exit("fatal error")` hides a failed assertion, and so does a `sys.excepthook` that prints no traceback. The process is restarted, and the run passes.
+It takes no restart if an `IndexError` ends a task of `asyncio` that the program keeps and never awaits. Python reports that only when it collects the task, which it doesn't while the server runs. So it is with a future of a pool of threads.
 
 **Tried.** [Reports are now followed to any descriptor](redirected-report-passes.md), and the stack shows an uncaught exception where stderr is closed. Here there is no report. The silent hook does leave that stack, but it doesn't say which exception it was, so no program with such a hook could pass after a refused connection.
 
 **Why it can't fail.** With `raise ConnectionError` in place of the assertion, the program makes the same calls with the same bytes, and that exit is what the policy is for. Only the interpreter's heap differs, which we don't read.
-`tests/known_bugs/verdicts/unreported-defect-passes` shows it.
+A kept task makes no call at all for its exception, of whatever kind, and may yet be awaited by code that expects it. Linux shows nothing either: only a check of the work that the task has left undone can fail.
+`tests/known_bugs/verdicts/unreported-defect-passes` shows both.

@@ -810,6 +810,7 @@ fn gos_races_and_panics_are_found_wherever_it_logs() {
         ("env GORACE=halt_on_error=1 /scenario/app race", Defect),
         ("/scenario/app panic", Undecided),
         ("/scenario/app copy", Passed),
+        ("/scenario/app lines", Passed),
     ];
     check_reports("go build -race -trimpath -o app", "logs.go", &cases);
 }
@@ -817,6 +818,41 @@ fn gos_races_and_panics_are_found_wherever_it_logs() {
 #[test]
 fn a_java_program_is_not_blamed_for_the_reports_that_it_copies() {
     check_reports("javac -d .", "Copier.java", &[("java -cp /scenario Copier", Passed)]);
+}
+
+#[test]
+fn javas_defect_is_found_wherever_it_logs_its_stack() {
+    let bench = Bench::default();
+    let source = std::fs::read_to_string(root().join("tests/programs/reports/Handler.java"));
+    bench.write("Handler.java", format!("package db;\n{}", source.unwrap()));
+    let build = "javac -d . Handler.java && jar cf app.jar db";
+    execute(Command::new("sh").args(["-c", build]).current_dir(bench.path(""))).expect(0);
+    let cases = [
+        ("-cp /scenario db.Handler lines buggy", Undecided),
+        ("-cp /scenario db.Handler lines refused", Passed),
+        ("-cp /scenario db.Handler lines handled", Passed),
+        ("-cp /scenario/app.jar db.Handler lines null", Undecided),
+        ("-cp /scenario/app.jar db.Handler json buggy", Undecided),
+        ("-cp /scenario/app.jar db.Handler logger buggy", Undecided),
+        ("-cp /scenario/app.jar db.Handler logger refused", Passed),
+        ("/scenario/Handler.java lines buggy", Undecided),
+    ];
+    check(cases.map(|(arguments, expected)| {
+        std::fs::remove_dir_all(bench.path("run")).ok();
+        (arguments.into(), verdict_in(&bench, &format!("java {arguments}"), ""), expected)
+    }));
+}
+
+#[test]
+fn a_stack_is_found_in_a_vector_of_buffers() {
+    let found = ["AssertionError", "ConnectionError"].map(|error| {
+        let script = format!(
+            "import os, traceback\ntry: raise {error}\nexcept Exception: text = traceback.format_exc()\n\
+             os.writev(os.open('log', os.O_CREAT | os.O_WRONLY), [b'failed\\n', text.encode()]); exit(1)"
+        );
+        verdict("python3 /scenario/app.py", &script, "")
+    });
+    assert_eq!(found, [Undecided, Passed]);
 }
 
 #[test]

@@ -1,10 +1,11 @@
-// Sends its log to a file. Then it races, or a handler panics, or it copies another program's reports and gives up.
+// Sends its log to a file. Then it races, or a handler panics, or it copies another program's reports.
 package main
 
 import (
 	"log"
 	"net/http"
 	"os"
+	"strings"
 	"time"
 )
 
@@ -22,6 +23,11 @@ func main() {
 		go http.ListenAndServe(":80", nil)
 		time.Sleep(time.Second)
 		http.Get("http://127.0.0.1/")
+	case "lines":
+		old, _ := os.ReadFile("/scenario/old.log")
+		for _, line := range strings.SplitAfter(string(old), "\n") {
+			file.WriteString(line)
+		}
 	default:
 		old, _ := os.ReadFile("/scenario/old.log")
 		log.Fatal(string(old))

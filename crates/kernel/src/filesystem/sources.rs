@@ -3,6 +3,7 @@
 
 use tidelock_protocol::record::Event;
 
+use super::Dentry;
 use super::inode::Access;
 use super::walk::Walk;
 use crate::prelude::*;
@@ -24,10 +25,12 @@ pub fn on_output(kernel: &mut Kernel, bytes: &[u8]) {
 
 /// The caller has opened `path`. Python does so after it has printed a frame of a compiled module.
 pub fn on_open(kernel: &mut Kernel, path: &[u8]) {
-    if is_script(path) {
-        let scripts = &mut kernel.spaces.memory_here().scripts;
-        if scripts.len() < MAX_SCRIPTS {
-            Rc::make_mut(scripts).insert(path.into());
+    let is_javas = [".class", ".jar", ".java"].iter().any(|it| path.ends_with(it.as_bytes()));
+    if is_javas || is_script(path) {
+        let space = kernel.spaces.memory_here();
+        let opened = if is_javas { &mut space.classes } else { &mut space.scripts };
+        if opened.len() < MAX_SCRIPTS {
+            Rc::make_mut(opened).insert(path.into());
         }
     }
     let unread = &mut kernel.filesystem.unread_frames;
@@ -70,13 +73,15 @@ pub fn frames(text: &str) -> impl Iterator<Item = (&str, usize)> {
 }
 
 /// Anybody can print a path, so a file that no guest has opened is left alone. Else it would be uploaded.
-fn read(kernel: &mut Kernel, path: &str) -> Option<Vec<u8>> {
-    let file = Walk::find_known(kernel, path.as_bytes()).ok()?;
+pub fn find(kernel: &mut Kernel, path: &[u8]) -> Option<Dentry> {
+    let file = Walk::find_known(kernel, path).ok()?;
     file.require(kernel.credentials(), Access::READ).ok()?;
-    let size = file
-        .regular()
-        .filter(|it| !it.content.borrow().image.is_unread())
-        .map(|_| file.size() as usize)?;
+    file.regular().is_some_and(|it| !it.content.borrow().image.is_unread()).then_some(file)
+}
+
+fn read(kernel: &mut Kernel, path: &str) -> Option<Vec<u8>> {
+    let file = find(kernel, path.as_bytes())?;
+    let size = file.size() as usize;
     let mut source = (size <= MAX_SOURCE_BYTES).then(|| vec![0; size])?;
     file.read_at(kernel.platform, 0, &mut source).ok().map(|_| source)
 }

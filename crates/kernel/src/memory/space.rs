@@ -59,6 +59,8 @@ pub struct AddressSpace {
     pub is_python: bool,
     /// The paths of the scripts that the program has opened.
     pub scripts: Rc<BTreeSet<Vec<u8>>>,
+    /// Those of Java's classes, and of their archives and sources.
+    pub classes: Rc<BTreeSet<Vec<u8>>>,
     /// Whether its file with this inode number has these bytes.
     pub sought_constants: BTreeMap<(u64, Vec<u8>), bool>,
     /// Where the program's dynamic linker was loaded.
@@ -99,6 +101,7 @@ impl Default for AddressSpace {
             executable: None,
             is_python: false,
             scripts: Rc::default(),
+            classes: Rc::default(),
             sought_constants: BTreeMap::new(),
             linker: 0..0,
             stack_start: 0,

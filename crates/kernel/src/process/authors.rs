@@ -2,12 +2,21 @@
 //! any descriptor, but so does a program that only copies or stores such text. The author's own
 //! code has the places that the report names, and a copier's doesn't.
 
+use core::ops::Range;
+
 use crate::filesystem::{Dentry, sources};
 use crate::prelude::*;
+use crate::task::JavasStack;
 
 const PANICKED: &str = "panicked at ";
+/// A program in Rust has its library's words, or links to it. No other is searched for each place that it copies.
+const RUSTS_LIBRARY: [&[u8]; 2] = [b"panicked at", b"libstd-"];
 /// A sanitizer's runtime has the name of this option.
 const SANITIZERS_OPTION: &[u8] = b"log_exe_name";
+/// Where Go has its goroutines' stacks, if it has the race detector. That runs on the thread's own.
+const GOS_HEAP: Range<u64> = 0xc0 << 32..0xe0 << 32;
+/// The packages that any program in Java has.
+const JAVAS_LIBRARY: [&str; 5] = ["java.", "javax.", "jdk.", "sun.", "com.sun."];
 const CHUNK_BYTES: usize = 64 << 10;
 const MAX_CONSTANT_BYTES: usize = 1024;
 const MAX_REMEMBERED: usize = 1 << 13;
@@ -37,12 +46,12 @@ fn is_bare_headline(text: &str) -> bool {
         && !text.trim_start().contains('\n')
 }
 
-/// A sanitizer makes its own calls, while the program beside it goes through the C library.
+/// A sanitizer makes its own calls, while the program beside it goes through the C library, or is in Go.
 fn is_sanitizers(kernel: &mut Kernel, text: &str) -> bool {
     let is_report = text.starts_with("SUMMARY: ")
         || text.starts_with("WARNING: DATA RACE")
         || text.lines().next().is_some_and(|it| it.contains(": runtime error: "));
-    is_report && {
+    is_report && !GOS_HEAP.contains(&kernel.context().registers.rsp) && {
         let place = kernel.context().registers.rip;
         let caller = kernel.spaces.memory_here().at(place).and_then(|it| it.1.dentry().cloned());
         caller.is_some_and(|file| has_constant(kernel, &file, SANITIZERS_OPTION))
@@ -53,6 +62,7 @@ fn is_sanitizers(kernel: &mut Kernel, text: &str) -> bool {
 /// path, its line and its column.
 fn has_rusts_panic(kernel: &mut Kernel, text: &str) -> bool {
     text.contains(PANICKED)
+        && RUSTS_LIBRARY.iter().any(|it| is_in_program(kernel, it))
         && text.split(PANICKED).skip(1).filter_map(|it| it.split_once(".rs:")).any(
             |(before, after)| {
                 let path = [before.rsplit(' ').next().unwrap_or_default(), ".rs"].concat();
@@ -97,6 +107,50 @@ fn has_gos_panic(kernel: &mut Kernel, text: &str) -> bool {
         let paths = Vec::from_iter(paths.take_while(|it| !it.contains([' ', '\n'])));
         paths.iter().any(|it| !it.contains("runtime/") && !it.contains("net/http/"))
             && paths.iter().all(|it| is_in_program(kernel, it.as_bytes()))
+    })
+}
+
+/// What `text` adds to a stack of the caller's own code in Java. The exception comes before the frames
+/// that tell, so it is held back.
+pub fn javas_stack(kernel: &mut Kernel, text: &str) -> Option<String> {
+    if kernel.spaces.memory_here().classes.is_empty() {
+        return None;
+    }
+    let goes_on = text.starts_with('\t') || text.starts_with("Caused by: ") || text == "\n";
+    let stack = match &mut kernel.thread().javas_stack {
+        _ if !goes_on => text.into(),
+        JavasStack::Own => return Some(text.into()),
+        JavasStack::Unknown(held) if held.len() < CHUNK_BYTES => core::mem::take(held) + text,
+        _ => return None,
+    };
+    let (known, own) = match innermost_class(&stack).map(|it| has_class(kernel, it)) {
+        Some(true) => (JavasStack::Own, Some(stack)),
+        Some(false) => (JavasStack::Foreign, None),
+        None => (JavasStack::Unknown(stack), None),
+    };
+    kernel.thread().javas_stack = known;
+    own
+}
+
+/// A frame is `at MODULE/CLASS.METHOD(FILE:LINE)` after a tab, which is escaped in JSON.
+fn innermost_class(stack: &str) -> Option<&str> {
+    let frames = ["\tat ", "\\tat "].into_iter().flat_map(|it| stack.split(it).skip(1));
+    frames
+        .filter_map(|it| Some(it.split_once('(')?.0.rsplit('/').next()?.rsplit_once('.')?.0))
+        .find(|class| !JAVAS_LIBRARY.iter().any(|it| class.starts_with(it)))
+}
+
+/// Whether the caller has opened that class, its source, or an archive that lists it.
+fn has_class(kernel: &mut Kernel, class: &str) -> bool {
+    let file = class.replace('.', "/") + ".class";
+    let source = class.split('$').next().and_then(|it| it.rsplit('.').next()).unwrap_or_default();
+    let names = [&file, &format!("{source}.java")];
+    kernel.spaces.memory_here().classes.clone().iter().any(|path| {
+        let mut folders = names.iter().filter_map(|it| path.strip_suffix(it.as_bytes()));
+        folders.any(|it| it.is_empty() || it.ends_with(b"/"))
+            || path.ends_with(b".jar")
+                && sources::find(kernel, path)
+                    .is_some_and(|archive| has_constant(kernel, &archive, file.as_bytes()))
     })
 }
 

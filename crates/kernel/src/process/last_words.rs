@@ -73,6 +73,8 @@ pub fn note_error_text(kernel: &mut Kernel, fd: Fd, text: IoVec) {
         } else if report.is_none() {
             if authors::has_own_stack(kernel, &text) {
                 note_logged(kernel, fd, &bytes);
+            } else if let Some(stack) = authors::javas_stack(kernel, &text) {
+                note_logged(kernel, fd, stack.as_bytes());
             }
             return;
         }

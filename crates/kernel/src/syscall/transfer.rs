@@ -9,7 +9,7 @@ use zerocopy::IntoBytes;
 use crate::file::{EventFd, Facility, Transfer};
 use crate::ipc::mqueue::Queue;
 use crate::prelude::*;
-use crate::process::last_words::{STDERR, note_error_text};
+use crate::process::last_words::note_error_text;
 use crate::user::IoVec;
 
 syscalls![
@@ -194,7 +194,7 @@ fn readv(kernel: &mut Kernel, fd: Fd, into: UserPtr<IoVec>, count: usize) -> Sys
 }
 
 fn writev(kernel: &mut Kernel, fd: Fd, from: UserPtr<IoVec>, count: usize) -> SyscallResult {
-    if fd == STDERR && count <= UIO_MAXIOV as usize {
+    if count <= UIO_MAXIOV as usize {
         let mut ranges = vec![IoVec { base: 0, length: 0 }; count];
         if kernel.user.overhear(from.address(), ranges.as_mut_bytes()).is_ok() {
             ranges.into_iter().for_each(|range| note_error_text(kernel, fd, range));

@@ -27,6 +27,15 @@ pub struct Thread {
     pub uncaught: Option<Uncaught>,
     /// Where it has begun a report of a failure, if that is not descriptor 2.
     pub other_stderr: Option<Fd>,
+    pub javas_stack: JavasStack,
+}
+
+/// Whose the stack is that a thread of Java's may be logging, perhaps line by line.
+pub enum JavasStack {
+    /// No frame of this text so far has told.
+    Unknown(String),
+    Own,
+    Foreign,
 }
 
 /// A thread's latest report of a failure.
@@ -65,6 +74,7 @@ impl Thread {
             inspection: None,
             uncaught: None,
             other_stderr: None,
+            javas_stack: JavasStack::Foreign,
         }
     }
 }

@@ -1,11 +1,13 @@
 // container COMMAND...: runs a command under a seccomp filter that refuses what Docker's default profile refuses,
-// in its strictest version, which also has no ptrace.
+// in its strictest version, which also has no ptrace. With NO_DISPATCH set, it refuses syscall user dispatch too.
 
 #include <errno.h>
 #include <sched.h>
 #include <seccomp.h>
 #include <stdio.h>
+#include <stdlib.h>
 #include <string.h>
+#include <sys/prctl.h>
 #include <unistd.h>
 
 static char forbidden[] =
@@ -30,6 +32,9 @@ int main(int count, char **arguments) {
     // Docker allows a few personalities, and none that turns off the randomisation of addresses.
     failed |= seccomp_rule_add(filter, SCMP_ACT_ERRNO(EPERM), SCMP_SYS(personality), 0);
     failed |= seccomp_rule_add(filter, SCMP_ACT_ERRNO(ENOSYS), SCMP_SYS(clone3), 0);
+    if (getenv("NO_DISPATCH"))
+        failed |= seccomp_rule_add(filter, SCMP_ACT_ERRNO(EPERM), SCMP_SYS(prctl), 1,
+                                   SCMP_A0(SCMP_CMP_EQ, PR_SET_SYSCALL_USER_DISPATCH));
     if (failed || seccomp_load(filter)) {
         fputs("container: can't install the filter\n", stderr);
         return 125;

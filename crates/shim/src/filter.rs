@@ -10,12 +10,14 @@
 use linux_raw_sys::general::*;
 use linux_raw_sys::prctl::*;
 use linux_raw_sys::ptrace::*;
+use linux_raw_sys::system::new_utsname;
 use syscalls::Sysno;
 use tidelock_protocol::layout::{FIRST_MEMORY_FILE_FD, INPUTS_FD, MESSAGES_FD, RUN_FD};
 
 use self::Values::{AtLeast, OneOf};
 use crate::gate;
-use crate::linux::{attempt, real};
+use crate::linux::{attempt, fail, real};
+use crate::process::this;
 
 /// An argument's place, and the values that it may have. Linux reads only the low half of each of these.
 type Condition = (u32, Values<'static>);
@@ -131,15 +133,32 @@ fn past_the_call() -> u64 {
     gate::real_syscall as *const () as u64 + 2
 }
 
-/// Unlike the filter, this is not inherited. A Linux that lacks it lets no call past the filter.
+/// Unlike the filter, this is not inherited.
 pub fn dispatch_guests_calls() {
     // SAFETY: with no selector, it touches no memory.
-    _ = unsafe {
+    let result = unsafe {
         attempt!(prctl, PR_SET_SYSCALL_USER_DISPATCH, PR_SYS_DISPATCH_ON, past_the_call(), 1, 0)
     };
+    if let Some(errno) = result.err().filter(|_| this().needs_dispatch.get()) {
+        fail(format_args!(
+            "this machine refused syscall user dispatch: {errno}; allow its `prctl` in the \
+             container, or run `sysctl kernel.syscall_user_dispatch=1`"
+        ));
+    }
+}
+
+/// Whether this Linux lets some call past every filter. `uretprobe` was the first.
+fn has_unfiltered_calls() -> bool {
+    let mut names = [0_u8; size_of::<new_utsname>()];
+    // SAFETY: it writes only the names.
+    unsafe { real!(uname, names.as_mut_ptr()) };
+    let release = &names[core::mem::offset_of!(new_utsname, release)..];
+    let number = |digits: &[u8]| str::from_utf8(digits).ok()?.parse::<u32>().ok();
+    release.split(|it| !it.is_ascii_digit()).map_while(number).ge([6, 11])
 }
 
 pub fn install() {
+    this().needs_dispatch.set(has_unfiltered_calls());
     dispatch_guests_calls();
     let mut program =
         Program { steps: [sock_filter { code: 0, jt: 0, jf: 0, k: 0 }; _], length: 0 };

@@ -40,6 +40,8 @@ pub struct Process {
     pub calls_to_look_at: Cell<u8>,
     /// For `--no-fast-path`. The trampolines are as ever, since a guest can read them.
     pub wants_traps: Cell<bool>,
+    /// See [`crate::filter`], whose seccomp filter is not enough on a newer Linux.
+    pub needs_dispatch: Cell<bool>,
     /// See [`watchdog::charge_for_shim`].
     pub ticks_in_shim: AtomicU32,
     pub mailbox: mailbox::MailboxCursor,
@@ -83,6 +85,7 @@ static INITIAL: Process = Process {
     is_guest_cold: Cell::new(false),
     calls_to_look_at: Cell::new(0),
     wants_traps: Cell::new(false),
+    needs_dispatch: Cell::new(false),
     ticks_in_shim: AtomicU32::new(0),
     mailbox: mailbox::MailboxCursor::new(),
     disturbance: disturb::Disturbance::new(),

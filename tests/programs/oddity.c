@@ -98,7 +98,9 @@ int main(int count, char **arguments) {
         if (fork() == 0) syscall(atoi(arguments[2]));
         return wait(0), 0;
     }
-    if (!strcmp(arguments[1], "overwrite-across")) {
+    if (!strcmp(arguments[1], "overwrite-shared"))
+        mmap(pair, 4096, PROT_READ | PROT_WRITE | PROT_EXEC, MAP_SHARED | MAP_ANONYMOUS | MAP_FIXED, -1, 0);
+    if (!strcmp(arguments[1], "overwrite-across") || !strcmp(arguments[1], "overwrite-shared")) {
         // mov $0xc3, %al; mov $5000, %ecx; rep stosb; which goes on into a page that has run too
         try(memcpy(pair + 4096, "\x90\xc3", 2), 0);
         try(memcpy(pair, "\xb0\xc3\xb9\x88\x13\0\0\xf3\xaa", 9), pair);
@@ -116,6 +118,21 @@ int main(int count, char **arguments) {
     if (!strcmp(arguments[1], "overwrite")) {
         // mov $0x90, %al; mov $4, %ecx; rep stosb; ud2; ret. It writes `nop` over itself and the `ud2`.
         for (int turn = 0; turn < 200; turn++) memcpy(page + 16, "\xb0\x90\xb9\4\0\0\0\xf3\xaa\x0f\x0b\xc3", 12), try(later, page + 23);
+        return 0;
+    }
+    if (!strcmp(arguments[1], "overwrite-alias") || !strcmp(arguments[1], "overwrite-alias-down")) {
+        // The same through a second mapping, and from the other end with `std` and `cld` around it.
+        int file = memfd_create("code", 0), is_down = !!strstr(arguments[1], "down");
+        ftruncate(file, 8192);
+        char *data = (char *)mmap(0, 8192, PROT_READ | PROT_WRITE, MAP_SHARED, file, 0) + 4096;
+        Code *code = mmap(0, 4096, PROT_READ | PROT_EXEC, MAP_SHARED, file, 4096);
+        memcpy(data, page, 16);
+        for (int turn = 0; turn < 200; turn++) {
+            memcpy(data + 16, "\x90\xb0\x90\xb9\4\0\0\0\xf3\xaa\x0f\x0b\xfc\xc3", 14);
+            if (is_down) data[16] = 0xfd, data[20] = 6;
+            try(code, data + (is_down ? 27 : 24));
+            if (data[is_down ? 22 : 27] != (char)0x90) return 1;
+        }
         return 0;
     }
     if (!strcmp(arguments[1], "far")) {

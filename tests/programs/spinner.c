@@ -123,6 +123,15 @@ int main(int count, char **arguments) {
         pthread_create(&thread, 0, raise_flag, 0);
         ((void (*)(long *))memcpy(code, "\x66\xeb\0\x48\xff\x0f\x75\xf8\xc3", 9))(&turns);
     }
+    if (!strcmp(way, "generated-fill") || !strcmp(way, "shared-fill")) {
+        // It fills bytes just after its code, or at the same offset in the next page.
+        // 1: mov %rsi, %rdi; mov %edx, %ecx; xor %eax, %eax; rep stosq; cmpl $0, (%r8); je 1b; ret
+        int is_shared = way[0] == 's', protection = PROT_READ | PROT_WRITE | PROT_EXEC;
+        char *code = mmap(0, 8192, protection, (is_shared ? MAP_SHARED : MAP_PRIVATE) | MAP_ANONYMOUS, -1, 0);
+        memcpy(code, "\x48\x89\xf7\x89\xd1\x31\xc0\xf3\x48\xab\x41\x83\x38\0\x74\xf0\xc3", 17);
+        pthread_create(&thread, 0, raise_flag, 0);
+        ((void (*)(int, char *, int, int, atomic_int *))code)(0, code + (is_shared ? 4096 : 64), 16, 0, flag);
+    }
     if (!strcmp(way, "generated-backoff")) {
         // 1: mov $1024, %ecx; 2: pause; dec %ecx; jnz 2b; cmpl $0, (%rdi); je 1b; ret
         void *code = mmap(0, 4096, PROT_READ | PROT_WRITE | PROT_EXEC, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);

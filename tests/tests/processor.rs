@@ -322,13 +322,19 @@ fn a_fault_that_the_translator_has_found_is_not_left_to_the_processor() {
 #[test]
 fn a_repeated_store_that_overwrites_itself_runs_to_its_end() {
     let bench = Bench::with_program("oddity");
-    assert_eq!(signals_of_oddities(&bench, "overwrite"), "0 ".repeat(200));
+    for way in ["overwrite", "overwrite-alias", "overwrite-alias-down"] {
+        assert_eq!(signals_of_oddities(&bench, way), "0 ".repeat(200), "{way}");
+    }
 }
 
 #[test]
 fn a_repeated_store_that_overwrites_itself_runs_on_into_other_code() {
     let bench = Bench::with_program("oddity");
-    assert_eq!(signals_of_oddities(&bench, "overwrite-across"), "0 0 c3");
+    for way in ["overwrite-across", "overwrite-shared"] {
+        assert_eq!(signals_of_oddities(&bench, way), "0 0 c3", "{way}");
+    }
+    bench.run(&counted(&alone("./oddity", "overwrite-shared")), "counted", "").expect(0);
+    assert_eq!(bench.output("counted", "host", "stdout"), "0 0 c3");
 }
 
 #[test]
@@ -347,5 +353,16 @@ fn calls_that_pass_every_seccomp_filter_are_trapped_too() {
         let scenario = alone("./oddity", &format!("call {number}"));
         let ended = bench.run(&scenario, name, "--no-fast-path");
         ended.expect(3).says(&format!("UnsupportedSyscall: {name}"));
+    }
+}
+
+/// Linux takes these for the results of an interrupted call.
+#[test]
+fn a_trapped_call_keeps_a_number_that_looks_like_a_restart() {
+    let bench = Bench::with_program("oddity");
+    for number in [-512_i32, -513, -514, -516] {
+        let scenario = alone("./oddity", &format!("call {number}"));
+        let ended = bench.run(&scenario, &format!("run{number}"), "--no-fast-path");
+        ended.expect(3).says(&format!("syscall_{}", number.cast_unsigned()));
     }
 }

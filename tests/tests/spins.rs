@@ -50,6 +50,12 @@ fn a_cycle_may_run_through_many_pages_of_writable_code() {
     assert_eq!(spin("generated-pages"), "done at 50 ms\n");
 }
 
+#[test]
+fn a_cycle_may_have_a_repeated_store_that_spares_its_own_bytes() {
+    assert_eq!(spin("generated-fill"), "done at 50 ms\n");
+    assert_eq!(spin("shared-fill"), "done at 50 ms\n");
+}
+
 /// Only on AMD's processors could this fail.
 #[test]
 fn the_watchdog_steps_no_instruction_that_its_translation_differs_from() {

@@ -39,6 +39,12 @@ pub fn of(info: &SignalInfo, context: &mut SignalContext) -> Trap {
     if is_call && is_in_vsyscall_page(info.address) {
         // Linux has already returned to the caller. Other machines stop at the entry.
         (registers.rip, registers.rsp) = (info.address, registers.rsp.wrapping_sub(8));
+    } else if is_call && info.syscall < 0 {
+        // Linux takes a number such as -512 for the result of a call that it must restart or interrupt.
+        registers.rip = info.address;
+        if registers.rax as i32 != info.syscall {
+            registers.rax = i64::from(info.syscall).cast_unsigned();
+        }
     }
     if is_in_vsyscall_page(registers.rip) {
         vsyscall(registers)

@@ -217,7 +217,7 @@ fn serve(stop: Stop) {
 }
 
 /// Makes a signal from the cache the guest's own. Returns true if the signal was a write to a page that the
-/// translator watches, which will now work. Doesn't return if that write was a block's.
+/// translator watches, which will now work. Doesn't return if that write needs a new translation.
 pub fn on_signal(info: &mut SignalInfo, context: &mut SignalContext) -> bool {
     let (is_write, rip) = (info.is_write(context), context.registers.rip);
     let admit_store = || is_write && translator().admit_store(info.address, &mut RealPlatform);
@@ -225,7 +225,7 @@ pub fn on_signal(info: &mut SignalInfo, context: &mut SignalContext) -> bool {
         return this().has_code_cache.get() && admit_store();
     }
     // A string instruction may have overwritten itself by now, so it must not be decoded again.
-    if translator().is_in_step() && admit_store() {
+    if is_write && translator().may_be_overwritten(rip) && admit_store() {
         return true;
     }
     translator().recover(&mut context.registers);

@@ -11,7 +11,8 @@ use core::mem::offset_of;
 use linux_raw_sys::general::SIGTRAP;
 use tidelock_kernel::Platform;
 use tidelock_kernel::platform::Registers;
-use tidelock_protocol::layout::{PAGE_BYTES, SHIM, USER_END};
+use tidelock_protocol::layout::{SHIM, USER_END};
+use tidelock_translate::repeated_store;
 use tidelock_translate::revealing::{instruction_bytes, runs_as_translated};
 
 use crate::platform::RealPlatform;
@@ -122,20 +123,13 @@ pub fn shows_nothing(rip: u64) -> bool {
     opcode_at(rip)[0] != Some(0x8e) && runs_as_translated(&Vec::from_iter(code_at(rip)))
 }
 
-/// Whether the next instruction is a repeated store that may reach its own bytes. A translation goes on to
+/// Whether the next instruction is a repeated store that will reach its own bytes. A translation goes on to
 /// its end, but a single step does one element, after which the new bytes would run.
-fn overwrites_itself(&Registers { rip, rdi, rcx, .. }: &Registers) -> bool {
-    let element_bytes = match opcode_at(rip)[0] {
-        Some(0xa4 | 0xaa) => 1,
-        Some(0xa5 | 0xab) => 8,
-        _ => return false,
-    };
-    let repeats = code_at(rip).take_while(|&it| is_prefix(it)).any(|it| matches!(it, 0xf2 | 0xf3));
-    let is_aliased = |page| host::kernel().native_code_page(page).is_some_and(|it| it.is_aliased);
-    // A second mapping keeps only the offset in a page, and a short address the low half.
-    let period = if is_aliased(rip) || is_aliased(rip + 14) { PAGE_BYTES } else { 1 << 32 };
-    let distance = (rdi.wrapping_sub(rip) % period).min(rip.wrapping_sub(rdi) % period);
-    repeats && distance.saturating_sub(15) < rcx.saturating_mul(element_bytes)
+fn overwrites_itself(registers: &Registers) -> bool {
+    let (rip, code) = (registers.rip, Vec::from_iter(code_at(registers.rip)));
+    repeated_store(&code, registers).is_some_and(|stored| {
+        (rip..rip + instruction_bytes(&code)).any(|it| host::kernel().store_reaches(&stored, it))
+    })
 }
 
 /// The instruction that has just been stepped was `pushf`.

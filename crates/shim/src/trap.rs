@@ -25,7 +25,7 @@ pub struct SignalInfo {
     errno: i32,
     pub code: i32,
     pub address: u64,
-    syscall: i32,
+    pub syscall: i32,
     pub architecture: u32,
 }
 

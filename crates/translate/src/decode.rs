@@ -3,6 +3,8 @@
 //! A block runs on through forward conditional branches, and never past the end of a page. An
 //! instruction that lies across two pages is a block by itself.
 
+use core::ops::Range;
+
 use iced_x86::{
     Decoder, DecoderError, DecoderOptions, FlowControl, Instruction, Mnemonic, OpKind, Register,
     RflagsBits,
@@ -146,6 +148,22 @@ pub fn count_mask(instruction: &Instruction) -> u64 {
         matches!(instruction.op_kind(operand), OpKind::MemorySegESI | OpKind::MemoryESEDI)
     };
     if is_short(0) || is_short(1) { u32::MAX.into() } else { u64::MAX }
+}
+
+/// The bytes that the first instruction of `code` has yet to write, if it is a repeated store.
+pub fn repeated_store(code: &[u8], registers: &Registers) -> Option<Range<u64>> {
+    const DIRECTION_FLAG: u64 = 1 << 10;
+    let instruction = Decoder::new(64, code, DecoderOptions::NONE).decode();
+    let is_store = matches!(instruction.op0_kind(), OpKind::MemoryESEDI | OpKind::MemoryESRDI);
+    let element_bytes = u64::from(repeated_bytes(&instruction).filter(|_| is_store)?);
+    let mask = count_mask(&instruction);
+    let (first, bytes) =
+        (registers.rdi & mask, (registers.rcx & mask).saturating_mul(element_bytes));
+    if registers.flags & DIRECTION_FLAG == 0 {
+        return Some(first..first.saturating_add(bytes));
+    }
+    let end = first.saturating_add(element_bytes);
+    Some(end.saturating_sub(bytes)..end)
 }
 
 /// The zero flag with which a repeated comparison goes on.

@@ -73,6 +73,8 @@ pub enum MarkKind {
     Copies,
     /// One instruction, with the guest's registers.
     Rewritten,
+    /// The same, for a repeated string instruction in a block that compares its own bytes after each store.
+    AliasedString,
     /// One instruction. The guest's value of this register is in [`SAVED_BASE`].
     Borrowed(u8),
     /// An indirect branch. The guest's `rcx` and `r11` are in their slots.

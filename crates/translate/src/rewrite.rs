@@ -38,7 +38,7 @@ pub fn block(
     let entries = head(out, block, edge, is_aliased);
     let (start, last) = (block[0].instruction.ip(), &block[block.len() - 1].instruction);
     let page = Some(page_of(start)).filter(|&page| page == page_of(last.next_ip() - 1));
-    let mut body = Body { out, page, is_step: false, runs_any_instruction: false };
+    let mut body = Body { out, page, is_aliased, is_step: false, runs_any_instruction: false };
     // A store may change the very next instruction, so aliased code is compared after each.
     let runs = block.split_inclusive(|it| is_aliased && decode::may_store(&it.instruction));
     for run in runs {
@@ -104,7 +104,13 @@ pub fn step(
     if let Some(count) = count.filter(|_| !process.has_breakpoint(decoded.instruction.ip())) {
         out.load_constant(RCX, count);
     }
-    let mut body = Body { out, page: None, is_step: true, runs_any_instruction: !as_in_block };
+    let mut body = Body {
+        out,
+        page: None,
+        is_aliased: false,
+        is_step: true,
+        runs_any_instruction: !as_in_block,
+    };
     if body.instruction(decoded, &[], process) {
         body.fall_through(&decoded.instruction);
     }
@@ -193,6 +199,7 @@ struct Body<'a> {
     out: &'a mut Emitter,
     /// The page of the block, if it has only one.
     page: Option<u64>,
+    is_aliased: bool,
     is_step: bool,
     runs_any_instruction: bool,
 }
@@ -283,7 +290,8 @@ impl Body<'_> {
             let number = instruction.op0_register().number() as u8;
             self.out.put(&[0x66, 0x40 | number >> 3, 0xb8 | number & 7, 0, 0]);
         } else if instruction.code() != Code::Pause || !self.out.is_counted {
-            self.out.mark(ip, MarkKind::Copies);
+            let is_string = self.is_aliased && decode::repeated_bytes(instruction).is_some();
+            self.out.mark(ip, if is_string { MarkKind::AliasedString } else { MarkKind::Copies });
             self.out.put(code(ip, instruction.len()));
         }
     }

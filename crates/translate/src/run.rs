@@ -143,15 +143,17 @@ impl Translator {
         self.cache.suspect(range, process);
     }
 
-    /// A step, or code outside the cache, has faulted on a write to `address`. Returns true if only our watch
+    /// Code that will go on where it is has faulted on a write to `address`. Returns true if only our watch
     /// on that page was in the way.
     pub fn admit_store(&mut self, address: u64, process: &mut impl Process) -> bool {
         self.cache.admit_store(address, process)
     }
 
-    /// Whether what runs is a step. It needs no new translation after a fault that [`Self::admit_store`] has ended.
-    pub fn is_in_step(&self) -> bool {
-        self.before_step.is_some()
+    /// Whether the translation at `rip` may have overwritten its instruction before it faulted. It needs
+    /// no new translation after a fault that [`Self::admit_store`] has ended.
+    pub fn may_be_overwritten(&self, rip: u64) -> bool {
+        let is_aliased = |offset| self.cache.out.mark_at(offset).kind == MarkKind::AliasedString;
+        self.before_step.is_some() || self.region.offset_in_code(rip).is_some_and(is_aliased)
     }
 
     /// All the guest's pages are about to be unmapped. Returns whether the translator is worth keeping
@@ -255,7 +257,7 @@ impl Translator {
         registers.rip = mark.guest;
         match mark.kind {
             MarkKind::Copies => registers.rip += u64::from(offset - mark.offset),
-            MarkKind::Rewritten => {}
+            MarkKind::Rewritten | MarkKind::AliasedString => {}
             MarkKind::Borrowed(number) => *registers.get_mut(number) = self.region.word(SAVED_BASE),
             MarkKind::Branch => self.restore_after_branch(registers),
         }

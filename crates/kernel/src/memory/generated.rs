@@ -4,6 +4,8 @@
 //! not executable, and the shim runs them from the translator's cache. That takes no virtual time and
 //! leaves no record.
 
+use core::ops::Range;
+
 use tidelock_protocol::counted::CodePage;
 use tidelock_protocol::layout::PAGE_BYTES;
 
@@ -41,6 +43,19 @@ impl Kernel {
 
     pub fn touches_generated_code(&self, rip: u64) -> bool {
         self.generated_pages(rip).next().is_some()
+    }
+
+    /// Whether a store to `bytes` may change the byte at `address`, there or through a second mapping.
+    pub fn store_reaches(&self, bytes: &Range<u64>, address: u64) -> bool {
+        let memory = self.spaces.memory(self.spaces.here());
+        let Some((_, target)) = memory.at(address) else { return false };
+        let is_alias = |(part, mapping): (Range<u64>, &Mapping)| {
+            mapping.writes_through()
+                && mapping.extent().zip(target.extent()).is_some_and(|(a, b)| Rc::ptr_eq(a, b))
+                && (mapping.offset_at(part.start)..mapping.offset_at(part.end))
+                    .contains(&target.offset_at(address))
+        };
+        bytes.contains(&address) || memory.within(bytes.clone()).any(is_alias)
     }
 
     /// Lets the processor itself run the instruction at `rip`, or takes that right away again.

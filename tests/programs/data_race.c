@@ -3,6 +3,7 @@
 #include "task.h"
 
 #include <stdatomic.h>
+#include <sys/mman.h>
 #include <sys/rseq.h>
 
 enum { TURNS = 200 };
@@ -33,8 +34,29 @@ static void *repeat(void *action) {
     return 0;
 }
 
+// Two processes update each page of a file at the same moment, and that is the first store of either.
+static int race_in_clean_pages(long pages) {
+    int file = fileno(tmpfile());
+    MUST(ftruncate(file, pages * 4096));
+    long *map = (long *)MUST(mmap(0, pages * 4096, PROT_READ | PROT_WRITE, MAP_SHARED, file, 0));
+    struct timespec start;
+    clock_gettime(CLOCK_MONOTONIC, &start);
+    int child = MUST(fork());
+    for (long page = 0; page < pages; page++) {
+        struct timespec due = {start.tv_sec + 1 + page / 100, page % 100 * 10000000};
+        clock_nanosleep(CLOCK_MONOTONIC, TIMER_ABSTIME, &due, 0);
+        __asm__ volatile("incq %0" : "+m"(map[page * 512]));
+    }
+    if (!child) _exit(0);
+    MUST(wait(0));
+    for (long page = 0; page < pages; page++)
+        if (map[page * 512] != 2) return puts("a race!"), 1;
+    return 0;
+}
+
 int main(int count, char **arguments) {
     const char *way = arguments[1];
+    if (!strcmp(way, "mapped")) return race_in_clean_pages(atol(arguments[2]));
     void *action = !strcmp(way, "increment") ? increment : !strcmp(way, "locked") ? increment_locked
                  : !strcmp(way, "restartable") ? increment_restartably : check_then_act;
     // A third argument confines both threads to one processor.

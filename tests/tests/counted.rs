@@ -191,6 +191,13 @@ fn threads_race_between_any_two_instructions_and_inside_an_unlocked_update() {
 }
 
 #[test]
+fn processes_race_inside_their_first_update_of_a_mapped_page() {
+    let bench = Bench::with_program("data_race");
+    assert!(races(&bench, "mapped 2000", "cpus: 2,"));
+    assert!(!races(&bench, "mapped 2000", ""));
+}
+
+#[test]
 fn what_is_atomic_stays_atomic() {
     let bench = Bench::with_program("data_race");
     assert!(!races(&bench, "increment 5000", ""));

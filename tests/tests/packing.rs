@@ -101,6 +101,15 @@ fn an_error_that_a_wild_pointer_has_caused_in_a_neighbour_is_not_the_runs() {
     }
 }
 
+/// No watchdog ends a metered host's loop, so it would go on until the stop time.
+#[test]
+fn nor_does_a_metered_neighbour_loop_for_it_until_the_end() {
+    let bench = Bench::with_program("lodger");
+    let hosts = [("a", 3, &*lodger("rest count-if-poked")), ("b", 1, &lodger("poke"))];
+    let scenario = scenario(&hosts).replace("1 s", "20 s, cpu_budget: 4 s, jobs: { a: 0, b: 0 }");
+    agrees(&bench, &scenario, 0).expect(1).says("computed for all of `cpu_budget`");
+}
+
 #[test]
 fn a_file_that_only_a_given_up_attempt_has_looked_at_is_no_input() {
     let bench = Bench::with_program("lodger");

@@ -37,6 +37,8 @@ pub trait Platform {
     /// The address space is empty, and its next program is to be counted. That lasts until
     /// [`Self::unmap_all`]. If the host `is_metered`, all its programs are.
     fn start_counting(&self, is_metered: bool);
+    /// A metered thread works on where the watchdog would have given up on a native one.
+    fn note_stall(&self);
 
     /// Asks about the read-only lower layer of the file system.
     fn ask(&self, question: Question, path: &[u8]) -> Answer;

@@ -106,6 +106,7 @@ pub enum Obstacle {
     /// The real process may have no more mappings or descriptors. No one host is to blame.
     PackIsFull,
     Counted,
+    Stalls,
     /// The engine finds these two, when it checks a packed run.
     Differs,
     ReceivesTooMuch,
@@ -120,6 +121,7 @@ impl Obstacle {
             Self::StackLeavesHome,
             Self::PackIsFull,
             Self::Counted,
+            Self::Stalls,
         ];
         all.into_iter().find(|&obstacle| obstacle as u32 == word)
     }
@@ -137,6 +139,7 @@ impl Obstacle {
             }
             Self::ReceivesTooMuch => "there is no room to keep its packets, for running it again",
             Self::Counted => "its execution is counted",
+            Self::Stalls => "it has computed for all of `cpu_budget` while its clock hardly moved",
             Self::PackIsFull => "its pack has run out of mappings or descriptors",
         }
     }

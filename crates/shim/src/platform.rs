@@ -173,6 +173,11 @@ impl Platform for RealPlatform {
         counted::start();
     }
 
+    /// A neighbour's wild pointer may have caused it, and only a run that ends is confirmed.
+    fn note_stall(&self) {
+        pack::meet(Obstacle::Stalls);
+    }
+
     fn ask(&self, question: Question, path: &[u8]) -> Answer {
         catalog().get(question, path).unwrap_or_else(|| mailbox::ask(question, path))
     }

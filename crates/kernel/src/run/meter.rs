@@ -53,6 +53,9 @@ impl Kernel {
         let left = earned.saturating_add(budget) - *used;
         let free = units.min(left).min(budget.saturating_sub(before));
         *used += free;
+        if free < units {
+            self.platform.note_stall();
+        }
         let crept = |work: u64| work / LONG_WORK * (LONG_WORK / CREEP);
         units - free + crept(before + free) - crept(before)
     }

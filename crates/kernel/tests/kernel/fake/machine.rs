@@ -136,6 +136,8 @@ impl Platform for Machine {
 
     fn start_counting(&self, _: bool) {}
 
+    fn note_stall(&self) {}
+
     /// The lower layer holds one file, the program. It is at the start of the inputs.
     fn ask(&self, question: Question, path: &[u8]) -> Answer {
         const LISTING_OFFSET: u64 = 1 << 20;

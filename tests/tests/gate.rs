@@ -221,6 +221,31 @@ fn a_paused_node_whose_disk_is_restored_catches_up_before_the_status_counts_its_
     store.check();
 }
 
+/// A backup of a running node may lack files, and one that is copied over a later folder has gaps.
+#[test]
+fn a_monitor_with_a_damaged_store_is_made_anew_once_the_others_have_a_quorum() {
+    let mut store = Rig::start(3);
+    let disk = store.cluster.disk(Server::Store(0));
+    store.kill(0);
+    store.node(1).pause().unwrap();
+    fs::write(disk.join("mon/store.db/CURRENT"), "MANIFEST-999999\n").unwrap();
+    store.start_node(0);
+    eventually("it has failed often", || store.log(0).matches("kvstore-tool rocksdb").count() > 3);
+    assert!(!disk.join("mon.damaged").exists());
+    store.node(1).resume().unwrap();
+    store.check();
+
+    // This one can be read, and only the monitor itself fails.
+    store.kill(0);
+    let mut tool = Command::new("ceph-kvstore-tool");
+    tool.args(["rocksdb", "mon/store.db", "rm", "monitor", "magic"]);
+    execute(tool.current_dir(&disk)).expect(0);
+    store.start_node(0);
+    store.write_more();
+    store.check();
+    store.prove_copies_on(0);
+}
+
 /// Ceph's own 60 s are an outage, if the monitor that another copies from falls silent.
 #[test]
 fn a_monitor_is_told_to_give_up_copying_from_a_silent_one_soon() {

@@ -36,8 +36,13 @@ const CRASHES: &[&str] = &[
 ];
 
 /// Whatever their messages mention, these pass on no error.
-const ASSERTIONS: &[&str] =
-    &[r"^[\w.]*Assertion|^assertion (failed|`)", r"^(Key|Attribute|Name)Error\b"];
+const ASSERTIONS: &[&str] = &[
+    r"^[\w.]*Assertion|^assertion (failed|`)",
+    r"^(Key|Attribute|Name)Error\b",
+    r"^TypeError: Cannot ((read|set|create) propert|use 'in' operator)",
+    r"^internal error: entered unreachable code|^not (yet )?implemented",
+    r"^panic: (?i:assert|invariant|bug\b)",
+];
 
 /// A program's other findings that something is not as it must be.
 const BROKEN_INVARIANTS: &[&str] = &[
@@ -137,6 +142,10 @@ mod tests {
             ("panic: reading the journal: EOF (/app/f.go:12)", broken),
             ("panic: dial tcp: lookup db on N.N.N.N:N: server misbehaving (/app/f.go:12)", neither),
             ("panic: read tcp N.N.N.N:N: read: connection timed out (/app/f.go:12)", neither),
+            ("TypeError: Cannot create property 'code' on string 'connection timed out'", broken),
+            ("internal error: entered unreachable code: source: TimedOut (src/a.rs:3:5)", broken),
+            ("not yet implemented: handle Os { code: N } (src/a.rs:3:5)", broken),
+            ("panic: invariant: lost a write after Get \"http://db/\": EOF (/f.go:12)", broken),
             ("TypeError: terminated", neither),
             ("TypeError: terminated is not a function (/a.js:1:1)", broken),
             ("value: Error(SendRequest, hyper::Error(IncompleteMessage)) (src/a.rs:3:5)", neither),

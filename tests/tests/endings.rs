@@ -897,6 +897,41 @@ fn a_scripts_defect_is_found_wherever_it_logs_its_stack() {
 }
 
 #[test]
+fn bad_input_that_was_caught_by_name_and_logged_to_a_file_is_no_defect() {
+    let cases = [
+        ("{}['name']", "KeyError", Passed),
+        ("int(None)", "(TypeError, ValueError)", Passed),
+        ("{}['name']", "Exception", Undecided),
+        ("serve()", "KeyError", Undecided),
+        ("assert False", "AssertionError", Undecided),
+    ];
+    check(cases.map(|(action, kinds, expected)| {
+        let script = format!(
+            "import logging, time; logging.basicConfig(filename='log')\ndef serve(): {{}}[1]\n\
+             try:\n {action}\nexcept {kinds}:\n logging.exception('bad request')\n\
+             time.sleep(1); exit('the peer is away')"
+        );
+        (script.clone(), verdict("python3 /scenario/app.py", &script, ""), expected)
+    }));
+}
+
+#[test]
+fn a_stack_in_a_reply_is_no_defect_but_one_for_a_collector_may_be() {
+    let sent_by = |socket: &str| {
+        let bench = Bench::default();
+        let script = format!(
+            "const net = require('net'); const server = net.createServer(accepted => {{\n\
+               try {{ new URL('?') }} catch (error) {{ {socket}.write(error.stack) }}\n\
+             }}).listen(80)\n\
+             const client = net.connect(80); setTimeout(() => process.exit(1), 1000)"
+        );
+        bench.write("app.js", script);
+        verdict_in(&bench, "node /scenario/app.js", "")
+    };
+    assert_eq!(["accepted", "client"].map(sent_by), [Passed, Undecided]);
+}
+
+#[test]
 fn an_ignored_exception_draws_no_handled_one_into_its_report() {
     let cases = [("BrokenPipeError", Passed), ("AssertionError", Undecided)];
     check(["", "-u"].into_iter().flat_map(|option| {

@@ -346,6 +346,7 @@ impl Causes {
                 }
                 Event::LoggedStack { process, bytes } => {
                     let tail = &mut living.entry(process).or_default().logged;
+                    tail.suspects.is_own_log = true;
                     tail.add(at, bytes);
                     tail.add(at, b"\n");
                 }

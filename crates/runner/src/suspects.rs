@@ -2,7 +2,7 @@
 //! may be why, whatever status or last words it chooses: a handler that prints an exception, cleans up
 //! and exits makes the same calls as a program that has gone on, and stops for something else.
 //!
-//! Only the links of a chain of exceptions can be shown to be harmless.
+//! Only Python's exceptions can be shown to be harmless: the links of a chain, and some in a program's own log.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::LazyLock;
@@ -34,6 +34,8 @@ const FRAME: &str = r#"^  File (?<place>".*", line \d+)(?:, in (?<function>.*))?
 const TRACEBACK: &str = "Traceback (most recent call last):";
 const AS_CONTEXT: &str = "During handling of the above exception, another exception occurred:";
 const AS_CAUSE: &str = "The above exception was the direct cause of the following exception:";
+/// Python code catches these to reject bad input.
+const BAD_INPUT: [&str; 4] = ["KeyError", "IndexError", "TypeError", "ZeroDivisionError"];
 
 /// What the `except` clauses name around the places in a host's tracebacks.
 pub type Clauses = BTreeMap<String, String>;
@@ -41,8 +43,10 @@ pub type Clauses = BTreeMap<String, String>;
 /// Reads the lines of one stream.
 #[derive(Default)]
 pub struct Suspects {
+    /// It is a program's own log, to which no runtime reports.
+    pub is_own_log: bool,
     found: BTreeSet<String>,
-    /// The links that are harmless if the source agrees, each with the place that has caught it.
+    /// The exceptions that are harmless if the source agrees, each with the place that has caught it.
     expected: BTreeSet<(String, String)>,
     /// The latest, which the next lines may show to be harmless.
     pending: Option<Pending>,
@@ -75,6 +79,10 @@ struct Traceback {
 }
 
 impl Traceback {
+    fn is_caught_at_once(&self) -> bool {
+        self.callee.as_ref().is_none_or(|it| it.starts_with("__get"))
+    }
+
     fn add(&mut self, line: &str) {
         static FRAMES: LazyLock<Regex> = LazyLock::new(|| Regex::new(FRAME).expect("valid"));
         let Some(frame) = FRAMES.captures(line) else {
@@ -96,8 +104,8 @@ impl Pending {
     /// traceback. Python code tries a lookup to see whether it works, and turns bad input into errors of
     /// its own. A cleanup that fails on the way out of a defect does neither.
     fn was_expected(&self, next: &Traceback) -> bool {
-        let Traceback { catcher, callee, .. } = &self.traceback;
-        let is_caught_at_once = callee.as_ref().is_none_or(|it| it.starts_with("__get"));
+        let (catcher, is_caught_at_once) =
+            (&self.traceback.catcher, self.traceback.is_caught_at_once());
         let is_translated = self.link == Some(AS_CAUSE)
             || next.is_at_raise && catcher.as_ref() == Some(&next.function);
         match self.report.split([':', ' ']).next() {
@@ -192,7 +200,13 @@ impl Suspects {
     }
 
     fn settle(&mut self) {
-        self.found.extend(self.pending.take().map(|it| it.report));
+        let Some(Pending { report, traceback, .. }) = self.pending.take() else { return };
+        let is_for_input = BAD_INPUT.iter().any(|it| report.starts_with(it));
+        if self.is_own_log && is_for_input && traceback.is_caught_at_once() {
+            self.expected.insert((report, traceback.outermost_place));
+        } else {
+            self.found.insert(report);
+        }
     }
 
     /// All so far.

@@ -11,6 +11,7 @@ use super::backtrace;
 use crate::file::Output;
 use crate::filesystem::sources;
 use crate::prelude::*;
+use crate::socket::Socket;
 use crate::task::{Traceback, Uncaught};
 use crate::user::IoVec;
 
@@ -71,6 +72,9 @@ pub fn note_error_text(kernel: &mut Kernel, fd: Fd, text: IoVec) {
         if report == Some(Report::Begun) || is_pythons_stderr(kernel, &bytes) {
             kernel.thread().other_stderr = Some(fd);
         } else if report.is_none() {
+            if is_reply(kernel, fd) {
+                return;
+            }
             if authors::has_own_stack(kernel, &text) {
                 note_logged(kernel, fd, &bytes);
             } else if let Some(stack) = authors::javas_stack(kernel, &text) {
@@ -93,6 +97,13 @@ pub fn note_error_text(kernel: &mut Kernel, fd: Fd, text: IoVec) {
 
 fn is_in_trace(kernel: &mut Kernel, fd: Fd) -> bool {
     kernel.usable_file(fd).is_ok_and(|file| kernel.files[file].is::<Output>())
+}
+
+/// A server that tells its client of a failure has handled that.
+fn is_reply(kernel: &mut Kernel, fd: Fd) -> bool {
+    let socket =
+        kernel.usable_file(fd).ok().and_then(|file| kernel.files[file].object_as::<Socket>());
+    socket.is_some_and(|it| it.is_accepted)
 }
 
 /// The caller logs a stack of its own on `fd`, which is not its standard error.

@@ -271,6 +271,18 @@ with restart policies, shell wrappers, logs and `prints`, under chaos or faults 
 | 15 runs on one worker, replayed on eight | all were equal |
 | a run that is many times slower | a daemon that polls, by 4 to 6 times in C, Java and Python, and 15 in Bash. A program that [syncs a mapped file](bugs/sync-moves-mtime.md) of 64 MiB, by 18. Both are recorded costs of fixes |
 
+### After the rule for reports on any descriptor
+
+`1708787` had the same verdicts and signatures as `28b8f09` in all 2,389 runs of the examples, the controls and the searches.
+
+Both also ran 83 new scenarios of correct programs for one seed each: Flask, gunicorn, aiohttp, `multiprocessing`, `concurrent.futures`, Express with winston and pino, servers in Go and Rust, pytest, `unittest` and `node --test`.
+The servers log handled failures to a file or to stdout, or send them in a reply. They ran under chaos, got `SIGTERM`, or exited for a lost database.
+
+| looked for | result |
+|---|---|
+| a correct system that no longer passes | [a stack in a reply, and a `KeyError` in a file](bugs/handled-stack-elsewhere-blamed.md), before an exit with 1. Fixed. Node.js's `TypeError` and Go's recovered panic in a file [are undecided](bugs/handled-traceback-blamed.md) then, as on stdout. So is a `KeyError` that a server itself logs on stdout as `Unhandled exception in`, even if it runs on |
+| a defect that passes by a phrase in its text, in ten small programs | five passed. [Three are fixed](bugs/defect-quotes-error.md), and [two are open](bugs/own-words-quote-error.md) |
+
 ## After generated code was translated
 
 At `28b8f09`, as root, one after the other, under a load of 140 to 740, by somebody who wrote none of the code. The seeds were chosen beforehand, and there were no other runs.

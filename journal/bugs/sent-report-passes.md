@@ -1,8 +1,13 @@
-# Open: a defect passes under a restart policy if it is only reported to syslog
+# A defect passed under a restart policy if it was only reported to syslog, or with `pwrite`
 
-**How it showed.** A server logs the stack of its failed assertion with Python's `SysLogHandler`, and exits with 1. It is restarted, and the run passes.
+**How it showed.** A server logged the stack of its failed assertion with Python's `SysLogHandler`, and exited with 1. It was restarted, and the run passed.
 
-**Cause.** Only `write` and `writev` are [searched for reports](panic-hook-hides-defect.md), and not `sendto`, `sendmsg`, `pwrite` or a ring.
+**Cause.** Only `write` and `writev` were [searched for reports](panic-hook-hides-defect.md).
 
-**Tried.** `writev` was searched only on stderr, and now is on any descriptor (`endings::a_stack_is_found_in_a_vector_of_buffers`), at the cost that `write` has. The other calls are not tried yet. Replicas and databases pass on
-text with them, so more programs would be [blamed for a copy](own-report-copied-blamed.md), and a report that is encrypted would still pass. `tests/known_bugs/verdicts/sent-report-passes` shows it.
+**Fix.** So are `pwrite`, `pwritev` and `pwritev2`. A message of `sendto`, `sendmsg` or `sendmmsg` is searched if it begins with syslog's priority, such as `<11>`, whatever its address. No other message is, since
+correct clients and servers pass on stacks in their calls and replies. [That leaves other collectors](collected-report-passes.md).
+
+**Test.** `endings::a_stack_is_found_at_an_offset_and_in_syslog_but_not_in_a_call_or_a_reply`.
+
+**Cost.** The first 32 bytes of each such write are read once more, and the first 11 of each message. A stack that is logged in these ways enters the trace, which changes that run's digest. What goes for a report in a file goes for
+these too: [a handled one](handled-traceback-blamed.md) or [a copy](own-report-copied-blamed.md) may need `harmless_reports`.

@@ -856,6 +856,45 @@ fn a_stack_is_found_in_a_vector_of_buffers() {
 }
 
 #[test]
+fn a_stack_is_found_at_an_offset_and_in_syslog_but_not_in_a_call_or_a_reply() {
+    let syslog = "log = logging.getLogger(); log.addHandler(logging.handlers.SysLogHandler(address))\n\
+                  log.error(text.decode().strip()); log.error('leaving')";
+    let ways = [
+        ("os.pwrite(file, text, 9)", Undecided),
+        ("os.pwritev(file, [b'failed\\n', text], 9)", Undecided),
+        ("os.pwritev(file, [text], 9, os.RWF_DSYNC)", Undecided),
+        (syslog, Undecided),
+        ("udp.sendmsg([b'<1', b'1>failed\\n', text[:9], text[9:]], [], 0, address)", Undecided),
+        ("client.sendall(b'%d <11>failed\\n%s' % (len(text) + 11, text))", Undecided),
+        ("udp.sendto(text, address)", Passed),
+        ("client.sendall(text)", Passed),
+        ("client.sendmsg([b'<fault>\\n', text])", Passed),
+        ("server.accept()[0].sendall(text)", Passed),
+    ];
+    check(ways.into_iter().flat_map(|(way, if_buggy)| {
+        [("AssertionError", if_buggy), ("ConnectionError", Passed)].map(|(error, expected)| {
+            let script = format!(
+                "import logging.handlers, os, socket, traceback\n\
+                 file, address = os.open('log', os.O_CREAT | os.O_WRONLY), ('127.0.0.1', 514)\n\
+                 udp, server = socket.socket(type=socket.SOCK_DGRAM), socket.create_server(('', 5000))\n\
+                 client = socket.create_connection(('127.0.0.1', 5000))\n\
+                 try: raise {error}\nexcept Exception: text = traceback.format_exc().encode()\n\
+                 {way}; exit(1)"
+            );
+            (format!("{error}: {way}"), verdict("python3 /scenario/app.py", &script, ""), expected)
+        })
+    }));
+}
+
+/// Each place costs a search of the whole file. The verdict shows whether there was one, as the place is there.
+#[test]
+fn only_a_program_in_rust_is_searched_for_the_places_of_panics() {
+    let copy = "/scenario/app \"thread 'main' panicked at src/raft.rs:12:5:\ntwo leaders\"";
+    check_reports("cc -o app", "places.c", &[(copy, Passed)]);
+    check_reports("cc -DRUST -o app", "places.c", &[(copy, Defect)]);
+}
+
+#[test]
 fn a_scripts_defect_is_found_wherever_it_logs_its_stack() {
     let task = "import asyncio\nasync def task(): fail()\n\
                 async def main(): asyncio.create_task(task()); await asyncio.sleep(1)\n\

@@ -18,6 +18,7 @@ use crate::user::IoVec;
 pub const STDERR: Fd = Fd(2);
 /// At least this much is kept of a standard error that leads elsewhere.
 const LAST_WORDS_BYTES: usize = 32 << 10;
+const SYSLOG_HEAD_BYTES: usize = "99999 <191>".len();
 const TRACEBACK: &[u8] = b"Traceback (most recent call last):";
 /// Stands for the report of a Python that has nowhere to print it. The verdict knows the name.
 const UNPRINTED: &[u8] = b"UnprintedError: some exception ended Python, whose stderr was closed";
@@ -58,17 +59,59 @@ const DISPLAYS: &str = "_PyErr_Display";
 pub fn note_error_text(kernel: &mut Kernel, fd: Fd, text: IoVec) {
     let length = text.length.min(LAST_WORDS_BYTES as u64) as usize;
     let start = text.base.wrapping_add(text.length - length as u64);
-    let is_stderr = fd == STDERR || kernel.thread().other_stderr == Some(fd);
-    if !is_stderr && !is_text(kernel, start, length) {
+    if !is_stderr(kernel, fd) && !is_text(kernel, start, length) {
         return;
     }
     let mut bytes = vec![0; length];
-    if kernel.user.overhear(start, &mut bytes).is_err() {
+    if kernel.user.overhear(start, &mut bytes).is_ok() {
+        note_text(kernel, fd, bytes);
+    }
+}
+
+/// The caller is about to send `message`. One for syslog is a line of its log. Any other may be a call or a reply, in
+/// which a correct program passes on a failure.
+pub fn note_message(kernel: &mut Kernel, fd: Fd, message: &Buffer) {
+    if !is_for_syslog(&overhear(kernel, message, SYSLOG_HEAD_BYTES)) {
         return;
     }
+    let mut line = overhear(kernel, message, LAST_WORDS_BYTES);
+    line.pop_if(|it| *it == 0);
+    line.pop_if(|it| *it == b'\n');
+    line.push(b'\n');
+    note_text(kernel, fd, line);
+}
+
+/// The first bytes of `message`, or none if they can't be read.
+fn overhear(kernel: &Kernel, message: &Buffer, limit: usize) -> Vec<u8> {
+    let mut bytes = Vec::new();
+    for range in message.ranges() {
+        let start = bytes.len();
+        bytes.resize(start + (range.length as usize).min(limit - start), 0);
+        if bytes.len() > start && kernel.user.overhear(range.base, &mut bytes[start..]).is_err() {
+            return Vec::new();
+        }
+    }
+    bytes
+}
+
+/// Such a message begins with its priority, as in `<11>`. On a stream its length may come before that.
+fn is_for_syslog(head: &[u8]) -> bool {
+    fn after_number(bytes: &[u8], end: u8) -> Option<&[u8]> {
+        let digits = bytes.iter().position(|it| !it.is_ascii_digit())?;
+        (digits > 0 && bytes[digits] == end).then(|| &bytes[digits + 1..])
+    }
+    let head = after_number(head, b' ').unwrap_or(head);
+    head.strip_prefix(b"<").is_some_and(|it| after_number(it, b'>').is_some())
+}
+
+fn is_stderr(kernel: &mut Kernel, fd: Fd) -> bool {
+    fd == STDERR || kernel.thread().other_stderr == Some(fd)
+}
+
+fn note_text(kernel: &mut Kernel, fd: Fd, bytes: Vec<u8>) {
     let text = String::from_utf8_lossy(&bytes);
     let report = authors::own_report(kernel, &text);
-    if !is_stderr {
+    if !is_stderr(kernel, fd) {
         if report == Some(Report::Begun) || is_pythons_stderr(kernel, &bytes) {
             kernel.thread().other_stderr = Some(fd);
         } else if report.is_none() {

@@ -7,6 +7,7 @@ use linux_raw_sys::general;
 use super::socket::{MAX_ADDRESS_BYTES, count_of, read_address, socket_of, write_address};
 use super::timeout;
 use crate::prelude::*;
+use crate::process::last_words::note_message;
 use crate::signal;
 use crate::socket::{Address, Incoming, MessageFlags, Outgoing, Socket};
 use crate::time::{Deadline, Timespec};
@@ -93,7 +94,9 @@ fn sendto(
             true => Address::new(),
             false => read_address(kernel, address, address_length)?,
         };
-        Ok(Sending { buffer: Buffer::new(data, length), flags, destination, control: Vec::new() })
+        let buffer = Buffer::new(data, length);
+        note_message(kernel, fd, &buffer);
+        Ok(Sending { buffer, flags, destination, control: Vec::new() })
     };
     kernel.with_state(enter, |kernel, sending| Ok(sending.attempt(kernel, &socket)?.bytes as u64))
 }
@@ -123,7 +126,7 @@ fn recvfrom(
 
 fn sendmsg(kernel: &mut Kernel, fd: Fd, header: UserPtr<MsgHdr>, flags: u32) -> SyscallResult {
     let (socket, flags) = socket_and_flags(kernel, fd, flags)?;
-    Ok(send_message(kernel, &socket, header, flags)?.bytes as u64)
+    Ok(send_message(kernel, fd, &socket, header, flags)?.bytes as u64)
 }
 
 fn recvmsg(kernel: &mut Kernel, fd: Fd, header: UserPtr<MsgHdr>, flags: u32) -> SyscallResult {
@@ -140,7 +143,7 @@ fn sendmmsg(
 ) -> SyscallResult {
     let (socket, flags) = socket_and_flags(kernel, fd, flags)?;
     run_batch(kernel, entries, count, |kernel, header, _| {
-        send_message(kernel, &socket, header, flags)
+        send_message(kernel, fd, &socket, header, flags)
     })
 }
 
@@ -247,11 +250,14 @@ impl Sending {
 
 fn send_message(
     kernel: &mut Kernel,
+    fd: Fd,
     socket: &Socket,
     pointer: UserPtr<MsgHdr>,
     flags: MessageFlags,
 ) -> Result<Moved> {
-    let enter = |kernel: &mut Kernel| Sending::read(kernel, pointer, flags);
+    let enter = |kernel: &mut Kernel| {
+        Sending::read(kernel, pointer, flags).inspect(|it| note_message(kernel, fd, &it.buffer))
+    };
     kernel.with_state(enter, |kernel, sending| sending.attempt(kernel, socket))
 }
 

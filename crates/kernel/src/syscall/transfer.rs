@@ -134,7 +134,7 @@ pub(super) fn single(
         return Err(Errno::EFAULT.into());
     }
     kernel.with_state(
-        |kernel| Ok(begin(kernel, file, Buffer::new(start, bytes), offset, flags)),
+        |kernel| Ok(begin(kernel, file, Buffer::new(start, bytes).in_user_space()?, offset, flags)),
         |kernel, transfer| attempt(kernel, direction, file, transfer, flags),
     )
 }
@@ -151,7 +151,8 @@ pub(super) fn vectored(
     let file = file_for(kernel, direction, fd, offset)?;
     kernel.with_state(
         |kernel| {
-            Ok(begin(kernel, file, Buffer::gather(&kernel.user, ranges, count)?, offset, flags))
+            let buffer = Buffer::gather(&kernel.user, ranges, count)?.in_user_space()?;
+            Ok(begin(kernel, file, buffer, offset, flags))
         },
         |kernel, transfer| match transfer.buffer.done() + transfer.buffer.remaining() {
             0 => Ok(0),
@@ -186,6 +187,7 @@ fn pwrite64(
     bytes: usize,
     offset: i64,
 ) -> SyscallResult {
+    note_error_text(kernel, fd, IoVec { base: from.address(), length: bytes as u64 });
     single(kernel, Write, fd, from, bytes, Some(offset), 0)
 }
 
@@ -193,13 +195,17 @@ fn readv(kernel: &mut Kernel, fd: Fd, into: UserPtr<IoVec>, count: usize) -> Sys
     vectored(kernel, Read, fd, into, count, None, 0)
 }
 
-fn writev(kernel: &mut Kernel, fd: Fd, from: UserPtr<IoVec>, count: usize) -> SyscallResult {
+fn note_error_texts(kernel: &mut Kernel, fd: Fd, from: UserPtr<IoVec>, count: usize) {
     if count <= UIO_MAXIOV as usize {
         let mut ranges = vec![IoVec { base: 0, length: 0 }; count];
         if kernel.user.overhear(from.address(), ranges.as_mut_bytes()).is_ok() {
             ranges.into_iter().for_each(|range| note_error_text(kernel, fd, range));
         }
     }
+}
+
+fn writev(kernel: &mut Kernel, fd: Fd, from: UserPtr<IoVec>, count: usize) -> SyscallResult {
+    note_error_texts(kernel, fd, from, count);
     vectored(kernel, Write, fd, from, count, None, 0)
 }
 
@@ -220,6 +226,7 @@ fn pwritev(
     count: usize,
     offset: i64,
 ) -> SyscallResult {
+    note_error_texts(kernel, fd, from, count);
     vectored(kernel, Write, fd, from, count, Some(offset), 0)
 }
 
@@ -247,6 +254,7 @@ fn pwritev2(
     _high: i64,
     flags: u32,
 ) -> SyscallResult {
+    note_error_texts(kernel, fd, from, count);
     check_no_wait(kernel, Write, fd, flags)?;
     vectored(kernel, Write, fd, from, count, (offset != -1).then_some(offset), flags)
 }

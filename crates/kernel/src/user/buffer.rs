@@ -2,7 +2,7 @@
 //! memory, an array of `iovec`, or, for `sendfile` and its kin, the kernel's own bytes.
 
 use tidelock_net::LentParts;
-use tidelock_protocol::layout::PAGE_BYTES;
+use tidelock_protocol::layout::{PAGE_BYTES, USER_END};
 
 use super::UserMemory;
 use crate::platform::BadAddress;
@@ -104,6 +104,21 @@ impl Buffer {
     pub fn next_range(&self) -> Option<&IoVec> {
         let Place::User(range, later) = &self.place else { return None };
         [range].into_iter().chain(later.iter().rev()).find(|range| range.length > 0)
+    }
+
+    /// The ranges of user memory that are left, in order.
+    pub fn ranges(&self) -> impl Iterator<Item = &IoVec> {
+        let (range, later) = match &self.place {
+            Place::User(range, later) => (Some(range), later.as_slice()),
+            Place::Kernel(..) => (None, [].as_slice()),
+        };
+        range.into_iter().chain(later.iter().rev())
+    }
+
+    /// Linux refuses a range that starts beyond user space before it asks the file, which may never look at it.
+    pub fn in_user_space(self) -> Result<Self, BadAddress> {
+        let is_inside = self.ranges().all(|range| range.base <= USER_END);
+        is_inside.then_some(self).ok_or(BadAddress)
     }
 
     /// Takes or puts `bytes` by calling `copy` on parts of them, but stops at the first bad page, as

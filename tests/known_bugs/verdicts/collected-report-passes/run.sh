@@ -1,5 +1,5 @@
 #!/bin/bash
-# A server sends the stack of its failed assertion only to syslog, and exits. It is restarted, and the run passes.
+# A server sends the stack of its failed assertion only to a collector of logs, and exits. It is restarted, and the run passes.
 tidelock=$(realpath "$1") work=$(mktemp -d)
 trap 'rm -rf "$work"' EXIT
 mkdir "$work/scenario" && cd "$work" || exit 2
@@ -13,7 +13,7 @@ hosts:
 END
 cat > scenario/app.py <<'END'
 import logging.handlers, sys, time
-logging.basicConfig(handlers=[logging.handlers.SysLogHandler(('127.0.0.1', 514))])
+logging.basicConfig(handlers=[logging.handlers.DatagramHandler('127.0.0.1', 9021)])
 try:
     time.sleep(20)
     assert False

@@ -1,21 +1,22 @@
 # Open: the reader of a pipe sees the first store after a `fork` into a lent page
 
 **How it shows.** A process gives `vmsplice` a page that it hasn't written since a `fork`, and then stores into it. On Linux the store goes to a copy, so the reader gets the old bytes. Here it gets the new
-([script](../../tests/known_bugs/linux/lent-page-after-fork/run.sh)). Only a program that changes a buffer while it is lent can tell. It is left only where the program's own file doesn't import `vmsplice`:
-it is static, uses `syscall`, or leaves the call to a library.
+([script](../../tests/known_bugs/linux/lent-page-after-fork/run.sh)). Only a program that changes a buffer while it is lent can tell.
 
 **Cause.** The real kernel copies such pages, unseen. So we don't know whether a page has been written since the `fork`, and its bytes don't say: a store may have left them as they were.
 
-**Fix for programs that import `vmsplice`.** Their `fork` makes private data really read-only, so we see the first store into each page (`memory/inherited.rs`). A page that has had one is lent as before.
-A change of any other lent page stops the run with `LentPageChanged`, as [for pages of zeros](lent-page-untouched.md). We don't give the old bytes, since Linux also copies a page for `mlock` or a shared futex.
+**Tried.** We built a stop by name for a change of any lent page that was mapped at the last `fork`, as [for pages of zeros](lent-page-untouched.md). It stopped the script, but also the guest `file_splice`, which fills its buffer
+before it lends it and gets Linux's answers now. That is the usual case, and the one in which a test should show the program's bug. For only the programs that don't import `vmsplice`, it stopped the static fuzzer `random_calls`.
 
-**Test.** `a_lent_page_that_may_be_shared_with_a_fork_acts_as_on_linux_or_stops_by_name` in `memory.rs`. Once, all conformance guests were linked to import `vmsplice`, and passed.
+**Built and undone.** In programs that import `vmsplice`, we had `fork` make private data really read-only, and so saw the first store into each page. A change of a lent page that had had none
+stopped the run by name. It gave no program the old bytes, did nothing for static programs or `syscall`, and added a third to each `fork`. And it ended correct programs that lend nothing, with `ENOMEM` at the machine's 65,530 mappings:
 
-**Cost.** In those programs, a fault for each page that is written after a `fork`: a loop of 3,000 forks took 2.2 s instead of 1.6 s. They also stop where a store can't be seen ([limits](../../docs/limits.md)).
-Other programs have their dynamic names read at their first `fork`.
+- One maps 64 MB behind a guard page, forks, and stores into every other page, and does all that twelve times. It died in the ninth round. We counted runs of protected pages, but the real mappings outnumbered them,
+  probably because Linux doesn't merge the pieces of a mapping that was split before its first store.
+- One forks, and then maps every other page of a large region anew, which split it with no check of the limit.
 
-**Tried for the other programs.** We built a stop by name for a change of any lent page that was mapped at the last `fork`. For all programs, it stopped the guest `file_splice`, which fills its buffer before it lends it.
-For only those that don't import `vmsplice`, it stopped the static fuzzer `random_calls`, and would stop each such program that fills its buffer after a `fork` and gets Linux's answers now.
+A limit that lasted across forks would leave more pages in doubt, and stop programs that get Linux's answers now.
 
-**Not built.** To protect the pages in every program would add a third or more to each `fork` of every shell and server. A hash of the pages at each `fork` can't tell a buffer that is filled with the same bytes again,
-as in `file_splice`. Whether the real page is shared depends on the machine's swapping and merging of pages, so asking the real kernel would break replays.
+**Not built.** A fix is possible, but must see the first store into every private page after every `fork`, since any process may call `vmsplice` later. The [watch on files](store-dated-late.md) would do that for a signal
+and a real `mprotect` for each page, in every shell and server. And its fallback for many runs of pages forgets just what is needed here. A hash of all private memory at each `fork` would only tell when to stop by name.
+Whether the real page is shared depends on the machine's swapping and merging of pages, so asking the real kernel would break replays.

@@ -1,6 +1,6 @@
 //! What the conformance guests can't show of memory and output: limits, the shim's range, abuse.
 
-use tidelock_tests::{Bench, Ended, MAY_CRASH, alone, counted};
+use tidelock_tests::{Bench, Ended, MAY_CRASH, alone};
 
 fn greedy(kind: &str) -> (Bench, Ended) {
     let bench = Bench::with_program("greedy");
@@ -75,23 +75,6 @@ fn a_store_into_a_lent_page_that_may_have_been_untouched_stops_by_name() {
     run("filled").expect(0);
     run("zeros").expect(3).says("LentPageChanged");
     run("program").expect(3).says("LentPageChanged");
-}
-
-#[test]
-fn a_lent_page_that_may_be_shared_with_a_fork_acts_as_on_linux_or_stops_by_name() {
-    let bench = Bench::with_program("forked_loan");
-    let answered = ["kept", "stored", "read", "mapped", "moved", "scattered"];
-    let stopped = ["shared", "protected", "only-moved"];
-    for how in answered.iter().chain(&stopped) {
-        let native = alone("./forked_loan", how);
-        for (name, scenario) in [("counted", counted(&native)), ("native", native)] {
-            let ended = bench.run(&scenario, &format!("{how}-{name}"), "");
-            match stopped.contains(how) {
-                true => ended.expect(3).says("LentPageChanged"),
-                false => ended.expect(0),
-            };
-        }
-    }
 }
 
 #[test]

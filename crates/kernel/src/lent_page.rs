@@ -16,7 +16,7 @@ pub struct LentPage {
     /// What they are while they have no place in the memory file.
     pub copy: RefCell<Vec<u8>>,
     place: Cell<Option<(&'static dyn Platform, u64)>>,
-    /// The lender may not have stored into the page, ever or since a `fork`, and then its first store goes to another.
+    /// The lender may never have stored into the page, and then its first store goes to another.
     pub may_be_untouched: Cell<bool>,
 }
 

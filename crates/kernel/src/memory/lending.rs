@@ -5,8 +5,7 @@
 //! discarded, and at a `fork`, after which a store goes to a new page.
 //!
 //! So does the first store into a page that has never had one. Such a page can't be told from one that was
-//! filled with the bytes that it had anyway, so a change of either stops the run. And so does a change of
-//! a page that [may have had no store since a `fork`](super::inherited).
+//! filled with the bytes that it had anyway, so a change of either stops the run.
 
 use tidelock_protocol::layout::PAGE_BYTES;
 
@@ -29,10 +28,8 @@ pub fn lend(kernel: &mut Kernel, address: u64, page: &Rc<LentPage>) {
 }
 
 fn lend_own(kernel: &mut Kernel, address: u64, page: &Rc<LentPage>) {
-    let is_as_mapped = is_as_mapped(kernel, page_down(address));
-    let space = kernel.spaces.memory_here();
-    page.may_be_untouched.set(is_as_mapped || space.may_share_with_fork(address));
-    space.loans.add(address, page);
+    page.may_be_untouched.set(is_as_mapped(kernel, page_down(address)));
+    kernel.spaces.memory_here().loans.add(address, page);
     kernel.user.note_loan();
 }
 
@@ -66,8 +63,8 @@ pub fn renew_loans(kernel: &mut Kernel) {
         true
     });
     if is_in_doubt {
-        let detail = "a page that `vmsplice` has lent is changed, and may have been untouched \
-            until then, or since a `fork`";
+        let detail =
+            "a page that `vmsplice` has lent is changed, and may have been untouched until then";
         kernel.stop("LentPageChanged", detail);
     }
 }

@@ -173,7 +173,6 @@ pub(super) fn install(kernel: &mut Kernel, pages: Range<u64>, mut mapping: Mappi
     let old = space.at(pages.start).filter(|(range, _)| pages.end <= range.end);
     if !old.is_some_and(|(_, old)| mapping.is_realised_by(old)) {
         mapping.realise(kernel.platform, pages.clone());
-        space.disinherit(&pages);
     }
     let bereft = code::served_from(space, pages.clone());
     space.set(pages, mapping);
@@ -220,7 +219,6 @@ pub fn protect(
             install(kernel, part.clone(), new);
             code::heed_shared_stores(kernel, part.start);
         } else {
-            kernel.spaces.memory_here().release_inherited(kernel.platform, &part);
             new.realise_protection(kernel.platform, part.clone());
             kernel.spaces.memory_here().set(part, new);
         }

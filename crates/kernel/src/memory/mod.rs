@@ -12,7 +12,6 @@ mod fault;
 mod follow;
 mod generated;
 mod growth;
-mod inherited;
 mod lending;
 mod listing;
 mod load;
@@ -58,18 +57,16 @@ pub fn aio_events(kernel: &Kernel) -> u64 {
 pub fn fork(kernel: &mut Kernel) -> SpaceId {
     growth::recall_rooms(kernel);
     lending::end_loans_of_inherited(kernel.spaces.memory_here());
-    let protect = inherited::before_fork(kernel);
     let mut copy = kernel.spaces.memory_here().clone();
     copy.loans = Default::default();
     copy.watch = copy.watch.map(|watch| Rc::new(watch.for_child()));
-    copy.inherited = copy.inherited.map(|inherited| Rc::new((*inherited).clone()));
     copy.completions.clear();
     copy.pins.clear();
     (copy.peak_mapped_bytes, copy.peak_committed_bytes) =
         (copy.mapped_bytes(), copy.committed_bytes());
     let work = advice::after_fork(&copy);
     let id = kernel.spaces.fork(copy);
-    for work in [protect, work].into_iter().flatten() {
+    if let Some(work) = work {
         kernel.spaces.do_in(id, work);
     }
     id

@@ -92,8 +92,6 @@ fn carry(kernel: &mut Kernel, pages: Range<u64>, address: u64, mapping: Mapping)
         }
         _ => {
             unmap(kernel, destination.clone());
-            kernel.spaces.memory_here().release_inherited(kernel.platform, &pages);
-            kernel.spaces.memory_here().carry_inherited(&pages, address);
             kernel.platform.move_pages(pages, address);
             kernel.spaces.memory_here().set(destination, moved.clone());
         }

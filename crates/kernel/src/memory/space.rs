@@ -8,7 +8,6 @@ use rangemap::{RangeMap, RangeSet};
 use tidelock_protocol::layout::{PAGE_BYTES, SHIM, USER_END};
 
 use super::growth::STACK_GAP_BYTES;
-use super::inherited::Inherited;
 use super::mapping::{Mapping, VmFlags};
 use super::watch::Watch;
 use crate::lent_page::Loans;
@@ -74,10 +73,6 @@ pub struct AddressSpace {
     pub(super) pins: Vec<Rc<Range<u64>>>,
     /// What `vmsplice` has lent of its private memory.
     pub(super) loans: Loans,
-    /// Whether its program imports `vmsplice`, once that is known.
-    pub(super) may_lend: Option<bool>,
-    /// After a `fork` of such a program. The child has its own.
-    pub(super) inherited: Option<Rc<Inherited>>,
     /// While any mapping can store into a file. A forked child has its own.
     pub(super) watch: Option<Rc<Watch>>,
 }
@@ -113,8 +108,6 @@ impl Default for AddressSpace {
             completions: BTreeMap::new(),
             pins: Vec::new(),
             loans: Loans::default(),
-            may_lend: None,
-            inherited: None,
             watch: None,
         }
     }
@@ -152,7 +145,7 @@ impl AddressSpace {
         match &self.watch {
             _ if !mapping.protection.contains(Protection::WRITE) || backed.is_empty() => Vec::new(),
             Some(watch) if mapping.stores_into_file() => watch.dirty_within(&backed),
-            _ => self.not_protected(backed),
+            _ => vec![backed],
         }
     }
 
@@ -247,7 +240,6 @@ impl AddressSpace {
     /// `pages` lie within one of [`GUEST_RANGES`].
     pub(super) fn clear(&mut self, pages: Range<u64>) {
         self.break_pins(&pages);
-        self.disinherit(&pages);
         self.discount(pages.clone());
         self.gaps.insert(pages.clone());
         self.update_watch(&pages, None);

@@ -61,8 +61,7 @@ impl Kernel {
     /// between a store and the next move of the clock, and between that and the next store.
     #[inline]
     pub(crate) fn settle_stores(&mut self) {
-        let space = self.spaces.memory_here();
-        if self.user.has_admitter() || space.watch.is_some() || space.has_protected_pages() {
+        if self.user.has_admitter() || self.spaces.memory_here().watch.is_some() {
             settle_stores(self);
         }
     }
@@ -81,7 +80,7 @@ fn settle_stores(kernel: &mut Kernel) {
             .set(watch.first_store.get().is_some_and(|it| it + Clocks::JIFFY < kernel.now));
         watch.protect(kernel.platform);
     }
-    kernel.user.set_admitter(kernel.spaces.memory_here().admitter(watch.map(|watch| watch as _)));
+    kernel.user.set_admitter(watch.map(|watch| watch as _));
 }
 
 /// If `exception` is the first store into a clean page, lets it work when it is tried again.

@@ -1,6 +1,5 @@
 #!/bin/bash
 # A child lends a page that it still shares with its parent, and stores into it. The reader should get the old byte.
-# The program doesn't import `vmsplice`, or the run would stop by name.
 tidelock=$(realpath "$1") work=$(mktemp -d)
 trap 'rm -rf "$work"' EXIT
 mkdir "$work/scenario" && cd "$work" || exit 2
@@ -9,7 +8,6 @@ gcc -x c -o scenario/guest - <<'END' || exit 2
 #define _GNU_SOURCE
 #include <fcntl.h>
 #include <sys/mman.h>
-#include <sys/syscall.h>
 #include <sys/uio.h>
 #include <sys/wait.h>
 #include <unistd.h>
@@ -18,7 +16,7 @@ int main(void) {
     int ends[2];
     *page = 'o';
     if (pipe(ends)) return 2;
-    if (fork() == 0) syscall(SYS_vmsplice, ends[1], &(struct iovec){page, 1}, 1, 0), *page = 'n', _exit(0);
+    if (fork() == 0) vmsplice(ends[1], &(struct iovec){page, 1}, 1, 0), *page = 'n', _exit(0);
     wait(0), close(ends[1]);
     return read(ends[0], &byte, 1) != 1 || byte != 'o';
 }

@@ -5,7 +5,7 @@
 
 **Cause.** A thread that was preempted inside an update has the value that it loaded put back. That write failed on a clean page, so the instruction began again and was atomic.
 
-**Fix.** The page becomes dirty before the load, as on Linux.
+**Fix.** The page becomes dirty before the load, as on Linux, and again before the store. With only the first, an `fsync` after each update cleaned the other's page in between, and hid all 86 races of 3,000 rounds.
 
 **Test.** `processes_race_inside_their_first_update_of_a_mapped_page` in `counted.rs`.
 

@@ -35,7 +35,7 @@ static void *repeat(void *action) {
 }
 
 // Two processes update each page of a file at the same moment, and that is the first store of either.
-static int race_in_clean_pages(long pages) {
+static int race_in_clean_pages(long pages, int syncs) {
     int file = fileno(tmpfile());
     MUST(ftruncate(file, pages * 4096));
     long *map = (long *)MUST(mmap(0, pages * 4096, PROT_READ | PROT_WRITE, MAP_SHARED, file, 0));
@@ -46,6 +46,7 @@ static int race_in_clean_pages(long pages) {
         struct timespec due = {start.tv_sec + 1 + page / 100, page % 100 * 10000000};
         clock_nanosleep(CLOCK_MONOTONIC, TIMER_ABSTIME, &due, 0);
         __asm__ volatile("incq %0" : "+m"(map[page * 512]));
+        if (syncs) MUST(fsync(file));
     }
     if (!child) _exit(0);
     MUST(wait(0));
@@ -56,7 +57,7 @@ static int race_in_clean_pages(long pages) {
 
 int main(int count, char **arguments) {
     const char *way = arguments[1];
-    if (!strcmp(way, "mapped")) return race_in_clean_pages(atol(arguments[2]));
+    if (!strcmp(way, "mapped")) return race_in_clean_pages(atol(arguments[2]), count > 3);
     void *action = !strcmp(way, "increment") ? increment : !strcmp(way, "locked") ? increment_locked
                  : !strcmp(way, "restartable") ? increment_restartably : check_then_act;
     // A third argument confines both threads to one processor.

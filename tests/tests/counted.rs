@@ -194,6 +194,7 @@ fn threads_race_between_any_two_instructions_and_inside_an_unlocked_update() {
 fn processes_race_inside_their_first_update_of_a_mapped_page() {
     let bench = Bench::with_program("data_race");
     assert!(races(&bench, "mapped 2000", "cpus: 2,"));
+    assert!(races(&bench, "mapped 2000 synced", "cpus: 2,"));
     assert!(!races(&bench, "mapped 2000", ""));
 }
 

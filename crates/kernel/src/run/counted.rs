@@ -14,6 +14,12 @@ impl Kernel {
 
     /// The running thread is about to run its own code. It must then run at least one instruction.
     pub fn start_slice(&mut self) -> Slice {
+        // The page of a half-done update may have become clean since its load.
+        if let Some(Update { address, bytes, .. }) = self.context().half_update()
+            && self.user.admit_store(address..address + u64::from(bytes))
+        {
+            self.prepare_to_run();
+        }
         let affinity = self.thread().scheduling.affinity.clone();
         self.scheduler.resume(self.processors(), &affinity, self.platform);
         let may_cut = !self.is_metered();

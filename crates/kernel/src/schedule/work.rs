@@ -161,6 +161,12 @@ impl ThreadContext {
         }
     }
 
+    /// The unlocked update whose second half comes next, if any.
+    pub fn half_update(&self) -> Option<Update> {
+        let load = self.work.as_ref()?.early_load.as_ref()?;
+        (load.rip == self.registers.rip).then_some(load.update)
+    }
+
     /// The second half of an unlocked update. The value that the first half loaded is put back, for
     /// the instruction to overwrite before anyone else can look. Signals come between instructions,
     /// so if one has come, the first half never happened.

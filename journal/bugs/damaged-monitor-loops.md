@@ -1,15 +1,16 @@
-# A monitor whose store was damaged by a restore failed for ever
+# Open: a monitor whose store is damaged fails for ever
 
-**How it showed.** A node was stopped, and `rsync -aS` copied a backup over its folder. Its monitor then failed an assertion at every start, until somebody moved `mon` away.
+**How it shows.** A node is stopped, and `rsync -aS` copies a backup over its folder. Its monitor then fails an assertion at every start, until somebody moves `mon` away.
+The node counts as away meanwhile, and nothing is lost.
 
-**Cause.** The backup's files lay among later ones. RocksDB replayed both, which left a gap in the monitor's history. The node only ever tried the same store again.
+**Cause.** The backup's files lie among later ones. RocksDB replays both, which leaves a gap in the monitor's history. The node only ever tries the same store again.
 
-**Fix** (`store/node.rs`). After three failures of the monitor in a row, the node moves its store to `mon.damaged`, and makes a new one, as for an empty disk. It does so only once the
-others have a quorum without it, and have committed a write in it. They then know all that it ever voted for, and a fault that stops every monitor discards nothing.
+**An attempt that was undone.** After three failures in a row, the node moved the store to `mon.damaged` and made a new one, once the others had committed a write in a quorum without it.
+That loses no vote, but it loses a copy. A sound monitor whose port was taken was made anew too, and three failures later its empty successor replaced it in `mon.damaged`.
+When the other two disks were then lost, the three empty monitors made a new store, and confirmed objects could no longer be read, though the first node's disk had never failed.
+`a_monitor_that_keeps_failing_on_a_taken_port_keeps_its_store` in `tests/tests/gate.rs` now guards against that.
 
-**Test.** `a_monitor_with_a_damaged_store_is_made_anew_once_the_others_have_a_quorum` in `tests/tests/gate.rs`.
+**What is left to try.** To keep the first `mon.damaged` is not enough, since the gate would still take the node for empty. The old store must count at the gate until the new one has caught up,
+also across crashes and pauses. Or the node needs proof that the store is damaged, and not just that its monitor fails.
 
-**Cost.** A monitor that fails for another reason, such as a port that is taken, is made anew too. Without such a quorum, it is tried only every 15 s after the third failure.
-
-**What is left to the operator.** If the others have no quorum, as when all nodes start together, they wait for the damaged one until its folder is emptied. To take it for empty unasked
-would lose votes whenever the failure is a passing one. Nor is an OSD that keeps failing made anew, since it may hold the only copy of an object.
+`tests/known_bugs/hangs/damaged-monitor-loops/run.sh` shows it.

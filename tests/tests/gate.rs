@@ -3,7 +3,7 @@
 
 use std::fs;
 use std::io::{Read, Write};
-use std::net::TcpStream;
+use std::net::{TcpListener, TcpStream};
 use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
@@ -221,29 +221,29 @@ fn a_paused_node_whose_disk_is_restored_catches_up_before_the_status_counts_its_
     store.check();
 }
 
-/// A backup of a running node may lack files, and one that is copied over a later folder has gaps.
+/// That the others went on without it doesn't make its store worthless: it may yet be the last one.
 #[test]
-fn a_monitor_with_a_damaged_store_is_made_anew_once_the_others_have_a_quorum() {
+fn a_monitor_that_keeps_failing_on_a_taken_port_keeps_its_store() {
     let mut store = Rig::start(3);
-    let disk = store.cluster.disk(Server::Store(0));
-    store.kill(0);
-    store.node(1).pause().unwrap();
-    fs::write(disk.join("mon/store.db/CURRENT"), "MANIFEST-999999\n").unwrap();
-    store.start_node(0);
-    eventually("it has failed often", || store.log(0).matches("kvstore-tool rocksdb").count() > 3);
-    assert!(!disk.join("mon.damaged").exists());
-    store.node(1).resume().unwrap();
+    store.stop_clients();
     store.check();
-
-    // This one can be read, and only the monitor itself fails.
+    let tries = |store: &Rig| store.log(0).matches("joining").count();
+    let goal = tries(&store) + 4;
     store.kill(0);
-    let mut tool = Command::new("ceph-kvstore-tool");
-    tool.args(["rocksdb", "mon/store.db", "rm", "monitor", "magic"]);
-    execute(tool.current_dir(&disk)).expect(0);
+    let (address, mut port) = (*store.cluster.address(Server::Store(0)).ip(), None);
+    eventually("the monitor's port is taken", || {
+        port = TcpListener::bind((address, 3300)).ok();
+        port.is_some()
+    });
     store.start_node(0);
-    store.write_more();
+    eventually("it has failed often", || tries(&store) >= goal);
+    (0..3).for_each(|node| store.kill(node));
+    drop(port);
+    for other in [1, 2] {
+        fs::remove_dir_all(store.cluster.disk(Server::Store(other))).unwrap();
+    }
+    (0..3).for_each(|node| store.start_node(node));
     store.check();
-    store.prove_copies_on(0);
 }
 
 /// Ceph's own 60 s are an outage, if the monitor that another copies from falls silent.

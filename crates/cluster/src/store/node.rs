@@ -28,8 +28,6 @@ const POLL_PERIOD: Duration = Duration::from_millis(200);
 const SUCCESSOR_POLL_PERIOD: Duration = Duration::from_millis(50);
 /// How long the other nodes are given to go on without this one, before their pools are held for it.
 const SUPERSEDING_TIME: Duration = Duration::from_secs(15);
-/// A monitor that fails so often in a row is taken to have a damaged store.
-const MONITOR_TRIES: u32 = 3;
 /// Holds the identity of the node whose folder it is.
 const OWNER: &str = "tidelock-node";
 /// Holds the time at which the store was made that the folder belongs to.
@@ -54,10 +52,7 @@ pub struct Node {
     ceph: Ceph,
     status: Published,
     successors: Successors,
-    /// The monitor is the first.
     daemons: Vec<Daemon>,
-    /// How often in a row the monitor has ended or failed to start, without the node serving in between.
-    monitor_failures: u32,
     /// When it next looks for daemons that are stranded.
     next_look: Instant,
     /// Whether it has paused its daemons, as [`links`] says.
@@ -127,7 +122,6 @@ impl Node {
             status,
             successors,
             daemons,
-            monitor_failures: 0,
             next_look: Instant::now(),
             is_yielding: false,
             log,
@@ -139,8 +133,6 @@ impl Node {
     pub fn serve(mut self) -> ! {
         loop {
             let Err(error) = self.live();
-            let has_monitor = self.daemons.first_mut().is_some_and(|it| it.check().is_ok());
-            self.monitor_failures = if has_monitor { 0 } else { self.monitor_failures + 1 };
             self.daemons.clear();
             (self.log)(&error.to_string());
             self.enter(Stage::Starting);
@@ -150,39 +142,15 @@ impl Node {
     }
 
     fn live(&mut self) -> io::Result<Infallible> {
-        if self.monitor_failures >= MONITOR_TRIES {
-            self.discard_monitor()?;
-        }
         self.start_monitor()?;
         self.start_osd()?;
         self.wait_until(|node| hold::are_released(&node.ceph).unwrap_or(false))?;
         self.status.change(|status| status.is_trusted = false);
         self.start_gateway()?;
         self.enter(Stage::Serving);
-        self.monitor_failures = 0;
         loop {
             self.rest()?;
         }
-    }
-
-    /// Sets the monitor's store aside, but only if the others have a quorum without it, which knows all that
-    /// it ever voted for. So a fault that stops every monitor, such as full disks, discards nothing.
-    fn discard_monitor(&mut self) -> io::Result<()> {
-        let give_up = Instant::now() + SUPERSEDING_TIME;
-        let has_successors = |node: &Self| node.successors.of_monitor.load(Relaxed);
-        self.wait_until(|node| has_successors(node) || Instant::now() > give_up)?;
-        let folder = self.ceph.folder.join("mon");
-        // Without a mark, the quorum may be of another store.
-        if has_successors(self) && self.status.get().lineage.is_some() && folder.exists() {
-            (self.log)(
-                "the monitor keeps failing, so it is made anew; its store is in mon.damaged",
-            );
-            let aside = folder.with_extension("damaged");
-            fs::remove_dir_all(&aside).ok();
-            fs::rename(folder, aside)?;
-            self.monitor_failures = 0;
-        }
-        Ok(())
     }
 
     fn start_monitor(&mut self) -> io::Result<()> {

@@ -5,6 +5,7 @@
 Each entry says how a bug showed, what caused it, how it was fixed, which test shows it, and what the fix cost.
 Those that are still open are under [Known issues](../../README.md#known-issues).
 
+- [abandoned-run-restarts-job](abandoned-run-restarts-job.md): A run that was abandoned could make a launcher start again
 - [absent-flag-ignored](absent-flag-ignored.md): An entry of `absent` for a working or misspelt flag did nothing
 - [acks-starve-uplink](acks-starve-uplink.md): Acknowledgments could take a whole uplink
 - [admitted-corners](admitted-corners.md): Fourteen wrong answers that the limits only admitted
@@ -12,6 +13,7 @@ Those that are still open are under [Known issues](../../README.md#known-issues)
 - [allocating-spin-silent](allocating-spin-silent.md): A loop that caused calls now and then escaped `cpu_budget`
 - [any-disk-error-excuses](any-disk-error-excuses.md): An error of the disk excused a failure that had nothing to do with it
 - [any-text-excuses-traceback](any-text-excuses-traceback.md): Any text at a Python program's end excused its traceback
+- [append-uploads-file](append-uploads-file.md): Open: a sweep uploads a file that a guest has only appended to
 - [argument-test-flaky](argument-test-flaky.md): A property test failed 4 runs in 2,000
 - [bad-page-loses-all](bad-page-loses-all.md): A transfer that met a bad page gave up the bytes before it
 - [batch-half-repaired](batch-half-repaired.md): `sweep --verify` made again only the first seed of a batch whose index was damaged
@@ -28,11 +30,14 @@ Those that are still open are under [Known issues](../../README.md#known-issues)
 - [bundle-alias-bomb](bundle-alias-bomb.md): `bundle` took 2.5 GB for 53 kB of YAML aliases
 - [bundle-poses-as-own](bundle-poses-as-own.md): A returned bundle with a swapped checker counted as the user's own
 - [bundle-reads-holes](bundle-reads-holes.md): `bundle` read whole any file that a manifest listed
+- [buried-report-passes](buried-report-passes.md): A thread's defect passed if much was logged after it
 - [burst-aborts-osds](burst-aborts-osds.md): A burst of writes ran small OSDs out of space (K75)
 - [busy-poller-freezes](busy-poller-freezes.md): A poller that computed in each round froze all hosts
 - [bystander-translated](bystander-translated.md): The control of naps translated hosts that had never napped
 - [cache-never-refilled](cache-never-refilled.md): A worker never filled its cache again
 - [cache-outgrows-padding](cache-outgrows-padding.md): A host that had opened some hundreds of libraries stopped with `TooManyLibraries`
+- [call-number-taken-for-restart](call-number-taken-for-restart.md): A trapped syscall with the number -514 became another
+- [calls-past-seccomp](calls-past-seccomp.md): Two syscalls reached the real kernel
 - [chain-loses-completion](chain-loses-completion.md): A cancelled member of a chain hid the rest
 - [chaos-ends-naps](chaos-ends-naps.md): Chaos that struck nothing still ended a poller's nap
 - [chaos-hid-lost-commit](chaos-hid-lost-commit.md): Chaos hid a real way to lose a commit
@@ -42,14 +47,18 @@ Those that are still open are under [Known issues](../../README.md#known-issues)
 - [checker-swapped](checker-swapped.md): A store's writers could replace the submitter's checker
 - [child-defect-unseen](child-defect-unseen.md): A child's crash passed if its runtime turned it into an exit
 - [child-reason-lost](child-reason-lost.md): A descendant's crash had no reason in its signature
+- [clean-page-hides-race](clean-page-hides-race.md): A clean page hid a race inside an update
 - [cleanup-hides-assertion](cleanup-hides-assertion.md): A failed cleanup hid a server's assertion
 - [cleanup-replaces-assertion](cleanup-replaces-assertion.md): A cleanup that raised an exception, or was slow, hid an assertion
 - [client-excuses-server](client-excuses-server.md): A failed client excused its server's assertion
 - [clone-ids-below-stack](clone-ids-below-stack.md): `clone` stored no id below what a stack had grown to
 - [closed-sockets-queue](closed-sockets-queue.md): Closed sockets queued datagrams without bound
 - [cluster-overwrites](cluster-overwrites.md): `tidelock cluster` deleted and replaced files in any folder
+- [collected-report-passes](collected-report-passes.md): Open: a defect passes under a restart policy if it is only sent to a collector other than syslog
 - [commit-overtakes-writeback](commit-overtakes-writeback.md): A commit may overtake the writeback of a rewritten file
 - [control-error-unnamed](control-error-unnamed.md): An error in the control of naps looked like the run's own
+- [control-keeps-trigger](control-keeps-trigger.md): A fault with `on_output` left a launcher's run without a result
+- [controls-cost-nothing](controls-cost-nothing.md): A run's `cpu_s` left out the guests of its controls
 - [copied-half-line](copied-half-line.md): Half a line that was copied into a log was never matched whole
 - [copy-completes-line](copy-completes-line.md): Copied bytes that completed a new line were left out of it
 - [copy-verified-unread](copy-verified-unread.md): Workers vouched for a copy of their store without reading it
@@ -64,6 +73,7 @@ Those that are still open are under [Known issues](../../README.md#known-issues)
 - [daemon-defect-unseen](daemon-defect-unseen.md): A daemon's failed assertion passed
 - [daemon-job-slowed](daemon-job-slowed.md): A daemon's job was taken for a wait
 - [daemon-stays-down](daemon-stays-down.md): A daemon that gave up was never started again
+- [damaged-monitor-loops](damaged-monitor-loops.md): Open: a monitor whose store is damaged fails for ever
 - [damaged-order-ignored](damaged-order-ignored.md): A damaged order was passed over in silence
 - [database-tests-lenient](database-tests-lenient.md): Two tests of databases excused too much
 - [datagram-hashes-differ](datagram-hashes-differ.md): One datagram had three hashes in the trace
@@ -71,6 +81,7 @@ Those that are still open are under [Known issues](../../README.md#known-issues)
 - [dead-node-not-replaced](dead-node-not-replaced.md): A dead store node's copies are not made again, and a node that restarts waits for it (K15, open)
 - [debug-parks-elsewhere](debug-parks-elsewhere.md): `debug` parked a spin at another place than the run had
 - [debugger-sees-stack-grow](debugger-sees-stack-grow.md): `debug` stopped twice at an instruction that made the stack grow
+- [defect-quotes-error](defect-quotes-error.md): A defect passed if its message quoted an error of the system
 - [defect-shares-excuse](defect-shares-excuse.md): A defect shared the excuse of one like it
 - [detach-trusts-layer](detach-trusts-layer.md): A sweep that detached didn't notice a changed file
 - [detached-queue-lost](detached-queue-lost.md): A detached sweep stopped for good when its queue was lost
@@ -81,6 +92,7 @@ Those that are still open are under [Known issues](../../README.md#known-issues)
 - [disconnect-owes-nothing](disconnect-owes-nothing.md): `SIOCOUTQ` was 0 after a disconnect
 - [disguised-instruction](disguised-instruction.md): A disguised instruction in generated code reached the real processor
 - [disguised-line-makes-ready](disguised-line-makes-ready.md): Open: a process that repeats its old line, and would have said the same anew, is taken to be ready
+- [disk-warning-excuses](disk-warning-excuses.md): A warning about the disk excused an unrelated end
 - [dlopen-wrong-origin](dlopen-wrong-origin.md): A library that was opened by its name was told a false path
 - [dns-same-order](dns-same-order.md): Every host was given the same server first
 - [doctor-dies-silently](doctor-dies-silently.md): `doctor` died of SIGXFSZ
@@ -107,6 +119,7 @@ Those that are still open are under [Known issues](../../README.md#known-issues)
 - [faults-never-strike](faults-never-strike.md): An unrelated slow queue put all faults off past the end
 - [fence-stops-unwinding](fence-stops-unwinding.md): A signal found a fenced loop in a trampoline
 - [fenced-spin-freezes](fenced-spin-freezes.md): A spin with a fence was never parked
+- [fetch-past-end-of-file](fetch-past-end-of-file.md): A jump past the end of a file raised the wrong signal
 - [fetched-run-tests-guess](fetched-run-tests-guess.md): A fetched run told its store whether a guess at a file was right
 - [file-code-unlike-in-cache](file-code-unlike-in-cache.md): Code from a file did something else when generated code had called it
 - [filter-misses-clock](filter-misses-clock.md): A `seccomp` filter never saw a read of the clock (K27)
@@ -134,10 +147,14 @@ Those that are still open are under [Known issues](../../README.md#known-issues)
 - [generated-rdrand](generated-rdrand.md): `rdrand` in generated code reached the real processor
 - [generated-x87-state](generated-x87-state.md): `fnstenv` and segment loads in generated code ran natively
 - [given-up-attempt-inputs](given-up-attempt-inputs.md): A packed run listed inputs that only a given-up attempt had read
+- [go-copier-blamed](go-copier-blamed.md): A program with Go's race detector was blamed for a sanitizer's lines that it copied
+- [go-race-passes](go-race-passes.md): A finding of Go's race detector passed
 - [guests-need-newer-linux](guests-need-newer-linux.md): Two conformance guests failed in a container, and on Linux before 6.7
 - [half-met-monitor](half-met-monitor.md): An OSD waited for a monitor that was paused in their handshake
 - [halted-daemon-blamed](halted-daemon-blamed.md): A daemon was blamed for time in which a disk fault kept it down
+- [handled-stack-elsewhere-blamed](handled-stack-elsewhere-blamed.md): A stack in a reply, or bad input in a log file, kept a later exit from passing
 - [handled-traceback-blamed](handled-traceback-blamed.md): Open: a handled exception keeps a later exit from passing
+- [handler-logs-elsewhere](handler-logs-elsewhere.md): A defect passed if a handler in Java logged it only to a file
 - [handler-raises-another](handler-raises-another.md): A handler's own exception or status hid the defect that it printed
 - [hang-up-spares-job](hang-up-spares-job.md): A job outlived the terminal that had hung up
 - [healthy-set-aside](healthy-set-aside.md): A healthy seed was set aside because workers died of other things
@@ -155,6 +172,7 @@ Those that are still open are under [Known issues](../../README.md#known-issues)
 - [hunt-never-begins](hunt-never-begins.md): Chaos waited for a spare that never started
 - [hunt-overspends](hunt-overspends.md): Runs without a result cost a hunt nothing
 - [hunt-skips-trigger](hunt-skips-trigger.md): A hunt skipped a fault whose line came early
+- [ignored-exception-runs-on](ignored-exception-runs-on.md): A harmless "Exception ignored" got a handled exception blamed
 - [image-names-file](image-names-file.md): An image's own command showed it a file of the project
 - [image-run-writable](image-run-writable.md): An image's `/run` was writable by all, and it got a `/var/tmp` that it lacked
 - [image-uploads-file](image-uploads-file.md): An image's `PATH` made a sweep upload any file
@@ -164,6 +182,7 @@ Those that are still open are under [Known issues](../../README.md#known-issues)
 - [impossible-pattern-accepted](impossible-pattern-accepted.md): A pattern with `$` before a class or a group was accepted
 - [init-open-to-all](init-open-to-all.md): Any user could look inside process 1
 - [instant-daemon-stays-down](instant-daemon-stays-down.md): A server that gave up while bash ran only builtins stayed down
+- [javas-redirected-report-passes](javas-redirected-report-passes.md): Java's uncaught assertion passed after `System.setErr`
 - [job-outlasts-budget](job-outlasts-budget.md): Open: a daemon's job that works for longer than `cpu_budget` is taken for a wait
 - [keepalive-acknowledges](keepalive-acknowledges.md): A keepalive acknowledged data, and so slowed a stream for hours
 - [kept-head-keeps-old-files](kept-head-keeps-old-files.md): A worker stored runs of an old file in a store that had kept only its head
@@ -188,6 +207,7 @@ Those that are still open are under [Known issues](../../README.md#known-issues)
 - [liburing-rerun](liburing-rerun.md): liburing's tests, and thousands of reads on one pipe
 - [like-calls-fixed](like-calls-fixed.md): `hunt --like` called an unchanged program fixed
 - [like-ignores-lost](like-ignores-lost.md): `hunt --like` left out the trials that never ended
+- [line-appended-to-lent-page](line-appended-to-lent-page.md): A line that was appended into a spliced page made a hung server pass
 - [line-kept-in-names](line-kept-in-names.md): An old line that was kept in a name, a time or the environment made a server ready
 - [line-overwrites-lent-page](line-overwrites-lent-page.md): A line that overwrote a spliced page made a hung server pass
 - [linked-write-sigpipe](linked-write-sigpipe.md): A write that was linked behind a worker's request raised `SIGPIPE`
@@ -197,21 +217,27 @@ Those that are still open are under [Known issues](../../README.md#known-issues)
 - [log-holes-written](log-holes-written.md): The holes of a file that became a log were stored as output
 - [log-line-split](log-line-split.md): A line of a log that a failing process began was matched only as two halves
 - [logging-poller-freezes](logging-poller-freezes.md): A poller that logs now and then froze its run, and any poller hid plain verdicts
+- [long-invalid-instruction](long-invalid-instruction.md): Open: a long invalid instruction raises the wrong signal
 - [long-job-blamed](long-job-blamed.md): A daemon's long job was taken for a wait, and blamed
 - [loosened-examples](loosened-examples.md): Examples and the corpus were loosened after they had failed (K31, K56, K57)
 - [lost-input-hangs](lost-input-hangs.md): A damaged input made a sweep with workers hang
 - [lost-pages-saved](lost-pages-saved.md): A large mapped file lost nothing in a failed sync
+- [lost-server-called-defect](lost-server-called-defect.md): A client that lost its server was taken to have a defect
 - [mapped-holes-vanish](mapped-holes-vanish.md): A file that had been mapped reported no holes
 - [mapped-write-mtime](mapped-write-mtime.md): Stores through a mapping moved no times
+- [mapping-right-below-stack](mapping-right-below-stack.md): A mapping was put right below a stack
 - [medley-detours](medley-detours.md): A random series hid the errnos of `splice`
+- [metered-pack-loops](metered-pack-loops.md): A wild pointer could keep a pack of metered hosts from ending
 - [metrics-port-stalls](metrics-port-stalls.md): Idle connections to the metrics port stopped a worker
 - [mishandled-error-excused](mishandled-error-excused.md): Open: an assertion that a mishandled error of the disk causes is excused
 - [missed-instruction-before-generated-page](missed-instruction-before-generated-page.md): An instruction that the patcher had missed was emulated only in the cache
+- [missed-instruction-in-file](missed-instruction-in-file.md): Open: an instruction that is hidden in a file reaches the real processor
 - [more-mappings-than-the-machine](more-mappings-than-the-machine.md): Guests may have more mappings than the machine allows
 - [mount-points-move](mount-points-move.md): Volumes and bound files could be renamed over, moved and removed
 - [mutator-wrecks-itself](mutator-wrecks-itself.md): The fuzzer `call_mutator` could wreck its own C library
 - [nap-misses-neighbour](nap-misses-neighbour.md): A poller napped through another poller's store
 - [native-xbegin](native-xbegin.md): `xbegin` ran on the real processor
+- [nested-dlopen-outranks-path](nested-dlopen-outranks-path.md): A constructor's `dlopen` took the cache's library before that of the search path
 - [nested-dlopen-wrong-path](nested-dlopen-wrong-path.md): A library that a constructor opened within `dlopen` was told a false path
 - [nested-search-misjudged](nested-search-misjudged.md): The linker's search within a search was missed, or seen where there was none
 - [new-stack-beyond-limit](new-stack-beyond-limit.md): A new program's stack was larger than a small limit
@@ -231,26 +257,32 @@ Those that are still open are under [Known issues](../../README.md#known-issues)
 - [outq-forgets-unsent](outq-forgets-unsent.md): `SIOCOUTQ` counted lost bytes as delivered
 - [outside-tests-in-ci](outside-tests-in-ci.md): CI ran neither liburing's tests nor the corpus's controls (K61)
 - [overwritten-call-stays](overwritten-call-stays.md): A `syscall` that a program had overwritten was still made
+- [own-byte-taken-for-trap](own-byte-taken-for-trap.md): Open: a program's own privileged or invalid byte is taken for a patch
+- [own-report-copied-blamed](own-report-copied-blamed.md): Open: a program that copies a report of its very own code is blamed for it
 - [own-traffic-has-no-interface](own-traffic-has-no-interface.md): What a host sent to itself always came by its destination's interface (K82)
+- [own-words-quote-error](own-words-quote-error.md): Open: a panic passes if its own words quote an error of the system
 - [pack-error-unconfirmed](pack-error-unconfirmed.md): A packed run ended with an error that the unpacked run doesn't have
 - [pack-far-pointer](pack-far-pointer.md): A pointer that was a whole home out passed in a pack
 - [pack-index-wraps](pack-index-wraps.md): A wrapped index wrote into the next host of a pack
 - [packed-line-makes-ready](packed-line-makes-ready.md): An old line that was mapped, or packed away before the restart, made a hung server ready
 - [packets-outlive-power](packets-outlive-power.md): Packets left a host that had no power
+- [panic-hook-hides-defect](panic-hook-hides-defect.md): A report of a defect passed if it went to another descriptor than stderr
 - [parked-rseq-continues](parked-rseq-continues.md): A parked thread went on inside a restartable sequence
 - [partition-leaks](partition-leaks.md): Queued packets crossed a partition
 - [patches-can-be-read](patches-can-be-read.md): Open: a program can read its patches
 - [path-placeholder-literal](path-placeholder-literal.md): Placeholders in paths were neither filled in nor refused
 - [pcap-phantom-packets](pcap-phantom-packets.md): A capture showed packets that never arrived
 - [picked-line-makes-ready](picked-line-makes-ready.md): One old line, picked out by a filter, made a hung server ready
+- [pinned-page-grows-stack](pinned-page-grows-stack.md): Calls that look up pages grew a stack
 - [piped-rotation-makes-ready](piped-rotation-makes-ready.md): Old lines that came through a pipe made a hung server ready
 - [pipes-copied-files](pipes-copied-files.md): A pipe held copies of what was spliced into it
 - [pktinfo-wrong-address](pktinfo-wrong-address.md): `IP_PKTINFO` named the wrong local address
 - [plain-daemon-stays-down](plain-daemon-stays-down.md): A plain background job that gave up stayed down
 - [planted-store-attribute](planted-store-attribute.md): A run's extended attribute could name the user's store
 - [poller-unpacks-world](poller-unpacks-world.md): One polling daemon kept a whole world from being packed
-- [pollers-cannot-be-packed](pollers-cannot-be-packed.md): Open: a world of pollers that fits only packed has no result
+- [pollers-cannot-be-packed](pollers-cannot-be-packed.md): A world of pollers that fits only packed had no result
 - [possible-defect-lost](possible-defect-lost.md): A wrapper, a thread or an exit handler hid a Python program's defect
+- [prefixed-loop](prefixed-loop.md): A `loop` with a prefix showed the address of the code cache
 - [prefixed-xgetbv](prefixed-xgetbv.md): An invalid form of `xgetbv` was carried out
 - [preload-inherited](preload-inherited.md): What gdb started could load a library from a path that was free for anybody
 - [preload-path-split](preload-path-split.md): `debug` loaded a stranger's library if TMPDIR had a space in it
@@ -276,6 +308,7 @@ Those that are still open are under [Known issues](../../README.md#known-issues)
 - [reboot-skips-after](reboot-skips-after.md): A group's own step was not awaited after a reboot
 - [redial-from-fixed-port](redial-from-fixed-port.md): A fixed port could not dial the same peer again
 - [redirected-report-passes](redirected-report-passes.md): Python's assertion passed if `sys.stderr` was not descriptor 2
+- [refusal-hides-summary](refusal-hides-summary.md): A hunt that was refused at its end didn't say what it had found
 - [refused-maps-exhaust](refused-maps-exhaust.md): Refused mappings used up the host's memory file
 - [reload-taken-for-death](reload-taken-for-death.md): A reload by a successor was taken for a death
 - [repair-drops-trace](repair-drops-trace.md): A repair that keeps only failures didn't bring back a run whose record was damaged
@@ -302,6 +335,7 @@ Those that are still open are under [Known issues](../../README.md#known-issues)
 - [rotten-duplicate-stays](rotten-duplicate-stays.md): `collect` never removed a rotten batch that was the later duplicate
 - [rotten-trace-finished](rotten-trace-finished.md): A seed whose trace had rotted was called finished (K14)
 - [rseq-not-aborted](rseq-not-aborted.md): A switch at `rdtsc` or a fence left a restartable sequence running
+- [running-osd-keeps-backup](running-osd-keeps-backup.md): An OSD went on with a backup in its file, and vouched for copies that it had lost
 - [running-program-mode-3](running-program-mode-3.md): A running program could not be opened with access mode 3
 - [running-program-written](running-program-written.md): A running program could be written once it was no longer executable
 - [same-lines-taken-for-copy](same-lines-taken-for-copy.md): A server that began a new log with the same lines was never ready again
@@ -311,6 +345,7 @@ Those that are still open are under [Known issues](../../README.md#known-issues)
 - [second-failure-blurs-blame](second-failure-blurs-blame.md): A wrapper that plainly failed for a defect was only undecided
 - [second-start-shares-excuse](second-start-shares-excuse.md): A wrapper's second start shared the excuse of its first
 - [segment-selector](segment-selector.md): A segment selector gave two digests
+- [sent-report-passes](sent-report-passes.md): A defect passed under a restart policy if it was only reported to syslog, or with `pwrite`
 - [seqpacket-sigpipe](seqpacket-sigpipe.md): `SOCK_SEQPACKET` raised `SIGPIPE`
 - [serving-before-listening](serving-before-listening.md): `store status` could say "serving" of a gateway that didn't listen yet
 - [settings-not-obeyed](settings-not-obeyed.md): Limits under `/proc/sys` were accepted and ignored
@@ -326,16 +361,18 @@ Those that are still open are under [Known issues](../../README.md#known-issues)
 - [slow-slices-escape-budget](slow-slices-escape-budget.md): Slow generated code escaped `cpu_budget`
 - [slowed-job-passes](slowed-job-passes.md): A daemon's job was slowed, and what failed at its end was never reached
 - [small-node-lacks-copies](small-node-lacks-copies.md): Nodes of very different sizes kept only two copies of some objects
+- [snapshot-beneath-stalled-node](snapshot-beneath-stalled-node.md): Open: a store's node can miss that its disk has gone back to a snapshot
 - [socket-changes-role](socket-changes-role.md): A TCP socket could listen after it had connected
 - [socket-corners](socket-corners.md): Some thirty small answers of sockets were not Linux's
 - [sockets-copied-pages](sockets-copied-pages.md): Sockets got copies of the pages that `sendfile` and `splice` lend
 - [sought-store-in-trace](sought-store-in-trace.md): Open: a program that looks for the shim's state can overwrite it
+- [source-taken-for-object](source-taken-for-object.md): gdb could not search a source that began with `%`
 - [sparse-file-swallowed](sparse-file-swallowed.md): The holes of an input file filled the memory
 - [spin-handover-slows](spin-handover-slows.md): Threads that handed over by spinning got ever slower
 - [spin-not-parked](spin-not-parked.md): A plain spin was not parked after an earlier back-off
 - [spin-through-many-pages](spin-through-many-pages.md): A spin through many pages of writable code was never parked
 - [splice-hides-reset](splice-hides-reset.md): `splice` took a reset for the end of the stream
-- [split-symbols-forge-line](split-symbols-forge-line.md): Open: a newline in a file that gdb opens itself forges a line
+- [split-symbols-forge-line](split-symbols-forge-line.md): A newline in a file that gdb opened itself forged a line
 - [stack-grows-ahead](stack-grows-ahead.md): A stack grew 1 MiB further than on Linux
 - [stack-mapped-whole](stack-mapped-whole.md): A lowered limit on the stack took back pages that had been touched
 - [stack-not-grown](stack-not-grown.md): A `read` below a stack stopped the run
@@ -350,14 +387,16 @@ Those that are still open are under [Known issues](../../README.md#known-issues)
 - [stepped-for-ever](stepped-for-ever.md): A hot page of generated code was stepped for ever
 - [stepped-trap-flag](stepped-trap-flag.md): Stepped code lost its own trap flag, and could see ours
 - [stopped-mid-instruction](stopped-mid-instruction.md): A counted thread stayed inside an `inc` across a stop
-- [store-dated-late](store-dated-late.md): Open: a store through a mapping is dated by the next look at its file
+- [store-dated-late](store-dated-late.md): A store through a mapping was dated by the next look at its file
 - [store-fills-disk](store-fills-disk.md): A small store could fill the disk, or earn any budget (K21)
 - [store-index-bomb](store-index-bomb.md): A store's archive could unpack to a trace index of any size
 - [store-names-millions](store-names-millions.md): A store that named ten million seeds took 2 GB (K21)
+- [store-overwrites-itself](store-overwrites-itself.md): A repeated store that overwrote itself ended where real time said
 - [store-tests-guess](store-tests-guess.md): A store's writer could test a guess at the submitter's file (K21)
 - [store-to-last-page](store-to-last-page.md): A store through `MAP_FAILED` overflowed a sum
 - [streams-that-break-without-a-crash](streams-that-break-without-a-crash.md): Streams broke in random networks where nothing crashed: not our bug
 - [stress-corners](stress-corners.md): Three answers that `stress-ng --verify` took for failures
+- [supplement-forges-line](supplement-forges-line.md): Symbols that were forged across two files forged a line
 - [symbol-draws](symbol-draws.md): A symbol drew on the terminal through gdb (K86)
 - [symbol-forges-line](symbol-forges-line.md): A newline in a symbol forged a line of gdb's output
 - [symbol-overwrites-line](symbol-overwrites-line.md): In gdb's TUI, a symbol wrote over its own line, and over others
@@ -375,19 +414,24 @@ Those that are still open are under [Known issues](../../README.md#known-issues)
 - [timer-overruns-short](timer-overruns-short.md): A fast timer lost overruns, and its next signal was late
 - [timer-signal-merged](timer-signal-merged.md): Of two timers with one signal, the second was lost
 - [tmpfs-hides-secrets](tmpfs-hides-secrets.md): A tmpfs at `/var/run` hid the secrets in `/run/secrets`
+- [tmpfs-store-dated](tmpfs-store-dated.md): Open: a store on tmpfs dates its file where Linux's doesn't
 - [tolerated-error-reruns-step](tolerated-error-reruns-step.md): A step was run again for a job that tolerated an error
+- [torn-backup-counts](torn-backup-counts.md): Open: `store status` counts the copies on a torn backup
 - [trace-false-values](trace-false-values.md): `trace` showed half lines, wrong signs, and no change of partition
 - [trace-spells-key](trace-spells-key.md): A trace spelled out a key that was read byte by byte
 - [trailing-job-reruns-step](trailing-job-reruns-step.md): A step was run again for a job that it had left to finish
 - [trampolines-overwritten](trampolines-overwritten.md): A fixed mapping below a program took its trampolines away
+- [translated-fault-run-again](translated-fault-run-again.md): Generated code that had faulted was run again on the processor
 - [trap-flag-dropped](trap-flag-dropped.md): The trap flag gave one `SIGTRAP`, and was then silently off (K27)
+- [trap-flag-lost-in-kernel](trap-flag-lost-in-kernel.md): A program's trap flag was lost if its next instruction entered the kernel
 - [two-bugs-one-ending](two-bugs-one-ending.md): Open: two bugs that leave the very same trace can stand in for each other
 - [undefined-flags](undefined-flags.md): Open: in native code, undefined flags are the vendor's
+- [unknown-class-passes](unknown-class-passes.md): Open: a defect that Java logs only to a file passes if its class came from no file that we know
 - [unknown-sickness-blames-seeds](unknown-sickness-blames-seeds.md): A machine that was sick in an unknown way set healthy seeds aside for good
 - [unlisted-corners](unlisted-corners.md): Sixteen flags, limits and entries were refused or ignored in silence
 - [unlisted-run-forgotten](unlisted-run-forgotten.md): A run whose layer was lost with its witness could be forgotten
 - [unread-netlink-answers](unread-netlink-answers.md): Netlink kept every answer that nobody read
-- [unreported-defect-passes](unreported-defect-passes.md): Open: a defect that a program keeps to itself passes under a restart policy
+- [unreported-defect-passes](unreported-defect-passes.md): Open: a defect that a program keeps to itself passes
 - [unseen-loss-untold](unseen-loss-untold.md): A sync succeeded after a loss that nobody had been told of
 - [unswept-code](unswept-code.md): Generated code reached the real processor by a second entry to its page
 - [unused-state-accessible](unused-state-accessible.md): A wild pointer into the shim's range crashed in most runs of a seed, but not in all
@@ -415,7 +459,11 @@ Those that are still open are under [Known issues](../../README.md#known-issues)
 - [worker-cache-shared](worker-cache-shared.md): A worker gave one store the files of another
 - [worker-keeps-old-files](worker-keeps-old-files.md): A worker stored runs of an old file in a store that had been emptied
 - [wrapper-goes-past-defect](wrapper-goes-past-defect.md): A wrapper that went past its server's assertion hid it
+- [write-from-beyond-user-space](write-from-beyond-user-space.md): A write to `/dev/null` from beyond user space succeeded
 - [written-chaos-differs](written-chaos-differs.md): Chaos that was written out as faults gave another run
+- [written-chaos-other-control](written-chaos-other-control.md): Open: chaos that is written out can have the same digest and another verdict
+- [written-chaos-other-jobs](written-chaos-other-jobs.md): Chaos that was written out as faults could give another digest
 - [wrong-library-loaded](wrong-library-loaded.md): The linker was handed another library than it had asked for
 - [x87-pointers-vanish](x87-pointers-vanish.md): `fegetenv` showed when the real processor was interrupted
+- [zeros-stay-a-hole](zeros-stay-a-hole.md): Open: a hole can stay a hole after a store of zeros
 - [zeros-take-time](zeros-take-time.md): Zeros in a stranger's store took any time to unpack

@@ -57,6 +57,7 @@ Those that are still open are under [Known issues](../../README.md#known-issues)
 - [collected-report-passes](collected-report-passes.md): Open: a defect passes under a restart policy if it is only sent to a collector other than syslog
 - [commit-overtakes-writeback](commit-overtakes-writeback.md): A commit may overtake the writeback of a rewritten file
 - [control-error-unnamed](control-error-unnamed.md): An error in the control of naps looked like the run's own
+- [control-for-each-quitter](control-for-each-quitter.md): Each process that gave up had the same control again
 - [control-keeps-trigger](control-keeps-trigger.md): A fault with `on_output` left a launcher's run without a result
 - [controls-cost-nothing](controls-cost-nothing.md): A run's `cpu_s` left out the guests of its controls
 - [copied-half-line](copied-half-line.md): Half a line that was copied into a log was never matched whole

@@ -710,6 +710,23 @@ fn a_warning_about_the_disk_excuses_no_end_that_comes_without_it() {
     }));
 }
 
+/// With a control for each, the faulty run takes some two hundred times the CPU of the calm one.
+#[test]
+fn processes_that_give_up_for_one_fault_share_a_control() {
+    let process = "{ path: sh, args: [-c, 'echo x > log$$'], expected_final_state: {exited: 0} }";
+    let processes = [process; 200].join(", ");
+    let [calm_s, faulty_s] = ["", "{ do: disk_full, at: 0s, for: 1s }"].map(|fault| {
+        let bench = Bench::default();
+        let scenario = format!(
+            "general: {{ stop_time: 2s }}\nfaults: [{fault}]\n\
+             hosts: {{ host: {{ processes: [{processes}] }} }}"
+        );
+        bench.run(&scenario, "run", "").expect(0);
+        bench.json("run/stats.json")["cpu_s"].as_f64().unwrap()
+    });
+    assert!(faulty_s < 30.0 * calm_s, "{faulty_s} s for {calm_s} s");
+}
+
 #[test]
 fn one_services_excuse_does_not_cover_another_that_makes_the_same_report() {
     let script = "is_bad = os.system('touch f') or sys.argv[1:]\n\

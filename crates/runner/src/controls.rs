@@ -166,6 +166,8 @@ pub struct Wrappers<'a> {
     controls: usize,
     /// By host, place in its plan, program and report.
     comes_anyway: BTreeMap<(HostId, Option<u32>, String, String), bool>,
+    /// The last control with a sound disk, and its table. Processes that give up in turn often need the same.
+    sound: Option<(Vec<u8>, Rc<HostSummary>)>,
 }
 
 /// A process that has failed, and one of its failed descendants.
@@ -180,7 +182,7 @@ pub struct Wrapper<'a> {
 
 impl<'a> Wrappers<'a> {
     pub fn new(world: World<'a>, simulate: &'a mut Simulate<'a>) -> Self {
-        Self { world, simulate, controls: 0, comes_anyway: BTreeMap::new() }
+        Self { world, simulate, controls: 0, comes_anyway: BTreeMap::new(), sound: None }
     }
 
     /// Whether a `report` that followed an error of the disk, `at` that time, also comes without any.
@@ -215,10 +217,15 @@ impl<'a> Wrappers<'a> {
         &mut self,
         (host, summary): (HostId, &HostSummary),
         at: Instant,
-    ) -> Result<HostSummary> {
+    ) -> Result<Rc<HostSummary>> {
         let stop_time = self.world.stop_time().min(at + GRACE_AFTER_DISK_ERROR);
         let table = self.world.with_sound_disk(host, troubles_began(summary, at), stop_time);
-        Ok((self.simulate)(&table)?.hosts[host.index()].clone())
+        if let Some((_, control)) = self.sound.as_ref().filter(|it| it.0 == table) {
+            return Ok(control.clone());
+        }
+        let control = Rc::new((self.simulate)(&table)?.hosts[host.index()].clone());
+        self.sound = Some((table, control.clone()));
+        Ok(control)
     }
 
     /// Whether the wrapper is known to fail for that descendant, and for nothing else that has failed.

@@ -28,4 +28,16 @@ The later fixes were measured in the same way, at `048b880`. This machine was no
 The packets are as above. The ranges of the unpacked run overlap, so its ratio shows nothing. A packed run now [runs each host again](../docs/packing.md), and takes more CPU than an unpacked one.
 The binary had outgrown its limit of 48 MiB, and two crates now have fewer units of code generation.
 
+And again at `49ea4ce`, with the CPU time of the whole idle machine:
+
+| | `b49ecbf` | `49ea4ce` | ratio |
+|---|---|---|---|
+| Driftnet: CPU | 15.2 s (14.8 to 16.5) | 18.4 s (16.8 to 18.6) | 1.21 |
+| the same with `--pack` | 10.9 s (10.7 to 11.2) | 23.3 s (22.5 to 25.0) | 2.14 |
+| the sweep: CPU | 5.8 s (4.7 to 6.2) | 6.3 s (6.1 to 7.5) | 1.08 |
+| the sweep: wall time | 1.39 s (1.06 to 1.51) | 1.59 s (1.51 to 1.82) | 1.15 |
+| the binary | 44.3 MiB | 45.4 MiB | 1.03 |
+
+The packets are as above. This time the ranges of the unpacked run don't overlap.
+
 [The changelog](../CHANGELOG.md) has what the fixes cost in availability and formats, and [each bug's entry](bugs/README.md) has its own cost.

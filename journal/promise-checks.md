@@ -301,3 +301,21 @@ The reproductions ran unchanged, under a load of 20 to 190. All 80 of older defe
 Its scenario was then explained eight times, with 1 s to 20 s of core time. Seven named the pause. One, with the script's 2 s, didn't, and said that a fault may be missing and that it needs more time.
 
 [The fuzzers](bugs/fuzz-claim-stale.md) found nothing, and [two tests](bugs/tests-that-could-not-fail.md) were made stricter.
+
+## After the fixes to reports and verdicts
+
+At `9187024`, as root, side by side, under a load of 24 to 800, by somebody who wrote none of the code. The seeds were chosen beforehand, and there were no other runs.
+
+| seed, seconds, nodes | faults | runs | fetches | requests | took | result |
+|---|---|---|---|---|---|---|
+| 24, 300, 5 | all 46 kinds, until 970 s | 4,400 | 7,221 | 55,852 | 25 min | all held, and 24 of 24 planted answers were caught |
+| 25, 300, 3 | the store's 21 kinds, until 1,093 s | 5,000 | 6,343 | 40,760 | 24 min | all held, and 19 of 19 planted answers were caught |
+
+The reproductions ran unchanged. All 80 of older defects pass. Of the 177, 171 pass, the same five can't tell, and **one failed:** `explain-denies-failure`, as before, under a load of 75.
+The script keeps only the first line of the answer, so the cause is inferred: its scenario was then explained seven times, and named the pause with 1 s to 10 s of core time. With 0.5 s it didn't, and asked for more.
+
+A hunt found the full Driftnet's stall in its first run, which verified, and replayed identically on 1, 8 and 32 workers, and in strict lockstep with no fast path.
+Under chaos, all 159 runs of the examples passed, and 759 of the controls' 760: the other is libraft's known crash in `refsDecr`. All 22 bugs were found, LMDB's at its known seed.
+
+**Not run:** `store_long_outage`, any fault but the store's with three nodes, and anything at a later commit.
+Those include the changes to [a failing monitor's store](bugs/damaged-monitor-loops.md), to pages after a fork, and to the controls of processes that give up.

@@ -319,3 +319,7 @@ Under chaos, all 159 runs of the examples passed, and 759 of the controls' 760: 
 
 **Not run:** `store_long_outage`, any fault but the store's with three nodes, and anything at a later commit.
 Those include the changes to [a failing monitor's store](bugs/damaged-monitor-loops.md), to pages after a fork, and to the controls of processes that give up.
+
+Afterwards the same check was run once at `1e2897d`, which has the final code of the store, on three nodes, with seed 26 and 120 s. It had old and replaced disks, pauses at the gate, killed workers and
+submitters, and reused or damaged stores. All held, over 2,603 runs and 8,718 requests, and 21 of 21 planted answers were caught. At `49ea4ce` all 80 older defects pass, and so do 172 of the 177,
+`explain-denies-failure` among them. The same five can't tell. These runs were started by the author of `49ea4ce`.

@@ -221,6 +221,43 @@ fn a_paused_node_whose_disk_is_restored_catches_up_before_the_status_counts_its_
     store.check();
 }
 
+/// The backup has the records of objects without their bytes, and gets into the OSD's own file. Most
+/// groups have more such objects than Ceph would mend unasked.
+#[test]
+fn a_torn_backup_is_mended_before_the_status_counts_its_copies() {
+    const OBJECTS: usize = 250;
+    let mut store = Rig::start(3);
+    store.stop_clients();
+    assert!(!store.log(0).contains("may be a copy"));
+    let (plan, body) = (store.cluster.store(), "x".repeat(128 << 10));
+    let all = format!("/torn[1-{OBJECTS}]");
+    let succeeds = |method, ending: &str| {
+        let (_, said) = send(&plan, Access::Write, 1, method, &all, body.as_bytes());
+        said.matches(ending).count() == OBJECTS
+    };
+    eventually("the writes", || succeeds("PUT", "\n200"));
+    store.wait_until_whole();
+    store.kill(0);
+    let disk = store.cluster.disk(Server::Store(0));
+    let (file, backup) = (disk.join("osd/block"), disk.with_extension("torn"));
+    execute(Command::new("cp").args([&file, &backup])).expect(0);
+    let tear = root().join("tests/programs/tear_backup.py");
+    execute(Command::new("python3").args([&tear, &backup])).expect(0);
+    execute(Command::new("cp").args([&backup, &file])).expect(0);
+
+    // Neither its own restart nor another's ends the duty.
+    store.start_node(0);
+    for node in [0, 1] {
+        eventually("it serves", || store.stage(0) == Stage::Serving);
+        store.kill(node);
+        store.start_node(node);
+    }
+    store.wait_until_whole();
+    store.prove_copies_on(0);
+    let intact = format!("{body}\n200");
+    eventually("the objects are read", || succeeds("GET", &intact));
+}
+
 /// That the others went on without it doesn't make its store worthless: it may yet be the last one.
 #[test]
 fn a_monitor_that_keeps_failing_on_a_taken_port_keeps_its_store() {

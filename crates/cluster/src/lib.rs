@@ -130,7 +130,7 @@ impl Cluster {
     fn wait_until_ready(&self, processes: &mut [&mut Process]) -> io::Result<()> {
         let give_up = Instant::now() + START_TIMEOUT;
         let listens = |server| TcpStream::connect(self.address(server)).is_ok();
-        while !(self.store().is_whole() && self.servers().all(listens)) {
+        while !(self.store().is_ready() && self.servers().all(listens)) {
             processes.iter_mut().try_for_each(|process| process.check())?;
             if Instant::now() > give_up {
                 let logs = self.folder.display();

@@ -63,6 +63,23 @@ pub struct GroupQuery {
     pub epoch: u64,
     /// The OSDs that take part in it, even those that are still being filled.
     pub acting_recovery_backfill: Vec<String>,
+    info: Value,
+}
+
+impl GroupQuery {
+    pub fn is(&self, state: &str) -> bool {
+        self.state.split('+').any(|it| it == state)
+    }
+
+    /// The epoch since which none of its OSDs has come or gone.
+    pub fn interval(&self) -> u64 {
+        self.info["history"]["same_interval_since"].as_u64().unwrap_or(self.epoch)
+    }
+
+    /// When its last deep scrub ended.
+    pub fn deep_scrub_stamp(&self) -> &str {
+        self.info["stats"]["last_deep_scrub_stamp"].as_str().unwrap_or_default()
+    }
 }
 
 impl OsdMap {
@@ -227,6 +244,14 @@ impl Ceph {
     /// Only the group's primary answers.
     pub fn query(&self, placement_group: &str) -> Option<GroupQuery> {
         self.ask("osd", json!({ "prefix": "query", "pgid": placement_group })).ok()
+    }
+
+    /// Makes one overdue, by dating the last back. Returns what the group's primary says then.
+    pub fn order_deep_scrub(&self, placement_group: &str) -> Option<GroupQuery> {
+        for command in ["deep_scrub", "scrub"] {
+            self.ask::<Value>("osd", json!({ "prefix": command, "pgid": placement_group })).ok()?;
+        }
+        self.query(placement_group)
     }
 
     fn ask<T: DeserializeOwned>(&self, daemon: &str, mut request: Value) -> io::Result<T> {

@@ -90,6 +90,10 @@ osd_recovery_sleep_hdd = 0
 osd_recovery_sleep_hybrid = 0
 osd_max_backfills = 4
 osd_scrub_auto_repair = true
+osd_scrub_auto_repair_num_errors = 1000000000
+# `store status` may be waiting for scrubs. An OSD then starts one each second.
+osd_scrub_backoff_ratio = 0
+osd_max_scrubs = 3
 # Above the limits that a store is set up with.
 osd_failsafe_full_ratio = 0.99
 # Writes to a bucket stop while its index is split.

@@ -14,9 +14,12 @@ use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt, symlink};
 use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::process::Command;
+use std::sync::Arc;
 use std::time::{Duration, Instant, SystemTime};
 
 use rustix::fs::inotify::{self, CreateFlags, WatchFlags};
+
+use super::seal;
 
 /// Links to all that is in `osd`, but its `block` is the OSD's standard input.
 const LINKS: &str = "osd.open";
@@ -35,6 +38,10 @@ pub struct Disk {
     /// Never read, so a report stays.
     reports: OwnedFd,
     stamp: Stamp,
+    /// Whether it is known to be as the last OSD left it.
+    pub was_sealed: bool,
+    /// The seal's path. To drop it ends the renewals.
+    seal: Arc<PathBuf>,
 }
 
 impl Disk {
@@ -51,7 +58,10 @@ impl Disk {
             return Err(io::Error::other("its file system can't tell one writer from another"));
         }
         let path = real.join("block");
+        // The link changes the file's time, so this comes at the last moment before it.
+        let found = path.metadata()?;
         let (file, reports) = open_and_watch(&path, &links.join("block"))?;
+        let was_sealed = seal::take(folder, &found) && found.ino() == file.metadata()?.ino();
         for entry in real.read_dir()? {
             let name = entry?.file_name();
             let target = if name == "block" {
@@ -63,7 +73,33 @@ impl Disk {
         }
         fcntl(reports.as_fd(), F_SETSIG, libc::SIGKILL)?;
         fcntl(reports.as_fd(), libc::F_SETFL, libc::O_ASYNC)?;
-        Ok(Self { path, file, reports, stamp })
+        Ok(Self { path, file, reports, stamp, was_sealed, seal: folder.join(seal::NAME).into() })
+    }
+
+    /// Renews the seal whenever the disk `is_sound`, until this is dropped or anybody else writes.
+    pub fn keep_sealed(&self, is_sound: impl Fn() -> bool + Send + 'static) -> io::Result<()> {
+        let (file, reports) = (self.file.try_clone()?, self.reports.try_clone()?);
+        let (seal, life) = (File::create(&*self.seal)?, Arc::downgrade(&self.seal));
+        let keep = move || {
+            while life.strong_count() > 0 {
+                let (now, disk) = (SystemTime::now(), file.metadata()?);
+                if !is_silent(&reports)? {
+                    return seal.set_len(0);
+                }
+                if is_sound() {
+                    seal::renew(&seal, &disk, now)?;
+                }
+                std::thread::sleep(seal::PERIOD);
+            }
+            Ok(())
+        };
+        std::thread::Builder::new().spawn(keep).map(drop)
+    }
+
+    /// Breaks the seal, and gives the error.
+    fn give_up(&self) -> io::Error {
+        fs::remove_file(&*self.seal).ok();
+        changed()
     }
 
     /// Makes `osd` use this disk, and die at the first report, even if that has come already.
@@ -85,7 +121,7 @@ impl Disk {
         let is_intact = (named.dev(), named.ino()) == (open.dev(), open.ino())
             && is_silent(&self.reports)?
             && (self.stamp.renewed.elapsed() < STAMP_PERIOD || self.stamp.renew()?);
-        is_intact.then_some(()).ok_or_else(changed)
+        is_intact.then_some(()).ok_or_else(|| self.give_up())
     }
 
     /// Fails unless the disk is as the OSD has left it, which must have ended. A new OSD would believe
@@ -95,11 +131,11 @@ impl Disk {
         let give_up = Instant::now() + CLOSING_TIME;
         while self.refuse_writers().is_err() {
             if Instant::now() > give_up {
-                return Err(changed());
+                return Err(self.give_up());
             }
             std::thread::sleep(Duration::from_millis(50));
         }
-        self.stamp.renew()?.then_some(()).ok_or_else(changed)?;
+        self.stamp.renew()?.then_some(()).ok_or_else(|| self.give_up())?;
         self.check()
     }
 
@@ -245,6 +281,36 @@ mod tests {
         assert!(!is_intact_after("printf old 1<> osd/block"));
         assert!(!is_intact_after("cp osd/block backup; mv backup osd/block"));
         assert!(!is_intact_after("printf 'an earlier stamp' 1<> osd.open/stamp"));
+    }
+
+    /// `running` acts while the disk is watched, and `stopped` afterwards.
+    fn is_sealed_after(is_sound: bool, running: &str, stopped: &str) -> bool {
+        let (folder, mut disk) = watch();
+        assert!(!disk.was_sealed);
+        disk.keep_sealed(move || is_sound).unwrap();
+        run(shell(&folder, running).stdin(disk.file.try_clone().unwrap()));
+        let renewed = || fs::read(&*disk.seal).unwrap();
+        for _ in 0..2 {
+            let last = renewed();
+            while is_sound && is_silent(&disk.reports).unwrap() && renewed() == last {
+                std::thread::sleep(seal::PERIOD);
+            }
+        }
+        disk.check().ok();
+        drop(disk);
+        std::thread::sleep(Duration::from_millis(300));
+        run(&mut shell(&folder, stopped));
+        Disk::watch(folder.path()).unwrap().was_sealed
+    }
+
+    #[test]
+    fn only_the_file_that_a_sound_osd_left_is_sealed() {
+        assert!(is_sealed_after(true, "printf new 1<> osd.open/block", "cp -a osd backup"));
+        assert!(!is_sealed_after(false, "true", "true"));
+        assert!(!is_sealed_after(true, "printf old 1<> osd/block", "true"));
+        for restore in ["cp old osd/block", "cp -a old osd/block", "mv old osd/block"] {
+            assert!(!is_sealed_after(true, "cp -a osd/block old", restore), "{restore}");
+        }
     }
 
     #[test]

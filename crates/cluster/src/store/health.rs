@@ -28,6 +28,8 @@ pub enum Condition {
     GatewaySilent,
     /// Some object that belongs on this node is not known to have all its copies.
     Degraded,
+    /// Its disk may be a torn copy, so its objects don't count until they have been read.
+    Scrubbing,
     Serving,
 }
 
@@ -40,6 +42,13 @@ impl Plan {
     /// Whether every node serves, and every object has all its copies.
     pub fn is_whole(&self) -> bool {
         self.health().iter().all(|it| it.condition == Condition::Serving)
+    }
+
+    /// The same, but it doesn't wait for disks to be read.
+    pub(crate) fn is_ready(&self) -> bool {
+        let is_ready =
+            |it: &Health| matches!(it.condition, Condition::Scrubbing | Condition::Serving);
+        self.health().iter().all(is_ready)
     }
 }
 
@@ -66,7 +75,11 @@ pub(super) fn judge(views: &[Option<View>]) -> Vec<Health> {
         None => Condition::OsdDown,
         Some(_) if !view.has_gateway => Condition::GatewaySilent,
         Some(it) if Some(it.epoch) == newest_map && it.all_are(&all, |group| group.is_clean) => {
-            Condition::Serving
+            if view.status.doubt.is_some() {
+                Condition::Scrubbing
+            } else {
+                Condition::Serving
+            }
         }
         Some(_) => Condition::Degraded,
     };
@@ -93,6 +106,7 @@ impl fmt::Display for Condition {
             Self::OsdDown => formatter.write_str("has an OSD that is down"),
             Self::GatewaySilent => formatter.write_str("has a gateway that doesn't answer"),
             Self::Degraded => formatter.write_str("serving, but not all copies are there"),
+            Self::Scrubbing => formatter.write_str("serving, but its copies are still being read"),
             Self::Serving => Stage::Serving.fmt(formatter),
         }
     }

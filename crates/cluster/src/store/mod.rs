@@ -17,6 +17,8 @@ mod node;
 mod plan;
 mod port;
 mod room;
+mod scrub;
+mod seal;
 mod setup;
 mod status;
 mod view;

@@ -22,7 +22,7 @@ use super::plan::{GATEWAY_PORT, MONITOR_PORT, Plan};
 use super::port::Question;
 use super::status::{Published, Stage, Status};
 use super::view::View;
-use super::{election, gate, hold, links, require_programs, room, setup};
+use super::{election, gate, hold, links, require_programs, room, scrub, seal, setup};
 
 const POLL_PERIOD: Duration = Duration::from_millis(200);
 const SUCCESSOR_POLL_PERIOD: Duration = Duration::from_millis(50);
@@ -97,12 +97,13 @@ impl Node {
         rustix::fs::syncfs(&_lock)?;
         private::write(&folder.join("keyring"), configuration::keyring(&plan))?;
         fs::write(folder.join("ceph.conf"), configuration::ceph_conf(&plan, index, &options))?;
-        let chores: [fn(&Plan, usize, &Ceph, &Published); 5] = [
+        let chores: [fn(&Plan, usize, &Ceph, &Published); 6] = [
             |plan, _, ceph, status| hold::keep(plan, ceph, status),
             |plan, index, _, status| links::keep(plan, index, status),
             |plan, _, ceph, _| room::keep(plan, ceph),
             |_, _, ceph, status| room::measure(ceph, status),
             |_, _, ceph, status| election::keep_settling(ceph, status),
+            |plan, index, ceph, status| scrub::keep(plan, index, ceph, status),
         ];
         for chore in chores {
             let (plan, ceph, status) = (plan.clone(), ceph.clone(), status.clone());
@@ -215,7 +216,8 @@ impl Node {
         let (index, uuid) = (self.index, self.plan.uuid(&format!("osd.{}", self.index)));
         self.make("osd", |ceph, _| {
             let options = "--no-mon-config --osd-data osd.new";
-            ceph.run(&format!("ceph-osd --mkfs -i {index} --osd-uuid {uuid} {options}"))
+            ceph.run(&format!("ceph-osd --mkfs -i {index} --osd-uuid {uuid} {options}"))?;
+            seal::put(&ceph.folder, &ceph.folder.join("osd.new/block")).map(|()| Vec::new())
         })?;
         self.ceph.grow_disk(room::file_bytes(self.options.disk_bytes))?;
         if !self.insist(Ceph::osd_map)?.has(index) {
@@ -239,6 +241,7 @@ impl Node {
         }
         let warn = |error: &_| (self.log)(&format!("the OSD's disk can't be watched: {error}"));
         let disk = Disk::watch(&self.ceph.folder).inspect_err(warn).ok();
+        self.doubt_or_seal(disk.as_ref())?;
         self.start("ceph-osd", format!("-i {index}"), disk)?;
         self.wait_until(|node| {
             !must_peer || gate::have_peered(&node.plan.views(Question::Daemons))
@@ -247,6 +250,20 @@ impl Node {
         // Nobody needs to look for successors any more.
         self.successors.of_osd = Arc::default();
         self.wait_until(|node| node.ceph.osd_epoch().is_some())
+    }
+
+    /// A disk in doubt has no seal, so every start doubts it until it has been scrubbed.
+    fn doubt_or_seal(&self, disk: Option<&Disk>) -> io::Result<()> {
+        let doubt = Some(u64::from_le_bytes(crate::random()?));
+        let doubt = doubt.filter(|_| !disk.is_some_and(|it| it.was_sealed));
+        if doubt.is_some() {
+            (self.log)("its disk may be a copy, and doesn't count until all of it has been read");
+        }
+        self.status.change(|status| status.doubt = doubt);
+        let status = self.status.clone();
+        // With no seal, the next start only takes longer.
+        disk.map(|disk| disk.keep_sealed(move || status.get().doubt.is_none()));
+        Ok(())
     }
 
     /// The first node sets a new store up, and the others wait for that.

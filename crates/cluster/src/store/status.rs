@@ -1,6 +1,7 @@
 //! What a node says of itself: how far it has come, and what it has promised. All that its daemons
 //! know is in a [`View`](super::view::View) instead.
 
+use std::collections::BTreeMap;
 use std::fmt;
 use std::net::Ipv4Addr;
 use std::sync::{Arc, Mutex};
@@ -39,6 +40,8 @@ pub struct Status {
     pub holds_pools: bool,
     /// The operator vouches for its disk, and so says that the nodes which are silent are gone.
     pub is_trusted: bool,
+    /// Its disk may be a torn copy, and has yet to be scrubbed. Each start has a number of its own.
+    pub doubt: Option<u64>,
     /// Of its OSD's disk, once that has been measured.
     pub used_percent: Option<u64>,
     /// Where its OSD listens: for clients, for other OSDs, and twice for heartbeats.
@@ -49,9 +52,9 @@ pub struct Status {
     pub yields_to: Option<Ipv4Addr>,
 }
 
-/// The status that a node gives to whoever asks.
+/// The status that a node gives to whoever asks, and the interval in which it last had each group scrubbed.
 #[derive(Clone, Default)]
-pub(super) struct Published(Arc<Mutex<Status>>);
+pub(super) struct Published(Arc<Mutex<Status>>, Arc<Mutex<BTreeMap<String, u64>>>);
 
 impl Stage {
     pub(super) fn needs_held_pools(self) -> bool {
@@ -72,6 +75,14 @@ impl Published {
 
     pub fn change(&self, change: impl FnOnce(&mut Status)) {
         change(&mut self.0.lock().expect("no holder panics"));
+    }
+
+    pub fn is_scrubbed(&self, group: &str, interval: u64) -> bool {
+        self.1.lock().expect("no holder panics").get(group) == Some(&interval)
+    }
+
+    pub fn note_scrub(&self, group: String, interval: u64) {
+        self.1.lock().expect("no holder panics").insert(group, interval);
     }
 }
 

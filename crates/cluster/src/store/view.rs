@@ -38,6 +38,9 @@ pub struct Group {
     pub is_active: bool,
     /// Whether each of its objects has all its copies.
     pub is_clean: bool,
+    /// Whether all its copies have been read since any of its OSDs last came or went.
+    #[serde(default)]
+    pub is_scrubbed: bool,
     /// The OSDs that have compared their logs.
     pub members: Vec<usize>,
 }
@@ -51,24 +54,28 @@ impl View {
         }
         view.quorum = ceph.quorum();
         if question == Question::Daemons {
-            view.copies = Copies::take(ceph);
+            view.copies = Copies::take(ceph, status);
             let used_percent = view.copies.as_ref().and_then(|_| room::used_percent(ceph));
             view.status.used_percent = used_percent.or(before.used_percent);
             // One that has just started again answers on its admin socket before it listens.
             view.has_gateway =
                 ceph.has_gateway() && TcpStream::connect_timeout(&gateway, TIMEOUT).is_ok();
         }
-        view.status.stage = before.stage.min(status.get().stage);
+        let after = status.get();
+        view.status.stage = before.stage.min(after.stage);
+        view.status.doubt = before.doubt.or(after.doubt);
         view
     }
 }
 
 impl Copies {
-    fn take(ceph: &Ceph) -> Option<Self> {
+    fn take(ceph: &Ceph, status: &Published) -> Option<Self> {
         let epoch = ceph.osd_epoch()?;
         let describe = |(id, state): (String, String)| {
             let query = state.starts_with("Started/Primary/Active").then(|| ceph.query(&id));
-            (id, query.flatten().filter(|it| it.epoch == epoch).and_then(Group::of))
+            let query = query.flatten().filter(|it| it.epoch == epoch);
+            let group = query.and_then(|it| Group::of(&it, status.is_scrubbed(&id, it.interval())));
+            (id, group)
         };
         Some(Self { epoch, groups: ceph.placement_groups()?.into_iter().map(describe).collect() })
     }
@@ -82,13 +89,13 @@ impl Copies {
 }
 
 impl Group {
-    fn of(query: GroupQuery) -> Option<Self> {
-        let is = |state| query.state.split('+').any(|it| it == state);
+    fn of(query: &GroupQuery, is_scrubbed: bool) -> Option<Self> {
+        let is = |state| query.is(state);
         let members = query.acting_recovery_backfill.iter().map(|osd| osd.parse().ok());
         let members: Vec<_> = members.collect::<Option<_>>()?;
         let has_all = members.len() as u64 == COPIES && !is("degraded") && !is("inconsistent");
         let (is_active, is_clean) = (is("active"), is("active") && is("clean") && has_all);
-        (is_active || is("peered")).then_some(Self { is_active, is_clean, members })
+        (is_active || is("peered")).then_some(Self { is_active, is_clean, is_scrubbed, members })
     }
 }
 

@@ -146,8 +146,8 @@ fn an_osd_waits_for_all_others_and_the_pools_wait_for_it() {
 
 /// Node 0 is the primary of the one group.
 fn views(is_active: bool, members: &[usize]) -> Vec<Option<View>> {
-    let group =
-        Group { is_active, is_clean: is_active && members.len() == 3, members: members.into() };
+    let is_clean = is_active && members.len() == 3;
+    let group = Group { is_active, is_clean, is_scrubbed: true, members: members.into() };
     let view = |group| {
         let copies = Some(Copies { epoch: 9, groups: [("1.0".to_owned(), group)].into() });
         voting(4, &[0, 1, 2]).map(|view| View { copies, has_gateway: true, ..view })
@@ -199,5 +199,25 @@ fn a_store_is_whole_only_if_all_say_so_of_one_election_and_one_map() {
     assert_eq!(with(1, elect_again), [NoQuorum, Serving, NoQuorum]);
     assert_eq!(with(1, |view| view.as_mut().unwrap().copies = None)[1], OsdDown);
     assert_eq!(with(1, |view| view.as_mut().unwrap().has_gateway = false)[1], GatewaySilent);
+    assert_eq!(with(1, |view| view.as_mut().unwrap().status.doubt = Some(7))[1], Scrubbing);
     assert!(judge(&views(true, &[0, 1])).iter().all(|it| it.condition == Degraded));
+}
+
+#[test]
+fn a_doubt_ends_only_with_scrubs_that_the_node_took_part_in_by_its_own_map() {
+    use crate::store::scrub::is_over;
+    let with = |node: usize, change: fn(&mut Option<View>)| {
+        let mut views = views(true, &[0, 1, 2]);
+        change(&mut views[node]);
+        is_over(2, &views)
+    };
+    fn group(primary: &mut Option<View>) -> &mut Group {
+        copies(primary).groups.values_mut().flatten().next().unwrap()
+    }
+    assert!(with(0, |_| ()));
+    assert!(!with(0, |primary| *primary = None) && !with(2, |ours| *ours = None));
+    assert!(!with(2, |ours| copies(ours).epoch += 1));
+    assert!(!with(0, |primary| group(primary).is_scrubbed = false));
+    assert!(!with(0, |primary| group(primary).is_clean = false));
+    assert!(!with(0, |primary| group(primary).members = vec![0, 1, 3]));
 }

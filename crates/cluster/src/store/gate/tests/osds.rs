@@ -44,6 +44,7 @@ impl<const N: usize> World<N> {
             let group = osd.leads.map(|(set, is_active)| Group {
                 is_active,
                 is_clean: is_active && set == HOLDERS,
+                is_scrubbed: false,
                 members: members(set).collect(),
             });
             let groups = (node < 3).then(|| ("1.0".to_owned(), group)).into_iter().collect();

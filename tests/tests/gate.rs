@@ -225,17 +225,15 @@ fn a_paused_node_whose_disk_is_restored_catches_up_before_the_status_counts_its_
 /// groups have more such objects than Ceph would mend unasked.
 #[test]
 fn a_torn_backup_is_mended_before_the_status_counts_its_copies() {
-    const OBJECTS: usize = 250;
     let mut store = Rig::start(3);
     store.stop_clients();
     assert!(!store.log(0).contains("may be a copy"));
     let (plan, body) = (store.cluster.store(), "x".repeat(128 << 10));
-    let all = format!("/torn[1-{OBJECTS}]");
-    let succeeds = |method, ending: &str| {
-        let (_, said) = send(&plan, Access::Write, 1, method, &all, body.as_bytes());
-        said.matches(ending).count() == OBJECTS
-    };
-    eventually("the writes", || succeeds("PUT", "\n200"));
+    let paths = || (0..250).map(|it| format!("/torn{it}"));
+    for path in paths() {
+        let put = || send(&plan, Access::Write, 1, "PUT", &path, body.as_bytes());
+        eventually("a write", || put().0 == 200);
+    }
     store.wait_until_whole();
     store.kill(0);
     let disk = store.cluster.disk(Server::Store(0));
@@ -255,7 +253,9 @@ fn a_torn_backup_is_mended_before_the_status_counts_its_copies() {
     store.wait_until_whole();
     store.prove_copies_on(0);
     let intact = format!("{body}\n200");
-    eventually("the objects are read", || succeeds("GET", &intact));
+    for path in paths() {
+        eventually("a read", || request(&plan, Access::Read, 1, "GET", &path).1 == intact);
+    }
 }
 
 /// That the others went on without it doesn't make its store worthless: it may yet be the last one.

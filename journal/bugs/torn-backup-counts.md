@@ -18,8 +18,9 @@ A disk in doubt has no seal, so no crash ends the duty. Meanwhile the node serve
 
 **Test.** `a_torn_backup_is_mended_before_the_status_counts_its_copies` in `tests/tests/gate.rs`, and those of `disk.rs` and `gate/`.
 
-**Cost.** After a restore, a reboot or a larger `--size-gib`, `store status` waits about 20 s longer, and for all three copies of the node's data to be read. So it does at every start on a file system
+**Cost.** After a restore, a reboot or a larger `--size-gib`, `store status` waits 15 to 20 s longer (37 s instead of 24 s on a busy machine), and for all three copies of the node's data to be read. So it does at every start on a file system
 that can't be watched, and if the node's own process was stalled when it died. First starts and other restarts take no longer. The seal is rewritten every 10 ms, and never synced.
 Up to three scrubs now run at once on an OSD, and mend any number of objects. Nodes' answers have two new fields.
 
-**What it can't see.** Damage from beneath the file system, with no reboot, is like a disk that rots: that is left to the weekly scrub.
+**What it can't see.** Damage from beneath the file system, with no reboot, is like a disk that rots: that is left to the weekly scrub. The seal allows for the OSD's own writes in the 30 ms after
+its last renewal, so a write into the same file that is over within that time of the node's death passes too. Restoring a nearly empty disk in place, at once, ended 0.24 s too late for that.

@@ -1,7 +1,7 @@
 //! How a run is judged: final states, each kind of check, and signatures.
 
 use serde_json::json;
-use tidelock_tests::{Bench, Ended, cargo, execute, root};
+use tidelock_tests::{Bench, Ended, alone, cargo, execute, root};
 
 /// Runs a shell script on hosts `h0` and `h1`. `$0` is the host's index.
 fn judge(script: &str, rest: &str) -> (Bench, Ended) {
@@ -184,6 +184,23 @@ fn a_sweep_fails_if_no_seed_meets_what_must_happen_sometimes() {
         sweep("idle").expect(1).says("24 passed").says("no seed met the assertion \"it retries\"");
     assert!(!idle.stdout.contains("heads"), "half of the seeds meet it");
     bench.tidelock("results idle").says("no seed met");
+}
+
+/// The seeds that would open the log are too much for their budget.
+#[test]
+fn an_assertion_is_undecided_while_a_seed_has_no_result() {
+    let bench = Bench::default();
+    let script = "-c '[ $(od -An -N1 -tu1 /dev/urandom) -lt 128 ] || { : > log; /scenario/lodger 0 count; }'";
+    bench.compile("programs/lodger.c", &[]);
+    let checks = "host_option_defaults: { logs: [log] }\nchecks: [{ must_not_print: oops }]";
+    let scenario = alone("/bin/sh", script).replace("10 min", "10 min, cpu_budget: 1 s");
+    bench.write("s.yaml", scenario + checks);
+    let swept = bench.tidelock("sweep s.yaml --seeds 1..4 --jobs 4 --store store").expect(4);
+    bench.tidelock("report store --out page.html").expect(0);
+    let page = std::fs::read_to_string(bench.path("page.html")).unwrap();
+    for said in [swept.stdout, bench.tidelock("results store").stderr, page] {
+        assert!(said.contains("undecided: only a seed") && !said.contains("no seed met"), "{said}");
+    }
 }
 
 /// As the SDK for Go does.

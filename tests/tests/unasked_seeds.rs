@@ -224,3 +224,24 @@ fn screened_seeds_that_saw_the_same_are_confirmed_by_one_run() {
     it.bench.write("pin", "PIGEON");
     it.bench.tidelock(&sweep).expect(2).says("/scenario/pin was");
 }
+
+/// Only the seeds that read `pin` give the checks their input.
+#[test]
+fn an_assertion_that_only_runs_left_out_have_met_is_no_failure() {
+    let bench = Bench::default();
+    bench.write("pin", PIN);
+    let script = "-c '[ $(od -An -N1 -tu1 /dev/urandom) -lt 128 ] || cat /scenario/pin > log'";
+    let checks = "host_option_defaults: { logs: [log] }\nchecks: [{ must_not_print: oops }]";
+    bench.write("s.yaml", alone("/bin/sh", script) + checks);
+    let hunt = |seed| format!("hunt s.yaml {OPTIONS} --keep-going --runs 1 --seed {seed}");
+    let is_blind = |seed: &u64| {
+        fs::remove_dir_all(bench.path("store")).ok();
+        bench.tidelock(&hunt(*seed)).stdout.contains("failed: no run met")
+    };
+    let short = hunt((1..40).find(is_blind).unwrap());
+    bench.tidelock(&short.replace("--runs 1", "--runs 12")).expect(0);
+    fs::remove_dir_all(bench.path(Bench::CACHE)).unwrap();
+    let refused = bench.tidelock(&short).expect(2).says("leaves out").says("undecided: only a run");
+    assert!(!refused.stdout.contains("failed"), "{}", refused.stdout);
+    bench.tidelock(&format!("{short} --allow-files")).expect(0);
+}

@@ -59,6 +59,7 @@ async fn sweep_page(sweep: &Sweep) -> Result<String> {
     if pending > MAX_PENDING {
         totals += &format!("; only the first {MAX_PENDING} that are pending are listed");
     }
-    let notes = findings::unmet(&survey);
+    let unmet = findings::Unmet::of(findings::with_pending(&survey, &requested), false);
+    let notes = Vec::from_iter(unmet.lines());
     Ok(tidelock_report::sweep_report(&title, &totals, &seeds, &notes))
 }

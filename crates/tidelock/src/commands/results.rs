@@ -60,7 +60,9 @@ impl Results {
         for (seed, loss) in survey.iter().filter_map(|(seed, it)| Some((seed, it.loss()?))) {
             note(format_args!("warning: seed {seed} must be run again: {loss}"));
         }
-        findings::unmet(&survey).into_iter().for_each(note);
+        findings::Unmet::of(findings::with_pending(&survey, &requested), false)
+            .lines()
+            .for_each(note);
         note(findings::totals(findings::with_pending(&survey, &requested)));
         let mut exit = Exit::Passed;
         for history in survey.values().filter(|it| matches!(it.state(), State::Diverged(_))) {

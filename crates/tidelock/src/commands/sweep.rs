@@ -111,8 +111,10 @@ impl Sweep {
         drop(progress);
         let refusal = submitter.settle().await?;
         let (survey, policy) = (&submitter.survey, &self.policy());
-        let exit = findings::exit(survey.values(), policy, !findings::unmet(survey).is_empty());
-        conclude(unless_refused(exit, refusal), findings::summary(&session.sweep, survey, policy))
+        let unmet = findings::Unmet::of(survey.values(), refusal.is_some());
+        let exit = findings::exit(survey.values(), policy, unmet.is_failure());
+        let summary = findings::summary(&session.sweep, survey, policy, &unmet);
+        conclude(unless_refused(exit, refusal), summary)
     }
 
     fn policy(&self) -> Policy {

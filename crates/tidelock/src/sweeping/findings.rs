@@ -159,7 +159,7 @@ pub fn for_report(sweep: &Sweep, history: &History) -> tidelock_report::Seed {
 }
 
 /// The seeds that have not passed, under each of their causes, and then the totals.
-pub fn summary(sweep: &Sweep, survey: &Survey, policy: &Policy) -> String {
+pub fn summary(sweep: &Sweep, survey: &Survey, policy: &Policy, unmet: &Unmet) -> String {
     /// Of a cause's seeds, this many get their command spelled out.
     const COMMANDS: usize = 10;
     let mut groups = BTreeMap::<_, Vec<&History>>::new();
@@ -180,18 +180,49 @@ pub fn summary(sweep: &Sweep, survey: &Survey, policy: &Policy) -> String {
             text += "  --retry tries again\n";
         }
     }
-    unmet(survey).into_iter().fold(text, |text, line| text + &line + "\n")
-        + &totals(survey.values())
+    unmet.lines().fold(text, |text, line| text + &line + "\n") + &totals(survey.values())
 }
 
-/// A line for each assertion that must be met sometimes, and that no seed has met.
-pub fn unmet(survey: &Survey) -> Vec<String> {
-    let mut is_met = BTreeMap::<_, bool>::new();
-    for result in survey.values().flat_map(|history| results(&history.state())) {
-        result.sometimes.iter().for_each(|(name, met)| *is_met.entry(name).or_default() |= met);
+/// The assertions that must be met sometimes, and that no result has met.
+#[derive(Default)]
+pub struct Unmet {
+    pub names: Vec<String>,
+    /// Some run has no result here, and may be the one that meets them.
+    pub is_undecided: bool,
+}
+
+impl Unmet {
+    /// `is_partial` if some runs were left out of `histories`.
+    pub fn of(histories: impl Iterator<Item = impl Borrow<History>>, is_partial: bool) -> Self {
+        let (mut is_met, mut is_undecided) = (BTreeMap::<String, bool>::new(), is_partial);
+        for history in histories {
+            let results = results(&history.borrow().state());
+            is_undecided |= results.is_empty();
+            for (name, met) in results.iter().flat_map(|result| &result.sometimes) {
+                *is_met.entry(name.clone()).or_default() |= met;
+            }
+        }
+        is_met.retain(|_, is_met| !*is_met);
+        Self { names: is_met.into_keys().collect(), is_undecided }
     }
-    let unmet = is_met.into_iter().filter(|(_, is_met)| !is_met);
-    unmet.map(|(name, _)| format!("failed: no seed met the assertion {name:?}")).collect()
+
+    pub fn is_failure(&self) -> bool {
+        !self.names.is_empty() && !self.is_undecided
+    }
+
+    pub fn lines(&self) -> impl Iterator<Item = String> {
+        self.names.iter().map(|name| self.line("seed", name))
+    }
+
+    /// `noun` is what a run is called.
+    pub fn line(&self, noun: &str, name: &str) -> String {
+        match self.is_undecided {
+            true => {
+                format!("undecided: only a {noun} without a result may meet the assertion {name:?}")
+            }
+            false => format!("failed: no {noun} met the assertion {name:?}"),
+        }
+    }
 }
 
 pub fn totals(histories: impl Iterator<Item = impl Borrow<History>>) -> String {

@@ -13,7 +13,7 @@ use tidelock_trace::Outcome;
 use super::POLICY;
 use crate::error::Exit;
 use crate::output::note;
-use crate::sweeping::findings;
+use crate::sweeping::findings::{self, Unmet};
 
 /// Short runs are stored together, until they have cost about this much.
 const JOB_COST: Duration = Duration::from_millis(100);
@@ -61,8 +61,8 @@ struct Totals {
     lost: u64,
     /// By a word for the outcome, and the signature.
     finds: BTreeMap<(&'static str, String), Find>,
-    /// Assertions that must be met sometimes, and whether any run has.
-    sometimes: BTreeMap<String, bool>,
+    /// Known once it has concluded.
+    unmet: Unmet,
 }
 
 struct Find {
@@ -117,9 +117,12 @@ impl Tally {
             writeln!(text, "{status}: {cause}\n  {runs} {noun}").ok();
             command.iter().for_each(|command| _ = writeln!(text, "  {command}"));
         }
-        for (name, _) in self.totals.sometimes.iter().filter(|(_, is_met)| !**is_met) {
-            let kind = if self.is_blind() && is_about_input(name) { "failed" } else { "note" };
-            writeln!(text, "{kind}: no run met the assertion {name:?}").ok();
+        let unmet = &self.totals.unmet;
+        for name in &unmet.names {
+            match unmet.is_undecided || self.is_blind() && is_about_input(name) {
+                true => writeln!(text, "{}", unmet.line("run", name)).ok(),
+                false => writeln!(text, "note: no run met the assertion {name:?}").ok(),
+            };
         }
         text + &self.status()
     }
@@ -128,10 +131,10 @@ impl Tally {
         self.totals.rate.failures == 0 && self.totals.failed_otherwise > 0
     }
 
-    /// Whether it has found nothing, while a check has lacked its input in any run.
+    /// Whether it has found nothing, while a check has lacked its input in every run.
     fn is_blind(&self) -> bool {
-        let Totals { rate, sometimes, .. } = &self.totals;
-        rate.failures == 0 && sometimes.iter().any(|(name, is_met)| !is_met && is_about_input(name))
+        let Totals { rate, unmet, .. } = &self.totals;
+        rate.failures == 0 && unmet.is_failure() && unmet.names.iter().any(|it| is_about_input(it))
     }
 
     /// Counts afresh, from the store's final records, so that a hunt says the same however often it
@@ -145,6 +148,7 @@ impl Tally {
         runs.retain(|history| self.strategy.owns(&history.name));
         let known = std::mem::take(&mut self.totals).finds;
         runs.iter().for_each(|history| self.count(history, false));
+        self.totals.unmet = Unmet::of(runs.iter().copied(), self.is_partial);
         for (trouble, find) in &mut self.totals.finds {
             // The run that was announced stays the one to look at.
             let announced = known.get(trouble).and_then(|it| it.command.clone());
@@ -166,9 +170,6 @@ impl Tally {
             totals.rate.failures += u64::from(is_wanted);
             totals.failed_otherwise += u64::from(!is_wanted && !result.failures.is_empty());
             totals.branches += u64::from(!history.name.branches.is_empty());
-            for (name, is_met) in &result.sometimes {
-                *totals.sometimes.entry(name.clone()).or_default() |= is_met;
-            }
         } else {
             totals.lost += 1;
         }

@@ -727,6 +727,42 @@ fn processes_that_give_up_for_one_fault_share_a_control() {
     assert!(faulty_s < 30.0 * calm_s, "{faulty_s} s for {calm_s} s");
 }
 
+/// Each end is long before the stop time, and so would need a control of another length.
+#[test]
+fn so_do_those_that_give_up_one_after_another() {
+    let process =
+        |start| format!("{{ path: sh, args: [-c, 'echo x > log$$'], start_time: {start}ms }}");
+    let processes = Vec::from_iter((0..200).map(process)).join(", ");
+    let [calm_s, faulty_s] = ["", "{ do: disk_full, at: 0s, for: 1s }"].map(|fault| {
+        let bench = Bench::default();
+        let scenario = format!(
+            "general: {{ stop_time: 1min }}\nfaults: [{fault}]\n\
+             hosts: {{ host: {{ processes: [{processes}] }} }}"
+        );
+        bench.run(&scenario, "run", "").expect(0);
+        bench.json("run/stats.json")["cpu_s"].as_f64().unwrap()
+    });
+    assert!(faulty_s < 30.0 * calm_s, "{faulty_s} s for {calm_s} s");
+}
+
+/// The second process ends with 1 either way, but `late` seconds later if it can write.
+#[test]
+fn a_shared_control_shows_each_process_only_its_own_ten_seconds() {
+    for (late, exit) in [(9, 1), (11, 0)] {
+        let scenario = format!(
+            "general: {{ stop_time: 1min }}
+faults: [{{ do: disk_full, at: 0s }}]
+hosts:
+  host:
+    processes:
+      - {{ path: sh, args: [-c, 'echo x > a'] }}
+      - {{ path: sh, args: [-c, 'echo x > b && sleep {late}; exit 1'], start_time: 1s }}
+      - {{ path: sh, args: [-c, 'echo x > c'], start_time: 30s }}"
+        );
+        Bench::default().run(&scenario, "run", "").expect(exit);
+    }
+}
+
 #[test]
 fn one_services_excuse_does_not_cover_another_that_makes_the_same_report() {
     let script = "is_bad = os.system('touch f') or sys.argv[1:]\n\

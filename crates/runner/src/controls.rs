@@ -11,7 +11,7 @@ use tidelock_protocol::record::{Hold, State, Status};
 use tidelock_protocol::world::World;
 use tidelock_protocol::world::lifecycle::{GRACE_AFTER_DISK_ERROR, daemons_needed};
 use tidelock_protocol::{HostId, Instant, Span};
-use tidelock_trace::summary::End;
+use tidelock_trace::summary::{End, Excuse};
 use tidelock_trace::{Draft, HostSummary, Manifest};
 
 use crate::cause::{Cause, Causes, Failed, Way};
@@ -166,8 +166,8 @@ pub struct Wrappers<'a> {
     controls: usize,
     /// By host, place in its plan, program and report.
     comes_anyway: BTreeMap<(HostId, Option<u32>, String, String), bool>,
-    /// The last control with a sound disk, and its table. Processes that give up in turn often need the same.
-    sound: Option<(Vec<u8>, Rc<HostSummary>)>,
+    /// The latest host's controls, by when its disk becomes sound. Each has its stop time.
+    sound: BTreeMap<(HostId, Instant), (Instant, HostSummary)>,
 }
 
 /// A process that has failed, and one of its failed descendants.
@@ -182,7 +182,7 @@ pub struct Wrapper<'a> {
 
 impl<'a> Wrappers<'a> {
     pub fn new(world: World<'a>, simulate: &'a mut Simulate<'a>) -> Self {
-        Self { world, simulate, controls: 0, comes_anyway: BTreeMap::new(), sound: None }
+        Self { world, simulate, controls: 0, comes_anyway: BTreeMap::new(), sound: BTreeMap::new() }
     }
 
     /// Whether a `report` that followed an error of the disk, `at` that time, also comes without any.
@@ -211,21 +211,34 @@ impl<'a> Wrappers<'a> {
         Ok(*self.comes_anyway.entry(key).or_insert(comes))
     }
 
-    /// The same host with no error of the disk, for as long as a process that gave up `at` that time
-    /// may take to end anyway.
+    /// The same host with no error of the disk, for at least as long as a process that gave up `at` that
+    /// time may take to end anyway. The first to give up for a fault gets a control of its own, which is
+    /// short. All others share one that lasts for the last of them.
     pub fn with_sound_disk(
         &mut self,
         (host, summary): (HostId, &HostSummary),
         at: Instant,
-    ) -> Result<Rc<HostSummary>> {
-        let stop_time = self.world.stop_time().min(at + GRACE_AFTER_DISK_ERROR);
-        let table = self.world.with_sound_disk(host, troubles_began(summary, at), stop_time);
-        if let Some((_, control)) = self.sound.as_ref().filter(|it| it.0 == table) {
-            return Ok(control.clone());
+    ) -> Result<&HostSummary> {
+        let since = troubles_began(summary, at);
+        let end_for = |at| self.world.stop_time().min(at + GRACE_AFTER_DISK_ERROR);
+        self.sound.retain(|&(other, _), _| other == host);
+        let stop_time = match self.sound.get(&(host, since)) {
+            None => Some(end_for(at)),
+            Some(&(lasted, _)) if lasted >= end_for(at) => None,
+            Some(_) => {
+                let starts = summary.processes.iter().filter_map(|it| it.end.as_ref());
+                let ends = starts.chain(summary.crashes.iter().map(|it| &it.1));
+                let alike = ends.filter(|it| {
+                    it.excuse == Some(Excuse::GaveUp) && troubles_began(summary, it.at) == since
+                });
+                Some(end_for(alike.map(|it| it.at).fold(at, Instant::max)))
+            }
+        };
+        if let Some(stop_time) = stop_time {
+            let control = (self.simulate)(&self.world.with_sound_disk(host, since, stop_time))?;
+            self.sound.insert((host, since), (stop_time, control.hosts[host.index()].clone()));
         }
-        let control = Rc::new((self.simulate)(&table)?.hosts[host.index()].clone());
-        self.sound = Some((table, control.clone()));
-        Ok(control)
+        Ok(&self.sound[&(host, since)].1)
     }
 
     /// Whether the wrapper is known to fail for that descendant, and for nothing else that has failed.

@@ -196,6 +196,7 @@ fn add_unprovoked(
         other.excuse.is_none()
             && other.status == end.status
             && end.at <= other.at + GRACE_AFTER_DISK_ERROR
+            && other.at < end.at + GRACE_AFTER_DISK_ERROR
     };
     let mut found = None;
     for process in &summary.processes {

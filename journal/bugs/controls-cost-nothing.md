@@ -4,7 +4,7 @@
 
 **Cause.** Only the guests of the last simulation were counted: not those of controls, of a run that began again, or of a [branch's seed](branch-changes-past.md).
 
-**Fix.** All simulations that come to their end are counted. A packed one that is given up still isn't.
+**Fix.** All simulations that come to their end are counted. So is [a packed one that is given up](given-up-costs-nothing.md).
 
 **Test.** `the_cpu_time_of_a_run_includes_its_controls` in `polling.rs`.
 

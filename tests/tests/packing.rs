@@ -307,3 +307,16 @@ fn a_sweep_stores_no_failure_that_only_a_pack_has() {
     assert!(plain.len() > 1 && plain.iter().all(|digest| digest.is_string()), "{plain:?}");
     assert_eq!(plain, packed);
 }
+
+/// Packed, a host that was poked uses up its `cpu_budget`. Unpacked, all is over at once.
+#[test]
+fn the_cpu_time_of_a_run_includes_an_attempt_that_was_given_up() {
+    let bench = Bench::with_program("lodger");
+    let hosts = [("a", 1, &*lodger("rest count-if-poked")), ("b", 1, &lodger("poke"))];
+    bench.write("s.yaml", scenario(&hosts).replace("1 s", "1 s, cpu_budget: 2 s"));
+    bench.tidelock("sweep s.yaml --seeds 1 --pack --jobs 1 --store store").expect(1);
+    bench.tidelock("run s.yaml --workers 1 --pack --out run").expect(1).says(RESTART);
+    let swept = &by_seed(&bench.tidelock("results store --json"))[&1];
+    let used_s = [&bench.json("run/stats.json"), swept].map(|it| it["cpu_s"].as_f64().unwrap());
+    assert!(used_s.iter().all(|&it| it > 1.5), "{used_s:?}");
+}

@@ -171,6 +171,20 @@ fn wait_for_any(group: Pid) -> io::Result<(ExitStatus, Duration)> {
     if pid < 0 {
         return Err(io::Error::last_os_error());
     }
+    Ok((ExitStatus::from_raw(status), cpu_of(&usage)))
+}
+
+/// The processor time of all the children that this process has reaped, whatever came of their runs.
+pub fn reaped_cpu() -> Duration {
+    // SAFETY: `rusage` is all integers, and the call writes only to it.
+    cpu_of(&unsafe {
+        let mut usage = std::mem::zeroed();
+        libc::getrusage(libc::RUSAGE_CHILDREN, &mut usage);
+        usage
+    })
+}
+
+fn cpu_of(usage: &libc::rusage) -> Duration {
     let time = |time: libc::timeval| Duration::new(time.tv_sec as u64, time.tv_usec as u32 * 1000);
-    Ok((ExitStatus::from_raw(status), time(usage.ru_utime) + time(usage.ru_stime)))
+    time(usage.ru_utime) + time(usage.ru_stime)
 }

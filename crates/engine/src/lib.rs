@@ -36,6 +36,7 @@ use tidelock_protocol::{HostId, Instant, echo};
 use crate::confirmation::Transcripts;
 use crate::cores::Cores;
 use crate::guests::Guests;
+pub use crate::guests::reaped_cpu;
 use crate::meter::CpuMeter;
 use crate::placement::Placement;
 pub use crate::placement::{PackFailure, PackLimits};

@@ -26,7 +26,7 @@ mod suspects;
 mod verdict;
 mod warm_state;
 
-use std::cell::{Cell, RefCell};
+use std::cell::RefCell;
 use std::ops::ControlFlow;
 use std::path::{Path, PathBuf};
 use std::sync::LazyLock;
@@ -34,7 +34,7 @@ use std::time::Duration;
 
 use serde_json::json;
 use tidelock_engine::Error::CannotPack;
-use tidelock_engine::{Echo, Observers};
+use tidelock_engine::{Echo, Observers, reaped_cpu};
 use tidelock_inputs::{Calls, Listing, Source};
 use tidelock_protocol::Instant;
 use tidelock_protocol::world::World;
@@ -245,7 +245,7 @@ impl<'a> Attempt<'a> {
         watch: &mut dyn FnMut(Instant) -> ControlFlow<()>,
     ) -> Result<Finished> {
         check_processor()?;
-        let (started, cpu_before) = (std::time::Instant::now(), own_cpu());
+        let (started, cpu_before) = (std::time::Instant::now(), own_cpu() + reaped_cpu());
         let world = self.resolved.world();
         let inputs = warm_state.inputs(self.source, Calls::Direct)?;
         let engine_options = tidelock_engine::Options {
@@ -255,7 +255,6 @@ impl<'a> Attempt<'a> {
         let observers = Observers { tap: None, echo: self.echo };
         let packer = options.packs.then(|| Packer::recall(self.scenario, &self.looked_at, out));
         let (packer, watch) = (RefCell::new(packer), RefCell::new(watch));
-        let guests_cpu = Cell::new(Duration::ZERO);
         let simulate =
             |table: &[u8], detail, observers, engine_options: tidelock_engine::Options| loop {
                 let writer = Writer::with_detail(out, table, detail)?;
@@ -280,7 +279,6 @@ impl<'a> Attempt<'a> {
                 // A long run is profiled for a while, and then interrupted.
                 inputs.write_symbols()?;
                 let summary = result?;
-                guests_cpu.update(|so_far| so_far + summary.guests_cpu);
                 let profile = profiler.map(|it| it.finish(&summary, engine_options.workers));
                 return Ok::<_, Error>((writer.finish()?, summary, profile));
             };
@@ -326,7 +324,7 @@ impl<'a> Attempt<'a> {
         if watch(summary.end).is_break() {
             return Err(tidelock_engine::Error::Interrupted.into());
         }
-        let cpu = own_cpu() - cpu_before + guests_cpu.get();
+        let cpu = own_cpu() + reaped_cpu() - cpu_before;
         let mut stats = stats_of(summary.end, started.elapsed());
         stats.insert("cpu_s".into(), json!(cpu.as_secs_f64()));
         stats.insert("wakeups".into(), json!(summary.wakeups));
@@ -359,7 +357,7 @@ impl<'a> Attempt<'a> {
     }
 }
 
-/// The processor time of a run that was just made on this machine, guests and controls included.
+/// The processor time of a run that was just made on this machine, with guests, controls and checkers.
 pub fn cost_of(run: &Path) -> Option<Duration> {
     let stats = std::fs::read(run.join(tidelock_trace::layout::STATS)).ok()?;
     let stats: serde_json::Value = serde_json::from_slice(&stats).ok()?;

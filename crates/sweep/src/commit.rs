@@ -43,6 +43,8 @@ pub(crate) struct FinishedRun {
     pub task: Task,
     pub is_rerun: bool,
     pub took: Duration,
+    /// How long a packed attempt took that gave no result.
+    pub wasted: Duration,
     pub out: PathBuf,
     pub folder: TempDir,
 }
@@ -129,6 +131,7 @@ impl<'a> PendingCommit<'a> {
         view: Hash,
     ) -> AttemptRecord {
         let (failures, seed) = (manifest.verdict.signatures(), finished.task.run.seed);
+        let cost = cost_of(&finished.out).unwrap_or(finished.took) + finished.wasted;
         let result = RunResult {
             wants_rerun: !finished.is_rerun && self.runner.packing.wants_rerun(seed, &failures),
             digest: manifest.digest,
@@ -140,7 +143,7 @@ impl<'a> PendingCommit<'a> {
             started_ms: self.attempt.started_ms,
             finished_ms: 0,
             run_ms: finished.took.as_millis() as u64,
-            cpu_us: cost_of(&finished.out).unwrap_or(finished.took).as_micros() as u64,
+            cpu_us: cost.as_micros() as u64,
             moments,
             view: Some(view),
             parts: Vec::new(),

@@ -220,14 +220,16 @@ impl Runner {
             let is_cold = is_rerun || tasks.len() == 1 && !job.is_fresh;
             let packs = self.packing.is_on && !is_rerun;
             match self.simulate(&task.run, is_cold, packs, &out, slot).await? {
-                (Ending::Ran, took) => {
+                (Ending::Ran, took, wasted) => {
                     slot.saw_a_whole_run();
                     self.packing.suggest(&out);
                     self.failures_in_a_row.store(0, Relaxed);
                     self.control.get_or_init(|| task.run.clone());
-                    pending_commit.add(FinishedRun { task, is_rerun, took, out, folder }).await?;
+                    let finished = FinishedRun { task, is_rerun, took, wasted, out, folder };
+                    pending_commit.add(finished).await?;
                 }
-                (ending, took) => {
+                (ending, took, wasted) => {
+                    let took = took + wasted;
                     blocking(move || drop(folder)).await;
                     let ending = self.blame(&task.run, ending, slot).await?;
                     match self.bundle.mark_since(pending_commit.generation).await? {
@@ -336,6 +338,7 @@ impl Runner {
 
     /// Makes one run. Starts it again if it asked for a file that the bundle lacked and has since
     /// gained, or if the cache had lost one. A packed run that gives no result is tried again unpacked.
+    /// Returns how long the last attempt took, and how long such a packed one.
     async fn simulate(
         &self,
         run: &RunName,
@@ -343,8 +346,8 @@ impl Runner {
         mut packs: bool,
         out: &Path,
         slot: &JobSlot,
-    ) -> Result<(Ending, Duration)> {
-        let mut trusts_cache = true;
+    ) -> Result<(Ending, Duration, Duration)> {
+        let (mut trusts_cache, mut wasted) = (true, Duration::ZERO);
         loop {
             let spec = self.spec(run.clone(), self.bundle.listing().await?, out);
             let is_exception = self.packing.is_on && !packs;
@@ -362,12 +365,14 @@ impl Runner {
                 Ending::Failed(_) | Ending::Unfit(_)
                     if std::mem::take(&mut trusts_cache)
                         && self.bundle.has_lost_files().await? => {}
-                Ending::Failed(_) | Ending::Unfit(_) if packs => packs = false,
+                Ending::Failed(_) | Ending::Unfit(_) if packs => {
+                    (packs, wasted) = (false, started.elapsed())
+                }
                 Ending::Ran if packs => {
                     slot.saw_a_packed_run();
-                    return Ok((Ending::Ran, started.elapsed()));
+                    return Ok((Ending::Ran, started.elapsed(), wasted));
                 }
-                ending => return Ok((ending, started.elapsed())),
+                ending => return Ok((ending, started.elapsed(), wasted)),
             }
         }
     }
@@ -376,7 +381,7 @@ impl Runner {
     pub(crate) async fn rehearse(&self, run: &RunName, slot: &JobSlot) -> Result<bool> {
         let folder = self.scratch_folder()?;
         let out = folder.path().join("run");
-        let (ending, _) = self.simulate(run, false, self.packing.is_on, &out, slot).await?;
+        let (ending, ..) = self.simulate(run, false, self.packing.is_on, &out, slot).await?;
         blocking(move || drop(folder)).await;
         Ok(matches!(ending, Ending::Ran))
     }

@@ -54,6 +54,8 @@ static void job(long parts, long turns, const char *then) {
     printf("done at %ld\n", microseconds()), fflush(stdout);
     if (!strcmp(then, "abort")) abort();
     if (!strcmp(then, "stop")) syscall(SYS_kexec_load, 0, 0, 0, 0);
+    for (long last = microseconds(); !strcmp(then, "fret"); last = microseconds())
+        if (usleep(1000), microseconds() - last > 20000) exit(1);
     if (!strcmp(then, "poll"))
         for (;;) sched_yield(), has_counted_to(0);
     pause();

@@ -2,7 +2,7 @@
 
 use std::process::Command;
 
-use tidelock_tests::{Bench, alone, binary, execute};
+use tidelock_tests::{Bench, alone, binary, edited, execute};
 
 /// Three seconds of calls at their least cost.
 const CHEAP_CALLS: u64 = 3_000_000;
@@ -377,6 +377,22 @@ fn chaos_that_is_written_out_finds_no_other_jobs() {
     bench.run(&daemon("parts 100000 0 pause", "3s", ""), "run", "--chaos --seed 14").expect(0);
     bench.run(&bench.tidelock("trace scenario run").expect(0).stdout, "written", "").expect(0);
     assert_eq!(bench.digest("written"), bench.digest("run"));
+}
+
+/// The job stays slow in the run. Only the control gets past it, and there the daemon exits once it is held up.
+#[test]
+fn chaos_that_is_written_out_has_the_same_control() {
+    let bench = Bench::with_program("relay");
+    let scenario = daemon("parts 1100000 0 fret", "60s", "") + "chaos: { without: [pause] }";
+    bench.run(&scenario, "run", "--seed 1").expect(1).says("could not be decided");
+    let written = bench.tidelock("trace scenario run").expect(0).stdout;
+    bench.run(&written, "written", "").expect(1).says("could not be decided");
+    assert_eq!(bench.digest("written"), bench.digest("run"));
+    bench.run(&bench.tidelock("trace scenario written").expect(0).stdout, "again", "").expect(1);
+    bench.tidelock("shrink run --out small --tries 2").expect(0).says("could not be decided");
+
+    // Once anything is changed, only what is listed strikes.
+    bench.run(&edited(&written, &[("stop_time: 60s", "stop_time: 61s")]), "edited", "").expect(0);
 }
 
 /// Each `worker` has a job, so the run itself is metered. Its neighbours of the same kind have none.

@@ -57,7 +57,7 @@ pub use crate::profile::{Activity, Profile};
 use crate::profile::{Profiler, own_cpu};
 pub use crate::recipe::Recipe;
 use crate::settle::{Settled, settle};
-pub use crate::strikes::strikes_of;
+pub use crate::strikes::{has_chaotic_controls, strikes_of};
 pub use crate::warm_state::WarmState;
 
 /// Runs of different versions need not agree.
@@ -160,6 +160,8 @@ pub struct Attempt<'a> {
     resolved: Resolved,
     /// If it is a branch, the table of the run that it has left.
     trunk: Option<Vec<u8>>,
+    /// If its faults are chaos that was written out, the table with that chaos.
+    chaotic: Option<Vec<u8>>,
     source: Source,
     /// What was looked at to find the programs.
     looked_at: Listing,
@@ -196,12 +198,14 @@ impl<'a> Attempt<'a> {
         let resolved = scenario.resolve(seed, &mut look);
         let needs_trunk = scenario.is_branch() && scenario.jobs().is_none();
         let trunk = needs_trunk.then(|| scenario.trunk()?.resolve(seed, &mut look));
+        let chaotic = scenario.chaotic()?.map(|it| it.resolve(seed, &mut look));
         match failure {
             Some(error) => Err(error.into()),
             None => Ok(Self {
                 scenario,
                 resolved: resolved?,
                 trunk: trunk.transpose()?.map(|it| it.table),
+                chaotic: chaotic.transpose()?.map(|it| it.table),
                 source,
                 looked_at,
                 echo: None,
@@ -291,14 +295,18 @@ impl<'a> Attempt<'a> {
             let ended = simulate(table, Detail::DigestOnly, Observers::default(), quiet);
             ended.map_err(controls::blame_control)
         };
-        let mut control = |table: &[u8]| Ok(quietly(table)?.0);
+        let mut has_controls = false;
+        let mut control = |table: &[u8]| {
+            has_controls = true;
+            Ok(quietly(table)?.0)
+        };
         let jobs = match &self.trunk {
-            Some(trunk) => Some(settle(trunk, None, &quietly, &mut control)?.jobs),
+            Some(trunk) => Some(settle(trunk, None, None, &quietly, &mut control)?.jobs),
             None => self.scenario.jobs().map(Jobs),
         };
         let run = |table: &[u8]| simulate(table, options.detail, observers, engine_options);
         let Settled { table, ended, launchers, jobs, metered, mut restarts } =
-            settle(&self.resolved.table, jobs, &run, &mut control)?;
+            settle(&self.resolved.table, self.chaotic.as_deref(), jobs, &run, &mut control)?;
         let (draft, summary, profile) = ended;
 
         let as_run = World::new(&table).expect("the builder wrote it");
@@ -321,6 +329,9 @@ impl<'a> Attempt<'a> {
         let mut settings = recipe::attach(self.scenario, &draft)?;
         launchers.add_to(&mut settings);
         jobs.add_to(&mut settings, metered.is_some());
+        if has_controls && self.scenario.has_chaos() {
+            settings[strikes::HAS_CONTROLS] = json!(true);
+        }
         if watch(summary.end).is_break() {
             return Err(tidelock_engine::Error::Interrupted.into());
         }

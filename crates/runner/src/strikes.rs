@@ -9,13 +9,21 @@ use tidelock_protocol::world::chaos::words_of;
 use tidelock_protocol::world::strike::Cue;
 use tidelock_protocol::{HostId, Instant};
 use tidelock_scenario::Struck;
-use tidelock_trace::Run;
+use tidelock_trace::{Manifest, Run};
 
 use crate::Result;
 use crate::checks::lines::{self, Line};
 
 /// A pattern has the last so many of a line's words. The first are mostly a logger's.
 const WORDS_IN_PATTERN: usize = 4;
+
+/// Where a manifest's settings have [`has_chaotic_controls`].
+pub(crate) const HAS_CONTROLS: &str = "has_controls";
+
+/// Whether the verdict may rest on strikes that only the run's controls have met.
+pub fn has_chaotic_controls(manifest: &Manifest) -> bool {
+    manifest.settings.get(HAS_CONTROLS).is_some()
+}
 
 /// Each host's are in the order of its trace.
 pub fn strikes_of(run: &Run) -> Result<Vec<Struck>> {

@@ -30,7 +30,7 @@ use tidelock_protocol::{HostId, Instant};
 pub use crate::chaos::Course;
 pub use crate::checks::{Check, Checker, Pattern, Requirement, checker_commands};
 pub use crate::document::{Branch, Consistency, Fault, FaultKind, FinalState, Signal, json_schema};
-use crate::document::{Defaults, Document};
+use crate::document::{Defaults, Document, WrittenFrom};
 pub use crate::error::Error;
 use crate::error::Result;
 use crate::hosts::Hosts;
@@ -105,6 +105,24 @@ impl Scenario {
         trunk.document.chaos.iter_mut().for_each(|chaos| chaos.branches.retain(is_root));
         trunk.course.branches.retain(is_root);
         Ok(trunk)
+    }
+
+    /// The chaotic scenario that this one was written out from, if it says so and has not been changed since.
+    pub fn chaotic(&self) -> Result<Option<Self>, Error> {
+        let Some(WrittenFrom { chaos, faults, .. }) = self.written_from().cloned() else {
+            return Ok(None);
+        };
+        let (text, course) = (self.text.clone(), Course::default());
+        let mut chaotic = Self::build(text, &self.path, course, reader_of(&self.side_files))?;
+        let Self { document, hosts, .. } = &mut chaotic;
+        (document.chaos, document.faults) = (Some(chaos), faults);
+        let checked = faults::validate(document, hosts).and(chaos::validate(document, hosts));
+        checked.map_err(|mistake| mistake.in_file(&self.path, &self.text))?;
+        Ok(Some(chaotic))
+    }
+
+    fn written_from(&self) -> Option<&WrittenFrom> {
+        self.document.written_from.as_ref().filter(|it| it.checksum == self.document.checksum())
     }
 
     /// The work of each host's jobs, by its number, if the scenario states that.

@@ -23,7 +23,7 @@ use tidelock_protocol::Instant;
 
 use self::attachment::{CongestionControl, Nat, NatKind, OrType, Queue, QueueKind};
 use self::chaos::ChaosSection;
-pub use self::chaos::{Branch, Chaos};
+pub use self::chaos::{Branch, Chaos, WrittenFrom};
 pub use self::dns::{Dns, Record, RecordKind};
 pub use self::fault::{Direction, Fault, FaultKind};
 pub use self::files::{DirectoryKind, File};
@@ -59,6 +59,7 @@ pub struct Document {
     /// Delays and failures that each seed draws for itself.
     #[schemars(with = "Option<ChaosSection>")]
     pub chaos: Option<Chaos>,
+    pub written_from: Option<WrittenFrom>,
     #[schemars(with = "Option<Vec<Check>>")]
     pub checks: Vec<Located<Check>>,
     /// Shadow's options. Those for socket buffers are obeyed, and the rest are ignored.
@@ -128,7 +129,19 @@ impl Document {
         let Self { general, network, dns, host_option_defaults, faults, chaos, checks, .. } = self;
         let mut settings = serde_json::json!([general, host_option_defaults, hosts]);
         strip(&mut settings);
-        serde_json::json!([settings, network, dns, faults, chaos, checks, self.experimental])
+        let rest = serde_json::json!([settings, network, dns, chaos, checks, self.experimental]);
+        serde_json::json!({ "faults": faults, "rest": rest })
+    }
+
+    /// For [`WrittenFrom::checksum`]. The order of faults doesn't count, since a variant sorts them anew.
+    pub fn checksum(&self) -> String {
+        let mut all = self.without_programs();
+        all["faults"]
+            .as_array_mut()
+            .into_iter()
+            .for_each(|it| it.sort_by_cached_key(ToString::to_string));
+        let text = all.to_string();
+        format!("xxh3-{:016x}", xxhash_rust::xxh3::xxh3_64(text.as_bytes()))
     }
 
     /// All the settings that apply to a host, its own first.

@@ -2,9 +2,9 @@ use std::fmt;
 use std::num::NonZeroUsize;
 use std::path::PathBuf;
 
-use tidelock_runner::{Jobs, Recipe, strikes_of};
+use tidelock_runner::{Jobs, Recipe, has_chaotic_controls, strikes_of};
 use tidelock_scenario::Variant;
-use tidelock_shrink::{Launcher, Search, downsize};
+use tidelock_shrink::{Launcher, Search, downsize, reproduces};
 use tidelock_trace::Run;
 
 use crate::error::{Error, Exit, Result};
@@ -87,8 +87,18 @@ impl Shrink {
         if recipe.scenario.has_chaos() {
             let strikes = strikes_of(run)?;
             if strikes.len() <= MAX_STRIKES {
-                whole = whole.with_strikes(strikes);
-                whole.jobs = Jobs::to_state(run.manifest());
+                let mut written = whole.with_strikes(strikes);
+                written.jobs = Jobs::to_state(run.manifest());
+                // A failure that rests on how chaos strikes a control needs that chaos.
+                let is_enough = !has_chaotic_controls(run.manifest())
+                    || case
+                        .launch(scratch.path(), whole.hosts.len(), |launcher| {
+                            reproduces(&written, run, &signature, launcher)
+                        })?
+                        .map_err(|error| Error::caused_by(Exit::NoResult, &error))?;
+                if is_enough {
+                    whole = written;
+                }
             }
         }
         let found = case.launch(scratch.path(), whole.hosts.len(), |launcher| {

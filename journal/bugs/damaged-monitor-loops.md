@@ -13,4 +13,7 @@ When the other two disks were then lost, the three empty monitors made a new sto
 **What is left to try.** To keep the first `mon.damaged` is not enough, since the gate would still take the node for empty. The old store must count at the gate until the new one has caught up,
 also across crashes and pauses. Or the node needs proof that the store is damaged, and not just that its monitor fails.
 
+**A second design, on paper.** A spare monitor is filled beside the old store, while the node keeps the others from counting on it, and takes the old one's place once it has caught up. That loses no copy.
+But the monitor's store is also the only proof of [which store a folder belongs to](foreign-disk-wins.md), since a backup may lie under another's mark. With a spare, such a folder's OSD would be let in. So it was not built.
+
 `tests/known_bugs/hangs/damaged-monitor-loops/run.sh` shows it.

@@ -15,6 +15,6 @@ goes back to the gate, [whether or not the OSD starts again](running-osd-keeps-b
 **Tests.** `an_osd_that_starts_again_does_not_take_a_backup_past_the_gate` and `an_osd_that_starts_again_does_not_take_a_backup_in_its_own_file_past_the_gate` in
 `tests/tests/gate.rs`, and those in `store/disk.rs`. None reverts a real snapshot.
 
-**What it rests on.** See [the snapshots that it can't notice](snapshot-beneath-stalled-node.md).
+**What it rests on.** [The stamp](snapshot-beneath-stalled-node.md), and [memory that doesn't go back](memory-goes-back.md).
 
 **Cost.** A stranded OSD waits at the gate, instead of starting again at once, if the system has no hard link or inotify instance to give.

@@ -19,4 +19,4 @@ node's own process acted on a report, which may be stalled, or wait a minute for
 **Cost.** Whatever opens `osd/block` for writing, as `touch` and defragmenters do, restarts the node's daemons, and while another node is away it then waits. So does a backup that opens the
 file in the seconds in which an OSD starts again. Other backups, `chmod` and `chown` don't count. One small read and one small write a second.
 
-[Some snapshots still pass unnoticed](snapshot-beneath-stalled-node.md).
+Some snapshots still passed unnoticed, so the stamp [has since moved into the OSD's file](snapshot-beneath-stalled-node.md).

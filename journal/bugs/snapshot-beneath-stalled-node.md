@@ -1,18 +1,19 @@
-# Open: a store's node can miss that its disk has gone back to a snapshot
+# A store's node missed that its disk had gone back to a snapshot
 
-A node that is stopped always passes the gate, and one that runs [notices a change of its disk](running-osd-keeps-backup.md). These are left. In each, `store status` counts copies that
-are gone, and beside a node that has missed the same writes, while the third is away, confirmed objects can be denied.
+**How it showed.** A node's own process was stalled while its daemons went on and confirmed writes. Its device then went back to a snapshot, which inotify doesn't report.
+`store status` counted the copies that were gone. The same could happen within a second of the stamp, to an OSD that was starting again, and through a mapping that stayed open.
 
-**A machine goes back together with its memory.** No rule of ours can help. Take two histories in which C is paused, and then A. In one, B was paused too, and resumes. In the other, A and
-B confirmed a write, and B resumes from a snapshot that was taken before it. B and C hold the same bytes in both, in memory as on disk. The store must go on in the first, since only one
-node is away, and so it denies the write in the second. A clock can't tell them apart either.
+**Cause.** [The stamp](running-osd-keeps-backup.md) was a file of its own, which the node's process renewed by the clock. Nothing tied it to what the OSD wrote.
 
-**A mounted file system or its device goes back, and the stamp was not renewed since the snapshot.** That is within a second of it, or for as long as the node's own process is stalled while
-its daemons go on. If the OSD is just starting again, it may also be up before the next look at the stamp. Stray writes to the device that spare the stamp are damage, for Ceph's checksums.
+**Fix** (`store/stamp.rs`). The stamp is a counter in the OSD's own file, behind the last whole block, where Ceph doesn't look. seccomp holds each write and flush of the OSD until its child, the
+stamper, has written the next value and then found the last. They lie in two sectors, so neither covers the loss of the other. If the last is missing, the stamper kills the OSD, and the node goes to the gate.
+If the stamper is paused the OSD can't write, so the node resumes it. If it is dead, the OSD fails. A node also reads the stamp before it restarts an OSD, and after it has asked its OSD for `store status`.
+No clock is involved, so a pause is still only a pause, and the gate's rules are untouched.
 
-**A restore that inotify hasn't reported yet,** through a mapping or by asynchronous writes, is noticed when its file is closed. No OSD starts again meanwhile, but one that runs goes on.
+**Tests.** `a_disk_that_goes_back_beneath_a_stalled_node_passes_the_gate_before_its_copies_count` in `tests/tests/gate.rs`, and those in `store/disk.rs`. None takes a real device back.
 
-**What was considered.** To send a node to the gate after every stall would make each pause a restart, which waits for a node that is away. To have the old OSD write a token that the new one must
-find needs one of Ceph's commands for tests, and a way to keep an OSD from booting until it has been asked. We have not built that, and it would cover only the OSD that starts again.
+**Cost.** One more process on each node, and 1 KiB more in `osd/block`. Each write and flush waits for one sector to be written and read. On a machine with nine times more work than cores, a write of
+20 KB took 84 to 91 ms instead of 49 to 78, sixteen at a time took a quarter longer, and one of 8 MB no longer. Spinning disks were not measured, and will pay more.
 
-`tests/known_bugs/lost/snapshot-beneath-stalled-node/run.sh` shows the stalled process.
+**What it rests on.** A device that drops one write, or loses blocks and spares the stamp, is damaged, which is left to Ceph's checksums. A snapshot that is both taken and restored while one write is on its
+way is such a case. Before Linux 5.5, or where seccomp is refused, the node says that it stamps only once a second. And [memory must not go back](memory-goes-back.md).

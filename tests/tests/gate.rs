@@ -258,6 +258,39 @@ fn a_torn_backup_is_mended_before_the_status_counts_its_copies() {
     }
 }
 
+/// Writes through the OSD's own descriptor stand in for a device's snapshot: inotify reports neither.
+#[test]
+fn a_disk_that_goes_back_beneath_a_stalled_node_passes_the_gate_before_its_copies_count() {
+    let mut store = Rig::start(3);
+    // The process that stamps the disk can't be left behind in a pause.
+    store.node(0).pause().unwrap();
+    for program in ["tidelock", "ceph-mon", "ceph-osd", "radosgw"] {
+        store.signal(0, program, Signal::CONT);
+    }
+    store.write_more();
+
+    let tries = store.log(0).matches("joining").count();
+    store.node(0).pause().unwrap();
+    let disk = store.cluster.disk(Server::Store(0));
+    let snapshot = disk.with_extension("old");
+    execute(Command::new("cp").arg(disk.join("osd/block")).arg(&snapshot)).expect(0);
+    store.node(0).resume().unwrap();
+    store.signal(0, "tidelock", Signal::STOP);
+    eventually("its OSD goes on", || store.is_up(1, 0));
+    store.write_more();
+    store.stop_clients();
+
+    store.node(0).pause().unwrap();
+    let device = format!("/proc/{}/fd/0", store.process(0, "ceph-osd").as_raw_pid());
+    let mut python = Command::new("python3");
+    python.arg(root().join("tests/programs/restore_by_mapping.py")).arg(snapshot).arg(device);
+    execute(python.stdin(Stdio::null())).expect(0);
+    store.node(0).resume().unwrap();
+    store.wait_until_whole();
+    assert!(store.log(0).matches("joining").count() > tries);
+    store.prove_copies_on(0);
+}
+
 /// That the others went on without it doesn't make its store worthless: it may yet be the last one.
 #[test]
 fn a_monitor_that_keeps_failing_on_a_taken_port_keeps_its_store() {
@@ -685,8 +718,12 @@ impl Rig {
         self.nodes[node].as_ref().unwrap()
     }
 
-    /// Signals one of the node's processes: `tidelock` itself, or a daemon.
     fn signal(&self, node: usize, program: &str, signal: Signal) {
+        kill_process(self.process(node, program), signal).unwrap();
+    }
+
+    /// One of the node's processes: `tidelock` itself, or a daemon.
+    fn process(&self, node: usize, program: &str) -> Pid {
         let leader = self.node(node).child.id();
         let daemon = |process: fs::DirEntry| {
             let stat = fs::read_to_string(process.path().join("stat")).ok()?;
@@ -697,7 +734,7 @@ impl Rig {
             "tidelock" => Some(leader as i32),
             _ => fs::read_dir("/proc").unwrap().flatten().find_map(daemon),
         };
-        kill_process(id.and_then(Pid::from_raw).unwrap(), signal).unwrap();
+        id.and_then(Pid::from_raw).unwrap()
     }
 
     /// Has a daemon of node 0, which runs with `cut_handshake.c`, meet the monitor of `node`.

@@ -17,6 +17,7 @@ use std::{fs, io};
 use super::ceph::Ceph;
 use super::disk::{self, Disk};
 use super::plan::MONITOR_PORT;
+use super::stamp;
 use crate::Process;
 
 pub const LOOK_PERIOD: Duration = Duration::from_secs(4);
@@ -49,7 +50,12 @@ impl Daemon {
 
     /// Fails if it has ended, or may have a disk that hasn't passed the gate.
     pub fn check(&mut self) -> io::Result<()> {
-        self.disk.as_mut().map_or(Ok(()), Disk::check).and_then(|()| self.process.check())
+        if self.disk.is_some() {
+            stamp::resume_stamper(self.process.child.id());
+        }
+        // The disk comes last, since it may be why the OSD has just ended.
+        let is_running = self.process.check();
+        self.disk.as_mut().map_or(Ok(()), Disk::check).and(is_running)
     }
 
     /// Takes one more look. `quorum` is empty if there is none.

@@ -3,14 +3,14 @@
 //! The OSD gets its file by a name that has been deleted, and inotify is asked to report the writes
 //! through all other names. So its own writes are never reported, and those of others are, even while
 //! it opens the disk or is paused. The kernel itself kills the OSD at the first report, since the node's
-//! own process may be stalled.
+//! own process may be stalled. What inotify can't see is left to the [`Stamp`].
 
 #![allow(unsafe_code)]
 
 use std::fs::{self, File};
 use std::io;
 use std::os::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd};
-use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt, symlink};
+use std::os::unix::fs::{FileExt, MetadataExt, symlink};
 use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::process::Command;
@@ -20,12 +20,12 @@ use std::time::{Duration, Instant, SystemTime};
 use rustix::fs::inotify::{self, CreateFlags, WatchFlags};
 
 use super::seal;
+use super::stamp::Stamp;
 
 /// Links to all that is in `osd`, but its `block` is the OSD's standard input.
 const LINKS: &str = "osd.open";
 /// Writes through a mapping, and asynchronous ones, show only when the file is closed.
 const WRITES: WatchFlags = WatchFlags::MODIFY.union(WatchFlags::CLOSE_WRITE);
-const STAMP_PERIOD: Duration = Duration::from_secs(1);
 /// The kernel may close the files of a killed process a little later than it reports its end.
 const CLOSING_TIME: Duration = Duration::from_secs(5);
 /// Linux's, which `libc` lacks.
@@ -37,7 +37,7 @@ pub struct Disk {
     file: File,
     /// Never read, so a report stays.
     reports: OwnedFd,
-    stamp: Stamp,
+    pub stamp: Arc<Stamp>,
     /// Whether it is known to be as the last OSD left it.
     pub was_sealed: bool,
     /// The seal's path. To drop it ends the renewals.
@@ -50,10 +50,10 @@ impl Disk {
         let (real, links) = (folder.join("osd"), folder.join(LINKS));
         fs::remove_dir_all(&links).ok();
         fs::create_dir(&links)?;
-        let stamp = Stamp::create(&links.join("stamp"))?;
+        File::create(links.join("sample"))?;
         // NFS, for one, renames an open file instead of deleting it.
-        let (trial, reports) = open_and_watch(&links.join("stamp"), &links.join("trial"))?;
-        File::options().write(true).open(name_of(&trial))?.write_all_at(&stamp.block.0, 0)?;
+        let (trial, reports) = open_and_watch(&links.join("sample"), &links.join("trial"))?;
+        File::options().write(true).open(name_of(&trial))?.write_all_at(b"trial", 0)?;
         if !is_silent(&reports)? {
             return Err(io::Error::other("its file system can't tell one writer from another"));
         }
@@ -62,6 +62,7 @@ impl Disk {
         let found = path.metadata()?;
         let (file, reports) = open_and_watch(&path, &links.join("block"))?;
         let was_sealed = seal::take(folder, &found) && found.ino() == file.metadata()?.ino();
+        let stamp = Arc::new(Stamp::create(&name_of(&file))?);
         for entry in real.read_dir()? {
             let name = entry?.file_name();
             let target = if name == "block" {
@@ -104,10 +105,11 @@ impl Disk {
 
     /// Makes `osd` use this disk, and die at the first report, even if that has come already.
     pub fn hand_to(&self, osd: &mut Command) -> io::Result<()> {
-        let reports = self.reports.try_clone()?;
+        let (reports, stamp) = (self.reports.try_clone()?, self.stamp.clone());
         let arm = move || {
             fcntl(reports.as_fd(), libc::F_SETOWN, rustix::process::getpid().as_raw_pid())?;
-            is_silent(&reports)?.then_some(()).ok_or(rustix::io::Errno::BUSY.into())
+            is_silent(&reports)?.then_some(()).ok_or(rustix::io::Errno::BUSY)?;
+            stamp.start_stamper()
         };
         osd.args(["--osd-data", LINKS]).stdin(self.file.try_clone()?);
         // SAFETY: `arm` only makes syscalls, and allocates nothing.
@@ -115,12 +117,12 @@ impl Disk {
         Ok(())
     }
 
-    /// Fails if it may have been changed. To be asked often, since that renews the stamp.
+    /// Fails if it may have been changed.
     pub fn check(&mut self) -> io::Result<()> {
         let (named, open) = (self.path.metadata()?, self.file.metadata()?);
         let is_intact = (named.dev(), named.ino()) == (open.dev(), open.ino())
             && is_silent(&self.reports)?
-            && (self.stamp.renewed.elapsed() < STAMP_PERIOD || self.stamp.renew()?);
+            && self.stamp.is_current();
         is_intact.then_some(()).ok_or_else(|| self.give_up())
     }
 
@@ -135,7 +137,6 @@ impl Disk {
             }
             std::thread::sleep(Duration::from_millis(50));
         }
-        self.stamp.renew()?.then_some(()).ok_or_else(|| self.give_up())?;
         self.check()
     }
 
@@ -149,43 +150,6 @@ impl Disk {
         fcntl(self.file.as_fd(), F_SETSIG, libc::SIGURG)?;
         fcntl(self.file.as_fd(), libc::F_SETLEASE, libc::F_RDLCK)?;
         fcntl(self.file.as_fd(), libc::F_SETLEASE, libc::F_UNLCK)
-    }
-}
-
-/// A file system or a device that goes back to a snapshot reports no write, but takes this with it.
-struct Stamp {
-    /// It bypasses the page cache, as the OSD does.
-    file: File,
-    block: Box<Block>,
-    renewed: Instant,
-}
-
-#[derive(PartialEq)]
-#[repr(align(4096))]
-struct Block([u8; 4096]);
-
-impl Stamp {
-    fn create(path: &Path) -> io::Result<Self> {
-        let mut options = File::options();
-        let file = options.read(true).write(true).create_new(true).custom_flags(libc::O_DIRECT);
-        let (file, block) = (file.open(path)?, Box::new(Block([0; _])));
-        let mut stamp = Self { file, block, renewed: Instant::now() };
-        stamp.write().map(|()| stamp)
-    }
-
-    /// Returns whether the disk still had the last one.
-    fn renew(&mut self) -> io::Result<bool> {
-        let mut found = Block([0; _]);
-        let length = self.file.read_at(&mut found.0, 0)?;
-        let is_current = length == found.0.len() && found == *self.block;
-        self.write().map(|()| is_current)
-    }
-
-    fn write(&mut self) -> io::Result<()> {
-        let now = SystemTime::UNIX_EPOCH.elapsed().map_err(io::Error::other)?;
-        self.block.0[..16].copy_from_slice(&now.as_nanos().to_le_bytes());
-        self.renewed = Instant::now();
-        self.file.write_all_at(&self.block.0, 0)
     }
 }
 
@@ -228,6 +192,7 @@ mod tests {
     use std::os::unix::process::ExitStatusExt;
     use std::process::{Child, Stdio};
 
+    use rustix::process::{Pid, Signal, kill_process_group};
     use tempfile::TempDir;
 
     use super::*;
@@ -252,7 +217,7 @@ mod tests {
     fn watch() -> (TempDir, Disk) {
         let folder = tempfile::tempdir().unwrap();
         // If we wrote it, another test's child might inherit the file, and close it late.
-        run(&mut shell(&folder, "mkdir osd; echo objects > osd/block"));
+        run(&mut shell(&folder, "mkdir osd; echo objects > osd/block; truncate -s 8K osd/block"));
         let disk = Disk::watch(folder.path()).unwrap();
         (folder, disk)
     }
@@ -266,21 +231,20 @@ mod tests {
     fn is_intact_after(script: &str) -> bool {
         let (folder, mut disk) = watch();
         run(shell(&folder, script).stdin(disk.file.try_clone().unwrap()));
-        std::thread::sleep(STAMP_PERIOD);
         disk.check().is_ok()
     }
 
     #[test]
     fn the_osd_may_write_and_others_may_read() {
         assert!(is_intact_after("printf new 1<> osd.open/block; grep -q new osd/block"));
-        assert!(is_intact_after("cp -a osd backup; chmod -R go= .; touch osd/whoami */stamp"));
+        assert!(is_intact_after("cp -a osd backup; chmod -R go= .; touch osd/whoami"));
     }
 
     #[test]
     fn every_way_back_is_seen() {
         assert!(!is_intact_after("printf old 1<> osd/block"));
         assert!(!is_intact_after("cp osd/block backup; mv backup osd/block"));
-        assert!(!is_intact_after("printf 'an earlier stamp' 1<> osd.open/stamp"));
+        assert!(!is_intact_after("head -c 9216 /dev/zero 1<> osd.open/block"));
     }
 
     /// `running` acts while the disk is watched, and `stopped` afterwards.
@@ -320,6 +284,41 @@ mod tests {
         run(&mut shell(&folder, "printf old 1<> osd/block"));
         assert_eq!(running.wait().unwrap().signal(), Some(libc::SIGKILL));
         assert!(osd(&folder, &disk, "true").status().is_err());
+    }
+
+    /// `sync -d` flushes as Ceph does, and inotify doesn't see what goes through the OSD's own name.
+    #[test]
+    fn no_flush_returns_on_a_disk_that_has_lost_the_one_before() {
+        let (folder, mut disk) = watch();
+        let script = "flush() { sync -d osd.open/block; echo $1; }
+            cp osd/block snapshot; flush saved; flush saved; flush saved
+            cat snapshot 1<> osd.open/block; flush lost";
+        let ended = osd(&folder, &disk, script).output().unwrap();
+        assert_eq!(String::from_utf8_lossy(&ended.stdout), "saved\n".repeat(3));
+        assert!(disk.check().is_err() && disk.reserve().is_err());
+    }
+
+    #[test]
+    fn an_idle_osd_ends_when_its_disk_goes_back() {
+        let (folder, disk) = watch();
+        let script = "cp osd/block snapshot; until ! cmp -s snapshot osd/block; do sleep 1; done
+            while cat snapshot 1<> osd.open/block; do sleep 3; done";
+        assert_eq!(osd(&folder, &disk, script).status().unwrap().signal(), Some(libc::SIGKILL));
+    }
+
+    #[test]
+    fn flushes_that_meet_pauses_and_checks_raise_no_doubt() {
+        let (folder, mut disk) = watch();
+        let script = "for _ in $(seq 50); do sync -d osd.open/block; done";
+        let mut running = osd(&folder, &disk, script).process_group(0).spawn().unwrap();
+        while running.try_wait().unwrap().is_none() {
+            for signal in [Signal::STOP, Signal::CONT] {
+                kill_process_group(Pid::from_child(&running), signal).unwrap();
+                disk.check().unwrap();
+                std::thread::sleep(Duration::from_millis(1));
+            }
+        }
+        assert!(running.wait().unwrap().success() && disk.reserve().is_ok());
     }
 
     #[test]

@@ -20,6 +20,7 @@ mod room;
 mod scrub;
 mod seal;
 mod setup;
+mod stamp;
 mod status;
 mod view;
 

@@ -242,6 +242,12 @@ impl Node {
         let warn = |error: &_| (self.log)(&format!("the OSD's disk can't be watched: {error}"));
         let disk = Disk::watch(&self.ceph.folder).inspect_err(warn).ok();
         self.doubt_or_seal(disk.as_ref())?;
+        if let Some(Disk { stamp, .. }) = &disk {
+            self.status.set_stamp(stamp);
+            if !stamp.holds_writes {
+                (self.log)("without seccomp, the OSD's disk is stamped only once a second");
+            }
+        }
         self.start("ceph-osd", format!("-i {index}"), disk)?;
         self.wait_until(|node| {
             !must_peer || gate::have_peered(&node.plan.views(Question::Daemons))

@@ -4,11 +4,12 @@
 use std::collections::BTreeMap;
 use std::fmt;
 use std::net::Ipv4Addr;
-use std::sync::{Arc, Mutex};
+use std::sync::{Arc, Mutex, Weak};
 
 use serde::{Deserialize, Serialize};
 
 use super::ceph::Freshness;
+use super::stamp::Stamp;
 
 /// In the order in which a node passes them.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -52,9 +53,14 @@ pub struct Status {
     pub yields_to: Option<Ipv4Addr>,
 }
 
-/// The status that a node gives to whoever asks, and the interval in which it last had each group scrubbed.
+/// The status that a node gives to whoever asks, the interval in which it last had each group scrubbed,
+/// and the stamp of its disk.
 #[derive(Clone, Default)]
-pub(super) struct Published(Arc<Mutex<Status>>, Arc<Mutex<BTreeMap<String, u64>>>);
+pub(super) struct Published(
+    Arc<Mutex<Status>>,
+    Arc<Mutex<BTreeMap<String, u64>>>,
+    Arc<Mutex<Weak<Stamp>>>,
+);
 
 impl Stage {
     pub(super) fn needs_held_pools(self) -> bool {
@@ -83,6 +89,15 @@ impl Published {
 
     pub fn note_scrub(&self, group: String, interval: u64) {
         self.1.lock().expect("no holder panics").insert(group, interval);
+    }
+
+    pub fn set_stamp(&self, stamp: &Arc<Stamp>) {
+        *self.2.lock().expect("no holder panics") = Arc::downgrade(stamp);
+    }
+
+    /// That of the OSD's disk, while it runs.
+    pub fn stamp(&self) -> Option<Arc<Stamp>> {
+        self.2.lock().expect("no holder panics").upgrade()
     }
 }
 

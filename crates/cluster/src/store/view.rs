@@ -54,7 +54,10 @@ impl View {
         }
         view.quorum = ceph.quorum();
         if question == Question::Daemons {
-            view.copies = Copies::take(ceph, status);
+            // The OSD answers from memory, whatever has become of its disk.
+            let stamp = status.stamp();
+            view.copies =
+                Copies::take(ceph, status).filter(|_| stamp.is_none_or(|it| it.is_current()));
             let used_percent = view.copies.as_ref().and_then(|_| room::used_percent(ceph));
             view.status.used_percent = used_percent.or(before.used_percent);
             // One that has just started again answers on its admin socket before it listens.

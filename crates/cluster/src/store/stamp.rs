@@ -1,0 +1,225 @@
+//! Notices that a disk has gone back to a snapshot, which no write need report.
+//!
+//! The OSD's file ends in a counter, the stamp, whose last value is also kept in memory. seccomp holds
+//! each of the OSD's writes and flushes until the stamp has been advanced, and its last value has been
+//! found. Ceph confirms a write only after a flush. So a snapshot that lacks a confirmed write has an old
+//! stamp too, and the OSD neither writes nor confirms anything more on it. That is done by a child of the
+//! OSD, the stamper, since the node's own process may be stalled.
+
+#![allow(unsafe_code)]
+
+use std::fs::{self, File};
+use std::os::fd::{AsRawFd, FromRawFd, OwnedFd};
+use std::os::unix::fs::{FileExt, OpenOptionsExt};
+use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
+use std::{io, mem, ptr, thread};
+
+use rustix::process::{self, Pid, Signal};
+
+/// Ceph ignores what follows the last whole block of its file.
+const BLOCK_BYTES: u64 = 4096;
+/// Even and odd stamps have a sector each, so that a new one doesn't cover the loss of the last.
+const SECTOR_BYTES: usize = 512;
+/// How often the stamp of an idle OSD is advanced.
+const IDLE_PERIOD_MS: i32 = 1000;
+/// More stamps than are ever written while one is read.
+const MAX_LEAD: u64 = 1 << 32;
+
+#[repr(align(4096))]
+struct Block([u8; BLOCK_BYTES as usize]);
+
+pub struct Stamp {
+    /// Only for reading. It bypasses the page cache, as the OSD does.
+    disk: File,
+    offset: u64,
+    /// What to open the disk with to write a sector: `O_DIRECT`, unless its own sectors are larger.
+    write_flags: i32,
+    /// In memory that the stampers share. It starts at random, so no earlier stamp passes for it.
+    last: &'static AtomicU64,
+    /// Whether this system lets a stamper hold calls. If not, it takes the OSD for idle.
+    pub holds_writes: bool,
+}
+
+impl Stamp {
+    pub fn create(path: &str) -> io::Result<Self> {
+        let disk = File::options().read(true).custom_flags(libc::O_DIRECT).open(path)?;
+        let offset = disk.metadata()?.len() / BLOCK_BYTES * BLOCK_BYTES;
+        let first = getrandom::u64().map_err(|it| io::Error::other(it.to_string()))? >> 1;
+        // A filter stays with the thread that has installed it.
+        let trial = thread::Builder::new().spawn(can_hold_writes)?;
+        let holds_writes = trial.join().unwrap_or(false);
+        let last = shared_counter()?;
+        let mut stamp = Self { disk, offset, write_flags: libc::O_DIRECT, last, holds_writes };
+        let begin = |stamp: &Self| {
+            let writer = stamp.open_writer(path)?;
+            (first..=first + 1).try_for_each(|value| stamp.write(&writer, value))
+        };
+        if begin(&stamp).is_err() {
+            stamp.write_flags = 0;
+            begin(&stamp)?;
+        }
+        stamp.last.store(first + 1, SeqCst);
+        Ok(stamp)
+    }
+
+    /// Whether the disk still has all that was flushed before this call.
+    pub fn is_current(&self) -> bool {
+        // The first read may meet a write of the stamper's, half done.
+        self.has(self.last.load(SeqCst)) || self.has(self.last.load(SeqCst))
+    }
+
+    /// To be called between `fork` and `exec`, with the disk as standard input. Allocates nothing.
+    pub fn start_stamper(&self) -> io::Result<()> {
+        let calls = self.holds_writes.then(hold_writes).transpose()?;
+        let osd = process::getpid();
+        // SAFETY: this process has one thread, and its child only makes syscalls and never returns.
+        if checked(unsafe { libc::fork() })? == 0 {
+            self.keep(osd, calls.as_ref()).ok();
+            if process::getppid() == Some(osd) {
+                process::kill_process(osd, Signal::KILL).ok();
+            }
+            // SAFETY: it runs none of the node's code.
+            unsafe { libc::_exit(1) };
+        }
+        Ok(())
+    }
+
+    /// Returns when the OSD must not go on. Should the stamper die, the calls that it would hold fail.
+    fn keep(&self, osd: Pid, calls: Option<&OwnedFd>) -> io::Result<()> {
+        let calls_fd = calls.map_or(-1, AsRawFd::as_raw_fd);
+        leave_the_node([0, self.disk.as_raw_fd(), calls_fd]);
+        process::set_parent_process_death_signal(Some(Signal::KILL))?;
+        let writer = self.open_writer("/proc/self/fd/0")?;
+        while process::getppid() == Some(osd) {
+            let call = next_call(calls_fd);
+            let last = self.last.load(SeqCst);
+            self.write(&writer, last + 1)?;
+            if !self.has(last) {
+                break;
+            }
+            self.last.store(last + 1, SeqCst);
+            // That fails if the OSD was paused meanwhile, and it then calls again.
+            calls.zip(call).map(|(calls, call)| release(calls, call.id));
+        }
+        Ok(())
+    }
+
+    fn open_writer(&self, path: &str) -> io::Result<File> {
+        File::options().write(true).custom_flags(self.write_flags).open(path)
+    }
+
+    fn write(&self, writer: &File, value: u64) -> io::Result<()> {
+        let mut block = Block([0; _]);
+        block.0[..8].copy_from_slice(&value.to_le_bytes());
+        writer.write_all_at(&block.0[..SECTOR_BYTES], self.offset + sector_of(value) as u64)
+    }
+
+    /// Whether the sector of `value` holds that, or a later one.
+    fn has(&self, value: u64) -> bool {
+        let mut block = Block([0; _]);
+        let is_read = self.disk.read_at(&mut block.0, self.offset).is_ok();
+        let found = block.0[sector_of(value)..].first_chunk().map(|it| u64::from_le_bytes(*it));
+        is_read && found.is_some_and(|it| it.wrapping_sub(value) < MAX_LEAD)
+    }
+}
+
+impl Drop for Stamp {
+    fn drop(&mut self) {
+        // SAFETY: the mapping is this stamp's, and no reference to it has left.
+        unsafe { libc::munmap(self.last.as_ptr().cast(), size_of::<AtomicU64>()) };
+    }
+}
+
+/// An OSD whose stamper alone is paused would hold up the store's writes, and never be given up.
+pub fn resume_stamper(osd: u32) {
+    let children = fs::read_to_string(format!("/proc/{osd}/task/{osd}/children"));
+    for child in children.unwrap_or_default().split_whitespace() {
+        child
+            .parse()
+            .ok()
+            .and_then(Pid::from_raw)
+            .map(|it| process::kill_process(it, Signal::CONT));
+    }
+}
+
+fn sector_of(value: u64) -> usize {
+    (value % 2) as usize * SECTOR_BYTES
+}
+
+fn shared_counter() -> io::Result<&'static AtomicU64> {
+    let (access, flags) =
+        (libc::PROT_READ | libc::PROT_WRITE, libc::MAP_SHARED | libc::MAP_ANONYMOUS);
+    // SAFETY: a new mapping overlaps nothing.
+    let page = unsafe { libc::mmap(ptr::null_mut(), size_of::<AtomicU64>(), access, flags, -1, 0) };
+    checked(page as i64)?;
+    // SAFETY: it is aligned and filled with zeros.
+    Ok(unsafe { AtomicU64::from_ptr(page.cast()) })
+}
+
+/// Gives up the node's name, its signal handlers, and all its files but `kept`.
+fn leave_the_node(mut kept: [i32; 3]) {
+    kept.sort_unstable();
+    // SAFETY: the pointers are valid, and the owners of the files that are closed never run again.
+    unsafe {
+        libc::prctl(libc::PR_SET_NAME, c"stamper".as_ptr());
+        let mut signals = mem::zeroed();
+        libc::sigfillset(&raw mut signals);
+        libc::sigprocmask(libc::SIG_BLOCK, &raw const signals, ptr::null_mut());
+        (0..kept[2]).filter(|it| !kept.contains(it)).for_each(|it| _ = libc::close(it));
+        if libc::syscall(libc::SYS_close_range, kept[2] + 1, u32::MAX, 0) < 0 {
+            (kept[2] + 1..1 << 16).for_each(|it| _ = libc::close(it));
+        }
+    }
+}
+
+/// From now on, the calls by which Ceph writes and flushes wait until they are [released](release).
+fn hold_writes() -> io::Result<OwnedFd> {
+    let step = |code: u32, jt, k| libc::sock_filter { code: code as u16, jt, jf: 0, k };
+    let skip_if = |call: i64, steps| step(libc::BPF_JMP | libc::BPF_JEQ, steps, call as u32);
+    let mut steps = [
+        step(libc::BPF_LD | libc::BPF_W | libc::BPF_ABS, 0, 0),
+        skip_if(libc::SYS_fdatasync, 3),
+        skip_if(libc::SYS_io_submit, 2),
+        skip_if(libc::SYS_pwritev, 1),
+        step(libc::BPF_RET, 0, libc::SECCOMP_RET_ALLOW),
+        step(libc::BPF_RET, 0, libc::SECCOMP_RET_USER_NOTIF),
+    ];
+    let filter = libc::sock_fprog { len: steps.len() as u16, filter: steps.as_mut_ptr() };
+    let (mode, flags) = (libc::SECCOMP_SET_MODE_FILTER, libc::SECCOMP_FILTER_FLAG_NEW_LISTENER);
+    // SAFETY: the filter outlives the call, whose result is a new descriptor.
+    unsafe {
+        checked(libc::prctl(libc::PR_SET_NO_NEW_PRIVS, 1_u64, 0_u64, 0_u64, 0_u64))?;
+        let calls = checked(libc::syscall(libc::SYS_seccomp, mode, flags, &raw const filter))?;
+        Ok(OwnedFd::from_raw_fd(calls as i32))
+    }
+}
+
+/// A Linux that can release calls says that there is no such call, and an older one refuses the request.
+fn can_hold_writes() -> bool {
+    let is_understood = |error: io::Error| error.kind() == io::ErrorKind::NotFound;
+    hold_writes().is_ok_and(|calls| release(&calls, 0).is_err_and(is_understood))
+}
+
+/// Gives up when the OSD is idle, as it always is if `calls` is -1.
+fn next_call(calls: i32) -> Option<libc::seccomp_notif> {
+    let mut wait = libc::pollfd { fd: calls, events: libc::POLLIN, revents: 0 };
+    // SAFETY: each pointer is to what its call expects, and a call's record must begin as zeros.
+    unsafe {
+        let mut call: libc::seccomp_notif = mem::zeroed();
+        let has_come = libc::poll(&raw mut wait, 1, IDLE_PERIOD_MS) == 1
+            && libc::ioctl(calls, libc::SECCOMP_IOCTL_NOTIF_RECV, &raw mut call) == 0;
+        has_come.then_some(call)
+    }
+}
+
+fn release(calls: &OwnedFd, id: u64) -> io::Result<i32> {
+    let flags = libc::SECCOMP_USER_NOTIF_FLAG_CONTINUE as u32;
+    let answer = libc::seccomp_notif_resp { id, val: 0, error: 0, flags };
+    let request = libc::SECCOMP_IOCTL_NOTIF_SEND;
+    // SAFETY: the pointer is to what the request expects.
+    checked(unsafe { libc::ioctl(calls.as_raw_fd(), request, &raw const answer) })
+}
+
+fn checked<T: Copy + Into<i64>>(result: T) -> io::Result<T> {
+    if result.into() == -1 { Err(io::Error::last_os_error()) } else { Ok(result) }
+}

@@ -733,6 +733,62 @@ fn nor_does_one_in_a_separate_file_whose_symbols_are_still_read() {
     }
 }
 
+#[test]
+fn nor_does_one_in_a_section_that_is_not_what_its_header_says() {
+    let forge = FORGE.replace("forged", "for.ed");
+    let set_byte = |file, at: &str, value| {
+        format!(r"printf '\{value}' | dd of={file} bs=1 seek=$(({at})) conv=notrunc")
+    };
+    let type_of_stabs = r"$(readelf -h p | awk '/Start of section/ {print $5}') + 4 +
+        64 * $(readelf -S p | sed -n 's/.*\[ *\([0-9]*\)\] .stabstr.*/\1/p')";
+    let cases = [
+        // Its strings are compressed, which only their first bytes say. The packed bytes have no newline.
+        (
+            format!(
+                "cc -g p.c -o p && {forge} p && objcopy --dump-section .debug_str=plain p &&
+                python3 pack.py && objcopy --update-section .debug_str=packed p"
+            ),
+            "compressed in an unusual way",
+        ),
+        // Its strings are `SHT_NOBITS`.
+        (
+            format!(
+                "cc stabs.s p.c -Wa,--noexecstack -o p && {forge} p && {}",
+                set_byte("p", type_of_stabs, 10)
+            ),
+            "X?for.ed_stab",
+        ),
+        // A relocation puts the newline in, and the file is `ET_NONE`.
+        (
+            format!(
+                r#"cc -g -gsplit-dwarf -gdwarf-4 -S p.c &&
+                sed -i 's/.string.*_type"/1: &; .reloc 1b + 1, R_X86_64_32, 0x726f660a/; s/X\{{8\}}/XXXXX.ed/' p.s &&
+                cc -c p.s -o p.dwo && cc p.dwo -o p && {}"#,
+                set_byte("p.dwo", "16", 0)
+            ),
+            "relocated name",
+        ),
+    ];
+    let pack = r"import zlib
+plain = open('plain', 'rb').read()
+padded = (plain + bytes(count) for count in range(9999))
+packed = (b'ZLIB' + len(it).to_bytes(8, 'big') + zlib.compress(it) + b'\0' for it in padded)
+open('packed', 'wb').write(next(it for it in packed if b'\n' not in it))";
+    let stabs = r#".stabs "s.c", 100, 0, 0, 0
+        .stabs "XXXXXXXX_stab:t1=r1;0;127;", 128, 0, 0, 0
+        .stabs "constant:c=e1,7", 128, 0, 0, 0
+        "#;
+    for (build, expected) in cases {
+        let bench = Bench::default();
+        bench.write("p.c", SLEEPER);
+        bench.write("pack.py", pack);
+        bench.write("stabs.s", stabs);
+        let commands = ["whatis variable", "whatis constant"];
+        let text = shown_by_gdb(&bench, &build, "{path: ./p}", &commands);
+        assert!(text.contains(expected) && !text.contains("\nfor.ed"), "{build}\n{text}");
+    }
+}
+
 /// Assembly for a unit with a constant `variable`, and with one more attribute for the unit and one for its type.
 fn unit_with([of_unit, of_type]: [(&str, &str); 2]) -> String {
     format!(

@@ -17,7 +17,7 @@ use object::elf::{
 };
 use object::read::elf::{ElfFile64, ElfSection64, FileHeader, SectionHeader};
 use object::{
-    CompressedData, CompressionFormat, Object, ObjectKind, ObjectSection, ObjectSymbol,
+    CompressedData, CompressionFormat, Object, ObjectKind, ObjectSection, ObjectSymbol, ReadRef,
     RelocationFlags, RelocationTarget,
 };
 use tidelock_untrusted::budget;
@@ -50,6 +50,7 @@ const SHT_SUNW_DOF: SectionType = SectionType(0x6fff_fff4);
 /// It holds a compressed program with more symbols.
 const INNER_PROGRAM: &str = ".gnu_debugdata";
 const COMPRESSED: &str = "a compressed or relocated name in it would have to be changed";
+const DISGUISED: &str = "a section is compressed in an unusual way";
 const OVERLAP: &str = "its sections overlap";
 const SHARED: &str = "a name that it shares with another file has a newline";
 const FAR: &str = "it has an address that no process can have";
@@ -125,8 +126,19 @@ fn places_to_change(
         } else if name == ctf::SECTION && !section.data()?.is_empty() {
             let strings = ctf::string_tables(section.data()?, &mut room);
             tables.extend(strings.ok_or("its CTF can't be read")?);
-        } else if name.starts_with(".debug_") || name == STABS || LINKS.contains(&&*name) {
-            let bytes = relocated(unpack(section.compressed_data()?, &mut room)?, &section, &file)?;
+        } else if name == STABS {
+            // gdb reads these from their place in the file, whatever the section's type and flags are.
+            let start = section.elf_section_header().sh_offset(file.endian());
+            let strings = program.read_bytes_at(start, section.size());
+            tables.push(strings.map_err(|()| "its stabs are out of bounds")?.into());
+        } else if name.starts_with(".debug_") || LINKS.contains(&&*name) {
+            // gdb unpacks no link, and relocates neither a link nor the scripts.
+            let bytes = match name.starts_with(".debug_") {
+                true => unpack(section.compressed_data()?, &mut room)?,
+                false => section.data()?.into(),
+            };
+            let is_dwarf = name.starts_with(".debug_") && name != SCRIPTS;
+            let bytes = if is_dwarf { relocated(bytes, &section, &file)? } else { bytes };
             if sections.contains_key(&name) && !name.ends_with(".dwo") {
                 return Err("two of its sections have one name".into());
             }
@@ -141,7 +153,7 @@ fn places_to_change(
     let links = LINKS.into_iter().filter_map(|name| texts(name).next());
     // The other entries are whole scripts, whose first line is their name.
     let scripts = texts(SCRIPTS).filter(|it| matches!(it, [1 | 3, ..]));
-    let others = tables.iter().map(|it| &**it).chain(all(STABS)).chain(links).chain(scripts);
+    let others = tables.iter().map(|it| &**it).chain(links).chain(scripts);
     found.of_names.extend(others.flat_map(addresses));
     // As dwz makes it. Most of its strings are for other files, which tell us what they take for names.
     let is_supplement = file.kind() == ObjectKind::Relocatable
@@ -207,8 +219,8 @@ fn relocated<'a>(
     section: &Section,
     file: &File,
 ) -> Result<Cow<'a, [u8]>> {
-    for (at, relocation) in section.relocations().filter(|_| file.kind() == ObjectKind::Relocatable)
-    {
+    let is_linked = matches!(file.kind(), ObjectKind::Executable | ObjectKind::Dynamic);
+    for (at, relocation) in section.relocations().filter(|_| !is_linked) {
         let width = match relocation.flags() {
             RelocationFlags::Elf { r_type: R_X86_64_NONE } => continue,
             RelocationFlags::Elf { r_type: R_X86_64_32 | R_X86_64_DTPOFF32 } => 4,
@@ -235,6 +247,8 @@ fn unpack<'a>(section: CompressedData<'a>, room: &mut u64) -> Result<Cow<'a, [u8
     let CompressedData { format, data, uncompressed_size } = section;
     *room = room.checked_sub(uncompressed_size).ok_or("its sections are too large")?;
     let unpacked = match format {
+        // gdb would unpack it, though neither its name nor its flags say so.
+        CompressionFormat::None if data.starts_with(b"ZLIB\0") => return Err(DISGUISED.into()),
         CompressionFormat::None => return Ok(data.into()),
         CompressionFormat::Zlib => {
             budget::read_at_most(flate2::read::ZlibDecoder::new(data), uncompressed_size)?

@@ -72,6 +72,15 @@ static void spin(void) {
     pthread_join(other, 0);
 }
 
+// Computes for ever, and saves each new result. A counted `pause` is much work in little real time.
+static void work(void) {
+    int file = MUST(open("result", O_CREAT | O_WRONLY, 0600));
+    for (long round = 0;; round++) {
+        for (long step = 0; step < 1000; step++) __asm__ volatile(".rept 100; pause; .endr");
+        pwrite(file, &round, sizeof round, 0);
+    }
+}
+
 static int overflow(volatile char *above) {
     volatile char frame[1000] = {*above};
     return overflow(frame) + frame[1];
@@ -123,6 +132,7 @@ int main(int count, char **words) {
         if (!strcmp(*word, "peek")) nap(), (void)*(&flag - PROGRAMS / sizeof flag);
         if (!strcmp(*word, "poke")) nap(), *(&flag - PROGRAMS / sizeof flag) = 1;
         if (!strcmp(*word, "count-if-poked") && flag) for (volatile long n = 0;; n++) continue;
+        if (!strcmp(*word, "work-if-poked") && flag) work();
         if (!strcmp(*word, "look-if-poked") && flag) access("/usr/bin/env", F_OK);
         if (!strcmp(*word, "count")) for (volatile long n = 0;; n++) continue;
         if (!strcmp(*word, "fork") && !fork()) _exit(0);

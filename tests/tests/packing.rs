@@ -111,6 +111,14 @@ fn nor_does_a_metered_neighbour_loop_for_it_until_the_end() {
 }
 
 #[test]
+fn nor_does_one_whose_loop_moves_new_data() {
+    let bench = Bench::with_program("lodger");
+    let hosts = [("a", 3, &*lodger("rest work-if-poked")), ("b", 1, &lodger("poke"))];
+    let scenario = scenario(&hosts).replace("1 s", "1 s, cpu_budget: 4 s, jobs: { a: 0, b: 0 }");
+    agrees(&bench, &scenario, 0).expect(1).says("computed for all of `cpu_budget`");
+}
+
+#[test]
 fn a_file_that_only_a_given_up_attempt_has_looked_at_is_no_input() {
     let bench = Bench::with_program("lodger");
     let hosts = [("a", 3, &*lodger("rest look-if-poked")), ("b", 1, &lodger("poke"))];

@@ -15,6 +15,9 @@ const CREEP: u64 = 256;
 /// The translator has no watchdog. So where that would give up, all work is paid for: beyond a budget
 /// since the thread's last call, or a budget and this much a nanosecond since the host's last new data.
 const FREE_WORK_A_NANOSECOND: u64 = 40;
+/// The watchdog gives up on a host that does move new data too, only later.
+const WORKING_WORK_A_NANOSECOND: u64 = 400;
+const WORKING_BUDGETS: u64 = 5;
 /// Until a host's naps add up to this, they have cost a job no more than a busy machine might.
 const HARMLESS_NAPS: Span = Span::from_millis(100);
 
@@ -23,6 +26,8 @@ const HARMLESS_NAPS: Span = Span::from_millis(100);
 pub struct Meter {
     /// The host's count of new data, when that was last seen to change, and the free work since.
     stall: (u64, Instant, u64),
+    /// All free work, less what the time until that instant has paid off. New data don't cancel it.
+    debt: (Instant, u64),
     /// The naps that may have been longer than their rounds, until the trace is told of them.
     guessed: Span,
     /// The work of the rounds whose naps were shortened, and how many those were.
@@ -51,8 +56,13 @@ impl Kernel {
         let (_, since, used) = &mut self.meter.stall;
         let earned = (self.now - *since).as_nanos().saturating_mul(FREE_WORK_A_NANOSECOND);
         let left = earned.saturating_add(budget) - *used;
-        let free = units.min(left).min(budget.saturating_sub(before));
+        let (settled, debt) = &mut self.meter.debt;
+        let passed = (self.now - core::mem::replace(settled, self.now)).as_nanos();
+        *debt = debt.saturating_sub(passed.saturating_mul(WORKING_WORK_A_NANOSECOND));
+        let credit = budget.saturating_mul(WORKING_BUDGETS) - *debt;
+        let free = units.min(left).min(credit).min(budget.saturating_sub(before));
         *used += free;
+        *debt += free;
         if free < units {
             self.platform.note_stall();
         }

@@ -2,6 +2,8 @@
 #include "guest.h"
 
 #include <fcntl.h>
+#include <linux/aio_abi.h>
+#include <sys/socket.h>
 #include <sys/uio.h>
 
 int main(void) {
@@ -23,6 +25,20 @@ int main(void) {
             SHOW(write(-1, beyond, 1));
         }
     }
+    int pair[2], ends[2];
+    MUST(socketpair(AF_UNIX, SOCK_DGRAM | SOCK_NONBLOCK, 0, pair)), MUST(pipe(ends));
+    struct iovec ranges[] = {{good, 1}, {places[0], 1}};
+    SHOW(send(pair[1], places[0], 0, 0));
+    SHOW(recv(pair[0], places[0], 1, 0));
+    SHOW(recvmsg(pair[0], &(struct msghdr){.msg_iov = ranges, .msg_iovlen = 2}, 0));
+    SHOW(vmsplice(ends[1], ranges, 2, 0));
+    SHOW(syscall(SYS_getrandom, places[0], 0, 0));
+    aio_context_t context = 0;
+    MUST(syscall(SYS_io_setup, 4, &context));
+    struct iocb request = {.aio_fildes = MUST(open("empty", O_RDONLY)), .aio_buf = 1UL << 62, .aio_nbytes = 1}, *slot = &request;
+    SHOW(syscall(SYS_io_submit, context, 1, &slot));
+    request.aio_lio_opcode = IOCB_CMD_PREADV;
+    SHOW(syscall(SYS_io_submit, context, 1, &slot));
     char *volatile unmapped = (char *)8;
     SHOW(write(MUST(open("/dev/null", O_WRONLY)), unmapped, 1));
 }

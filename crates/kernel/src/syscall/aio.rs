@@ -121,6 +121,9 @@ fn submit(kernel: &mut Kernel, context: u64, slot: UserPtr<UserPtr<Iocb>>) -> Re
     }
     let result = match carry_out(kernel, &request) {
         Ok(bytes) => bytes as i64,
+        Err(Error::Errno(Errno::EFAULT)) if !has_valid_ranges(kernel, &request) => {
+            return Err(Errno::EFAULT.into());
+        }
         // These are faults of the request, and the rest are results.
         Err(Error::Errno(errno)) if ![Errno::EBADF, Errno::EINVAL].contains(&errno) => {
             (-errno.into_raw()).into()
@@ -135,6 +138,16 @@ fn submit(kernel: &mut Kernel, context: u64, slot: UserPtr<UserPtr<Iocb>>) -> Re
         counter.add(kernel, 1);
     }
     Ok(())
+}
+
+/// Linux checks them when the request is submitted, but not whether they are mapped.
+fn has_valid_ranges(kernel: &Kernel, request: &Iocb) -> bool {
+    let (address, count) = (request.buffer, request.count as usize);
+    let buffer = match request.operation {
+        IOCB_CMD_PREAD | IOCB_CMD_PWRITE => Ok(Buffer::new(UserPtr::new(address), count)),
+        _ => Buffer::gather(&kernel.user, UserPtr::new(address), count),
+    };
+    buffer.is_ok_and(|it| it.in_user_space().is_ok())
 }
 
 fn carry_out(kernel: &mut Kernel, request: &Iocb) -> SyscallResult {

@@ -66,7 +66,7 @@ impl MsgHdr {
             return Err(Errno::EMSGSIZE.into());
         }
         let buffer = Buffer::gather(&kernel.user, header.ranges, header.range_count)?;
-        Ok((header, buffer))
+        Ok((header, buffer.in_user_space()?))
     }
 }
 
@@ -94,7 +94,7 @@ fn sendto(
             true => Address::new(),
             false => read_address(kernel, address, address_length)?,
         };
-        let buffer = Buffer::new(data, length);
+        let buffer = Buffer::new(data, length).in_user_space()?;
         note_message(kernel, fd, &buffer);
         Ok(Sending { buffer, flags, destination, control: Vec::new() })
     };
@@ -112,7 +112,7 @@ fn recvfrom(
 ) -> SyscallResult {
     let (socket, flags) = socket_and_flags(kernel, fd, flags)?;
     kernel.with_state(
-        |_| Ok((Buffer::new(data, length), flags)),
+        |_| Ok((Buffer::new(data, length).in_user_space()?, flags)),
         |kernel, (buffer, flags)| {
             let mut message = Incoming::new(buffer, *flags);
             let received = socket.receive(kernel, &mut message)?;

@@ -197,7 +197,7 @@ fn vmsplice(
         return Err(Errno::EBADF.into());
     }
     let enter = |kernel: &mut Kernel| {
-        let buffer = Buffer::gather(&kernel.user, ranges, count)?;
+        let buffer = Buffer::gather(&kernel.user, ranges, count)?.in_user_space()?;
         Ok(Transfer { buffer, offset: None, is_nonblocking })
     };
     kernel.with_state(enter, |kernel, transfer| {

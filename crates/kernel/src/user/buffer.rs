@@ -117,7 +117,7 @@ impl Buffer {
 
     /// Linux refuses a range that starts beyond user space before it asks the file, which may never look at it.
     pub fn in_user_space(self) -> Result<Self, BadAddress> {
-        let is_inside = self.ranges().all(|range| range.base <= USER_END);
+        let is_inside = self.ranges().all(|range| range.base <= USER_END - range.length.min(1));
         is_inside.then_some(self).ok_or(BadAddress)
     }
 

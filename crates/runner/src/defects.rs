@@ -38,10 +38,11 @@ const CRASHES: &[&str] = &[
 /// Whatever their messages mention, these pass on no error.
 const ASSERTIONS: &[&str] = &[
     r"^[\w.]*Assertion|^assertion (failed|`)",
-    r"^(Key|Attribute|Name)Error\b",
-    r"^TypeError: Cannot ((read|set|create) propert|use 'in' operator)",
+    r"^(Key|Attribute|Name|Index|UnboundLocal|Reference)Error\b",
+    r"^TypeError: Cannot ((read|set|create|destructure) propert|assign to |use 'in' operator)",
+    r"^TypeError: .* is not (a function|a constructor|iterable)\b",
     r"^internal error: entered unreachable code|^not (yet )?implemented",
-    r"^panic: (?i:assert|invariant|bug\b)",
+    r"^panic: (?i:assert(ion)?\b|invariant|bug\b)",
 ];
 
 /// A program's other findings that something is not as it must be.
@@ -146,6 +147,10 @@ mod tests {
             ("internal error: entered unreachable code: source: TimedOut (src/a.rs:3:5)", broken),
             ("not yet implemented: handle Os { code: N } (src/a.rs:3:5)", broken),
             ("panic: invariant: lost a write after Get \"http://db/\": EOF (/f.go:12)", broken),
+            ("panic: asserting leadership: connection refused (/f.go:12)", neither),
+            ("IndexError: no reply N after connection reset", broken),
+            ("TypeError: on.connection closed is not a function (/a.js:1:1)", broken),
+            ("TypeError: Cannot destructure property 'a' of 'on.connection closed'", broken),
             ("TypeError: terminated", neither),
             ("TypeError: terminated is not a function (/a.js:1:1)", broken),
             ("value: Error(SendRequest, hyper::Error(IncompleteMessage)) (src/a.rs:3:5)", neither),

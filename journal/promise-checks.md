@@ -323,3 +323,36 @@ Those include the changes to [a failing monitor's store](bugs/damaged-monitor-lo
 Afterwards the same check was run once at `1e2897d`, which has the final code of the store, on three nodes, with seed 26 and 120 s. It had old and replaced disks, pauses at the gate, killed workers and
 submitters, and reused or damaged stores. All held, over 2,603 runs and 8,718 requests, and 21 of 21 planted answers were caught. At `49ea4ce` all 80 older defects pass, and so do 172 of the 177,
 `explain-denies-failure` among them. The same five can't tell. These runs were started by the author of `49ea4ce`.
+
+## With every kind of fault, on three nodes and on five
+
+At `c85701a`, as root, side by side, under a load of 80 to 400, by somebody who wrote none of that code. The seeds were chosen beforehand, and there were no other runs.
+
+| seed, seconds, nodes | faults | runs | fetches | requests | took | result |
+|---|---|---|---|---|---|---|
+| 27, 300, 3 | all 46 kinds, until 1,077 s | 2,400 | 5,253 | 34,223 | 27 min | all held, and 24 of 24 planted answers were caught |
+| 28, 300, 5 | all 46 kinds, until 1,262 s | 3,400 | 6,166 | 59,826 | 35 min | all held, and 24 of 24 planted answers were caught |
+
+P96 to P109 and six of the newest fixes were attacked with new programs, at the same commit. The list has gained P110 to P116. Only what the table says was tried of those.
+
+| promise | tried | result |
+|---|---|---|
+| P96, P97, P99, P100 | 11 failures beside a failing disk, 19 wrappers, 10 reports beside a harmless one, 12 uses of an old line | held |
+| P98 | 20 threads, tasks and handlers in four languages | **broken** by three. [Open](bugs/library-report-passes.md) |
+| P101, P102 | 7 launchers, and 13 jobs of up to 990,000 rounds | held |
+| P103 | 14 ways to hide or make `rdrand` and its kin, run twice | held. Only one vendor's processor was at hand |
+| P104, P112 | 5 sweeps of a stranger's store with damaged records, and 6 resumed hunts with `--like` | held |
+| P105, P114 | 4 forged files, and honest ones of dwz | **broken** by three. [Fixed](bugs/section-disguised-for-gdb.md). gdb 13 itself can't read what `dwz --dwarf-5` makes |
+| P106 | another build's run and store, with each reader, and with damage in each of the run's files and each of the store's folders | held |
+| P107 | four nodes of 1 to 50 GiB, one of which then grew to 200 | held: each asked for a weight of 1 |
+| P108 | 22 changes to each of 4 kinds of lent page, natively and simulated | held. Four stopped by name, at `/proc/self/mem` |
+| P109 | budgets of 1 ms to 4 s | held |
+| P110 | 17 ways to log a stack, and 11 of catching one | **broken** by eight: [three ways are open](bugs/unheard-log-passes.md), and two that log line by line and three kinds of `except` are left to the later fixes to reports |
+| P57, P58 | 12 messages that quote an error | **broken** by seven. [Six are fixed](bugs/defect-quotes-error.md), and a `TypeError` in a program's [own words](bugs/own-words-quote-error.md) is open |
+| P27 | 380 calls with a range beyond user space | **broken.** [Fixed](bugs/message-from-beyond-user-space.md), but for a range that only ends there |
+| P64, P115 | 5 loops that a wild pointer causes in a metered pack | **broken** by one. [Fixed](bugs/metered-worker-never-charged.md) |
+
+The cases of a `.dwp`, a `.gnu_debuglink`, a build id and CTF in `nor_does_one_in_a_separate_file_whose_symbols_are_still_read` had never been seen to fail. Each was built by hand, and lost the `?` that the test demands:
+the first three with a gdb that didn't load our library, and the last with a binary in which the section's name was changed.
+
+**Not run:** `store_long_outage`, the older reproductions, and anything at a later commit. The fixes in the table are by the author of this check.

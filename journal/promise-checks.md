@@ -333,7 +333,7 @@ At `c85701a`, as root, side by side, under a load of 80 to 400, by somebody who 
 | 27, 300, 3 | all 46 kinds, until 1,077 s | 2,400 | 5,253 | 34,223 | 27 min | all held, and 24 of 24 planted answers were caught |
 | 28, 300, 5 | all 46 kinds, until 1,262 s | 3,400 | 6,166 | 59,826 | 35 min | all held, and 24 of 24 planted answers were caught |
 
-P96 to P109 and six of the newest fixes were attacked with new programs, at the same commit. The list has gained P110 to P116. Only what the table says was tried of those.
+P96 to P109 and six of the newest fixes were attacked with new programs, at the same commit. The list has gained P110 to P119. Only what the table says was tried of those.
 
 | promise | tried | result |
 |---|---|---|

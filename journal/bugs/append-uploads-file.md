@@ -1,14 +1,25 @@
-# Open: a sweep uploads a file that a guest has only appended to
+# A sweep uploaded a file that a guest had only appended to
 
-It breaks P73, that only what guests have read is uploaded. It gives a guest no new reach: there is no bind for writing alone, so a stranger's program could as well have read the file.
-It is an honest user who can be surprised, say by the old lines of a bound log.
+It broke P73, that only what guests have read is uploaded.
 
-**How it shows.** A guest runs `echo more >> /data/log`, and the store gets what the file held before. A file of a template or below `keep` that is changed or moved is whole in the stored run's `hosts/` too.
-Elsewhere, one that is only opened for appending, emptied, renamed, linked, removed, or given another mode or time is not uploaded.
+**How it showed.** A guest ran `echo more >> /data/log`, and the store got what the file held before. A file of a template or below `keep` that was changed or moved was whole in the stored run's `hosts/` too.
 
-**Cause.** The first write copies the file up, which reads it. And `hosts/` has its files whole, for checkers to read and for a replay to compare.
+**Cause.** The first write copied the file up, which read it. And `hosts/` had its files whole, for checkers to read.
 
-**Tried.** Nothing was built. A file would have to keep its written ranges apart from the input's, byte by byte, and fetch those only when they are read or mapped, across power cuts too.
-That would not help in `hosts/`: without the old bytes a checker on a worker would see another file than on the user's machine.
+**Fix.** A copy-up leaves the unread bytes out, and notes to the byte where they belong (`kernel/src/filesystem/unread.rs`). The note follows them to the device, through the journal and through
+`fallocate`'s shifts. They are asked for when a guest opens the file for reading or runs it, and any are left. Only the host's own calls decide that, so the digest doesn't depend on what a machine has.
+`hosts/` has zeros there, the trace says what they stand for, and the run warns of it.
 
-**Test.** [The script](../../tests/known_bugs/trust/append-uploads-file/run.sh).
+A checker's copy is completed from what the machine has, off the record, and watched with inotify (`runner/src/checks/unread.rs`). An input joins the run only if the checker opens such a file.
+If a worker lacked it then, the checker's answer is thrown away, and the seed waits for the submitter as it does for any unknown file.
+
+**Test.** `tests/tests/unread.rs`. Two of its tests make random changes on 200 hosts, one of them with power cuts, torn writes and failed syncs. Guests and checkers must find the same files whether those were read first or last.
+With shifts among the faults, 16 of 500 hosts ended otherwise, and none once there were no pages of zeros: a shift gives such a page a block or none, by its neighbours, and it has others while they are unread.
+
+**Cost.**
+
+- `hosts/` has zeros for the unread bytes, in a local run too, since a replay compares it. A guest that opens the file for reading makes it whole.
+- The trace has a new record, so its `protocol` has changed. A run that writes to or moves an unread file has another digest. Others keep theirs.
+- Unread bytes count towards the host's 4 GiB only once they are read. A file that the user may not read can now be written by guests, and fails to open for reading as before.
+- A log's unread old half of a line is no longer joined to what follows it after a rename or a truncation, as it never was after a plain append.
+- A checker of such files needs an inotify instance, and a watch for each. Without them the attempt has no result. If it opens one that the user may not read, it can't pass.

@@ -53,6 +53,17 @@ impl Inputs {
         Ok(*slot.insert(self.publish(found)?))
     }
 
+    /// What a file holds, off the record. Nothing may depend on that until [`Self::record_content`] has agreed.
+    pub fn peek(&self, path: &Name) -> Result<(Fact, Vec<u8>)> {
+        self.source.look(Question::Content, path).map(|found| (found.fact, found.bytes))
+    }
+
+    /// Adds a file to the run's inputs, for a reader that is no guest.
+    pub fn record_content(&self, path: &Name) -> Result<Fact> {
+        let (fact, bytes) = self.peek(path)?;
+        self.record(Question::Content, path, &fact, bytes.len() as u64).map(|()| fact)
+    }
+
     /// Only a listing can give a file's hash unread. A real file is read and hashed by every run,
     /// because it can change while its size and all its times stay the same.
     fn find_without_reading(&self, question: Question, path: &Name) -> Option<(Hash, Content)> {

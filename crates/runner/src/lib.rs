@@ -313,9 +313,10 @@ impl<'a> Attempt<'a> {
         let masked = masked::run(as_run, &draft.hosts, &mut control)?;
         let watch = |at| watch.borrow_mut()(at);
         let judge = |world: World<'_>, draft: &_, masked: &[_], control: &mut Simulate<'_>| {
-            let (scenario, resolved) = (self.scenario, &self.resolved);
+            let (scenario, resolved, inputs) = (self.scenario, &self.resolved, &inputs);
             let watch = &mut || watch(summary.end);
-            let mut evidence = checks::Evidence { scenario, resolved, draft, masked, watch };
+            let mut evidence =
+                checks::Evidence { scenario, resolved, draft, inputs, masked, watch };
             verdict::judge(&mut evidence, Wrappers::new(world, control))
         };
         let mut verdict = judge(as_run, &draft, &masked, &mut control)?;
@@ -349,6 +350,12 @@ impl<'a> Attempt<'a> {
             let (name, path) = (world.name(host), checks::excerpt(left_out.example()?));
             Some(format!(
                 "hosts/{name} can't hold {path:?}, or not all of it; only the trace has that"
+            ))
+        }));
+        caveats.extend(world.hosts().zip(&draft.left_out).find_map(|(host, left_out)| {
+            let (name, path) = (world.name(host), checks::excerpt(left_out.unread.keys().next()?));
+            Some(format!(
+                "hosts/{name} has zeros for the old bytes of {path:?}, as for all that no program has read"
             ))
         }));
         let manifest = draft.publish(Publication {

@@ -28,4 +28,4 @@ pub use read::{
 pub use summary::HostSummary;
 pub use tidelock_protocol::record::Counts;
 pub use verify::{Problem, Verification, verify};
-pub use write::{Detail, Draft, Durability, LeftOut, Publication, Writer, commit};
+pub use write::{Detail, Draft, Durability, LeftOut, Publication, UnreadFile, Writer, commit};

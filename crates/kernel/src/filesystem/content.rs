@@ -14,6 +14,7 @@ use super::disk::{self, Blocks};
 use super::image::{Image, Place, QUOTA_BYTES};
 use super::inode::{Body, Timestamp, Volume};
 use super::stored::Stored;
+use super::unread::Part;
 use super::{Mappings, device, inotify, log_keepers, logs};
 use crate::lent_page::LentPage;
 use crate::memory_file::Extent;
@@ -172,6 +173,18 @@ impl Regular<'_> {
         self.content.borrow().image.data_in(offset..u64::MAX)
     }
 
+    /// The same, without the bytes that nobody has read.
+    pub(super) fn known_data_from(self, mut offset: u64) -> Option<Range<u64>> {
+        loop {
+            let data = self.data_from(offset)?;
+            match self.content.borrow().image.unread_in(data.clone()).first() {
+                Some(unread) if unread.bytes.start == data.start => offset = unread.bytes.end,
+                Some(unread) => return Some(data.start..unread.bytes.start),
+                None => return Some(data),
+            }
+        }
+    }
+
     /// How far a file may reach. Going beyond the process's own limit raises a signal too.
     pub(super) fn limit(kernel: &mut Kernel, needed: u64) -> Result<u64, Errno> {
         let limit = kernel.process().limits.current(RLIMIT_FSIZE);
@@ -274,6 +287,12 @@ impl Regular<'_> {
             self.content.borrow_mut().image.write(kernel, start, bytes)?;
             disk::written(kernel, self.dentry, start..start + bytes.len() as u64)
         })?;
+        for part in tail.unread_in(from..old_size) {
+            let bytes = part.bytes.start - from + to..part.bytes.end - from + to;
+            let moved = Part { bytes: bytes.clone(), ..part };
+            self.content.borrow_mut().image.write_unread(kernel, moved)?;
+            disk::written(kernel, self.dentry, bytes)?;
+        }
         self.finish_change(kernel);
         // ext4 only renumbers blocks, so no power cut may find the move half done.
         disk::write_back(kernel, self.dentry, disk::WHOLE_FILE)

@@ -1,13 +1,15 @@
 //! The bytes of a file. They stay in the inputs, shared by all hosts, until the first change
-//! copies them up into an extent of the host's memory file.
+//! copies them up into an extent of the host's memory file. Those that [nobody has read](super::unread)
+//! stay behind even then.
 
 use core::ops::Range;
 
 use rangemap::RangeSet;
 use tidelock_protocol::layout::PAGE_BYTES;
-use tidelock_protocol::lower::{self, Answer, Question};
+use tidelock_protocol::lower;
 
 use super::stored::Stored;
+use super::unread::{Original, Part};
 use crate::lent_page::{LentPage, Loans};
 use crate::memory_file::Extent;
 use crate::page::page_down;
@@ -42,8 +44,8 @@ pub enum Place {
 enum Source {
     #[default]
     Zeros,
-    /// At this path of the lower layer, and not asked for yet.
-    Unread(Box<[u8]>),
+    /// Not asked for yet.
+    Unread(Rc<Original>),
     Input(Box<lower::Content>),
     Generated(Box<[u8]>),
     Stored(Stored),
@@ -51,7 +53,7 @@ enum Source {
 
 impl Image {
     pub fn lower(path: Box<[u8]>, size: u64) -> Self {
-        Self { source: Source::Unread(path), size, ..Self::default() }
+        Self { source: Source::Unread(Original::new(path)), size, ..Self::default() }
     }
 
     pub fn generated(bytes: &[u8]) -> Self {
@@ -70,7 +72,10 @@ impl Image {
     pub fn used_bytes(&self) -> u64 {
         match &self.source {
             Source::Zeros => 0,
-            Source::Stored(stored) => stored.used_bytes,
+            Source::Stored(stored) => {
+                let unread = RangeSet::from_iter(stored.unread_pages(0..self.size));
+                stored.used_bytes + unread.iter().map(|it| stored.unwritten_bytes(it)).sum::<u64>()
+            }
             _ => self.size.next_multiple_of(PAGE_BYTES),
         }
     }
@@ -82,7 +87,29 @@ impl Image {
 
     /// Whether to read it would add it to the run's inputs.
     pub fn is_unread(&self) -> bool {
-        matches!(self.source, Source::Unread(_))
+        self.original().is_some_and(|original| !original.is_read())
+    }
+
+    /// Where its unread bytes are from, if it has any.
+    fn original(&self) -> Option<&Rc<Original>> {
+        match &self.source {
+            Source::Unread(original) => Some(original),
+            Source::Stored(stored) => stored.unread.original(),
+            _ => None,
+        }
+    }
+
+    /// The parts of `range` that [`Self::peek`] and [`Self::for_each_piece`] take for zeros.
+    pub fn unread_in(&self, range: Range<u64>) -> Vec<Part> {
+        let bytes = range.start..range.end.min(self.size);
+        match &self.source {
+            _ if bytes.is_empty() || !self.is_unread() => Vec::new(),
+            Source::Unread(original) => {
+                vec![Part { start: bytes.start, bytes, original: original.clone() }]
+            }
+            Source::Stored(stored) => stored.unread.within(bytes).collect(),
+            _ => Vec::new(),
+        }
     }
 
     pub fn is_exposed(&self) -> bool {
@@ -112,23 +139,25 @@ impl Image {
         match &self.source {
             _ if range.is_empty() => None,
             Source::Zeros => None,
-            Source::Stored(stored) => {
-                let pages = stored.pages.overlapping(&range).next()?;
-                Some(pages.start.max(range.start)..pages.end.min(range.end))
-            }
+            Source::Stored(stored) => overlap(&stored.first_data(range.clone())?, &range),
             _ => Some(range),
         }
     }
 
     /// Asks the lower layer for the bytes, if that is still to be done.
     pub fn fetch(&mut self, platform: &dyn Platform) -> Result<Option<lower::Content>, Errno> {
-        if let Source::Unread(path) = &self.source {
-            let Answer::Content(content) = platform.ask(Question::Content, path) else {
-                return Err(Errno::EACCES);
-            };
+        if let Source::Unread(original) = &self.source {
+            let content = original.read(platform)?;
             (self.size, self.source) = (content.original.length, Source::Input(Box::new(content)));
+        } else if let Source::Stored(stored) = &mut self.source {
+            stored.fetch(platform)?;
         }
         Ok(if let Source::Input(content) = &self.source { Some(**content) } else { None })
+    }
+
+    /// Fetches the bytes if that is no secret any more: another image of the file has been read.
+    fn catch_up(&mut self, platform: &dyn Platform) -> Result<(), Errno> {
+        if self.is_unread() { Ok(()) } else { self.fetch(platform).map(drop) }
     }
 
     /// Returns how much of `into` lies before the end.
@@ -138,7 +167,20 @@ impl Image {
         offset: u64,
         into: &mut [u8],
     ) -> Result<usize, Errno> {
-        self.fetch(platform)?;
+        if !self.unread_in(offset..offset.saturating_add(into.len() as u64)).is_empty() {
+            self.fetch(platform)?;
+        }
+        self.peek(platform, offset, into)
+    }
+
+    /// The same, but what nobody has read stays so, and shows as zeros.
+    pub fn peek(
+        &mut self,
+        platform: &dyn Platform,
+        offset: u64,
+        into: &mut [u8],
+    ) -> Result<usize, Errno> {
+        self.catch_up(platform)?;
         let length = self.size.saturating_sub(offset).min(into.len() as u64) as usize;
         let into = &mut into[..length];
         match &self.source {
@@ -177,6 +219,21 @@ impl Image {
         }
         self.stored(kernel)?.write(offset, bytes);
         self.size = self.size.max(offset + bytes.len() as u64);
+        Ok(())
+    }
+
+    /// As [`Self::write`], for bytes of another image of the file. This one has zeros there.
+    pub fn write_unread(&mut self, kernel: &mut Kernel, part: Part) -> Result<(), Errno> {
+        if part.bytes.start > self.size {
+            self.clear_tail();
+        }
+        let end = part.bytes.end;
+        let stored = self.stored(kernel)?;
+        stored.add_unread(part);
+        if stored.is_mapped() || stored.extent.loans.borrow().iter().next().is_some() {
+            stored.fetch(kernel.platform)?;
+        }
+        self.size = self.size.max(end);
         Ok(())
     }
 
@@ -235,6 +292,7 @@ impl Image {
 
     /// The extent, for a mapping.
     pub fn extent(&mut self, kernel: &mut Kernel, may_write: bool) -> Result<Rc<Extent>, Errno> {
+        self.fetch(kernel.platform)?;
         let stored = self.stored(kernel)?;
         stored.is_mapped_shared |= may_write;
         Ok(stored.extent.clone())
@@ -247,15 +305,16 @@ impl Image {
         from: &mut Image,
         range: Range<u64>,
     ) -> Result<(), Errno> {
-        from.for_each_piece(kernel, range, |kernel, offset, bytes| {
+        from.for_each_piece(kernel, range.clone(), |kernel, offset, bytes| {
             self.write(kernel, offset, bytes)
-        })
+        })?;
+        from.unread_in(range).into_iter().try_for_each(|part| self.write_unread(kernel, part))
     }
 
     pub fn duplicate(&mut self, kernel: &mut Kernel, place: Place) -> Result<Self, Errno> {
         let source = match &self.source {
             Source::Zeros | Source::Stored(_) => Source::Zeros,
-            Source::Unread(path) => Source::Unread(path.clone()),
+            Source::Unread(original) => Source::Unread(original.clone()),
             Source::Input(content) => Source::Input(content.clone()),
             Source::Generated(bytes) => Source::Generated(bytes.clone()),
         };
@@ -266,21 +325,21 @@ impl Image {
         Ok(copy)
     }
 
-    /// Visits the data within `range` in order, but for pieces that are all zeros.
+    /// Visits the data within `range` in order, but for pieces that are all zeros or unread.
     pub fn for_each_piece(
         &mut self,
         kernel: &mut Kernel,
         mut range: Range<u64>,
         mut visit: impl FnMut(&mut Kernel, u64, &[u8]) -> Result<(), Errno>,
     ) -> Result<(), Errno> {
-        self.fetch(kernel.platform)?;
+        self.catch_up(kernel.platform)?;
         while let Some(data) = self.possible_data_in(range.clone()) {
             range.start = data.end;
             let mut piece = vec![0; PIECE_BYTES.min(data.end - data.start) as usize];
             let mut offset = data.start;
             while offset < data.end {
                 let piece = &mut piece[..PIECE_BYTES.min(data.end - offset) as usize];
-                self.read(kernel.platform, offset, piece)?;
+                self.peek(kernel.platform, offset, piece)?;
                 if piece.iter().any(|&byte| byte != 0) {
                     visit(kernel, offset, piece)?;
                     offset += PIECE_BYTES;
@@ -292,11 +351,15 @@ impl Image {
         Ok(())
     }
 
-    /// As [`Self::data_in`], but allows for stores that haven't been found.
+    /// As [`Self::data_in`], but allows for stores that haven't been found, and leaves out unread pages.
     fn possible_data_in(&self, range: Range<u64>) -> Option<Range<u64>> {
-        match self.is_exposed() {
-            true => Some(range.start..range.end.min(self.size)).filter(|it| !it.is_empty()),
-            false => self.data_in(range),
+        let range = Some(range.start..range.end.min(self.size)).filter(|it| !it.is_empty())?;
+        match &self.source {
+            Source::Zeros | Source::Unread(_) => None,
+            Source::Stored(stored) if !stored.is_exposed => {
+                overlap(stored.pages.overlapping(&range).next()?, &range)
+            }
+            _ => Some(range),
         }
     }
 
@@ -321,6 +384,7 @@ impl Image {
                 stored.write(offset, bytes);
                 Ok(())
             })?;
+            self.unread_in(0..Extent::BYTES).into_iter().for_each(|part| stored.add_unread(part));
             if self.is_installed() && self.size > 0 {
                 stored.installed.insert(pages_around(0..self.size));
             }
@@ -334,6 +398,10 @@ impl Image {
         };
         Ok(stored)
     }
+}
+
+pub fn overlap(one: &Range<u64>, other: &Range<u64>) -> Option<Range<u64>> {
+    Some(one.start.max(other.start)..one.end.min(other.end)).filter(|both| !both.is_empty())
 }
 
 pub fn pages_around(range: Range<u64>) -> Range<u64> {

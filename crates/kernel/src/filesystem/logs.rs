@@ -233,7 +233,7 @@ fn adopt(kernel: &mut Kernel, path: &[u8], file: &Dentry) {
     file.notice_stores(kernel);
     let (mut offset, mut buffer) = (0, vec![0; MAX_HELD_BYTES]);
     let is_written = !regular.content.borrow().image.is_installed();
-    while let Some(data) = regular.data_from(offset).filter(|_| is_written) {
+    while let Some(data) = regular.known_data_from(offset).filter(|_| is_written) {
         let piece = &mut buffer[..MAX_HELD_BYTES.min((data.end - data.start) as usize)];
         let Ok(length @ 1..) = file.read_at(kernel.platform, data.start, piece) else { break };
         offset = data.start + length as u64;
@@ -334,10 +334,12 @@ fn resume_line(kernel: &mut Kernel, file: &Dentry, offset: u64) {
     if is_expected || !logs.copies.is_written(file.number) || kernel.is_probe() {
         return;
     }
+    let Some(regular) = file.regular() else { return };
     let start_within = |count: u64| {
         let mut bytes = vec![0; count.min(offset) as usize];
-        file.read_at(kernel.platform, offset - bytes.len() as u64, &mut bytes).ok();
-        // A hole is no part of a line.
+        let (start, image) = (offset - bytes.len() as u64, &mut regular.content.borrow_mut().image);
+        image.peek(kernel.platform, start, &mut bytes).ok();
+        // A hole is no part of a line, and nor is what came with the host and has never been read.
         bytes.rsplit(|byte| b"\n\0".contains(byte)).next().unwrap_or_default().to_vec()
     };
     if !start_within(1).is_empty() {

@@ -37,6 +37,7 @@ pub mod pseudo;
 pub mod sources;
 pub mod status;
 mod stored;
+mod unread;
 mod walk;
 
 use core::cell::Cell;

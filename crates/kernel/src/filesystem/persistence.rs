@@ -5,6 +5,7 @@ use tidelock_protocol::record::{Event, FileKind};
 
 use super::dentry::Dentry;
 use super::inode::{Body, Volume};
+use super::unread::Part;
 use super::{Filesystem, disk, logs, mounts};
 use crate::prelude::*;
 
@@ -160,14 +161,19 @@ fn export_node(kernel: &mut Kernel, dentry: &Dentry, path: &[u8]) {
         Body::Regular(content) => {
             let image = &mut content.borrow_mut().image;
             let mut end = None;
-            // A moved file of the template that nobody may read comes out as a hole.
-            let _unreadable = image.for_each_piece(kernel, 0..u64::MAX, |kernel, offset, bytes| {
-                record(kernel, FileKind::Regular, offset, bytes);
-                end = Some(offset + bytes.len() as u64);
-                Ok(())
-            });
+            let _never_fails =
+                image.for_each_piece(kernel, 0..u64::MAX, |kernel, offset, bytes| {
+                    record(kernel, FileKind::Regular, offset, bytes);
+                    end = Some(offset + bytes.len() as u64);
+                    Ok(())
+                });
             if end != Some(image.size()) {
                 record(kernel, FileKind::Regular, image.size(), b"");
+            }
+            for Part { bytes, original, start } in image.unread_in(0..u64::MAX) {
+                let (offset, length, input) =
+                    (bytes.start, bytes.end - bytes.start, &original.path);
+                kernel.record_event(Event::Unread { offset, length, input, input_offset: start });
             }
         }
         Body::Fifo(_) | Body::Special(_) | Body::Pseudo(_) | Body::Foreign(_) => {}

@@ -10,7 +10,9 @@ use rangemap::RangeSet;
 use tidelock_protocol::layout::PAGE_BYTES;
 
 use super::image::{PIECE_BYTES, pages_around};
+use super::unread::{Part, Unread};
 use crate::memory_file::Extent;
+use crate::platform::Platform;
 use crate::prelude::*;
 
 pub struct Stored {
@@ -19,8 +21,11 @@ pub struct Stored {
     pub pages: RangeSet<u64>,
     /// Those of them that have only been allocated, and never written.
     pub reserved: RangeSet<u64>,
-    /// The pages that came with the host. Each has a block, but those that are zeros aren't counted.
+    /// The pages that came with the host. Each has a block, but those that are zeros or
+    /// unread aren't counted.
     pub installed: RangeSet<u64>,
+    /// Nothing is unread while a mapping or a loan could show it.
+    pub unread: Unread,
     /// The pages whose writeback has failed, and that haven't been written or stored into since. They
     /// count as clean, although the device holds something else.
     pub lost: RangeSet<u64>,
@@ -41,6 +46,7 @@ impl Stored {
             pages: RangeSet::new(),
             reserved: RangeSet::new(),
             installed: RangeSet::new(),
+            unread: Unread::default(),
             lost: RangeSet::new(),
             used_bytes: 0,
             total_bytes,
@@ -83,7 +89,58 @@ impl Stored {
 
     pub fn write(&mut self, offset: u64, bytes: &[u8]) {
         self.will_write(offset..offset + bytes.len() as u64);
+        self.unread.remove(offset..offset + bytes.len() as u64);
         self.extent.write(offset, bytes);
+    }
+
+    /// The extent has zeros where `part` is to be.
+    pub fn add_unread(&mut self, part: Part) {
+        self.installed.insert(pages_around(part.bytes.clone()));
+        self.unread.insert(part);
+    }
+
+    /// The pages that have unread bytes within `range`, in order.
+    pub fn unread_pages(&self, range: Range<u64>) -> impl Iterator<Item = Range<u64>> {
+        self.unread.within(pages_around(range)).map(|part| pages_around(part.bytes))
+    }
+
+    /// The first run of pages around `range` that are counted or unread.
+    pub fn first_data(&self, range: Range<u64>) -> Option<Range<u64>> {
+        let first_from = |start| {
+            let counted = self.pages.overlapping(start..range.end).next().cloned();
+            let unread = self.unread_pages(start..range.end).next();
+            counted.into_iter().chain(unread).min_by_key(|pages| pages.start)
+        };
+        let mut run = first_from(range.start)?;
+        while run.end < range.end
+            && let Some(next) = first_from(run.end).filter(|next| next.start <= run.end)
+        {
+            run.end = next.end;
+        }
+        Some(run)
+    }
+
+    /// Brings in all that is unread. That is no write: it makes no page dirty, or less lost.
+    pub fn fetch(&mut self, platform: &dyn Platform) -> Result<(), Errno> {
+        let Some(original) = self.unread.original() else { return Ok(()) };
+        let input = original.read(platform)?.original;
+        let mut buffer = vec![0; PIECE_BYTES as usize];
+        for part in core::mem::take(&mut self.unread).within(0..Extent::BYTES) {
+            let length =
+                input.length.saturating_sub(part.start).min(part.bytes.end - part.bytes.start);
+            for done in (0..length).step_by(PIECE_BYTES as usize) {
+                let piece = &mut buffer[..PIECE_BYTES.min(length - done) as usize];
+                platform.read_input(input.offset + part.start + done, piece);
+                if piece.iter().any(|&byte| byte != 0) {
+                    let bytes =
+                        part.bytes.start + done..part.bytes.start + done + piece.len() as u64;
+                    self.allocate(bytes.clone());
+                    self.reserved.remove(pages_around(bytes.clone()));
+                    self.extent.write(bytes.start, piece);
+                }
+            }
+        }
+        Ok(())
     }
 
     pub fn will_write(&mut self, range: Range<u64>) {
@@ -98,6 +155,7 @@ impl Stored {
     pub fn erase(&mut self, bytes: Range<u64>) {
         if !bytes.is_empty() {
             self.extent.erase(bytes.clone());
+            self.unread.remove(bytes.clone());
         }
         let pages = bytes.start.next_multiple_of(PAGE_BYTES)..bytes.end / PAGE_BYTES * PAGE_BYTES;
         if !pages.is_empty() {

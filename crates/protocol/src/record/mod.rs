@@ -303,6 +303,15 @@ pub enum Event<'a> {
         process: u32,
         bytes: &'a [u8],
     },
+    /// Follows the pieces of a [`Event::File`]. Where those have zeros, from `offset` on, the file has bytes
+    /// of this input that no guest of the host has read.
+    Unread {
+        offset: u64,
+        length: u64,
+        #[serde(serialize_with = "in_bulk")]
+        input: &'a [u8],
+        input_offset: u64,
+    },
 }
 
 /// Those of a backtrace that say where a thread is. The addresses of generated code vary.

@@ -18,12 +18,14 @@ use rustix::fs::{Access, access};
 use rustix::process::{Pid, Signal, kill_process_group};
 use tempfile::TempDir;
 use tidelock_consistency::{Anomaly, AnomalyKind};
+use tidelock_inputs::Fact;
 use tidelock_protocol::HostId;
 use tidelock_protocol::world::HOSTS_FOLDER;
 use tidelock_scenario::{Checker, Scenario};
 use tidelock_trace::layout;
 use tidelock_untrusted::private::temporary_folder;
 
+use super::unread::{Completed, Watched};
 use super::{Evidence, excerpt};
 use crate::{Error, Result};
 
@@ -78,6 +80,15 @@ pub fn run(
     drop(group);
     // It may have left the group.
     let status = child.kill().and_then(|()| child.wait()).map_err(failed)?;
+    // On a stand-in for an input it may have done anything, even hung.
+    let mut lacking = copies.lacking.as_ref();
+    for Completed { path, input, shown } in copies.watched.opened().map_err(failed)? {
+        let fact = evidence.inputs.record_content(input)?;
+        if shown.as_ref() != Some(&fact) {
+            return Err(failed(io::Error::other(format!("{input} changed while it ran"))));
+        }
+        lacking = lacking.or((!matches!(fact, Fact::Blake3(_))).then_some(path));
+    }
     waited?;
     if was_killed_from_outside(status) {
         return Err(failed(io::Error::other(format!("it was killed from outside ({status})"))));
@@ -95,10 +106,7 @@ pub fn run(
         let problem = format!("it, or a program that it needs, could not be started: {text}");
         return Err(failed(io::Error::new(io::ErrorKind::NotFound, problem)));
     }
-    let lack = copies
-        .lacking
-        .as_ref()
-        .map(|path| format!("the checker could not be shown {:?}", excerpt(path)));
+    let lack = lacking.map(|path| format!("the checker could not be shown {:?}", excerpt(path)));
     let found = complaint
         .map(|text| (AnomalyKind::Violation, text))
         .or(lack.map(|text| (AnomalyKind::Undecided, text)));
@@ -200,6 +208,7 @@ struct Copies {
     folder: TempDir,
     /// A file of the hosts' that isn't there.
     lacking: Option<String>,
+    watched: Watched,
 }
 
 impl Copies {
@@ -207,13 +216,17 @@ impl Copies {
     fn make(checker: &Checker, hosts: &[HostId], evidence: &Evidence<'_>) -> io::Result<Self> {
         let run = std::path::absolute(evidence.draft.path())?;
         let folder = temporary_folder(run.parent().unwrap_or(&run), ".tidelock-")?;
-        let mut copies = Self { folder, lacking: None };
+        let mut copies = Self { folder, lacking: None, watched: Watched::default() };
         fs::create_dir(copies.outputs())?;
         for &host in hosts {
             let name = evidence.resolved.world().name(host);
             let (copy, home) = (copies.outputs().join(name), format!("{HOSTS_FOLDER}/{name}"));
             copy_tree(&run.join(layout::HOSTS).join(name), &copy)?;
-            let lacking = evidence.draft.left_out[host.index()].restore(&copy, &home)?;
+            let (outputs, left_out) = (copies.outputs(), &evidence.draft.left_out[host.index()]);
+            let lacking = left_out.restore(&copy, &home)?;
+            for (path, file) in &left_out.unread {
+                copies.watched.add(&outputs, format!("{name}/{path}"), file, evidence.inputs)?;
+            }
             copies.lacking = copies.lacking.or(lacking.map(|path| format!("{name}/{path}")));
         }
         fs::create_dir_all(copies.of(&checker.scenario_folder))?;

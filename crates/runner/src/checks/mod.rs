@@ -4,12 +4,14 @@ pub mod assertions;
 pub mod checker;
 pub mod history;
 pub mod lines;
+mod unread;
 
 use std::borrow::Cow;
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::ControlFlow;
 
 use tidelock_consistency::{Anomaly, AnomalyKind};
+use tidelock_inputs::Inputs;
 use tidelock_protocol::record::Status;
 use tidelock_protocol::world::HOSTS_FOLDER;
 use tidelock_protocol::{HostId, Instant};
@@ -38,6 +40,7 @@ pub struct Evidence<'a> {
     pub scenario: &'a Scenario,
     pub resolved: &'a Resolved,
     pub draft: &'a Draft,
+    pub inputs: &'a Inputs,
     /// The [masked runs](crate::masked) that were needed.
     pub masked: &'a [crate::masked::Masked],
     /// Asked now and then whether to go on.

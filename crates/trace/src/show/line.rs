@@ -189,6 +189,13 @@ impl Line<'_> {
                     .try_for_each(|&it| write!(f, ", in {}", invocation(it, arguments)))?;
                 f.write_str(" ***")
             }
+            Event::Unread { offset, length, input, input_offset } => {
+                let input = input.escape_ascii();
+                write!(
+                    f,
+                    "left unread: {length} bytes at {offset}, from \"{input}\" at {input_offset}"
+                )
+            }
             Event::File { path, kind, mode, offset, bytes } => {
                 let path = path.escape_ascii();
                 write!(f, "left \"{path}\": {kind:?} {mode:04o}, at {offset} {}", Extent(bytes))

@@ -130,6 +130,7 @@ pub(super) fn is_wanted(filter: &Filter, signatures: Signatures, record: &Record
         Record::Event(
             Event::Output { .. }
             | Event::File { .. }
+            | Event::Unread { .. }
             | Event::PowerCut { .. }
             | Event::Firewalled { .. }
             | Event::HeldBack { .. }

@@ -91,7 +91,7 @@ impl HostWriter {
             self.summary.observe_event(at, &event);
             self.folder.observe(&event, &self.summary)?;
             if let Some(encoder) = &mut self.events
-                && !matches!(event, Event::File { .. })
+                && !matches!(event, Event::File { .. } | Event::Unread { .. })
             {
                 encoder.encode(at, &Record::Event(event), &mut frames);
             }

@@ -33,6 +33,8 @@ pub(super) struct HostFolder {
     output: BTreeMap<String, Vec<u8>>,
     /// The file that is being exported, and its length so far.
     exporting: Option<(PathBuf, u64)>,
+    /// The name in the last record of a file, if that is a regular one and could be exported.
+    last_file: Option<String>,
     hole_bytes: u64,
     written: Written,
     left_out: LeftOut,
@@ -40,8 +42,8 @@ pub(super) struct HostFolder {
 
 impl HostFolder {
     pub fn new(path: PathBuf) -> Self {
-        let (output, written, left_out) = Default::default();
-        Self { path, exists: false, output, exporting: None, hole_bytes: 0, written, left_out }
+        let (output, exporting, last_file, written, left_out) = Default::default();
+        Self { path, exists: false, output, exporting, last_file, hole_bytes: 0, written, left_out }
     }
 
     pub fn observe(&mut self, event: &Event<'_>, summary: &HostSummary) -> Result<()> {
@@ -57,12 +59,20 @@ impl HostFolder {
                 let is_usable = name.len() <= MAX_PATH_BYTES
                     && stays_below(&name)
                     && !is_output(&name, summary);
+                self.last_file = None;
                 match is_usable.then(|| self.export(&name, kind, mode, offset, bytes)) {
-                    Some(Ok(())) => {}
+                    Some(Ok(())) => self.last_file = (kind == FileKind::Regular).then_some(name),
                     Some(Err(error)) if !is_bad_name(&error) => {
                         return Err(error).trying_to("write", &path);
                     }
                     _ => _ = self.left_out.lost.get_or_insert(name),
+                }
+            }
+            Event::Unread { offset, length, input, input_offset } => {
+                if let Some(name) = &self.last_file {
+                    let file = self.left_out.unread.entry(name.clone()).or_default();
+                    file.input = input.into();
+                    file.parts.push((offset..offset.saturating_add(length), input_offset));
                 }
             }
             _ => {}

@@ -1,8 +1,10 @@
 //! What a host left that `hosts/NAME/` can't hold. A checker must see it all the same, so it is put
 //! back into the checker's copy, and what can't be is named.
 
+use std::collections::BTreeMap;
 use std::fs::File;
 use std::io::{self, ErrorKind, Read, Seek, Write};
+use std::ops::Range;
 use std::os::unix::fs::{FileExt, symlink};
 use std::path::Path;
 
@@ -16,6 +18,17 @@ pub struct LeftOut {
     spilled: Option<File>,
     /// The first path that is lacking for good.
     pub(super) lost: Option<String>,
+    /// By path. [`Self::restore`] leaves these to whoever has the inputs.
+    pub unread: BTreeMap<String, UnreadFile>,
+}
+
+/// A file that is stored with zeros for what it still has from an input that its host has never read.
+#[derive(Default)]
+pub struct UnreadFile {
+    /// Its path in the lower layer.
+    pub input: Vec<u8>,
+    /// Those bytes of the file, and where each range begins in the input.
+    pub parts: Vec<(Range<u64>, u64)>,
 }
 
 impl LeftOut {

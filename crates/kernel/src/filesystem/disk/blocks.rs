@@ -13,7 +13,7 @@ use tidelock_protocol::layout::PAGE_BYTES;
 use super::WHOLE_FILE;
 use super::journal::{self, Undo};
 use crate::filesystem::content::Content;
-use crate::filesystem::image::{Image, PIECE_BYTES, Place, pages_around};
+use crate::filesystem::image::{Image, PIECE_BYTES, Place, overlap, pages_around};
 use crate::filesystem::inode::{Body, Inode};
 use crate::page::{page_down, page_up};
 use crate::prelude::*;
@@ -207,10 +207,11 @@ impl Blocks {
         let end = pages.end.min(cache.size());
         for offset in (pages.start..end).step_by(PIECE_BYTES as usize) {
             let mut piece = vec![0; PIECE_BYTES.min(end - offset) as usize];
-            self.read(kernel, offset, &mut piece)?;
+            self.image.peek(kernel.platform, offset, &mut piece)?;
             cache.write(kernel, offset, &piece)?;
         }
-        Ok(())
+        let unread = self.image.unread_in(pages.start..end);
+        unread.into_iter().try_for_each(|part| cache.write_unread(kernel, part))
     }
 
     /// Writes some sectors of a page in place. A page with no written block has nothing to tear.
@@ -328,11 +329,8 @@ impl Blocks {
     }
 }
 
-pub(super) fn overlap(one: &Range<u64>, other: &Range<u64>) -> Option<Range<u64>> {
-    Some(one.start.max(other.start)..one.end.min(other.end)).filter(|both| !both.is_empty())
-}
-
-/// Adds to `differences` the pages at which `one` has data and `other` has something else.
+/// Adds to `differences` the pages at which `one` has data and `other` has something else. A mapped
+/// file has no unread bytes, so where the device still has some, a call has made the page dirty.
 fn note_differences(
     kernel: &mut Kernel,
     one: &mut Image,
@@ -342,7 +340,7 @@ fn note_differences(
 ) -> Result<(), Errno> {
     one.for_each_piece(kernel, pages, |kernel, start, ours| {
         let mut theirs = vec![0; ours.len()];
-        other.read(kernel.platform, start, &mut theirs)?;
+        other.peek(kernel.platform, start, &mut theirs)?;
         let pairs = ours.chunks(PAGE_BYTES as usize).zip(theirs.chunks(PAGE_BYTES as usize));
         for (page, (ours, theirs)) in (start..).step_by(PAGE_BYTES as usize).zip(pairs) {
             if ours != theirs {

@@ -11,6 +11,7 @@ use tidelock_protocol::world::DiskFault;
 
 use super::{WHOLE_FILE, blocks};
 use crate::filesystem::dentry::Dentry;
+use crate::filesystem::image::overlap;
 use crate::filesystem::inode::Volume;
 use crate::filesystem::mapped::Mappings;
 use crate::filesystem::persistence::all_dentries;
@@ -186,7 +187,7 @@ impl Dentry {
     /// The parts of `bytes` that lie in lost pages.
     pub fn lost_pages(&self, bytes: Range<u64>) -> Vec<Range<u64>> {
         let lost = self.with_pages(|stored| {
-            stored.lost.overlapping(&bytes).filter_map(|it| blocks::overlap(it, &bytes)).collect()
+            stored.lost.overlapping(&bytes).filter_map(|it| overlap(it, &bytes)).collect()
         });
         lost.unwrap_or_default()
     }

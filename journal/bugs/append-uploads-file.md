@@ -12,6 +12,7 @@ It broke P73, that only what guests have read is uploaded.
 
 A checker's copy is completed from what the machine has, off the record, and watched with inotify (`runner/src/checks/unread.rs`). An input joins the run only if the checker opens such a file.
 If a worker lacked it then, the checker's answer is thrown away, and the seed waits for the submitter as it does for any unknown file.
+So a run that a sweep makes only to confirm or repair its inputs now runs a checker too, if its hosts have such files.
 
 **Test.** `tests/tests/unread.rs`. Two of its tests make random changes on 200 hosts, one of them with power cuts, torn writes and failed syncs. Guests and checkers must find the same files whether those were read first or last.
 With shifts among the faults, 16 of 500 hosts ended otherwise, and none once there were no pages of zeros: a shift gives such a page a block or none, by its neighbours, and it has others while they are unread.
@@ -23,3 +24,4 @@ With shifts among the faults, 16 of 500 hosts ended otherwise, and none once the
 - Unread bytes count towards the host's 4 GiB only once they are read. A file that the user may not read can now be written by guests, and fails to open for reading as before.
 - A log's unread old half of a line is no longer joined to what follows it after a rename or a truncation, as it never was after a plain append.
 - A checker of such files needs an inotify instance, and a watch for each. Without them the attempt has no result. If it opens one that the user may not read, it can't pass.
+- What `replay --out` keeps without `--allow-checkers` doesn't list a file that only a checker read. To replay that with them is refused by name.

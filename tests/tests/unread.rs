@@ -112,6 +112,28 @@ fn a_checker_finds_whole_the_files_that_it_opens_and_only_those_are_uploaded() {
 }
 
 #[test]
+fn a_file_that_only_a_checker_reads_is_an_input_like_any_other() {
+    let bench = with_script("mv old new", "", "checks: [{ run: grep -q CANARY a/new/file }]");
+    let sweep = "sweep s.yaml --seeds 1..2 --jobs 1 --store store";
+    bench.tidelock(sweep).expect(0);
+    let hash = Hash::of(&fs::read(bench.path("template/hosts/a/old/file")).unwrap());
+    for folder in [Bench::CACHE, "store/cache"] {
+        fs::remove_dir_all(bench.path(folder)).unwrap();
+    }
+    fs::remove_file(bench.path(format!("store/contents/{hash}"))).unwrap();
+    bench.tidelock(&format!("{sweep} --verify")).expect(0);
+    assert_eq!(uploaded(&bench), [false, true]);
+
+    bench.tidelock("fetch store --seed 2 --out run").expect(0);
+    bench.tidelock("bundle run").expect(0);
+    bench.write("template/hosts/a/old/file", format!("template's {}", OLD.to_lowercase()));
+    bench.tidelock(sweep).expect(2).says("other files");
+    bench.tidelock("replay run.bundle --allow-checkers").expect(0);
+    bench.tidelock("replay run.bundle --out unchecked").expect(0);
+    bench.tidelock("replay unchecked --allow-checkers").expect(2).says("without its checkers");
+}
+
+#[test]
 fn unread_bytes_fare_as_others_do_on_a_sound_disk() {
     assert_same_whenever_read("", "");
 }

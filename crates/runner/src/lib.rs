@@ -113,6 +113,9 @@ pub struct Options {
     pub uses_cpuid_faulting: bool,
     pub is_profiled: bool,
     pub is_disturbed: bool,
+    /// Whether a checker that the scenario doesn't allow is run all the same where it could read an input,
+    /// only to list those. The caller must trust it.
+    pub lists_checkers_inputs: bool,
     pub detail: Detail,
     pub durability: Durability,
 }
@@ -148,6 +151,7 @@ impl Default for Options {
             uses_cpuid_faulting: true,
             is_profiled: false,
             is_disturbed: false,
+            lists_checkers_inputs: false,
             detail: Detail::Full,
             durability: Durability::Synced,
         }
@@ -317,7 +321,11 @@ impl<'a> Attempt<'a> {
             let watch = &mut || watch(summary.end);
             let mut evidence =
                 checks::Evidence { scenario, resolved, draft, inputs, masked, watch };
-            verdict::judge(&mut evidence, Wrappers::new(world, control))
+            verdict::judge(
+                &mut evidence,
+                Wrappers::new(world, control),
+                options.lists_checkers_inputs,
+            )
         };
         let mut verdict = judge(as_run, &draft, &masked, &mut control)?;
         if let Some(metered) = &metered {

@@ -18,7 +18,11 @@ use crate::controls::Wrappers;
 use crate::endings::RunEnd;
 use crate::{Result, endings, masked, service};
 
-pub fn judge(evidence: &mut Evidence<'_>, mut wrappers: Wrappers<'_>) -> Result<Verdict> {
+pub fn judge(
+    evidence: &mut Evidence<'_>,
+    mut wrappers: Wrappers<'_>,
+    lists_checkers_inputs: bool,
+) -> Result<Verdict> {
     let (resolved, hosts) = (evidence.resolved, &evidence.draft.hosts);
     let world = resolved.world();
     let end = RunEnd::of(world, hosts);
@@ -48,6 +52,9 @@ pub fn judge(evidence: &mut Evidence<'_>, mut wrappers: Wrappers<'_>) -> Result<
             Requirement::History(Consistency::NoLostWrites) => is_interrupted,
             _ => false,
         };
+        if is_skipped && !is_interrupted && lists_checkers_inputs {
+            checks::list_inputs(check, evidence)?;
+        }
         match is_skipped {
             true => verdict.skipped.push(check.name.clone()),
             false => checks::evaluate(check, evidence, &mut verdict)?,

@@ -71,6 +71,7 @@ impl RunOptions {
             uses_cpuid_faulting: !self.no_cpuid_faulting,
             is_profiled: self.profile,
             is_disturbed: self.disturb,
+            lists_checkers_inputs: false,
             detail: Detail::Full,
             durability,
         }

@@ -20,8 +20,8 @@ use tidelock_trace::summary::{End, Excuse};
 use tidelock_trace::{Draft, Failure, Verdict};
 
 use self::lines::Line;
-use crate::Result;
 use crate::service::Delays;
+use crate::{Error, Result};
 
 /// Ends the signature of a check that has neither held nor failed.
 pub const UNDECIDED: &str = " could not be decided";
@@ -45,6 +45,19 @@ pub struct Evidence<'a> {
     pub masked: &'a [crate::masked::Masked],
     /// Asked now and then whether to go on.
     pub watch: &'a mut dyn FnMut() -> ControlFlow<()>,
+}
+
+/// Adds to the run's inputs those that `check` would read. What it finds doesn't matter, or whether it ends.
+pub fn list_inputs(check: &Check, evidence: &mut Evidence<'_>) -> Result<()> {
+    let has_unread = |host: &HostId| !evidence.draft.left_out[host.index()].unread.is_empty();
+    if let Requirement::Checker(checker) = &check.requirement
+        && check.hosts.iter().any(has_unread)
+        && let Err(error) = checker::run(checker, &check.hosts, evidence)
+        && !matches!(error, Error::Checker { .. })
+    {
+        return Err(error);
+    }
+    Ok(())
 }
 
 /// Adds what `check` finds to the verdict.

@@ -88,6 +88,7 @@ impl Server {
             packs: spec.packs,
             // The worker does that, when it has room.
             unpacks_on_error: false,
+            lists_checkers_inputs: self.allows_checkers && spec.skips_checkers,
             durability: Durability::Scratch,
             ..Options::default()
         };

@@ -118,6 +118,17 @@ impl Replay {
             Ok(attempt.run(&out, options, watch))
         });
         let finished = match ended? {
+            Err(Error::Input(Unrecorded { path, .. }))
+                if recipe.scenario.are_checkers_allowed()
+                    && !original.manifest().verdict.skipped.is_empty() =>
+            {
+                let problem = format!(
+                    "the run was made without its checkers, and doesn't list {path}, which is needed now"
+                );
+                return Err(crate::error::Error::new(Exit::BadInput, problem).help(
+                    "replay it without --allow-checkers, or replay the run that it was made from",
+                ));
+            }
             Err(Error::Input(Unrecorded { path, .. })) => {
                 let text =
                     format_args!("different: a guest looked at {path}, which the run doesn't list");

@@ -98,6 +98,31 @@ fn no_disguise_gets_an_instruction_of_generated_code_to_the_real_processor() {
     bench.tidelock("replay disguised --host host").expect(0).says("identical");
 }
 
+/// What `hider.c` prints. It must do the same in a replay, and when it is counted.
+#[track_caller]
+fn uncover(bench: &Bench, way: &str) -> String {
+    let (scenario, run) = (alone("./hider", way), format!("counted-{way}"));
+    bench.run(&scenario, way, "--no-cpuid-faulting").expect(0);
+    bench.tidelock(&format!("replay {way} --no-fast-path --disturb --pack")).expect(0);
+    bench.run(&counted(&scenario), &run, "").expect(0);
+    assert_eq!(bench.output(way, "host", "stdout"), bench.output(&run, "host", "stdout"), "{way}");
+    bench.output(way, "host", "stdout")
+}
+
+#[test]
+fn a_file_cannot_hide_an_instruction_among_data_or_a_rare_one_inside_another() {
+    let bench = Bench::with_program("hider");
+    for way in ["tables", "operands", "constant", "protected"] {
+        assert_ne!(uncover(&bench, way), "");
+    }
+}
+
+/// This could fail only on AMD's processors.
+#[test]
+fn a_branch_with_an_odd_prefix_in_a_file_is_the_same_for_every_vendor() {
+    assert_eq!(uncover(&Bench::with_program("hider"), "branches"), "1 1 2 2 3 3 4 4 ");
+}
+
 #[test]
 fn the_same_bytes_do_no_harm_as_an_operand() {
     assert_eq!(reveal(&Bench::with_program("revealer"), "operand"), "c3f0c70f\n");

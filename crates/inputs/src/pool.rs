@@ -115,7 +115,7 @@ impl Pool {
         match &mut *lock(&slot) {
             Some(entry) => Ok(entry.content.patched.map(|_| self.touch(entry))),
             empty => {
-                let patch = self.patch(hash, &program);
+                let patch = self.patch(hash, &program).filter(Patch::changes_code);
                 patch.map(|patch| self.fill(empty, Some(patch), program)).transpose()
             }
         }
@@ -149,9 +149,13 @@ impl Pool {
 
     fn publish(&self, mut bytes: Vec<u8>, patch: Option<Patch>) -> io::Result<Content> {
         let original = self.memory.append(&bytes)?;
-        let Some(patch) = patch else {
-            return Ok(Content { original, patched: None });
-        };
+        let patch = patch.unwrap_or_default();
+        let bounds = patch.native.iter().flat_map(|pages| [pages.start, pages.end]);
+        let bounds = Vec::from_iter(bounds.flat_map(|offset| (offset as u64).to_le_bytes()));
+        let native = self.memory.append(&bounds)?;
+        if !patch.changes_code() {
+            return Ok(Content { original, patched: None, native });
+        }
         let page = PAGE_BYTES as usize;
         let code = patch.code.start / page * page..patch.code.end.next_multiple_of(page);
         let mut edited = |edits: &[Edit], unedited| {
@@ -171,6 +175,6 @@ impl Pool {
             trampolines: self.memory.append(&patch.trampolines)?,
             trampolines_address: patch.trampolines_address,
         };
-        Ok(Content { original, patched: Some(patched) })
+        Ok(Content { original, patched: Some(patched), native })
     }
 }

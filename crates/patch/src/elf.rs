@@ -43,8 +43,12 @@ impl<'a> Code<'a> {
             [..(addresses.end - addresses.start) as usize]
     }
 
+    pub fn offset_of(&self, address: u64) -> usize {
+        self.offset + (address - self.address) as usize
+    }
+
     pub fn edit(&self, address: u64, bytes: Vec<u8>) -> Edit {
-        Edit { offset: self.offset + (address - self.address) as usize, address, bytes }
+        Edit { offset: self.offset_of(address), address, bytes }
     }
 
     fn narrow(&self, address: u64, length: u64) -> Option<Self> {

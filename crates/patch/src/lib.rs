@@ -13,8 +13,10 @@
 //!
 //! A missed `syscall` costs a signal, and a missed trap is a leak, but a change to bytes that are
 //! no such instruction corrupts the program. So nothing is changed on a guess: see [`sweep`].
+//! A page that is left in [`doubt`] runs from the translator's cache.
 
 mod detour;
+mod doubt;
 mod elf;
 mod site;
 mod sweep;
@@ -58,6 +60,14 @@ pub struct Patch {
     pub trampolines: Vec<u8>,
     /// In the file's own addresses, so below zero for most shared objects.
     pub trampolines_address: u64,
+    /// The whole pages of the file that the processor itself may run, in order.
+    pub native: Vec<Range<usize>>,
+}
+
+impl Patch {
+    pub fn changes_code(&self) -> bool {
+        !self.traps.is_empty() || !self.trampolines.is_empty()
+    }
 }
 
 impl Edit {
@@ -66,19 +76,20 @@ impl Edit {
     }
 }
 
-/// `None` if this is no x86-64 program or library, or nothing in it needs changing.
+/// `None` if this is no x86-64 program or library.
 pub fn patch(file: &[u8], calls: Calls) -> Option<Patch> {
     let image = Image::parse(file)?;
-    let (mut patch, mut detours) = (Patch::default(), Vec::new());
+    let (mut patch, mut detours, mut doubts) = (Patch::default(), Vec::new(), Vec::new());
     for code in &image.code {
-        find_sites(&image, code, &mut patch.traps, &mut detours);
+        find_sites(&image, code, &mut patch.traps, &mut detours, &mut doubts);
     }
     if let Some(trampolines) = trampoline::assemble(&image, &detours, calls) {
         patch = Patch { traps: patch.traps, ..trampolines };
     }
     let offsets = || image.code.iter().map(Code::offsets);
     patch.code = offsets().map(|it| it.start).min()?..offsets().map(|it| it.end).max()?;
-    (!patch.traps.is_empty() || !patch.trampolines.is_empty()).then_some(patch)
+    patch.native = doubt::native_pages(file, &image, &patch.traps, &doubts);
+    Some(patch)
 }
 
 fn find_sites<'a>(
@@ -86,6 +97,7 @@ fn find_sites<'a>(
     code: &Code<'a>,
     traps: &mut Vec<Edit>,
     detours: &mut Vec<Detour<'a>>,
+    doubts: &mut Vec<usize>,
 ) {
     let mut last: Option<LinearSweep> = None;
     for address in site::candidates(code) {
@@ -96,7 +108,11 @@ fn find_sites<'a>(
         if let Some((index, site)) = found {
             detours.extend(Detour::plan(image, sweep, index, site));
         }
-        let Some(trap) = revealing::trap_for(code.slice(address..code.addresses().end)) else {
+        let bytes = code.slice(address..code.addresses().end);
+        let Some(trap) = revealing::trap_for(bytes) else {
+            if doubt::could_be_odd_branch(bytes) && !sweep.is_in_ordinary_code(address) {
+                doubts.push(code.offset_of(address));
+            }
             continue;
         };
         let is_in_routine = || {
@@ -105,6 +121,8 @@ fn find_sites<'a>(
         };
         if found.is_some() || sweep.region.kind != RegionKind::Function && is_in_routine() {
             traps.push(code.edit(address, vec![trap]));
+        } else if !sweep.is_in_ordinary_code(address) {
+            doubts.push(code.offset_of(address));
         }
     }
 }

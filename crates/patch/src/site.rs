@@ -3,6 +3,7 @@
 use iced_x86::{Instruction, Mnemonic, Register};
 use tidelock_translate::revealing;
 
+use crate::doubt;
 use crate::elf::Code;
 
 const ESCAPE: u8 = 0x0f;
@@ -45,8 +46,9 @@ fn is_fence(instruction: &Instruction) -> bool {
         && instruction.try_immediate(1).is_ok_and(|operand| operand == 0)
 }
 
-/// The address of every byte that could be a site's opcode or `lock`, in order. Most are parts of other
-/// instructions, but they are few enough that the rest of a big file need never be decoded.
+/// The address of every byte that could be a site's opcode or `lock`, or an odd branch's prefix, in order.
+/// Most are parts of other instructions, but they are few enough that the rest of a big file need
+/// never be decoded.
 pub(crate) fn candidates(code: &Code) -> Vec<u64> {
     let bytes = code.bytes;
     let could_be_site = |&at: &usize| match bytes[at..] {
@@ -63,6 +65,8 @@ pub(crate) fn candidates(code: &Code) -> Vec<u64> {
         memchr::memchr_iter(0x8e, bytes).filter(|&at| !bytes[..at].ends_with(&[ESCAPE]));
     let all = escaped.chain(floating).chain(saving).chain(transactional).chain(selecting);
     let mut places = Vec::from_iter(all.filter(could_be_site));
+    let prefixes = memchr::memchr3_iter(0x66, 0xf2, 0xf3, bytes);
+    places.extend(prefixes.filter(|&at| doubt::could_be_odd_branch(&bytes[at..])));
     places.sort_unstable();
     places.dedup();
     places.into_iter().map(|at| code.address + at as u64).collect()

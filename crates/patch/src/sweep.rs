@@ -78,6 +78,15 @@ impl<'a> LinearSweep<'a> {
         Some((index, Site::of(&self.instructions[index]).filter(|_| self.is_code(index))?))
     }
 
+    /// Whether the byte at `address` is part of a real instruction that all processors take alike.
+    pub fn is_in_ordinary_code(&self, address: u64) -> bool {
+        let index = self.instructions.partition_point(|each| each.next_ip() <= address);
+        self.instructions.get(index).is_some_and(|it| {
+            let bytes = self.code.slice(it.ip()..it.next_ip());
+            self.is_code(index) && revealing::runs_as_translated(bytes)
+        })
+    }
+
     pub fn is_code(&self, index: usize) -> bool {
         self.reached.get(index) == Some(&true) || self.is_deep_in_plausible_code(index)
     }

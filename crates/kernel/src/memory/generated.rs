@@ -1,4 +1,5 @@
 //! Native code that the patcher has not seen: a JIT compiler's, or a program's that unpacks itself.
+//! The pages of a file that the patcher has left in doubt are treated in the same way.
 //!
 //! Nothing says which of its bytes are instructions, so none can be given a trap. Its pages are really
 //! not executable, and the shim runs them from the translator's cache. That takes no virtual time and
@@ -11,7 +12,7 @@ use tidelock_protocol::layout::PAGE_BYTES;
 
 use super::mapping::Mapping;
 use super::page_down;
-use crate::platform::Protection;
+use crate::platform::{Backing, Protection};
 use crate::prelude::*;
 
 const MAX_INSTRUCTION_BYTES: u64 = 15;
@@ -29,7 +30,11 @@ impl Kernel {
     }
 
     fn generated_at(&self, address: u64) -> Option<&Mapping> {
-        self.executable_at(address).filter(|it| it.is_unpatched_code(self.platform))
+        let page = page_down(address);
+        self.executable_at(address).filter(|it| {
+            it.is_all_generated()
+                || !it.generated_parts(self.platform, page..page + PAGE_BYTES).is_empty()
+        })
     }
 
     pub fn is_generated(&self, address: u64) -> bool {
@@ -62,8 +67,8 @@ impl Kernel {
     pub fn open_generated_code(&self, rip: u64, is_open: bool) {
         for (page, mapping) in pages_of(rip).filter_map(|it| Some((it, self.generated_at(it)?))) {
             let pages = page..page + PAGE_BYTES;
-            let mut protection =
-                if is_open { mapping.protection } else { mapping.real_protection(self.platform) };
+            let mut protection = mapping.protection.in_effect();
+            protection.set(Protection::EXECUTE, is_open);
             if self.spaces.memory(self.spaces.here()).freely_writable(&pages, mapping).is_empty() {
                 protection = protection.in_effect() - Protection::WRITE;
             }
@@ -74,10 +79,11 @@ impl Kernel {
     /// As [`Self::code_page`], for a native process. Its patched code changes only by being mapped anew.
     pub fn native_code_page(&self, page: u64) -> Option<CodePage> {
         let mapping = self.executable_at(page)?;
-        let is_generated = mapping.is_unpatched_code(self.platform);
+        let is_generated = self.is_generated(page);
+        let is_copy = matches!(mapping.backing_at(page), Backing::Input { .. });
         Some(CodePage {
             is_writable: mapping.protection.contains(Protection::WRITE),
-            is_aliased: mapping.extent().is_some() && is_generated,
+            is_aliased: mapping.extent().is_some() && is_generated && !is_copy,
             runs_natively: !is_generated,
         })
     }

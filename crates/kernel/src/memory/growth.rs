@@ -105,8 +105,7 @@ fn lend_rooms(kernel: &mut Kernel) -> bool {
     let space = kernel.spaces.memory_here();
     if space.stack_rooms.as_ref().is_none_or(|(found_under, _)| *found_under != limits) {
         let rooms = space.stack_starts().filter_map(|start| room_below(space, limits, start));
-        let rooms =
-            rooms.map(|(pages, it)| StackRoom::new(pages, it.real_protection(kernel.platform)));
+        let rooms = rooms.map(|(pages, it)| StackRoom::new(pages, it.real_protection()));
         space.stack_rooms = Some((limits, rooms.collect()));
     }
     space.stack_rooms.iter().for_each(|(_, rooms)| kernel.user.lend_stack_rooms(rooms));

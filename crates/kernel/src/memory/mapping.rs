@@ -253,7 +253,7 @@ impl Mapping {
     /// Makes the real mapping. Pages past the end of a file are inaccessible, because what really
     /// follows is another file or more zeros; the fault is turned into `SIGBUS` when it comes.
     pub(super) fn realise(&self, platform: &dyn Platform, pages: Range<u64>) {
-        let (end, protection) = (self.end_of_source(&pages), self.real_protection(platform));
+        let (end, protection) = (self.end_of_source(&pages), self.real_protection());
         let code = self.patched_code().map_or(0..0, |(offsets, _)| offsets);
         let [from, to] = [code.start, code.end].map(|at| self.address_of(at, &(pages.start..end)));
         for part in [pages.start..from, from..to, to..end] {
@@ -261,6 +261,7 @@ impl Mapping {
                 platform.map(part.clone(), protection, self.backing_at(part.start));
             }
         }
+        self.close_generated(platform, pages.start..end, protection);
         let room_to_grow =
             self.extent().map_or(end, |extent| self.address_of(extent.bytes(), &pages));
         if end < room_to_grow {
@@ -271,21 +272,32 @@ impl Mapping {
         }
     }
 
-    /// The processor may not run [generated code](super::generated).
-    pub(crate) fn real_protection(&self, platform: &dyn Platform) -> Protection {
-        match self.is_unpatched_code(platform) {
+    /// The processor may not run [generated code](super::generated). Some pages of a mapping that
+    /// has never been writable may have less than this.
+    pub(crate) fn real_protection(&self) -> Protection {
+        match self.is_all_generated() {
             true => self.protection.in_effect() - Protection::EXECUTE,
             false => self.protection.in_effect(),
         }
     }
 
+    /// `pages` have just been given `protection`. Those of generated code lose the right to run.
+    fn close_generated(&self, platform: &dyn Platform, pages: Range<u64>, protection: Protection) {
+        if protection.contains(Protection::EXECUTE) {
+            for part in self.generated_parts(platform, pages) {
+                platform.protect(part, protection.in_effect() - Protection::EXECUTE);
+            }
+        }
+    }
+
     /// The pages of a file are taken to be [clean](super::watch).
     pub(super) fn realise_protection(&self, platform: &dyn Platform, pages: Range<u64>) {
-        let mut protection = self.real_protection(platform);
+        let mut protection = self.real_protection();
         if self.stores_into_file() {
             protection -= Protection::WRITE;
         }
-        self.protect_as(platform, pages, protection);
+        self.protect_as(platform, pages.clone(), protection);
+        self.close_generated(platform, pages.start..self.end_of_source(&pages), protection);
     }
 
     pub(super) fn protect_as(
@@ -308,24 +320,50 @@ impl Mapping {
         let page = page_down(address)..page_down(address) + PAGE_BYTES;
         platform.protect(page.clone(), Protection::READ | Protection::WRITE);
         platform.write(address, &[byte]).expect("the page is writable");
-        platform.protect(page, self.real_protection(platform));
+        platform.protect(page.clone(), self.real_protection());
+        self.close_generated(platform, page, self.real_protection());
     }
 
-    /// Whether it is executable, and may hold instructions that the patcher has not seen.
-    pub(super) fn is_unpatched_code(&self, platform: &dyn Platform) -> bool {
-        let is_elf = |content: &Content| {
-            let magic = &mut [0; 4][..content.original.length.min(4) as usize];
-            platform.read_input(content.original.offset, magic);
-            magic == b"\x7fELF"
-        };
+    /// Whether it is executable, and the patcher has seen none of it as it may now be.
+    pub(super) fn is_all_generated(&self) -> bool {
         match self.source() {
             _ if !self.protection.contains(Protection::EXECUTE) => false,
             _ if self.vm_flags.contains(VmFlags::WAS_WRITABLE) => true,
-            Some(Source::Written { code, .. }) => !code.get().is_some_and(Option::is_some),
-            Some(Source::Input { content, .. }) => content.patched.is_none() && !is_elf(content),
             Some(Source::Trampolines { .. }) => false,
-            _ => !self.vm_flags.contains(VmFlags::VDSO),
+            _ => self.swept_content().is_none() && !self.vm_flags.contains(VmFlags::VDSO),
         }
+    }
+
+    fn swept_content(&self) -> Option<Content> {
+        match self.source()? {
+            Source::Input { content, .. } => Some(*content),
+            Source::Written { code, .. } => *code.get()?,
+            Source::Shared { .. } | Source::Trampolines { .. } => None,
+        }
+    }
+
+    /// The parts of `pages`, which are executable, that run from the translator's cache.
+    pub(super) fn generated_parts(
+        &self,
+        platform: &dyn Platform,
+        pages: Range<u64>,
+    ) -> Vec<Range<u64>> {
+        let native = match self.swept_content() {
+            _ if self.is_all_generated() => return vec![pages],
+            Some(content) => content.native,
+            None => return Vec::new(),
+        };
+        // Before, between and after the native ranges.
+        let mut bounds = vec![0_u64; native.length as usize / size_of::<u64>() + 2];
+        let last = bounds.len() - 1;
+        platform.read_input(native.offset, bounds[1..last].as_mut_bytes());
+        bounds[last] = u64::MAX;
+        let parts = bounds
+            .as_chunks()
+            .0
+            .iter()
+            .map(|&[start, end]| self.address_of(start, &pages)..self.address_of(end, &pages));
+        parts.filter(|part| !part.is_empty()).collect()
     }
 
     pub(super) fn backing_at(&self, address: u64) -> Backing {

@@ -11,7 +11,7 @@ use super::growth::STACK_GAP_BYTES;
 use super::mapping::{Mapping, VmFlags};
 use super::watch::Watch;
 use crate::lent_page::Loans;
-use crate::platform::{Platform, Protection};
+use crate::platform::Protection;
 use crate::prelude::*;
 
 /// `vm.mmap_min_addr`, as distributions set it. The real kernel may refuse anything lower.
@@ -129,13 +129,10 @@ impl AddressSpace {
     }
 
     /// The pages that can be written, with their real protection.
-    pub fn writable(
-        &self,
-        platform: &dyn Platform,
-    ) -> impl Iterator<Item = (Range<u64>, Protection)> {
+    pub fn writable(&self) -> impl Iterator<Item = (Range<u64>, Protection)> {
         self.iter().flat_map(move |(pages, mapping)| {
             let parts = self.freely_writable(pages, mapping).into_iter();
-            parts.map(move |part| (part, mapping.real_protection(platform)))
+            parts.map(move |part| (part, mapping.real_protection()))
         })
     }
 

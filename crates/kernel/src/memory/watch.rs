@@ -177,7 +177,7 @@ impl Watch {
             let end = view.address_of(kept.end, &backed);
             pages = view.address_of(kept.start, &backed)..end;
         }
-        platform.protect(pages.clone(), view.real_protection(platform));
+        platform.protect(pages.clone(), view.real_protection());
         self.dirty.borrow_mut().insert(pages);
         let watch = self.clone();
         Box::new(move |kernel| {

@@ -133,7 +133,7 @@ mod tests {
             trampolines_address: u64::MAX,
             standalone: 30,
         });
-        let first = Answer::Content(Content { original: extent(40), patched });
+        let first = Answer::Content(Content { original: extent(40), patched, native: extent(50) });
         let words = words(2);
         let catalog = Catalog::new(&words);
         catalog.insert(Question::Content, b"/a", first);

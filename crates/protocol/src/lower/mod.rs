@@ -130,6 +130,9 @@ pub struct Content {
     pub original: Extent,
     /// For executable mappings, if this is an ELF file with code that needs changing.
     pub patched: Option<Patched>,
+    /// Pairs of words: the ranges of the file, in whole pages and in order, that the processor itself
+    /// may run. The rest runs as generated code does.
+    pub native: Extent,
 }
 
 /// Two copies of the pages of an ELF file that hold code, and where in the inputs they are.
@@ -151,31 +154,32 @@ pub struct Patched {
 
 impl Answer {
     /// The length of [`Answer::to_words`].
-    pub const WORDS: usize = 10;
+    pub const WORDS: usize = 12;
 
     /// The form in which an answer crosses shared memory. Words that it doesn't need are zero.
     pub fn to_words(self) -> [u64; Self::WORDS] {
-        let short = |tag, first, second| [tag, first, second, 0, 0, 0, 0, 0, 0, 0];
+        let padded = |words: &[u64]| core::array::from_fn(|at| *words.get(at).unwrap_or(&0));
+        let short = |tag, first, second| padded(&[tag, first, second]);
         match self {
             Self::Missing => short(0, 0, 0),
             Self::Denied => short(1, 0, 0),
             Self::File { size, executable, modified } => {
                 let (has_time, time) = (modified.is_some().into(), modified.unwrap_or(0) as u64);
-                [2, size, executable.into(), has_time, time, 0, 0, 0, 0, 0]
+                padded(&[2, size, executable.into(), has_time, time])
             }
             Self::Directory => short(3, 0, 0),
             Self::Symlink { target } => short(4, target.offset, target.length),
             Self::Listing { entries } => short(5, entries.offset, entries.length),
-            Self::Owner { names, mode } => {
-                [8, names.offset, names.length, mode.into(), 0, 0, 0, 0, 0, 0]
+            Self::Owner { names, mode } => padded(&[8, names.offset, names.length, mode.into()]),
+            Self::Content(Content { original, patched: None, native }) => {
+                padded(&[6, original.offset, original.length, native.offset, native.length])
             }
-            Self::Content(Content { original, patched: None }) => {
-                short(6, original.offset, original.length)
-            }
-            Self::Content(Content { original, patched: Some(patched) }) => [
+            Self::Content(Content { original, patched: Some(patched), native }) => [
                 7,
                 original.offset,
                 original.length,
+                native.offset,
+                native.length,
                 patched.code.offset,
                 patched.code.length,
                 patched.trampolines.offset,
@@ -190,12 +194,13 @@ impl Answer {
     pub fn from_words(words: [u64; Self::WORDS]) -> Option<Self> {
         let extent = |at: usize| Extent { offset: words[at], length: words[at + 1] };
         let patched = Patched {
-            code: extent(3),
-            trampolines: extent(5),
-            fast: words[7],
-            standalone: words[8],
-            trampolines_address: words[9],
+            code: extent(5),
+            trampolines: extent(7),
+            fast: words[9],
+            standalone: words[10],
+            trampolines_address: words[11],
         };
+        let content = |patched| Content { original: extent(1), patched, native: extent(3) };
         Some(match words[0] {
             0 => Self::Missing,
             1 => Self::Denied,
@@ -207,8 +212,8 @@ impl Answer {
             3 => Self::Directory,
             4 => Self::Symlink { target: extent(1) },
             5 => Self::Listing { entries: extent(1) },
-            6 => Self::Content(Content { original: extent(1), patched: None }),
-            7 => Self::Content(Content { original: extent(1), patched: Some(patched) }),
+            6 => Self::Content(content(None)),
+            7 => Self::Content(content(Some(patched))),
             8 => Self::Owner { names: extent(1), mode: words[3] as u16 },
             _ => return None,
         })

@@ -148,6 +148,7 @@ impl Platform for Machine {
             Question::Content if is_program => Answer::Content(Content {
                 original: Extent { offset: 0, length: size },
                 patched: None,
+                native: Extent { offset: 0, length: 0 },
             }),
             Question::Stat if path == b"/" => Answer::Directory,
             Question::List if path == b"/" => {

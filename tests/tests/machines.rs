@@ -66,19 +66,23 @@ fn a_container_with_no_root_no_home_and_a_tiny_dev_shm_gives_the_same_digests() 
     ended.expect(0).says("all of them agree");
 }
 
-/// From Linux 6.11 on, a call can pass the seccomp filter. An older one needs no dispatch.
+/// On a newer Linux, a call can pass the seccomp filter. Others need no dispatch.
 #[test]
 fn a_container_that_refuses_syscall_user_dispatch_is_named_if_that_matters() {
     let bench = Bench::default();
     bench.compile("programs/container.c", &["-lseccomp"]);
-    let release = fs::read_to_string("/proc/sys/kernel/osrelease").unwrap();
-    let version =
-        release.split(|it: char| !it.is_ascii_digit()).map_while(|it| it.parse::<u32>().ok());
-    let doctor = format!("NO_DISPATCH=1 ./container {} doctor", binary("tidelock").display());
-    match version.ge([6, 11]) {
-        true => shell(&bench, &doctor).expect(4).says("refused syscall user dispatch"),
-        false => shell(&bench, &doctor).expect(0).says("a trial run"),
-    };
+    bench.compile("programs/unfiltered.c", &[]);
+    let matters = shell(&bench, "./unfiltered").code != Some(0);
+    // The second stands for an old Linux that has been given the new calls.
+    for disguise in ["", "setarch --uname-2.6"] {
+        let tidelock = binary("tidelock").display().to_string();
+        let doctor = format!("NO_DISPATCH=1 {disguise} ./container {tidelock} doctor");
+        match matters {
+            true => shell(&bench, &doctor).expect(4).says("refused syscall user dispatch"),
+            false if disguise.is_empty() => shell(&bench, &doctor).expect(0).says("a trial run"),
+            false => continue,
+        };
+    }
 }
 
 #[test]

@@ -10,13 +10,12 @@
 use linux_raw_sys::general::*;
 use linux_raw_sys::prctl::*;
 use linux_raw_sys::ptrace::*;
-use linux_raw_sys::system::new_utsname;
-use syscalls::Sysno;
+use syscalls::{Errno, Sysno};
 use tidelock_protocol::layout::{FIRST_MEMORY_FILE_FD, INPUTS_FD, MESSAGES_FD, RUN_FD};
 
 use self::Values::{AtLeast, OneOf};
 use crate::gate;
-use crate::linux::{attempt, fail, real};
+use crate::linux::{self, attempt, fail, real};
 use crate::process::this;
 
 /// An argument's place, and the values that it may have. Linux reads only the low half of each of these.
@@ -96,6 +95,24 @@ impl Values<'_> {
 }
 
 impl Program {
+    fn new() -> Self {
+        Self { steps: [sock_filter { code: 0, jt: 0, jf: 0, k: 0 }; _], length: 0 }
+    }
+
+    fn install(&mut self) {
+        let program = sock_fprog { len: self.length as u16, filter: self.steps.as_mut_ptr() };
+        // SAFETY: they read only the program.
+        unsafe {
+            real!(prctl, PR_SET_NO_NEW_PRIVS, 1);
+            real!(
+                seccomp,
+                SECCOMP_SET_MODE_FILTER,
+                SECCOMP_FILTER_FLAG_SPEC_ALLOW,
+                &raw const program
+            );
+        }
+    }
+
     fn push(&mut self, code: u32, k: u32, skip: usize, else_skip: usize) {
         self.steps[self.length] =
             sock_filter { code: code as u16, jt: skip as u8, jf: else_skip as u8, k };
@@ -133,13 +150,16 @@ fn past_the_call() -> u64 {
     gate::real_syscall as *const () as u64 + 2
 }
 
+fn dispatch() -> Result<usize, Errno> {
+    // SAFETY: with no selector, it touches no memory.
+    unsafe {
+        attempt!(prctl, PR_SET_SYSCALL_USER_DISPATCH, PR_SYS_DISPATCH_ON, past_the_call(), 1, 0)
+    }
+}
+
 /// Unlike the filter, this is not inherited.
 pub fn dispatch_guests_calls() {
-    // SAFETY: with no selector, it touches no memory.
-    let result = unsafe {
-        attempt!(prctl, PR_SET_SYSCALL_USER_DISPATCH, PR_SYS_DISPATCH_ON, past_the_call(), 1, 0)
-    };
-    if let Some(errno) = result.err().filter(|_| this().needs_dispatch.get()) {
+    if let Some(errno) = dispatch().err().filter(|_| this().needs_dispatch.get()) {
         fail(format_args!(
             "this machine refused syscall user dispatch: {errno}; allow its `prctl` in the \
              container, or run `sysctl kernel.syscall_user_dispatch=1`"
@@ -147,21 +167,35 @@ pub fn dispatch_guests_calls() {
     }
 }
 
-/// Whether this Linux lets some call past every filter. `uretprobe` was the first.
+/// Whether this Linux lets some call past every filter. Its version doesn't tell, since distributions
+/// give old ones new calls, so a child tries them. `uretprobe` kills it with `SIGILL`.
 fn has_unfiltered_calls() -> bool {
-    let mut names = [0_u8; size_of::<new_utsname>()];
-    // SAFETY: it writes only the names.
-    unsafe { real!(uname, names.as_mut_ptr()) };
-    let release = &names[core::mem::offset_of!(new_utsname, release)..];
-    let number = |digits: &[u8]| str::from_utf8(digits).ok()?.parse::<u32>().ok();
-    release.split(|it| !it.is_ascii_digit()).map_while(number).ge([6, 11])
+    const REFUSAL: Errno = Errno::EHWPOISON;
+    let (all_signals, mut status) = (u64::MAX, 0_u32);
+    // SAFETY: the child has its own memory, and ends here. `wait4` writes only the status.
+    unsafe {
+        let child = real!(clone);
+        if child == 0 {
+            real!(prctl, PR_SET_DUMPABLE, 0);
+            real!(rt_sigprocmask, SIG_SETMASK, &raw const all_signals, 0, size_of::<u64>());
+            let (mut program, exit) = (Program::new(), [Sysno::exit_group as u32]);
+            program.answer_if(SECCOMP_RET_ALLOW, [(NUMBER, OneOf(&exit))].into_iter());
+            program.answer_if(SECCOMP_RET_ERRNO | REFUSAL.into_raw() as u32, [].into_iter());
+            program.install();
+            let are_refused =
+                attempt!(uretprobe) == Err(REFUSAL) && attempt!(uprobe) == Err(REFUSAL);
+            linux::exit((!are_refused).into());
+        }
+        real!(wait4, child, &raw mut status, __WALL);
+    }
+    // A container's own filter may have killed it for the call.
+    !matches!(status, 0 | SIGSYS)
 }
 
 pub fn install() {
-    this().needs_dispatch.set(has_unfiltered_calls());
+    this().needs_dispatch.set(dispatch().is_ok() || has_unfiltered_calls());
     dispatch_guests_calls();
-    let mut program =
-        Program { steps: [sock_filter { code: 0, jt: 0, jf: 0, k: 0 }; _], length: 0 };
+    let mut program = Program::new();
     program.answer_unless(SECCOMP_RET_TRAP, ARCH, AUDIT_ARCH_X86_64);
     let past_the_call = past_the_call();
     program.answer_unless(SECCOMP_RET_TRAP, RIP + 4, (past_the_call >> 32) as u32);
@@ -173,11 +207,5 @@ pub fn install() {
             .answer_if(SECCOMP_RET_ALLOW, [(NUMBER, OneOf(&number))].into_iter().chain(arguments));
     }
     program.answer_if(SECCOMP_RET_KILL_PROCESS, [].into_iter());
-
-    let program = sock_fprog { len: program.length as u16, filter: program.steps.as_mut_ptr() };
-    // SAFETY: they read only the program.
-    unsafe {
-        real!(prctl, PR_SET_NO_NEW_PRIVS, 1);
-        real!(seccomp, SECCOMP_SET_MODE_FILTER, SECCOMP_FILTER_FLAG_SPEC_ALLOW, &raw const program);
-    }
+    program.install();
 }

@@ -80,6 +80,17 @@ int main(int count, char **arguments) {
         try(memcpy(page, "\x48\xb9\0\0\0\0\1\0\0\0\x66\x67\xe3\2\x0f\x0b\xc3", 17), 0);
         return 0;
     }
+    if (!strcmp(arguments[1], "long")) {
+        // An invalid opcode, a `nop` of three bytes and a `mov` of ten, each just short enough and then too long.
+        const char *codes[] = {"\6", "\x0f\x1f\xc0\xc3", "\x48\xb8\1\1\1\1\1\1\1\1\xc3"};
+        for (int at = 0; at < 6; at++) {
+            int prefixes = (int[]){14, 12, 5}[at / 2] + at % 2;
+            strcpy(memset(page, 0x2e, prefixes) + prefixes, codes[at / 2]), try(page, 0);
+        }
+        return 0;
+    }
+    // A direct far `call`, which is invalid. Were it not, it would be too long.
+    if (!strcmp(arguments[1], "long-far")) return memset(page, 0x2e, 9), ((char *)page)[9] = 0x9a, try(page, 0), 0;
     char *pair = mmap(0, 8192, PROT_READ | PROT_WRITE | PROT_EXEC, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
     if (!strcmp(arguments[1], "faults")) {
         // mov %rdi, -8(%rsp); call *-8(%rsp); pop %rax; ret

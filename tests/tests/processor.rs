@@ -340,6 +340,19 @@ fn a_translated_loop_heeds_no_prefix_but_that_of_the_address_size() {
 }
 
 #[test]
+fn a_long_instruction_raises_what_every_processor_does_or_is_stopped_by_name() {
+    let bench = Bench::with_program("oddity");
+    let real = execute(Command::new(bench.path("oddity")).arg("long")).expect(0);
+    assert_eq!(signals_of_oddities(&bench, "long"), real.stdout);
+    bench.run(&counted(&alone("./oddity", "long")), "counted", "").expect(0);
+    assert_eq!(bench.output("counted", "host", "stdout"), real.stdout);
+    let far = alone("./oddity", "long-far");
+    for (run, scenario) in [("far", far.clone()), ("counted-far", counted(&far))] {
+        bench.run(&scenario, run, "").expect(3).says("an invalid instruction with many prefixes");
+    }
+}
+
+#[test]
 fn a_fault_that_the_translator_has_found_is_not_left_to_the_processor() {
     assert_eq!(signals_of_oddities(&Bench::with_program("oddity"), "faults"), "11 11 1");
 }

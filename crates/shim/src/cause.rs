@@ -23,6 +23,8 @@ const BEYOND_48_BITS: core::ops::Range<u64> = 1 << 47..(1_u64 << 47).wrapping_ne
 
 const VSYSCALL_PAGE: u64 = 0xffff_ffff_ff60_0000;
 
+pub const LONG_INVALID: Trap = Trap::Unsupported("an invalid instruction with many prefixes");
+
 /// Also brings the registers to the state that goes with the cause.
 pub fn of(info: &SignalInfo, context: &mut SignalContext) -> Trap {
     let is_call = info.signal as u32 == SIGSYS;
@@ -33,7 +35,7 @@ pub fn of(info: &SignalInfo, context: &mut SignalContext) -> Trap {
     // The kernel knows of a guest's trap flag only from the trap that it has raised.
     let is_step = info.signal as u32 == SIGTRAP && info.code as u32 == TRAP_TRACE;
     if context.registers.flags & TRAP_FLAG != 0 && !is_step {
-        return Trap::SingleStep;
+        return Trap::Unsupported("a single step into the kernel");
     }
     let registers = &mut context.registers;
     if is_call && is_in_vsyscall_page(info.address) {

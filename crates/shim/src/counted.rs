@@ -207,6 +207,7 @@ fn serve(stop: Stop) {
         Stop::FarBranch => Trap::Untranslatable("far branch"),
         Stop::TrapFlag => Trap::Untranslatable("trap flag"),
         Stop::OverlongShift => Trap::Untranslatable("16-bit shld or shrd by more than 16"),
+        Stop::LongInvalid => cause::LONG_INVALID,
         Stop::Doubtful => unreachable!("a counted guest runs only in the cache"),
         Stop::NotExecutable { address } => cause::of_fetch(address, &mut registers),
         Stop::SliceOver { update } => Trap::SliceOver { update },

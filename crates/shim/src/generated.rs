@@ -82,6 +82,7 @@ pub fn serve(stop: Stop) {
         Stop::Emulated | Stop::BadTarget => {
             host::serve_cold(Trap::Exception(Exception::PROTECTION_FAULT))
         }
+        Stop::LongInvalid => host::serve_cold(cause::LONG_INVALID),
         Stop::NotExecutable { address } if host::kernel().is_generated(registers.rip) => {
             host::serve_cold(Trap::Exception(cause::fetch_fault(address)))
         }

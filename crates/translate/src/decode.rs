@@ -3,6 +3,7 @@
 //! A block runs on through forward conditional branches, and never past the end of a page. An
 //! instruction that lies across two pages is a block by itself.
 
+use alloc::vec::Vec;
 use core::ops::Range;
 
 use iced_x86::{
@@ -100,6 +101,34 @@ fn is_invalid_alone(bytes: &[u8]) -> bool {
     let opcode = &bytes[prefix_count(bytes)..];
     matches!(opcode, [0x06 | 0x07 | 0x0e | 0x16 | 0x17 | 0x1e | 0x1f | 0x27 | 0x2f | 0x37 | 0x3f])
         || matches!(opcode, [0x60 | 0x61 | 0xce | 0xd6])
+}
+
+/// Whether an instruction that the decoder has refused, after reading `bytes`, is too long. A processor
+/// checks that before it looks whether it is valid. `None` if that depends on the length of an invalid
+/// instruction, which no manual gives.
+pub fn is_too_long(bytes: &[u8]) -> Option<bool> {
+    /// With no more than these, any opcode and its operands fit.
+    const FEW_PREFIXES: usize = 3;
+    const MAX_BYTES: usize = MAX_INSTRUCTION_BYTES as usize;
+    let count = prefix_count(bytes);
+    if is_invalid_alone(&bytes[..bytes.len().min(count + 1)]) {
+        return Some(false);
+    }
+    // Without the prefixes that can't change its length or make it invalid.
+    let matters = |&(at, byte): &(usize, &u8)| match byte {
+        _ if at >= count => true,
+        0x40..=0x4f => at + 1 == count,
+        0x66 | 0x67 | 0xf0 | 0xf2 | 0xf3 => !bytes[at + 1..count].contains(byte),
+        _ => false,
+    };
+    let mut short = Vec::from_iter(bytes.iter().enumerate().filter(matters).map(|it| *it.1));
+    let dropped = bytes.len() - short.len();
+    short.resize(MAX_BYTES, 0);
+    let instruction = Decoder::new(64, &short, DecoderOptions::NONE).decode();
+    if count == MAX_BYTES || !instruction.is_invalid() && instruction.len() + dropped > MAX_BYTES {
+        return Some(true);
+    }
+    (count <= FEW_PREFIXES).then_some(false)
 }
 
 /// The end of the bytes on which a block depends. One that stops short of an instruction that lies

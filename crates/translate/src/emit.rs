@@ -36,6 +36,7 @@ pub enum Reason {
     FarBranch,
     TrapFlag,
     OverlongShift,
+    LongInvalid,
     Doubtful,
     /// The instruction at the target is to be run as a step.
     Step,

@@ -67,6 +67,8 @@ pub enum Stop {
     TrapFlag,
     /// The instruction is `shld` or `shrd` of 16 bits by more than 16, whose result each vendor defines.
     OverlongShift,
+    /// The instruction is invalid, and has so many prefixes that a processor may find it too long first.
+    LongInvalid,
     /// The instruction also runs outside the cache, where the processor may do something else than a translation.
     Doubtful,
     /// The instruction branches to an address that isn't canonical.

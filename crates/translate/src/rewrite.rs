@@ -419,8 +419,13 @@ impl Body<'_> {
                 use Mnemonic::*;
                 let is_privileged =
                     matches!(instruction.mnemonic(), Sysret | Sysretq | Sysexit | Sysexitq);
-                let is_too_long =
-                    instruction.is_invalid() && instruction.len() as u64 == MAX_INSTRUCTION_BYTES;
+                let is_too_long = match instruction.is_invalid() {
+                    true => decode::is_too_long(code(ip, instruction.len())),
+                    false => Some(false),
+                };
+                let Some(is_too_long) = is_too_long else {
+                    return self.out.exit(JMP, Reason::LongInvalid, ip);
+                };
                 self.out.mark(ip, MarkKind::Rewritten);
                 self.out.put(if is_privileged || is_too_long { HLT } else { UD2 });
             }

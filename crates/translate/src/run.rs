@@ -245,6 +245,7 @@ impl Translator {
             Reason::FarBranch => return Some(Stop::FarBranch),
             Reason::TrapFlag => return Some(Stop::TrapFlag),
             Reason::OverlongShift => return Some(Stop::OverlongShift),
+            Reason::LongInvalid => return Some(Stop::LongInvalid),
             Reason::Doubtful => return Some(Stop::Doubtful),
         }
         None

@@ -36,8 +36,8 @@ pub enum Trap {
     Syscall,
     /// A syscall by one of the 32-bit entries.
     Syscall32,
-    /// It has set the trap flag, and its next instruction is a syscall, faults or must be emulated.
-    SingleStep,
+    /// Its next instruction is this, which can't be given the same outcome on every machine.
+    Unsupported(&'static str),
     Exception(Exception),
     /// The thread is in a cycle of states with no syscall in it, and has been stepped to the
     /// cycle's canonical point. `identity` is the same wherever on the cycle it was caught.
@@ -85,9 +85,7 @@ impl Kernel {
             Trap::Syscall if self.take_call(registers) => return Next::Run,
             Trap::Syscall => {}
             Trap::Syscall32 => self.refuse_32_bit_call(registers),
-            Trap::SingleStep => {
-                self.stop("UnsupportedInstruction", "a single step into the kernel")
-            }
+            Trap::Unsupported(what) => self.stop("UnsupportedInstruction", what),
             Trap::Cycle { identity } => {
                 self.context().interrupt(registers);
                 self.scheduler.end_idleness();

@@ -52,7 +52,9 @@ impl<'a> Detour<'a> {
             return Some(Self { code: sweep.code, displaced: Vec::new(), site, work: Work::Fence });
         }
         let movable = (0..index).rev().take(MAX_DISPLACED).take_while(|&before| {
-            sweep.is_plausible(before) && is_movable(&sweep.instructions[before])
+            sweep.is_plausible(before)
+                && is_movable(&sweep.instructions[before])
+                && !may_be_stepped(&sweep.instructions[..before])
         });
         let earliest = movable.last()?;
         let before = &sweep.instructions[earliest..index];
@@ -133,6 +135,16 @@ fn is_on_stack(instruction: &Instruction) -> bool {
         && !instruction.has_segment_prefix()
 }
 
+/// Whether the trap flag may have been set for the instruction after these. Its trap would come after
+/// the jump, and so at another place than under a debugger. A load of `ss` puts the trap off.
+fn may_be_stepped(before: &[Instruction]) -> bool {
+    before.iter().rfind(|each| each.op0_register() != Register::SS).is_some_and(pops_flags)
+}
+
+fn pops_flags(instruction: &Instruction) -> bool {
+    matches!(instruction.code(), Opcode::Popfq | Opcode::Popfw)
+}
+
 /// Whether a copy elsewhere can do the same.
 fn is_movable(instruction: &Instruction) -> bool {
     // The watchdog works out where the copies after a branch came from, and expects no prefix.
@@ -140,5 +152,6 @@ fn is_movable(instruction: &Instruction) -> bool {
     (instruction.flow_control() == FlowControl::Next || is_plain_branch)
         && instruction.memory_base() != Register::EIP
         && instruction.code() != Opcode::Hlt
+        && !pops_flags(instruction)
         && Site::of(instruction).is_none()
 }

@@ -36,6 +36,24 @@ asm(".balign 4096; .fill 4096 - 10, 1, 0x90\n"
     ".byte 0x48, 0xb8; rsqrtss %xmm0, %xmm0; ret; .byte 0xf3, 0x0f, 0x52\n"
     "next_page: .fill 4096, 1, 0x90");
 
+// The first three begin with a byte that the patcher also writes. The others get that byte, and are copied.
+Code own_cli, own_sti, own_invalid, read_time, read_time_last;
+asm(".balign 4096\n"
+    "own_cli: cli; xor %eax, %eax; ret\n"
+    "own_sti: sti; .byte 0xfe, 0xc0; ret\n"
+    "own_invalid: .byte 0x1f, 0xd8; ret\n"
+    ".balign 4096; .cfi_startproc\n"
+    "read_time: rdtsc; nop\n"
+    "read_time_last: mov %rdi, %rsi; rdtsc; ret; .cfi_endproc");
+
+// These set the trap flag just before a call that could have a trampoline.
+Code step_call, step_before_call, step_after_ss;
+#define STEPPED(name, before, after) \
+    asm(#name ": .cfi_startproc; mov $39, %eax;" before "; pushf; orb $1, 1(%rsp); popf;" after "; syscall; ret; .cfi_endproc")
+STEPPED(step_call, "", "");
+STEPPED(step_before_call, "", "mov $39, %eax");
+STEPPED(step_after_ss, "mov %ss, %ecx", "mov %ecx, %ss; mov $39, %eax");
+
 static sigjmp_buf escape;
 
 static long carry;
@@ -78,6 +96,21 @@ int main(int count, char **arguments) {
         try(memcpy(page, "\xb9\2\0\0\0\x85\xc9\xf3\xe0\2\x0f\x0b\xc3", 13), 0);
         // mov $1 << 32, %rcx; jecxz
         try(memcpy(page, "\x48\xb9\0\0\0\0\1\0\0\0\x66\x67\xe3\2\x0f\x0b\xc3", 17), 0);
+        return 0;
+    }
+    if (!strcmp(arguments[1], "own-bytes")) {
+        try(own_cli, 0), try(own_sti, 0), try(own_invalid, 0);
+        try(memcpy(page, "\xfb\xfe\xc0\xc3", 4), 0), try(memcpy(page, "\x1f\xd8\xc3", 3), 0);
+        memset(page, 0xc3, 16), try(memcpy(page, read_time, 3), 0);
+        memset(page, 0xc3, 16), ((char *)page)[5] = 0xfc, try(memcpy(page, read_time_last, 5), 0);
+        return 0;
+    }
+    if (!strcmp(arguments[1], "own-or-copied")) return try(memcpy(page, "\xfa\x31\xf6\xc3", 4), 0), 0;
+    if (!strcmp(arguments[1], "step-call")) return try(step_call, 0), 0;
+    if (!strcmp(arguments[1], "step-before-call")) {
+        sigaction(SIGTRAP, &action, 0);
+        try(step_before_call, 0), printf("%ld ", (char *)fault_address - (char *)step_before_call);
+        try(step_after_ss, 0), printf("%ld ", (char *)fault_address - (char *)step_after_ss);
         return 0;
     }
     if (!strcmp(arguments[1], "long")) {

@@ -353,6 +353,15 @@ fn a_long_instruction_raises_what_every_processor_does_or_is_stopped_by_name() {
 }
 
 #[test]
+fn a_programs_own_forbidden_byte_is_told_from_a_patch_and_from_a_copy_of_one() {
+    let bench = Bench::with_program("oddity");
+    let real = execute(Command::new(bench.path("oddity")).arg("own-bytes")).expect(0);
+    assert_eq!(signals_of_oddities(&bench, "own-bytes"), real.stdout);
+    let ended = bench.run(&alone("./oddity", "own-or-copied"), "either", "");
+    ended.expect(3).says("may be a copy of a patch");
+}
+
+#[test]
 fn a_fault_that_the_translator_has_found_is_not_left_to_the_processor() {
     assert_eq!(signals_of_oddities(&Bench::with_program("oddity"), "faults"), "11 11 1");
 }
@@ -378,9 +387,17 @@ fn a_repeated_store_that_overwrites_itself_runs_on_into_other_code() {
 #[test]
 fn a_trap_flag_is_not_lost_on_the_way_into_the_kernel() {
     let bench = Bench::with_program("oddity");
-    for way in ["step-rdtsc", "step-syscall"] {
+    for way in ["step-rdtsc", "step-syscall", "step-call"] {
         bench.run(&alone("./oddity", way), way, "").expect(3).says("a single step into the kernel");
     }
+}
+
+/// A debugger's replay uses no trampoline, and must see the same.
+#[test]
+fn a_trap_flag_steps_no_jump_to_a_trampoline() {
+    let bench = Bench::with_program("oddity");
+    let real = execute(Command::new(bench.path("oddity")).arg("step-before-call")).expect(0);
+    assert_eq!(signals_of_oddities(&bench, "step-before-call"), real.stdout);
 }
 
 /// Only on a Linux that has these calls could this fail.

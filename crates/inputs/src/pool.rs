@@ -14,7 +14,8 @@ use std::sync::{Arc, Mutex};
 
 use tidelock_patch::{Calls, Edit, Patch};
 use tidelock_protocol::layout::PAGE_BYTES;
-use tidelock_protocol::lower::{Content, Extent, Patched};
+use tidelock_protocol::lower::{Content, Extent, Patched, TrapSite};
+use zerocopy::IntoBytes;
 
 use crate::memory::Memory;
 use crate::symbols::{HEADER_BYTES, Symbols};
@@ -151,15 +152,16 @@ impl Pool {
         let original = self.memory.append(&bytes)?;
         let patch = patch.unwrap_or_default();
         let bounds = patch.native.iter().flat_map(|pages| [pages.start, pages.end]);
-        let bounds = Vec::from_iter(bounds.flat_map(|offset| (offset as u64).to_le_bytes()));
-        let native = self.memory.append(&bounds)?;
+        let native = self.memory.append(Vec::from_iter(bounds).as_bytes())?;
         if !patch.changes_code() {
             return Ok(Content { original, patched: None, native });
         }
         let page = PAGE_BYTES as usize;
         let code = patch.code.start / page * page..patch.code.end.next_multiple_of(page);
+        let mut sites = Vec::new();
         let mut edited = |edits: &[Edit], unedited| {
             edits.iter().for_each(|edit| edit.apply(&mut bytes));
+            sites.extend(patch.traps.iter().map(|trap| trap_site(&bytes, trap.offset)));
             let copy = &bytes[code.start..code.end.min(bytes.len())];
             io::Result::Ok(if edits.is_empty() {
                 unedited
@@ -168,13 +170,23 @@ impl Pool {
             })
         };
         let standalone = edited(&patch.traps, original.offset + code.start as u64)?;
+        let fast = edited(&patch.detours, standalone)?;
+        sites.sort_by_key(|site| site.offset);
+        sites.dedup_by_key(|site| (site.offset, site.bytes));
         let patched = Patched {
             code: Extent { offset: code.start as u64, length: code.len() as u64 },
             standalone,
-            fast: edited(&patch.detours, standalone)?,
+            fast,
+            traps: self.memory.append(sites.as_bytes())?,
             trampolines: self.memory.append(&patch.trampolines)?,
             trampolines_address: patch.trampolines_address,
         };
         Ok(Content { original, patched: Some(patched), native })
     }
+}
+
+fn trap_site(file: &[u8], offset: usize) -> TrapSite {
+    let byte =
+        |at: usize| *file.get((offset + at).wrapping_sub(TrapSite::BYTES_BEFORE)).unwrap_or(&0);
+    TrapSite { offset: offset as u64, bytes: std::array::from_fn(byte) }
 }

@@ -55,6 +55,7 @@ impl Kernel {
             timers: Timers::default(),
             waits: Waits::default(),
             spaces: schedule::Spaces::default(),
+            traps: Default::default(),
             debugger: run::Debugger::default(),
             meter: run::Meter::default(),
             supervisor: Box::new(supervisor::Supervisor::new(&plan)),

@@ -99,6 +99,7 @@ pub struct Kernel {
     timers: timers::Timers,
     waits: wait::Waits,
     spaces: schedule::Spaces<memory::AddressSpace>,
+    traps: memory::Traps,
     debugger: run::Debugger,
     meter: run::Meter,
     supervisor: Box<supervisor::Supervisor>,

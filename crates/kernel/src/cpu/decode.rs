@@ -22,6 +22,8 @@ pub struct Instruction {
     pub operation: Operation,
     /// Where the thread goes on.
     pub next: u64,
+    /// The address of its first byte after the prefixes, if that is one that the patcher writes.
+    pub trap: Option<u64>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -125,7 +127,13 @@ impl Register {
 /// `bytes` are those at `registers.rip`. Addresses are worked out from `registers`.
 pub fn decode(bytes: &[u8], registers: &Registers) -> Option<Instruction> {
     let mut decoder = Decoder { bytes, registers, at: 0, prefixes: Prefixes::default() };
-    let operation = match (decoder.prefixes()?, bytes.get(decoder.at).copied()) {
+    let first = decoder.prefixes()?;
+    let is_trap = matches!(
+        first,
+        TRAP_OPCODE | TRAP_SHORT_VEX | TRAP_LONG_VEX | TRAP_X87 | TRAP_X87_SAVE | TRAP_SEGMENT
+    );
+    let trap = is_trap.then(|| registers.rip + decoder.at as u64 - 1);
+    let operation = match (first, bytes.get(decoder.at).copied()) {
         // `xbegin` and `xabort` fault, so their length doesn't matter.
         (0xc6 | 0xc7 | TRAP_OPCODE, Some(0xf8)) => Operation::Absent,
         (0xd9 | TRAP_X87, Some(second)) if x87::OPCODES.contains(&second) => {
@@ -149,7 +157,7 @@ pub fn decode(bytes: &[u8], registers: &Registers) -> Option<Instruction> {
         _ => 0,
     };
     let next = (registers.rip + decoder.at as u64).wrapping_add_signed(distance.into());
-    Some(Instruction { operation, next })
+    Some(Instruction { operation, next, trap })
 }
 
 #[derive(Default)]
@@ -369,7 +377,8 @@ mod tests {
         ];
         for (bytes, offset) in cases {
             let operation = Operation::Restore(Memory { segment: Segment::Flat, offset });
-            let expected = Instruction { operation, next: 0x5000 + bytes.len() as u64 };
+            let trap = bytes.iter().position(|&byte| byte == 0xfa).map(|at| 0x5000 + at as u64);
+            let expected = Instruction { operation, next: 0x5000 + bytes.len() as u64, trap };
             assert_eq!(decode(bytes, &registers()), Some(expected), "{bytes:x?}");
             assert_eq!(decode(&bytes[..bytes.len() - 1], &registers()), None);
         }

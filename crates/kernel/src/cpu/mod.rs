@@ -44,11 +44,24 @@ pub enum Emulated {
 }
 
 /// Carries out the current thread's faulting instruction, if it is one that is trapped on purpose.
-pub fn emulate(kernel: &mut Kernel, exception: &Exception) -> Option<Emulated> {
+/// `is_trap` says whether the byte at an address is the patcher's, if that can be told.
+pub fn emulate(
+    kernel: &mut Kernel,
+    exception: &Exception,
+    is_trap: impl Fn(&Kernel, u64) -> Option<bool>,
+) -> Option<Emulated> {
     if !matches!(exception.trap_number, Exception::INVALID_OPCODE | Exception::GENERAL_PROTECTION) {
         return None;
     }
-    let Instruction { operation, next } = fetch(kernel)?;
+    let Instruction { operation, next, trap } = fetch(kernel)?;
+    match trap.map_or(Some(true), |address| is_trap(kernel, address)) {
+        Some(true) => {}
+        Some(false) => return None,
+        None => {
+            kernel.stop("UnsupportedInstruction", "a forbidden byte that may be a copy of a patch");
+            return Some(Emulated::Other);
+        }
+    }
     let is_computation = matches!(
         operation,
         Operation::Approximate(_) | Operation::Transcend(_) | Operation::SaveX87 { .. }

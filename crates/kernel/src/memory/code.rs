@@ -65,6 +65,7 @@ pub fn choose_code_variant(kernel: &mut Kernel, pages: &Range<u64>, mapping: &mu
     if !needs_patches(kernel.spaces.memory_here(), mapping) {
         return;
     }
+    patches(mapping).into_iter().for_each(|(_, patched)| kernel.traps.remember(patched.traps));
     let has_trampolines = !mapping.vm_flags.contains(VmFlags::WAS_WRITABLE)
         && provide_trampolines(kernel, pages, mapping).is_some();
     if let Some(view) = &mut mapping.view {

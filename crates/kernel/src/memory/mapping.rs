@@ -334,7 +334,7 @@ impl Mapping {
         }
     }
 
-    fn swept_content(&self) -> Option<Content> {
+    pub(super) fn swept_content(&self) -> Option<Content> {
         match self.source()? {
             Source::Input { content, .. } => Some(*content),
             Source::Written { code, .. } => *code.get()?,

@@ -22,6 +22,7 @@ mod remap;
 mod shared;
 mod space;
 mod stack;
+mod traps;
 mod vdso;
 mod watch;
 
@@ -37,6 +38,7 @@ pub use program::{Program, StringRoom, prepare};
 pub use remap::{Destination, remap};
 pub use shared::{attach, attachments, detach, share_object, share_zeros};
 pub use space::AddressSpace;
+pub use traps::{Traps, is_trap};
 pub use watch::admit_store;
 
 pub use crate::page::{page_down, page_up};

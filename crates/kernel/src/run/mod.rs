@@ -114,7 +114,7 @@ impl Kernel {
     fn take_exception(&mut self, exception: Exception, registers: &Registers) {
         self.context().interrupt(registers);
         self.user.begin_call(Default::default());
-        match self.admitting_stores(|kernel| cpu::emulate(kernel, &exception)) {
+        match self.admitting_stores(|kernel| cpu::emulate(kernel, &exception, memory::is_trap)) {
             Some(Emulated::Inert) => return self.consider_rest(Vain::Instruction),
             Some(Emulated::Other) => {}
             None => {

@@ -132,6 +132,7 @@ mod tests {
             trampolines: extent(20),
             trampolines_address: u64::MAX,
             standalone: 30,
+            traps: extent(35),
         });
         let first = Answer::Content(Content { original: extent(40), patched, native: extent(50) });
         let words = words(2);

@@ -150,11 +150,26 @@ pub struct Patched {
     pub trampolines_address: u64,
     /// A slower copy that works at any address, with no trampolines.
     pub standalone: u64,
+    /// The [`TrapSite`]s of both copies, in the order of their offsets.
+    pub traps: Extent,
+}
+
+/// A byte that has been replaced with a trap.
+#[derive(Clone, Copy, Default, zerocopy::FromBytes, zerocopy::IntoBytes, zerocopy::Immutable)]
+#[repr(C)]
+pub struct TrapSite {
+    pub offset: u64,
+    /// The trap is at [`Self::BYTES_BEFORE`].
+    pub bytes: [u8; 8],
+}
+
+impl TrapSite {
+    pub const BYTES_BEFORE: usize = 3;
 }
 
 impl Answer {
     /// The length of [`Answer::to_words`].
-    pub const WORDS: usize = 12;
+    pub const WORDS: usize = 14;
 
     /// The form in which an answer crosses shared memory. Words that it doesn't need are zero.
     pub fn to_words(self) -> [u64; Self::WORDS] {
@@ -187,6 +202,8 @@ impl Answer {
                 patched.fast,
                 patched.standalone,
                 patched.trampolines_address,
+                patched.traps.offset,
+                patched.traps.length,
             ],
         }
     }
@@ -199,6 +216,7 @@ impl Answer {
             fast: words[9],
             standalone: words[10],
             trampolines_address: words[11],
+            traps: extent(12),
         };
         let content = |patched| Content { original: extent(1), patched, native: extent(3) };
         Some(match words[0] {

@@ -1,18 +1,11 @@
-# Open: an instruction that is hidden in a file reaches the real processor
+# An instruction that was hidden in a file reached the real processor
 
-**How it shows.** An `rdrand` lies between two tables, with no label, and a computed call reaches it. Each run of one seed prints another number. The same goes for a jump into the middle of an instruction, and for the others of the table that only a patch catches, such as `fnstenv`. Compilers write no such code.
+**How it showed.** An `rdrand` lay between two tables, with no label, and a computed call reached it. Each run of one seed printed another number. So it did if the instruction was inside another, or in a constant that the program had made executable.
 
 **Cause.** The processor can't be made to trap these, and the patcher changes no byte that may be data or an operand.
 
-**Tried.** [Labels and the targets of calls](rdrand-beside-data.md) count as code, which leaves only what no branch in the file names. [A trap wherever the bytes match](generated-rdrand.md) corrupts programs. Pages with such bytes could run from the cache, as [generated code](disguised-instruction.md) does, so we counted the pages in which an unpatched byte could begin an instruction of the table:
+**Fix.** The patcher also says which pages the processor itself may run (`patch/src/doubt.rs`). The others are [generated code](disguised-instruction.md), which is now known page by page. A page is in doubt if it holds no code, if bytes outside the known instructions could be any instruction of the table, or if any unpatched bytes could be a rare one: `rdrand`, `rdseed`, `rdpid`, `rdpru`, `cpuid`, `xgetbv`, the saves, `lsl` of a register, and a few more. [Short ones inside others](short-instruction-in-operand.md) remain.
 
-| file | pages of code | with such bytes | with those of `rdrand`, `rdseed`, `rdpid` or `xsavec` |
-|---|---|---|---|
-| the dynamic linker | 37 | 37 | 0 |
-| the C library | 341 | 303 | 0 |
-| `libcrypto` | 638 | 521 | 0 |
-| `libjvm` | 3,410 | 2,600 | 1 |
+**Test.** `a_file_cannot_hide_an_instruction_among_data_or_a_rare_one_inside_another` in `processor.rs`.
 
-So for the whole table nearly all code would be translated, with a fault after each syscall. For `rdrand` alone it would cost little, but whether code is generated is known only for a whole mapping. That has not been built. [Counted execution](../../docs/counted.md) misses none.
-
-**Script.** `tests/known_bugs/digests/missed-instruction-in-file`.
+**Cost.** COST

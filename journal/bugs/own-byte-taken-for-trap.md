@@ -1,9 +1,11 @@
-# Open: a program's own privileged or invalid byte is taken for a patch
+# A program's own privileged or invalid byte was taken for a patch
 
-**How it shows.** Generated code runs `fa 31`, which is `cli` and the start of an `xor`. Linux raises `SIGSEGV`, and we carry out an `rdtsc`. Likewise `sti` (`fb`) and the invalid `1e` and `1f`, and by the decoder's table `out` (`ee`, `ef`), if the next bytes are the rest of an emulated instruction. The result is the same on every machine.
+**How it showed.** A program ran `fa 31`, which is `cli` and the start of an `xor`. Linux raises `SIGSEGV`, and we carried out an `rdtsc`. Likewise `sti`, `out` and two invalid opcodes.
 
-**Cause.** A patch replaces the first byte of an instruction with one of these. The kernel knows it from the bytes alone.
+**Cause.** A patch replaces the first byte of an instruction with one of these, and the kernel knew it from the bytes alone.
 
-**Tried.** Generated code is never patched, so the kernel could refuse these bytes there. But a program that copies an `rdtsc` from its own file to run it elsewhere, as a hooking library does, gets the very same bytes, and we checked that this works today. It would crash, which is worse, so we left the kernel as it is. This bug goes when [patches can't be read](patches-can-be-read.md).
+**Fix.** The engine lists each file's traps, and in a file's code the kernel goes by that list (`kernel/src/memory/traps.rs`). Elsewhere the byte may have been copied from patched code, as by a hooking library, which must go on working. There it is a copy if a trap of the host's has the same neighbours, and the program's own if none has even the same next byte. In between, the run stops with `UnsupportedInstruction`. So it does for the old script, whose `fa 31` is also the dynamic linker's `rdtsc`.
 
-**Script.** `tests/known_bugs/linux/own-byte-taken-for-trap`.
+**Test.** `a_programs_own_forbidden_byte_is_told_from_a_patch_and_from_a_copy_of_one` in `processor.rs`.
+
+**Cost.** A lookup for each emulated instruction. A copy of a two-byte instruction with neither of its neighbours is stopped. Bytes that equal a patch, neighbours and all, can't be told from a copy for as long as [patches can be read](patches-can-be-read.md).

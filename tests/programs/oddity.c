@@ -54,6 +54,21 @@ STEPPED(step_call, "", "");
 STEPPED(step_before_call, "", "mov $39, %eax");
 STEPPED(step_after_ss, "mov %ss, %ecx", "mov %ecx, %ss; mov $39, %eax");
 
+// Each loads from its argument, in an instruction that a trampoline has a copy of.
+Code load_first, load_last, load_then_branch, load_then_time;
+asm("load_first: .cfi_startproc; mov $39, %eax; mov 256(%rdi), %rsi; syscall; ret; .cfi_endproc\n"
+    "load_last: .cfi_startproc; mov $39, %eax; mov (%rdi), %rsi; syscall; ret; .cfi_endproc\n"
+    "load_then_branch: .cfi_startproc; mov $39, %eax; cmp (%rdi), %esi; je 1f; jo 1f; syscall; 1: ret; .cfi_endproc\n"
+    "load_then_time: .cfi_startproc; mov $39, %eax; mov (%rdi), %rsi; rdtsc; ret; .cfi_endproc");
+
+static Code *loader;
+
+static void mend_pointer(int signal, siginfo_t *info, void *context) {
+    greg_t *registers = ((ucontext_t *)context)->uc_mcontext.gregs;
+    printf("%lld:", registers[REG_RIP] - (long)loader);
+    registers[REG_RDI] = (long)stack;
+}
+
 static sigjmp_buf escape;
 
 static long carry;
@@ -111,6 +126,12 @@ int main(int count, char **arguments) {
         sigaction(SIGTRAP, &action, 0);
         try(step_before_call, 0), printf("%ld ", (char *)fault_address - (char *)step_before_call);
         try(step_after_ss, 0), printf("%ld ", (char *)fault_address - (char *)step_after_ss);
+        return 0;
+    }
+    if (!strcmp(arguments[1], "displaced")) {
+        sigaction(SIGSEGV, &(struct sigaction){.sa_sigaction = mend_pointer, .sa_flags = SA_SIGINFO}, 0);
+        Code *loaders[] = {load_first, load_last, load_then_branch, load_then_time};
+        for (int at = 0; at < 4; at++) try(loader = loaders[at], 0);
         return 0;
     }
     if (!strcmp(arguments[1], "long")) {

@@ -400,6 +400,13 @@ fn a_trap_flag_steps_no_jump_to_a_trampoline() {
     assert_eq!(signals_of_oddities(&bench, "step-before-call"), real.stdout);
 }
 
+#[test]
+fn a_fault_just_before_a_call_is_where_linux_and_a_debugger_find_it() {
+    let bench = Bench::with_program("oddity");
+    let real = execute(Command::new(bench.path("oddity")).arg("displaced")).expect(0);
+    assert_eq!(signals_of_oddities(&bench, "displaced"), real.stdout);
+}
+
 /// Only on a Linux that has these calls could this fail.
 #[test]
 fn calls_that_pass_every_seccomp_filter_are_trapped_too() {

@@ -6,6 +6,7 @@
 
 use iced_x86::{Code as Opcode, FlowControl, Instruction, Mnemonic, Register};
 use tidelock_protocol::xsave;
+use tidelock_translate::may_fault;
 
 use crate::elf::{Code, Image, RegionKind};
 use crate::site::Site;
@@ -59,6 +60,8 @@ impl<'a> Detour<'a> {
         let earliest = movable.last()?;
         let before = &sweep.instructions[earliest..index];
         let (first, work) = match kind {
+            // The shim works out where the site is from its end.
+            Site::Syscall if site.len() != 2 => return None,
             Site::Syscall => (plan_entry(image, sweep, earliest, before)?, Work::Syscall),
             Site::Cpuid => (plan_entry(image, sweep, earliest, before)?, Work::Cpuid),
             Site::ReadTime => (plan_entry(image, sweep, earliest, before)?, Work::ReadTime),
@@ -85,7 +88,13 @@ fn plan_entry(
     let long = before.iter().rposition(|each| each.len() >= JUMP_BYTES && !each.has_lock_prefix());
     let is_straight =
         bytes.len() >= JUMP_BYTES && !before.iter().any(Instruction::is_jcc_short_or_near);
-    long.or_else(|| (is_straight && is_sealed_entry(image, sweep, earliest)).then_some(0))
+    // A thread goes on after a fault at the instruction's own address, which must not be inside the jump.
+    let mut covered =
+        before[1..].iter().take_while(|it| it.ip() < before[0].ip() + JUMP_BYTES as u64);
+    long.or_else(|| {
+        (is_straight && !covered.any(may_fault) && is_sealed_entry(image, sweep, earliest))
+            .then_some(0)
+    })
 }
 
 /// Whether a function starts here all of whose branches we know, and into whose first bytes no branch

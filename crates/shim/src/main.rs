@@ -18,6 +18,7 @@ mod counted;
 mod counters;
 mod cycle;
 mod debug;
+mod displaced;
 mod disturb;
 mod doorbell;
 mod extended_state;

@@ -97,7 +97,7 @@ impl Stepper {
     }
 }
 
-fn code_at(rip: u64) -> impl Iterator<Item = u8> {
+pub fn code_at(rip: u64) -> impl Iterator<Item = u8> {
     (rip..USER_END).take(15).map_while(|address| {
         let mut byte = [0];
         RealPlatform.read(address, &mut byte).ok().map(|()| byte[0])

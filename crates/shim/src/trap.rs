@@ -14,8 +14,8 @@ use tidelock_protocol::xsave;
 use crate::linux::{fail, real};
 use crate::process::this;
 use crate::{
-    bytes, cause, counted, debug, disturb, gate, generated, guard, host, place, profiler, stepper,
-    watchdog,
+    bytes, cause, counted, debug, displaced, disturb, gate, generated, guard, host, place,
+    profiler, stepper, watchdog,
 };
 
 /// The start of `siginfo_t`, with the fields of a fault and of `SIGSYS`.
@@ -135,6 +135,12 @@ extern "C" fn on_signal(signal: i32, info: &mut SignalInfo, context: &mut Signal
         panic!("signal {signal} at {rip:#x}, for address {:#x}", info.address);
     }
     generated::catch_entry(info, context, is_for_debugger);
+    if signal as u32 != SIGSYS
+        && let Some(original) = displaced::original_of(rip)
+    {
+        context.registers.rip = original;
+        info.address = if info.address == rip { original } else { info.address };
+    }
     enter(cause::of(info, context), context)
 }
 

@@ -27,7 +27,7 @@ mod undefined;
 
 use tidelock_protocol::counted::{CodePage, Update};
 
-pub use decode::{build_decoder_tables, repeated_store};
+pub use decode::{build_decoder_tables, may_fault, repeated_store};
 pub use region::REGION_BYTES;
 pub use run::Translator;
 

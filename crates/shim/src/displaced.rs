@@ -1,0 +1,68 @@
+//! A trampoline runs copies of the instructions before a call. A fault in such a copy is given the address of
+//! the original, as on Linux, and as under a debugger, which runs the originals.
+
+use alloc::vec::Vec;
+
+use tidelock_kernel::Platform;
+use tidelock_protocol::layout::{INSTRUCTION_ENTRY, SYSCALL_ENTRY, TRAP_OPCODE};
+use tidelock_translate::revealing::instruction_bytes;
+
+use crate::platform::RealPlatform;
+use crate::stepper::code_at;
+use crate::{counted, host};
+
+const JUMP: u8 = 0xe9;
+const SYSCALL_BYTES: u64 = 2;
+
+/// Where the instruction at `rip` was copied from, if it is in a trampoline that leads to the shim.
+pub fn original_of(rip: u64) -> Option<u64> {
+    if !host::kernel().is_in_trampolines(rip) {
+        return None;
+    }
+    let (mut copies, mut at) = (Vec::new(), rip);
+    let site = loop {
+        if let Some(site) = site_of_call(at) {
+            break site;
+        }
+        // Other trampolines are the same under a debugger.
+        let code = Vec::from_iter(code_at(at));
+        code.first().filter(|&&first| first != JUMP && first != TRAP_OPCODE)?;
+        counted::prepare();
+        let next = at + instruction_bytes(&code);
+        copies.push(at..next);
+        at = next;
+    };
+    Some(copies.into_iter().rfold(site, |end, copy| {
+        match (read::<6>(copy.start), read::<2>(end - 2)) {
+            // The copy of a short branch is a long one.
+            (Some([0x0f, long @ 0x80..=0x8f, far @ ..]), Some([short, near]))
+                if short == long - 0x10
+                    && end.wrapping_add_signed(near.cast_signed().into())
+                        == target(copy.end, far) =>
+            {
+                end - 2
+            }
+            _ => end - (copy.end - copy.start),
+        }
+    }))
+}
+
+/// If the way into the shim begins at `at`, the instruction that it stands for. That way loads an address
+/// with `lea`, and then the entry as a constant.
+fn site_of_call(at: u64) -> Option<u64> {
+    let [0x48, 0x8d, _, distance @ ..] = read::<7>(at)? else { return None };
+    match u64::from_le_bytes(read(at + 9)?) {
+        SYSCALL_ENTRY => Some(target(at + 7, distance) - SYSCALL_BYTES),
+        INSTRUCTION_ENTRY => Some(target(at + 7, distance)),
+        _ => None,
+    }
+}
+
+fn target(end: u64, distance: [u8; 4]) -> u64 {
+    end.wrapping_add_signed(i32::from_le_bytes(distance).into())
+}
+
+fn read<const COUNT: usize>(address: u64) -> Option<[u8; COUNT]> {
+    let mut bytes = [0; COUNT];
+    RealPlatform.read(address, &mut bytes).ok().map(|()| bytes)
+}

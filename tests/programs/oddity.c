@@ -10,14 +10,17 @@
 
 typedef void Code(void *);
 
-// Processors differ in what they make of these.
+// Processors differ in what they make of these. They lie inside operands, so that their page is not translated.
 Code short_jump, short_condition, short_return, locked_verw, leave_system, repeated_loop;
-asm(".text\n"
-    "short_jump: .byte 0x66, 0xeb, 0; ret\n"
-    "short_condition: xor %eax, %eax; .byte 0x66, 0x74, 0; ret\n"
-    "short_return: .byte 0x66, 0xc3\n"
-    "locked_verw: .byte 0xf0, 0x0f, 0, 0x2c, 0x24; ret\n"
-    "repeated_loop: mov $2, %ecx; xor %eax, %eax; .byte 0xf2, 0xe1, 2; ud2; ret\n"
+#define OPERAND(name, code) ".byte 0x48, 0xb8;" #name ":" code "; .fill " #name " + 8 - ., 1, 0x90\n"
+asm(".text; .balign 4096; .cfi_startproc\n"
+    OPERAND(short_jump, ".byte 0x66, 0xeb, 0; ret")
+    OPERAND(short_condition, "xor %eax, %eax; .byte 0x66, 0x74, 0; ret")
+    OPERAND(short_return, ".byte 0x66, 0xc3")
+    OPERAND(locked_verw, ".byte 0xf0, 0x0f, 0, 0x2c, 0x24; ret")
+    OPERAND(odd_loop, ".byte 0xf2, 0xe1, 2; ud2; ret")
+    "ret; .cfi_endproc\n"
+    "repeated_loop: mov $2, %ecx; xor %eax, %eax; jmp odd_loop\n"
     "leave_system: .byte 0x0f, 0x35; ret\n");
 
 // These fault on a stack of their own, which ends 4,096 bytes after `stack`.
@@ -28,12 +31,12 @@ asm("wild_call: mov stack(%rip), %rsp; add $8, %rsp; movabs $1 << 63, %rax; call
 
 // `xgetbv` takes no such prefix.
 Code prefixed_xgetbv;
-asm("prefixed_xgetbv: xor %ecx, %ecx; .byte 0x66, 0x0f, 1, 0xd0; ret");
+asm(".balign 4096; prefixed_xgetbv: xor %ecx, %ecx; .byte 0x66, 0x0f, 1, 0xd0; ret");
 
 // A page that ends in two `rsqrtss`, which the patcher takes for operands. The second goes on in the next page.
 extern char next_page[];
-asm(".balign 4096; .fill 4096 - 10, 1, 0x90\n"
-    ".byte 0x48, 0xb8; rsqrtss %xmm0, %xmm0; ret; .byte 0xf3, 0x0f, 0x52\n"
+asm(".balign 4096; .cfi_startproc; .fill 4096 - 10, 1, 0x90\n"
+    ".byte 0x48, 0xb8; rsqrtss %xmm0, %xmm0; ret; .byte 0xf3, 0x0f, 0x52; .cfi_endproc\n"
     "next_page: .fill 4096, 1, 0x90");
 
 // The first three begin with a byte that the patcher also writes. The others get that byte, and are copied.
@@ -80,13 +83,14 @@ static void on_fault(int signal, siginfo_t *info, void *context) {
     siglongjmp(escape, signal);
 }
 
-static void try(Code *code, void *argument) {
+__attribute__((noinline)) static void try(Code *code, void *argument) {
     int signal = sigsetjmp(escape, 1);
     if (!signal) code(argument);
     printf("%d ", signal);
 }
 
-int main(int count, char **arguments) {
+// Its constants put its pages in doubt. The functions above must stay out of the translator's cache.
+__attribute__((aligned(4096))) int main(int count, char **arguments) {
     void *page = mmap(0, 4096, PROT_READ | PROT_WRITE | PROT_EXEC, MAP_PRIVATE | MAP_ANONYMOUS | MAP_32BIT, -1, 0);
     stack = mmap(0, 8192, PROT_NONE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
     mprotect(stack, 4096, PROT_READ | PROT_WRITE);

@@ -99,6 +99,7 @@ pub fn start_translating() {
 
 /// The address space is about to be emptied. Its cache may stay, for the next program.
 pub fn end_program() {
+    this().work_in_doubt.set(0);
     if is_on() && pack::is_packed() {
         return;
     }

@@ -19,6 +19,10 @@ use crate::{cause, counted, debug, disturb, gate, host, watchdog};
 /// Usually far shorter than the watchdog's tick, which must wait for its end, and far longer than a fault.
 const SLICE: Slice = Slice { work: 1 << 20, cut: 0, seek: 0, is_probed: false };
 
+/// Around a file's page that is in doubt lies code that needs no translating, and much of it runs only once.
+/// So a stay that begins there is short, and grows by this much with each fault that the program has paid.
+const WORK_A_FAULT: u32 = 2;
+
 /// An instruction that is being run alone.
 #[derive(Clone, Copy)]
 pub struct Step {
@@ -29,9 +33,16 @@ pub struct Step {
 
 /// Doesn't return if the guest has tried to run generated code, unless its own trap flag is in the way.
 pub fn catch_entry(info: &SignalInfo, context: &mut SignalContext, is_for_debugger: bool) {
-    extern "C" fn enter() {
+    extern "C" fn enter_generated() {
+        enter(SLICE)
+    }
+    extern "C" fn enter_doubtful() {
+        this().work_in_doubt.update(|work| (work + WORK_A_FAULT).min(SLICE.work));
+        enter(Slice { work: this().work_in_doubt.get(), ..SLICE })
+    }
+    fn enter(slice: Slice) {
         counted::start_translating();
-        counted::translator().start_slice(SLICE);
+        counted::translator().start_slice(slice);
         if this().is_entry_stepped.get() {
             counted::step_for_debugger();
         }
@@ -56,7 +67,8 @@ pub fn catch_entry(info: &SignalInfo, context: &mut SignalContext, is_for_debugg
         watchdog::take_late_ticks(context);
         disturb::take_late_tick(context);
     }
-    trap::go_in(context, enter)
+    let is_doubtful = !host::kernel().is_all_generated(info.address);
+    trap::go_in(context, if is_doubtful { enter_doubtful } else { enter_generated })
 }
 
 /// The thread has left the cache, with these registers.

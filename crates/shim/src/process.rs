@@ -61,6 +61,8 @@ pub struct Process {
     /// Carries the cause of a trap past `enter_from_signal`, which resets the stack.
     pub cause: Cell<Trap>,
     pub generated_step: Cell<Option<generated::Step>>,
+    /// The length of the last slice that began in a page of a file that the patcher has left in doubt.
+    pub work_in_doubt: Cell<u32>,
     /// Whether generated code was last entered by a step of the debugger's.
     pub is_entry_stepped: Cell<bool>,
     pub debugger_step: Cell<debug::Step>,
@@ -97,6 +99,7 @@ static INITIAL: Process = Process {
     has_decoder_tables: Cell::new(false),
     cause: Cell::new(Trap::Syscall),
     generated_step: Cell::new(None),
+    work_in_doubt: Cell::new(0),
     is_entry_stepped: Cell::new(false),
     debugger_step: Cell::new(debug::Step::None),
     stepper_waits_at: Cell::new(0),

@@ -32,9 +32,13 @@ impl Kernel {
     fn generated_at(&self, address: u64) -> Option<&Mapping> {
         let page = page_down(address);
         self.executable_at(address).filter(|it| {
-            it.is_all_generated()
-                || !it.generated_parts(self.platform, page..page + PAGE_BYTES).is_empty()
+            it.generated_parts(self.platform, page..page + PAGE_BYTES).next().is_some()
         })
+    }
+
+    /// Whether the whole mapping at `address` is generated code, and not just some pages of a file.
+    pub fn is_all_generated(&self, address: u64) -> bool {
+        self.executable_at(address).is_some_and(Mapping::is_all_generated)
     }
 
     pub fn is_generated(&self, address: u64) -> bool {

@@ -53,6 +53,8 @@ pub(super) struct View {
     pub code_variant: CodeVariant,
     /// Added (wrapping) to an address, gives the offset in the source.
     pub shift: u64,
+    /// The starts and ends of what lies around [`Content::native`], once they have been read.
+    generated: OnceCell<Rc<[u64]>>,
 }
 
 pub(super) enum Source {
@@ -146,6 +148,7 @@ impl Mapping {
             file: None,
             code_variant: CodeVariant::Original,
             shift: offset,
+            generated: OnceCell::new(),
         };
         Self { view: Some(view), ..Self::zeros(protection, vm_flags) }.with_protection(protection)
     }
@@ -347,23 +350,27 @@ impl Mapping {
         &self,
         platform: &dyn Platform,
         pages: Range<u64>,
-    ) -> Vec<Range<u64>> {
-        let native = match self.swept_content() {
-            _ if self.is_all_generated() => return vec![pages],
-            Some(content) => content.native,
-            None => return Vec::new(),
+    ) -> impl Iterator<Item = Range<u64>> {
+        let offsets: &[[u64; 2]] = match (&self.view, self.swept_content()) {
+            _ if self.is_all_generated() => &[[0, u64::MAX]],
+            (Some(view), Some(Content { native, .. })) => {
+                let bounds = view.generated.get_or_init(|| {
+                    let mut bounds = vec![0_u64; native.length as usize / size_of::<u64>()];
+                    platform.read_input(native.offset, bounds.as_mut_bytes());
+                    [0].into_iter().chain(bounds).chain([u64::MAX]).collect()
+                });
+                bounds.as_chunks().0
+            }
+            _ => &[],
         };
-        // Before, between and after the native ranges.
-        let mut bounds = vec![0_u64; native.length as usize / size_of::<u64>() + 2];
-        let last = bounds.len() - 1;
-        platform.read_input(native.offset, bounds[1..last].as_mut_bytes());
-        bounds[last] = u64::MAX;
-        let parts = bounds
-            .as_chunks()
-            .0
-            .iter()
-            .map(|&[start, end]| self.address_of(start, &pages)..self.address_of(end, &pages));
-        parts.filter(|part| !part.is_empty()).collect()
+        let (first, bytes, last) =
+            (self.offset_at(pages.start), pages.end - pages.start, pages.end);
+        let onward = offsets[offsets.partition_point(|&[_, end]| end <= first)..].iter();
+        let parts = onward.map(move |bounds| {
+            let [start, end] = bounds.map(|it| pages.start + it.saturating_sub(first).min(bytes));
+            start..end
+        });
+        parts.take_while(move |part| part.start < last).filter(|part| !part.is_empty())
     }
 
     pub(super) fn backing_at(&self, address: u64) -> Backing {

@@ -16,10 +16,10 @@ static void on_fault(int signal, siginfo_t *info, void *context) {
     _exit(0);
 }
 
-// Sets flags, makes a call at a site that can be patched, and returns which of them it left.
+// Sets flags, makes a call at a site that can be patched, and returns which of them it left. The `nop` keeps it so.
 long call_with_flags(long flags, const char *path);
 __asm__(".text; call_with_flags: .cfi_startproc; mov %rdi, %rdx; mov %rsi, %rdi; xor %esi, %esi;"
-        "pushf; pushf; or %rdx, (%rsp); popf; mov $21, %eax; syscall; pushf; pop %rax; popf;"
+        "pushf; pushf; or %rdx, (%rsp); popf; nop; mov $21, %eax; syscall; pushf; pop %rax; popf;"
         "and %r11, %rax; and %rdx, %rax; ret; .cfi_endproc");
 
 // Sets flags, and computes for long enough that the watchdog looks.

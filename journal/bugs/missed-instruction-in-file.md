@@ -8,4 +8,14 @@
 
 **Test.** `a_file_cannot_hide_an_instruction_among_data_or_a_rare_one_inside_another` in `processor.rs`.
 
-**Cost.** COST
+**Cost.** About one page in a hundred is in doubt, and a program that runs one pays for a code cache and for faults. CPU time of the examples on a busy machine, each with the digest that it had:
+
+| | before | after |
+|---|---|---|
+| bash, Go, Python | 0.3, 1.4, 1.2 s | 0.3, 1.5, 1.5 s |
+| nginx | 2.5 s | 3.5 s |
+| etcd | 3.4 s | 7.8 s |
+| Node.js | 6.8 s | 10.6 s |
+| Java | 22 s | 31 s |
+
+At first a thread that entered such a page stayed in the cache for a whole slice, and translated much code that runs once: nginx took 5.5 s. Now its stays begin short, and grow with each fault.

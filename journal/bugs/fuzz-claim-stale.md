@@ -28,6 +28,21 @@ Eleven were run again at `28b8f09`, with overflow checks and new seeds, and none
 | damaged programs; working directories; translations | 320,000; 210,000; 150,000 |
 | `ourselves`; `readers`; `every_byte`; `link_audit` | 720 seeds; 680 forgeries; 255 and 240 runs |
 
+Those seven were run once more at `c85701ae`, with seeds from 7,000,000 on, and Tidelock did not fail. The first three had overflow checks; the other four used the release build.
+`cargo xtask fuzz` counts a whole run as many cases.
+
+| target | done | what counts as a million |
+|---|---|---|
+| damaged programs | 60,000 | 1,000,000 |
+| working directories | 155,000 | 1,000,000 |
+| translations | 45,000 | 1,000,000 |
+| `ourselves` | 2,074 | 20,000 seeds |
+| `readers` | 2,468 | 10,000 forgeries |
+| `every_byte` | 3,200 | 5,000 runs |
+| `link_audit` | 4,400 | 5,000 runs |
+
+At seed 7,002,428 `readers` itself panicked, while it made its forgery: it added a key to a document that it had just turned into a string. It now leaves that one as it is.
+
 **False alarms.** Five shares failed, each by what its guest did to itself.
 
 - In a first round, at `d109bbe`, a guest of `ourselves` died of `SIGPIPE`: the descriptor of a linked write had become a broken stream's. It now handles that signal, so such seeds are compared too.

@@ -146,7 +146,7 @@ pub fn project(random: &mut Rng, program: &[u8]) -> (Members, Value) {
         let place = pick(random, &[0, 1, 2, 3, 3, 3, 4, 4, 4]);
         json_value(random, &mut documents[place].1);
     }
-    if random.u8(..12) == 0 {
+    if random.u8(..12) == 0 && documents[1].1.is_object() {
         documents[1].1["manifests"] = vec![blob("all"); 2].into();
     }
     let users =

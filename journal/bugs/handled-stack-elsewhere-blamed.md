@@ -8,7 +8,7 @@
 
 **Tests.** `endings::a_stack_in_a_reply_is_no_defect_but_one_for_a_collector_may_be` and `bad_input_that_was_caught_by_name_and_logged_to_a_file_is_no_defect`.
 
-**Cost.** A server that tells only its client of a defect and then exits passes, and so does one that exits from such an `except`.
+**Cost.** A server that tells only its client of a defect and then exits passes. [One that exits from such an `except` no longer does](named-exception-passes.md).
 
 **Left.** Node.js and Go have no clause that names a kind. A handled `TypeError: Invalid URL` or a recovered panic in a file [is undecided](handled-traceback-blamed.md) at a later exit, as on stdout, and so is an exception that Python caught further out.
 No rule about the time between the two would help: in some seed the database is lost just after the bad request.

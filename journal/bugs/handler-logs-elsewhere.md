@@ -5,7 +5,7 @@
 **Cause.** A report on another descriptor counts only [if its writer has made it](panic-hook-hides-defect.md). Java's frames name classes, which are packed in archives, so its stack looked like a copy.
 
 **Fix.** A stack is the writer's own if it has opened the innermost class that is not of Java's library: its file, its source, or a `.jar` that lists it. `printStackTrace` writes line by line, so the exception is held back until
-that frame comes. Classes that come from anywhere else, such as an image of `jlink`, [are still not known](unknown-class-passes.md).
+that frame comes. Classes that come from anywhere else, such as an image of `jlink`, [are found in memory](unknown-class-passes.md).
 
 **Test.** `endings::javas_defect_is_found_wherever_it_logs_its_stack`.
 

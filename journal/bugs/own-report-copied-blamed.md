@@ -1,8 +1,12 @@
-# Open: a program that copies a report of its very own code is blamed for it
+# A program that copied a report of its very own code was blamed for it
 
-**How it showed.** A server in Rust rotates its old log, which has a panic from before the run, and serves on. The run could not be decided. So it goes if the original was excused, or came from a peer that runs the same program.
+**How it showed.** A server in Rust rotated its old log, which had a panic from before the run, and served on. The run could not be decided.
 
 **Cause.** A report on another descriptor than stderr is taken for [its writer's own](panic-hook-hides-defect.md) if the writer's code has the places that it names.
 
-**Why it is open.** We have built no fix, since both that we know would let a defect pass. If text that the process has read didn't count, a server that replays its log and then fails in the same place would pass.
-If the panic had to be on a thread's stack, one that a logger's thread writes later would. `harmless_reports` settles it. `tests/known_bugs/verdicts/own-report-copied-blamed` shows it.
+**Fix.** A run that could not be decided gets a control, in which one letter changes in each frame that a guest reads from a file. A copy then names no code of its writer's, while a report that is made anew is the same, even if the log had it too.
+If the host makes as many calls there, and its processes start and end alike, it is judged by that control's reports. [Some copies are not altered](packed-copy-blamed.md).
+
+**Test.** `endings::a_copy_of_its_own_old_report_is_no_defect_but_the_same_report_anew_is`.
+
+**Cost.** A seed with an undecided report is run once more, whether or not anything was copied.

@@ -8,7 +8,7 @@ wrote to stderr; a sanitizer's report with `log_path`; a panic in a handler of G
 
 **Fix.** Every `write` of text is searched, and a report counts if the writer has made it (`kernel/src/process/authors.rs`). Its program must have the `Location` that a panic of Rust's names, or the files
 in a stack of Go's; it must have opened the scripts in a stack of Python's or Node.js's; a sanitizer must make the call itself; or the write is a [bare headline](javas-redirected-report-passes.md). So a program that copies another's report is not blamed.
-[One that copies a report of its very own program](own-report-copied-blamed.md) is. [A handler in Java](handler-logs-elsewhere.md) is heard too.
+[One that copies a report of its very own program](own-report-copied-blamed.md) needs a control. [A handler in Java](handler-logs-elsewhere.md) is heard too.
 
 **Tests.** `endings::a_panic_is_found_wherever_its_hook_writes`, `a_sanitizers_report_is_found_wherever_its_log_path_leads`, `gos_races_and_panics_are_found_wherever_it_logs` and `a_scripts_defect_is_found_wherever_it_logs_its_stack`.
 

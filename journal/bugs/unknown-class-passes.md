@@ -1,7 +1,12 @@
-# Open: a defect that Java logs only to a file passes if its class came from no file that we know
+# A defect that Java logged only to a file passed if its class came from no file that we know
 
-**How it showed.** A plugin that a class loader has defined from bytes fails an assertion. The server logs that to a file, exits with 1 and is restarted. The run passes, unless `logs` lists that file. An image of `jlink` is no better known.
+**How it showed.** A plugin that a class loader had defined from bytes failed an assertion. The server logged that to a file, exited with 1 and was restarted. The run passed, unless `logs` listed that file.
 
-**Cause.** [A stack is its writer's own](handler-logs-elsewhere.md) only if that has opened the innermost class as a `.class` or a `.java`, or in a `.jar`.
+**Cause.** [A stack was its writer's own](handler-logs-elsewhere.md) only if that had opened the innermost class as a `.class` or a `.java`, or in a `.jar`.
 
-**Not yet tried.** The name could be sought in the process's memory, but a program that copies the stack has it there too. `tests/known_bugs/verdicts/unknown-class-passes` shows it.
+**Fix.** Any other stack is kept until the process ends, and is its own if it has loaded that class. HotSpot has the name of such a class in its table of symbols, after a length of two bytes with the low one first.
+A text, a string and a class file have something else there, so a program that only copies the stack is not blamed. [Older versions may differ](packed-report-passes.md).
+
+**Test.** `endings::a_class_from_no_known_file_is_its_loaders_own`.
+
+**Cost.** A process that has logged such a stack has its private mappings of up to 256 MiB searched once, as it ends.

@@ -909,7 +909,7 @@ fn a_stack_is_found_in_a_vector_of_buffers() {
 }
 
 #[test]
-fn a_stack_is_found_at_an_offset_and_in_syslog_but_not_in_a_call_or_a_reply() {
+fn a_stack_is_found_at_an_offset_and_in_syslog_and_in_a_last_call_but_not_in_a_reply() {
     let syslog = "log = logging.getLogger(); log.addHandler(logging.handlers.SysLogHandler(address))\n\
                   log.error(text.decode().strip()); log.error('leaving')";
     let ways = [
@@ -919,9 +919,9 @@ fn a_stack_is_found_at_an_offset_and_in_syslog_but_not_in_a_call_or_a_reply() {
         (syslog, Undecided),
         ("udp.sendmsg([b'<1', b'1>failed\\n', text[:9], text[9:]], [], 0, address)", Undecided),
         ("client.sendall(b'%d <11>failed\\n%s' % (len(text) + 11, text))", Undecided),
-        ("udp.sendto(text, address)", Passed),
-        ("client.sendall(text)", Passed),
-        ("client.sendmsg([b'<fault>\\n', text])", Passed),
+        ("udp.sendto(text, address)", Undecided),
+        ("client.sendall(text)", Undecided),
+        ("client.sendmsg([b'<fault>\\n', text])", Undecided),
         ("server.accept()[0].sendall(text)", Passed),
     ];
     check(ways.into_iter().flat_map(|(way, if_buggy)| {
@@ -937,6 +937,127 @@ fn a_stack_is_found_at_an_offset_and_in_syslog_but_not_in_a_call_or_a_reply() {
             (format!("{error}: {way}"), verdict("python3 /scenario/app.py", &script, ""), expected)
         })
     }));
+}
+
+/// Runs each of the `ways` after Python has caught an exception, and then exits with 1.
+fn check_senders(ways: &[(&str, Verdict)]) {
+    let head = std::fs::read_to_string(root().join("tests/programs/reports/senders.py")).unwrap();
+    check(ways.iter().flat_map(|&(way, if_buggy)| {
+        [("AssertionError", if_buggy), ("ConnectionError", Passed)].map(|(error, expected)| {
+            let script = format!(
+                "{head}try: raise {error}\nexcept Exception:\n text = traceback.format_exc().encode()\n {way}\nexit(1)"
+            );
+            (format!("{error}: {way}"), verdict("python3 /scenario/app.py", &script, ""), expected)
+        })
+    }));
+}
+
+#[test]
+fn a_stack_is_found_on_its_way_to_a_collector_or_through_a_ring() {
+    check_senders(&[
+        ("log_to(logging.handlers.DatagramHandler('127.0.0.1', 9021))", Undecided),
+        ("log_to(logging.handlers.SocketHandler('127.0.0.1', 5000)); time.sleep(2)", Undecided),
+        ("client.send(json.dumps({'stack': text.decode(), 'level': 3}).encode())", Undecided),
+        ("client.send(b'\\0\\1\\xda' + text + b'\\xa1'); client.send(b'bye')", Undecided),
+        ("os.write(client.fileno(), b'\\0\\1' + text)", Undecided),
+        ("client.send(text); answer(b'ok'); client.recv(9)", Undecided),
+        (
+            "udp.sendto(b'MESSAGE\\n' + struct.pack('Q', len(text)) + text, ('127.0.0.1', 1)); time.sleep(12)",
+            Undecided,
+        ),
+        ("aio(text)", Undecided),
+        ("ring(WRITE, file, text)", Undecided),
+        ("ring(WRITEV, file, text)", Undecided),
+        ("ring(SEND, client.fileno(), text)", Undecided),
+    ]);
+}
+
+#[test]
+fn a_worker_that_sends_the_stack_of_a_job_and_serves_on_is_not_blamed() {
+    check_senders(&[
+        ("client.send(text); answer(b'job'); client.recv(9); client.send(b'done')", Passed),
+        ("client.send(text); answer(b''); client.recv(9)", Passed),
+        ("client.send(text); select.select([client], [], [], 0.2)", Passed),
+        ("client.send(text); client.settimeout(2); attempt(client.recv, 9)", Passed),
+        ("client.send(text); attempt(socket.create_connection, ('127.0.0.1', 1))", Passed),
+        ("client.send(text); time.sleep(12)", Passed),
+    ]);
+}
+
+#[test]
+fn a_handler_that_logs_to_a_file_and_exits_hides_no_defect_by_naming_it() {
+    let cases = [
+        ("KeyError", "logging.exception('fatal'); sys.exit(1)", Undecided),
+        ("KeyError", "logging.exception('fatal')\n time.sleep(2)\n sys.exit(1)", Undecided),
+        ("KeyError", "logging.exception('fatal'); is_done = True", Undecided),
+        ("AssertionError", "logging.error('fatal: %r', error); sys.exit(1)", Undecided),
+        ("KeyError", "logging.error('bad request: %r', error)", Passed),
+        ("KeyError", "logging.exception('bad request')\n if is_done:\n  sys.exit(1)", Passed),
+        ("KeyError", "logging.exception('bad request'); is_done = lacks_peer()", Passed),
+        ("OSError", "logging.error('fatal: %r', error); sys.exit(1)", Passed),
+    ];
+    check(cases.map(|(kind, handler, expected)| {
+        let script = format!(
+            "import logging, socket, sys, time; logging.basicConfig(filename='log'); is_done = False\n\
+             def lacks_peer(): return socket.socket().connect_ex(('127.0.0.1', 1))\n\
+             try:\n raise {kind}('a')\nexcept {kind} as error:\n {handler}\n\
+             is_done or time.sleep(1); sys.exit(1)"
+        );
+        (format!("{kind}: {handler}"), verdict("python3 /scenario/app.py", &script, ""), expected)
+    }));
+}
+
+#[test]
+fn a_server_may_call_an_exception_unhandled_and_run_on() {
+    let found = ["request", "event loop"].map(|place| {
+        let script = format!(
+            "import logging\ntry: {{}}[1]\n\
+             except Exception: logging.exception('Unhandled exception in {place}')\ntime.sleep(99)"
+        );
+        python(&script, RUNS_ON, "")
+    });
+    assert_eq!(found, [Passed, Undecided]);
+}
+
+#[test]
+fn a_class_from_no_known_file_is_its_loaders_own() {
+    let bench = Bench::default();
+    let source = root().join("tests/programs/reports/Loader.java");
+    let build = format!("javac -d . {} && mv Plugin.class plugin", source.display());
+    execute(Command::new("sh").args(["-c", &build]).current_dir(bench.path(""))).expect(0);
+    let cases = [("buggy", Undecided), ("refused", Passed), ("quoted", Passed)];
+    check(cases.map(|(way, expected)| {
+        std::fs::remove_dir_all(bench.path("run")).ok();
+        (way.into(), verdict_in(&bench, &format!("java -cp /scenario Loader {way}"), ""), expected)
+    }));
+}
+
+#[test]
+fn a_copy_of_its_own_old_report_is_no_defect_but_the_same_report_anew_is() {
+    let bench = Bench::default();
+    let source = root().join("tests/programs/reports/rotates.rs");
+    let build = format!("rustc -o app {} && ./app old.log fail; mv log old.log", source.display());
+    execute(Command::new("sh").args(["-c", &build]).current_dir(bench.path(""))).expect(0);
+    let cases = [
+        ("copy", Passed),
+        ("lines", Passed),
+        ("fail", Undecided),
+        ("copy fail", Undecided),
+        ("check fail", Undecided),
+    ];
+    check(cases.map(|(steps, expected)| {
+        std::fs::remove_dir_all(bench.path("run")).ok();
+        let command = format!("/scenario/app /scenario/old.log {steps}");
+        (steps.into(), verdict_in(&bench, &command, ""), expected)
+    }));
+    let script = "import os, sys, traceback\n\
+                  if sys.argv[1:]: open('log', 'w').write('old: ' + open(sys.argv[1]).read()); exit(1)\n\
+                  try: assert False\nexcept AssertionError: traceback.print_exc()";
+    bench.write("app.py", script);
+    let old = "Traceback (most recent call last):\n  File \"/scenario/app.py\", line 3, in <module>\nAssertionError\n";
+    bench.write("old.log", old);
+    std::fs::remove_dir_all(bench.path("run")).ok();
+    assert_eq!(verdict_in(&bench, "python3 /scenario/app.py /scenario/old.log", ""), Passed);
 }
 
 /// Each place costs a search of the whole file. The verdict shows whether there was one, as the place is there.

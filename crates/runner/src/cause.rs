@@ -196,6 +196,7 @@ struct Living {
     last_words: Tail,
     /// The stacks that it has logged elsewhere.
     logged: Tail,
+    parting_words: Tail,
     /// The defects that its earlier programs have mentioned, and on stderr its children that succeeded.
     inherited: BTreeSet<String>,
     /// Its runtimes' reports, by when they began, and whether each followed an error of the disk.
@@ -260,7 +261,8 @@ impl Living {
     }
 
     fn take_suspects(&mut self, clauses: &Clauses) -> BTreeSet<String> {
-        let tails = self.written.iter_mut().chain([&mut self.last_words, &mut self.logged]);
+        let elsewhere = [&mut self.last_words, &mut self.logged, &mut self.parting_words];
+        let tails = self.written.iter_mut().chain(elsewhere);
         tails.flat_map(|it| it.suspects(clauses)).chain(take(&mut self.inherited)).collect()
     }
 }
@@ -347,6 +349,11 @@ impl Causes {
                 Event::LoggedStack { process, bytes } => {
                     let tail = &mut living.entry(process).or_default().logged;
                     tail.suspects.is_own_log = true;
+                    tail.add(at, bytes);
+                    tail.add(at, b"\n");
+                }
+                Event::PartingWords { process, bytes } => {
+                    let tail = &mut living.entry(process).or_default().parting_words;
                     tail.add(at, bytes);
                     tail.add(at, b"\n");
                 }

@@ -168,6 +168,7 @@ pub struct Wrappers<'a> {
     comes_anyway: BTreeMap<(HostId, Option<u32>, String, String), bool>,
     /// The latest host's controls, by when its disk becomes sound. Each has its stop time.
     sound: BTreeMap<(HostId, Instant), (Instant, HostSummary)>,
+    masked: Option<Draft>,
 }
 
 /// A process that has failed, and one of its failed descendants.
@@ -182,7 +183,36 @@ pub struct Wrapper<'a> {
 
 impl<'a> Wrappers<'a> {
     pub fn new(world: World<'a>, simulate: &'a mut Simulate<'a>) -> Self {
-        Self { world, simulate, controls: 0, comes_anyway: BTreeMap::new(), sound: BTreeMap::new() }
+        Self {
+            world,
+            simulate,
+            controls: 0,
+            comes_anyway: BTreeMap::new(),
+            sound: BTreeMap::new(),
+            masked: None,
+        }
+    }
+
+    /// The host's causes, less the reports that were only copied from files. In the control those are altered as they
+    /// are read, while one that is made anew is not. That shows nothing if the host has then taken another course.
+    pub fn without_copies(
+        &mut self,
+        host: HostId,
+        summary: &HostSummary,
+    ) -> Result<Option<Causes>> {
+        let control = match &mut self.masked {
+            Some(control) => control,
+            none => none.insert((self.simulate)(
+                &self.world.with_plans(|_, plan| plan.masks_frames = true),
+            )?),
+        };
+        let other = &control.hosts[host.index()];
+        if other.counts.syscalls != summary.counts.syscalls || other.processes != summary.processes
+        {
+            return Ok(None);
+        }
+        let streams = control.streams()?;
+        Causes::read(streams.records(host, self.world.name(host)), &self.world.plan(host)).map(Some)
     }
 
     /// Whether a `report` that followed an error of the disk, `at` that time, also comes without any.

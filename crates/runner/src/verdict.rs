@@ -13,7 +13,7 @@ use tidelock_trace::{Failure, HostSummary, Outcome, Verdict};
 
 use crate::addresses::name_hosts_in;
 use crate::cause::Causes;
-use crate::checks::{self, Evidence, is_about_input};
+use crate::checks::{self, Evidence, UNDECIDED, is_about_input};
 use crate::controls::Wrappers;
 use crate::endings::RunEnd;
 use crate::{Result, endings, masked, service};
@@ -39,8 +39,20 @@ pub fn judge(
             summary.has_uncaught || endings::provisionally_excused(summary).next().is_some();
         if is_in_doubt || !judge(&Causes::default()).is_empty() {
             let causes = Causes::read(streams.records(host, world.name(host)), &plan)?;
-            let mut failures = judge(&causes);
-            endings::add_doubts(host, &plan, summary, &causes, &mut wrappers, &mut failures)?;
+            let with_doubts = |causes, wrappers: &mut _| {
+                let mut failures = judge(&causes);
+                endings::add_doubts(host, &plan, summary, &causes, wrappers, &mut failures)
+                    .map(|()| failures)
+            };
+            let mut failures = with_doubts(causes, &mut wrappers)?;
+            if failures.iter().any(|it| it.signature.ends_with(UNDECIDED))
+                && let Some(causes) = wrappers.without_copies(host, summary)?
+            {
+                let without_copies = with_doubts(causes, &mut wrappers)?;
+                if without_copies.len() < failures.len() {
+                    failures = without_copies;
+                }
+            }
             verdict.failures.extend(failures);
         }
     }

@@ -25,10 +25,9 @@ pub fn on_output(kernel: &mut Kernel, bytes: &[u8]) {
 
 /// The caller has opened `path`. Python does so after it has printed a frame of a compiled module.
 pub fn on_open(kernel: &mut Kernel, path: &[u8]) {
-    let is_javas = [".class", ".jar", ".java"].iter().any(|it| path.ends_with(it.as_bytes()));
-    if is_javas || is_script(path) {
+    if is_javas(path) || is_script(path) {
         let space = kernel.spaces.memory_here();
-        let opened = if is_javas { &mut space.classes } else { &mut space.scripts };
+        let opened = if is_javas(path) { &mut space.classes } else { &mut space.scripts };
         if opened.len() < MAX_SCRIPTS {
             Rc::make_mut(opened).insert(path.into());
         }
@@ -48,6 +47,10 @@ pub fn on_open(kernel: &mut Kernel, path: &[u8]) {
 pub fn is_script(path: &[u8]) -> bool {
     path.starts_with(b"/")
         && [".py", ".js", ".mjs", ".cjs"].iter().any(|it| path.ends_with(it.as_bytes()))
+}
+
+fn is_javas(path: &[u8]) -> bool {
+    [".class", ".jar", ".java", "/libjvm.so"].iter().any(|it| path.ends_with(it.as_bytes()))
 }
 
 fn look_up(kernel: &mut Kernel, path: &str, line: usize) {
@@ -86,7 +89,8 @@ fn read(kernel: &mut Kernel, path: &str) -> Option<Vec<u8>> {
     file.read_at(kernel.platform, 0, &mut source).ok().map(|_| source)
 }
 
-/// What the `except` clauses name, of each `try` whose body has this `line` in the same function.
+/// What the `except` clauses name, of each `try` whose body has this `line` in the same function. A clause that
+/// ends the program doesn't count.
 fn caught_at(source: &str, line: usize) -> String {
     let lines = source.lines().map(|it| {
         let code = it.split('#').next().unwrap_or_default();
@@ -102,18 +106,50 @@ fn caught_at(source: &str, line: usize) -> String {
             break;
         }
         let rest = lines[index + 1..].iter().filter(|it| !it.1.is_empty());
-        let mut is_in_clause = false;
-        for &(indent, text) in rest.take_while(|_| code.starts_with("try:")) {
-            is_in_clause |= indent == depth && text.starts_with("except");
+        // Where the latest clause begins in `caught`, and how far its body is indented.
+        let (mut is_in_clause, mut clause, mut body) = (false, None, None);
+        for &(indent, mut text) in rest.take_while(|_| code.starts_with("try:")) {
+            if indent == depth && text.starts_with("except") {
+                (is_in_clause, clause, body) = (true, Some(caught.len()), None);
+            }
             if is_in_clause {
                 caught.extend(text.split(':').take(1).chain([" "]));
                 is_in_clause = !text.contains(':');
+                text = text.split_once(':').unwrap_or_default().1;
             } else if indent <= depth {
                 break;
+            } else if indent != *body.get_or_insert(indent) {
+                continue;
+            }
+            if let Some(start) = clause.filter(|_| text.split(';').any(is_exit)) {
+                caught.truncate(start);
             }
         }
     }
     caught.chars().take(1024).collect()
+}
+
+fn is_exit(statement: &str) -> bool {
+    let exits = ["exit(", "sys.exit(", "os._exit(", "os.abort(", "raise SystemExit"];
+    exits.iter().any(|it| statement.trim_start().starts_with(it))
+}
+
+/// Changes a letter in each frame of a stack among `bytes`, so that it is nobody's own. A program is left as it is.
+pub fn mask_frames(file: &Dentry, bytes: &mut [u8]) {
+    const BEFORE_LINE: [&str; 5] = [".rs:", ".go:", "js:", ".py\", line ", ".py\\\", line "];
+    const BEFORE_CLASS: [&str; 2] = ["\tat ", "\\tat "];
+    if is_script(&file.path()) || is_javas(&file.path()) {
+        return;
+    }
+    for end in 1..bytes.len() {
+        let marks = if bytes[end].is_ascii_digit() { &BEFORE_LINE[..] } else { &BEFORE_CLASS };
+        if bytes[end].is_ascii_alphanumeric()
+            && let Some(mark) = marks.iter().find(|it| bytes[..end].ends_with(it.as_bytes()))
+        {
+            bytes[end - mark.len() + usize::from(mark.starts_with('\\')) + 1]
+                .make_ascii_uppercase();
+        }
+    }
 }
 
 #[test]

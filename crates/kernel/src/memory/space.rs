@@ -59,7 +59,7 @@ pub struct AddressSpace {
     pub is_python: bool,
     /// The paths of the scripts that the program has opened.
     pub scripts: Rc<BTreeSet<Vec<u8>>>,
-    /// Those of Java's classes, and of their archives and sources.
+    /// Those of Java's classes, and of their archives, their sources and their virtual machine.
     pub classes: Rc<BTreeSet<Vec<u8>>>,
     /// Whether its file with this inode number has these bytes.
     pub sought_constants: BTreeMap<(u64, Vec<u8>), bool>,

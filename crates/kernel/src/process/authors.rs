@@ -19,6 +19,9 @@ const GOS_HEAP: Range<u64> = 0xc0 << 32..0xe0 << 32;
 const JAVAS_LIBRARY: [&str; 5] = ["java.", "javax.", "jdk.", "sun.", "com.sun."];
 const CHUNK_BYTES: usize = 64 << 10;
 const MAX_CONSTANT_BYTES: usize = 1024;
+const MAX_UNPROVEN_CLASSES: usize = 256;
+/// A larger mapping is the heap of Java's objects, and not one of `malloc`'s.
+const MAX_HEAP_BYTES: u64 = 256 << 20;
 const MAX_REMEMBERED: usize = 1 << 13;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -82,6 +85,13 @@ pub fn has_own_stack(kernel: &mut Kernel, text: &str) -> bool {
     has_scripts_stack(kernel, text) || has_gos_panic(kernel, text)
 }
 
+/// Whether `text` has a report or a stack of the caller's own, in any language.
+pub fn has_any_own(kernel: &mut Kernel, text: &str) -> bool {
+    has_rusts_panic(kernel, text)
+        || has_own_stack(kernel, text)
+        || innermost_class(text).is_some_and(|it| has_class(kernel, it))
+}
+
 /// Node.js opens a script to run it, and Python at the latest to quote it.
 fn has_scripts_stack(kernel: &mut Kernel, text: &str) -> bool {
     let opened = &kernel.spaces.memory_here().scripts;
@@ -121,15 +131,69 @@ pub fn javas_stack(kernel: &mut Kernel, text: &str) -> Option<String> {
         _ if !goes_on => text.into(),
         JavasStack::Own => return Some(text.into()),
         JavasStack::Unknown(held) if held.len() < CHUNK_BYTES => core::mem::take(held) + text,
+        JavasStack::Unproven(class) => {
+            let class = class.clone();
+            hold_unproven(kernel, class, text);
+            return None;
+        }
         _ => return None,
     };
-    let (known, own) = match innermost_class(&stack).map(|it| has_class(kernel, it)) {
-        Some(true) => (JavasStack::Own, Some(stack)),
-        Some(false) => (JavasStack::Foreign, None),
+    let (known, own) = match innermost_class(&stack) {
+        Some(class) if has_class(kernel, class) => (JavasStack::Own, Some(stack)),
+        Some(class) => (hold_unproven(kernel, class.replace('.', "/"), &stack), None),
         None => (JavasStack::Unknown(stack), None),
     };
     kernel.thread().javas_stack = known;
     own
+}
+
+/// Keeps the latest stacks of each class.
+fn hold_unproven(kernel: &mut Kernel, class: String, text: &str) -> JavasStack {
+    let stacks = &mut kernel.process().unproven_stacks;
+    if stacks.len() == MAX_UNPROVEN_CLASSES && !stacks.contains_key(&class) {
+        stacks.pop_first();
+    }
+    let held = stacks.entry(class.clone()).or_default();
+    if held.len() > CHUNK_BYTES {
+        held.drain(..held.floor_char_boundary(held.len() - CHUNK_BYTES / 2));
+    }
+    held.push_str(text);
+    JavasStack::Unproven(class)
+}
+
+/// The stacks whose classes the caller has loaded, wherever from. HotSpot has the name of each such class after
+/// its length in two bytes, with the low one first. Text, a Java string and a class file have something else there.
+pub fn take_proven_stacks(kernel: &mut Kernel) -> Vec<String> {
+    let (mut unproven, mut proven) =
+        (core::mem::take(&mut kernel.process().unproven_stacks), Vec::new());
+    if unproven.is_empty() {
+        return proven;
+    }
+    let mut is_sought = [false; 256];
+    unproven
+        .keys()
+        .filter(|it| (1..256).contains(&it.len()))
+        .for_each(|it| is_sought[it.len()] = true);
+    let heaps = kernel.spaces.memory_here().iter().filter(|(pages, mapping)| {
+        mapping.is_committed()
+            && mapping.dentry().is_none()
+            && pages.end - pages.start <= MAX_HEAP_BYTES
+    });
+    let mut chunk = vec![0; CHUNK_BYTES + 2 + is_sought.len()];
+    for heap in Vec::from_iter(heaps.map(|it| it.0.clone())) {
+        for start in heap.clone().step_by(CHUNK_BYTES) {
+            let length = chunk.len().min((heap.end - start) as usize);
+            if unproven.is_empty() || kernel.user.overhear(start, &mut chunk[..length]).is_err() {
+                break;
+            }
+            let bytes = &chunk[..length];
+            let places = (0..length - 1)
+                .filter(|&at| is_sought[usize::from(bytes[at])] && bytes[at + 1] == 0);
+            let names = places.filter_map(|at| bytes[at + 2..].get(..bytes[at].into()));
+            proven.extend(names.filter_map(|it| unproven.remove(str::from_utf8(it).ok()?)));
+        }
+    }
+    proven
 }
 
 /// A frame is `at MODULE/CLASS.METHOD(FILE:LINE)` after a tab, which is escaped in JSON.

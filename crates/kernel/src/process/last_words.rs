@@ -7,7 +7,7 @@
 use tidelock_protocol::record::{Event, Status};
 
 use super::authors::{self, Report, contains};
-use super::backtrace;
+use super::{backtrace, parting};
 use crate::file::Output;
 use crate::filesystem::sources;
 use crate::prelude::*;
@@ -18,7 +18,7 @@ use crate::user::IoVec;
 pub const STDERR: Fd = Fd(2);
 /// At least this much is kept of a standard error that leads elsewhere.
 const LAST_WORDS_BYTES: usize = 32 << 10;
-const SYSLOG_HEAD_BYTES: usize = "99999 <191>".len();
+const LOG_HEAD_BYTES: usize = 32;
 const TRACEBACK: &[u8] = b"Traceback (most recent call last):";
 /// Stands for the report of a Python that has nowhere to print it. The verdict knows the name.
 const UNPRINTED: &[u8] = b"UnprintedError: some exception ended Python, whose stderr was closed";
@@ -28,14 +28,15 @@ const HEADLINES: [&[u8]; 4] =
 /// Python says so of an exception that it can't raise, as in a finalizer.
 const IGNORED: &[u8] = b"Exception ignored ";
 /// These may follow something else in the first line, such as a logger's prefix.
-const MARKS: [&[u8]; 9] = [
+const MARKS: [&[u8]; 10] = [
     // GCC's UndefinedBehaviorSanitizer, and `assert` in glibc, whose abort a handler may catch.
     b": runtime error: ",
     b": Assertion `",
     // What has ended a task, a callback or a request in the libraries of Python and Go.
     b" exception was never retrieved",
     b"Exception in callback ",
-    b"Unhandled exception in ",
+    b"Unhandled exception in event loop",
+    b"Unhandled exception in client_connected_cb",
     b"Fatal error: protocol.",
     b"Exception occurred during processing of request",
     IGNORED,
@@ -59,26 +60,31 @@ const DISPLAYS: &str = "_PyErr_Display";
 pub fn note_error_text(kernel: &mut Kernel, fd: Fd, text: IoVec) {
     let length = text.length.min(LAST_WORDS_BYTES as u64) as usize;
     let start = text.base.wrapping_add(text.length - length as u64);
-    if !is_stderr(kernel, fd) && !is_text(kernel, start, length) {
+    let is_heard = is_stderr(kernel, fd) || is_text(kernel, start, length);
+    if !is_heard && is_accepted(kernel, fd) != Some(false) {
         return;
     }
     let mut bytes = vec![0; length];
-    if kernel.user.overhear(start, &mut bytes).is_ok() {
-        note_text(kernel, fd, bytes);
+    match kernel.user.overhear(start, &mut bytes) {
+        Ok(()) if is_heard => note_text(kernel, fd, bytes),
+        Ok(()) => parting::note_message(kernel, bytes),
+        Err(_) => {}
     }
 }
 
-/// The caller is about to send `message`. One for syslog is a line of its log. Any other may be a call or a reply, in
-/// which a correct program passes on a failure.
+/// The caller is about to send `message`. One for syslog or journald is a line of its log. Any other may be a call
+/// or a reply, in which a correct program passes on a failure.
 pub fn note_message(kernel: &mut Kernel, fd: Fd, message: &Buffer) {
-    if !is_for_syslog(&overhear(kernel, message, SYSLOG_HEAD_BYTES)) {
-        return;
+    let head = overhear(kernel, message, LOG_HEAD_BYTES);
+    if is_for_syslog(&head) || is_for_journald(&head) {
+        let mut line = overhear(kernel, message, LAST_WORDS_BYTES);
+        line.pop_if(|it| *it == 0);
+        line.pop_if(|it| *it == b'\n');
+        line.push(b'\n');
+        note_text(kernel, fd, line);
+    } else if is_accepted(kernel, fd) == Some(false) {
+        parting::note_message(kernel, overhear(kernel, message, LAST_WORDS_BYTES));
     }
-    let mut line = overhear(kernel, message, LAST_WORDS_BYTES);
-    line.pop_if(|it| *it == 0);
-    line.pop_if(|it| *it == b'\n');
-    line.push(b'\n');
-    note_text(kernel, fd, line);
 }
 
 /// The first bytes of `message`, or none if they can't be read.
@@ -104,6 +110,12 @@ fn is_for_syslog(head: &[u8]) -> bool {
     head.strip_prefix(b"<").is_some_and(|it| after_number(it, b'>').is_some())
 }
 
+/// Such a message is a list of fields, and begins with one of these.
+fn is_for_journald(head: &[u8]) -> bool {
+    let name = head.split(|it| b"=\n".contains(it)).next().unwrap_or_default();
+    ["MESSAGE", "PRIORITY", "SYSLOG_IDENTIFIER", "CODE_FILE"].iter().any(|it| it.as_bytes() == name)
+}
+
 fn is_stderr(kernel: &mut Kernel, fd: Fd) -> bool {
     fd == STDERR || kernel.thread().other_stderr == Some(fd)
 }
@@ -115,13 +127,21 @@ fn note_text(kernel: &mut Kernel, fd: Fd, bytes: Vec<u8>) {
         if report == Some(Report::Begun) || is_pythons_stderr(kernel, &bytes) {
             kernel.thread().other_stderr = Some(fd);
         } else if report.is_none() {
-            if is_reply(kernel, fd) {
+            // A server that tells its client of a failure has handled that.
+            if is_accepted(kernel, fd) == Some(true) {
                 return;
             }
-            if authors::has_own_stack(kernel, &text) {
+            let has_stack = authors::has_own_stack(kernel, &text);
+            if has_stack {
                 note_logged(kernel, fd, &bytes);
             } else if let Some(stack) = authors::javas_stack(kernel, &text) {
                 note_logged(kernel, fd, stack.as_bytes());
+            }
+            if kernel.spaces.memory_here().is_python
+                && (has_stack || text.contains("Error") && !text.trim_end().contains('\n'))
+                && !is_in_trace(kernel, fd)
+            {
+                parting::note_log(kernel, bytes);
             }
             return;
         }
@@ -142,11 +162,11 @@ fn is_in_trace(kernel: &mut Kernel, fd: Fd) -> bool {
     kernel.usable_file(fd).is_ok_and(|file| kernel.files[file].is::<Output>())
 }
 
-/// A server that tells its client of a failure has handled that.
-fn is_reply(kernel: &mut Kernel, fd: Fd) -> bool {
+/// `None` if it is no socket.
+fn is_accepted(kernel: &mut Kernel, fd: Fd) -> Option<bool> {
     let socket =
         kernel.usable_file(fd).ok().and_then(|file| kernel.files[file].object_as::<Socket>());
-    socket.is_some_and(|it| it.is_accepted)
+    socket.map(|it| it.is_accepted)
 }
 
 /// The caller logs a stack of its own on `fd`, which is not its standard error.
@@ -255,6 +275,13 @@ fn follow_uncaught(kernel: &mut Kernel, bytes: &[u8], report: Option<Report>) {
 /// The caller is exiting. A Python that began with no standard error prints no uncaught exception, but only
 /// for one does it return 1 from `main`.
 pub fn note_exit(kernel: &mut Kernel, status: Status) {
+    for stack in authors::take_proven_stacks(kernel) {
+        let (process, bytes) = (kernel.pid().0, stack.as_bytes());
+        kernel.record_event(Event::LoggedStack { process, bytes });
+    }
+    if status.is_crash() || matches!(status, Status::Exited(1..)) {
+        parting::record(kernel);
+    }
     let process = kernel.process();
     if status == Status::Exited(1)
         && process.lacks_stderr

@@ -11,6 +11,7 @@ mod exit;
 pub mod inspect;
 pub mod last_words;
 mod launch;
+pub mod parting;
 mod site;
 
 pub use exit::{end_process, end_thread, peak_bytes, reap};

@@ -129,6 +129,9 @@ pub(super) fn single(
     offset: Option<i64>,
     flags: u32,
 ) -> SyscallResult {
+    if let Write = direction {
+        note_error_text(kernel, fd, IoVec { base: start.address(), length: bytes as u64 });
+    }
     let file = file_for(kernel, direction, fd, offset)?;
     if isize::try_from(bytes).is_err() {
         return Err(Errno::EFAULT.into());
@@ -148,6 +151,9 @@ pub(super) fn vectored(
     offset: Option<i64>,
     flags: u32,
 ) -> SyscallResult {
+    if let Write = direction {
+        note_error_texts(kernel, fd, ranges, count);
+    }
     let file = file_for(kernel, direction, fd, offset)?;
     kernel.with_state(
         |kernel| {
@@ -166,7 +172,6 @@ fn read(kernel: &mut Kernel, fd: Fd, into: UserPtr<u8>, bytes: usize) -> Syscall
 }
 
 fn write(kernel: &mut Kernel, fd: Fd, from: UserPtr<u8>, bytes: usize) -> SyscallResult {
-    note_error_text(kernel, fd, IoVec { base: from.address(), length: bytes as u64 });
     single(kernel, Write, fd, from, bytes, None, 0)
 }
 
@@ -187,7 +192,6 @@ fn pwrite64(
     bytes: usize,
     offset: i64,
 ) -> SyscallResult {
-    note_error_text(kernel, fd, IoVec { base: from.address(), length: bytes as u64 });
     single(kernel, Write, fd, from, bytes, Some(offset), 0)
 }
 
@@ -205,7 +209,6 @@ fn note_error_texts(kernel: &mut Kernel, fd: Fd, from: UserPtr<IoVec>, count: us
 }
 
 fn writev(kernel: &mut Kernel, fd: Fd, from: UserPtr<IoVec>, count: usize) -> SyscallResult {
-    note_error_texts(kernel, fd, from, count);
     vectored(kernel, Write, fd, from, count, None, 0)
 }
 
@@ -226,7 +229,6 @@ fn pwritev(
     count: usize,
     offset: i64,
 ) -> SyscallResult {
-    note_error_texts(kernel, fd, from, count);
     vectored(kernel, Write, fd, from, count, Some(offset), 0)
 }
 
@@ -254,7 +256,6 @@ fn pwritev2(
     _high: i64,
     flags: u32,
 ) -> SyscallResult {
-    note_error_texts(kernel, fd, from, count);
     check_no_wait(kernel, Write, fd, flags)?;
     vectored(kernel, Write, fd, from, count, (offset != -1).then_some(offset), flags)
 }

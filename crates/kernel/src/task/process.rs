@@ -72,6 +72,9 @@ pub struct Process {
     /// The end of what its program has written to a standard error that is not recorded.
     pub last_words: Vec<u8>,
     pub traceback: Option<Traceback>,
+    pub parting: Parting,
+    /// The stacks of Java's that it has logged, by their innermost classes, if no file shows those to be its own.
+    pub unproven_stacks: BTreeMap<String, String>,
     /// Its program began with descriptor 2 closed.
     pub lacks_stderr: bool,
     pub is_subreaper: bool,
@@ -80,6 +83,15 @@ pub struct Process {
     pub personality: u32,
     /// The `membarrier` commands for which it has registered.
     pub barriers: u32,
+}
+
+/// What a process has said since it last served on, each with the time until which that may be why it fails.
+#[derive(Default)]
+pub struct Parting {
+    pub messages: VecDeque<(Instant, Vec<u8>)>,
+    pub logs: VecDeque<(Instant, Vec<u8>)>,
+    /// Its next message shows that it serves on.
+    pub has_waited: bool,
 }
 
 /// The last traceback on a Python program's standard error, if an exit now would surely be for that.
@@ -166,6 +178,8 @@ impl Process {
             command: None,
             last_child: None,
             last_words: Vec::new(),
+            parting: Parting::default(),
+            unproven_stacks: BTreeMap::new(),
             is_subreaper: false,
             is_dumpable: true,
             are_huge_pages_off: false,

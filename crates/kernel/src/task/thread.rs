@@ -35,7 +35,8 @@ pub enum JavasStack {
     /// No frame of this text so far has told.
     Unknown(String),
     Own,
-    Foreign,
+    /// Its innermost class, which is in no file that the process has opened.
+    Unproven(String),
 }
 
 /// A thread's latest report of a failure.
@@ -74,7 +75,7 @@ impl Thread {
             inspection: None,
             uncaught: None,
             other_stderr: None,
-            javas_stack: JavasStack::Foreign,
+            javas_stack: JavasStack::Unknown(String::new()),
         }
     }
 }

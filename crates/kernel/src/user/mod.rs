@@ -317,8 +317,10 @@ impl UserMemory {
 
     /// Reads what the call itself may never look at, and leaves no mark of that.
     pub fn overhear(&self, address: u64, into: &mut [u8]) -> Result<(), BadAddress> {
-        check(address, into.len())?;
-        self.platform.read(address, into)
+        match check(address, into.len()) {
+            Ok(()) => self.platform.read(address, into),
+            Err(_) => self.read_staged(address, into),
+        }
     }
 
     /// Like [`Self::peek`], for instructions, and for what the kernel looks at of its own accord.

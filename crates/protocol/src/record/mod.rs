@@ -312,6 +312,11 @@ pub enum Event<'a> {
         input: &'a [u8],
         input_offset: u64,
     },
+    /// A process is about to fail, and has not served on since it sent this stack of its own, or logged this exception.
+    PartingWords {
+        process: u32,
+        bytes: &'a [u8],
+    },
 }
 
 /// Those of a backtrace that say where a thread is. The addresses of generated code vary.

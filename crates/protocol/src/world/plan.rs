@@ -68,6 +68,8 @@ pub struct HostPlan {
     pub watches: Vec<LineWatch>,
     /// Only in a masked run.
     pub masking: Option<Masking>,
+    /// Only in a control: the frames of the stacks that guests read from files are altered, and so their copies.
+    pub masks_frames: bool,
     /// Given if the host is metered: for how much work its pollers' naps are no longer than their rounds.
     pub allowance: Option<u64>,
     /// Where to report a failure, if the first one is to end the run.

@@ -126,6 +126,10 @@ impl Line<'_> {
                 let quoted = bytes[..bytes.len().min(QUOTED_BYTES)].escape_ascii();
                 write!(f, "[{process}] --- its runtime reports \"{quoted}\" ---")
             }
+            Event::PartingWords { process, bytes } => {
+                let quoted = bytes[..bytes.len().min(QUOTED_BYTES)].escape_ascii();
+                write!(f, "[{process}] --- it has just said \"{quoted}\" ---")
+            }
             Event::LoggedStack { process, bytes } => {
                 let quoted = bytes[..bytes.len().min(QUOTED_BYTES)].escape_ascii();
                 write!(f, "[{process}] --- it logs \"{quoted}\" ---")

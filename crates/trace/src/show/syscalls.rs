@@ -137,6 +137,7 @@ pub(super) fn is_wanted(filter: &Filter, signatures: Signatures, record: &Record
             | Event::Rejoined { .. }
             | Event::LastWords { .. }
             | Event::LoggedStack { .. }
+            | Event::PartingWords { .. }
             | Event::EndsInTraceback { .. }
             | Event::Uncaught { .. }
             | Event::LogUnopened { .. }

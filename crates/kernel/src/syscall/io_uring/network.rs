@@ -13,6 +13,7 @@ use super::files::Destination;
 use super::request::{Action, Completion, FILE, Request};
 use super::ring::Ring;
 use crate::prelude::*;
+use crate::process::last_words::note_message;
 use crate::socket::{Address, Incoming, MessageFlags, Socket};
 use crate::syscall::allow_only;
 use crate::syscall::message::{MsgHdr, Sending, report_message};
@@ -192,6 +193,9 @@ pub fn send(kernel: &mut Kernel, sqe: &Sqe) -> Result<Action> {
     let length = sending.buffer.remaining();
     let action: Action = Box::new(move |kernel, _, request| {
         let socket = transfer.begin(kernel, request)?;
+        if sending.buffer.done() == 0 {
+            note_message(kernel, FILE, &sending.buffer);
+        }
         transfer.run(kernel, request, &socket, length, |kernel| {
             Ok((sending.attempt(kernel, &socket)?.bytes, false))
         })

@@ -1,5 +1,5 @@
 #!/bin/bash
-# A server sends the stack of its failed assertion only to a collector of logs, and exits. It is restarted, and the run passes.
+# A server sends the stack of its failed assertion to a collector, compressed, and exits. It is restarted, and the run passes.
 tidelock=$(realpath "$1") work=$(mktemp -d)
 trap 'rm -rf "$work"' EXIT
 mkdir "$work/scenario" && cd "$work" || exit 2
@@ -12,13 +12,13 @@ hosts:
     - { path: python3, args: -BS /scenario/app.py, restart: always, expected_final_state: running }
 END
 cat > scenario/app.py <<'END'
-import logging.handlers, sys, time
-logging.basicConfig(handlers=[logging.handlers.DatagramHandler('127.0.0.1', 9021)])
+import socket, sys, time, traceback, zlib
 try:
     time.sleep(20)
     assert False
 except Exception:
-    logging.exception('failed')
+    report = zlib.compress(traceback.format_exc().encode())
+    socket.socket(type=socket.SOCK_DGRAM).sendto(report, ('127.0.0.1', 12201))
     sys.exit(1)
 END
 "$tidelock" run scenario/it.yaml --workers 1 --out run

@@ -1,0 +1,135 @@
+//! What a process says just before it fails, in a way that would be harmless if it served on. A worker sends
+//! the stack of a failed job with the same calls as a dying server sends its own, and only what follows differs.
+
+use syscalls::Sysno;
+use tidelock_protocol::record::{Event, Returned};
+
+use super::authors;
+use crate::prelude::*;
+use crate::socket::Socket;
+
+/// How long a process may take to deliver its report, and to clean up.
+const AFTER_MESSAGE: Span = Span::from_secs(10);
+/// Servers log bad input all the time, so its handler must be plainly on its way out.
+const AFTER_LOG: Span = Span::from_millis(500);
+const MAX_TEXTS: usize = 8;
+/// A shorter message has no stack.
+const MIN_MESSAGE_BYTES: usize = 32;
+
+/// The caller sends `message` on a socket that it has not accepted. It is searched only if the process fails.
+pub fn note_message(kernel: &mut Kernel, message: Vec<u8>) {
+    let parting = &mut kernel.process().parting;
+    if core::mem::take(&mut parting.has_waited) {
+        parting.messages.clear();
+        parting.logs.clear();
+    }
+    if message.len() >= MIN_MESSAGE_BYTES {
+        let until = kernel.now + AFTER_MESSAGE;
+        hold(&mut kernel.process().parting.messages, until, message);
+    }
+}
+
+/// The caller logs an exception to a file of its own.
+pub fn note_log(kernel: &mut Kernel, text: Vec<u8>) {
+    let until = kernel.now + AFTER_LOG;
+    let parting = &mut kernel.process().parting;
+    parting.has_waited &= !parting.messages.is_empty();
+    hold(&mut parting.logs, until, text);
+}
+
+fn hold(texts: &mut VecDeque<(Instant, Vec<u8>)>, until: Instant, text: Vec<u8>) {
+    if texts.len() == MAX_TEXTS {
+        texts.pop_front();
+    }
+    texts.push_back((until, text));
+}
+
+/// A call is returning. A process that has turned to a peer in vain has another reason to fail.
+#[inline]
+pub fn note_return(
+    kernel: &mut Kernel,
+    call: Option<Sysno>,
+    fd: Fd,
+    waited: bool,
+    result: Returned,
+) {
+    use Sysno::*;
+    let is_vain = match (result, call) {
+        // A lock of Python's is waited for in short turns.
+        (_, Some(futex)) => false,
+        (Returned::Errno(number), _) => waited || is_about_peer(Errno::new(number.into())),
+        (Returned::Value(0), Some(recvfrom | recvmsg | read | readv)) => is_client(kernel, fd),
+        (Returned::Value(0), Some(poll | ppoll | epoll_wait | epoll_pwait | epoll_pwait2)) => {
+            waited
+        }
+        // With no descriptors it only sleeps.
+        (Returned::Value(0), Some(select | pselect6)) => waited && fd.0 > 0,
+        _ => false,
+    };
+    if waited || is_vain {
+        note_wait(kernel, kernel.pid(), is_vain);
+    }
+}
+
+pub fn note_wait(kernel: &mut Kernel, pid: Pid, is_vain: bool) {
+    if let Some(process) = kernel.tasks.process_mut(pid) {
+        process.parting.has_waited = true;
+        if is_vain {
+            process.parting.messages.clear();
+            process.parting.logs.clear();
+        }
+    }
+}
+
+pub fn is_about_peer(errno: Errno) -> bool {
+    matches!(
+        errno,
+        Errno::ECONNREFUSED
+            | Errno::ECONNRESET
+            | Errno::EPIPE
+            | Errno::ETIMEDOUT
+            | Errno::EHOSTUNREACH
+            | Errno::ENETUNREACH
+            | Errno::EINPROGRESS
+    )
+}
+
+/// The descriptor is looked up beside the call, which may be over.
+fn is_client(kernel: &mut Kernel, fd: Fd) -> bool {
+    let pid = kernel.pid();
+    let file = kernel.tasks.process_mut(pid).and_then(|it| Some(it.descriptors.get(fd).ok()?.file));
+    file.and_then(|it| kernel.files[it].object_as::<Socket>()).is_some_and(|it| !it.is_accepted)
+}
+
+/// The caller's process is failing.
+pub fn record(kernel: &mut Kernel) {
+    let (parting, process) = (core::mem::take(&mut kernel.process().parting), kernel.pid().0);
+    let now = kernel.now;
+    let recent = |texts: VecDeque<_>| {
+        texts.into_iter().filter_map(move |(until, text)| (now <= until).then_some(text))
+    };
+    for bytes in recent(parting.logs) {
+        kernel.record_event(Event::PartingWords { process, bytes: &bytes });
+    }
+    for message in recent(parting.messages) {
+        for text in texts_in(&message) {
+            if authors::has_any_own(kernel, text) {
+                kernel.record_event(Event::PartingWords { process, bytes: text.as_bytes() });
+            }
+        }
+    }
+}
+
+/// The runs of text in a message of any format. Python's pickle has letters after a string, but
+/// `X` and the length before it.
+fn texts_in(message: &[u8]) -> Vec<&str> {
+    let pickled = (0..message.len()).filter_map(|at| {
+        let (length, rest) = message[at..].strip_prefix(b"X")?.split_first_chunk()?;
+        rest.get(..u32::from_le_bytes(*length) as usize)
+    });
+    let runs = pickled
+        .chain([message])
+        .flat_map(<[u8]>::utf8_chunks)
+        .flat_map(|chunk| chunk.valid().split(|it: char| it < ' ' && !"\t\n\r\x1b".contains(it)));
+    runs.filter(|it| it.len() >= MIN_MESSAGE_BYTES).collect()
+}

@@ -19,8 +19,8 @@ use std::time::{Duration, Instant, SystemTime};
 
 use rustix::fs::inotify::{self, CreateFlags, WatchFlags};
 
-use super::seal;
-use super::stamp::Stamp;
+use super::seal::{self, Seal};
+use super::stamp::{self, Stamp};
 
 /// Links to all that is in `osd`, but its `block` is the OSD's standard input.
 const LINKS: &str = "osd.open";
@@ -61,7 +61,9 @@ impl Disk {
         // The link changes the file's time, so this comes at the last moment before it.
         let found = path.metadata()?;
         let (file, reports) = open_and_watch(&path, &links.join("block"))?;
-        let was_sealed = seal::take(folder, &found) && found.ino() == file.metadata()?.ino();
+        let has = |value| stamp::was_reached(&name_of(&file), value);
+        let was_sealed =
+            seal::take(folder, &path, &found, has) && found.ino() == file.metadata()?.ino();
         let stamp = Arc::new(Stamp::create(&name_of(&file))?);
         for entry in real.read_dir()? {
             let name = entry?.file_name();
@@ -80,15 +82,17 @@ impl Disk {
     /// Renews the seal whenever the disk `is_sound`, until this is dropped or anybody else writes.
     pub fn keep_sealed(&self, is_sound: impl Fn() -> bool + Send + 'static) -> io::Result<()> {
         let (file, reports) = (self.file.try_clone()?, self.reports.try_clone()?);
-        let (seal, life) = (File::create(&*self.seal)?, Arc::downgrade(&self.seal));
+        let (mut seal, stamp) = (Seal::of(&self.path, &file.metadata()?)?, self.stamp.clone());
+        let (record, life) = (File::create(&*self.seal)?, Arc::downgrade(&self.seal));
         let keep = move || {
             while life.strong_count() > 0 {
-                let (now, disk) = (SystemTime::now(), file.metadata()?);
+                let (now, stamp, disk) = (SystemTime::now(), stamp.last(), file.metadata()?);
                 if !is_silent(&reports)? {
-                    return seal.set_len(0);
+                    return record.set_len(0);
                 }
                 if is_sound() {
-                    seal::renew(&seal, &disk, now)?;
+                    seal.renew(&disk, stamp, now);
+                    seal.write(&record)?;
                 }
                 std::thread::sleep(seal::PERIOD);
             }
@@ -275,6 +279,64 @@ mod tests {
         for restore in ["cp old osd/block", "cp -a old osd/block", "mv old osd/block"] {
             assert!(!is_sealed_after(true, "cp -a osd/block old", restore), "{restore}");
         }
+    }
+
+    /// The last renewal vouches for an hour, as it does if the clock is then set back.
+    fn seal_for_long(disk: &Disk) {
+        let found = disk.file.metadata().unwrap();
+        let mut seal = Seal::of(&disk.path, &found).unwrap();
+        seal.renew(&found, disk.stamp.last(), SystemTime::now() + Duration::from_hours(1));
+        seal.write(&File::create(&*disk.seal).unwrap()).unwrap();
+    }
+
+    #[test]
+    fn a_restore_breaks_the_seal_however_soon_it_comes() {
+        let flush = "sync -d osd.open/block";
+        let is_sealed_after = |last_words: &str, stopped: &str| {
+            let (folder, disk) = watch();
+            run(&mut osd(&folder, &disk, &format!("cp osd/block old; {flush}; {flush}")));
+            seal_for_long(&disk);
+            // Change times may be coarse.
+            std::thread::sleep(Duration::from_millis(50));
+            if !last_words.is_empty() {
+                run(&mut osd(&folder, &disk, last_words));
+            }
+            drop(disk);
+            run(&mut shell(&folder, stopped));
+            Disk::watch(folder.path()).unwrap().was_sealed
+        };
+        assert!(is_sealed_after("", "true") && is_sealed_after(flush, "true"));
+        assert!(!is_sealed_after("", "cp old osd/block"));
+        assert!(!is_sealed_after(flush, "cp old osd/block"));
+        assert!(!is_sealed_after("", "printf old 1<> osd/block"));
+    }
+
+    /// Its device may have been replaced by a copy meanwhile, with the same inodes and times.
+    #[test]
+    fn a_file_system_that_is_mounted_anew_breaks_the_seal() {
+        let folder = tempfile::tempdir().unwrap();
+        let try_it = || {
+            let make =
+                "mount --make-rprivate /; truncate -s 16M image; mkfs.ext4 -q image; mkdir node
+                mount -o loop image node; mkdir node/osd; truncate -s 8K node/osd/block";
+            // SAFETY: it takes only flags. The mounts end with this thread.
+            let is_apart = unsafe { libc::unshare(libc::CLONE_NEWNS) } == 0;
+            if !is_apart || !shell(&folder, make).status().unwrap().success() {
+                return eprintln!("skipped, since no device can be mounted");
+            }
+            let watch = || Disk::watch(&folder.path().join("node")).unwrap();
+            let is_sealed_after = |script| {
+                seal_for_long(&watch());
+                run(&mut shell(&folder, script));
+                watch().was_sealed
+            };
+            assert!(is_sealed_after("true"));
+            // The device stays, since it is open. Another test's child may have our files for a moment.
+            let again = "device=$(findmnt -no SOURCE node); exec 3< $device
+                until umount node; do sleep 0.1; done; mount $device node";
+            assert!(!is_sealed_after(again));
+        };
+        std::thread::scope(|scope| scope.spawn(try_it).join().unwrap());
     }
 
     #[test]

@@ -217,7 +217,9 @@ impl Node {
         self.make("osd", |ceph, _| {
             let options = "--no-mon-config --osd-data osd.new";
             ceph.run(&format!("ceph-osd --mkfs -i {index} --osd-uuid {uuid} {options}"))?;
-            seal::put(&ceph.folder, &ceph.folder.join("osd.new/block")).map(|()| Vec::new())
+            // With no seal, the start only takes longer.
+            seal::put(&ceph.folder, &ceph.folder.join("osd.new/block")).ok();
+            Ok(Vec::new())
         })?;
         self.ceph.grow_disk(room::file_bytes(self.options.disk_bytes))?;
         if !self.insist(Ceph::osd_map)?.has(index) {

@@ -42,8 +42,7 @@ pub struct Stamp {
 
 impl Stamp {
     pub fn create(path: &str) -> io::Result<Self> {
-        let disk = File::options().read(true).custom_flags(libc::O_DIRECT).open(path)?;
-        let offset = disk.metadata()?.len() / BLOCK_BYTES * BLOCK_BYTES;
+        let (disk, offset) = open(path)?;
         let first = getrandom::u64().map_err(|it| io::Error::other(it.to_string()))? >> 1;
         // A filter stays with the thread that has installed it.
         let trial = thread::Builder::new().spawn(can_hold_writes)?;
@@ -60,6 +59,10 @@ impl Stamp {
         }
         stamp.last.store(first + 1, SeqCst);
         Ok(stamp)
+    }
+
+    pub fn last(&self) -> u64 {
+        self.last.load(SeqCst)
     }
 
     /// Whether the disk still has all that was flushed before this call.
@@ -114,12 +117,8 @@ impl Stamp {
         writer.write_all_at(&block.0[..SECTOR_BYTES], self.offset + sector_of(value) as u64)
     }
 
-    /// Whether the sector of `value` holds that, or a later one.
     fn has(&self, value: u64) -> bool {
-        let mut block = Block([0; _]);
-        let is_read = self.disk.read_at(&mut block.0, self.offset).is_ok();
-        let found = block.0[sector_of(value)..].first_chunk().map(|it| u64::from_le_bytes(*it));
-        is_read && found.is_some_and(|it| it.wrapping_sub(value) < MAX_LEAD)
+        holds(&self.disk, self.offset, value)
     }
 }
 
@@ -140,6 +139,26 @@ pub fn resume_stamper(osd: u32) {
             .and_then(Pid::from_raw)
             .map(|it| process::kill_process(it, Signal::CONT));
     }
+}
+
+/// Whether an OSD that has ended left this stamp on its disk, or a later one.
+pub fn was_reached(path: &str, value: u64) -> bool {
+    open(path).is_ok_and(|(disk, offset)| holds(&disk, offset, value))
+}
+
+/// The disk, and where its stamps lie.
+fn open(path: &str) -> io::Result<(File, u64)> {
+    let disk = File::options().read(true).custom_flags(libc::O_DIRECT).open(path)?;
+    let offset = disk.metadata()?.len() / BLOCK_BYTES * BLOCK_BYTES;
+    Ok((disk, offset))
+}
+
+/// Whether the sector of `value` holds that, or a later one.
+fn holds(disk: &File, offset: u64, value: u64) -> bool {
+    let mut block = Block([0; _]);
+    let is_read = disk.read_at(&mut block.0, offset).is_ok();
+    let found = block.0[sector_of(value)..].first_chunk().map(|it| u64::from_le_bytes(*it));
+    is_read && found.is_some_and(|it| it.wrapping_sub(value) < MAX_LEAD)
 }
 
 fn sector_of(value: u64) -> usize {

@@ -5,7 +5,7 @@ A node that was restored from it passed the gate, and `store status` said that a
 
 **Cause.** OSDs compare their logs, and not their objects. Only a deep scrub reads those, about once a week.
 
-**Fix.** A node keeps a seal, `osd.seal`, with the boot, the inode and the change time of its OSD's file. At a start where that doesn't match, the node publishes a doubt, and `store status` waits.
+**Fix.** A node keeps a seal, `osd.seal`, with the boot, the mounting, and the inode, change time and stamp of its OSD's file. At a start where that doesn't match, the node publishes a doubt, and `store status` waits.
 The primary of each of its groups then orders a deep scrub with repair, which counts only if the group is clean afterwards and none of its OSDs has come or gone since the order.
 A disk in doubt has no seal, so no crash ends the duty. Meanwhile the node serves: a copy whose checksum fails is never served, pushed to another disk, or taken for the authority.
 
@@ -22,5 +22,5 @@ A disk in doubt has no seal, so no crash ends the duty. Meanwhile the node serve
 that can't be watched, and if the node's own process was stalled when it died. First starts and other restarts take no longer. The seal is rewritten every 10 ms, and never synced.
 Up to three scrubs now run at once on an OSD, and mend any number of objects. Nodes' answers have two new fields.
 
-**What it can't see.** Damage from beneath the file system, with no reboot, is like a disk that rots: that is left to the weekly scrub. The seal allows for the OSD's own writes in the 30 ms after
-its last renewal, so a write into the same file that is over within that time of the node's death passes too. Restoring a nearly empty disk in place, at once, ended 0.24 s too late for that.
+**What it can't see.** Damage that is no backup is like a disk that rots, and is left to the weekly scrub. That is what is written to a device while it is mounted, or into the OSD's file within 30 ms of a busy
+node's death, if it [spares the newest stamp](seal-passes-copies.md).

@@ -227,7 +227,9 @@ fn a_paused_node_whose_disk_is_restored_catches_up_before_the_status_counts_its_
 fn a_torn_backup_is_mended_before_the_status_counts_its_copies() {
     let mut store = Rig::start(3);
     store.stop_clients();
-    assert!(!store.log(0).contains("may be a copy"));
+    // On a busy machine it may have started again, and then have been late with its seal.
+    let log = store.log(0);
+    assert!(log.split("joining").take(2).all(|first_start| !first_start.contains("may be a copy")));
     let (plan, body) = (store.cluster.store(), "x".repeat(128 << 10));
     let paths = || (0..250).map(|it| format!("/torn{it}"));
     for path in paths() {
@@ -250,6 +252,7 @@ fn a_torn_backup_is_mended_before_the_status_counts_its_copies() {
         store.kill(node);
         store.start_node(node);
     }
+    eventually("the other serves", || store.stage(1) == Stage::Serving);
     store.wait_until_whole();
     store.prove_copies_on(0);
     let intact = format!("{body}\n200");

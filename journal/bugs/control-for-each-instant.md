@@ -4,7 +4,7 @@
 
 **Cause.** [A control was shared](control-for-each-quitter.md) only if its table was the very same, and each lasted until 10 s after its own process's end.
 
-**Fix.** The first process of a host that gives up for a fault has its own short control, which often settles the run. All others share one that lasts for the last of them, and each looks at only its own 10 s of that.
+**Fix.** The first process of a host that gives up for a fault has its own short control, which often settles the run. The others [share longer ones](shared-control-too-long.md), and each looks at only its own 10 s of that.
 
 **Tests.** `endings::so_do_those_that_give_up_one_after_another`. `a_shared_control_shows_each_process_only_its_own_ten_seconds` shows that no answer has changed.
 

@@ -763,6 +763,37 @@ hosts:
     }
 }
 
+/// Each `script` starts at its second, on a full disk.
+fn give_up_in_turn(scripts: &[(u32, &str, &str)]) -> tidelock_tests::Ended {
+    let process = |(start, script, rest): &(_, _, _)| {
+        format!("{{ path: sh, args: [-c, '{script}'], start_time: {start}s, {rest} }}")
+    };
+    let processes = Vec::from_iter(scripts.iter().map(process)).join(", ");
+    let scenario = format!(
+        "general: {{ stop_time: 1min, cpu_budget: 5 s }}\nfaults: [{{ do: disk_full, at: 0s }}]\n\
+         hosts: {{ host: {{ processes: [{processes}] }} }}"
+    );
+    Bench::default().run(&scenario, "run", "")
+}
+
+#[test]
+fn a_control_that_a_close_neighbour_shares_shows_no_more_than_ten_seconds_either() {
+    for (late, exit) in [(9, 1), (11, 0)] {
+        let script = format!("echo x > b && sleep {late}; exit 1");
+        give_up_in_turn(&[(0, "echo x > a", ""), (1, &script, ""), (5, "echo x > c", "")])
+            .expect(exit);
+    }
+}
+
+/// A control that went on for longer would meet a job that is too much for `cpu_budget`.
+#[test]
+fn a_shared_control_does_not_go_on_for_ends_that_are_in_no_doubt_or_far_off() {
+    let (first, job) = ((0, "echo x > a", ""), "echo x > b && sleep 15 && while :; do :; done");
+    give_up_in_turn(&[first, (1, job, ""), (9, "echo x > c", "restart: on_failure")]).expect(0);
+    give_up_in_turn(&[first, (1, "echo x > c; exit 1", ""), (20, job, ""), (50, "echo x > d", "")])
+        .expect(1);
+}
+
 #[test]
 fn one_services_excuse_does_not_cover_another_that_makes_the_same_report() {
     let script = "is_bad = os.system('touch f') or sys.argv[1:]\n\

@@ -11,7 +11,7 @@ use tidelock_protocol::record::{Hold, State, Status};
 use tidelock_protocol::world::World;
 use tidelock_protocol::world::lifecycle::{GRACE_AFTER_DISK_ERROR, daemons_needed};
 use tidelock_protocol::{HostId, Instant, Span};
-use tidelock_trace::summary::{End, Excuse};
+use tidelock_trace::summary::End;
 use tidelock_trace::{Draft, HostSummary, Manifest};
 
 use crate::cause::{Cause, Causes, Failed, Way};
@@ -243,11 +243,13 @@ impl<'a> Wrappers<'a> {
 
     /// The same host with no error of the disk, for at least as long as a process that gave up `at` that
     /// time may take to end anyway. The first to give up for a fault gets a control of its own, which is
-    /// short. All others share one that lasts for the last of them.
+    /// short. A later one lasts for others of `all` that are in doubt too, up to about twice as long after
+    /// the fault: it may be costly to go on, or give no result.
     pub fn with_sound_disk(
         &mut self,
         (host, summary): (HostId, &HostSummary),
         at: Instant,
+        all: &[Instant],
     ) -> Result<&HostSummary> {
         let since = troubles_began(summary, at);
         let end_for = |at| self.world.stop_time().min(at + GRACE_AFTER_DISK_ERROR);
@@ -256,12 +258,10 @@ impl<'a> Wrappers<'a> {
             None => Some(end_for(at)),
             Some(&(lasted, _)) if lasted >= end_for(at) => None,
             Some(_) => {
-                let starts = summary.processes.iter().filter_map(|it| it.end.as_ref());
-                let ends = starts.chain(summary.crashes.iter().map(|it| &it.1));
-                let alike = ends.filter(|it| {
-                    it.excuse == Some(Excuse::GaveUp) && troubles_began(summary, it.at) == since
-                });
-                Some(end_for(alike.map(|it| it.at).fold(at, Instant::max)))
+                let limit = at + (at - since) + GRACE_AFTER_DISK_ERROR;
+                let alike = all.iter().filter(|&&it| it <= limit);
+                let alike = alike.filter(|&&it| troubles_began(summary, it) == since);
+                Some(end_for(alike.copied().fold(at, Instant::max)))
             }
         };
         if let Some(stop_time) = stop_time {

@@ -189,7 +189,7 @@ fn add_unprovoked(
     failures: &mut Vec<Failure>,
 ) -> Result<()> {
     let summary = host.1;
-    let is_in_doubt = |end: &End, failures: &[Failure]| {
+    let is_in_doubt = |end: &End| {
         end.excuse == Some(Excuse::GaveUp) && failures.iter().all(|it| it.at_ns != Some(end.at))
     };
     let is_same = |end: &End, other: &End| {
@@ -198,28 +198,30 @@ fn add_unprovoked(
             && end.at <= other.at + GRACE_AFTER_DISK_ERROR
             && other.at < end.at + GRACE_AFTER_DISK_ERROR
     };
-    let mut found = None;
-    for process in &summary.processes {
-        let (planned, Some(end)) = (&plan.processes[process.planned as usize], &process.end) else {
-            continue;
-        };
+    let starts = summary.processes.iter().filter_map(|process| {
+        let (planned, end) = (&plan.processes[process.planned as usize], process.end.as_ref()?);
         let would_fail = end.status.is_crash() || planned.lifecycle.restart.is_none();
-        if found.is_none()
-            && would_fail
-            && !planned.expects(end.status)
-            && is_in_doubt(end, failures)
-        {
-            let control = wrappers.with_sound_disk(host, end.at)?;
+        (would_fail && !planned.expects(end.status) && is_in_doubt(end))
+            .then_some((planned, process, end))
+    });
+    let crashes = summary.crashes.iter().filter(|(id, end)| {
+        end.status.is_crash() && !plan.lets_crash(summary.program_of(*id)) && is_in_doubt(end)
+    });
+    let all = starts.clone().map(|it| it.2.at).chain(crashes.clone().map(|it| it.1.at));
+    let (all, mut found) = (Vec::from_iter(all), None);
+    for (planned, process, end) in starts {
+        if found.is_none() {
+            let control = wrappers.with_sound_disk(host, end.at, &all)?;
             let starts = control.processes.iter().filter(|it| it.planned == process.planned);
             let mut ends = starts.filter_map(|it| it.end.as_ref());
             found =
                 ends.any(|it| is_same(end, it)).then(|| wrong_state(planned, process, end, causes));
         }
     }
-    for (id, end) in summary.crashes.iter().filter(|it| it.1.status.is_crash()) {
-        let program = summary.program_of(*id);
-        if found.is_none() && !plan.lets_crash(program) && is_in_doubt(end, failures) {
-            let control = wrappers.with_sound_disk(host, end.at)?;
+    for (id, end) in crashes {
+        if found.is_none() {
+            let program = summary.program_of(*id);
+            let control = wrappers.with_sound_disk(host, end.at, &all)?;
             let mut alike = control.crashes.iter().filter(|it| control.program_of(it.0) == program);
             found = alike.any(|it| is_same(end, &it.1)).then(|| crash(summary, *id, end, causes));
         }

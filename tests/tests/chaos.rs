@@ -56,6 +56,29 @@ fn numbers(bench: &Bench, run: &str, host: &str, prefix: &str) -> Vec<u64> {
     lines.map(|line| line.rsplit(' ').next().unwrap().parse().unwrap()).collect()
 }
 
+/// With some seeds the program waits to be held up, and then computes for ever. The full disk calls for a control.
+#[test]
+fn another_seed_of_a_written_scenario_meets_none_of_its_chaos() {
+    let bench = Bench::default();
+    let program = "import os, time
+for _ in range(9999 * (os.urandom(1)[0] % 2)):
+    began = time.monotonic()
+    time.sleep(0.001)
+    if time.monotonic() - began > 0.01:
+        while True: began += 1";
+    bench.write("app.py", program);
+    let scenario = "general: { stop_time: 30s, cpu_budget: 10 s }
+hosts:
+  full: { processes: [{ path: sh, args: [-c, 'echo x > f'] }] }
+  host: { processes: [{ path: python3, args: /scenario/app.py }] }
+faults: [{ do: disk_full, at: 0s, hosts: full }]
+chaos: { may_fail: [], without: [pause] }";
+    bench.run(scenario, "run", "--seed 1").expect(0);
+    let written = bench.tidelock("trace scenario run").expect(0).says("written_from").stdout;
+    bench.run(&written, "given", "--seed 2").expect(0);
+    bench.run(&tidelock_tests::edited(&written, &[("seed: 1", "seed: 2")]), "edited", "").expect(0);
+}
+
 #[test]
 fn the_faults_that_a_chaotic_run_is_written_out_as_give_that_run_again() {
     let (bench, mut seen) = (bench(), String::new());

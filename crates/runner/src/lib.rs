@@ -202,7 +202,7 @@ impl<'a> Attempt<'a> {
         let resolved = scenario.resolve(seed, &mut look);
         let needs_trunk = scenario.is_branch() && scenario.jobs().is_none();
         let trunk = needs_trunk.then(|| scenario.trunk()?.resolve(seed, &mut look));
-        let chaotic = scenario.chaotic()?.map(|it| it.resolve(seed, &mut look));
+        let chaotic = scenario.chaotic(seed)?.map(|it| it.resolve(seed, &mut look));
         match failure {
             Some(error) => Err(error.into()),
             None => Ok(Self {

@@ -108,8 +108,10 @@ impl Scenario {
     }
 
     /// The chaotic scenario that this one was written out from, if it says so and has not been changed since.
-    pub fn chaotic(&self) -> Result<Option<Self>, Error> {
-        let Some(WrittenFrom { chaos, faults, .. }) = self.written_from().cloned() else {
+    /// With another `seed` than its own, that chaos has nothing to do with these faults.
+    pub fn chaotic(&self, seed: u64) -> Result<Option<Self>, Error> {
+        let written_from = self.written_from().filter(|_| seed == self.seed());
+        let Some(WrittenFrom { chaos, faults, .. }) = written_from.cloned() else {
             return Ok(None);
         };
         let (text, course) = (self.text.clone(), Course::default());

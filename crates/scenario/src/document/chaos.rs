@@ -45,7 +45,7 @@ pub struct WrittenFrom {
     #[serde(default)]
     #[schemars(with = "Vec<Fault>")]
     pub faults: Vec<Located<Fault>>,
-    /// Of the rest of the scenario, but for its programs. If that is changed, this section has no effect.
+    /// Of the rest of the scenario with its seed, but for its programs. If that is changed, this section has no effect.
     pub checksum: String,
 }
 

@@ -140,6 +140,7 @@ impl Document {
             .as_array_mut()
             .into_iter()
             .for_each(|it| it.sort_by_cached_key(ToString::to_string));
+        all["seed"] = self.general.seed.into();
         let text = all.to_string();
         format!("xxh3-{:016x}", xxhash_rust::xxh3::xxh3_64(text.as_bytes()))
     }

@@ -4,8 +4,7 @@
 
 **Cause.** An address was checked only when bytes were copied. Linux checks it before it asks the file, so also for a file that copies nothing, and for a count of 0.
 
-**Fix.** `read`, `write` and their variants refuse a range that starts beyond user space, for every file. One that only ends there is still refused just when the copy gets there: our stacks lie at the very top,
-where Linux leaves a random gap, so a count that is too large for a buffer on the stack would fail here and seldom there.
+**Fix.** `read`, `write` and their variants refuse a range that starts beyond user space, for every file. [One that only ends there](range-ends-beyond-user-space.md) came later.
 
 **Test.** The guest `files_beyond_user_space`.
 

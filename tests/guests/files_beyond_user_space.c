@@ -39,6 +39,15 @@ int main(void) {
     SHOW(syscall(SYS_io_submit, context, 1, &slot));
     request.aio_lio_opcode = IOCB_CMD_PREADV;
     SHOW(syscall(SYS_io_submit, context, 1, &slot));
+    // So is a range that only ends there.
+    int null = MUST(open("/dev/null", O_RDWR));
+    volatile size_t far = 1UL << 62;
+    struct iovec long_ranges[] = {{good, 1}, {good, far}};
+    SHOW(write(null, good, far)), SHOW(read(null, good, far)), SHOW(pread(null, good, far, 0));
+    SHOW(writev(null, long_ranges, 2));
+    MUST(socketpair(AF_UNIX, SOCK_STREAM | SOCK_NONBLOCK, 0, ends));
+    SHOW(recv(ends[0], places[1], 1, 0)), SHOW(send(ends[0], places[1], 0, 0)), SHOW(syscall(SYS_recvfrom, ends[0], paths[0], far, 0, 0, 0));
+    SHOW(recvmsg(ends[0], &(struct msghdr){.msg_iov = long_ranges, .msg_iovlen = 2}, 0));
     char *volatile unmapped = (char *)8;
     SHOW(write(MUST(open("/dev/null", O_WRONLY)), unmapped, 1));
 }

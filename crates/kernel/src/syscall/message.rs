@@ -79,6 +79,11 @@ fn socket_and_flags(kernel: &mut Kernel, fd: Fd, flags: u32) -> Result<(Rc<Socke
     Ok((socket, MessageFlags::from_bits_truncate(flags) | waiting))
 }
 
+/// Unlike `read` and `write`, these calls shorten a range before they check it.
+fn data_of(start: UserPtr<u8>, length: usize) -> Result<Buffer> {
+    Ok(Buffer::new(start, length.min(Buffer::MAX_BYTES)).in_user_space()?)
+}
+
 fn sendto(
     kernel: &mut Kernel,
     fd: Fd,
@@ -94,7 +99,7 @@ fn sendto(
             true => Address::new(),
             false => read_address(kernel, address, address_length)?,
         };
-        let buffer = Buffer::new(data, length).in_user_space()?;
+        let buffer = data_of(data, length)?;
         note_message(kernel, fd, &buffer);
         Ok(Sending { buffer, flags, destination, control: Vec::new() })
     };
@@ -112,7 +117,7 @@ fn recvfrom(
 ) -> SyscallResult {
     let (socket, flags) = socket_and_flags(kernel, fd, flags)?;
     kernel.with_state(
-        |_| Ok((Buffer::new(data, length).in_user_space()?, flags)),
+        |_| Ok((data_of(data, length)?, flags)),
         |kernel, (buffer, flags)| {
             let mut message = Incoming::new(buffer, *flags);
             let received = socket.receive(kernel, &mut message)?;

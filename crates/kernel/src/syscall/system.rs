@@ -73,7 +73,8 @@ fn getrandom(kernel: &mut Kernel, into: UserPtr<u8>, length: usize, flags: u32) 
     if flags & !(GRND_NONBLOCK | sources) != 0 || flags & sources == sources {
         return Err(Errno::EINVAL.into());
     }
-    let (mut buffer, mut piece) = (Buffer::new(into, length).in_user_space()?, [0; 256]);
+    let (mut buffer, mut piece) =
+        (Buffer::new(into, length.min(Buffer::MAX_BYTES)).in_user_space()?, [0; 256]);
     while buffer.remaining() > 0 {
         let piece = &mut piece[..buffer.remaining().min(256)];
         kernel.entropy.fill(piece);

@@ -51,6 +51,10 @@ impl Buffer {
         if ranges.iter().any(|range| range.base >= super::STAGED_START && range.length > 0) {
             return Err(Errno::EFAULT.into());
         }
+        // Linux shortens a lone range before it checks it.
+        if let [range] = &mut ranges[..] {
+            range.length = range.length.min(Self::MAX_BYTES as u64);
+        }
         ranges.reverse();
         let place = Place::User(IoVec::new_zeroed(), ranges);
         Ok(Self { place, done: 0, length: length.min(Self::MAX_BYTES) })
@@ -115,9 +119,13 @@ impl Buffer {
         range.into_iter().chain(later.iter().rev())
     }
 
-    /// Linux refuses a range that starts beyond user space before it asks the file, which may never look at it.
+    /// Linux refuses a range that leaves user space before it asks the file, which may never look at it.
+    /// But it puts the stack a random way below the end, and we don't, so a range may end that much later.
     pub fn in_user_space(self) -> Result<Self, BadAddress> {
-        let is_inside = self.ranges().all(|range| range.base <= USER_END - range.length.min(1));
+        const LAST_END: u64 = USER_END + (16 << 30);
+        let is_inside = self
+            .ranges()
+            .all(|it| it.base <= USER_END - it.length.min(1) && it.length <= LAST_END - it.base);
         is_inside.then_some(self).ok_or(BadAddress)
     }
 

@@ -11,15 +11,13 @@ use tidelock_protocol::layout::{PAGE_BYTES, USER_END};
 
 use super::map::{admit, install};
 use super::mapping::{Mapping, VmFlags};
-use super::{AddressSpace, page_up};
+use super::{AddressSpace, HOST_BYTES, page_up};
 use crate::prelude::*;
 use crate::task::Process;
 use crate::user::StackRoom;
 
 /// A stack stops this far from the mapping below it, unless that is inaccessible or a stack too.
 pub(super) const STACK_GAP_BYTES: u64 = 256 * PAGE_BYTES;
-/// Even with no limit: beyond this it is runaway recursion, which should crash and not hog.
-const MAX_STACK_BYTES: u64 = 1 << 30;
 /// What Linux maps below a new program's arguments, if the limit allows.
 pub(super) const MIN_STACK_BYTES: u64 = 128 << 10;
 
@@ -60,7 +58,7 @@ fn room_below(space: &AddressSpace, limits: Limits, start: u64) -> Option<(Range
         let locked_bytes = space.bytes_where(0..USER_END, is_locked);
         spare_bytes = spare_bytes.min(limits.locked_bytes.saturating_sub(locked_bytes));
     }
-    let lowest = (stack.end.saturating_sub(limits.stack_bytes.min(MAX_STACK_BYTES)))
+    let lowest = (stack.end.saturating_sub(limits.stack_bytes))
         .max(start.saturating_sub(spare_bytes))
         .max(gap.start + if keeps_distance { STACK_GAP_BYTES } else { 0 });
     Some((page_up(lowest)..start, mapping))
@@ -72,6 +70,10 @@ pub(super) fn grow_stack(kernel: &mut Kernel, page: u64) -> Option<()> {
     let space = kernel.spaces.memory_here();
     let (room, mapping) = room_below(space, limits, space.gap_at(page)?.end)?;
     let (pages, mapping) = room.contains(&page).then(|| (page..room.end, mapping.clone()))?;
+    if space.at(pages.end)?.0.end - page > HOST_BYTES {
+        let gibibytes = HOST_BYTES >> 30;
+        kernel.stop("OutOfMemory", &format!("a stack has outgrown its host's {gibibytes} GiB"));
+    }
     admit(kernel, pages.clone(), &mapping).ok()?;
     install(kernel, pages, mapping);
     Some(())

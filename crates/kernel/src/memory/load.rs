@@ -7,17 +7,18 @@ use tidelock_protocol::layout::PAGE_BYTES;
 
 use super::dynamic::dynamic_names;
 use super::elf::Segment;
-use super::growth::MIN_STACK_BYTES;
+use super::growth::{MIN_STACK_BYTES, STACK_GAP_BYTES};
 use super::map::install;
 use super::mapping::{Mapping, VmFlags};
 use super::program::{Binary, Program};
 use super::stack::{self, Addresses};
-use super::{code, page_down, page_up, vdso};
+use super::{HOST_BYTES, code, page_down, page_up, vdso};
 use crate::platform::{Platform, Protection, Registers};
 use crate::prelude::*;
 
-/// Other mappings start at least this far down, so that the limit on the stack can be raised.
-const STACK_ROOM_BYTES: core::ops::RangeInclusive<u64> = 128 << 20..=2 << 30;
+/// Other mappings start at least this far down, so that the limit on the stack can be raised. The most is
+/// enough for a stack to outgrow the host's memory.
+const STACK_ROOM_BYTES: core::ops::RangeInclusive<u64> = 128 << 20..=HOST_BYTES + (1 << 30);
 /// Interrupts enabled, and the bit that is always set.
 const INITIAL_FLAGS: u64 = 0x202;
 
@@ -30,7 +31,9 @@ pub fn load(kernel: &mut Kernel, program: Program) {
         kernel.platform.start_counting(is_metered);
     }
     let stack_limit = page_down(kernel.process().limits.current(RLIMIT_STACK));
-    let stack_room = stack_limit.clamp(*STACK_ROOM_BYTES.start(), *STACK_ROOM_BYTES.end());
+    let stack_room = stack_limit
+        .saturating_add(STACK_GAP_BYTES)
+        .clamp(*STACK_ROOM_BYTES.start(), *STACK_ROOM_BYTES.end());
     let home = home_for(kernel, &program);
     kernel.platform.will_load(home);
     let layout = home.unwrap_or(Home::FIRST);

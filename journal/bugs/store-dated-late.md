@@ -6,8 +6,7 @@ moved no time, and gave a hole no block.
 **Cause.** Loads and stores make no call, so stores were [found by comparing bytes](mapped-write-mtime.md).
 
 **Fix.** As in Linux, each address space has clean pages read-only, and the first store into one dates the file (`memory/watch.rs`). That also does the work of the watch on lost pages, whose stop is gone.
-Each run of dirty pages takes real mappings. So at 8,192 runs all become clean, as by writeback. If they were all made within 4 ms, the whole mapping is opened instead, for 4 ms, while the clock that dates files stands still. Pages that are filled in that time get their blocks when
-somebody asks, by their bytes, so one that got only zeros stays a hole.
+Each run of dirty pages takes real mappings. So at 8,192 runs all become clean, as by writeback. If they were all made within 4 ms, the whole mapping is opened instead, for 4 ms, while the clock that dates files stands still. [Holes are left out of that](zeros-stay-a-hole.md).
 
 **Tried.** With no such fallback, a program that stored into every other page of 256 MiB ran out of real mappings. To open the whole mapping at every overflow, with 128 runs, made scattered stores in 256 MiB a hundred times slower: to protect it again is costly.
 

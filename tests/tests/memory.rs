@@ -1,6 +1,6 @@
 //! What the conformance guests can't show of memory and output: limits, the shim's range, abuse.
 
-use tidelock_tests::{Bench, Ended, MAY_CRASH, alone};
+use tidelock_tests::{Bench, Ended, MAY_CRASH, alone, counted};
 
 fn greedy(kind: &str) -> (Bench, Ended) {
     let bench = Bench::with_program("greedy");
@@ -75,6 +75,25 @@ fn a_store_into_a_lent_page_that_may_have_been_untouched_stops_by_name() {
     run("filled").expect(0);
     run("zeros").expect(3).says("LentPageChanged");
     run("program").expect(3).says("LentPageChanged");
+}
+
+#[test]
+fn a_counted_program_is_stopped_for_a_lent_page_at_one_time_wherever_the_horizons_fall() {
+    let bench = Bench::with_program("untouched_loan");
+    for rounds in ["1000", "3000", "10000"] {
+        let scenario = counted(&alone("./untouched_loan", &format!("zeros {rounds}")));
+        bench.run(&scenario, rounds, "").expect(3).says("LentPageChanged");
+        bench.tidelock(&format!("replay {rounds} --disturb")).expect(0);
+    }
+}
+
+#[test]
+fn a_stack_that_outgrows_the_host_ends_in_a_named_error() {
+    let bench = Bench::default();
+    bench.compile("guests/memory_large_stack.c", &[]);
+    bench.write("deep.sh", "ulimit -s unlimited; exec /scenario/memory_large_stack 16500");
+    let ended = bench.run(&alone("/bin/sh", "/scenario/deep.sh"), "run", "");
+    ended.expect(3).says("OutOfMemory").says("a stack");
 }
 
 #[test]

@@ -105,7 +105,7 @@ impl Dentry {
 
     /// A shared mapping of it has become writable.
     pub fn expose(&self) {
-        self.with_pages(|stored| stored.is_exposed = true);
+        self.with_pages(|it| (it.is_exposed, it.keeps_tail) = (true, !self.is_on_disk()));
     }
 
     /// A private mapping through a writable descriptor is about to be made. If it could have changes
@@ -117,12 +117,33 @@ impl Dentry {
         file.content.borrow_mut().image.stored(kernel).map(drop)
     }
 
-    /// A mapping is about to make its first store into `pages`, which are clean.
-    pub fn will_be_stored_into(&self, pages: Range<u64>) {
+    /// A mapping is about to make its first store into `pages`, or on tmpfs its first load.
+    pub fn will_be_touched(&self, pages: Range<u64>) {
         self.with_pages(|stored| stored.will_write(pages));
     }
 
-    /// Follows that, before the clock moves.
+    /// The holes among `pages` get blocks, although they may never be touched.
+    pub fn fill_holes(&self, pages: Range<u64>) {
+        self.with_pages(|stored| stored.allocate_spare(pages));
+    }
+
+    pub fn has_hole_in(&self, bytes: Range<u64>) -> bool {
+        let bytes = bytes.start..bytes.end.min(self.size());
+        let first = |it: Regular| it.content.borrow_mut().image.first_hole(bytes.clone());
+        !bytes.is_empty() && self.regular().and_then(first).is_some()
+    }
+
+    /// See [`Stored::blocks_around`].
+    pub fn blocks_around(&self, offset: u64) -> Range<u64> {
+        self.with_pages(|stored| stored.blocks_around(offset)).unwrap_or(offset..offset)
+    }
+
+    /// See [`Stored::data_around`].
+    pub fn data_around(&self, offset: u64) -> Range<u64> {
+        self.with_pages(|stored| stored.data_around(offset)).unwrap_or(offset..offset)
+    }
+
+    /// Follows a first store, before the clock moves.
     pub fn date_store(&self, kernel: &mut Kernel) {
         let (attributes, now) = (self.attributes.get(), Timestamp::now(kernel));
         if attributes.modified != now || attributes.changed != now {
@@ -130,7 +151,7 @@ impl Dentry {
         }
     }
 
-    /// A mapping may store anywhere in it, unseen, until the time that is returned.
+    /// A mapping may store into any of its blocks, unseen, until the time that is returned.
     pub fn expect_unseen_stores(&self, kernel: &mut Kernel) -> Instant {
         let until = kernel.clocks.hold_tick(kernel.now);
         self.with_pages(|stored| stored.unseen_until = Some(until));
@@ -142,11 +163,6 @@ impl Dentry {
         if self.with_pages(|stored| stored.unseen_until > Some(kernel.now)) == Some(true) {
             kernel.pages_cleaned(Some(self), disk::WHOLE_FILE);
         }
-    }
-
-    /// Gives the file the blocks that unseen stores have filled. It comes before whatever shows those.
-    pub fn notice_stores(&self, kernel: &Kernel) {
-        self.with_pages(|stored| stored.find_stores(kernel.now));
     }
 
     pub fn is_on_disk(&self) -> bool {

@@ -132,8 +132,7 @@ impl Image {
             && self.mapped_extent().is_some()
     }
 
-    /// The first part of `range` that is neither a hole nor beyond the end. It knows of the stores that
-    /// [`Stored::find_stores`] has found.
+    /// The first part of `range` that is neither a hole nor beyond the end.
     pub fn data_in(&self, range: Range<u64>) -> Option<Range<u64>> {
         let range = range.start..range.end.min(self.size);
         match &self.source {
@@ -257,7 +256,7 @@ impl Image {
     /// What a mapping has written past the end, in the last page, is no part of the file.
     fn clear_tail(&mut self) {
         let tail = self.size..self.size.next_multiple_of(PAGE_BYTES);
-        if let Some(stored) = self.written().filter(|stored| stored.is_exposed) {
+        if let Some(stored) = self.written().filter(|it| it.is_exposed && !it.keeps_tail) {
             stored.erase(tail);
         }
     }

@@ -169,9 +169,6 @@ pub fn on_release(kernel: &mut Kernel, file: FileId) {
     leases::on_release(kernel, file);
     dnotify::on_release(&mut kernel.filesystem, file);
     if let Some(dentry) = kernel.files[file].dentry.clone() {
-        if kernel.files[file].is_writable() {
-            dentry.notice_stores(kernel);
-        }
         disk::closed(kernel, &dentry);
         inotify::closed(kernel, &dentry, kernel.files[file].flags);
     }

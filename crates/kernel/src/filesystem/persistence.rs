@@ -31,7 +31,6 @@ pub(super) fn all_dentries(filesystem: &Filesystem) -> Vec<Dentry> {
 /// in memory. No process runs again in this kernel.
 pub fn crash(kernel: &mut Kernel) {
     logs::flush(kernel);
-    all_dentries(&kernel.filesystem).iter().for_each(|dentry| dentry.notice_stores(kernel));
     if disk::cut_power(kernel).is_err() {
         kernel.platform.give_up("a file that a guest had changed could no longer be read");
     }

@@ -1,7 +1,4 @@
 //! The pages of a file that has been written: their bytes, and which of them have a block or are lost.
-//!
-//! The first store into a page is [usually seen](crate::memory). If some may not have been, the pages are
-//! read whenever a guest asks which have a block, and one that isn't all zeros has.
 
 use core::cell::Cell;
 use core::ops::Range;
@@ -21,6 +18,9 @@ pub struct Stored {
     pub pages: RangeSet<u64>,
     /// Those of them that have only been allocated, and never written.
     pub reserved: RangeSet<u64>,
+    /// Those of them that got a block only along with others, and that the host's total leaves out. They
+    /// may never take memory, so no write may be refused for them.
+    spare: RangeSet<u64>,
     /// The pages that came with the host. Each has a block, but those that are zeros or
     /// unread aren't counted.
     pub installed: RangeSet<u64>,
@@ -35,7 +35,9 @@ pub struct Stored {
     pub is_mapped_shared: bool,
     /// One has been writable, so that any page may hold data.
     pub is_exposed: bool,
-    /// Stores until then may be unseen, and not in `pages` yet.
+    /// What a mapping stores beyond the end, in the last page, stays there when the file grows, as on tmpfs.
+    pub keeps_tail: bool,
+    /// Stores until then may be unseen, though only into `pages`.
     pub unseen_until: Option<Instant>,
 }
 
@@ -45,6 +47,7 @@ impl Stored {
             extent,
             pages: RangeSet::new(),
             reserved: RangeSet::new(),
+            spare: RangeSet::new(),
             installed: RangeSet::new(),
             unread: Unread::default(),
             lost: RangeSet::new(),
@@ -52,13 +55,20 @@ impl Stored {
             total_bytes,
             is_mapped_shared: false,
             is_exposed: false,
+            keeps_tail: false,
             unseen_until: None,
         }
     }
 
-    fn charge(&mut self, used_bytes: u64) {
-        self.total_bytes.set(self.total_bytes.get() - self.used_bytes + used_bytes);
-        self.used_bytes = used_bytes;
+    /// None of `pages` is spare any more. Returns how many bytes were.
+    fn take_spare(&mut self, pages: &Range<u64>) -> u64 {
+        if self.spare.is_empty() || pages.is_empty() {
+            return 0;
+        }
+        let runs = self.spare.overlapping(pages);
+        let bytes = runs.map(|run| run.end.min(pages.end) - run.start.max(pages.start)).sum();
+        self.spare.remove(pages.clone());
+        bytes
     }
 
     pub fn unwritten_bytes(&self, pages: &Range<u64>) -> u64 {
@@ -66,20 +76,38 @@ impl Stored {
     }
 
     /// The first of `pages` that has no block.
-    pub fn first_hole(&mut self, pages: Range<u64>) -> Option<u64> {
-        if self.unseen_until.is_some() {
-            self.scan(pages.clone());
-        }
+    pub fn first_hole(&self, pages: Range<u64>) -> Option<u64> {
         self.pages.gaps(&pages).find_map(|gap| Some(self.installed.gaps(&gap).next()?.start))
     }
 
     pub fn allocate(&mut self, bytes: Range<u64>) {
         let pages = pages_around(bytes);
         let fresh_bytes = self.unwritten_bytes(&pages);
+        let charged_bytes = fresh_bytes + self.take_spare(&pages);
+        self.total_bytes.update(|total| total + charged_bytes);
         if fresh_bytes > 0 {
-            self.charge(self.used_bytes + fresh_bytes);
+            self.used_bytes += fresh_bytes;
             self.pages.insert(pages);
         }
+    }
+
+    pub fn allocate_spare(&mut self, pages: Range<u64>) {
+        self.used_bytes += self.unwritten_bytes(&pages);
+        self.spare.extend(self.pages.gaps(&pages));
+        self.pages.insert(pages);
+    }
+
+    /// The run around `offset`, which has a block, of pages that have one and are not lost.
+    pub fn blocks_around(&self, offset: u64) -> Range<u64> {
+        let blocks = self.pages.get(&offset).expect("the page has a block");
+        let kept = gap_around(&self.lost, offset);
+        blocks.start.max(kept.start)..blocks.end.min(kept.end)
+    }
+
+    /// The same, without those that have never been written.
+    pub fn data_around(&self, offset: u64) -> Range<u64> {
+        let (blocks, written) = (self.blocks_around(offset), gap_around(&self.reserved, offset));
+        blocks.start.max(written.start)..blocks.end.min(written.end)
     }
 
     pub fn reserve(&mut self, bytes: Range<u64>) {
@@ -159,7 +187,10 @@ impl Stored {
         }
         let pages = bytes.start.next_multiple_of(PAGE_BYTES)..bytes.end / PAGE_BYTES * PAGE_BYTES;
         if !pages.is_empty() {
-            self.charge(self.used_bytes + self.unwritten_bytes(&pages) - (pages.end - pages.start));
+            let freed_bytes = pages.end - pages.start - self.unwritten_bytes(&pages);
+            let charged_bytes = freed_bytes - self.take_spare(&pages);
+            self.used_bytes -= freed_bytes;
+            self.total_bytes.update(|total| total - charged_bytes);
             for set in [&mut self.pages, &mut self.reserved, &mut self.installed, &mut self.lost] {
                 set.remove(pages.clone());
             }
@@ -170,36 +201,17 @@ impl Stored {
     pub fn is_mapped(&self) -> bool {
         Rc::strong_count(&self.extent) > 1
     }
+}
 
-    /// Brings `pages` up to date.
-    pub fn find_stores(&mut self, now: Instant) {
-        if self.unseen_until.is_some() {
-            self.scan(0..Extent::BYTES);
-            self.unseen_until.take_if(|until| *until <= now);
-        }
-    }
-
-    /// Allocates those of `pages` that aren't all zeros.
-    fn scan(&mut self, pages: Range<u64>) {
-        const ZEROS: [u8; PAGE_BYTES as usize] = [0; PAGE_BYTES as usize];
-        let mut buffer = vec![0; PIECE_BYTES.min(pages.end - pages.start) as usize];
-        let mut offset = pages.start;
-        while offset < pages.end {
-            offset = self.extent.skip_hole(offset).min(pages.end) / PAGE_BYTES * PAGE_BYTES;
-            let piece = &mut buffer[..PIECE_BYTES.min(pages.end - offset) as usize];
-            self.extent.read(offset, piece);
-            for page in piece.chunks(ZEROS.len()) {
-                if page != ZEROS {
-                    self.allocate(offset..offset + PAGE_BYTES);
-                }
-                offset += PAGE_BYTES;
-            }
-        }
-    }
+/// From the last of `set` before `offset` to the first after it.
+fn gap_around(set: &RangeSet<u64>, offset: u64) -> Range<u64> {
+    let start = set.overlapping(0..offset).next_back().map_or(0, |run| run.end);
+    start..set.overlapping(offset..Extent::BYTES).next().map_or(Extent::BYTES, |run| run.start)
 }
 
 impl Drop for Stored {
     fn drop(&mut self) {
-        self.charge(0);
+        let charged_bytes = self.used_bytes - self.take_spare(&(0..u64::MAX));
+        self.total_bytes.update(|total| total - charged_bytes);
     }
 }

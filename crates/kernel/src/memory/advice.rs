@@ -29,12 +29,15 @@ pub fn advise(kernel: &mut Kernel, pages: Range<u64>, advice: Advice) -> Result<
     for (part, mapping) in kernel.spaces.memory_here().pieces(pages.clone()) {
         check(&part, &mapping, advice)?;
         match advice {
-            Advice::Hint | Advice::Populate(_) => {}
+            Advice::Hint => {}
+            Advice::Populate(Protection::WRITE) => _ = kernel.user.admit_store(part),
+            Advice::Populate(_) => super::populate(kernel, part),
             Advice::Discard | Advice::DiscardEvenIfLocked | Advice::Free => {
                 if !mapping.vm_flags.intersects(VmFlags::SHARED | VmFlags::VDSO) {
                     kernel.spaces.memory_here().break_pins(&part);
                     kernel.platform.discard(part.clone());
                 }
+                kernel.spaces.memory_here().watch.iter().for_each(|it| it.forget(part.clone()));
             }
             Advice::Remove => {
                 kernel.spaces.memory_here().break_pins(&part);

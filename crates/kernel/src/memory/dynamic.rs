@@ -135,8 +135,8 @@ pub(super) fn possible_names(kernel: &mut Kernel) -> Vec<Vec<u8>> {
             let goes_on = part.start == end && !mapping.protection.is_empty();
             if goes_on { part.end } else { end }
         });
-        (end > address)
-            .then(|| platform.read(address, &mut into[..(end - address) as usize]).ok())?
+        let into = &mut into[..(end - address) as usize];
+        (end > address && space.read_unseen(platform, address, into)).then_some(())
     };
     let mut stack = [0_u64; STACK_WORDS];
     read(registers.rsp, stack.as_mut_bytes());

@@ -54,15 +54,20 @@ pub(super) fn end_loans_of_inherited(space: &mut AddressSpace) {
 
 #[cold]
 pub fn renew_loans(kernel: &mut Kernel) {
-    let mut is_in_doubt = false;
-    kernel.spaces.memory_here().loans.retain(|address, page| {
+    let AddressSpace { loans, is_loan_in_doubt, .. } = kernel.spaces.memory_here();
+    loans.retain(|address, page| {
         let copy = &mut page.copy.borrow_mut();
         let before = page.may_be_untouched.get().then(|| copy.clone());
         let _stays_while_inaccessible = kernel.platform.read(address, copy);
-        is_in_doubt |= before.is_some_and(|before| before != **copy);
+        *is_loan_in_doubt |= before.is_some_and(|before| before != **copy);
         true
     });
-    if is_in_doubt {
+}
+
+/// Follows [`renew_loans`], at a moment that doesn't depend on the horizon.
+#[cold]
+pub fn stop_if_in_doubt(kernel: &mut Kernel) {
+    if kernel.spaces.memory_here().is_loan_in_doubt {
         let detail =
             "a page that `vmsplice` has lent is changed, and may have been untouched until then";
         kernel.stop("LentPageChanged", detail);

@@ -32,6 +32,8 @@ bitflags::bitflags! {
         const VDSO = 1 << 10;
         /// The pages of a kernel object, such as an io_uring. They can't be added to or removed.
         const DONT_EXPAND = 1 << 11;
+        /// Maps a file on tmpfs that a load could change: it is shared, or has holes.
+        const TOUCHES_TMPFS = 1 << 12;
     }
 }
 
@@ -296,7 +298,9 @@ impl Mapping {
     /// The pages of a file are taken to be [clean](super::watch).
     pub(super) fn realise_protection(&self, platform: &dyn Platform, pages: Range<u64>) {
         let mut protection = self.real_protection();
-        if self.stores_into_file() {
+        if self.hides_clean_pages() {
+            protection = Protection::empty();
+        } else if self.is_watched() {
             protection -= Protection::WRITE;
         }
         self.protect_as(platform, pages.clone(), protection);

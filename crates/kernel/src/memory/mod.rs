@@ -29,7 +29,7 @@ mod watch;
 pub use advice::{Advice, advise, set_traits};
 pub use code::is_trampolines;
 pub use fault::{Fault, examine_fault};
-pub use lending::{lend, renew_loans};
+pub use lending::{lend, renew_loans, stop_if_in_doubt};
 pub use listing::{Module, module_at};
 pub use load::load;
 pub use map::{Placement, map, may_lock, move_break, protect, require_room, unmap};
@@ -39,7 +39,7 @@ pub use remap::{Destination, remap};
 pub use shared::{attach, attachments, detach, share_object, share_zeros};
 pub use space::AddressSpace;
 pub use traps::{Traps, is_trap};
-pub use watch::admit_store;
+pub use watch::{admit_access, populate};
 
 pub use crate::page::{page_down, page_up};
 use crate::prelude::*;

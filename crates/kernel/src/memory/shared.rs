@@ -82,6 +82,16 @@ pub(super) fn views_of<'a>(
 }
 
 impl SharedMemory for Kernel {
+    fn touch_for_writing(&mut self, address: u64) {
+        let Some((_, mapping)) = self.spaces.memory_here().at(address) else { return };
+        if mapping.dentry().is_some() && mapping.protection.contains(Protection::WRITE) {
+            self.user.admit_store(address..address + 1);
+            let byte = &mut [0];
+            let read = self.platform.read(address, byte);
+            let _fails_beyond_the_file = read.and_then(|()| self.platform.write(address, byte));
+        }
+    }
+
     fn shared_location(&mut self, address: u64) -> Option<(u64, u64)> {
         let (_, mapping) = self.spaces.memory_here().at(address)?;
         let object =

@@ -11,8 +11,9 @@ use super::growth::STACK_GAP_BYTES;
 use super::mapping::{Mapping, VmFlags};
 use super::watch::Watch;
 use crate::lent_page::Loans;
-use crate::platform::Protection;
+use crate::platform::{Platform, Protection};
 use crate::prelude::*;
+use crate::user::StoreAdmitter;
 
 /// `vm.mmap_min_addr`, as distributions set it. The real kernel may refuse anything lower.
 pub const LOWEST_ADDRESS: u64 = 0x1_0000;
@@ -73,7 +74,9 @@ pub struct AddressSpace {
     pub(super) pins: Vec<Rc<Range<u64>>>,
     /// What `vmsplice` has lent of its private memory.
     pub(super) loans: Loans,
-    /// While any mapping can store into a file. A forked child has its own.
+    /// One of those pages has changed, and Linux may have hidden that from its reader.
+    pub(super) is_loan_in_doubt: bool,
+    /// While any mapping can change a file. A forked child has its own.
     pub(super) watch: Option<Rc<Watch>>,
 }
 
@@ -108,6 +111,7 @@ impl Default for AddressSpace {
             completions: BTreeMap::new(),
             pins: Vec::new(),
             loans: Loans::default(),
+            is_loan_in_doubt: false,
             watch: None,
         }
     }
@@ -141,8 +145,16 @@ impl AddressSpace {
         let backed = pages.start..mapping.end_of_source(pages);
         match &self.watch {
             _ if !mapping.protection.contains(Protection::WRITE) || backed.is_empty() => Vec::new(),
-            Some(watch) if mapping.stores_into_file() => watch.dirty_within(&backed),
+            Some(watch) if mapping.is_watched() => watch.dirty_within(&backed),
             _ => vec![backed],
+        }
+    }
+
+    /// Reads the memory of this space, which is the present one, and leaves no mark of that.
+    pub fn read_unseen(&self, platform: &dyn Platform, address: u64, into: &mut [u8]) -> bool {
+        match &self.watch {
+            Some(watch) => watch.read_unseen(platform, address, into).is_ok(),
+            None => platform.read(address, into).is_ok(),
         }
     }
 
@@ -244,7 +256,7 @@ impl AddressSpace {
     }
 
     fn update_watch(&mut self, pages: &Range<u64>, mapping: Option<&Mapping>) {
-        if mapping.is_some_and(Mapping::stores_into_file) {
+        if mapping.is_some_and(Mapping::is_watched) {
             self.watch.get_or_insert_default();
         }
         self.watch.iter().for_each(|watch| watch.replace(pages, mapping));
@@ -265,6 +277,7 @@ impl AddressSpace {
     pub(super) fn break_pins(&mut self, pages: &Range<u64>) {
         self.pins.retain(|pin| pin.end <= pages.start || pages.end <= pin.start);
         self.loans.end(pages.clone());
+        self.watch.iter().for_each(|watch| watch.forget(pages.clone()));
     }
 
     pub fn mapping_count(&self) -> usize {

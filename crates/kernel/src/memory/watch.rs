@@ -4,33 +4,45 @@
 //! faults, dates the file and leaves the page *dirty*, and so writable, until it is written back. That
 //! fault takes no time and leaves no record.
 //!
+//! tmpfs has no writeback, so Linux maps a page writable at its first load too, and gives a hole a page then.
+//! There a clean page is really inaccessible, and only a store that is the first *touch* dates the file.
+//!
 //! Each run of dirty pages takes real mappings, of which a process may have only so many. So at
 //! [`MAX_RUNS`] all become clean, as if they had been written back. But a loop that has made so many within
-//! one jiffy might then fault at every store, with no end. Its whole mapping becomes dirty instead, for a
-//! jiffy in which the clock that dates files stands still, so that every store has its date already.
+//! one jiffy might then fault at every store, with no end. So the watch is then *crowded*: a store makes the
+//! whole run of blocks around it dirty, for a jiffy in which the clock that dates files stands still, so that
+//! every store has its date already. If a loop still comes back to too many runs, with holes between
+//! them, a store gives blocks to a whole folio, as on a Linux with large folios, and the folios grow until it stops.
 
 use core::cell::{Cell, RefCell};
 use core::ops::Range;
 
 use rangemap::{RangeMap, RangeSet};
-use tidelock_protocol::layout::USER_END;
+use tidelock_protocol::layout::{PAGE_BYTES, USER_END};
 
 use super::mapping::{Mapping, VmFlags};
 use crate::filesystem::Dentry;
-use crate::page::{page_down, page_up};
-use crate::platform::{Exception, Platform, Protection};
+use crate::page::page_up;
+use crate::platform::{BadAddress, Exception, Platform, Protection};
 use crate::prelude::*;
 use crate::time::Clocks;
 use crate::user::{AdmittedStore, StoreAdmitter};
 
 /// Each takes two real mappings, of the 65,530 that a process usually may have.
 const MAX_RUNS: usize = 8192;
-/// Lost pages stay clean, and may split even a whole mapping into any number of runs.
+/// Holes and lost pages stay clean, and may split even a whole mapping into any number of runs.
 const MAX_RUNS_IN_BURST: usize = MAX_RUNS * 3 / 2;
+/// Folios grow once this many faults of a crowded watch have been in pages that had their blocks already.
+/// That takes a second or two, and until then every block is exact.
+const MAX_REPEATS: usize = 32_768;
+/// The largest folio, and on tmpfs the most that one fault maps.
+const HUGE_PAGE_BYTES: u64 = 2 << 20;
+/// Linux's default for `fault_around_bytes`.
+const FAULT_AROUND_BYTES: u64 = 64 << 10;
 /// Linux's default for `vm.dirty_expire_centisecs`.
 const DIRTY_EXPIRE: Span = Span::from_secs(30);
 
-/// What one address space may store into files. All ranges are addresses.
+/// What one address space may do to files unseen. All ranges are addresses.
 #[derive(Default)]
 pub(super) struct Watch {
     /// A copy of those mappings, since a handler reaches the caller's memory without their list.
@@ -38,11 +50,16 @@ pub(super) struct Watch {
     dirty: RefCell<RangeSet<u64>>,
     /// Clean pages that may still be really writable. They are protected before the next store.
     unprotected: RefCell<RangeSet<u64>>,
-    /// When all become clean.
+    /// The pages on tmpfs that Linux would have mapped. They stay so when they become clean.
+    touched: RefCell<RangeSet<u64>>,
+    /// When all on the disk become clean.
     expiry: Cell<Option<Instant>>,
     /// The time of the first store since all were clean, and whether that was over a jiffy ago.
     first_store: Cell<Option<Instant>>,
     is_past_burst: Cell<bool>,
+    /// See [`MAX_REPEATS`]. A folio has two to the power of `folio_order` pages.
+    repeats: Cell<usize>,
+    folio_order: Cell<u32>,
 }
 
 impl Kernel {
@@ -53,6 +70,7 @@ impl Kernel {
         self.settle_stores();
         if self.user.has_lent() {
             super::renew_loans(self);
+            super::stop_if_in_doubt(self);
         }
         result
     }
@@ -73,7 +91,7 @@ fn settle_stores(kernel: &mut Kernel) {
     let watch = kernel.spaces.memory_here().watch.clone();
     if let Some(watch) = &watch {
         if watch.expiry.get().is_some_and(|expiry| expiry <= kernel.now) {
-            watch.clean_all();
+            watch.write_back();
         }
         watch
             .is_past_burst
@@ -83,15 +101,30 @@ fn settle_stores(kernel: &mut Kernel) {
     kernel.user.set_admitter(watch.map(|watch| watch as _));
 }
 
-/// If `exception` is the first store into a clean page, lets it work when it is tried again.
+/// If `exception` is only due to a clean page, lets the access work when it is tried again.
 #[cold]
-pub fn admit_store(kernel: &mut Kernel, exception: &Exception) -> bool {
+pub fn admit_access(kernel: &mut Kernel, exception: &Exception) -> bool {
     let &Exception { trap_number, error_code, address, .. } = exception;
-    let is_store = trap_number == Exception::PAGE_FAULT && error_code & Exception::WRITE != 0;
-    let is_admitted =
-        is_store && address < USER_END && kernel.user.admit_store(address..address + 1);
+    let is_admitted = trap_number == Exception::PAGE_FAULT
+        && address < USER_END
+        && match error_code & Exception::WRITE {
+            0 => kernel.user.admit_load(address..address + 1),
+            _ => kernel.user.admit_store(address..address + 1),
+        };
     kernel.settle_stores();
     is_admitted
+}
+
+/// Linux would now bring in those of `pages` that can be read, as for `MAP_POPULATE` or `mlock`.
+pub fn populate(kernel: &mut Kernel, pages: Range<u64>) {
+    let Some(watch) = &kernel.spaces.memory_here().watch else { return };
+    for (whole, view) in watch.views.borrow().overlapping(&pages) {
+        let part = overlap(&(whole.start..view.end_of_source(whole)), &pages);
+        if view.is_on_tmpfs() && !view.protection.is_empty() && !part.is_empty() {
+            view.watched_file().fill_holes(view.offsets(&part));
+            watch.touch(part);
+        }
+    }
 }
 
 /// The pages around the `bytes` of `file`, or of every file on the disk, are clean in all processes.
@@ -101,7 +134,7 @@ pub(super) fn clean_everywhere(kernel: &Kernel, file: Option<&Dentry>, bytes: Ra
         for (pages, view) in watch.views.borrow().iter() {
             if view.dentry().is_some_and(is_meant) {
                 let end = view.address_of(page_up(bytes.end), pages);
-                watch.clean(view.address_of(bytes.start, pages)..end);
+                watch.forget(view.address_of(bytes.start, pages)..end);
             }
         }
     }
@@ -111,13 +144,35 @@ impl Watch {
     /// `mapping`, or nothing, is at `pages` from now on.
     pub(super) fn replace(&self, pages: &Range<u64>, mapping: Option<&Mapping>) {
         self.dirty.borrow_mut().remove(pages.clone());
-        match mapping.filter(|it| it.stores_into_file()) {
+        match mapping.filter(|it| it.is_watched()) {
             Some(view) => {
                 self.views.borrow_mut().insert(pages.clone(), view.clone());
                 self.unprotected.borrow_mut().insert(pages.clone());
             }
             None => self.views.borrow_mut().remove(pages.clone()),
         }
+    }
+
+    /// Linux would have unmapped `pages`.
+    pub(super) fn forget(&self, pages: Range<u64>) {
+        if !pages.is_empty() {
+            self.touched.borrow_mut().remove(pages.clone());
+            self.clean(pages);
+        }
+    }
+
+    pub(super) fn touched_within(&self, pages: &Range<u64>) -> Vec<Range<u64>> {
+        let touched = self.touched.borrow();
+        touched
+            .overlapping(pages)
+            .map(|it| overlap(it, pages))
+            .filter(|it| !it.is_empty())
+            .collect()
+    }
+
+    /// Linux would have mapped `pages`, which have their blocks.
+    pub(super) fn touch(&self, pages: Range<u64>) {
+        self.touched.borrow_mut().insert(pages);
     }
 
     pub(super) fn is_empty(&self) -> bool {
@@ -142,8 +197,10 @@ impl Watch {
         }
     }
 
-    fn clean_all(&self) {
-        self.clean(0..u64::MAX);
+    fn write_back(&self) {
+        for (pages, _) in self.views.borrow().iter().filter(|(_, view)| !view.is_on_tmpfs()) {
+            self.clean(pages.clone());
+        }
         self.expiry.set(None);
         self.first_store.set(None);
         self.is_past_burst.set(false);
@@ -160,55 +217,138 @@ impl Watch {
         }
     }
 
-    /// Makes `stored` dirty, and perhaps more of the `backed` pages of `view`.
+    /// Cleans all pages if there are too many runs for a fault in `view`.
+    fn make_room(&self, view: &Mapping) {
+        let may_write_back = self.is_past_burst.get() && !view.is_on_tmpfs();
+        if self.dirty.borrow().len() < if may_write_back { MAX_RUNS } else { MAX_RUNS_IN_BURST } {
+            return;
+        }
+        if self.repeats.get() >= MAX_REPEATS && self.folio_bytes() < HUGE_PAGE_BYTES {
+            self.folio_order.update(|order| order + 1);
+        }
+        self.write_back();
+        self.clean(0..u64::MAX);
+    }
+
+    fn folio_bytes(&self) -> u64 {
+        PAGE_BYTES << self.folio_order.get()
+    }
+
+    /// Makes `wanted` dirty, and perhaps more of the `backed` pages of `view`.
     fn make_dirty(
         self: &Rc<Self>,
         platform: &dyn Platform,
         (backed, view): (Range<u64>, &Mapping),
-        stored: Range<u64>,
+        wanted: Range<u64>,
+        is_store: bool,
     ) -> AdmittedStore {
-        let file = view.dentry().expect("a watched mapping has a file").clone();
-        let offsets = |pages: &Range<u64>| view.offset_at(pages.start)..view.offset_at(pages.end);
-        file.will_be_stored_into(offsets(&stored));
-        let is_exact = self.dirty.borrow().len() < MAX_RUNS;
-        let mut pages = stored;
-        if !is_exact {
-            let kept = file.pages_not_lost_around(offsets(&pages).start);
-            let end = view.address_of(kept.end, &backed);
-            pages = view.address_of(kept.start, &backed)..end;
+        let (file, offsets) = (view.watched_file().clone(), view.offsets(&wanted));
+        let addresses =
+            |it: Range<u64>| view.address_of(it.start, &backed)..view.address_of(it.end, &backed);
+        let is_crowded = self.dirty.borrow().len() >= MAX_RUNS;
+        self.repeats
+            .update(|it| it + usize::from(is_crowded && !file.has_hole_in(offsets.clone())));
+        file.will_be_touched(offsets.clone());
+        let mut around = wanted.clone();
+        if is_crowded {
+            let folio = addresses(aligned(&offsets, self.folio_bytes()));
+            file.fill_holes(view.offsets(&folio));
+            around = addresses(file.blocks_around(offsets.start));
         }
+        let mut is_dated = is_store && view.stores_into_file();
+        if view.is_on_tmpfs() {
+            if is_crowded {
+                around = overlap(&around, &aligned(&wanted, HUGE_PAGE_BYTES));
+            } else if !is_store {
+                around = addresses(file.data_around(offsets.start));
+                around = overlap(&around, &aligned(&wanted, FAULT_AROUND_BYTES));
+            }
+            let touched = &mut *self.touched.borrow_mut();
+            is_dated &= touched.gaps(&wanted).next().is_some();
+            touched.extend([wanted.clone(), around]);
+            around = overlap(touched.get(&wanted.start).expect("it was just added"), &backed);
+        }
+        let pages = around.start.min(wanted.start)..around.end.max(wanted.end);
         platform.protect(pages.clone(), view.real_protection());
         self.dirty.borrow_mut().insert(pages);
         let watch = self.clone();
         Box::new(move |kernel| {
-            let expiry = match is_exact {
-                true => kernel.now + DIRTY_EXPIRE,
-                false => file.expect_unseen_stores(kernel),
-            };
-            watch.expiry.update(|earlier| Some(earlier.map_or(expiry, |it| it.min(expiry))));
-            watch.first_store.update(|earlier| earlier.or(Some(kernel.now)));
-            file.date_store(kernel);
+            if file.is_on_disk() {
+                let expiry = match is_crowded {
+                    true => file.expect_unseen_stores(kernel),
+                    false => kernel.now + DIRTY_EXPIRE,
+                };
+                watch.expiry.update(|earlier| Some(earlier.map_or(expiry, |it| it.min(expiry))));
+                watch.first_store.update(|earlier| earlier.or(Some(kernel.now)));
+            }
+            if is_dated {
+                file.date_store(kernel);
+            }
         })
     }
 }
 
 impl StoreAdmitter for Watch {
-    fn admit(self: Rc<Self>, platform: &dyn Platform, bytes: Range<u64>) -> Vec<AdmittedStore> {
-        let max_runs = if self.is_past_burst.get() { MAX_RUNS } else { MAX_RUNS_IN_BURST };
-        if self.dirty.borrow().len() >= max_runs {
-            self.clean_all();
+    fn admit(
+        self: Rc<Self>,
+        platform: &dyn Platform,
+        bytes: Range<u64>,
+        access: Protection,
+    ) -> Vec<AdmittedStore> {
+        let (wanted, is_store) = (aligned(&bytes, PAGE_BYTES), access == Protection::WRITE);
+        let views = self.views.borrow();
+        let parts = Vec::from_iter(views.overlapping(&wanted).filter_map(|(pages, view)| {
+            let backed = pages.start..view.end_of_source(pages);
+            let part = overlap(&backed, &wanted);
+            let is_allowed = view.protection.in_effect().contains(access);
+            let is_refused = is_store || view.hides_clean_pages();
+            (is_allowed && is_refused && !part.is_empty()).then_some((backed, view, part))
+        }));
+        let is_clean = |part: &Range<u64>| self.dirty.borrow().gaps(part).next().is_some();
+        if let Some((_, view, _)) = parts.iter().find(|(.., part)| is_clean(part)) {
+            self.make_room(view);
         }
         self.protect(platform);
-        let (wanted, mut stores) = (page_down(bytes.start)..page_up(bytes.end), Vec::new());
-        for (pages, view) in self.views.borrow().overlapping(&wanted) {
-            let backed = pages.start..view.end_of_source(pages);
-            let stored = overlap(&backed, &wanted);
-            if !stored.is_empty() && self.dirty.borrow().gaps(&stored).next().is_some() {
-                stores.push(self.make_dirty(platform, (backed, view), stored));
-            }
-        }
-        stores
+        let clean = parts.into_iter().filter(|(.., part)| is_clean(part));
+        clean
+            .map(|(backed, it, part)| self.make_dirty(platform, (backed, it), part, is_store))
+            .collect()
     }
+
+    fn read_unseen(
+        &self,
+        platform: &dyn Platform,
+        mut address: u64,
+        mut into: &mut [u8],
+    ) -> Result<(), BadAddress> {
+        while !into.is_empty() {
+            let bytes = into.len().min((PAGE_BYTES - address % PAGE_BYTES) as usize);
+            let (piece, rest) = into.split_at_mut(bytes);
+            if platform.read(address, piece).is_err() {
+                let views = self.views.borrow();
+                let (pages, view) = views.get_key_value(&address).ok_or(BadAddress)?;
+                if view.protection.is_empty() || address >= view.end_of_source(pages) {
+                    return Err(BadAddress);
+                }
+                if let Some(extent) = view.extent().filter(|_| view.is_shared_memory()) {
+                    extent.read(view.offset_at(address), piece);
+                } else {
+                    let page = aligned(&(address..address + 1), PAGE_BYTES);
+                    platform.protect(page.clone(), Protection::READ);
+                    let read = platform.read(address, piece);
+                    view.realise_protection(platform, page);
+                    read?;
+                }
+            }
+            (address, into) = (address + bytes as u64, rest);
+        }
+        Ok(())
+    }
+}
+
+/// The whole multiples of `unit` around `bytes`.
+fn aligned(bytes: &Range<u64>, unit: u64) -> Range<u64> {
+    bytes.start / unit * unit..bytes.end.saturating_add(unit - 1) / unit * unit
 }
 
 fn overlap(one: &Range<u64>, other: &Range<u64>) -> Range<u64> {
@@ -216,6 +356,27 @@ fn overlap(one: &Range<u64>, other: &Range<u64>) -> Range<u64> {
 }
 
 impl Mapping {
+    pub(super) fn is_watched(&self) -> bool {
+        self.stores_into_file() || self.is_on_tmpfs()
+    }
+
+    /// Whether its clean pages are really inaccessible. Code is read in too many ways for that.
+    pub(super) fn hides_clean_pages(&self) -> bool {
+        self.is_on_tmpfs() && !self.protection.contains(Protection::EXECUTE)
+    }
+
+    fn is_on_tmpfs(&self) -> bool {
+        self.vm_flags.contains(VmFlags::TOUCHES_TMPFS)
+    }
+
+    fn watched_file(&self) -> &Dentry {
+        self.dentry().expect("a watched mapping has a file")
+    }
+
+    fn offsets(&self, pages: &Range<u64>) -> Range<u64> {
+        self.offset_at(pages.start)..self.offset_at(pages.end)
+    }
+
     pub(super) fn stores_into_file(&self) -> bool {
         self.vm_flags.contains(VmFlags::SHARED)
             && self.protection.contains(Protection::WRITE)

@@ -209,7 +209,7 @@ impl Kernel {
         {
             let mut page = vec![0; (end.min(page_down(start) + PAGE_BYTES) - start) as usize];
             let is_known = match memory.at(start) {
-                Some(_) => self.platform.read(start, &mut page).is_ok(),
+                Some(_) => memory.read_unseen(self.platform, start, &mut page),
                 None => self.is_room_of_stack(here, pid, start),
             };
             if !is_known {

@@ -80,6 +80,10 @@ impl Kernel {
         debug_assert_eq!(self.scheduler.running(), Some(self.tid()), "a thread ran out of turn");
         if self.user.has_lent() {
             memory::renew_loans(self);
+            // Whether a thread must pay before its call depends on the horizon.
+            if !matches!(trap, Trap::Working) {
+                memory::stop_if_in_doubt(self);
+            }
         }
         match trap {
             Trap::Syscall if self.take_call(registers) => return Next::Run,
@@ -95,7 +99,7 @@ impl Kernel {
             Trap::Working => self.wait_for_work(registers),
             Trap::Untranslatable(feature) => self.stop("UnsupportedWhenCounted", feature),
             Trap::Exception(exception)
-                if self.user.has_admitter() && memory::admit_store(self, &exception) =>
+                if self.user.has_admitter() && memory::admit_access(self, &exception) =>
             {
                 self.debugger.retrying = Some((self.tid(), registers.rip));
                 if !self.spaces.memory_here().is_counted && !self.scheduler.is_stopped() {

@@ -145,9 +145,9 @@ impl ThreadContext {
         let work = self.work();
         work.early_load = update.and_then(|update| {
             let mut value = [0; 8];
-            user.peek_bytes(update.address, &mut value[..update.bytes.into()]).ok()?;
             // As on Linux, a clean page becomes dirty before the load. Else the update would start again.
-            user.admit_store(update.address..update.address + u64::from(update.bytes));
+            user.admit_store(update.address..update.address.checked_add(update.bytes.into())?);
+            user.peek_bytes(update.address, &mut value[..update.bytes.into()]).ok()?;
             Some(EarlyLoad { rip: registers.rip, update, value })
         });
         if work.slice.is_some_and(|slice| slice.seek > 0) {

@@ -87,6 +87,13 @@ fn mmap(
     let address = memory::map(kernel, placement, bytes, mapping);
     // Also if it is refused, since `mapping` may hold its file.
     filesystem::release_unmapped(kernel);
+    let is_locked =
+        (vm_flags | kernel.spaces.memory_here().future_vm_flags).contains(VmFlags::LOCKED);
+    if let Ok(start) = address
+        && (is_locked || flags & (MAP_POPULATE | MAP_NONBLOCK) == MAP_POPULATE)
+    {
+        memory::populate(kernel, start..start + bytes);
+    }
     address
 }
 
@@ -165,6 +172,10 @@ fn file_mapping(
     }
     filesystem::on_mapping(kernel, &dentry);
     let offset = offsets.start;
+    // Programs and libraries have no holes, so theirs are left alone.
+    let may_change = || vm_flags.contains(VmFlags::SHARED) || dentry.has_hole_in(offsets);
+    let touches_tmpfs = !dentry.is_on_disk() && may_change();
+    vm_flags.set(VmFlags::TOUCHES_TMPFS, touches_tmpfs);
     let mapping = match Mapping::of_file(kernel, dentry.clone(), offset, protection, vm_flags) {
         // A file that is sealed against writing can still be shared for reading.
         Err(Error::Errno(Errno::EPERM)) if !protection.contains(Protection::WRITE) => {
@@ -323,6 +334,7 @@ fn mlock(kernel: &mut Kernel, address: u64, length: usize) -> SyscallResult {
     set_locked(kernel, address, length, true)?;
     // It then brings the pages in, which fails for those that can't be touched.
     let pages = pages_to_lock(address, length);
+    memory::populate(kernel, pages.clone());
     let can_be_touched = kernel.spaces.memory_here().within(pages).all(|(part, mapping)| {
         !mapping.protection.is_empty() && mapping.end_of_source(&part) == part.end
     });
@@ -350,6 +362,9 @@ fn mlockall(kernel: &mut Kernel, flags: u32) -> SyscallResult {
     memory::may_lock(kernel, 0..USER_END, if flags & MCL_CURRENT != 0 { mapped } else { 0 })?;
     if flags & MCL_CURRENT != 0 {
         memory::set_traits(kernel, 0..USER_END, VmFlags::LOCKED, true);
+    }
+    if flags & (MCL_CURRENT | MCL_ONFAULT) == MCL_CURRENT {
+        memory::populate(kernel, 0..USER_END);
     }
     kernel.spaces.memory_here().future_vm_flags.set(VmFlags::LOCKED, flags & MCL_FUTURE != 0);
     Ok(0)

@@ -12,7 +12,7 @@ use tidelock_protocol::call::Access;
 use tidelock_protocol::layout::{PAGE_BYTES, SHIM, USER_END};
 use tidelock_protocol::record::DataHash;
 
-use crate::platform::{BadAddress, Platform};
+use crate::platform::{BadAddress, Platform, Protection};
 use crate::prelude::*;
 
 pub use buffer::{Buffer, IoVec};
@@ -106,8 +106,20 @@ pub struct UserMemory {
 }
 
 pub trait StoreAdmitter {
-    /// Makes `bytes` writable, where they are read-only only so that the kernel sees the first store.
-    fn admit(self: Rc<Self>, platform: &dyn Platform, bytes: Range<u64>) -> Vec<AdmittedStore>;
+    /// Allows this `access` to `bytes`, where it is refused only so that the kernel sees the first.
+    fn admit(
+        self: Rc<Self>,
+        platform: &dyn Platform,
+        bytes: Range<u64>,
+        access: Protection,
+    ) -> Vec<AdmittedStore>;
+    /// Reads such bytes too, and leaves them as they were.
+    fn read_unseen(
+        &self,
+        platform: &dyn Platform,
+        address: u64,
+        into: &mut [u8],
+    ) -> Result<(), BadAddress>;
 }
 
 /// What is left to do for such a store.
@@ -264,8 +276,17 @@ impl UserMemory {
 
     /// Returns whether any of `bytes` have become writable.
     pub fn admit_store(&self, bytes: Range<u64>) -> bool {
+        self.admit(bytes, Protection::WRITE)
+    }
+
+    /// Returns whether any of `bytes` have become readable.
+    pub fn admit_load(&self, bytes: Range<u64>) -> bool {
+        self.admit(bytes, Protection::READ)
+    }
+
+    fn admit(&self, bytes: Range<u64>, access: Protection) -> bool {
         let Some(admitter) = self.admitter.clone() else { return false };
-        let stores = admitter.admit(self.platform, bytes);
+        let stores = admitter.admit(self.platform, bytes, access);
         let is_admitted = !stores.is_empty();
         self.admitted_stores.borrow_mut().extend(stores);
         is_admitted
@@ -283,8 +304,9 @@ impl UserMemory {
     }
 
     #[cold]
-    fn grow_and_read(&self, address: u64, into: &mut [u8]) -> Result<(), BadAddress> {
+    fn admit_and_read(&self, address: u64, into: &mut [u8]) -> Result<(), BadAddress> {
         self.grow_stack_to(address);
+        self.admit_load(address..address + into.len() as u64);
         self.platform.read(address, into)
     }
 
@@ -317,10 +339,12 @@ impl UserMemory {
 
     /// Reads what the call itself may never look at, and leaves no mark of that.
     pub fn overhear(&self, address: u64, into: &mut [u8]) -> Result<(), BadAddress> {
-        match check(address, into.len()) {
-            Ok(()) => self.platform.read(address, into),
-            Err(_) => self.read_staged(address, into),
+        if check(address, into.len()).is_err() {
+            return self.read_staged(address, into);
         }
+        self.platform.read(address, into).or_else(|error| {
+            self.admitter.as_ref().ok_or(error)?.read_unseen(self.platform, address, into)
+        })
     }
 
     /// Like [`Self::peek`], for instructions, and for what the kernel looks at of its own accord.
@@ -328,7 +352,7 @@ impl UserMemory {
         if check(address, into.len()).is_err() {
             return self.read_staged(address, into);
         }
-        self.platform.read(address, into).or_else(|_| self.grow_and_read(address, into))?;
+        self.platform.read(address, into).or_else(|_| self.admit_and_read(address, into))?;
         self.note_access(address, into);
         Ok(())
     }

@@ -15,7 +15,6 @@ use crate::filesystem::image::overlap;
 use crate::filesystem::inode::Volume;
 use crate::filesystem::mapped::Mappings;
 use crate::filesystem::persistence::all_dentries;
-use crate::filesystem::stored::Stored;
 use crate::prelude::*;
 
 /// The failed writebacks of a file, or of the whole disk, since the last boot: Linux's `errseq_t`.
@@ -190,16 +189,6 @@ impl Dentry {
             stored.lost.overlapping(&bytes).filter_map(|it| overlap(it, &bytes)).collect()
         });
         lost.unwrap_or_default()
-    }
-
-    /// The longest run of pages around `offset` of which none is lost.
-    pub fn pages_not_lost_around(&self, offset: u64) -> Range<u64> {
-        let around = self.with_pages(|Stored { lost, .. }| {
-            let start = lost.overlapping(0..offset).next_back().map_or(0, |run| run.end);
-            let next = lost.overlapping(offset..WHOLE_FILE.end).next();
-            start..next.map_or(WHOLE_FILE.end, |run| run.start)
-        });
-        around.unwrap_or(WHOLE_FILE)
     }
 }
 

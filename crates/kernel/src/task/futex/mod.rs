@@ -23,6 +23,8 @@ pub trait SharedMemory {
     /// The id of the file or the extent, and the offset in it, if other processes can see the byte at
     /// `address`.
     fn shared_location(&mut self, address: u64) -> Option<(u64, u64)>;
+    /// Has the effects of a store at `address` that changes nothing, if a file is mapped writable there.
+    fn touch_for_writing(&mut self, address: u64);
 }
 
 /// What makes two addresses the same word.
@@ -59,6 +61,8 @@ impl Word {
         }
         let mut key = Key::Local { address, space: kernel.spaces.here(), is_private };
         if !is_private {
+            // Linux looks the page up for writing if it can, which copies a private one.
+            kernel.touch_for_writing(address);
             kernel.user.without_growth(|user| user.peek(pointer))?;
             if let Some((object, offset)) = kernel.shared_location(address) {
                 key = Key::Shared { object, offset };

@@ -17,6 +17,10 @@ stopped the run by name. It gave no program the old bytes, did nothing for stati
 
 A limit that lasted across forks would leave more pages in doubt, and stop programs that get Linux's answers now.
 
-**Not built.** A fix is possible, but must see the first store into every private page after every `fork`, since any process may call `vmsplice` later. The [watch on files](store-dated-late.md) would do that for a signal
+**Built and undone again.** A design that costs other programs nothing: when a lent page changes, the other living processes of the same `fork` are asked for theirs, and the run stops by name if one has just what the page held when it was lent.
+It stopped the script, for the parent and for the child. But it also stopped `file_splice`, whose child fills its buffer with the bytes that were there already, and gets Linux's answers now. To give the old bytes instead would give that guest wrong ones.
+And it missed every page whose other holders had ended or run another program, as after `system`. So bytes can't decide it.
+
+**What is left.** A fix is possible, but must see the first store into every private page after every `fork`, since any process may call `vmsplice` later. The [watch on files](store-dated-late.md) would do that for a signal
 and a real `mprotect` for each page, in every shell and server. And its fallback for many runs of pages forgets just what is needed here. A hash of all private memory at each `fork` would only tell when to stop by name.
 Whether the real page is shared depends on the machine's swapping and merging of pages, so asking the real kernel would break replays.

@@ -1,5 +1,5 @@
 #!/bin/bash
-# On tmpfs a load maps its page writable, so a later store should leave the file's time alone.
+# On tmpfs a load maps its page writable, so a later store should leave the file's time alone. This page is executable too.
 tidelock=$(realpath "$1") work=$(mktemp -d)
 trap 'rm -rf "$work"' EXIT
 mkdir "$work/scenario" && cd "$work" || exit 2
@@ -13,7 +13,7 @@ gcc -x c -o scenario/guest - <<'END' || exit 2
 int main(void) {
     int file = memfd_create("file", 0);
     if (ftruncate(file, 4096)) return 2;
-    volatile char *map = mmap(0, 4096, PROT_READ | PROT_WRITE, MAP_SHARED, file, 0);
+    volatile char *map = mmap(0, 4096, PROT_READ | PROT_WRITE | PROT_EXEC, MAP_SHARED, file, 0);
     if (futimens(file, (struct timespec[]){{5}, {5}})) return 2;
     *map = *map + 1;
     struct stat status;

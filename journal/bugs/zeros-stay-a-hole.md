@@ -10,4 +10,4 @@ gave blocks to 15,360 pages, and 16 stores under `MADV_HUGEPAGE` to 8,192. Those
 
 **Test.** The guest `memory_scattered_zeros`.
 
-**Cost.** Such a loop now shows more blocks than it has stored into, where the count used to be exact unless it stored zeros: 30,000 pages of a 16 GiB file, stored into 333 times each, show about 9 GiB for 117 MiB. A sparse file fills more slowly: 3 million random stores into 256 MiB took 3.4 s of CPU for 2.2.
+**Cost.** Such a loop now shows more blocks than it has stored into, where the count used to be exact unless it stored zeros: 30,000 pages of a 16 GiB file, stored into 333 times each, show about 11 GiB for 117 MiB. A sparse file fills more slowly: 3 million random stores into 256 MiB took 3.9 s of CPU for 2.2.

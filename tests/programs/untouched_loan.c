@@ -1,7 +1,6 @@
 // Lends a private page with `vmsplice`, and stores into it. Linux's reader sees that only if it was `filled` before.
 #define _GNU_SOURCE
 #include <fcntl.h>
-#include <stdlib.h>
 #include <string.h>
 #include <sys/mman.h>
 #include <sys/uio.h>
@@ -13,8 +12,6 @@ int main(int count, char **arguments) {
     char *page = mmap(NULL, 4096, PROT_READ | PROT_WRITE, MAP_PRIVATE, file, 0), byte = 0;
     if (is_filled) page[100] = 1;
     if (pipe(ends) || vmsplice(ends[1], &(struct iovec){page, 1}, 1, 0) != 1) return 2;
-    int rounds = count > 2 ? atoi(arguments[2]) : 0;
     *page = 'n';
-    for (volatile int round = 0; round < rounds; round++) {}
     return read(ends[0], &byte, 1) != 1 || (byte == 'n') != is_filled;
 }

@@ -80,11 +80,11 @@ fn a_store_into_a_lent_page_that_may_have_been_untouched_stops_by_name() {
 #[test]
 fn a_counted_program_is_stopped_for_a_lent_page_at_one_time_wherever_the_horizons_fall() {
     let bench = Bench::with_program("untouched_loan");
-    for rounds in ["1000", "3000", "10000"] {
-        let scenario = counted(&alone("./untouched_loan", &format!("zeros {rounds}")));
-        bench.run(&scenario, rounds, "").expect(3).says("LentPageChanged");
-        bench.tidelock(&format!("replay {rounds} --disturb")).expect(0);
-    }
+    // At this speed a few instructions take longer than any gap between disturbed horizons.
+    let slow =
+        alone("./untouched_loan", "zeros").replace("{ processes", "{ cpu_speed: 10 kHz, processes");
+    bench.run(&counted(&slow), "run", "").expect(3).says("LentPageChanged");
+    bench.tidelock("replay run --disturb").expect(0);
 }
 
 #[test]

@@ -37,6 +37,7 @@ pub struct Inode {
     pub write_hint: Cell<u8>,
 }
 
+#[expect(clippy::large_enum_variant, reason = "most inodes are regular files")]
 pub enum Body {
     Regular(RefCell<Content>),
     Dir(RefCell<Dir>),

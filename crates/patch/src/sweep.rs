@@ -131,7 +131,7 @@ impl<'a> LinearSweep<'a> {
         let onward = (from..self.instructions.len()).take_while(|&at| self.is_plausible(at));
         let mut onward = onward.map(|at| &self.instructions[at]);
         context.into_iter().all(|at| self.is_plausible(at))
-            && onward.any(|each| ends_flow(each) || each.is_call_near())
+            && onward.any(|each| ends_flow(each) || is_named_call(each))
     }
 
     pub fn is_plausible(&self, index: usize) -> bool {
@@ -156,6 +156,12 @@ fn ends_flow(instruction: &Instruction) -> bool {
     use FlowControl::*;
     matches!(instruction.flow_control(), UnconditionalBranch | IndirectBranch | Return | Exception)
         || matches!(instruction.code(), Opcode::Hlt | Opcode::Int3)
+}
+
+/// A call that says where in the file its target or its pointer is. Each of Rust's landing pads ends in one.
+fn is_named_call(instruction: &Instruction) -> bool {
+    instruction.is_call_near()
+        || instruction.is_call_near_indirect() && instruction.is_ip_rel_memory_operand()
 }
 
 /// A program may hold these, but data far more often does.

@@ -31,9 +31,13 @@ struct Sample {
 
 impl Sample {
     fn link(kind: &str) -> Self {
+        Self::of(include_str!("sites.s"), kind)
+    }
+
+    fn of(text: &str, kind: &str) -> Self {
         let folder = tempfile::tempdir().unwrap();
         let (source, path) = (folder.path().join("sites.s"), folder.path().join("sites"));
-        fs::write(&source, include_str!("sites.s")).unwrap();
+        fs::write(&source, text).unwrap();
         output(Command::new("cc").args(["-nostdlib", kind, "-o"]).args([&path, &source]));
         let symbols = output(Command::new("nm").arg(&path));
         let labelled = |label| {
@@ -67,6 +71,13 @@ fn a_debuggers_variant_only_lacks_some_jumps() {
     assert!(slow.detours.iter().all(|edit| fast.detours.contains(edit)));
     assert_eq!(fast.trampolines_address.wrapping_add(fast.trampolines.len() as u64), 0);
     assert_eq!(Patch { detours: fast.detours.clone(), ..slow }, fast);
+}
+
+#[test]
+fn a_landing_pad_leaves_its_page_in_no_doubt() {
+    let sample = Sample::of(include_str!("landing_pad.s"), "-shared");
+    let patch = patch(&sample.file, Calls::Direct).unwrap();
+    assert!(patch.native.iter().any(|pages| pages.contains(&patch.code.start)), "{patch:?}");
 }
 
 /// A second opinion. These two hold no data in their code, so a disassembler gets them right.

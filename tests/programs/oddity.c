@@ -57,6 +57,13 @@ STEPPED(step_call, "", "");
 STEPPED(step_before_call, "", "mov $39, %eax");
 STEPPED(step_after_ss, "mov %ss, %ecx", "mov %ecx, %ss; mov $39, %eax");
 
+// This sets it as it goes to its argument. The jump to the second's trampoline covers both of its instructions.
+Code step_by_return, long_then_call, short_then_call;
+asm("step_by_return: .cfi_startproc; mov %rsp, %rcx; mov %ss, %eax; push %rax; push %rcx; pushf; orb $1, 1(%rsp);"
+    "mov %cs, %eax; push %rax; push %rdi; iretq; .cfi_endproc\n"
+    "long_then_call: .cfi_startproc; mov $39, %eax; syscall; ret; .cfi_endproc\n"
+    "short_then_call: .cfi_startproc; mov %rdi, %rsi; mov %rdi, %rdx; syscall; ret; .cfi_endproc");
+
 // Each loads from its argument, in an instruction that a trampoline has a copy of.
 Code load_first, load_last, load_then_branch, load_then_time;
 asm("load_first: .cfi_startproc; mov $39, %eax; mov 256(%rdi), %rsi; syscall; ret; .cfi_endproc\n"
@@ -126,10 +133,12 @@ __attribute__((aligned(4096))) int main(int count, char **arguments) {
     }
     if (!strcmp(arguments[1], "own-or-copied")) return try(memcpy(page, "\xfa\x31\xf6\xc3", 4), 0), 0;
     if (!strcmp(arguments[1], "step-call")) return try(step_call, 0), 0;
+    if (!strcmp(arguments[1], "step-into-patch")) return try(step_by_return, short_then_call), 0;
     if (!strcmp(arguments[1], "step-before-call")) {
         sigaction(SIGTRAP, &action, 0);
         try(step_before_call, 0), printf("%ld ", (char *)fault_address - (char *)step_before_call);
         try(step_after_ss, 0), printf("%ld ", (char *)fault_address - (char *)step_after_ss);
+        try(step_by_return, long_then_call), printf("%ld ", (char *)fault_address - (char *)long_then_call);
         return 0;
     }
     if (!strcmp(arguments[1], "displaced")) {

@@ -400,6 +400,13 @@ fn a_trap_flag_steps_no_jump_to_a_trampoline() {
     assert_eq!(signals_of_oddities(&bench, "step-before-call"), real.stdout);
 }
 
+/// No thread could go on from there.
+#[test]
+fn a_trap_flag_that_would_stop_inside_such_a_jump_is_named() {
+    let ended = Bench::with_program("oddity").run(&alone("./oddity", "step-into-patch"), "run", "");
+    ended.expect(3).says("a single step into a patch");
+}
+
 #[test]
 fn a_fault_just_before_a_call_is_where_linux_and_a_debugger_find_it() {
     let bench = Bench::with_program("oddity");

@@ -12,6 +12,7 @@ use crate::stepper::code_at;
 use crate::{counted, host};
 
 const JUMP: u8 = 0xe9;
+const JUMP_BYTES: u64 = 5;
 const SYSCALL_BYTES: u64 = 2;
 
 /// Where the instruction at `rip` was copied from, if it is in a trampoline that leads to the shim.
@@ -45,6 +46,15 @@ pub fn original_of(rip: u64) -> Option<u64> {
             _ => end - (copy.end - copy.start),
         }
     }))
+}
+
+/// How far `original` lies within the jump to the trampoline that has its copy at `rip`, if it does.
+pub fn depth_in_jump(original: u64, rip: u64) -> Option<u64> {
+    (0..JUMP_BYTES).find(|depth| {
+        let start = original - depth;
+        matches!(read::<5>(start), Some([JUMP, distance @ ..])
+            if target(start + JUMP_BYTES, distance) == rip - depth)
+    })
 }
 
 /// If the way into the shim begins at `at`, the instruction that it stands for. That way loads an address

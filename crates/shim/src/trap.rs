@@ -138,6 +138,14 @@ extern "C" fn on_signal(signal: i32, info: &mut SignalInfo, context: &mut Signal
     if signal as u32 != SIGSYS
         && let Some(original) = displaced::original_of(rip)
     {
+        if signal as u32 == SIGTRAP && info.code as u32 == TRAP_TRACE {
+            match displaced::depth_in_jump(original, rip) {
+                // The guest's trap flag has stepped only our jump. Its own instruction comes next.
+                Some(0) => return,
+                Some(_) => enter(Trap::Unsupported("a single step into a patch"), context),
+                None => {}
+            }
+        }
         context.registers.rip = original;
         info.address = if info.address == rip { original } else { info.address };
     }

@@ -7,7 +7,7 @@
 
 **Fix** (`store/stamp.rs`). The stamp is a counter in the OSD's own file, behind the last whole block, where Ceph doesn't look. seccomp holds each write and flush of the OSD until its child, the
 stamper, has written the next value and then found the last. They lie in two sectors, so neither covers the loss of the other. If the last is missing, the stamper kills the OSD, and the node goes to the gate.
-If the stamper is paused the OSD can't write, so the node resumes it. If it is dead, the OSD fails. A node also reads the stamp before it restarts an OSD, and after it has asked its OSD for `store status`.
+If the stamper is paused the OSD can't write, so [it is resumed](paused-stamper-stalls-store.md). If it dies, [so does the OSD](held-write-fails.md). A node also reads the stamp before it restarts an OSD, and after it has asked its OSD for `store status`.
 No clock is involved, so a pause is still only a pause, and the gate's rules are untouched.
 
 **Tests.** `a_disk_that_goes_back_beneath_a_stalled_node_passes_the_gate_before_its_copies_count` in `tests/tests/gate.rs`, and those in `store/disk.rs`. None takes a real device back.

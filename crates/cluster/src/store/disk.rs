@@ -29,7 +29,7 @@ const WRITES: WatchFlags = WatchFlags::MODIFY.union(WatchFlags::CLOSE_WRITE);
 /// The kernel may close the files of a killed process a little later than it reports its end.
 const CLOSING_TIME: Duration = Duration::from_secs(5);
 /// Linux's, which `libc` lacks.
-const F_SETSIG: i32 = 10;
+pub const F_SETSIG: i32 = 10;
 
 pub struct Disk {
     /// `osd/block`
@@ -50,7 +50,8 @@ impl Disk {
         let (real, links) = (folder.join("osd"), folder.join(LINKS));
         fs::remove_dir_all(&links).ok();
         fs::create_dir(&links)?;
-        File::create(links.join("sample"))?;
+        // It stays open, or a child of another thread might close it during the trial.
+        let _sample = File::create(links.join("sample"))?;
         // NFS, for one, renames an open file instead of deleting it.
         let (trial, reports) = open_and_watch(&links.join("sample"), &links.join("trial"))?;
         File::options().write(true).open(name_of(&trial))?.write_all_at(b"trial", 0)?;
@@ -64,7 +65,7 @@ impl Disk {
         let has = |value| stamp::was_reached(&name_of(&file), value);
         let was_sealed =
             seal::take(folder, &path, &found, has) && found.ino() == file.metadata()?.ino();
-        let stamp = Arc::new(Stamp::create(&name_of(&file))?);
+        let stamp = Arc::new(Stamp::create(&name_of(&file), &links.join("witness"))?);
         for entry in real.read_dir()? {
             let name = entry?.file_name();
             let target = if name == "block" {
@@ -184,7 +185,7 @@ fn name_of(file: &File) -> String {
     format!("/proc/self/fd/{}", file.as_raw_fd())
 }
 
-fn fcntl(file: BorrowedFd, command: i32, argument: i32) -> io::Result<()> {
+pub fn fcntl(file: BorrowedFd, command: i32, argument: i32) -> io::Result<()> {
     // SAFETY: each command that we give takes an integer, and touches none of our memory.
     let result = unsafe { libc::fcntl(file.as_raw_fd(), command, argument) };
     if result < 0 { Err(io::Error::last_os_error()) } else { Ok(()) }
@@ -194,7 +195,7 @@ fn fcntl(file: BorrowedFd, command: i32, argument: i32) -> io::Result<()> {
 mod tests {
     use std::io::Read;
     use std::os::unix::process::ExitStatusExt;
-    use std::process::{Child, Stdio};
+    use std::process::{Child, ExitStatus, Stdio};
 
     use rustix::process::{Pid, Signal, kill_process_group};
     use tempfile::TempDir;
@@ -354,10 +355,57 @@ mod tests {
         let (folder, mut disk) = watch();
         let script = "flush() { sync -d osd.open/block; echo $1; }
             cp osd/block snapshot; flush saved; flush saved; flush saved
-            cat snapshot 1<> osd.open/block; flush lost";
+            cat snapshot 1<> osd.open/block; exec sync -d osd.open/block";
         let ended = osd(&folder, &disk, script).output().unwrap();
         assert_eq!(String::from_utf8_lossy(&ended.stdout), "saved\n".repeat(3));
+        assert_eq!(ended.status.signal(), Some(libc::SIGKILL));
         assert!(disk.check().is_err() && disk.reserve().is_err());
+    }
+
+    /// Flushes and catches signals as Ceph does. `stamper` is the id of its child.
+    fn python(folder: &TempDir, disk: &Disk, script: &str) -> ExitStatus {
+        let start = "import ctypes, os, signal, threading, time
+flush = lambda: ctypes.CDLL(None).fdatasync(0)
+for it in signal.SIGHUP, signal.SIGINT, signal.SIGTERM: signal.signal(it, lambda *_: 0)
+assert flush() == 0
+stamper = int(open(f'/proc/self/task/{os.getpid()}/children').read())
+";
+        let mut osd = osd(folder, disk, "exec python3 -c \"$SCRIPT\"");
+        osd.env("SCRIPT", format!("{start}{script}")).status().unwrap()
+    }
+
+    #[test]
+    fn no_signal_makes_a_held_call_fail() {
+        for (name, end) in
+            [("HUP", None), ("INT", Some(libc::SIGINT)), ("TERM", Some(libc::SIGTERM))]
+        {
+            let (folder, disk) = watch();
+            let script = format!(
+                "os.kill(stamper, signal.SIGSTOP)
+def disturb():
+    time.sleep(0.3); os.kill(os.getpid(), signal.SIG{name}); os.kill(stamper, signal.SIGCONT)
+thread = threading.Thread(target=disturb); thread.start()
+assert flush() == 0; thread.join()"
+            );
+            let status = python(&folder, &disk, &script);
+            assert_eq!((status.success(), status.signal()), (end.is_none(), end), "{name}");
+        }
+    }
+
+    #[test]
+    fn an_osd_dies_with_its_stamper_before_a_call_can_fail() {
+        let (folder, disk) = watch();
+        let script = "os.kill(stamper, signal.SIGKILL)\nwhile flush() == 0: pass";
+        assert_eq!(python(&folder, &disk, script).signal(), Some(libc::SIGKILL));
+    }
+
+    #[test]
+    fn a_paused_stamper_goes_on_while_the_node_does_nothing() {
+        let (folder, disk) = watch();
+        let script = "signal.alarm(120)
+for _ in range(2):
+    time.sleep(0.1); os.kill(stamper, signal.SIGSTOP); time.sleep(0.1); assert flush() == 0";
+        assert!(python(&folder, &disk, script).success());
     }
 
     #[test]

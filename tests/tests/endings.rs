@@ -1012,6 +1012,7 @@ fn a_worker_that_sends_the_stack_of_a_job_and_serves_on_is_not_blamed() {
         ("client.send(text); client.settimeout(2); attempt(client.recv, 9)", Passed),
         ("client.send(text); attempt(socket.create_connection, ('127.0.0.1', 1))", Passed),
         ("client.send(text); time.sleep(12)", Passed),
+        ("client.send(text); threading.Event().wait(5)", Passed),
     ]);
 }
 
@@ -1039,15 +1040,60 @@ fn a_handler_that_logs_to_a_file_and_exits_hides_no_defect_by_naming_it() {
 }
 
 #[test]
+fn a_server_that_logs_bad_input_may_fail_at_once_for_a_peer() {
+    let head = std::fs::read_to_string(root().join("tests/programs/reports/senders.py")).unwrap();
+    let cases = [
+        ("pass", Undecided),
+        ("peer.send(b'400')", Passed),
+        ("threading.Timer(0.1, client.close).start(); peer.recv(9)", Passed),
+        ("answer(b'newer term'); select.select([client], [], [])", Passed),
+        ("attempt(socket.socket(socket.AF_UNIX).connect, 'db.sock')", Passed),
+        ("attempt(socket.create_connection, ('nowhere', 1))", Passed),
+        ("raise ConnectionRefusedError", Passed),
+    ];
+    check(cases.map(|(next, expected)| {
+        let script = format!(
+            "{head}logging.basicConfig(filename='log')\n\
+             try: {{}}['colour']\nexcept KeyError: logging.exception('bad request')\n{next}\nexit(1)"
+        );
+        (next.into(), verdict("python3 /scenario/app.py", &script, ""), expected)
+    }));
+}
+
+#[test]
+fn a_report_of_this_run_is_no_old_copy_for_having_been_in_a_file() {
+    let reads = "text = open('spool', 'rb').read().strip(b'\\0')";
+    let ways = [
+        "open('spool', 'wb').write(bytes(8) + text)",
+        "spool = open('spool', 'w+b'); spool.truncate(4096); mmap.mmap(spool.fileno(), 0).write(text)",
+        "os.wait() if os.fork() else [open('spool', 'wb').write(text), os._exit(0)]",
+    ];
+    let ways = ways.map(|way| format!("{way}; {reads}; os.write(file, text)"));
+    check_senders(&ways.each_ref().map(|way| (way.as_str(), Undecided)));
+}
+
+#[test]
+fn a_new_panic_is_found_behind_an_old_one_in_the_same_write() {
+    let bench = Bench::default();
+    let source = root().join("tests/programs/reports/replays.go");
+    let build = format!("go build -o app {} && ./app fail; mv log old.log", source.display());
+    execute(Command::new("sh").args(["-c", &build]).current_dir(bench.path(""))).expect(0);
+    check([("copy", Passed), ("fail", Undecided)].map(|(way, expected)| {
+        std::fs::remove_dir_all(bench.path("run")).ok();
+        (way.into(), verdict_in(&bench, &format!("/scenario/app {way}"), ""), expected)
+    }));
+}
+
+#[test]
 fn a_server_may_call_an_exception_unhandled_and_run_on() {
-    let found = ["request", "event loop"].map(|place| {
+    let found = ["request", "event loop", "thread started by f"].map(|place| {
         let script = format!(
             "import logging\ntry: {{}}[1]\n\
              except Exception: logging.exception('Unhandled exception in {place}')\ntime.sleep(99)"
         );
         python(&script, RUNS_ON, "")
     });
-    assert_eq!(found, [Passed, Undecided]);
+    assert_eq!(found, [Passed, Undecided, Undecided]);
 }
 
 #[test]

@@ -205,6 +205,9 @@ impl Object for RegularHandle {
             self.regular().copy_in_place(start + at, &mut piece[..taken], &lent);
             let piece = &piece[..taken];
             self.regular().write(kernel, start + at, piece)?;
+            if kernel.plan.masks_frames {
+                super::sources::note_new_frames(kernel, &self.dentry, piece);
+            }
             if self.holds_assertions {
                 let (process, stream) = (kernel.pid().0, Stream::Assertions);
                 kernel.record_event(Event::Output {

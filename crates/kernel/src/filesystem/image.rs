@@ -128,8 +128,11 @@ impl Image {
 
     /// A quick test that errs towards yes: the mappings that remain may all be read-only.
     pub fn may_be_written_through_mapping(&self) -> bool {
+        self.was_mapped_shared() && self.mapped_extent().is_some()
+    }
+
+    pub fn was_mapped_shared(&self) -> bool {
         matches!(&self.source, Source::Stored(stored) if stored.is_mapped_shared)
-            && self.mapped_extent().is_some()
     }
 
     /// The first part of `range` that is neither a hole nor beyond the end.

@@ -275,7 +275,7 @@ pub fn on_shared_mapping(kernel: &mut Kernel, file: &Dentry) {
 /// A call that began at `start` is about to get `bytes`, which are at `offset`.
 pub fn on_read(kernel: &mut Kernel, file: &Dentry, start: u64, offset: u64, bytes: &mut [u8]) {
     if kernel.plan.masks_frames {
-        super::sources::mask_frames(file, bytes);
+        super::sources::mask_frames(kernel, file, bytes);
     }
     if kernel.plan.logs.is_empty() || bytes.is_empty() {
         return;

@@ -87,6 +87,8 @@ pub struct Filesystem {
     printed_frames: BTreeSet<(String, usize)>,
     /// Those of them whose file no guest has opened yet.
     unread_frames: BTreeSet<(String, usize)>,
+    /// In the control that masks old frames, the inode numbers of the files that have been given others.
+    files_with_new_frames: BTreeSet<u64>,
     libraries: linker::Libraries,
     kept_open: mapped::KeptOpen,
     locks: locks::Locks,

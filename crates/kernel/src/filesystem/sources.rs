@@ -134,22 +134,38 @@ fn is_exit(statement: &str) -> bool {
     exits.iter().any(|it| statement.trim_start().starts_with(it))
 }
 
-/// Changes a letter in each frame of a stack among `bytes`, so that it is nobody's own. A program is left as it is.
-pub fn mask_frames(file: &Dentry, bytes: &mut [u8]) {
-    const BEFORE_LINE: [&str; 5] = [".rs:", ".go:", "js:", ".py\", line ", ".py\\\", line "];
-    const BEFORE_CLASS: [&str; 2] = ["\tat ", "\\tat "];
-    if is_script(&file.path()) || is_javas(&file.path()) {
+/// Changes a letter in each frame of a stack among `bytes`, so that it is nobody's own. A program is left as it is,
+/// and so is a file that may have a report of this very run, which perhaps only its copy brings to light.
+pub fn mask_frames(kernel: &Kernel, file: &Dentry, bytes: &mut [u8]) {
+    if is_script(&file.path())
+        || is_javas(&file.path())
+        || kernel.filesystem.files_with_new_frames.contains(&file.number)
+        || file.regular().is_some_and(|it| it.content.borrow().image.was_mapped_shared())
+    {
         return;
     }
-    for end in 1..bytes.len() {
-        let marks = if bytes[end].is_ascii_digit() { &BEFORE_LINE[..] } else { &BEFORE_CLASS };
-        if bytes[end].is_ascii_alphanumeric()
-            && let Some(mark) = marks.iter().find(|it| bytes[..end].ends_with(it.as_bytes()))
-        {
-            bytes[end - mark.len() + usize::from(mark.starts_with('\\')) + 1]
-                .make_ascii_uppercase();
-        }
+    for place in Vec::from_iter(letters_of_frames(bytes)) {
+        bytes[place].make_ascii_uppercase();
     }
+}
+
+/// The caller writes `bytes` to `file` in a run whose old frames are masked. An error of the disk excuses a new one.
+pub fn note_new_frames(kernel: &mut Kernel, file: &Dentry, bytes: &[u8]) {
+    if letters_of_frames(bytes).next().is_some() && !kernel.may_give_up() {
+        kernel.filesystem.files_with_new_frames.insert(file.number);
+    }
+}
+
+/// For each frame among `bytes`, the place of a letter that makes it one.
+fn letters_of_frames(bytes: &[u8]) -> impl Iterator<Item = usize> {
+    const BEFORE_LINE: [&str; 7] =
+        [".rs:", ".go:", ".js:", ".mjs:", ".cjs:", ".py\", line ", ".py\\\", line "];
+    const BEFORE_CLASS: [&str; 2] = ["\tat ", "\\tat "];
+    (1..bytes.len()).filter(|&end| bytes[end].is_ascii_alphanumeric()).filter_map(|end| {
+        let marks = if bytes[end].is_ascii_digit() { &BEFORE_LINE[..] } else { &BEFORE_CLASS };
+        let mark = marks.iter().find(|it| bytes[..end].ends_with(it.as_bytes()))?;
+        Some(end - mark.len() + usize::from(mark.starts_with('\\')) + 1)
+    })
 }
 
 #[test]

@@ -110,7 +110,7 @@ fn has_scripts_stack(kernel: &mut Kernel, text: &str) -> bool {
 /// Any program in Go has the files of the standard library.
 fn has_gos_panic(kernel: &mut Kernel, text: &str) -> bool {
     let after_panic = ["\npanic(", "\\npanic("].into_iter().filter(|_| text.contains("panic("));
-    after_panic.filter_map(|it| text.split_once(it)).any(|(_, stack)| {
+    after_panic.flat_map(|it| text.split(it).skip(1)).any(|stack| {
         let stack = stack.replace("\\t", "\t");
         let frames = stack.split('\t').skip(1);
         let paths = frames.map_while(|it| Some(&it[..it.find(".go:")? + ".go".len()]));

@@ -28,7 +28,7 @@ const HEADLINES: [&[u8]; 4] =
 /// Python says so of an exception that it can't raise, as in a finalizer.
 const IGNORED: &[u8] = b"Exception ignored ";
 /// These may follow something else in the first line, such as a logger's prefix.
-const MARKS: [&[u8]; 10] = [
+const MARKS: [&[u8]; 11] = [
     // GCC's UndefinedBehaviorSanitizer, and `assert` in glibc, whose abort a handler may catch.
     b": runtime error: ",
     b": Assertion `",
@@ -37,6 +37,7 @@ const MARKS: [&[u8]; 10] = [
     b"Exception in callback ",
     b"Unhandled exception in event loop",
     b"Unhandled exception in client_connected_cb",
+    b"Unhandled exception in thread started by",
     b"Fatal error: protocol.",
     b"Exception occurred during processing of request",
     IGNORED,

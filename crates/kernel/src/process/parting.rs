@@ -7,11 +7,14 @@ use tidelock_protocol::record::{Event, Returned};
 use super::authors;
 use crate::prelude::*;
 use crate::socket::Socket;
+use crate::task::{Parting, Traceback};
 
 /// How long a process may take to deliver its report, and to clean up.
 const AFTER_MESSAGE: Span = Span::from_secs(10);
-/// Servers log bad input all the time, so its handler must be plainly on its way out.
+/// Servers log bad input all the time, so its handler must be plainly on its way out, and deal with no peer.
 const AFTER_LOG: Span = Span::from_millis(500);
+/// A lock, or the timer of a runtime, is waited for in turns up to this long. A longer wait is for an event.
+const MAX_TURN: Span = Span::from_millis(1500);
 const MAX_TEXTS: usize = 8;
 /// A shorter message has no stack.
 const MIN_MESSAGE_BYTES: usize = 32;
@@ -44,30 +47,43 @@ fn hold(texts: &mut VecDeque<(Instant, Vec<u8>)>, until: Instant, text: Vec<u8>)
     texts.push_back((until, text));
 }
 
-/// A call is returning. A process that has turned to a peer in vain has another reason to fail.
+/// A call is returning, perhaps after a `wait`. A process that has turned to a peer in vain has another reason to fail.
 #[inline]
 pub fn note_return(
     kernel: &mut Kernel,
     call: Option<Sysno>,
     fd: Fd,
-    waited: bool,
+    wait: Option<Span>,
     result: Returned,
 ) {
     use Sysno::*;
+    let pid = kernel.pid();
+    let is_idle = |it: &Parting| it.messages.is_empty() && it.logs.is_empty();
+    if kernel.tasks.process_mut(pid).is_none_or(|it| is_idle(&it.parting)) {
+        return;
+    }
+    let (waited, is_accepted) = (wait.is_some(), is_accepted(kernel, fd));
+    let receives = matches!(call, Some(recvfrom | recvmsg | read | readv)) && is_accepted.is_some();
+    // With no descriptors it only sleeps.
+    let has_polled = waited
+        && (matches!(call, Some(poll | ppoll | epoll_wait | epoll_pwait | epoll_pwait2))
+            || matches!(call, Some(select | pselect6)) && fd.0 > 0);
     let is_vain = match (result, call) {
-        // A lock of Python's is waited for in short turns.
-        (_, Some(futex)) => false,
+        (Returned::Errno(_), Some(futex)) => wait > Some(MAX_TURN),
+        (Returned::Errno(_), Some(connect)) => true,
         (Returned::Errno(number), _) => waited || is_about_peer(Errno::new(number.into())),
-        (Returned::Value(0), Some(recvfrom | recvmsg | read | readv)) => is_client(kernel, fd),
-        (Returned::Value(0), Some(poll | ppoll | epoll_wait | epoll_pwait | epoll_pwait2)) => {
-            waited
-        }
-        // With no descriptors it only sleeps.
-        (Returned::Value(0), Some(select | pselect6)) => waited && fd.0 > 0,
+        (Returned::Value(0), _) => has_polled || receives && is_accepted == Some(false),
         _ => false,
     };
     if waited || is_vain {
-        note_wait(kernel, kernel.pid(), is_vain);
+        note_wait(kernel, pid, is_vain);
+    }
+    let replies =
+        matches!(call, Some(sendto | sendmsg | write | writev)) && is_accepted == Some(true);
+    if (has_polled || receives || replies || matches!(call, Some(connect | accept | accept4)))
+        && let Some(process) = kernel.tasks.process_mut(pid)
+    {
+        process.parting.logs.clear();
     }
 }
 
@@ -94,15 +110,18 @@ pub fn is_about_peer(errno: Errno) -> bool {
     )
 }
 
-/// The descriptor is looked up beside the call, which may be over.
-fn is_client(kernel: &mut Kernel, fd: Fd) -> bool {
+/// `None` if it is no socket. The descriptor is looked up beside the call, which may be over.
+fn is_accepted(kernel: &mut Kernel, fd: Fd) -> Option<bool> {
     let pid = kernel.pid();
     let file = kernel.tasks.process_mut(pid).and_then(|it| Some(it.descriptors.get(fd).ok()?.file));
-    file.and_then(|it| kernel.files[it].object_as::<Socket>()).is_some_and(|it| !it.is_accepted)
+    file.and_then(|it| kernel.files[it].object_as::<Socket>()).map(|it| it.is_accepted)
 }
 
-/// The caller's process is failing.
+/// The caller's process is failing. An uncaught exception shows why, with all that has led to it.
 pub fn record(kernel: &mut Kernel) {
+    if kernel.process().traceback == Some(Traceback::Uncaught) {
+        return;
+    }
     let (parting, process) = (core::mem::take(&mut kernel.process().parting), kernel.pid().0);
     let now = kernel.now;
     let recent = |texts: VecDeque<_>| {

@@ -175,7 +175,8 @@ impl Kernel {
                 crate::process::last_words::note_wait(self);
             }
             let (number, fd) = (syscall.map(|it| it.number), Fd(call.arguments[0] as i32));
-            crate::process::parting::note_return(self, number, fd, call.has_blocked, result);
+            let wait = call.has_blocked.then(|| self.now - call.started);
+            crate::process::parting::note_return(self, number, fd, wait, result);
             let (data_hash, other_hash) = self.user.hash().for_record();
             let record = record::Call {
                 process: pid.0,

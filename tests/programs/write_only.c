@@ -9,7 +9,7 @@
 static char bytes[3 * PAGE] __attribute__((aligned(PAGE)));
 
 // Calls may fail, for a bad range or a bad disk.
-static void change(int fd, int direct, int may_shift) {
+static void change(int fd, int direct) {
     long size = lseek(fd, 0, SEEK_END), at = random() % (size + PAGE), length = 1 + random() % sizeof bytes;
     long page = at / PAGE * PAGE;
     memset(bytes, 'a' + random() % 26, sizeof bytes);
@@ -18,8 +18,8 @@ static void change(int fd, int direct, int may_shift) {
     case 1: ftruncate(fd, size + PAGE - length); break;
     case 2: fallocate(fd, FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE, at, length); break;
     case 3: fallocate(fd, FALLOC_FL_ZERO_RANGE, at, length); break;
-    case 4: if (may_shift) fallocate(fd, FALLOC_FL_COLLAPSE_RANGE, page, PAGE); break;
-    case 5: if (may_shift) fallocate(fd, FALLOC_FL_INSERT_RANGE, page, PAGE); break;
+    case 4: fallocate(fd, FALLOC_FL_COLLAPSE_RANGE, page, PAGE); break;
+    case 5: fallocate(fd, FALLOC_FL_INSERT_RANGE, page, PAGE); break;
     case 6: fallocate(fd, 0, at, length); break;
     case 7: fsync(fd); break;
     case 8: fdatasync(fd), posix_fadvise(fd, 0, 0, POSIX_FADV_DONTNEED); break;
@@ -36,13 +36,7 @@ int main(int argc, char **argv) {
     srandom(seed);
     MUST(open(argv[1], O_RDONLY));
     int fd = MUST(open("/data/file", O_WRONLY)), direct = MUST(open("/data/file", O_WRONLY | O_DIRECT));
-    // Whether a page of zeros has a block after a shift depends on its neighbours, read or not. A power
-    // cut can show that, so shifts come only before there is such a page.
-    if (time(NULL) == START && getenv("SHIFT_FIRST")) {
-        MUST(fallocate(fd, FALLOC_FL_COLLAPSE_RANGE, random() % 8 * PAGE, PAGE));
-        MUST(fallocate(fd, FALLOC_FL_INSERT_RANGE, random() % 16 * PAGE, 2 * PAGE));
-    }
-    while (time(NULL) < START + 4) change(fd, direct, !getenv("SHIFT_FIRST")), usleep(100000);
+    while (time(NULL) < START + 4) change(fd, direct), usleep(100000);
     fd = MUST(open(argv[2], O_RDONLY));
     for (long length; (length = MUST(read(fd, bytes, sizeof bytes)));)
         for (long at = 0; at < length; at++) hash = hash * 31 + bytes[at] + 1;

@@ -135,7 +135,7 @@ fn a_file_that_only_a_checker_reads_is_an_input_like_any_other() {
 
 #[test]
 fn unread_bytes_fare_as_others_do_on_a_sound_disk() {
-    assert_same_whenever_read("", "");
+    assert_same_whenever_read("");
 }
 
 #[test]
@@ -143,12 +143,12 @@ fn unread_bytes_fare_as_others_do_on_a_failing_disk() {
     let crash = |at| format!("{{ do: crash, at: {at}ms, for: 100ms }}");
     let crashes = [950, 1500, 3500].map(crash).join(", ");
     let errors = "{ do: torn_writes, at: 0s }, { do: failed_sync, at: 2s, for: 1s }";
-    assert_same_whenever_read("SHIFT_FIRST: '1'", &format!("{errors}, {crashes}"));
+    assert_same_whenever_read(&format!("{errors}, {crashes}"));
 }
 
 /// Each host takes the same course whether or not it has read its file first, so it must end with the same one.
-fn assert_same_whenever_read(environment: &str, faults: &str) {
-    const HOSTS: usize = 200;
+fn assert_same_whenever_read(faults: &str) {
+    const HOSTS: usize = 500;
     let bench = Bench::with_program("write_only");
     let numbers: String = (0..20_000).map(|number| format!("{number} ")).collect();
     bench.write("data/file", numbers);
@@ -156,7 +156,7 @@ fn assert_same_whenever_read(environment: &str, faults: &str) {
     let run = |out: &str, first: &str, last: &str, checks: &str| {
         let scenario = format!(
             "general: {{ stop_time: 9s }}
-hosts: {{ host: {{ count: {HOSTS}, keep: [/data], files: {{ /data: {{ bind: data }} }}, environment: {{ {environment} }},
+hosts: {{ host: {{ count: {HOSTS}, keep: [/data], files: {{ /data: {{ bind: data }} }},
                   processes: [{{ path: ./write_only, args: /data/{first} /data/{last} }}] }} }}
 faults: [{faults}]
 checks: [{checks}]"

@@ -5,6 +5,7 @@ use core::ops::Range;
 
 use linux_raw_sys::general::*;
 use tidelock_net::LentParts;
+use tidelock_protocol::layout::PAGE_BYTES;
 use tidelock_protocol::lower;
 use tidelock_protocol::world::DiskFault;
 
@@ -13,7 +14,7 @@ use super::disk::faults::WritebackErrors;
 use super::disk::{self, Blocks};
 use super::image::{Image, Place, QUOTA_BYTES};
 use super::inode::{Body, Timestamp, Volume};
-use super::stored::Stored;
+use super::stored::{BlockKind, Stored};
 use super::unread::Part;
 use super::{Mappings, device, inotify, log_keepers, logs};
 use crate::lent_page::LentPage;
@@ -293,21 +294,35 @@ impl Regular<'_> {
         self.prepare_change(kernel, WRITE_SEALS)?;
         let mut tail = Image::empty(Place::Device);
         tail.copy(kernel, &mut self.content.borrow_mut().image, from..old_size)?;
+        let blocks = self.content.borrow_mut().image.stored(kernel)?.blocks_in(from..old_size);
         self.erase(kernel, from.min(to)..Extent::BYTES)?;
         self.set_size(kernel, size)?;
         // Private mappings lose their changes to all that moves, as if it had been cut off.
         let extent = self.content.borrow().image.mapped_extent();
         extent.inspect(|extent| kernel.file_resized(extent, old_size, from.min(to)));
+        let moved = |range: Range<u64>| range.start - from + to..range.end - from + to;
+        // A page keeps its block or its lack of one, whatever it and its neighbours hold.
+        for (pages, kind) in blocks {
+            let pages = moved(pages);
+            self.content.borrow_mut().image.stored(kernel)?.add_blocks(pages.clone(), kind);
+            match kind {
+                BlockKind::Reserved => disk::allocated(kernel, self.dentry, pages)?,
+                _ => disk::written(kernel, self.dentry, pages.start..pages.end.min(size))?,
+            }
+        }
         tail.for_each_piece(kernel, from..old_size, |kernel, offset, bytes| {
-            let start = offset - from + to;
-            self.content.borrow_mut().image.write(kernel, start, bytes)?;
-            disk::written(kernel, self.dentry, start..start + bytes.len() as u64)
+            let starts = (offset - from + to..).step_by(PAGE_BYTES as usize);
+            let pages = starts.zip(bytes.chunks(PAGE_BYTES as usize));
+            pages.filter(|(_, page)| page.iter().any(|&it| it != 0)).try_for_each(
+                |(start, page)| {
+                    self.content.borrow_mut().image.write(kernel, start, page)?;
+                    disk::written(kernel, self.dentry, start..start + page.len() as u64)
+                },
+            )
         })?;
         for part in tail.unread_in(from..old_size) {
-            let bytes = part.bytes.start - from + to..part.bytes.end - from + to;
-            let moved = Part { bytes: bytes.clone(), ..part };
-            self.content.borrow_mut().image.write_unread(kernel, moved)?;
-            disk::written(kernel, self.dentry, bytes)?;
+            let part = Part { bytes: moved(part.bytes.clone()), ..part };
+            self.content.borrow_mut().image.write_unread(kernel, part)?;
         }
         self.finish_change(kernel);
         // ext4 only renumbers blocks, so no power cut may find the move half done.

@@ -3,10 +3,10 @@
 use core::cell::Cell;
 use core::ops::Range;
 
-use rangemap::RangeSet;
+use rangemap::{RangeMap, RangeSet};
 use tidelock_protocol::layout::PAGE_BYTES;
 
-use super::image::{PIECE_BYTES, pages_around};
+use super::image::{PIECE_BYTES, overlap, pages_around};
 use super::unread::{Part, Unread};
 use crate::memory_file::Extent;
 use crate::platform::Platform;
@@ -39,6 +39,14 @@ pub struct Stored {
     pub keeps_tail: bool,
     /// Stores until then may be unseen, though only into `pages`.
     pub unseen_until: Option<Instant>,
+}
+
+/// Why a page has a block.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum BlockKind {
+    Written,
+    Reserved,
+    Installed,
 }
 
 impl Stored {
@@ -78,6 +86,28 @@ impl Stored {
     /// The first of `pages` that has no block.
     pub fn first_hole(&self, pages: Range<u64>) -> Option<u64> {
         self.pages.gaps(&pages).find_map(|gap| Some(self.installed.gaps(&gap).next()?.start))
+    }
+
+    /// The pages around `bytes` that have a block.
+    pub fn blocks_in(&self, bytes: Range<u64>) -> RangeMap<u64, BlockKind> {
+        let (range, mut blocks) = (pages_around(bytes), RangeMap::new());
+        for (set, kind) in [
+            (&self.pages, BlockKind::Written),
+            (&self.reserved, BlockKind::Reserved),
+            (&self.installed, BlockKind::Installed),
+        ] {
+            let pages = set.overlapping(&range).filter_map(|it| overlap(it, &range));
+            blocks.extend(pages.map(|pages| (pages, kind)));
+        }
+        blocks
+    }
+
+    pub fn add_blocks(&mut self, pages: Range<u64>, kind: BlockKind) {
+        match kind {
+            BlockKind::Written => self.will_write(pages),
+            BlockKind::Reserved => self.reserve(pages),
+            BlockKind::Installed => self.installed.insert(pages),
+        }
     }
 
     pub fn allocate(&mut self, bytes: Range<u64>) {

@@ -15,6 +15,7 @@ use super::journal::{self, Undo};
 use crate::filesystem::content::Content;
 use crate::filesystem::image::{Image, PIECE_BYTES, Place, overlap, pages_around};
 use crate::filesystem::inode::{Body, Inode};
+use crate::filesystem::stored::BlockKind;
 use crate::page::{page_down, page_up};
 use crate::prelude::*;
 
@@ -316,10 +317,15 @@ impl Blocks {
             let installed = cache.written().map(|it| it.installed.clone()).unwrap_or_default();
             *cache = self.image.duplicate(kernel, Place::Cache)?;
             if !cache.is_installed() {
-                for (extent, _) in self.extents.iter() {
-                    installed.gaps(extent).try_for_each(|pages| cache.allocate(kernel, pages))?;
+                for (extent, state) in self.extents.iter() {
+                    let stored = cache.stored(kernel)?;
+                    let kind = match state {
+                        State::Unwritten => BlockKind::Reserved,
+                        State::Written => BlockKind::Written,
+                    };
+                    installed.gaps(extent).for_each(|pages| stored.add_blocks(pages, kind));
                     let kept = installed.overlapping(extent).filter_map(|it| overlap(it, extent));
-                    cache.stored(kernel)?.installed.extend(kept);
+                    stored.installed.extend(kept);
                 }
             }
         }

@@ -179,7 +179,6 @@ fn what_a_host_wrote_is_stored_with_the_run() {
         bench.write(&format!("shadow.data.template/hosts/host/old/{name}"), "template\n");
     }
     let script = "echo more >> old/changed; cat old/untouched; mv old/moved here; mkdir empty; ln -s here link
-        : < old/changed; : < here
         seq 300000 > big; truncate -s 3M sparse; : > nothing; echo > gone; rm gone";
     assert_eq!(shell(&bench, script, "", "out"), "template\n");
     let path = |name| bench.path("out/hosts/host").join(name);

@@ -187,11 +187,10 @@ fn a_directory_that_is_moved_into_a_kept_path_is_kept_whole() {
     let bench = Bench::default();
     bench.write("data/seed/deep/file", "moved");
     bench.write("data/untouched", "");
-    let settings = "host_option_defaults: { keep: [/data], files: { /data: { bind: data } } }
-checks: [{ run: grep -qx moved host/rootfs/data/live/deep/file }]";
+    let settings = "host_option_defaults: { keep: [/data], files: { /data: { bind: data } } }";
     bench.run(&(alone("mv", "/data/seed /data/live") + settings), "out", "").expect(0);
     let kept = bench.path("out/hosts/host/rootfs/data");
-    assert_eq!(fs::read_to_string(kept.join("live/deep/file")).unwrap(), "\0".repeat(5));
+    assert_eq!(fs::read_to_string(kept.join("live/deep/file")).unwrap(), "moved");
     assert!(!kept.join("untouched").exists());
 }
 

@@ -72,14 +72,34 @@ fn what_is_only_written_to_or_moved_is_not_uploaded() {
 }
 
 #[test]
-fn a_stored_file_has_zeros_for_what_was_not_read_and_the_run_says_so() {
+fn a_swept_file_has_zeros_for_what_was_not_read_and_the_run_says_so() {
     let bench = with_script("echo more >> old/file", "", "");
-    bench
-        .tidelock("run s.yaml --out run")
-        .expect(0)
-        .says("zeros for the old bytes of \"old/file\"");
+    sweep_and_replay(&bench, 0);
+    let replayed = bench.tidelock("replay run --out again --allow-files");
+    replayed.expect(0).says("zeros for the old bytes of \"old/file\"");
     let stored = fs::read_to_string(bench.path("run/hosts/a/old/file")).unwrap();
     assert_eq!(stored, "\0".repeat(22) + "more\n");
+}
+
+#[test]
+fn a_local_run_and_its_replays_have_whole_files() {
+    let script = "echo more >> /data/log; mv old new; ln new/file link";
+    let bench = with_script(script, "keep: [/data],", "");
+    bench.tidelock("run s.yaml --out run").expect(0);
+    bench.tidelock("run s.yaml --out packed --pack").expect(0);
+    bench.tidelock("replay run --out again").expect(0);
+    bench.tidelock("replay run --host a --out alone").expect(0);
+    bench.tidelock("bundle run").expect(0);
+    bench.write("data/log", OLD.to_lowercase());
+    bench.tidelock("replay run").expect(2).says("has changed");
+    bench.tidelock("replay run.bundle --out bundled").expect(0);
+    for run in ["run", "packed", "again", "alone", "bundled"] {
+        let read = |name| fs::read_to_string(bench.path(format!("{run}/hosts/a/{name}"))).unwrap();
+        assert_eq!(read("rootfs/data/log"), format!("{OLD}more\n"));
+        assert_eq!(["new/file", "link"].map(read), [(); 2].map(|()| format!("template's {OLD}")));
+        assert!(bench.json(&format!("{run}/manifest.json"))["caveats"].is_null());
+    }
+    bench.tidelock("verify run").expect(0);
 }
 
 #[test]
@@ -151,11 +171,11 @@ fn assert_same_whenever_read(faults: &str) {
     const HOSTS: usize = 500;
     let bench = Bench::with_program("write_only");
     let numbers: String = (0..20_000).map(|number| format!("{number} ")).collect();
-    bench.write("data/file", numbers);
+    bench.write("data/file", &numbers);
     bench.write("data/else", "");
     let run = |out: &str, first: &str, last: &str, checks: &str| {
         let scenario = format!(
-            "general: {{ stop_time: 9s }}
+            "general: {{ stop_time: 9s, seed: 1 }}
 hosts: {{ host: {{ count: {HOSTS}, keep: [/data], files: {{ /data: {{ bind: data }} }},
                   processes: [{{ path: ./write_only, args: /data/{first} /data/{last} }}] }} }}
 faults: [{faults}]
@@ -170,8 +190,16 @@ checks: [{checks}]"
     let read_first = run("first", "file", "file", "");
     assert!(read_first.0);
     assert_eq!(run("last", "else", "file", ""), read_first);
-    assert!(!run("never", "else", "else", "").0);
     let expected = bench.path("first/hosts");
     let checks = format!("{{ run: [diff, -rq, -x, '*.std*', ., {expected:?}] }}");
-    assert!(run("checked", "else", "else", &checks).0);
+    run("checked", "else", "else", &checks);
+    let scenario = bench.path("checked/trace/attachments/scenario.yaml");
+    let scenario = fs::read_to_string(scenario).unwrap();
+    let is_uploaded = |store: &str, scenario: &str| {
+        bench.write("s.yaml", scenario);
+        bench.tidelock(&format!("sweep s.yaml --seeds 1..1 --jobs 1 --store {store}")).expect(0);
+        bench.path(format!("{store}/contents/{}", Hash::of(numbers.as_bytes()))).exists()
+    };
+    assert!(!is_uploaded("unchecked.store", &scenario.replace(&checks, "")));
+    assert!(is_uploaded("checked.store", &scenario));
 }

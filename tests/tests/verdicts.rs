@@ -111,13 +111,12 @@ for number, name in enumerate([b'k\\xfe', b'k\\xff', 'k\\ufffdff']): open(name, 
 os.rename('old', 'new')";
     let scenario =
         python(&bench, program, "").replace("10 min", "1s, template_directory: template");
-    let checks = "checks: [{ run: grep -qx ledger host/new/deep/file }]";
-    bench.run(&scenario.replace("checks: []", checks), "run", "").expect(0);
+    bench.run(&scenario, "run", "").expect(0);
     let read = |name: &str| fs::read_to_string(bench.path("run/hosts/host").join(name)).unwrap();
     let names =
         ["k\u{fffd}fe", "k\u{fffd}ff", "k\u{fffd}ef\u{fffd}bf\u{fffd}bdff", "new/deep/file"];
-    assert_eq!(names.map(read), ["0", "1", "2", &"\0".repeat(6)]);
-    bench.tidelock("replay run --allow-checkers").expect(0);
+    assert_eq!(names.map(read), ["0", "1", "2", "ledger"]);
+    bench.tidelock("replay run").expect(0);
 }
 
 #[test]

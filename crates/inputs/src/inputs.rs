@@ -64,6 +64,19 @@ impl Inputs {
         self.record(Question::Content, path, &fact, bytes.len() as u64).map(|()| fact)
     }
 
+    /// Adds a file to the run's inputs and returns its bytes, unless it may not be read, or is no longer
+    /// what guests were told.
+    pub fn take_if_unchanged(&self, path: &Name) -> Result<Option<Vec<u8>>> {
+        match self.peek(path) {
+            Ok((fact @ Fact::Blake3(_), bytes)) => {
+                let recorded = self.record(Question::Content, path, &fact, bytes.len() as u64);
+                Ok(recorded.is_ok().then_some(bytes))
+            }
+            Ok(_) | Err(Error::Unrecorded { .. }) => Ok(None),
+            Err(error) => Err(error),
+        }
+    }
+
     /// Only a listing can give a file's hash unread. A real file is read and hashed by every run,
     /// because it can change while its size and all its times stay the same.
     fn find_without_reading(&self, question: Question, path: &Name) -> Option<(Hash, Content)> {

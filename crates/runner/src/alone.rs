@@ -13,6 +13,7 @@ use tidelock_protocol::{HostId, Instant, Span};
 use tidelock_trace::{Digest, HostHasher, Manifest, Publication, Run, Writer};
 
 use crate::arrivals::{Arrivals, Capture};
+use crate::checks::unread::{WHOLE_FILES, has_whole_files, make_whole};
 use crate::controls::Launchers;
 use crate::naps::Jobs;
 use crate::{
@@ -222,10 +223,15 @@ impl<'a> Alone<'a> {
             stored.map_err(|error| tidelock_engine::Error::Trace(error.into()))
         };
         let digest = self.run(&mut store, watch)?;
-        let (draft, manifest) = (writer.finish()?, self.original.manifest());
+        let (mut draft, manifest) = (writer.finish()?, self.original.manifest());
         let mut settings = recipe::attach(&self.original.recipe.scenario, &draft)?;
         Launchers::of(manifest).add_to(&mut settings);
         Jobs::of(manifest).add_to(&mut settings, false);
+        if has_whole_files(manifest) {
+            let world = World::new(&self.table).expect("the builder wrote it");
+            make_whole(&mut draft, world, &self.inputs(Calls::Direct)?)?;
+            settings[WHOLE_FILES] = json!(true);
+        }
         settings[Manifest::ONLY_HOST] = json!(self.name());
         draft.publish(Publication {
             version: VERSION.into(),

@@ -46,6 +46,8 @@ pub use crate::bundle::Bundled;
 pub use crate::cache::{user_cache, work_cache};
 pub use crate::checks::history::read as read_history;
 pub use crate::checks::is_about_input;
+pub use crate::checks::unread::has_whole_files;
+use crate::checks::unread::{WHOLE_FILES, make_whole};
 pub use crate::claims::false_claim;
 use crate::controls::{Simulate, Wrappers};
 pub use crate::files::{source_in, source_of};
@@ -77,6 +79,8 @@ pub enum Error {
     Recipe(String),
     #[error("can't keep the host's packets in the cache: {0}")]
     Cache(std::io::Error),
+    #[error("can't complete {}: {cause}", path.display())]
+    Completion { path: PathBuf, cause: std::io::Error },
     #[error("{0} didn't do what it did in the stored run")]
     Diverged(String),
     #[error("the checker {0} doesn't exist, or isn't executable")]
@@ -116,6 +120,9 @@ pub struct Options {
     /// Whether a checker that the scenario doesn't allow is run all the same where it could read an input,
     /// only to list those. The caller must trust it.
     pub lists_checkers_inputs: bool,
+    /// Whether `hosts/` gets the old bytes that no guest has read. They become inputs, so this is not
+    /// for a run that goes to a store.
+    pub stores_whole_files: bool,
     pub detail: Detail,
     pub durability: Durability,
 }
@@ -152,6 +159,7 @@ impl Default for Options {
             is_profiled: false,
             is_disturbed: false,
             lists_checkers_inputs: false,
+            stores_whole_files: false,
             detail: Detail::Full,
             durability: Durability::Synced,
         }
@@ -311,10 +319,11 @@ impl<'a> Attempt<'a> {
         let run = |table: &[u8]| simulate(table, options.detail, observers, engine_options);
         let Settled { table, ended, launchers, jobs, metered, mut restarts } =
             settle(&self.resolved.table, self.chaotic.as_deref(), jobs, &run, &mut control)?;
-        let (draft, summary, profile) = ended;
+        let (mut draft, summary, profile) = ended;
 
         let as_run = World::new(&table).expect("the builder wrote it");
         let masked = masked::run(as_run, &draft.hosts, &mut control)?;
+        let is_made_whole = options.stores_whole_files && make_whole(&mut draft, world, &inputs)?;
         let watch = |at| watch.borrow_mut()(at);
         let judge = |world: World<'_>, draft: &_, masked: &[_], control: &mut Simulate<'_>| {
             let (scenario, resolved, inputs) = (self.scenario, &self.resolved, &inputs);
@@ -340,6 +349,9 @@ impl<'a> Attempt<'a> {
         jobs.add_to(&mut settings, metered.is_some());
         if has_controls && self.scenario.has_chaos() {
             settings[strikes::HAS_CONTROLS] = json!(true);
+        }
+        if is_made_whole {
+            settings[WHOLE_FILES] = json!(true);
         }
         if watch(summary.end).is_break() {
             return Err(tidelock_engine::Error::Interrupted.into());

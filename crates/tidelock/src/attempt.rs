@@ -72,6 +72,7 @@ impl RunOptions {
             is_profiled: self.profile,
             is_disturbed: self.disturb,
             lists_checkers_inputs: false,
+            stores_whole_files: false,
             detail: Detail::Full,
             durability,
         }

@@ -4,7 +4,7 @@ pub mod assertions;
 pub mod checker;
 pub mod history;
 pub mod lines;
-mod unread;
+pub mod unread;
 
 use std::borrow::Cow;
 use std::collections::{BTreeMap, BTreeSet};

@@ -1,5 +1,6 @@
-//! What the hosts' files still have from inputs that no guest has read. `hosts/` has zeros there, but a
-//! checker must find the files whole.
+//! What the hosts' files still have from inputs that no guest has read. A run that stays on this machine
+//! [reads those](make_whole) when it ends. In any other `hosts/` has zeros there, but a checker must find
+//! the files whole.
 //!
 //! Its copy is completed from whatever this machine has, off the record. An input joins the run, and so may
 //! be uploaded, only if the checker opens such a file. If this machine lacked the input then, the checker's
@@ -16,10 +17,47 @@ use std::path::Path;
 use rustix::fs::inotify::{self, CreateFlags, ReadFlags, WatchFlags};
 use rustix::io::Errno;
 use tidelock_inputs::{Fact, Inputs, Name};
-use tidelock_trace::UnreadFile;
+use tidelock_protocol::world::World;
+use tidelock_trace::{Draft, Manifest, UnreadFile, layout};
+
+use crate::{Error, Result};
+
+/// The setting of a run that had such files, and whose `hosts/` has them whole. A replay must do likewise.
+pub const WHOLE_FILES: &str = "whole_files";
 
 /// A piece of zeros of this size stays a hole.
 const PIECE_BYTES: usize = 64 << 10;
+
+pub fn has_whole_files(manifest: &Manifest) -> bool {
+    manifest.settings.get(WHOLE_FILES).is_some()
+}
+
+/// Completes the files in the draft's `hosts/`, and adds what that takes to the run's inputs. One stays
+/// as it is if its input can't be had. Returns whether any was unread.
+pub fn make_whole(draft: &mut Draft, world: World<'_>, inputs: &Inputs) -> Result<bool> {
+    let hosts = draft.path().join(layout::HOSTS);
+    let mut by_input = BTreeMap::<Name, Vec<_>>::new();
+    for host in world.hosts() {
+        for (path, file) in &draft.left_out[host.index()].unread {
+            by_input.entry(Name::from(&*file.input)).or_default().push((host, path.clone()));
+        }
+    }
+    for (input, files) in &by_input {
+        let Some(bytes) = inputs.take_if_unchanged(input)? else { continue };
+        for (host, path) in files {
+            let unread = &mut draft.left_out[host.index()].unread;
+            let (file, place) = (&unread[path], hosts.join(world.name(*host)).join(path));
+            let failed = |cause| Error::Completion { path: place.clone(), cause };
+            // It may have been cut short for its holes.
+            let length = place.metadata().map_err(failed)?.len();
+            if file.parts.iter().all(|(part, _)| part.end <= length) {
+                complete(&place, file, &bytes).map_err(failed)?;
+                unread.remove(path);
+            }
+        }
+    }
+    Ok(!by_input.is_empty())
+}
 
 /// The files in a checker's copy that have unread bytes.
 #[derive(Default)]

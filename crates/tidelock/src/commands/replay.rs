@@ -2,7 +2,7 @@ use std::path::PathBuf;
 
 use tidelock_inputs::Error::Unrecorded;
 use tidelock_kernel::syscall::signature;
-use tidelock_runner::{Attempt, Error, Options, Original, Recipe, false_claim};
+use tidelock_runner::{Attempt, Error, Options, Original, Recipe, false_claim, has_whole_files};
 use tidelock_trace::{Detail, Durability, Manifest, Run, layout};
 
 use crate::attempt::{self, RunOptions};
@@ -113,7 +113,9 @@ impl Replay {
         // What was too large to store the first time is stored now only if the user asks.
         let is_digest_only = original.manifest().digest_only && self.out.is_none();
         let detail = if is_digest_only { Detail::DigestOnly } else { Detail::Full };
-        let options = Options { detail, ..self.run_options.options(durability) };
+        let stores_whole_files = has_whole_files(original.manifest());
+        let options =
+            Options { detail, stores_whole_files, ..self.run_options.options(durability) };
         let ended = attempt::watched(attempt.resolved().world().stop_time(), |watch| {
             Ok(attempt.run(&out, options, watch))
         });

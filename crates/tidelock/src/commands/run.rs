@@ -58,7 +58,8 @@ impl Run {
         let attempt = Attempt::new(&scenario, seed, source_of(&scenario)?)?;
         require_vacant(&out)?;
         let detail = if self.digest_only { Detail::DigestOnly } else { Detail::Full };
-        let options = Options { detail, ..self.run_options.options(Durability::Synced) };
+        let options = self.run_options.options(Durability::Synced);
+        let options = Options { detail, stores_whole_files: true, ..options };
         let symbols = self.perf_symbols.as_deref().map(create_in_place).transpose()?;
         let mut warm_state = symbols.map(WarmState::with_symbols_in).unwrap_or_default();
         let end = attempt.resolved().world().stop_time();

@@ -76,3 +76,33 @@ fn read<const COUNT: usize>(address: u64) -> Option<[u8; COUNT]> {
     let mut bytes = [0; COUNT];
     RealPlatform.read(address, &mut bytes).ok().map(|()| bytes)
 }
+
+/// The same for a fault in a trampoline that comes straight back: that of a fence, or of a linker's `xsave` or
+/// `xrstor`. Before those it loads `eax` with our own mask, so the guest's is returned too.
+pub fn original_in_detour(rip: u64) -> Option<(u64, Option<u32>)> {
+    const LOAD_EAX: u8 = 0xb8;
+    if !host::kernel().is_in_trampolines(rip) || read(rip)? == [TRAP_OPCODE] {
+        return None;
+    }
+    counted::prepare();
+    let length = |at| instruction_bytes(&Vec::from_iter(code_at(at)));
+    let (mut at, mut loads) = (rip, Vec::new());
+    let end = loop {
+        match read::<5>(at)? {
+            [JUMP, distance @ ..] => break target(at + 5, distance),
+            // A fence's trapped `mfence`.
+            [TRAP_OPCODE, ..] => at += 3,
+            [LOAD_EAX, mask @ ..] => {
+                loads.push((at, u32::from_le_bytes(mask)));
+                at += 5;
+            }
+            _ => at += length(at),
+        }
+    };
+    match loads[..] {
+        [] => Some((end - length(rip), None)),
+        [(_, mask)] => Some((end - length(rip), Some(mask))),
+        [(load, _), _] => Some((end - length(load + 5) - (load - rip), None)),
+        _ => None,
+    }
+}

@@ -1,8 +1,12 @@
-# Open: code that has been writable misses a later write to its file
+# Code that had been writable missed a later write to its file
 
-**How it shows.** A program maps the code of an ELF file privately, makes it writable, and then the file is written. On Linux the pages that it hasn't stored into show the new bytes. Here they keep the old
-([script](../../tests/known_bugs/linux/once-writable-code-stale/run.sh)). POSIX allows either.
+**How it showed.** A program mapped the code of an ELF file privately, made it writable, and then the file was written. On Linux the pages that it hasn't stored into show the new bytes. Here they kept the old.
 
-**Cause.** Such code is mapped from a patched copy. When the file is written, [mappings go over to the file itself](private-map-stale.md), but that would lose the program's own stores, and we can't tell which pages have had one.
+**Cause.** Such code was mapped from a patched copy. When the file is written, [mappings go over to the file itself](private-map-stale.md), but that would have lost the program's own stores.
 
-**Why it is left.** The bytes don't say, since a store may have left them as they were, so any choice by them would give other programs wrong code. To see the stores takes the watch on private pages that [was built and undone](lent-page-after-fork.md).
+**Fix.** A mapping goes over to the file as it first becomes writable, when it has no stores yet. From then on the real kernel keeps the program's pages apart from the file's.
+An installed file that hasn't been written is still as on overlayfs: such a mapping keeps the bytes that the file had.
+
+**Test.** The guest `memory_writable_code`.
+
+**Cost.** Such code of a file that was written in the run is translated as code that can change beneath it, which is slower.

@@ -56,8 +56,14 @@ pub fn room_below(mapping: &Mapping) -> u64 {
 pub fn needs_patches(space: &AddressSpace, mapping: &Mapping) -> bool {
     mapping.protection.contains(Protection::EXECUTE)
         && !space.is_counted
+        && !must_show_file(mapping)
         && mapping.view.as_ref().is_some_and(|view| view.code_variant == CodeVariant::Original)
         && patches(mapping).is_some()
+}
+
+/// A copy that the program may have changed could never [give way to its file](without_copy).
+fn must_show_file(mapping: &Mapping) -> bool {
+    mapping.vm_flags.contains(VmFlags::WAS_WRITABLE) && mapping.extent().is_some()
 }
 
 /// Called just before `mapping` is made at `pages`.
@@ -229,6 +235,7 @@ impl Kernel {
             Some(Source::Written { dentry, extent, is_program, .. }) => {
                 let read = |offset, into: &mut [u8]| extent.read(offset, into);
                 let needs_copy = !mapping.vm_flags.contains(VmFlags::SHARED)
+                    && !must_show_file(mapping)
                     && *is_program.get_or_init(|| Image::read(dentry.size(), read).is_ok());
                 extent.is_code_copied.update(|is_copied| is_copied || needs_copy);
                 needs_copy

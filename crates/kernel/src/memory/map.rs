@@ -5,7 +5,7 @@ use core::ops::Range;
 use linux_raw_sys::general::{CAP_IPC_LOCK, RLIMIT_AS, RLIMIT_DATA, RLIMIT_MEMLOCK};
 use tidelock_protocol::layout::{PAGE_BYTES, USER_END};
 
-use super::mapping::{Mapping, VmFlags};
+use super::mapping::{CodeVariant, Mapping, VmFlags};
 use super::space::{GUEST_RANGES, LOWEST_ADDRESS, is_guests};
 use super::{AddressSpace, HOST_BYTES, code, growth, page_down, page_up};
 use crate::platform::Protection;
@@ -213,9 +213,15 @@ pub fn protect(
             continue;
         }
         let is_unchanged = !old.vm_flags.contains(VmFlags::WAS_WRITABLE);
-        let new = old.with_protection(protection);
+        // Once it may hold the program's own stores, it is too late to leave a copy of the file.
+        let leaves_copy =
+            protection.contains(Protection::WRITE) && code::without_copy(&old).is_some();
+        let mut new = old.with_protection(protection);
+        if leaves_copy && let Some(view) = &mut new.view {
+            view.code_variant = CodeVariant::Original;
+        }
         admit(kernel, part.clone(), &new)?;
-        if is_unchanged && code::needs_patches(kernel.spaces.memory_here(), &new) {
+        if leaves_copy || is_unchanged && code::needs_patches(kernel.spaces.memory_here(), &new) {
             install(kernel, part.clone(), new);
             code::heed_shared_stores(kernel, part.start);
         } else {

@@ -4,10 +4,11 @@
 
 **Cause.** With so many runs [the whole mapping was opened](store-dated-late.md) for 4 ms, and its stores were found by their bytes.
 
-**Fix.** Only pages that have a block are opened, so the first store into a hole is always seen, and nothing searches a file for stores any more. A loop that keeps coming back to over 12,288 runs with holes between them
+**Fix.** Only pages that have a block are opened, so the first store into a hole is always seen. A loop that keeps coming back to over 12,288 runs with holes between them
 would then fault at every store. So after some 100,000 such faults its stores give blocks to whole folios, which double, up to 2 MiB, until the runs are few enough. ext4 with large folios does that too: on a real one, 8,192 stores into every other page
-gave blocks to 15,360 pages, and 16 stores under `MADV_HUGEPAGE` to 8,192. Those spare blocks don't count against the host's 4 GiB, so no write is refused for them.
+gave blocks to 15,360 pages, and 16 stores under `MADV_HUGEPAGE` to 8,192. Those spare blocks don't count against the host's 4 GiB, so no write is refused for them. [On tmpfs it is otherwise](tmpfs-zeros-unseen.md).
 
 **Test.** The guest `memory_scattered_zeros`.
 
-**Cost.** Such a loop now shows more blocks than it has stored into, where the count used to be exact unless it stored zeros: 30,000 pages of a 16 GiB file, stored into 333 times each, show about 11 GiB for 117 MiB. A sparse file fills more slowly: 3 million random stores into 256 MiB took 3.9 s of CPU for 2.2.
+**Cost.** Such a loop now shows more blocks than it has stored into, where the count used to be exact unless it stored zeros: 30,000 pages of a 16 GiB file, stored into 333 times each, show about 11 GiB for 117 MiB. A real ext4 with large folios showed 14.6 GiB for such a loop.
+Such runs take up to 24,576 real mappings where they took 16,384, so a process with over 40,000 mappings of its own may end in exit 4 unless `vm.max_map_count` is raised. A sparse file fills more slowly: 3 million random stores into 256 MiB took 3.9 s of CPU for 2.2.

@@ -139,6 +139,16 @@ impl Dentry {
         self.with_pages(|stored| stored.blocks_around(offset)).unwrap_or(offset..offset)
     }
 
+    /// See [`Stored::open`].
+    pub fn open_holes(&self, offset: u64, pages: Range<u64>) -> Range<u64> {
+        self.with_pages(|stored| stored.open(offset, pages)).unwrap_or(offset..offset)
+    }
+
+    /// Gives the file the blocks that unseen stores have filled. It comes before whatever shows those.
+    pub fn notice_stores(&self) {
+        self.with_pages(Stored::find_stores);
+    }
+
     /// See [`Stored::data_around`].
     pub fn data_around(&self, offset: u64) -> Range<u64> {
         self.with_pages(|stored| stored.data_around(offset)).unwrap_or(offset..offset)

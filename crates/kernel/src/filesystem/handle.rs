@@ -263,6 +263,9 @@ impl Object for RegularHandle {
 
     fn seek(&self, kernel: &mut Kernel, file: FileId, offset: i64, whence: u32) -> SyscallResult {
         let (from, size) = (offset as u64, self.dentry.size());
+        if matches!(whence, SEEK_DATA | SEEK_HOLE) {
+            self.dentry.notice_stores();
+        }
         let found = match whence {
             SEEK_DATA | SEEK_HOLE if from >= size => return Err(Errno::ENXIO.into()),
             SEEK_DATA => self.regular().data_from(from).ok_or(Errno::ENXIO)?.start,

@@ -41,6 +41,7 @@ pub enum Place {
 }
 
 #[derive(Default)]
+#[expect(clippy::large_enum_variant, reason = "it is there for each access to a written file")]
 enum Source {
     #[default]
     Zeros,
@@ -135,7 +136,8 @@ impl Image {
         matches!(&self.source, Source::Stored(stored) if stored.is_mapped_shared)
     }
 
-    /// The first part of `range` that is neither a hole nor beyond the end.
+    /// The first part of `range` that is neither a hole nor beyond the end. It knows of the stores that
+    /// [`Stored::find_stores`] has found.
     pub fn data_in(&self, range: Range<u64>) -> Option<Range<u64>> {
         let range = range.start..range.end.min(self.size);
         match &self.source {

@@ -37,6 +37,8 @@ pub struct Stored {
     pub is_exposed: bool,
     /// What a mapping stores beyond the end, in the last page, stays there when the file grows, as on tmpfs.
     pub keeps_tail: bool,
+    /// On tmpfs, holes among these pages may have been stored into unseen. One that isn't all zeros has.
+    pub opened: RangeSet<u64>,
     /// Stores until then may be unseen, though only into `pages`.
     pub unseen_until: Option<Instant>,
 }
@@ -64,6 +66,7 @@ impl Stored {
             is_mapped_shared: false,
             is_exposed: false,
             keeps_tail: false,
+            opened: RangeSet::new(),
             unseen_until: None,
         }
     }
@@ -84,7 +87,8 @@ impl Stored {
     }
 
     /// The first of `pages` that has no block.
-    pub fn first_hole(&self, pages: Range<u64>) -> Option<u64> {
+    pub fn first_hole(&mut self, pages: Range<u64>) -> Option<u64> {
+        self.scan(&pages);
         self.pages.gaps(&pages).find_map(|gap| Some(self.installed.gaps(&gap).next()?.start))
     }
 
@@ -127,6 +131,47 @@ impl Stored {
         self.pages.insert(pages);
     }
 
+    /// Brings `pages` up to date.
+    pub fn find_stores(&mut self) {
+        self.scan(&(0..Extent::BYTES));
+        if !self.is_mapped() {
+            self.opened.clear();
+        }
+    }
+
+    /// Allocates the opened holes among `pages` that aren't all zeros.
+    fn scan(&mut self, pages: &Range<u64>) {
+        const ZEROS: [u8; PAGE_BYTES as usize] = [0; _];
+        if self.opened.is_empty() {
+            return;
+        }
+        let runs = self.opened.overlapping(pages);
+        let runs = Vec::from_iter(runs.map(|it| it.start.max(pages.start)..it.end.min(pages.end)));
+        let mut page = vec![0; ZEROS.len()];
+        for hole in Vec::from_iter(runs.iter().flat_map(|run| self.pages.gaps(run))) {
+            let mut offset = hole.start;
+            while offset < hole.end {
+                offset = self.extent.skip_hole(offset) / PAGE_BYTES * PAGE_BYTES;
+                if offset >= hole.end {
+                    break;
+                }
+                self.extent.read(offset, &mut page);
+                if page != ZEROS {
+                    self.allocate(offset..offset + PAGE_BYTES);
+                }
+                offset += PAGE_BYTES;
+            }
+        }
+    }
+
+    /// Returns the run around `offset` that may be stored into unseen, once `pages` may too.
+    pub fn open(&mut self, offset: u64, pages: Range<u64>) -> Range<u64> {
+        self.opened.insert(pages);
+        let opened = self.opened.get(&offset).expect("it was just added");
+        let (blocks, kept) = (self.blocks_around(offset), gap_around(&self.lost, offset));
+        blocks.start.min(opened.start).max(kept.start)..blocks.end.max(opened.end).min(kept.end)
+    }
+
     /// The run around `offset`, which has a block, of pages that have one and are not lost.
     pub fn blocks_around(&self, offset: u64) -> Range<u64> {
         let blocks = self.pages.get(&offset).expect("the page has a block");
@@ -141,6 +186,7 @@ impl Stored {
     }
 
     pub fn reserve(&mut self, bytes: Range<u64>) {
+        self.scan(&pages_around(bytes.clone()));
         self.reserved.extend(self.pages.gaps(&pages_around(bytes.clone())));
         self.allocate(bytes);
     }

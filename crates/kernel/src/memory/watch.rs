@@ -13,6 +13,7 @@
 //! whole run of blocks around it dirty, for a jiffy in which the clock that dates files stands still, so that
 //! every store has its date already. If a loop still comes back to too many runs, with holes between
 //! them, a store gives blocks to a whole folio, as on a Linux with large folios, and the folios grow until it stops.
+//! tmpfs usually has no such folios, so there their holes are only opened, and stores are found by their bytes.
 
 use core::cell::{Cell, RefCell};
 use core::ops::Range;
@@ -250,7 +251,10 @@ impl Watch {
             .update(|it| it + usize::from(is_crowded && !file.has_hole_in(offsets.clone())));
         file.will_be_touched(offsets.clone());
         let mut around = wanted.clone();
-        if is_crowded {
+        if is_crowded && view.is_on_tmpfs() && self.folio_order.get() > 0 {
+            let folio = addresses(aligned(&offsets, self.folio_bytes()));
+            around = addresses(file.open_holes(offsets.start, view.offsets(&folio)));
+        } else if is_crowded {
             let folio = addresses(aligned(&offsets, self.folio_bytes()));
             file.fill_holes(view.offsets(&folio));
             around = addresses(file.blocks_around(offsets.start));

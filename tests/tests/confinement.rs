@@ -789,6 +789,29 @@ open('packed', 'wb').write(next(it for it in packed if b'\n' not in it))";
     }
 }
 
+#[test]
+fn nor_does_one_under_a_relocation_that_gdb_ignores() {
+    // It moves the relocations of the strings to a second section, and leaves the first one empty.
+    let split = r"import struct
+file = bytearray(open('p.dwo', 'rb').read())
+start, count, names = struct.unpack_from('<Q12xHH', file, 40)
+names, = struct.unpack_from('<Q', file, start + 64 * names + 24)
+name = file.index(b'.rela.debug_str.dwo\0', names) - names
+at = next(at for at in range(start, len(file), 64) if file[at:at + 4] == struct.pack('<I', name))
+file += file[at:at + 64]
+struct.pack_into('<Q', file, at + 32, 0)
+struct.pack_into('<H', file, 60, count + 1)
+open('p.dwo', 'wb').write(file)";
+    let build = r#"cc -g -gsplit-dwarf -gdwarf-4 -S p.c &&
+        sed -i 's/.string.*_type"/1: &; .reloc 1b + 1, R_X86_64_32, 0x58585858/; s/X\{8\}/X\\nfor.ed/' p.s &&
+        cc -c p.s -o p.dwo && cc p.dwo -o p && python3 split.py"#;
+    let bench = Bench::default();
+    bench.write("p.c", SLEEPER);
+    bench.write("split.py", split);
+    let text = shown_by_gdb(&bench, build, "{path: ./p}", &["whatis variable"]);
+    assert!(!text.contains("\nfor.ed") && text.contains("unusual relocation"), "{text}");
+}
+
 /// Assembly for a unit with a constant `variable`, and with one more attribute for the unit and one for its type.
 fn unit_with([of_unit, of_type]: [(&str, &str); 2]) -> String {
     format!(

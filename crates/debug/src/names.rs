@@ -12,8 +12,9 @@ use gimli::{
     LineInstruction, LittleEndian, MacroEntry, MacroString,
 };
 use object::elf::{
-    R_X86_64_32, R_X86_64_64, R_X86_64_DTPOFF32, R_X86_64_DTPOFF64, R_X86_64_NONE, SHT_DYNAMIC,
-    SHT_GNU_VERDEF, SHT_GNU_VERNEED, SHT_NOTE, SHT_STRTAB, SectionType,
+    R_X86_64_32, R_X86_64_64, R_X86_64_DTPOFF32, R_X86_64_DTPOFF64, R_X86_64_NONE, SHT_CREL,
+    SHT_DYNAMIC, SHT_GNU_VERDEF, SHT_GNU_VERNEED, SHT_NOTE, SHT_REL, SHT_RELA, SHT_STRTAB,
+    SectionType,
 };
 use object::read::elf::{ElfFile64, ElfSection64, FileHeader, SectionHeader};
 use object::{
@@ -51,6 +52,7 @@ const SHT_SUNW_DOF: SectionType = SectionType(0x6fff_fff4);
 const INNER_PROGRAM: &str = ".gnu_debugdata";
 const COMPRESSED: &str = "a compressed or relocated name in it would have to be changed";
 const DISGUISED: &str = "a section is compressed in an unusual way";
+const RELOCATION: &str = "its debugging information has an unusual relocation";
 const OVERLAP: &str = "its sections overlap";
 const SHARED: &str = "a name that it shares with another file has a newline";
 const FAR: &str = "it has an address that no process can have";
@@ -109,6 +111,9 @@ fn places_to_change(
     records: Option<&Records>,
 ) -> Result<Vec<usize>> {
     let file = File::parse(program)?;
+    if !is_linked(&file) && !has_plain_relocations(&file) {
+        return Err(RELOCATION.into());
+    }
     let (mut sections, mut tables) = (Sections::new(), Vec::new());
     let mut room = budget::document_limit(program.len() as u64);
     for section in file.sections() {
@@ -213,19 +218,32 @@ fn strings_by_type<'a>(section: &Section<'a, '_>, file: &File<'a>) -> Result<Vec
     Ok(strings)
 }
 
+fn is_linked(file: &File) -> bool {
+    matches!(file.kind(), ObjectKind::Executable | ObjectKind::Dynamic)
+}
+
+/// Whether no section has more than one list of them, of the usual type. gdb may ignore another, and print
+/// the newline that it would have covered.
+fn has_plain_relocations(file: &File) -> bool {
+    let (mut targets, endian) = (BTreeSet::new(), file.endian());
+    file.elf_section_table().iter().all(|header| match header.sh_type(endian) {
+        SHT_RELA => targets.insert(header.sh_info(endian)),
+        kind => !matches!(kind, SHT_REL | SHT_CREL),
+    })
+}
+
 /// gdb relocates the sections of an object that is not linked, as generated code and split DWARF are.
 fn relocated<'a>(
     mut bytes: Cow<'a, [u8]>,
     section: &Section,
     file: &File,
 ) -> Result<Cow<'a, [u8]>> {
-    let is_linked = matches!(file.kind(), ObjectKind::Executable | ObjectKind::Dynamic);
-    for (at, relocation) in section.relocations().filter(|_| !is_linked) {
+    for (at, relocation) in section.relocations().filter(|_| !is_linked(file)) {
         let width = match relocation.flags() {
             RelocationFlags::Elf { r_type: R_X86_64_NONE } => continue,
             RelocationFlags::Elf { r_type: R_X86_64_32 | R_X86_64_DTPOFF32 } => 4,
             RelocationFlags::Elf { r_type: R_X86_64_64 | R_X86_64_DTPOFF64 } => 8,
-            _ => return Err("its debugging information has an unusual relocation".into()),
+            _ => return Err(RELOCATION.into()),
         };
         let mut value = relocation.addend() as u64;
         if let RelocationTarget::Symbol(index) = relocation.target() {

@@ -48,6 +48,10 @@ int main(void) {
     MUST(socketpair(AF_UNIX, SOCK_STREAM | SOCK_NONBLOCK, 0, ends));
     SHOW(recv(ends[0], places[1], 1, 0)), SHOW(send(ends[0], places[1], 0, 0)), SHOW(syscall(SYS_recvfrom, ends[0], paths[0], far, 0, 0, 0));
     SHOW(recvmsg(ends[0], &(struct msghdr){.msg_iov = long_ranges, .msg_iovlen = 2}, 0));
+    request = (struct iocb){.aio_fildes = request.aio_fildes, .aio_buf = (long)good, .aio_nbytes = -1};
+    SHOW(syscall(SYS_io_submit, context, 1, &slot));
+    SHOW(send(-1, places[0], 1, 0));
+    SHOW(recv(ends[0], places[0], 1, 0));
     char *volatile unmapped = (char *)8;
     SHOW(write(MUST(open("/dev/null", O_WRONLY)), unmapped, 1));
 }

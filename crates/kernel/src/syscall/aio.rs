@@ -157,7 +157,7 @@ fn carry_out(kernel: &mut Kernel, request: &Iocb) -> SyscallResult {
     let dentry =
         kernel.files[file].dentry.clone().filter(|_| kernel.files[file].object.is_seekable());
     match (request.operation, dentry) {
-        _ if request.reserved != 0 => Err(Errno::EINVAL.into()),
+        _ if request.reserved != 0 || isize::try_from(count).is_err() => Err(Errno::EINVAL.into()),
         (IOCB_CMD_POLL, _) => Err(Error::unsupported("io_submit:IOCB_CMD_POLL", Errno::EINVAL)),
         (IOCB_CMD_PREAD | IOCB_CMD_PWRITE | IOCB_CMD_PREADV | IOCB_CMD_PWRITEV, _)
             if !kernel.files[file].object.has(Facility::Aio) =>

@@ -93,13 +93,13 @@ fn sendto(
     address: UserPtr<u8>,
     address_length: i32,
 ) -> SyscallResult {
+    let buffer = data_of(data, length)?;
     let (socket, flags) = socket_and_flags(kernel, fd, flags)?;
     let enter = |kernel: &mut Kernel| {
         let destination = match address.is_null() {
             true => Address::new(),
             false => read_address(kernel, address, address_length)?,
         };
-        let buffer = data_of(data, length)?;
         note_message(kernel, fd, &buffer);
         Ok(Sending { buffer, flags, destination, control: Vec::new() })
     };
@@ -115,9 +115,10 @@ fn recvfrom(
     address: UserPtr<u8>,
     address_length: UserPtr<i32>,
 ) -> SyscallResult {
+    let buffer = data_of(data, length)?;
     let (socket, flags) = socket_and_flags(kernel, fd, flags)?;
     kernel.with_state(
-        |_| Ok((data_of(data, length)?, flags)),
+        |_| Ok((buffer, flags)),
         |kernel, (buffer, flags)| {
             let mut message = Incoming::new(buffer, *flags);
             let received = socket.receive(kernel, &mut message)?;

@@ -42,7 +42,7 @@ const ASSERTIONS: &[&str] = &[
     r"^TypeError: Cannot ((read|set|create|destructure) propert|assign to |use 'in' operator)",
     r"^TypeError: .* is not (a function|a constructor|iterable)\b",
     r"^internal error: entered unreachable code|^not (yet )?implemented",
-    r"^panic: (?i:assert(ion)?\b|invariant|bug\b)",
+    r"^panic: ((?i:assert\b|assertion|invariant|bug\b)|[aA]ssert[A-Z_])",
 ];
 
 /// A program's other findings that something is not as it must be.
@@ -148,6 +148,8 @@ mod tests {
             ("not yet implemented: handle Os { code: N } (src/a.rs:3:5)", broken),
             ("panic: invariant: lost a write after Get \"http://db/\": EOF (/f.go:12)", broken),
             ("panic: asserting leadership: connection refused (/f.go:12)", neither),
+            ("panic: assertEqual: lost after connection reset (/f.go:12)", broken),
+            ("panic: AssertionError: lost after connection reset (/f.go:12)", broken),
             ("IndexError: no reply N after connection reset", broken),
             ("TypeError: on.connection closed is not a function (/a.js:1:1)", broken),
             ("TypeError: Cannot destructure property 'a' of 'on.connection closed'", broken),

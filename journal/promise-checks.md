@@ -338,7 +338,7 @@ P96 to P109 and six of the newest fixes were attacked with new programs, at the 
 | promise | tried | result |
 |---|---|---|
 | P96, P97, P99, P100 | 11 failures beside a failing disk, 19 wrappers, 10 reports beside a harmless one, 12 uses of an old line | held |
-| P98 | 20 threads, tasks and handlers in four languages | **broken** by three. [Open](bugs/library-report-passes.md) |
+| P98 | 20 threads, tasks and handlers in four languages | **broken** by three. [Fixed](bugs/library-report-passes.md) |
 | P101, P102 | 7 launchers, and 13 jobs of up to 990,000 rounds | held |
 | P103 | 14 ways to hide or make `rdrand` and its kin, run twice | held. Only one vendor's processor was at hand |
 | P104, P112 | 5 sweeps of a stranger's store with damaged records, and 6 resumed hunts with `--like` | held |
@@ -347,7 +347,7 @@ P96 to P109 and six of the newest fixes were attacked with new programs, at the 
 | P107 | four nodes of 1 to 50 GiB, one of which then grew to 200 | held: each asked for a weight of 1 |
 | P108 | 22 changes to each of 4 kinds of lent page, natively and simulated | held. Four stopped by name, at `/proc/self/mem` |
 | P109 | budgets of 1 ms to 4 s | held |
-| P110 | 17 ways to log a stack, and 11 of catching one | **broken** by eight: [three ways are open](bugs/unheard-log-passes.md), and two that log line by line and three kinds of `except` are left to the later fixes to reports |
+| P110 | 17 ways to log a stack, and 11 of catching one | **broken** by eight: [three ways are fixed](bugs/unheard-log-passes.md), and two that log line by line and three kinds of `except` are left to the later fixes to reports |
 | P57, P58 | 12 messages that quote an error | **broken** by seven. [Six are fixed](bugs/defect-quotes-error.md), and a `TypeError` in a program's [own words](bugs/own-words-quote-error.md) is open |
 | P27 | 380 calls with a range beyond user space | **broken.** [Fixed](bugs/message-from-beyond-user-space.md), but for a range that only ends there |
 | P64, P115 | 5 loops that a wild pointer causes in a metered pack | **broken** by one. [Fixed](bugs/metered-worker-never-charged.md) |

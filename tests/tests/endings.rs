@@ -1097,6 +1097,93 @@ fn a_server_may_call_an_exception_unhandled_and_run_on() {
 }
 
 #[test]
+fn a_defect_that_only_a_library_has_caught_is_no_pass() {
+    let serve = |handler: &str| {
+        format!(
+            "import wsgiref.simple_server\ndef handle(request, respond):\n {handler}\n\
+             server = wsgiref.simple_server.make_server('127.0.0.1', 80, handle)\n\
+             client = socket.create_connection(('127.0.0.1', 80))\n\
+             client.send(b'GET / HTTP/1.0\\r\\n\\r\\n'); server.serve_forever()"
+        )
+    };
+    let job = |rest: &str| {
+        format!(
+            "import concurrent.futures, logging, multiprocessing, traceback\ndef work(*_): None.name\n\
+             job = concurrent.futures.ThreadPoolExecutor().submit(work)\n{rest}\ntime.sleep(99)"
+        )
+    };
+    let gathered = "from asyncio import *\nasync def fail(): work()\n\
+                    async def main(): return await gather(wait_for(fail(), 5), return_exceptions=True)\n\
+                    logging.error('a task', exc_info=run(main())[0])";
+    let handled = "import traceback\n try: None.name\n except Exception: traceback.print_exc()\n \
+                   respond('400 Bad', []); return []";
+    let cases = [
+        (serve("None.name"), Undecided),
+        (serve("try: None.name\n finally: raise OSError()"), Undecided),
+        (serve("raise ConnectionRefusedError()"), Passed),
+        (serve(handled), Passed),
+        (job("job.add_done_callback(work)"), Undecided),
+        (job("logging.basicConfig(filename='log'); job.add_done_callback(work)"), Undecided),
+        (job("traceback.print_exception(job.exception())"), Passed),
+        (job(gathered), Passed),
+        (job("try: job.result()\nexcept Exception: logging.exception('a job')"), Passed),
+        (
+            job(
+                "try: multiprocessing.Pool(1).apply(work)\nexcept Exception: traceback.print_exc()",
+            ),
+            Passed,
+        ),
+    ];
+    check(cases.map(|(script, expected)| (script.clone(), python(&script, RUNS_ON, ""), expected)));
+}
+
+#[test]
+fn a_subclass_of_assertion_error_is_an_assertion() {
+    let classes = "class Broken(AssertionError): pass\nclass Lost(OSError): pass\n\
+                   class Worse(\n Broken,\n): pass\n";
+    check([("Broken", true), ("Worse", true), ("Lost", false)].map(|(class, is_defect)| {
+        let script = format!("{classes}def fail(): raise {class}('two leaders')\n");
+        let in_thread = format!("{script}threading.Thread(target=fail).start(); time.sleep(99)");
+        let in_main = verdict("python3 -u /scenario/app.py", &(script + "fail()"), "");
+        let expected = if is_defect { [Undecided, Defect] } else { [Passed, Passed] };
+        (class.into(), [python(&in_thread, RUNS_ON, ""), in_main], expected)
+    }));
+}
+
+#[test]
+fn a_stack_is_heard_in_a_mapping_in_a_long_write_and_with_escaped_newlines() {
+    let ways = [
+        ("mmap.mmap(file, 0).write(stack)", Undecided),
+        ("mmap.mmap(file, 0).write(filler + stack + filler)", Undecided),
+        (
+            "log = mmap.mmap(file, 0)\nif os.fork(): os.wait(); os._exit(1)\nlog.write(stack)",
+            Undecided,
+        ),
+        ("mmap.mmap(file, 0).write(stack.replace(b'app.py', b'other.py'))", Passed),
+        ("mmap.mmap(file, 0).write(stack.replace(b'Assertion', b'Timeout'))", Passed),
+        // What a child that succeeded has left there is not news.
+        (
+            "if os.fork(): os.wait(); mmap.mmap(file, 0)[0] = 84\nelse: os.write(file, stack); os._exit(0)",
+            Passed,
+        ),
+        ("os.write(file, stack + filler)", Undecided),
+        ("os.write(file, filler[:32700] + stack + filler)", Undecided),
+        ("os.write(file, filler + stack.replace(b'Assertion', b'Timeout') + filler)", Passed),
+        ("os.write(file, stack.replace(b'\\n', b'#012'))", Undecided),
+        ("import syslog; syslog.syslog(stack.decode().replace('\\n', '#012'))", Undecided),
+    ];
+    check(ways.map(|(way, expected)| {
+        let script = format!(
+            "import mmap, os, sys, traceback\nfiller = b'all is well\\n' * 9000\n\
+             file = os.open('log', os.O_CREAT | os.O_RDWR); os.ftruncate(file, 1 << 30)\n\
+             try: assert False\nexcept Exception: stack = traceback.format_exc().encode()\n\
+             {way}\nsys.exit(1)"
+        );
+        (way.into(), verdict("python3 /scenario/app.py", &script, ""), expected)
+    }));
+}
+
+#[test]
 fn a_class_from_no_known_file_is_its_loaders_own() {
     let bench = Bench::default();
     let source = root().join("tests/programs/reports/Loader.java");

@@ -159,9 +159,9 @@ struct Tail {
 }
 
 impl Tail {
-    fn add(&mut self, at: Instant, bytes: &[u8]) {
+    fn add(&mut self, at: Instant, bytes: &[u8], assertions: &Assertions) {
         for line in self.lines.add((), at, bytes) {
-            let line = without_colours(&line);
+            let line = with_base_class(without_colours(&line), assertions);
             append(&mut self.text, &line);
             self.suspects.add(&String::from_utf8_lossy(&line));
         }
@@ -174,6 +174,22 @@ impl Tail {
         }
         self.suspects.finish(clauses)
     }
+}
+
+/// The names of a host's own subclasses of Python's `AssertionError`.
+type Assertions = BTreeSet<Vec<u8>>;
+
+/// Puts that name before an exception of such a class, at the start of `line` or after an escaped newline.
+fn with_base_class<'a>(line: Cow<'a, [u8]>, assertions: &Assertions) -> Cow<'a, [u8]> {
+    static NAME: LazyLock<bytes::Regex> = LazyLock::new(|| {
+        bytes::Regex::new(r"(?:^|\\n|#012)([\w.<>]+)(?:$|[:#\\])").expect("valid")
+    });
+    if assertions.is_empty() {
+        return line;
+    }
+    let mut names = NAME.captures_iter(&line).filter_map(|it| it.get(1));
+    let Some(name) = names.find(|it| assertions.contains(it.as_bytes())) else { return line };
+    [&line[..name.start()], b"AssertionError: ", &line[name.start()..]].concat().into()
 }
 
 fn without_colours(line: &[u8]) -> Cow<'_, [u8]> {
@@ -305,6 +321,7 @@ impl Causes {
         mut visit: impl FnMut(u32, Instant, Cause),
     ) -> Result<()> {
         let (mut living, mut clauses) = (BTreeMap::<u32, Living>::new(), Clauses::new());
+        let mut assertions = Assertions::new();
         while let Some(entry) = records.read()? {
             let (at, Record::Event(event)) = (entry.at, entry.record) else { continue };
             match event {
@@ -332,30 +349,34 @@ impl Causes {
                 }
                 Event::Output { process, writer, stream, bytes } => {
                     if let Some(place) = SEARCHED.iter().position(|&it| it == stream) {
-                        living.entry(writer).or_default().written[place].add(at, bytes);
+                        living.entry(writer).or_default().written[place].add(
+                            at,
+                            bytes,
+                            &assertions,
+                        );
                     }
                     if writer != process
                         && stream == Stream::Stdout
                         && let Some(owner) = living.get_mut(&process)
                     {
-                        owner.relayed.add(at, bytes);
+                        owner.relayed.add(at, bytes, &assertions);
                     }
                 }
                 Event::LastWords { process, bytes } => {
                     let tail = &mut living.entry(process).or_default().last_words;
-                    tail.add(at, bytes.strip_suffix(b"\n").unwrap_or(bytes));
-                    tail.add(at, b"\n");
+                    tail.add(at, bytes.strip_suffix(b"\n").unwrap_or(bytes), &assertions);
+                    tail.add(at, b"\n", &assertions);
                 }
                 Event::LoggedStack { process, bytes } => {
                     let tail = &mut living.entry(process).or_default().logged;
                     tail.suspects.is_own_log = true;
-                    tail.add(at, bytes);
-                    tail.add(at, b"\n");
+                    tail.add(at, bytes, &assertions);
+                    tail.add(at, b"\n", &assertions);
                 }
                 Event::PartingWords { process, bytes } => {
                     let tail = &mut living.entry(process).or_default().parting_words;
-                    tail.add(at, bytes);
-                    tail.add(at, b"\n");
+                    tail.add(at, bytes, &assertions);
+                    tail.add(at, b"\n", &assertions);
                 }
                 Event::Supervised { process, action: Action::GaveUp, .. } => {
                     living.entry(process).or_default().has_given_up = true;
@@ -365,15 +386,16 @@ impl Causes {
                 }
                 Event::Uncaught { process, since, follows_disk_error, bytes } => {
                     let reports = &mut living.entry(process).or_default().uncaught;
-                    reports
-                        .entry(since)
-                        .or_insert((Tail::default(), follows_disk_error))
-                        .0
-                        .add(at, bytes);
+                    reports.entry(since).or_insert((Tail::default(), follows_disk_error)).0.add(
+                        at,
+                        bytes,
+                        &assertions,
+                    );
                 }
                 Event::Catches { place, exceptions } => {
                     clauses.insert(place.into(), exceptions.into());
                 }
+                Event::AssertionClass { name } => _ = assertions.insert(name.into()),
                 Event::EndsInTraceback { process } => {
                     living.entry(process).or_default().ends_in_traceback = true;
                 }

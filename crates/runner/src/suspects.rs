@@ -125,6 +125,9 @@ impl Suspects {
             let text = line.replace("\\\"", "\"").replace("\\t", "\t");
             return text.split("\\n").for_each(|line| self.add(line));
         }
+        if line.contains("#012") {
+            return line.replace("#011", "\t").split("#012").for_each(|line| self.add(line));
+        }
         // The members of a group of exceptions have a margin.
         let line = line.trim_start_matches(' ').strip_prefix("| ").unwrap_or(line).trim_end();
         if line.ends_with(TRACEBACK) {

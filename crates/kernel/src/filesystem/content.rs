@@ -85,6 +85,19 @@ impl Dentry {
         Ok(file.content.borrow_mut().image.read(platform, offset, into)?)
     }
 
+    /// Reads from the first byte after `offset` that is in no hole, and adds nothing to the run's inputs.
+    /// Returns where that is, and how much was read.
+    pub fn peek_at_data(
+        &self,
+        platform: &dyn Platform,
+        offset: u64,
+        into: &mut [u8],
+    ) -> Option<(u64, usize)> {
+        let image = &mut self.regular()?.content.borrow_mut().image;
+        let start = image.data_in(offset..u64::MAX)?.start;
+        Some((start, image.peek(platform, start, into).ok()?))
+    }
+
     pub fn is_zero_device(&self) -> bool {
         matches!(self.body, Body::Special(device::ZERO))
     }
@@ -97,6 +110,7 @@ impl Dentry {
             file.prepare_change(kernel, WRITE_SEALS)?;
             disk::mapped(kernel, self);
             logs::on_shared_mapping(kernel, self);
+            crate::process::long_texts::on_shared_mapping(kernel, self);
         } else if let Some(content) = file.content.borrow_mut().image.fetch(kernel.platform)? {
             return Ok(Pages::Input(content));
         }

@@ -89,6 +89,8 @@ pub struct Filesystem {
     unread_frames: BTreeSet<(String, usize)>,
     /// In the control that masks old frames, the inode numbers of the files that have been given others.
     files_with_new_frames: BTreeSet<u64>,
+    /// The names of the exceptions whose classes have been looked up there.
+    printed_classes: BTreeSet<String>,
     libraries: linker::Libraries,
     kept_open: mapped::KeptOpen,
     locks: locks::Locks,

@@ -11,6 +11,7 @@ use crate::prelude::*;
 const FRAME: &str = "  File ";
 const MAX_FRAMES: usize = 1 << 13;
 const MAX_SCRIPTS: usize = 1 << 15;
+const MAX_BASES: usize = 16;
 const MAX_SOURCE_BYTES: usize = 1 << 20;
 
 /// The caller prints `bytes`. Records which exceptions each frame among them is ready for, the first time.
@@ -40,6 +41,77 @@ pub fn on_open(kernel: &mut Kernel, path: &[u8]) {
         for (_, line) in Vec::from_iter(unread.extract_if(frames, |_| true)) {
             look_up(kernel, path, line);
         }
+    }
+}
+
+/// The caller ends a traceback with this `line`. Records its class if that is a kind of `AssertionError`.
+pub fn on_exception(kernel: &mut Kernel, line: &str) {
+    let name = line.trim_end().split(':').next().unwrap_or_default();
+    let known = &mut kernel.filesystem.printed_classes;
+    if name.len() > 256 || known.len() == MAX_FRAMES || !known.insert(name.into()) {
+        return;
+    }
+    // Each class that the program's sources define, with its file and its bases.
+    let mut classes = Vec::<(&str, String, String)>::new();
+    let scripts = kernel.spaces.memory_here().scripts.clone();
+    let paths = scripts.iter().filter_map(|it| str::from_utf8(it).ok());
+    for path in paths.filter(|it| owner(it) != Owner::Python) {
+        let source = read(kernel, path).unwrap_or_default();
+        for rest in String::from_utf8_lossy(&source).split("class ").skip(1) {
+            let parts = rest.split(':').next().and_then(|head| head.split_once('('));
+            classes.extend(parts.map(|it| (path, it.0.trim().into(), it.1.into())));
+        }
+    }
+    // The main script's classes have no module before their names, but perhaps a function or a class.
+    let own_name = |name: &str| String::from(name.rsplit('.').next().unwrap_or_default());
+    let scope = name.rsplit_once('.').and_then(|it| it.0.split('.').next());
+    let is_in_scope = |path: &str| {
+        scope.is_none_or(|it| {
+            path.split(['/', '.']).any(|part| part == it)
+                || name.contains("<locals>")
+                || it.starts_with(char::is_uppercase)
+        })
+    };
+    let mut kinds = vec![own_name(name)];
+    for index in 0..MAX_BASES {
+        let Some(kind) = kinds.get(index).cloned() else { return };
+        if index > 0 && kind == "AssertionError" {
+            return kernel.record_event(Event::AssertionClass { name });
+        }
+        let mut found =
+            classes.iter().filter(|it| it.1 == kind && (index > 0 || is_in_scope(it.0)));
+        // Two classes of one name may differ.
+        if let Some((.., bases)) = found.next().filter(|first| found.all(|it| it.2 == first.2)) {
+            kinds.extend(bases.split([',', ')']).map(|it| own_name(it.trim())));
+        }
+    }
+}
+
+/// Whether that line is in a `try` that is ready for any exception.
+pub fn catches_all(kernel: &mut Kernel, path: &str, line: usize) -> bool {
+    let source = read(kernel, path).unwrap_or_default();
+    let clauses = caught_at(&String::from_utf8_lossy(&source), line);
+    clauses.split("except").skip(1).any(|it| {
+        let mut names = it.split([' ', '(', ')', ',']);
+        it.trim().is_empty() || names.any(|it| it == "Exception" || it == "BaseException")
+    })
+}
+
+/// Whose code a file of Python's is. Each calls the next one's only as a callback.
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
+pub enum Owner {
+    Python,
+    Package,
+    Program,
+}
+
+pub fn owner(path: &str) -> Owner {
+    if path.contains("/site-packages/") || path.contains("/dist-packages/") {
+        Owner::Package
+    } else if ["/lib/python3.", "/lib64/python3.", "<frozen "].iter().any(|it| path.contains(it)) {
+        Owner::Python
+    } else {
+        Owner::Program
     }
 }
 

@@ -62,6 +62,8 @@ pub struct AddressSpace {
     pub scripts: Rc<BTreeSet<Vec<u8>>>,
     /// Those of Java's classes, and of their archives, their sources and their virtual machine.
     pub classes: Rc<BTreeSet<Vec<u8>>>,
+    /// The files that it could store into, by their paths.
+    pub mapped_logs: Rc<BTreeMap<Vec<u8>, MappedLog>>,
     /// Whether its file with this inode number has these bytes.
     pub sought_constants: BTreeMap<(u64, Vec<u8>), bool>,
     /// Where the program's dynamic linker was loaded.
@@ -79,6 +81,9 @@ pub struct AddressSpace {
     /// While any mapping can change a file. A forked child has its own.
     pub(super) watch: Option<Rc<Watch>>,
 }
+
+/// Who has mapped it, and the offset and the length of each stack that it had then.
+type MappedLog = (Pid, BTreeSet<(u64, usize)>);
 
 impl Default for AddressSpace {
     fn default() -> Self {
@@ -105,6 +110,7 @@ impl Default for AddressSpace {
             is_python: false,
             scripts: Rc::default(),
             classes: Rc::default(),
+            mapped_logs: Rc::default(),
             sought_constants: BTreeMap::new(),
             linker: 0..0,
             stack_start: 0,

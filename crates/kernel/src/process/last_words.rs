@@ -7,7 +7,7 @@
 use tidelock_protocol::record::{Event, Status};
 
 use super::authors::{self, Report, contains};
-use super::{backtrace, parting};
+use super::{backtrace, long_texts, parting, tracebacks};
 use crate::file::Output;
 use crate::filesystem::sources;
 use crate::prelude::*;
@@ -18,6 +18,8 @@ use crate::user::IoVec;
 pub const STDERR: Fd = Fd(2);
 /// At least this much is kept of a standard error that leads elsewhere.
 const LAST_WORDS_BYTES: usize = 32 << 10;
+/// A write that doesn't wait moves no more into a pipe of the usual size. The rest is offered again.
+const PIPE_BYTES: u64 = 64 << 10;
 const LOG_HEAD_BYTES: usize = 32;
 const TRACEBACK: &[u8] = b"Traceback (most recent call last):";
 /// Stands for the report of a Python that has nowhere to print it. The verdict knows the name.
@@ -58,7 +60,10 @@ const DISPLAYS: &str = "_PyErr_Display";
 
 /// The caller is about to write `text`, which may be a report of a defect. The verdict must learn of that, also if
 /// its standard error is closed, leads to `/dev/null` or to a disk that is failing, or is another descriptor.
-pub fn note_error_text(kernel: &mut Kernel, fd: Fd, text: IoVec) {
+pub fn note_error_text(kernel: &mut Kernel, fd: Fd, mut text: IoVec) {
+    if text.length > LAST_WORDS_BYTES as u64 {
+        text = note_all_but_end(kernel, fd, text);
+    }
     let length = text.length.min(LAST_WORDS_BYTES as u64) as usize;
     let start = text.base.wrapping_add(text.length - length as u64);
     let is_heard = is_stderr(kernel, fd) || is_text(kernel, start, length);
@@ -71,6 +76,35 @@ pub fn note_error_text(kernel: &mut Kernel, fd: Fd, text: IoVec) {
         Ok(()) => parting::note_message(kernel, bytes),
         Err(_) => {}
     }
+}
+
+/// Hears a long `text` piece by piece, unless it is for a socket. Returns what is left.
+fn note_all_but_end(kernel: &mut Kernel, fd: Fd, mut text: IoVec) -> IoVec {
+    let is_again = kernel.context().call().is_some_and(|it| it.has_blocked);
+    if is_again || is_accepted(kernel, fd).is_some() {
+        return text;
+    }
+    let file = kernel.usable_file(fd).ok().map(|it| &kernel.files[it]);
+    let is_partial = file.is_some_and(|it| it.is_pipe() && it.is_nonblocking());
+    let most = if is_partial { PIPE_BYTES } else { Buffer::MAX_BYTES as u64 };
+    let end = text.base.saturating_add(most);
+    while text.length > long_texts::PIECE_BYTES as u64 && text.base < end {
+        let mut length = long_texts::PIECE_BYTES;
+        if is_stderr(kernel, fd) || is_text(kernel, text.base, length) {
+            let mut bytes = vec![0; length];
+            if kernel.user.overhear(text.base, &mut bytes).is_err() {
+                break;
+            }
+            length = long_texts::end_of(&bytes);
+            bytes.truncate(length);
+            note_text(kernel, fd, bytes);
+        }
+        text = IoVec {
+            base: text.base.saturating_add(length as u64),
+            length: text.length - length as u64,
+        };
+    }
+    text
 }
 
 /// The caller is about to send `message`. One for syslog or journald is a line of its log. Any other may be a call
@@ -123,6 +157,10 @@ fn is_stderr(kernel: &mut Kernel, fd: Fd) -> bool {
 
 fn note_text(kernel: &mut Kernel, fd: Fd, bytes: Vec<u8>) {
     let text = String::from_utf8_lossy(&bytes);
+    // That is how syslog keeps a message on one line.
+    if text.contains("#012") {
+        return note_text(kernel, fd, text.replace("#012", "\n").replace("#011", "\t").into());
+    }
     let report = authors::own_report(kernel, &text);
     if !is_stderr(kernel, fd) {
         if report == Some(Report::Begun) || is_pythons_stderr(kernel, &bytes) {
@@ -133,6 +171,7 @@ fn note_text(kernel: &mut Kernel, fd: Fd, bytes: Vec<u8>) {
                 return;
             }
             let has_stack = authors::has_own_stack(kernel, &text);
+            tracebacks::follow(kernel, &text, is_marked(first_line(&bytes)));
             if has_stack {
                 note_logged(kernel, fd, &bytes);
             } else if let Some(stack) = authors::javas_stack(kernel, &text) {
@@ -148,7 +187,10 @@ fn note_text(kernel: &mut Kernel, fd: Fd, bytes: Vec<u8>) {
         }
     }
     follow_tracebacks(kernel, &bytes);
-    follow_uncaught(kernel, &bytes, report);
+    let begins = begin_if_uncaught(kernel, &bytes, report);
+    let is_reported = kernel.thread().uncaught.is_some();
+    tracebacks::follow(kernel, &text, is_reported);
+    follow_uncaught(kernel, &bytes, begins);
     if !is_in_trace(kernel, fd) {
         sources::on_output(kernel, &bytes);
         let words = &mut kernel.process().last_words;
@@ -239,12 +281,11 @@ fn begin_uncaught(kernel: &mut Kernel, has_no_chain: bool) {
 }
 
 /// A failure that ends only a thread, or nothing, leaves no exit to be judged by.
-fn follow_uncaught(kernel: &mut Kernel, bytes: &[u8], report: Option<Report>) {
+fn begin_if_uncaught(kernel: &mut Kernel, bytes: &[u8], report: Option<Report>) -> bool {
     let line = first_line(bytes);
-    let is_marked = is_marked(line);
     let begins = report.is_some()
         || HEADLINES.iter().any(|it| line.starts_with(it))
-        || is_marked
+        || is_marked(line)
         || line == TRACEBACK
             && kernel.thread().uncaught.is_none()
             && kernel.process().traceback == Some(Traceback::Uncaught)
@@ -253,6 +294,11 @@ fn follow_uncaught(kernel: &mut Kernel, bytes: &[u8], report: Option<Report>) {
     if begins {
         begin_uncaught(kernel, contains(line, IGNORED));
     }
+    begins
+}
+
+fn follow_uncaught(kernel: &mut Kernel, bytes: &[u8], begins: bool) {
+    let line = first_line(bytes);
     if let Some(uncaught @ Uncaught { since, room, has_no_chain }) = kernel.thread().uncaught.take()
     {
         // A thread that runs on may later print exceptions that it has handled.
@@ -263,7 +309,7 @@ fn follow_uncaught(kernel: &mut Kernel, bytes: &[u8], report: Option<Report>) {
         if has_no_chain && is_exception && contains(bytes, TRACEBACK) {
             return;
         }
-        let is_whole = is_marked && contains(bytes, TRACEBACK)
+        let is_whole = is_marked(line) && contains(bytes, TRACEBACK)
             || line == SOCKETSERVERS_RULE
             || has_no_chain && is_exception;
         let room = room.checked_sub(bytes.len()).filter(|_| !is_whole);
@@ -276,6 +322,7 @@ fn follow_uncaught(kernel: &mut Kernel, bytes: &[u8], report: Option<Report>) {
 /// The caller is exiting. A Python that began with no standard error prints no uncaught exception, but only
 /// for one does it return 1 from `main`.
 pub fn note_exit(kernel: &mut Kernel, status: Status) {
+    long_texts::note_exit(kernel, status);
     for stack in authors::take_proven_stacks(kernel) {
         let (process, bytes) = (kernel.pid().0, stack.as_bytes());
         kernel.record_event(Event::LoggedStack { process, bytes });

@@ -11,8 +11,10 @@ mod exit;
 pub mod inspect;
 pub mod last_words;
 mod launch;
+pub mod long_texts;
 pub mod parting;
 mod site;
+mod tracebacks;
 
 pub use exit::{end_process, end_thread, peak_bytes, reap};
 pub use launch::{finish, launch, launch_beside};

@@ -24,7 +24,7 @@ pub use credentials::{Capabilities, Credentials, Ids};
 pub use descriptors::{Descriptor, Descriptors};
 pub use limits::{Limit, Limits};
 pub use process::{Change, Life, Notes, Parting, Process, Traceback};
-pub use thread::{Inspection, JavasStack, Name, Scheduling, Thread, Uncaught};
+pub use thread::{Inspection, JavasStack, Name, PrintedChain, Scheduling, Stage, Thread, Uncaught};
 
 /// The Linux that a host says it runs. Later calls and flags are not promised.
 pub const RELEASE: &str = "6.1.0-tidelock";

@@ -28,6 +28,27 @@ pub struct Thread {
     /// Where it has begun a report of a failure, if that is not descriptor 2.
     pub other_stderr: Option<Fd>,
     pub javas_stack: JavasStack,
+    pub printed_chain: Option<Box<PrintedChain>>,
+}
+
+/// The chain of exceptions that a thread of Python's is printing, perhaps in many writes.
+#[derive(Default)]
+pub struct PrintedChain {
+    pub text: String,
+    /// It has no newline yet.
+    pub line: String,
+    pub stage: Stage,
+}
+
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+pub enum Stage {
+    /// The latest traceback begins at this place in the text, and its exception is still to come.
+    Frames(usize),
+    Ended,
+    /// A line has announced one more traceback.
+    Linked,
+    #[default]
+    Over,
 }
 
 /// Whose the stack is that a thread of Java's may be logging, perhaps line by line.
@@ -76,6 +97,7 @@ impl Thread {
             uncaught: None,
             other_stderr: None,
             javas_stack: JavasStack::Unknown(String::new()),
+            printed_chain: None,
         }
     }
 }

@@ -317,6 +317,10 @@ pub enum Event<'a> {
         process: u32,
         bytes: &'a [u8],
     },
+    /// A traceback ends with an exception of this name, which a source derives from `AssertionError`.
+    AssertionClass {
+        name: &'a str,
+    },
 }
 
 /// Those of a backtrace that say where a thread is. The addresses of generated code vary.

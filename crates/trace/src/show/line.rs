@@ -126,6 +126,9 @@ impl Line<'_> {
                 let quoted = bytes[..bytes.len().min(QUOTED_BYTES)].escape_ascii();
                 write!(f, "[{process}] --- its runtime reports \"{quoted}\" ---")
             }
+            Event::AssertionClass { name } => {
+                write!(f, "--- {} is an AssertionError ---", name.escape_debug())
+            }
             Event::PartingWords { process, bytes } => {
                 let quoted = bytes[..bytes.len().min(QUOTED_BYTES)].escape_ascii();
                 write!(f, "[{process}] --- it has just said \"{quoted}\" ---")

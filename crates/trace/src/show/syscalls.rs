@@ -138,6 +138,7 @@ pub(super) fn is_wanted(filter: &Filter, signatures: Signatures, record: &Record
             | Event::LastWords { .. }
             | Event::LoggedStack { .. }
             | Event::PartingWords { .. }
+            | Event::AssertionClass { .. }
             | Event::EndsInTraceback { .. }
             | Event::Uncaught { .. }
             | Event::LogUnopened { .. }

@@ -33,13 +33,13 @@ Those seven were run once more at `c85701ae`, with seeds from 7,000,000 on, and 
 
 | target | done | what counts as a million |
 |---|---|---|
-| damaged programs | 60,000 | 1,000,000 |
-| working directories | 155,000 | 1,000,000 |
-| translations | 45,000 | 1,000,000 |
-| `ourselves` | 2,074 | 20,000 seeds |
-| `readers` | 2,468 | 10,000 forgeries |
-| `every_byte` | 3,200 | 5,000 runs |
-| `link_audit` | 4,400 | 5,000 runs |
+| damaged programs | 220,000 | 1,000,000 |
+| working directories | 485,000 | 1,000,000 |
+| translations | 165,000 | 1,000,000 |
+| `ourselves` | 4,078 | 20,000 seeds |
+| `readers` | 5,674 | 10,000 forgeries |
+| `every_byte` | 5,000 | 5,000 runs |
+| `link_audit` | 5,000 | 5,000 runs |
 
 At seed 7,002,428 `readers` itself panicked, while it made its forgery: it added a key to a document that it had just turned into a string. It now leaves that one as it is.
 

@@ -30,4 +30,22 @@ try plain
 # The same with a buffered stderr, as up to Python 3.8.
 sed -i '1a sys.stderr = open(2, "w", 8192, closefd=False)' app.py
 try buffered
+# A worker sends the stack of a job to its master, which then tells it to leave.
+cat > app.py <<'END'
+import os, socket, sys, time, traceback
+if os.path.exists("tried"): time.sleep(99)
+open("tried", "w")
+server = socket.create_server(("", 5000))
+if os.fork():
+    master = socket.create_connection(("127.0.0.1", 5000))
+    try: 1 + ""
+    except TypeError: master.send(traceback.format_exc().encode())
+    if master.recv(9) == b"leave": sys.exit(1)
+else:
+    worker = server.accept()[0]
+    worker.recv(999)
+    time.sleep(3)
+    worker.send(b"leave")
+END
+try told
 exit $status

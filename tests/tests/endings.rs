@@ -795,6 +795,13 @@ fn a_shared_control_does_not_go_on_for_ends_that_are_in_no_doubt_or_far_off() {
 }
 
 #[test]
+fn a_shared_control_that_is_too_much_gives_way_to_a_shorter_one() {
+    let job = "echo x > b && sleep 9 && while :; do :; done";
+    give_up_in_turn(&[(0, "echo x > a", ""), (1, "echo x > c; exit 1", ""), (5, job, "")])
+        .expect(1);
+}
+
+#[test]
 fn one_services_excuse_does_not_cover_another_that_makes_the_same_report() {
     let script = "is_bad = os.system('touch f') or sys.argv[1:]\n\
                   threading.Thread(target=exec, args=['assert not is_bad', globals()]).start()\n\
@@ -1222,6 +1229,17 @@ fn a_copy_of_its_own_old_report_is_no_defect_but_the_same_report_anew_is() {
     bench.write("old.log", old);
     std::fs::remove_dir_all(bench.path("run")).ok();
     assert_eq!(verdict_in(&bench, "python3 /scenario/app.py /scenario/old.log", ""), Passed);
+}
+
+#[test]
+fn a_defect_that_needs_data_like_a_frame_is_no_old_copy() {
+    let bench = Bench::default();
+    let script = "import logging\nlogging.basicConfig(filename='log')\n\
+                  try:\n assert '.go' not in open('/scenario/job').read()\n raise ConnectionError\n\
+                  except Exception: logging.exception('failed')\nexit(1)";
+    bench.write("app.py", script);
+    bench.write("job", "main.go:12: unused");
+    assert_eq!(verdict_in(&bench, "python3 /scenario/app.py", ""), Undecided);
 }
 
 /// Each place costs a search of the whole file. The verdict shows whether there was one, as the place is there.

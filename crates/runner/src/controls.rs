@@ -7,12 +7,13 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 
-use tidelock_protocol::record::{Hold, State, Status};
+use tidelock_engine::Error::{Guest, Machine};
+use tidelock_protocol::record::{Hold, Record, Returned, State, Status};
 use tidelock_protocol::world::World;
 use tidelock_protocol::world::lifecycle::{GRACE_AFTER_DISK_ERROR, daemons_needed};
 use tidelock_protocol::{HostId, Instant, Span};
 use tidelock_trace::summary::End;
-use tidelock_trace::{Draft, HostSummary, Manifest};
+use tidelock_trace::{Cursor, Draft, HostSummary, Manifest};
 
 use crate::cause::{Cause, Causes, Failed, Way};
 use crate::{Error, Result};
@@ -26,11 +27,12 @@ const LAUNCHERS: &str = "launchers";
 
 /// Runs the world in a table, and keeps only its events.
 pub type Simulate<'a> = dyn FnMut(&[u8]) -> Result<Draft> + 'a;
+/// The same, but it keeps the calls too.
+pub type SimulateInFull<'a> = dyn Fn(&[u8]) -> Result<Draft> + 'a;
 
 /// A guest may do in a control what it never came to in the run, and be too much for the machine.
 /// No other control may stand in then: a faster machine would have had this one's answer.
 pub fn blame_control(mut error: Error) -> Error {
-    use tidelock_engine::Error::{Guest, Machine};
     if let Error::Engine(Guest(text) | Machine(text)) = &mut error {
         text.push_str("\nThat was in a control: the seed, run again with one thing changed.");
     }
@@ -155,6 +157,16 @@ fn troubles_began(summary: &HostSummary, at: Instant) -> Instant {
     first.map_or(Instant::ZERO, |it| it.start)
 }
 
+/// Its thread, number and result.
+fn next_call(records: &mut Cursor<'_>) -> Result<Option<(u32, u16, Returned)>> {
+    while let Some(entry) = records.read()? {
+        if let Record::Call(call) = entry.record {
+            return Ok(Some((call.thread, call.number, call.result)));
+        }
+    }
+    Ok(None)
+}
+
 fn world_in(table: &[u8]) -> World<'_> {
     World::new(table).expect("the builder wrote it")
 }
@@ -163,12 +175,17 @@ fn world_in(table: &[u8]) -> World<'_> {
 pub struct Wrappers<'a> {
     world: World<'a>,
     simulate: &'a mut Simulate<'a>,
+    simulate_in_full: &'a SimulateInFull<'a>,
     controls: usize,
     /// By host, place in its plan, program and report.
     comes_anyway: BTreeMap<(HostId, Option<u32>, String, String), bool>,
     /// The latest host's controls, by when its disk becomes sound. Each has its stop time.
     sound: BTreeMap<(HostId, Instant), (Instant, HostSummary)>,
+    /// Whether one that was to last for others too has given no result.
+    has_overreached: bool,
     masked: Option<Draft>,
+    /// The run, and that control, with their calls.
+    in_full: Option<[Draft; 2]>,
 }
 
 /// A process that has failed, and one of its failed descendants.
@@ -182,14 +199,21 @@ pub struct Wrapper<'a> {
 }
 
 impl<'a> Wrappers<'a> {
-    pub fn new(world: World<'a>, simulate: &'a mut Simulate<'a>) -> Self {
+    pub fn new(
+        world: World<'a>,
+        simulate: &'a mut Simulate<'a>,
+        simulate_in_full: &'a SimulateInFull<'a>,
+    ) -> Self {
         Self {
             world,
             simulate,
+            simulate_in_full,
             controls: 0,
             comes_anyway: BTreeMap::new(),
             sound: BTreeMap::new(),
+            has_overreached: false,
             masked: None,
+            in_full: None,
         }
     }
 
@@ -213,6 +237,28 @@ impl<'a> Wrappers<'a> {
         }
         let streams = control.streams()?;
         Causes::read(streams.records(host, self.world.name(host)), &self.world.plan(host)).map(Some)
+    }
+
+    /// Whether each call of the host has the same result with masked frames, as it has if they are only copied.
+    /// A program that acts on such data may skip its defect, and write something else in as many calls.
+    pub fn ignores_masks(&mut self, host: HostId) -> Result<bool> {
+        let simulate = |masks_frames| {
+            (self.simulate_in_full)(&self.world.with_plans(|_, it| it.masks_frames = masks_frames))
+        };
+        let [plain, masked] = match &mut self.in_full {
+            Some(both) => both,
+            none => none.insert([simulate(false)?, simulate(true)?]),
+        };
+        let streams = [plain.streams()?, masked.streams()?];
+        let [mut plain, mut masked] =
+            streams.each_ref().map(|it| it.records(host, self.world.name(host)));
+        loop {
+            let call = next_call(&mut plain)?;
+            let is_same = call == next_call(&mut masked)?;
+            if !is_same || call.is_none() {
+                return Ok(is_same);
+            }
+        }
     }
 
     /// Whether a `report` that followed an error of the disk, `at` that time, also comes without any.
@@ -257,6 +303,7 @@ impl<'a> Wrappers<'a> {
         let stop_time = match self.sound.get(&(host, since)) {
             None => Some(end_for(at)),
             Some(&(lasted, _)) if lasted >= end_for(at) => None,
+            Some(_) if self.has_overreached => Some(end_for(at)),
             Some(_) => {
                 let limit = at + (at - since) + GRACE_AFTER_DISK_ERROR;
                 let alike = all.iter().filter(|&&it| it <= limit);
@@ -265,7 +312,15 @@ impl<'a> Wrappers<'a> {
             }
         };
         if let Some(stop_time) = stop_time {
-            let control = (self.simulate)(&self.world.with_sound_disk(host, since, stop_time))?;
+            let table = self.world.with_sound_disk(host, since, stop_time);
+            let control = match (self.simulate)(&table) {
+                // The shorter one has all that this process needs, so a faster machine has the same answer.
+                Err(Error::Engine(Guest(_) | Machine(_))) if stop_time > end_for(at) => {
+                    self.has_overreached = true;
+                    return self.with_sound_disk((host, summary), at, all);
+                }
+                result => result?,
+            };
             self.sound.insert((host, since), (stop_time, control.hosts[host.index()].clone()));
         }
         Ok(&self.sound[&(host, since)].1)

@@ -307,6 +307,10 @@ impl<'a> Attempt<'a> {
             let ended = simulate(table, Detail::DigestOnly, Observers::default(), quiet);
             ended.map_err(controls::blame_control)
         };
+        let in_full = |table: &[u8]| {
+            let ended = simulate(table, Detail::Full, Observers::default(), quiet);
+            Ok(ended.map_err(controls::blame_control)?.0)
+        };
         let mut has_controls = false;
         let mut control = |table: &[u8]| {
             has_controls = true;
@@ -332,7 +336,7 @@ impl<'a> Attempt<'a> {
                 checks::Evidence { scenario, resolved, draft, inputs, masked, watch };
             verdict::judge(
                 &mut evidence,
-                Wrappers::new(world, control),
+                Wrappers::new(world, control, &in_full),
                 options.lists_checkers_inputs,
             )
         };

@@ -49,7 +49,7 @@ pub fn judge(
                 && let Some(causes) = wrappers.without_copies(host, summary)?
             {
                 let without_copies = with_doubts(causes, &mut wrappers)?;
-                if without_copies.len() < failures.len() {
+                if without_copies.len() < failures.len() && wrappers.ignores_masks(host)? {
                     failures = without_copies;
                 }
             }

@@ -5,7 +5,7 @@ and one whose assertion failed for `nodejs:80` in its settings.
 
 **Cause.** [The control](own-report-copied-blamed.md) altered the frames in every file, also those that the run itself had just made. Only the first panic in a write was looked at. Any `js:` before a digit was taken for a frame.
 
-**Fix.** A file is left alone once it has been written a frame that is not masked, unless that followed an error of the disk, or once it has had a writable shared mapping. Every panic in a write is looked at. A frame needs a whole extension.
+**Fix.** A file is left alone once it has been written a frame that is not masked, even in pieces, unless that followed an error of the disk, or once it has had a writable shared mapping. Every panic in a write is looked at. A frame needs a whole extension.
 
 **Tests.** `endings::a_report_of_this_run_is_no_old_copy_for_having_been_in_a_file` and `a_new_panic_is_found_behind_an_old_one_in_the_same_write`.
 

@@ -1072,6 +1072,7 @@ fn a_report_of_this_run_is_no_old_copy_for_having_been_in_a_file() {
     let reads = "text = open('spool', 'rb').read().strip(b'\\0')";
     let ways = [
         "open('spool', 'wb').write(bytes(8) + text)",
+        "spool = open('spool', 'wb', 0); [spool.write(bytes([it])) for it in text]",
         "spool = open('spool', 'w+b'); spool.truncate(4096); mmap.mmap(spool.fileno(), 0).write(text)",
         "os.wait() if os.fork() else [open('spool', 'wb').write(text), os._exit(0)]",
     ];

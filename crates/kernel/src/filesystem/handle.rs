@@ -206,7 +206,7 @@ impl Object for RegularHandle {
             let piece = &piece[..taken];
             self.regular().write(kernel, start + at, piece)?;
             if kernel.plan.masks_frames {
-                super::sources::note_new_frames(kernel, &self.dentry, piece);
+                super::sources::note_new_frames(kernel, &self.dentry, start + at, piece);
             }
             if self.holds_assertions {
                 let (process, stream) = (kernel.pid().0, Stream::Assertions);

@@ -10,6 +10,7 @@ use crate::prelude::*;
 
 const FRAME: &str = "  File ";
 const MAX_FRAMES: usize = 1 << 13;
+const MAX_MARK_BYTES: u64 = 16;
 const MAX_SCRIPTS: usize = 1 << 15;
 const MAX_BASES: usize = 16;
 const MAX_SOURCE_BYTES: usize = 1 << 20;
@@ -221,9 +222,17 @@ pub fn mask_frames(kernel: &Kernel, file: &Dentry, bytes: &mut [u8]) {
     }
 }
 
-/// The caller writes `bytes` to `file` in a run whose old frames are masked. An error of the disk excuses a new one.
-pub fn note_new_frames(kernel: &mut Kernel, file: &Dentry, bytes: &[u8]) {
-    if letters_of_frames(bytes).next().is_some() && !kernel.may_give_up() {
+/// The caller has written `bytes` at `offset` in a run whose old frames are masked. An error of the disk excuses a new one.
+pub fn note_new_frames(kernel: &mut Kernel, file: &Dentry, offset: u64, bytes: &[u8]) {
+    // An earlier write may have begun the frame.
+    let mut text = vec![0; offset.min(MAX_MARK_BYTES) as usize];
+    if let Some(regular) = file.regular() {
+        let from = offset - text.len() as u64;
+        regular.content.borrow_mut().image.peek(kernel.platform, from, &mut text).ok();
+    }
+    let old = letters_of_frames(&text).count();
+    text.extend(bytes);
+    if letters_of_frames(&text).nth(old).is_some() && !kernel.may_give_up() {
         kernel.filesystem.files_with_new_frames.insert(file.number);
     }
 }

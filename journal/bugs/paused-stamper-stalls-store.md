@@ -10,3 +10,6 @@ heartbeats, so the others never gave it up.
 **Test.** `a_paused_stamper_goes_on_while_the_node_does_nothing` in `store/disk.rs`.
 
 **What it rests on.** A pause that meets a stamp which has already taken 2 s is ended only by the node's process.
+So the test pauses the stamper anew if it can't be sure that the timer was still set.
+
+**On a slow disk** `flushes_that_meet_pauses_and_checks_raise_no_doubt` never ended: each pause makes a held flush begin again, and with 20 ms for a stamp none got through. After 500 pauses they now come ever more seldom.

@@ -402,9 +402,16 @@ assert flush() == 0; thread.join()"
     #[test]
     fn a_paused_stamper_goes_on_while_the_node_does_nothing() {
         let (folder, disk) = watch();
-        let script = "signal.alarm(120)
+        // It sets its alarm between two calls. On a busy machine that may have rung before the pause.
+        let script = "signal.alarm(300)
+def pause():
+    start = time.monotonic()
+    for _ in range(2): ctypes.CDLL(None).fdatasync(-1)
+    os.kill(stamper, signal.SIGSTOP)
+    return time.monotonic() - start < 1.9
 for _ in range(2):
-    time.sleep(0.1); os.kill(stamper, signal.SIGSTOP); time.sleep(0.1); assert flush() == 0";
+    while not pause(): os.kill(stamper, signal.SIGCONT)
+    assert flush() == 0";
         assert!(python(&folder, &disk, script).success());
     }
 
@@ -421,11 +428,13 @@ for _ in range(2):
         let (folder, mut disk) = watch();
         let script = "for _ in $(seq 50); do sync -d osd.open/block; done";
         let mut running = osd(&folder, &disk, script).process_group(0).spawn().unwrap();
+        // A pause makes a held flush begin again, so a slow disk needs longer runs in the end.
+        let mut runs_ms = std::iter::repeat_n(1, 500).chain(2..);
         while running.try_wait().unwrap().is_none() {
-            for signal in [Signal::STOP, Signal::CONT] {
+            for (signal, ms) in [(Signal::STOP, 1), (Signal::CONT, runs_ms.next().unwrap())] {
                 kill_process_group(Pid::from_child(&running), signal).unwrap();
                 disk.check().unwrap();
-                std::thread::sleep(Duration::from_millis(1));
+                std::thread::sleep(Duration::from_millis(ms));
             }
         }
         assert!(running.wait().unwrap().success() && disk.reserve().is_ok());

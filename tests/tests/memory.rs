@@ -147,3 +147,12 @@ fn sanitizers_work_in_the_last_homes() {
     let hosts = format!("hosts: {{ host: {{ processes: [{}] }} }}", processes.join(","));
     bench.run(&format!("general: {{ stop_time: 1 min }}\n{hosts}"), "run", "").expect(0);
 }
+
+#[test]
+fn spare_blocks_stay_spare_when_they_move() {
+    let bench = Bench::with_program("spare_blocks");
+    bench.run(&alone("./spare_blocks", ""), "run", "").expect(0);
+    let expected =
+        "blocks > (4L << 30) / 512 = 1\nstatus_of(fd).st_blocks == blocks = 1\nsum = 20000\n";
+    assert_eq!(bench.output("run", "host", "stdout"), expected);
+}

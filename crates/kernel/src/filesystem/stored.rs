@@ -49,6 +49,7 @@ pub enum BlockKind {
     Written,
     Reserved,
     Installed,
+    Spare,
 }
 
 impl Stored {
@@ -97,6 +98,7 @@ impl Stored {
         let (range, mut blocks) = (pages_around(bytes), RangeMap::new());
         for (set, kind) in [
             (&self.pages, BlockKind::Written),
+            (&self.spare, BlockKind::Spare),
             (&self.reserved, BlockKind::Reserved),
             (&self.installed, BlockKind::Installed),
         ] {
@@ -111,6 +113,7 @@ impl Stored {
             BlockKind::Written => self.will_write(pages),
             BlockKind::Reserved => self.reserve(pages),
             BlockKind::Installed => self.installed.insert(pages),
+            BlockKind::Spare => self.allocate_spare(pages),
         }
     }
 

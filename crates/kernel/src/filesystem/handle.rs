@@ -289,12 +289,34 @@ impl Object for RegularHandle {
         let answer = match request {
             FIONREAD => self.dentry.size().wrapping_sub(kernel.files[file].position) as u32,
             // As on the many file systems that neither share extents nor tell where they lie.
-            FICLONE | FICLONERANGE | FS_IOC_FIEMAP => return Err(Errno::EOPNOTSUPP.into()),
+            FICLONE => return refuse_clone(kernel, argument, file),
+            FICLONERANGE => {
+                let [source, ..]: [u64; 4] = kernel.user.read(UserPtr::new(argument))?;
+                return refuse_clone(kernel, source, file);
+            }
+            FS_IOC_FIEMAP => return Err(Errno::EOPNOTSUPP.into()),
             _ => return Err(Errno::ENOTTY.into()),
         };
         kernel.user.write(UserPtr::new(argument), &answer)?;
         Ok(0)
     }
+}
+
+/// Linux checks both files before it asks the file system, which can't clone.
+fn refuse_clone(kernel: &mut Kernel, source: u64, sink: FileId) -> SyscallResult {
+    let source = kernel.usable_file(Fd(source as _))?;
+    let [from, to] = [source, sink].map(|file| super::dentry_of(kernel, file));
+    let (source, sink) = (&kernel.files[source], &kernel.files[sink]);
+    let errno = match from.kind() {
+        _ if from.volume != to.volume => Errno::EXDEV,
+        S_IFDIR => Errno::EISDIR,
+        S_IFREG if source.is_readable() && sink.is_writable() && sink.flags & O_APPEND == 0 => {
+            Errno::EOPNOTSUPP
+        }
+        S_IFREG => Errno::EBADF,
+        _ => Errno::EINVAL,
+    };
+    Err(errno.into())
 }
 
 impl Object for PathHandle {

@@ -121,7 +121,7 @@ fn submit(kernel: &mut Kernel, context: u64, slot: UserPtr<UserPtr<Iocb>>) -> Re
     }
     let result = match carry_out(kernel, &request) {
         Ok(bytes) => bytes as i64,
-        Err(Error::Errno(Errno::EFAULT)) if !has_valid_ranges(kernel, &request) => {
+        Err(Error::Errno(Errno::EFAULT)) if check_ranges(kernel, &request).is_err() => {
             return Err(Errno::EFAULT.into());
         }
         // These are faults of the request, and the rest are results.
@@ -141,13 +141,14 @@ fn submit(kernel: &mut Kernel, context: u64, slot: UserPtr<UserPtr<Iocb>>) -> Re
 }
 
 /// Linux checks them when the request is submitted, but not whether they are mapped.
-fn has_valid_ranges(kernel: &Kernel, request: &Iocb) -> bool {
+fn check_ranges(kernel: &Kernel, request: &Iocb) -> Result<()> {
     let (address, count) = (request.buffer, request.count as usize);
     let buffer = match request.operation {
         IOCB_CMD_PREAD | IOCB_CMD_PWRITE => Ok(Buffer::new(UserPtr::new(address), count)),
         _ => Buffer::gather(&kernel.user, UserPtr::new(address), count),
     };
-    buffer.is_ok_and(|it| it.in_user_space().is_ok())
+    buffer?.in_user_space()?;
+    Ok(())
 }
 
 fn carry_out(kernel: &mut Kernel, request: &Iocb) -> SyscallResult {
@@ -166,6 +167,18 @@ fn carry_out(kernel: &mut Kernel, request: &Iocb) -> SyscallResult {
         }
         (IOCB_CMD_PREAD | IOCB_CMD_PWRITE | IOCB_CMD_PREADV | IOCB_CMD_PWRITEV, None) => {
             Err(Error::unsupported("io_submit:stream", Errno::EINVAL))
+        }
+        // Unlike `pread`, this looks at the offset last.
+        (IOCB_CMD_PREAD | IOCB_CMD_PWRITE | IOCB_CMD_PREADV | IOCB_CMD_PWRITEV, _)
+            if request.offset < 0 =>
+        {
+            let is_allowed = match request.operation {
+                IOCB_CMD_PREAD | IOCB_CMD_PREADV => kernel.files[file].is_readable(),
+                _ => kernel.files[file].is_writable(),
+            };
+            is_allowed.then_some(()).ok_or(Errno::EBADF)?;
+            check_ranges(kernel, request)?;
+            Err(Errno::EINVAL.into())
         }
         (IOCB_CMD_PREAD, _) => {
             single(kernel, Read, fd, UserPtr::new(buffer), count, offset, transfer_flags)

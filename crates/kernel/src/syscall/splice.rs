@@ -193,14 +193,14 @@ fn vmsplice(
     let file = kernel.usable_file(fd)?;
     let (object, pipe) =
         (kernel.files[file].object.clone(), kernel.files[file].object_as::<Pipe>());
-    if !kernel.files[file].is_pipe() {
-        return Err(Errno::EBADF.into());
-    }
     let enter = |kernel: &mut Kernel| {
         let buffer = Buffer::gather(&kernel.user, ranges, count)?.in_user_space()?;
         Ok(Transfer { buffer, offset: None, is_nonblocking })
     };
     kernel.with_state(enter, |kernel, transfer| {
+        if !kernel.files[file].is_pipe() {
+            return if transfer.buffer.remaining() == 0 { Ok(0) } else { Err(Errno::EBADF.into()) };
+        }
         if !kernel.files[file].is_writable() {
             return object.read(kernel, file, transfer);
         }

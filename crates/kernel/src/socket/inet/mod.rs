@@ -274,7 +274,7 @@ impl Endpoint for Inet {
 
     fn keep_error(&self, kernel: &mut Kernel, errno: Errno) {
         use net::Error::*;
-        let pending = [BrokenPipe, ConnectionRefused, ConnectionReset, TimedOut];
+        let pending = [BrokenPipe, ConnectionRefused, ConnectionReset, Fault, TimedOut];
         if let Some(error) = pending.into_iter().find(|&error| errno_of(error) == errno) {
             kernel.network.stack.keep_error(self.id, error);
         }

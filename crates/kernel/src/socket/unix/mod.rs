@@ -312,7 +312,7 @@ impl Endpoint for Unix {
     }
 
     fn keep_error(&self, kernel: &mut Kernel, errno: Errno) {
-        if errno == Errno::ECONNRESET {
+        if [Errno::ECONNRESET, Errno::EFAULT].contains(&errno) {
             kernel.sockets.unix[self.0].error = Some(errno);
         }
     }

@@ -31,8 +31,8 @@ use crate::user::{AdmittedStore, StoreAdmitter};
 
 /// Each takes two real mappings, of the 65,530 that a process usually may have.
 const MAX_RUNS: usize = 8192;
-/// Holes and lost pages stay clean, and may split even a whole mapping into any number of runs.
-const MAX_RUNS_IN_BURST: usize = MAX_RUNS * 3 / 2;
+/// A process with more mappings than this has room for only half the runs.
+const MANY_MAPPINGS: usize = 32_768;
 /// Folios grow once this many faults of a crowded watch have been in pages that had their blocks already.
 /// That takes a second or two, and until then every block is exact.
 const MAX_REPEATS: usize = 32_768;
@@ -61,6 +61,8 @@ pub(super) struct Watch {
     /// See [`MAX_REPEATS`]. A folio has two to the power of `folio_order` pages.
     repeats: Cell<usize>,
     folio_order: Cell<u32>,
+    /// Whether the process has ever had [`MANY_MAPPINGS`].
+    is_cramped: Cell<bool>,
 }
 
 impl Kernel {
@@ -91,6 +93,12 @@ fn settle_stores(kernel: &mut Kernel) {
     kernel.user.take_admitted_stores().into_iter().for_each(|finish| finish(kernel));
     let watch = kernel.spaces.memory_here().watch.clone();
     if let Some(watch) = &watch {
+        if kernel.spaces.memory_here().mapping_count() > MANY_MAPPINGS
+            && !watch.is_cramped.replace(true)
+            && watch.dirty.borrow().len() >= watch.max_runs()
+        {
+            watch.clean_all();
+        }
         if watch.expiry.get().is_some_and(|expiry| expiry <= kernel.now) {
             watch.write_back();
         }
@@ -221,14 +229,24 @@ impl Watch {
     /// Cleans all pages if there are too many runs for a fault in `view`.
     fn make_room(&self, view: &Mapping) {
         let may_write_back = self.is_past_burst.get() && !view.is_on_tmpfs();
-        if self.dirty.borrow().len() < if may_write_back { MAX_RUNS } else { MAX_RUNS_IN_BURST } {
+        // Holes and lost pages stay clean, and may split even a whole mapping into any number of runs.
+        let most = if may_write_back { self.max_runs() } else { self.max_runs() * 3 / 2 };
+        if self.dirty.borrow().len() < most {
             return;
         }
         if self.repeats.get() >= MAX_REPEATS && self.folio_bytes() < HUGE_PAGE_BYTES {
             self.folio_order.update(|order| order + 1);
         }
+        self.clean_all();
+    }
+
+    fn clean_all(&self) {
         self.write_back();
         self.clean(0..u64::MAX);
+    }
+
+    fn max_runs(&self) -> usize {
+        if self.is_cramped.get() { MAX_RUNS / 2 } else { MAX_RUNS }
     }
 
     fn folio_bytes(&self) -> u64 {
@@ -246,7 +264,7 @@ impl Watch {
         let (file, offsets) = (view.watched_file().clone(), view.offsets(&wanted));
         let addresses =
             |it: Range<u64>| view.address_of(it.start, &backed)..view.address_of(it.end, &backed);
-        let is_crowded = self.dirty.borrow().len() >= MAX_RUNS;
+        let is_crowded = self.dirty.borrow().len() >= self.max_runs();
         self.repeats
             .update(|it| it + usize::from(is_crowded && !file.has_hole_in(offsets.clone())));
         file.will_be_touched(offsets.clone());

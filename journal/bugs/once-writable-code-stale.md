@@ -5,7 +5,7 @@
 **Cause.** Such code was mapped from a patched copy. When the file is written, [mappings go over to the file itself](private-map-stale.md), but that would have lost the program's own stores.
 
 **Fix.** A mapping goes over to the file as it first becomes writable, when it has no stores yet. From then on the real kernel keeps the program's pages apart from the file's.
-An installed file that hasn't been written is still as on overlayfs: such a mapping keeps the bytes that the file had.
+An installed file that hasn't been written can [still keep its bytes](installed-private-map-stale.md).
 
 **Test.** The guest `memory_writable_code`.
 

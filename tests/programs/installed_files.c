@@ -23,6 +23,15 @@ static void private_views(void) {
     printf("%s %s, %s %s, %s\n", view, view + PAGE, own, own + PAGE, untouched);
 }
 
+static void made_writable(void) {
+    char *own = map("private", O_RDWR, PROT_READ, MAP_PRIVATE);
+    char *untouched = map("writable", O_RDWR, PROT_READ | PROT_EXEC, MAP_PRIVATE);
+    MUST(mprotect(own, PAGE, PROT_READ | PROT_WRITE)), own[0] = 'O';
+    MUST(mprotect(untouched, 2 * PAGE, PROT_READ | PROT_WRITE));
+    IN_CHILD(change("private"), change("writable"));
+    printf("%s %s, %s %s\n", own, own + PAGE, untouched, untouched + PAGE);
+}
+
 // The child wakes until it has found the waiter, so their order doesn't matter.
 static void futex(void) {
     int *word = (int *)map("futex", O_RDONLY, PROT_READ, MAP_SHARED) + 1;
@@ -52,6 +61,7 @@ static void linked_requests(void) {
 
 int main(int count, char **arguments) {
     if (!strcmp(arguments[1], "private")) private_views();
+    if (!strcmp(arguments[1], "made_writable")) made_writable();
     if (!strcmp(arguments[1], "futex")) futex();
     if (!strcmp(arguments[1], "linked")) linked_requests();
 }

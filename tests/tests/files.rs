@@ -313,6 +313,11 @@ fn private_mappings_of_an_installed_file_show_later_writes() {
 }
 
 #[test]
+fn a_mapping_of_an_installed_file_that_is_made_writable_shows_later_writes() {
+    assert_follows_installed_files("made_writable", "child: exit 0\nOld end, new end\n");
+}
+
+#[test]
 fn a_futex_in_an_installed_file_is_the_same_once_it_is_copied_up() {
     let expected = "syscall(SYS_futex, word, FUTEX_WAIT, 0, &(struct timespec){60, 0}) = 0\n";
     assert_follows_installed_files("futex", expected);

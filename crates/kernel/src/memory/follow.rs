@@ -161,6 +161,19 @@ fn file_will_change(kernel: &mut Kernel, file: &Dentry) {
     }
 }
 
+/// This is the last chance for private mappings among `pages` to follow their files. See [`Dentry::copy_up`].
+pub(super) fn will_be_writable(kernel: &mut Kernel, pages: Range<u64>) -> Result<(), Errno> {
+    for (_, mapping) in kernel.spaces.memory_here().pieces(pages) {
+        if mapping.vm_flags.contains(VmFlags::OPENED_WRITABLE)
+            && let Some(Source::Input { dentry, .. }) = mapping.source()
+        {
+            dentry.copy_up(kernel)?;
+            move_to_copy(kernel, dentry);
+        }
+    }
+    Ok(())
+}
+
 /// A private mapping that has been writable keeps the pages that it has, since any may be its own.
 fn move_to_copy(kernel: &mut Kernel, file: &Dentry) {
     let Ok(Pages::MemoryFile(extent)) = file.pages(kernel, false) else { return };

@@ -200,6 +200,7 @@ pub fn protect(
     protection: Protection,
 ) -> Result<(), Errno> {
     if protection.contains(Protection::WRITE) {
+        super::follow::will_be_writable(kernel, pages.clone())?;
         code::drop_detours_around(kernel, pages.clone());
     }
     let space = kernel.spaces.memory_here();

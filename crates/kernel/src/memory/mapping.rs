@@ -34,6 +34,8 @@ bitflags::bitflags! {
         const DONT_EXPAND = 1 << 11;
         /// Maps a file on tmpfs that a load could change: it is shared, or has holes.
         const TOUCHES_TMPFS = 1 << 12;
+        /// Is private, and maps a file that was opened for writing too.
+        const OPENED_WRITABLE = 1 << 13;
     }
 }
 

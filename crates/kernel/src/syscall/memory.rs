@@ -154,9 +154,7 @@ fn file_mapping(
         return Err(Errno::EACCES.into());
     }
     vm_flags.set(VmFlags::NEVER_WRITABLE, is_read_only);
-    let may_diverge = file.is_writable()
-        && protection.contains(Protection::WRITE)
-        && !vm_flags.contains(VmFlags::SHARED);
+    let is_opened_writable = file.is_writable() && !vm_flags.contains(VmFlags::SHARED);
     let Some(dentry) = file.dentry.clone() else {
         let (extent, bytes) = file.object.memory_at(offsets.start)?;
         let name = file.object.describe(kernel);
@@ -167,7 +165,8 @@ fn file_mapping(
         let bytes = offsets.end - offsets.start;
         return anonymous_mapping(kernel, placement, bytes, protection, vm_flags);
     }
-    if may_diverge {
+    vm_flags.set(VmFlags::OPENED_WRITABLE, is_opened_writable);
+    if is_opened_writable && protection.contains(Protection::WRITE) {
         dentry.copy_up(kernel)?;
     }
     filesystem::on_mapping(kernel, &dentry);

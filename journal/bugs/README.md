@@ -13,7 +13,7 @@ Those that are still open are under [Known issues](../../README.md#known-issues)
 - [allocating-spin-silent](allocating-spin-silent.md): A loop that caused calls now and then escaped `cpu_budget`
 - [any-disk-error-excuses](any-disk-error-excuses.md): An error of the disk excused a failure that had nothing to do with it
 - [any-text-excuses-traceback](any-text-excuses-traceback.md): Any text at a Python program's end excused its traceback
-- [append-uploads-file](append-uploads-file.md): Open: a sweep uploads a file that a guest has only appended to
+- [append-uploads-file](append-uploads-file.md): A sweep uploaded a file that a guest had only appended to
 - [argument-test-flaky](argument-test-flaky.md): A property test failed 4 runs in 2,000
 - [bad-page-loses-all](bad-page-loses-all.md): A transfer that met a bad page gave up the bytes before it
 - [batch-half-repaired](batch-half-repaired.md): `sweep --verify` made again only the first seed of a batch whose index was damaged
@@ -54,9 +54,10 @@ Those that are still open are under [Known issues](../../README.md#known-issues)
 - [clone-ids-below-stack](clone-ids-below-stack.md): `clone` stored no id below what a stack had grown to
 - [closed-sockets-queue](closed-sockets-queue.md): Closed sockets queued datagrams without bound
 - [cluster-overwrites](cluster-overwrites.md): `tidelock cluster` deleted and replaced files in any folder
-- [collected-report-passes](collected-report-passes.md): Open: a defect passes under a restart policy if it is only sent to a collector other than syslog
+- [collected-report-passes](collected-report-passes.md): A defect passed under a restart policy if it was only sent to a collector, or written through a ring
 - [commit-overtakes-writeback](commit-overtakes-writeback.md): A commit may overtake the writeback of a rewritten file
 - [control-error-unnamed](control-error-unnamed.md): An error in the control of naps looked like the run's own
+- [control-for-each-instant](control-for-each-instant.md): Processes that gave up one after another still had a control each
 - [control-for-each-quitter](control-for-each-quitter.md): Each process that gave up had the same control again
 - [control-keeps-trigger](control-keeps-trigger.md): A fault with `on_output` left a launcher's run without a result
 - [controls-cost-nothing](controls-cost-nothing.md): A run's `cpu_s` left out the guests of its controls
@@ -76,6 +77,7 @@ Those that are still open are under [Known issues](../../README.md#known-issues)
 - [daemon-stays-down](daemon-stays-down.md): A daemon that gave up was never started again
 - [damaged-monitor-loops](damaged-monitor-loops.md): Open: a monitor whose store is damaged fails for ever
 - [damaged-order-ignored](damaged-order-ignored.md): A damaged order was passed over in silence
+- [damaged-osd-loops](damaged-osd-loops.md): Open: an OSD whose disk is damaged fails for ever
 - [database-tests-lenient](database-tests-lenient.md): Two tests of databases excused too much
 - [datagram-hashes-differ](datagram-hashes-differ.md): One datagram had three hashes in the trace
 - [dead-nat-receives](dead-nat-receives.md): Fragments were shown as delivered to a NAT that had lost its power
@@ -117,6 +119,8 @@ Those that are still open are under [Known issues](../../README.md#known-issues)
 - [failed-sync-frees-code](failed-sync-frees-code.md): A failed sync let code run unswept
 - [failed-write-unseen](failed-write-unseen.md): A run with many files could be called stored after a write had failed
 - [far-neighbour-stops](far-neighbour-stops.md): A constructor that opened its neighbour in a directory with a long name stopped the run
+- [fault-in-fence](fault-in-fence.md): A fault in a fence was reported in the trampolines
+- [fault-in-trampoline](fault-in-trampoline.md): A fault just before a call had another address under gdb
 - [faults-never-strike](faults-never-strike.md): An unrelated slow queue put all faults off past the end
 - [fence-stops-unwinding](fence-stops-unwinding.md): A signal found a fenced loop in a trampoline
 - [fenced-spin-freezes](fenced-spin-freezes.md): A spin with a fence was never parked
@@ -148,6 +152,7 @@ Those that are still open are under [Known issues](../../README.md#known-issues)
 - [generated-rdrand](generated-rdrand.md): `rdrand` in generated code reached the real processor
 - [generated-x87-state](generated-x87-state.md): `fnstenv` and segment loads in generated code ran natively
 - [given-up-attempt-inputs](given-up-attempt-inputs.md): A packed run listed inputs that only a given-up attempt had read
+- [given-up-costs-nothing](given-up-costs-nothing.md): `cpu_s` left out a packed attempt that was given up
 - [go-copier-blamed](go-copier-blamed.md): A program with Go's race detector was blamed for a sanitizer's lines that it copied
 - [go-race-passes](go-race-passes.md): A finding of Go's race detector passed
 - [guests-need-newer-linux](guests-need-newer-linux.md): Two conformance guests failed in a container, and on Linux before 6.7
@@ -159,6 +164,7 @@ Those that are still open are under [Known issues](../../README.md#known-issues)
 - [handler-raises-another](handler-raises-another.md): A handler's own exception or status hid the defect that it printed
 - [hang-up-spares-job](hang-up-spares-job.md): A job outlived the terminal that had hung up
 - [healthy-set-aside](healthy-set-aside.md): A healthy seed was set aside because workers died of other things
+- [held-write-fails](held-write-fails.md): An OSD confirmed a write that seccomp had made fail
 - [hidden-defect-excused](hidden-defect-excused.md): A defect was excused if its report was redirected
 - [history-check-waits](history-check-waits.md): The history check waits for a whole store before it empties a disk (K58)
 - [history-line-skipped](history-line-skipped.md): An operation amid other output was dropped from the history
@@ -174,6 +180,7 @@ Those that are still open are under [Known issues](../../README.md#known-issues)
 - [hunt-overspends](hunt-overspends.md): Runs without a result cost a hunt nothing
 - [hunt-skips-trigger](hunt-skips-trigger.md): A hunt skipped a fault whose line came early
 - [ignored-exception-runs-on](ignored-exception-runs-on.md): A harmless "Exception ignored" got a handled exception blamed
+- [ignored-relocation-hides-newline](ignored-relocation-hides-newline.md): A relocation that gdb ignores hid a newline from the cleaning
 - [image-names-file](image-names-file.md): An image's own command showed it a file of the project
 - [image-run-writable](image-run-writable.md): An image's `/run` was writable by all, and it got a `/var/tmp` that it lacked
 - [image-uploads-file](image-uploads-file.md): An image's `PATH` made a sweep upload any file
@@ -182,6 +189,7 @@ Those that are still open are under [Known issues](../../README.md#known-issues)
 - [import-hides-sharing](import-hides-sharing.md): `import` didn't name all that stops being shared
 - [impossible-pattern-accepted](impossible-pattern-accepted.md): A pattern with `$` before a class or a group was accepted
 - [init-open-to-all](init-open-to-all.md): Any user could look inside process 1
+- [installed-private-map-stale](installed-private-map-stale.md): Open: a writable private mapping of an installed file can miss a later write
 - [instant-daemon-stays-down](instant-daemon-stays-down.md): A server that gave up while bash ran only builtins stayed down
 - [javas-redirected-report-passes](javas-redirected-report-passes.md): Java's uncaught assertion passed after `System.setErr`
 - [job-outlasts-budget](job-outlasts-budget.md): Open: a daemon's job that works for longer than `cpu_budget` is taken for a wait
@@ -191,6 +199,9 @@ Those that are still open are under [Known issues](../../README.md#known-issues)
 - [killed-assertion-blamed](killed-assertion-blamed.md): A true assertion that a kill cut in two failed the run
 - [killed-command-no-excuse](killed-command-no-excuse.md): Open: a harmless assertion keeps its wrapper from passing
 - [known-hash-read](known-hash-read.md): Whoever knew the hash of a file could have it sent (K21)
+- [landing-pad-in-doubt](landing-pad-in-doubt.md): Rust's landing pads put pages of ordinary programs in doubt
+- [large-sectors-cover-snapshot](large-sectors-cover-snapshot.md): A device with sectors of 4 KiB went back to a snapshot unnoticed
+- [late-close-fails-trial](late-close-fails-trial.md): A node now and then took its file system for one that can't be watched
 - [late-image-times](late-image-times.md): An image's times after 2242 became zero
 - [late-link-followed](late-link-followed.md): A link that was put in a store during a sweep was followed
 - [late-quitter-stays-down](late-quitter-stays-down.md): A background server that gave up with 0 after the fault stayed down
@@ -201,10 +212,12 @@ Those that are still open are under [Known issues](../../README.md#known-issues)
 - [layout-link-escapes](layout-link-escapes.md): A link in an OCI layout showed an image the machine's root
 - [lent-page-after-fork](lent-page-after-fork.md): Open: the reader of a pipe sees the first store after a `fork` into a lent page
 - [lent-page-corners](lent-page-corners.md): Two corners of the pages that `vmsplice` lends
+- [lent-page-stop-moves](lent-page-stop-moves.md): The stop for a changed lent page depended on the horizon
 - [lent-page-unmasks-line](lent-page-unmasks-line.md): A line that `sendfile` had read was not masked
 - [lent-page-untouched](lent-page-untouched.md): The reader of a pipe saw a store into a page that was untouched when `vmsplice` lent it
 - [libraft-not-blamed-falsely](libraft-not-blamed-falsely.md): Three kinds of libraft's failures might have been false blames: they are its own (K31)
 - [library-forges-line](library-forges-line.md): A newline in a name that gdb took from a process's memory forged a line
+- [library-report-passes](library-report-passes.md): A defect passed if a library that we didn't know printed it and went on
 - [liburing-rerun](liburing-rerun.md): liburing's tests, and thousands of reads on one pipe
 - [like-calls-fixed](like-calls-fixed.md): `hunt --like` called an unchanged program fixed
 - [like-ignores-lost](like-ignores-lost.md): `hunt --like` left out the trials that never ended
@@ -214,11 +227,12 @@ Those that are still open are under [Known issues](../../README.md#known-issues)
 - [linked-write-sigpipe](linked-write-sigpipe.md): A write that was linked behind a worker's request raised `SIGPIPE`
 - [linked-write-unseen](linked-write-unseen.md): An io_uring request didn't see an earlier one's write in a mapping
 - [loan-ended-early](loan-ended-early.md): A page's loan to a pipe ended at `mremap`, and at a `fork` that left the page out
+- [local-run-has-zeros](local-run-has-zeros.md): A local run stored zeros for a file's old bytes
 - [log-behind-link](log-behind-link.md): A directory of logs that became a link was no longer followed
 - [log-holes-written](log-holes-written.md): The holes of a file that became a log were stored as output
 - [log-line-split](log-line-split.md): A line of a log that a failing process began was matched only as two halves
 - [logging-poller-freezes](logging-poller-freezes.md): A poller that logs now and then froze its run, and any poller hid plain verdicts
-- [long-invalid-instruction](long-invalid-instruction.md): Open: a long invalid instruction raises the wrong signal
+- [long-invalid-instruction](long-invalid-instruction.md): A long invalid instruction raised the wrong signal
 - [long-job-blamed](long-job-blamed.md): A daemon's long job was taken for a wait, and blamed
 - [loosened-examples](loosened-examples.md): Examples and the corpus were loosened after they had failed (K31, K56, K57)
 - [lost-input-hangs](lost-input-hangs.md): A damaged input made a sweep with workers hang
@@ -226,16 +240,22 @@ Those that are still open are under [Known issues](../../README.md#known-issues)
 - [lost-server-called-defect](lost-server-called-defect.md): A client that lost its server was taken to have a defect
 - [mapped-holes-vanish](mapped-holes-vanish.md): A file that had been mapped reported no holes
 - [mapped-write-mtime](mapped-write-mtime.md): Stores through a mapping moved no times
+- [mapping-corners](mapping-corners.md): Two corners of mappings were not Linux's
 - [mapping-right-below-stack](mapping-right-below-stack.md): A mapping was put right below a stack
+- [masked-data-hides-defect](masked-data-hides-defect.md): A defect that needed data like a frame was taken for a copy
 - [medley-detours](medley-detours.md): A random series hid the errnos of `splice`
+- [memory-goes-back](memory-goes-back.md): Open: a store's node can't tell that its machine has gone back to a snapshot with its memory
+- [message-from-beyond-user-space](message-from-beyond-user-space.md): Sockets, `vmsplice`, AIO and `getrandom` took a range beyond user space
 - [metered-pack-loops](metered-pack-loops.md): A wild pointer could keep a pack of metered hosts from ending
+- [metered-worker-never-charged](metered-worker-never-charged.md): A metered loop that moved new data was never charged
 - [metrics-port-stalls](metrics-port-stalls.md): Idle connections to the metrics port stopped a worker
 - [mishandled-error-excused](mishandled-error-excused.md): Open: an assertion that a mishandled error of the disk causes is excused
 - [missed-instruction-before-generated-page](missed-instruction-before-generated-page.md): An instruction that the patcher had missed was emulated only in the cache
-- [missed-instruction-in-file](missed-instruction-in-file.md): Open: an instruction that is hidden in a file reaches the real processor
+- [missed-instruction-in-file](missed-instruction-in-file.md): An instruction that was hidden in a file reached the real processor
 - [more-mappings-than-the-machine](more-mappings-than-the-machine.md): Guests may have more mappings than the machine allows
 - [mount-points-move](mount-points-move.md): Volumes and bound files could be renamed over, moved and removed
 - [mutator-wrecks-itself](mutator-wrecks-itself.md): The fuzzer `call_mutator` could wreck its own C library
+- [named-exception-passes](named-exception-passes.md): A handler in Python hid a defect by naming it, and a server was blamed for the words "Unhandled exception in"
 - [nap-misses-neighbour](nap-misses-neighbour.md): A poller napped through another poller's store
 - [native-xbegin](native-xbegin.md): `xbegin` ran on the real processor
 - [nested-dlopen-outranks-path](nested-dlopen-outranks-path.md): A constructor's `dlopen` took the cache's library before that of the search path
@@ -245,11 +265,13 @@ Those that are still open are under [Known issues](../../README.md#known-issues)
 - [newer-build-ignored](newer-build-ignored.md): The linker loaded a library's plain build where Linux loads one for newer processors
 - [next-over-spin](next-over-spin.md): `next` never left a loop that waits for another thread (K22)
 - [node-folder-public](node-folder-public.md): Every local user could read a store node's keys
+- [odd-branch-in-file](odd-branch-in-file.md): A branch with an odd prefix in a file differed between vendors
 - [odd-folder-unreplayable](odd-folder-unreplayable.md): A run in a folder whose name isn't UTF-8 could not be replayed
 - [old-disk-votes](old-disk-votes.md): A store node with an old disk voted
 - [old-log-blamed](old-log-blamed.md): A bound file's old lines counted as output once it became a log
 - [older-store-hides-damage](older-store-hides-damage.md): `verify` of an older build's store hid real damage
 - [older-trace-called-damaged](older-trace-called-damaged.md): An older build's intact trace was called damaged, or could be misread
+- [once-writable-code-stale](once-writable-code-stale.md): Code that had been writable missed a later write to its file
 - [one-daemon-stays-down](one-daemon-stays-down.md): One of several daemons stayed down after an error of the disk
 - [one-link-stalls](one-link-stalls.md): One broken link between two store nodes stopped all writes
 - [one-signature-two-bugs](one-signature-two-bugs.md): `shrink` and `explain` took one bug for another with the same signature (K23)
@@ -258,20 +280,24 @@ Those that are still open are under [Known issues](../../README.md#known-issues)
 - [outq-forgets-unsent](outq-forgets-unsent.md): `SIOCOUTQ` counted lost bytes as delivered
 - [outside-tests-in-ci](outside-tests-in-ci.md): CI ran neither liburing's tests nor the corpus's controls (K61)
 - [overwritten-call-stays](overwritten-call-stays.md): A `syscall` that a program had overwritten was still made
-- [own-byte-taken-for-trap](own-byte-taken-for-trap.md): Open: a program's own privileged or invalid byte is taken for a patch
-- [own-report-copied-blamed](own-report-copied-blamed.md): Open: a program that copies a report of its very own code is blamed for it
+- [own-byte-taken-for-trap](own-byte-taken-for-trap.md): A program's own privileged or invalid byte was taken for a patch
+- [own-report-copied-blamed](own-report-copied-blamed.md): A program that copied a report of its very own code was blamed for it
 - [own-traffic-has-no-interface](own-traffic-has-no-interface.md): What a host sent to itself always came by its destination's interface (K82)
 - [own-words-quote-error](own-words-quote-error.md): Open: a panic passes if its own words quote an error of the system
 - [pack-error-unconfirmed](pack-error-unconfirmed.md): A packed run ended with an error that the unpacked run doesn't have
 - [pack-far-pointer](pack-far-pointer.md): A pointer that was a whole home out passed in a pack
 - [pack-index-wraps](pack-index-wraps.md): A wrapped index wrote into the next host of a pack
+- [packed-copy-blamed](packed-copy-blamed.md): Open: a program is blamed for a report of its own code that it unpacks, maps or gets from a peer
 - [packed-line-makes-ready](packed-line-makes-ready.md): An old line that was mapped, or packed away before the restart, made a hung server ready
+- [packed-report-passes](packed-report-passes.md): Open: a defect passes under a restart policy if its only report is packed, or is followed by more work
 - [packets-outlive-power](packets-outlive-power.md): Packets left a host that had no power
 - [panic-hook-hides-defect](panic-hook-hides-defect.md): A report of a defect passed if it went to another descriptor than stderr
 - [parked-rseq-continues](parked-rseq-continues.md): A parked thread went on inside a restartable sequence
+- [parting-words-blamed](parting-words-blamed.md): A server was blamed for bad input that it had logged just before it failed for a peer
 - [partition-leaks](partition-leaks.md): Queued packets crossed a partition
 - [patches-can-be-read](patches-can-be-read.md): Open: a program can read its patches
 - [path-placeholder-literal](path-placeholder-literal.md): Placeholders in paths were neither filled in nor refused
+- [paused-stamper-stalls-store](paused-stamper-stalls-store.md): One paused node stopped all writes of the store
 - [pcap-phantom-packets](pcap-phantom-packets.md): A capture showed packets that never arrived
 - [picked-line-makes-ready](picked-line-makes-ready.md): One old line, picked out by a filter, made a hung server ready
 - [pinned-page-grows-stack](pinned-page-grows-stack.md): Calls that look up pages grew a stack
@@ -298,6 +324,7 @@ Those that are still open are under [Known issues](../../README.md#known-issues)
 - [quick-retry-reruns-step](quick-retry-reruns-step.md): A step was run again for a job that retried quickly
 - [quiet-job-stays-down](quiet-job-stays-down.md): A background server that gave up with 0 stayed down
 - [random-sockets-detours](random-sockets-detours.md): The random series of socket calls steered round our differences
+- [range-ends-beyond-user-space](range-ends-beyond-user-space.md): A transfer whose range only ended beyond user space went ahead
 - [raw-clock-steered](raw-clock-steered.md): `adjtimex` steered `CLOCK_MONOTONIC_RAW` (K27)
 - [raw-mapped-bind](raw-mapped-bind.md): A raw socket bound to a mapped address crashed the simulator
 - [rdrand-beside-data](rdrand-beside-data.md): `rdrand` with a table after it was left unpatched
@@ -339,18 +366,26 @@ Those that are still open are under [Known issues](../../README.md#known-issues)
 - [running-osd-keeps-backup](running-osd-keeps-backup.md): An OSD went on with a backup in its file, and vouched for copies that it had lost
 - [running-program-mode-3](running-program-mode-3.md): A running program could not be opened with access mode 3
 - [running-program-written](running-program-written.md): A running program could be written once it was no longer executable
+- [runs-crowd-out-mappings](runs-crowd-out-mappings.md): Scattered stores left too little room for a process's own mappings
 - [same-lines-taken-for-copy](same-lines-taken-for-copy.md): A server that began a new log with the same lines was never ready again
 - [screened-hides-aside](screened-hides-aside.md): A seed that had a result hid that it was set aside
+- [seal-passes-copies](seal-passes-copies.md): The seal of a disk held for two kinds of copy
 - [search-taken-for-wait](search-taken-for-wait.md): A daemon's search for files was taken for a wait
 - [second-entry-corrupted](second-entry-corrupted.md): A detour overwrote bytes into which another function branches
 - [second-failure-blurs-blame](second-failure-blurs-blame.md): A wrapper that plainly failed for a defect was only undecided
 - [second-start-shares-excuse](second-start-shares-excuse.md): A wrapper's second start shared the excuse of its first
+- [section-disguised-for-gdb](section-disguised-for-gdb.md): A section that gdb read otherwise than we did forged a line
 - [segment-selector](segment-selector.md): A segment selector gave two digests
 - [sent-report-passes](sent-report-passes.md): A defect passed under a restart policy if it was only reported to syslog, or with `pwrite`
 - [seqpacket-sigpipe](seqpacket-sigpipe.md): `SOCK_SEQPACKET` raised `SIGPIPE`
 - [serving-before-listening](serving-before-listening.md): `store status` could say "serving" of a gateway that didn't listen yet
 - [settings-not-obeyed](settings-not-obeyed.md): Limits under `/proc/sys` were accepted and ignored
 - [setuid-ignored](setuid-ignored.md): A set-user-id program ran as its caller
+- [shared-control-costs-verdict](shared-control-costs-verdict.md): A failing run lost its verdict to a control that it shared
+- [shared-control-too-long](shared-control-too-long.md): A shared control went on for too long, and cost the run its result
+- [shift-charges-spare-blocks](shift-charges-spare-blocks.md): A collapse or an insert could fill the disk
+- [shift-loses-blocks](shift-loses-blocks.md): Collapsing or inserting a range gave and took blocks by what the pages held
+- [short-instruction-in-operand](short-instruction-in-operand.md): Open: a short instruction inside another reaches the real processor
 - [shrink-drops-remedy](shrink-drops-remedy.md): `shrink` left a scenario that fails with the bug fixed
 - [shrink-result-unconfined](shrink-result-unconfined.md): `shrink` didn't check what its final run read
 - [shutdown-spares-daemon](shutdown-spares-daemon.md): `shutdown_time` did nothing to a daemon
@@ -362,7 +397,7 @@ Those that are still open are under [Known issues](../../README.md#known-issues)
 - [slow-slices-escape-budget](slow-slices-escape-budget.md): Slow generated code escaped `cpu_budget`
 - [slowed-job-passes](slowed-job-passes.md): A daemon's job was slowed, and what failed at its end was never reached
 - [small-node-lacks-copies](small-node-lacks-copies.md): Nodes of very different sizes kept only two copies of some objects
-- [snapshot-beneath-stalled-node](snapshot-beneath-stalled-node.md): Open: a store's node can miss that its disk has gone back to a snapshot
+- [snapshot-beneath-stalled-node](snapshot-beneath-stalled-node.md): A store's node missed that its disk had gone back to a snapshot
 - [socket-changes-role](socket-changes-role.md): A TCP socket could listen after it had connected
 - [socket-corners](socket-corners.md): Some thirty small answers of sockets were not Linux's
 - [sockets-copied-pages](sockets-copied-pages.md): Sockets got copies of the pages that `sendfile` and `splice` lend
@@ -374,6 +409,8 @@ Those that are still open are under [Known issues](../../README.md#known-issues)
 - [spin-through-many-pages](spin-through-many-pages.md): A spin through many pages of writable code was never parked
 - [splice-hides-reset](splice-hides-reset.md): `splice` took a reset for the end of the stream
 - [split-symbols-forge-line](split-symbols-forge-line.md): A newline in a file that gdb opened itself forged a line
+- [spooled-report-passes](spooled-report-passes.md): The control that masks old frames excused new reports
+- [stack-ends-at-a-gibibyte](stack-ends-at-a-gibibyte.md): The main stack ended at 1 GiB, whatever its limit
 - [stack-grows-ahead](stack-grows-ahead.md): A stack grew 1 MiB further than on Linux
 - [stack-mapped-whole](stack-mapped-whole.md): A lowered limit on the stack took back pages that had been touched
 - [stack-not-grown](stack-not-grown.md): A `read` below a stack stopped the run
@@ -384,6 +421,7 @@ Those that are still open are under [Known issues](../../README.md#known-issues)
 - [status-too-early](status-too-early.md): `store status` said that all copies were there before they were
 - [stdout-false-pipe](stdout-false-pipe.md): Standard output was a pipe only to `fstat`
 - [step-after-ss](step-after-ss.md): A load of `ss` hid the next instruction from a step
+- [step-into-patch](step-into-patch.md): Open: a debugger's replay doesn't stop at a step into a patch
 - [step-unlike-translation](step-unlike-translation.md): The watchdog's step did something else than the translation
 - [stepped-for-ever](stepped-for-ever.md): A hot page of generated code was stepped for ever
 - [stepped-trap-flag](stepped-trap-flag.md): Stepped code lost its own trap flag, and could see ours
@@ -415,9 +453,11 @@ Those that are still open are under [Known issues](../../README.md#known-issues)
 - [timer-overruns-short](timer-overruns-short.md): A fast timer lost overruns, and its next signal was late
 - [timer-signal-merged](timer-signal-merged.md): Of two timers with one signal, the second was lost
 - [tmpfs-hides-secrets](tmpfs-hides-secrets.md): A tmpfs at `/var/run` hid the secrets in `/run/secrets`
-- [tmpfs-store-dated](tmpfs-store-dated.md): Open: a store on tmpfs dates its file where Linux's doesn't
+- [tmpfs-load-unseen](tmpfs-load-unseen.md): Open: a load on tmpfs is unseen if its mapping is executable
+- [tmpfs-store-dated](tmpfs-store-dated.md): A store on tmpfs dated its file where Linux's doesn't
+- [tmpfs-zeros-unseen](tmpfs-zeros-unseen.md): Open: on tmpfs a hole can stay a hole in a very scattered loop
 - [tolerated-error-reruns-step](tolerated-error-reruns-step.md): A step was run again for a job that tolerated an error
-- [torn-backup-counts](torn-backup-counts.md): Open: `store status` counts the copies on a torn backup
+- [torn-backup-counts](torn-backup-counts.md): `store status` counted the copies on a torn backup
 - [trace-false-values](trace-false-values.md): `trace` showed half lines, wrong signs, and no change of partition
 - [trace-spells-key](trace-spells-key.md): A trace spelled out a key that was read byte by byte
 - [trailing-job-reruns-step](trailing-job-reruns-step.md): A step was run again for a job that it had left to finish
@@ -425,13 +465,18 @@ Those that are still open are under [Known issues](../../README.md#known-issues)
 - [translated-fault-run-again](translated-fault-run-again.md): Generated code that had faulted was run again on the processor
 - [trap-flag-dropped](trap-flag-dropped.md): The trap flag gave one `SIGTRAP`, and was then silently off (K27)
 - [trap-flag-lost-in-kernel](trap-flag-lost-in-kernel.md): A program's trap flag was lost if its next instruction entered the kernel
+- [trap-flag-steps-trampoline](trap-flag-steps-trampoline.md): A program's trap flag stepped the way to a trampoline
 - [two-bugs-one-ending](two-bugs-one-ending.md): Open: two bugs that leave the very same trace can stand in for each other
+- [two-mistakes-one-errno](two-mistakes-one-errno.md): Four calls gave another error than Linux
 - [undefined-flags](undefined-flags.md): Open: in native code, undefined flags are the vendor's
-- [unknown-class-passes](unknown-class-passes.md): Open: a defect that Java logs only to a file passes if its class came from no file that we know
+- [unheard-log-passes](unheard-log-passes.md): A defect passed under a restart policy if it was only logged in a way that was not searched
+- [unknown-class-passes](unknown-class-passes.md): A defect that Java logged only to a file passed if its class came from no file that we know
 - [unknown-sickness-blames-seeds](unknown-sickness-blames-seeds.md): A machine that was sick in an unknown way set healthy seeds aside for good
 - [unlisted-corners](unlisted-corners.md): Sixteen flags, limits and entries were refused or ignored in silence
 - [unlisted-run-forgotten](unlisted-run-forgotten.md): A run whose layer was lost with its witness could be forgotten
+- [unmet-without-results](unmet-without-results.md): An assertion failed as never met, though a run without a result may have met it
 - [unread-netlink-answers](unread-netlink-answers.md): Netlink kept every answer that nobody read
+- [unrecognised-report-passes](unrecognised-report-passes.md): Open: a defect passes if its class or its catcher can't be told, or if its mapped log can't be searched
 - [unreported-defect-passes](unreported-defect-passes.md): Open: a defect that a program keeps to itself passes
 - [unseen-loss-untold](unseen-loss-untold.md): A sync succeeded after a loss that nobody had been told of
 - [unswept-code](unswept-code.md): Generated code reached the real processor by a second entry to its page
@@ -462,9 +507,10 @@ Those that are still open are under [Known issues](../../README.md#known-issues)
 - [wrapper-goes-past-defect](wrapper-goes-past-defect.md): A wrapper that went past its server's assertion hid it
 - [write-from-beyond-user-space](write-from-beyond-user-space.md): A write to `/dev/null` from beyond user space succeeded
 - [written-chaos-differs](written-chaos-differs.md): Chaos that was written out as faults gave another run
-- [written-chaos-other-control](written-chaos-other-control.md): Open: chaos that is written out can have the same digest and another verdict
+- [written-chaos-other-control](written-chaos-other-control.md): Chaos that was written out could have the same digest and another verdict
 - [written-chaos-other-jobs](written-chaos-other-jobs.md): Chaos that was written out as faults could give another digest
+- [written-chaos-other-seed](written-chaos-other-seed.md): Other seeds of a written scenario were lost to chaos that it doesn't have
 - [wrong-library-loaded](wrong-library-loaded.md): The linker was handed another library than it had asked for
 - [x87-pointers-vanish](x87-pointers-vanish.md): `fegetenv` showed when the real processor was interrupted
-- [zeros-stay-a-hole](zeros-stay-a-hole.md): Open: a hole can stay a hole after a store of zeros
+- [zeros-stay-a-hole](zeros-stay-a-hole.md): A hole could stay a hole after a store of zeros
 - [zeros-take-time](zeros-take-time.md): Zeros in a stranger's store took any time to unpack

@@ -40,4 +40,16 @@ And again at `49ea4ce`, with the CPU time of the whole idle machine:
 
 The packets are as above. This time the ranges of the unpacked run don't overlap.
 
+And at `0698d1e`, after the last fixes:
+
+| | `b49ecbf` | `0698d1e` | ratio |
+|---|---|---|---|
+| Driftnet: CPU | 17.0 s (16.7 to 18.0) | 20.1 s (18.7 to 20.5) | 1.18 |
+| the same with `--pack` | 12.2 s (11.0 to 12.6) | 25.3 s (23.6 to 25.8) | 2.07 |
+| the sweep: CPU | 6.6 s (6.1 to 6.9) | 7.3 s (7.1 to 7.6) | 1.10 |
+| the sweep: wall time | 1.59 s (1.50 to 1.63) | 1.81 s (1.74 to 1.89) | 1.14 |
+| the binary | 44.3 MiB | 46.2 MiB | 1.04 |
+
+Driftnet has no [page in doubt](bugs/missed-instruction-in-file.md), so it doesn't show what those cost.
+
 [The changelog](../CHANGELOG.md) has what the fixes cost in availability and formats, and [each bug's entry](bugs/README.md) has its own cost.

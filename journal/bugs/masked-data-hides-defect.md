@@ -8,4 +8,4 @@
 
 **Test.** `endings::a_defect_that_needs_data_like_a_frame_is_no_old_copy`.
 
-**Cost.** Two more simulations, with full traces, for a seed in which the control would excuse a report. Lengths are compared and not bytes, so what is written in place of a report must differ from it in length.
+**Cost.** Two more simulations, with full traces, for a seed in which the control would excuse a report. That alone [was not enough](same-length-hides-defect.md).

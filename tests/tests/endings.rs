@@ -1243,6 +1243,17 @@ fn a_defect_that_needs_data_like_a_frame_is_no_old_copy() {
     assert_eq!(verdict_in(&bench, "python3 /scenario/app.py", ""), Undecided);
 }
 
+#[test]
+fn such_a_defect_is_no_old_copy_though_as_many_bytes_are_logged_without_it() {
+    let bench = Bench::default();
+    let script = "import logging\nlogging.basicConfig(filename='log')\n\
+                  try: raise AssertionError() if '.go' in open('/scenario/job').read() else OSError('again')\n\
+                  except Exception: logging.exception('failed')\nexit(1)";
+    bench.write("app.py", script);
+    bench.write("job", "main.go:12: unused");
+    assert_eq!(verdict_in(&bench, "python3 /scenario/app.py", ""), Undecided);
+}
+
 /// Each place costs a search of the whole file. The verdict shows whether there was one, as the place is there.
 #[test]
 fn only_a_program_in_rust_is_searched_for_the_places_of_panics() {

@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 
 use tidelock_engine::Error::{Guest, Machine};
-use tidelock_protocol::record::{Hold, Record, Returned, State, Status};
+use tidelock_protocol::record::{Call, Event, Hold, Record, Returned, State, Status};
 use tidelock_protocol::world::World;
 use tidelock_protocol::world::lifecycle::{GRACE_AFTER_DISK_ERROR, daemons_needed};
 use tidelock_protocol::{HostId, Instant, Span};
@@ -157,11 +157,21 @@ fn troubles_began(summary: &HostSummary, at: Instant) -> Instant {
     first.map_or(Instant::ZERO, |it| it.start)
 }
 
-/// Its thread, number and result.
-fn next_call(records: &mut Cursor<'_>) -> Result<Option<(u32, u16, Returned)>> {
+/// What a host does, as far as masked frames leave that alone if they are only copied.
+#[derive(PartialEq)]
+enum Deed {
+    Call { thread: u32, number: u16, result: Returned },
+    Text { hash: u64 },
+}
+
+fn next_deed(records: &mut Cursor<'_>) -> Result<Option<Deed>> {
     while let Some(entry) = records.read()? {
-        if let Record::Call(call) = entry.record {
-            return Ok(Some((call.thread, call.number, call.result)));
+        match entry.record {
+            Record::Call(Call { thread, number, result, .. }) => {
+                return Ok(Some(Deed::Call { thread, number, result }));
+            }
+            Record::Event(Event::Text { hash }) => return Ok(Some(Deed::Text { hash })),
+            _ => {}
         }
     }
     Ok(None)
@@ -239,11 +249,13 @@ impl<'a> Wrappers<'a> {
         Causes::read(streams.records(host, self.world.name(host)), &self.world.plan(host)).map(Some)
     }
 
-    /// Whether each call of the host has the same result with masked frames, as it has if they are only copied.
-    /// A program that acts on such data may skip its defect, and write something else in as many calls.
+    /// Whether the host makes the same calls and says the same with masked frames, as it does if they are only copied.
+    /// A program that acts on such data may skip its defect, and write something else of the same length.
     pub fn ignores_masks(&mut self, host: HostId) -> Result<bool> {
         let simulate = |masks_frames| {
-            (self.simulate_in_full)(&self.world.with_plans(|_, it| it.masks_frames = masks_frames))
+            (self.simulate_in_full)(&self.world.with_plans(|_, plan| {
+                (plan.masks_frames, plan.hashes_texts) = (masks_frames, true);
+            }))
         };
         let [plain, masked] = match &mut self.in_full {
             Some(both) => both,
@@ -253,9 +265,9 @@ impl<'a> Wrappers<'a> {
         let [mut plain, mut masked] =
             streams.each_ref().map(|it| it.records(host, self.world.name(host)));
         loop {
-            let call = next_call(&mut plain)?;
-            let is_same = call == next_call(&mut masked)?;
-            if !is_same || call.is_none() {
+            let deed = next_deed(&mut plain)?;
+            let is_same = deed == next_deed(&mut masked)?;
+            if !is_same || deed.is_none() {
                 return Ok(is_same);
             }
         }

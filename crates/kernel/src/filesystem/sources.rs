@@ -222,6 +222,14 @@ pub fn mask_frames(kernel: &Kernel, file: &Dentry, bytes: &mut [u8]) {
     }
 }
 
+/// The caller says `text`, which may be a report. A copy of masked frames has the hash of their original.
+pub fn hash_text(kernel: &mut Kernel, text: &[u8]) {
+    if kernel.plan.hashes_texts {
+        let hash = xxhash_rust::xxh3::xxh3_64(&text.to_ascii_lowercase());
+        kernel.record_event(Event::Text { hash });
+    }
+}
+
 /// The caller has written `bytes` at `offset` in a run whose old frames are masked. An error of the disk excuses a new one.
 pub fn note_new_frames(kernel: &mut Kernel, file: &Dentry, offset: u64, bytes: &[u8]) {
     // An earlier write may have begun the frame.

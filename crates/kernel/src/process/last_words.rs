@@ -156,6 +156,7 @@ fn is_stderr(kernel: &mut Kernel, fd: Fd) -> bool {
 }
 
 fn note_text(kernel: &mut Kernel, fd: Fd, bytes: Vec<u8>) {
+    sources::hash_text(kernel, &bytes);
     let text = String::from_utf8_lossy(&bytes);
     // That is how syslog keeps a message on one line.
     if text.contains("#012") {

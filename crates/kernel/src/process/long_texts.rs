@@ -56,6 +56,7 @@ pub fn note_exit(kernel: &mut Kernel, status: Status) {
         };
         for_each_stack(kernel, &file, |kernel, at, text| {
             if !old.contains(&(at, text.len())) {
+                sources::hash_text(kernel, text.as_bytes());
                 let text = text.replace("#012", "\n").replace("#011", "\t");
                 if authors::has_any_own(kernel, &text) {
                     let (process, bytes) = (kernel.pid().0, text.as_bytes());

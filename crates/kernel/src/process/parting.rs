@@ -5,6 +5,7 @@ use syscalls::Sysno;
 use tidelock_protocol::record::{Event, Returned};
 
 use super::authors;
+use crate::filesystem::sources;
 use crate::prelude::*;
 use crate::socket::Socket;
 use crate::task::{Parting, Traceback};
@@ -21,6 +22,7 @@ const MIN_MESSAGE_BYTES: usize = 32;
 
 /// The caller sends `message` on a socket that it has not accepted. It is searched only if the process fails.
 pub fn note_message(kernel: &mut Kernel, message: Vec<u8>) {
+    sources::hash_text(kernel, &message);
     let parting = &mut kernel.process().parting;
     if core::mem::take(&mut parting.has_waited) {
         parting.messages.clear();

@@ -321,6 +321,10 @@ pub enum Event<'a> {
     AssertionClass {
         name: &'a str,
     },
+    /// Only in a control: a guest has written a text with this hash, but for the case of its letters.
+    Text {
+        hash: u64,
+    },
 }
 
 /// Those of a backtrace that say where a thread is. The addresses of generated code vary.

@@ -70,6 +70,8 @@ pub struct HostPlan {
     pub masking: Option<Masking>,
     /// Only in a control: the frames of the stacks that guests read from files are altered, and so their copies.
     pub masks_frames: bool,
+    /// Only in a control: each text that may hold a report is recorded, as a hash that no mask changes.
+    pub hashes_texts: bool,
     /// Given if the host is metered: for how much work its pollers' naps are no longer than their rounds.
     pub allowance: Option<u64>,
     /// Where to report a failure, if the first one is to end the run.

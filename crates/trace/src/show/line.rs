@@ -126,6 +126,7 @@ impl Line<'_> {
                 let quoted = bytes[..bytes.len().min(QUOTED_BYTES)].escape_ascii();
                 write!(f, "[{process}] --- its runtime reports \"{quoted}\" ---")
             }
+            Event::Text { hash } => write!(f, "--- a text with the hash {hash:016x} ---"),
             Event::AssertionClass { name } => {
                 write!(f, "--- {} is an AssertionError ---", name.escape_debug())
             }

@@ -139,6 +139,7 @@ pub(super) fn is_wanted(filter: &Filter, signatures: Signatures, record: &Record
             | Event::LoggedStack { .. }
             | Event::PartingWords { .. }
             | Event::AssertionClass { .. }
+            | Event::Text { .. }
             | Event::EndsInTraceback { .. }
             | Event::Uncaught { .. }
             | Event::LogUnopened { .. }

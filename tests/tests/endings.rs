@@ -1073,11 +1073,38 @@ fn a_report_of_this_run_is_no_old_copy_for_having_been_in_a_file() {
     let ways = [
         "open('spool', 'wb').write(bytes(8) + text)",
         "spool = open('spool', 'wb', 0); [spool.write(bytes([it])) for it in text]",
+        "spool = open('spool', 'wb'); [os.pwrite(spool.fileno(), text[at:at + 1], at) for at in range(len(text))[::-1]]",
         "spool = open('spool', 'w+b'); spool.truncate(4096); mmap.mmap(spool.fileno(), 0).write(text)",
         "os.wait() if os.fork() else [open('spool', 'wb').write(text), os._exit(0)]",
     ];
     let ways = ways.map(|way| format!("{way}; {reads}; os.write(file, text)"));
     check_senders(&ways.each_ref().map(|way| (way.as_str(), Undecided)));
+}
+
+#[test]
+fn a_report_of_this_run_is_no_old_copy_after_a_power_cut() {
+    let bench = Bench::default();
+    let script = "import os, time, traceback\nif not os.path.exists('spool'):\n try: assert False\n \
+                  except Exception: open('spool', 'wb', 0).write(bytes(8) + traceback.format_exc().encode())\n \
+                  os.sync()\ntime.sleep(20)\nopen('log', 'wb', 0).write(open('spool', 'rb').read()[8:])\nos._exit(1)";
+    bench.write("app.py", script);
+    let process = "{ path: python3, args: -BS /scenario/app.py, restart: always, expected_final_state: running }";
+    let scenario = format!(
+        "general: {{ stop_time: 30s }}\nhosts: {{ db: {{ processes: [{process}] }} }}\n\
+         faults: [{{ do: crash, at: 2s, for: 1s, hosts: db }}]"
+    );
+    bench.run(&scenario, "run", "").expect(1).says("could not be decided");
+}
+
+#[test]
+fn a_new_traceback_is_found_behind_a_strangers_in_the_same_write() {
+    check([("AssertionError", Undecided), ("ConnectionError", Passed)].map(|(error, expected)| {
+        let script = format!(
+            "import traceback\ntry: raise {error}\nexcept Exception: new = traceback.format_exc()\n\
+             old = new.replace('app.py', 'other.py')\nopen('log', 'wb', 0).write((old + new).encode())\nexit(1)"
+        );
+        (error.into(), verdict("python3 /scenario/app.py", &script, ""), expected)
+    }));
 }
 
 #[test]

@@ -232,14 +232,21 @@ pub fn hash_text(kernel: &mut Kernel, text: &[u8]) {
 
 /// The caller has written `bytes` at `offset` in a run whose old frames are masked. An error of the disk excuses a new one.
 pub fn note_new_frames(kernel: &mut Kernel, file: &Dentry, offset: u64, bytes: &[u8]) {
-    // An earlier write may have begun the frame.
-    let mut text = vec![0; offset.min(MAX_MARK_BYTES) as usize];
-    if let Some(regular) = file.regular() {
-        let from = offset - text.len() as u64;
-        regular.content.borrow_mut().image.peek(kernel.platform, from, &mut text).ok();
-    }
-    let old = letters_of_frames(&text).count();
-    text.extend(bytes);
+    // Earlier writes may have begun the frame, or ended it.
+    let end = offset + bytes.len() as u64;
+    let sides = [
+        offset.saturating_sub(MAX_MARK_BYTES)..offset,
+        end..file.size().clamp(end, end + MAX_MARK_BYTES),
+    ];
+    let [before, after] = sides.map(|side| {
+        let mut text = vec![0; (side.end - side.start) as usize];
+        if let Some(regular) = file.regular() {
+            regular.content.borrow_mut().image.peek(kernel.platform, side.start, &mut text).ok();
+        }
+        text
+    });
+    let old = letters_of_frames(&before).chain(letters_of_frames(&after)).count();
+    let text = [&before, bytes, &after].concat();
     if letters_of_frames(&text).nth(old).is_some() && !kernel.may_give_up() {
         kernel.filesystem.files_with_new_frames.insert(file.number);
     }

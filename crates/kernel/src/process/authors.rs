@@ -95,16 +95,25 @@ pub fn has_any_own(kernel: &mut Kernel, text: &str) -> bool {
 /// Node.js opens a script to run it, and Python at the latest to quote it.
 fn has_scripts_stack(kernel: &mut Kernel, text: &str) -> bool {
     let opened = &kernel.spaces.memory_here().scripts;
-    if opened.is_empty() {
-        return false;
-    }
-    let nodes = text.split("    at ").skip(1).filter_map(|frame| {
-        let frame = frame.split(['\n', '\\']).next()?.rsplit(['(', ' ']).next()?;
-        frame.trim_start_matches("file://").split(':').next()
-    });
-    let paths = sources::frames(text).map(|it| it.0).chain(nodes);
-    let mut paths = paths.filter(|it| sources::is_script(it.as_bytes())).peekable();
-    paths.peek().is_some() && paths.all(|it| opened.contains(it.as_bytes()))
+    let is_own = |text: &str| {
+        let nodes = text.split("    at ").skip(1).filter_map(|frame| {
+            let frame = frame.split(['\n', '\\']).next()?.rsplit(['(', ' ']).next()?;
+            frame.trim_start_matches("file://").split(':').next()
+        });
+        let paths = sources::frames(text).map(|it| it.0).chain(nodes);
+        let mut paths = paths.filter(|it| sources::is_script(it.as_bytes())).peekable();
+        paths.peek().is_some() && paths.all(|it| opened.contains(it.as_bytes()))
+    };
+    !opened.is_empty() && separate_tracebacks(text).any(is_own)
+}
+
+/// Cuts `text` before each of Python's tracebacks that is not chained to the one before it.
+fn separate_tracebacks(text: &str) -> impl Iterator<Item = &str> {
+    const LINKS: [&str; 2] = ["exception occurred:", "following exception:"];
+    let starts = text.match_indices("\nTraceback (most recent call last)").map(|it| it.0);
+    let cuts = starts.filter(|&at| !LINKS.iter().any(|it| text[..at].trim_end().ends_with(it)));
+    let mut start = 0;
+    cuts.chain([text.len()]).map(move |end| &text[core::mem::replace(&mut start, end)..end])
 }
 
 /// Any program in Go has the files of the standard library.

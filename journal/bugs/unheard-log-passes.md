@@ -6,7 +6,7 @@ in the same call, or that sent it to syslog with `#012` for each newline.
 **Cause.** [Reports were searched for](panic-hook-hides-defect.md) in the last 32 KiB of a call's text, as lines. A store into a mapping is no call.
 
 **Fix.** A long write is heard in pieces, which are cut between stacks. `#012` is a newline. When a process exits, the files that it could store into are searched for stacks of its own code
-that weren't there when it mapped them (`kernel/src/process/long_texts.rs`).
+that weren't there when it mapped them (`kernel/src/memory/long_texts.rs`).
 
 **Test.** `endings::a_stack_is_heard_in_a_mapping_in_a_long_write_and_with_escaped_newlines`.
 

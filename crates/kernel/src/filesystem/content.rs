@@ -110,7 +110,6 @@ impl Dentry {
             file.prepare_change(kernel, WRITE_SEALS)?;
             disk::mapped(kernel, self);
             logs::on_shared_mapping(kernel, self);
-            crate::process::long_texts::on_shared_mapping(kernel, self);
         } else if let Some(content) = file.content.borrow_mut().image.fetch(kernel.platform)? {
             return Ok(Pages::Input(content));
         }

@@ -168,7 +168,11 @@ impl Mapping {
         use crate::filesystem::Pages;
         let writes_through =
             vm_flags.contains(VmFlags::SHARED) && !vm_flags.contains(VmFlags::NEVER_WRITABLE);
-        let source = match dentry.pages(kernel, writes_through)? {
+        let pages = dentry.pages(kernel, writes_through)?;
+        if writes_through {
+            super::long_texts::on_shared_mapping(kernel, &dentry);
+        }
+        let source = match pages {
             Pages::Input(content) => Source::Input { dentry, content },
             Pages::MemoryFile(extent) => Source::Written {
                 dentry,

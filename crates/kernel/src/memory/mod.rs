@@ -15,6 +15,7 @@ mod growth;
 mod lending;
 mod listing;
 mod load;
+pub mod long_texts;
 mod map;
 mod mapping;
 mod program;

@@ -7,9 +7,10 @@
 use tidelock_protocol::record::{Event, Status};
 
 use super::authors::{self, Report, contains};
-use super::{backtrace, long_texts, parting, tracebacks};
+use super::{backtrace, parting, tracebacks};
 use crate::file::Output;
 use crate::filesystem::sources;
+use crate::memory::long_texts;
 use crate::prelude::*;
 use crate::socket::Socket;
 use crate::task::{Traceback, Uncaught};
@@ -225,6 +226,28 @@ fn note_logged(kernel: &mut Kernel, fd: Fd, bytes: &[u8]) {
     }
 }
 
+/// A forked child answers for its parent's mappings only if it fails.
+fn search_mapped_logs(kernel: &mut Kernel, status: Status) {
+    let has_failed = status.is_crash() || matches!(status, Status::Exited(1..));
+    for (path, (mapper, old)) in kernel.spaces.memory_here().mapped_logs.clone().iter() {
+        let is_searched = has_failed || status == Status::Exited(0) && *mapper == kernel.pid();
+        let Some(file) = is_searched.then(|| sources::find(kernel, path)).flatten() else {
+            continue;
+        };
+        long_texts::for_each_stack(kernel, &file, |kernel, at, text| {
+            if !old.contains(&(at, text.len())) {
+                sources::hash_text(kernel, text.as_bytes());
+                let text = text.replace("#012", "\n").replace("#011", "\t");
+                if authors::has_any_own(kernel, &text) {
+                    let (process, bytes) = (kernel.pid().0, text.as_bytes());
+                    sources::on_output(kernel, bytes);
+                    kernel.record_event(Event::LoggedStack { process, bytes });
+                }
+            }
+        });
+    }
+}
+
 fn first_line(bytes: &[u8]) -> &[u8] {
     bytes.trim_ascii_start().split(|&byte| byte == b'\n').next().unwrap_or_default()
 }
@@ -323,7 +346,7 @@ fn follow_uncaught(kernel: &mut Kernel, bytes: &[u8], begins: bool) {
 /// The caller is exiting. A Python that began with no standard error prints no uncaught exception, but only
 /// for one does it return 1 from `main`.
 pub fn note_exit(kernel: &mut Kernel, status: Status) {
-    long_texts::note_exit(kernel, status);
+    search_mapped_logs(kernel, status);
     for stack in authors::take_proven_stacks(kernel) {
         let (process, bytes) = (kernel.pid().0, stack.as_bytes());
         kernel.record_event(Event::LoggedStack { process, bytes });

@@ -11,7 +11,6 @@ mod exit;
 pub mod inspect;
 pub mod last_words;
 mod launch;
-pub mod long_texts;
 pub mod parting;
 mod site;
 mod tracebacks;

@@ -1,10 +1,7 @@
 //! Stacks in text that is too long to be searched at once: a large write, or a log that is written through a mapping.
 //! A store is no call, so such a log is searched when its process ends, for what wasn't there when it was mapped.
 
-use tidelock_protocol::record::{Event, Status};
-
-use super::authors;
-use crate::filesystem::{Dentry, sources};
+use crate::filesystem::Dentry;
 use crate::prelude::*;
 
 pub const PIECE_BYTES: usize = 32 << 10;
@@ -46,30 +43,8 @@ pub fn on_shared_mapping(kernel: &mut Kernel, file: &Dentry) {
     }
 }
 
-/// A forked child answers for its parent's mappings only if it fails.
-pub fn note_exit(kernel: &mut Kernel, status: Status) {
-    let has_failed = status.is_crash() || matches!(status, Status::Exited(1..));
-    for (path, (mapper, old)) in kernel.spaces.memory_here().mapped_logs.clone().iter() {
-        let is_searched = has_failed || status == Status::Exited(0) && *mapper == kernel.pid();
-        let Some(file) = is_searched.then(|| sources::find(kernel, path)).flatten() else {
-            continue;
-        };
-        for_each_stack(kernel, &file, |kernel, at, text| {
-            if !old.contains(&(at, text.len())) {
-                sources::hash_text(kernel, text.as_bytes());
-                let text = text.replace("#012", "\n").replace("#011", "\t");
-                if authors::has_any_own(kernel, &text) {
-                    let (process, bytes) = (kernel.pid().0, text.as_bytes());
-                    sources::on_output(kernel, bytes);
-                    kernel.record_event(Event::LoggedStack { process, bytes });
-                }
-            }
-        });
-    }
-}
-
 /// Visits whatever may be one, with its offset.
-fn for_each_stack(
+pub fn for_each_stack(
     kernel: &mut Kernel,
     file: &Dentry,
     mut visit: impl FnMut(&mut Kernel, u64, &str),

@@ -4,8 +4,10 @@
 
 **Cause.** A text was [its writer's own](handler-logs-elsewhere.md) only if that had opened every script in it.
 
-**Fix.** Each traceback that begins a line is judged alone, with those that are chained to it. [Others are not](batched-traceback-passes.md).
+**Fix.** Each traceback is judged alone, with those that are chained to it, and those of other scripts are left out.
+
+**A first attempt** cut only at the start of a line, and so missed a traceback behind a prefix or in JSON. It also kept the others, and blamed a client whose `ConnectionError` quoted its peer's failed assertion.
 
 **Test.** `endings::a_new_traceback_is_found_behind_a_strangers_in_the_same_write`.
 
-**Cost.** A write with a harmless traceback of the program's own and a stranger's defect [can leave a run undecided](quoted-traceback-blamed.md). The fix stays, since a false pass is worse.
+**Cost.** A write with several tracebacks is searched once more.

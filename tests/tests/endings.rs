@@ -1098,12 +1098,16 @@ fn a_report_of_this_run_is_no_old_copy_after_a_power_cut() {
 
 #[test]
 fn a_new_traceback_is_found_behind_a_strangers_in_the_same_write() {
-    check([("AssertionError", Undecided), ("ConnectionError", Passed)].map(|(error, expected)| {
-        let script = format!(
-            "import traceback\ntry: raise {error}\nexcept Exception: new = traceback.format_exc()\n\
-             old = new.replace('app.py', 'other.py')\nopen('log', 'wb', 0).write((old + new).encode())\nexit(1)"
-        );
-        (error.into(), verdict("python3 /scenario/app.py", &script, ""), expected)
+    let batches = ["old + new", "f'ERROR {old}ERROR {new}'", "json.dumps([old, new])"];
+    check(batches.iter().flat_map(|batch| {
+        [("AssertionError", Undecided), ("ConnectionError", Passed)].map(|(error, expected)| {
+            let script = format!(
+                "import json, traceback\ntry: raise {error}\nexcept Exception: new = traceback.format_exc()\n\
+                 old = new.replace('app.py', 'other.py').replace('Connection', 'Assertion')\n\
+                 open('log', 'wb', 0).write(({batch}).encode())\nexit(1)"
+            );
+            (script.clone(), verdict("python3 /scenario/app.py", &script, ""), expected)
+        })
     }));
 }
 

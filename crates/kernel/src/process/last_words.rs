@@ -172,6 +172,9 @@ fn note_text(kernel: &mut Kernel, fd: Fd, bytes: Vec<u8>) {
             if is_accepted(kernel, fd) == Some(true) {
                 return;
             }
+            let own = authors::without_strangers(kernel, &text);
+            let bytes = own.map_or(bytes, String::into_bytes);
+            let text = String::from_utf8_lossy(&bytes);
             let has_stack = authors::has_own_stack(kernel, &text);
             tracebacks::follow(kernel, &text, is_marked(first_line(&bytes)));
             if has_stack {
@@ -238,6 +241,7 @@ fn search_mapped_logs(kernel: &mut Kernel, status: Status) {
             if !old.contains(&(at, text.len())) {
                 sources::hash_text(kernel, text.as_bytes());
                 let text = text.replace("#012", "\n").replace("#011", "\t");
+                let text = authors::without_strangers(kernel, &text).unwrap_or(text);
                 if authors::has_any_own(kernel, &text) {
                     let (process, bytes) = (kernel.pid().0, text.as_bytes());
                     sources::on_output(kernel, bytes);

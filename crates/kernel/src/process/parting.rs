@@ -134,6 +134,8 @@ pub fn record(kernel: &mut Kernel) {
     }
     for message in recent(parting.messages) {
         for text in texts_in(&message) {
+            let own = authors::without_strangers(kernel, text);
+            let text = own.as_deref().unwrap_or(text);
             if authors::has_any_own(kernel, text) {
                 kernel.record_event(Event::PartingWords { process, bytes: text.as_bytes() });
             }

@@ -381,3 +381,6 @@ Under chaos, with half the usual seeds, all 159 runs of the examples passed, and
 
 **Not run:** `store_long_outage`; with five nodes, any cut, and any fault outside the store; with three, the four kinds that F names.
 The check puts an old disk back only while its node is dead, so it never tries what the stamp is for: a disk that goes back beneath a running node.
+
+Four small fixes to how reports are heard came after `0698d1e`, and none touches the store or sweeps: [one](bugs/same-length-hides-defect.md), [two in one entry](bugs/spool-outlives-power-cut.md) and [another](bugs/strangers-traceback-hides-own.md).
+Attacks on each found the next. The last one's final form has met only those attacks' programs and the tests.

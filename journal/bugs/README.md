@@ -367,6 +367,7 @@ Those that are still open are under [Known issues](../../README.md#known-issues)
 - [running-program-mode-3](running-program-mode-3.md): A running program could not be opened with access mode 3
 - [running-program-written](running-program-written.md): A running program could be written once it was no longer executable
 - [runs-crowd-out-mappings](runs-crowd-out-mappings.md): Scattered stores left too little room for a process's own mappings
+- [same-length-hides-defect](same-length-hides-defect.md): A defect passed if its program logged as many bytes without it
 - [same-lines-taken-for-copy](same-lines-taken-for-copy.md): A server that began a new log with the same lines was never ready again
 - [screened-hides-aside](screened-hides-aside.md): A seed that had a result hid that it was set aside
 - [seal-passes-copies](seal-passes-copies.md): The seal of a disk held for two kinds of copy
@@ -409,6 +410,7 @@ Those that are still open are under [Known issues](../../README.md#known-issues)
 - [spin-through-many-pages](spin-through-many-pages.md): A spin through many pages of writable code was never parked
 - [splice-hides-reset](splice-hides-reset.md): `splice` took a reset for the end of the stream
 - [split-symbols-forge-line](split-symbols-forge-line.md): A newline in a file that gdb opened itself forged a line
+- [spool-outlives-power-cut](spool-outlives-power-cut.md): A spooled report was taken for an old copy after a power cut
 - [spooled-report-passes](spooled-report-passes.md): The control that masks old frames excused new reports
 - [stack-ends-at-a-gibibyte](stack-ends-at-a-gibibyte.md): The main stack ended at 1 GiB, whatever its limit
 - [stack-grows-ahead](stack-grows-ahead.md): A stack grew 1 MiB further than on Linux
@@ -433,6 +435,7 @@ Those that are still open are under [Known issues](../../README.md#known-issues)
 - [store-overwrites-itself](store-overwrites-itself.md): A repeated store that overwrote itself ended where real time said
 - [store-tests-guess](store-tests-guess.md): A store's writer could test a guess at the submitter's file (K21)
 - [store-to-last-page](store-to-last-page.md): A store through `MAP_FAILED` overflowed a sum
+- [strangers-traceback-hides-own](strangers-traceback-hides-own.md): Another script's traceback hid a program's own in the same write
 - [streams-that-break-without-a-crash](streams-that-break-without-a-crash.md): Streams broke in random networks where nothing crashed: not our bug
 - [stress-corners](stress-corners.md): Three answers that `stress-ng --verify` took for failures
 - [supplement-forges-line](supplement-forges-line.md): Symbols that were forged across two files forged a line

@@ -15,6 +15,7 @@ Those that are still open are under [Known issues](../../README.md#known-issues)
 - [any-text-excuses-traceback](any-text-excuses-traceback.md): Any text at a Python program's end excused its traceback
 - [append-uploads-file](append-uploads-file.md): A sweep uploaded a file that a guest had only appended to
 - [argument-test-flaky](argument-test-flaky.md): A property test failed 4 runs in 2,000
+- [bad-buffer-searched-whole](bad-buffer-searched-whole.md): A huge write from a bad address nearly hung the run
 - [bad-page-loses-all](bad-page-loses-all.md): A transfer that met a bad page gave up the bytes before it
 - [batch-half-repaired](batch-half-repaired.md): `sweep --verify` made again only the first seed of a batch whose index was damaged
 - [batch-loses-bytes-to-reset](batch-loses-bytes-to-reset.md): `recvmmsg` lost the bytes that it had taken, when a reset came while it waited

@@ -90,6 +90,10 @@ fn note_all_but_end(kernel: &mut Kernel, fd: Fd, mut text: IoVec) -> IoVec {
     let most = if is_partial { PIPE_BYTES } else { Buffer::MAX_BYTES as u64 };
     let end = text.base.saturating_add(most);
     while text.length > long_texts::PIECE_BYTES as u64 && text.base < end {
+        // Nothing is written from beyond a bad page.
+        if kernel.user.overhear(text.base, &mut [0]).is_err() {
+            break;
+        }
         let mut length = long_texts::PIECE_BYTES;
         if is_stderr(kernel, fd) || is_text(kernel, text.base, length) {
             let mut bytes = vec![0; length];

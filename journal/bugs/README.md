@@ -104,6 +104,7 @@ Those that are still open are under [Known issues](../../README.md#known-issues)
 - [earlier-command-blamed](earlier-command-blamed.md): A script was blamed for the assertion of an earlier command
 - [echo-made-too-early](echo-made-too-early.md): A terminal's echo was made too early, and lost its column
 - [empty-cache-variable](empty-cache-variable.md): An empty `XDG_CACHE_HOME` made `./tidelock` the trusted cache
+- [emulated-timer-check](emulated-timer-check.md): The emulated Linux didn't boot on a busy machine
 - [emulator-refuses-iret](emulator-refuses-iret.md): The test on an emulated processor failed by chance
 - [erlang-stepped](erlang-stepped.md): Most of Erlang's code was stepped
 - [errno-of-zero](errno-of-zero.md): A filter's errno of zero was traced as a failure

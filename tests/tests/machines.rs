@@ -137,7 +137,7 @@ fn linux_6_1_on_an_emulated_processor_gives_the_same_digests() {
          cp --parents --dereference $(ldd tidelock | grep -o '/[^ ]*') .
          find . -not -name initrd | cpio --quiet --create --format newc > initrd
          exec qemu-system-x86_64 -accel tcg -cpu max,-smap -smp 2 -m 2G -nic none -nographic \
-             -no-reboot -kernel '{}' -initrd initrd -append 'console=ttyS0 quiet panic=-1'",
+             -no-reboot -kernel '{}' -initrd initrd -append 'console=ttyS0 quiet panic=-1 no_timer_check'",
         kernel.display()
     );
     shell(&bench, &script).expect(0).says("6.1.").says("all of them agree");

@@ -9,6 +9,8 @@ use tidelock_tests::{Bench, alone, execute};
 /// `BLOCKED_CALLS=full` tries every pair of disturbances.
 #[test]
 fn every_blocked_call_takes_every_disturbance_as_on_linux() {
+    // `full` had 20,583 cases in place of 4,836, and is off because it takes longer. Set it after a
+    // change to any wait. See journal/blocked-calls.md.
     let round = std::env::var("BLOCKED_CALLS").unwrap_or("short".into());
     let bench = Bench::with_program("blocked_calls");
     let objects = execute(&mut Command::new(bench.path("blocked_calls"))).expect(0).stdout;

@@ -17,6 +17,9 @@ const PROGRAMS: [&str; 4] = ["chatter", "family", "random_calls", "snoop"];
 
 #[test]
 fn the_digests_are_the_golden_ones() {
+    // `UPDATE_GOLDEN` rewrites the digests, and with `programs` the guests too. Off because the
+    // test then can't fail. Set it when guests are meant to see something else. No gain to measure;
+    // no journal entry.
     let (golden, update) = (root().join("tests/golden"), env::var("UPDATE_GOLDEN"));
     if update.as_deref() == Ok("programs") {
         PROGRAMS.iter().for_each(|program| build(program, &golden));

@@ -12,6 +12,8 @@ fn main() {
     let seeds = env::var("SEEDS").unwrap_or("1..300".into());
     let (first, last) = seeds.split_once("..").unwrap_or((&seeds, &seeds));
     let [first, last] = [first, last].map(|seed| seed.parse::<u64>().expect("a seed"));
+    // `TIDELOCK` names another build, such as one with a fix taken out, to see that this test can
+    // fail. Off so that it judges this checkout. journal/ourselves.md has such counts.
     let tidelock = env::var_os("TIDELOCK").map_or_else(|| binary("tidelock"), Into::into);
     let fuzzer = Arc::new(Fuzzer::new(&tidelock));
     let trials = (first..=last).map(|seed| {

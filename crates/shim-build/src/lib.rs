@@ -33,6 +33,9 @@ const COUNTING_FLAGS: [&str; 5] = [
     "-Cllvm-args=-inline-threshold=50",
 ];
 
+// The gain in build time was not measured. Off because the shim then loses its profile, with which
+// small Driftnets took 0.87 of the time (and a larger one 1.01). Set them while working on the
+// kernel, and never for a release or a benchmark. See journal/guided-shim.md.
 /// Whoever sets one of these wants a quick build, and its functions wouldn't fit the profile.
 pub const QUICK_BUILD_VARIABLES: [&str; 2] =
     ["CARGO_PROFILE_SHIM_LTO", "CARGO_PROFILE_SHIM_CODEGEN_UNITS"];

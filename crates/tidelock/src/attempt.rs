@@ -28,24 +28,45 @@ pub struct RunOptions {
     /// Threads that run hosts [default: one for each processor]
     #[arg(long, value_name = "N", value_parser = crate::arguments::parallelism)]
     workers: Option<NonZeroUsize>,
+    // On one worker the full Driftnet takes 8 process ids in place of 3,905, and 1.3 GiB in place
+    // of 1.7 (docs/performance.md, from before packed runs were confirmed). Off because confirming
+    // them costs CPU: three smaller scenarios took 0.85 to 1.5 times as much as unpacked. Turn it
+    // on when process ids or memory are short. See journal/packing.md and
+    // journal/bugs/pack-far-pointer.md.
     /// Run many light hosts in one real process, which saves process ids and memory
     #[arg(long)]
     pack: bool,
+    // Captures show whole packets, and a host's first replay alone needs no rerun of all hosts. Off
+    // because the trace then holds all the traffic. Turn it on to read packets' contents. Gain not
+    // measured. journal/debugging.md has that rerun's cost: 212 core-seconds for the full Driftnet.
     /// Store packets' payloads, not only their hashes
     #[arg(long)]
     pub payloads: bool,
+    // The simplest schedule, which is the reference for the default one. It gains no speed, and is
+    // off because it costs 3.6 times the CPU on the full Driftnet (docs/performance.md). Turn it on
+    // to see whether a digest depends on the schedule. See journal/scheduling.md.
     /// Advance all hosts together, in windows of the smallest latency
     #[arg(long)]
     strict_lockstep: bool,
+    // A check of the patcher; its gain was not measured. Off because a trap costs 2.5 µs, and a
+    // native call 0.22. Turn it on if you suspect a patched call. See journal/interception.md.
     /// Patch no call site, so that every syscall traps
     #[arg(long)]
     no_fast_path: bool,
+    // Shows a run that depends on real time: with three such bugs put back, it caught them in 37 of
+    // 100, 42 of 100 and 4 of 200 seeds. Off because it only adds work to a user's run. Turn it on
+    // after a change to the watchdog, the gate or the main loop. See journal/ourselves.md.
     /// Cut horizons short and send watchdog ticks at random, to test Tidelock itself
     #[arg(long)]
     disturb: bool,
+    // Shows here what such a machine would do. Off because the trap catches a `cpuid` that was not
+    // patched. Turn it on to test the patcher. Gain not measured. journal/patching.md has the
+    // background.
     /// Act as on a processor that can't trap `cpuid`
     #[arg(long)]
     no_cpuid_faulting: bool,
+    // Tells what to speed up. Off because it sets a timer to take samples. Turn it on when a run is
+    // slow. Gain not measured. See journal/performance.md and journal/staying-warm.md.
     /// Show where the wall time went, and which hosts took it
     #[arg(long)]
     profile: bool,

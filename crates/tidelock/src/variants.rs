@@ -164,6 +164,9 @@ pub struct Child {
     original: PathBuf,
     scenario: PathBuf,
     out: PathBuf,
+    // Internal: it is given from `MIN_PACKED_HOSTS` hosts on, so that more trials fit at once. That
+    // gain was not measured. `RunOptions::pack` says why it is otherwise off. See
+    // journal/packing.md.
     #[arg(long)]
     pack: bool,
     #[command(flatten)]

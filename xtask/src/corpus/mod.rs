@@ -21,6 +21,8 @@ use crate::setup::run_cargo;
 pub struct Corpus {
     /// Only these bugs, or the half `tuning` or `held-out`
     names: Vec<String>,
+    // `sweep` and `hunt` are off because they serve only to compare `hunt --branches` with fresh
+    // seeds. Add them after a change to the search. Their figures are in journal/search.md.
     #[arg(long, value_delimiter = ',', default_value = "plain,by-hand,chaos")]
     methods: Vec<Method>,
     /// For each bug and method. With 0, the bugs are only set up, in target/corpus
@@ -35,6 +37,9 @@ pub struct Corpus {
     /// How many trials run at once [default: one for each processor]
     #[arg(long)]
     jobs: Option<usize>,
+    // Keeps the trials of a measurement that is cut short: one without it lost nearly four
+    // core-hours. Off because it needs a file's name. Turn it on for any long one. See
+    // journal/corpus.md.
     /// Keep each trial in this file as it ends, and go on from those that are there
     #[arg(long)]
     log: Option<PathBuf>,

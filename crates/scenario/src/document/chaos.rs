@@ -20,6 +20,8 @@ use super::{Fault, FaultKind, Located, Words};
 pub struct Chaos {
     /// No stall or hold-up is longer, and no row of them. 1 s by default.
     pub longest_delay: Option<Time>,
+    // Finds bugs of recovery, such as a death between two renames, in 21 of 200 seeds. Off because
+    // only you know which hosts the system can do without. Name those. See journal/chaos.md.
     /// Hosts or groups that may also be killed, cut off, lose power and meet disk errors.
     pub may_fail: Option<Located<Words>>,
     /// No failure lasts longer. 10 s by default.
@@ -28,9 +30,14 @@ pub struct Chaos {
     pub at_most: Option<NonZeroU32>,
     /// By default from when the hosts are ready until the quiet period, or else the last fifth.
     pub between: Option<Located<Drawn<Time>>>,
+    // Spares a check that can't stand some fault, such as one that trusts the calendar. Off because
+    // chaos then finds less. Set it after such a false failure. Gain not measured. See
+    // journal/chaos.md.
     /// Kinds of fault that chaos leaves out, by their names under `faults`.
     #[serde(default)]
     pub without: Vec<FaultKind>,
+    // The same as `run --branch`, and off because a seed alone names a run. Set it to try another
+    // future from some moment. Its own gain was not measured; see journal/search.md.
     /// From each of these times on, chaos is drawn from another seed, or there is none.
     #[serde(default)]
     pub branches: Vec<Branch>,

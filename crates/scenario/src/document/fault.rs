@@ -115,6 +115,8 @@ fault! {
     pick: Drawn<Count>,
     /// The other side of a partition. All other hosts by default.
     peers: Located<Words>,
+    // Tests a host that hears but isn't heard. Off because a partition usually cuts both ways. Turn
+    // it on to test failure detectors. Gain not measured; no journal entry.
     /// A partition drops only what `hosts` send.
     one_way: bool,
     /// Whether a firewall or a hold-up is only for what `hosts` receive, or only for what they send.

@@ -56,6 +56,10 @@ pub struct Document {
     pub hosts: Entries<Host>,
     #[schemars(with = "Option<Vec<Fault>>")]
     pub faults: Vec<Located<Fault>>,
+    // Finds what calm seeds don't: three planted races in 13, 60 and 21 of 200 seeds, against none
+    // in 1,500 calm runs, and an example's seed costs 1.02 to 1.16 times a calm one. Off because
+    // its delays fail checks of timing or throughput. Turn it on to look for bugs. See
+    // journal/chaos.md.
     /// Delays and failures that each seed draws for itself.
     #[schemars(with = "Option<ChaosSection>")]
     pub chaos: Option<Chaos>,
@@ -175,11 +179,20 @@ pub struct General {
     pub defaults: Option<Defaults>,
     /// Hosts with no `ip_addr` get the addresses from this one on.
     pub first_address: Option<Located<Address>>,
+    // With a /24 each, 9 of 12 hosts of libtorrent's DHT knew a node, and none without. Off because
+    // a subnet's broadcast then reaches nobody. Turn it on for software that takes one peer from a
+    // subnet. See journal/compose.md.
     /// Puts each of those hosts in a subnet of its own with this prefix length, from 16 to 24.
     pub subnet_per_host: Option<Located<u8>>,
+    // Spares a sweep's submitter the runs that would find those files one by one. Off because it
+    // stores files that may never be read. Turn it on if each seed opens other files. Gain not
+    // measured. See journal/untrusted-input.md.
     /// Folders that a bundle holds whole, and that guests can find even in `/tmp`.
     #[serde(default)]
     pub include: Vec<String>,
+    // 51 Python hosts took about 7 s of CPU with it, and 19 to 22 s without. Off because those
+    // times become inputs, which differ between machines. Turn it on for Python's library. See
+    // journal/starting.md.
     /// Files that show when they were really modified, so that caches of them are found to be fresh.
     #[serde(default)]
     pub keep_times: Vec<Paths>,
@@ -189,17 +202,28 @@ pub struct General {
     pub jobs: Option<BTreeMap<String, Located<u64>>>,
     /// How much real memory the whole run may take. By default, nearly all that the machine has.
     pub memory_budget: Option<Size>,
+    // Gives the system time to recover before it is judged. Off because only you know how long that
+    // takes. Set it if a check needs recovery. Gain not measured, and no journal entry is about it.
     /// For this long before the stop time no fault begins, and those with a `for` are over.
     #[serde(default)]
     pub quiet_period: Time,
+    // Keeps faults off a system that is still starting. Off so that a fault's time means what it
+    // says. Set it if the start varies in length. Gain not measured. See journal/supervisor.md.
     /// The times of faults count from when these hosts' processes are ready.
     pub faults_after: Option<Located<Words>>,
     /// Chaos waits for the `ready` of each process that is due to start within this time.
     pub startup_time: Option<Time>,
+    // Saves the time after the workload. Off because only you know which hosts those are. Set it if
+    // servers outlive their clients. Gain not measured. See journal/supervisor.md.
     /// The run ends when those of these hosts' processes that are expected to end have ended.
     pub stop_after: Option<Located<Words>>,
+    // A failing full Driftnet cost 32 to 56 core-seconds with it, and a whole seed 53 to 68. Off
+    // because later failures go unseen, and checkers are skipped. Turn it on for a hunt. See
+    // journal/chaos.md.
     /// The run ends as soon as a host meets a failure.
     pub stop_at_first_failure: Option<bool>,
+    // Lets a network start without loss. Off, as in Shadow. Set it if loss at the start is not what
+    // you test. Gain not measured; no journal entry.
     /// No packet is lost by chance before this time.
     #[serde(default)]
     pub bootstrap_end_time: Time,
@@ -300,6 +324,8 @@ with_settings! {
         bandwidth: Drawn<Bandwidth>,
         bandwidth_up: Drawn<Bandwidth>,
         bandwidth_down: Drawn<Bandwidth>,
+        // This and `jitter` test a bad link. Off so that a link does only what is written. Set them
+        // to exercise retries and reordering. Gain not measured; no journal entry.
         /// The chance that the link loses a packet, in each direction.
         loss: Drawn<Fraction>,
         /// Each packet takes up to this much longer on the link.
@@ -312,6 +338,9 @@ with_settings! {
         lan: String,
         /// How many CPUs the host reports.
         cpus: Located<NonZeroU32>,
+        // With `counted` every loop ends, and threads race anywhere: a racy `counter++` in C showed
+        // in 13 of 20 seeds. Off because it took 1.2 to 1.9 times the CPU. Turn it on for data
+        // races, overload, or a loop that makes no call. See journal/counted-execution.md.
         /// How the host's processes are run. `native` by default.
         execution: Execution,
         /// The instructions a second of each CPU, for counted processes. A value, or a range. 2 GHz by default.
@@ -330,6 +359,10 @@ with_settings! {
         /// Files and directories to lay over the root, by their paths. A relative one is in the working directory.
         #[schemars(with = "Option<BTreeMap<String, File>>")]
         files: Entries<File>,
+        // This and `keep` bring a host's files into checks and into the stored run. Off because
+        // only you know which matter, and they take room. Set them for a program that logs to a
+        // file, or whose data a checker reads. Gain not measured, and no journal entry is about
+        // them.
         /// Files whose lines count as output, for checks, readiness and faults. A `*` stands for any text.
         logs: Vec<Located<String>>,
         /// What the host writes at or below these paths is stored in the run, in `hosts/NAME/rootfs`.
@@ -342,12 +375,23 @@ with_settings! {
         accounts: Vec<Account>,
         /// How long a written file may stay in the page cache before it is written back to the disk.
         dirty_expire: Time,
+        // Lets a program go on where the run would stop by name. Off because it then runs other
+        // code than on a real machine. Set it when the stop's message says so. Gain not measured.
+        // See journal/io-uring.md and journal/bugs/absent-flag-ignored.md.
         /// Features to report as missing, as an older Linux would.
         absent: Vec<Feature>,
+        // Lets a run pass in spite of a crash. Off because it hides real defects. Set it for a
+        // program that is meant to crash. Gain not measured. See journal/verdicts.md.
         /// Programs, by file name, that may die of a fault signal or abort. `*` stands for all.
         may_crash: Vec<String>,
+        // Settles a run that a handled exception leaves undecided. Off because it would hide a
+        // defect with the same text. Set it when the run's message asks for it. Gain not measured.
+        // See journal/bugs/handled-traceback-blamed.md.
         /// Texts. An exception or a panic whose report has one of them is no defect.
         harmless_reports: Vec<ReportPart>,
+        // A range varies the ids between hosts and seeds. Off because scripts for Shadow open
+        // `NAME.1000.stdout`. Set it if programs take their id for a random number. Gain not
+        // measured. See journal/reboots.md.
         /// The first process id. A value, or a range to draw from.
         first_pid: Located<Drawn<Count>>,
     }
@@ -399,22 +443,32 @@ pub struct Process {
     pub shutdown_signal: Option<Signal>,
     /// `{exited: 0}` by default.
     pub expected_final_state: Option<FinalState>,
+    // Accepts both a job that ends and a server that runs on. Off because a server could then quit
+    // unnoticed. Turn it on if either is right, as `import` does. Gain not measured. See
+    // journal/compose.md.
     /// An exit with 0 is as good as that state.
     pub may_exit: Option<bool>,
     /// Where it starts, if not in the host's working directory.
     pub working_directory: Option<Located<String>>,
     /// `root`, `nobody`, `UID` or `UID:GID`.
     pub user: Option<User>,
+    // Off for the same reason as the host's `execution`, which has the figures. Turn it on here to
+    // pay for one process only. See journal/counted-execution.md.
     /// How it and its descendants are run, in place of the host's setting.
     pub execution: Option<Execution>,
     /// What shows that it is ready. By default its start or, if it is expected to exit, its end.
     pub ready: Option<Located<Ready>>,
     /// It starts when these are ready: `HOSTS`, `HOSTS/PROCESS`, or `./PROCESS` on its own host. With `:started`, once they have started.
     pub after: Option<Located<Words>>,
+    // Stands in for a service manager. Off because it excuses ends that would fail the run. Turn it
+    // on if the real system has one. Gain not measured. See journal/supervisor.md.
     /// When it is started again after it has ended by itself. Never by default.
     pub restart: Option<Located<RestartPolicy>>,
     /// With `restart`: how long it stays down. 100 ms by default.
     pub restart_delay: Option<Located<Time>>,
+    // `once` keeps a crash from undoing a step, and `at_each_boot` repeats it. Off because `once`
+    // syncs for the program, which can hide a missing sync. Set it for steps that only prepare a
+    // test. Gain not measured, and no journal entry is about it.
     /// For a step that is expected to exit.
     pub runs: Option<Located<Runs>>,
 }

@@ -41,6 +41,8 @@ pub struct Debug {
     /// The debugger to start, such as rust-gdb
     #[arg(long, value_name = "PROGRAM", default_value = "gdb")]
     gdb: PathBuf,
+    // Internal: off for people, and given by the gdb that `debug` starts, so never turn it on by
+    // hand. No gain to measure. See journal/debugging.md.
     /// Speak gdb's remote protocol on stdin and stdout. This is what gdb starts
     #[arg(long, hide = true)]
     serve: bool,

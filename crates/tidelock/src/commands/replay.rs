@@ -28,6 +28,9 @@ pub struct Replay {
     /// Keep the new run in this folder
     #[arg(long, value_name = "RUN2")]
     out: Option<PathBuf>,
+    // About 1,600 times cheaper for a median relay of the full Driftnet, after a capture that costs
+    // about a whole run. Off because it checks only that host. Turn it on to study one host again
+    // and again. See journal/debugging.md.
     /// Run only this host. The first time, the packets that reach it are captured and cached
     #[arg(long, value_name = "NAME")]
     host: Option<String>,

@@ -14,12 +14,17 @@ Example:
 pub struct Results {
     /// A folder, or s3://BUCKET/PREFIX
     store: String,
+    // For scripts; off, as people read text. Gain not measured; no journal entry.
     /// As JSON, and only the seeds that are finished
     #[arg(long)]
     json: bool,
+    // Shows what is left to run; off to keep the list short. Gain not measured; no journal entry.
     /// Leave out no seed, not even those that are still to be run
     #[arg(long)]
     all: bool,
+    // Saves reading every trace, which for a large store may take hours; the gain was not measured.
+    // Off because it can call a rotten seed finished. Turn it on only to watch a large store's
+    // progress. See journal/bugs/rotten-trace-finished.md.
     /// Don't read the traces, and so take for finished a seed whose trace has rotted
     #[arg(long)]
     quick: bool,

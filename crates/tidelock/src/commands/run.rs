@@ -25,20 +25,34 @@ pub struct Run {
     /// The run's folder, which must not exist [default: SCENARIO-SEED.run]
     #[arg(long, value_name = "RUN")]
     out: Option<PathBuf>,
+    // Finds what calm seeds don't: three planted races in 13, 60 and 21 of 200 seeds, against none
+    // in 1,500 calm runs, and an example's seed costs 1.02 to 1.16 times a calm one. Off because
+    // its delays fail checks of timing or throughput. Turn it on to look for bugs. See
+    // journal/chaos.md.
     /// Have chaos, as if the scenario said `chaos: true`
     #[arg(long)]
     chaos: bool,
+    // Makes a hunt's branch again with no store. Off because a seed alone names a run. Turn it on
+    // to try another future from some moment. Its own gain was not measured; journal/search.md has
+    // that of a hunt's branches.
     /// Run as without this until TIME, and then draw chaos from SEED, or have none with `calm`.
     /// It can be given several times
     #[arg(long = "branch", value_name = "TIME:SEED")]
     branches: Vec<Branch>,
+    // Saves the trace's disk, 4.4 bytes an event on the full Driftnet, and no CPU that we could
+    // measure (1.01). Off because the result is not a finished run. Turn it on if the trace would
+    // be too large to keep. See journal/trace-format.md.
     /// Keep the digest, the verdict and the hosts' files, but no trace. That is not a finished run:
     /// it can't be verified, read or put in a store, only replayed
     #[arg(long, conflicts_with = "payloads")]
     digest_only: bool,
+    // Shows progress at once. Off because each write then costs an exchange with the worker. Turn
+    // it on while writing a scenario. Gain not measured. See journal/compose.md.
     /// Show the hosts' output as it is written. Each host's is in order, and has its virtual time
     #[arg(long, short)]
     follow: bool,
+    // Off because it writes a file that only `perf` needs. Turn it on if `--profile` shows that the
+    // programs take the time. Gain not measured; no journal entry.
     /// Keep guests' code in this new file, so that `perf report` can name their functions
     #[arg(long, value_name = "FILE")]
     perf_symbols: Option<PathBuf>,

@@ -34,9 +34,13 @@ pub enum StoreCommand {
     Variables {
         /// The file that `store plan` wrote
         plan: PathBuf,
+        // Such a key can't damage the store. Off because workers and sweeps must write. Turn it on
+        // for those who only read. Gain not measured. See journal/bugs/reader-key-writes.md.
         /// With a key that can't write, for `results`, `fetch`, `report` and `verify`
         #[arg(long)]
         read_only: bool,
+        // Clients then use HTTPS. Off because nodes serve plain HTTP unless they have a
+        // certificate. Turn it on if they do. Gain not measured; no journal entry.
         /// For nodes that were given a certificate
         #[arg(long)]
         tls: bool,
@@ -56,15 +60,25 @@ pub struct Serve {
     /// The size of the node's disk, which is full at 90%. It can be raised later, and never lowered
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u64).range(1..1 << 30))]
     size_gib: u64,
+    // Encrypts clients' traffic. Off because you must supply the certificate. Turn it on unless the
+    // network is trusted. Gain not measured, and no journal entry is about it; the figures of
+    // journal/window.md were taken with TLS on.
     /// Serve HTTPS with this certificate
     #[arg(long, value_name = "PEM", requires = "key")]
     certificate: Option<PathBuf>,
     /// The certificate's private key
     #[arg(long, value_name = "PEM", requires = "certificate")]
     key: Option<PathBuf>,
+    // Gives Ceph fewer threads, and sets the OSD's memory target to 1 GiB in place of 4. Off
+    // because a node normally has a machine to itself. Turn it on when nodes share one, as
+    // `tidelock cluster` does. Gain not measured; no journal entry.
     /// Take fewer threads and less memory, for nodes that share a machine
     #[arg(long)]
     frugal: bool,
+    // Gets a store going while a node is gone. Off because nothing can then show that this disk is
+    // current, and an old one loses results. Turn it on for one start, if you know that the disk is
+    // the latest. Gain not measured. See journal/store.md, and
+    // journal/bugs/dead-node-not-replaced.md for a safer way.
     /// Don't wait for nodes that are away. If the folder is out of date, results are lost
     #[arg(long)]
     trust_disk: bool,

@@ -27,27 +27,45 @@ pub struct Sweep {
     seeds: Option<Seeds>,
     #[command(flatten)]
     session: SessionOptions,
+    // Finds what calm seeds don't: three planted races in 13, 60 and 21 of 200 seeds, against none
+    // in 1,500 calm runs, and an example's seed costs 1.02 to 1.16 times a calm one. Off because
+    // its delays fail checks of timing or throughput. Turn it on to look for bugs. See
+    // journal/chaos.md.
     /// Have chaos, as if the scenario said `chaos: true`
     #[arg(long, requires = "scenario")]
     chaos: bool,
+    // Saves the seeds after a failure. Off because a sweep is to give every seed a result. Turn it
+    // on if one failure is enough, as in CI. Gain not measured, and no journal entry is about it.
     /// Stop as soon as a seed fails
     #[arg(long)]
     stop_at_first_failure: bool,
+    // Saves room: a sweep of 6,000 full Driftnets kept 30 runs, when one took 405 MB. Off because a
+    // screened seed has no trace, and so is not finished. Turn it on if the store can't take every
+    // trace. See journal/hunt.md.
     /// Keep no trace of a seed that passes. It is then screened, not finished
     #[arg(long)]
     keep_failing_only: bool,
     /// How many of the seeds to run twice, to see that the digests match
     #[arg(long, value_name = "PERCENT", default_value_t = 1.0, value_parser = percent)]
     rerun_percent: f64,
+    // Gives those seeds another chance of a result. Off because such a seed may kill more workers.
+    // Turn it on once the cause is mended. Gain not measured. See
+    // journal/bugs/healthy-set-aside.md.
     /// Try again the seeds that were set aside
     #[arg(long)]
     retry: bool,
+    // Repairs the whole store, beyond `--seeds`. Off because it reads all that is stored. Turn it
+    // on after `tidelock verify` has found damage. Gain not measured. See
+    // journal/bugs/branch-not-repaired.md.
     /// First read all that is stored, repair damaged inputs, and make again every run whose trace is damaged
     #[arg(long)]
     verify: bool,
     /// How long a worker may be silent before its seeds go to others
     #[arg(long, value_name = "TIME", default_value = "10s", value_parser = lease)]
     lease: Duration,
+    // Frees this machine while the workers go on. Off because the exit status then says nothing of
+    // the seeds. Turn it on for a long sweep that you will attach to later. Gain not measured. See
+    // journal/bugs/detached-queue-lost.md.
     /// Queue the seeds, and leave
     #[arg(long, requires = "queue", conflicts_with = "stop_at_first_failure")]
     detach: bool,

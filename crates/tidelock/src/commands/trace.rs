@@ -37,9 +37,13 @@ enum View {
         part: Part,
         #[command(flatten)]
         calls: Calls,
+        // Shows what the trace has no room for. Off because it runs the host's programs again. Turn
+        // it on when a call's numbers don't say enough. Gain not measured. See
+        // journal/trace-format.md.
         /// Show addresses, structures and data in place of pointers, by running the one --host's programs again
         #[arg(long, requires = "hosts")]
         replay: bool,
+        // For scripts; off, as people read text. Gain not measured; no journal entry.
         /// Print a JSON object on each line
         #[arg(long)]
         json: bool,
@@ -51,6 +55,7 @@ enum View {
         /// Only between these ends, each HOST, HOST:PORT or :PORT; one end is enough
         #[arg(long, value_name = "END,END")]
         connection: Option<String>,
+        // For scripts; off, as people read text. Gain not measured; no journal entry.
         /// Print a JSON object on each line
         #[arg(long, conflicts_with = "pcap")]
         json: bool,
@@ -65,6 +70,7 @@ enum View {
         /// Only the scenario's process with this id
         #[arg(long, value_name = "PID")]
         process: Option<u32>,
+        // For scripts; off, as people read text. Gain not measured; no journal entry.
         /// Print a JSON object on each line
         #[arg(long)]
         json: bool,
@@ -73,6 +79,7 @@ enum View {
     Faults {
         #[command(flatten)]
         part: Part,
+        // For scripts; off, as people read text. Gain not measured; no journal entry.
         /// Print a JSON object on each line
         #[arg(long)]
         json: bool,
@@ -89,6 +96,7 @@ enum View {
         /// Only these hosts; NAME* stands for all that start so
         #[arg(long = "host", value_name = "NAME", value_delimiter = ',')]
         hosts: Vec<String>,
+        // For scripts; off, as people read text. Gain not measured; no journal entry.
         /// Print a JSON object on each line
         #[arg(long)]
         json: bool,

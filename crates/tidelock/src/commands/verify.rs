@@ -24,9 +24,13 @@ pub struct Verify {
     /// A run's folder, or a sweep's store
     #[arg(value_name = "RUN|STORE")]
     path: PathBuf,
+    // Shares out the reading. Off because it needs a queue and workers. Turn it on for a large
+    // store. Gain not measured; no journal entry.
     /// Have the store's `tidelock worker`s check its runs
     #[arg(long, value_name = "nats://…")]
     queue: Option<String>,
+    // Saves setting up credentials. Off because whoever can write to the queue decides what workers
+    // do. Turn it on only on a network that is yours alone. Gain not measured; no journal entry.
     /// Use a queue that is not on loopback though it asks for no credentials
     #[arg(long, requires = "queue")]
     allow_unauthenticated: bool,

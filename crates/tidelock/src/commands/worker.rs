@@ -37,6 +37,8 @@ pub struct Worker {
     /// A folder for programs, and for runs until they are stored [default: ~/.cache/tidelock]
     #[arg(long, value_name = "DIR")]
     cache: Option<PathBuf>,
+    // Lets you watch a fleet. Off because it opens a port. Turn it on if you run Prometheus. Gain
+    // not measured. See journal/bugs/metrics-port-stalls.md.
     /// Serve Prometheus metrics here
     #[arg(long, value_name = "ADDRESS:PORT")]
     metrics: Option<SocketAddr>,

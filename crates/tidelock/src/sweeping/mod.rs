@@ -33,9 +33,16 @@ pub struct WorkerOptions {
     /// each processor]
     #[arg(long, value_name = "N", value_parser = crate::arguments::parallelism)]
     jobs: Option<NonZeroUsize>,
+    // As `run --pack`: on one worker the full Driftnet takes 8 process ids in place of 3,905
+    // (docs/performance.md, from before packed runs were confirmed). Off because three smaller
+    // scenarios, confirmed, took 0.85 to 1.5 times the CPU of unpacked runs. Turn it on when
+    // process ids or memory limit `--jobs`. See journal/packing.md and
+    // journal/bugs/pack-far-pointer.md.
     /// On this machine, run many light hosts in one real process, which saves process ids and memory
     #[arg(long)]
     pack: bool,
+    // Saves setting up credentials. Off because whoever can write to the queue decides what workers
+    // do. Turn it on only on a network that is yours alone. Gain not measured; no journal entry.
     /// Use a queue that is not on loopback though it asks for no credentials
     #[arg(long)]
     allow_unauthenticated: bool,

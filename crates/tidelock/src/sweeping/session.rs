@@ -15,14 +15,22 @@ pub struct SessionOptions {
     /// A folder, or s3://BUCKET/PREFIX
     #[arg(long, value_name = "DIR|s3://…")]
     pub store: String,
+    // Spreads the runs over machines: 165 workers screened 6,000 full Driftnets in 19 minutes. Off
+    // because it needs a NATS server and workers. Turn it on when one machine is too slow. See
+    // journal/hunt.md and journal/sweeps.md.
     /// Have `tidelock worker`s make the runs. Put commas between several servers
     #[arg(long, value_name = "nats://…")]
     queue: Option<String>,
     #[command(flatten)]
     pub worker: WorkerOptions,
+    // As `run --payloads`. Off because the store then holds all the traffic of every seed. Turn it
+    // on to read packets' contents. Gain not measured; no journal entry.
     /// Store packets' payloads, not only their hashes
     #[arg(long)]
     payloads: bool,
+    // Lets a repair or a hunt go on that needs files which only others' seeds have read. Off
+    // because a store's writer could have your files uploaded. Turn it on if you trust all who can
+    // write there. Gain not measured. See journal/bugs/layer-names-seed.md.
     /// Show your files even to runs that only the store asks for, and upload what they read
     #[arg(long, requires = "scenario")]
     allow_files: bool,

@@ -45,18 +45,28 @@ pub struct Hunt {
     /// Look only for failures whose signature matches. Others are listed, and the hunt goes on
     #[arg(long, value_name = "REGEX")]
     until: Option<Regex>,
+    // Collects every kind of failure. Off because it spends the whole budget, where one failure is
+    // enough to start on. Turn it on for a survey. Gain not measured; no journal entry.
     /// Use up the core time, whatever is found
     #[arg(long)]
     keep_going: bool,
+    // On a planted bug of five steps it took 88 to 100 runs a find, and fresh seeds 271 to 274. Off
+    // because on the held-out bugs it cost 1.06 times as much, and later 0.88 to 0.97 on the whole
+    // corpus, against an aim of a third. Turn it on if a failure takes several steps that show in
+    // the output. See journal/search.md.
     /// Also branch from rare lines and assertions, which pays if a failure takes several steps that show
     #[arg(long, conflicts_with = "like")]
     branches: bool,
+    // Tells a fix from a narrower window: 20 of 53 runs failed before, 4 of 200 with a false fix,
+    // and none of 200 with the true one. Off because it needs a failing run. Turn it on after a
+    // fix. See journal/search.md.
     /// Check a fix: try this failing run's kind of chaos on the programs as they are now
     #[arg(long, value_name = "RUN")]
     like: Option<PathBuf>,
     /// Of the search. Its fresh seeds are those after N million
     #[arg(long, value_name = "N", default_value_t = 0)]
     seed: u64,
+    // It gains nothing, so there is no reason to turn it on. No journal entry covers it.
     /// Changes nothing: a hunt has chaos in any case
     #[arg(long)]
     chaos: bool,

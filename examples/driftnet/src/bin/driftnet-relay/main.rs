@@ -36,6 +36,9 @@ struct Options {
     #[argh(option, default = "80")]
     credit_delay_us: u64,
 
+    // Ends the stall: under chaos 47 of 47 seeds passed with it, and 15 of 16 stalled without. Off
+    // because the bug is what the example is for. Turn it on as a control. See journal/driftnet.md
+    // and journal/chaos.md.
     /// fix the bug that stalls circuits
     #[argh(switch)]
     fix_stall: bool,

@@ -13,3 +13,5 @@ So each such restart has the control's word, whatever was tried before.
 **Test.** `endings::a_run_that_was_abandoned_makes_no_launcher_start_again`.
 
 **Cost.** One more control for a run in which a launcher is held down twice. One that leaves both daemons and jobs may begin again more often, and its digest may change.
+
+**Found by:** not recorded.

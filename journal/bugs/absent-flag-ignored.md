@@ -11,3 +11,5 @@
 `each_gap_that_the_kernel_names_is_a_known_feature`.
 
 **Cost.** A scenario with such an entry is refused, or now lacks the feature. A new gap must be added to the list.
+
+**Found by** the review that began this round of fixes.

@@ -11,3 +11,5 @@ acknowledgment waits for a turn, and is merged with later ones, and the other pa
 `crates/net/tests/net/links.rs`.
 
 **Cost.** Digests change where an uplink is that busy.
+
+**Found by** the review that began this round of fixes.

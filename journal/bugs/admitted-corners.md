@@ -16,3 +16,5 @@ name.
 
 **Cost.** `RLIMIT_MEMLOCK` starts unlimited and not at 8 MiB: a scenario has no way to raise it, and a server that locks its memory must go
 on starting. Reading another's `cmdline` takes two switches of real process.
+
+**Found by** the review that began this round of fixes.

@@ -9,3 +9,5 @@
 **Test.** `a_full_disk_takes_writes_to_installed_pages_and_to_those_that_were_stored_into` in `disk_faults.rs`.
 
 **Cost.** Nothing.
+
+**Found by** the review that began this round of fixes.

@@ -9,3 +9,5 @@
 **Test.** `a_loop_that_holds_the_clock_back_is_given_up_on_whatever_calls_it_makes` in `spins.rs`.
 
 **Cost.** No speed. A native host that computes for over ten minutes with next to no virtual time, or for two with no new data, now needs a higher `cpu_budget`.
+
+**Found by** the review that began this round of fixes.

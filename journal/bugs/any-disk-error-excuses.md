@@ -10,3 +10,5 @@ So does an end with no report, if the same process ends with the same status wit
 **Test.** `endings::a_disk_error_excuses_no_end_that_comes_without_it`.
 
 **Cost.** One more simulation for each distinct assertion that follows an error, and one, up to that time, for [each process that gives up](disk-warning-excuses.md).
+
+**Found by:** not recorded.

@@ -11,3 +11,5 @@ A rule that believed a message for `sys.exit` which came over a second later pas
 **Test.** The last `Undecided` cases of `endings::an_exception_that_was_handled_is_not_blamed_for_a_later_exit`.
 
 **Cost.** A program that exits for another reason after a handled defect [is undecided](handled-traceback-blamed.md).
+
+**Found by:** not recorded.

@@ -25,3 +25,5 @@ That found [a bug in shifts](shift-loses-blocks.md).
 - A log's unread old half of a line is no longer joined to what follows it after a rename or a truncation, as it never was after a plain append.
 - In a sweep, a checker of such files needs an inotify instance, and a watch for each. Without them the attempt has no result. If it opens one that the user may not read, it can't pass.
 - What `replay --out` keeps of a swept run without `--allow-checkers` doesn't list a file that only a checker read. To replay that with them is refused by name.
+
+**Found by:** not recorded.

@@ -6,3 +6,5 @@ With those words and no doubling it fails at once.
 
 Every property test also drew new cases in each run of CI, so any rare case could refuse an unrelated change. `cargo xtask test` now sets
 `PROPTEST_RNG_SEED`. `cargo test` and `cargo xtask fuzz` still draw new cases. It cost nothing.
+
+**Found by:** not recorded.

@@ -9,3 +9,5 @@
 **Test.** That one, unchanged.
 
 **Cost.** None.
+
+**Found by:** not recorded.

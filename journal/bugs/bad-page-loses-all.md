@@ -10,3 +10,5 @@ and `/proc` failed too, and a write to `/dev/urandom` took the bad page.
 **Test.** `tests/guests/file_bad_page.c`.
 
 **Cost.** Nothing.
+
+**Found by:** not recorded.

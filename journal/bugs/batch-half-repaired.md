@@ -9,3 +9,5 @@
 **Test.** `a_repair_makes_again_every_seed_of_a_batch_whose_index_is_damaged` in `tests/tests/stores.rs`.
 
 **Cost.** Nothing.
+
+**Found by** a review of the code; whose is not recorded.

@@ -9,3 +9,5 @@
 **Test.** `resets` in `tests/guests/socket_endings.c`.
 
 **Cost.** Nothing.
+
+**Found by:** not recorded.

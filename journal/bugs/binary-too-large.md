@@ -5,3 +5,5 @@
 **Fix.** The crate of scenarios is compiled in two units, which share more of its generic parsers. With that and a new profile of the shim, it has 46.5 MiB. The limit is unchanged.
 
 **Cost.** That crate's release build uses fewer cores.
+
+**Found by:** not recorded.

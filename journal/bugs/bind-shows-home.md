@@ -10,3 +10,5 @@ that its processes name, unless they are hidden. Under a `root`, the folders tha
 **Test.** `confinement.rs`: `an_image_sees_only_what_is_bound_or_named` and `a_bind_does_not_show_its_neighbours_to_another_root`.
 
 **Cost.** A host with an image needs a `bind` for any other file or folder beside the scenario. The digests of such hosts change.
+
+**Found by** the review that began this round of fixes.

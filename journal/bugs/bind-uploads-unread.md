@@ -9,3 +9,5 @@
 **Test.** `confinement.rs`: `a_sweep_uploads_no_file_that_was_only_looked_at`.
 
 **Cost.** A bound file is now added when a run on the submitter reads it, like any other input.
+
+**Found by** the review that began this round of fixes.

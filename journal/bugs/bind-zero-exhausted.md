@@ -9,3 +9,5 @@
 **Test.** `each_address_has_all_the_ephemeral_ports` in `crates/net/tests/net/sockets.rs`.
 
 **Cost.** Nothing.
+
+**Found by** the review that began this round of fixes.

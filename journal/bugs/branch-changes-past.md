@@ -16,3 +16,5 @@ A launcher's number counts only from the time of the doubt. Launchers are sought
 **Cost.** Every branch costs its seed's run too, since nothing but that run says whether it has jobs, and has no result if that run has none.
 In CPU time that is 1.9 times as much with no poller (0.95 s to 1.84 s), 1.8 times with a daemon that waits (0.79 s to 1.44 s), and 1.5 times with one that has a job (0.34 s to 0.53 s).
 A job that only a branch has stays slow, which leaves its verdict undecided if that matters. `launchers` in a manifest has the times, and a run may begin again more often for them.
+
+**Found by:** not recorded.

@@ -10,3 +10,5 @@
 **Test.** `a_branch_and_an_input_that_only_it_has_read_are_repaired` in `tests/tests/stores.rs`.
 
 **Cost.** A new field in layers. The totals of `sweep --verify` include the runs that it has repaired.
+
+**Found by** the review that began this round of fixes.

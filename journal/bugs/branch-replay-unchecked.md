@@ -9,3 +9,5 @@ The test of a found branch accepted any exit status of `replay` but 2. This is K
 **Test.** `branches_find_what_takes_five_rare_steps_and_the_run_replays_from_nothing` in `tests/tests/hunt.rs`.
 
 **Cost.** Nothing.
+
+**Found by** the review that began this round of fixes (K60).

@@ -10,3 +10,5 @@ same 16 bytes of code are at its address, forwards and in reverse searches.
 **Test.** `a_breakpoint_in_a_library_stops_each_time_that_it_is_loaded` in `tests/tests/debug.rs`.
 
 **Cost.** While a breakpoint's code is away, the replay halts after every call.
+
+**Found by** the review that began this round of fixes.

@@ -11,3 +11,5 @@ or from the main code with nothing after it. Anything else is undecided, as with
 **Test.** `endings::a_traceback_that_has_waited_in_a_buffer_is_not_blamed`.
 
 **Cost.** A fatal exception that is printed only by a thread, to stdout or to a log fails the run as undecided, and no longer as a defect.
+
+**Found by:** not recorded.

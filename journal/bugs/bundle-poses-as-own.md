@@ -10,3 +10,5 @@ own index.
 **Test.** `confinement.rs`: `a_bundle_has_only_the_checker_that_its_manifest_names`.
 
 **Cost.** Nothing.
+
+**Found by** the review that began this round of fixes.

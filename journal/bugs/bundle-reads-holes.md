@@ -9,3 +9,5 @@
 **Test.** `confinement.rs`: `a_reader_holds_no_bomb_in_memory`.
 
 **Cost.** Nothing.
+
+**Found by** the review that began this round of fixes.

@@ -9,3 +9,5 @@
 **Test.** `endings::a_threads_defect_is_not_buried_under_later_words`.
 
 **Cost.** None.
+
+**Found by:** not recorded.

@@ -10,3 +10,5 @@
 and no daemon may end.
 
 **Cost.** The sparse file of a node below 40 GiB is up to 4 GiB larger than `--size-gib`. One that exists grows at its next start.
+
+**Found by** the review that began this round of fixes (K75).

@@ -11,3 +11,5 @@
 **Cost.** Digests of runs with pollers change.
 
 **Why daemons differ.** From outside, that relay is just like an interpreted job that checks a socket between 20,000 parts of its work: each changes memory in every round. Any rule that gets one through a minute in 4,000 rounds keeps the other from ending in time, which would be a false failure. So a thread whose memory changes naps only if the scenario expects its process to go on running. A loop that reads the clock never naps, since it must see an unknown deadline within 1 ms.
+
+**Found by** the review that began this round of fixes.

@@ -11,3 +11,5 @@
 **Test.** `a_host_that_has_not_napped_is_not_translated` in `polling.rs`. The test after it has a chain of jobs, and `no_bystander_is_translated_for_a_chain_of_jobs` has both.
 
 **Cost.** One more control for each kind of host in such a chain. A program with such an instruction is still undecided on a host that is metered.
+
+**Found by:** not recorded.

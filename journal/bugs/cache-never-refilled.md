@@ -10,3 +10,5 @@ scratch folder again too. A checker's cached files are checked when they are rea
 **Test.** `a_cache_that_is_cleaned_is_filled_again` in `tests/tests/workers.rs`.
 
 **Cost.** Each failed attempt reads the sweep's files once.
+
+**Found by** the review that began this round of fixes.

@@ -9,3 +9,5 @@
 **Test.** `a_host_may_open_any_number_of_libraries_one_after_another` in `libraries.rs`.
 
 **Cost.** Nothing.
+
+**Found by:** not recorded.

@@ -9,3 +9,5 @@
 **Test.** `a_trapped_call_keeps_a_number_that_looks_like_a_restart` in `processor.rs`.
 
 **Cost.** None.
+
+**Found by:** not recorded.

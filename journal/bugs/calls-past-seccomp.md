@@ -9,3 +9,5 @@
 **Test.** `calls_that_pass_every_seccomp_filter_are_trapped_too` in `processor.rs`, and `a_container_that_refuses_syscall_user_dispatch_is_named_if_that_matters` in `machines.rs`.
 
 **Cost.** One more real call for each fork, of 0.4 µs, and under 0.1 µs for each real or trapped call. Neither showed in the CPU time of 2,000 forks (1.0 s) or of 300,000 trapped calls (0.8 s), in three runs each way. A new Linux that refuses dispatch can't be used. The child is made only after a refusal.
+
+**Found by:** not recorded.

@@ -10,3 +10,5 @@ ever.
 **Test.** `tests/guests/io_uring_corners.c`.
 
 **Cost.** Nothing.
+
+**Found by** the review that began this round of fixes.

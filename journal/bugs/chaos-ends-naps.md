@@ -9,3 +9,5 @@
 **Test.** `chaos_that_chooses_no_strike_ends_no_nap` in `polling.rs`.
 
 **Cost.** The digests of chaotic runs with pollers change.
+
+**Found by:** not recorded.

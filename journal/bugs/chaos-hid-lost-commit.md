@@ -16,3 +16,5 @@ made unwritable for one commit (`fallocate -p` on a backing file in a full tmpfs
 faults, the same seeds and no harm allowed, but its guest has the log's cache dropped before a recovery. That took 3 failed runs in 24 seeds to none in 30.
 
 **Cost.** The control of `sqlite-wal-reset` fails in about one chaotic seed of 200 again, and rightly.
+
+**Found by** the review that began this round of fixes (K50).

@@ -18,3 +18,5 @@ Two holes in the masks were closed with it: a pattern such as `.` matched the ma
 **Test.** `logs::an_old_line_is_followed_wherever_it_is_kept`, and the four that follow it.
 
 **Cost.** One more record for a keeper's sign, and one more simulation if the masked run strays. A script that gets its old line from `grep`, and then prints the sign itself, is undecided: it makes the calls of one that repeats it.
+
+**Found by** an independent attack, in [the checks of the promises](../promise-checks.md).

@@ -9,3 +9,5 @@ A worker without `python3` stored every seed as failed, for good.
 **Test.** `a_machine_that_lacks_the_checkers_interpreter_gives_no_verdict_and_needs_no_retry` in `tests/tests/workers.rs`.
 
 **Cost.** A checker can't use those two statuses to fail a run.
+
+**Found by** the review that began this round of fixes.

@@ -10,3 +10,5 @@ lacking, the checker can't pass. The run warns that `hosts/` is not whole.
 **Test.** `a_checker_sees_all_that_the_hosts_left_or_can_not_pass`, `no_link_leads_out_of_the_folder`.
 
 **Cost.** A checker is undecided on a host that leaves a path of over 2,048 bytes, a file named like an output, or a link with `..` after a name.
+
+**Found by** the review that began this round of fixes.

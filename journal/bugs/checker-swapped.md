@@ -11,3 +11,5 @@ sweep's scratch folder is in the user's private cache.
 **Test.** `confinement.rs`: `the_writers_of_a_store_can_not_replace_the_submitters_checker`.
 
 **Cost.** The runs that a local sweep has not stored yet take room in `~/.cache/tidelock`, and not on the store's disk.
+
+**Found by** the review that began this round of fixes.

@@ -9,3 +9,5 @@
 **Test.** `services::a_child_whose_runtime_turns_its_crash_into_an_exit_fails_the_run`, `services::a_wrapper_has_the_reason_of_the_child_that_made_it_fail`, `disk_faults::glibcs_report_is_told_from_a_programs_own_wherever_it_stands`.
 
 **Cost.** One more pass over the trace of a host on which a child has printed and failed.
+
+**Found by:** not recorded.

@@ -9,3 +9,5 @@
 **Test.** `a_signature_has_a_descendants_reason_and_no_hosts_name`.
 
 **Cost.** The trace's format.
+
+**Found by** the review that began this round of fixes.

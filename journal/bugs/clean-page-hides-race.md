@@ -10,3 +10,5 @@
 **Test.** `processes_race_inside_their_first_update_of_a_mapped_page` in `counted.rs`.
 
 **Cost.** None, but the digests of counted runs that meet this change.
+
+**Found by:** not recorded.

@@ -10,3 +10,5 @@ Both exit with 1, so nothing says whose status it is.
 **Test.** `services::no_cleanup_hides_an_assertion`.
 
 **Cost.** That false failure came back, until [controls](cleanup-replaces-assertion.md) settled both.
+
+**Found by** an independent attack, in [the checks of the promises](../promise-checks.md).

@@ -12,3 +12,5 @@ The wrapper is blamed if only the first saves it, and excused if only the second
 **Cost.** One to five more runs of the seed for each distinct way in which a wrapper fails after a defect, and none otherwise. A wrapper that ignores a defect and then fails of its own accord was blamed within 1 s and excused later, and is now undecided. `Event::LastWords` has lost a field.
 
 **Since then** [one rule has replaced this](wrapper-goes-past-defect.md): nothing that a wrapper does excuses a defect.
+
+**Found by** an independent attack, in [the checks of the promises](../promise-checks.md).

@@ -17,3 +17,5 @@ A control that gets past the wrapper's failure has its new failures made to succ
 **Cost.** One more run for an excused wrapper, and up to nine for each of its last four defects. A host's plan and `Event::ProcessStarted` each have a new field.
 
 **Since then** [one rule has replaced this](wrapper-goes-past-defect.md): nothing that a wrapper does excuses a defect.
+
+**Found by:** not recorded.

@@ -9,3 +9,5 @@
 **Test.** `ids_of_a_child` in `tests/guests/memory_growing_stack.c`.
 
 **Cost.** Nothing.
+
+**Found by:** not recorded.

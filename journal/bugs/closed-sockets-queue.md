@@ -10,3 +10,5 @@ trace says `queue_full`. Open sockets alone still never lose one.
 **Test.** `closed_sockets_leave_only_so_many_datagrams_waiting` in `crates/net/tests/net/links.rs`.
 
 **Cost.** Nothing.
+
+**Found by** the review that began this round of fixes.

@@ -9,3 +9,5 @@
 **Test.** `a_cluster_refuses_a_folder_that_holds_something_else` in `tests/tests/gate.rs`.
 
 **Cost.** Nothing.
+
+**Found by** the review that began this round of fixes.

@@ -12,3 +12,5 @@ If it fails before that, their runs of text are searched for a stack of its own,
 
 **Cost.** Up to 32 KiB of each message on a socket that was not accepted are copied once more. The trace has the new `Event::PartingWords`. A worker that sends a job's `TypeError` and at once fails for a reason of its own needs `harmless_reports`,
 so three cases of `a_stack_is_found_at_an_offset_and_in_syslog_and_in_a_last_call_but_not_in_a_reply` are now undecided. A stack that is sent as text with `write`, as by Go and Node.js, counts [however late the exit](handled-traceback-blamed.md), as before.
+
+**Found by:** not recorded.

@@ -9,3 +9,5 @@ writeback allocates them unwritten. So a commit can hold the new size before the
 The window is as long as the device takes, which is why a probe of an idle one misses it. The model gives it at most 20 ms. We have not seen it on a real disk.
 
 **Test.** `a_rewrite_in_place_can_lose_both_versions_and_a_replacement_cannot` in `power_cuts.rs` pins the outcomes.
+
+**Found by** the review that began this round of fixes (K30), among the problems that were already recorded.

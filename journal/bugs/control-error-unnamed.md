@@ -14,3 +14,5 @@ Making any other control again, metered, once it has exhausted `cpu_budget`. Tha
 **Test.** `a_loop_that_only_the_control_meets_costs_no_result`, `a_control_that_runs_out_of_real_time_gives_no_other_answer` and `long_work_takes_no_time_in_the_control` in `polling.rs`.
 
 **Cost.** Such a loop takes up to a real second for each simulated one, until the stop time.
+
+**Found by:** not recorded.

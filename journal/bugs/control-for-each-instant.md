@@ -9,3 +9,5 @@
 **Tests.** `endings::so_do_those_that_give_up_one_after_another`. `a_shared_control_shows_each_process_only_its_own_ten_seconds` shows that no answer has changed.
 
 **Cost.** None. Each host still needs its own controls, since only its disk is sound in them.
+
+**Found by:** not recorded.

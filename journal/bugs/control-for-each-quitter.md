@@ -9,3 +9,5 @@
 **Test.** `endings::processes_that_give_up_for_one_fault_share_a_control`.
 
 **Cost.** None.
+
+**Found by:** not recorded.

@@ -10,3 +10,5 @@ Chaos that is written out has such faults, so `trace scenario` gave a scenario t
 **Test.** `endings::a_launchers_control_has_no_fault_that_a_line_sets_off`.
 
 **Cost.** None.
+
+**Found by:** not recorded.

@@ -9,3 +9,5 @@
 **Test.** `the_cpu_time_of_a_run_includes_its_controls` in `polling.rs`.
 
 **Cost.** None. A hunt with such runs makes fewer of them in its budget.
+
+**Found by:** not recorded.

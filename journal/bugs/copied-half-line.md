@@ -11,3 +11,5 @@ A line that consists only of copies is still no output, since no guest has writt
 **Tests.** `half_a_line_that_was_copied_is_matched_whole_once_it_is_completed` and `an_old_line_that_is_cut_short_or_overwritten_is_matched_with_its_new_end` in `logs.rs`.
 
 **Cost.** Up to 1 MiB for each log that ends in such a half. A write to a log reads the byte before it.
+
+**Found by:** not recorded.

@@ -9,3 +9,5 @@
 **Test.** `logs::copied_bytes_that_complete_a_new_line_are_a_part_of_it`.
 
 **Cost.** None.
+
+**Found by:** not recorded.

@@ -12,3 +12,5 @@ needs only a key that can read.
 
 **Cost.** Workers that share a folder must see the same inode numbers. If they have mounted it elsewhere than the auditor, the auditor checks every
 run by itself.
+
+**Found by** the review that began this round of fixes.

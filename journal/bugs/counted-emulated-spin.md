@@ -9,3 +9,5 @@
 **Test.** `so_is_one_that_is_counted` in `spins.rs`.
 
 **Cost.** Counted digests of such programs change.
+
+**Found by:** not recorded.

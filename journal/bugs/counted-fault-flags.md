@@ -9,3 +9,5 @@
 **Test.** `a_fault_is_the_same_when_it_is_counted` in `processor.rs`.
 
 **Cost.** None that showed in the CPU time of a counted Python loop, whose noise was 20%. Slices end in other places, so counted digests change.
+
+**Found by** the review that began this round of fixes.

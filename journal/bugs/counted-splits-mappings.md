@@ -9,3 +9,5 @@
 **Test.** `generated_code_may_be_scattered_over_more_pages_than_linux_allows_mappings` in `processor.rs`.
 
 **Cost.** A program that runs over 32 MiB of writable code is translated again now and then. No digest changes.
+
+**Found by** the review that began this round of fixes.

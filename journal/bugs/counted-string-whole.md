@@ -9,3 +9,5 @@
 **Test.** `a_long_string_instruction_can_be_interrupted_when_it_is_counted` in `processor.rs`.
 
 **Cost.** An exit from the cache for each part. Counted digests change.
+
+**Found by:** not recorded.

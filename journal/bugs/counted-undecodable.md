@@ -9,3 +9,5 @@
 **Test.** `a_fault_is_the_same_when_it_is_counted` in `processor.rs`.
 
 **Cost.** Nothing.
+
+**Found by** the review that began this round of fixes (K84).

@@ -9,3 +9,5 @@
 **Test.** `undefined_flags_are_clear_when_a_program_is_counted` in `processor.rs`. The translator's random programs now clear undefined flags themselves, by the manual's rule for each count of a shift, and all others are still compared with the processor's. [Undefined results](counted-undefined-results.md) came later.
 
 **Cost.** Seven more instructions at each such place. `sha256sum` and `gzip` took 2% and 3% more CPU time, within the noise. The count is the same, and so were their digests.
+
+**Found by:** not recorded.

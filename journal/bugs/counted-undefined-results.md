@@ -11,3 +11,5 @@
 **Test.** `what_cannot_be_translated_stops_the_run_by_name` in `counted.rs`. The translator's random programs leave such shifts out, and compare the rest with the processor.
 
 **Cost.** Seven more instructions before a double shift of 16 bits.
+
+**Found by:** not recorded.

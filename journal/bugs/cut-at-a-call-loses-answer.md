@@ -9,3 +9,5 @@
 **Test.** `a_power_cut_at_a_call_comes_after_the_answer_that_was_sent_before_it` in `tests/tests/supervisor.rs`.
 
 **Cost.** The digests of such runs change.
+
+**Found by:** not recorded.

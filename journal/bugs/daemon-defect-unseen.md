@@ -9,3 +9,5 @@
 **Test.** `services::a_daemon_that_ends_in_a_failed_assertion_fails_the_run`.
 
 **Cost.** One more pass over the trace of a host on which such a process failed.
+
+**Found by:** not recorded.

@@ -16,3 +16,5 @@ A record at the moment when a job ends: a read of the clock can end one on the f
 
 **Cost.** A seed with such a job is simulated three times. Its digest changes, and can depend on `cpu_budget`. A failure that needs a rare timing may be in only one of the run and the control, and is then undecided.
 Jobs of over a million rounds are still slow in the trace, and what depends on that is undecided.
+
+**Found by:** not recorded.

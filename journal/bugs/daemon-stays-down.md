@@ -9,3 +9,5 @@
 **Test.** `services::a_daemon_that_gives_up_is_started_again_and_a_step_is_not`.
 
 **Cost.** Nothing.
+
+**Found by** the review that began this round of fixes.

@@ -17,3 +17,5 @@ also across crashes and pauses. Or the node needs proof that the store is damage
 But the monitor's store is also the only proof of [which store a folder belongs to](foreign-disk-wins.md), since a backup may lie under another's mark. With a spare, such a folder's OSD would be let in. So it was not built.
 
 `tests/known_bugs/hangs/damaged-monitor-loops/run.sh` shows it.
+
+**Found by:** not recorded.

@@ -10,3 +10,5 @@ until a sweep has seen to every seed that was ever requested.
 **Test.** `a_damaged_order_is_named_until_a_sweep_has_seen_to_all_seeds` in `tests/tests/workers.rs`.
 
 **Cost.** A sweep on one machine lists `orders/` when it ends.
+
+**Found by:** not recorded.

@@ -10,3 +10,5 @@ To empty that disk destroys a copy, which may be the last: the others can have g
 would take the node for empty. [The same was tried for the monitor](damaged-monitor-loops.md), and lost data.
 
 `tests/known_bugs/hangs/damaged-osd-loops/run.sh` shows it.
+
+**Found by:** not recorded.

@@ -6,3 +6,5 @@
   `lmdb_loses_nothing_when_its_openers_race_after_power_cuts` lets them race under power cuts and pauses.
 
 It cost nothing.
+
+**Found by** the review that began this round of fixes (K52, K55).

@@ -12,3 +12,5 @@ address differs, and the digest covers all 64.
 
 **Cost.** Digests change. The new bits are in a call's shape, and take about 7 bytes before compression when they differ from those of the
 last such call.
+
+**Found by** the review that began this round of fixes.

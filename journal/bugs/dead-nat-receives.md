@@ -9,3 +9,5 @@
 **Test.** `a_packet_that_a_power_cut_or_the_end_overtook_never_arrived` in `tests/tests/views.rs`.
 
 **Cost.** Nothing.
+
+**Found by** the review that began this round of fixes.

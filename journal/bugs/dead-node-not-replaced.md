@@ -32,3 +32,5 @@ By reading, the OSDs that answer could all believe an old map, while B and the s
 map, and the last rule of this kind lost writes after its models had held. The wait loses nothing. So the copies stay, and the dead node must be replaced.
 
 `tests/known_bugs/hangs/restart-waits-for-dead/run.sh` shows it.
+
+**Found by** the review that began this round of fixes (K15), among the problems that were already recorded.

@@ -9,3 +9,5 @@
 **Test.** `a_spin_that_branches_past_a_call_is_parked_where_it_was_in_the_run` in `debug.rs`.
 
 **Cost.** Nothing, but for the digests of such runs.
+
+**Found by** the review that began this round of fixes.

@@ -9,3 +9,5 @@
 **Test.** `a_stack_grows_unseen` in `debug.rs`, counted too.
 
 **Cost.** A reverse step that ends just after a call replays once more.
+
+**Found by:** not recorded.

@@ -10,3 +10,5 @@ and an `IndexError` or V8's `… is not a function` still passed with such a phr
 **Test.** `defects::tests::a_crash_is_never_excused_and_a_broken_invariant_only_by_the_disk`.
 
 **Cost.** None. [A panic in a program's own words](own-words-quote-error.md) still passes.
+
+**Found by** an independent tester, in [the checks of the promises](../promise-checks.md).

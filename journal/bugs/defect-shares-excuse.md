@@ -7,3 +7,5 @@
 **Fix.** [No control excuses a defect any more](wrapper-goes-past-defect.md), so there is no excuse to share. That entry has the cost.
 
 **Tests.** `endings::a_wrapper_is_not_excused_for_what_its_earlier_starts_ignored` and `a_wrapper_that_goes_past_a_defect_does_not_hide_it`.
+
+**Found by:** not recorded.

@@ -9,3 +9,5 @@
 **Test.** `a_sweep_does_not_detach_before_it_knows_that_the_files_are_its_own` in `tests/tests/workers.rs`.
 
 **Cost.** If a layer's run is not deterministic, another machine can detach only without the scenario.
+
+**Found by** an independent attack, in [the checks of the promises](../promise-checks.md).

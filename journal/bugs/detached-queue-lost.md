@@ -17,3 +17,5 @@ Orders were at first withdrawn by deleting them, which looks like a loss to anyb
 **Test.** `workers_build_the_queue_of_a_detached_sweep_again_but_not_of_one_that_was_stopped` in `tests/tests/workers.rs`.
 
 **Cost.** Two new folders in the store. An order whose last seeds are waiting for a submitter has one worker list the store every three leases.
+
+**Found by** the review that began this round of fixes.

@@ -7,3 +7,5 @@ else, evict it for having changed its id, and are left with no contact. The same
 namespace, also leaves exactly three alone. So do seeds 1 to 3 here.
 
 **Fix, test and cost.** None.
+
+**Found by** the review that began this round of fixes (K35), among the problems that were already recorded.

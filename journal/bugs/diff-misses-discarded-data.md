@@ -9,3 +9,5 @@
 **Test.** `a_flipped_bit_changes_the_digest_and_diff_names_what_moved_it` in `tests/tests/tracing.rs`.
 
 **Cost.** Such calls take time in proportion to their data. The digests of runs that make them change.
+
+**Found by** the review that began this round of fixes (K76).

@@ -9,3 +9,5 @@
 **Test.** `lost_pages_show_only_until_they_are_dropped_and_never_to_direct_reads` in `disk_faults.rs`.
 
 **Cost.** A host whose syncs may fail follows its device even if it never loses power, which takes a second copy of each changed file.
+
+**Found by** the review that began this round of fixes.

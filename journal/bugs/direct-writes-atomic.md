@@ -9,3 +9,5 @@
 **Test.** `a_power_cut_tears_a_synchronous_write_only_until_it_has_returned` and `chaos_aims_power_cuts_at_synchronous_writes` in `disk_faults.rs`.
 
 **Cost.** Under chaos the return of every write is counted, and seeds draw other faults than before.
+
+**Found by** the review that began this round of fixes.

@@ -9,3 +9,5 @@
 **Test.** `owed_bytes` in `tests/guests/socket_endings.c`.
 
 **Cost.** Eight bytes a socket.
+
+**Found by:** not recorded.

@@ -26,3 +26,5 @@
 Each return to generated code after a syscall costs a fault, of about 3 µs. A process with such code has a code cache. Code in shared memory compares its own bytes as it runs, and is several times slower. We have not measured that on a runtime that maps its code twice, as Erlang does.
 
 **Tried before.** [Trapping wherever the bytes match](generated-rdrand.md) corrupts the JVM's pointers. With no limit on stepping, the Java example had not finished after 120 s. A second simulation can agree by chance: a guest that prints one bit of the value stopped in 23 runs of 40, and passed with one digest in 9 and another in 8.
+
+**Found by:** not recorded.

@@ -9,3 +9,5 @@
 A line that is kept in a file's name or times [is followed](line-kept-in-names.md).
 
 **Script.** `tests/known_bugs/verdicts/disguised-line-makes-ready`.
+
+**Found by:** not recorded.

@@ -11,3 +11,5 @@ Whenever the linker maps a library, its mapping of the cache is exchanged for on
 
 **Cost.** Caches are padded to 64 KiB, so the digests of dynamic programs change. A constructor's own `dlopen` within `dlopen` comes with no
 open of the cache, so its name is still learnt too late; [the linker is then told the path](nested-dlopen-wrong-path.md).
+
+**Found by** the review that began this round of fixes.

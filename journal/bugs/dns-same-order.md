@@ -9,3 +9,5 @@
 **Test.** `a_group_begins_elsewhere_for_each_host_that_asks_though_each_has_a_subnet` in `tests/tests/settings.rs`.
 
 **Cost.** A host may get another server first than before.
+
+**Found by** the review that began this round of fixes.

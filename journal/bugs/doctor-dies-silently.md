@@ -9,3 +9,5 @@
 **Test.** `doctor_names_a_limit_on_the_size_of_files` in `tests/tests/views.rs`.
 
 **Cost.** Nothing.
+
+**Found by** the review that began this round of fixes.

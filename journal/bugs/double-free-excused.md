@@ -9,3 +9,5 @@
 **Test.** `disk_faults::a_disk_error_excuses_an_assertion_but_no_double_free`, and the table in `defects.rs`.
 
 **Cost.** One more pass over the trace of a host on which a process gave up. The trace has a new record, and digests change.
+
+**Found by** the review that began this round of fixes.

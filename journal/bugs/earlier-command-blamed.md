@@ -11,3 +11,5 @@
 **Cost.** A seed in which such a script fails is run three times, or up to six.
 
 **Since then** [one rule has replaced this](wrapper-goes-past-defect.md): nothing that a wrapper does excuses a defect.
+
+**Found by:** not recorded.

@@ -10,3 +10,5 @@ A tab was rubbed out by the wrong number of columns after the program's own outp
 **Test.** `queued_echo` in `tests/guests/file_terminal.c`. 500 of those series now agree with Linux 7.3.
 
 **Cost.** Nothing.
+
+**Found by** a random test; whose is not recorded.

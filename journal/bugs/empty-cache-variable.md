@@ -10,3 +10,5 @@ one, work goes to a private temporary folder, where origins lie under a name tha
 **Test.** `confinement.rs`: `only_the_users_own_cache_vouches_for_a_run`.
 
 **Cost.** Nothing.
+
+**Found by** the review that began this round of fixes.

@@ -9,3 +9,5 @@
 **Test.** That one. The failure can't be made to come at will.
 
 **Cost.** None.
+
+**Found by:** not recorded.

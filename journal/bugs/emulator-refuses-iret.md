@@ -9,3 +9,5 @@
 **Test.** `machines.rs`, which asks all that it did before.
 
 **Cost.** None.
+
+**Found by:** not recorded.

@@ -9,3 +9,5 @@
 **Cost.** An instruction was disguised if data just before it ended like such a jump.
 
 **Since then.** Generated code is [translated](disguised-instruction.md), and no longer swept or stepped.
+
+**Found by:** not recorded.

@@ -9,3 +9,5 @@
 **Test.** `a_filters_errno_of_zero_is_traced_as_success`.
 
 **Cost.** Nothing.
+
+**Found by** the review that began this round of fixes (K85).

@@ -7,3 +7,5 @@
 **Fix.** [A defect counts whatever its wrapper does](wrapper-goes-past-defect.md). That entry has the cost.
 
 **Tests.** `endings::a_wrapper_that_goes_past_a_defect_does_not_hide_it` and `a_wrapper_does_not_shed_a_defect_by_becoming_the_program_that_reports_it`.
+
+**Found by:** not recorded.

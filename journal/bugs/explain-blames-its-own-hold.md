@@ -11,3 +11,5 @@ kind of future. If the held futures show nothing, it starts from the last fault 
 **Test.** `what_the_holding_of_packets_itself_sets_off_is_not_the_cause` in `tests/tests/explain.rs`.
 
 **Cost.** One more run of full length.
+
+**Found by:** not recorded.

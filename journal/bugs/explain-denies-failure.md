@@ -12,3 +12,5 @@ whole scenario can show that a run no longer fails.
 **Test.** `a_scenario_that_allows_no_early_end_is_explained_all_the_same` in `tests/tests/explain.rs`.
 
 **Cost.** Longer trials for such scenarios.
+
+**Found by** the review that began this round of fixes.

@@ -10,3 +10,5 @@ traffic, and then says only what it tried.
 **Test.** `packets_are_held_back_when_they_are_sent` in `tests/tests/explain.rs`.
 
 **Cost.** A few more trials when there is no turning point.
+
+**Found by** the review that began this round of fixes.

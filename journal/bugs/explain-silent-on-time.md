@@ -9,3 +9,5 @@
 **Test.** `explain::a_needed_fault_is_named_or_more_time_is_asked_for`. It tries budgets that grow by a tenth, so it finds the bug only if one of them runs out in that search. Also `a_search_for_a_fault_that_ran_out_of_time_is_noted_though_nothing_else_was_shown`, and the report's `an_explanation_that_was_cut_short_says_so`.
 
 **Cost.** Nothing.
+
+**Found by** an independent tester, in [the checks of the promises](../promise-checks.md).

@@ -10,3 +10,5 @@ only the likeliest.
 **Test.** `of_several_strikes_at_one_instant_none_is_starred` in `tests/tests/explain.rs`.
 
 **Cost.** Nothing.
+
+**Found by** the review that began this round of fixes.

@@ -12,3 +12,5 @@ failure.
 **Test.** `a_failure_that_is_only_put_off_is_no_rescue` in `tests/tests/explain.rs`.
 
 **Cost.** Two runs of full length for each of the two questions. `--json` gains `conclusion` and `odds_until_ns`.
+
+**Found by** the review that began this round of fixes.

@@ -14,3 +14,5 @@ still stand in for each other there, since nothing but the signature tells them 
 `tests/tests/explain.rs`.
 
 **Cost.** `explain` says more often that it can't tell.
+
+**Found by** the review that began this round of fixes (K23), among the problems that were already recorded.

@@ -9,3 +9,5 @@
 **Test.** The case with `/dev/full` in `endings::an_exception_that_was_handled_is_not_blamed_for_a_later_exit`.
 
 **Cost.** The signature of such an exit now has its exception.
+
+**Found by:** not recorded.

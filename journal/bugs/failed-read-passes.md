@@ -9,3 +9,5 @@
 **Test.** `an_early_read_does_not_stand_in_for_the_final_one`, `a_final_read_that_fails_is_no_pass`.
 
 **Cost.** A workload that is still writing or reading when the run ends is now undecided. It must end with a read, as the documents always said.
+
+**Found by** the review that began this round of fixes.

@@ -11,3 +11,5 @@
 **Cost.** None.
 
 **Since then.** Generated code is [translated](disguised-instruction.md), and no longer swept or stepped.
+
+**Found by:** not recorded.

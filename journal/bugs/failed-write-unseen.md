@@ -10,3 +10,5 @@ a file's own sync does. And nothing recorded the syncs of a listing, of `store p
 **Tests.** All of `tests/tests/power_cut/`, which has two new ones: for a listing, and for a plan and a node's mark.
 
 **Cost.** One `fsync` of a clean file for each of a large run's files.
+
+**Found by:** not recorded.

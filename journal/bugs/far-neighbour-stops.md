@@ -9,3 +9,5 @@
 **Test.** `a_constructor_opens_its_neighbour_in_a_directory_with_a_long_name` in `libraries.rs`, which compares with Linux.
 
 **Cost.** Each host reads up to 64 MiB of such a library once, and the run depends on where the libraries that it names are, even if it opens none.
+
+**Found by:** not recorded.

@@ -9,3 +9,5 @@
 **Test.** The guest `memory_fault_in_detour`.
 
 **Cost.** A fence that is tried again after a fault counts twice. The handler sees the arithmetic flags as the count has left them, which the fence is about to overwrite.
+
+**Found by:** not recorded.

@@ -9,3 +9,5 @@
 **Test.** `a_fault_just_before_a_call_is_where_linux_and_a_debugger_find_it` in `processor.rs`.
 
 **Cost.** The one call after such a fault traps.
+
+**Found by:** not recorded.

@@ -9,3 +9,5 @@
 **Test.** `network_faults::faults_wait_only_for_the_queues_that_a_change_of_a_link_touches`.
 
 **Cost.** An early change of jitter, duplication or reordering now waits for the uplinks too.
+
+**Found by** the review that began this round of fixes.

@@ -9,3 +9,5 @@
 **Test.** `a_signal_finds_a_loop_with_a_fence_in_its_own_code` in `spins.rs`.
 
 **Cost.** Some 11 bytes more in each fence's trampoline, so addresses and digests may change.
+
+**Found by** the review that began this round of fixes.

@@ -9,3 +9,5 @@
 **Test.** `a_loop_with_a_fence_that_changes_nothing_is_parked` in `spins.rs`.
 
 **Cost.** A hash of 512 bytes at each trap, and of all memory at doubling intervals while the registers repeat. Digests of such runs change.
+
+**Found by** the review that began this round of fixes.

@@ -9,3 +9,5 @@
 **Test.** The guest `signal_fault.c`.
 
 **Cost.** None.
+
+**Found by** a random test; whose is not recorded.

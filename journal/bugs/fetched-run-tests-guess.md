@@ -10,3 +10,5 @@ So a writer who can watch the store's reads could forge a failing run that lists
 **Test.** `confinement.rs`: `a_store_can_not_tell_from_its_reads_whether_a_fetched_run_has_guessed_a_file`.
 
 **Cost.** A store's inputs are copied once even if this machine has them. If the store was away then, and the files have changed here, the run must be fetched again. In return a run outlasts its store.
+
+**Found by:** not recorded.

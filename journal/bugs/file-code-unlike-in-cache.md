@@ -15,3 +15,5 @@ from [generated code](disguised-instruction.md) showed, on an AMD processor:
 **Test.** `code_from_a_file_does_the_same_when_generated_code_calls_it` in `processor.rs`.
 
 **Cost.** Three more instructions for an indirect call in such code, while it is in the cache.
+
+**Found by:** not recorded.

@@ -9,3 +9,5 @@
 **Test.** The conformance guest `task_seccomp.c`.
 
 **Cost.** On a host that has a filter, reads of the clock take the ordinary path through the kernel.
+
+**Found by** the review that began this round of fixes (K27), among the problems that were already recorded.

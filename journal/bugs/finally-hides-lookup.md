@@ -10,3 +10,5 @@ A link of a chain is harmless only if one names its kind. Otherwise the run is u
 **Test.** `endings::a_link_of_a_chain_is_harmless_only_if_the_program_was_ready_for_it`.
 
 **Cost.** One more search of all output, and a new event. A correct chain is undecided if a bare `except` has caught its link, or if its source can't be found: with `-c`, in a zip file, in coloured output, over 1 MiB, or after 8,192 different frames on one host.
+
+**Found by:** not recorded.

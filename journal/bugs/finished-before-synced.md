@@ -11,3 +11,5 @@ once.
 **Test.** `nothing_is_reported_before_its_directory_is_synced` in `tests/tests/stores.rs`.
 
 **Cost.** One `fsync` of a clean directory for each that is listed.
+
+**Found by** the review that began this round of fixes.

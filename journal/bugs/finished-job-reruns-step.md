@@ -9,3 +9,5 @@
 **Test.** `services::a_step_is_not_run_again_for_a_job_that_has_done_its_work`.
 
 **Cost.** A plain job that gives up with 0, before its launcher exits but only after the fault is over, is taken to have finished.
+
+**Found by:** not recorded.

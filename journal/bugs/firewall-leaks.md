@@ -9,3 +9,5 @@
 **Test.** `network_faults::a_firewall_drops_what_was_queued_or_held_when_it_began`.
 
 **Cost.** Sixteen more bytes for each packet on a downlink, and a new record in the trace.
+
+**Found by** the review that began this round of fixes.

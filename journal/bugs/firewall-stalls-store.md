@@ -12,3 +12,5 @@ and missed a firewall on those for copies and heartbeats. Now each node publishe
 
 **Cost.** Five more connections to each node every 300 ms, and some 200 kB/s between each two. If a firewall shuts one direction alone, the node that
 stands aside may try again every minute or so, once its paused daemons take no more connections.
+
+**Found by** [the promise check](../promise-checks.md).

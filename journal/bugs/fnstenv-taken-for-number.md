@@ -10,3 +10,5 @@ missed `fnstenv 0(%rbp)` before an `add` of bytes, whose opcode is 0. Two zeros 
 **Tests.** `the_x87_unit_stores_no_pointer_to_its_last_instruction` in `processor.rs`, and the patcher's `sites.s`.
 
 **Cost.** The patcher decodes a few more places.
+
+**Found by:** not recorded.

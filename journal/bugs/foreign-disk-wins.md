@@ -13,3 +13,5 @@ monitor's first map before it comes to the gate, and corrects the file.
 **Tests.** `a_disk_from_an_earlier_store_of_the_same_plan_is_kept_out` in `tests/tests/gate.rs`, and `monitors_of_two_stores_never_meet`.
 
 **Cost.** A new file in a node's folder, and three more runs of Ceph's tools at each start. If all nodes start together with disks of two stores, all wait until somebody empties those that are unwanted.
+
+**Found by** a review of the code; whose is not recorded.

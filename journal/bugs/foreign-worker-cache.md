@@ -9,3 +9,5 @@
 **Test.** `runs_and_checkers_are_kept_in_no_folder_of_another_user` in `sweep/src/scratch.rs`.
 
 **Cost.** In that case, runs that are not stored yet take room in `~/.cache/tidelock`.
+
+**Found by:** not recorded.

@@ -11,3 +11,5 @@ malformed.
 **Test.** `confinement.rs`: `a_strangers_names_forge_no_line` and `no_mistyped_address_shows_its_secret`.
 
 **Cost.** Nothing.
+
+**Found by** the review that began this round of fixes.

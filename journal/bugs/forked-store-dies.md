@@ -8,3 +8,5 @@ formed a quorum, and aborted at every start once they had met the others.
 **Tests.** `one_of_five_does_not_vote_with_an_old_disk_on_claims_of_quorums_that_are_gone` in `tests/tests/gate.rs`, and the model of five monitors.
 
 **Cost.** As there. A store that has forked already is not mended by this.
+
+**Found by** the review that began this round of fixes.

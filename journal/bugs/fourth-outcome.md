@@ -9,3 +9,5 @@
 **Test.** `verdicts::scripts_are_told_that_an_undecided_run_has_failed`.
 
 **Cost.** A sweep that passes, because some seed had the input, can have such lines.
+
+**Found by:** not recorded.

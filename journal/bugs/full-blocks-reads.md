@@ -14,3 +14,5 @@ We didn't try a quota on the bucket. It counts objects' bytes and not the fulles
 
 **Cost.** A node holds 90% of its size, and not 95%. A full node that is away keeps writes shut until it is back with more room. The effect on speed of
 lifting the gateway's allowance was not measured.
+
+**Found by** the review that began this round of fixes.

@@ -9,3 +9,5 @@
 **Test.** `services::to_see_no_room_is_a_reason_to_give_up`.
 
 **Cost.** A `repair` also restarts a service that has only looked.
+
+**Found by** the review that began this round of fixes.

@@ -10,3 +10,5 @@ starts, to give room to one that is stuck. `store status` says "is full" at any 
 **Test.** `a_store_that_a_burst_has_filled_refuses_writes_and_is_read_also_after_a_restart` in `tests/tests/gate.rs`.
 
 **Cost.** Nothing more.
+
+**Found by** the review that began this round of fixes.

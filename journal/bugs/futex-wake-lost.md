@@ -9,3 +9,5 @@
 **Test.** `a_futex_in_an_installed_file_is_the_same_once_it_is_copied_up` in `files.rs`, which compares with Linux.
 
 **Cost.** Nothing.
+
+**Found by** the review that began this round of fixes.

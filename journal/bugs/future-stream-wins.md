@@ -10,3 +10,5 @@ later one. This is half of K89, and was found by reading.
 **Test.** `a_new_stream_comes_after_one_that_is_dated_in_the_future` in `crates/sweep`.
 
 **Cost.** Nothing.
+
+**Found by** the review that began this round of fixes (K89).

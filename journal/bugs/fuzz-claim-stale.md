@@ -52,3 +52,5 @@ At seed 7,002,428 `readers` itself panicked, while it made its forgery: it added
 **Test.** None: the claim was a measurement.
 
 **Cost.** Nothing.
+
+**Found by** the review that began this round of fixes (K70).

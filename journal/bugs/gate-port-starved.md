@@ -10,3 +10,5 @@ At most 64 views are taken at once.
 **Test.** `a_node_makes_its_folder_private_and_answers_however_many_strangers_connect` in `tests/tests/gate.rs`.
 
 **Cost.** The protocol has changed, so all nodes, and whoever runs `store status`, need the new version.
+
+**Found by** the review that began this round of fixes.

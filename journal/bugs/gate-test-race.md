@@ -6,3 +6,5 @@
 All else is as it was in `stale_nodes_and_the_only_fresh_one_are_silent_in_turn_while_they_compare_their_disks`, in `tests/tests/gate.rs`.
 
 **Cost.** Nothing.
+
+**Found by** the review that began this round of fixes (K46).

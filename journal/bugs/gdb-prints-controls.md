@@ -11,3 +11,5 @@ have missed names that are compressed, inline in DWARF, or in the guest's memory
 **Test.** `confinement.rs`: `no_symbol_commands_the_terminal_through_gdb`.
 
 **Cost.** A program that is started from gdb, such as an editor, is filtered too. A symbol [could still draw](symbol-draws.md).
+
+**Found by** the review that began this round of fixes (K86).

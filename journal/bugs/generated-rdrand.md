@@ -13,3 +13,5 @@
 **Not done.** Planting a trap wherever the bytes match. The JVM keeps pointers beside its code, and `0x7fffc70f0000` holds the bytes of `rdseed`. Only a translator sees every instruction that runs.
 
 **Since then.** Generated code is [translated](disguised-instruction.md), and no longer swept or stepped.
+
+**Found by** the review that began this round of fixes.

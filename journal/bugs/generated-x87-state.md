@@ -11,3 +11,5 @@
 **Cost.** Hot code in shared memory that holds such an instruction, other than `cpuid` and `rdtsc`, now needs counted execution.
 
 **Since then.** Generated code is [translated](disguised-instruction.md), and no longer swept or stepped. Shared memory no longer needs counted execution.
+
+**Found by:** not recorded.

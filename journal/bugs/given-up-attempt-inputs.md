@@ -10,3 +10,5 @@ So `bundle` packed it, and `replay` exited with 2 once it had changed.
 **Test.** `a_file_that_only_a_given_up_attempt_has_looked_at_is_no_input` in `packing.rs`.
 
 **Cost.** The next attempt reads and hashes its files again.
+
+**Found by** an independent attack, in [the checks of the promises](../promise-checks.md).

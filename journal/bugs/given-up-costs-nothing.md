@@ -9,3 +9,5 @@
 **Test.** `the_cpu_time_of_a_run_includes_an_attempt_that_was_given_up` in `packing.rs`.
 
 **Cost.** A hunt with such runs, or with costly checkers, makes fewer runs in its budget.
+
+**Found by:** not recorded.

@@ -9,3 +9,5 @@
 **Test.** The case `lines` of `endings::gos_races_and_panics_are_found_wherever_it_logs`.
 
 **Cost.** None.
+
+**Found by:** not recorded.

@@ -9,3 +9,5 @@
 **Test.** `endings::gos_races_and_panics_are_found_wherever_it_logs`.
 
 **Cost.** All races of a program have one signature.
+
+**Found by:** not recorded.

@@ -6,3 +6,5 @@
 A guest now says what it `NEEDS`, and has its output on a Linux that has it in `NAME.linux`. Where the real kernel lacks it, Tidelock is compared with
 that file, so nothing is skipped. Everywhere else the file is compared with the real kernel too. The ARP table has a guest of its own, `socket_neighbours`.
 It cost nothing.
+
+**Found by:** not recorded.

@@ -21,3 +21,5 @@ With the copying slowed, and the provider paused by hand, the quorum was back af
 In 72 pauses of the older test, four daemons were started again, and the longest wait for 30 writes was 39 s.
 
 **Cost.** Such a stall still takes some 30 s. A gateway that is started again drops its requests, which clients repeat. A monitor that copies from another must get 1 MB in 10 s.
+
+**Found by** CI.

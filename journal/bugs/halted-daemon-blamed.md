@@ -9,3 +9,5 @@
 **Test.** `services::a_daemon_that_the_disk_keeps_down_is_not_blamed_for_that_time`. Also `services::states_and_verdicts_agree_with_a_model`.
 
 **Cost.** The supervisor's records in the trace are new, so digests change.
+
+**Found by** the review that began this round of fixes.

@@ -12,3 +12,5 @@
 
 **Left.** Node.js and Go have no clause that names a kind. A handled `TypeError: Invalid URL` or a recovered panic in a file [is undecided](handled-traceback-blamed.md) at a later exit, as on stdout, and so is an exception that Python caught further out.
 No rule about the time between the two would help: in some seed the database is lost just after the bad request.
+
+**Found by** an independent tester, in [the checks of the promises](../promise-checks.md).

@@ -15,3 +15,5 @@ That one makes the calls of a handler that [waits for a collector's answer](coll
 **Test.** `endings::an_exception_that_was_handled_is_not_blamed_for_a_later_exit`, `endings::a_report_that_the_scenario_calls_harmless_hides_no_other`.
 
 **Cost.** Each write to descriptor 2 is read once more, and each traceback unwinds a stack. The trace has a new event.
+
+**Found by:** not recorded.

@@ -11,3 +11,5 @@ that frame comes. Classes that come from anywhere else, such as an image of `jli
 
 **Cost.** A process's archives are searched once for each such class. A server that logs a handled `NullPointerException` to a file and later exits needs `harmless_reports`, as it did with stdout.
 So does one that logs `IllegalStateException: not the leader`, and exits two seconds later for a refused connection: [a slow handler looks the same](handled-traceback-blamed.md).
+
+**Found by:** not recorded.

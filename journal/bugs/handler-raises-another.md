@@ -19,3 +19,5 @@ Two false failures went with it: Java's `IllegalStateException` around a refused
 
 **Cost.** [A handled exception](handled-traceback-blamed.md) makes more runs undecided, also when a harmless exception ends the program later. A Java signature has its root cause,
 and a Rust one the first thread's panic. A redirected stderr is recorded at an `exec`, and at any end under a policy.
+
+**Found by:** not recorded.

@@ -10,3 +10,5 @@ process that was forked before its leader took a terminal could open `/dev/tty`.
 **Test.** `job_of_a_hung_up_leader` and `forked_too_early` in `tests/guests/file_terminal.c`.
 
 **Cost.** Nothing.
+
+**Found by:** not recorded.

@@ -13,3 +13,5 @@ answer is wrong, since the seed is named, the sweep exits with 4, and `--retry` 
 **Test.** `a_seed_outlasts_any_number_of_workers_that_would_have_died_of_any_seed` in `tests/tests/workers.rs`.
 
 **Cost.** A seed that really kills takes five workers, and not four. Each takeover from the second on costs one more run and up to two leases.
+
+**Found by** the review that began this round of fixes.

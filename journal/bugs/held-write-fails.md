@@ -11,3 +11,5 @@ The OSD keeps the filter's descriptor open, so calls wait when the stamper is go
 **Tests.** `no_signal_makes_a_held_call_fail` and `an_osd_dies_with_its_stamper_before_a_call_can_fail` in `store/disk.rs`.
 
 **Cost.** `SIGTERM` ends an OSD as a crash would, which is how its node ends it anyway.
+
+**Found by** a review of the code; whose is not recorded.

@@ -9,3 +9,5 @@
 **Test.** `services::a_defect_is_not_excused_for_being_reported_where_nobody_looks`.
 
 **Cost.** Up to 64 KiB for each process with a redirected stderr. The trace has a new event.
+
+**Found by:** not recorded.

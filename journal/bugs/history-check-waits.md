@@ -5,3 +5,5 @@ copied it. Emptying that disk destroys every copy, which no store can outlast. T
 
 The wait did rest on a word that was [given too early](status-too-early.md), and is sound only now. The case without a wait, in which the one copy does
 survive, is `a_lagging_node_and_a_rolled_back_one_learn_from_the_third` in `tests/tests/gate.rs`.
+
+**Found by** the review that began this round of fixes (K58).

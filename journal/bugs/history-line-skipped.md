@@ -10,3 +10,5 @@ very same lines as stdout and stderr.
 **Test.** `a_wrong_read_is_not_hidden_by_how_its_line_begins_or_ends`, `operations_count_in_a_log_too`.
 
 **Cost.** Nothing.
+
+**Found by** the review that began this round of fixes.

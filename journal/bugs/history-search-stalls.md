@@ -11,3 +11,5 @@ still expect takes effect just before any other write, which loses no order, so 
 trying every order.
 
 **Cost.** A history that needs more than 20 million steps, plus 2,000 for each operation, is undecided.
+
+**Found by** the review that began this round of fixes.

@@ -12,3 +12,5 @@ Inputs keep their plain hashes, and those of a run that was not made here may ha
 
 **Cost.** Runs have format 4, which older builds refuse. Format 3 is still read, unless it has more holes than that. Such a file's checksum is not
 what `b3sum` prints, so a replay of an older run says that the file differs. A run from elsewhere with more holes in its inputs needs `bundle --allow-files` first.
+
+**Found by** the review that began this round of fixes (K21), among the problems that were already recorded.

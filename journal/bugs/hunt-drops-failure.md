@@ -10,3 +10,5 @@ the hunt's too.
 **Test.** `a_failure_counts_while_it_awaits_its_rerun` in `tests/tests/hunt.rs`.
 
 **Cost.** One more listing of the store.
+
+**Found by** the review that began this round of fixes.

@@ -10,3 +10,5 @@ it, to drop its own jobs, and the workers then queue those of the other orders a
 **Test.** `a_hunt_that_ends_leaves_the_jobs_of_a_detached_sweep` in `tests/tests/workers.rs`.
 
 **Cost.** The few jobs that such a hunt had queued are still run.
+
+**Found by** the review that began this round of fixes.

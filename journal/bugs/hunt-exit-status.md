@@ -10,3 +10,5 @@ With `--until`, runs that failed in other ways left the status at 0. An unsuppor
 `a_hunt_that_only_meets_a_named_error_says_so_by_its_status` in `tests/tests/hunt.rs`.
 
 **Cost.** A script that wants to know whether `--until` matched must read the count before `found`, or `results --json`.
+
+**Found by** the review that began this round of fixes (K73).

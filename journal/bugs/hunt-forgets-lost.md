@@ -10,3 +10,5 @@ any run that has had a failed attempt, before it stops.
 **Test.** `a_hunt_in_which_a_run_gave_no_result_does_not_pass` in `tests/tests/hunt.rs`.
 
 **Cost.** A hunt may go on past its budget for two more tries of the runs that are under way.
+
+**Found by** the review that began this round of fixes.

@@ -9,3 +9,5 @@
 **Test.** `chaos::chaos_neither_moves_nor_drops_a_listed_fault`.
 
 **Cost.** Digests of chaotic runs with a `ready` change. Written-out chaos has `startup_time` in place of `faults_after`, and its times count from the start of the run.
+
+**Found by** the review that began this round of fixes.

@@ -9,3 +9,5 @@
 **Test.** `chaos::chaos_does_not_wait_for_a_spare_and_spares_it_until_it_is_ready`.
 
 **Cost.** Digests of chaotic runs with a `ready` change. Written-out chaos has `startup_time` in place of `faults_after`, and its times count from the start of the run.
+
+**Found by** the review that began this round of fixes.

@@ -9,3 +9,5 @@
 **Test.** `endings::an_ignored_exception_draws_no_handled_one_into_its_report`.
 
 **Cost.** None.
+
+**Found by:** not recorded.

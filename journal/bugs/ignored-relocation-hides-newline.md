@@ -9,3 +9,5 @@
 **Test.** `confinement.rs`: `nor_does_one_under_a_relocation_that_gdb_ignores`.
 
 **Cost.** None for what compilers make for x86-64, unless they are asked for compact relocations.
+
+**Found by:** not recorded.

@@ -14,3 +14,5 @@ An archive could also claim another image's name, and so get that service's secr
 and `an_imported_layout_reads_what_is_bound_and_nothing_behind_its_own_links`, whose control is a bound file.
 
 **Cost.** A new key. A scenario that was imported earlier needs it added. In an imported host, a file in `/scenario` needs a `bind`, as in Docker.
+
+**Found by:** not recorded.

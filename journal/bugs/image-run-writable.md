@@ -6,3 +6,5 @@ volume also belonged to the service's user, where a container engine gives it to
 An image now has only the `/run`, `/tmp` and `/var` that its layers give it, and a new volume is root's.
 
 Test: `a_user_can_write_only_where_a_container_lets_it`, in `compose.rs`. Cost: an image's `/run` is on the disk, as in Docker, so a power cut leaves stale files in it.
+
+**Found by** the review that began this round of fixes.

@@ -10,3 +10,5 @@ was uploaded.
 **Test.** `confinement.rs`: `a_sweep_uploads_no_file_that_was_only_looked_at`.
 
 **Cost.** Nothing.
+
+**Found by** the review that began this round of fixes.

@@ -10,3 +10,5 @@
 **Test.** `what_is_left_out_of_mounts_subnets_and_commands_is_named` in `tests/tests/compose.rs`.
 
 **Cost.** Nothing.
+
+**Found by:** not recorded.

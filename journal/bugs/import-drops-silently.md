@@ -10,3 +10,5 @@ the last of two `extra_hosts` for a name.
 **Test.** `hashes_empty_values_included_variables_and_repeated_hosts_mean_what_they_do_in_compose` in `tests/tests/compose.rs`.
 
 **Cost.** Nothing.
+
+**Found by** the review that began this round of fixes.

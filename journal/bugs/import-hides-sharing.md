@@ -9,3 +9,5 @@
 **Test.** `every_copy_of_what_was_shared_is_named` in `tests/tests/compose.rs`.
 
 **Cost.** Nothing.
+
+**Found by** the review that began this round of fixes.

@@ -10,3 +10,5 @@ none is refused.
 **Test.** `a_check_that_can_never_fail_is_refused`.
 
 **Cost.** Such scenarios are refused.
+
+**Found by** the review that began this round of fixes.

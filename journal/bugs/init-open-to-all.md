@@ -13,3 +13,5 @@
 Closed entries at first lost their modes and owners, so `access` denied `maps`. Now they keep both, and refuse `open`, or for `fdinfo` any access.
 84 looks at init, at another process and at oneself agree with Linux 7.3. See `another_users_process_has_linuxs_modes` in the same file.
 A private entry has only one way to be closed, which is to lose all its bits for others. No fix has been tried yet.
+
+**Found by:** not recorded.

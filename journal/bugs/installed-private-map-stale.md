@@ -7,3 +7,5 @@
 
 **Tried.** To copy the file up just before the mapping becomes writable works, and is done if its descriptor was writable, now for `mprotect` too (`a_mapping_of_an_installed_file_that_is_made_writable_shows_later_writes` in `files.rs`).
 That file then takes its host's memory. It wasn't built for read-only descriptors, since the data of every library is mapped through one: each host would hold a copy of all its libraries.
+
+**Found by:** not recorded.

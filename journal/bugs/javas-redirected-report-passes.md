@@ -9,3 +9,5 @@
 **Test.** `endings::javas_defect_is_found_wherever_it_has_pointed_its_stderr` and `a_java_program_is_not_blamed_for_the_reports_that_it_copies`.
 
 **Cost.** That of [the general rule](panic-hook-hides-defect.md).
+
+**Found by:** not recorded.

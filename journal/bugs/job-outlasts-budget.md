@@ -15,3 +15,5 @@ Sparing the relays whose memory comes back to an earlier state wouldn't spare th
 registers and writable memory in every round. So no evidence from those can tell them apart, and the relay must pass where the job must not. Reading the code would find this constant, but not one that is computed.
 
 **Script.** `tests/known_bugs/verdicts/job-outlasts-budget`.
+
+**Found by:** not recorded.

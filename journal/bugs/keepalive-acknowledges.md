@@ -11,3 +11,5 @@ then acknowledged the data a minute later, and its echo counted as a round trip 
 **Test.** `a_keepalive_is_answered_but_acknowledges_nothing` in `crates/net/tests/net/scripts/closing.rs`.
 
 **Cost.** Digests change where an overtaken or repeated segment was the first to bring an acknowledgment or a window.
+
+**Found by** the fuzzer of random networks.

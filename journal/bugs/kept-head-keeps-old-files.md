@@ -11,3 +11,5 @@ store's files, can still store one job, which [no reader counts](stalled-write-o
 **Test.** `so_does_one_whose_store_keeps_its_head_even_in_the_middle_of_a_run` in `tests/tests/workers.rs`.
 
 **Cost.** One small listing for each job.
+
+**Found by:** not recorded.

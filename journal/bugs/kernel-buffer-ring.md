@@ -9,3 +9,5 @@
 **Test.** `a_ring_of_buffers_that_the_kernel_allocates_can_be_mapped` in `tests/tests/io_uring.rs`.
 
 **Cost.** Nothing.
+
+**Found by** the review that began this round of fixes.

@@ -10,3 +10,5 @@ line still fails.
 **Test.** `half_an_assertion_is_forgiven_only_if_a_fault_cut_it_and_it_shows_nothing_false`.
 
 **Cost.** Nothing.
+
+**Found by** the review that began this round of fixes.

@@ -9,3 +9,5 @@ Both forms are undecided, with a message that names the test and `may_crash`, an
 `tests/known_bugs/verdicts/killed-command-no-excuse` shows it.
 
 **Test.** `endings::a_harmless_assertion_is_not_blamed_however_its_wrapper_ends`.
+
+**Found by:** not recorded.

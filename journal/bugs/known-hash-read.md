@@ -14,3 +14,5 @@ its scenario has a part of the cache to itself.
 
 **Cost.** The flag is also needed for one's own run once the cache or the store is gone. For a fetched run, the store is asked for its
 programs. Readers no longer share downloads between sweeps. A store's writer could still test a guess at a file, which was [fixed later](store-tests-guess.md).
+
+**Found by** the review that began this round of fixes (K21), among the problems that were already recorded.

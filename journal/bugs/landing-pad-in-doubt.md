@@ -9,3 +9,5 @@
 **Test.** `a_landing_pad_leaves_its_page_in_no_doubt` in `crates/patch/tests`.
 
 **Cost.** None.
+
+**Found by:** not recorded.

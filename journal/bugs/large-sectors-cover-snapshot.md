@@ -9,3 +9,5 @@
 **Test.** `a_device_with_large_sectors_is_judged_by_the_witness` in `store/stamp.rs`. Real devices, with both sizes of sector, were taken back only by hand.
 
 **Cost.** On such a device, one more block is written and read for each stamp.
+
+**Found by:** not recorded.

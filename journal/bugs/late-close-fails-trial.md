@@ -7,3 +7,5 @@
 **Fix** (`store/disk.rs`). The file stays open until the trial is over.
 
 **Test.** Only those same tests, by chance. One that started children all the while never met the moment in 2,500 trials, and was dropped.
+
+**Found by:** not recorded.

@@ -9,3 +9,5 @@
 **Test.** `a_time_that_only_a_pax_record_can_hold_is_kept`.
 
 **Cost.** Nothing.
+
+**Found by** the review that began this round of fixes (K85).

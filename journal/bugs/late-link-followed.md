@@ -10,3 +10,5 @@ By reading, a link to the user's own cache would also have given the store anoth
 **Test.** `confinement.rs`: `a_link_that_is_put_in_a_store_during_a_sweep_is_not_followed`.
 
 **Cost.** Two more calls for each file that is opened there.
+
+**Found by:** not recorded.

@@ -11,3 +11,5 @@ The manifest lists such `launchers`, so that one host can be replayed alone.
 **Test.** `endings::a_launcher_is_run_again_for_its_daemon_and_a_step_never_for_its_job`. `endings::a_run_that_needed_a_control_replays_as_a_whole_and_alone`.
 
 **Cost.** A seed with such a doubt is run twice, and three times if it was a launcher. `--follow` then shows its output twice. The trace has two new actions, and a plan two new fields.
+
+**Found by:** not recorded.

@@ -9,3 +9,5 @@
 **Test.** `services::a_recovery_time_holds_for_a_start_that_gets_ready_in_the_end`, `services::the_default_recovery_time_holds_once_nothing_is_wrong`. Two tests of `lifecycle.rs` expected a late start to pass with the default. They now expect that to fail, and a start within its time to pass.
 
 **Cost.** The supervisor's records in the trace are new, so digests change. A server that takes over a minute longer to recover than twice its first start needs a `recovery_time`.
+
+**Found by** the review that began this round of fixes.

@@ -10,3 +10,5 @@ that.
 **Test.** `a_late_result_that_disagrees_is_in_the_verdict` in `tests/tests/workers.rs`.
 
 **Cost.** One more listing of the store.
+
+**Found by** the review that began this round of fixes.

@@ -10,3 +10,5 @@ no later one gets any. A repair gives each layer its first run.
 **Test.** `forged_layers_get_one_run_however_many_they_name` in `tests/tests/stores.rs`.
 
 **Cost.** After a layer whose run gives no result here, the results that rest on later layers get reruns too.
+
+**Found by** an independent attack, in [the checks of the promises](../promise-checks.md).

@@ -25,3 +25,5 @@ what an honest hunt leaves, and the same command must then go on with the next. 
 
 **Cost.** A record grows by 74 bytes. On a new machine, a repair, a hunt or `--detach` needs `--allow-files` if it depends on a file that only other people's seeds have read.
 What the cache knew of layers is forgotten once. [A resumed sweep still repeats a seed](resume-repeats-seed.md).
+
+**Found by** an independent attack, in [the checks of the promises](../promise-checks.md).

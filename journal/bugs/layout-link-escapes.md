@@ -12,3 +12,5 @@ archive with `#` in its path.
 `the_name_of_an_archive_can_not_make_a_folder_the_image`.
 
 **Cost.** Nothing.
+
+**Found by** the review that began this round of fixes.

@@ -24,3 +24,5 @@ And it missed every page whose other holders had ended or run another program, a
 **What is left.** A fix is possible, but must see the first store into every private page after every `fork`, since any process may call `vmsplice` later. The [watch on files](store-dated-late.md) would do that for a signal
 and a real `mprotect` for each page, in every shell and server. And its fallback for many runs of pages forgets just what is needed here. A hash of all private memory at each `fork` would only tell when to stop by name.
 Whether the real page is shared depends on the machine's swapping and merging of pages, so asking the real kernel would break replays.
+
+**Found by:** not recorded.

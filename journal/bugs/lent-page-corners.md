@@ -10,3 +10,5 @@ And if a lent page was the private copy of a file's page, and the file was trunc
 **Test.** `stored_by_a_call_that_waits` and `mappings` in `tests/guests/file_lending.c`.
 
 **Cost.** While private pages are lent, each call copies them twice.
+
+**Found by:** not recorded.

@@ -9,3 +9,5 @@
 **Test.** `a_counted_program_is_stopped_for_a_lent_page_at_one_time_wherever_the_horizons_fall` in `memory.rs`.
 
 **Cost.** None.
+
+**Found by:** not recorded.

@@ -9,3 +9,5 @@
 **Test.** `logs::an_old_line_that_is_mapped_or_was_packed_away_does_not_make_a_hung_server_pass`.
 
 **Cost.** In a masked run a pipe doesn't show a later write to the file.
+
+**Found by:** not recorded.

@@ -10,3 +10,5 @@
 **Test.** `a_store_into_a_lent_page_that_may_have_been_untouched_stops_by_name` in `memory.rs`.
 
 **Cost.** The run stops too if the page had been filled with zeros. Each private page is read once more when it is lent.
+
+**Found by:** not recorded.

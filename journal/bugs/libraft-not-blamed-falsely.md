@@ -15,3 +15,5 @@ The other 14 are crashes under `sendSnapshotGetCb`, which had been shown before.
 can fail was shown apart: on a device that refused writes, the `fsync` after a segment's `ftruncate` gave `EIO`, and ext4 went on.
 
 **Fix, test and cost.** None. [The corpus](../../bench/corpus/README.md#the-controls-own-bugs) lists them.
+
+**Found by** the review that began this round of fixes (K31), among the problems that were already recorded.

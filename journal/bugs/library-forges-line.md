@@ -13,3 +13,5 @@ those reads, and answers with cleaned copies (`generated.rs`). `.gnu_debugdata` 
 **Cost.** Without DWARF, `&__jit_debug_descriptor` shows that address. Generated code has symbols only as 64-bit ELF, or through a reader that the user loads, and up to 1 GiB of them.
 
 [Files that gdb opens itself](split-symbols-forge-line.md) needed a fix of their own.
+
+**Found by:** not recorded.

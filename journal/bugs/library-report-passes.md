@@ -12,3 +12,5 @@ and a thread that ended with a program's own subclass of `AssertionError`.
 
 **Cost.** A program that prints a defect which an unlisted library has carried to it needs `harmless_reports`. The trace has a new event. Such a subclass has `AssertionError: ` before its name in a signature.
 [Some cases are left](unrecognised-report-passes.md).
+
+**Found by** an independent attack, in [the checks of the promises](../promise-checks.md).

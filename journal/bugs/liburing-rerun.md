@@ -14,3 +14,5 @@ Of 282 of GLib 2.74's installed tests, ten didn't end within 20 s. `rec-mutex` a
 **Fix.** None was needed for a right answer. [Limits](../../docs/limits.md#memory-and-events) states how an eventfd counts.
 
 [CI now runs liburing's tests](outside-tests-in-ci.md).
+
+**Found by** the review that began this round of fixes (K25, K80).

@@ -11,3 +11,5 @@ what the hosts run, and then both sides get the same trials.
 **Test.** `a_shrunk_run_does_not_make_an_unchanged_program_look_fixed` in `tests/tests/hunt.rs`.
 
 **Cost.** With a shrunk run, a true fix is "not shown". A store of such a hunt that an earlier version began needs a new name.
+
+**Found by** the review that began this round of fixes.

@@ -10,3 +10,5 @@ in the bound.
 **Test.** `a_fix_after_which_runs_give_no_result_is_not_shown` in `tests/tests/hunt.rs`, and a test in `crates/hunt/src/odds.rs`.
 
 **Cost.** Nothing.
+
+**Found by** the review that began this round of fixes.

@@ -9,3 +9,5 @@
 **Test.** `logs::nor_does_one_that_is_appended_to_such_a_page_after_a_truncation`.
 
 **Cost.** None.
+
+**Found by:** not recorded.

@@ -13,3 +13,5 @@ With every write counting for a file's status, so did a script that tests `[ -e 
 **Test.** `logs::an_old_line_is_followed_wherever_it_is_kept`, `logs::a_command_that_has_differed_only_in_numbers_may_have_the_line`.
 
 **Cost.** A run is undecided if a process waits until it has read the line, and then makes up a name in a directory that the server lists before it is ready again. A port or a probe settles that.
+
+**Found by:** not recorded.

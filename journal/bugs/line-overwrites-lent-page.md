@@ -9,3 +9,5 @@
 **Test.** `logs::a_line_that_overwrites_a_spliced_page_does_not_make_a_hung_server_pass`.
 
 **Cost.** Such a run needs a masked run, and is undecided if that takes another course.
+
+**Found by:** not recorded.

@@ -9,3 +9,5 @@
 **Test.** `chains` in the guest `io_uring_waiting`.
 
 **Cost.** None.
+
+**Found by** an independent attack, in [the checks of the promises](../promise-checks.md).

@@ -9,3 +9,5 @@
 **Test.** `a_linked_request_finds_an_earlier_ones_write_in_a_mapping` in `files.rs`, which compares with Linux.
 
 **Cost.** Nothing.
+
+**Found by** the review that began this round of fixes.

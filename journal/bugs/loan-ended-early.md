@@ -9,3 +9,5 @@
 **Test.** `lent_memory_moved_or_withheld` in `tests/guests/file_splice.c`.
 
 **Cost.** Nothing.
+
+**Found by:** not recorded.

@@ -14,3 +14,5 @@ The inputs join the run's list, and the setting `whole_files` tells `replay`, `r
 - A local run's bundle holds those files, as it did before, and its replay needs them unchanged.
 - A file keeps its zeros, with the warning, if the user may not read it, if its size changed during the run, or if it was cut short for its holes.
 - The replay of a swept run keeps them too. That run has no hash of the old bytes, so nothing could show that this machine's are still the same.
+
+**Found by:** not recorded.

@@ -9,3 +9,5 @@
 **Test.** `a_log_is_followed_through_links_to_directories`.
 
 **Cost.** A few more lookups at each open for writing, on hosts that have `logs`.
+
+**Found by** the review that began this round of fixes.

@@ -9,3 +9,5 @@
 **Test.** `the_holes_of_a_file_that_becomes_a_log_are_no_output` in `files.rs`.
 
 **Cost.** Nothing.
+
+**Found by** the review that began this round of fixes.

@@ -10,3 +10,5 @@ its rest for faults and readiness.
 **Test.** `a_line_that_a_failed_process_began_is_matched_whole_too`, `a_rejoined_line_sets_a_fault_off_once`.
 
 **Cost.** The trace has a new event. Such a line of over 1 MiB stops the run with `LongLogLine`.
+
+**Found by** the review that began this round of fixes.

@@ -13,3 +13,5 @@ napped again. The trial's naps of 1 ms also bought too little time for rounds of
 **Test.** `a_poller_that_logs_now_and_then_needs_few_rounds_too` and `a_failure_that_naps_have_not_caused_keeps_its_signature` in `polling.rs`.
 
 **Cost.** Until [a metered control](slowed-job-passes.md) replaced the trial: a daemon's second job was as slow as its first, and a failing run of that relay made 65,536 more rounds in its control, which is ten times its own.
+
+**Found by:** not recorded.

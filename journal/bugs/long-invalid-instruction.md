@@ -11,3 +11,5 @@
 **Cost.** A program that runs such an instruction is stopped, where it got one of the two signals.
 
 **Tried before.** Another threshold: of 12 invalid instructions after 6 to 15 prefixes, ten differed from an AMD processor at some length, in both directions.
+
+**Found by:** not recorded.

@@ -10,3 +10,5 @@ If the control stops by name, the message gives that name, where it used to say 
 **Test.** `a_daemons_job_is_in_time_whatever_it_then_does`, `nobody_is_blamed_for_what_naps_have_made_late` and `a_control_that_stops_by_name_says_so` in `polling.rs`.
 
 **Cost.** That of the control. [What is left](job-outlasts-budget.md).
+
+**Found by:** not recorded.

@@ -28,3 +28,5 @@ Those three kinds [have since been shown there too](libraft-not-blamed-falsely.m
 **Test.** `tests/tests/examples.rs`.
 
 **Cost.** Nothing.
+
+**Found by** the review that began this round of fixes (K31, K56, K57).

@@ -9,3 +9,5 @@ Workers put the job back for ever, and the submitter said nothing.
 **Test.** `a_damaged_input_that_workers_need_ends_the_sweep_by_its_name` in `tests/tests/workers.rs`.
 
 **Cost.** A new field in heartbeats.
+
+**Found by** the review that began this round of fixes.

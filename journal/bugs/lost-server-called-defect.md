@@ -11,3 +11,5 @@ A malformed answer still counts as a defect, as does `reading the journal: EOF`.
 **Test.** `defects::tests::a_crash_is_never_excused_and_a_broken_invariant_only_by_the_disk`.
 
 **Cost.** A program that should have survived such an error is excused, as it is for a refused connection. Other libraries have other words, and need `harmless_reports`.
+
+**Found by** an independent tester, in [the checks of the promises](../promise-checks.md).

@@ -9,3 +9,5 @@
 **Test.** The guest `memory_stores.c`.
 
 **Cost.** `stat` and `SEEK_DATA` of a file with a writable mapping read all its data. Stored pages now count towards the host's 4 GiB.
+
+**Found by** the review that began this round of fixes.

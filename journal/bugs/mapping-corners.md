@@ -9,3 +9,5 @@
 **Test.** The guest `memory_tmpfs_touches`.
 
 **Cost.** None.
+
+**Found by:** not recorded.

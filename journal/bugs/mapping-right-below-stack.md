@@ -9,3 +9,5 @@
 **Test.** The guest `memory_growing_stack`.
 
 **Cost.** Mappings that follow one with `MAP_GROWSDOWN` have other addresses.
+
+**Found by:** not recorded.

@@ -9,3 +9,5 @@
 **Test.** `endings::a_defect_that_needs_data_like_a_frame_is_no_old_copy`.
 
 **Cost.** Two more simulations, with full traces, for a seed in which the control would excuse a report. That alone [was not enough](same-length-hides-defect.md).
+
+**Found by:** not recorded.

@@ -11,3 +11,5 @@ since our pipes hold copies.
 **Test.** `tests/guests/file_medley.c`.
 
 **Cost.** Nothing.
+
+**Found by** the review that began this round of fixes (K53).

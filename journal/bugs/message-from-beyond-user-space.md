@@ -9,3 +9,5 @@
 **Test.** The guest `files_beyond_user_space`. The very end of user space differs between machines, so that was compared by hand.
 
 **Cost.** A comparison for each range.
+
+**Found by** an independent attack, in [the checks of the promises](../promise-checks.md).

@@ -9,3 +9,5 @@
 **Test.** `packing::nor_does_a_metered_neighbour_loop_for_it_until_the_end`.
 
 **Cost.** A kind of host that has such a loop of its own is not packed either, and the run begins again once to find that out.
+
+**Found by:** not recorded.

@@ -10,3 +10,5 @@ So [the pack was not given up](metered-pack-loops.md) either.
 **Test.** `packing::nor_does_one_whose_loop_moves_new_data`.
 
 **Cost.** Such a loop now takes virtual time after five budgets, which changes that run's digest.
+
+**Found by** an independent attack, in [the checks of the promises](../promise-checks.md).

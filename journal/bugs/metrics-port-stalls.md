@@ -10,3 +10,5 @@ either.
 **Test.** `idle_connections_to_the_metrics_port_take_few_descriptors` in `tests/tests/workers.rs`.
 
 **Cost.** Each scrape has a connection of its own.
+
+**Found by** the review that began this round of fixes.

@@ -6,3 +6,5 @@
 
 **Why it can't fail.** A server that compares the two tables as its way to learn whether the write succeeded makes the same calls in both runs, and is right to stop: an assertion is how many programs give up.
 To call both undecided would keep each of those from passing any run with a fault of the disk. `tests/known_bugs/verdicts/mishandled-error-excused` shows it.
+
+**Found by:** not recorded.

@@ -10,3 +10,5 @@ when generated code called it. The watchdog takes a thread out of the cache at a
 **Test.** `a_missed_instruction_just_before_generated_code_does_the_same_in_the_cache` in `processor.rs`.
 
 **Cost.** One more look-up of a mapping for each emulated instruction in generated code.
+
+**Found by:** not recorded.

@@ -21,3 +21,5 @@
 In etcd, 22 of the 33 pages in doubt have a rare instruction's bytes in the distance of a call or an operand, and some of those are hot. The time is spread over translating, which each process does anew, and over the faults. PostgreSQL under chaos went from 4.4 s to 8.8 s.
 
 At first a thread that entered such a page stayed in the cache for a whole slice, and translated much code that runs once: nginx took 5.5 s. Now its stays begin short, and grow with each fault.
+
+**Found by:** not recorded.

@@ -5,3 +5,5 @@
 **Settled; no change.** It is a failure of the machine, like a lack of memory: no guest sees it, there is no verdict, and the message names the setting
 to raise. To show guests the real value would make runs depend on the machine. A fixed 65,530 would turn away Elasticsearch and others, which demand more
 and use far fewer. docs/limits.md now says so.
+
+**Found by** the review that began this round of fixes (K79).

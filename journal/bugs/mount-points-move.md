@@ -12,3 +12,5 @@ Cost: a rename or a link walks up to its mount's root. Moving a folder that a sc
 
 At first a single bound file was a mount on every host. That broke scenarios that install a file with `bind` and then rotate or rewrite it, so with no
 image it stays an ordinary file (`a_bound_file_is_ordinary_outside_a_container`, in `settings.rs`).
+
+**Found by** the review that began this round of fixes.

@@ -10,3 +10,5 @@ The tests run a fixed seed, but any change to a guest or to the kernel deals its
 **Test.** `the_mutator_outlives_a_round_that_wrecks_the_c_library` in `tests/tests/leaks.rs`.
 
 **Cost.** Each run copies 3 MB.
+
+**Found by** the fuzzer `call_mutator`.

@@ -10,3 +10,5 @@ And a server that logged a request's `KeyError` as `Unhandled exception in handl
 **Tests.** `endings::a_handler_that_logs_to_a_file_and_exits_hides_no_defect_by_naming_it` and `a_server_may_call_an_exception_unhandled_and_run_on`.
 
 **Cost.** A server that logs bad input, and fails within half a second with no sign of a lost peer, needs `harmless_reports`. [A slower way out still passes](packed-report-passes.md).
+
+**Found by:** not recorded.

@@ -9,3 +9,5 @@
 **Test.** `a_poller_sees_in_time_what_another_poller_stores` in `polling.rs`.
 
 **Cost.** Pollers in two processes that share memory never have the same proof, so they nap only if they are daemons.
+
+**Found by:** not recorded.

@@ -9,3 +9,5 @@
 **Test.** `system_tables_and_instructions_beyond_the_model_have_one_answer` in `processor.rs`. We had no processor with TSX, so it also checks that the trap is in place.
 
 **Cost.** A program that uses them without asking `cpuid` now dies on every machine.
+
+**Found by** the review that began this round of fixes.

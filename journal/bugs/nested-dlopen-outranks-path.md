@@ -9,3 +9,5 @@
 **Test.** `a_search_within_a_search_never_takes_the_cache_for_the_search_path` in `libraries.rs`.
 
 **Cost.** That stop. Entries with `$LIB` or `$PLATFORM` are not expanded.
+
+**Found by:** not recorded.

@@ -9,3 +9,5 @@
 **Test.** `a_library_that_is_found_by_a_search_within_a_search_knows_its_place` in `libraries.rs`, which compares with Linux.
 
 **Cost.** Such a library in a directory with a long name now stops the run, [unless a neighbour names it](far-neighbour-stops.md). The message says to name it in `LD_PRELOAD`.
+
+**Found by:** not recorded.

@@ -12,3 +12,5 @@ only bare names.
 in `libraries.rs`, which compare with Linux.
 
 **Cost.** Nothing.
+
+**Found by:** not recorded.

@@ -9,3 +9,5 @@
 **Test.** `limits` in the guest `memory_growing_stack`.
 
 **Cost.** None.
+
+**Found by:** not recorded.

@@ -9,3 +9,5 @@
 **Test.** `a_build_for_newer_processors_outranks_the_plain_one` in `libraries.rs`, which compares with Linux.
 
 **Cost.** Nothing.
+
+**Found by:** not recorded.

@@ -10,3 +10,5 @@ takes it in a state of that loop, it was parked. Otherwise the replay goes back,
 **Test.** `next_ends_with_a_loop_that_waits_for_another_thread_and_skips_no_line` in `tests/tests/debug.rs`.
 
 **Cost.** A loop that only looks like a wait costs a few replays of the host.
+
+**Found by** the review that began this round of fixes.

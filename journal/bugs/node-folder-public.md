@@ -9,3 +9,5 @@
 **Test.** `a_node_makes_its_folder_private_and_answers_however_many_strangers_connect` in `tests/tests/gate.rs`.
 
 **Cost.** The folder must belong to the user who runs the node. Keys that have been read stay valid: only a new plan, and so a new store, changes them.
+
+**Found by** the review that began this round of fixes.

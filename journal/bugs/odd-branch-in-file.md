@@ -9,3 +9,5 @@
 **Test.** `a_branch_with_an_odd_prefix_in_a_file_is_the_same_for_every_vendor` in `processor.rs`.
 
 **Cost.** A program that was written for AMD's reading of these gets Intel's.
+
+**Found by:** not recorded.

@@ -9,3 +9,5 @@
 **Test.** `a_folder_that_a_run_could_not_name_is_refused` in `tests/tests/views.rs`.
 
 **Cost.** A scenario in such a folder must be moved.
+
+**Found by** the review that began this round of fixes.

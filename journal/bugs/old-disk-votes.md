@@ -21,3 +21,5 @@ or the announcement is ignored. On Ceph: `one_of_three_does_not_vote_with_an_old
 **Cost.** A node that restarts at once waits until the others have noticed, elected and written. On a busy machine its monitor started after 8 s in place of 0.7, and it
 served after 13 s in place of 9. One that has been away for longer is no slower. If another fails in that time, it waits for
 that one too. Nodes speak a new protocol on port 7481, so all must be upgraded together.
+
+**Found by** the review that began this round of fixes.

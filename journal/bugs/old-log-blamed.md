@@ -9,3 +9,5 @@
 **Test.** `what_a_file_came_with_is_not_output`.
 
 **Cost.** Nothing.
+
+**Found by** the review that began this round of fixes.

@@ -9,3 +9,5 @@
 **Test.** The sweep's `another_builds_traces_hide_no_damage_in_its_store`.
 
 **Cost.** Such a store is read to its end.
+
+**Found by:** not recorded.

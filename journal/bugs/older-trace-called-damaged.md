@@ -11,3 +11,5 @@
 **Test.** `untrusted.rs`: `an_intact_trace_in_the_format_of_another_build_is_not_called_damaged`.
 
 **Cost.** The manifest has a new field. A trace from before it needs its own build, and so does one from before any change to that crate, however harmless. A forged run that names another protocol gets 2 and not 1.
+
+**Found by:** not recorded.

@@ -10,3 +10,5 @@ An installed file that hasn't been written can [still keep its bytes](installed-
 **Test.** The guest `memory_writable_code`.
 
 **Cost.** Such code of a file that was written in the run is translated as code that can change beneath it, which is slower.
+
+**Found by:** not recorded.

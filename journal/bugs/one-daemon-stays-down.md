@@ -10,3 +10,5 @@ with the number in its plan, and the whole service starts again when the fault e
 **Test.** `endings::one_of_several_daemons_that_gives_up_is_started_again_at_once`.
 
 **Cost.** A control for each run in which a launcher loses a child after an error of the disk, even if it leaves a daemon. Two records change, and `launchers` in a manifest has the numbers.
+
+**Found by:** not recorded.

@@ -15,3 +15,5 @@ that they can't reach. We didn't try Ceph's `connectivity` elections, which do n
 
 **Cost.** Writes stall for some 15 s, and then have two copies until the link is mended. A firewall that shuts only port 7481 between
 two nodes makes one stand aside needlessly. One that shuts only Ceph's ports was [at first not noticed](firewall-stalls-store.md).
+
+**Found by** the review that began this round of fixes.

@@ -12,3 +12,5 @@ still failed with the first bug fixed, though the original then passed.
 
 **Cost.** One more record, and a walk of the stack, when a process of the scenario exits with an error. A bug that shows in several ways may shrink less far.
 The corpus's `ladder` prints its state in letters, so its seed 21 now shrinks to three faults in 179 tries, where it went to two in 117.
+
+**Found by** the review that began this round of fixes (K23), among the problems that were already recorded.

@@ -11,3 +11,5 @@ If that shows a defect, and the process's end isn't judged by it, the run could 
 **Tests.** `endings::a_defect_that_ends_only_a_thread_does_not_pass` and `a_disk_error_excuses_a_threads_assertion_only_if_it_causes_that`.
 
 **Cost.** A server that is meant to outlive panics needs `harmless_reports`. A trace has such reports twice, and its host takes one more pass.
+
+**Found by:** not recorded.

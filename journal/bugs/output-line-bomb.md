@@ -10,3 +10,5 @@ small here.
 **Test.** `long_lines_of_many_writers_stay_whole_and_take_little_room`, in `trace/src/lines.rs`.
 
 **Cost.** Nothing.
+
+**Found by** the review that began this round of fixes.

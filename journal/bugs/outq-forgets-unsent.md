@@ -9,3 +9,5 @@
 **Test.** `tests/guests/socket_endings.c`.
 
 **Cost.** Nothing.
+
+**Found by** the review that began this round of fixes.

@@ -11,3 +11,5 @@ the seeds anew, so they would fail a sound commit now and then. And a case of CP
 **Tests.** `tests/tests/suites/liburing.rs`, and `no_control_is_blamed` in `xtask/src/corpus/mod.rs`.
 
 **Cost.** About six core-minutes. CI fetches a source package, and six packages from PyPI.
+
+**Found by** the review that began this round of fixes (K61).

@@ -9,3 +9,5 @@
 **Test.** `a_program_may_overwrite_its_own_call` in `processor.rs`.
 
 **Cost.** That file's calls then take a signal each, and its fences are no longer counted.
+
+**Found by** the review that began this round of fixes.

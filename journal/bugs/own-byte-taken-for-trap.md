@@ -9,3 +9,5 @@
 **Test.** `a_programs_own_forbidden_byte_is_told_from_a_patch_and_from_a_copy_of_one` in `processor.rs`.
 
 **Cost.** A lookup for each emulated instruction. A copy of a two-byte instruction with neither of its neighbours is stopped. Bytes that equal a patch, neighbours and all, can't be told from a copy for as long as [patches can be read](patches-can-be-read.md).
+
+**Found by:** not recorded.

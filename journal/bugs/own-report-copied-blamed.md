@@ -10,3 +10,5 @@ If the host makes [the same calls with the same results](masked-data-hides-defec
 **Test.** `endings::a_copy_of_its_own_old_report_is_no_defect_but_the_same_report_anew_is`.
 
 **Cost.** A seed with an undecided report is run once more, whether or not anything was copied.
+
+**Found by:** not recorded.

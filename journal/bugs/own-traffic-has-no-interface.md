@@ -11,3 +11,5 @@ chosen device stops the run with `connect:other_interface` or `sendmsg:other_int
 **Test.** `tests/programs/own_traffic.py`, and `to_join_both_interfaces_through_a_chosen_one_stops_the_run` in `tests/tests/sockets.rs`.
 
 **Cost.** A few such connections that Linux does complete stop too.
+
+**Found by** the review that began this round of fixes (K82).

@@ -14,3 +14,5 @@ Asking only whether the process was ever refused spares that client, but catches
 The kind of panic doesn't help either. Go prints a string and an error alike, and Rust an `assert!` and a `panic!`. A control without the fault has no error to quote, so both programs' panics are gone from it.
 
 `tests/known_bugs/verdicts/own-words-quote-error` shows it.
+
+**Found by** an independent tester, in [the checks of the promises](../promise-checks.md).

@@ -9,3 +9,5 @@
 **Test.** `an_error_that_a_wild_pointer_has_caused_in_a_neighbour_is_not_the_runs` in `packing.rs`. `a_run_whose_packets_outgrow_the_disk_begins_again_unpacked` covers the full disk, but there the packets have always been the first to find it.
 
 **Cost.** A true error in a packed run takes two attempts to report.
+
+**Found by:** not recorded.

@@ -17,3 +17,5 @@
 | gossip among 500 | 3.8 s | 0.61 | 4.3 | **0.85** |
 
 `mprotect` took 100 to 140 µs a wake-up, and that grows with a program's mappings and pages. Confirming can at most double the work. So `--pack` now saves process ids and memory, and seldom CPU. It also needs disk for the packets, up to 16 GiB, and 16 KiB of memory a host. The first 15 s of the full Driftnet took 1.8 times the CPU that they did packed before, 1.2 GiB of disk, and at most 17 process ids.
+
+**Found by:** not recorded.

@@ -11,3 +11,5 @@
 **Cost.** There are 1,024 homes in place of 4,096, spread more widely than Linux's randomisation would spread them. A pack holds at most 1,024 processes in place of 1,310. Copies of a program no longer share their low 32 bits, which [was worth 1 to 3%](../packing.md#a-huge-stack-frame). Every process but the first has other addresses, so digests change.
 
 **What no layout catches.** A pointer that is more than 34 GiB out, and lands on a page that a neighbour has mapped. The processor checks an access only against the page tables and 15 protection keys. Changing the tables at each switch is what a real process does, and keys would need that too whenever a sixteenth host ran. So packed runs are [confirmed](pack-far-pointer.md).
+
+**Found by** the review that began this round of fixes.

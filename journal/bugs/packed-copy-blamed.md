@@ -6,3 +6,5 @@
 from its course, or if the copy then has another length. Nor does it take back an exception's name that is copied to stdout or to the `logs`, or a failure that was not undecided. `harmless_reports` settles it.
 
 **Script.** `tests/known_bugs/verdicts/packed-copy-blamed`.
+
+**Found by:** not recorded.

@@ -10,3 +10,5 @@ nobody can read it, so that no copy has it, in whatever form. That run can only 
 **Test.** `logs::an_old_line_that_is_mapped_or_was_packed_away_does_not_make_a_hung_server_pass`, `logs::a_wrapper_may_wait_for_its_servers_line_in_the_log`.
 
 **Cost.** One more simulation of a run in which a line of readiness is read from a log and its service then restarts.
+
+**Found by:** not recorded.

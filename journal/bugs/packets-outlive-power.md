@@ -9,3 +9,5 @@
 **Test.** `supervisor::a_power_cut_loses_what_is_on_either_link`.
 
 **Cost.** A new notice in the protocol and the trace. Hosts that may lose power, or that have a `faults_after`, keep that list.
+
+**Found by** the review that began this round of fixes (K30), among the problems that were already recorded.

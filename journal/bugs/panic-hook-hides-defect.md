@@ -14,3 +14,5 @@ in a stack of Go's; it must have opened the scripts in a stack of Python's or No
 
 **Cost.** 32 bytes of each `write` are read once more, and its last 32 KiB if those are text: a pipe of 500 MB of text took 2.1 s of processor time, not 0.6 s. The program's file is searched once for each place that a report names, which takes 0.1 s for 100 MB. For a panic of Rust's that is only done if the program is in Rust: Node.js took 30 s to copy 300 of them (`endings::only_a_program_in_rust_is_searched_for_the_places_of_panics`).
 A stack that is logged to a file is in the trace, as the new `Event::LoggedStack`. A server that logs a handled `KeyError` there and later exits needs `harmless_reports`, as it did with stdout.
+
+**Found by:** not recorded.

@@ -11,3 +11,5 @@ Neither counts if Python dies of an uncaught exception, which shows why.
 **Tests.** `endings::a_server_that_logs_bad_input_may_fail_at_once_for_a_peer` and `a_worker_that_sends_the_stack_of_a_job_and_serves_on_is_not_blamed`.
 
 **Cost.** A handler that does one of these things on its way out [passes](packed-report-passes.md). A worker that sends a job's stack, and within 10 s leaves because it is told to, [still looks like one that waits for a collector's answer](handled-traceback-blamed.md).
+
+**Found by:** not recorded.

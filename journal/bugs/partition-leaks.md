@@ -9,3 +9,5 @@
 **Test.** `network_faults::a_partition_or_loss_holds_for_what_was_queued_before_it_was_known`.
 
 **Cost.** A new notice in the protocol and the trace. Hosts that may lose power, or that have a `faults_after`, keep that list.
+
+**Found by** the review that began this round of fixes.

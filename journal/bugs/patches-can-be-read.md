@@ -19,3 +19,5 @@ Nor are fences counted then, without which [a JVM's spins](../../docs/spins.md#l
 **Why there is no warning.** A load from a page that can run raises no event. The file doesn't tell either: `lea code(%rip), %rdi; call f` is a self-test if `f` is `memcmp`, and a callback if it is `atexit`. What a program sees is the same on every machine. [Overwriting patched code](overwritten-call-stays.md) works.
 
 **Script.** `tests/known_bugs/linux/patches-can-be-read`.
+
+**Found by:** not recorded.

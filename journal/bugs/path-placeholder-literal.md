@@ -10,3 +10,5 @@ doubles the braces in those that it writes.
 **Test.** `placeholders_in_paths_are_filled_in_and_mean_the_same_outside_the_group` in `crates/scenario/tests/scenario/variants.rs`.
 
 **Cost.** A path that really has a word in braces must double them.
+
+**Found by** the review that began this round of fixes.

@@ -13,3 +13,5 @@ heartbeats, so the others never gave it up.
 So the test pauses the stamper anew if it can't be sure that the timer was still set.
 
 **On a slow disk** `flushes_that_meet_pauses_and_checks_raise_no_doubt` never ended: each pause makes a held flush begin again, and with 20 ms for a stamp none got through. After 500 pauses they now come ever more seldom.
+
+**Found by:** not recorded.

@@ -10,3 +10,5 @@ queued at the end.
 **Test.** `a_packet_that_a_power_cut_or_the_end_overtook_never_arrived` in `tests/tests/views.rs`.
 
 **Cost.** In `trace packets --json`, such packets now have null times on the downlink. `trace perfetto` reads a host twice.
+
+**Found by** the review that began this round of fixes.

@@ -14,3 +14,5 @@ its writer has read is a copy if only other programs have made that service read
 **Test.** `logs::a_server_that_may_only_repeat_an_old_line_does_not_pass`, `logs::an_old_line_makes_no_server_ready_and_the_same_line_anew_does`, `logs::an_old_line_is_known_in_a_log_that_another_service_writes_too`.
 
 **Cost.** A run in which a starting service reads its old sign, as when it rotates its log with `cp`, is simulated twice, and has one more record for each such start.
+
+**Found by:** not recorded.

@@ -10,3 +10,5 @@ So did any call beyond `RLIMIT_MEMLOCK`, while `RLIMIT_DATA` wrongly kept a `MAP
 **Test.** The guest `memory_growing_stack`.
 
 **Cost.** None that was measured.
+
+**Found by:** not recorded.

@@ -9,3 +9,5 @@
 **Test.** `logs::an_old_line_makes_no_server_ready_and_the_same_line_anew_does`, `logs::a_copy_of_a_log_is_not_written_again`.
 
 **Cost.** On a host with `logs`, what goes through a pipe is copied once more, and a process that reads a log has up to 2 MiB of it remembered.
+
+**Found by:** not recorded.

@@ -12,3 +12,5 @@ out can't be sealed against writing.
 that splice a file's own pages back over themselves, while sendfile(2) asks that they be left alone. [Those were mended later](sockets-copied-pages.md), with sockets.
 
 **Cost.** See there.
+
+**Found by** the review that began this round of fixes (K53).

@@ -9,3 +9,5 @@
 **Test.** `a_second_address_is_used_as_on_linux` in `tests/tests/sockets.rs`.
 
 **Cost.** Nothing.
+
+**Found by** the review that began this round of fixes.

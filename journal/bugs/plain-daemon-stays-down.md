@@ -11,3 +11,5 @@ These marks [missed some daemons](instant-daemon-stays-down.md), and [a control]
 **Test.** `services::a_daemon_that_gives_up_is_started_again_and_a_step_is_not`.
 
 **Cost.** Nothing.
+
+**Found by:** not recorded.

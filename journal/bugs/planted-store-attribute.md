@@ -11,3 +11,5 @@ lists, wherever its files come from.
 
 **Cost.** `fetch` writes to the cache. A run that was fetched earlier, or whose record is deleted, must be fetched again if its
 inputs have changed.
+
+**Found by** the review that began this round of fixes.

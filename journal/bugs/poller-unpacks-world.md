@@ -9,3 +9,5 @@
 **Test.** `hosts_beside_a_metered_one_stay_packed` in `polling.rs`.
 
 **Cost.** None.
+
+**Found by:** not recorded.

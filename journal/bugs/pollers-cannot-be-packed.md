@@ -13,3 +13,5 @@ Running each host of the control alone, as a confirmation does: that needs the c
 **Test.** `a_world_of_pollers_that_fits_only_packed_has_a_result` and `metered_hosts_are_packed_with_each_other` in `polling.rs`.
 
 **Cost.** Under `--pack`, metered hosts now run twice, like all packed ones. The control's pack is somewhat larger than the run's: 89 MiB against 63 MiB here, and 138 MiB against 112 MiB for 60 pollers in Perl.
+
+**Found by:** not recorded.

@@ -9,3 +9,5 @@
 **Test.** `endings::a_defect_that_may_be_the_reason_is_hidden_by_no_wrapper_thread_or_exit_handler`.
 
 **Cost.** Controls for those wrappers.
+
+**Found by:** not recorded.

@@ -9,3 +9,5 @@
 **Test.** `a_translated_loop_heeds_no_prefix_but_that_of_the_address_size` and `code_from_a_file_does_the_same_when_generated_code_calls_it` in `processor.rs`.
 
 **Cost.** None.
+
+**Found by:** not recorded.

@@ -9,3 +9,5 @@
 **Test.** `xgetbv_with_a_prefix_is_invalid` in `processor.rs`.
 
 **Cost.** None.
+
+**Found by:** not recorded.

@@ -10,3 +10,5 @@ The library's folder in `/tmp` goes when `debug` ends, and another user could th
 **Test.** `confinement.rs`: `only_a_wrapper_of_gdb_passes_on_the_library_and_nobody_else_can_take_its_path`. By hand with Debian's `gdb-minimal`.
 
 **Cost.** It is now the cache's path, and not TMPDIR, that may have [no space in it](preload-path-split.md).
+
+**Found by:** not recorded.

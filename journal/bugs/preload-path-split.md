@@ -9,3 +9,5 @@
 **Test.** `confinement.rs`: `gdb_loads_no_library_that_is_named_by_a_part_of_the_temporary_folders_path`.
 
 **Cost.** With such a cache, what a wrapper of gdb leaves running after `debug` gets the loader's warning that the library is missing.
+
+**Found by:** not recorded.

@@ -9,3 +9,5 @@
 **Test.** `endings::a_file_that_is_only_named_in_a_traceback_is_no_input`. `a_link_of_a_chain_may_be_in_a_compiled_module` guards the waiting.
 
 **Cost.** A correct chain is undecided if it is printed without its source lines, and nothing else opens the source.
+
+**Found by:** not recorded.

@@ -10,3 +10,5 @@ writable descriptor copies the file up at once. Any other that has been writable
 **Test.** `private_mappings_of_an_installed_file_show_later_writes` in `files.rs`, which compares with Linux.
 
 **Cost.** A file that is mapped in that writable way counts as written, and takes its host's memory.
+
+**Found by** the review that began this round of fixes.

@@ -9,3 +9,5 @@
 **Test.** The guest `memory_shifted.c`.
 
 **Cost.** Nothing.
+
+**Found by** a random test; whose is not recorded.

@@ -9,3 +9,5 @@
 **Test.** `services::a_server_is_not_blamed_for_the_assertion_of_a_probe`.
 
 **Cost.** Nothing.
+
+**Found by:** not recorded.

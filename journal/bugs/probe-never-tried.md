@@ -9,3 +9,5 @@
 **Test.** `services::a_probe_is_tried_after_its_launcher_has_finished`.
 
 **Cost.** Nothing.
+
+**Found by** the review that began this round of fixes.

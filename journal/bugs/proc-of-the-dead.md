@@ -10,3 +10,5 @@
 **Test.** `ended_process` and `ends_and_timers` in `tests/guests/files_proc_entries.c`.
 
 **Cost.** Nothing.
+
+**Found by:** not recorded.

@@ -23,3 +23,5 @@ small ways, with no named error. None changed or lost a byte of a transfer.
 A registered buffer in a shared mapping of a file on the disk gives `EFAULT`, as on ext4. No guest has that, since it depends on the file system that the test runs in.
 
 **Cost.** A queued real-time signal, `tgkill` and `timer_create` count through the host's threads. A process that has changed its user can no longer write its own `/proc` settings, as on Linux.
+
+**Found by** an attack on the fixes in [admitted-corners](admitted-corners.md).

@@ -16,3 +16,5 @@ On loopback both survivors have the same log, and on a real network under load t
 That fits what was seen, but the logs of that sweep are gone, so it is not proven to be the same fault.
 
 **Fix.** None is needed here. Such an election ends by itself, and a queue that fails for 15 s is [built again](detached-queue-lost.md), with equal logs.
+
+**Found by** the review that began this round of fixes (K10), among the problems that were already recorded.

@@ -10,3 +10,5 @@ So it did if the error was a grandchild's.
 **Test.** The last two cases of `services::a_step_is_not_run_again_for_a_job_that_has_done_its_work`.
 
 **Cost.** A walk up the tree of processes at each error of the disk.
+
+**Found by** an independent attack, in [the checks of the promises](../promise-checks.md).

@@ -11,3 +11,5 @@ that was only bound, `connect` after a late `shutdown` gives `EINVAL`, a listene
 **Test.** `tests/guests/socket_random.c`. 70,000 further series agreed with Linux 7.3.
 
 **Cost.** Nothing.
+
+**Found by** the review that began this round of fixes (K53).

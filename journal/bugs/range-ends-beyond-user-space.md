@@ -9,3 +9,5 @@
 **Test.** The guest `files_beyond_user_space`.
 
 **Cost.** None.
+
+**Found by:** not recorded.

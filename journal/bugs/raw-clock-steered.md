@@ -9,3 +9,5 @@
 **Test.** `a_time_daemon_can_steer_slew_and_step_the_clock` in `host_faults.rs`.
 
 **Cost.** Nothing.
+
+**Found by** the review that began this round of fixes (K27), among the problems that were already recorded.

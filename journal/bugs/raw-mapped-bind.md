@@ -9,3 +9,5 @@
 **Test.** `a_raw_socket_of_ipv6_takes_no_mapped_address` in `crates/net/tests/net/sockets.rs`.
 
 **Cost.** Nothing.
+
+**Found by** the review that began this round of fixes.

@@ -9,3 +9,5 @@
 **Test.** `so_do_those_in_a_routine_that_has_data_after_it` in `processor.rs`.
 
 **Cost.** One more pass over the code of a file that has a doubtful candidate.
+
+**Found by** the review that began this round of fixes.

@@ -10,3 +10,5 @@ status 2, as for the user's mistake, and now gives 4 too.
 **Test.** `an_error_of_the_real_disk_while_a_run_is_judged_is_no_failure_of_the_run` and the one after it, in `tests/tests/sweep.rs`.
 
 **Cost.** Nothing.
+
+**Found by** the review that began this round of fixes.

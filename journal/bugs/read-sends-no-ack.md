@@ -10,3 +10,5 @@ requests and replies, and after two short ones even then.
 **Test.** `reading_acknowledges_a_message_that_no_reply_will_follow` and the test after it, in `crates/net/tests/net/scripts/receiving.rs`.
 
 **Cost.** Such streams have as many acknowledgments as on Linux, which is more than before. Digests change.
+
+**Found by** the review that began this round of fixes.

@@ -10,3 +10,5 @@ its reads while it runs a waiting seed itself, and that run needs the lock too.
 **Test.** `a_read_that_is_put_aside_holds_up_no_other` in `crates/sweep/src/tests/marks.rs`.
 
 **Cost.** A task for each record that a submitter hears of.
+
+**Found by** an independent attack, in [the checks of the promises](../promise-checks.md).

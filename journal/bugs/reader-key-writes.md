@@ -10,3 +10,5 @@ An older store is changed over when its first node starts, and the key stays the
 **Test.** `the_key_that_reads_can_do_nothing_else_even_on_a_store_that_was_set_up_with_a_subuser` in `tests/tests/gate.rs`.
 
 **Cost.** The first start after an upgrade sets the store up again, and the other gateways wait for that. What the key has done before is not undone.
+
+**Found by** the review that began this round of fixes.

@@ -10,3 +10,5 @@ the outermost frame: one that begins further in was caught.
 **Test.** `each_runtimes_report_is_found_and_loses_its_numbers`.
 
 **Cost.** Those signatures change.
+
+**Found by** the review that began this round of fixes.

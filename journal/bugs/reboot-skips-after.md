@@ -9,3 +9,5 @@
 **Test.** `services::a_groups_own_step_is_awaited_again_after_a_reboot`.
 
 **Cost.** Nothing.
+
+**Found by** the review that began this round of fixes.

@@ -9,3 +9,5 @@
 **Test.** `a_socket_with_a_fixed_port_dials_again_through_time_wait` in `crates/net/tests/net/scripts/closing.rs`.
 
 **Cost.** Nothing.
+
+**Found by** the review that began this round of fixes.

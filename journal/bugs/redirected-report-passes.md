@@ -10,3 +10,5 @@ One that was started with no stderr prints nothing, but its stack at the exit sh
 **Test.** `endings::pythons_defect_is_found_wherever_it_has_pointed_its_stderr`.
 
 **Cost.** The last 32 KiB of each `write` of Python's are read once more.
+
+**Found by:** not recorded.

@@ -11,3 +11,5 @@ even if its own runs had failed. The store lost nothing.
 **Test.** `unasked_seeds.rs`: `a_hunt_that_cannot_confirm_it_still_reports_its_own_runs`, and the one after it.
 
 **Cost.** None.
+
+**Found by:** not recorded.

@@ -9,3 +9,5 @@
 **Test.** The guest `memory_stores.c`.
 
 **Cost.** Nothing.
+
+**Found by** the review that began this round of fixes.

@@ -9,3 +9,5 @@
 **Test.** `services::states_and_verdicts_agree_with_a_model`, with `SIGHUP`.
 
 **Cost.** The supervisor's records in the trace are new, so digests change.
+
+**Found by** the review that began this round of fixes.

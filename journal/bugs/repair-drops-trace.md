@@ -10,3 +10,5 @@
 **Test.** `a_repair_that_keeps_only_failures_brings_back_a_run_whose_record_is_damaged` in `tests/tests/stores.rs`.
 
 **Cost.** Seeds that were only screened get a trace too, if their record or batch is damaged.
+
+**Found by** an independent attack, in [the checks of the promises](../promise-checks.md).

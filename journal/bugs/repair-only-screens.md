@@ -10,3 +10,5 @@ went on failing after the repair.
 **Test.** `a_sweep_that_keeps_only_failures_still_replaces_a_rotten_trace` in `tests/tests/stores.rs`.
 
 **Cost.** Nothing.
+
+**Found by** a random test; whose is not recorded.

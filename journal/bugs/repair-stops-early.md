@@ -9,3 +9,5 @@
 **Test.** `unasked_seeds.rs`: `a_repair_makes_a_layers_second_run_though_its_first_shows_nothing_new`.
 
 **Cost.** None.
+
+**Found by:** not recorded.

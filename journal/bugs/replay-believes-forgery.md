@@ -12,3 +12,5 @@ this build can read them.
 **Test.** `confinement.rs`: `a_replay_exposes_a_forged_table_and_files_that_were_added_or_edited`.
 
 **Cost.** A run with the user's own files in `hosts/` is refused by `replay` and `diff`, as it was by `verify`.
+
+**Found by** the review that began this round of fixes.

@@ -10,3 +10,5 @@ its ports.
 **Test.** `a_report_counts_a_broadcast_once_and_every_connection` in `tests/tests/views.rs`.
 
 **Cost.** Nothing.
+
+**Found by** the review that began this round of fixes.

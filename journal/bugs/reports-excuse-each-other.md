@@ -16,3 +16,5 @@ A harmless text with a number had no effect, and nothing said why. A line of 1 M
 **Test.** `endings::a_harmless_report_that_fits_all_or_has_a_number_is_pointed_out`, and the tests on either side of it.
 
 **Cost.** Signatures have no colours.
+
+**Found by:** not recorded.

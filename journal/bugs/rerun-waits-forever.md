@@ -10,3 +10,5 @@ record makes the seed NONDETERMINISTIC.
 **Test.** `a_rerun_that_looks_at_a_new_path_is_nondeterministic` in `crates/sweep`.
 
 **Cost.** A new kind of record. The second run has no digest, so only the first can be fetched; the worker's log names the path.
+
+**Found by** the review that began this round of fixes.

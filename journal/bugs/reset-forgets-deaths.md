@@ -10,3 +10,5 @@ their workers leave one. A run that kills is among those, or soon will be.
 **Test.** `a_seed_that_takes_the_queue_down_with_each_worker_is_set_aside` in `tests/tests/workers.rs`.
 
 **Cost.** Sixteen jobs of one run, and as many small records, each time that a queue is built again.
+
+**Found by** the review that began this round of fixes.

@@ -9,3 +9,5 @@
 **Test.** `services::the_restart_delay_goes_by_the_fault_that_ended_the_service`.
 
 **Cost.** Nothing.
+
+**Found by** the review that began this round of fixes.

@@ -9,3 +9,5 @@
 **Test.** `lifecycle::a_restart_policy_hides_no_failed_assertion`, and the table in `defects.rs`.
 
 **Cost.** One more pass over the trace of a host whose policy has restarted a failure.
+
+**Found by** the review that began this round of fixes.

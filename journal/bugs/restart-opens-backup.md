@@ -18,3 +18,5 @@ goes back to the gate, [whether or not the OSD starts again](running-osd-keeps-b
 **What it rests on.** [The stamp](snapshot-beneath-stalled-node.md), and [memory that doesn't go back](memory-goes-back.md).
 
 **Cost.** A stranded OSD waits at the gate, instead of starting again at once, if the system has no hard link or inotify instance to give.
+
+**Found by:** not recorded.

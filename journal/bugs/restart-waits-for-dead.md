@@ -22,3 +22,5 @@ under a hold. It is then whole, a witness and wrong, and would stand in.
 **Test.** `gate.rs`: `a_disk_that_is_being_filled_does_not_vouch_for_a_laggard_that_has_met_an_old_one`. Tests of five nodes ask Ceph for three that share a group, since not every three do.
 
 **Cost.** [The wait is back](dead-node-not-replaced.md).
+
+**Found by:** not recorded.

@@ -9,3 +9,5 @@
 **Test.** `services::a_launcher_that_a_fault_runs_again_has_its_time_to_recover`.
 
 **Cost.** Nothing.
+
+**Found by** the review that began this round of fixes.

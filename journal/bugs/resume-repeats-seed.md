@@ -18,3 +18,5 @@ Nor can the run be kept for when F differs, which would spare the usual resumpti
 **Ways round it.** Leave out the scenario, and nothing is compared or repeated. Or keep the cache, as the machine that began the sweep does.
 
 **Test.** [The script](../../tests/known_bugs/hangs/resume-repeats-seed/run.sh).
+
+**Found by:** not recorded.

@@ -9,3 +9,5 @@
 **Test.** `going_back_sets_no_trap_in_the_program_that_came_before` in `tests/tests/debug.rs`.
 
 **Cost.** Nothing.
+
+**Found by** the review that began this round of fixes.

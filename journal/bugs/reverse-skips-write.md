@@ -11,3 +11,5 @@ are compared there too.
 **Test.** `going_back_finds_a_write_after_which_the_process_long_did_not_run` in `tests/tests/debug.rs`.
 
 **Cost.** Nothing.
+
+**Found by** the review that began this round of fixes.

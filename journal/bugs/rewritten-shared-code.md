@@ -11,3 +11,5 @@
 **Cost.** Two faults and a sweep for each change of such a page, and a hash of each such page whenever the host comes back to its process. A stress program with 90,000 such changes and 10,000 pages took 21 s of CPU time. Not measured on a real runtime that maps its code twice.
 
 **Since then.** Generated code is [translated](disguised-instruction.md), and no longer swept or stepped. The run no longer stops.
+
+**Found by:** not recorded.

@@ -9,3 +9,5 @@
 **Test.** `cut_short` in `tests/guests/io_uring_sockets.c`, and `a_peek_that_has_to_wait_for_the_rest_stops_the_run`.
 
 **Cost.** Nothing.
+
+**Found by:** not recorded.

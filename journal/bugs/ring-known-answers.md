@@ -11,3 +11,5 @@ run with `io_uring_enter:remapped_buffer`. Work waits until `vfork` has returned
 **Test.** `using_a_fixed_buffer_whose_pages_are_no_longer_there_stops_the_run` in `tests/tests/io_uring.rs`, and `tests/guests/io_uring_corners.c`.
 
 **Cost.** Nothing.
+
+**Found by** the review that began this round of fixes.

@@ -10,3 +10,5 @@ Sends on sockets don't, since a small one may fit where a large one doesn't. 4,0
 **Test.** `many_reads_of_one_pipe_take_linear_time` has 50,000, and `line_of_readers` in the guest `io_uring_waiting` compares cancellation and the end of the stream with Linux.
 
 **Cost.** A request that is linked behind the first of a line may now complete before the third, which Linux allows too.
+
+**Found by** the review that began this round of fixes (K80).

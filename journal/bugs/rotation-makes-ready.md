@@ -10,3 +10,5 @@ That covers `read` and `write` as well as `copy_file_range` and `sendfile`. [Pip
 **Test.** `a_copy_of_a_log_is_not_written_again`.
 
 **Cost.** Each read from a log is hashed.
+
+**Found by** the review that began this round of fixes.

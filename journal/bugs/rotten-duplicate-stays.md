@@ -9,3 +9,5 @@
 **Test.** `a_rotten_batch_that_is_the_later_duplicate_is_collected` in `crates/sweep`.
 
 **Cost.** `collect` lists the store once more when it has stored anything.
+
+**Found by** the review that began this round of fixes (K89).

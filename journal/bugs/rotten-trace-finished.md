@@ -10,3 +10,5 @@ exited with 0, though it couldn't be fetched.
 **Test.** `no_command_takes_a_rotten_trace_for_finished_unless_it_is_told_not_to_look` in `tests/tests/stores.rs`.
 
 **Cost.** These commands now take as long as it takes to read the traces, which for a large store may be hours. A new sweep costs nothing more.
+
+**Found by** the review that began this round of fixes (K14), among the problems that were already recorded.

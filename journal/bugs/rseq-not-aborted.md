@@ -9,3 +9,5 @@
 **Test.** `no_thread_goes_on_inside_a_restartable_sequence_after_another_has_run` in `spins.rs`.
 
 **Cost.** One or two reads of the guest's memory for each emulated instruction.
+
+**Found by** the review that began this round of fixes.

@@ -20,3 +20,5 @@ node's own process acted on a report, which may be stalled, or wait a minute for
 file in the seconds in which an OSD starts again. Other backups, `chmod` and `chown` don't count. One small read and one small write a second.
 
 Some snapshots still passed unnoticed, so the stamp [has since moved into the OSD's file](snapshot-beneath-stalled-node.md).
+
+**Found by:** not recorded.

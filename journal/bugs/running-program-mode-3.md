@@ -9,3 +9,5 @@
 **Test.** `running` in `tests/guests/files_holders.c`.
 
 **Cost.** Nothing.
+
+**Found by:** not recorded.

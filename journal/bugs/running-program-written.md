@@ -9,3 +9,5 @@
 **Test.** `running` in `tests/guests/files_holders.c`.
 
 **Cost.** To open a file for writing looks through the host's processes.
+
+**Found by** the fuzzer `random_calls`.

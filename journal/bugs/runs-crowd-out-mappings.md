@@ -9,3 +9,5 @@
 **Test.** The guest `memory_scattered_among_many`.
 
 **Cost.** Such a process gets [the coarser treatment](store-dated-late.md) from 4,096 runs on. With over 53,000 mappings of its own it may [still need](more-mappings-than-the-machine.md) a higher `vm.max_map_count`.
+
+**Found by:** not recorded.

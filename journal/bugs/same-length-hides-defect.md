@@ -9,3 +9,5 @@
 **Test.** `endings::such_a_defect_is_no_old_copy_though_as_many_bytes_are_logged_without_it`.
 
 **Cost.** A new record, in those two controls only. A copy that comes with a checksum of itself [is undecided](packed-copy-blamed.md).
+
+**Found by:** not recorded.

@@ -10,3 +10,5 @@ this lets through, and keeps a server from being blamed where the guess is still
 **Test.** `logs::a_server_that_reads_its_old_log_may_begin_a_new_one_with_the_same_lines`.
 
 **Cost.** That of the masked run.
+
+**Found by:** not recorded.

@@ -9,3 +9,5 @@ A sweep that was to store a screened seed's trace, or to run a seed twice, gave 
 **Test.** `a_seed_that_gets_no_trace_or_no_rerun_is_named_though_it_has_a_result` in `tests/tests/sweep.rs`.
 
 **Cost.** Nothing.
+
+**Found by** the review that began this round of fixes.

@@ -15,3 +15,5 @@ A seal outside the folder was not enough: an image whose copying ends after the 
 
 **Cost.** A scrub after each new mount. On other file systems, such as Btrfs and ZFS, there is one after each start before Linux 6.8, or if each start has its own mount namespace. So there often is
 without seccomp, where the stamp doesn't follow the writes. Six kills under writes led to none.
+
+**Found by** a review of the code; whose is not recorded.

@@ -9,3 +9,5 @@
 **Test.** `nor_is_a_daemon_that_looks_for_one_file_after_another` in `polling.rs`.
 
 **Cost.** None.
+
+**Found by:** not recorded.

@@ -9,3 +9,5 @@
 **Test.** `a_function_may_branch_into_the_first_bytes_of_another` in `processor.rs`.
 
 **Cost.** A pass over the file's code for each such function, when it is patched.
+
+**Found by** the review that began this round of fixes.

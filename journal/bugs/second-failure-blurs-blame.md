@@ -9,3 +9,5 @@
 **Test.** `endings::a_wrapper_is_blamed_only_if_it_would_have_got_past_where_it_failed`, `a_wrapper_that_fails_for_a_defect_is_blamed_whatever_it_does_meanwhile`.
 
 **Cost.** Up to two more simulations for each of four wrappers, in a run that fails anyway.
+
+**Found by:** not recorded.

@@ -7,3 +7,5 @@
 **Fix.** At first an excuse was shared only once eight starts had earned it. [Now there is none to share](defect-shares-excuse.md).
 
 **Test.** `endings::a_wrapper_is_not_excused_for_what_its_earlier_starts_ignored`.
+
+**Found by:** not recorded.

@@ -10,3 +10,5 @@ place in the file, even if their section is `SHT_NOBITS`. And it relocates every
 **Test.** `confinement.rs`: `nor_does_one_in_a_section_that_is_not_what_its_header_says`.
 
 **Cost.** None. The cleaning still rests on gdb parsing a file as we do.
+
+**Found by** an independent attack, in [the checks of the promises](../promise-checks.md).

@@ -9,3 +9,5 @@
 **Test.** `a_load_that_would_change_a_segment_register_is_stopped_by_name` in `processor.rs`.
 
 **Cost.** A program that loads a selector, as Wine does, now stops.
+
+**Found by:** not recorded.

@@ -11,3 +11,5 @@ correct clients and servers pass on stacks in their calls and replies. [Other co
 
 **Cost.** The first 32 bytes of each such write are read once more, and the first 11 of each message. A stack that is logged in these ways enters the trace, which changes that run's digest. What goes for a report in a file goes for
 these too: [a handled one](handled-traceback-blamed.md) or [a copy](packed-copy-blamed.md) may need `harmless_reports`.
+
+**Found by:** not recorded.

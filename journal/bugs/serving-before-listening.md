@@ -7,3 +7,5 @@
 **Test.** `a_gateway_that_does_not_listen_yet_is_none` in `store/view.rs`.
 
 **Cost.** One more local connection for each view.
+
+**Found by** a review of the code; whose is not recorded.

@@ -11,3 +11,5 @@ those of buffers show what the scenario has chosen.
 **Test.** `limits_that_root_changes_are_obeyed` and the test after it in `tests/tests/tools.rs`.
 
 **Cost.** The defaults hold too: 65,536 events of AIO for a whole host, and 1,024 instances of `inotify` for a user.
+
+**Found by** the review that began this round of fixes.

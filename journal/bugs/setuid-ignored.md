@@ -10,3 +10,5 @@ and its parent-death signal, and is not dumpable. File capabilities that would m
 **Test.** `a_set_user_id_program_runs_as_its_owner_unless_that_is_forbidden`, and `rare_requests_that_we_cannot_obey_stop_the_host_by_name`.
 
 **Cost.** Nothing.
+
+**Found by** the review that began this round of fixes.

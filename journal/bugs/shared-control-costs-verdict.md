@@ -9,3 +9,5 @@
 **Test.** `endings::a_shared_control_that_is_too_much_gives_way_to_a_shorter_one`.
 
 **Cost.** Such a run spends `cpu_budget` once in vain.
+
+**Found by:** not recorded.

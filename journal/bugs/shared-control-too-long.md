@@ -9,3 +9,5 @@
 **Tests.** `a_shared_control_does_not_go_on_for_ends_that_are_in_no_doubt_or_far_off` and `a_control_that_a_close_neighbour_shares_shows_no_more_than_ten_seconds_either` in `endings.rs`.
 
 **Cost.** One more control each time that the time since the fault doubles. One that is too much for `cpu_budget` [gives way to a shorter one](shared-control-costs-verdict.md).
+
+**Found by:** not recorded.

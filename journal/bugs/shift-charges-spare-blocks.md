@@ -9,3 +9,5 @@
 **Test.** `spare_blocks_stay_spare_when_they_move` in `memory.rs`.
 
 **Cost.** None.
+
+**Found by:** not recorded.

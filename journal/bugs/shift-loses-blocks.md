@@ -11,3 +11,5 @@ ext4 only renumbers blocks.
 **Test.** `unread_bytes_fare_as_others_do_on_a_failing_disk` in `tests/tests/unread.rs`, which shifts at random among the faults.
 
 **Cost.** A run that shifts a file with pages of zeros can have another digest.
+
+**Found by** a random test; whose is not recorded.

@@ -15,3 +15,5 @@
 So nearly all code would be translated, with a fault after each syscall. [Counted execution](../../docs/counted.md) translates all of it with no such fault, and misses none.
 
 **Script.** `tests/known_bugs/digests/short-instruction-in-operand`.
+
+**Found by:** not recorded.

@@ -12,3 +12,5 @@ not simplified either. Controls and the futures of `explain` go the same way. Th
 `a_fault_that_ends_another_goes_only_with_it` in the scenario's tests.
 
 **Cost.** A result may keep a few more faults.
+
+**Found by** the review that began this round of fixes.

@@ -10,3 +10,5 @@ stored.
 **Test.** `confinement.rs`: `no_variant_of_a_strangers_run_is_shown_an_unlisted_file`.
 
 **Cost.** Nothing.
+
+**Found by** the review that began this round of fixes.

@@ -9,3 +9,5 @@
 **Test.** `services::a_daemon_gets_its_shutdown_signal_and_must_obey_it`. The random model in `supervisor` now runs with daemons too.
 
 **Cost.** Nothing.
+
+**Found by** the review that began this round of fixes.

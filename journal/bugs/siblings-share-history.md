@@ -10,3 +10,5 @@ undecided.
 **Test.** `the_children_of_one_script_are_clients_of_their_own`, `clients_with_no_name_are_told_apart_by_their_writers`.
 
 **Cost.** The trace's format, and so every digest.
+
+**Found by** the review that began this round of fixes.

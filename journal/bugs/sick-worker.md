@@ -11,3 +11,5 @@ the next submitter tries it unasked. Three such runs in a row end the command, s
 **Test.** `a_sick_worker_leaves_its_seeds_to_one_that_is_busy` in `tests/tests/workers.rs`.
 
 **Cost.** New kinds of record, and a new request on the queue. A lone worker waits 2 s for an answer before each retry.
+
+**Found by** the review that began this round of fixes.

@@ -9,3 +9,5 @@
 **Test.** `each_runtimes_report_is_found_and_loses_its_numbers`, `a_signature_has_a_descendants_reason_and_no_hosts_name`.
 
 **Cost.** Those signatures change.
+
+**Found by** the review that began this round of fixes.

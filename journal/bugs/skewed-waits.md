@@ -9,3 +9,5 @@ The seed was queued again and again, for a file that the submitter never supplie
 **Test.** `a_wait_that_is_dated_in_the_future_hides_no_other` in `crates/sweep`.
 
 **Cost.** Nothing.
+
+**Found by** the review that began this round of fixes.

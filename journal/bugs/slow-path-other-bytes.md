@@ -9,3 +9,5 @@
 **Test.** `a_stray_read_of_the_trampolines_is_the_same_without_the_fast_path` in `processor.rs`. The spoilt guests of `leaks.rs` are replayed with the option again.
 
 **Cost.** One test of a flag in each call.
+
+**Found by** the review that began this round of fixes (K32, K51).

@@ -10,3 +10,5 @@ With the default budget it would have run for hours.
 **Test.** `slow_generated_code_is_charged_all_its_time` in `spins.rs`.
 
 **Cost.** None. A spin that rewrites its own code at every turn still takes some 3 s to be parked, four times as long as before it was translated.
+
+**Found by:** not recorded.

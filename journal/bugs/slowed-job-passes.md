@@ -16,3 +16,5 @@ Since naps no longer decide a verdict, they are four times as long as they were.
 
 **Cost.** A simulated minute of a polling daemon took 0.2 s in Python, and takes 8 s. With rounds of 2.4 ms it took 10 s, and takes about 40 s. The control costs each such host at most about `cpu_budget`.
 [A job that works for longer](job-outlasts-budget.md) is still taken for a wait.
+
+**Found by:** not recorded.

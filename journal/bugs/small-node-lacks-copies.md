@@ -9,3 +9,5 @@
 **Test.** `nodes_of_very_different_sizes_have_all_copies` in `tests/tests/gate.rs`.
 
 **Cost.** On four or more nodes, a larger one no longer takes a larger share. It didn't before either if it had been enlarged later.
+
+**Found by:** not recorded.

@@ -17,3 +17,5 @@ No clock is involved, so a pause is still only a pause, and the gate's rules are
 
 **What it rests on.** A device that drops one write, or loses blocks and spares the stamp, is damaged, which is left to Ceph's checksums. A snapshot that is both taken and restored while one write is on its
 way is such a case. Before Linux 5.5, or where seccomp is refused, the node says that it stamps only once a second. And [memory must not go back](memory-goes-back.md).
+
+**Found by:** not recorded.

@@ -10,3 +10,5 @@ They also give it to `connect` on a socket that has ever listened.
 **Test.** `a_socket_that_has_connected_never_listens_nor_the_reverse` in `crates/net/tests/net/sockets.rs`. No guest compares this, since we can't say that every Linux agrees. It fails on the code before the fix.
 
 **Cost.** Nothing.
+
+**Found by:** not recorded.

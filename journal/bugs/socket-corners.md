@@ -19,3 +19,5 @@
 **Test.** `tests/guests/socket_corners.c` and `socket_endings.c`, and `tests/tests/sockets.rs`.
 
 **Cost.** A few comparisons for each segment. Three of the stops were errors or silence before, and `absent` turns each into an error.
+
+**Found by** the review that began this round of fixes.

@@ -14,3 +14,5 @@ The documents called these legal, since sendfile(2) tells callers not to do it. 
 8,000 random series of 50 writes, stores and splices among a file, memory, pipes, a Unix stream and TCP agree with Linux 7.3. Those on ext4 have no truncation: what that does to a lent page depends on the size of Linux's folios.
 
 **Cost.** Sent pages are read again at each use, and have a second copy while they wait: 1,000 MiB by `sendfile` over `lo` take 2.3 s, and took 0.95 s. Private pages that `vmsplice` has lent are copied at each call for as long as a socket holds them.
+
+**Found by:** not recorded.

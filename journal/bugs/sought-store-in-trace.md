@@ -15,3 +15,5 @@
 | decoding each record again, against a hash of it as it was made | not built: the hash would lie beside the model, and the same store into any other state of the kernel gives wrong records that hash right |
 
 **Script.** `tests/known_bugs/digests/sought-store-in-trace`.
+
+**Found by:** not recorded.

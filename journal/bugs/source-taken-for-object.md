@@ -9,3 +9,5 @@
 **Test.** `confinement.rs`: `gdb_searches_a_source_that_begins_like_an_object`.
 
 **Cost.** None. A text that begins with `MZ` or `$$` is still taken for an object, with that note.
+
+**Found by:** not recorded.

@@ -9,3 +9,5 @@
 **Test.** `the_holes_of_an_input_take_no_memory` in `files.rs`.
 
 **Cost.** Nothing. The holes are still hashed, and a copy that comes from an image, a bundle or a store is whole while it is unpacked.
+
+**Found by** the review that began this round of fixes.

@@ -11,3 +11,5 @@
 **Cost.** Two hashes, a few milliseconds for a small program, when a thread is parked again in a known cycle. Large processes are hashed less often. Digests of such runs change.
 
 **Not done.** Stepping the thread at its retry would let a breakpoint change the run. Watching the words that the loop reads would never let two threads that share a lock back off.
+
+**Found by** the review that began this round of fixes.

@@ -9,3 +9,5 @@
 **Test.** `a_loop_is_caught_however_much_has_been_spent_on_an_earlier_one` in `spins.rs`.
 
 **Cost.** At most 750 more steps a second, in a thread that makes no call and whose samples repeat. No digest changes.
+
+**Found by** the review that began this round of fixes.

@@ -9,3 +9,5 @@
 **Test.** `a_cycle_may_run_through_many_pages_of_writable_code` in `spins.rs`.
 
 **Cost.** Two more real calls for each of the watchdog's steps in writable code.
+
+**Found by:** not recorded.

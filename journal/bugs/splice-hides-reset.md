@@ -10,3 +10,5 @@ and whole above 64 KiB. At TCP's urgent mark, where Linux's `splice` gets stuck,
 **Test.** `tests/guests/socket_endings.c`.
 
 **Cost.** Nothing.
+
+**Found by** the review that began this round of fixes.

@@ -15,3 +15,5 @@ nor of an address so large that it could cancel the tag of `generated.rs`.
 gdb finds no source below a folder with a newline in its name.
 
 [Two files together](supplement-forges-line.md) needed a fix of their own.
+
+**Found by:** not recorded.

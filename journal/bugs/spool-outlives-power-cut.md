@@ -9,3 +9,5 @@
 **Test.** `endings::a_report_of_this_run_is_no_old_copy_after_a_power_cut`, and a case of `a_report_of_this_run_is_no_old_copy_for_having_been_in_a_file`.
 
 **Cost.** A copy of a log that has a stack of this run [is undecided](packed-copy-blamed.md) after a power cut too.
+
+**Found by** an attack on the fix before it.

@@ -10,3 +10,5 @@ and one whose assertion failed for `nodejs:80` in its settings.
 **Tests.** `endings::a_report_of_this_run_is_no_old_copy_for_having_been_in_a_file` and `a_new_panic_is_found_behind_an_old_one_in_the_same_write`.
 
 **Cost.** [A copy of a log that has a stack of this run is undecided again](packed-copy-blamed.md).
+
+**Found by:** not recorded.

@@ -9,3 +9,5 @@
 **Test.** The guest `memory_large_stack`, and `a_stack_that_outgrows_the_host_ends_in_a_named_error` in `memory.rs`.
 
 **Cost.** Runaway recursion with no limit can take 16 GiB of real memory, unless `memory_budget` is lower. A program that starts with a limit of 128 MiB or more has its libraries at other addresses, and with about 4 GiB or more its host can't be packed.
+
+**Found by:** not recorded.

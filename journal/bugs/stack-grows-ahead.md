@@ -11,3 +11,5 @@ list catches up afterwards (`memory/growth.rs`). So a stack grows to the very pa
 **Test.** The guest `memory_growing_stack`, and `a_stack_grows_to_any_pointer_of_a_call`, which replaces the check for the stop.
 
 **Cost.** Beyond its first 8 MiB a stack takes one fault for each page, as on Linux, and not one for 256. On a host with such a stack, or with a changed limit, each call looks up the room.
+
+**Found by** an independent attack, in [the checks of the promises](../promise-checks.md).

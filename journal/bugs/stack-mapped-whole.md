@@ -11,3 +11,5 @@ looking it up at each call made `getppid` take 480 ns for 135.
 **Test.** `limits` in the guest `memory_growing_stack`. A program that makes a call, a signal, a fence, `cpuid` or `rdtsc` at every 16th byte of new stack had one digest with and without patches, and packed.
 
 **Cost.** About 70 ns for each call, and a fault for each new page of stack. Digests change where a program looks at its stack's size.
+
+**Found by:** not recorded.

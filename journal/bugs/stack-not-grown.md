@@ -10,3 +10,5 @@ would not do, since it may have taken data by then.
 **Test.** The guest `memory_growing_stack`, and `extreme_arguments_and_damaged_programs_break_nothing` in `memory.rs`, which is unchanged.
 
 **Cost.** One test of a flag in each call.
+
+**Found by:** not recorded.

@@ -14,3 +14,5 @@ And a scenario whose control without faults stalls has no result without faults 
 **Test.** `a_control_that_runs_out_of_real_time_gives_no_other_answer` in `polling.rs`.
 
 **Cost.** Such a seed has no result until `cpu_budget` is raised, or the host is counted.
+
+**Found by:** not recorded.

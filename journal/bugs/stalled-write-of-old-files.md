@@ -22,3 +22,5 @@ small runs took 0.38 s in place of 0.19. `collect` leaves a record that doesn't 
 
 **What would not do.** A second look after the write leaves a gap too, and a worker that then deleted its record would lose a confirmed result
 whenever a layer had only been damaged.
+
+**Found by:** not recorded.

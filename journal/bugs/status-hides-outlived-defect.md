@@ -9,3 +9,5 @@
 **Test.** `endings::a_threads_defect_is_not_hidden_by_the_status_with_which_its_process_leaves`.
 
 **Cost.** None.
+
+**Found by:** not recorded.

@@ -11,3 +11,5 @@
 `cluster/src/store/gate/tests/osds.rs`, on three and five nodes.
 
 **Cost.** `store status` takes up to 11 s while a daemon stalls, and exits with 1 for the moment in which a new map spreads. Its wording has changed.
+
+**Found by** the review that began this round of fixes.

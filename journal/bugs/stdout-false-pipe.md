@@ -10,3 +10,5 @@ program that chose its way of writing by `fstat` lost its output.
 **Test.** `tests/guests/file_output.c`.
 
 **Cost.** Nothing.
+
+**Found by** the review that began this round of fixes.

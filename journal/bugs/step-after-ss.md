@@ -11,3 +11,5 @@
 **Cost.** One more decoding for each step.
 
 **Since then.** Generated code is [translated](disguised-instruction.md), and no longer swept or stepped. The run no longer stops.
+
+**Found by:** not recorded.

@@ -9,3 +9,5 @@ So it does with `--no-fast-path`. But the replay of `debug` goes on there, says 
 A debugger's replay has no such jump, so it doesn't stop alike. It gives no wrong answer, since it notices the difference.
 
 **Script.** `tests/known_bugs/tools/step-into-patch`.
+
+**Found by:** not recorded.

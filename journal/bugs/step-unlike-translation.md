@@ -11,3 +11,5 @@ A shorter one ended well. So real time decided the result.
 **Test.** `the_watchdog_steps_no_instruction_that_its_translation_differs_from` in `spins.rs`, which can fail only on AMD's processors.
 
 **Cost.** A spin with such a branch can't be parked. Disturbed runs of generated code are slower: one of Erlang takes 26 s for 6.5.
+
+**Found by:** not recorded.

@@ -11,3 +11,5 @@
 **Cost.** None measured. Any other idle `rdrand` that couldn't be proved still had its page stepped without end.
 
 **Since then.** Generated code is [translated](disguised-instruction.md), and no longer swept or stepped. That ends this hang for every idle `rdrand`. The test has one whose result is not used at once, and `a_spin_in_generated_code_is_parked_in_the_same_place_on_every_machine` has a spin beside one.
+
+**Found by:** not recorded.

@@ -9,3 +9,5 @@
 **Test.** `no_thread_stays_inside_an_instruction_when_linux_would_interrupt_it` in `spins.rs`.
 
 **Cost.** Nothing, but for the digests of such runs.
+
+**Found by** the review that began this round of fixes.

@@ -14,3 +14,5 @@ Each run of dirty pages takes real mappings. So at 8,192 runs all become clean, 
 
 **Cost.** A first store takes 5 µs, or up to 20 with thousands of runs. Filling 256 MiB took 1.0 s of CPU for 0.65, and `getppid` 0.45 µs for 0.34 in such a process. The worst case is steady random stores into over 128 MiB,
 where nearly all fault: a million in 256 MiB took 21 s for 0.75. But no sync or `stat` reads the file any more, so 200 small commits to 64 MiB took 0.3 s for 6.2. A counted thread's slice ends at each such fault, so its digests change.
+
+**Found by:** not recorded.

@@ -13,3 +13,5 @@ more than two parts of padding was refused for that.
 `only_parts_that_are_read_earn_a_budget_and_padding_is_no_repeat`.
 
 **Cost.** A run with more than a GiB of very repetitive output takes 1/128 of that in a store. If an older build stored it, that build must fetch it.
+
+**Found by** the review that began this round of fixes (K21), among the problems that were already recorded.

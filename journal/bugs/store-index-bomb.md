@@ -12,3 +12,5 @@ pads. A report lists at most 100,000 pending seeds, and counts all.
 `a_reader_holds_no_bomb_in_memory`.
 
 **Cost.** An older archive whose trace is nearly all padding is refused, and must be run again.
+
+**Found by** the review that began this round of fixes.

@@ -9,3 +9,5 @@
 **Test.** `confinement.rs`: `only_the_user_can_ask_for_millions_of_seeds`.
 
 **Cost.** To resume a sweep of more than a million seeds takes `--seeds`. The error says which.
+
+**Found by** the review that began this round of fixes (K21), among the problems that were already recorded.

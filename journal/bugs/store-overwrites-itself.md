@@ -11,3 +11,5 @@ Our first fix had two faults. It guessed the store's reach, in both directions a
 **Test.** The two tests in `processor.rs` whose names begin with `a_repeated_store_that_overwrites_itself`, and `a_cycle_may_have_a_repeated_store_that_spares_its_own_bytes` in `spins.rs`.
 
 **Cost.** A spin with a store over itself can't be parked.
+
+**Found by:** not recorded.

@@ -25,3 +25,5 @@ seeds in four layers that took 0.34 s in place of 0.30; a large scenario takes t
 Those runs repeat finished seeds, which [P37](../../tests/promises/promises.md) rules out. That [can't be helped](resume-repeats-seed.md): an honest layer and a forged one look the same until a guest
 has read the file, and without a look at it a changed file would pass. The promise holds on the machine that began the sweep, and no result is replaced on any:
 `a_sweep_on_a_new_machine_changes_nothing_in_the_store`.
+
+**Found by** the review that began this round of fixes (K21), among the problems that were already recorded.

@@ -9,3 +9,5 @@
 **Test.** `tests/guests/signal_fault.c`, which shows it in the build of `cargo xtask fuzz`.
 
 **Cost.** Nothing.
+
+**Found by** the fuzzer `call_mutator`.

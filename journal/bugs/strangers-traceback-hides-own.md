@@ -11,3 +11,5 @@
 **Test.** `endings::a_new_traceback_is_found_behind_a_strangers_in_the_same_write`.
 
 **Cost.** A write with several tracebacks is searched once more.
+
+**Found by** an attack on the fix before it.

@@ -21,3 +21,5 @@ Linux gives up at the same times. But in one more network a stream took over fou
 seed 329, where the last acknowledgment is lost twice and the peer leaves TIME_WAIT. It now ends with the connection.
 
 **Test and cost.** `tests/tests/random_networks.rs`. Nothing.
+
+**Found by** the review that began this round of fixes (K54, K77).

@@ -10,3 +10,5 @@
 **Test.** `queues` and `refusals` in `tests/guests/task_corners.c`, and `only_a_privileged_user_may_move_all_pages`.
 
 **Cost.** Nothing.
+
+**Found by** the review that began this round of fixes.

@@ -11,3 +11,5 @@ the later file has the newline replaced, or gets no symbols. A table of strings 
 **Tests.** `confinement.rs`: `nor_does_one_that_is_taken_from_a_supplement` and the one after it. Files of dwz 0.15 were tried by hand.
 
 **Cost.** A record for each file that has a supplement, macros, or a newline in a constant. The cleaning still rests on gdb parsing a file as we do.
+
+**Found by:** not recorded.

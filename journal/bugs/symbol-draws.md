@@ -15,3 +15,5 @@ backgrounds, black, white, grey and colours by number.
 redraw in place. It takes `infocmp` and `tic`, and without them gdb gets a pipe, with a notice.
 
 In the TUI, a name [could still write over its own line](symbol-overwrites-line.md).
+
+**Found by** the review that began this round of fixes (K86).

@@ -12,3 +12,5 @@ If such a name is compressed, or the file can't be parsed, gdb gets the file wit
 **Cost.** `debug` reads all of DWARF before it starts. 3,205 files of C, C++, Go and Rust, with 5 GB, took 13 s, and none more than 0.5 s. None of them was changed or refused.
 
 The names that gdb finds by itself, [in memory](library-forges-line.md) and [in other files](split-symbols-forge-line.md), needed fixes of their own.
+
+**Found by:** not recorded.

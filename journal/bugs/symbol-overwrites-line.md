@@ -13,3 +13,5 @@ And a line of source with 120 changes of direction (U+202E) covered the nine lin
 
 **Cost.** gdb's own progress bars don't redraw in place in the TUI. The library does nothing for a gdb that has curses linked in. If the folder for temporary
 files is `noexec`, or has a space or a colon in its name, the loader says that it ignores the library.
+
+**Found by:** not recorded.

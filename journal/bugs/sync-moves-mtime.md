@@ -7,3 +7,5 @@
 **Fix.** It read it, as `stat` did. Now [stores are seen as they happen](store-dated-late.md), and neither reads anything.
 
 **Test.** The guest `memory_stores`.
+
+**Found by:** not recorded.

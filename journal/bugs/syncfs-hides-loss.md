@@ -9,3 +9,5 @@
 **Test.** `syncfs_fails_like_a_sync_and_tells_each_open_file_once_of_any_other_that_has` in `disk_faults.rs`.
 
 **Cost.** Nothing.
+
+**Found by** the review that began this round of fixes.

@@ -9,3 +9,5 @@
 **Test.** `gdb_finds_the_runs_files_whatever_the_temporary_folder_is_called` in `confinement.rs`.
 
 **Cost.** Nothing.
+
+**Found by** an independent attack, in [the checks of the promises](../promise-checks.md).

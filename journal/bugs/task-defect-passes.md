@@ -9,3 +9,5 @@
 **Test.** `endings::a_defect_that_ends_only_a_task_or_a_request_does_not_pass`.
 
 **Cost.** A server that is meant to outlive such an exception needs `harmless_reports`.
+
+**Found by:** not recorded.

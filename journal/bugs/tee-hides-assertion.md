@@ -11,3 +11,5 @@
 **Cost.** A periodic job that puts up with a failed assertion in its last command needs `may_crash`.
 
 **Since then** [one rule has replaced this](wrapper-goes-past-defect.md): nothing that a wrapper does excuses a defect.
+
+**Found by:** not recorded.

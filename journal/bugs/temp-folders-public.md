@@ -9,3 +9,5 @@
 **Test.** `confinement.rs`: `temporary_copies_of_a_run_are_private`.
 
 **Cost.** Nothing.
+
+**Found by** the review that began this round of fixes.

@@ -10,3 +10,5 @@ mode, quoting outlasted a flush, and `^W` needed `ECHOE` and knew no Latin-1.
 **Test.** `rare_modes` and `stopped_output` in `tests/guests/file_terminal.c`.
 
 **Cost.** Nothing.
+
+**Found by** the review that began this round of fixes (K81).

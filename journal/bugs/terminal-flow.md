@@ -13,3 +13,5 @@ though nothing had changed, and the start by the end of `IXON` was not. Now each
 **Test.** `suspended_output`, `flow_in_packets` and `leader_gives_up` in `tests/guests/file_terminal.c`.
 
 **Cost.** Nothing. Echo that was held still comes out at `TCOON`, where Linux waits for the next write.
+
+**Found by:** not recorded.

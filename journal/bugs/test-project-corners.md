@@ -11,3 +11,5 @@ that can't be exported, and `mincore` still calls every page resident.
 **Test.** `tests/guests/task_corners.c` and `file_output.c`, and `rare_requests_that_we_cannot_obey_stop_the_host_by_name`.
 
 **Cost.** Nothing.
+
+**Found by** the review that began this round of fixes (K83).

@@ -13,3 +13,5 @@ Two more were left of K62:
   A wrapper that gives either false answer fails the test.
 - The half of a test that needs AVX-512 was dropped where the processor lacks it. It is now a test of its own, which fails if a signal's frame doesn't restore those registers.
   On such a processor it requires that the guest doesn't pass. That branch has never been run.
+
+**Found by** the review that began this round of fixes, for the two of K62. For the rest it is not recorded.

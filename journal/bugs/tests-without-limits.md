@@ -7,3 +7,5 @@
   `ALL_FILES=1` still takes all.
 
 It cost nothing.
+
+**Found by:** not recorded.

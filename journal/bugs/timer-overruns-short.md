@@ -11,3 +11,5 @@ more.
 
 **Cost.** A fast timer gives more signals, as on Linux. Below 10 µs they are spaced by that much, so that a handler can't starve its
 program.
+
+**Found by** the review that began this round of fixes.

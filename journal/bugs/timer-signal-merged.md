@@ -10,3 +10,5 @@ pending, or while its queue was full. Likewise, an event for `F_SETSIG` that fou
 **Test.** `timers_with_one_signal` and `sigio_for_a_full_queue` in `tests/guests/task_corners.c`.
 
 **Cost.** Nothing.
+
+**Found by:** not recorded.

@@ -6,3 +6,5 @@
 **Cause.** [The fix for other mappings](tmpfs-store-dated.md) makes untouched pages inaccessible, and these are what it leaves.
 
 **Why.** Code is also read by the translator and the watchdog, at moments that depend on the machine, so their reads can't count as touches, and they would each need a way round the protection. Private mappings with no holes are those of programs and libraries, which the loader reads in the same ways. Which private pages are copies [isn't known](lent-page-after-fork.md).
+
+**Found by:** not recorded.

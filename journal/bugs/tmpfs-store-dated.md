@@ -11,3 +11,5 @@ those within 2 MiB, as with huge pages. `mprotect` and `mremap` keep what has be
 **Test.** The guest `memory_tmpfs_touches`. In 60 random series of 200 steps on a shared mapping, `st_blocks` was Linux's after every step, and before the fix in none.
 
 **Cost.** A fault for each hole that is loaded from, and for every 16 other pages: reading 256 MiB took 0.45 s of CPU for 0.39. But pages no longer become clean, so steady random stores into 256 MiB took 2.4 s for 7.3.
+
+**Found by:** not recorded.

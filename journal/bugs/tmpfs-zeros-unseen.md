@@ -7,3 +7,5 @@
 
 **Tried.** To give pages to all those holes, [as on the disk](zeros-stay-a-hole.md), showed 19,808 pages for 14,000, whatever was stored, and tmpfs has no large folios by default. The guest `memory_sparse_loop` tests that this is gone.
 To leave the holes closed makes every store of the loop fault. Whether the real page exists depends on the machine, so asking the real kernel would break replays.
+
+**Found by:** not recorded.

@@ -9,3 +9,5 @@
 **Test.** `endings::a_launcher_is_run_again_for_its_daemon_and_a_step_never_for_its_job`.
 
 **Cost.** That of the control.
+
+**Found by** an independent attack, in [the checks of the promises](../promise-checks.md).

@@ -24,3 +24,5 @@ Up to three scrubs now run at once on an OSD, and mend any number of objects. No
 
 **What it can't see.** Damage that is no backup is like a disk that rots, and is left to the weekly scrub. That is what is written to a device while it is mounted, or into the OSD's file within 30 ms of a busy
 node's death, if it [spares the newest stamp](seal-passes-copies.md).
+
+**Found by:** not recorded.

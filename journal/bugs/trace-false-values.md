@@ -12,3 +12,5 @@ unless all others are taken.
 **Test.** `lines_stay_whole_arguments_keep_their_signs_and_no_partition_is_hidden` in `tests/tests/views.rs`.
 
 **Cost.** `trace output` reads all of the chosen hosts' records, whatever `--from` and `--to` say.
+
+**Found by** the review that began this round of fixes.

@@ -11,3 +11,5 @@ spells it too. Nor would a key for the hash, since a replay must find the same o
 **Test.** `confinement.rs`: `a_trace_does_not_spell_out_what_was_passed_on_bytewise`.
 
 **Cost.** Digests change. If two runs differ only in the data of such a transfer, `diff` names its chunk and not the record.
+
+**Found by** the review that began this round of fixes.

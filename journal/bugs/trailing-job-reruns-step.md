@@ -9,3 +9,5 @@
 **Test.** `endings::a_launcher_is_run_again_for_its_daemon_and_a_step_never_for_its_job`.
 
 **Cost.** Two more runs of a seed in which a daemon with no `ready` ends with 0 after a disk error, or is lost in a later start.
+
+**Found by:** not recorded.

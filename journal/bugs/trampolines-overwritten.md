@@ -9,3 +9,5 @@
 **Test.** `a_program_may_map_the_place_of_its_trampolines` in `processor.rs`.
 
 **Cost.** One more look at the list of mappings in `mmap` and `munmap`.
+
+**Found by** the review that began this round of fixes.

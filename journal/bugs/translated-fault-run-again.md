@@ -9,3 +9,5 @@
 **Test.** `a_fault_that_the_translator_has_found_is_not_left_to_the_processor` in `processor.rs`.
 
 **Cost.** None.
+
+**Found by:** not recorded.

@@ -9,3 +9,5 @@
 **Test.** `a_program_that_single_steps_itself_is_stopped_by_name` in `processor.rs`.
 
 **Cost.** Nothing.
+
+**Found by** the review that began this round of fixes (K27), among the problems that were already recorded.

@@ -9,3 +9,5 @@
 **Test.** `a_trap_flag_is_not_lost_on_the_way_into_the_kernel` in `processor.rs`.
 
 **Cost.** A program that sets the flag just before a fault, and doesn't miss it, no longer runs.
+
+**Found by:** not recorded.

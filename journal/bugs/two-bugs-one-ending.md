@@ -9,3 +9,5 @@ that the other must not be left with. Only keeping both faults suits both. But a
 so a `shrink` that is never wrong could leave nothing out. Only the fixed program tells the two apart, and it doesn't exist yet.
 
 **Script.** `tests/known_bugs/tools/two-bugs-one-ending`.
+
+**Found by:** not recorded.

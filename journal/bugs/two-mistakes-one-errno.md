@@ -10,3 +10,5 @@
 **Test.** The guests `files_two_mistakes` and `socket_batch_fault`.
 
 **Cost.** None.
+
+**Found by:** not recorded.

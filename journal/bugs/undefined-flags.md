@@ -29,3 +29,5 @@ We did not keep it. No program would run natively any more, and at that rate the
 **Why the kernel can't hide them.** Take `cmp; jmp L` and `imul; jmp L`, with operands that leave the same registers, and a fault at `L`. The kernel sees the same state. The first program needs its sign flag back, and may read it in its handler. The second must not be shown it.
 
 **Script.** `tests/known_bugs/digests/undefined-flags`.
+
+**Found by:** not recorded.

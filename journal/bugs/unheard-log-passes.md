@@ -12,3 +12,5 @@ that weren't there when it mapped them (`kernel/src/memory/long_texts.rs`).
 
 **Cost.** All of a long write of text to a file or a pipe is searched. A file that is mapped for writing is read then and at the exit, but for its holes: up to 64 MiB of text, or 288 KiB of other data.
 A mapped log doesn't say who wrote to it, so a sibling's stack counts for a process that then fails. [Some cases are left](unrecognised-report-passes.md).
+
+**Found by** an independent attack, in [the checks of the promises](../promise-checks.md).

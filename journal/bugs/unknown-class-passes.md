@@ -10,3 +10,5 @@ A text, a string and a class file have something else there, so a program that o
 **Test.** `endings::a_class_from_no_known_file_is_its_loaders_own`.
 
 **Cost.** A process that has logged such a stack has its private mappings of up to 256 MiB searched once, as it ends.
+
+**Found by:** not recorded.

@@ -11,3 +11,5 @@ result there is no control, and nothing can tell the two apart. Seeds that were 
 `seeds_that_failed_before_any_had_a_result_are_tried_again` in `tests/tests/stores.rs`.
 
 **Cost.** One more run for each failed attempt, and a new field in its record. A sweep in which no seed can be run tries all again when it is resumed.
+
+**Found by:** not recorded.

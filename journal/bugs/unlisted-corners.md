@@ -12,3 +12,5 @@ terminal keeps its inode. The flags of `chattr` that would change how a file is 
 **Test.** `tests/guests/task_corners.c`, `files_flags.c`, `files_holders.c`, `file_output.c`, `file_terminal.c` and `io_uring_corners.c`.
 
 **Cost.** The trace has all five arguments of `prctl`. Digests change.
+
+**Found by** the review that began this round of fixes.

@@ -16,3 +16,5 @@ Such a run [doesn't count](stalled-write-of-old-files.md) until the store has it
 `a_batch_is_not_collected_while_one_of_its_runs_lacks_a_layer` in `crates/sweep/src/tests/marks.rs`.
 
 **Cost.** `collect` leaves a rotten run whose mark no witness has.
+
+**Found by** an independent attack, in [the checks of the promises](../promise-checks.md).

@@ -10,3 +10,5 @@
 **Tests.** `an_assertion_that_only_runs_left_out_have_met_is_no_failure` in `unasked_seeds.rs`, and `an_assertion_is_undecided_while_a_seed_has_no_result` in `checks.rs`.
 
 **Cost.** None.
+
+**Found by:** not recorded.

@@ -9,3 +9,5 @@
 **Test.** `tests/guests/socket_corners.c`.
 
 **Cost.** Nothing.
+
+**Found by:** not recorded.

@@ -8,3 +8,5 @@ It takes no restart if an `IndexError` ends a task of `asyncio` that the program
 **Why it can't fail.** With `raise ConnectionError` in place of the assertion, the program makes the same calls with the same bytes, and that exit is what the policy is for. Only the interpreter's heap differs, which we don't read.
 A kept task makes no call at all for its exception, of whatever kind, and may yet be awaited by code that expects it. Linux shows nothing either: only a check of the work that the task has left undone can fail.
 `tests/known_bugs/verdicts/unreported-defect-passes` shows both.
+
+**Found by:** not recorded.

@@ -10,3 +10,5 @@
 **Test.** `a_loss_that_no_sync_of_the_file_has_reported_is_told_to_the_next_that_waits` in `disk_faults.rs`.
 
 **Cost.** Nothing.
+
+**Found by:** not recorded.

@@ -11,3 +11,5 @@
 **Cost.** Of the 2,306 pages that a JVM had filled after running `javac` nine times, 76 are in doubt, and of Node.js's 289, two. That JVM took 49 s of CPU time for 39 s, and Node.js 7.9 s for 5.1 s, on a busy machine. The short Node.js example took 10 s for 3.4 s. 100 MiB of random bytes got no trap. Java's digests change. A hot loop in a page with an idle `rdrand` that can't be proved is thousands of times slower, and a spin there is not parked, so the attempt can end with exit 4.
 
 **Since then.** Generated code is [translated](disguised-instruction.md), and no longer swept or stepped.
+
+**Found by:** not recorded.

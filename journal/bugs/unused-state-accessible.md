@@ -11,3 +11,5 @@
 **Cost.** A signal for each piece: one or a few for a host, and more for a counted process. A counted shell that started 600 programs took 1.0 to 1.1 times the CPU. Digests don't change.
 
 **What remains** is the [chance](sought-store-in-trace.md) of hitting the few MiB that are in use.
+
+**Found by:** not recorded.

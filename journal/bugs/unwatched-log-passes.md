@@ -11,3 +11,5 @@ by itself doesn't fail a sweep, because another seed may meet the claim. Each ho
 **Test.** `a_log_that_no_run_opens_leaves_its_check_undecided`, `a_sweep_in_which_no_assertion_is_ever_written_fails`, `a_log_that_another_entry_lists_and_opens_is_not_found_by_that`, `each_host_of_a_group_must_open_its_log_or_the_manifest_says_undecided`.
 
 **Cost.** The trace has a new event, and manifests and results a new outcome. A log that is made only on an error must be touched at the start.
+
+**Found by** the review that began this round of fixes.

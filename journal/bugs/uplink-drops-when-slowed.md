@@ -9,3 +9,5 @@
 **Test.** `a_host_drops_none_of_its_own_when_its_rate_falls` in `crates/net/tests/net/links.rs`.
 
 **Cost.** The digests of such runs change.
+
+**Found by:** not recorded.

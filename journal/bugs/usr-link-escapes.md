@@ -12,3 +12,5 @@ way.
 **Test.** `confinement.rs`: `a_listing_can_not_reach_behind_a_link_or_into_a_run`.
 
 **Cost.** One more `lstat` for each folder, once.
+
+**Found by** the review that began this round of fixes.

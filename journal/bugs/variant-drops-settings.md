@@ -9,3 +9,5 @@
 **Test.** `a_variant_keeps_shadows_options_and_what_is_empty_on_purpose` in `crates/scenario/tests/scenario/variants.rs`.
 
 **Cost.** Nothing.
+
+**Found by** the review that began this round of fixes.

@@ -11,3 +11,5 @@ A comparison with `objdump` on all of `/usr` then showed that the patcher missed
 **Test.** `approximate_reciprocals_are_the_same_for_every_vendor` and the two tests after it, in `processor.rs`.
 
 **Cost.** Each takes a signal, some 3 µs. A loop of little else is a thousand times slower. Digests of such programs change.
+
+**Found by** the review that began this round of fixes.

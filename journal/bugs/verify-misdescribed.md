@@ -10,3 +10,5 @@ was drawn from the scenario before the run.
 **Test.** None: no code changed.
 
 **Cost.** Nothing.
+
+**Found by** the review that began this round of fixes (K72).

@@ -10,3 +10,5 @@
 **Test.** `a_sweep_that_verifies_also_runs_the_seeds_that_are_new` in `tests/tests/sweep.rs`.
 
 **Cost.** Nothing.
+
+**Found by** [the promise check](../promise-checks.md).

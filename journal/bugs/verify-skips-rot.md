@@ -11,3 +11,5 @@ submitter's next read.
 `a_rotten_trace_is_made_again_though_its_seed_once_had_a_failed_attempt` in `tests/tests/stores.rs`.
 
 **Cost.** A new kind of record. `--verify` reads the whole store, and not only its `--seeds`.
+
+**Found by** the review that began this round of fixes.

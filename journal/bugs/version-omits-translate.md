@@ -9,3 +9,5 @@ Two builds that counted differently had one version, and could mix their digests
 **Test.** `crates/runner/tests/version.rs` compares what was hashed with `cargo tree`.
 
 **Cost.** Nothing.
+
+**Found by** the review that began this round of fixes.

@@ -11,3 +11,5 @@ or discarded, or when its process forks.
 **Test.** `lent_memory` and `lent_shared_memory` in `tests/guests/file_splice.c`, which also agrees with Linux 6.1. So do 2,000 random series of 40 such calls with Linux 7.3.
 
 **Cost.** While bytes are lent, each call copies them: at most what its pipes hold.
+
+**Found by:** not recorded.

@@ -9,3 +9,5 @@ their roots across a power cut, and each boot mounts them again on the fresh tmp
 Test: `volumes_and_binds_are_on_the_disk_wherever_they_lie`, in `compose.rs`.
 
 Cost: scenarios have a new `type: volume`, which `import` writes in place of `type: directory`. A scenario that was imported earlier must be imported again.
+
+**Found by** the review that began this round of fixes.

@@ -9,3 +9,5 @@
 **Test.** `each_boot_mounts_a_volume_at_its_own_place` in `compose.rs`.
 
 **Cost.** Nothing.
+
+**Found by:** not recorded.

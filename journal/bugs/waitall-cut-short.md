@@ -10,3 +10,5 @@ as on Linux. `recvmmsg` puts its error back in the same way.
 **Test.** `tests/guests/socket_endings.c`, and `socket_random.c`, which no longer steers round the Unix case.
 
 **Cost.** Nothing.
+
+**Found by** the review that began this round of fixes.

@@ -9,3 +9,5 @@
 **Test.** `services::a_waiter_is_not_blamed_for_the_time_that_a_fault_cost_what_it_waits_for`.
 
 **Cost.** The supervisor's records in the trace are new, so digests change.
+
+**Found by** the review that began this round of fixes.

@@ -9,3 +9,5 @@
 **Test.** `services::nothing_waits_for_a_sidecar_that_was_shut_down_during_an_outage`.
 
 **Cost.** Nothing.
+
+**Found by** the review that began this round of fixes.

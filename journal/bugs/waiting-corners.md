@@ -8,3 +8,5 @@ handshake gives `EALREADY`. `SO_RCVLOWAT` is at most half of a buffer whose size
 **Test.** `waiting` in `tests/guests/socket_corners.c`, and `resets` in `socket_endings.c`.
 
 **Cost.** Nothing.
+
+**Found by:** not recorded.

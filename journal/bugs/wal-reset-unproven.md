@@ -8,3 +8,5 @@ at `0a6bfe8`), and the fixed one in none. So the claim stands, and [the corpus](
 **Test.** None in CI: the sweeps take twelve core-minutes, and fetch both versions.
 
 **Cost.** Nothing.
+
+**Found by** the review that began this round of fixes (K71).

@@ -9,3 +9,5 @@
 **Test.** `a_watchpoint_outlasts_its_mapping_and_a_spawned_child` in `tests/tests/debug.rs`.
 
 **Cost.** Nothing.
+
+**Found by** the review that began this round of fixes.

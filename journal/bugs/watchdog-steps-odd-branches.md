@@ -10,3 +10,5 @@ A far return into 32-bit code stopped the run by name, but crashed the program i
 **Tests.** `the_watchdog_runs_no_instruction_that_its_translation_refuses` and `the_watchdog_follows_no_far_branch` in `processor.rs`.
 
 **Cost.** A spin with a far branch can't be parked.
+
+**Found by:** not recorded.

@@ -11,3 +11,5 @@
 **Cost.** A load for each use of the `Process`, and for each real process three more pages, two of them page tables. Six pairs of unpacked runs, five of gossip and one of Driftnet at 5 ms, took 0.9 to 1.3 times the CPU, with a median of 1.1, on a machine too busy to say more.
 
 **What remains** is [a store that is aimed](sought-store-in-trace.md).
+
+**Found by:** not recorded.

@@ -9,3 +9,5 @@
 **Test.** `a_worker_under_another_account_can_assert`.
 
 **Cost.** Nothing.
+
+**Found by** the review that began this round of fixes.

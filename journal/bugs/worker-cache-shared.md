@@ -9,3 +9,5 @@
 **Test.** `workers.rs`: `a_worker_gives_a_store_no_file_that_it_has_from_another`.
 
 **Cost.** A worker downloads a sweep's inputs each time that it joins, as it does with an empty cache.
+
+**Found by:** not recorded.

@@ -12,3 +12,5 @@ the head when it is idle, and once a minute otherwise, and joins afresh if it ha
 
 **Cost.** New fields in the head and in records; older stores can still be read. While the queue is empty, each worker asks the store three small
 things every three seconds.
+
+**Found by** the review that began this round of fixes.

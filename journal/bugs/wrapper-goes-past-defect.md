@@ -18,3 +18,5 @@ The controls for later commands, withheld exits and `exec` are gone, as are shar
 - Two forms that failed plainly are undecided: `server || { command-that-fails; exit 1; }`, and `set -e; migrate; server` if the server fails in the control.
 - The failure is the reporter's, so its signature has that program's name and not the wrapper's. Each is listed once for each host.
 - All digests change. A run has at most four of these controls, where it could have dozens.
+
+**Found by:** not recorded.

@@ -9,3 +9,5 @@
 **Test.** The guest `files_beyond_user_space`.
 
 **Cost.** A comparison for each range.
+
+**Found by:** not recorded.

@@ -10,3 +10,5 @@ which it has seen a part.
 **Test.** `chaos_is_written_out_exactly_though_it_leaves_half_lines`.
 
 **Cost.** Nothing.
+
+**Found by** the review that began this round of fixes.

@@ -16,3 +16,5 @@ Writing out the control's strikes: a run can have many controls, and they would 
 **Test.** `chaos_that_is_written_out_has_the_same_control` in `polling.rs`.
 
 **Cost.** A new section in scenarios, which older builds refuse, and `has_controls` in the settings of such a run's manifest. One more simulation in a run with that section, and one more trial in `shrink`.
+
+**Found by:** not recorded.

@@ -10,3 +10,5 @@ Only [a branch](branch-changes-past.md) stated its jobs.
 **Test.** `chaos_that_is_written_out_finds_no_other_jobs` in `polling.rs`. `mistakes_in_jobs` and `jobs_make_no_other_test` in the scenario's tests.
 
 **Cost.** `shrink` seeks no new jobs for such a run. The two controls still differed, [until that was fixed too](written-chaos-other-control.md).
+
+**Found by:** not recorded.

@@ -9,3 +9,5 @@
 **Test.** `another_seed_of_a_written_scenario_meets_none_of_its_chaos` in `chaos.rs`.
 
 **Cost.** None.
+
+**Found by:** not recorded.

@@ -10,3 +10,5 @@
 **Test.** `the_search_path_outranks_the_cache` and `a_search_within_a_search_finds_the_same_code_or_stops_by_name` in `libraries.rs`.
 
 **Cost.** The new stop `NestedLibrarySearch`.
+
+**Found by** the review that began this round of fixes.

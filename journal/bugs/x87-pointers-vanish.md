@@ -9,3 +9,5 @@
 **Test.** `the_x87_unit_stores_no_pointer_to_its_last_instruction` in `processor.rs`.
 
 **Cost.** Each takes a signal, some 3 µs, and so does `swapcontext`. Digests of programs that use them change.
+
+**Found by:** not recorded.

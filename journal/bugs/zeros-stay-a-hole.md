@@ -12,3 +12,5 @@ gave blocks to 15,360 pages, and 16 stores under `MADV_HUGEPAGE` to 8,192. Those
 
 **Cost.** Such a loop now shows more blocks than it has stored into, where the count used to be exact unless it stored zeros: 30,000 pages of a 16 GiB file, stored into 333 times each, show about 11 GiB for 117 MiB. A real ext4 with large folios showed 14.6 GiB for such a loop.
 Such runs take up to 24,576 real mappings where they took 16,384, unless the process has [many of its own](runs-crowd-out-mappings.md). A sparse file fills more slowly: 3 million random stores into 256 MiB took 3.9 s of CPU for 2.2.
+
+**Found by:** not recorded.

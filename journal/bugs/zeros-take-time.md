@@ -11,3 +11,5 @@ unpacks to at most 8 GiB and 1,024 times its size.
 
 **Cost.** The format changes. Earlier archives are still read, but one with over 8 GiB of holes is refused, with the advice to use the version that made it.
 A run with 4 GiB of holes is now stored in 0.2 s and 16 KiB, where it took 4.7 s and 144 KiB.
+
+**Found by** a review of the code; whose is not recorded.

@@ -8,7 +8,7 @@
 //! To the gate that is a pause like any other, so a wrong decision here costs time and nothing else.
 //! But the OSD must come back with the disk that it had: a backup put in its place must pass the gate.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::net::Ipv4Addr;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
@@ -31,6 +31,7 @@ pub struct Daemon {
     arguments: String,
     /// How many looks in a row have found it stranded.
     doubts: u32,
+    connections: Connections,
     /// That with which an OSD passed the gate, unless the system can't watch it.
     disk: Option<Disk>,
     /// Whether it has started again, and may still be reading its disk in.
@@ -45,7 +46,8 @@ impl Daemon {
         disk: Option<Disk>,
     ) -> io::Result<Self> {
         let process = ceph.start(program, &arguments, disk.as_ref())?;
-        Ok(Self { program, process, arguments, doubts: 0, disk, is_reopening: false })
+        let connections = Connections::default();
+        Ok(Self { program, process, arguments, doubts: 0, connections, disk, is_reopening: false })
     }
 
     /// Fails if it has ended, or may have a disk that hasn't passed the gate.
@@ -61,9 +63,9 @@ impl Daemon {
     /// Takes one more look. `quorum` is empty if there is none.
     pub fn is_stranded(&mut self, quorum: &[Ipv4Addr]) -> bool {
         let process = PathBuf::from(format!("/proc/{}", self.process.child.id()));
-        let is_short = || {
+        let mut is_short = || {
             let clients = self.monitor_clients(&process)?;
-            Ok::<_, io::Error>(clients > 0 && connections(&process, quorum)? < clients)
+            Ok::<_, io::Error>(clients > 0 && !self.connections.has(clients, &process, quorum)?)
         };
         let is_in_doubt = !quorum.is_empty() && is_short().unwrap_or(false);
         self.doubts = if is_in_doubt { self.doubts + 1 } else { 0 };
@@ -106,15 +108,63 @@ impl Daemon {
     }
 }
 
-/// How many connections a process has to the monitors at these addresses.
-fn connections(process: &Path, monitors: &[Ipv4Addr]) -> io::Result<usize> {
-    let files = fs::read_dir(process.join("fd"))?.flatten();
-    let files: BTreeSet<_> = files.filter_map(|it| fs::read_link(it.path()).ok()).collect();
-    let established =
-        |it: &Ipv4Addr| format!(" {:08X}:{MONITOR_PORT:04X} 01 ", u32::from_ne_bytes(it.octets()));
-    let peers: Vec<_> = monitors.iter().map(established).collect();
-    let sockets = fs::read_to_string(process.join("net/tcp"))?;
-    let to_monitors = sockets.lines().filter(|line| peers.iter().any(|peer| line.contains(peer)));
-    let inodes = to_monitors.filter_map(|line| line.split_whitespace().nth(9));
-    Ok(inodes.filter(|inode| files.contains(Path::new(&format!("socket:[{inode}]")))).count())
+/// The monitor at the other end of each of a process's sockets, by the socket's name in `/proc`.
+#[derive(Default)]
+struct Connections(BTreeMap<PathBuf, Ipv4Addr>);
+
+impl Connections {
+    /// Whether `process` has `count` connections to the monitors at these addresses. Linux's table of
+    /// sockets is the whole machine's, and can take seconds to read. Ceph closes a socket whose connection
+    /// has ended, so the table is read only if too few are left of those that it showed the last time.
+    fn has(&mut self, count: usize, process: &Path, monitors: &[Ipv4Addr]) -> io::Result<bool> {
+        let files = fs::read_dir(process.join("fd"))?.flatten();
+        let files: BTreeSet<_> = files.filter_map(|it| fs::read_link(it.path()).ok()).collect();
+        let are_enough = |known: &Self| {
+            let open = known.0.iter().filter(|(socket, _)| files.contains(*socket));
+            open.filter(|(_, peer)| monitors.contains(peer)).count() >= count
+        };
+        if !are_enough(self) {
+            let table = fs::read_to_string(process.join("net/tcp"))?;
+            self.0 = table.lines().filter_map(connection_to_monitor).collect();
+        }
+        Ok(are_enough(self))
+    }
+}
+
+fn connection_to_monitor(line: &str) -> Option<(PathBuf, Ipv4Addr)> {
+    const ESTABLISHED: &str = "01";
+    let mut fields = line.split_whitespace();
+    let (address, port) = fields.nth(2)?.split_once(':')?;
+    if u16::from_str_radix(port, 16) != Ok(MONITOR_PORT) || fields.next()? != ESTABLISHED {
+        return None;
+    }
+    let address = u32::from_str_radix(address, 16).ok()?.to_ne_bytes();
+    Some((format!("socket:[{}]", fields.nth(5)?).into(), address.into()))
+}
+
+#[cfg(test)]
+mod tests {
+    use std::net::{TcpListener, TcpStream};
+    use std::os::unix::fs::symlink;
+
+    use super::*;
+
+    #[test]
+    fn the_table_of_sockets_is_not_read_while_the_known_connections_last() {
+        let [high, low, host] = crate::random().unwrap();
+        let monitor = Ipv4Addr::new(127, high, low, host % 254 + 1);
+        let _listener = TcpListener::bind((monitor, MONITOR_PORT)).unwrap();
+        let client = TcpStream::connect((monitor, MONITOR_PORT)).unwrap();
+        let (ours, without_table) = (Path::new("/proc/self"), tempfile::tempdir().unwrap());
+        symlink(ours.join("fd"), without_table.path().join("fd")).unwrap();
+        let mut connections = Connections::default();
+        let mut has =
+            |count, process, monitor| connections.has(count, process, &[monitor]).unwrap();
+        // A read can skip a line while other sockets come and go.
+        assert!((0..LOOKS).any(|_| has(1, ours, monitor)));
+        assert!(has(1, without_table.path(), monitor));
+        assert!(!has(1, ours, Ipv4Addr::BROADCAST) && !has(2, ours, monitor));
+        drop(client);
+        assert!(!has(1, ours, monitor));
+    }
 }

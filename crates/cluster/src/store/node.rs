@@ -395,14 +395,12 @@ impl Node {
 
 impl Successors {
     fn look_for(plan: &Plan, index: usize) -> Self {
-        let search = |question, rule: fn(usize, &[Option<View>]) -> bool| {
+        let search = |is_found_now: fn(&Plan, usize) -> bool| {
             let is_found = Arc::<AtomicBool>::default();
             let (plan, flag) = (plan.clone(), Arc::downgrade(&is_found));
             thread::spawn(move || {
                 while let Some(flag) = flag.upgrade() {
-                    let views = plan.views(question);
-                    // Its own answer says which store it belongs to.
-                    if views[index].is_some() && rule(index, &views) {
+                    if is_found_now(&plan, index) {
                         return flag.store(true, Relaxed);
                     }
                     sleep(SUCCESSOR_POLL_PERIOD);
@@ -410,10 +408,23 @@ impl Successors {
             });
             is_found
         };
-        Self {
-            of_monitor: search(Question::Monitor, gate::has_quorum_without),
-            of_osd: search(Question::Daemons, gate::is_superseded),
-        }
+        Self { of_monitor: search(has_monitor_successors), of_osd: search(has_osd_successors) }
+    }
+}
+
+fn has_monitor_successors(plan: &Plan, index: usize) -> bool {
+    let views = plan.views(Question::Monitor);
+    // Its own answer says which store it belongs to.
+    views[index].is_some() && gate::has_quorum_without(index, &views)
+}
+
+/// Views are much work for every daemon, so none is taken while the stages alone rule it out.
+fn has_osd_successors(plan: &Plan, index: usize) -> bool {
+    let has_caught_up =
+        |node| plan.ask(node, Question::Status).is_ok_and(|it: Status| it.stage >= Stage::CaughtUp);
+    (0..plan.nodes.len()).filter(|&node| node != index).all(has_caught_up) && {
+        let views = plan.views(Question::Daemons);
+        views[index].is_some() && gate::is_superseded(index, &views)
     }
 }
 

@@ -10,6 +10,7 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use serde::de::DeserializeOwned;
+use socket2::SockRef;
 
 use super::plan::{Plan, STATUS_PORT};
 use super::status::Status;
@@ -74,6 +75,8 @@ impl Plan {
         let mut request: Request = random()?;
         request[0] = question as u8;
         let mut peer = TcpStream::connect_timeout(&self.status_address(index).into(), TIMEOUT)?;
+        // Or each question would leave a socket in `TIME_WAIT` for a minute, and a node asks many.
+        SockRef::from(&peer).set_linger(Some(Duration::ZERO))?;
         peer.write_all(&[&request[..], self.sign("request", index, &request).as_bytes()].concat())?;
         let timeout = if question == Question::Status { TIMEOUT } else { VIEW_TIMEOUT };
         let said = read_within(&peer, MAX_ANSWER_BYTES, timeout)?;
@@ -155,4 +158,25 @@ fn read_within(mut peer: &TcpStream, limit: usize, timeout: Duration) -> io::Res
     }
     bytes.truncate(length);
     Ok(bytes)
+}
+
+#[cfg(test)]
+mod tests {
+    use std::net::Ipv4Addr;
+
+    use super::*;
+
+    #[test]
+    fn questions_leave_no_sockets_behind() {
+        let [high, low, host] = random().unwrap();
+        let address = Ipv4Addr::new(127, high, low, host % 254 + 1);
+        let plan = Plan::new(vec![address]).unwrap();
+        plan.publish(0, |_| serde_json::to_vec(&Status::default())).unwrap();
+        for _ in 0..20 {
+            while plan.statuses()[0].is_none() {}
+        }
+        let ours = format!(" {:08X}:{STATUS_PORT:04X} ", u32::from_ne_bytes(address.octets()));
+        let table = std::fs::read_to_string("/proc/self/net/tcp").unwrap();
+        assert_eq!(table.lines().find(|it| it.contains(&ours) && it.contains(" 06 ")), None);
+    }
 }

@@ -172,8 +172,8 @@ pub struct Attempt<'a> {
     resolved: Resolved,
     /// If it is a branch, the table of the run that it has left.
     trunk: Option<Vec<u8>>,
-    /// If its faults are chaos that was written out, the table with that chaos.
-    chaotic: Option<Vec<u8>>,
+    /// If its faults are chaos that was written out, the table with that chaos, and the digest that it gave.
+    chaotic: Option<(Vec<u8>, &'a str)>,
     source: Source,
     /// What was looked at to find the programs.
     looked_at: Listing,
@@ -210,14 +210,16 @@ impl<'a> Attempt<'a> {
         let resolved = scenario.resolve(seed, &mut look);
         let needs_trunk = scenario.is_branch() && scenario.jobs().is_none();
         let trunk = needs_trunk.then(|| scenario.trunk()?.resolve(seed, &mut look));
-        let chaotic = scenario.chaotic(seed)?.map(|it| it.resolve(seed, &mut look));
+        let chaotic = scenario
+            .chaotic(seed)?
+            .map(|(it, digest)| it.resolve(seed, &mut look).map(|it| (it.table, digest)));
         match failure {
             Some(error) => Err(error.into()),
             None => Ok(Self {
                 scenario,
                 resolved: resolved?,
                 trunk: trunk.transpose()?.map(|it| it.table),
-                chaotic: chaotic.transpose()?.map(|it| it.table),
+                chaotic: chaotic.transpose()?,
                 source,
                 looked_at,
                 echo: None,
@@ -322,7 +324,7 @@ impl<'a> Attempt<'a> {
         };
         let run = |table: &[u8]| simulate(table, options.detail, observers, engine_options);
         let Settled { table, ended, launchers, jobs, metered, mut restarts } =
-            settle(&self.resolved.table, self.chaotic.as_deref(), jobs, &run, &mut control)?;
+            settle(&self.resolved.table, self.chaotic.as_ref(), jobs, &run, &mut control)?;
         let (mut draft, summary, profile) = ended;
 
         let as_run = World::new(&table).expect("the builder wrote it");

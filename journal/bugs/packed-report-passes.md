@@ -1,11 +1,14 @@
-# Open: a defect passes under a restart policy if its only report is packed, or is followed by more work
+# Open: a defect passes under a restart policy if its only report is encrypted, or is followed by more work
 
-**How it shows.** A server sends the stack of its failed assertion to a collector, compressed, and exits with 1. It is restarted, and the run passes.
+**How it shows.** A server sends the stack of its failed assertion to a collector, encrypted, and exits with 1. It is restarted, and the run passes.
 
-**What was built.** [A failing process's last messages are searched](collected-report-passes.md), in any format that has the text in the clear. That fails in three ways.
+**What was built.** [A failing process's last messages are searched](collected-report-passes.md), and [the usual packings are undone](compressed-report-passes.md). Three cases are left.
 
-- A compressed or encrypted message has no text. We could unpack some formats, but TLS has its keys in the guest.
+- An encrypted message has no text, and its key is the guest's. Nor can we know every packing: Brotli, Snappy and LZ4 are not undone. A search of the process's memory for the stack in their place would find every exception that it has ever formatted and handled.
 - A handler that sends again after a wait, has a poll or a long wait time out, loses a peer or takes 10 s makes the calls of a worker that serves on. So does one in Python that [logs a `KeyError` to an unlisted file](named-exception-passes.md), returns, and takes half a second or [deals with a peer](parting-words-blamed.md).
-- [A class from no known file](unknown-class-passes.md) is found by how HotSpot 17 keeps its name. We have tried no other version, and older ones keep it otherwise.
+  The same calls can't have two verdicts, and to count them [blamed correct workers](parting-words-blamed.md).
+- [A class from no known file](unknown-class-passes.md) is found by how HotSpot keeps its name. By their sources, Java 12 to 14 have the length four bytes before it, as any Java string has, so a program that only copies a stack would be blamed.
 
 **Script.** `tests/known_bugs/verdicts/packed-report-passes`.
+
+**Found by:** not recorded.

@@ -11,6 +11,6 @@ that weren't there when it mapped them (`kernel/src/memory/long_texts.rs`).
 **Test.** `endings::a_stack_is_heard_in_a_mapping_in_a_long_write_and_with_escaped_newlines`.
 
 **Cost.** All of a long write of text to a file or a pipe is searched. A file that is mapped for writing is read then and at the exit, but for its holes: up to 64 MiB of text, or 288 KiB of other data.
-A mapped log doesn't say who wrote to it, so a sibling's stack counts for a process that then fails. [Some cases are left](unrecognised-report-passes.md).
+A mapped log doesn't say who wrote to it, so a sibling's stack counts for a process that then fails. [Those limits were later lifted](mapped-log-unsearched.md).
 
 **Found by** an independent attack, in [the checks of the promises](../promise-checks.md).

@@ -1,12 +1,14 @@
-# Open: a defect passes if its class or its catcher can't be told, or if its mapped log can't be searched
+# Open: a defect passes if we can't tell that a library has caught it
 
-It breaks P98 and P110 for these. `must_not_print` finds it if it is printed.
+It breaks P98 for these. `must_not_print` finds it.
 
-**How it shows.** A thread ends with a subclass of `AssertionError` that `type()` has made, or whose module was loaded only from bytecode, and the run passes. So does a defect that a library catches and prints
-in another language than Python, or when the program is given with `-c` or is an installed package like that library. And so does a stack in a mapped file that is renamed, is mostly binary, or has over 64 MiB before it.
+**How it shows.** A library catches a defect, prints its stack and goes on, and the run passes. That happens in another language than Python, and in Python if the library lies among the program's own files, or both are installed packages.
 
-**Tried.** [Sources and paths](library-report-passes.md) now tell the usual cases, and [mapped logs are searched](unheard-log-passes.md). A class with no source prints only its name, like any error of a program's own.
-Only Python's stacks show where they were caught, and two installed packages don't show which is the program. To count every stack [blames correct servers](handled-traceback-blamed.md).
-The limits on mapped files keep a database from being read whole at each start and exit.
+**Tried.** [Sources and paths](library-report-passes.md) tell the usual cases in Python, and [a program that is given with `-c`](sourceless-report-passes.md). To count every stack [blames correct servers](handled-traceback-blamed.md).
+
+**Why no more is possible.** The script's two files are also a correct program that is ready for a failed job, and only their author knows which one is a framework. The order in which packages are loaded doesn't tell:
+the first is the program in `python -m app`, and the library in `gunicorn app`. Stacks in Java, Go and Node.js don't show where they were caught at all.
 
 **Script.** `tests/known_bugs/verdicts/unrecognised-report-passes`.
+
+**Found by:** not recorded.

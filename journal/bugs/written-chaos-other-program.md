@@ -1,6 +1,6 @@
 # A written scenario gave no result once its program had changed
 
-**How it showed.** A scenario from `trace scenario` was run with a changed program, as to check a fix. It exited with 4, and passed once its `written_from` was deleted. **Found by** a review of [the fix for other seeds](written-chaos-other-seed.md).
+**How it showed.** A scenario from `trace scenario` was run with a changed program, as to check a fix. It exited with 4, and passed once its `written_from` was deleted.
 
 **Cause.** Every run [tried whether the chaos gives the same digest](written-chaos-other-control.md). Chaos strikes a changed program in other places than were written out, and there it drove it past its `cpu_budget`.
 
@@ -11,3 +11,5 @@
 **Test.** `a_written_scenario_whose_program_has_changed_meets_none_of_its_chaos` in `chaos.rs`.
 
 **Cost.** A `written_from` with no `digest` is refused; write the scenario again. Under a build that changes the digest, the section has no effect.
+
+**Found by:** not recorded.

@@ -1011,6 +1011,31 @@ fn a_stack_is_found_on_its_way_to_a_collector_or_through_a_ring() {
 }
 
 #[test]
+fn a_stack_is_found_though_it_is_packed() {
+    check_senders(&[
+        ("udp.sendto(zlib.compress(text), ('127.0.0.1', 12201))", Undecided),
+        ("gelf(zlib.compress(noise(500) + text))", Undecided),
+        ("client.send(zlib.compress(text)[2:-4])", Undecided),
+        ("client.send(b'\\0\\1' + zstd(noise(9) * 99 + text))", Undecided),
+        ("os.write(client.fileno(), post(gzip.compress(text)))", Undecided),
+        (
+            "with gzip.GzipFile('name', 'w', 9, client.makefile('wb')) as it: it.write(text)",
+            Undecided,
+        ),
+        ("client.send(post(gzip.compress(sentrys_event())))", Undecided),
+        ("client.send(zlib.compress(text + bytes(20 << 20)))", Undecided),
+        (
+            "client.send(b'x\\x9c\\x1f\\x8b\\x08\\x1e(\\xb5/\\xfd' * 3000 + zlib.compress(text))",
+            Undecided,
+        ),
+        ("client.send(gzip.compress(text.replace(b'app.py', b'other.py')))", Passed),
+        ("client.send(gzip.compress(sentrys_event().replace(b'app.py', b'other.py')))", Passed),
+        ("client.send(gzip.compress(text)); select.select([client], [], [], 0.2)", Passed),
+        ("peer.send(gzip.compress(text))", Passed),
+    ]);
+}
+
+#[test]
 fn a_worker_that_sends_the_stack_of_a_job_and_serves_on_is_not_blamed() {
     check_senders(&[
         ("client.send(text); answer(b'job'); client.recv(9); client.send(b'done')", Passed),
@@ -1186,6 +1211,89 @@ fn a_subclass_of_assertion_error_is_an_assertion() {
         let in_main = verdict("python3 -u /scenario/app.py", &(script + "fail()"), "");
         let expected = if is_defect { [Undecided, Defect] } else { [Passed, Passed] };
         (class.into(), [python(&in_thread, RUNS_ON, ""), in_main], expected)
+    }));
+}
+
+#[test]
+fn a_subclass_of_assertion_error_needs_no_source() {
+    let cases = [
+        ("kind = type('Broken', (AssertionError,), {})", true),
+        ("kind = type('Worse', (ValueError, type('Broken', (AssertionError,), {})), {})", true),
+        ("base = type('Broken', (AssertionError,), {})\nclass kind(base): pass", true),
+        (
+            "other = type('Broken', (AssertionError,), {}); kind = type('Lost', (OSError,), {})",
+            false,
+        ),
+        ("other = type('Lost', (AssertionError,), {}); kind = type('Lost', (OSError,), {})", false),
+        ("other = type('OSError', (AssertionError,), {}); kind = OSError", false),
+    ];
+    check(cases.map(|(classes, is_defect)| {
+        let script = format!("{classes}\ndef fail(): raise kind('two leaders')\n");
+        let in_thread = format!("{script}threading.Thread(target=fail).start(); time.sleep(99)");
+        let in_main = verdict("python3 -u /scenario/app.py", &(script + "fail()"), "");
+        let expected = if is_defect { [Undecided, Defect] } else { [Passed, Passed] };
+        (classes.into(), [python(&in_thread, RUNS_ON, ""), in_main], expected)
+    }));
+}
+
+#[test]
+fn a_subclass_of_assertion_error_counts_in_a_message_and_in_a_mapping() {
+    let head = std::fs::read_to_string(root().join("tests/programs/reports/senders.py")).unwrap();
+    let ways = [
+        "client.send(text)",
+        "os.ftruncate(file, 9999); mmap.mmap(os.open('log', 2), 0).write(text)",
+    ];
+    check(ways.into_iter().flat_map(|way| {
+        [("AssertionError", Undecided), ("OSError", Passed)].map(|(base, expected)| {
+            let script = format!(
+                "{head}class Lost({base}): pass\ntry: raise Lost\n\
+                 except Exception: text = traceback.format_exc().encode()\n{way}\nexit(1)"
+            );
+            (format!("{base}: {way}"), verdict("python3 /scenario/app.py", &script, ""), expected)
+        })
+    }));
+}
+
+#[test]
+fn a_library_that_catches_the_defect_of_a_program_with_no_file_hides_nothing() {
+    check([("None.term", Undecided), ("open('missing')", Passed)].map(|(step, expected)| {
+        let script = format!(
+            "import concurrent.futures, time\nfuture = concurrent.futures.Future()\n\
+             future.add_done_callback(lambda _: {step}); future.set_result(1); time.sleep(99)"
+        );
+        (step.into(), verdict("python3 -Sc \"$(cat /scenario/app.py)\"", &script, ""), expected)
+    }));
+}
+
+#[test]
+fn a_mapped_log_may_be_renamed_binary_or_large() {
+    let ways = [
+        (
+            "log = mapped(); log.write(stack); log.close(); os.rename('logs/log', 'old.log')",
+            Undecided,
+        ),
+        ("log = mapped(); os.rename('logs', 'moved'); log.write(stack)", Undecided),
+        ("mapped().write(stack); os.rename('logs/log', 'old.log'); mapped()", Undecided),
+        ("mapped().write(noise + stack + noise)", Undecided),
+        ("mapped().write(b'all is well\\n' * 6000000 + stack)", Undecided),
+        ("mapped().write(noise + stack.replace(b'app.py', b'other.py') + noise)", Passed),
+        // A database moves an old record.
+        (
+            "if not os.fork(): mapped().write(noise + stack + noise); os._exit(0)\n\
+             os.wait(); mapped().write(noise * 2 + b'\\0 ' + stack + noise)",
+            Passed,
+        ),
+    ];
+    check(ways.map(|(way, expected)| {
+        let script = format!(
+            "import mmap, os, random, sys, traceback\nos.mkdir('logs'); noise = random.randbytes(1 << 20)\n\
+             def mapped():\n file = os.open('logs/log', os.O_CREAT | os.O_RDWR)\n \
+             os.ftruncate(file, 1 << 30); return mmap.mmap(file, 0)\n\
+             try: assert False\nexcept Exception: stack = traceback.format_exc().encode()\n\
+             {way}\nsys.exit(1)"
+        );
+        let found = verdict("python3 /scenario/app.py", &script, "");
+        (way.into(), found, expected)
     }));
 }
 

@@ -1,5 +1,5 @@
 # The ways in which a program can send or write a text. A test adds what it does with them.
-import ctypes, json, logging.handlers, mmap, os, select, socket, struct, threading, time, traceback
+import ctypes, gzip, json, logging.handlers, mmap, os, random, select, socket, struct, sys, threading, time, traceback, zlib
 
 file, udp = os.open('log', os.O_CREAT | os.O_WRONLY), socket.socket(type=socket.SOCK_DGRAM)
 server = socket.create_server(('', 5000))
@@ -17,6 +17,29 @@ def answer(text):
 def attempt(action, argument):
     try: action(argument)
     except OSError: pass
+
+def noise(length):
+    return random.randbytes(length).hex().encode() + b'\n'
+
+def zstd(data):
+    packed = ctypes.create_string_buffer(9999)
+    length = ctypes.CDLL('libzstd.so.1').ZSTD_compress(packed, len(packed), data, len(data), 3)
+    return packed[:length]
+
+def post(body):
+    return b'POST /reports HTTP/1.1\r\nContent-Length: %d\r\n\r\n' % len(body) + body
+
+def gelf(packed):
+    # The last chunk is tiny, and each may wait for the lookup of a name.
+    for number, chunk in enumerate([packed[:50], packed[50:-15], packed[-15:]]):
+        time.sleep(0.001)
+        udp.sendto(b'\x1e\x0fmessage1' + bytes([number, 3]) + chunk, ('127.0.0.1', 12201))
+
+def sentrys_event():
+    kind, error, stack = sys.exc_info()
+    frames = [{'filename': 'app.py', 'abs_path': it.filename, 'lineno': it.lineno} for it in traceback.extract_tb(stack)]
+    chain = [{'type': it, 'value': str(error), 'stacktrace': {'frames': frames}} for it in ['KeyError', kind.__name__]]
+    return b'{"type":"event"}\n' + json.dumps({'exception': {'values': chain}}).encode()
 
 def address(data):
     return ctypes.cast(data, ctypes.c_void_p).value

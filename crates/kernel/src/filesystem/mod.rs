@@ -47,7 +47,7 @@ use crate::prelude::*;
 
 pub use content::Pages;
 pub use context::{FsContext, start_context};
-pub use dentry::Dentry;
+pub use dentry::{Dentry, WeakDentry};
 pub use directory::Listed;
 pub use handle::{DirHandle, RegularHandle, seek};
 pub use image::QUOTA_BYTES as DISK_BYTES;

@@ -45,13 +45,14 @@ pub fn on_open(kernel: &mut Kernel, path: &[u8]) {
     }
 }
 
-/// The caller ends a traceback with this `line`. Records its class if that is a kind of `AssertionError`.
-pub fn on_exception(kernel: &mut Kernel, line: &str) {
-    let name = line.trim_end().split(':').next().unwrap_or_default();
+/// Whether this is the first time that the host prints an exception of that `name`.
+pub fn is_new_class(kernel: &mut Kernel, name: &str) -> bool {
     let known = &mut kernel.filesystem.printed_classes;
-    if name.len() > 256 || known.len() == MAX_FRAMES || !known.insert(name.into()) {
-        return;
-    }
+    known.len() < MAX_FRAMES && known.insert(name.into())
+}
+
+/// Whether the sources that the caller has opened define the class of that `name` as a kind of `AssertionError`.
+pub fn define_as_assertion(kernel: &mut Kernel, name: &str) -> bool {
     // Each class that the program's sources define, with its file and its bases.
     let mut classes = Vec::<(&str, String, String)>::new();
     let scripts = kernel.spaces.memory_here().scripts.clone();
@@ -75,9 +76,9 @@ pub fn on_exception(kernel: &mut Kernel, line: &str) {
     };
     let mut kinds = vec![own_name(name)];
     for index in 0..MAX_BASES {
-        let Some(kind) = kinds.get(index).cloned() else { return };
+        let Some(kind) = kinds.get(index).cloned() else { break };
         if index > 0 && kind == "AssertionError" {
-            return kernel.record_event(Event::AssertionClass { name });
+            return true;
         }
         let mut found =
             classes.iter().filter(|it| it.1 == kind && (index > 0 || is_in_scope(it.0)));
@@ -86,6 +87,7 @@ pub fn on_exception(kernel: &mut Kernel, line: &str) {
             kinds.extend(bases.split([',', ')']).map(|it| own_name(it.trim())));
         }
     }
+    false
 }
 
 /// Whether that line is in a `try` that is ready for any exception.

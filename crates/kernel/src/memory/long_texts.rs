@@ -1,14 +1,18 @@
 //! Stacks in text that is too long to be searched at once: a large write, or a log that is written through a mapping.
 //! A store is no call, so such a log is searched when its process ends, for what wasn't there when it was mapped.
 
-use crate::filesystem::Dentry;
+use crate::filesystem::{Dentry, WeakDentry};
+use crate::platform::Protection;
 use crate::prelude::*;
 
 pub const PIECE_BYTES: usize = 32 << 10;
 const MAX_FILES: usize = 256;
-/// Of each file, only so much data is searched.
+const MAX_OLD_STACKS: usize = 1 << 20;
+/// So much may come before a stack's first frame.
+const MAX_HEADLINE_BYTES: usize = 4 << 10;
+/// Of a file that was not mapped as writable, only so much data is searched.
 const MAX_PIECES: usize = 2048;
-/// A file with more pieces than this that are mostly not text is no log.
+/// Nor does its search go on after more pieces than this that are mostly not text.
 const MAX_BINARY_PIECES: usize = 8;
 /// Any stack has one of these, on several lines or with its newlines escaped.
 const SIGNS: [&str; 5] = ["\n ", "\n\t", "\\n", "#012", "panicked at "];
@@ -32,44 +36,134 @@ pub fn end_of(piece: &[u8]) -> usize {
     breaks(piece).last().or_else(last_line).unwrap_or(piece.len())
 }
 
-/// The caller has mapped `file` so that it can store into it.
-pub fn on_shared_mapping(kernel: &mut Kernel, file: &Dentry) {
-    let (path, known) = (file.path(), &kernel.spaces.memory_here().mapped_logs);
-    if known.len() < MAX_FILES && !known.contains_key(&path) {
-        let mut old = BTreeSet::new();
-        for_each_stack(kernel, file, |_, at, text| _ = old.insert((at, text.len())));
-        let pid = kernel.pid();
-        Rc::make_mut(&mut kernel.spaces.memory_here().mapped_logs).insert(path, (pid, old));
+/// A file that a process could store into, and what it had when that mapped it.
+pub struct MappedLog {
+    pub mapper: Pid,
+    file: WeakDentry,
+    /// If not, it is most likely a database that is written by calls, and only its beginning is searched.
+    is_writable: bool,
+    /// The offset and the length of each stack.
+    old_stacks: BTreeSet<(u64, usize)>,
+    /// The hashes of their frames. A database moves its records, so among binary data no offset tells what is new.
+    old_frames: BTreeSet<u64>,
+}
+
+/// What may be a stack.
+struct Part<'a> {
+    offset: u64,
+    text: &'a str,
+    is_among_binary: bool,
+}
+
+/// The caller has mapped `file` so that it can store into it, at least after an `mprotect`.
+pub fn on_shared_mapping(kernel: &mut Kernel, file: &Dentry, protection: Protection) {
+    let is_writable = protection.contains(Protection::WRITE);
+    let known = &kernel.spaces.memory_here().mapped_logs;
+    if known.get(&file.number).is_some_and(|it| it.is_writable || !is_writable) {
+        return;
+    }
+    let (mut old_stacks, mut old_frames) = (BTreeSet::new(), BTreeSet::new());
+    let mapper = kernel.pid();
+    let logs = Rc::make_mut(&mut kernel.spaces.memory_here().mapped_logs);
+    if logs.len() == MAX_FILES {
+        logs.retain(|_, it| it.file.upgrade().is_some());
+    }
+    if logs.len() < MAX_FILES {
+        for_each_part(kernel, file, is_writable, |_, part| {
+            if old_stacks.len() < MAX_OLD_STACKS {
+                old_stacks.insert((part.offset, part.text.len()));
+                old_frames.extend(frames(part.text).take(MAX_OLD_STACKS - old_frames.len()));
+            }
+        });
+        let log = MappedLog { mapper, file: file.downgrade(), is_writable, old_stacks, old_frames };
+        let logs = Rc::make_mut(&mut kernel.spaces.memory_here().mapped_logs);
+        logs.insert(file.number, Rc::new(log));
     }
 }
 
-/// Visits whatever may be one, with its offset.
-pub fn for_each_stack(
+impl MappedLog {
+    /// Visits whatever may be a stack, and wasn't there when the file was mapped. One with no name is no log.
+    pub fn for_each_new_stack(
+        &self,
+        kernel: &mut Kernel,
+        mut visit: impl FnMut(&mut Kernel, &str),
+    ) {
+        let Some(file) = self.file.upgrade().filter(|it| !it.is_removed()) else { return };
+        // Beyond those that were noted, nothing is known to be new.
+        let is_full = self.old_stacks.len() == MAX_OLD_STACKS;
+        let last = self.old_stacks.last().filter(|_| is_full).map_or(u64::MAX, |it| it.0);
+        for_each_part(kernel, &file, self.is_writable, |kernel, part| {
+            let is_old = part.offset > last
+                || self.old_stacks.contains(&(part.offset, part.text.len()))
+                || part.is_among_binary
+                    && frames(part.text).next().is_some()
+                    && frames(part.text).all(|it| self.old_frames.contains(&it));
+            if !is_old {
+                visit(kernel, part.text);
+            }
+        });
+    }
+}
+
+/// The hashes of the lines of `text` that may be frames. A line at either end may have other data in it.
+fn frames(text: &str) -> impl Iterator<Item = u64> {
+    const NEWLINES: [&str; 3] = ["\n", "\\n", "#012"];
+    let lines = NEWLINES
+        .into_iter()
+        .filter_map(|it| Some(text.split_once(it)?.1.rsplit(it).skip(1)))
+        .flatten();
+    let indented = lines.filter(|it| it.starts_with([' ', '\t', '\\', '#']));
+    let panics = text.split("panicked at ").skip(1).filter_map(|it| it.split(['\n', ' ']).next());
+    indented.chain(panics).map(|it| xxhash_rust::xxh3::xxh3_64(it.as_bytes()))
+}
+
+/// Whether `piece` has a part of a frame or of a panic in some language. It has no branch, for speed.
+fn may_have_frame(piece: &[u8]) -> bool {
+    const PARTS: [&[u8; 4]; 7] = [b" Fil", b"  at", b"\tat ", b"tat ", b"1at ", b"cked", b"nic("];
+    // A control changes the case of a letter.
+    let is = |byte: u8, other: u8| byte | 0x20 == other | 0x20;
+    let later = |bytes| piece.get(bytes..).unwrap_or_default();
+    let words = piece.iter().zip(later(1)).zip(later(2).iter().zip(later(3)));
+    words.fold(false, |found, ((&a, &b), (&c, &d))| {
+        PARTS.iter().fold(found, |found, it| {
+            found | (is(a, it[0]) & is(b, it[1]) & is(c, it[2]) & is(d, it[3]))
+        })
+    })
+}
+
+fn for_each_part(
     kernel: &mut Kernel,
     file: &Dentry,
-    mut visit: impl FnMut(&mut Kernel, u64, &str),
+    is_whole: bool,
+    mut visit: impl FnMut(&mut Kernel, Part<'_>),
 ) {
     let (mut buffer, mut offset, mut binary_pieces) = (vec![0; PIECE_BYTES], 0, 0);
-    for _ in 0..MAX_PIECES {
+    for _ in 0..if is_whole { usize::MAX } else { MAX_PIECES } {
         let Some((start, length)) = file.peek_at_data(kernel.platform, offset, &mut buffer) else {
             return;
         };
-        let length = if length == PIECE_BYTES { end_of(&buffer) } else { length };
+        let is_last = length < PIECE_BYTES;
+        if is_whole && !is_last && !may_have_frame(&buffer) {
+            offset = start + (PIECE_BYTES - MAX_HEADLINE_BYTES) as u64;
+            continue;
+        }
+        let length = if is_last { length } else { end_of(&buffer) };
         let piece = &buffer[..length];
         offset = start + length as u64;
         let controls = piece.iter().filter(|it| matches!(it, 1..=8 | 14..=26)).count();
-        binary_pieces += usize::from(controls > length / 32);
-        if binary_pieces > MAX_BINARY_PIECES {
+        let is_among_binary = controls > length / 32;
+        binary_pieces += usize::from(is_among_binary);
+        if !is_whole && binary_pieces > MAX_BINARY_PIECES {
             return;
         }
         let mut from = 0;
         for to in breaks(piece).chain([length]) {
             let part = &piece[from..to];
             let part = part.strip_suffix(b"\0").unwrap_or(part);
-            if !part.is_empty() {
-                let text = String::from_utf8_lossy(part);
+            if may_have_frame(part) {
+                let text = &String::from_utf8_lossy(part);
                 if SIGNS.iter().any(|it| text.contains(it)) {
-                    visit(kernel, start + from as u64, &text);
+                    visit(kernel, Part { offset: start + from as u64, text, is_among_binary });
                 }
             }
             from = to;

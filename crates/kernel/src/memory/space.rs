@@ -58,12 +58,14 @@ pub struct AddressSpace {
     pub strings: [Rc<[u8]>; 2],
     pub executable: Option<crate::filesystem::Dentry>,
     pub is_python: bool,
+    /// It has the option `-c`, with which Python calls its program `<string>`.
+    pub has_inline_program: bool,
     /// The paths of the scripts that the program has opened.
     pub scripts: Rc<BTreeSet<Vec<u8>>>,
     /// Those of Java's classes, and of their archives, their sources and their virtual machine.
     pub classes: Rc<BTreeSet<Vec<u8>>>,
-    /// The files that it could store into, by their paths.
-    pub mapped_logs: Rc<BTreeMap<Vec<u8>, MappedLog>>,
+    /// The files that it could store into, by their inode numbers.
+    pub mapped_logs: Rc<BTreeMap<u64, Rc<super::long_texts::MappedLog>>>,
     /// Whether its file with this inode number has these bytes.
     pub sought_constants: BTreeMap<(u64, Vec<u8>), bool>,
     /// Where the program's dynamic linker was loaded.
@@ -81,9 +83,6 @@ pub struct AddressSpace {
     /// While any mapping can change a file. A forked child has its own.
     pub(super) watch: Option<Rc<Watch>>,
 }
-
-/// Who has mapped it, and the offset and the length of each stack that it had then.
-type MappedLog = (Pid, BTreeSet<(u64, usize)>);
 
 impl Default for AddressSpace {
     fn default() -> Self {
@@ -108,6 +107,7 @@ impl Default for AddressSpace {
             strings: Default::default(),
             executable: None,
             is_python: false,
+            has_inline_program: false,
             scripts: Rc::default(),
             classes: Rc::default(),
             mapped_logs: Rc::default(),

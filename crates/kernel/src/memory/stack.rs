@@ -67,6 +67,8 @@ pub fn build(kernel: &mut Kernel, program: &Program, addresses: &Addresses) -> V
     let path = program.dentry.path();
     space.is_python =
         path.rsplit(|&byte| byte == b'/').next().is_some_and(|it| it.starts_with(b"python"));
+    let mut options = program.arguments.iter().skip(1).take_while(|it| it.starts_with(b"-"));
+    space.has_inline_program = options.any(|it| it.ends_with(b"c") && !it.starts_with(b"--"));
     space.stack_start = stack_start;
     contents
 }

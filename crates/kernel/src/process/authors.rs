@@ -185,8 +185,7 @@ fn hold_unproven(kernel: &mut Kernel, class: String, text: &str) -> JavasStack {
     JavasStack::Unproven(class)
 }
 
-/// The stacks whose classes the caller has loaded, wherever from. HotSpot has the name of each such class after
-/// its length in two bytes, with the low one first. Text, a Java string and a class file have something else there.
+/// The stacks whose classes the caller has loaded, wherever from.
 pub fn take_proven_stacks(kernel: &mut Kernel) -> Vec<String> {
     let (mut unproven, mut proven) =
         (core::mem::take(&mut kernel.process().unproven_stacks), Vec::new());
@@ -203,21 +202,31 @@ pub fn take_proven_stacks(kernel: &mut Kernel) -> Vec<String> {
             && mapping.dentry().is_none()
             && pages.end - pages.start <= MAX_HEAP_BYTES
     });
-    let mut chunk = vec![0; CHUNK_BYTES + 2 + is_sought.len()];
+    let mut chunk = vec![0; CHUNK_BYTES + 8 + is_sought.len()];
     for heap in Vec::from_iter(heaps.map(|it| it.0.clone())) {
         for start in heap.clone().step_by(CHUNK_BYTES) {
             let length = chunk.len().min((heap.end - start) as usize);
             if unproven.is_empty() || kernel.user.overhear(start, &mut chunk[..length]).is_err() {
                 break;
             }
-            let bytes = &chunk[..length];
-            let places = (0..length - 1)
-                .filter(|&at| is_sought[usize::from(bytes[at])] && bytes[at + 1] == 0);
-            let names = places.filter_map(|at| bytes[at + 2..].get(..bytes[at].into()));
+            let names = symbols(&chunk[..length], &is_sought);
             proven.extend(names.filter_map(|it| unproven.remove(str::from_utf8(it).ok()?)));
         }
     }
     proven
+}
+
+/// What may be HotSpot's symbols in an aligned part of its `heap`, if their lengths are sought. It has one for each class.
+/// A name follows its length in two bytes, with the low one first. Text, a Java string and a class file have something else there.
+fn symbols<'a>(heap: &'a [u8], is_sought: &[bool; 256]) -> impl Iterator<Item = &'a [u8]> {
+    let places =
+        (0..heap.len() - 1).filter(|&at| is_sought[usize::from(heap[at])] && heap[at + 1] == 0);
+    places.flat_map(move |at| {
+        // In Java 11 and 8 a symbol begins with its length, and a count of references and a hash come before its name.
+        let may_be_old = at % 8 == 0 && heap.get(at + 2..at + 4) != Some(&[0, 0]);
+        let distances = if may_be_old { &[2, 6, 8][..] } else { &[2] };
+        distances.iter().filter_map(move |it| heap.get(at + it..)?.get(..heap[at].into()))
+    })
 }
 
 /// A frame is `at MODULE/CLASS.METHOD(FILE:LINE)` after a tab, which is escaped in JSON.
@@ -270,4 +279,18 @@ fn has_constant(kernel: &mut Kernel, file: &Dentry, constant: &[u8]) -> bool {
 
 pub fn contains(bytes: &[u8], part: &[u8]) -> bool {
     bytes.windows(part.len()).any(|it| it[0] == part[0] && it == part)
+}
+
+#[test]
+fn a_symbol_is_found_in_each_versions_form_and_a_string_is_not() {
+    let is_found =
+        |head: &[u8]| symbols(&[head, b"a/B"].concat(), &[true; 256]).any(|it| it == b"a/B");
+    let heads: [&[u8]; 5] = [
+        b"\x01\0hh\x03\0",
+        b"\x03\0\x01\0hh",
+        b"\x03\0\x01\0hash",
+        b"\x03\0\0\0",
+        b"\x03\0\0\0\0\0\0\0",
+    ];
+    assert_eq!(heads.map(is_found), [true, true, true, false, false]);
 }

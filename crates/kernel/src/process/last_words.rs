@@ -7,7 +7,7 @@
 use tidelock_protocol::record::{Event, Status};
 
 use super::authors::{self, Report, contains};
-use super::{backtrace, parting, tracebacks};
+use super::{backtrace, parting, python_classes, tracebacks};
 use crate::file::Output;
 use crate::filesystem::sources;
 use crate::memory::long_texts;
@@ -73,7 +73,13 @@ pub fn note_error_text(kernel: &mut Kernel, fd: Fd, mut text: IoVec) {
     }
     let mut bytes = vec![0; length];
     match kernel.user.overhear(start, &mut bytes) {
-        Ok(()) if is_heard => note_text(kernel, fd, bytes),
+        Ok(()) if is_heard => {
+            // The headers of HTTP are text, though its body may be packed.
+            if is_accepted(kernel, fd) == Some(false) && str::from_utf8(&bytes).is_err() {
+                parting::note_message(kernel, bytes.clone());
+            }
+            note_text(kernel, fd, bytes);
+        }
         Ok(()) => parting::note_message(kernel, bytes),
         Err(_) => {}
     }
@@ -236,23 +242,22 @@ fn note_logged(kernel: &mut Kernel, fd: Fd, bytes: &[u8]) {
 /// A forked child answers for its parent's mappings only if it fails.
 fn search_mapped_logs(kernel: &mut Kernel, status: Status) {
     let has_failed = status.is_crash() || matches!(status, Status::Exited(1..));
-    for (path, (mapper, old)) in kernel.spaces.memory_here().mapped_logs.clone().iter() {
-        let is_searched = has_failed || status == Status::Exited(0) && *mapper == kernel.pid();
-        let Some(file) = is_searched.then(|| sources::find(kernel, path)).flatten() else {
-            continue;
-        };
-        long_texts::for_each_stack(kernel, &file, |kernel, at, text| {
-            if !old.contains(&(at, text.len())) {
-                sources::hash_text(kernel, text.as_bytes());
-                let text = text.replace("#012", "\n").replace("#011", "\t");
-                let text = authors::without_strangers(kernel, &text).unwrap_or(text);
-                if authors::has_any_own(kernel, &text) {
-                    let (process, bytes) = (kernel.pid().0, text.as_bytes());
-                    sources::on_output(kernel, bytes);
-                    kernel.record_event(Event::LoggedStack { process, bytes });
-                }
-            }
-        });
+    for log in kernel.spaces.memory_here().mapped_logs.clone().values() {
+        if has_failed || status == Status::Exited(0) && log.mapper == kernel.pid() {
+            log.for_each_new_stack(kernel, note_mapped);
+        }
+    }
+}
+
+fn note_mapped(kernel: &mut Kernel, text: &str) {
+    sources::hash_text(kernel, text.as_bytes());
+    let text = text.replace("#012", "\n").replace("#011", "\t");
+    let text = authors::without_strangers(kernel, &text).unwrap_or(text);
+    if authors::has_any_own(kernel, &text) {
+        let (process, bytes) = (kernel.pid().0, text.as_bytes());
+        sources::on_output(kernel, bytes);
+        python_classes::on_stacks(kernel, &text);
+        kernel.record_event(Event::LoggedStack { process, bytes });
     }
 }
 

@@ -11,7 +11,9 @@ mod exit;
 pub mod inspect;
 pub mod last_words;
 mod launch;
+mod packed;
 pub mod parting;
+mod python_classes;
 mod site;
 mod tracebacks;
 

@@ -4,7 +4,8 @@
 use syscalls::Sysno;
 use tidelock_protocol::record::{Event, Returned};
 
-use super::authors;
+use super::packed::{self, Streams};
+use super::{authors, python_classes};
 use crate::filesystem::sources;
 use crate::prelude::*;
 use crate::socket::Socket;
@@ -17,18 +18,25 @@ const AFTER_LOG: Span = Span::from_millis(500);
 /// A lock, or the timer of a runtime, is waited for in turns up to this long. A longer wait is for an event.
 const MAX_TURN: Span = Span::from_millis(1500);
 const MAX_TEXTS: usize = 8;
-/// A shorter message has no stack.
+/// A shorter message has no stack, but may end a packed one.
 const MIN_MESSAGE_BYTES: usize = 32;
+/// Strings of Python's pickle are sought only in so much of a message, since they can overlap.
+const MAX_PICKLE_BYTES: usize = 32 << 10;
 
 /// The caller sends `message` on a socket that it has not accepted. It is searched only if the process fails.
 pub fn note_message(kernel: &mut Kernel, message: Vec<u8>) {
     sources::hash_text(kernel, &message);
     let parting = &mut kernel.process().parting;
-    if core::mem::take(&mut parting.has_waited) {
+    if core::mem::take(&mut parting.has_waited)
+        && !packed::lack_chunks(parting.messages.iter().map(|it| &it.1[..]))
+    {
         parting.messages.clear();
         parting.logs.clear();
     }
-    if message.len() >= MIN_MESSAGE_BYTES {
+    if is_long(&message)
+        || packed::is_chunk(&message)
+        || parting.messages.back().is_some_and(|it| is_long(&it.1))
+    {
         let until = kernel.now + AFTER_MESSAGE;
         hold(&mut kernel.process().parting.messages, until, message);
     }
@@ -43,10 +51,16 @@ pub fn note_log(kernel: &mut Kernel, text: Vec<u8>) {
 }
 
 fn hold(texts: &mut VecDeque<(Instant, Vec<u8>)>, until: Instant, text: Vec<u8>) {
-    if texts.len() == MAX_TEXTS {
+    texts.push_back((until, text));
+    while texts.len() > 2 * MAX_TEXTS
+        || texts.iter().filter(|it| is_long(&it.1)).count() > MAX_TEXTS
+    {
         texts.pop_front();
     }
-    texts.push_back((until, text));
+}
+
+fn is_long(message: &[u8]) -> bool {
+    message.len() >= MIN_MESSAGE_BYTES
 }
 
 /// A call is returning, perhaps after a `wait`. A process that has turned to a peer in vain has another reason to fail.
@@ -132,22 +146,56 @@ pub fn record(kernel: &mut Kernel) {
     for bytes in recent(parting.logs) {
         kernel.record_event(Event::PartingWords { process, bytes: &bytes });
     }
-    for message in recent(parting.messages) {
+    let messages = Vec::from_iter(recent(parting.messages));
+    let streams = Streams::in_messages(messages.iter().map(Vec::as_slice));
+    for message in messages.into_iter().chain(streams.unpack()) {
         for text in texts_in(&message) {
-            let own = authors::without_strangers(kernel, text);
-            let text = own.as_deref().unwrap_or(text);
-            if authors::has_any_own(kernel, text) {
-                kernel.record_event(Event::PartingWords { process, bytes: text.as_bytes() });
+            for text in core::iter::once(text).chain(sentrys_exception(text).as_deref()) {
+                record_if_own(kernel, text);
             }
         }
     }
 }
 
+fn record_if_own(kernel: &mut Kernel, text: &str) {
+    let own = authors::without_strangers(kernel, text);
+    let text = own.as_deref().unwrap_or(text);
+    if authors::has_any_own(kernel, text) {
+        python_classes::on_stacks(kernel, text);
+        let (process, bytes) = (kernel.pid().0, text.as_bytes());
+        kernel.record_event(Event::PartingWords { process, bytes });
+    }
+}
+
+/// An event for Sentry has no traceback, but its parts as JSON. This makes one of the last exception,
+/// which the others have led to.
+fn sentrys_exception(event: &str) -> Option<String> {
+    fn values<'a>(json: &'a str, key: &'a str) -> impl Iterator<Item = &'a str> {
+        json.split(key)
+            .skip(1)
+            .filter_map(|it| it.trim_start().strip_prefix('"')?.split(['"', '\\']).next())
+    }
+    let exceptions = event.split_once("\"exception\":")?.1.split("\"threads\":").next()?;
+    let (head, frames) = exceptions.rsplit_once("\"stacktrace\":")?;
+    let key = ["\"abs_path\":", "\"filename\":"].into_iter().find(|it| frames.contains(it))?;
+    let lines = frames.split("\"lineno\":").skip(1);
+    let lines = lines.filter_map(|it| it.trim_start().split([',', '}']).next());
+    let mut text = String::from("Traceback (most recent call last):\n");
+    text.extend(
+        values(frames, key)
+            .zip(lines)
+            .map(|(path, line)| format!("  File \"{path}\", line {line}\n")),
+    );
+    let (kind, message) = (values(head, "\"type\":").last()?, values(head, "\"value\":").last()?);
+    Some(format!("{text}{kind}: {message}\n"))
+}
+
 /// The runs of text in a message of any format. Python's pickle has letters after a string, but
 /// `X` and the length before it.
 fn texts_in(message: &[u8]) -> Vec<&str> {
-    let pickled = (0..message.len()).filter_map(|at| {
-        let (length, rest) = message[at..].strip_prefix(b"X")?.split_first_chunk()?;
+    let head = &message[..message.len().min(MAX_PICKLE_BYTES)];
+    let pickled = (0..head.len()).filter_map(|at| {
+        let (length, rest) = head[at..].strip_prefix(b"X")?.split_first_chunk()?;
         rest.get(..u32::from_le_bytes(*length) as usize)
     });
     let runs = pickled

@@ -4,7 +4,7 @@
 
 use tidelock_protocol::record::Event;
 
-use super::authors;
+use super::{authors, python_classes};
 use crate::filesystem::sources;
 use crate::prelude::*;
 use crate::task::{PrintedChain, Stage};
@@ -49,7 +49,7 @@ pub fn follow(kernel: &mut Kernel, text: &str, is_reported: bool) {
         chain.stage = match chain.stage {
             Stage::Linked if begins => Stage::Frames(chain.text.len()),
             Stage::Frames(start) if !begins && !line.starts_with(' ') => {
-                sources::on_exception(kernel, &line);
+                python_classes::on_exception(kernel, &line);
                 is_due = !is_reported && has_escaped(kernel, &chain.text[start..]);
                 Stage::Ended
             }
@@ -89,8 +89,10 @@ fn has_escaped(kernel: &mut Kernel, traceback: &str) -> bool {
     let mut frames = sources::frames(traceback);
     let Some((catcher, line)) = frames.next() else { return false };
     let function = traceback.lines().find_map(|it| it.split_once(", in ")).unwrap_or_default().1;
+    let is_inline = kernel.spaces.memory_here().has_inline_program;
+    let has_owner = |path: &str| !path.starts_with('<') || is_inline && path == "<string>";
     !CARRIERS.iter().any(|it| catcher.ends_with(it.0) && function == it.1)
-        && frames.any(|(it, _)| !it.starts_with('<') && sources::owner(it) > sources::owner(catcher))
+        && frames.any(|(it, _)| has_owner(it) && sources::owner(it) > sources::owner(catcher))
         // Else that is only where a task began, whose result the program has printed.
         && sources::catches_all(kernel, catcher, line)
 }

@@ -317,7 +317,7 @@ pub enum Event<'a> {
         process: u32,
         bytes: &'a [u8],
     },
-    /// A traceback ends with an exception of this name, which a source derives from `AssertionError`.
+    /// A traceback ends with an exception of this name, whose class derives from `AssertionError`.
     AssertionClass {
         name: &'a str,
     },

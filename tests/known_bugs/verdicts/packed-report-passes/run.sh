@@ -1,5 +1,5 @@
 #!/bin/bash
-# A server sends the stack of its failed assertion to a collector, compressed, and exits. It is restarted, and the run passes.
+# A server sends the stack of its failed assertion to a collector, encrypted, and exits. It is restarted, and the run passes.
 tidelock=$(realpath "$1") work=$(mktemp -d)
 trap 'rm -rf "$work"' EXIT
 mkdir "$work/scenario" && cd "$work" || exit 2
@@ -12,12 +12,12 @@ hosts:
     - { path: python3, args: -BS /scenario/app.py, restart: always, expected_final_state: running }
 END
 cat > scenario/app.py <<'END'
-import socket, sys, time, traceback, zlib
+import hashlib, socket, sys, time, traceback
 try:
     time.sleep(20)
     assert False
 except Exception:
-    report = zlib.compress(traceback.format_exc().encode())
+    report = bytes(a ^ b for a, b in zip(traceback.format_exc().encode(), hashlib.shake_128(b'key').digest(999)))
     socket.socket(type=socket.SOCK_DGRAM).sendto(report, ('127.0.0.1', 12201))
     sys.exit(1)
 END

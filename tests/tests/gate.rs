@@ -537,6 +537,40 @@ fn the_key_that_reads_can_do_nothing_else_even_on_a_store_that_was_set_up_with_a
     only_reads();
 }
 
+/// To see a write go unlisted takes a stall of over two minutes, so this reads the time that is allowed.
+#[test]
+fn no_index_gives_up_on_a_stalled_write_even_if_it_is_made_after_the_store_was_set_up() {
+    const CENTURY_S: u64 = 100 * 365 * 24 * 3600;
+    let mut store = Rig::new(3);
+    (0..3).for_each(|node| store.start_node(node));
+    store.wait_until_whole();
+    let rados =
+        |words: &str| store.tool(0, "rados", &format!("-p default.rgw.buckets.index {words}"));
+    let shards = || -> Vec<String> {
+        rados("ls").lines().filter(|it| it.starts_with(".dir.")).map(Into::into).collect()
+    };
+    let waits_for_a_century = |shard: &String| {
+        let file = store.bench.path("header");
+        rados(&format!("getomapheader {shard} {}", file.display()));
+        fs::read(file).unwrap().windows(8).any(|it| it == CENTURY_S.to_le_bytes())
+    };
+    let first = shards();
+    assert!(!first.is_empty() && first.iter().all(waits_for_a_century));
+
+    // These shards are like those of a store that an older version has set up.
+    store.tool(0, "radosgw-admin", &format!("bucket reshard --bucket {BUCKET} --num-shards 13"));
+    let plan = store.cluster.store();
+    eventually("a second bucket", || send(&plan, Access::Write, 1, "PUT", "-other", b"").0 == 200);
+    let later: Vec<_> = shards().into_iter().filter(|it| !first.contains(it)).collect();
+    assert!(later.len() > 13);
+    for shard in later {
+        eventually("a new shard has the timeout", || {
+            thread::sleep(Duration::from_millis(500));
+            waits_for_a_century(&shard)
+        });
+    }
+}
+
 #[test]
 fn a_store_that_a_burst_has_filled_refuses_writes_and_is_read_also_after_a_restart() {
     let mut store = Rig::start_with(3, Some("--size-gib 1"));

@@ -12,6 +12,7 @@ mod election;
 mod gate;
 mod health;
 mod hold;
+mod index;
 mod links;
 mod node;
 mod plan;
@@ -31,7 +32,8 @@ pub use self::status::{Stage, Status};
 
 /// Fails with advice unless every program that a node needs is installed.
 pub fn require_programs() -> std::io::Result<()> {
-    let programs = ["ceph", "ceph-mon", "ceph-osd", "ceph-kvstore-tool", "radosgw", "curl"];
+    let programs =
+        ["ceph", "ceph-mon", "ceph-osd", "ceph-kvstore-tool", "rados", "radosgw", "curl"];
     let advice = "apt-get install ceph-mon ceph-osd radosgw curl";
     programs.into_iter().try_for_each(|name| crate::process::find(name, advice).map(drop))
 }

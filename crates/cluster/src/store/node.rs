@@ -22,7 +22,7 @@ use super::plan::{GATEWAY_PORT, MONITOR_PORT, Plan};
 use super::port::Question;
 use super::status::{Published, Stage, Status};
 use super::view::View;
-use super::{election, gate, hold, links, require_programs, room, scrub, seal, setup};
+use super::{election, gate, hold, index, links, require_programs, room, scrub, seal, setup};
 
 const POLL_PERIOD: Duration = Duration::from_millis(200);
 const SUCCESSOR_POLL_PERIOD: Duration = Duration::from_millis(50);
@@ -97,10 +97,11 @@ impl Node {
         rustix::fs::syncfs(&_lock)?;
         private::write(&folder.join("keyring"), configuration::keyring(&plan))?;
         fs::write(folder.join("ceph.conf"), configuration::ceph_conf(&plan, index, &options))?;
-        let chores: [fn(&Plan, usize, &Ceph, &Published); 6] = [
+        let chores: [fn(&Plan, usize, &Ceph, &Published); 7] = [
             |plan, _, ceph, status| hold::keep(plan, ceph, status),
             |plan, index, _, status| links::keep(plan, index, status),
             |plan, _, ceph, _| room::keep(plan, ceph),
+            |_, _, ceph, status| index::look_after(ceph, status),
             |_, _, ceph, status| room::measure(ceph, status),
             |_, _, ceph, status| election::keep_settling(ceph, status),
             |plan, index, ceph, status| scrub::keep(plan, index, ceph, status),

@@ -6,11 +6,11 @@ use std::io;
 use serde_json::json;
 
 use super::ceph::Ceph;
-use super::hold;
 use super::plan::{Access, GATEWAY_PORT, Plan};
+use super::{hold, index};
 use crate::BUCKET;
 
-/// The number is raised whenever the steps change.
+/// The number is raised whenever an older store needs the steps again.
 const MARK: &str = "tidelock/is-set-up/2";
 const WRITER: &str = "tidelock";
 const READER: &str = "reader";
@@ -25,7 +25,7 @@ const POOLS: [(&str, usize); 7] = [
     ("default.rgw.control", 1),
     ("default.rgw.meta", 1),
     ("default.rgw.buckets.non-ec", 1),
-    ("default.rgw.buckets.index", 8),
+    (index::POOL, 8),
     ("default.rgw.buckets.data", 32),
 ];
 
@@ -79,5 +79,6 @@ pub fn make_bucket(ceph: &Ceph, plan: &Plan, index: usize, scheme: &str) -> io::
         );
         ceph.run_with("curl --disable -sS --fail --insecure --noproxy * --config -", &request, "")?;
     }
+    index::set_tag_timeouts(ceph)?;
     ceph.run(&format!("ceph config-key set {MARK} yes")).map(drop)
 }

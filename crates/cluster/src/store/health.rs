@@ -1,13 +1,15 @@
 //! What `store status` says. People replace disks on its word, so it is drawn from fresh views alone.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 use std::net::Ipv4Addr;
 
 use super::plan::Plan;
 use super::port::Question;
 use super::room::FULL_PERCENT;
+use super::setup;
 use super::status::Stage;
-use super::view::View;
+use super::view::{Copies, View};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Health {
@@ -26,6 +28,8 @@ pub enum Condition {
     NoQuorum,
     OsdDown,
     GatewaySilent,
+    /// Every OSD has answered, and some placement group is on none of them.
+    Lost,
     /// Some object that belongs on this node is not known to have all its copies.
     Degraded,
     /// Its disk may be a torn copy, so its objects don't count until they have been read.
@@ -36,7 +40,7 @@ pub enum Condition {
 impl Plan {
     /// Of each node. If all are serving, each write that was confirmed before has all its copies.
     pub fn health(&self) -> Vec<Health> {
-        judge(&self.views(Question::Daemons))
+        judge(&self.views(Question::Daemons), &setup::POOLS.map(|(_, groups)| groups))
     }
 
     /// Whether every node serves, and every object has all its copies.
@@ -58,12 +62,14 @@ impl Health {
     }
 }
 
-/// A node that names an older election or an older map than another does is behind.
-pub(super) fn judge(views: &[Option<View>]) -> Vec<Health> {
+/// A node that names an older election or an older map than another does is behind. `pools` says how many
+/// placement groups each of the store's pools has.
+pub(super) fn judge(views: &[Option<View>], pools: &[usize]) -> Vec<Health> {
     let election = |view: &View| view.quorum.as_ref().map(|it| it.election);
     let newest_election = views.iter().flatten().filter_map(election).max();
     let all: Vec<_> = views.iter().flatten().filter_map(|view| view.copies.as_ref()).collect();
     let newest_map = all.iter().map(|it| it.epoch).max();
+    let is_lost = all.len() == views.len() && !have_every_group(&all, pools);
     let is_foreign = |view: &View| {
         view.status.stage < Stage::MonitorAdmitted
             && views.iter().flatten().any(|other| other.status.is_foreign_to(&view.status))
@@ -74,6 +80,7 @@ pub(super) fn judge(views: &[Option<View>]) -> Vec<Health> {
         _ if view.quorum.is_none() || election(view) != newest_election => Condition::NoQuorum,
         None => Condition::OsdDown,
         Some(_) if !view.has_gateway => Condition::GatewaySilent,
+        Some(_) if is_lost => Condition::Lost,
         Some(it) if Some(it.epoch) == newest_map && it.all_are(&all, |group| group.is_clean) => {
             if view.status.doubt.is_some() {
                 Condition::Scrubbing
@@ -92,6 +99,22 @@ pub(super) fn judge(views: &[Option<View>]) -> Vec<Health> {
     views.iter().map(health).collect()
 }
 
+/// A group's ID begins with its pool's number. The store's own pools were made before any other, though
+/// not always in order.
+fn have_every_group(all: &[&Copies], pools: &[usize]) -> bool {
+    let mut found = BTreeMap::<u64, BTreeSet<_>>::new();
+    for id in all.iter().flat_map(|it| it.groups.keys()) {
+        if let Some(pool) = id.split('.').next().and_then(|it| it.parse().ok()) {
+            found.entry(pool).or_default().insert(id);
+        }
+    }
+    let mut sizes: Vec<_> = found.values().take(pools.len()).map(BTreeSet::len).collect();
+    let mut expected = pools.to_vec();
+    sizes.sort();
+    expected.sort();
+    sizes == expected
+}
+
 impl fmt::Display for Condition {
     fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
         match self {
@@ -105,6 +128,7 @@ impl fmt::Display for Condition {
             Self::NoQuorum => formatter.write_str("has no quorum"),
             Self::OsdDown => formatter.write_str("has an OSD that is down"),
             Self::GatewaySilent => formatter.write_str("has a gateway that doesn't answer"),
+            Self::Lost => formatter.write_str("serving, but some data is on no node's disk"),
             Self::Degraded => formatter.write_str("serving, but not all copies are there"),
             Self::Scrubbing => formatter.write_str("serving, but its copies are still being read"),
             Self::Serving => Stage::Serving.fmt(formatter),

@@ -18,8 +18,9 @@ const READER: &str = "reader";
 /// still start its gateways, and fill a new disk.
 const FULL_RATIOS: [&str; 2] = ["full-ratio 0.97", "backfillfull-ratio 0.96"];
 
-/// The gateway would make these one by one, and far larger. Each with its placement groups.
-const POOLS: [(&str, usize); 7] = [
+/// The gateway would make these one by one, and far larger. Each with its placement groups, which
+/// `store status` expects of every store, however old.
+pub const POOLS: [(&str, usize); 7] = [
     (".rgw.root", 1),
     ("default.rgw.log", 1),
     ("default.rgw.control", 1),

@@ -191,7 +191,7 @@ fn a_store_is_whole_only_if_all_say_so_of_one_election_and_one_map() {
     let with = |node: usize, change: fn(&mut Option<View>)| {
         let mut views = views(true, &[0, 1, 2]);
         change(&mut views[node]);
-        judge(&views).into_iter().map(|it| it.condition).collect::<Vec<_>>()
+        judge(&views, &[1]).into_iter().map(|it| it.condition).collect::<Vec<_>>()
     };
     assert_eq!(with(0, |_| ()), [Serving; 3]);
     assert_eq!(with(0, |view| *view = None), [Silent, Degraded, Degraded]);
@@ -200,7 +200,31 @@ fn a_store_is_whole_only_if_all_say_so_of_one_election_and_one_map() {
     assert_eq!(with(1, |view| view.as_mut().unwrap().copies = None)[1], OsdDown);
     assert_eq!(with(1, |view| view.as_mut().unwrap().has_gateway = false)[1], GatewaySilent);
     assert_eq!(with(1, |view| view.as_mut().unwrap().status.doubt = Some(7))[1], Scrubbing);
-    assert!(judge(&views(true, &[0, 1])).iter().all(|it| it.condition == Degraded));
+    assert!(judge(&views(true, &[0, 1]), &[1]).iter().all(|it| it.condition == Degraded));
+}
+
+#[test]
+fn a_store_is_not_whole_while_a_group_is_on_no_disk() {
+    use Condition::*;
+    let having = |ids: &[&str]| {
+        let mut views = views(true, &[0, 1, 2]);
+        for copies in views.iter_mut().map(copies) {
+            let group = copies.groups["1.0"].clone();
+            copies.groups = ids.iter().map(|id| (id.to_string(), group.clone())).collect();
+        }
+        views
+    };
+    let conditions =
+        |views: Vec<_>| judge(&views, &[1, 2]).iter().map(|it| it.condition).collect::<Vec<_>>();
+    assert_eq!(conditions(having(&["1.0", "2.0", "2.1"])), [Serving; 3]);
+    assert_eq!(conditions(having(&["1.0", "1.1", "2.0", "10.0"])), [Serving; 3]);
+    for ids in [&["1.0", "2.0"][..], &["2.0", "2.1"], &["1.0", "2.1", "3.0"], &[]] {
+        assert_eq!(conditions(having(ids)), [Lost; 3], "{ids:?}");
+    }
+    // A node that is silent may have it.
+    let mut views = having(&["1.0", "2.0"]);
+    views[2] = None;
+    assert_eq!(conditions(views), [Serving, Serving, Silent]);
 }
 
 #[test]

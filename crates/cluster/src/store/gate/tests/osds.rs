@@ -122,7 +122,7 @@ impl<const N: usize> World<N> {
     }
 
     fn is_called_whole(&self) -> bool {
-        judge(&self.views()).iter().all(|it| it.condition == Condition::Serving)
+        judge(&self.views(), &[1]).iter().all(|it| it.condition == Condition::Serving)
     }
 
     fn is_right(&self) -> bool {

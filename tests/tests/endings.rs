@@ -4,7 +4,7 @@
 use std::process::Command;
 
 use serde_json::json;
-use tidelock_tests::{Bench, alone, execute, root};
+use tidelock_tests::{Bench, alone, binary, execute, root};
 
 use self::Verdict::{Defect, Passed, Undecided};
 
@@ -1316,6 +1316,13 @@ fn a_stack_is_heard_in_a_mapping_in_a_long_write_and_with_escaped_newlines() {
         ("os.write(file, stack + filler)", Undecided),
         ("os.write(file, filler[:32700] + stack + filler)", Undecided),
         ("os.write(file, filler + stack.replace(b'Assertion', b'Timeout') + filler)", Passed),
+        ("os.writev(file, [filler, stack, filler])", Undecided),
+        (
+            "pipe = os.pipe2(os.O_NONBLOCK)[1]; import fcntl; fcntl.fcntl(pipe, 1031, 1 << 20)\n\
+             os.write(pipe, filler + stack + filler)",
+            Undecided,
+        ),
+        ("os.writev(os.pipe2(os.O_NONBLOCK)[1], [filler, filler, stack])", Undecided),
         ("os.write(file, stack.replace(b'\\n', b'#012'))", Undecided),
         ("import syslog; syslog.syslog(stack.decode().replace('\\n', '#012'))", Undecided),
     ];
@@ -1328,6 +1335,19 @@ fn a_stack_is_heard_in_a_mapping_in_a_long_write_and_with_escaped_newlines() {
         );
         (way.into(), verdict("python3 /scenario/app.py", &script, ""), expected)
     }));
+}
+
+#[test]
+fn text_that_a_call_cannot_move_is_not_searched_at_every_try() {
+    let bench = Bench::with_program("offers");
+    for way in ["terminal", "vectored", "blocking"] {
+        bench.write("s.yaml", alone("./offers", way));
+        // Each takes under a second of CPU time, and took over half a minute.
+        let mut run = Command::new("prlimit");
+        run.arg("--cpu=15").arg(binary("tidelock")).args(["run", "s.yaml", "--out", way]);
+        execute(run.current_dir(bench.path("")).env("XDG_CACHE_HOME", bench.path(Bench::CACHE)))
+            .expect(0);
+    }
 }
 
 #[test]

@@ -19,8 +19,6 @@ use crate::user::IoVec;
 pub const STDERR: Fd = Fd(2);
 /// At least this much is kept of a standard error that leads elsewhere.
 const LAST_WORDS_BYTES: usize = 32 << 10;
-/// A write that doesn't wait moves no more into a pipe of the usual size. The rest is offered again.
-const PIPE_BYTES: u64 = 64 << 10;
 const LOG_HEAD_BYTES: usize = 32;
 const TRACEBACK: &[u8] = b"Traceback (most recent call last):";
 /// Stands for the report of a Python that has nowhere to print it. The verdict knows the name.
@@ -59,11 +57,37 @@ const EXITS: &str = "Py_Exit";
 /// The one that reports an uncaught exception, in Python 3.8 and later.
 const DISPLAYS: &str = "_PyErr_Display";
 
-/// The caller is about to write `text`, which may be a report of a defect. The verdict must learn of that, also if
+/// The caller is about to write `texts`, which may be a report of a defect. The verdict must learn of that, also if
 /// its standard error is closed, leads to `/dev/null` or to a disk that is failing, or is another descriptor.
-pub fn note_error_text(kernel: &mut Kernel, fd: Fd, mut text: IoVec) {
+///
+/// Their end is heard in any case, but otherwise only what the call can move. The rest will be offered again.
+pub fn note_error_texts(kernel: &mut Kernel, fd: Fd, texts: &[IoVec]) {
+    let mut left = texts.iter().fold(0_u64, |sum, it| sum.saturating_add(it.length));
+    let mut room = if left > LAST_WORDS_BYTES as u64 { max_bytes_moved(kernel, fd) } else { left };
+    for &text in texts {
+        left = left.saturating_sub(text.length);
+        if room > 0 || left < LAST_WORDS_BYTES as u64 {
+            note_error_text(kernel, fd, text, room);
+        }
+        room = room.saturating_sub(text.length);
+    }
+}
+
+fn has_blocked(kernel: &mut Kernel) -> bool {
+    kernel.context().call().is_some_and(|it| it.has_blocked)
+}
+
+/// A write that will wait is heard whole at its first attempt, and so needn't be at the later ones.
+fn max_bytes_moved(kernel: &mut Kernel, fd: Fd) -> u64 {
+    let is_again = has_blocked(kernel);
+    let file = kernel.usable_file(fd).ok().map(|it| &kernel.files[it]);
+    let partial = file.filter(|it| is_again || it.is_nonblocking());
+    partial.and_then(|it| it.object.max_write_bytes()).unwrap_or(Buffer::MAX_BYTES) as u64
+}
+
+fn note_error_text(kernel: &mut Kernel, fd: Fd, mut text: IoVec, room: u64) {
     if text.length > LAST_WORDS_BYTES as u64 {
-        text = note_all_but_end(kernel, fd, text);
+        text = note_all_but_end(kernel, fd, text, room);
     }
     let length = text.length.min(LAST_WORDS_BYTES as u64) as usize;
     let start = text.base.wrapping_add(text.length - length as u64);
@@ -85,16 +109,12 @@ pub fn note_error_text(kernel: &mut Kernel, fd: Fd, mut text: IoVec) {
     }
 }
 
-/// Hears a long `text` piece by piece, unless it is for a socket. Returns what is left.
-fn note_all_but_end(kernel: &mut Kernel, fd: Fd, mut text: IoVec) -> IoVec {
-    let is_again = kernel.context().call().is_some_and(|it| it.has_blocked);
-    if is_again || is_accepted(kernel, fd).is_some() {
+/// Hears `room` bytes of a long `text` piece by piece, unless it is for a socket. Returns what is left.
+fn note_all_but_end(kernel: &mut Kernel, fd: Fd, mut text: IoVec, room: u64) -> IoVec {
+    if has_blocked(kernel) || is_accepted(kernel, fd).is_some() {
         return text;
     }
-    let file = kernel.usable_file(fd).ok().map(|it| &kernel.files[it]);
-    let is_partial = file.is_some_and(|it| it.is_pipe() && it.is_nonblocking());
-    let most = if is_partial { PIPE_BYTES } else { Buffer::MAX_BYTES as u64 };
-    let end = text.base.saturating_add(most);
+    let end = text.base.saturating_add(room);
     while text.length > long_texts::PIECE_BYTES as u64 && text.base < end {
         // Nothing is written from beyond a bad page.
         if kernel.user.overhear(text.base, &mut [0]).is_err() {

@@ -9,7 +9,7 @@ use zerocopy::IntoBytes;
 use crate::file::{EventFd, Facility, Transfer};
 use crate::ipc::mqueue::Queue;
 use crate::prelude::*;
-use crate::process::last_words::note_error_text;
+use crate::process::last_words::note_error_texts;
 use crate::user::IoVec;
 
 syscalls![
@@ -130,7 +130,7 @@ pub(super) fn single(
     flags: u32,
 ) -> SyscallResult {
     if let Write = direction {
-        note_error_text(kernel, fd, IoVec { base: start.address(), length: bytes as u64 });
+        note_error_texts(kernel, fd, &[IoVec { base: start.address(), length: bytes as u64 }]);
     }
     let file = file_for(kernel, direction, fd, offset)?;
     if isize::try_from(bytes).is_err() {
@@ -152,7 +152,7 @@ pub(super) fn vectored(
     flags: u32,
 ) -> SyscallResult {
     if let Write = direction {
-        note_error_texts(kernel, fd, ranges, count);
+        note_ranges(kernel, fd, ranges, count);
     }
     let file = file_for(kernel, direction, fd, offset)?;
     kernel.with_state(
@@ -199,11 +199,11 @@ fn readv(kernel: &mut Kernel, fd: Fd, into: UserPtr<IoVec>, count: usize) -> Sys
     vectored(kernel, Read, fd, into, count, None, 0)
 }
 
-fn note_error_texts(kernel: &mut Kernel, fd: Fd, from: UserPtr<IoVec>, count: usize) {
+fn note_ranges(kernel: &mut Kernel, fd: Fd, from: UserPtr<IoVec>, count: usize) {
     if count <= UIO_MAXIOV as usize {
         let mut ranges = vec![IoVec { base: 0, length: 0 }; count];
         if kernel.user.overhear(from.address(), ranges.as_mut_bytes()).is_ok() {
-            ranges.into_iter().for_each(|range| note_error_text(kernel, fd, range));
+            note_error_texts(kernel, fd, &ranges);
         }
     }
 }

@@ -226,6 +226,10 @@ impl Object for Master {
         facility != Facility::NoWait
     }
 
+    fn max_write_bytes(&self) -> Option<usize> {
+        Some(discipline::QUEUE_BYTES)
+    }
+
     fn can_signal_owner(&self) -> bool {
         true
     }
@@ -284,6 +288,10 @@ impl Object for Slave {
 
     fn has(&self, facility: Facility) -> bool {
         facility != Facility::NoWait
+    }
+
+    fn max_write_bytes(&self) -> Option<usize> {
+        Some(discipline::QUEUE_BYTES)
     }
 
     fn can_signal_owner(&self) -> bool {

@@ -116,6 +116,29 @@ fn nor_is_one_while_an_input_is_read_the_users_mistake() {
     fail_reads_of("ld.so.cache", &["-f", "-b", "execve", "-P", "/etc/ld.so.cache"]);
 }
 
+#[test]
+fn nor_does_a_failed_stat_leave_a_gap_in_a_stored_file() {
+    let bench = Bench::default();
+    bench.write("s.yaml", alone("/bin/sh", "-c 'mkdir d; seq 200000 > d/x'"));
+    bench.write(
+        "fault.c",
+        r#"int statx(int at, const char *path, int flags, unsigned mask, void *into) {
+            static int seen;
+            if (path && strlen(path) > 2 && !strcmp(path + strlen(path) - 2, "/d") && ++seen == 3)
+                return errno = EIO, creat("struck", 0600), -1;
+            return syscall(332, at, path, flags, mask, into);
+        }"#,
+    );
+    let build = "-shared -fPIC -w -include errno.h -include string.h -o fault.so fault.c";
+    execute(std::process::Command::new("cc").args(build.split(' ')).current_dir(bench.path("")))
+        .expect(0);
+    let mut run = bench.command("run s.yaml --workers 1 --out run".split(' '));
+    execute(run.env("LD_PRELOAD", bench.path("fault.so"))).expect(0);
+    assert!(bench.path("struck").exists());
+    let expected: String = (1..=200_000).map(|number| format!("{number}\n")).collect();
+    assert!(fs::read_to_string(bench.path("run/hosts/host/d/x")).unwrap() == expected);
+}
+
 fn fail_reads_of(file: &str, options: &[&str]) {
     let bench = Bench::default();
     bench.write("s.yaml", alone("/bin/echo", "hello") + "checks: [{ must_print: hello }]");

@@ -122,10 +122,10 @@ impl HostFolder {
     ) -> io::Result<()> {
         let path = &self.path.join(name);
         if let Some(parent) = path.parent() {
-            fs::create_dir_all(parent)?;
+            create_folders(parent)?;
         }
         match kind {
-            FileKind::Directory => fs::create_dir_all(path)?,
+            FileKind::Directory => create_folders(path)?,
             FileKind::Link => {
                 let target = as_text(bytes);
                 let downwards = target.trim_start_matches("./");
@@ -161,6 +161,16 @@ impl HostFolder {
         self.exporting = Some((path.into(), length));
         self.written.expect(path.into(), length);
         file.write_all_at(bytes, offset)
+    }
+}
+
+/// `create_dir_all` takes a folder whose `stat` fails for a file in the way, which a guest could have caused.
+fn create_folders(path: &Path) -> io::Result<()> {
+    match fs::create_dir_all(path) {
+        Err(error) if error.kind() == ErrorKind::AlreadyExists && path.metadata()?.is_dir() => {
+            Ok(())
+        }
+        other => other,
     }
 }
 

@@ -228,3 +228,22 @@ fn a_firewall_drops_what_was_queued_or_held_when_it_began() {
         assert_eq!(delivered, in_time.count());
     }
 }
+
+#[test]
+fn packets_that_a_host_holds_when_its_power_is_cut_are_shown_as_lost() {
+    for hold in ["100ms", "9s"] {
+        let faults = format!(
+            "{{ do: hold, direction: in, at: 1002ms, for: {hold}, hosts: b }}, \
+             {{ do: crash, at: 3002ms, hosts: b }}"
+        );
+        let bench = suffer("stop_time: 4s", &faults);
+        let packets = bench.tidelock("trace packets run --json").expect(0).stdout;
+        let packets = packets.lines().map(|line| line.parse::<serde_json::Value>().unwrap());
+        let is_delivered = |it: &serde_json::Value| {
+            it["src"] == "a" && it["dropped"].is_null() && !it["down_end_ns"].is_null()
+        };
+        let (shown, heard) = (packets.filter(is_delivered).count(), heard(&bench, "b", 0..4000));
+        // The first may come before `b` listens.
+        assert!(heard.len() > 150 && shown.abs_diff(heard.len()) <= 1, "{shown}, {}", heard.len());
+    }
+}

@@ -10,9 +10,29 @@ use tidelock_protocol::{Instant, Span};
 /// But for a hold-up, a host takes a packet within this time after it has crossed the downlink.
 const MAX_MODERATION: Span = Span::from_millis(1);
 
-/// Whether the host has taken the packet by `now`, so that no firewall can drop it any more.
-pub(super) fn is_taken(down: Crossing, held_until: Instant, now: Instant) -> bool {
-    down.end.max(held_until) + MAX_MODERATION < now
+/// A host's latest hold-up, with those that overlap it. It takes no packets meanwhile.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Hold {
+    since: Instant,
+    until: Instant,
+}
+
+impl Hold {
+    pub fn add(&mut self, since: Instant, until: Instant) {
+        if since >= self.until {
+            self.since = since;
+        }
+        self.until = self.until.max(until);
+    }
+
+    /// Whether the host has taken the packet by `now`, so that no fault can drop it any more.
+    pub fn is_taken(self, down: Crossing, now: Instant) -> bool {
+        down.end.max(self.until) + MAX_MODERATION < now
+    }
+
+    fn keeps(self, down: Crossing, now: Instant) -> bool {
+        self.since < down.end && now < self.until
+    }
 }
 
 /// Until when the host takes no packets, if the record says that a hold-up begins.
@@ -24,18 +44,21 @@ pub(super) fn end_of_hold(at: Instant, record: &Record<'_>) -> Option<Instant> {
 /// What keeps a packet from crossing a downlink.
 #[derive(Clone, Copy)]
 pub(super) enum Cutoff {
-    PowerCut(Instant),
+    /// It also loses the packets that the hold-up keeps, and ends that.
+    PowerCut(Instant, Hold),
     EndOfRun(Instant),
 }
 
 impl Cutoff {
     pub fn apply(self, down: &mut Option<Crossing>, dropped: &mut Option<Dropped>) {
-        let (at, reason) = match self {
-            Self::PowerCut(at) => (at, Some(Dropped::HostDown)),
-            Self::EndOfRun(at) => (at, None),
+        let (at, hold, reason) = match self {
+            Self::PowerCut(at, hold) => (at, hold, Some(Dropped::HostDown)),
+            Self::EndOfRun(at) => (at, Hold::default(), None),
         };
         if down.take_if(|down| down.end > at).is_some() {
             *dropped = reason;
+        } else if down.is_some_and(|down| hold.keeps(down, at)) {
+            *dropped = dropped.or(reason);
         }
     }
 }
@@ -45,24 +68,26 @@ impl Cutoff {
 #[derive(Default)]
 pub struct Downlink {
     crossing: VecDeque<Received>,
-    held_until: Instant,
+    hold: Hold,
 }
 
 impl Downlink {
     pub fn observe(&mut self, at: Instant, record: &Record<'_>) -> impl Iterator<Item = Received> {
         match record {
             Record::Received(received) => self.crossing.push_back(*received),
-            Record::Event(Event::PowerCut { .. }) => self.cut_off(Cutoff::PowerCut(at)),
+            Record::Event(Event::PowerCut { .. }) => {
+                let hold = std::mem::take(&mut self.hold);
+                self.cut_off(Cutoff::PowerCut(at, hold));
+            }
             &Record::Event(Event::Firewalled { source, sequence }) => {
                 let mut packets = self.crossing.iter_mut();
                 let packet = packets.find(|it| (it.source, it.sequence) == (source, sequence));
                 packet.into_iter().for_each(|it| it.dropped = Some(Dropped::Partition));
             }
-            _ => self.held_until = self.held_until.max(end_of_hold(at, record).unwrap_or_default()),
+            _ => end_of_hold(at, record).into_iter().for_each(|until| self.hold.add(at, until)),
         }
-        let held_until = self.held_until;
-        let is_over =
-            move |it: &mut Received| it.down.is_none_or(|down| is_taken(down, held_until, at));
+        let hold = self.hold;
+        let is_over = move |it: &mut Received| it.down.is_none_or(|down| hold.is_taken(down, at));
         std::iter::from_fn(move || self.crossing.pop_front_if(is_over))
     }
 

@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use tidelock_protocol::record::{Crossing, DataHash, Dropped, Event, Received, Record, Sent};
 use tidelock_protocol::{HostId, Instant};
 
-use super::downlink::{self, Cutoff};
+use super::downlink::{self, Cutoff, Hold};
 use super::{Entry, Filter, Merged, Run};
 use crate::Result;
 use crate::headers::Headers;
@@ -67,10 +67,9 @@ impl Journey {
     }
 
     /// Until its host takes a packet from the downlink, a power cut or a firewall may yet lose it.
-    /// `holds` says until when hosts take none.
-    fn is_over(&self, now: Instant, holds: &BTreeMap<HostId, Instant>) -> bool {
-        let held_until = holds.get(&self.destination).copied().unwrap_or_default();
-        let is_taken = |down| downlink::is_taken(down, held_until, now);
+    fn is_over(&self, now: Instant, holds: &BTreeMap<HostId, Hold>) -> bool {
+        let hold = holds.get(&self.destination).copied().unwrap_or_default();
+        let is_taken = |down| hold.is_taken(down, now);
         self.down.map_or(self.dropped.is_some() || self.arrival.is_some(), is_taken)
     }
 }
@@ -111,7 +110,7 @@ impl Run {
             take(journey)
         };
         let mut waiting = VecDeque::new();
-        let (mut places, mut holds) = (BTreeMap::new(), BTreeMap::new());
+        let (mut places, mut holds) = (BTreeMap::new(), BTreeMap::<_, Hold>::new());
         let mut taken = 0;
         for half in Merged::new(self.cursors(&reach), pick)? {
             let (now, half) = half?;
@@ -127,8 +126,9 @@ impl Run {
                         (Some(arrival), down, dropped);
                 }
                 Half::PowerCut(host) => {
+                    let cut = Cutoff::PowerCut(now, holds.remove(&host).unwrap_or_default());
                     for journey in waiting.iter_mut().filter(|it| it.destination == host) {
-                        Cutoff::PowerCut(now).apply(&mut journey.down, &mut journey.dropped);
+                        cut.apply(&mut journey.down, &mut journey.dropped);
                     }
                 }
                 Half::Firewalled(source, sequence) => {
@@ -136,10 +136,7 @@ impl Run {
                         waiting[place - taken].dropped = Some(Dropped::Partition);
                     }
                 }
-                Half::Hold(host, until) => {
-                    let known = holds.entry(host).or_default();
-                    *known = until.max(*known);
-                }
+                Half::Hold(host, until) => holds.entry(host).or_default().add(now, until),
                 Half::Late if waiting.is_empty() => break,
                 Half::Late => {}
             }

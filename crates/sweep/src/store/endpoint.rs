@@ -81,7 +81,10 @@ impl StoreEndpoint {
 
     /// Waits for as long as it takes.
     pub async fn ping(&self) -> Try<()> {
-        unless_absent(self.objects.head(&self.path(PING_KEY)).await).map(drop)
+        match self.objects.head(&self.path(PING_KEY)).await {
+            Ok(_) | Err(object_store::Error::NotFound { .. }) => Ok(()),
+            Err(error) => Err(error.into()),
+        }
     }
 
     pub async fn put(&self, key: &str, bytes: &Bytes, silence: Duration) -> Try<()> {
@@ -115,7 +118,13 @@ impl StoreEndpoint {
 
     pub async fn head(&self, key: &str, silence: Duration) -> Try<Option<Object>> {
         let found = self.within(silence, 0, self.objects.head(&self.path(key))).await?;
-        Ok(unless_absent(found)?.map(|found| self.object(&found)))
+        match found {
+            // The answer to a HEAD has no body, and so doesn't show who gave it.
+            Err(error) if http_status(&error) == Some(404) => {
+                Ok(self.get(key, Some(0..1), silence).await?.map(|(object, _)| object))
+            }
+            found => Ok(unless_absent(found)?.map(|found| self.object(&found))),
+        }
     }
 
     pub async fn delete(&self, key: &str, silence: Duration) -> Try<()> {
@@ -159,9 +168,14 @@ impl StoreEndpoint {
     }
 }
 
+/// A proxy that has lost its backend answers 404 too, but only a bucket says what is missing.
 fn unless_absent<T>(answer: object_store::Result<T>) -> Try<Option<T>> {
     match answer {
-        Err(object_store::Error::NotFound { .. }) => Ok(None),
+        Err(error @ object_store::Error::NotFound { .. })
+            if http_status(&error).is_none() || error.to_string().contains("<Code>NoSuch") =>
+        {
+            Ok(None)
+        }
         answer => Ok(Some(answer?)),
     }
 }

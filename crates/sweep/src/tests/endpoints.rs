@@ -103,3 +103,46 @@ async fn an_unfit_store_is_refused_by_the_name_of_its_flaw() {
     store.probe().await.unwrap();
     assert!(store.list("").await.unwrap().is_empty());
 }
+
+/// Gives one answer to each request, in turn.
+#[cfg(feature = "fleet")]
+fn bucket_that_answers(answers: &'static [(u16, &'static str)]) -> Store {
+    use std::io::{BufRead, BufReader, Write};
+
+    let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    let address = format!("http://{}", listener.local_addr().unwrap());
+    std::thread::spawn(move || {
+        for ((status, body), stream) in answers.iter().zip(listener.incoming().flatten()) {
+            BufReader::new(&stream).lines().map_while(Result::ok).find(String::is_empty);
+            let length = body.len();
+            let head = format!(
+                "HTTP/1.1 {status} -\r\nConnection: close\r\nContent-Length: {length}\r\n\
+                 Content-Range: bytes 0-0/1\r\nETag: x\r\nLast-Modified: Tue, 05 Jan 2027 00:00:00 GMT"
+            );
+            write!(&stream, "{head}\r\n\r\n{body}").ok();
+        }
+    });
+    #[expect(deprecated, reason = "the store uses it")]
+    rustls::crypto::ring::default_provider().install_default().ok();
+    let bucket = object_store::aws::AmazonS3Builder::new()
+        .with_endpoint(address)
+        .with_allow_http(true)
+        .with_bucket_name("bucket")
+        .with_skip_signature(true);
+    let endpoint = StoreEndpoint::plain(Arc::new(bucket.build().unwrap()));
+    Store::over("bucket", vec![endpoint], Duration::from_mins(5))
+}
+
+#[cfg(feature = "fleet")]
+#[tokio::test]
+async fn only_the_buckets_own_404_says_that_an_object_is_absent() {
+    const STRAY: (u16, &str) = (404, "404 page not found");
+    const ABSENT: (u16, &str) = (404, "<Error><Code>NoSuchKey</Code></Error>");
+    const BARE: (u16, &str) = (404, "");
+    let find = async |answers| bucket_that_answers(answers).find("key", None).await.unwrap();
+    assert_eq!(find(&[STRAY, (200, "x")]).await, Some(b"x".into()));
+    assert_eq!(find(&[ABSENT]).await, None);
+    let head = async |answers| bucket_that_answers(answers).head("key").await.unwrap();
+    assert_eq!(head(&[BARE, (206, "x")]).await.unwrap().bytes, 1);
+    assert!(head(&[BARE, STRAY, BARE, ABSENT]).await.is_none());
+}

@@ -2,9 +2,10 @@
 
 use std::collections::BTreeSet;
 use std::fs;
+use std::process::Command;
 
 use tidelock_protocol::layout::{CATALOG, CODE_CACHE, HEAP, SHIM};
-use tidelock_tests::{Bench, alone};
+use tidelock_tests::{Bench, alone, execute};
 
 fn flipping(way: &str, place: usize) -> String {
     format!(
@@ -161,4 +162,44 @@ fn a_failure_names_the_hosts_behind_its_addresses() {
     let bench = Bench::with_program("dialer");
     bench.run(DIALING, "run", "").expect(1).says("\n  (10.0.0.2 is server)\n");
     assert!(!bench.json("run/manifest.json")["signature"].to_string().contains("server"));
+}
+
+#[test]
+fn a_call_that_waits_when_its_thread_is_ended_is_in_the_trace_once() {
+    let thread = "import os, threading, time\n\
+                  threading.Thread(target=os.read, args=(os.pipe()[0], 777)).start(); time.sleep(1)\n";
+    let ways = [
+        ("os.read(os.pipe()[0], 777)", "{ do: kill, at: 3s, hosts: host }", 2),
+        ("os.read(os.pipe()[0], 777)", "{ do: crash, at: 3s, hosts: host }", 2),
+        ("os._exit(0)", "", 1),
+        ("os.execv('/bin/true', ['true'])", "", 1),
+    ];
+    for (ending, fault, expected) in ways {
+        let bench = Bench::default();
+        bench.write("app.py", format!("{thread}{ending}"));
+        let scenario = alone("python3", "/scenario/app.py") + &format!("faults: [{fault}]");
+        bench.run(&scenario, "run", "");
+        let calls = bench.tidelock("trace syscalls run").expect(0).stdout;
+        assert_eq!(calls.matches(", 777) <still waiting").count(), expected, "{ending} {fault}");
+        bench.tidelock("report run --out report.html").expect(0);
+        assert!(
+            !fs::read_to_string(bench.path("report.html")).unwrap().contains("still waiting, ")
+        );
+    }
+}
+
+#[test]
+fn an_unsupported_program_stops_the_run_also_if_the_scenario_itself_starts_it() {
+    let bench = Bench::default();
+    bench.write("old.s", ".globl _start; _start: mov $1, %eax; xor %ebx, %ebx; int $0x80\n");
+    let mut build = Command::new("cc");
+    execute(
+        build.args("-m32 -nostdlib -static -o old old.s".split(' ')).current_dir(bench.path("")),
+    )
+    .expect(0);
+    bench.run(&alone("./old", ""), "program", "").expect(3).says("execve:ia32");
+    let probed = alone("sleep", "99").replace("args:", "ready: { run: ./old }, args:");
+    bench.run(&probed, "probe", "").expect(3).says("execve:ia32");
+    let absent = alone("./old", "").replace("{ processes", "{ absent: ['*'], processes");
+    bench.run(&absent, "absent", "").expect(1).says("127");
 }

@@ -80,6 +80,7 @@ impl Kernel {
     /// Only a timer's callback may call this, because no thread outlives it. Nothing is closed, so
     /// nothing is flushed and no peer hears of it.
     pub(crate) fn cut_power(&mut self) {
+        self.record_waiting_threads();
         self.record_deaths();
         self.note_end_of_job();
         filesystem::crash(self);

@@ -15,6 +15,7 @@ use crate::task::{Life, Name};
 pub fn exec(kernel: &mut Kernel, path: &[u8], mut program: Program) {
     let (pid, tid) = (kernel.pid(), kernel.tid());
     for other in kernel.process().threads.clone().into_iter().filter(|&other| other != tid) {
+        kernel.record_if_waiting(other);
         exit::remove_thread(kernel, other);
     }
     exit::leave_address_space(kernel, tid);

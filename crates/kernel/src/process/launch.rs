@@ -73,7 +73,12 @@ fn run_program(kernel: &mut Kernel, arguments: &[String], keeps_output: bool) {
     let program = kernel.process().program.clone();
     let reason = match error {
         Error::Errno(errno) => errno.description().unwrap_or("unknown error").into(),
-        Error::Unsupported(unsupported) => format!("{} is not supported", unsupported.feature),
+        Error::Unsupported(unsupported) => {
+            if !kernel.may_do_without(&unsupported.feature) {
+                kernel.stop("UnsupportedSyscall", &unsupported.feature);
+            }
+            format!("{} is not supported", unsupported.feature)
+        }
         Error::Block(_) | Error::NoReturn => String::from("it is not a regular file"),
     };
     let message = format!("tidelock: cannot run {program}: {reason}\n");

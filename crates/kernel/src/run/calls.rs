@@ -230,18 +230,23 @@ impl Kernel {
         }
     }
 
-    pub(super) fn record_waiting_threads(&mut self) {
-        for (tid, context) in self.scheduler.threads() {
-            if let Some(call) = context.call().filter(|call| call.has_waited()) {
-                let event = Event::Waiting {
-                    process: context.pid().0,
-                    thread: tid.0,
-                    number: call.short_number(),
-                    arguments: call.declared_arguments(),
-                    since: call.started,
-                };
-                self.recorder.record(self.now, &Record::Event(event));
-            }
+    pub(crate) fn record_waiting_threads(&mut self) {
+        let threads = Vec::from_iter(self.scheduler.threads().map(|(tid, _)| tid));
+        threads.into_iter().for_each(|tid| self.record_if_waiting(tid));
+    }
+
+    /// A call is recorded when it returns, so this is for a thread whose call never will.
+    pub(crate) fn record_if_waiting(&mut self, tid: Tid) {
+        let Some(context) = self.scheduler.get(tid) else { return };
+        if let Some(call) = context.call().filter(|call| call.has_waited()) {
+            let event = Event::Waiting {
+                process: context.pid().0,
+                thread: tid.0,
+                number: call.short_number(),
+                arguments: call.declared_arguments(),
+                since: call.started,
+            };
+            self.recorder.record(self.now, &Record::Event(event));
         }
     }
 }

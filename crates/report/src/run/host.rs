@@ -105,6 +105,10 @@ impl Scan {
                 {
                     scan.faults.push((at, Described { run, strike, thread }.to_string()));
                 }
+                // Those calls were cut short, and don't wait when the run ends.
+                Record::Event(Event::ProcessEnded { .. } | Event::ProcessStarted { .. }) => {
+                    scan.host.waiting.clear();
+                }
                 Record::Event(Event::Waiting { .. }) if scan.host.waiting.len() < MAX_WAITING => {
                     let line = Line { run, signatures, host: id, entry: &entry, accesses: None };
                     scan.host.waiting.push(format!("{line:#}"));

@@ -17,6 +17,7 @@ pub struct Ready {
     /// It has bound this UDP port.
     pub udp_port: Option<u16>,
     /// This command, which is run on the same host, exits with 0.
+    #[serde(default, deserialize_with = "super::words::command")]
     pub run: Option<Located<Words>>,
     /// With `run`: the pause before each try. 250 ms by default.
     pub every: Option<Time>,

@@ -505,6 +505,7 @@ pub struct Check {
     /// Every process that is expected to end must have ended by this time.
     pub deadline: Option<Time>,
     /// A command to run on the outputs, outside the simulation. It must exit with 0.
+    #[serde(default, deserialize_with = "words::command")]
     pub run: Option<Located<Words>>,
     /// With `run`: files and folders that the command reads, besides those that it names.
     #[serde(default)]

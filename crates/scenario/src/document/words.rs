@@ -28,7 +28,44 @@ impl JsonSchema for Words {
 
 impl<'de> Deserialize<'de> for Words {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        let words = deserializer.deserialize_any(WordsVisitor)?;
+        Self::read(deserializer, WordsVisitor { is_command: false })
+    }
+}
+
+/// For a `run`. In most YAML that is a line for a shell, and `./a && ./b` would pass without `./b`.
+pub(super) fn command<'de, D: Deserializer<'de>>(
+    deserializer: D,
+) -> Result<Option<Located<Words>>, D::Error> {
+    struct Command(Words);
+
+    impl<'de> Deserialize<'de> for Command {
+        fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+            Words::read(deserializer, WordsVisitor { is_command: true }).map(Self)
+        }
+    }
+
+    let command = Option::<Located<Command>>::deserialize(deserializer)?;
+    Ok(command.map(|it| Located { value: it.value.0, bytes: it.bytes }))
+}
+
+/// The first sign that is not quoted, and at which a shell would end a command's words.
+fn shell_operator(text: &str) -> Option<char> {
+    let (mut signs, mut quote) = (text.trim().chars(), None);
+    while let Some(sign) = signs.next() {
+        match (quote, sign) {
+            (None, ';' | '&' | '|' | '<' | '>' | '\n') => return Some(sign),
+            (None, '\'' | '"') => quote = Some(sign),
+            (None | Some('"'), '\\') => _ = signs.next(),
+            (Some(open), _) if open == sign => quote = None,
+            _ => {}
+        }
+    }
+    None
+}
+
+impl Words {
+    fn read<'de, D: Deserializer<'de>>(from: D, visitor: WordsVisitor) -> Result<Self, D::Error> {
+        let words = from.deserialize_any(visitor)?;
         if words.iter().any(|word| word.contains('\0')) {
             return Err(D::Error::custom("this holds a NUL character; remove it"));
         }
@@ -49,7 +86,9 @@ impl Located<Words> {
     }
 }
 
-struct WordsVisitor;
+struct WordsVisitor {
+    is_command: bool,
+}
 
 impl<'de> Visitor<'de> for WordsVisitor {
     type Value = Vec<String>;
@@ -59,6 +98,11 @@ impl<'de> Visitor<'de> for WordsVisitor {
     }
 
     fn visit_str<E: de::Error>(self, text: &str) -> Result<Self::Value, E> {
+        if let Some(sign) = shell_operator(text).filter(|_| self.is_command) {
+            return Err(E::custom(format_args!(
+                "no shell runs this, so {sign:?} would do nothing; write `[sh, -ec, '...']`, or quote it"
+            )));
+        }
         shlex::split(text)
             .ok_or_else(|| E::custom("a quote is left open; close it, or write a list of words"))
     }

@@ -186,6 +186,30 @@ fn a_sweep_fails_if_no_seed_meets_what_must_happen_sometimes() {
     bench.tidelock("results idle").says("no seed met");
 }
 
+#[test]
+fn so_does_a_hunt() {
+    let bench = with_asserter();
+    let hunt = |plan: &str| {
+        bench.write("scenario.yaml", asserting(plan, ""));
+        bench.tidelock(&format!("hunt scenario.yaml --runs 24 --jobs 4 --store {plan}"))
+    };
+    hunt("retry").expect(0);
+    hunt("idle").expect(1).says("failed: no run met the assertion \"it retries\"");
+}
+
+#[test]
+fn a_command_that_is_written_for_a_shell_is_refused() {
+    for command in ["true && false", "true | false", "true x; false", "true > x", "true\nfalse"] {
+        judge("", &format!("checks: [{{ run: {command:?} }}]")).1.expect(2).says("no shell runs");
+        let ready = format!("ready: {{ run: {command:?} }}, args:");
+        let probed = alone("true", "").replace("args:", &ready);
+        Bench::default().run(&probed, "run", "").expect(2).says("no shell runs");
+    }
+    for command in [r#""true '&&' \\; \"|\"\n""#, "[true, '&&']", "sh -c 'true && true'"] {
+        judge("", &format!("checks: [{{ run: {command} }}]")).1.expect(0);
+    }
+}
+
 /// The seeds that would open the log are too much for their budget.
 #[test]
 fn an_assertion_is_undecided_while_a_seed_has_no_result() {

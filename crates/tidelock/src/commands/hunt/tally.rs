@@ -6,7 +6,6 @@ use std::time::Duration;
 
 use regex::Regex;
 use tidelock_hunt::{Comparison, Rate, Strategy};
-use tidelock_runner::is_about_input;
 use tidelock_sweep::{Guide, History, RunName, State, Survey, Sweep};
 use tidelock_trace::Outcome;
 
@@ -119,7 +118,7 @@ impl Tally {
         }
         let unmet = &self.totals.unmet;
         for name in &unmet.names {
-            match unmet.is_undecided || self.is_blind() && is_about_input(name) {
+            match unmet.is_undecided || self.is_blind() {
                 true => writeln!(text, "{}", unmet.line("run", name)).ok(),
                 false => writeln!(text, "note: no run met the assertion {name:?}").ok(),
             };
@@ -131,10 +130,10 @@ impl Tally {
         self.totals.rate.failures == 0 && self.totals.failed_otherwise > 0
     }
 
-    /// Whether it has found nothing, while a check has lacked its input in every run.
+    /// Whether it has found nothing, while no run has met some assertion, or given a check its input.
     fn is_blind(&self) -> bool {
         let Totals { rate, unmet, .. } = &self.totals;
-        rate.failures == 0 && unmet.is_failure() && unmet.names.iter().any(|it| is_about_input(it))
+        rate.failures == 0 && unmet.is_failure()
     }
 
     /// Counts afresh, from the store's final records, so that a hunt says the same however often it

@@ -23,8 +23,10 @@ if [ "$status" = 2 ]; then exit 2; fi
 trap 'trap - EXIT; echo "The store is kept in $work/store" >&2; exit $((status ? status : 4))' ERR
 "$tidelock" report "$work/store" --out "$out/report.html"
 "$tidelock" results "$work/store" --json > "$out/results.jsonl" || true
+# A seed is quoted first, since jq rounds large numbers.
 read -r seed digest < <(
-    jq --slurp --raw-output 'map(select(.outcome != "passed")) | sort_by(.undecided)[0] // {} | "\(.seed // "") \(.digest // "")"' "$out/results.jsonl"
+    sed -E 's/"seed":([0-9]+)/"seed":"\1"/' "$out/results.jsonl" |
+        jq --slurp --raw-output 'map(select(.outcome != "passed")) | sort_by(.undecided)[0] // {} | "\(.seed // "") \(.digest // "")"'
 )
 if [ -n "$seed" ]; then
     "$tidelock" fetch "$work/store" --seed "$seed" --digest "$digest" --out "$work/run" --bundle "$out/failure.bundle"

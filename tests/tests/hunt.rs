@@ -302,7 +302,9 @@ fn a_sweep_of_no_seeds_does_not_pass_for_a_hunt_that_failed() {
 fn the_script_for_ci_leaves_a_report_and_a_bundle_that_replays() {
     let step = |bench: &Bench, runs: &str| {
         let mut script = Command::new(root().join("docs/deploy/hunt.sh"));
-        script.args(["s.yaml", "out", "--runs", runs, "--jobs", "4"]).current_dir(bench.path(""));
+        script
+            .args(format!("s.yaml out --runs {runs} --jobs 4").split(' '))
+            .current_dir(bench.path(""));
         script.env("TIDELOCK", binary("tidelock")).env("XDG_CACHE_HOME", bench.path(Bench::CACHE));
         execute(&mut script)
     };
@@ -313,6 +315,11 @@ fn the_script_for_ci_leaves_a_report_and_a_bundle_that_replays() {
     assert!(!(again.stdout + &again.stderr).contains("found"), "it must refuse before it hunts");
     fs::remove_file(failing.path("lease_holder")).unwrap();
     failing.tidelock("replay out/failure.bundle").expect(0).says("identical");
+
+    let nightly = Bench::default();
+    nightly.write("s.yaml", alone("false", ""));
+    step(&nightly, "1 --seed 12345678901").expect(1);
+    assert!(nightly.path("out/failure.bundle").exists());
 
     let passing = Bench::default();
     passing.write("s.yaml", alone("true", ""));

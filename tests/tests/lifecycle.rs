@@ -491,6 +491,27 @@ fn what_a_probe_logs_satisfies_no_check() {
 }
 
 #[test]
+fn a_fault_that_could_not_strike_is_not_lost_when_the_run_is_written_out_or_shrunk() {
+    let early = json!({ "do": "pause", "on_output": "up", "nth": 1, "for": "1s" });
+    for (fault, chaos) in [(json!({ "do": "crash", "at": "15s" }), false), (early, true)] {
+        let mut scenario = json!({
+            "general": { "faults_after": "db", "quiet_period": "30s" },
+            "hosts": { "db": host([server("sleep 20; echo up", json!({ "ready": { "prints": "up" } }))]) },
+            "faults": [fault],
+        });
+        if chaos {
+            scenario["chaos"] = true.into();
+        }
+        let (bench, ended) = run(scenario);
+        ended.expect(1).says("could not strike");
+        let written = bench.tidelock("trace scenario run").expect(0).stdout;
+        bench.run(&written, "written", "").expect(1).says("could not strike");
+        assert_eq!(bench.digest("written"), bench.digest("run"));
+        bench.tidelock("shrink run --out small").expect(0);
+    }
+}
+
+#[test]
 fn a_listed_fault_that_the_wait_for_readiness_rules_out_fails_the_run() {
     let with = |fault: Value| {
         run(json!({

@@ -60,6 +60,7 @@ use crate::profile::{Profiler, own_cpu};
 pub use crate::recipe::Recipe;
 use crate::settle::{Settled, settle};
 pub use crate::strikes::{has_chaotic_controls, strikes_of};
+pub use crate::verdict::MISSED_FAULT;
 pub use crate::warm_state::WarmState;
 
 /// Runs of different versions need not agree.

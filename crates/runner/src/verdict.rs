@@ -123,10 +123,13 @@ fn faults_that_could_not_strike(
         Some((host, at)) => format!("its `nth` came on {} at {at}", world.name(host)),
         None => format!("it is too late for `{}`", scenario.first_fault_too_late(origin)?),
     };
-    let failure = of_the_run("a listed fault could not strike");
+    let failure = of_the_run(MISSED_FAULT);
     let text = format!("{}: `faults_after` has faults begin at {origin}, and {why}", failure.text);
     Some(Failure { text, ..failure })
 }
+
+/// The signature of a failure that would be lost if only the faults that struck were written down.
+pub const MISSED_FAULT: &str = "a listed fault could not strike";
 
 fn of_the_run(text: &str) -> Failure {
     Failure { host: None, at_ns: None, text: text.into(), signature: text.into() }

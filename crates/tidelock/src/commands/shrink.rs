@@ -2,7 +2,7 @@ use std::fmt;
 use std::num::NonZeroUsize;
 use std::path::PathBuf;
 
-use tidelock_runner::{Jobs, Recipe, has_chaotic_controls, strikes_of};
+use tidelock_runner::{Jobs, MISSED_FAULT, Recipe, has_chaotic_controls, strikes_of};
 use tidelock_scenario::Variant;
 use tidelock_shrink::{Launcher, Search, downsize, reproduces};
 use tidelock_trace::Run;
@@ -83,8 +83,11 @@ impl Shrink {
             None => None,
         };
         let (recipe, run) = small.as_ref().map_or((&case.recipe, &case.run), |it| (&it.0, &it.1));
-        let mut whole = Variant::whole(&recipe.scenario, recipe.seed)?.begun_at(run.fault_origin());
-        if recipe.scenario.has_chaos() {
+        let mut whole = Variant::whole(&recipe.scenario, recipe.seed)?;
+        if signature != MISSED_FAULT {
+            whole = whole.begun_at(run.fault_origin());
+        }
+        if signature != MISSED_FAULT && recipe.scenario.has_chaos() {
             let strikes = strikes_of(run)?;
             if strikes.len() <= MAX_STRIKES {
                 let mut written = whole.with_strikes(strikes);

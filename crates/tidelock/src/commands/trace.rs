@@ -4,7 +4,7 @@ use std::path::{Path, PathBuf};
 use tidelock_consistency::{write_edn, write_json};
 use tidelock_kernel::syscall::signature;
 use tidelock_protocol::Instant;
-use tidelock_runner::{Jobs, Recipe, has_chaotic_controls, strikes_of};
+use tidelock_runner::{Jobs, MISSED_FAULT, Recipe, has_chaotic_controls, strikes_of};
 use tidelock_scenario::Variant;
 use tidelock_trace::show::{self, Style};
 use tidelock_trace::{Connection, Filter, Run};
@@ -12,6 +12,7 @@ use tidelock_untrusted::Escaping;
 
 use crate::attempt::RunOptions;
 use crate::error::{Error, Exit, Result};
+use crate::output::note;
 use crate::{allocator, arguments, original, output};
 
 /// Read a run's calls, packets, output or faults
@@ -176,8 +177,12 @@ impl Trace {
                 original::require_recorded(run.manifest(), None)?;
                 allocator::limit_for(run.folder());
                 let recipe = Recipe::of(&run)?;
-                let mut variant =
-                    Variant::whole(&recipe.scenario, recipe.seed)?.begun_at(run.fault_origin());
+                let mut variant = Variant::whole(&recipe.scenario, recipe.seed)?;
+                if run.manifest().verdict.failures.iter().any(|it| it.signature == MISSED_FAULT) {
+                    note(format_args!("{MISSED_FAULT}, so any chaos is not written out"));
+                    return write_to(None, |out| Ok(out.write_all(variant.text().as_bytes())?));
+                }
+                variant = variant.begun_at(run.fault_origin());
                 if recipe.scenario.has_chaos() {
                     let mut written = variant.with_strikes(strikes_of(&run)?);
                     written.jobs = Jobs::to_state(run.manifest());

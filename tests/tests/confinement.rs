@@ -671,23 +671,25 @@ fn no_name_in_the_loaders_list_begins_a_line_in_gdb() {
     }
 }
 
+/// It registers `l.so` as generated code.
+const GENERATOR: &str = r#"
+    #include <fcntl.h>
+    #include <unistd.h>
+    struct entry { void *next, *previous; char *object; long bytes; } entry;
+    struct { int version, action; struct entry *relevant, *first; } __jit_debug_descriptor = {1};
+    void __jit_debug_register_code(void) {}
+    char object[1 << 16];
+    int main(void) {
+        entry = (struct entry){0, 0, object, read(open("/scenario/l.so", O_RDONLY), object, sizeof object)};
+        __jit_debug_descriptor = (typeof(__jit_debug_descriptor)){1, 1, &entry, &entry};
+        __jit_debug_register_code();
+        sleep(1);
+    }"#;
+
 #[test]
 fn nor_does_one_of_generated_code_or_of_a_program_within_a_program() {
     let bench = Bench::default();
-    let source = r#"
-        #include <fcntl.h>
-        #include <unistd.h>
-        struct entry { void *next, *previous; char *object; long bytes; } entry;
-        struct { int version, action; struct entry *relevant, *first; } __jit_debug_descriptor = {1};
-        void __jit_debug_register_code(void) {}
-        char object[1 << 16];
-        int main(void) {
-            entry = (struct entry){0, 0, object, read(open("/scenario/l.so", O_RDONLY), object, sizeof object)};
-            __jit_debug_descriptor = (typeof(__jit_debug_descriptor)){1, 1, &entry, &entry};
-            __jit_debug_register_code();
-            sleep(1);
-        }"#;
-    bench.write("p.c", source);
+    bench.write("p.c", GENERATOR);
     bench.write("l.c", "void XXXXXXXX_function(void) {}");
     let object = r"cc -shared -nostdlib l.c -o l.so && LC_ALL=C sed -i 's/X\{8\}/X\nforged/g' l.so";
     let commands = ["info functions ^X", "print __jit_debug_descriptor.first->object == object"];
@@ -810,6 +812,48 @@ open('p.dwo', 'wb').write(file)";
     bench.write("split.py", split);
     let text = shown_by_gdb(&bench, build, "{path: ./p}", &["whatis variable"]);
     assert!(!text.contains("\nfor.ed") && text.contains("unusual relocation"), "{text}");
+}
+
+#[test]
+fn nor_does_one_that_gdb_reaches_by_relocating_in_another_way() {
+    // It adds to a field of the file's header, or of a section's.
+    let edit = r"import struct, sys
+file = bytearray(open('l.so', 'rb').read())
+start, count, names = struct.unpack_from('<Q12xHH', file, 40)
+names, = struct.unpack_from('<Q', file, start + 64 * names + 24)
+name = lambda at: file[names + struct.unpack_from('<I', file, at)[0]:].split(b'\0')[0].decode()
+at = next((at for at in range(start, start + 64 * count, 64) if name(at) == sys.argv[1]), 0)
+file[at + int(sys.argv[2])] += int(sys.argv[3])
+open('l.so', 'wb').write(file)";
+    // The constant is at 0, and a harmless name at 16.
+    let rest = r#".section .debug_str; .asciz "X\nfor.ed"; .org 16; .asciz "plain"
+        .comm common, 4, 16
+        .text; .fill 16
+        .bss; .balign 16; placed: .fill 1
+        "#;
+    // The place of the type's name, an edit, and what is shown.
+    let cases = [
+        (".debug_str + 16", "header 0 0", "type = plain"),
+        ("undefined + 16", "header 0 0", "unusual relocation"),
+        ("common", "header 0 0", "type = X?for.ed"),
+        ("placed - 16", "header 0 0", "outside of .debug_str"),
+        (".debug_str + 16", "header 18 1", "unusual relocation"),
+        (".debug_str + 16", ".rela.debug_info 9 8", "unusual relocation"),
+        ("16; .reloc . - 4, R_X86_64_32, 0", ".rela.debug_info 32 1", "unusual relocation"),
+    ];
+    let mut wrong = Vec::new();
+    for (name, change, expected) in cases {
+        let bench = Bench::default();
+        bench.write("p.c", GENERATOR);
+        bench.write("edit.py", edit);
+        bench.write("l.s", unit_with([("0x1c, 0x0e", "0"), ("0x03, 0x0e", name)]) + rest);
+        let build = format!("cc p.c -o p && cc -c l.s -o l.so && python3 edit.py {change}");
+        let text = shown_by_gdb(&bench, &build, "{path: ./p}", &["whatis variable"]);
+        if text.contains("\nfor.ed") || !text.contains(expected) {
+            wrong.push(format!("{name}, {change}: {text}"));
+        }
+    }
+    assert!(wrong.is_empty(), "{}", wrong.join("\n"));
 }
 
 /// Assembly for a unit with a constant `variable`, and with one more attribute for the unit and one for its type.

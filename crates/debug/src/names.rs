@@ -12,14 +12,14 @@ use gimli::{
     LineInstruction, LittleEndian, MacroEntry, MacroString,
 };
 use object::elf::{
-    R_X86_64_32, R_X86_64_64, R_X86_64_DTPOFF32, R_X86_64_DTPOFF64, R_X86_64_NONE, SHT_CREL,
-    SHT_DYNAMIC, SHT_GNU_VERDEF, SHT_GNU_VERNEED, SHT_NOTE, SHT_REL, SHT_RELA, SHT_STRTAB,
-    SectionType,
+    EM_X86_64, R_X86_64_32, R_X86_64_64, R_X86_64_DTPOFF32, R_X86_64_DTPOFF64, R_X86_64_NONE,
+    SHF_ALLOC, SHF_COMPRESSED, SHT_CREL, SHT_DYNAMIC, SHT_GNU_VERDEF, SHT_GNU_VERNEED, SHT_NOBITS,
+    SHT_NOTE, SHT_PROGBITS, SHT_REL, SHT_RELA, SHT_STRTAB, SHT_SYMTAB, SectionType,
 };
 use object::read::elf::{ElfFile64, ElfSection64, FileHeader, SectionHeader};
 use object::{
     CompressedData, CompressionFormat, Object, ObjectKind, ObjectSection, ObjectSymbol, ReadRef,
-    RelocationFlags, RelocationTarget,
+    RelocationFlags, RelocationTarget, SymbolSection,
 };
 use tidelock_untrusted::budget;
 
@@ -154,6 +154,7 @@ fn places_to_change(
     let all = |name| sections.get(name).into_iter().flatten().map(|it| &**it);
     let mut found = Newlines::default();
     found.in_sections(&sections)?;
+    found.of_names.extend(missing_address(&file));
     let texts = |name| all(name).flat_map(|it| it.split(|&byte| byte == 0));
     let links = LINKS.into_iter().filter_map(|name| texts(name).next());
     // The other entries are whole scripts, whose first line is their name.
@@ -222,14 +223,37 @@ fn is_linked(file: &File) -> bool {
     matches!(file.kind(), ObjectKind::Executable | ObjectKind::Dynamic)
 }
 
-/// Whether no section has more than one list of them, of the usual type. gdb may ignore another, and print
-/// the newline that it would have covered.
+/// Whether no section has more than one list of them, of the usual form. gdb or we may ignore another, and
+/// then only one of us sees the newline that it covers or leads to.
 fn has_plain_relocations(file: &File) -> bool {
     let (mut targets, endian) = (BTreeSet::new(), file.endian());
-    file.elf_section_table().iter().all(|header| match header.sh_type(endian) {
-        SHT_RELA => targets.insert(header.sh_info(endian)),
+    let symbols = file.elf_symbol_table().section();
+    file.elf_section_table().enumerate().all(|(index, header)| match header.sh_type(endian) {
+        SHT_RELA => {
+            file.elf_header().e_machine(endian) == EM_X86_64
+                && header.link(endian) == symbols
+                && !header.sh_flags(endian).contains(SHF_COMPRESSED)
+                && header.rela(endian, file.data()).is_ok()
+                && targets.insert(header.sh_info(endian))
+        }
+        SHT_SYMTAB => index == symbols,
         kind => !matches!(kind, SHT_REL | SHT_CREL),
     })
+}
+
+fn is_ordinary(section: &Section, file: &File) -> bool {
+    matches!(section.elf_section_header().sh_type(file.endian()), SHT_PROGBITS | SHT_NOBITS)
+}
+
+/// The byte to change so that a section has an address. If none has one, gdb makes up addresses to relocate by.
+fn missing_address(file: &File) -> Option<usize> {
+    let sections = || file.sections().filter(|it| is_ordinary(it, file));
+    if is_linked(file) || sections().any(|it| it.address() != 0) {
+        return None;
+    }
+    let mut headers = sections().map(|it| it.elf_section_header());
+    let loaded = headers.find(|it| it.sh_flags(file.endian()).contains(SHF_ALLOC))?;
+    Some(std::ptr::from_ref(&loaded.sh_addr).addr())
 }
 
 /// gdb relocates the sections of an object that is not linked, as generated code and split DWARF are.
@@ -248,10 +272,18 @@ fn relocated<'a>(
         let mut value = relocation.addend() as u64;
         if let RelocationTarget::Symbol(index) = relocation.target() {
             let symbol = file.symbol_by_index(index)?;
-            let home = symbol.section_index().map(|it| file.section_by_index(it)).transpose()?;
-            value = value
-                .wrapping_add(symbol.address())
-                .wrapping_add(home.map_or(0, |it| it.address()));
+            value = value.wrapping_add(symbol.address());
+            match symbol.section() {
+                SymbolSection::Absolute | SymbolSection::Common => {}
+                // gdb writes zero, whatever the addend is. An old one doesn't.
+                SymbolSection::Undefined if value == 0 => {}
+                SymbolSection::Section(home)
+                    if is_ordinary(&file.section_by_index(home)?, file) =>
+                {
+                    value = value.wrapping_add(file.section_by_index(home)?.address());
+                }
+                _ => return Err(RELOCATION.into()),
+            }
         }
         let field = bytes.to_mut().get_mut(at as usize..).and_then(|it| it.get_mut(..width));
         field

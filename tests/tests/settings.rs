@@ -204,6 +204,33 @@ fn kept_files_never_take_the_place_of_a_hosts_own() {
     assert_eq!(["rootfs", "rootfs_"].map(read), ["my own\n", "kept\n"]);
 }
 
+#[test]
+fn a_working_directory_that_was_replaced_is_found_by_its_path() {
+    let scenario = "
+general: { stop_time: 9s }
+faults: [{ do: crash, at: 2s, for: 1s }]
+hosts:
+  host:
+    processes:
+      - { path: sh, args: -e /scenario/script, runs: once }
+      - { path: grep, args: -x saved state, start_time: 5s }";
+    let ways = [
+        "rm -rf ~; mkdir ~",
+        "mkdir $HOME.new; mv ~ $HOME.old; mv $HOME.new ~",
+        "mkdir $HOME.new; rm -rf ~; ln -s $HOME.new ~",
+    ];
+    for way in ways {
+        let bench = Bench::default();
+        bench.write("script", format!("echo stale > state; {way}; echo saved > ~/state; sync"));
+        bench.run(scenario, "out", "").expect(0);
+        assert_eq!(fs::read_to_string(bench.path("out/hosts/host/state")).unwrap(), "saved\n");
+    }
+    let bench = Bench::default();
+    let gone = alone("sh", "-c 'echo stale > state; mv ~ $HOME.old'");
+    bench.run(&gone, "out", "").expect(0).says("its working directory is gone");
+    assert!(!bench.path("out/hosts/host/state").exists());
+}
+
 /// Only root can read the cluster that Debian's package makes, so others check just the account.
 #[test]
 fn an_account_has_its_real_home_groups_and_files() {

@@ -2,7 +2,7 @@
 
 use core::cell::{RefCell, RefMut};
 
-use super::{Dentry, Filesystem, mounts};
+use super::{Dentry, Filesystem, Walk, mounts};
 use crate::prelude::*;
 
 #[derive(Clone)]
@@ -17,11 +17,22 @@ pub(super) type SharedContext = Rc<RefCell<FsContext>>;
 
 /// Gives `pid` the context in which the scenario's processes start.
 pub fn start_context(kernel: &mut Kernel, pid: Pid) {
-    let (root, directory) =
-        kernel.filesystem.top.take().unwrap_or_else(|| mounts::build_root(kernel));
-    kernel.filesystem.top = Some((root.clone(), directory.clone()));
+    let (root, first) = kernel.filesystem.top.take().unwrap_or_else(|| mounts::build_root(kernel));
+    kernel.filesystem.top = Some((root.clone(), first.clone()));
+    let directory = working_directory(kernel).unwrap_or(first);
     let context = FsContext { root, directory, umask: 0o022 };
     kernel.filesystem.contexts.insert(pid, Rc::new(RefCell::new(context)));
+}
+
+/// The host's, by its path: a guest may have removed the first one, or put another in its place.
+pub(super) fn working_directory(kernel: &mut Kernel) -> Option<Dentry> {
+    let (root, first) = kernel.filesystem.top.clone()?;
+    let path = kernel.plan.working_directory.clone().into_bytes();
+    if first.path() == path {
+        return Some(first);
+    }
+    let found = Walk::unchecked(kernel, &root).dentry(root.clone(), &path, true).ok();
+    found.filter(|it| it.is_dir() && it.volume.stores_files())
 }
 
 impl Filesystem {

@@ -63,7 +63,7 @@ pub use walk::{Last, Walk};
 
 #[derive(Default)]
 pub struct Filesystem {
-    /// The root, and the working directory of the scenario's processes, from their first use on.
+    /// The root, and the first working directory of the scenario's processes, from their first use on.
     top: Option<(Dentry, Dentry)>,
     /// The top directories of `/proc`, `/sys` and `/dev/pts`.
     pseudo_roots: pseudo::Roots,

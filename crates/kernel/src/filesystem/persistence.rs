@@ -6,7 +6,7 @@ use tidelock_protocol::record::{Event, FileKind};
 use super::dentry::Dentry;
 use super::inode::{Body, Volume};
 use super::unread::Part;
-use super::{Filesystem, disk, logs, mounts};
+use super::{Filesystem, context, disk, logs, mounts};
 use crate::prelude::*;
 
 /// What is kept from outside the working directory is stored under this name in it. If a guest has
@@ -73,15 +73,19 @@ pub fn mount(kernel: &mut Kernel, old: Filesystem) {
 /// At the end of the run, records what the host wrote in its working directory, and what the plan keeps
 /// from elsewhere.
 pub fn export(kernel: &mut Kernel) {
-    let Some((root, top)) = kernel.filesystem.top.clone() else { return };
+    let Some((root, _)) = kernel.filesystem.top.clone() else { return };
     logs::flush(kernel);
     logs::record_unmatched(kernel);
-    export_working_directory(kernel, top.clone());
+    let top = context::working_directory(kernel);
+    match top.clone() {
+        Some(top) => export_working_directory(kernel, top),
+        None => kernel.platform.warn("its working directory is gone, so none of that is stored"),
+    }
     if kernel.plan.kept.is_empty() && kernel.plan.logs.is_empty() {
         return;
     }
     let mut kept_dir = KEPT_DIR.to_vec();
-    while top.loaded_child(&kept_dir).is_some() {
+    while top.as_ref().is_some_and(|top| top.loaded_child(&kept_dir).is_some()) {
         kept_dir.push(b'_');
     }
     if kept_dir != KEPT_DIR {
@@ -98,7 +102,7 @@ pub fn export(kernel: &mut Kernel) {
         };
         let path = dentry.path();
         if path.len() <= PATH_MAX as usize
-            && dentry.ancestry().all(|it| it.number != top.number)
+            && top.as_ref().is_none_or(|top| dentry.ancestry().all(|it| it.number != top.number))
             && dentry.ancestry().any(is_named)
         {
             export_node(kernel, &dentry, &[&kept_dir[..], &path].concat());
@@ -126,8 +130,8 @@ fn export_working_directory(kernel: &mut Kernel, top: Dentry) {
 /// A directory of the template that was renamed takes along entries that no guest has looked up. This
 /// looks them up, and returns the numbers of all directories that are not where the template has them.
 fn load_moved_dirs(kernel: &mut Kernel, top: &Dentry) -> BTreeSet<u64> {
-    let mut pending: Vec<Dentry> =
-        descendants(top).filter(|dentry| dentry.is_dir() && is_written(dentry)).collect();
+    let all = descendants(top).chain([top.clone()]);
+    let mut pending = Vec::from_iter(all.filter(|dentry| dentry.is_dir() && is_written(dentry)));
     let mut moved = BTreeSet::new();
     while let Some(dir) = pending.pop() {
         if moved.insert(dir.number) {

@@ -38,4 +38,16 @@ int main(void) {
     SHOW(ioctl(both, CLONE, -1)), SHOW(ioctl(both, CLONE, path)), SHOW(ioctl(reader, CLONE, folder));
     SHOW(ioctl(reader, CLONE, pair[0])), SHOW(ioctl(reader, CLONE, MUST(memfd_create("other", 0))));
     SHOW(ioctl(both, CLONE_RANGE, 8)), SHOW(ioctl(both, CLONE_RANGE, (long[4]){writer}));
+
+    int ends[2];
+    MUST(pipe(ends)), MUST(mknod("fifo", S_IFIFO | 0600, 0));
+    int others[] = {folder, MUST(open("fifo", O_RDWR)), MUST(open("/dev/null", O_RDWR)), ends[0], ends[1], pair[0]};
+    for (int sink = 0; sink < 6; sink++) {
+        SHOW(ioctl(others[sink], CLONE, both)), SHOW(ioctl(others[sink], CLONE, -1)), SHOW(ioctl(others[sink], CLONE_RANGE, 8));
+        for (int source = 0; source < 6; source++) SHOW(ioctl(others[sink], CLONE, others[source]));
+    }
+    struct iocb wrong[] = {{.aio_lio_opcode = IOCB_CMD_PWRITE, .aio_fildes = folder},
+                           {.aio_lio_opcode = IOCB_CMD_PREAD, .aio_fildes = folder},
+                           {.aio_lio_opcode = IOCB_CMD_PREAD, .aio_fildes = ends[1]}};
+    for (int at = 0; at < 3; at++) SHOW(syscall(SYS_io_submit, context, 1, &(struct iocb *){wrong + at}));
 }

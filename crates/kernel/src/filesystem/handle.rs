@@ -5,7 +5,7 @@ use core::cell::{Cell, RefCell};
 use core::ops::Range;
 
 use linux_raw_sys::general::*;
-use linux_raw_sys::ioctl::{FICLONE, FICLONERANGE, FIONREAD, FS_IOC_FIEMAP};
+use linux_raw_sys::ioctl::FIONREAD;
 use tidelock_protocol::record::{Event, Stream};
 use tidelock_protocol::world::ASSERTIONS_FILE;
 
@@ -286,37 +286,13 @@ impl Object for RegularHandle {
         request: u32,
         argument: u64,
     ) -> SyscallResult {
-        let answer = match request {
-            FIONREAD => self.dentry.size().wrapping_sub(kernel.files[file].position) as u32,
-            // As on the many file systems that neither share extents nor tell where they lie.
-            FICLONE => return refuse_clone(kernel, argument, file),
-            FICLONERANGE => {
-                let [source, ..]: [u64; 4] = kernel.user.read(UserPtr::new(argument))?;
-                return refuse_clone(kernel, source, file);
-            }
-            FS_IOC_FIEMAP => return Err(Errno::EOPNOTSUPP.into()),
-            _ => return Err(Errno::ENOTTY.into()),
-        };
+        if request != FIONREAD {
+            return Err(Errno::ENOTTY.into());
+        }
+        let answer = self.dentry.size().wrapping_sub(kernel.files[file].position) as u32;
         kernel.user.write(UserPtr::new(argument), &answer)?;
         Ok(0)
     }
-}
-
-/// Linux checks both files before it asks the file system, which can't clone.
-fn refuse_clone(kernel: &mut Kernel, source: u64, sink: FileId) -> SyscallResult {
-    let source = kernel.usable_file(Fd(source as _))?;
-    let [from, to] = [source, sink].map(|file| super::dentry_of(kernel, file));
-    let (source, sink) = (&kernel.files[source], &kernel.files[sink]);
-    let errno = match from.kind() {
-        _ if from.volume != to.volume => Errno::EXDEV,
-        S_IFDIR => Errno::EISDIR,
-        S_IFREG if source.is_readable() && sink.is_writable() && sink.flags & O_APPEND == 0 => {
-            Errno::EOPNOTSUPP
-        }
-        S_IFREG => Errno::EBADF,
-        _ => Errno::EINVAL,
-    };
-    Err(errno.into())
 }
 
 impl Object for PathHandle {

@@ -1,7 +1,9 @@
 //! The ioctls that concern an inode, whatever has it open, and the flags of chattr(1).
 
 use linux_raw_sys::general::*;
-use linux_raw_sys::ioctl::{FIGETBSZ, FIOQSIZE, FS_IOC_GETFLAGS, FS_IOC_SETFLAGS};
+use linux_raw_sys::ioctl::{
+    FICLONE, FICLONERANGE, FIGETBSZ, FIOQSIZE, FS_IOC_FIEMAP, FS_IOC_GETFLAGS, FS_IOC_SETFLAGS,
+};
 
 use super::status::Stat;
 use super::{Dentry, Volume, dentry_of};
@@ -21,10 +23,37 @@ pub fn for_any_inode(
     request: u32,
     argument: u64,
 ) -> Option<SyscallResult> {
-    if !matches!(request, FIGETBSZ | FIOQSIZE | FS_IOC_GETFLAGS | FS_IOC_SETFLAGS) {
-        return None;
-    }
-    Some(answer(kernel, &dentry_of(kernel, file), request, UserPtr::new(argument)).map(|()| 0))
+    Some(match request {
+        FIGETBSZ | FIOQSIZE | FS_IOC_GETFLAGS | FS_IOC_SETFLAGS => {
+            answer(kernel, &dentry_of(kernel, file), request, UserPtr::new(argument)).map(|()| 0)
+        }
+        // As on the many file systems that neither share extents nor tell where they lie.
+        FICLONE => refuse_clone(kernel, argument, file),
+        FICLONERANGE => match kernel.user.read(UserPtr::<[u64; 4]>::new(argument)) {
+            Ok([source, ..]) => refuse_clone(kernel, source, file),
+            Err(errno) => Err(errno.into()),
+        },
+        FS_IOC_FIEMAP => Err(Errno::EOPNOTSUPP.into()),
+        _ => return None,
+    })
+}
+
+/// Linux checks both files before it asks the file system, which can't clone.
+fn refuse_clone(kernel: &mut Kernel, source: u64, sink: FileId) -> SyscallResult {
+    let source = kernel.usable_file(Fd(source as _))?;
+    let [from, to] = [source, sink].map(|file| dentry_of(kernel, file));
+    let (source, sink) = (&kernel.files[source], &kernel.files[sink]);
+    let is_allowed = source.is_readable() && sink.is_writable() && sink.flags & O_APPEND == 0;
+    let errno = match (from.kind(), to.kind()) {
+        _ if from.volume != to.volume => Errno::EXDEV,
+        // Pipes have a file system of their own, and so do sockets.
+        (one, other) if from.volume == Volume::Foreign && one != other => Errno::EXDEV,
+        (S_IFDIR, _) | (_, S_IFDIR) => Errno::EISDIR,
+        (S_IFREG, S_IFREG) if is_allowed => Errno::EOPNOTSUPP,
+        (S_IFREG, S_IFREG) => Errno::EBADF,
+        _ => Errno::EINVAL,
+    };
+    Err(errno.into())
 }
 
 fn answer(kernel: &mut Kernel, dentry: &Dentry, request: u32, number: UserPtr<u32>) -> Result<()> {

@@ -160,6 +160,12 @@ fn carry_out(kernel: &mut Kernel, request: &Iocb) -> SyscallResult {
     match (request.operation, dentry) {
         _ if request.reserved != 0 || isize::try_from(count).is_err() => Err(Errno::EINVAL.into()),
         (IOCB_CMD_POLL, _) => Err(Error::unsupported("io_submit:IOCB_CMD_POLL", Errno::EINVAL)),
+        (IOCB_CMD_PREAD | IOCB_CMD_PREADV, _) if !kernel.files[file].is_readable() => {
+            Err(Errno::EBADF.into())
+        }
+        (IOCB_CMD_PWRITE | IOCB_CMD_PWRITEV, _) if !kernel.files[file].is_writable() => {
+            Err(Errno::EBADF.into())
+        }
         (IOCB_CMD_PREAD | IOCB_CMD_PWRITE | IOCB_CMD_PREADV | IOCB_CMD_PWRITEV, _)
             if !kernel.files[file].object.has(Facility::Aio) =>
         {
@@ -172,11 +178,6 @@ fn carry_out(kernel: &mut Kernel, request: &Iocb) -> SyscallResult {
         (IOCB_CMD_PREAD | IOCB_CMD_PWRITE | IOCB_CMD_PREADV | IOCB_CMD_PWRITEV, _)
             if request.offset < 0 =>
         {
-            let is_allowed = match request.operation {
-                IOCB_CMD_PREAD | IOCB_CMD_PREADV => kernel.files[file].is_readable(),
-                _ => kernel.files[file].is_writable(),
-            };
-            is_allowed.then_some(()).ok_or(Errno::EBADF)?;
             check_ranges(kernel, request)?;
             Err(Errno::EINVAL.into())
         }

@@ -31,11 +31,15 @@ pub fn stream(kernel: &mut Kernel, id: Channel, message: &mut Outgoing) -> Resul
         (None, _) => Err(Errno::EOPNOTSUPP),
     }?;
     let most = MAX_PIECE_BYTES.min(state.send_capacity_bytes / 2 - 64);
-    match message.buffer.remaining().min(most) {
-        0 => Ok(0),
-        // It may have been shut before there was a connection to tell.
-        _ if kernel.sockets.unix[peer].shutdown.read => Err(Errno::EPIPE.into()),
-        length => deliver(kernel, id, peer, message.buffer, length, ancillary),
+    let length = message.buffer.remaining().min(most);
+    if length == 0 {
+        return Ok(0);
+    }
+    // The peer may have been shut before there was a connection to tell.
+    let shut = kernel.sockets.unix[peer].shutdown.read.then_some(Errno::EPIPE);
+    match kernel.sockets.unix[id].error.take().or(shut) {
+        Some(errno) => Err(errno.into()),
+        None => deliver(kernel, id, peer, message.buffer, length, ancillary),
     }
 }
 

@@ -327,6 +327,50 @@ services:
 }
 
 #[test]
+fn a_file_of_variables_sees_earlier_ones_and_the_services_own() {
+    let bench = with_tools(
+        "include: [part.yaml]
+services:
+  a: { image: tools, env_file: [first.env, second.env], environment: { USER_NAME: own }, command: [echo $$URL $$LAST] }",
+    );
+    bench.write(
+        "part.yaml",
+        "services: { b: { image: tools, env_file: first.env, command: [echo $$PORT $$LAST] } }",
+    );
+    bench.write(
+        "override.yaml",
+        "services: { a: { env_file: third.env }, b: { env_file: third.env } }",
+    );
+    bench.write(".env", "SCHEME=pg");
+    bench.write("first.env", "SCHEME=other\nUSER_NAME=other\nSERVER=db\nPORT=1");
+    bench.write("second.env", "PORT=2\nURL=$SCHEME://$USER_NAME@${SERVER:-localhost}:$PORT");
+    bench.write("third.env", "LAST=${SERVER:-none}");
+    import_and_run(&bench, "compose.yaml override.yaml");
+    let outputs = ["a", "b"].map(|host| bench.output("run", host, "stdout"));
+    assert_eq!(outputs, ["pg://own@db:2 db\n", "1 db\n"]);
+}
+
+#[test]
+fn an_image_never_stands_for_another_version_in_silence() {
+    // The stored name, the wanted one, the exit status and what is said.
+    for (stored, wanted, status, said) in [
+        ("6.2", "redis:6.2", 0, None),
+        ("redis", "redis", 0, None),
+        ("6.2", "redis:7.4", 2, Some("found no image redis:7.4")),
+        ("redis", "redis:7.4", 0, Some("this tag or digest")),
+        ("redis:6.2", "redis@sha256:00", 0, Some("this tag or digest")),
+    ] {
+        let bench = Bench::default();
+        let config = json!({ "Cmd": ["sh"] });
+        bench.write("redis.tar", save(stored, &[Layer::base().finish()], config));
+        bench.write("compose.yaml", format!("services: {{ a: {{ image: '{wanted}' }} }}"));
+        let text = execute(bench.command(["import", "compose.yaml"]).env("PATH", "/nowhere"));
+        let text = text.expect(status).stderr;
+        assert!(said.map_or(!text.contains("`image`"), |it| text.contains(it)), "{wanted}: {text}");
+    }
+}
+
+#[test]
 fn what_is_left_out_of_mounts_subnets_and_commands_is_named() {
     let bench = with_tools(
         r#"

@@ -113,6 +113,11 @@ impl<'a> Images<'a> {
                 let reason =
                     format!("{} is used, as it has the service's name", candidate.path.display());
                 omissions.add(service, "image", reason);
+            } else if names[0].contains('@') || !candidate.shows_tag(&references[0]) {
+                let path = candidate.path.display();
+                let reason =
+                    format!("{path} is used, though nothing shows that it has this tag or digest");
+                omissions.add(service, "image", reason);
             }
             return Ok(Some(candidate));
         }
@@ -234,10 +239,21 @@ impl Candidate {
         let stem = file_stem_for(stem_of(&self.path));
         let is_stem = |name: &str| file_stem_for(name) == stem;
         let is_versioned = [repository, short].iter().any(|it| is_stem(&format!("{it}:{tag}")));
-        let fits = self.is_alone || names.iter().any(|name| name == tag);
+        let has_tag = names.iter().any(|name| name == tag);
         let contradicts = names.iter().any(|name| name.contains([':', '/']));
-        fits && (is_stem(service)
-            || !contradicts && (is_versioned || is_stem(repository) || is_stem(short)))
+        let has_other_tag =
+            reference.tag.is_some() && !has_tag && names.iter().any(|name| name != short);
+        let is_named = !has_other_tag && (is_stem(repository) || is_stem(short));
+        (self.is_alone || has_tag)
+            && (is_stem(service) || !contradicts && (is_versioned || is_named))
+    }
+
+    /// Whether its name or its file's says that it has the tag, or none was asked for.
+    fn shows_tag(&self, reference: &Reference) -> bool {
+        let Some(tag) = reference.tag.as_ref().filter(|it| *it != "latest") else { return true };
+        self.is_called(reference)
+            || self.image.names.contains(tag)
+            || file_stem_for(stem_of(&self.path)).ends_with(&file_stem_for(&format!(":{tag}")))
     }
 }
 

@@ -78,7 +78,7 @@ fn with_env_files(mut given: Variables, directory: &Path, files: &[PathBuf]) -> 
     let default = Some(directory.join(".env")).filter(|it| files.is_empty() && it.is_file());
     let inherited = given.values.clone();
     for file in files.iter().chain(&default) {
-        let defined = given.read_file(file, false)?;
+        let defined = given.read_file(file, false, BTreeMap::new())?;
         given.values.extend(defined.into_iter().filter(|it| !inherited.contains_key(&it.0)));
     }
     Ok(given)
@@ -153,7 +153,38 @@ impl Loader<'_> {
             merge(&mut merged, complete.map_err(|error| error.within(file.display()))?);
             merge(&mut merged, top);
         }
+        let services = merged.get_mut("services").and_then(Value::as_object_mut);
+        for (name, service) in services.into_iter().flatten().filter(|it| it.1.is_object()) {
+            self.read_env_files(service).map_err(|it| it.within(format!("service `{name}`")))?;
+        }
         Ok(merged)
+    }
+
+    /// Puts one entry with all `values` in the place of those of `env_file`. A file can use the project's
+    /// variables, then the service's `environment`, and then what has been defined so far.
+    fn read_env_files(&mut self, service: &mut Value) -> Result<()> {
+        let (mut scope, mut values) = (self.variables.clone(), BTreeMap::new());
+        for (name, value) in service["environment"].as_object().into_iter().flatten() {
+            if let Some(value) = value.as_str() {
+                scope.values.entry(name.clone()).or_insert(value.into());
+            }
+        }
+        for entry in tree::list(service["env_file"].take()) {
+            match entry["path"].as_str() {
+                Some(path) => {
+                    values = scope.read_file(path.as_ref(), entry["format"] == "raw", values)?
+                }
+                // An included project has read these.
+                None => {
+                    for (name, value) in entry["values"].as_object().into_iter().flatten() {
+                        values.insert(name.clone(), tree::text(value.clone())?);
+                    }
+                }
+            }
+        }
+        self.variables.unset = scope.unset;
+        service["env_file"] = json!([{ "values": values }]);
+        Ok(())
     }
 
     /// Resolves `extends` in `top`, and returns what it includes.
@@ -200,17 +231,15 @@ impl Loader<'_> {
     }
 
     fn long_syntax(&mut self, mut service: Keys, directory: &Path) -> Result<Keys> {
-        let mut environment = Keys::new();
+        let mut env_files = Vec::new();
         for entry in tree::list(service.take("env_file")) {
             let mut entry = tree::mapping(long(entry, "path"))?;
             let path = self.path(directory, &entry.take_text("path")?.unwrap_or_default());
             if entry.take_flag("required")? != Some(false) || Path::new(&path).exists() {
-                let defined =
-                    self.variables.read_file(path.as_ref(), entry.take("format") == "raw");
-                environment.extend(defined?.into_iter().map(|(name, it)| (name, it.into())));
+                env_files.push(json!({ "path": path, "format": entry.take("format") }));
             }
         }
-        service.insert("env_file".into(), environment.into());
+        service.insert("env_file".into(), env_files.into());
         let volumes = tree::list(service.take("volumes")).into_iter().map(|volume| {
             let mut volume = mounts::long_syntax(volume)?;
             if let (true, Some(source)) = (volume["type"] == "bind", volume["source"].as_str()) {

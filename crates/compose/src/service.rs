@@ -124,7 +124,7 @@ impl Translator<'_> {
         let defaults = [("PATH", DEFAULT_PATH), ("HOME", home)].into_iter().chain(of_image);
         let mut all = BTreeMap::from([("HOSTNAME".into(), hostname)]);
         all.extend(defaults.map(|(name, value)| (name.into(), escape_placeholders(value))));
-        let of_files = self.keys.take_mapping("env_file")?;
+        let of_files = tree::mapping(self.keys.take("env_file")[0]["values"].clone())?;
         for (name, value) in of_files.into_iter().chain(self.keys.take_mapping("environment")?) {
             let value = match value {
                 Value::Null => None,

@@ -13,9 +13,11 @@ const MAX_DEPTH: usize = 32;
 /// Each line of a file of variables can double the last. Linux allows an argument a fraction of this.
 const MAX_TEXT_BYTES: usize = 1 << 20;
 
+type Values = BTreeMap<String, String>;
+
 #[derive(Clone, Default)]
 pub struct Variables {
-    pub values: BTreeMap<String, String>,
+    pub values: Values,
     /// Those that were used with no value and no default.
     pub unset: BTreeSet<String>,
 }
@@ -88,15 +90,16 @@ impl Variables {
         }
     }
 
-    /// The definitions in a file such as `.env`. Their values may use these variables and each other.
-    pub fn read_file(&mut self, path: &Path, is_raw: bool) -> Result<BTreeMap<String, String>> {
+    /// Adds the definitions in a file such as `.env` to `earlier`. Their values may use these variables and each other.
+    pub fn read_file(&mut self, path: &Path, is_raw: bool, earlier: Values) -> Result<Values> {
         let definitions = crate::read_text(path);
-        let definitions = definitions.and_then(|text| self.definitions(&text, is_raw));
+        let definitions = definitions.and_then(|text| self.definitions(&text, is_raw, earlier));
         definitions.map_err(|error| error.within(path.display()))
     }
 
-    fn definitions(&mut self, text: &str, is_raw: bool) -> Result<BTreeMap<String, String>> {
-        let (mut defined, mut scope) = (BTreeMap::new(), self.clone());
+    fn definitions(&mut self, text: &str, is_raw: bool, mut defined: Values) -> Result<Values> {
+        let mut scope = Self { values: defined.clone(), unset: self.unset.clone() };
+        scope.values.extend(self.values.clone());
         let mut rest = text.trim_start_matches('\u{feff}').trim_start();
         while !rest.is_empty() {
             let (line, next_line) = rest.split_once('\n').unwrap_or((rest, ""));
@@ -199,7 +202,7 @@ mod tests {
     fn files_have_quotes_comments_and_references() {
         let text = "# a=b\nexport A = 1 # one\r\nB='$A\n2' # two\nC=\"$A\\n\\$A\\\"\"\nSET\nNONE\n\
                     D=a#b\nE=\nF: $SET$A";
-        let defined = variables().definitions(text, false).unwrap();
+        let defined = variables().definitions(text, false, Values::new()).unwrap();
         let expected = [
             ("A", "1"),
             ("B", "$A\n2"),
@@ -216,7 +219,7 @@ mod tests {
         #[test]
         fn no_text_causes_a_panic(text in "[$}{:?+='\"\\\\#é \nSET-]{0,30}") {
             let _ = variables().interpolate(&text, 0);
-            let _ = variables().definitions(&text, false);
+            let _ = variables().definitions(&text, false, Values::new());
         }
     }
 }

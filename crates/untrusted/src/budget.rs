@@ -16,6 +16,8 @@ const DOCUMENT_FLOOR_BYTES: u64 = 1 << 20;
 const MAX_RATIO: u64 = 128;
 /// RFC 8878, section 3.1.2.
 const SKIPPABLE_FRAME_MAGIC: u32 = 0x184d_2a50;
+/// Not zero, since a copy may have holes for zeros, and holes earn no budget.
+const PADDING_BYTE: u8 = 0xff;
 /// The most history that a Zstandard frame may ask its decoder to keep, as a power of two.
 const MAX_WINDOW_LOG: u32 = 23;
 
@@ -48,7 +50,7 @@ fn padding_stream(floor_bytes: u64, packed_bytes: u64, unpacked_bytes: u64) -> (
     let length = u32::try_from(excess.div_ceil(MAX_RATIO)).unwrap_or(u32::MAX);
     let header = [SKIPPABLE_FRAME_MAGIC, length].map(u32::to_le_bytes).concat();
     let bytes = if length == 0 { 0 } else { header.len() as u64 + u64::from(length) };
-    (io::Cursor::new(header).chain(io::repeat(0)).take(bytes), bytes)
+    (io::Cursor::new(header).chain(io::repeat(PADDING_BYTE)).take(bytes), bytes)
 }
 
 /// Compresses a document so that [`unpack`] accepts it.
@@ -115,4 +117,12 @@ fn a_file_of_holes_is_not_read() {
     let file = tempfile::tempfile().unwrap();
     file.set_len(1 << 36).unwrap();
     assert_eq!(read_file(&file).unwrap_err().kind(), io::ErrorKind::InvalidData);
+}
+
+#[test]
+fn a_copy_with_holes_for_its_zeros_keeps_its_padding() {
+    let (packed, file) = (padding(0, 0, 1 << 30), tempfile::tempfile().unwrap());
+    let mut copy = crate::Sparse::new(&file);
+    io::Write::write_all(&mut copy, &packed).and_then(|()| io::Write::flush(&mut copy)).unwrap();
+    assert!(read_file(&file).unwrap() == packed);
 }

@@ -294,6 +294,39 @@ fn a_disk_that_goes_back_beneath_a_stalled_node_passes_the_gate_before_its_copie
     store.prove_copies_on(0);
 }
 
+/// A pipe stands in for Linux's log, in which the hypervisor's notice shows.
+#[test]
+fn a_node_that_hears_that_its_machine_has_gone_back_passes_the_gate_again() {
+    if !Path::new("/dev/kmsg").exists() {
+        return eprintln!("skipped, since this container has no /dev/kmsg");
+    }
+    let mut store = Rig::new(3);
+    let (pipe, disk) = (store.bench.path("kmsg"), store.cluster.disk(Server::Store(0)));
+    execute(Command::new("mkfifo").arg(&pipe)).expect(0);
+    let mut log = fs::File::options().read(true).write(true).open(&pipe).unwrap();
+    let address = store.cluster.address(Server::Store(0)).ip().to_string();
+    let started = Process::start("unshare", &disk.with_extension("log"), |command| {
+        let script = r#"mount --bind "$0" /dev/kmsg && exec "$@""#;
+        command.args(["--map-root-user", "--mount", "sh", "-c", script]).arg(&pipe);
+        command.arg(binary("tidelock")).args(["store", "serve"]).arg(store.bench.path("plan.json"));
+        command.arg(&disk).args(["--frugal", "--size-gib=64", "--address", &address])
+    });
+    store.nodes[0] = Some(started.unwrap());
+    [1, 2].into_iter().for_each(|node| store.start_node(node));
+    store.start_clients();
+
+    // A node that was only paused would go on with the one that is left.
+    store.node(0).pause().unwrap();
+    store.write_more();
+    store.node(1).pause().unwrap();
+    writeln!(log, "5,1,1,-;random: crng reseeded due to virtual machine fork").unwrap();
+    store.node(0).resume().unwrap();
+    eventually("it has heard", || store.log(0).contains("has gone back"));
+    eventually("it waits for the one that is away", || store.stage(0) < Stage::CaughtUp);
+    store.node(1).resume().unwrap();
+    store.check();
+}
+
 /// That the others went on without it doesn't make its store worthless: it may yet be the last one.
 #[test]
 fn a_monitor_that_keeps_failing_on_a_taken_port_keeps_its_store() {

@@ -13,6 +13,7 @@ use serde_json::{Value, json};
 use socket2::{Domain, SockAddr, Socket, Type};
 
 use super::disk::Disk;
+use super::restores::Restores;
 use crate::Process;
 
 /// Ceph's tools wait for ever for a quorum.
@@ -23,6 +24,7 @@ const MONITOR_TOOL: &str = "ceph-kvstore-tool rocksdb mon/store.db";
 #[derive(Clone)]
 pub struct Ceph {
     pub folder: PathBuf,
+    pub restores: Restores,
 }
 
 /// How far a monitor's log reaches: the last version that it committed, and then the last that it
@@ -120,10 +122,12 @@ impl Ceph {
     }
 
     pub fn start(&self, daemon: &str, arguments: &str, disk: Option<&Disk>) -> io::Result<Process> {
-        Process::start_in_our_group(daemon, &self.folder.join(format!("{daemon}.log")), |command| {
+        let log = self.folder.join(format!("{daemon}.log"));
+        let prepare = |command: &mut Command| {
             self.prepare(command.arg("--foreground").args(arguments.split(' ')));
             disk.map_or(Ok(()), |disk| disk.hand_to(command))
-        })
+        };
+        self.restores.start(daemon, || Process::start_in_our_group(daemon, &log, prepare))
     }
 
     fn prepare<'a>(&self, command: &'a mut Command) -> &'a mut Command {

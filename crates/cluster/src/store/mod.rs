@@ -17,6 +17,7 @@ mod links;
 mod node;
 mod plan;
 mod port;
+mod restores;
 mod room;
 mod scrub;
 mod seal;

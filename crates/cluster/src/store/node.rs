@@ -81,7 +81,10 @@ impl Node {
     ) -> io::Result<Self> {
         require_programs()?;
         let _lock = claim(folder, &plan.uuid(&format!("osd.{index}")))?;
-        let ceph = Ceph { folder: folder.canonicalize()? };
+        let ceph = Ceph { folder: folder.canonicalize()?, restores: Default::default() };
+        if let Err(error) = ceph.restores.watch() {
+            log(&format!("it can't hear of a restored snapshot of memory: /dev/kmsg: {error}"));
+        }
         let status = Published::default();
         let lineage = read_lineage(folder)?;
         status.change(|status| (status.is_trusted, status.lineage) = (options.is_trusted, lineage));
@@ -136,7 +139,11 @@ impl Node {
         loop {
             let Err(error) = self.live();
             self.daemons.clear();
-            (self.log)(&error.to_string());
+            (self.log)(&self.ceph.restores.check().err().unwrap_or(error).to_string());
+            if self.ceph.restores.take() {
+                // The operator vouched for the disk at another time.
+                self.status.change(|status| status.is_trusted = false);
+            }
             self.enter(Stage::Starting);
             self.successors = Successors::look_for(&self.plan, self.index);
             sleep(Duration::from_secs(1));
@@ -354,9 +361,10 @@ impl Node {
         }
     }
 
-    /// Fails if a daemon has ended. Keeps them all paused while the node yields.
+    /// Fails if a daemon has ended, or the machine has gone back. Keeps them all paused while the node yields.
     fn rest(&mut self) -> io::Result<()> {
         sleep(POLL_PERIOD);
+        self.ceph.restores.check()?;
         self.daemons.iter_mut().try_for_each(Daemon::check)?;
         let peer = self.status.get().yields_to;
         if peer.is_some() != self.is_yielding {

@@ -124,7 +124,7 @@ mod tests {
         let port = Socket::new(Domain::IPV4, Type::STREAM, None).unwrap();
         port.bind(&SocketAddr::from(([127, 0, 0, 1], 0)).into()).unwrap();
         let address = port.local_addr().unwrap().as_socket().unwrap();
-        let ceph = Ceph { folder: folder.path().into() };
+        let ceph = Ceph { folder: folder.path().into(), restores: Default::default() };
         let view = || View::take(&ceph, &Published::default(), address, Question::Daemons);
         assert!(!view().has_gateway);
         port.listen(1).unwrap();

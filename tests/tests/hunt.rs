@@ -279,6 +279,29 @@ fn a_hunt_that_only_meets_a_named_error_says_so_by_its_status() {
 }
 
 #[test]
+fn a_sweep_that_only_meets_a_named_error_says_so_by_its_status() {
+    let bench = bench("trouble", &alone("./trouble", "unsupported 1000"));
+    bench.tidelock("sweep s.yaml --store store --seeds 1..2").expect(3).says("2 stopped");
+}
+
+#[test]
+fn trials_whose_check_had_no_input_show_no_fix() {
+    let bench = Bench::default();
+    bench.write(
+        "s.yaml",
+        "general: { stop_time: 50s }
+hosts: { a: { logs: [app.log], processes: [{ path: sh, args: /scenario/app }] } }
+checks: [{ must_not_print: corrupt }]",
+    );
+    bench.write("app", "echo corrupt >> app.log");
+    bench.tidelock("hunt s.yaml --store old --runs 1").expect(1);
+    bench.tidelock("fetch old --seed 1 --out bug").expect(0);
+    bench.write("app", "echo corrupt >> other.log");
+    let ended = bench.tidelock("hunt s.yaml --like bug --store new --runs 10").expect(1);
+    ended.says("not shown: 10 left a check undecided");
+}
+
+#[test]
 fn a_fix_that_fails_in_another_way_does_not_pass_whatever_is_looked_for() {
     let bench = Bench::default();
     bench.write("app", "exit 7");

@@ -19,6 +19,8 @@ pub struct Comparison {
     pub now: Rate,
     /// So many of those runs failed only in other ways, which may be the same bug.
     pub failed_otherwise: u64,
+    /// So many of them had a check that was not decided, and may have hidden the bug.
+    pub undecided: u64,
     /// So many more gave no result, and may be the very ones that fail.
     pub lost: u64,
 }
@@ -68,9 +70,9 @@ impl fmt::Display for Rate {
 
 impl fmt::Display for Comparison {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Self { before, now, failed_otherwise, lost } = *self;
-        let at_worst =
-            Rate { failures: now.failures + failed_otherwise + lost, runs: now.runs + lost };
+        let Self { before, now, failed_otherwise, undecided, lost } = *self;
+        let failures = now.failures + failed_otherwise + undecided + lost;
+        let at_worst = Rate { failures, runs: now.runs + lost };
         match before {
             Some(before) => writeln!(f, "before: {before}")?,
             None => writeln!(f, "before: one run failed, and the rate is unknown")?,
@@ -94,6 +96,7 @@ impl fmt::Display for Comparison {
             _ if failed_otherwise > 0 => {
                 writeln!(f, "not shown: {failed_otherwise} failed in other ways")?
             }
+            _ if undecided > 0 => writeln!(f, "not shown: {undecided} left a check undecided")?,
             (false, false, _) => writeln!(f, "not shown, so hunt for longer: {unchanged}")?,
         }
         let (confidence, runs) = (100.0 * (1.0 - DOUBT), (1.0 / at_worst.upper_bound()).floor());
@@ -123,9 +126,11 @@ mod tests {
     #[test]
     fn trials_that_gave_no_result_or_failed_otherwise_count_against_a_fix() {
         let before = Some(rate(20, 50));
-        for (runs, failed_otherwise, lost) in [(70, 0, 30), (100, 30, 0)] {
-            let text =
-                Comparison { before, now: rate(0, runs), failed_otherwise, lost }.to_string();
+        for (runs, failed_otherwise, undecided, lost) in
+            [(70, 0, 0, 30), (100, 30, 0, 0), (100, 0, 30, 0)]
+        {
+            let text = Comparison { before, now: rate(0, runs), failed_otherwise, undecided, lost }
+                .to_string();
             assert!(text.contains("not shown") && text.contains("1 such run in 2 "), "{text}");
         }
     }
@@ -133,7 +138,8 @@ mod tests {
     #[test]
     fn too_few_runs_show_nothing() {
         let says = |before, now, words| {
-            let text = Comparison { before, now, failed_otherwise: 0, lost: 0 }.to_string();
+            let text =
+                Comparison { before, now, failed_otherwise: 0, undecided: 0, lost: 0 }.to_string();
             assert!(text.contains(words), "{text}");
         };
         says(Some(rate(1, 50)), rate(0, 100), "not shown");

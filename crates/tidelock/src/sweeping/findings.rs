@@ -249,8 +249,10 @@ pub fn exit<'a>(
     policy: &Policy,
     has_unmet_assertion: bool,
 ) -> Exit {
-    if runs.clone().any(History::has_failed) {
+    if runs.clone().any(|it| it.has_failed() && !has_only_stopped(it)) {
         Exit::Failed
+    } else if runs.clone().any(has_only_stopped) {
+        Exit::Stopped
     } else if runs.clone().next().is_none() || !runs.all(|it| is_complete(it, policy)) {
         Exit::NoResult
     } else if has_unmet_assertion {
@@ -258,6 +260,11 @@ pub fn exit<'a>(
     } else {
         Exit::Passed
     }
+}
+
+/// Whether it met a named error, and no failure before that.
+fn has_only_stopped(history: &History) -> bool {
+    matches!(history.state(), State::Finished(it) if it.outcome == Outcome::Stopped && it.failures.len() <= 1)
 }
 
 /// In order. A store may ask for millions of seeds, so their empty histories are made one at a time.

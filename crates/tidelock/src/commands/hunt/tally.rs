@@ -54,6 +54,8 @@ struct Totals {
     rate: Rate,
     /// Those that had only other failures.
     failed_otherwise: u64,
+    /// Those that had no failure, and yet did not pass.
+    undecided: u64,
     branches: u64,
     /// The processor time of all the runs in the store, including those of earlier invocations.
     spent: Duration,
@@ -83,8 +85,8 @@ impl Tally {
     }
 
     pub fn compared_with(&self, before: Option<Rate>) -> Comparison {
-        let Totals { rate: now, failed_otherwise, lost, .. } = self.totals;
-        Comparison { before, now, failed_otherwise, lost }
+        let Totals { rate: now, failed_otherwise, undecided, lost, .. } = self.totals;
+        Comparison { before, now, failed_otherwise, undecided, lost }
     }
 
     /// With or without a result.
@@ -153,10 +155,7 @@ impl Tally {
             let announced = known.get(trouble).and_then(|it| it.command.clone());
             find.command = announced.or(find.command.take());
         }
-        match findings::exit(runs.iter().copied(), &POLICY, self.is_blind()) {
-            Exit::Failed if has_only_stopped(&runs) => Exit::Stopped,
-            exit => exit,
-        }
+        findings::exit(runs.iter().copied(), &POLICY, self.is_blind())
     }
 
     fn count(&mut self, history: &History, announces: bool) {
@@ -168,6 +167,8 @@ impl Tally {
             totals.rate.runs += 1;
             totals.rate.failures += u64::from(is_wanted);
             totals.failed_otherwise += u64::from(!is_wanted && !result.failures.is_empty());
+            let is_undecided = result.failures.is_empty() && result.outcome != Outcome::Passed;
+            totals.undecided += u64::from(!is_wanted && is_undecided);
             totals.branches += u64::from(!history.name.branches.is_empty());
         } else {
             totals.lost += 1;
@@ -182,15 +183,6 @@ impl Tally {
             find.runs += 1;
         }
     }
-}
-
-/// Whether some run did not pass, and each such run met a named error and no failure before it.
-fn has_only_stopped(runs: &[&History]) -> bool {
-    let has_stopped = |history: &&History| match history.state() {
-        State::Finished(it) => it.outcome == Outcome::Stopped && it.failures.len() <= 1,
-        _ => false,
-    };
-    runs.iter().any(has_stopped) && runs.iter().all(|it| !it.has_failed() || has_stopped(it))
 }
 
 impl Guide for Tally {

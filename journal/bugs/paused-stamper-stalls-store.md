@@ -9,8 +9,8 @@ heartbeats, so the others never gave it up.
 
 **Test.** `a_paused_stamper_goes_on_while_the_node_does_nothing` in `store/disk.rs`.
 
-**What it rests on.** A pause that meets a stamp which has already taken 2 s is ended only by the node's process.
-So the test pauses the stamper anew if it can't be sure that the timer was still set.
+**A pause during a stamp that had already taken 2 s** was still ended only by the node's process, as the fix's author noted. So there are now 16 timers, each twice as late as the last, and such a pause
+lasts about as long as the stamp has taken. `a_stamper_that_is_paused_in_a_slow_stamp_goes_on` shows it. They are set at most twice a second, where the one was set before each write.
 
 **On a slow disk** `flushes_that_meet_pauses_and_checks_raise_no_doubt` never ended: each pause makes a held flush begin again, and with 20 ms for a stamp none got through. After 500 pauses they now come ever more seldom.
 

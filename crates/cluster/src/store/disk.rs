@@ -415,6 +415,19 @@ for _ in range(2):
         assert!(python(&folder, &disk, script).success());
     }
 
+    /// A tracer holds the stamper past its first alarm, as a slow disk would.
+    #[test]
+    fn a_stamper_that_is_paused_in_a_slow_stamp_goes_on() {
+        let (folder, disk) = watch();
+        let script = "signal.alarm(300)
+SEIZE, INTERRUPT, DETACH = 0x4206, 0x4207, 17
+def trace(request): assert ctypes.CDLL(None).ptrace(request, stamper, None, None) == 0
+trace(SEIZE); trace(INTERRUPT); os.waitpid(stamper, 0)
+time.sleep(2.5); os.kill(stamper, signal.SIGSTOP); trace(DETACH)
+assert flush() == 0";
+        assert!(python(&folder, &disk, script).success());
+    }
+
     #[test]
     fn an_idle_osd_ends_when_its_disk_goes_back() {
         let (folder, disk) = watch();

@@ -16,6 +16,7 @@ use std::os::fd::{AsFd, AsRawFd, FromRawFd, IntoRawFd, OwnedFd};
 use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::path::Path;
 use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
+use std::time::{Duration, Instant};
 use std::{io, mem, ptr, thread};
 
 use rustix::process::{self, Pid, Signal};
@@ -30,6 +31,10 @@ const SECTOR_BYTES: usize = 512;
 const IDLE_PERIOD_MS: i32 = 1000;
 /// After how long a stamper that is paused goes on by itself.
 const PAUSE_S: i64 = 2;
+/// The first may ring during a slow stamp, before the pause. So there are more, each twice as late.
+const ALARMS: usize = 16;
+/// They are set no more often than this.
+const ALARM_PERIOD: Duration = Duration::from_millis(500);
 /// More stamps than are ever written while one is read.
 const MAX_LEAD: u64 = 1 << 32;
 /// Of the signals that Ceph would catch. Debian sends the first each night, when it rotates logs.
@@ -119,9 +124,9 @@ impl Stamp {
         let witness = self.witness.as_ref().map_or(-1, AsRawFd::as_raw_fd);
         leave_the_node([0, self.disk.as_raw_fd(), witness, state.as_raw_fd(), life, calls_fd]);
         process::set_parent_process_death_signal(Some(Signal::KILL))?;
-        let (writer, put_off_alarm) = (self.open_writer("/proc/self/fd/0")?, alarm());
+        let (writer, mut put_off_alarms) = (self.open_writer("/proc/self/fd/0")?, alarms());
         while process::getppid() == Some(osd) {
-            put_off_alarm();
+            put_off_alarms();
             let call = next_call(calls_fd);
             // The disk of a node that is paused stays as it is.
             if call.is_none() && is_paused(state) {
@@ -167,7 +172,7 @@ impl Drop for Stamp {
     }
 }
 
-/// For a pause that has come after the stamper's [`alarm`], during a slow write.
+/// Ends a pause sooner than the stamper's [`alarms`] do.
 pub fn resume_stamper(osd: u32) {
     let children = fs::read_to_string(format!("/proc/{osd}/task/{osd}/children"));
     for child in children.unwrap_or_default().split_whitespace() {
@@ -212,18 +217,28 @@ fn is_paused(state: &File) -> bool {
     state.read_at(&mut text, 0).is_ok() && text.windows(4).any(|it| it == b") T ")
 }
 
-/// Returns what sets it anew. It ends a pause: an OSD whose stamper is paused would hold up the store's
+/// Returns what sets them anew. Each ends a pause: an OSD whose stamper is paused would hold up the store's
 /// writes and never be given up, and whoever pauses the node's process by its path hits the stamper too.
-fn alarm() -> impl Fn() {
-    let mut timer = -1_i32;
+/// One that repeats would not do, since Linux sets that again only when its signal is taken.
+fn alarms() -> impl FnMut() {
+    let (mut timers, mut next) = ([-1_i32; ALARMS], Instant::now());
     // SAFETY: each pointer is to what its call expects, and zeros are valid in both records.
     unsafe {
         let (mut event, mut time): (libc::sigevent, libc::itimerspec) = mem::zeroed();
         (event.sigev_notify, event.sigev_signo) = (libc::SIGEV_SIGNAL, libc::SIGCONT);
-        time.it_value.tv_sec = PAUSE_S;
-        let clock = libc::CLOCK_MONOTONIC;
-        libc::syscall(libc::SYS_timer_create, clock, &raw const event, &raw mut timer);
-        move || _ = libc::syscall(libc::SYS_timer_settime, timer, 0, &raw const time, 0_usize)
+        for timer in &mut timers {
+            let clock = libc::CLOCK_MONOTONIC;
+            libc::syscall(libc::SYS_timer_create, clock, &raw const event, ptr::from_mut(timer));
+        }
+        move || {
+            if Instant::now() >= next {
+                next = Instant::now() + ALARM_PERIOD;
+                for (doublings, timer) in timers.into_iter().enumerate() {
+                    time.it_value.tv_sec = PAUSE_S << doublings;
+                    libc::syscall(libc::SYS_timer_settime, timer, 0, &raw const time, 0_usize);
+                }
+            }
+        }
     }
 }
 

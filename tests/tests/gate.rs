@@ -294,6 +294,22 @@ fn a_disk_that_goes_back_beneath_a_stalled_node_passes_the_gate_before_its_copie
     store.prove_copies_on(0);
 }
 
+/// Ceph's asynchronous writes end the OSD if they fail, but nobody looks at the result of its others.
+#[test]
+fn no_write_that_a_full_file_system_has_refused_is_confirmed() {
+    let mut store = Rig::new(3);
+    store.bench.compile("programs/no_space.c", &["-shared", "-fPIC"]);
+    let library = store.bench.path("no_space");
+    (0..3).for_each(|node| store.start_node_in(node, "--size-gib 64", &[("LD_PRELOAD", &library)]));
+    store.start_clients();
+    (0..3)
+        .for_each(|it| fs::write(store.cluster.disk(Server::Store(it)).join("full"), "").unwrap());
+    store.write_more();
+    (0..3).for_each(|node| store.kill(node));
+    (0..3).for_each(|node| store.start_node(node));
+    store.check();
+}
+
 /// A pipe stands in for Linux's log, in which the hypervisor's notice shows.
 #[test]
 fn a_node_that_hears_that_its_machine_has_gone_back_passes_the_gate_again() {

@@ -84,6 +84,8 @@ osd_crush_initial_weight = 1
 osd_pool_default_pg_autoscale_mode = off
 osd_class_update_on_start = false
 bluestore_block_size = {disk_bytes}
+# Ceph ignores a failed write to its log if that is buffered, as on a full file system, and confirms.
+bluefs_buffered_io = false
 osd_memory_target = {memory_bytes}
 # Virtual disks pass for spinning ones, of which Ceph restores only ten objects a second.
 osd_recovery_sleep_hdd = 0

@@ -269,6 +269,19 @@ fn a_repair_makes_again_every_seed_of_a_batch_whose_index_is_damaged() {
 }
 
 #[test]
+fn a_damaged_batch_is_not_collected_for_its_first_seed_alone() {
+    let bench = checkouts(&[("a", "one")]);
+    bench.tidelock(&format!("{SWEEP} 1..3")).expect(0);
+    (2..=3).for_each(|it| fs::remove_dir_all(bench.path(format!("store/seeds/{it}"))).unwrap());
+    bench.write(&format!("store/batches/0/1..3.6.{}", "0".repeat(64)), "rotten");
+    bench.tidelock("collect store").expect(0);
+    bench.tidelock("verify store").expect(1);
+    bench.tidelock(&format!("{SWEEP} 1 --verify")).expect(0).says("3 passed");
+    bench.tidelock("collect store").expect(0);
+    bench.tidelock("verify store").expect(0).says("3 runs");
+}
+
+#[test]
 fn a_sweep_that_keeps_only_failures_still_replaces_a_rotten_trace() {
     let bench = checkouts(&[("a", "one")]);
     bench.tidelock(&format!("{SWEEP} 1 --keep-failing-only")).expect(0);

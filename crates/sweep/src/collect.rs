@@ -17,9 +17,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use crate::attempt::{AttemptId, AttemptRecord, Event, RunCopy};
 use crate::batch;
 use crate::history::{CheckLevel, Entry, History};
-use crate::records::Reading;
+use crate::records::{Reading, seeds_of};
 use crate::store::Object;
-use crate::{Result, State, Survey, Sweep, traces};
+use crate::{Result, Seeds, State, Survey, Sweep, traces};
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Collected {
@@ -103,9 +103,17 @@ impl Sweep {
             let parts = parts.get(&history.name.seed).into_iter().flatten();
             doomed.extend(parts.filter(|(copy, _)| history.can_spare(*copy)).map(|it| it.1));
             // A damaged object is kept only as evidence that a record was lost, which stops
-            // mattering once the run has a trace.
-            if matches!(history.state(), State::Finished(_)) {
-                doomed.extend(history.damaged_objects.iter().map(|object| &**object));
+            // mattering once the run has a trace, and each other that it may have held has a result.
+            let has_result = |seed: &u64| {
+                let state = reading.survey.get(&(*seed).into()).map(History::state);
+                matches!(state, Some(State::Finished(_) | State::Screened(_) | State::Diverged(_)))
+            };
+            for object in &history.damaged_objects {
+                if matches!(history.state(), State::Finished(_))
+                    && self.may_have_held(object).await?.0.iter().all(has_result)
+                {
+                    doomed.push(object);
+                }
             }
         }
         self.delete_all(&doomed).await?;
@@ -113,16 +121,29 @@ impl Sweep {
         Ok(Collected { objects: doomed.len() as u64, bytes })
     }
 
+    /// A batch that can't be read is noted only under its first seed.
+    async fn may_have_held(&self, damaged: &Object) -> Result<Seeds> {
+        match seeds_of(&damaged.key) {
+            Some(span) if span.start() < span.end() => self.requested_within(span).await,
+            _ => Ok(Seeds(BTreeSet::new())),
+        }
+    }
+
     /// Surveys only the runs that have something to delete, and checks every byte of their objects.
     async fn read_leftovers(&self) -> Result<Reading> {
         let reading = self.read_everything().await?;
         let (parts, mut keys) = (parts_in(&reading), BTreeSet::new());
+        let mut in_doubt = BTreeSet::new();
+        for object in reading.survey.values().flat_map(|history| &history.damaged_objects) {
+            in_doubt.extend(self.may_have_held(object).await?.0);
+        }
         for history in reading.survey.values() {
             let is_stray = |copy: RunCopy| {
                 history.copies().any(|(it, _)| it.is_like(copy) && it.attempt != copy.attempt)
             };
             if history.entries.iter().any(|entry| history.obsoletes(entry))
                 || !history.damage.is_empty()
+                || in_doubt.contains(&history.name.seed)
                 || parts.get(&history.name.seed).into_iter().flatten().any(|it| is_stray(it.0))
             {
                 let records = history.entries.iter().map(|entry| &entry.object);

@@ -62,7 +62,7 @@ pub(crate) fn spread_damage(survey: &mut Survey, requested: &Seeds) {
 
 /// The seeds that the record object at `key` may hold. `None` if `key` is not that of a record
 /// object.
-fn seeds_of(key: &str) -> Option<RangeInclusive<u64>> {
+pub(crate) fn seeds_of(key: &str) -> Option<RangeInclusive<u64>> {
     let of_a_batch = || BatchKey::parse(key).map(|batch| batch.first..=batch.last);
     AttemptRecord::seed_of_key(key).map(|seed| seed..=seed).or_else(of_a_batch)
 }

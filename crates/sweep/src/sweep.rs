@@ -18,6 +18,7 @@
 //! collected                           changes before any of those is deleted
 //! ```
 
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use tidelock_inputs::Hash;
@@ -59,9 +60,15 @@ impl Sweep {
 
     /// Every seed that has ever been requested.
     pub async fn requested(&self) -> Result<Seeds> {
+        self.requested_within(0..=u64::MAX).await
+    }
+
+    pub(crate) async fn requested_within(&self, span: RangeInclusive<u64>) -> Result<Seeds> {
         let ranges = self.store.list(RANGES).await?;
         let ranges = ranges.iter().filter_map(|it| Seeds::range(it.key.rsplit('/').next()?).ok());
-        Seeds::of_ranges(ranges.collect()).map_err(|_| Error::Damaged(RANGES.into()))
+        let ranges = ranges.map(|(first, last)| (first.max(*span.start()), last.min(*span.end())));
+        Seeds::of_ranges(ranges.filter(|(first, last)| first <= last).collect())
+            .map_err(|_| Error::Damaged(RANGES.into()))
     }
 
     pub(crate) fn record(&self, run: RunName, attempt: AttemptId, event: Event) -> AttemptRecord {

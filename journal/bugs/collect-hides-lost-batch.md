@@ -1,0 +1,13 @@
+# `collect` deleted a damaged batch for its first seed's sake, and so hid the loss of the others
+
+**How it showed.** A batch lost its last byte, and its first seed was run again. After `collect`, `verify` exited with 0, and `sweep --verify` no longer made the batch's other runs.
+
+**Found by** an independent tester who played the operator.
+
+**Cause.** Such a batch [is noted under its first seed](batch-half-repaired.md), and `collect` looked only at that.
+
+**Fix** (`sweep/src/collect.rs`). It stays until every requested seed that its key spans has a result.
+
+**Test.** `a_damaged_batch_is_not_collected_for_its_first_seed_alone` in `tests/tests/stores.rs`.
+
+**Cost.** `collect` reads the runs of those seeds in full. The names of branches are lost with the index, so nothing waits for those.

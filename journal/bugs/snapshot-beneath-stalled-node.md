@@ -15,7 +15,7 @@ No clock is involved, so a pause is still only a pause, and the gate's rules are
 **Cost.** One more process on each node, and 1 KiB more in `osd/block`. Each write and flush waits for one sector to be written and read. On a machine with nine times more work than cores, a write of
 20 KB took 84 to 91 ms instead of 49 to 78, sixteen at a time took a quarter longer, and one of 8 MB no longer. Spinning disks were not measured, and will pay more.
 
-**What it rests on.** A device that drops one write, or loses blocks and spares the stamp, is damaged, which is left to Ceph's checksums. A snapshot that is both taken and restored while one write is on its
-way is such a case. Before Linux 5.5, or where seccomp is refused, the node says that it stamps only once a second. And [memory must not go back](memory-goes-back.md).
+**What it rests on.** A device that drops one write, or loses blocks and spares the stamp, is damaged, which is [left to Ceph's checksums](damage-counts-as-copy.md). A snapshot that is both taken and restored while one write is on its
+way is such a case. Before Linux 5.5, or where seccomp is refused, the node says that it [stamps only once a second](unheld-writes-go-back.md). And [memory must not go back](memory-goes-back.md).
 
 **Found by:** not recorded.

@@ -10,6 +10,6 @@
 
 **Test.** `no_write_that_a_full_file_system_has_refused_is_confirmed` in `tests/tests/gate.rs`, which makes the unchecked call fail. The tester's script, with real file systems, was run again.
 
-**Cost.** The OSD reads its database past the page cache, so large listings depend on its own cache. That was not measured.
+**Cost.** The OSD reads its database past the page cache, so large listings depend on its own cache. That was not measured. Writes of 20 KB took as long as before.
 
 **What it rests on.** Ceph also ignores a failure to rewrite the block that says where its log begins. That block is no hole, so it takes a failing device, or a full file system that copies on write.

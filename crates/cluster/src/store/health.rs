@@ -1,8 +1,8 @@
 //! What `store status` says. People replace disks on its word, so it is drawn from fresh views alone.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::fmt;
 use std::net::Ipv4Addr;
+use std::{fmt, io};
 
 use super::plan::Plan;
 use super::port::Question;
@@ -40,7 +40,15 @@ pub enum Condition {
 impl Plan {
     /// Of each node. If all are serving, each write that was confirmed before has all its copies.
     pub fn health(&self) -> Vec<Health> {
-        judge(&self.views(Question::Daemons), &setup::POOLS.map(|(_, groups)| groups))
+        let statuses = self.statuses();
+        // Views are much work for the daemons, and a node that doesn't serve is judged without them.
+        let needs_views = statuses.iter().flatten().any(|it| it.stage == Stage::Serving);
+        let views = self.ask_all(|index| match statuses[index] {
+            None => Err(io::ErrorKind::TimedOut.into()),
+            Some(_) if needs_views => self.ask(index, Question::Daemons),
+            Some(status) => Ok(View { status, ..View::default() }),
+        });
+        judge(&views, &setup::POOLS.map(|(_, groups)| groups))
     }
 
     /// Whether every node serves, and every object has all its copies.

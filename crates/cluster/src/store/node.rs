@@ -290,9 +290,12 @@ impl Node {
             self.insist(|ceph| setup::make_pools_and_users(ceph, &plan))?;
         } else if index > 0 {
             let is_first_serving =
-                || plan.statuses()[0].is_some_and(|it| it.stage == Stage::Serving);
+                || plan.ask(0, Question::Status).is_ok_and(|it: Status| it.stage == Stage::Serving);
+            // Each look starts one of Ceph's tools, which slows the first node if they share a machine.
+            let mut rests = 25;
             while !self.insist(setup::is_done)? {
-                (0..25).take_while(|_| !is_first_serving()).try_for_each(|_| self.rest())?;
+                (0..rests).take_while(|_| !is_first_serving()).try_for_each(|_| self.rest())?;
+                rests = 300;
             }
         }
         self.start("radosgw", format!("--name {GATEWAY}"), None)?;

@@ -378,6 +378,19 @@ fn a_monitor_is_told_to_give_up_copying_from_a_silent_one_soon() {
     assert_eq!(seconds.trim().parse(), Ok(10.0));
 }
 
+/// A write that a gateway repeats after a cut can bring back a tail that is due to be deleted.
+#[test]
+fn a_gateway_is_told_to_delete_no_tails_and_to_give_a_runs_parts_none() {
+    let mut store = Rig::new(3);
+    store.start_node(0);
+    eventually("it is at the gate", || store.stage(0) > Stage::Starting);
+    let option = |name| {
+        store.tool(0, "ceph-conf", &format!("--name client.gateway --show-config-value {name}"))
+    };
+    assert_eq!(option("rgw_enable_gc_threads"), "false\n");
+    assert!(option("rgw_max_chunk_size").trim().parse::<u64>().unwrap() > 9 << 20);
+}
+
 /// The laggard learns from an old disk, and so seems to have served last. A disk that is still being
 /// filled can't refute that, and yet Ceph takes it for a witness.
 #[test]

@@ -10,4 +10,4 @@
 
 **Cost.** None. A view whose `--from` lies inside the hold-up doesn't know of it.
 
-**Found by** an independent tester of the clients.
+**Found by** an independent tester of the clients. A second found that the first fix missed a hold-up that ends at the very instant of the cut.

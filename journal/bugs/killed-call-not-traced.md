@@ -8,6 +8,8 @@
 
 **Test.** `tracing::a_call_that_waits_when_its_thread_is_ended_is_in_the_trace_once`.
 
-**Cost.** One more record for each such thread, so those runs have other digests.
+**Failed first.** Keeping those calls out of the report's list of what waits at the end emptied that list. A second tester found that.
+
+**Cost.** One more record for each such thread, so those runs have other digests. Like calls that wait at the end, they are in the text of `trace syscalls`, and not in its JSON.
 
 **Found by** an independent tester of the core.

@@ -199,13 +199,20 @@ fn so_does_a_hunt() {
 
 #[test]
 fn a_command_that_is_written_for_a_shell_is_refused() {
-    for command in ["true && false", "true | false", "true x; false", "true > x", "true\nfalse"] {
+    let two_lines = ["true\nfalse", "true # it's\nfalse # it's"];
+    for command in
+        ["true && false", "true | false", "true x; false", "true > x"].iter().chain(&two_lines)
+    {
         judge("", &format!("checks: [{{ run: {command:?} }}]")).1.expect(2).says("no shell runs");
         let ready = format!("ready: {{ run: {command:?} }}, args:");
         let probed = alone("true", "").replace("args:", &ready);
         Bench::default().run(&probed, "run", "").expect(2).says("no shell runs");
     }
-    for command in [r#""true '&&' \\; \"|\"\n""#, "[true, '&&']", "sh -c 'true && true'"] {
+    let commented = [r##""# first\ntrue # a > b\n# last\n""##];
+    for command in [r#""true '&&' \\; \"|\"\n""#, "[true, '&&']", "sh -c 'true && true'"]
+        .iter()
+        .chain(&commented)
+    {
         judge("", &format!("checks: [{{ run: {command} }}]")).1.expect(0);
     }
 }

@@ -231,7 +231,7 @@ fn a_firewall_drops_what_was_queued_or_held_when_it_began() {
 
 #[test]
 fn packets_that_a_host_holds_when_its_power_is_cut_are_shown_as_lost() {
-    for hold in ["100ms", "9s"] {
+    for hold in ["100ms", "2s", "9s"] {
         let faults = format!(
             "{{ do: hold, direction: in, at: 1002ms, for: {hold}, hosts: b }}, \
              {{ do: crash, at: 3002ms, hosts: b }}"

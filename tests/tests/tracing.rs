@@ -171,6 +171,7 @@ fn a_call_that_waits_when_its_thread_is_ended_is_in_the_trace_once() {
     let ways = [
         ("os.read(os.pipe()[0], 777)", "{ do: kill, at: 3s, hosts: host }", 2),
         ("os.read(os.pipe()[0], 777)", "{ do: crash, at: 3s, hosts: host }", 2),
+        ("os.read(os.pipe()[0], 777)", "", 2),
         ("os._exit(0)", "", 1),
         ("os.execv('/bin/true', ['true'])", "", 1),
     ];
@@ -182,9 +183,8 @@ fn a_call_that_waits_when_its_thread_is_ended_is_in_the_trace_once() {
         let calls = bench.tidelock("trace syscalls run").expect(0).stdout;
         assert_eq!(calls.matches(", 777) <still waiting").count(), expected, "{ending} {fault}");
         bench.tidelock("report run --out report.html").expect(0);
-        assert!(
-            !fs::read_to_string(bench.path("report.html")).unwrap().contains("still waiting, ")
-        );
+        let report = fs::read_to_string(bench.path("report.html")).unwrap();
+        assert_eq!(report.contains("still waiting, "), fault.is_empty() && expected == 2);
     }
 }
 

@@ -105,6 +105,7 @@ impl Scan {
                 {
                     scan.faults.push((at, Described { run, strike, thread }.to_string()));
                 }
+                Record::Event(Event::ProcessEnded { status: Status::Running, .. }) => {}
                 // Those calls were cut short, and don't wait when the run ends.
                 Record::Event(Event::ProcessEnded { .. } | Event::ProcessStarted { .. }) => {
                     scan.host.waiting.clear();

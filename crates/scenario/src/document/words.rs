@@ -48,17 +48,23 @@ pub(super) fn command<'de, D: Deserializer<'de>>(
     Ok(command.map(|it| Located { value: it.value.0, bytes: it.bytes }))
 }
 
-/// The first sign that is not quoted, and at which a shell would end a command's words.
+/// The first sign at which a shell would end a command's words. Quotes, comments and placeholders hide signs.
 fn shell_operator(text: &str) -> Option<char> {
-    let (mut signs, mut quote) = (text.trim().chars(), None);
-    while let Some(sign) = signs.next() {
-        match (quote, sign) {
-            (None, ';' | '&' | '|' | '<' | '>' | '\n') => return Some(sign),
-            (None, '\'' | '"') => quote = Some(sign),
+    let (mut signs, mut closer, mut last) = (text.char_indices(), None, ' ');
+    let has_words = |text| shlex::split(text).is_none_or(|words| !words.is_empty());
+    while let Some((at, sign)) = signs.next() {
+        match (closer, sign) {
+            (None | Some('\n'), '\n') if has_words(&text[..at]) && has_words(&text[at..]) => {
+                return Some(sign);
+            }
+            (None, ';' | '&' | '|' | '<' | '>') => return Some(sign),
+            (None, '\'' | '"') => closer = Some(sign),
+            (None, '#') if last.is_ascii_whitespace() => closer = Some('\n'),
+            (None, '{') if text[at..].starts_with("{each:") => closer = Some('}'),
             (None | Some('"'), '\\') => _ = signs.next(),
-            (Some(open), _) if open == sign => quote = None,
-            _ => {}
+            _ => closer = closer.filter(|it| *it != sign),
         }
+        last = sign;
     }
     None
 }

@@ -31,7 +31,7 @@ impl Hold {
     }
 
     fn keeps(self, down: Crossing, now: Instant) -> bool {
-        self.since < down.end && now < self.until
+        self.since < down.end && now <= self.until
     }
 }
 

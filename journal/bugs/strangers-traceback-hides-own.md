@@ -4,7 +4,7 @@
 
 **Cause.** A text was [its writer's own](handler-logs-elsewhere.md) only if that had opened every script in it.
 
-**Fix.** Each traceback is judged alone, with those that are chained to it, and those of other scripts are left out.
+**Fix.** Each traceback is judged alone, [at first](quote-in-chain-passes.md) with those that were chained to it, and those of other scripts are left out.
 
 **A first attempt** cut only at the start of a line, and so missed a traceback behind a prefix or in JSON. It also kept the others, and blamed a client whose `ConnectionError` quoted its peer's failed assertion.
 

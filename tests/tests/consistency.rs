@@ -72,6 +72,24 @@ fn operations_count_in_a_log_too() {
 }
 
 #[test]
+fn a_line_that_a_slow_relay_prints_has_the_time_at_which_its_client_wrote_it() {
+    let relays =
+        ["cat", "tee /tmp/log", "cat | tee /dev/null | cat > /tmp/log", "dd bs=1 status=none"];
+    for relay in relays {
+        let late = |lines: &str, wait| format!("{{ {lines}; }} | {{ sleep {wait}; {relay}; }} &");
+        let read = |value| format!("sleep 0.1; say invoke read; say ok read {value}; wait");
+        let write = late("say invoke write 1; sleep 0.3; say ok write", 0.2);
+        judge(&format!("{write} {}", read("1")), "linearizable").expect(0);
+        let write = late("say invoke write 1; say ok write", 0.2);
+        judge(&format!("{write} {}", read("null")), "linearizable")
+            .expect(1)
+            .says("a read of null");
+    }
+    let unheard = "say invoke write 1 | cat > /dev/null; say invoke read; say ok read 1";
+    judge(unheard, "linearizable").expect(1).says("a read of 1");
+}
+
+#[test]
 fn the_children_of_one_script_are_clients_of_their_own() {
     let siblings = "(say invoke read; sleep 2; say ok read) &
         (sleep 1; say invoke write 1; sleep 2; say ok write) & wait";

@@ -1136,6 +1136,73 @@ fn a_new_traceback_is_found_behind_a_strangers_in_the_same_write() {
     }));
 }
 
+/// Defines `old`, the traceback of another script's failed assertion.
+const STRANGER: &str = "import json, logging, sys, traceback\ntry: assert False\n\
+                        except Exception: old = traceback.format_exc().replace('app.py', 'other.py')\n";
+
+#[test]
+fn a_strangers_traceback_hides_no_later_link_of_a_chain_and_no_group() {
+    let ways = [
+        ("try: raise OSError('it said:\\n' + old)\n except OSError: raise KIND", "new"),
+        ("try: raise OSError('it said: ' + old)\n except OSError: raise KIND", "json.dumps(new)"),
+        ("raise KIND from OSError(old)", "new"),
+        ("raise KIND", "f'ERROR | {old}ERROR | {new}ERROR | {old}'"),
+        ("raise ExceptionGroup('tasks', [KIND('a')])", "old + new"),
+    ];
+    check(ways.iter().flat_map(|(way, text)| {
+        [("AssertionError", Undecided), ("ConnectionError", Passed)].map(|(kind, expected)| {
+            let way = way.replace("KIND", kind);
+            let script = format!(
+                "{STRANGER}try:\n {way}\nexcept Exception: new = traceback.format_exc()\n\
+                 open('log', 'wb', 0).write(({text}).encode())\nexit(1)"
+            );
+            (format!("{way}: {text}"), verdict("python3 /scenario/app.py", &script, ""), expected)
+        })
+    }));
+}
+
+#[test]
+fn a_strangers_traceback_that_an_exception_quotes_is_no_defect_on_any_stream() {
+    let ways = [
+        ("logging.exception('giving up')", "", Defect),
+        ("logging.basicConfig(stream=sys.stdout); logging.exception('giving up')", "", Undecided),
+        (
+            "logging.basicConfig(filename='log'); logging.exception('giving up')",
+            "logs: [log]",
+            Undecided,
+        ),
+        ("raise", "", Defect),
+    ];
+    check(ways.iter().flat_map(|&(way, host, if_buggy)| {
+        [("AssertionError", if_buggy), ("ConnectionError", Passed)].map(|(kind, expected)| {
+            let script = format!(
+                "{STRANGER}try: raise {kind}('it said:\\n' + old)\nexcept Exception: {way}\nexit(1)"
+            );
+            (format!("{kind}: {way}"), verdict("python3 /scenario/app.py", &script, host), expected)
+        })
+    }));
+}
+
+#[test]
+fn a_stack_is_a_programs_own_though_it_has_not_opened_the_source() {
+    let setups = [
+        "zipfile.PyZipFile('lib.zip', 'w').writestr('logic.py', code); sys.path += [here + '/lib.zip']",
+        "open('a', 'w').write(code); py_compile.compile('a', 'logic.pyc', '/build/logic.py'); sys.path += [here]",
+        "os.system(f'echo {code} > logic.py'); sys.path += [here]; pool = futures.ProcessPoolExecutor(1)",
+    ];
+    check(setups.iter().flat_map(|setup| {
+        [("AssertionError", Undecided), ("ConnectionError", Passed)].map(|(kind, expected)| {
+            let script = format!(
+                "import logging, os, py_compile, sys, zipfile; from concurrent import futures\n\
+                 code, here, pool = 'raise {kind}', os.getcwd(), None; logging.basicConfig(filename='log')\n\
+                 def job(): import logic\n{setup}\n\
+                 try: pool.submit(job).result() if pool else job()\nexcept Exception: logging.exception('fatal')\nexit(1)"
+            );
+            (format!("{kind}: {setup}"), verdict("python3 /scenario/app.py", &script, ""), expected)
+        })
+    }));
+}
+
 #[test]
 fn a_new_panic_is_found_behind_an_old_one_in_the_same_write() {
     let bench = Bench::default();

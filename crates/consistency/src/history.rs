@@ -5,11 +5,10 @@ use std::fmt;
 
 use serde::{Deserialize, Deserializer, Serialize};
 use serde_json::Value;
+use tidelock_protocol::record::HISTORY_PREFIX as PREFIX;
 use tidelock_protocol::{HostId, Instant};
 
 use crate::{Anomaly, AnomalyKind};
-
-const PREFIX: &[u8] = b"history:";
 
 /// A line of a guest's output, and when it was written.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]

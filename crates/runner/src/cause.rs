@@ -2,7 +2,7 @@
 //! its failed assertion, panic or uncaught exception, and its own innermost frame.
 
 use std::borrow::Cow;
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::mem::take;
 use std::rc::Rc;
 use std::sync::LazyLock;
@@ -24,6 +24,7 @@ const ABORTED: Status = Status::Signalled(6);
 const SEARCHED: [Stream; 3] = [Stream::Stderr, Stream::Stdout, Stream::Log];
 /// Of each of those, at least this much of the end is searched. Go's stack dumps are long.
 const TAIL_BYTES: usize = 256 << 10;
+const MAX_QUOTES: usize = 32;
 const MAX_LINE_BYTES: usize = 1024;
 /// The signature of a wrapper that fails this soon after a descendant has that one's reason. No
 /// verdict depends on it.
@@ -176,6 +177,27 @@ impl Tail {
     }
 }
 
+/// The latest tracebacks of strangers that a process has quoted.
+#[derive(Default)]
+struct Quotes(VecDeque<String>);
+
+impl Quotes {
+    fn add(&mut self, bytes: &[u8]) {
+        let quote = String::from_utf8_lossy(bytes).into_owned();
+        self.0.retain(|it| *it != quote);
+        self.0.truncate(MAX_QUOTES - 1);
+        self.0.push_front(quote);
+    }
+
+    fn leave_out<'a>(&self, bytes: &'a [u8]) -> Cow<'a, [u8]> {
+        if self.0.is_empty() {
+            return bytes.into();
+        }
+        let text = String::from_utf8_lossy(bytes).into_owned();
+        self.0.iter().fold(text, |text, quote| text.replace(quote, "")).into_bytes().into()
+    }
+}
+
 /// The names of a host's own subclasses of Python's `AssertionError`.
 type Assertions = BTreeSet<Vec<u8>>;
 
@@ -213,6 +235,7 @@ struct Living {
     /// The stacks that it has logged elsewhere.
     logged: Tail,
     parting_words: Tail,
+    quotes: Quotes,
     /// The defects that its earlier programs have mentioned, and on stderr its children that succeeded.
     inherited: BTreeSet<String>,
     /// Its runtimes' reports, by when they began, and whether each followed an error of the disk.
@@ -347,7 +370,11 @@ impl Causes {
                     };
                     living.insert(process, started);
                 }
+                Event::Quoted { process, bytes } => {
+                    living.entry(process).or_default().quotes.add(bytes);
+                }
                 Event::Output { process, writer, stream, bytes } => {
+                    let bytes = &living.entry(writer).or_default().quotes.leave_out(bytes);
                     if let Some(place) = SEARCHED.iter().position(|&it| it == stream) {
                         living.entry(writer).or_default().written[place].add(
                             at,
@@ -363,7 +390,9 @@ impl Causes {
                     }
                 }
                 Event::LastWords { process, bytes } => {
-                    let tail = &mut living.entry(process).or_default().last_words;
+                    let Living { quotes, last_words: tail, .. } =
+                        living.entry(process).or_default();
+                    let bytes = &quotes.leave_out(bytes);
                     tail.add(at, bytes.strip_suffix(b"\n").unwrap_or(bytes), &assertions);
                     tail.add(at, b"\n", &assertions);
                 }
@@ -385,7 +414,9 @@ impl Causes {
                     living.entry(process).or_default().is_ended_by_fault = true;
                 }
                 Event::Uncaught { process, since, follows_disk_error, bytes } => {
-                    let reports = &mut living.entry(process).or_default().uncaught;
+                    let Living { quotes, uncaught: reports, .. } =
+                        living.entry(process).or_default();
+                    let bytes = &quotes.leave_out(bytes);
                     reports.entry(since).or_insert((Tail::default(), follows_disk_error)).0.add(
                         at,
                         bytes,

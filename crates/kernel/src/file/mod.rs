@@ -10,6 +10,7 @@ mod output;
 pub mod owner;
 mod pidfd;
 mod pipe;
+mod piped_history;
 mod signalfd;
 pub mod splice;
 pub mod terminal;

@@ -8,6 +8,7 @@ use linux_raw_sys::general::{CAP_SYS_RESOURCE, O_DIRECT, S_IFIFO};
 use linux_raw_sys::ioctl::FIONREAD;
 use tidelock_net::LentParts;
 
+use super::piped_history::PipedHistory;
 use super::{ChangedAttributes, Object, OpenFiles, Transfer};
 use crate::lent_page::LentPage;
 use crate::prelude::*;
@@ -40,6 +41,7 @@ struct State {
     writers: End,
     /// A FIFO's files that were opened before any writer came. They see no hang-up until one has.
     early_readers: Vec<FileId>,
+    history: PipedHistory,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -179,8 +181,25 @@ impl Pipe {
         kernel.on_pipe_write(self.channel.get().number(), offset, added);
     }
 
+    /// The caller has just written so many bytes, which are the last of the last pages.
+    fn search_for_history(&self, kernel: &mut Kernel, mut added_bytes: usize) {
+        let State { pages, history, .. } = &mut *self.state.borrow_mut();
+        let mut first = pages.len();
+        let mut skipped_bytes = 0;
+        while added_bytes > 0 && first > 0 {
+            first -= 1;
+            skipped_bytes = pages[first].bytes.len().saturating_sub(added_bytes);
+            added_bytes = added_bytes.saturating_sub(pages[first].bytes.len());
+        }
+        for page in pages.range(first..) {
+            let added = &page.bytes[core::mem::take(&mut skipped_bytes)..];
+            history.on_write(kernel, self.channel.get().number(), added);
+        }
+    }
+
     /// The caller is about to take so many bytes.
     pub(super) fn report_read(&self, kernel: &mut Kernel, bytes: usize) {
+        self.state.borrow().history.on_read(kernel, self.channel.get().number());
         if !kernel.plan.logs.is_empty() && bytes > 0 {
             let state = self.state.borrow();
             let offset = state.written_bytes.saturating_sub(state.unread_bytes() as u64);
@@ -362,6 +381,7 @@ impl Object for Pipe {
         let is_packet = kernel.files[file].flags & O_DIRECT != 0;
         let done_before = transfer.buffer.done();
         let filled = self.state.borrow_mut().fill(&kernel.user, &mut transfer.buffer, is_packet);
+        self.search_for_history(kernel, transfer.buffer.done() - done_before);
         if !kernel.plan.logs.is_empty() {
             self.report_write(kernel, transfer.buffer.done() - done_before);
         }

@@ -12,6 +12,7 @@ const FRAME: &str = "  File ";
 const MAX_FRAMES: usize = 1 << 13;
 const MAX_MARK_BYTES: u64 = 16;
 const MAX_SCRIPTS: usize = 1 << 15;
+const MAX_DEPTH: usize = 16;
 const MAX_BASES: usize = 16;
 const MAX_SOURCE_BYTES: usize = 1 << 20;
 
@@ -27,7 +28,12 @@ pub fn on_output(kernel: &mut Kernel, bytes: &[u8]) {
 
 /// The caller has opened `path`. Python does so after it has printed a frame of a compiled module.
 pub fn on_open(kernel: &mut Kernel, path: &[u8]) {
-    if is_javas(path) || is_script(path) {
+    // A module that has no source was compiled somewhere else, so only its name is known.
+    let compiled = Some(path).filter(|it| it.ends_with(b".pyc")).and_then(|path| {
+        let mut names = path.rsplit(|&byte| byte == b'/');
+        names.next().filter(|_| names.next() != Some(b"__pycache__"))
+    });
+    if let Some(path) = compiled.or(Some(path).filter(|it| is_javas(it) || is_script(it))) {
         let space = kernel.spaces.memory_here();
         let opened = if is_javas(path) { &mut space.classes } else { &mut space.scripts };
         if opened.len() < MAX_SCRIPTS {
@@ -45,6 +51,20 @@ pub fn on_open(kernel: &mut Kernel, path: &[u8]) {
     }
 }
 
+/// Whether a frame with this `path` is of the caller's code. Node.js opens a script to run it, and Python at the
+/// latest to quote it, unless that has only its bytecode, or takes it from an archive whose path begins this one.
+pub fn is_own_script(kernel: &mut Kernel, path: &str) -> bool {
+    let space = kernel.spaces.memory_here();
+    if space.scripts.contains(path.as_bytes()) {
+        return true;
+    }
+    let compiled = format!("{}c", path.rsplit('/').next().unwrap_or_default());
+    let mut archives = path.match_indices('/').skip(1).take(MAX_DEPTH).map(|it| &path[..it.0]);
+    space.is_python
+        && (space.scripts.contains(compiled.as_bytes())
+            || archives.any(|it| find(kernel, it.as_bytes()).is_some()))
+}
+
 /// Whether this is the first time that the host prints an exception of that `name`.
 pub fn is_new_class(kernel: &mut Kernel, name: &str) -> bool {
     let known = &mut kernel.filesystem.printed_classes;
@@ -57,7 +77,7 @@ pub fn define_as_assertion(kernel: &mut Kernel, name: &str) -> bool {
     let mut classes = Vec::<(&str, String, String)>::new();
     let scripts = kernel.spaces.memory_here().scripts.clone();
     let paths = scripts.iter().filter_map(|it| str::from_utf8(it).ok());
-    for path in paths.filter(|it| owner(it) != Owner::Python) {
+    for path in paths.filter(|it| is_script(it.as_bytes()) && owner(it) != Owner::Python) {
         let source = read(kernel, path).unwrap_or_default();
         for rest in String::from_utf8_lossy(&source).split("class ").skip(1) {
             let parts = rest.split(':').next().and_then(|head| head.split_once('('));

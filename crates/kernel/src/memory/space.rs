@@ -60,7 +60,7 @@ pub struct AddressSpace {
     pub is_python: bool,
     /// It has the option `-c`, with which Python calls its program `<string>`.
     pub has_inline_program: bool,
-    /// The paths of the scripts that the program has opened.
+    /// The paths of the scripts that the program has opened, and the names of its modules that are only bytecode.
     pub scripts: Rc<BTreeSet<Vec<u8>>>,
     /// Those of Java's classes, and of their archives, their sources and their virtual machine.
     pub classes: Rc<BTreeSet<Vec<u8>>>,

@@ -4,6 +4,7 @@
 
 use core::ops::Range;
 
+use super::script_stacks;
 use crate::filesystem::{Dentry, sources};
 use crate::prelude::*;
 use crate::task::JavasStack;
@@ -82,7 +83,7 @@ fn has_rusts_panic(kernel: &mut Kernel, text: &str) -> bool {
 
 /// Whether `text` has a stack of the caller's own code, though perhaps for a failure that it has handled.
 pub fn has_own_stack(kernel: &mut Kernel, text: &str) -> bool {
-    has_scripts_stack(kernel, text) || has_gos_panic(kernel, text)
+    script_stacks::has_own(kernel, text) || has_gos_panic(kernel, text)
 }
 
 /// Whether `text` has a report or a stack of the caller's own, in any language.
@@ -90,45 +91,6 @@ pub fn has_any_own(kernel: &mut Kernel, text: &str) -> bool {
     has_rusts_panic(kernel, text)
         || has_own_stack(kernel, text)
         || innermost_class(text).is_some_and(|it| has_class(kernel, it))
-}
-
-fn has_scripts_stack(kernel: &mut Kernel, text: &str) -> bool {
-    !kernel.spaces.memory_here().scripts.is_empty()
-        && separate_tracebacks(text).any(|it| is_of_own_scripts(kernel, it) == Some(true))
-}
-
-/// The rest of `text`, if it has both the caller's own tracebacks and others.
-pub fn without_strangers(kernel: &mut Kernel, text: &str) -> Option<String> {
-    if separate_tracebacks(text).nth(1).is_none() || !has_scripts_stack(kernel, text) {
-        return None;
-    }
-    let kept = separate_tracebacks(text).filter(|it| is_of_own_scripts(kernel, it) != Some(false));
-    Some(String::from_iter(kept)).filter(|it| it.len() < text.len())
-}
-
-/// `None` if `text` names no script. Node.js opens one to run it, and Python at the latest to quote it.
-fn is_of_own_scripts(kernel: &mut Kernel, text: &str) -> Option<bool> {
-    let opened = &kernel.spaces.memory_here().scripts;
-    let nodes = text.split("    at ").skip(1).filter_map(|frame| {
-        let frame = frame.split(['\n', '\\']).next()?.rsplit(['(', ' ']).next()?;
-        frame.trim_start_matches("file://").split(':').next()
-    });
-    let paths = sources::frames(text).map(|it| it.0).chain(nodes);
-    let mut paths = paths.filter(|it| sources::is_script(it.as_bytes())).peekable();
-    paths.peek().is_some().then(|| paths.all(|it| opened.contains(it.as_bytes())))
-}
-
-/// Cuts `text` before each of Python's tracebacks that is not chained to the one before it, or part of a group.
-fn separate_tracebacks(text: &str) -> impl Iterator<Item = &str> {
-    const LINKS: [&str; 4] =
-        ["exception occurred:", "following exception:", "|", "Exception Group"];
-    let starts = text.match_indices("Traceback (most recent call last)").map(|it| it.0);
-    let cuts = starts.filter(|&at| {
-        let before = text[..at].trim_end().trim_end_matches("\\n");
-        !LINKS.iter().any(|it| before.ends_with(it))
-    });
-    let mut start = 0;
-    cuts.chain([text.len()]).map(move |end| &text[core::mem::replace(&mut start, end)..end])
 }
 
 /// Any program in Go has the files of the standard library.

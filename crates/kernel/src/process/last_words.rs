@@ -7,7 +7,7 @@
 use tidelock_protocol::record::{Event, Status};
 
 use super::authors::{self, Report, contains};
-use super::{backtrace, parting, python_classes, tracebacks};
+use super::{backtrace, parting, python_classes, script_stacks, tracebacks};
 use crate::file::Output;
 use crate::filesystem::sources;
 use crate::memory::long_texts;
@@ -193,6 +193,7 @@ fn note_text(kernel: &mut Kernel, fd: Fd, bytes: Vec<u8>) {
     if text.contains("#012") {
         return note_text(kernel, fd, text.replace("#012", "\n").replace("#011", "\t").into());
     }
+    script_stacks::note_quotes(kernel, &text);
     let report = authors::own_report(kernel, &text);
     if !is_stderr(kernel, fd) {
         if report == Some(Report::Begun) || is_pythons_stderr(kernel, &bytes) {
@@ -202,7 +203,7 @@ fn note_text(kernel: &mut Kernel, fd: Fd, bytes: Vec<u8>) {
             if is_accepted(kernel, fd) == Some(true) {
                 return;
             }
-            let own = authors::without_strangers(kernel, &text);
+            let own = script_stacks::without_strangers(kernel, &text);
             let bytes = own.map_or(bytes, String::into_bytes);
             let text = String::from_utf8_lossy(&bytes);
             let has_stack = authors::has_own_stack(kernel, &text);
@@ -272,7 +273,7 @@ fn search_mapped_logs(kernel: &mut Kernel, status: Status) {
 fn note_mapped(kernel: &mut Kernel, text: &str) {
     sources::hash_text(kernel, text.as_bytes());
     let text = text.replace("#012", "\n").replace("#011", "\t");
-    let text = authors::without_strangers(kernel, &text).unwrap_or(text);
+    let text = script_stacks::without_strangers(kernel, &text).unwrap_or(text);
     if authors::has_any_own(kernel, &text) {
         let (process, bytes) = (kernel.pid().0, text.as_bytes());
         sources::on_output(kernel, bytes);

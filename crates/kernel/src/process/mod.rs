@@ -14,6 +14,7 @@ mod launch;
 mod packed;
 pub mod parting;
 mod python_classes;
+mod script_stacks;
 mod site;
 mod tracebacks;
 

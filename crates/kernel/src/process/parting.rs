@@ -5,7 +5,7 @@ use syscalls::Sysno;
 use tidelock_protocol::record::{Event, Returned};
 
 use super::packed::{self, Streams};
-use super::{authors, python_classes};
+use super::{authors, python_classes, script_stacks};
 use crate::filesystem::sources;
 use crate::prelude::*;
 use crate::socket::Socket;
@@ -158,7 +158,7 @@ pub fn record(kernel: &mut Kernel) {
 }
 
 fn record_if_own(kernel: &mut Kernel, text: &str) {
-    let own = authors::without_strangers(kernel, text);
+    let own = script_stacks::without_strangers(kernel, text);
     let text = own.as_deref().unwrap_or(text);
     if authors::has_any_own(kernel, text) {
         python_classes::on_stacks(kernel, text);

@@ -325,7 +325,30 @@ pub enum Event<'a> {
     Text {
         hash: u64,
     },
+    /// A process is about to write this traceback of another script's, in the message of an exception of its own.
+    Quoted {
+        process: u32,
+        #[serde(serialize_with = "in_bulk")]
+        bytes: &'a [u8],
+    },
+    /// A line of a history has gone into a pipe, which has had such lines `since` that time.
+    PipedHistory {
+        writer: u32,
+        pipe: u64,
+        since: Instant,
+        #[serde(serialize_with = "in_bulk")]
+        bytes: &'a [u8],
+    },
+    /// A process has read from such a pipe.
+    HistoryRead {
+        reader: u32,
+        pipe: u64,
+        since: Instant,
+    },
 }
+
+/// Begins each line of a history of operations.
+pub const HISTORY_PREFIX: &[u8] = b"history:";
 
 /// Those of a backtrace that say where a thread is. The addresses of generated code vary.
 pub fn innermost_frames(backtrace: &str) -> impl Iterator<Item = &str> {

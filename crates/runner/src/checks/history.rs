@@ -1,5 +1,6 @@
 //! Gathers the history that clients have printed, stamped with virtual time.
 
+use std::cell::RefCell;
 use std::collections::BTreeMap;
 use std::ops::ControlFlow;
 
@@ -7,11 +8,12 @@ use tidelock_consistency::{
     Anomaly, History, Printed, check_linearizable_while, check_no_lost_writes,
 };
 use tidelock_protocol::HostId;
-use tidelock_protocol::record::Stream;
+use tidelock_protocol::record::{Event, Stream};
 use tidelock_scenario::Consistency;
 use tidelock_trace::Cursor;
 
 use super::lines::{self, Line, Source};
+use super::relays::Relays;
 use crate::Result;
 
 pub fn read<'a>(
@@ -31,14 +33,19 @@ pub fn read<'a>(
 /// A line with no newline counts only if it is whole: its process may have been killed while it
 /// wrote that.
 fn lines_of(host: HostId, records: Cursor<'_>) -> tidelock_trace::Result<Vec<(Stream, Printed)>> {
-    let mut printed = Vec::new();
-    lines::find(records, |Line { at, text: line, has_newline, source }| {
+    let (mut printed, relays) = (Vec::new(), RefCell::new(Relays::default()));
+    let note = |at, event: &Event<'_>| relays.borrow_mut().note(at, event);
+    lines::find_among(records, note, |Line { at, text: line, has_newline, source }| {
         let Source { process: pid, stream, writer } = source?;
         if Printed::is_history(&line) && (has_newline || Printed::is_whole(&line)) {
-            printed.push((stream, Printed { at, host, pid, writer, line }));
+            let line = Printed { at, host, pid, writer, line };
+            if !relays.borrow_mut().take_copy(stream, &line) {
+                printed.push((stream, line));
+            }
         }
         None::<()>
     })?;
+    printed.extend(relays.into_inner().originals(host));
     Ok(printed)
 }
 

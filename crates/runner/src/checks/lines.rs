@@ -30,8 +30,14 @@ pub fn is_cut(line: &[u8]) -> bool {
 
 /// Shows `look` each line, until that finds something. A line with no newline may be shown after
 /// later ones.
-pub fn find<T>(
+pub fn find<T>(records: Cursor<'_>, look: impl FnMut(Line) -> Option<T>) -> Result<Option<T>> {
+    find_among(records, |_, _| {}, look)
+}
+
+/// The same, and it tells `note` of the events between them.
+pub fn find_among<T>(
     mut records: Cursor<'_>,
+    mut note: impl FnMut(Instant, &Event<'_>),
     mut look: impl FnMut(Line) -> Option<T>,
 ) -> Result<Option<T>> {
     let (mut lines, mut held_since) = (Lines::default(), None);
@@ -45,6 +51,10 @@ pub fn find<T>(
             Record::Event(Event::Rejoined { bytes }) => (None, bytes),
             Record::Event(Event::HeldBack { since }) => {
                 held_since = Some(since);
+                continue;
+            }
+            Record::Event(event) => {
+                note(entry.at, &event);
                 continue;
             }
             _ => continue,

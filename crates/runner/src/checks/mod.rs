@@ -4,6 +4,7 @@ pub mod assertions;
 pub mod checker;
 pub mod history;
 pub mod lines;
+mod relays;
 pub mod unread;
 
 use std::borrow::Cow;

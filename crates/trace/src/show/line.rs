@@ -127,6 +127,17 @@ impl Line<'_> {
                 write!(f, "[{process}] --- its runtime reports \"{quoted}\" ---")
             }
             Event::Text { hash } => write!(f, "--- a text with the hash {hash:016x} ---"),
+            Event::Quoted { process, bytes } => {
+                let quoted = bytes[..bytes.len().min(QUOTED_BYTES)].escape_ascii();
+                write!(f, "[{process}] --- it only quotes \"{quoted}\" ---")
+            }
+            Event::PipedHistory { writer, pipe, bytes, .. } => {
+                let quoted = bytes[..bytes.len().min(QUOTED_BYTES)].escape_ascii();
+                write!(f, "[{writer}] --- pipe {pipe} gets \"{quoted}\" ---")
+            }
+            Event::HistoryRead { reader, pipe, .. } => {
+                write!(f, "[{reader}] --- it reads pipe {pipe}, which has a history ---")
+            }
             Event::AssertionClass { name } => {
                 write!(f, "--- {} is an AssertionError ---", name.escape_debug())
             }

@@ -140,6 +140,9 @@ pub(super) fn is_wanted(filter: &Filter, signatures: Signatures, record: &Record
             | Event::PartingWords { .. }
             | Event::AssertionClass { .. }
             | Event::Text { .. }
+            | Event::Quoted { .. }
+            | Event::PipedHistory { .. }
+            | Event::HistoryRead { .. }
             | Event::EndsInTraceback { .. }
             | Event::Uncaught { .. }
             | Event::LogUnopened { .. }

@@ -115,6 +115,19 @@ fn the_workers_of_a_store_do_not_vouch_for_its_copy() {
 }
 
 #[test]
+fn the_workers_of_a_store_take_no_jobs_of_a_copy_that_is_made_of_hard_links() {
+    let rig = Rig::start();
+    let _worker = rig.worker("one", "");
+    end(rig.sweep("1..4")).expect(0);
+    execute(Command::new("cp").args(["-al", "store", "copy"]).current_dir(rig.bench.path("")));
+    let of_copy = format!("{} 11..14 --detach", SWEEP.replace("--store store", "--store copy"));
+    end(rig.spawn("copy", &of_copy, "")).expect(0);
+    // In one queue, these would come after the copy's.
+    end(rig.sweep("5..8")).expect(0);
+    assert_eq!(rig.finished(), 8);
+}
+
+#[test]
 fn a_worker_follows_a_store_that_is_emptied_and_uses_none_of_the_old_files() {
     let rig = Rig::with(hooked_bench("/bin/cat", "/scenario/conf"));
     let _worker = rig.worker("one", "");

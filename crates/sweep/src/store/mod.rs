@@ -84,8 +84,13 @@ impl Store {
     /// Tells the object at `key` from a copy of it in another store. It is the same for every client,
     /// whichever address it uses, and wherever it has mounted the folder.
     pub(crate) async fn imprint(&self, key: &str) -> Result<String> {
+        let inode = |path: &Path| path.symlink_metadata().ok().map(|it| it.ino());
         let imprint = match &self.folder {
-            Some(folder) => folder.join(key).symlink_metadata().ok().map(|it| it.ino().to_string()),
+            // A copy that is made of hard links has the same files, but a folder of its own.
+            Some(folder) => {
+                let inodes = inode(folder).zip(inode(&folder.join(key)));
+                inodes.map(|(folder, file)| format!("{folder} {file}"))
+            }
             None => self.head(key).await?.map(|it| it.modified_ms.to_string()),
         };
         imprint.ok_or_else(|| Error::Missing(key.into()))

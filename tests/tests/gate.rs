@@ -135,6 +135,22 @@ fn daemons_do_not_wait_for_a_monitor_that_fell_silent_in_their_handshake() {
     store.clients.check_through(0);
 }
 
+/// Its monitor would keep the other nodes' clients, and its OSD would answer heartbeats.
+#[test]
+fn the_others_go_on_while_a_disk_hangs() {
+    let mut store = Rig::new(3);
+    store.bench.compile("programs/hung_disk.c", &["-shared", "-fPIC"]);
+    let (library, hung) = (store.bench.path("hung_disk"), store.bench.path("hung"));
+    store.start_node_in(0, "--size-gib 64", &[("LD_PRELOAD", &library), ("HUNG", &hung)]);
+    [1, 2].into_iter().for_each(|node| store.start_node(node));
+    store.start_clients();
+    fs::write(&hung, "").unwrap();
+    store.write_more();
+    [1, 2].into_iter().for_each(|node| store.clients.check_through(node));
+    fs::remove_file(&hung).unwrap();
+    store.check();
+}
+
 /// The OSD goes on with the file that it has open, so it meets the backup only when it starts again.
 #[test]
 fn an_osd_that_starts_again_does_not_take_a_backup_past_the_gate() {

@@ -25,6 +25,7 @@ mod setup;
 mod stamp;
 mod status;
 mod view;
+mod watchdog;
 
 pub use self::health::{Condition, Health};
 pub use self::node::{Node, NodeOptions};

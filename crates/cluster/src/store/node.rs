@@ -22,6 +22,7 @@ use super::plan::{GATEWAY_PORT, MONITOR_PORT, Plan};
 use super::port::Question;
 use super::status::{Published, Stage, Status};
 use super::view::View;
+use super::watchdog::Watchdog;
 use super::{election, gate, hold, index, links, require_programs, room, scrub, seal, setup};
 
 const POLL_PERIOD: Duration = Duration::from_millis(200);
@@ -53,6 +54,7 @@ pub struct Node {
     status: Published,
     successors: Successors,
     daemons: Vec<Daemon>,
+    watchdog: Watchdog,
     /// When it next looks for daemons that are stranded.
     next_look: Instant,
     /// Whether it has paused its daemons, as [`links`] says.
@@ -127,6 +129,7 @@ impl Node {
             status,
             successors,
             daemons,
+            watchdog: Watchdog::start(folder),
             next_look: Instant::now(),
             is_yielding: false,
             log,
@@ -313,7 +316,9 @@ impl Node {
         arguments: String,
         disk: Option<Disk>,
     ) -> io::Result<()> {
-        self.daemons.push(Daemon::start(&self.ceph, program, arguments, disk)?);
+        let daemon = Daemon::start(&self.ceph, program, arguments, disk)?;
+        self.watchdog.guard(&daemon);
+        self.daemons.push(daemon);
         Ok(())
     }
 
@@ -369,6 +374,9 @@ impl Node {
         sleep(POLL_PERIOD);
         self.ceph.restores.check()?;
         self.daemons.iter_mut().try_for_each(Daemon::check)?;
+        if self.watchdog.has_paused() {
+            (self.log)("its disk hung, and its monitor and its OSD were paused until it answered");
+        }
         let peer = self.status.get().yields_to;
         if peer.is_some() != self.is_yielding {
             let yielding = peer.map(|peer| Condition::Yielding(peer).to_string());
@@ -394,6 +402,7 @@ impl Node {
             if daemon.is_stranded(&quorum) {
                 (self.log)(&format!("{} has lost the monitors, and starts again", daemon.program));
                 daemon.restart(&self.ceph)?;
+                self.watchdog.guard(daemon);
             }
         }
         Ok(())

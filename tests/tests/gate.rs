@@ -515,6 +515,45 @@ fn a_disk_from_an_earlier_store_of_the_same_plan_is_kept_out() {
     eventually("a read", || ask(store.cluster.store(), "GET"));
 }
 
+/// Left to itself, Ceph appends the backup's log to that of the sound monitors, which then can't start.
+#[test]
+fn a_backup_of_a_history_that_was_given_up_is_kept_out() {
+    let mut store = Rig::new(3);
+    let start_all = |store: &mut Rig| (0..3).for_each(|node| store.start_node(node));
+    let wait_until_all_serve = |store: &Rig| {
+        eventually("all serve", || (0..3).all(|node| store.stage(node) == Stage::Serving))
+    };
+    start_all(&mut store);
+    wait_until_all_serve(&store);
+    (0..3).for_each(|node| store.copy_disk(node));
+    // Node 0 must then accept the first new map, and has committed it before it accepts the second.
+    store.kill(2);
+    for change in ["set", "unset"] {
+        store.ceph(0, &format!("osd {change} noout"));
+    }
+    let disk = store.cluster.disk(Server::Store(0));
+    (0..3).for_each(|node| store.kill(node));
+    fs::rename(&disk, disk.with_extension("later")).unwrap();
+    fs::create_dir(&disk).unwrap();
+    (0..3).for_each(|node| store.roll_back(node));
+    start_all(&mut store);
+    wait_until_all_serve(&store);
+    let plan = store.cluster.store();
+    let ask = |method| request(&plan, Access::Write, 1, method, "/saved").0 == 200;
+    eventually("a write", || ask("PUT"));
+
+    fs::rename(disk.with_extension("later"), disk.with_extension("old")).unwrap();
+    store.roll_back(0);
+    let joins = |store: &Rig| store.log(0).matches("joining").count();
+    let before = fs::read_to_string(disk.with_extension("log")).unwrap().matches("joining").count();
+    store.start_node(0);
+    eventually("it is named, or joins", || {
+        joins(&store) > before || store.status().stdout.contains("different histories")
+    });
+    assert_eq!(joins(&store), before);
+    eventually("a read", || ask("GET"));
+}
+
 /// Left to itself, Ceph forms a quorum of the two, and breaks.
 #[test]
 fn two_stale_nodes_wait_for_the_third() {

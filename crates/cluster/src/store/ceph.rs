@@ -165,11 +165,16 @@ impl Ceph {
             if !keys.split_whitespace().any(|it| it == key) {
                 return Ok(0);
             }
-            self.run(&format!("{MONITOR_TOOL} get paxos {key} out paxos.value"))?;
-            let bytes = fs::read(self.folder.join("paxos.value"))?.try_into();
+            let bytes = self.stored_value(&format!("paxos {key}"))?.try_into();
             Ok(u64::from_le_bytes(bytes.map_err(|_| io::ErrorKind::InvalidData)?))
         };
         Ok([read("last_committed")?, read("pending_v")?, read("pending_pn")?])
+    }
+
+    /// By a prefix and a key, from the disk of a monitor that is not running.
+    pub fn stored_value(&self, name: &str) -> io::Result<Vec<u8>> {
+        self.run(&format!("{MONITOR_TOOL} get {name} out paxos.value"))?;
+        fs::read(self.folder.join("paxos.value"))
     }
 
     /// The quorum that the monitor believes it is in, and whether it leads that.

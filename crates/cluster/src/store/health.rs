@@ -24,6 +24,8 @@ pub enum Condition {
     Yielding(Ipv4Addr),
     /// It is kept at the gate, since some node's disk is of another store.
     Foreign,
+    /// It stays out, since its disk has a history that other nodes' disks don't share.
+    Forked,
     Returning(Stage),
     NoQuorum,
     OsdDown,
@@ -84,6 +86,7 @@ pub(super) fn judge(views: &[Option<View>], pools: &[usize]) -> Vec<Health> {
     };
     let condition = |view: &View| match &view.copies {
         _ if is_foreign(view) => Condition::Foreign,
+        _ if view.status.has_forked => Condition::Forked,
         _ if view.status.stage != Stage::Serving => Condition::Returning(view.status.stage),
         _ if view.quorum.is_none() || election(view) != newest_election => Condition::NoQuorum,
         None => Condition::OsdDown,
@@ -132,6 +135,8 @@ impl fmt::Display for Condition {
             }
             Self::Foreign => formatter
                 .write_str("waiting, since its disk and another node's are of different stores"),
+            Self::Forked => formatter
+                .write_str("stays out, since its disk and another node's have different histories"),
             Self::Returning(stage) => stage.fmt(formatter),
             Self::NoQuorum => formatter.write_str("has no quorum"),
             Self::OsdDown => formatter.write_str("has an OSD that is down"),

@@ -11,6 +11,7 @@ mod disk;
 mod election;
 mod gate;
 mod health;
+mod history;
 mod hold;
 mod index;
 mod links;

@@ -18,6 +18,7 @@ use super::configuration::{self, GATEWAY};
 use super::daemon::{self, Daemon};
 use super::disk::Disk;
 use super::health::Condition;
+use super::history::{self, Tip, Witness};
 use super::plan::{GATEWAY_PORT, MONITOR_PORT, Plan};
 use super::port::Question;
 use super::status::{Published, Stage, Status};
@@ -186,9 +187,11 @@ impl Node {
             // Those that were seen may be of another store.
             has_successors = false;
         }
-        if !has_successors && !self.status.get().is_trusted {
-            self.enter(at_gate);
-            self.wait_until(|node| node.passes_monitor_gate(at_gate))?;
+        let tip = Tip::read(&self.ceph, freshness);
+        self.status.change(|status| status.tip = tip);
+        if !self.status.get().is_trusted {
+            let witness = if has_successors { Witness::Quorum } else { self.pass_gate(at_gate)? };
+            self.stay_out_if_forked(&witness)?;
         }
         self.enter(Stage::MonitorAdmitted);
         self.start("ceph-mon", format!("-i {index} --keyring mon/keyring"), None)?;
@@ -202,6 +205,16 @@ impl Node {
         Ok(())
     }
 
+    /// Only the operator can say which history is wanted, and the proof may not be had a second time.
+    fn stay_out_if_forked(&mut self, witness: &Witness) -> io::Result<()> {
+        if self.status.get().tip.is_some_and(|it| history::has_forked(&self.ceph, it, witness)) {
+            (self.log)(&Condition::Forked.to_string());
+            self.status.change(|it| (it.stage, it.has_forked) = (Stage::Starting, true));
+            self.wait_until(|_| false)?;
+        }
+        Ok(())
+    }
+
     /// Notes which store the folder belongs to.
     fn mark(&self, creation_time: String) -> io::Result<()> {
         let lineage = Some(lineage_of(creation_time.as_bytes()));
@@ -210,17 +223,28 @@ impl Node {
         Ok(())
     }
 
-    fn passes_monitor_gate(&self, at_gate: Stage) -> bool {
-        let look = || {
-            let (mut views, mut ours) = (self.plan.views(Question::Monitor), View::default());
-            (ours.status.stage, ours.status.lineage) = (at_gate, self.status.get().lineage);
-            views[self.index] = Some(ours);
-            let is_admitted = gate::admits_monitor(self.index, &views);
-            let stage = if is_admitted { Stage::MonitorAnnounced } else { at_gate };
-            self.status.change(|status| status.stage = stage);
-            is_admitted
-        };
-        (0..2).all(|_| look())
+    fn pass_gate(&mut self, at_gate: Stage) -> io::Result<Witness> {
+        self.enter(at_gate);
+        loop {
+            match self.look_from_gate(at_gate).and_then(|_| self.look_from_gate(at_gate)) {
+                Some(views) if gate::has_quorum_without(self.index, &views) => {
+                    return Ok(Witness::Quorum);
+                }
+                Some(views) => return Ok(Witness::Nodes(views)),
+                None => self.rest()?,
+            }
+        }
+    }
+
+    /// Returns what it saw, if that admits the monitor.
+    fn look_from_gate(&self, at_gate: Stage) -> Option<Vec<Option<View>>> {
+        let (mut views, mut ours) = (self.plan.views(Question::Monitor), View::default());
+        (ours.status.stage, ours.status.lineage) = (at_gate, self.status.get().lineage);
+        views[self.index] = Some(ours);
+        let is_admitted = gate::admits_monitor(self.index, &views);
+        let stage = if is_admitted { Stage::MonitorAnnounced } else { at_gate };
+        self.status.change(|status| status.stage = stage);
+        is_admitted.then_some(views)
     }
 
     fn start_osd(&mut self) -> io::Result<()> {

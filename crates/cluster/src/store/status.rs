@@ -9,6 +9,7 @@ use std::sync::{Arc, Mutex, Weak};
 use serde::{Deserialize, Serialize};
 
 use super::ceph::Freshness;
+use super::history::Tip;
 use super::stamp::Stamp;
 
 /// In the order in which a node passes them.
@@ -35,6 +36,11 @@ pub struct Status {
     /// Which store its disk belongs to, once its monitor has been in a quorum. A plan that is started
     /// with every folder empty makes another store.
     pub lineage: Option<u64>,
+    /// Of its monitor's disk, before that started.
+    pub tip: Option<Tip>,
+    /// Its disk has a [history](super::history) that others don't share, so it starts no daemon.
+    #[serde(default)]
+    pub has_forked: bool,
     /// The last election that its monitor won, and whose quorum has committed a write.
     pub settled_election: Option<u64>,
     /// A promise that its monitor releases no pool while another node needs them held.

@@ -9,6 +9,8 @@ The last exception of a Sentry event is made into a traceback. The real `sentry-
 
 **Not chosen.** Unpacking outside the shim. Only the kernel knows whose code a stack names, and without that a program that forwards reports is blamed.
 
+**A first attempt** put all that it had unpacked into one record, which was too large for the queue and stopped the run, and got nothing of a Zstandard frame that it didn't finish. An independent tester found both.
+
 **Test.** `endings::a_stack_is_found_though_it_is_packed`. `ruzstd` met 58 million damaged frames with no panic.
 
 **Cost.** The shim has `miniz_oxide` and `ruzstd`. A process that fails has up to 32 streams unpacked, of 256 KiB each. One that packs an old report of its own code, sends it and fails at once [is blamed](packed-copy-blamed.md). [Some reports still pass](packed-report-passes.md).

@@ -85,6 +85,8 @@ fn a_line_that_a_slow_relay_prints_has_the_time_at_which_its_client_wrote_it() {
             .expect(1)
             .says("a read of null");
     }
+    let long = r#"long=\"$(printf %0999999d 1)\"; { say invoke write $long; say ok write; } | cat"#;
+    judge(&format!("{long}; say invoke read; say ok read $long"), "linearizable").expect(0);
     let unheard = "say invoke write 1 | cat > /dev/null; say invoke read; say ok read 1";
     judge(unheard, "linearizable").expect(1).says("a read of 1");
 }

@@ -1024,6 +1024,8 @@ fn a_stack_is_found_though_it_is_packed() {
         ),
         ("client.send(post(gzip.compress(sentrys_event())))", Undecided),
         ("client.send(zlib.compress(text + bytes(20 << 20)))", Undecided),
+        ("client.send(zlib.compress(text + b'all is well\\n' * 40000))", Undecided),
+        ("client.send(zstd(text + b'all is well\\n' * 40000))", Undecided),
         (
             "client.send(b'x\\x9c\\x1f\\x8b\\x08\\x1e(\\xb5/\\xfd' * 3000 + zlib.compress(text))",
             Undecided,
@@ -1333,6 +1335,22 @@ fn a_library_that_catches_the_defect_of_a_program_with_no_file_hides_nothing() {
 }
 
 #[test]
+fn a_package_may_handle_the_errors_of_text_that_it_evaluates() {
+    let package = "import time, traceback\ndef main(text):\n try: eval(text)\n \
+                   except Exception: traceback.print_exc()\n time.sleep(99)";
+    let spawn = "import calc, multiprocessing\nif __name__ == '__main__':\n \
+                 multiprocessing.get_context('spawn').Process(target=calc.main, args=['(lambda: 1/0)()']).start()";
+    check(["/scenario/app.py", "-c 'import calc; calc.main(\"1/0\")'"].map(|arguments| {
+        let bench = Bench::default();
+        std::fs::create_dir(bench.path("site-packages")).unwrap();
+        bench.write("site-packages/calc.py", package);
+        bench.write("app.py", spawn);
+        let command = format!("env PYTHONPATH=/scenario/site-packages python3 {arguments}");
+        (arguments.into(), verdict_in(&bench, &command, ""), Passed)
+    }));
+}
+
+#[test]
 fn a_mapped_log_may_be_renamed_binary_or_large() {
     let ways = [
         (
@@ -1344,6 +1362,20 @@ fn a_mapped_log_may_be_renamed_binary_or_large() {
         ("mapped().write(noise + stack + noise)", Undecided),
         ("mapped().write(b'all is well\\n' * 6000000 + stack)", Undecided),
         ("mapped().write(noise + stack.replace(b'app.py', b'other.py') + noise)", Passed),
+        (
+            "log = mapped(); os.link('logs/log', 'new'); os.unlink('logs/log'); log.write(stack)",
+            Undecided,
+        ),
+        (
+            "mapped().close(); os.link('logs/log', 'new'); os.unlink('logs/log')\n\
+             mmap.mmap(os.open('new', os.O_RDWR), 0).write(stack)",
+            Undecided,
+        ),
+        (
+            "if not os.fork(): mapped().write(noise + stack.replace(b'Assertion', b'Timeout')); os._exit(0)\n\
+             os.wait(); mapped().write(noise * 2 + stack + noise)",
+            Undecided,
+        ),
         // A database moves an old record.
         (
             "if not os.fork(): mapped().write(noise + stack + noise); os._exit(0)\n\

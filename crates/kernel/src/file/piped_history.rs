@@ -6,6 +6,8 @@ use tidelock_protocol::record::{Event, HISTORY_PREFIX};
 use crate::prelude::*;
 
 const MAX_LINE_BYTES: usize = 64 << 20;
+/// So much fits a record of the trace.
+const PIECE_BYTES: usize = 32 << 10;
 
 /// What one pipe has carried.
 #[derive(Default)]
@@ -30,8 +32,9 @@ impl PipedHistory {
                 let line = core::mem::take(&mut self.line);
                 if !core::mem::take(&mut self.is_other_line) {
                     let (writer, since) = (kernel.pid().0, *self.since.get_or_insert(kernel.now));
-                    let bytes = &line[..line.len() - 1];
-                    kernel.record_event(Event::PipedHistory { writer, pipe, since, bytes });
+                    for bytes in line.chunks(PIECE_BYTES) {
+                        kernel.record_event(Event::PipedHistory { writer, pipe, since, bytes });
+                    }
                 }
             }
         }

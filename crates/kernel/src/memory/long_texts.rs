@@ -1,6 +1,8 @@
 //! Stacks in text that is too long to be searched at once: a large write, or a log that is written through a mapping.
 //! A store is no call, so such a log is searched when its process ends, for what wasn't there when it was mapped.
 
+use core::cell::RefCell;
+
 use crate::filesystem::{Dentry, WeakDentry};
 use crate::platform::Protection;
 use crate::prelude::*;
@@ -36,15 +38,25 @@ pub fn end_of(piece: &[u8]) -> usize {
     breaks(piece).last().or_else(last_line).unwrap_or(piece.len())
 }
 
+/// Cuts `text` so that each piece fits a record of the trace.
+pub fn pieces(mut text: &[u8]) -> impl Iterator<Item = &[u8]> {
+    core::iter::from_fn(move || {
+        let length =
+            if text.len() > PIECE_BYTES { end_of(&text[..PIECE_BYTES]) } else { text.len() };
+        text.split_off(..length).filter(|it| !it.is_empty())
+    })
+}
+
 /// A file that a process could store into, and what it had when that mapped it.
 pub struct MappedLog {
     pub mapper: Pid,
-    file: WeakDentry,
+    /// By the name under which it was last mapped.
+    file: RefCell<WeakDentry>,
     /// If not, it is most likely a database that is written by calls, and only its beginning is searched.
     is_writable: bool,
     /// The offset and the length of each stack.
     old_stacks: BTreeSet<(u64, usize)>,
-    /// The hashes of their frames. A database moves its records, so among binary data no offset tells what is new.
+    /// The hashes of their frames and exceptions. A database moves its records, so among binary data no offset tells what is new.
     old_frames: BTreeSet<u64>,
 }
 
@@ -59,14 +71,15 @@ struct Part<'a> {
 pub fn on_shared_mapping(kernel: &mut Kernel, file: &Dentry, protection: Protection) {
     let is_writable = protection.contains(Protection::WRITE);
     let known = &kernel.spaces.memory_here().mapped_logs;
-    if known.get(&file.number).is_some_and(|it| it.is_writable || !is_writable) {
+    if let Some(log) = known.get(&file.number).filter(|it| it.is_writable || !is_writable) {
+        log.file.replace(file.downgrade());
         return;
     }
     let (mut old_stacks, mut old_frames) = (BTreeSet::new(), BTreeSet::new());
     let mapper = kernel.pid();
     let logs = Rc::make_mut(&mut kernel.spaces.memory_here().mapped_logs);
     if logs.len() == MAX_FILES {
-        logs.retain(|_, it| it.file.upgrade().is_some());
+        logs.retain(|_, it| it.file.borrow().upgrade().is_some());
     }
     if logs.len() < MAX_FILES {
         for_each_part(kernel, file, is_writable, |_, part| {
@@ -75,7 +88,13 @@ pub fn on_shared_mapping(kernel: &mut Kernel, file: &Dentry, protection: Protect
                 old_frames.extend(frames(part.text).take(MAX_OLD_STACKS - old_frames.len()));
             }
         });
-        let log = MappedLog { mapper, file: file.downgrade(), is_writable, old_stacks, old_frames };
+        let log = MappedLog {
+            mapper,
+            file: file.downgrade().into(),
+            is_writable,
+            old_stacks,
+            old_frames,
+        };
         let logs = Rc::make_mut(&mut kernel.spaces.memory_here().mapped_logs);
         logs.insert(file.number, Rc::new(log));
     }
@@ -88,7 +107,8 @@ impl MappedLog {
         kernel: &mut Kernel,
         mut visit: impl FnMut(&mut Kernel, &str),
     ) {
-        let Some(file) = self.file.upgrade().filter(|it| !it.is_removed()) else { return };
+        let file = self.file.borrow().upgrade();
+        let Some(file) = file.filter(|it| it.attributes.get().links > 0) else { return };
         // Beyond those that were noted, nothing is known to be new.
         let is_full = self.old_stacks.len() == MAX_OLD_STACKS;
         let last = self.old_stacks.last().filter(|_| is_full).map_or(u64::MAX, |it| it.0);
@@ -105,16 +125,22 @@ impl MappedLog {
     }
 }
 
-/// The hashes of the lines of `text` that may be frames. A line at either end may have other data in it.
+/// The hashes of what may be frames in `text`, and the names of exceptions. A line at either end may have other data in it.
 fn frames(text: &str) -> impl Iterator<Item = u64> {
-    const NEWLINES: [&str; 3] = ["\n", "\\n", "#012"];
-    let lines = NEWLINES
-        .into_iter()
-        .filter_map(|it| Some(text.split_once(it)?.1.rsplit(it).skip(1)))
-        .flatten();
-    let indented = lines.filter(|it| it.starts_with([' ', '\t', '\\', '#']));
+    let is_frame = |line: &str| line.starts_with([' ', '\t', '\\', '#']);
+    let mut marks = Vec::new();
+    for newline in ["\n", "\\n", "#012"] {
+        let lines = Vec::from_iter(text.split(newline).skip(1));
+        let lines = &lines[..lines.len().saturating_sub(1)];
+        marks.extend(lines.iter().filter(|it| is_frame(it)).map(|it| it.as_bytes()));
+        let exceptions = lines.windows(2).filter(|it| it[0].starts_with(' ') && !is_frame(it[1]));
+        marks.extend(exceptions.filter_map(|it| Some(it[1].split(':').next()?.as_bytes())));
+    }
+    // Java and Node.js have the name in the first line, where only its end can be told from that data.
+    let names = ["Error", "Exception"].into_iter().flat_map(|it| text.match_indices(it));
+    marks.extend(names.map(|(at, _)| &text.as_bytes()[at.saturating_sub(3)..=at]));
     let panics = text.split("panicked at ").skip(1).filter_map(|it| it.split(['\n', ' ']).next());
-    indented.chain(panics).map(|it| xxhash_rust::xxh3::xxh3_64(it.as_bytes()))
+    marks.into_iter().chain(panics.map(str::as_bytes)).map(xxhash_rust::xxh3::xxh3_64)
 }
 
 /// Whether `piece` has a part of a frame or of a panic in some language. It has no branch, for speed.

@@ -12,6 +12,8 @@ const MAX_UNPACKED_BYTES: usize = 256 << 10;
 
 const GZIP: &[u8] = &[0x1f, 0x8b, 8];
 const ZSTANDARD: &[u8] = &[0x28, 0xb5, 0x2f, 0xfd];
+/// An empty last block and a checksum. Until a frame ends, its decoder holds back a whole window.
+const END_OF_FRAME: &[u8] = &[1, 0, 0, 0, 0, 0, 0];
 /// GELF cuts a long datagram into chunks. Each begins with this, an id, its number and their count.
 const GELF_CHUNK: &[u8] = &[0x1e, 0x0f];
 const GELF_HEADER_BYTES: usize = 12;
@@ -103,6 +105,9 @@ fn inflate(packed: &[u8]) -> Vec<u8> {
 fn unpack_zstandard(mut packed: &[u8]) -> Option<Vec<u8>> {
     let mut decoder = FrameDecoder::new();
     decoder.init(&mut packed).ok()?;
-    decoder.decode_blocks(packed, BlockDecodingStrategy::UptoBytes(MAX_UNPACKED_BYTES)).ok()?;
+    decoder.decode_blocks(packed, BlockDecodingStrategy::UptoBytes(MAX_UNPACKED_BYTES)).ok();
+    if !decoder.is_finished() {
+        decoder.decode_blocks(END_OF_FRAME, BlockDecodingStrategy::All).ok()?;
+    }
     decoder.collect()
 }

@@ -7,6 +7,7 @@ use tidelock_protocol::record::{Event, Returned};
 use super::packed::{self, Streams};
 use super::{authors, python_classes, script_stacks};
 use crate::filesystem::sources;
+use crate::memory::long_texts;
 use crate::prelude::*;
 use crate::socket::Socket;
 use crate::task::{Parting, Traceback};
@@ -162,8 +163,9 @@ fn record_if_own(kernel: &mut Kernel, text: &str) {
     let text = own.as_deref().unwrap_or(text);
     if authors::has_any_own(kernel, text) {
         python_classes::on_stacks(kernel, text);
-        let (process, bytes) = (kernel.pid().0, text.as_bytes());
-        kernel.record_event(Event::PartingWords { process, bytes });
+        for bytes in long_texts::pieces(text.as_bytes()) {
+            kernel.record_event(Event::PartingWords { process: kernel.pid().0, bytes });
+        }
     }
 }
 

@@ -89,7 +89,11 @@ fn has_escaped(kernel: &mut Kernel, traceback: &str) -> bool {
     let mut frames = sources::frames(traceback);
     let Some((catcher, line)) = frames.next() else { return false };
     let function = traceback.lines().find_map(|it| it.split_once(", in ")).unwrap_or_default().1;
-    let is_inline = kernel.spaces.memory_here().has_inline_program;
+    // A library can call a function of such a program, but its top level is some text that was evaluated.
+    let is_inline = kernel.spaces.memory_here().has_inline_program
+        && traceback
+            .lines()
+            .any(|it| it.contains("File \"<string>\"") && !it.ends_with("<module>"));
     let has_owner = |path: &str| !path.starts_with('<') || is_inline && path == "<string>";
     !CARRIERS.iter().any(|it| catcher.ends_with(it.0) && function == it.1)
         && frames.any(|(it, _)| has_owner(it) && sources::owner(it) > sources::owner(catcher))

@@ -332,6 +332,7 @@ pub enum Event<'a> {
         bytes: &'a [u8],
     },
     /// A line of a history has gone into a pipe, which has had such lines `since` that time.
+    /// A long one has several records in a row, and the last ends with its newline.
     PipedHistory {
         writer: u32,
         pipe: u64,

@@ -15,6 +15,8 @@ pub struct Relays {
     pipes: BTreeMap<PipeId, Pipe>,
     /// The pipes that each process has read.
     readers: BTreeMap<u32, BTreeSet<PipeId>>,
+    /// The pieces so far of a long line.
+    line: Vec<u8>,
 }
 
 #[derive(Default)]
@@ -35,6 +37,11 @@ impl Relays {
                 self.readers.entry(reader).or_default().insert((pipe, since));
             }
             Event::PipedHistory { writer, pipe, since, bytes } => {
+                self.line.extend_from_slice(bytes);
+                if self.line.pop_if(|it| *it == b'\n').is_none() {
+                    return;
+                }
+                let bytes = &std::mem::take(&mut self.line)[..];
                 let mut origins = self.origins(writer, bytes);
                 let known = self.pipes.entry((pipe, since)).or_default();
                 if origins.is_empty() {

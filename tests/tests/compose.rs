@@ -331,7 +331,7 @@ fn a_file_of_variables_sees_earlier_ones_and_the_services_own() {
     let bench = with_tools(
         "include: [part.yaml]
 services:
-  a: { image: tools, env_file: [first.env, second.env], environment: { USER_NAME: own }, command: [echo $$URL $$LAST] }",
+  a: { image: tools, env_file: [first.env, second.env], environment: { USER_NAME: own }, command: [echo $$URL $$LAST $$PORT] }",
     );
     bench.write(
         "part.yaml",
@@ -339,7 +339,7 @@ services:
     );
     bench.write(
         "override.yaml",
-        "services: { a: { env_file: third.env }, b: { env_file: third.env } }",
+        "services: { a: { env_file: [first.env, third.env] }, b: { env_file: third.env } }",
     );
     bench.write(".env", "SCHEME=pg");
     bench.write("first.env", "SCHEME=other\nUSER_NAME=other\nSERVER=db\nPORT=1");
@@ -347,22 +347,24 @@ services:
     bench.write("third.env", "LAST=${SERVER:-none}");
     import_and_run(&bench, "compose.yaml override.yaml");
     let outputs = ["a", "b"].map(|host| bench.output("run", host, "stdout"));
-    assert_eq!(outputs, ["pg://own@db:2 db\n", "1 db\n"]);
+    assert_eq!(outputs, ["pg://own@db:2 db 2\n", "1 db\n"]);
 }
 
 #[test]
 fn an_image_never_stands_for_another_version_in_silence() {
-    // The stored name, the wanted one, the exit status and what is said.
-    for (stored, wanted, status, said) in [
-        ("6.2", "redis:6.2", 0, None),
-        ("redis", "redis", 0, None),
-        ("6.2", "redis:7.4", 2, Some("found no image redis:7.4")),
-        ("redis", "redis:7.4", 0, Some("this tag or digest")),
-        ("redis:6.2", "redis@sha256:00", 0, Some("this tag or digest")),
+    // The file, the stored name, the wanted one, the exit status and what is said.
+    for (file, stored, wanted, status, said) in [
+        ("redis.tar", "6.2", "redis:6.2", 0, None),
+        ("redis.tar", "redis", "redis", 0, None),
+        ("redis.tar", "6.2", "redis:7.4", 2, Some("found no image redis:7.4")),
+        ("redis.tar", "redis", "redis:7.4", 0, Some("this tag or digest")),
+        ("redis.tar", "redis:6.2", "redis@sha256:00", 0, Some("this tag or digest")),
+        ("redis-7.4.tar", "6.2", "redis:7.4", 0, Some("this tag or digest")),
+        ("images/redis.tar", "redis:6.2", "redis", 0, Some("though it has redis:6.2")),
     ] {
         let bench = Bench::default();
         let config = json!({ "Cmd": ["sh"] });
-        bench.write("redis.tar", save(stored, &[Layer::base().finish()], config));
+        bench.write(file, save(stored, &[Layer::base().finish()], config));
         bench.write("compose.yaml", format!("services: {{ a: {{ image: '{wanted}' }} }}"));
         let text = execute(bench.command(["import", "compose.yaml"]).env("PATH", "/nowhere"));
         let text = text.expect(status).stderr;

@@ -124,6 +124,14 @@ impl<'a> Images<'a> {
         let saved = names.iter().find_map(|name| self.save_from_engine(name).transpose());
         let candidate = saved.transpose()?.map(|it| candidates_in(&it)).transpose()?;
         let candidate = candidate.and_then(|all| all.into_iter().next());
+        // The archive may have been there already.
+        if let Some(saved) = &candidate
+            && !saved.image.names.is_empty()
+            && !references.iter().any(|it| saved.is_called(it))
+        {
+            let (path, name) = (saved.path.display(), saved.image.selector());
+            omissions.add(service, "image", format!("{path} is used, though it has {name}"));
+        }
         self.nearby.get_or_insert_default().extend(candidate.clone());
         Ok(candidate)
     }
@@ -254,6 +262,7 @@ impl Candidate {
         self.is_called(reference)
             || self.image.names.contains(tag)
             || file_stem_for(stem_of(&self.path)).ends_with(&file_stem_for(&format!(":{tag}")))
+                && self.image.names.iter().all(|name| reference.repository.ends_with(name))
     }
 }
 

@@ -169,7 +169,18 @@ impl Loader<'_> {
                 scope.values.entry(name.clone()).or_insert(value.into());
             }
         }
+        // A file that is named again is read once, at its first place.
+        let mut entries = Vec::<Value>::new();
         for entry in tree::list(service["env_file"].take()) {
+            match entries
+                .iter_mut()
+                .find(|it| it["path"].is_string() && it["path"] == entry["path"])
+            {
+                Some(first) => *first = entry,
+                None => entries.push(entry),
+            }
+        }
+        for entry in entries {
             match entry["path"].as_str() {
                 Some(path) => {
                     values = scope.read_file(path.as_ref(), entry["format"] == "raw", values)?

@@ -63,9 +63,17 @@ pub fn written_for<'a>(
 ) -> Result<BTreeMap<String, &'a File>> {
     let document = &scenario.document;
     let layers = Vec::from_iter(document.layers(host.written(document)).filter_map(|it| it.files));
+    let has_image = document.layers(host.written(document)).any(|it| it.image.is_some());
     let entry = |(written, file): &'a (Located<String>, File)| {
         let path = Filler::new(&scenario.hosts, host, &written.bytes).text(written)?;
-        check_path(&path, &written.bytes).map(|()| (path, file))
+        check_path(&path, &written.bytes)?;
+        // A directory or a volume keeps what is there. A container may well bind a `/scenario` of its own.
+        let covers = matches!(file.kind, None | Some(DirectoryKind::Tmpfs)) && !has_image;
+        if covers && (absolute("", host) + "/").starts_with(&(absolute(&path, host) + "/")) {
+            let help = "it would hide the host's working directory, so choose a path inside that";
+            return Err(written.mistake(format!("no file can be put at `{path}`"), help));
+        }
+        Ok((path, file))
     };
     layers.into_iter().rev().flat_map(|files| &files.0).map(entry).collect()
 }

@@ -60,6 +60,14 @@ fn mistakes_in_files_and_records_are_named() {
     for (extra, expected) in [
         ("host_option_defaults: { files: { a: {} } }", "exactly one source"),
         ("host_option_defaults: { files: { /proc/a: { text: a } } }", "no file can be put"),
+        (
+            "host_option_defaults: { files: { /scenario/run: { type: tmpfs } } }",
+            "no file can be put",
+        ),
+        (
+            "host_option_defaults: { files: { '/scenario/run/hosts/{name}': { text: a } } }",
+            "no file can be put",
+        ),
         ("host_option_defaults: { files: { a/../b: { text: a } } }", "no file can be put"),
         ("host_option_defaults: { files: { a: { template: none } } }", "can't read the template"),
         ("host_option_defaults: { files: { a: { text: '{port}' } } }", "unknown placeholder"),

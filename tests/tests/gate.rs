@@ -404,7 +404,7 @@ fn a_gateway_is_told_to_delete_no_tails_and_to_give_a_runs_parts_none() {
         store.tool(0, "ceph-conf", &format!("--name client.gateway --show-config-value {name}"))
     };
     assert_eq!(option("rgw_enable_gc_threads"), "false\n");
-    assert!(option("rgw_max_chunk_size").trim().parse::<u64>().unwrap() > 9 << 20);
+    assert!(option("rgw_max_chunk_size").trim().parse::<u64>().unwrap() >= 64 << 20);
 }
 
 /// The laggard learns from an old disk, and so seems to have served last. A disk that is still being

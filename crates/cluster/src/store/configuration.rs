@@ -12,7 +12,8 @@ pub const COPIES: u64 = 3;
 /// With fewer copies up, Ceph neither writes nor reads.
 pub const MIN_COPIES: u64 = 2;
 /// So much of an object is written in one step, as its *head*. The rest is its *tail*.
-const HEAD_BYTES: u64 = 16 << 20;
+/// An OSD takes no write of over 90 MB.
+const HEAD_BYTES: u64 = 64 << 20;
 
 /// With these a silent node stalls requests for about 8 s, and with Ceph's defaults for 30 s. A node
 /// that is only slow may be taken for dead, which costs time and nothing else.
@@ -117,10 +118,11 @@ admin_socket =
 admin_socket = /proc/self/cwd/gateway.asok
 rgw_enable_apis = s3
 # A gateway that was cut off may repeat a write that has been made, and so point an object at a tail
-# that is garbage. So no tail is deleted, and each part of a run is too small to have one.
+# that is garbage. So no garbage is deleted, and all but a large input is too small to have a tail.
 rgw_enable_gc_threads = false
 rgw_max_chunk_size = {HEAD_BYTES}
 rgw_obj_stripe_size = {HEAD_BYTES}
+rgw_put_obj_min_window_size = {HEAD_BYTES}
 # Reads would share this allowance with any writes that Ceph has parked.
 objecter_inflight_op_bytes = 0
 rgw_frontends = beast {listener} tcp_nodelay=1 max_connection_backlog=4096

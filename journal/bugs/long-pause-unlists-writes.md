@@ -17,7 +17,7 @@ The setup does so before it counts as finished. And every node that serves lists
 
 **Test.** `no_index_gives_up_on_a_stalled_write_even_if_it_is_made_after_the_store_was_set_up` in `tests/tests/gate.rs`, and that of `index.rs`.
 
-**Cost.** A `rados ls` on each node every 30 s, of 0.06 s of CPU. The note of a write whose gateway died stays for good, so each listing that passes it looks at that object.
+**Cost.** A `rados ls` on each node every 30 s, of 0.06 s of CPU. The note of a write whose gateway died stays for good, so each listing that passes it looks at that object, and one with a delimiter [names its folder](dead-write-lists-folder.md).
 
 **What it doesn't do.** An object that an older version left unlisted stays so, until it is written again. A shard that is made after the setup has its timeout only after a node's next look, which comes within the 120 s unless
 the whole store stalls. `radosgw-admin bucket check --check-objects` resets the timeout; remove the objects `has-tag-timeout.*` afterwards.

@@ -6,7 +6,7 @@ Nothing told the operator that one of the old disks was still needed.
 **Cause.** It checked each placement group that some OSD had. One that none had was never looked at.
 
 **Fix.** Once every OSD has answered, their groups together must be all those of the pools that a store is set up with. Otherwise each node is "serving, but some data is on no node's disk".
-The gate is as it was: the rest of the data stays in service, and an old disk can come back.
+The gate is as it was: the rest of the data stays in service, and the old disks can come back, [but only all at once](stale-disk-first-loses-group.md).
 
 **Test.** `a_store_is_not_whole_while_a_group_is_on_no_disk` in `store/gate/tests/`.
 

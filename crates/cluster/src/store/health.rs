@@ -141,7 +141,9 @@ impl fmt::Display for Condition {
             Self::NoQuorum => formatter.write_str("has no quorum"),
             Self::OsdDown => formatter.write_str("has an OSD that is down"),
             Self::GatewaySilent => formatter.write_str("has a gateway that doesn't answer"),
-            Self::Lost => formatter.write_str("serving, but some data is on no node's disk"),
+            Self::Lost => formatter.write_str(
+                "serving, but some data is on no node's disk: give back all old disks at once",
+            ),
             Self::Degraded => formatter.write_str("serving, but not all copies are there"),
             Self::Scrubbing => formatter.write_str("serving, but its copies are still being read"),
             Self::Serving => Stage::Serving.fmt(formatter),

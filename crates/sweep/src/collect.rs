@@ -123,20 +123,29 @@ impl Sweep {
 
     /// A batch that can't be read is noted only under its first seed.
     async fn may_have_held(&self, damaged: &Object) -> Result<Seeds> {
-        match seeds_of(&damaged.key) {
-            Some(span) if span.start() < span.end() => self.requested_within(span).await,
-            _ => Ok(Seeds(BTreeSet::new())),
+        let Some(span) = seeds_of(&damaged.key).filter(|it| it.start() < it.end()) else {
+            return Ok(Seeds(BTreeSet::new()));
+        };
+        let requested = self.requested_within(span.clone()).await?;
+        // A hunt requests no seeds, and takes one after another.
+        let is_a_sweeps = [span.start(), span.end()].iter().all(|it| requested.0.contains(it));
+        Ok(if is_a_sweeps { requested } else { Seeds(span.collect()) })
+    }
+
+    /// The seeds that any damaged batch in `survey` may have held.
+    pub(crate) async fn seeds_in_doubt(&self, survey: &Survey) -> Result<Seeds> {
+        let mut seeds = BTreeSet::new();
+        for object in Vec::from_iter(survey.values().flat_map(|it| &it.damaged_objects)) {
+            seeds.extend(self.may_have_held(object).await?.0);
         }
+        Ok(Seeds(seeds))
     }
 
     /// Surveys only the runs that have something to delete, and checks every byte of their objects.
     async fn read_leftovers(&self) -> Result<Reading> {
         let reading = self.read_everything().await?;
         let (parts, mut keys) = (parts_in(&reading), BTreeSet::new());
-        let mut in_doubt = BTreeSet::new();
-        for object in reading.survey.values().flat_map(|history| &history.damaged_objects) {
-            in_doubt.extend(self.may_have_held(object).await?.0);
-        }
+        let in_doubt = self.seeds_in_doubt(&reading.survey).await?.0;
         for history in reading.survey.values() {
             let is_stray = |copy: RunCopy| {
                 history.copies().any(|(it, _)| it.is_like(copy) && it.attempt != copy.attempt)

@@ -98,7 +98,8 @@ impl Submitter {
         sweep.request(seeds).await?;
         let mut survey = sweep.survey_noting_rot((!repairs_all).then_some(seeds)).await?;
         if repairs_all {
-            records::spread_damage(&mut survey, &requested);
+            let in_doubt = sweep.seeds_in_doubt(&survey).await?;
+            records::spread_damage(&mut survey, &in_doubt);
         }
         survey.retain(|name, history| {
             let is_damaged = !history.damage.is_empty() && history.need(&policy).is_some();

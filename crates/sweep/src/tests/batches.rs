@@ -91,6 +91,17 @@ async fn damage_anywhere_in_a_batch_is_found_costs_only_reruns_and_is_collected(
 }
 
 #[tokio::test]
+async fn a_damaged_batch_of_seeds_that_nobody_requested_waits_for_all_of_them() {
+    let fixture = Fixture::current().await;
+    let (sweep, key) = (&fixture.sweep, fixture.attempt(&job(1..=4)).await.records.remove(0));
+    sweep.store.put(&key, b"rotten".to_vec().into()).await.unwrap();
+    fixture.attempt(&job(1..=2)).await;
+    assert!(!tidy(sweep).await.problems.is_empty());
+    fixture.attempt(&job(3..=4)).await;
+    assert!(tidy(sweep).await.problems.is_empty());
+}
+
+#[tokio::test]
 async fn a_rotten_batch_that_is_the_later_duplicate_is_collected() {
     let fixture = Fixture::current().await;
     fixture.attempt(&job(1..=4)).await;

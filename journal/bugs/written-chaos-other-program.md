@@ -1,15 +1,14 @@
-# A written scenario gave no result once its program had changed
+# Open: a written scenario can give no result once its program has changed
 
-**How it showed.** A scenario from `trace scenario` was run with a changed program, as to check a fix. It exited with 4, and passed once its `written_from` was deleted.
+**How it shows.** A scenario from `trace scenario` is run with a changed program, as to check a fix. It exits with 4, and passes once its `written_from` is deleted.
 
-**Cause.** Every run [tried whether the chaos gives the same digest](written-chaos-other-control.md). Chaos strikes a changed program in other places than were written out, and there it drove it past its `cpu_budget`.
+**Cause.** Every run [tries whether the chaos gives the same digest](written-chaos-other-control.md). Chaos strikes a changed program in other places than were written out, and there it can drive it past its `cpu_budget`.
 
-**Fix.** The section has the digest of the run that was written out, and the chaos is tried only for a run that has that digest. Any other is judged by its listed faults alone.
+**Built and undone.** The chaos was tried only for a run with the original digest. But a scenario that is written beside the old one has another digest if a guest lists that folder, as Python does.
+A run that had failed then **passed**, which is worse than no result.
 
-**Not chosen.** Ignoring a trial that runs out of its budget. The verdict could then depend on the machine's speed.
+**Not chosen.** Ignoring a trial that runs out of its budget would let the verdict depend on the machine's speed. A checksum of the programs misses a changed script.
 
-**Test.** `a_written_scenario_whose_program_has_changed_meets_none_of_its_chaos` in `chaos.rs`.
+**Script.** `tests/known_bugs/hangs/written-chaos-other-program`.
 
-**Cost.** A `written_from` with no `digest` is refused; write the scenario again. Under a build that changes the digest, the section has no effect.
-
-**Found by:** not recorded.
+**Found by** a review of [the fix for other seeds](written-chaos-other-seed.md), and the fault of the fix by an independent tester.

@@ -80,28 +80,6 @@ chaos: { may_fail: [], without: [pause] }";
 }
 
 #[test]
-fn a_written_scenario_whose_program_has_changed_meets_none_of_its_chaos() {
-    let bench = Bench::default();
-    bench.write("app.py", "pass");
-    let scenario = "general: { stop_time: 30s, cpu_budget: 10 s }
-hosts:
-  full: { processes: [{ path: sh, args: [-c, 'echo x > f'] }] }
-  host: { processes: [{ path: python3, args: /scenario/app.py }] }
-faults: [{ do: disk_full, at: 0s, hosts: full }]
-chaos: { may_fail: [], without: [pause] }";
-    bench.run(scenario, "run", "--seed 2").expect(0);
-    let written = bench.tidelock("trace scenario run").expect(0).says("written_from").stdout;
-    let program = "import time
-for _ in range(9999):
-    began = time.monotonic()
-    time.sleep(0.001)
-    if time.monotonic() - began > 0.01:
-        while True: began += 1";
-    bench.write("app.py", program);
-    bench.run(&written, "changed", "").expect(0);
-}
-
-#[test]
 fn the_faults_that_a_chaotic_run_is_written_out_as_give_that_run_again() {
     let (bench, mut seen) = (bench(), String::new());
     for seed in 1..=10 {

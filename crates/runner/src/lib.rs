@@ -173,8 +173,8 @@ pub struct Attempt<'a> {
     resolved: Resolved,
     /// If it is a branch, the table of the run that it has left.
     trunk: Option<Vec<u8>>,
-    /// If its faults are chaos that was written out, the table with that chaos, and the digest that it gave.
-    chaotic: Option<(Vec<u8>, &'a str)>,
+    /// If its faults are chaos that was written out, the table with that chaos.
+    chaotic: Option<Vec<u8>>,
     source: Source,
     /// What was looked at to find the programs.
     looked_at: Listing,
@@ -211,16 +211,14 @@ impl<'a> Attempt<'a> {
         let resolved = scenario.resolve(seed, &mut look);
         let needs_trunk = scenario.is_branch() && scenario.jobs().is_none();
         let trunk = needs_trunk.then(|| scenario.trunk()?.resolve(seed, &mut look));
-        let chaotic = scenario
-            .chaotic(seed)?
-            .map(|(it, digest)| it.resolve(seed, &mut look).map(|it| (it.table, digest)));
+        let chaotic = scenario.chaotic(seed)?.map(|it| it.resolve(seed, &mut look));
         match failure {
             Some(error) => Err(error.into()),
             None => Ok(Self {
                 scenario,
                 resolved: resolved?,
                 trunk: trunk.transpose()?.map(|it| it.table),
-                chaotic: chaotic.transpose()?,
+                chaotic: chaotic.transpose()?.map(|it| it.table),
                 source,
                 looked_at,
                 echo: None,
@@ -325,7 +323,7 @@ impl<'a> Attempt<'a> {
         };
         let run = |table: &[u8]| simulate(table, options.detail, observers, engine_options);
         let Settled { table, ended, launchers, jobs, metered, mut restarts } =
-            settle(&self.resolved.table, self.chaotic.as_ref(), jobs, &run, &mut control)?;
+            settle(&self.resolved.table, self.chaotic.as_deref(), jobs, &run, &mut control)?;
         let (mut draft, summary, profile) = ended;
 
         let as_run = World::new(&table).expect("the builder wrote it");

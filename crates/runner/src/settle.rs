@@ -23,11 +23,11 @@ pub struct Settled {
 
 /// Runs the world in the table `plain`. If it is `given` jobs, it has no others.
 ///
-/// If its faults were written out from a `chaotic` table, and both still give the digest that it gave then, the controls are
+/// If its faults were written out from a `chaotic` table that still gives the same run, the controls are
 /// that one's, and so is the verdict.
 pub fn settle(
     plain: &[u8],
-    chaotic: Option<&(Vec<u8>, &str)>,
+    chaotic: Option<&[u8]>,
     given: Option<Jobs>,
     run: &dyn Fn(&[u8]) -> Result<Ended>,
     control: &mut Simulate<'_>,
@@ -42,17 +42,14 @@ pub fn settle(
             jobs.mark(&mut table);
             table
         };
-        let mut table = marked(plain);
-        let chaotic = chaotic.map(|(table, digest)| (marked(table), *digest));
+        let (mut table, chaotic) = (marked(plain), chaotic.map(marked));
         let ended = run(&table)?;
         let (draft @ Draft { hosts, .. }, summary, _) = &ended;
         if launchers.find_more(world, hosts, summary.end, control)? {
             restarts.push("a process lacked a daemon that it leaves if no fault strikes".into());
             continue;
         }
-        // Other programs would meet other chaos than was written out, which may be too much for them.
-        if let Some((chaotic, digest)) = chaotic
-            && digest == draft.digest().to_string()
+        if let Some(chaotic) = chaotic
             && control(&chaotic)?.digest() == draft.digest()
         {
             table = chaotic;

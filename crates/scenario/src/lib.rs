@@ -107,20 +107,20 @@ impl Scenario {
         Ok(trunk)
     }
 
-    /// The chaotic scenario that this one was written out from, and its digest, if it says so and has not been changed since.
+    /// The chaotic scenario that this one was written out from, if it says so and has not been changed since.
     /// With another `seed` than its own, that chaos has nothing to do with these faults.
-    pub fn chaotic(&self, seed: u64) -> Result<Option<(Self, &str)>, Error> {
+    pub fn chaotic(&self, seed: u64) -> Result<Option<Self>, Error> {
         let written_from = self.written_from().filter(|_| seed == self.seed());
-        let Some(WrittenFrom { chaos, faults, digest, .. }) = written_from else {
+        let Some(WrittenFrom { chaos, faults, .. }) = written_from.cloned() else {
             return Ok(None);
         };
         let (text, course) = (self.text.clone(), Course::default());
         let mut chaotic = Self::build(text, &self.path, course, reader_of(&self.side_files))?;
         let Self { document, hosts, .. } = &mut chaotic;
-        (document.chaos, document.faults) = (Some(chaos.clone()), faults.clone());
+        (document.chaos, document.faults) = (Some(chaos), faults);
         let checked = faults::validate(document, hosts).and(chaos::validate(document, hosts));
         checked.map_err(|mistake| mistake.in_file(&self.path, &self.text))?;
-        Ok(Some((chaotic, digest)))
+        Ok(Some(chaotic))
     }
 
     fn written_from(&self) -> Option<&WrittenFrom> {

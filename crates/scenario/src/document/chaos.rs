@@ -54,8 +54,6 @@ pub struct WrittenFrom {
     pub faults: Vec<Located<Fault>>,
     /// Of the rest of the scenario with its seed, but for its programs. If that is changed, this section has no effect.
     pub checksum: String,
-    /// Of the run that was written out. For one that has another, as with other programs, this section has no effect.
-    pub digest: String,
 }
 
 /// `true`, `false` or the settings.

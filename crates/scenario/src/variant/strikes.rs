@@ -55,13 +55,13 @@ impl Variant<'_> {
         Self { faults, chaos: None, ..self.clone() }
     }
 
-    /// Has its controls meet the chaos of `chaotic`, whose strikes it has, for as long as its run has that `digest`.
+    /// Has its controls meet the chaos of `chaotic`, whose strikes it has, for as long as nothing is changed.
     /// A control makes other calls than the run, so chaos strikes it in other places.
-    pub fn written_from(self, chaotic: &Self, digest: String) -> Self {
+    pub fn written_from(self, chaotic: &Self) -> Self {
         let faults = chaotic.faults.iter().map(|it| unplaced(it.fault.clone())).collect();
         let checksum = checksum(&self.sections());
         let written_from =
-            chaotic.chaos.clone().map(|chaos| WrittenFrom { chaos, faults, checksum, digest });
+            chaotic.chaos.clone().map(|chaos| WrittenFrom { chaos, faults, checksum });
         Self { written_from, ..self }
     }
 

@@ -186,10 +186,8 @@ impl Trace {
                 if recipe.scenario.has_chaos() {
                     let mut written = variant.with_strikes(strikes_of(&run)?);
                     written.jobs = Jobs::to_state(run.manifest());
-                    if has_chaotic_controls(run.manifest()) {
-                        written = written.written_from(&variant, run.manifest().digest.into());
-                    }
-                    variant = written;
+                    let has_controls = has_chaotic_controls(run.manifest());
+                    variant = if has_controls { written.written_from(&variant) } else { written };
                 }
                 write_to(None, |out| Ok(out.write_all(variant.text().as_bytes())?))
             }

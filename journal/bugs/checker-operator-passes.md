@@ -8,7 +8,7 @@
 
 **Test.** `checks::a_command_that_is_written_for_a_shell_is_refused`.
 
-**Failed first.** The search knew no comments, so an apostrophe in one hid the next line, and a `>` in one was refused. A second tester found that.
+**Failed first.** The search knew no comments, so an apostrophe in one hid the next line, and a `>` in one was refused. A second tester found that, and a third that a quote in a placeholder then hid the rest.
 
 **Cost.** Scenarios that passed such a sign as an argument must quote it.
 

@@ -7,6 +7,9 @@
 **Fix.** The kernel records each line of a history that goes into a pipe, and who reads that pipe. If a reader prints such a line, or passes it on to one that does, that pipe's lines count in place of the copies,
 with their own times and writers (`runner/src/checks/relays.rs`). [Other relays are still stamped late](late-history-blamed.md).
 
+**Failed first.** Any text that a process had once read from a pipe was taken for a copy, so a driver that relays its worker and then reads for itself hid a lost write. A second tester found that. Copies are now counted,
+as `consistency::a_relays_own_line_is_no_copy_though_it_has_relayed_the_same_text` shows.
+
 **Test.** `consistency::a_line_that_a_slow_relay_prints_has_the_time_at_which_its_client_wrote_it`.
 
 **Cost.** Two new events, and the start of each line in a pipe is looked at: about 1 s for each GB. Lines that a relay drops, as `grep -v` does, count all the same.

@@ -199,9 +199,10 @@ fn so_does_a_hunt() {
 
 #[test]
 fn a_command_that_is_written_for_a_shell_is_refused() {
-    let two_lines = ["true\nfalse", "true # it's\nfalse # it's"];
+    let hidden =
+        ["true\nfalse", "true # it's\nfalse # it's", "true {each:host:,:'{name}'} && false"];
     for command in
-        ["true && false", "true | false", "true x; false", "true > x"].iter().chain(&two_lines)
+        ["true && false", "true | false", "true x; false", "true > x"].iter().chain(&hidden)
     {
         judge("", &format!("checks: [{{ run: {command:?} }}]")).1.expect(2).says("no shell runs");
         let ready = format!("ready: {{ run: {command:?} }}, args:");

@@ -92,6 +92,22 @@ fn a_line_that_a_slow_relay_prints_has_the_time_at_which_its_client_wrote_it() {
 }
 
 #[test]
+fn a_relays_own_line_is_no_copy_though_it_has_relayed_the_same_text() {
+    let work = "say invoke write 1; say ok write; say invoke read; say ok read 1; \
+                say invoke write 2; say ok write";
+    for (value, code) in [(1, 1), (2, 0)] {
+        let copy = r#"while read -r line; do printf '%s\n' "$line"; done"#;
+        let driver = format!("{{ {work}; }} | {{ {copy}; say invoke read; say ok read {value}; }}");
+        let last = format!(r#"printf 'history: {{"type": "ok", "f": "read", "value": {value}}}'"#);
+        let unended = format!("{{ {work}; say invoke read; {last}; }} | cat");
+        for script in [driver, unended] {
+            let ended = judge(&script, "linearizable").expect(code);
+            assert_eq!(ended.stderr.contains("a read of 1"), code == 1, "{ended:?}");
+        }
+    }
+}
+
+#[test]
 fn the_children_of_one_script_are_clients_of_their_own() {
     let siblings = "(say invoke read; sleep 2; say ok read) &
         (sleep 1; say invoke write 1; sleep 2; say ok write) & wait";

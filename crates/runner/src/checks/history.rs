@@ -38,8 +38,10 @@ fn lines_of(host: HostId, records: Cursor<'_>) -> tidelock_trace::Result<Vec<(St
     lines::find_among(records, note, |Line { at, text: line, has_newline, source }| {
         let Source { process: pid, stream, writer } = source?;
         if Printed::is_history(&line) && (has_newline || Printed::is_whole(&line)) {
-            let line = Printed { at, host, pid, writer, line };
-            if !relays.borrow_mut().take_copy(stream, &line) {
+            let mut relays = relays.borrow_mut();
+            let client = if has_newline { None } else { relays.client_of(writer) };
+            let line = Printed { at, host, pid, writer: client.unwrap_or(writer), line };
+            if client.is_some() || !relays.take_copy(stream, &line) {
                 printed.push((stream, line));
             }
         }

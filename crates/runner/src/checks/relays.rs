@@ -13,20 +13,33 @@ type PipeId = (u64, Instant);
 #[derive(Default)]
 pub struct Relays {
     pipes: BTreeMap<PipeId, Pipe>,
-    /// The pipes that each process has read.
-    readers: BTreeMap<u32, BTreeSet<PipeId>>,
     /// The pieces so far of a long line.
     line: Vec<u8>,
+    readers: BTreeMap<u32, Reader>,
 }
 
 #[derive(Default)]
 struct Pipe {
     /// The lines that began here, with their times and their writers.
     originals: Vec<(Instant, u32, Vec<u8>)>,
-    /// For each text that it has carried, the pipes where that began.
-    origins: BTreeMap<Vec<u8>, BTreeSet<PipeId>>,
+    /// For each text that it has carried, how often, and the pipes where that began.
+    carried: BTreeMap<Vec<u8>, (usize, BTreeSet<PipeId>)>,
     /// The process and the stream in which a copy of an original has come out.
     outlet: Option<(u32, Stream)>,
+}
+
+#[derive(Default)]
+struct Reader {
+    pipes: BTreeSet<PipeId>,
+    /// How often it has passed each text on to each place. Any more of them are its own.
+    copies: BTreeMap<(Place, Vec<u8>), usize>,
+    has_own_lines: bool,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Place {
+    Pipe(PipeId),
+    Output(Stream),
 }
 
 impl Relays {
@@ -34,7 +47,7 @@ impl Relays {
         match *event {
             Event::ProcessStarted { process, .. } => _ = self.readers.remove(&process),
             Event::HistoryRead { reader, pipe, since } => {
-                self.readers.entry(reader).or_default().insert((pipe, since));
+                self.readers.entry(reader).or_default().pipes.insert((pipe, since));
             }
             Event::PipedHistory { writer, pipe, since, bytes } => {
                 self.line.extend_from_slice(bytes);
@@ -42,27 +55,48 @@ impl Relays {
                     return;
                 }
                 let bytes = &std::mem::take(&mut self.line)[..];
-                let mut origins = self.origins(writer, bytes);
+                let mut origins = self.origins(writer, Place::Pipe((pipe, since)), bytes);
                 let known = self.pipes.entry((pipe, since)).or_default();
                 if origins.is_empty() {
                     known.originals.push((at, writer, bytes.into()));
                     origins.insert((pipe, since));
                 }
-                known.origins.entry(bytes.into()).or_default().extend(origins);
+                let carried = known.carried.entry(bytes.into()).or_default();
+                carried.0 += 1;
+                carried.1.extend(origins);
             }
             _ => {}
         }
     }
 
-    /// Where a `line` began, if its `writer` has only copied it.
-    fn origins(&self, writer: u32, line: &[u8]) -> BTreeSet<PipeId> {
-        let read = self.readers.get(&writer).into_iter().flatten();
-        read.filter_map(|it| self.pipes.get(it)?.origins.get(line)).flatten().copied().collect()
+    /// Where a `line` began, if its `writer` has only copied it to that `place`.
+    fn origins(&mut self, writer: u32, place: Place, line: &[u8]) -> BTreeSet<PipeId> {
+        let reader = self.readers.entry(writer).or_default();
+        let others = reader.pipes.iter().filter(|it| Place::Pipe(**it) != place);
+        let read = Vec::from_iter(others.filter_map(|it| self.pipes.get(it)?.carried.get(line)));
+        if !read.is_empty() {
+            let copies = reader.copies.entry((place, line.into())).or_default();
+            if *copies < read.iter().map(|it| it.0).sum() {
+                *copies += 1;
+                return read.into_iter().flat_map(|it| &it.1).copied().collect();
+            }
+        }
+        reader.has_own_lines = true;
+        BTreeSet::new()
+    }
+
+    /// A last line with no newline has no record in its pipe. If `writer` is a mere relay, this is who wrote it.
+    pub fn client_of(&self, writer: u32) -> Option<u32> {
+        let reader = self.readers.get(&writer).filter(|it| !it.has_own_lines)?;
+        let carried = reader.pipes.iter().filter_map(|it| self.pipes.get(it));
+        let origins = carried.flat_map(|it| it.carried.values()).flat_map(|it| &it.1);
+        let last = origins.filter_map(|it| self.pipes.get(it)?.originals.last());
+        last.max_by_key(|it| it.0).map(|it| it.1)
     }
 
     /// Whether this is a copy. Its original then counts in its place, with all others of that pipe.
     pub fn take_copy(&mut self, stream: Stream, printed: &Printed) -> bool {
-        let origins = self.origins(printed.writer, &printed.line);
+        let origins = self.origins(printed.writer, Place::Output(stream), &printed.line);
         for origin in &origins {
             let outlet = &mut self.pipes.entry(*origin).or_default().outlet;
             if outlet.is_none_or(|it| it.1 == Stream::Log && stream != Stream::Log) {

@@ -51,16 +51,18 @@ pub(super) fn command<'de, D: Deserializer<'de>>(
 /// The first sign at which a shell would end a command's words. Quotes, comments and placeholders hide signs.
 fn shell_operator(text: &str) -> Option<char> {
     let (mut signs, mut closer, mut last) = (text.char_indices(), None, ' ');
+    let mut open_braces = 0;
     let has_words = |text| shlex::split(text).is_none_or(|words| !words.is_empty());
     while let Some((at, sign)) = signs.next() {
         match (closer, sign) {
             (None | Some('\n'), '\n') if has_words(&text[..at]) && has_words(&text[at..]) => {
                 return Some(sign);
             }
-            (None, ';' | '&' | '|' | '<' | '>') => return Some(sign),
+            (None, ';' | '&' | '|' | '<' | '>') if open_braces == 0 => return Some(sign),
             (None, '\'' | '"') => closer = Some(sign),
             (None, '#') if last.is_ascii_whitespace() => closer = Some('\n'),
-            (None, '{') if text[at..].starts_with("{each:") => closer = Some('}'),
+            (None, '{') if open_braces > 0 || text[at..].starts_with("{each:") => open_braces += 1,
+            (None, '}') if open_braces > 0 => open_braces -= 1,
             (None | Some('"'), '\\') => _ = signs.next(),
             _ => closer = closer.filter(|it| *it != sign),
         }

@@ -8,7 +8,7 @@
 with their own times and writers (`runner/src/checks/relays.rs`). [Other relays are still stamped late](late-history-blamed.md).
 
 **Failed first.** Any text that a process had once read from a pipe was taken for a copy, so a driver that relays its worker and then reads for itself hid a lost write. A second tester found that. Copies are now counted,
-as `consistency::a_relays_own_line_is_no_copy_though_it_has_relayed_the_same_text` shows.
+as `consistency::a_relays_own_line_is_no_copy_though_it_has_relayed_the_same_text` shows. That tester also found that lines which a client logs twice by itself counted twice beside a `tee`'s; `operations_count_in_a_log_too` has that case.
 
 **Test.** `consistency::a_line_that_a_slow_relay_prints_has_the_time_at_which_its_client_wrote_it`.
 

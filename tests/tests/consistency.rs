@@ -69,6 +69,8 @@ fn operations_count_in_a_log_too() {
     judge(&stale, "linearizable").expect(1).says("a read of 0");
     let both = format!(r#"both() {{ echo "$1"; echo "$1" >> /tmp/log; }}; echo=both; {first}"#);
     judge(&both, "linearizable").expect(0);
+    let mixed = format!("{{ say invoke write 7; say ok write; }} | tee -a /tmp/log; {both}");
+    judge(&mixed, "linearizable").expect(0);
 }
 
 #[test]

@@ -22,9 +22,7 @@ pub fn read<'a>(
     let mut printed = Vec::new();
     for (host, records) in hosts {
         let mut lines = lines_of(host, records)?;
-        if is_logged_twice(&lines) {
-            lines.retain(|(stream, _)| *stream != Stream::Log);
-        }
+        drop_second_copies(&mut lines);
         printed.extend(lines.into_iter().map(|(_, line)| line));
     }
     Ok(History::new(printed))
@@ -47,17 +45,21 @@ fn lines_of(host: HostId, records: Cursor<'_>) -> tidelock_trace::Result<Vec<(St
         }
         None::<()>
     })?;
+    // A relayed line is there only once, however many places its relay has copied it to.
+    drop_second_copies(&mut printed);
     printed.extend(relays.into_inner().originals(host));
     Ok(printed)
 }
 
-/// Whether the host's logs have the very same operations as its stdout and stderr, as `tee` leaves them.
-fn is_logged_twice(lines: &[(Stream, Printed)]) -> bool {
+/// Leaves out the host's logs, if they have the very same operations as its stdout and stderr.
+fn drop_second_copies(lines: &mut Vec<(Stream, Printed)>) {
     let mut balances = BTreeMap::<&[u8], isize>::new();
-    for (stream, printed) in lines {
+    for (stream, printed) in &*lines {
         *balances.entry(&printed.line).or_default() += if *stream == Stream::Log { -1 } else { 1 };
     }
-    balances.values().all(|&balance| balance == 0)
+    if balances.values().all(|&balance| balance == 0) {
+        lines.retain(|(stream, _)| *stream != Stream::Log);
+    }
 }
 
 pub fn judge<'a>(

@@ -9,6 +9,8 @@ It breaks P98 for these. `must_not_print` finds it.
 **Why no more is possible.** The script's two files are also a correct program that is ready for a failed job, and only their author knows which one is a framework. The order in which packages are loaded doesn't tell:
 the first is the program in `python -m app`, and the library in `gunicorn app`. Stacks in Java, Go and Node.js don't show where they were caught at all.
 
+**Mapped logs.** A stack also passes after 64 MiB of text or 288 KiB of binary data in a file that is mapped only in small parts, or is made writable by `mprotect`. [To search those whole](mapped-log-unsearched.md) left programs that use a database with no result.
+
 **Script.** `tests/known_bugs/verdicts/unrecognised-report-passes`.
 
 **Found by:** not recorded.

@@ -1186,6 +1186,32 @@ fn a_strangers_traceback_that_an_exception_quotes_is_no_defect_on_any_stream() {
 }
 
 #[test]
+fn a_traceback_of_its_own_worker_that_an_exception_quotes_is_no_strangers() {
+    check([("AssertionError", false), ("OSError", true)].map(|(kind, passes)| {
+        let script = format!(
+            "import os, sys, traceback; sys.path += [os.getcwd()]; reader, writer = os.pipe()\n\
+             os.system('echo raise {kind} > logic.py')\nif not os.fork():\n try: import logic\n \
+             except Exception: os.write(writer, b'\\0' * 32 + traceback.format_exc().encode()); os._exit(0)\n\
+             raise RuntimeError('the worker failed:\\n' + os.read(reader, 9999)[32:].decode())"
+        );
+        (kind.into(), verdict("python3 /scenario/app.py", &script, "") == Passed, passes)
+    }));
+}
+
+#[test]
+fn a_database_is_not_searched_whole_for_each_process_that_maps_a_page_of_it() {
+    let bench = Bench::default();
+    let script = "import mmap, os\nfile = os.open('db', os.O_CREAT | os.O_RDWR)\n\
+                  os.write(file, b'\\1\\2\\3\\4\\0 a file that is locked\\0' * 2000000)\nfor _ in range(30):\n \
+                  if not os.fork(): mmap.mmap(file, 4096)[0] = 1; os._exit(0)\n os.wait()\nos.unlink('db')";
+    bench.write("app.py", script);
+    let hosts = "{ db: { processes: [{ path: python3, args: /scenario/app.py }] } }";
+    let scenario = format!("general: {{ stop_time: 30s }}\nhosts: {hosts}");
+    bench.run(&scenario, "run", "").expect(0);
+    assert!(bench.json("run/stats.json")["cpu_s"].as_f64().unwrap() < 10.0);
+}
+
+#[test]
 fn a_stack_is_a_programs_own_though_it_has_not_opened_the_source() {
     let setups = [
         "zipfile.PyZipFile('lib.zip', 'w').writestr('logic.py', code); sys.path += [here + '/lib.zip']",

@@ -4,7 +4,6 @@
 use core::cell::RefCell;
 
 use crate::filesystem::{Dentry, WeakDentry};
-use crate::platform::Protection;
 use crate::prelude::*;
 
 pub const PIECE_BYTES: usize = 32 << 10;
@@ -12,7 +11,7 @@ const MAX_FILES: usize = 256;
 const MAX_OLD_STACKS: usize = 1 << 20;
 /// So much may come before a stack's first frame.
 const MAX_HEADLINE_BYTES: usize = 4 << 10;
-/// Of a file that was not mapped as writable, only so much data is searched.
+/// Of a file that is not searched whole, only so much data is searched.
 const MAX_PIECES: usize = 2048;
 /// Nor does its search go on after more pieces than this that are mostly not text.
 const MAX_BINARY_PIECES: usize = 8;
@@ -52,8 +51,8 @@ pub struct MappedLog {
     pub mapper: Pid,
     /// By the name under which it was last mapped.
     file: RefCell<WeakDentry>,
-    /// If not, it is most likely a database that is written by calls, and only its beginning is searched.
-    is_writable: bool,
+    /// If not, it is most likely a database, and only its beginning is searched.
+    is_whole: bool,
     /// The offset and the length of each stack.
     old_stacks: BTreeSet<(u64, usize)>,
     /// The hashes of their frames and exceptions. A database moves its records, so among binary data no offset tells what is new.
@@ -68,10 +67,10 @@ struct Part<'a> {
 }
 
 /// The caller has mapped `file` so that it can store into it, at least after an `mprotect`.
-pub fn on_shared_mapping(kernel: &mut Kernel, file: &Dentry, protection: Protection) {
-    let is_writable = protection.contains(Protection::WRITE);
+/// With `is_whole` it can do so at once, and into most of the file.
+pub fn on_shared_mapping(kernel: &mut Kernel, file: &Dentry, is_whole: bool) {
     let known = &kernel.spaces.memory_here().mapped_logs;
-    if let Some(log) = known.get(&file.number).filter(|it| it.is_writable || !is_writable) {
+    if let Some(log) = known.get(&file.number).filter(|it| it.is_whole || !is_whole) {
         log.file.replace(file.downgrade());
         return;
     }
@@ -82,19 +81,14 @@ pub fn on_shared_mapping(kernel: &mut Kernel, file: &Dentry, protection: Protect
         logs.retain(|_, it| it.file.borrow().upgrade().is_some());
     }
     if logs.len() < MAX_FILES {
-        for_each_part(kernel, file, is_writable, |_, part| {
+        for_each_part(kernel, file, is_whole, |_, part| {
             if old_stacks.len() < MAX_OLD_STACKS {
                 old_stacks.insert((part.offset, part.text.len()));
                 old_frames.extend(frames(part.text).take(MAX_OLD_STACKS - old_frames.len()));
             }
         });
-        let log = MappedLog {
-            mapper,
-            file: file.downgrade().into(),
-            is_writable,
-            old_stacks,
-            old_frames,
-        };
+        let log =
+            MappedLog { mapper, file: file.downgrade().into(), is_whole, old_stacks, old_frames };
         let logs = Rc::make_mut(&mut kernel.spaces.memory_here().mapped_logs);
         logs.insert(file.number, Rc::new(log));
     }
@@ -112,7 +106,7 @@ impl MappedLog {
         // Beyond those that were noted, nothing is known to be new.
         let is_full = self.old_stacks.len() == MAX_OLD_STACKS;
         let last = self.old_stacks.last().filter(|_| is_full).map_or(u64::MAX, |it| it.0);
-        for_each_part(kernel, &file, self.is_writable, |kernel, part| {
+        for_each_part(kernel, &file, self.is_whole, |kernel, part| {
             let is_old = part.offset > last
                 || self.old_stacks.contains(&(part.offset, part.text.len()))
                 || part.is_among_binary
@@ -145,7 +139,7 @@ fn frames(text: &str) -> impl Iterator<Item = u64> {
 
 /// Whether `piece` has a part of a frame or of a panic in some language. It has no branch, for speed.
 fn may_have_frame(piece: &[u8]) -> bool {
-    const PARTS: [&[u8; 4]; 7] = [b" Fil", b"  at", b"\tat ", b"tat ", b"1at ", b"cked", b"nic("];
+    const PARTS: [&[u8; 4]; 7] = [b" Fil", b"  at", b"\tat ", b"tat ", b"1at ", b"nick", b"nic("];
     // A control changes the case of a letter.
     let is = |byte: u8, other: u8| byte | 0x20 == other | 0x20;
     let later = |bytes| piece.get(bytes..).unwrap_or_default();

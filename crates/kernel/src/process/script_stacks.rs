@@ -55,6 +55,7 @@ pub fn note_quotes(kernel: &mut Kernel, text: &str) {
         let exception = exception_line(piece);
         follows_quote =
             is_own == Some(false) && if is_chained { follows_quote } else { follows_own };
+        follows_quote = follows_quote && !may_be_workers(kernel, piece);
         if follows_quote {
             let (process, bytes) = (kernel.pid().0, &piece.as_bytes()[..exception.end]);
             kernel.record_event(Event::Quoted { process, bytes });
@@ -63,6 +64,15 @@ pub fn note_quotes(kernel: &mut Kernel, text: &str) {
             && piece[exception.start..].matches(newline_of(piece)).count()
                 <= MAX_LINES_BEFORE_QUOTE;
     }
+}
+
+/// Whether a `traceback` names code that runs on this host. Only its maker opens all of its sources.
+fn may_be_workers(kernel: &mut Kernel, traceback: &str) -> bool {
+    let mut paths =
+        sources::frames(traceback).map(|it| it.0).filter(|it| sources::owner(it) != Owner::Python);
+    paths.any(|it| {
+        sources::is_own_script(kernel, it) || sources::find(kernel, it.as_bytes()).is_some()
+    })
 }
 
 fn pieces(kernel: &mut Kernel, text: &str) -> Vec<Piece> {

@@ -170,7 +170,7 @@ fn file_mapping(
         dentry.copy_up(kernel)?;
     }
     filesystem::on_mapping(kernel, &dentry);
-    let offset = offsets.start;
+    let (offset, bytes) = (offsets.start, offsets.end - offsets.start);
     // Programs and libraries have no holes, so theirs are left alone.
     let may_change = || vm_flags.contains(VmFlags::SHARED) || dentry.has_hole_in(offsets);
     let touches_tmpfs = !dentry.is_on_disk() && may_change();
@@ -178,11 +178,23 @@ fn file_mapping(
     let mapping = match Mapping::of_file(kernel, dentry.clone(), offset, protection, vm_flags) {
         // A file that is sealed against writing can still be shared for reading.
         Err(Error::Errno(Errno::EPERM)) if !protection.contains(Protection::WRITE) => {
-            Mapping::of_file(kernel, dentry, offset, protection, vm_flags | VmFlags::NEVER_WRITABLE)
+            Mapping::of_file(
+                kernel,
+                dentry.clone(),
+                offset,
+                protection,
+                vm_flags | VmFlags::NEVER_WRITABLE,
+            )
         }
         result => result,
-    };
-    Ok(mapping?.through(mapped))
+    }?;
+    if vm_flags.contains(VmFlags::SHARED)
+        && protection.contains(Protection::WRITE)
+        && bytes >= dentry.size() / 2
+    {
+        memory::long_texts::on_shared_mapping(kernel, &dentry, true);
+    }
+    Ok(mapping.through(mapped))
 }
 
 /// The pages that a call names by an aligned address and a length.

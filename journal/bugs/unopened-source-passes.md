@@ -8,6 +8,6 @@
 
 **Test.** `endings::a_stack_is_a_programs_own_though_it_has_not_opened_the_source`.
 
-**Cost.** A Python program that copies a traceback of an archive that another process of its host runs, and then fails, could not be decided.
+**Cost.** A Python program that copies a traceback of an archive that another process of its host runs, and then fails, [is blamed](unused-archive-blamed.md).
 
 **Found by** an independent tester of earlier fixes.

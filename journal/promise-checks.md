@@ -384,3 +384,39 @@ The check puts an old disk back only while its node is dead, so it never tries w
 
 Four small fixes to how reports are heard came after `0698d1e`, and none touches the store or sweeps: [one](bugs/same-length-hides-defect.md), [two in one entry](bugs/spool-outlives-power-cut.md) and [another](bugs/strangers-traceback-hides-own.md).
 Attacks on each found the next. The last one's final form has met only those attacks' programs and the tests.
+
+## With clients that wait, and disks that hang
+
+At `fbb7d13`, as root, side by side, under a load of 30 to 1,070, by somebody who wrote none of the code. Seeds 32 and 33 were chosen beforehand, and 34 before its run. There were no other runs of the fleet.
+
+The check was unchanged, but had more clients and a second judge. Those clients wait up to 300 s for an answer, share registers, and list in small pages. That judge checks that the registers are linearizable,
+that a listing has every confirmed object and no deleted one, and that `results` never denies a sweep's summary. It caught 6 of 6 planted answers in each record.
+
+| seed, seconds, nodes | faults | runs | fetches | requests | took | result |
+|---|---|---|---|---|---|---|
+| 32, 240, 3 | all were asked for; it got through 44 of 46 | none compared | 1,439 | 59,882 | 28 min | **P45** broken: after two disks were emptied, the store was whole in some 375 s, and the limit is 300. It served meanwhile. So there was no last round |
+| 33, 240, 5 | all but a full store | 4,200 | 6,680 | 51,926 | 35 min | all held, and 23 of 23 planted answers were caught |
+| 34, 120, 3 | I | 5,002 | 6,078 | 294,658, mostly refused connections | 38 min | **P52** broken, by a disk that hung, and **P53** by three known bugs. The judge also names P44, for 30 workers that were started on a full disk, said so, and exited with 4 |
+
+- I: the submitters' and the contents' kinds, and 19 new ones. For store nodes: a file system that hangs, fills or fails; a slow or flapping link; a pause of 150 s; a signal to the first process or the stamper; an old `mon` alone;
+  a damaged monitor or OSD; a restart beside a dead node, and `--trust-disk`. For workers: the same disks, a slow link, and signals to their children. For the queue: a slow link, and torn files.
+
+No answer in those records was wrong, and nothing was lost. The remedies that [the documents](../docs/servers.md#when-a-node-comes-back) give for the three known bugs worked.
+
+### By hand
+
+Three new bugs, of which two lose a finished run. `store status` exits with 0 after both.
+
+| promises | what was tried | result | control |
+|---|---|---|---|
+| P3, P29, P31, P50 | A node is cut off with resets while its gateway stores a part of 8 MiB. The part's placement group takes 4,000 other writes, the node returns, and Ceph's garbage is collected at once in place of after two hours | **broken** in two tries of three: the gateway repeats its write, and a run that had verified can't be fetched, since its part ends after 4 MiB. In the third `verify` hung until the try was ended | nothing is lost without the other writes, nor in three tries with a short cut that only drops packets |
+| P1, P31, P50 | A node is paused for 135 s while its gateway writes and others list | **broken:** 9 of 6,400 confirmed objects were in no listing afterwards. With a cut in place of the pause, a sweep that knew one address reported 520 seeds, of which `results` and `fetch` denied two | both hold at 100 s, and the first with a longer `tag_timeout` in the bucket's index |
+| P52 | `fsfreeze` of one node's file system | **broken:** with the first node frozen, writes stalled until the thaw, after 240 s and after 120 s. With the second they resumed after 36 s, and with the third after 79 s | after 12 s, if the first node is paused |
+
+Four more tries couldn't tell: a script lacked the store's key, a sweep through the paused node rightly exited with 4, and twice a store didn't start in 200 s under a load of 1,000.
+The known bugs `memory-goes-back` and `resume-repeats-seed` still show.
+
+All three have been worked on since: [the repeated write](bugs/cut-gateway-destroys-run.md), [the listing](bugs/long-pause-unlists-writes.md) and [the hung disk](bugs/hung-disk-stalls-store.md).
+The list had all of the brief's promises, but lacked six of the documents'. They are now P120 to P125. P120 is an exception to P32 and P91.
+
+**Not run:** `store_long_outage`, clock jumps, TLS, the new kinds on five nodes, and the older reproductions.

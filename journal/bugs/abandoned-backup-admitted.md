@@ -1,17 +1,21 @@
 # Open: a backup of a history that was given up is let in if nothing proves it
 
-**How it shows.** All three nodes are restored from Monday's backups, and a write is confirmed. Then one node gets Tuesday's backup, without its `mon`. It passes the gate and serves.
-In a try by hand, all three gateways then answered with what Tuesday had written under that key, in place of the confirmed write.
+**How it shows.** All three nodes are restored from Monday's backups, and a write is confirmed. Then one node gets Tuesday's backup, without its `mon`, and all start together while another lacks `mon` too. The backup passes the gate.
+A backup that is let in [can replace confirmed writes](abandoned-osd-replaces-writes.md).
 
-**Cause.** [The check for a fork](abandoned-backup-wrecks-store.md) reads only the monitor's disk, and keeps a node out only on proof, so that no sound one ever stays out. There is no proof:
+**Cause.** [The check for a fork](abandoned-backup-wrecks-store.md) keeps a node out only on proof, so that no sound one ever stays out. There is no proof:
 
 | if | seen |
 |---|---|
-| `mon` was moved away | yes, as above |
+| `mon` was moved away, and no quorum forms without the node | yes, as above |
+| `mon` was moved away, and Ceph's tool can't read the OSD's newest map | not tried |
 | the quorum is lost before it has answered | not tried |
 | the quorum has made 500 maps since the backup's newest | not tried |
 | the backup's log is shorter, and has no map of its own | yes, but no write was lost |
 
-**Found by** the author of that check, while listing what it can't see.
+**What was tried.** A node without `mon` now has its OSD's newest map checked, but only against a quorum. Nodes that start together compare the lengths of their logs too, and it has none.
+To check once its own monitor has joined would need a note on disk that the check is still owed. That was not built.
+
+**Found by** the author of the first check, while listing what it can't see.
 
 `tests/known_bugs/lost/abandoned-backup-admitted/run.sh` shows that the first is let in.

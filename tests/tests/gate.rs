@@ -544,13 +544,19 @@ fn a_backup_of_a_history_that_was_given_up_is_kept_out() {
 
     fs::rename(disk.with_extension("later"), disk.with_extension("old")).unwrap();
     store.roll_back(0);
-    let joins = |store: &Rig| store.log(0).matches("joining").count();
-    let before = fs::read_to_string(disk.with_extension("log")).unwrap().matches("joining").count();
-    store.start_node(0);
-    eventually("it is named, or joins", || {
-        joins(&store) > before || store.status().stdout.contains("different histories")
-    });
-    assert_eq!(joins(&store), before);
+    let joins =
+        || fs::read_to_string(disk.with_extension("log")).unwrap().matches("joining").count();
+    let before = joins();
+    // The second time, only its OSD's disk can tell.
+    for _ in 0..2 {
+        store.start_node(0);
+        eventually("it is named, or joins", || {
+            joins() > before || store.status().stdout.contains("different histories")
+        });
+        assert_eq!(joins(), before);
+        store.kill(0);
+        fs::remove_dir_all(disk.join("mon")).unwrap();
+    }
     eventually("a read", || ask("GET"));
 }
 

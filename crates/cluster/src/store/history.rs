@@ -60,6 +60,16 @@ impl Tip {
         Some(Self { map: MapId::stored(ceph, u64::from_le_bytes(epoch))?, version })
     }
 
+    /// For a node whose monitor is new. It has no log, so only a quorum's maps can contradict it.
+    pub fn read_from_osd(ceph: &Ceph) -> Option<Self> {
+        let file = ceph.folder.join("osd.map");
+        std::fs::remove_file(&file).ok();
+        let options = "--no-mon-config --data-path osd --op get-osdmap --file osd.map";
+        ceph.folder.join("osd").exists().then_some(())?;
+        ceph.run(&format!("ceph-objectstore-tool {options}")).ok()?;
+        Some(Self { map: MapId::of(&std::fs::read(file).ok()?)?, version: 0 })
+    }
+
     /// Within one history, a monitor that has a newer map has a longer log, however far behind it is.
     /// This finds a branch that has gone on from a snapshot without a new map.
     fn is_too_long_for(self, epoch: u64, version: u64) -> bool {

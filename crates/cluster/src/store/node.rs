@@ -207,7 +207,11 @@ impl Node {
 
     /// Only the operator can say which history is wanted, and the proof may not be had a second time.
     fn stay_out_if_forked(&mut self, witness: &Witness) -> io::Result<()> {
-        if self.status.get().tip.is_some_and(|it| history::has_forked(&self.ceph, it, witness)) {
+        let tip = self.status.get().tip.or_else(|| match witness {
+            Witness::Quorum => Tip::read_from_osd(&self.ceph),
+            Witness::Nodes(_) => None,
+        });
+        if tip.is_some_and(|it| history::has_forked(&self.ceph, it, witness)) {
             (self.log)(&Condition::Forked.to_string());
             self.status.change(|it| (it.stage, it.has_forked) = (Stage::Starting, true));
             self.wait_until(|_| false)?;

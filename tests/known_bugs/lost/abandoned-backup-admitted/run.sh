@@ -1,5 +1,6 @@
 #!/bin/bash
-# All nodes are restored. Then one gets a later backup, of the history that was given up, without `mon`, and its OSD is let in.
+# All nodes are restored. Then one gets a later backup, of the history that was given up, without `mon`.
+# All start together, and another lacks `mon` too, so there is no quorum to ask, and the backup's OSD is let in.
 # See journal/bugs/abandoned-backup-admitted.md.
 tidelock=$(realpath "$1") folder=$(mktemp -d) network=127.182.$(($$ % 250))
 declare -A nodes
@@ -37,10 +38,10 @@ mv node1 tuesday && rm -rf node[23] && mv monday/* . || cant_tell "the nodes wer
 start 1 2 3
 within 150 all_serve && within 60 s3 2 /saved -f -X PUT --data-binary saved || cant_tell "the restored store didn't go on"
 
-stop 1
-rm -rf node1 tuesday/mon && mv tuesday node1 || cant_tell "the node wasn't restored"
-start 1
-within 150 grep -q 'different histories\|starting its OSD' log1 || cant_tell "the node was neither let in nor kept out"
+stop 1 2 3
+rm -rf node1 node2/mon tuesday/mon && mv tuesday node1 || cant_tell "the node wasn't restored"
+start 1 2 3
+within 150 grep -q 'different histories\|comparing its disk' log1 || cant_tell "the node was neither let in nor kept out"
 grep -q 'different histories' log1 && exit 0
 echo "a disk of a history that was given up has passed the gate"
 exit 1

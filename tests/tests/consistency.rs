@@ -102,7 +102,15 @@ fn a_relays_own_line_is_no_copy_though_it_has_relayed_the_same_text() {
         let driver = format!("{{ {work}; }} | {{ {copy}; say invoke read; say ok read {value}; }}");
         let last = format!(r#"printf 'history: {{"type": "ok", "f": "read", "value": {value}}}'"#);
         let unended = format!("{{ {work}; say invoke read; {last}; }} | cat");
-        for script in [driver, unended] {
+        let read = format!("say invoke read; say ok read {value}");
+        let captured =
+            work.replace("say invoke read; say ok read 1", "x=$(say invoke read; say ok read 1)");
+        let captured = format!("{captured}; {read}");
+        let two_readers = format!(
+            "{{ say invoke write 1; say ok write; }} | cat; say invoke read; say ok read 1; \
+             {{ say invoke write 2; say ok write; }} | cat; {{ {read}; }} >> /tmp/log"
+        );
+        for script in [driver, unended, captured, two_readers] {
             let ended = judge(&script, "linearizable").expect(code);
             assert_eq!(ended.stderr.contains("a read of 1"), code == 1, "{ended:?}");
         }

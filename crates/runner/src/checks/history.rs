@@ -38,15 +38,13 @@ fn lines_of(host: HostId, records: Cursor<'_>) -> tidelock_trace::Result<Vec<(St
         if Printed::is_history(&line) && (has_newline || Printed::is_whole(&line)) {
             let mut relays = relays.borrow_mut();
             let client = if has_newline { None } else { relays.client_of(writer) };
-            let line = Printed { at, host, pid, writer: client.unwrap_or(writer), line };
-            if client.is_some() || !relays.take_copy(stream, &line) {
-                printed.push((stream, line));
+            let line = Printed { at, host, pid, writer, line };
+            if !relays.take_copy(stream, &line) {
+                printed.push((stream, Printed { writer: client.unwrap_or(writer), ..line }));
             }
         }
         None::<()>
     })?;
-    // A relayed line is there only once, however many places its relay has copied it to.
-    drop_second_copies(&mut printed);
     printed.extend(relays.into_inner().originals(host));
     Ok(printed)
 }

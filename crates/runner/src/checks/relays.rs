@@ -7,6 +7,9 @@ use tidelock_consistency::Printed;
 use tidelock_protocol::record::{Event, Stream};
 use tidelock_protocol::{HostId, Instant};
 
+/// These make no operations of their own. Any other program's line may be one, though it has read the same text.
+const RELAYS: [&str; 3] = ["cat", "dd", "tee"];
+
 /// Its number, and when it got its first line of a history.
 type PipeId = (u64, Instant);
 
@@ -15,6 +18,7 @@ pub struct Relays {
     pipes: BTreeMap<PipeId, Pipe>,
     /// The pieces so far of a long line.
     line: Vec<u8>,
+    /// The processes that run one of the [`RELAYS`].
     readers: BTreeMap<u32, Reader>,
 }
 
@@ -24,8 +28,8 @@ struct Pipe {
     originals: Vec<(Instant, u32, Vec<u8>)>,
     /// For each text that it has carried, how often, and the pipes where that began.
     carried: BTreeMap<Vec<u8>, (usize, BTreeSet<PipeId>)>,
-    /// The process and the stream in which a copy of an original has come out.
-    outlet: Option<(u32, Stream)>,
+    /// The process and the stream in which a copy of an original has come out: in an output, and in a log.
+    outlets: [Option<(u32, Stream)>; 2],
 }
 
 #[derive(Default)]
@@ -45,9 +49,14 @@ enum Place {
 impl Relays {
     pub fn note(&mut self, at: Instant, event: &Event<'_>) {
         match *event {
-            Event::ProcessStarted { process, .. } => _ = self.readers.remove(&process),
+            Event::ProcessStarted { process, program, .. } => {
+                self.readers.remove(&process);
+                if program.rsplit('/').next().is_some_and(|name| RELAYS.contains(&name)) {
+                    self.readers.insert(process, Reader::default());
+                }
+            }
             Event::HistoryRead { reader, pipe, since } => {
-                self.readers.entry(reader).or_default().pipes.insert((pipe, since));
+                self.readers.entry(reader).and_modify(|it| _ = it.pipes.insert((pipe, since)));
             }
             Event::PipedHistory { writer, pipe, since, bytes } => {
                 self.line.extend_from_slice(bytes);
@@ -71,7 +80,7 @@ impl Relays {
 
     /// Where a `line` began, if its `writer` has only copied it to that `place`.
     fn origins(&mut self, writer: u32, place: Place, line: &[u8]) -> BTreeSet<PipeId> {
-        let reader = self.readers.entry(writer).or_default();
+        let Some(reader) = self.readers.get_mut(&writer) else { return BTreeSet::new() };
         let others = reader.pipes.iter().filter(|it| Place::Pipe(**it) != place);
         let read = Vec::from_iter(others.filter_map(|it| self.pipes.get(it)?.carried.get(line)));
         if !read.is_empty() {
@@ -98,17 +107,17 @@ impl Relays {
     pub fn take_copy(&mut self, stream: Stream, printed: &Printed) -> bool {
         let origins = self.origins(printed.writer, Place::Output(stream), &printed.line);
         for origin in &origins {
-            let outlet = &mut self.pipes.entry(*origin).or_default().outlet;
-            if outlet.is_none_or(|it| it.1 == Stream::Log && stream != Stream::Log) {
-                *outlet = Some((printed.pid, stream));
-            }
+            let outlets = &mut self.pipes.entry(*origin).or_default().outlets;
+            outlets[usize::from(stream == Stream::Log)].get_or_insert((printed.pid, stream));
         }
         !origins.is_empty()
     }
 
     /// Those that a relay still had when it ended are among them, since their operations have happened.
     pub fn originals(self, host: HostId) -> impl Iterator<Item = (Stream, Printed)> {
-        let relayed = self.pipes.into_values().filter_map(|it| Some((it.outlet?, it.originals)));
+        let relayed = self.pipes.into_values().flat_map(|Pipe { outlets, originals, .. }| {
+            outlets.into_iter().flatten().map(move |outlet| (outlet, originals.clone()))
+        });
         relayed.flat_map(move |((pid, stream), lines)| {
             lines
                 .into_iter()

@@ -6,7 +6,7 @@
 
 **Fix.** A hunt that finds nothing judges all assertions as a sweep does.
 
-**Test.** `checks::so_does_a_hunt`.
+**Test.** `checks::so_does_a_hunt`. The test of forged results had demanded 0 for a store with such an assertion, and now demands 1.
 
 **Cost.** A hunt that is too short to meet a rare `sometimes` now fails, as a short sweep does.
 

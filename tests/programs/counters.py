@@ -31,7 +31,6 @@ full.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 1)
 for _ in range(4):
     full.sendto(bytes(5000), full.getsockname())
 group = bound(socket.SOCK_DGRAM, ("0.0.0.0", 0))
-group.setsockopt(socket.SOL_IP, socket.IP_ADD_MEMBERSHIP, socket.inet_aton("239.1.2.3") + socket.inet_aton(ANY[0]))
 
 show_table("/proc/net/snmp", {
     "Ip:": "Forwarding DefaultTTL InReceives InDelivers OutRequests",
@@ -44,6 +43,8 @@ print(*(f"{name} {six[name]}" for name in ["Ip6InReceives", "Ip6OutOctets", "Icm
 print(*(line for line in open("/proc/net/dev") if "lo:" in line))
 print(open("/sys/class/net/lo/statistics/rx_bytes").read(), open("/sys/class/net/lo/statistics/tx_packets").read())
 print("drops", sorted(line.split()[-1] for line in open("/proc/net/udp").readlines()[1:]))
+# Linux reports a new member a few milliseconds later, so the counters above must be read first.
+group.setsockopt(socket.SOL_IP, socket.IP_ADD_MEMBERSHIP, socket.inet_aton("239.1.2.3") + socket.inet_aton(ANY[0]))
 print([line.split()[:2] for line in open("/proc/net/igmp").readlines()[2:4]])
 
 listener, refuser = bound(socket.SOCK_STREAM), bound(socket.SOCK_STREAM)

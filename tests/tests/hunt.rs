@@ -49,7 +49,8 @@ fn first_failure(bench: &Bench) -> Value {
 fn hunt_in_vain(bench: &Bench, command: &str, store: &str) -> Ended {
     let ended = bench.tidelock(&format!("{command} --until never")).says(" 0 found");
     let results = bench.tidelock(&format!("results {store} --json")).stdout;
-    ended.expect(results.contains(r#""outcome":"failed""#).into())
+    let is_unmet = bench.tidelock(&format!("results {store}")).stdout.contains("no seed met");
+    ended.expect((is_unmet || results.contains(r#""outcome":"failed""#)).into())
 }
 
 fn fetch(result: &Value, out: &str) -> String {

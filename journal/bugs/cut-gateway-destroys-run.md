@@ -8,7 +8,7 @@ Two hours later all but the part's first 4 MiB were gone, on every node.
 **Cause.** A gateway stores a large object as a *head* that points to a *tail*. To replace the head makes the old tail garbage, which is deleted later. The returning gateway sent its write again, and an OSD knows a repeat
 only while it is in its group's log. So the head was written once more, and pointed to the tail that was garbage by then.
 
-**Fix** (`store/configuration.rs`). A head holds 64 MiB, so parts and batches have no tail, and a repeat writes the same bytes again. The gateways delete no garbage, which closes this way for larger objects. [Another is open](cut-destroys-large-object.md).
+**Fix** (`store/configuration.rs`). A head holds 64 MiB, so parts and batches have no tail, and a repeat writes the same bytes again. The gateways delete no garbage, which closes this way for larger objects. [Another is open for other clients](cut-destroys-large-object.md).
 
 **Test.** `a_gateway_is_told_to_delete_no_tails_and_to_give_a_runs_parts_none` in `tests/tests/gate.rs` checks only the settings. The tester's script, which needs root and minutes, was run again.
 

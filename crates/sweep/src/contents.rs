@@ -17,7 +17,7 @@ pub fn key(hash: Hash) -> String {
 pub async fn put(store: &Store, bytes: &[u8]) -> Result<()> {
     let (key, bytes) = (key(Hash::of(bytes)), bytes.to_vec());
     let packed = blocking(move || budget::pack(&bytes, 1)).await;
-    store.put(&key, packed.expect("it is all in memory").into()).await
+    store.put_document(&key, packed.expect("it is all in memory").into()).await
 }
 
 /// Stores every file that `listing` records as read.
@@ -54,7 +54,7 @@ pub async fn download(
 
 /// The compressed bytes. The file itself may be far larger, so it is only ever streamed.
 async fn get_checked(store: &Store, hash: Hash) -> Result<Vec<u8>> {
-    let packed = store.get(&key(hash)).await?;
+    let packed = store.get_document(&key(hash)).await?;
     let check = move || {
         let is_whole = Hash::of_stream(unpacking(&packed)).is_ok_and(|found| found == hash);
         is_whole.then_some(packed)

@@ -11,6 +11,7 @@
 //! inputs/ID/N.json                    a layer: what the bundle has gained since
 //! witnesses/ID/N.MARK                 says that there is such a layer; ends in .former after a repair
 //! contents/HASH                       a file that the bundle names, compressed
+//! pieces/HASH                         32 MiB of a larger file, layer or other document
 //! seeds/SEED/HASH.json                an attempt record: a result, or why there is none
 //! seeds/SEED/ATTEMPT.DIGEST.HASH      a part of a run's archive
 //! seeds/SEED/BRANCH/…                 the same for a branch; BRANCH is the hash of its points

@@ -12,6 +12,7 @@ use tokio::runtime::Handle;
 use crate::attempt::{Part, RunCopy};
 use crate::bundle::Bundle;
 use crate::error::cannot;
+use crate::store::PIECE_BYTES;
 use crate::{Error, History, Result, RunName, State, Store, Sweep, archive, blocking};
 
 const PART_BYTES: usize = 8 << 20;
@@ -186,7 +187,8 @@ impl Write for PartWriter {
         if self.pending.len() >= PART_BYTES {
             self.flush()?;
         }
-        self.pending.write(bytes)
+        // A manifest comes in one write, however large it is.
+        self.pending.write(&bytes[..bytes.len().min(PIECE_BYTES - self.pending.len())])
     }
 
     fn flush(&mut self) -> io::Result<()> {
@@ -242,4 +244,16 @@ fn the_end_of_the_program_is_an_error_to_a_thread_that_waits() {
     has_started.recv().unwrap();
     drop(runtime);
     assert!(matches!(thread.now_or_never(), Some(Ok(Err(_)))));
+}
+
+#[tokio::test]
+async fn one_huge_write_makes_several_parts() {
+    let folder = tempfile::tempdir().unwrap();
+    let store = Store::in_folder("store", folder.path().into()).unwrap();
+    let (attempt, digest) = (crate::attempt::AttemptId::new(), Digest([0; 32]));
+    let copy = RunCopy { seed: 1, branch: None, attempt, digest, slot: None };
+    let mut writer = PartWriter { store, copy, parts: Vec::new(), pending: Vec::new() };
+    let write = move || writer.write_all(&vec![1; PIECE_BYTES + 1]).and_then(|()| writer.finish());
+    let sizes = Vec::from_iter(blocking(write).await.unwrap().iter().map(|it| it.bytes));
+    assert_eq!(sizes, [PIECE_BYTES as u64, 1]);
 }

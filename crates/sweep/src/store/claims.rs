@@ -19,7 +19,7 @@ impl Store {
         key: &str,
         value: &T,
     ) -> Result<T> {
-        let bytes = &seal(value);
+        let bytes = &self.put_pieces(key, seal(value)).await?;
         let put = |endpoint, silence| StoreEndpoint::put_if_absent(endpoint, key, bytes, silence);
         self.ask(put).await?;
         self.get_claim(key).await
@@ -27,11 +27,11 @@ impl Store {
 
     /// Only for repairing a claim that is damaged.
     pub(crate) async fn replace_claim(&self, key: &str, value: &impl Serialize) -> Result<()> {
-        self.put(key, seal(value)).await
+        self.put_document(key, seal(value)).await
     }
 
     pub(crate) async fn get_claim<T: DeserializeOwned>(&self, key: &str) -> Result<T> {
-        let bytes = self.get(key).await?;
+        let bytes = self.get_document(key).await?;
         let (body, end) = bytes.split_at(bytes.len().saturating_sub(checksum_line(&[]).len()));
         let value = serde_json::from_slice(body).ok();
         value.filter(|_| end == checksum_line(body)).ok_or_else(|| Error::Damaged(key.into()))

@@ -9,6 +9,7 @@ mod claims;
 mod endpoint;
 mod failover;
 mod files;
+mod pieces;
 mod probe;
 #[cfg(feature = "fleet")]
 mod s3;
@@ -29,6 +30,7 @@ use self::endpoint::Failure;
 pub(crate) use self::endpoint::StoreEndpoint;
 use self::failover::Addresses;
 use self::files::Files;
+pub(crate) use self::pieces::PIECE_BYTES;
 #[cfg(feature = "fleet")]
 use self::s3::endpoints;
 use crate::error::cannot;
@@ -174,12 +176,12 @@ impl Store {
     pub(crate) async fn put_json(&self, prefix: &str, value: &impl Serialize) -> Result<Hash> {
         let bytes = serde_json::to_vec(value).expect("what is stored is plain data");
         let hash = Hash::of(&bytes);
-        self.put(&format!("{prefix}/{hash}.json"), bytes.into()).await?;
+        self.put_document(&format!("{prefix}/{hash}.json"), bytes.into()).await?;
         Ok(hash)
     }
 
     pub(crate) async fn get_json<T: DeserializeOwned>(&self, key: &str) -> Result<(Hash, T)> {
-        let bytes = self.get(key).await?;
+        let bytes = self.get_document(key).await?;
         let hash = Hash::of(&bytes);
         let is_whole = key.ends_with(&format!("/{hash}.json"));
         let value = serde_json::from_slice(&bytes).ok().filter(|_| is_whole);

@@ -5,6 +5,7 @@ mod endpoints;
 mod flawed;
 mod hostile;
 mod marks;
+mod pieces;
 mod stragglers;
 mod waits;
 

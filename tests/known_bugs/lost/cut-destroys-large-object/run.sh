@@ -1,6 +1,6 @@
 #!/bin/bash
-# Two submitters store one input of 66 MiB, and the node of one is cut off. The other finishes, and verifies. When the node
-# is back, its gateway deletes the input's tail. See journal/bugs/cut-destroys-large-object.md. It needs root.
+# An S3 client replaces an object of 66 MiB, and its node is cut off. The other nodes serve the whole object. When the node
+# is back, its gateway deletes the object's tail. See journal/bugs/cut-destroys-large-object.md. It needs root.
 own=(unshare --net --pid --fork --kill-child --mount-proc)
 "${own[@]}" iptables -L > /dev/null || { echo "no network can be made"; exit 2; }
 folder=$(mktemp -d)

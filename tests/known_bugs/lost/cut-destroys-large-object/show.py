@@ -25,7 +25,7 @@ def in_flight(node):
         stream = link.makefile("rb")
         return json.loads(stream.read(int.from_bytes(stream.read(4), "big")))["ops"]
 def heads(node):
-    return [it for it in in_flight(node) if "/contents/" in it["object_id"] and "cmpxattr" in str(it["osd_ops"]) and "writefull" in str(it["osd_ops"]) and big in it["object_id"]]
+    return [it for it in in_flight(node) if it["object_id"].endswith("/big") and "cmpxattr" in str(it["osd_ops"]) and "writefull" in str(it["osd_ops"])]
 
 def group_of(name):
     """ceph_str_hash_rjenkins, for the 32 placement groups of the data."""
@@ -62,52 +62,41 @@ nodes = {it: subprocess.Popen([tidelock, "store", "serve", "plan.json", f"node{i
                               group=5000 + it, start_new_session=True, stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL) for it in NODES}
 within(250, is_whole) or cant_tell("the store didn't start")
 osds = {it: int(run("pgrep", "-s", str(nodes[it].pid), "-x", "ceph-osd").stdout) for it in NODES}
-os.mkdir("scenario")
-open("scenario/big", "wb").write(os.urandom(66 << 20))
-open("scenario/s.yaml", "w").write('{ general: { stop_time: 9 s }, hosts: { h: { processes: [{ path: /bin/sh, args: [-c, "cksum /scenario/big"] }] } } }')
-run(tidelock, "sweep", "scenario/s.yaml", "--seeds", "1", "--store", "local", check=True)
-big = max(os.listdir("local/contents"), key=lambda it: os.path.getsize(f"local/contents/{it}"))
-def submit(node):
-    return subprocess.Popen([tidelock, "sweep", "scenario/s.yaml", "--seeds", str(node), "--store", STORE], stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True,
-                            env=os.environ | {"AWS_ENDPOINT": f"http://127.0.1.{node}:7480"})
+open("big", "wb").write(os.urandom(66 << 20))
+curl = ["curl", "-s", "--noproxy", "*", "--aws-sigv4", f"aws:amz:{os.environ['AWS_REGION']}:s3", "--user", "{AWS_ACCESS_KEY_ID}:{AWS_SECRET_ACCESS_KEY}".format(**os.environ),
+        "-H", "x-amz-content-sha256: UNSIGNED-PAYLOAD", "-o", "/dev/null"]
+def upload(node):
+    return subprocess.Popen([*curl, "--fail", "-T", "big", f"http://127.0.1.{node}:7480/tidelock/s{attempt}/big"])
 
-# Two submitters start one sweep together, each through its own node, so both store the input. The cut must fall between the
+# An object is stored through one node, and again through another. The cut must fall between the
 # second write and its answer. The node's OSD hangs a moment before it, which only widens that gap.
 stuck = []
 for attempt in range(15):
-    STORE = f"s3://tidelock/s{attempt}"
-    sweeps = {it: submit(it) for it in (1, 2)}
-    while not stuck and any(it.poll() is None for it in sweeps.values()):
-        for victim in sweeps:
-            if any(it["osd"] != victim - 1 for it in heads(victim)):
-                os.kill(osds[victim], signal.SIGSTOP); time.sleep(1)
-                if stuck := [it for it in heads(victim) if it["osd"] != victim - 1][:1]: break
-                os.kill(osds[victim], signal.SIGCONT)
+    victim, other = (1, 2) if attempt % 2 else (2, 1)
+    if upload(other).wait(timeout=200): cant_tell("the first upload failed")
+    second = upload(victim)
+    while not stuck and second.poll() is None:
+        if any(it["osd"] != victim - 1 for it in heads(victim)):
+            os.kill(osds[victim], signal.SIGSTOP); time.sleep(1)
+            if not (stuck := [it for it in heads(victim) if it["osd"] != victim - 1][:1]): os.kill(osds[victim], signal.SIGCONT)
     if stuck: break
-else: cant_tell("no write was caught: " + sweeps[1].stdout.read())
+else: cant_tell("no write was caught")
 # The cut breaks connections, as a firewall does, or any cut that outlasts TCP's patience. CUT=drop only drops packets.
 ports = "-p tcp -m multiport --ports 3300,6800:7300,7481"
 how = "-p tcp ! --tcp-flags RST RST -j REJECT --reject-with tcp-reset" if os.environ.get("CUT") != "drop" else "-j DROP"
 run("sh", "-ec", f"""iptables -A OUTPUT -m owner --gid-owner {5000 + victim} {ports} -j MARK --set-mark 1
     iptables -A OUTPUT -d 127.0.1.{victim} {ports} -j MARK --set-mark 1; iptables -A INPUT -m mark --mark 1 {how}""", check=True)
 os.kill(osds[victim], signal.SIGCONT)
-name, other = stuck[0]["object_id"], 3 - victim
+name = stuck[0]["object_id"]
 marker = name.split("_")[0]
-say(f"in try {attempt}, node {victim} is cut off while it stores the input once more")
-def ended(node):
-    said = sweeps[node].communicate(timeout=500)[0]
-    say(f"the sweep through node {node} exited with {sweeps[node].returncode}:", said.strip().split("\n")[-1])
-    return sweeps[node].returncode
-if ended(other): cant_tell("the other sweep failed")
-# Its user gives up on the one that hangs.
-sweeps[victim].kill(); ended(victim)
-verified = run(tidelock, "verify", STORE)
-say(f"verify exited with {verified.returncode}:", verified.stdout.strip())
+say(f"in try {attempt}, node {victim} is cut off while it stores the object once more")
+# Its user gives up on the upload that hangs.
+second.kill()
 def get(node):
-    return run("curl", "-s", "--noproxy", "*", "--max-time", "15", "--aws-sigv4", f"aws:amz:{os.environ['AWS_REGION']}:s3", "--user", "{AWS_ACCESS_KEY_ID}:{AWS_SECRET_ACCESS_KEY}".format(**os.environ),
-               "-H", "x-amz-content-sha256: UNSIGNED-PAYLOAD", "-o", "/dev/null", "-w", "%{http_code}: %{size_download} of %header{content-length} bytes", f"http://127.0.1.{node}:7480/tidelock/{name.split('_', 1)[1]}").stdout
-say("GET of the input gives", whole := get(other))
-if verified.returncode: cant_tell(verified.stderr)
+    return run(*curl, "--max-time", "15", "-w", "%{http_code}: %{size_download} of %header{content-length} bytes", f"http://127.0.1.{node}:7480/tidelock/{name.split('_', 1)[1]}").stdout
+whole = f"200: {66 << 20} of {66 << 20} bytes"
+within(200, lambda: get(other) == whole) or cant_tell("the object can't be read during the cut")
+say("GET of the object gives", whole)
 # The store goes on being used. Ceph remembers some 6,700 writes for each of 32 groups; to save time, all go to one.
 assert group_of(name) == int(stuck[0]["pg"].split(".")[1], 16) % 32
 keys = list(itertools.islice((key for it in itertools.count() if group_of(f"{marker}_{(key := f'other/{it}')}") == group_of(name)), 16))
@@ -117,6 +106,6 @@ run("iptables", "-F", check=True)
 say("the link is mended")
 within(250, lambda: is_whole() and not heads(victim)) or cant_tell("the store didn't recover")
 time.sleep(5)
-say("GET of the input gives", got := {it: get(it) for it in NODES})
+say("GET of the object gives", got := {it: get(it) for it in NODES})
 say("store status exits with", int(not is_whole()))
 sys.exit(int(any(it != whole for it in got.values())))

@@ -1362,11 +1362,14 @@ fn a_library_that_catches_the_defect_of_a_program_with_no_file_hides_nothing() {
 
 #[test]
 fn a_package_may_handle_the_errors_of_text_that_it_evaluates() {
-    let package = "import time, traceback\ndef main(text):\n try: eval(text)\n \
+    let package = "import dataclasses, time, traceback\n@dataclasses.dataclass(order=True)\n\
+                   class Box: size: object\ndef main(text):\n try: eval(text)\n \
                    except Exception: traceback.print_exc()\n time.sleep(99)";
     let spawn = "import calc, multiprocessing\nif __name__ == '__main__':\n \
                  multiprocessing.get_context('spawn').Process(target=calc.main, args=['(lambda: 1/0)()']).start()";
-    check(["/scenario/app.py", "-c 'import calc; calc.main(\"1/0\")'"].map(|arguments| {
+    let texts = ["1/0", "Box(1) < Box(None)", "sum(1/0 for _ in [0])"];
+    let inline = texts.map(|text| format!("-c 'import calc; calc.main({text:?})'"));
+    check(["/scenario/app.py", &inline[0], &inline[1], &inline[2]].map(|arguments| {
         let bench = Bench::default();
         std::fs::create_dir(bench.path("site-packages")).unwrap();
         bench.write("site-packages/calc.py", package);

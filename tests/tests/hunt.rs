@@ -49,8 +49,7 @@ fn first_failure(bench: &Bench) -> Value {
 fn hunt_in_vain(bench: &Bench, command: &str, store: &str) -> Ended {
     let ended = bench.tidelock(&format!("{command} --until never")).says(" 0 found");
     let results = bench.tidelock(&format!("results {store} --json")).stdout;
-    let is_unmet = bench.tidelock(&format!("results {store}")).stdout.contains("no seed met");
-    ended.expect((is_unmet || results.contains(r#""outcome":"failed""#)).into())
+    ended.expect(results.contains(r#""outcome":"failed""#).into())
 }
 
 fn fetch(result: &Value, out: &str) -> String {
@@ -238,7 +237,13 @@ fn forged_results_neither_crash_it_nor_reach_the_terminal() {
         store.write_folder(&bench.path(format!(".tidelock-{field}")));
         let store = format!(".tidelock-{field}");
         let command = format!("hunt s.yaml --store {store} --runs 40 --branches");
-        let ended = hunt_in_vain(&bench, &command, &store).says("resuming: 3 runs");
+        let ended = match field {
+            "sometimes" => {
+                bench.tidelock(&format!("{command} --until never")).expect(1).says("no run met")
+            }
+            _ => hunt_in_vain(&bench, &command, &store),
+        };
+        let ended = ended.says(" 0 found").says("resuming: 3 runs");
         let said = ended.stdout + &ended.stderr;
         assert!(!said.contains('\u{1b}') && !said.contains("\nFORGED"), "{said}");
     }

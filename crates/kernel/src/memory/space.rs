@@ -124,6 +124,11 @@ impl Default for AddressSpace {
 }
 
 impl AddressSpace {
+    /// Whether its first arguments or environment had this text.
+    pub fn was_started_with(&self, text: &[u8]) -> bool {
+        self.first_strings.windows(text.len()).any(|it| it == text)
+    }
+
     pub fn mapped_bytes(&self) -> u64 {
         self.mapped_bytes
     }

@@ -84,16 +84,26 @@ fn report(kernel: &mut Kernel, chain: &PrintedChain, is_due: bool) {
     }
 }
 
+/// Whether a frame is in a function of a program that was given with `-c`. Text that a library has evaluated is called
+/// `<string>` too, but shows as a top level, a comprehension, or a special method such as `dataclasses` makes.
+fn has_inline_function(kernel: &mut Kernel, traceback: &str) -> bool {
+    let memory = kernel.spaces.memory_here();
+    let frames = traceback.lines().filter(|it| it.contains("File \"<string>\""));
+    let mut functions = frames.filter_map(|it| Some(it.rsplit_once(", in ")?.1));
+    memory.has_inline_program
+        && functions.any(|name| match name.as_bytes() {
+            [b'<', ..] => name == "<lambda>",
+            [b'_', b'_', ..] => memory.was_started_with(format!("def {name}").as_bytes()),
+            _ => true,
+        })
+}
+
 /// Whether the exception has left the code that a library had called, with no handler of that code's to stop it.
 fn has_escaped(kernel: &mut Kernel, traceback: &str) -> bool {
     let mut frames = sources::frames(traceback);
     let Some((catcher, line)) = frames.next() else { return false };
     let function = traceback.lines().find_map(|it| it.split_once(", in ")).unwrap_or_default().1;
-    // A library can call a function of such a program, but its top level is some text that was evaluated.
-    let is_inline = kernel.spaces.memory_here().has_inline_program
-        && traceback
-            .lines()
-            .any(|it| it.contains("File \"<string>\"") && !it.ends_with("<module>"));
+    let is_inline = has_inline_function(kernel, traceback);
     let has_owner = |path: &str| !path.starts_with('<') || is_inline && path == "<string>";
     !CARRIERS.iter().any(|it| catcher.ends_with(it.0) && function == it.1)
         && frames.any(|(it, _)| has_owner(it) && sources::owner(it) > sources::owner(catcher))

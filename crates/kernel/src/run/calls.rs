@@ -3,7 +3,7 @@
 
 use syscalls::Sysno;
 use tidelock_protocol::features;
-use tidelock_protocol::record::{self, Event, Record, Returned};
+use tidelock_protocol::record::{self, Record, Returned};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::seccomp;
@@ -233,21 +233,6 @@ impl Kernel {
     pub(crate) fn record_waiting_threads(&mut self) {
         let threads = Vec::from_iter(self.scheduler.threads().map(|(tid, _)| tid));
         threads.into_iter().for_each(|tid| self.record_if_waiting(tid));
-    }
-
-    /// A call is recorded when it returns, so this is for a thread whose call never will.
-    pub(crate) fn record_if_waiting(&mut self, tid: Tid) {
-        let Some(context) = self.scheduler.get(tid) else { return };
-        if let Some(call) = context.call().filter(|call| call.has_waited()) {
-            let event = Event::Waiting {
-                process: context.pid().0,
-                thread: tid.0,
-                number: call.short_number(),
-                arguments: call.declared_arguments(),
-                since: call.started,
-            };
-            self.recorder.record(self.now, &Record::Event(event));
-        }
     }
 }
 

@@ -165,6 +165,21 @@ impl Kernel {
         self.is_absent(feature) || prefixes.any(|prefix| feature.starts_with(prefix))
     }
 
+    /// A call is recorded when it returns, so this is for a thread whose call never will.
+    pub(crate) fn record_if_waiting(&mut self, tid: Tid) {
+        let Some(context) = self.scheduler.get(tid) else { return };
+        if let Some(call) = context.call().filter(|call| call.has_waited()) {
+            let event = Event::Waiting {
+                process: context.pid().0,
+                thread: tid.0,
+                number: call.short_number(),
+                arguments: call.declared_arguments(),
+                since: call.started,
+            };
+            self.record_event(event);
+        }
+    }
+
     /// Stops the run with a named error, such as `TooManyProcesses`, once the present step ends.
     pub(crate) fn stop(&mut self, name: &str, detail: &str) {
         let running = self.scheduler.running().and_then(|tid| self.scheduler.get(tid));

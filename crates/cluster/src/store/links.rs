@@ -28,10 +28,7 @@ pub fn keep(plan: &Plan, me: usize, status: &Published) -> ! {
         let osd_ports = osd_ports(plan.nodes[me]).unwrap_or_default();
         status.change(|status| status.osd_ports = osd_ports);
         let mut nodes = plan.ask_all(|node| look_at(plan, node));
-        let is_working = |node: &Status| node.stage >= Stage::CaughtUp;
-        let reached = (0..nodes.len()).filter(|&it| nodes[it].as_ref().is_some_and(is_working));
-        let reaches = reached.map(|node| 1 << node).sum();
-        status.change(|status| status.reaches = reaches);
+        status.change(|status| status.reaches = reached(&nodes));
         nodes[me] = Some(status.get());
         let peer = peer_to_yield_to(me, &nodes).map(|peer| plan.nodes[peer]);
         if peer.is_some() != status.get().yields_to.is_some() {
@@ -47,12 +44,22 @@ pub fn keep(plan: &Plan, me: usize, status: &Published) -> ! {
     }
 }
 
+/// The kernel takes connections for paused daemons too, so only their node can tell that it hangs.
+fn is_working(node: &Status) -> bool {
+    node.stage >= Stage::CaughtUp && !node.is_hung
+}
+
+fn reached(nodes: &[Option<Status>]) -> u16 {
+    let working = (0..nodes.len()).filter(|&it| nodes[it].as_ref().is_some_and(is_working));
+    working.map(|node| 1 << node).sum()
+}
+
 /// A firewall may let the status through and not Ceph, so a working node counts as silent unless its
 /// daemons take a connection too. If they are down for everybody, that breaks no link.
 fn look_at(plan: &Plan, node: usize) -> io::Result<Status> {
     let status: Status = plan.ask(node, Question::Status)?;
     let ports = status.osd_ports.into_iter().flatten().chain([MONITOR_PORT]);
-    for port in ports.filter(|_| status.stage >= Stage::CaughtUp) {
+    for port in ports.filter(|_| is_working(&status)) {
         TcpStream::connect_timeout(&(plan.nodes[node], port).into(), TIMEOUT)?;
     }
     Ok(status)
@@ -125,6 +132,18 @@ mod tests {
     fn a_node_with_several_broken_links_yields_alone() {
         assert_eq!(yielding(5, &[], &[(0, 2), (0, 3), (0, 4)]), [0]);
         assert_eq!(yielding(5, &[], &[(0, 1), (1, 2)]), [1]);
+    }
+
+    #[test]
+    fn nobody_yields_to_a_node_whose_disk_hangs() {
+        for is_hung in [false, true] {
+            let sound = Status { stage: Stage::Serving, ..Status::default() };
+            let first = Status { is_hung, ..sound };
+            let seeing = |nodes: [_; 3]| Some(Status { reaches: reached(&nodes), ..sound });
+            let second = seeing([None, Some(sound), Some(sound)]);
+            let third = seeing([Some(first), Some(sound), Some(sound)]);
+            assert_eq!(peer_to_yield_to(1, &[None, second, third]), (!is_hung).then_some(0));
+        }
     }
 
     #[test]

@@ -122,6 +122,7 @@ impl Node {
             });
         }
         let (daemons, log) = (Vec::new(), Box::new(log));
+        let watchdog = Watchdog::start(folder, status.clone());
         Ok(Self {
             plan,
             index,
@@ -130,7 +131,7 @@ impl Node {
             status,
             successors,
             daemons,
-            watchdog: Watchdog::start(folder),
+            watchdog,
             next_look: Instant::now(),
             is_yielding: false,
             log,

@@ -53,7 +53,10 @@ pub struct Status {
     pub used_percent: Option<u64>,
     /// Where its OSD listens: for clients, for other OSDs, and twice for heartbeats.
     pub osd_ports: [Option<u16>; 4],
-    /// A bit for each node that answered its last look, and had caught up.
+    /// Its disk doesn't answer, so the [watchdog](super::watchdog) keeps its daemons paused.
+    #[serde(default)]
+    pub is_hung: bool,
+    /// A bit for each node that answered its last look, had caught up, and didn't hang.
     pub reaches: u16,
     /// A node that it can't reach though others can, and for which it keeps its daemons paused.
     pub yields_to: Option<Ipv4Addr>,

@@ -18,6 +18,7 @@ use std::time::Duration;
 use rustix::process::{Pid, PidfdFlags, Signal, pidfd_open, pidfd_send_signal};
 
 use super::daemon::Daemon;
+use super::status::Published;
 
 /// The file that is written to see whether the disk answers.
 const PROBE: &str = "disk-probe";
@@ -26,7 +27,7 @@ const PERIOD: Duration = Duration::from_secs(1);
 /// A monitor that waits so long for a write has lost its place in the quorum anyway.
 const LOOKS: u32 = 10;
 
-#[derive(Clone, Default)]
+#[derive(Clone)]
 pub struct Watchdog(Arc<Mutex<State>>);
 
 #[derive(Default)]
@@ -37,12 +38,14 @@ struct State {
     looks: u32,
     /// Whether a pause has ended that the node hasn't reported.
     has_paused: bool,
+    status: Published,
 }
 
 impl Watchdog {
     /// It has threads of its own, since the node's may be waiting for the disk too.
-    pub fn start(folder: &Path) -> Self {
-        let (watchdog, path) = (Self::default(), folder.join(PROBE));
+    pub fn start(folder: &Path, status: Published) -> Self {
+        let state = State { status, ..State::default() };
+        let (watchdog, path) = (Self(Arc::new(Mutex::new(state))), folder.join(PROBE));
         let (writer, looker) = (watchdog.clone(), watchdog.clone());
         thread::spawn(move || {
             let mut file = None;
@@ -89,12 +92,14 @@ impl State {
         self.looks += 1;
         if self.looks > LOOKS {
             self.signal(Signal::STOP);
+            self.status.change(|status| status.is_hung = true);
         }
     }
 
     fn note_answer(&mut self) {
         if std::mem::take(&mut self.looks) > LOOKS {
             self.signal(Signal::CONT);
+            self.status.change(|status| status.is_hung = false);
             self.has_paused = true;
         }
     }
@@ -106,4 +111,20 @@ impl State {
 
 fn write(file: &File) -> io::Result<()> {
     file.write_all_at(b"\n", 0).and_then(|()| file.sync_data())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_pause_is_published_while_it_lasts() {
+        let mut state = State::default();
+        (0..LOOKS).for_each(|_| state.look());
+        assert!(!state.status.get().is_hung);
+        state.look();
+        assert!(state.status.get().is_hung);
+        state.note_answer();
+        assert!(!state.status.get().is_hung);
+    }
 }

@@ -12,6 +12,7 @@ A backup that is let in [can replace confirmed writes](abandoned-osd-replaces-wr
 | the quorum is lost before it has answered | not tried |
 | the quorum has made 500 maps since the backup's newest | not tried |
 | the backup's log is shorter, and has no map of its own | yes, but no write was lost |
+| there is no quorum, and the nodes of the present history have kept running, but the backup lacks [the map that they publish](abandoned-backup-beside-running-node.md), or shares it | not tried. It could wreck their monitors |
 
 **What was tried.** A node without `mon` now has its OSD's newest map checked, but only against a quorum. Nodes that start together compare the lengths of their logs too, and it has none.
 To check once its own monitor has joined would need a note on disk that the check is still owed. That was not built.

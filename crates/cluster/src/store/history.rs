@@ -10,6 +10,7 @@ use serde::{Deserialize, Serialize};
 use serde_json::Value;
 
 use super::ceph::{Ceph, Freshness};
+use super::status::Status;
 use super::view::View;
 
 /// Ceph's `mon_min_osdmap_epochs`.
@@ -70,6 +71,12 @@ impl Tip {
         Some(Self { map: MapId::of(&std::fs::read(file).ok()?)?, version: 0 })
     }
 
+    /// Unlike the rest, it asks the quorum. There is such a map once the node's OSD has started.
+    pub fn next_map(self, ceph: &Ceph) -> Option<MapId> {
+        let words = format!("ceph --connect-timeout 30 osd getmap {}", self.map.epoch + 1);
+        MapId::of(&ceph.run(&words).ok()?)
+    }
+
     /// Within one history, a monitor that has a newer map has a longer log, however far behind it is.
     /// This finds a branch that has gone on from a snapshot without a new map.
     fn is_too_long_for(self, epoch: u64, version: u64) -> bool {
@@ -81,8 +88,8 @@ pub fn has_forked(ceph: &Ceph, ours: Tip, witness: &Witness) -> bool {
     match witness {
         Witness::Quorum => contradicts_quorum(ceph, ours).unwrap_or(false),
         Witness::Nodes(views) => {
-            let mut tips = views.iter().flatten().filter_map(|view| view.status.tip);
-            tips.any(|theirs| contradicts(ours, theirs, |epoch| MapId::stored(ceph, epoch)))
+            let stored = |epoch| MapId::stored(ceph, epoch);
+            views.iter().flatten().any(|view| contradicts_node(ours, &view.status, stored))
         }
     }
 }
@@ -102,6 +109,12 @@ fn contradicts_quorum(ceph: &Ceph, ours: Tip) -> Option<bool> {
     Some(is_too_long || !has_our_map && !may_be_trimmed)
 }
 
+/// A node that has kept running checks nobody, and its tip may be older than the fork.
+fn contradicts_node(ours: Tip, node: &Status, stored: impl Fn(u64) -> Option<MapId>) -> bool {
+    node.next_map.is_some_and(|theirs| stored(theirs.epoch).is_some_and(|it| it != theirs))
+        || node.tip.is_some_and(|theirs| contradicts(ours, theirs, stored))
+}
+
 /// Of two nodes that start together, the one that has more maps looks the other's newest up.
 fn contradicts(ours: Tip, theirs: Tip, stored: impl Fn(u64) -> Option<MapId>) -> bool {
     ours.is_too_long_for(theirs.map.epoch, theirs.version)
@@ -118,4 +131,19 @@ fn two_disks_have_forked_if_they_differ_in_a_map_or_the_longer_log_lacks_one() {
     for theirs in [tip(7, 7, 70), tip(9, 9, 80), tip(9, 9, 99), tip(4, 0, 40), tip(10, 0, 91)] {
         assert!(!contradicts(tip(9, 9, 90), theirs, stored), "{theirs:?}");
     }
+}
+
+#[test]
+fn a_disk_has_forked_from_a_running_node_if_it_differs_in_the_map_after_that_nodes_tip() {
+    let map = |epoch, modified| MapId { epoch, modified };
+    let stored = |epoch| (5..=9).contains(&epoch).then_some(map(epoch, epoch));
+    let has_forked = |epoch, next_map| {
+        let tip = Some(Tip { map: map(epoch, epoch), version: epoch * 10 });
+        let node = Status { tip, next_map, ..Status::default() };
+        contradicts_node(Tip { map: map(9, 9), version: 90 }, &node, stored)
+    };
+    assert!(has_forked(6, Some(map(7, 0))));
+    assert!(!has_forked(6, Some(map(7, 7))));
+    assert!(!has_forked(6, None));
+    assert!(!has_forked(9, Some(map(10, 0))));
 }

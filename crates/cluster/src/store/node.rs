@@ -160,6 +160,8 @@ impl Node {
         self.start_osd()?;
         self.wait_until(|node| hold::are_released(&node.ceph).unwrap_or(false))?;
         self.status.change(|status| status.is_trusted = false);
+        let next_map = self.status.get().tip.and_then(|tip| tip.next_map(&self.ceph));
+        self.status.change(|status| status.next_map = next_map);
         self.start_gateway()?;
         self.enter(Stage::Serving);
         loop {
@@ -189,7 +191,7 @@ impl Node {
             has_successors = false;
         }
         let tip = Tip::read(&self.ceph, freshness);
-        self.status.change(|status| status.tip = tip);
+        self.status.change(|status| (status.tip, status.next_map) = (tip, None));
         if !self.status.get().is_trusted {
             let witness = if has_successors { Witness::Quorum } else { self.pass_gate(at_gate)? };
             self.stay_out_if_forked(&witness)?;

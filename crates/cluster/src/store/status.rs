@@ -9,7 +9,7 @@ use std::sync::{Arc, Mutex, Weak};
 use serde::{Deserialize, Serialize};
 
 use super::ceph::Freshness;
-use super::history::Tip;
+use super::history::{MapId, Tip};
 use super::stamp::Stamp;
 
 /// In the order in which a node passes them.
@@ -38,6 +38,8 @@ pub struct Status {
     pub lineage: Option<u64>,
     /// Of its monitor's disk, before that started.
     pub tip: Option<Tip>,
+    /// The map that followed its tip. If all nodes were restored, it is the first of the new history.
+    pub next_map: Option<MapId>,
     /// Its disk has a [history](super::history) that others don't share, so it starts no daemon.
     #[serde(default)]
     pub has_forked: bool,

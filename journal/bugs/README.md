@@ -5,6 +5,9 @@
 Each entry says how a bug showed, what caused it, how it was fixed, which test shows it, and what the fix cost.
 Those that are still open are under [Known issues](../../README.md#known-issues).
 
+- [abandoned-backup-admitted](abandoned-backup-admitted.md): Open: a backup of a history that was given up is let in if nothing proves it
+- [abandoned-backup-wrecks-store](abandoned-backup-wrecks-store.md): After a rollback, one node's later backup wrecked the two sound nodes
+- [abandoned-osd-replaces-writes](abandoned-osd-replaces-writes.md): A backup of a history that was given up replaced confirmed writes, if it had no `mon`
 - [abandoned-run-restarts-job](abandoned-run-restarts-job.md): A run that was abandoned could make a launcher start again
 - [absent-flag-ignored](absent-flag-ignored.md): An entry of `absent` for a working or misspelt flag did nothing
 - [acks-starve-uplink](acks-starve-uplink.md): Acknowledgments could take a whole uplink
@@ -44,6 +47,7 @@ Those that are still open are under [Known issues](../../README.md#known-issues)
 - [chaos-hid-lost-commit](chaos-hid-lost-commit.md): Chaos hid a real way to lose a commit
 - [checked-line-makes-ready](checked-line-makes-ready.md): An old line that a server both checked for and packed away made it ready
 - [checker-not-installed](checker-not-installed.md): A missing interpreter was stored as a seed's failure
+- [checker-operator-passes](checker-operator-passes.md): A check with `run: ./a && ./b` passed without running `./b`
 - [checker-sees-less](checker-sees-less.md): A checker's copy silently lacked links and data behind large holes
 - [checker-swapped](checker-swapped.md): A store's writers could replace the submitter's checker
 - [child-defect-unseen](child-defect-unseen.md): A child's crash passed if its runtime turned it into an exit
@@ -55,8 +59,10 @@ Those that are still open are under [Known issues](../../README.md#known-issues)
 - [clone-ids-below-stack](clone-ids-below-stack.md): `clone` stored no id below what a stack had grown to
 - [closed-sockets-queue](closed-sockets-queue.md): Closed sockets queued datagrams without bound
 - [cluster-overwrites](cluster-overwrites.md): `tidelock cluster` deleted and replaced files in any folder
+- [collect-hides-lost-batch](collect-hides-lost-batch.md): `collect` deleted a damaged batch for its first seed's sake, and so hid the loss of the others
 - [collected-report-passes](collected-report-passes.md): A defect passed under a restart policy if it was only sent to a collector, or written through a ring
 - [commit-overtakes-writeback](commit-overtakes-writeback.md): A commit may overtake the writeback of a rewritten file
+- [compressed-report-passes](compressed-report-passes.md): A defect passed under a restart policy if it was only sent compressed, or to Sentry
 - [control-error-unnamed](control-error-unnamed.md): An error in the control of naps looked like the run's own
 - [control-for-each-instant](control-for-each-instant.md): Processes that gave up one after another still had a control each
 - [control-for-each-quitter](control-for-each-quitter.md): Each process that gave up had the same control again
@@ -72,10 +78,14 @@ Those that are still open are under [Known issues](../../README.md#known-issues)
 - [counted-undecodable](counted-undecodable.md): Counted, two kinds of bad instruction gave the wrong signal (K84)
 - [counted-undefined-flags](counted-undefined-flags.md): A counted program saw the real processor's undefined flags
 - [counted-undefined-results](counted-undefined-results.md): A counted program saw the real processor's undefined results
+- [counters-test-races-igmp](counters-test-races-igmp.md): The test of the network's counters failed on a busy machine
 - [cut-at-a-call-loses-answer](cut-at-a-call-loses-answer.md): No power cut could fall between an answer and the sync after it
+- [cut-destroys-large-object](cut-destroys-large-object.md): Open: a store's node that was cut off can destroy another client's object of over 64 MiB
+- [cut-gateway-destroys-run](cut-gateway-destroys-run.md): A store's node that had been cut off came back, and destroyed a finished run
 - [daemon-defect-unseen](daemon-defect-unseen.md): A daemon's failed assertion passed
 - [daemon-job-slowed](daemon-job-slowed.md): A daemon's job was taken for a wait
 - [daemon-stays-down](daemon-stays-down.md): A daemon that gave up was never started again
+- [damage-counts-as-copy](damage-counts-as-copy.md): Open: `store status` counts a copy that its device has silently damaged
 - [damaged-monitor-loops](damaged-monitor-loops.md): Open: a monitor whose store is damaged fails for ever
 - [damaged-order-ignored](damaged-order-ignored.md): A damaged order was passed over in silence
 - [damaged-osd-loops](damaged-osd-loops.md): Open: an OSD whose disk is damaged fails for ever
@@ -83,6 +93,7 @@ Those that are still open are under [Known issues](../../README.md#known-issues)
 - [datagram-hashes-differ](datagram-hashes-differ.md): One datagram had three hashes in the trace
 - [dead-nat-receives](dead-nat-receives.md): Fragments were shown as delivered to a NAT that had lost its power
 - [dead-node-not-replaced](dead-node-not-replaced.md): A dead store node's copies are not made again, and a node that restarts waits for it (K15, open)
+- [dead-write-lists-folder](dead-write-lists-folder.md): Open: a write whose gateway died leaves its folder in listings
 - [debug-parks-elsewhere](debug-parks-elsewhere.md): `debug` parked a spin at another place than the run had
 - [debugger-sees-stack-grow](debugger-sees-stack-grow.md): `debug` stopped twice at an instruction that made the stack grow
 - [defect-quotes-error](defect-quotes-error.md): A defect passed if its message quoted an error of the system
@@ -106,8 +117,10 @@ Those that are still open are under [Known issues](../../README.md#known-issues)
 - [empty-cache-variable](empty-cache-variable.md): An empty `XDG_CACHE_HOME` made `./tidelock` the trusted cache
 - [emulated-timer-check](emulated-timer-check.md): The emulated Linux didn't boot on a busy machine
 - [emulator-refuses-iret](emulator-refuses-iret.md): The test on an emulated processor failed by chance
+- [env-files-unchained](env-files-unchained.md): A service's later `env_file` didn't see the variables of an earlier one
 - [erlang-stepped](erlang-stepped.md): Most of Erlang's code was stepped
 - [errno-of-zero](errno-of-zero.md): A filter's errno of zero was traced as a failure
+- [errors-beside-two-mistakes](errors-beside-two-mistakes.md): Three more calls gave another error than Linux
 - [exec-forgets-defect](exec-forgets-defect.md): A wrapper that execed after a defect hid it
 - [explain-blames-its-own-hold](explain-blames-its-own-hold.md): `explain` starred an innocent packet, when its own trials set off the bug
 - [explain-denies-failure](explain-denies-failure.md): `explain` said that a run no longer fails, though it replays
@@ -144,6 +157,7 @@ Those that are still open are under [Known issues](../../README.md#known-issues)
 - [full-blocks-reads](full-blocks-reads.md): Writes that waited on a full store stopped all reads
 - [full-disk-blamed](full-disk-blamed.md): A server that saw no room and stopped was blamed
 - [full-disk-overwrite](full-disk-overwrite.md): A full disk refused to overwrite an installed file
+- [full-file-system-loses-writes](full-file-system-loses-writes.md): A store on full file systems confirmed writes, and then lacked them
 - [full-restart-stuck](full-restart-stuck.md): A full store that was restarted never served again
 - [futex-wake-lost](futex-wake-lost.md): A futex in an installed file lost its wake-up
 - [future-stream-wins](future-stream-wins.md): A queue from a clock that was ahead could always win
@@ -166,12 +180,14 @@ Those that are still open are under [Known issues](../../README.md#known-issues)
 - [handler-raises-another](handler-raises-another.md): A handler's own exception or status hid the defect that it printed
 - [hang-up-spares-job](hang-up-spares-job.md): A job outlived the terminal that had hung up
 - [healthy-set-aside](healthy-set-aside.md): A healthy seed was set aside because workers died of other things
+- [held-packets-shown-delivered](held-packets-shown-delivered.md): Held packets that a power cut lost were shown as delivered
 - [held-write-fails](held-write-fails.md): An OSD confirmed a write that seccomp had made fail
 - [hidden-defect-excused](hidden-defect-excused.md): A defect was excused if its report was redirected
 - [history-check-waits](history-check-waits.md): The history check waits for a whole store before it empties a disk (K58)
 - [history-line-skipped](history-line-skipped.md): An operation amid other output was dropped from the history
 - [history-search-stalls](history-search-stalls.md): The search of a history could take minutes, and ignored SIGTERM
 - [holes-take-hours](holes-take-hours.md): Holes took hours to check (K21)
+- [hung-disk-stalls-store](hung-disk-stalls-store.md): One hung disk stopped all writes of the store
 - [hunt-drops-failure](hunt-drops-failure.md): A hunt stored a failure, and exited with 0
 - [hunt-drops-faults](hunt-drops-faults.md): A hunt dropped the scenario's own faults
 - [hunt-ends-detached](hunt-ends-detached.md): A hunt that ended deleted a detached sweep's jobs
@@ -180,6 +196,7 @@ Those that are still open are under [Known issues](../../README.md#known-issues)
 - [hunt-moves-date](hunt-moves-date.md): A hunt put off the jump that sets the date
 - [hunt-never-begins](hunt-never-begins.md): Chaos waited for a spare that never started
 - [hunt-overspends](hunt-overspends.md): Runs without a result cost a hunt nothing
+- [hunt-passes-unmet-sometimes](hunt-passes-unmet-sometimes.md): A hunt passed though no run met a `sometimes` assertion
 - [hunt-skips-trigger](hunt-skips-trigger.md): A hunt skipped a fault whose line came early
 - [ignored-exception-runs-on](ignored-exception-runs-on.md): A harmless "Exception ignored" got a handled exception blamed
 - [ignored-relocation-hides-newline](ignored-relocation-hides-newline.md): A relocation that gdb ignores hid a newline from the cleaning
@@ -189,6 +206,7 @@ Those that are still open are under [Known issues](../../README.md#known-issues)
 - [import-drops-options](import-drops-options.md): `import` still dropped some things in silence
 - [import-drops-silently](import-drops-silently.md): `import` changed four things in silence
 - [import-hides-sharing](import-hides-sharing.md): `import` didn't name all that stops being shared
+- [import-takes-other-tag](import-takes-other-tag.md): `import` took an image with another tag, and said nothing
 - [impossible-pattern-accepted](impossible-pattern-accepted.md): A pattern with `$` before a class or a group was accepted
 - [init-open-to-all](init-open-to-all.md): Any user could look inside process 1
 - [installed-private-map-stale](installed-private-map-stale.md): Open: a writable private mapping of an installed file can miss a later write
@@ -199,11 +217,14 @@ Those that are still open are under [Known issues](../../README.md#known-issues)
 - [kept-head-keeps-old-files](kept-head-keeps-old-files.md): A worker stored runs of an old file in a store that had kept only its head
 - [kernel-buffer-ring](kernel-buffer-ring.md): A ring of buffers in the kernel's memory could not be mapped
 - [killed-assertion-blamed](killed-assertion-blamed.md): A true assertion that a kill cut in two failed the run
+- [killed-call-not-traced](killed-call-not-traced.md): A call that waited when its thread was ended was missing from the trace
 - [killed-command-no-excuse](killed-command-no-excuse.md): Open: a harmless assertion keeps its wrapper from passing
 - [known-hash-read](known-hash-read.md): Whoever knew the hash of a file could have it sent (K21)
 - [landing-pad-in-doubt](landing-pad-in-doubt.md): Rust's landing pads put pages of ordinary programs in doubt
 - [large-sectors-cover-snapshot](large-sectors-cover-snapshot.md): A device with sectors of 4 KiB went back to a snapshot unnoticed
+- [large-seed-rounded](large-seed-rounded.md): The recipes for CI lost the failing run if the build's number was large
 - [late-close-fails-trial](late-close-fails-trial.md): A node now and then took its file system for one that can't be watched
+- [late-history-blamed](late-history-blamed.md): Open: a history that reaches the output late, and not through `tee` or `cat`, can blame a correct store
 - [late-image-times](late-image-times.md): An image's times after 2242 became zero
 - [late-link-followed](late-link-followed.md): A link that was put in a store during a sweep was followed
 - [late-quitter-stays-down](late-quitter-stays-down.md): A background server that gave up with 0 after the fault stayed down
@@ -222,10 +243,12 @@ Those that are still open are under [Known issues](../../README.md#known-issues)
 - [library-report-passes](library-report-passes.md): A defect passed if a library that we didn't know printed it and went on
 - [liburing-rerun](liburing-rerun.md): liburing's tests, and thousands of reads on one pipe
 - [like-calls-fixed](like-calls-fixed.md): `hunt --like` called an unchanged program fixed
+- [like-counts-undecided](like-counts-undecided.md): `hunt --like` called a bug fixed on trials that were all undecided
 - [like-ignores-lost](like-ignores-lost.md): `hunt --like` left out the trials that never ended
 - [line-appended-to-lent-page](line-appended-to-lent-page.md): A line that was appended into a spliced page made a hung server pass
 - [line-kept-in-names](line-kept-in-names.md): An old line that was kept in a name, a time or the environment made a server ready
 - [line-overwrites-lent-page](line-overwrites-lent-page.md): A line that overwrote a spliced page made a hung server pass
+- [linked-copy-shares-queue](linked-copy-shares-queue.md): A copy of a store that was made of hard links shared the original's queue
 - [linked-write-sigpipe](linked-write-sigpipe.md): A write that was linked behind a worker's request raised `SIGPIPE`
 - [linked-write-unseen](linked-write-unseen.md): An io_uring request didn't see an earlier one's write in a mapping
 - [loan-ended-early](loan-ended-early.md): A page's loan to a pipe ended at `mremap`, and at a `fork` that left the page out
@@ -236,11 +259,14 @@ Those that are still open are under [Known issues](../../README.md#known-issues)
 - [logging-poller-freezes](logging-poller-freezes.md): A poller that logs now and then froze its run, and any poller hid plain verdicts
 - [long-invalid-instruction](long-invalid-instruction.md): A long invalid instruction raised the wrong signal
 - [long-job-blamed](long-job-blamed.md): A daemon's long job was taken for a wait, and blamed
+- [long-pause-unlists-writes](long-pause-unlists-writes.md): A node that was paused for over two minutes confirmed writes that no listing had
+- [long-write-searched-again](long-write-searched-again.md): A long text was searched again at every partial write
 - [loosened-examples](loosened-examples.md): Examples and the corpus were loosened after they had failed (K31, K56, K57)
 - [lost-input-hangs](lost-input-hangs.md): A damaged input made a sweep with workers hang
 - [lost-pages-saved](lost-pages-saved.md): A large mapped file lost nothing in a failed sync
 - [lost-server-called-defect](lost-server-called-defect.md): A client that lost its server was taken to have a defect
 - [mapped-holes-vanish](mapped-holes-vanish.md): A file that had been mapped reported no holes
+- [mapped-log-unsearched](mapped-log-unsearched.md): A defect passed under a restart policy if its mapped log was renamed, mostly binary or large
 - [mapped-write-mtime](mapped-write-mtime.md): Stores through a mapping moved no times
 - [mapping-corners](mapping-corners.md): Two corners of mappings were not Linux's
 - [mapping-right-below-stack](mapping-right-below-stack.md): A mapping was put right below a stack
@@ -255,6 +281,7 @@ Those that are still open are under [Known issues](../../README.md#known-issues)
 - [missed-instruction-before-generated-page](missed-instruction-before-generated-page.md): An instruction that the patcher had missed was emulated only in the cache
 - [missed-instruction-in-file](missed-instruction-in-file.md): An instruction that was hidden in a file reached the real processor
 - [more-mappings-than-the-machine](more-mappings-than-the-machine.md): Guests may have more mappings than the machine allows
+- [mount-hides-working-directory](mount-hides-working-directory.md): A bind could hide the working directory, and processes still started in it
 - [mount-points-move](mount-points-move.md): Volumes and bound files could be renamed over, moved and removed
 - [mutator-wrecks-itself](mutator-wrecks-itself.md): The fuzzer `call_mutator` could wreck its own C library
 - [named-exception-passes](named-exception-passes.md): A handler in Python hid a defect by naming it, and a server was blamed for the words "Unhandled exception in"
@@ -267,6 +294,7 @@ Those that are still open are under [Known issues](../../README.md#known-issues)
 - [newer-build-ignored](newer-build-ignored.md): The linker loaded a library's plain build where Linux loads one for newer processors
 - [next-over-spin](next-over-spin.md): `next` never left a loop that waits for another thread (K22)
 - [node-folder-public](node-folder-public.md): Every local user could read a store node's keys
+- [nodes-read-all-sockets](nodes-read-all-sockets.md): Store nodes that shared a machine slowed each other down, until none started in time
 - [odd-branch-in-file](odd-branch-in-file.md): A branch with an odd prefix in a file differed between vendors
 - [odd-folder-unreplayable](odd-folder-unreplayable.md): A run in a folder whose name isn't UTF-8 could not be replayed
 - [old-disk-votes](old-disk-votes.md): A store node with an old disk voted
@@ -291,7 +319,7 @@ Those that are still open are under [Known issues](../../README.md#known-issues)
 - [pack-index-wraps](pack-index-wraps.md): A wrapped index wrote into the next host of a pack
 - [packed-copy-blamed](packed-copy-blamed.md): Open: a program is blamed for a report of its own code that it unpacks, maps or gets from a peer
 - [packed-line-makes-ready](packed-line-makes-ready.md): An old line that was mapped, or packed away before the restart, made a hung server ready
-- [packed-report-passes](packed-report-passes.md): Open: a defect passes under a restart policy if its only report is packed, or is followed by more work
+- [packed-report-passes](packed-report-passes.md): Open: a defect passes under a restart policy if its only report is encrypted, or is followed by more work
 - [packets-outlive-power](packets-outlive-power.md): Packets left a host that had no power
 - [panic-hook-hides-defect](panic-hook-hides-defect.md): A report of a defect passed if it went to another descriptor than stderr
 - [parked-rseq-continues](parked-rseq-continues.md): A parked thread went on inside a restartable sequence
@@ -303,6 +331,7 @@ Those that are still open are under [Known issues](../../README.md#known-issues)
 - [pcap-phantom-packets](pcap-phantom-packets.md): A capture showed packets that never arrived
 - [picked-line-makes-ready](picked-line-makes-ready.md): One old line, picked out by a filter, made a hung server ready
 - [pinned-page-grows-stack](pinned-page-grows-stack.md): Calls that look up pages grew a stack
+- [piped-history-blamed](piped-history-blamed.md): A correct store was called not linearizable if its clients' history went through a pipe
 - [piped-rotation-makes-ready](piped-rotation-makes-ready.md): Old lines that came through a pipe made a hung server ready
 - [pipes-copied-files](pipes-copied-files.md): A pipe held copies of what was spliced into it
 - [pktinfo-wrong-address](pktinfo-wrong-address.md): `IP_PKTINFO` named the wrong local address
@@ -322,9 +351,12 @@ Those that are still open are under [Known issues](../../README.md#known-issues)
 - [probe-never-tried](probe-never-tried.md): A probe was never tried after its launcher had finished
 - [proc-of-the-dead](proc-of-the-dead.md): The directory of a reaped process still had its entries, and other corners of `/proc`
 - [process-corners](process-corners.md): Rare requests got another answer than on Linux
+- [proxy-404-drops-result](proxy-404-drops-result.md): A proxy's 404 made `results` and `verify` leave out finished seeds
 - [queue-without-leader](queue-without-leader.md): Why two of three NATS servers elected no leader (K10)
 - [quick-retry-reruns-step](quick-retry-reruns-step.md): A step was run again for a job that retried quickly
 - [quiet-job-stays-down](quiet-job-stays-down.md): A background server that gave up with 0 stayed down
+- [quote-in-chain-passes](quote-in-chain-passes.md): A defect passed if its chain of exceptions quoted a peer's traceback
+- [quoted-traceback-blamed](quoted-traceback-blamed.md): A client was blamed for a stranger's traceback that its exception quoted on stderr
 - [random-sockets-detours](random-sockets-detours.md): The random series of socket calls steered round our differences
 - [range-ends-beyond-user-space](range-ends-beyond-user-space.md): A transfer whose range only ended beyond user space went ahead
 - [raw-clock-steered](raw-clock-steered.md): `adjtimex` steered `CLOCK_MONOTONIC_RAW` (K27)
@@ -341,9 +373,11 @@ Those that are still open are under [Known issues](../../README.md#known-issues)
 - [refusal-hides-summary](refusal-hides-summary.md): A hunt that was refused at its end didn't say what it had found
 - [refused-maps-exhaust](refused-maps-exhaust.md): Refused mappings used up the host's memory file
 - [reload-taken-for-death](reload-taken-for-death.md): A reload by a successor was taken for a death
+- [relocated-otherwise-by-gdb](relocated-otherwise-by-gdb.md): gdb relocated an object in another way than the cleaning did
 - [repair-drops-trace](repair-drops-trace.md): A repair that keeps only failures didn't bring back a run whose record was damaged
 - [repair-only-screens](repair-only-screens.md): `sweep --verify --keep-failing-only` didn't replace a rotten trace
 - [repair-stops-early](repair-stops-early.md): A repair gave up on a file that this machine had
+- [replaced-working-directory](replaced-working-directory.md): A host that replaced its working directory lost what it then saved there
 - [replay-believes-forgery](replay-believes-forgery.md): `replay` called forged runs identical
 - [report-false-figures](report-false-figures.md): The report miscounted broadcasts and connections
 - [reports-excuse-each-other](reports-excuse-each-other.md): What excused one report could hide another
@@ -406,6 +440,8 @@ Those that are still open are under [Known issues](../../README.md#known-issues)
 - [sockets-copied-pages](sockets-copied-pages.md): Sockets got copies of the pages that `sendfile` and `splice` lend
 - [sought-store-in-trace](sought-store-in-trace.md): Open: a program that looks for the shim's state can overwrite it
 - [source-taken-for-object](source-taken-for-object.md): gdb could not search a source that began with `%`
+- [sourceless-report-passes](sourceless-report-passes.md): A defect passed if its class or its program had no source
+- [sparse-copy-called-damaged](sparse-copy-called-damaged.md): An exact copy of a store was called damaged, if it had holes for its zeros
 - [sparse-file-swallowed](sparse-file-swallowed.md): The holes of an input file filled the memory
 - [spin-handover-slows](spin-handover-slows.md): Threads that handed over by spinning got ever slower
 - [spin-not-parked](spin-not-parked.md): A plain spin was not parked after an earlier back-off
@@ -418,10 +454,13 @@ Those that are still open are under [Known issues](../../README.md#known-issues)
 - [stack-grows-ahead](stack-grows-ahead.md): A stack grew 1 MiB further than on Linux
 - [stack-mapped-whole](stack-mapped-whole.md): A lowered limit on the stack took back pages that had been touched
 - [stack-not-grown](stack-not-grown.md): A `read` below a stack stopped the run
+- [stale-disk-first-loses-group](stale-disk-first-loses-group.md): Open: an old disk that meets two empty ones wins for good
 - [stalled-control-two-digests](stalled-control-two-digests.md): A control that ran out of real time gave a slow machine another digest
 - [stalled-keep-permits](stalled-keep-permits.md): Stalled workers kept a machine's permits
 - [stalled-write-of-old-files](stalled-write-of-old-files.md): A stalled worker stored one job of old files in a store that had kept only its head
+- [stat-error-holes-stored-file](stat-error-holes-stored-file.md): One failed `stat` of the real disk left a gap in a stored file
 - [status-hides-outlived-defect](status-hides-outlived-defect.md): A thread's defect passed if its process later left with 143
+- [status-misses-lost-group](status-misses-lost-group.md): `store status` exited with 0 while some data was on no disk
 - [status-too-early](status-too-early.md): `store status` said that all copies were there before they were
 - [stdout-false-pipe](stdout-false-pipe.md): Standard output was a pipe only to `fstat`
 - [step-after-ss](step-after-ss.md): A load of `ss` hid the next instruction from a step
@@ -441,6 +480,7 @@ Those that are still open are under [Known issues](../../README.md#known-issues)
 - [streams-that-break-without-a-crash](streams-that-break-without-a-crash.md): Streams broke in random networks where nothing crashed: not our bug
 - [stress-corners](stress-corners.md): Three answers that `stress-ng --verify` took for failures
 - [supplement-forges-line](supplement-forges-line.md): Symbols that were forged across two files forged a line
+- [sweep-stopped-exits-1](sweep-stopped-exits-1.md): A sweep whose seeds were only stopped exited with 1
 - [symbol-draws](symbol-draws.md): A symbol drew on the terminal through gdb (K86)
 - [symbol-forges-line](symbol-forges-line.md): A newline in a symbol forged a line of gdb's output
 - [symbol-overwrites-line](symbol-overwrites-line.md): In gdb's TUI, a symbol wrote over its own line, and over others
@@ -475,16 +515,20 @@ Those that are still open are under [Known issues](../../README.md#known-issues)
 - [two-mistakes-one-errno](two-mistakes-one-errno.md): Four calls gave another error than Linux
 - [undefined-flags](undefined-flags.md): Open: in native code, undefined flags are the vendor's
 - [unheard-log-passes](unheard-log-passes.md): A defect passed under a restart policy if it was only logged in a way that was not searched
+- [unheld-writes-go-back](unheld-writes-go-back.md): Open: without seccomp, a store's node can miss that its disk has gone back
 - [unknown-class-passes](unknown-class-passes.md): A defect that Java logged only to a file passed if its class came from no file that we know
 - [unknown-sickness-blames-seeds](unknown-sickness-blames-seeds.md): A machine that was sick in an unknown way set healthy seeds aside for good
 - [unlisted-corners](unlisted-corners.md): Sixteen flags, limits and entries were refused or ignored in silence
 - [unlisted-run-forgotten](unlisted-run-forgotten.md): A run whose layer was lost with its witness could be forgotten
 - [unmet-without-results](unmet-without-results.md): An assertion failed as never met, though a run without a result may have met it
+- [unopened-source-passes](unopened-source-passes.md): A defect that Python logged to a file passed if it had not opened the source of some frame
 - [unread-netlink-answers](unread-netlink-answers.md): Netlink kept every answer that nobody read
-- [unrecognised-report-passes](unrecognised-report-passes.md): Open: a defect passes if its class or its catcher can't be told, or if its mapped log can't be searched
+- [unrecognised-report-passes](unrecognised-report-passes.md): Open: a defect passes if we can't tell that a library has caught it
 - [unreported-defect-passes](unreported-defect-passes.md): Open: a defect that a program keeps to itself passes
 - [unseen-loss-untold](unseen-loss-untold.md): A sync succeeded after a loss that nobody had been told of
+- [unsupported-start-is-verdict](unsupported-start-is-verdict.md): An unsupported program that the scenario started gave a verdict, and no named error
 - [unswept-code](unswept-code.md): Generated code reached the real processor by a second entry to its page
+- [unused-archive-blamed](unused-archive-blamed.md): Open: a Python program is blamed for the traceback of a zipapp that another process of its host runs
 - [unused-state-accessible](unused-state-accessible.md): A wild pointer into the shim's range crashed in most runs of a seed, but not in all
 - [unwatched-log-passes](unwatched-log-passes.md): A log that nothing opened, or a silent SDK, let its check pass
 - [uplink-drops-when-slowed](uplink-drops-when-slowed.md): A host dropped its own packets when its link slowed down
@@ -514,7 +558,9 @@ Those that are still open are under [Known issues](../../README.md#known-issues)
 - [written-chaos-differs](written-chaos-differs.md): Chaos that was written out as faults gave another run
 - [written-chaos-other-control](written-chaos-other-control.md): Chaos that was written out could have the same digest and another verdict
 - [written-chaos-other-jobs](written-chaos-other-jobs.md): Chaos that was written out as faults could give another digest
+- [written-chaos-other-program](written-chaos-other-program.md): Open: a written scenario can give no result once its program has changed
 - [written-chaos-other-seed](written-chaos-other-seed.md): Other seeds of a written scenario were lost to chaos that it doesn't have
+- [written-scenario-drops-unstruck](written-scenario-drops-unstruck.md): `trace scenario` wrote a failed run as one that passes
 - [wrong-library-loaded](wrong-library-loaded.md): The linker was handed another library than it had asked for
 - [x87-pointers-vanish](x87-pointers-vanish.md): `fegetenv` showed when the real processor was interrupted
 - [zeros-stay-a-hole](zeros-stay-a-hole.md): A hole could stay a hole after a store of zeros

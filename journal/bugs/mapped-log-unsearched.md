@@ -8,6 +8,7 @@
 The old limits hold for a file that is mapped only for reading, though it could be made writable, as LMDB's and bbolt's are, and for one that is mapped in small parts. [That is still open](unrecognised-report-passes.md).
 
 **A first attempt** compared only frames, and lost a log whose first name was removed after a `link`. It also searched all of a database for each process that mapped one page: 179 s of CPU in place of 0.2. An independent tester found all three.
+The mending then took a stack for an old one if its log was mapped again, and larger, which another tester found.
 
 **Tests.** `endings::a_mapped_log_may_be_renamed_binary_or_large` and `a_database_is_not_searched_whole_for_each_process_that_maps_a_page_of_it`.
 

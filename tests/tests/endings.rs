@@ -1389,6 +1389,11 @@ fn a_mapped_log_may_be_renamed_binary_or_large() {
         ("log = mapped(); os.rename('logs', 'moved'); log.write(stack)", Undecided),
         ("mapped().write(stack); os.rename('logs/log', 'old.log'); mapped()", Undecided),
         ("mapped().write(noise + stack + noise)", Undecided),
+        (
+            "file = os.open('logs/log', os.O_CREAT | os.O_RDWR); os.ftruncate(file, 1 << 20)\n\
+             mmap.mmap(file, 4096).write(stack); mapped()",
+            Undecided,
+        ),
         ("mapped().write(b'all is well\\n' * 6000000 + stack)", Undecided),
         ("mapped().write(noise + stack.replace(b'app.py', b'other.py') + noise)", Passed),
         (

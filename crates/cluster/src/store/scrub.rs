@@ -15,7 +15,7 @@ use std::time::Duration;
 use super::ceph::{Ceph, GroupQuery};
 use super::plan::Plan;
 use super::port::Question;
-use super::status::Published;
+use super::status::{Published, Stage};
 use super::view::{Group, View};
 
 const PERIOD: Duration = Duration::from_secs(1);
@@ -33,7 +33,9 @@ pub fn keep(plan: &Plan, index: usize, ceph: &Ceph, status: &Published) -> ! {
         let statuses = plan.statuses();
         let is_doubted = |node: &usize| statuses[*node].is_some_and(|it| it.doubt.is_some());
         let doubted: Vec<_> = (0..statuses.len()).filter(is_doubted).collect();
-        if doubted.is_empty() || status.get().yields_to.is_some() {
+        // Nothing can be finished without a node, and a question can crash an OSD whose groups are peering.
+        let all_serve = statuses.iter().all(|it| it.is_some_and(|it| it.stage == Stage::Serving));
+        if doubted.is_empty() || !all_serve || status.get().yields_to.is_some() {
             continue;
         }
         for (id, state) in ceph.placement_groups().unwrap_or_default() {

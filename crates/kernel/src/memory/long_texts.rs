@@ -53,6 +53,8 @@ pub struct MappedLog {
     file: RefCell<WeakDentry>,
     /// If not, it is most likely a database, and only its beginning is searched.
     is_whole: bool,
+    /// Where the search for old stacks gave up, if it did.
+    searched_to: u64,
     /// The offset and the length of each stack.
     old_stacks: BTreeSet<(u64, usize)>,
     /// The hashes of their frames and exceptions. A database moves its records, so among binary data no offset tells what is new.
@@ -74,21 +76,30 @@ pub fn on_shared_mapping(kernel: &mut Kernel, file: &Dentry, is_whole: bool) {
         log.file.replace(file.downgrade());
         return;
     }
-    let (mut old_stacks, mut old_frames) = (BTreeSet::new(), BTreeSet::new());
-    let mapper = kernel.pid();
+    // What has been stored through an earlier, smaller mapping is not old.
+    let (mapper, from, mut old_stacks, mut old_frames) = match known.get(&file.number) {
+        Some(it) => (it.mapper, it.searched_to, it.old_stacks.clone(), it.old_frames.clone()),
+        None => (kernel.pid(), 0, BTreeSet::new(), BTreeSet::new()),
+    };
     let logs = Rc::make_mut(&mut kernel.spaces.memory_here().mapped_logs);
     if logs.len() == MAX_FILES {
         logs.retain(|_, it| it.file.borrow().upgrade().is_some());
     }
     if logs.len() < MAX_FILES {
-        for_each_part(kernel, file, is_whole, |_, part| {
-            if old_stacks.len() < MAX_OLD_STACKS {
+        let searched_to = for_each_part(kernel, file, is_whole, |_, part| {
+            if part.offset >= from && old_stacks.len() < MAX_OLD_STACKS {
                 old_stacks.insert((part.offset, part.text.len()));
                 old_frames.extend(frames(part.text).take(MAX_OLD_STACKS - old_frames.len()));
             }
         });
-        let log =
-            MappedLog { mapper, file: file.downgrade().into(), is_whole, old_stacks, old_frames };
+        let log = MappedLog {
+            mapper,
+            file: file.downgrade().into(),
+            is_whole,
+            searched_to,
+            old_stacks,
+            old_frames,
+        };
         let logs = Rc::make_mut(&mut kernel.spaces.memory_here().mapped_logs);
         logs.insert(file.number, Rc::new(log));
     }
@@ -151,16 +162,17 @@ fn may_have_frame(piece: &[u8]) -> bool {
     })
 }
 
+/// Returns the offset at which it gave up, or `u64::MAX`.
 fn for_each_part(
     kernel: &mut Kernel,
     file: &Dentry,
     is_whole: bool,
     mut visit: impl FnMut(&mut Kernel, Part<'_>),
-) {
+) -> u64 {
     let (mut buffer, mut offset, mut binary_pieces) = (vec![0; PIECE_BYTES], 0, 0);
     for _ in 0..if is_whole { usize::MAX } else { MAX_PIECES } {
         let Some((start, length)) = file.peek_at_data(kernel.platform, offset, &mut buffer) else {
-            return;
+            return u64::MAX;
         };
         let is_last = length < PIECE_BYTES;
         if is_whole && !is_last && !may_have_frame(&buffer) {
@@ -174,7 +186,7 @@ fn for_each_part(
         let is_among_binary = controls > length / 32;
         binary_pieces += usize::from(is_among_binary);
         if !is_whole && binary_pieces > MAX_BINARY_PIECES {
-            return;
+            return start;
         }
         let mut from = 0;
         for to in breaks(piece).chain([length]) {
@@ -189,4 +201,5 @@ fn for_each_part(
             from = to;
         }
     }
+    offset
 }

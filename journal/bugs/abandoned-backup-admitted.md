@@ -3,7 +3,7 @@
 **How it shows.** All three nodes are restored from Monday's backups, and a write is confirmed. Then one node gets Tuesday's backup, without its `mon`, and all start together while another lacks `mon` too. The backup passes the gate.
 A backup that is let in [can replace confirmed writes](abandoned-osd-replaces-writes.md).
 
-**Cause.** [The check for a fork](abandoned-backup-wrecks-store.md) keeps a node out only on proof, so that no sound one ever stays out. There is no proof:
+**Cause.** [The check for a fork](abandoned-backup-wrecks-store.md) keeps a node out only on proof, so that a sound one [hardly ever](sound-osd-called-forked.md) stays out. There is no proof:
 
 | if | seen |
 |---|---|

@@ -20,7 +20,7 @@ A node that finds a difference starts no daemon, and `store status` says so.
 
 **Cost.** About four more runs of Ceph's tools at each start with a used disk. If the quorum is lost just then, the node starts 30 to 60 s later. Nodes' answers have two new fields.
 
-**What it can't see.** Only proof keeps a node out, so that no sound one ever stays out. There is none if the quorum is lost before it has answered, if it has made 500 maps since the backup's newest, or, [without a quorum](abandoned-osd-replaces-writes.md), if `mon` was moved away. That is [still open](abandoned-backup-admitted.md).
+**What it can't see.** Only proof keeps a node out, so that a sound one [hardly ever](sound-osd-called-forked.md) stays out. There is none if the quorum is lost before it has answered, if it has made 500 maps since the backup's newest, or, [without a quorum](abandoned-osd-replaces-writes.md), if `mon` was moved away. That is [still open](abandoned-backup-admitted.md).
 Nor is there for a shorter log that has no map of its own. Its writes are then of older epochs than the store's, so Ceph can tell them apart.
 In a try of that, the others served all writes, and only the node's own monitor [kept failing](damaged-monitor-loops.md). `--trust-disk` skips the check.
 

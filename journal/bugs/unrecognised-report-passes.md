@@ -11,6 +11,8 @@ the first is the program in `python -m app`, and the library in `gunicorn app`. 
 
 **Mapped logs.** A stack also passes after 64 MiB of text or 288 KiB of binary data in a file that is mapped only in small parts, or is made writable by `mprotect`. [To search those whole](mapped-log-unsearched.md) left programs that use a database with no result.
 
+A defect also passes if its only own frame is in a method such as `__init__`, of a program that `-c` loads with `exec`, since `dataclasses` makes the like.
+
 **Script.** `tests/known_bugs/verdicts/unrecognised-report-passes`.
 
 **Found by:** not recorded.

@@ -1358,6 +1358,11 @@ fn a_library_that_catches_the_defect_of_a_program_with_no_file_hides_nothing() {
         );
         (step.into(), verdict("python3 -Sc \"$(cat /scenario/app.py)\"", &script, ""), expected)
     }));
+    let script = "import concurrent.futures, time\nfuture = concurrent.futures.Future()\n\
+                  class Done:\n def __call__(self, _): None.term\n\
+                  future.add_done_callback(Done()); future.set_result(1); time.sleep(99)";
+    let found = verdict("python3 -Sc 'exec(open(\"/scenario/app.py\").read())'", script, "");
+    assert_eq!(found, Undecided);
 }
 
 #[test]

@@ -87,14 +87,18 @@ fn report(kernel: &mut Kernel, chain: &PrintedChain, is_due: bool) {
 /// Whether a frame is in a function of a program that was given with `-c`. Text that a library has evaluated is called
 /// `<string>` too, but shows as a top level, a comprehension, or a special method such as `dataclasses` makes.
 fn has_inline_function(kernel: &mut Kernel, traceback: &str) -> bool {
+    const GENERATED: &str = "init repr hash eq lt le gt ge setattr delattr";
     let memory = kernel.spaces.memory_here();
     let frames = traceback.lines().filter(|it| it.contains("File \"<string>\""));
     let mut functions = frames.filter_map(|it| Some(it.rsplit_once(", in ")?.1));
     memory.has_inline_program
-        && functions.any(|name| match name.as_bytes() {
-            [b'<', ..] => name == "<lambda>",
-            [b'_', b'_', ..] => memory.was_started_with(format!("def {name}").as_bytes()),
-            _ => true,
+        && functions.any(|name| {
+            match name.strip_prefix("__").and_then(|it| it.strip_suffix("__")) {
+                Some(it) if GENERATED.split(' ').any(|known| known == it) => {
+                    memory.was_started_with(name.as_bytes())
+                }
+                _ => !name.starts_with('<') || name == "<lambda>",
+            }
         })
 }
 

@@ -6,6 +6,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 Those that are still open are under [Known issues](../../README.md#known-issues).
 
 - [abandoned-backup-admitted](abandoned-backup-admitted.md): Open: a backup of a history that was given up is let in if nothing proves it
+- [abandoned-backup-beside-running-node](abandoned-backup-beside-running-node.md): A backup of a history that was given up wrecked a node that had kept running
 - [abandoned-backup-wrecks-store](abandoned-backup-wrecks-store.md): After a rollback, one node's later backup wrecked the two sound nodes
 - [abandoned-osd-replaces-writes](abandoned-osd-replaces-writes.md): A backup of a history that was given up replaced confirmed writes, if it had no `mon`
 - [abandoned-run-restarts-job](abandoned-run-restarts-job.md): A run that was abandoned could make a launcher start again
@@ -352,6 +353,7 @@ Those that are still open are under [Known issues](../../README.md#known-issues)
 - [proc-of-the-dead](proc-of-the-dead.md): The directory of a reaped process still had its entries, and other corners of `/proc`
 - [process-corners](process-corners.md): Rare requests got another answer than on Linux
 - [proxy-404-drops-result](proxy-404-drops-result.md): A proxy's 404 made `results` and `verify` leave out finished seeds
+- [question-crashes-osd](question-crashes-osd.md): Open: asking an OSD for its groups' states can crash it
 - [queue-without-leader](queue-without-leader.md): Why two of three NATS servers elected no leader (K10)
 - [quick-retry-reruns-step](quick-retry-reruns-step.md): A step was run again for a job that retried quickly
 - [quiet-job-stays-down](quiet-job-stays-down.md): A background server that gave up with 0 stayed down
@@ -439,6 +441,7 @@ Those that are still open are under [Known issues](../../README.md#known-issues)
 - [socket-corners](socket-corners.md): Some thirty small answers of sockets were not Linux's
 - [sockets-copied-pages](sockets-copied-pages.md): Sockets got copies of the pages that `sendfile` and `splice` lend
 - [sought-store-in-trace](sought-store-in-trace.md): Open: a program that looks for the shim's state can overwrite it
+- [sound-osd-called-forked](sound-osd-called-forked.md): Open: a sound node without its monitor can be kept out as if it had another history
 - [source-taken-for-object](source-taken-for-object.md): gdb could not search a source that began with `%`
 - [sourceless-report-passes](sourceless-report-passes.md): A defect passed if its class or its program had no source
 - [sparse-copy-called-damaged](sparse-copy-called-damaged.md): An exact copy of a store was called damaged, if it had holes for its zeros
@@ -563,5 +566,6 @@ Those that are still open are under [Known issues](../../README.md#known-issues)
 - [written-scenario-drops-unstruck](written-scenario-drops-unstruck.md): `trace scenario` wrote a failed run as one that passes
 - [wrong-library-loaded](wrong-library-loaded.md): The linker was handed another library than it had asked for
 - [x87-pointers-vanish](x87-pointers-vanish.md): `fegetenv` showed when the real processor was interrupted
+- [yields-to-hung-node](yields-to-hung-node.md): A node went on standing aside for one whose disk hung
 - [zeros-stay-a-hole](zeros-stay-a-hole.md): A hole could stay a hole after a store of zeros
 - [zeros-take-time](zeros-take-time.md): Zeros in a stranger's store took any time to unpack

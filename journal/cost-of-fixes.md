@@ -40,7 +40,7 @@ And again at `49ea4ce`, with the CPU time of the whole idle machine:
 
 The packets are as above. This time the ranges of the unpacked run don't overlap.
 
-And at `0698d1e`, after the last fixes:
+And at `0698d1e`, after the next fixes:
 
 | | `b49ecbf` | `0698d1e` | ratio |
 |---|---|---|---|
@@ -50,6 +50,16 @@ And at `0698d1e`, after the last fixes:
 | the sweep: wall time | 1.59 s (1.50 to 1.63) | 1.81 s (1.74 to 1.89) | 1.14 |
 | the binary | 44.3 MiB | 46.2 MiB | 1.04 |
 
-Driftnet has no [page in doubt](bugs/missed-instruction-in-file.md), so it doesn't show what those cost.
+And at `890a8c3`, after the testers' finds:
+
+| | `b49ecbf` | `890a8c3` | ratio |
+|---|---|---|---|
+| Driftnet: CPU | 16.1 s (15.2 to 17.8) | 18.6 s (18.1 to 19.0) | 1.15 |
+| the same with `--pack` | 11.0 s (10.2 to 12.1) | 24.5 s (24.1 to 24.6) | 2.23 |
+| the sweep: CPU | 6.3 s (5.5 to 6.4) | 7.6 s (6.6 to 8.1) | 1.21 |
+| the sweep: wall time | 1.48 s (1.21 to 1.52) | 1.84 s (1.59 to 1.99) | 1.24 |
+| the binary | 44.3 MiB | 47.3 MiB | 1.07 |
+
+The shim's profile was not renewed for that build. Driftnet has no [page in doubt](bugs/missed-instruction-in-file.md), so it doesn't show what those cost.
 
 [The changelog](../CHANGELOG.md) has what the fixes cost in availability and formats, and [each bug's entry](bugs/README.md) has its own cost.

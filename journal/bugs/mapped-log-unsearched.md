@@ -9,6 +9,7 @@ The old limits hold for a file that is mapped only for reading, though it could 
 
 **A first attempt** compared only frames, and lost a log whose first name was removed after a `link`. It also searched all of a database for each process that mapped one page: 179 s of CPU in place of 0.2. An independent tester found all three.
 The mending then took a stack for an old one if its log was mapped again, and larger, which another tester found.
+To keep the first search's notes in every case then blamed a process for an old stack, as a third found, so they are kept only if a stack has been stored since.
 
 **Tests.** `endings::a_mapped_log_may_be_renamed_binary_or_large` and `a_database_is_not_searched_whole_for_each_process_that_maps_a_page_of_it`.
 

@@ -1,6 +1,6 @@
 # Open: a sound node without its monitor can be kept out as if it had another history
 
-**How it shows.** Node 3 is down during some writes. Nodes 1 and 2 then have `mon` moved away, and all start. One of the two says "different histories" at every start, and the store serves nothing. Nothing was restored, and nothing is lost.
+**How it shows.** Node 3 is down during some writes. Nodes 1 and 2 then have `mon` moved away, and all start. The last to pass the gate says "different histories" at every start, and the store serves nothing. Nothing was restored, and nothing is lost.
 
 **Cause.** It came with [the check of an OSD's maps](abandoned-osd-replaces-writes.md). With two of three monitors new, the quorum goes on from the old third, and so really lacks that OSD's newest map. By the maps alone that is a fork.
 

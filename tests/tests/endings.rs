@@ -1379,7 +1379,8 @@ fn a_package_may_handle_the_errors_of_text_that_it_evaluates() {
         std::fs::create_dir(bench.path("site-packages")).unwrap();
         bench.write("site-packages/calc.py", package);
         bench.write("app.py", spawn);
-        let command = format!("env PYTHONPATH=/scenario/site-packages python3 {arguments}");
+        let command =
+            format!("env A=__lt__.py PYTHONPATH=/scenario/site-packages python3 {arguments}");
         (arguments.into(), verdict_in(&bench, &command, ""), Passed)
     }));
 }
@@ -1414,6 +1415,12 @@ fn a_mapped_log_may_be_renamed_binary_or_large() {
             "if not os.fork(): mapped().write(noise + stack.replace(b'Assertion', b'Timeout')); os._exit(0)\n\
              os.wait(); mapped().write(noise * 2 + stack + noise)",
             Undecided,
+        ),
+        (
+            "lines = b''.join(b' served %d\\n' % it for it in range(6000))\n\
+             if not os.fork(): open('logs/log', 'wb', 0).write(lines + b'\\n' + stack + lines); os._exit(0)\n\
+             os.wait(); mmap.mmap(os.open('logs/log', os.O_RDWR), 0)",
+            Passed,
         ),
         // A database moves an old record.
         (

@@ -77,7 +77,12 @@ pub fn on_shared_mapping(kernel: &mut Kernel, file: &Dentry, is_whole: bool) {
         return;
     }
     // What has been stored through an earlier, smaller mapping is not old.
-    let (mapper, from, mut old_stacks, mut old_frames) = match known.get(&file.number) {
+    let earlier = known.get(&file.number).cloned().filter(|it| {
+        let mut has_news = false;
+        it.for_each_new_stack(kernel, |_, _| has_news = true);
+        has_news
+    });
+    let (mapper, from, mut old_stacks, mut old_frames) = match earlier {
         Some(it) => (it.mapper, it.searched_to, it.old_stacks.clone(), it.old_frames.clone()),
         None => (kernel.pid(), 0, BTreeSet::new(), BTreeSet::new()),
     };

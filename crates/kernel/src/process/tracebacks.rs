@@ -95,7 +95,7 @@ fn has_inline_function(kernel: &mut Kernel, traceback: &str) -> bool {
         && functions.any(|name| {
             match name.strip_prefix("__").and_then(|it| it.strip_suffix("__")) {
                 Some(it) if GENERATED.split(' ').any(|known| known == it) => {
-                    memory.was_started_with(name.as_bytes())
+                    memory.was_started_with(format!("{name}(").as_bytes())
                 }
                 _ => !name.starts_with('<') || name == "<lambda>",
             }

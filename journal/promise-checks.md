@@ -420,3 +420,14 @@ All three have been worked on since: [the repeated write](bugs/cut-gateway-destr
 The list had all of the brief's promises, but lacked six of the documents'. They are now P120 to P125. P120 is an exception to P32 and P91.
 
 **Not run:** `store_long_outage`, clock jumps, TLS, the new kinds on five nodes, and the older reproductions.
+
+## Testers, and testers of each fix
+
+At `fbb7d13`, four testers who had written none of the code each took a part: the fleet (above), the core, the clients and the operator's tools. Then eleven more each read a group of fixes, and tried to break it. A twelfth had the fixes just before that commit.
+Together they showed 65 bugs on the real programs, each with a script and a control. More than half were in the new fixes, and most of those in how reports and histories are heard. Each entry says who found its bug.
+
+- **Lost data,** now fixed: a [full file system](bugs/full-file-system-loses-writes.md), a [cut-off gateway](bugs/cut-gateway-destroys-run.md), a [long pause](bugs/long-pause-unlists-writes.md), and a [backup of a history that was given up](bugs/abandoned-backup-wrecks-store.md). Narrower cases of the second and the last are open.
+- **Undone:** [a digest in written scenarios](bugs/written-chaos-other-program.md), and [taking any reader of a pipe for a relay](bugs/piped-history-blamed.md). Each let a failure pass.
+- **What held:** no second digest, no early packet and no link over its bandwidth, in some 800 scenarios; and no synced data lost in 7,300 simulated power cuts.
+
+**Every tester found something,** the last one too, so there are surely more. The two corrections after the last tester, to mapped logs and to inline programs, have met only that tester's scripts and the tests.

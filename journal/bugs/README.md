@@ -61,6 +61,7 @@ Those that are still open are under [Known issues](../../README.md#known-issues)
 - [closed-sockets-queue](closed-sockets-queue.md): Closed sockets queued datagrams without bound
 - [cluster-overwrites](cluster-overwrites.md): `tidelock cluster` deleted and replaced files in any folder
 - [collect-hides-lost-batch](collect-hides-lost-batch.md): `collect` deleted a damaged batch for its first seed's sake, and so hid the loss of the others
+- [collect-takes-hunt-for-sweep](collect-takes-hunt-for-sweep.md): Open: `collect` can take a hunt's damaged batch for a sweep's
 - [collected-report-passes](collected-report-passes.md): A defect passed under a restart policy if it was only sent to a collector, or written through a ring
 - [commit-overtakes-writeback](commit-overtakes-writeback.md): A commit may overtake the writeback of a rewritten file
 - [compressed-report-passes](compressed-report-passes.md): A defect passed under a restart policy if it was only sent compressed, or to Sentry
@@ -122,6 +123,7 @@ Those that are still open are under [Known issues](../../README.md#known-issues)
 - [erlang-stepped](erlang-stepped.md): Most of Erlang's code was stepped
 - [errno-of-zero](errno-of-zero.md): A filter's errno of zero was traced as a failure
 - [errors-beside-two-mistakes](errors-beside-two-mistakes.md): Three more calls gave another error than Linux
+- [escaped-quote-passes](escaped-quote-passes.md): Open: a worker's defect passes if its traceback is quoted with escaped newlines
 - [exec-forgets-defect](exec-forgets-defect.md): A wrapper that execed after a defect hid it
 - [explain-blames-its-own-hold](explain-blames-its-own-hold.md): `explain` starred an innocent packet, when its own trials set off the bug
 - [explain-denies-failure](explain-denies-failure.md): `explain` said that a run no longer fails, though it replays

@@ -424,10 +424,36 @@ The list had all of the brief's promises, but lacked six of the documents'. They
 ## Testers, and testers of each fix
 
 At `fbb7d13`, four testers who had written none of the code each took a part: the fleet (above), the core, the clients and the operator's tools. Then eleven more each read a group of fixes, and tried to break it. A twelfth had the fixes just before that commit.
-Together they showed 65 bugs on the real programs, each with a script and a control. More than half were in the new fixes, and most of those in how reports and histories are heard. Each entry says who found its bug.
+Together they showed 64 bugs on the real programs, each with a script. More than half were in or beside the new fixes, and most of those in how reports and histories are heard. Each entry says who found its bug.
 
 - **Lost data,** now fixed: a [full file system](bugs/full-file-system-loses-writes.md), a [cut-off gateway](bugs/cut-gateway-destroys-run.md), a [long pause](bugs/long-pause-unlists-writes.md), and a [backup of a history that was given up](bugs/abandoned-backup-wrecks-store.md). Narrower cases of the second and the last are open.
 - **Undone:** [a digest in written scenarios](bugs/written-chaos-other-program.md), and [taking any reader of a pipe for a relay](bugs/piped-history-blamed.md). Each let a failure pass.
 - **What held:** no second digest, no early packet and no link over its bandwidth, in some 800 scenarios; and no synced data lost in 7,300 simulated power cuts.
 
 **Every tester found something,** the last one too, so there are surely more. The two corrections after the last tester, to mapped logs and to inline programs, have met only that tester's scripts and the tests.
+
+## After the round's last fixes
+
+At `890a8c3`, as root, side by side, under a load of 40 to 320, by somebody who wrote none of the code. **The fleet broke no promise.** One older reproduction failed.
+For lack of time the 46 kinds of fault were shared out, so that each had its turn in one run. Seeds 35, 36 and 37 were chosen beforehand. There were no other runs of the fleet.
+
+| seed, seconds, nodes | faults | runs | fetches | requests | took | result |
+|---|---|---|---|---|---|---|
+| 35, 120, 3 | 18 kinds, J, until 271 s | 3,400 | 4,187 | 15,546 | 10 min | all held, and 18 of 18 planted answers were caught |
+| 36, 120, 5 | 11 kinds, K, until 460 s | 3,600 | 5,178 | 30,804 | 13 min | all held, and 22 of 22 planted answers were caught |
+| 37, 120, 3 | 17 kinds, L, until 432 s | 2,000 | 2,785 | 16,553 | 11 min | all held, and 19 of 19 planted answers were caught |
+
+- J: `--only store_empty_disk,store_two_disks,store_replace_on_status,store_old_disk,store_restart,store_all_down,worker,submitter`.
+- K: `--only store_full,store_pause,store_power_cut,store_wake_at_gate,store_daemon,store_bridge,content,folder`.
+- L: `--only store_cut,store_stall_at_gate,store_fail_after_return,store_two_down,store_one_link,queue`.
+
+In seed 35 two disks were emptied at once, and the store was whole 33 s later, where P45's limit is 300. That was three minutes into the run, with no full store before it and without seed 32's added clients.
+So it doesn't show that seed 32's slow recovery is gone.
+
+The reproductions ran unchanged. All 80 of older defects pass. Of the 177, 171 pass, the same five can't tell, and **one failed:** `explain-denies-failure`, as before, under a load of 100 to 170.
+Its bug isn't back: `explain` named the failure, but in the case `between` the script's test for the starred pause failed. The script gives it 2 s of core time. A copy that gives it 20 s passed all its cases, in one try.
+
+A hunt found the full Driftnet's stall in its first run. It verified, and replayed identically on 1, 8 and 32 workers, and in strict lockstep.
+Its digest, `286fecff…`, isn't the README's, since its relay and client were other binaries: they were built alone, with `-p driftnet`, in another folder. With those of CI's build, a plain run of that seed gave the README's `69ff5a30…`.
+
+**Not run:** `store_long_outage`, clock jumps and TLS; each kind on the other number of nodes, or beside the kinds of another run; the last section's 19 new kinds, its waiting clients, its second judge and its tries by hand; and the examples under chaos.

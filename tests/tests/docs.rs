@@ -110,7 +110,8 @@ fn your_own_system_loses_a_write_until_it_is_fixed() {
     assert!(!output.contains("before: 0 of"), "{output}");
     // A run may meet the second problem that the page tells of, and only then is the status 1.
     let totals = output.lines().rfind(|line| line.starts_with("30 runs ")).expect(&output);
-    let status = u8::from(!totals.ends_with(", 0 found"));
+    let has_others = output.contains("\nbut runs failed in other ways");
+    let status = u8::from(has_others || !totals.ends_with(", 0 found"));
     assert!(output.ends_with(&format!("exit {status}\n")), "{output}");
 }
 

@@ -64,6 +64,9 @@ enum Command {
     Sweep(commands::sweep::Sweep),
     Worker(commands::worker::Worker),
     Cluster(commands::cluster::Cluster),
+    #[cfg(feature = "fleet")]
+    #[command(subcommand)]
+    Fleet(commands::fleet::FleetCommand),
     #[command(subcommand)]
     Store(commands::store::StoreCommand),
     Results(commands::results::Results),
@@ -100,6 +103,8 @@ impl Command {
             Self::Sweep(command) => command.execute(),
             Self::Worker(command) => command.execute(),
             Self::Cluster(command) => command.execute(),
+            #[cfg(feature = "fleet")]
+            Self::Fleet(command) => command.execute(),
             Self::Store(command) => command.execute(),
             Self::Results(command) => command.execute(),
             Self::Fetch(command) => command.execute(),

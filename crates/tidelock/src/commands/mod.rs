@@ -9,6 +9,8 @@ pub mod diff;
 pub mod doctor;
 pub mod explain;
 pub mod fetch;
+#[cfg(feature = "fleet")]
+pub mod fleet;
 pub mod hunt;
 pub mod import;
 pub mod init;

@@ -1,0 +1,97 @@
+//! A fleet's certificate authority, and how its certificates name a member.
+//!
+//! A certificate says its member twice: for nginx in the subject, as `CN=NAME,OU=ROLE`, and for
+//! rustls in its first DNS name. None expires, since nothing would renew it.
+
+use std::io;
+
+use rcgen::{
+    BasicConstraints, CertificateParams, DistinguishedName, DnType, ExtendedKeyUsagePurpose, IsCa,
+    Issuer, KeyPair, KeyUsagePurpose,
+};
+use rustls::pki_types::CertificateDer;
+use serde::{Deserialize, Serialize};
+
+use crate::{Address, Credentials, Member, Role};
+
+/// Follows `NAME.ROLE`. RFC 2606 keeps any real host from having such a name.
+const MEMBER_DOMAIN: &str = ".tidelock.invalid";
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Authority {
+    name: String,
+    certificate: String,
+    key: String,
+}
+
+impl Authority {
+    pub fn new(name: String) -> io::Result<Self> {
+        let key = KeyPair::generate().map_err(io::Error::other)?;
+        let certificate = own_parameters(&name).self_signed(&key).map_err(io::Error::other)?;
+        Ok(Self { name, certificate: certificate.pem(), key: key.serialize_pem() })
+    }
+
+    /// Makes a new key for `member`, which can serve only if it has an `address`.
+    pub fn issue(&self, member: &Member, address: Option<&Address>) -> io::Result<Credentials> {
+        self.sign(member, address).map_err(io::Error::other)
+    }
+
+    fn sign(
+        &self,
+        member: &Member,
+        address: Option<&Address>,
+    ) -> Result<Credentials, rcgen::Error> {
+        let mut names = vec![format!("{}.{}{MEMBER_DOMAIN}", member.name, member.role)];
+        names.extend(address.map(Address::host));
+        let mut parameters = CertificateParams::new(names)?;
+        parameters.distinguished_name = DistinguishedName::new();
+        parameters.distinguished_name.push(DnType::OrganizationalUnitName, member.role.name());
+        parameters.distinguished_name.push(DnType::CommonName, &member.name);
+        parameters.use_authority_key_identifier_extension = true;
+        parameters.key_usages = vec![KeyUsagePurpose::DigitalSignature];
+        parameters.extended_key_usages = vec![ExtendedKeyUsagePurpose::ClientAuth];
+        parameters.extended_key_usages.extend(address.map(|_| ExtendedKeyUsagePurpose::ServerAuth));
+        let issuer = Issuer::new(own_parameters(&self.name), KeyPair::from_pem(&self.key)?);
+        let key = KeyPair::generate()?;
+        Ok(Credentials {
+            authority: self.certificate.clone(),
+            certificate: parameters.signed_by(&key, &issuer)?.pem(),
+            key: key.serialize_pem(),
+        })
+    }
+}
+
+fn own_parameters(name: &str) -> CertificateParams {
+    let mut parameters = CertificateParams::default();
+    parameters.distinguished_name.push(DnType::CommonName, name);
+    parameters.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
+    parameters.key_usages = vec![KeyUsagePurpose::KeyCertSign, KeyUsagePurpose::CrlSign];
+    parameters
+}
+
+impl Member {
+    /// Whom `certificate` names. TLS must have verified it.
+    pub fn of(certificate: &CertificateDer) -> Option<Self> {
+        let certificate = webpki::EndEntityCert::try_from(certificate).ok()?;
+        let first = certificate.valid_dns_names().next()?;
+        let (name, role) = first.strip_suffix(MEMBER_DOMAIN)?.split_once('.')?;
+        let role = Role::ALL.into_iter().find(|known| known.name() == role)?;
+        Some(Self { role, name: name.into() })
+    }
+}
+
+#[test]
+fn a_certificate_names_its_member() {
+    use rustls::pki_types::pem::PemObject;
+
+    let authority = Authority::new("test".into()).unwrap();
+    let address = "a.keeper.tidelock.invalid:1".parse().unwrap();
+    for role in Role::ALL {
+        let member = Member { role, name: "s-1".into() };
+        let issued = authority.issue(&member, Some(&address)).unwrap();
+        let certificate = CertificateDer::from_pem_slice(issued.certificate.as_bytes()).unwrap();
+        assert_eq!(Member::of(&certificate), Some(member));
+        issued.server_config().unwrap();
+        issued.http_client().unwrap().build().unwrap();
+    }
+}

@@ -1,0 +1,22 @@
+//! A fleet's servers and their clients. Keepers hold the ledger, which can't be replaced. Shelves
+//! hold blobs, which can. Every member has a [`Plan`], which says where the servers are and proves
+//! its [`Role`].
+
+mod address;
+mod authority;
+mod plan;
+mod planner;
+mod process;
+mod tls;
+
+pub use crate::address::Address;
+pub use crate::plan::{Credentials, KeeperSecrets, Member, Plan, Role, Server};
+pub use crate::planner::{KEEPER_PORT, Layout, SHELF_PORT, Site, plan_file, write_plans};
+pub use crate::process::{Process, find_program};
+
+/// `BYTES` bytes from the system's generator, in hexadecimal.
+pub fn random_hex<const BYTES: usize>() -> std::io::Result<String> {
+    let mut bytes = [0; BYTES];
+    getrandom::fill(&mut bytes).map_err(|error| std::io::Error::other(error.to_string()))?;
+    Ok(bytes.iter().map(|byte| format!("{byte:02x}")).collect())
+}

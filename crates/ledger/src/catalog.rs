@@ -1,0 +1,72 @@
+//! The fold of [`Topic::Catalog`](crate::Topic::Catalog): which sweeps there are, and what is asked of them.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use crate::{Body, Fact, Hash, Id, Naming, Order, SkippedJournal};
+
+#[derive(Clone, Debug, Default)]
+pub struct Catalog {
+    /// In the order in which they were read.
+    namings: Vec<(Hash, Naming)>,
+    orders: BTreeMap<(Hash, Id), Order>,
+    withdrawn: BTreeSet<Id>,
+    skipped: BTreeSet<SkippedJournal>,
+    settled: BTreeSet<SkippedJournal>,
+}
+
+impl Catalog {
+    pub fn apply(&mut self, fact: &Fact) {
+        match (fact.sweep, &fact.body) {
+            (Some(sweep), Body::Named(naming)) => {
+                let named = (sweep, naming.clone());
+                if !self.namings.contains(&named) {
+                    self.namings.push(named);
+                }
+            }
+            (Some(sweep), Body::Order(order)) => {
+                self.orders.insert((sweep, order.id), order.clone());
+            }
+            (_, Body::Withdrawn { orders }) => self.withdrawn.extend(orders),
+            (_, Body::JournalSkipped(journal)) => _ = self.skipped.insert(journal.clone()),
+            (_, Body::JournalMerged(journal) | Body::JournalGivenUp(journal)) => {
+                self.settled.insert(journal.clone());
+            }
+            _ => {}
+        }
+    }
+
+    /// Every sweep that has asked for a name, whether or not it got it.
+    pub fn sweeps(&self) -> BTreeSet<Hash> {
+        self.namings.iter().map(|(sweep, _)| *sweep).collect()
+    }
+
+    /// The sweep that has `name`. Submitters that race for a name all commit it, and read it back. Only
+    /// the first goes on to place an order, so it keeps the name even if ledgers merge in another order.
+    pub fn named(&self, name: &str) -> Option<(Hash, &Naming)> {
+        let rivals = self.namings.iter().filter(|(_, naming)| naming.name == name);
+        let first = rivals.min_by_key(|(sweep, _)| self.orders_of(*sweep).next().is_none());
+        first.map(|(sweep, naming)| (*sweep, naming))
+    }
+
+    /// A name that the sweep has asked for.
+    pub fn naming_of(&self, sweep: Hash) -> Option<&Naming> {
+        self.namings.iter().find(|(named, _)| *named == sweep).map(|(_, naming)| naming)
+    }
+
+    /// All that were ever placed for `sweep`, withdrawn or not.
+    pub fn orders_of(&self, sweep: Hash) -> impl Iterator<Item = &Order> {
+        self.orders.range((sweep, Id([0; 16]))..=(sweep, Id([!0; 16]))).map(|(_, order)| order)
+    }
+
+    /// The orders that have not been withdrawn, each with its sweep.
+    pub fn standing(&self) -> impl Iterator<Item = (Hash, &Order)> {
+        let all = self.orders.iter().map(|(&(sweep, _), order)| (sweep, order));
+        all.filter(|(_, order)| !self.withdrawn.contains(&order.id))
+    }
+
+    /// The journals that have been neither merged nor given up. While there is one, any sweep may have
+    /// facts that the ledger lacks.
+    pub fn skipped_journals(&self) -> impl Iterator<Item = &SkippedJournal> {
+        self.skipped.difference(&self.settled)
+    }
+}

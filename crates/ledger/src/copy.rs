@@ -1,0 +1,64 @@
+//! Facts about blobs, and about their copies on shelves.
+
+use std::ops::Range;
+
+use serde::{Deserialize, Serialize};
+
+use crate::id::binary;
+use crate::{Hash, Id, RunId};
+
+/// What a blob holds, wherever its copies are.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Blob {
+    #[serde(with = "binary")]
+    pub hash: Hash,
+    pub bytes: u64,
+    pub runs: Vec<Held>,
+}
+
+/// One run's archive in a blob.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Held {
+    pub run: RunId,
+    #[serde(with = "binary")]
+    pub digest: Hash,
+    /// A failing run is worth one more copy.
+    pub has_failed: bool,
+    pub range: Range<u64>,
+    /// That of the range, so that one run can be read and believed by itself.
+    #[serde(with = "binary")]
+    pub hash: Hash,
+}
+
+/// Says that a shelf has synced a blob. Another write of the same blob, even there, is another copy.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct BlobCopy {
+    pub id: Id,
+    /// Empty for the one shelf of a folder or a bucket.
+    pub shelf: String,
+    #[serde(with = "binary")]
+    pub blob: Hash,
+    pub bytes: u64,
+}
+
+impl BlobCopy {
+    /// A copy that is about to be written.
+    pub fn new(shelf: &str, blob: Hash, bytes: u64) -> Self {
+        Self { id: Id::random(), shelf: shelf.into(), blob, bytes }
+    }
+
+    /// Its name on its shelf: `3f/3f…(the blob's hash).(the copy's id)`.
+    pub fn key(&self) -> String {
+        let blob = self.blob.to_string();
+        format!("{blob:.2}/{blob}.{}", self.id)
+    }
+}
+
+/// Why a copy is to be deleted.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Reason {
+    /// Other copies hold all its runs, and have just been read.
+    Spare,
+    /// Its owner has let its traces go. A run that is left with no copy is then expired, and not lost.
+    Expired,
+}

@@ -1,0 +1,184 @@
+//! A fact, and its one encoding: the number of the format, and then the fact in `postcard`.
+//!
+//! That encoding has no names, only positions. So a new variant goes at the end of its enum, and any
+//! other change to these types needs a new [`FORMAT`] and a way to read the old one.
+
+use serde::{Deserialize, Serialize};
+
+use crate::id::{binary, optional};
+use crate::{Attempt, Blob, BlobCopy, Error, Hash, Id, Reason, Result, RunId};
+
+pub const FORMAT: u8 = 1;
+/// A larger fact is kept among the inputs, and the ledger holds a [`Body::Large`] in its place.
+pub const MAX_FACT_BYTES: usize = 128 << 10;
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Fact {
+    /// The hash of the sweep's definition. `None` for a fact about the fleet as a whole.
+    #[serde(with = "optional")]
+    pub sweep: Option<Hash>,
+    pub body: Body,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Body {
+    /// The sweep has this name. Its definition is the input whose hash is the sweep's, and is stored
+    /// by now, with all the files that it names.
+    Named(Naming),
+    Order(Order),
+    /// These orders are done, or no longer wanted.
+    Withdrawn {
+        orders: Vec<Id>,
+    },
+    /// Answers about paths, as a `tidelock_inputs::Listing` in JSON, with the runs that asked. The files
+    /// that they name are stored by now.
+    Inputs {
+        runs: Vec<RunId>,
+        listing: String,
+    },
+    /// A run's result, or why an attempt gave none.
+    Attempt(Attempt),
+    Blob(Blob),
+    Copy(BlobCopy),
+    /// The copy was missing or rotten when somebody looked. `loss` names this finding.
+    Lost {
+        copy: Id,
+        loss: Id,
+        problem: String,
+    },
+    /// The copy has matched its hash since that finding.
+    Found {
+        copy: Id,
+        loss: Id,
+    },
+    /// The copy no longer counts, and is to be deleted.
+    Delete {
+        copy: Id,
+        reason: Reason,
+    },
+    /// The shelf has carried out that order.
+    Deleted {
+        copy: Id,
+    },
+    /// The keepers went on without one's journal, which may hold facts that theirs lack.
+    JournalSkipped(SkippedJournal),
+    JournalMerged(SkippedJournal),
+    JournalGivenUp(SkippedJournal),
+    /// Stands for the fact whose encoding is that input.
+    Large {
+        #[serde(with = "binary")]
+        input: Hash,
+        topic: Topic,
+    },
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Naming {
+    /// Empty in a folder or a bucket, which holds one sweep.
+    pub name: String,
+    /// Where the scenario was, which is no part of the sweep's identity.
+    pub scenario: String,
+}
+
+/// Says that workers are to finish some runs, with or without a submitter.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Order {
+    pub id: Id,
+    pub user: String,
+    pub runs: Runs,
+    /// How the runs are to be made and kept, in JSON, for whoever hands out jobs.
+    pub policy: String,
+    /// The Tidelock binary that makes them, as an input.
+    #[serde(with = "optional")]
+    pub build: Option<Hash>,
+    /// Unix time by the submitter's clock.
+    pub placed_ms: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Runs {
+    /// A sweep's: the first and last seed of each range.
+    Seeds(Vec<(u64, u64)>),
+    /// A hunt's.
+    Chosen(Vec<RunId>),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct SkippedJournal {
+    pub keeper: String,
+    /// Names the occasion on which the others founded a cluster without it.
+    pub founding: String,
+}
+
+/// A part of the ledger that can be read by itself. Each fact is in exactly one.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub enum Topic {
+    /// The names and orders of all sweeps, and the facts about the fleet as a whole.
+    Catalog,
+    /// What a sweep's guests may see. It is all that a worker needs.
+    Inputs(#[serde(with = "binary")] Hash),
+    /// A sweep's attempts, blobs and copies.
+    Runs(#[serde(with = "binary")] Hash),
+}
+
+impl Fact {
+    pub fn of_sweep(sweep: Hash, body: Body) -> Self {
+        Self { sweep: Some(sweep), body }
+    }
+
+    pub fn of_fleet(body: Body) -> Self {
+        Self { sweep: None, body }
+    }
+
+    pub fn topic(&self) -> Topic {
+        match (self.sweep, &self.body) {
+            (_, Body::Large { topic, .. }) => *topic,
+            (None, _) | (_, Body::Named(_) | Body::Order(_) | Body::Withdrawn { .. }) => {
+                Topic::Catalog
+            }
+            (Some(sweep), Body::Inputs { .. }) => Topic::Inputs(sweep),
+            (Some(sweep), _) => Topic::Runs(sweep),
+        }
+    }
+
+    /// Equal facts have equal ids.
+    pub fn id(&self) -> Hash {
+        Hash::of(&self.encode())
+    }
+
+    pub fn encode(&self) -> Vec<u8> {
+        postcard::to_extend(self, vec![FORMAT]).expect("a fact is plain data")
+    }
+
+    /// Takes only the bytes that [`encode`](Self::encode) gives.
+    pub fn decode(bytes: &[u8]) -> Result<Self> {
+        let fact = Self::decode_checksummed(bytes)?;
+        if fact.encode() == bytes { Ok(fact) } else { Err(unknown()) }
+    }
+
+    /// Twice as quick, for bytes that came from `encode` and whose checksum has been checked.
+    pub fn decode_checksummed(bytes: &[u8]) -> Result<Self> {
+        match bytes.split_first() {
+            Some((&FORMAT, rest)) => postcard::from_bytes(rest).map_err(|_| unknown()),
+            _ => Err(unknown()),
+        }
+    }
+
+    /// Several facts as one checksummed frame, for a message or an object.
+    pub fn encode_all(facts: &[Self]) -> Vec<u8> {
+        crate::frame::of_records(&Vec::from_iter(facts.iter().map(Self::encode)))
+    }
+
+    /// The reverse. `place` names the bytes in an error.
+    pub fn decode_all(frame: &[u8], place: &str) -> Result<Vec<Self>> {
+        let records =
+            crate::frame::records_of(frame).ok_or_else(|| Error::Damaged(place.into()))?;
+        records.into_iter().map(Self::decode_checksummed).collect()
+    }
+}
+
+fn unknown() -> Error {
+    Error::Refused(format!(
+        "a fact is not in format {FORMAT}; a newer Tidelock may have written it"
+    ))
+}

@@ -1,0 +1,134 @@
+//! The fold of one sweep's blobs and copies: what is where, and which copies count.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use crate::{Blob, BlobCopy, Body, Fact, Hash, Id, Reason};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Standing<'a> {
+    /// As far as the ledger knows. Only such a copy counts.
+    Sound,
+    /// With the problem that was found.
+    Lost(&'a str),
+    /// Its deletion has been ordered, and may not have been carried out.
+    Doomed(Reason),
+    Deleted(Reason),
+}
+
+/// The ledger's order to delete a copy. Only [`Holdings`] makes one.
+#[derive(Clone, Debug)]
+pub struct DeletionOrder(BlobCopy);
+
+impl DeletionOrder {
+    pub fn copy(&self) -> &BlobCopy {
+        &self.0
+    }
+}
+
+/// A blob, and all the copies that it has ever had.
+#[derive(Clone, Debug, Default)]
+pub struct Holding {
+    /// `None` if only a copy's fact has come so far.
+    pub blob: Option<Blob>,
+    pub copies: Vec<BlobCopy>,
+}
+
+/// What has befallen a copy. Most have nothing.
+#[derive(Clone, Debug, Default)]
+struct Fate {
+    losses: BTreeMap<Id, String>,
+    refuted: BTreeSet<Id>,
+    doom: Option<Reason>,
+    is_deleted: bool,
+}
+
+#[derive(Clone, Debug, Default)]
+pub struct Holdings {
+    blobs: BTreeMap<Hash, Holding>,
+    blob_of_copy: BTreeMap<Id, Hash>,
+    fates: BTreeMap<Id, Fate>,
+}
+
+impl Holdings {
+    /// Returns the blob that the fact bears on, if that is known by now.
+    pub fn apply(&mut self, fact: &Fact) -> Option<Hash> {
+        let copy = match &fact.body {
+            Body::Blob(blob) => {
+                self.blobs.entry(blob.hash).or_default().blob = Some(blob.clone());
+                return Some(blob.hash);
+            }
+            Body::Copy(copy) => {
+                if self.blob_of_copy.insert(copy.id, copy.blob).is_none() {
+                    let copies = &mut self.blobs.entry(copy.blob).or_default().copies;
+                    copies.reserve_exact(1);
+                    copies.insert(copies.partition_point(|other| other.id < copy.id), copy.clone());
+                }
+                &copy.id
+            }
+            Body::Lost { copy, loss, problem } => {
+                self.fate(copy).losses.insert(*loss, problem.clone());
+                copy
+            }
+            Body::Found { copy, loss } => {
+                self.fate(copy).refuted.insert(*loss);
+                copy
+            }
+            Body::Delete { copy, reason } => {
+                let doom = &mut self.fate(copy).doom;
+                *doom = (*doom).max(Some(*reason));
+                copy
+            }
+            Body::Deleted { copy } => {
+                self.fate(copy).is_deleted = true;
+                copy
+            }
+            _ => return None,
+        };
+        self.blob_of_copy.get(copy).copied()
+    }
+
+    fn fate(&mut self, copy: &Id) -> &mut Fate {
+        self.fates.entry(*copy).or_default()
+    }
+
+    pub fn get(&self, blob: Hash) -> Option<&Holding> {
+        self.blobs.get(&blob)
+    }
+
+    pub fn blobs(&self) -> impl Iterator<Item = (Hash, &Holding)> {
+        self.blobs.iter().map(|(hash, holding)| (*hash, holding))
+    }
+
+    /// Every copy that there has been, whatever its standing.
+    pub fn copies(&self) -> impl Iterator<Item = &BlobCopy> {
+        self.blobs.values().flat_map(|holding| &holding.copies)
+    }
+
+    /// The copies of `blob` that count.
+    pub fn sound_copies(&self, blob: Hash) -> impl Iterator<Item = &BlobCopy> {
+        let copies = self.get(blob).into_iter().flat_map(|holding| &holding.copies);
+        copies.filter(|copy| self.standing(copy.id) == Standing::Sound)
+    }
+
+    pub fn standing(&self, copy: Id) -> Standing<'_> {
+        match self.fates.get(&copy) {
+            Some(&Fate { doom: Some(reason), is_deleted: true, .. }) => Standing::Deleted(reason),
+            Some(&Fate { doom: Some(reason), .. }) => Standing::Doomed(reason),
+            _ => self.losses(copy).next().map_or(Standing::Sound, |(_, why)| Standing::Lost(why)),
+        }
+    }
+
+    /// The findings that the copy is lost, other than those that a [`Body::Found`] has refuted.
+    pub fn losses(&self, copy: Id) -> impl Iterator<Item = (Id, &str)> {
+        self.fates.get(&copy).into_iter().flat_map(|fate| {
+            let standing = fate.losses.iter().filter(|(loss, _)| !fate.refuted.contains(loss));
+            standing.map(|(loss, problem)| (*loss, problem.as_str()))
+        })
+    }
+
+    /// The deletions that have been ordered, and not yet reported as done.
+    pub fn deletion_orders(&self) -> impl Iterator<Item = DeletionOrder> {
+        let is_doomed = |copy: &&BlobCopy| matches!(self.standing(copy.id), Standing::Doomed(_));
+        self.copies().filter(is_doomed).cloned().map(DeletionOrder)
+    }
+}

@@ -1,0 +1,277 @@
+//! A file of records that only grows. It is a line that names its format, and then frames (`frame.rs`).
+//!
+//! A writer appends a frame, syncs the file, and then appends a *seal*, which says how much was synced.
+//! Bad bytes that some later seal covers are damage, and are named. Any others begin the torn tail of a
+//! write that nobody was told of, which readers ignore and the next writer cuts off.
+//!
+//! Any number of processes may read and append at once. A writer holds `flock` only while it writes, and
+//! not while it syncs. Readers take no lock.
+
+use std::fs::File;
+use std::ops::Range;
+use std::os::unix::fs::FileExt;
+use std::path::Path;
+use std::sync::{Mutex, PoisonError};
+
+use bytes::Bytes;
+
+use crate::frame::{self, Frame, SEAL_BYTES};
+use crate::{Error, Fact, Result};
+
+const HEADER: &[u8] = b"tidelock journal 1\n";
+/// What the headers of all formats begin with.
+const ANY_HEADER: &[u8] = b"tidelock journal ";
+const CHUNK_BYTES: u64 = 1 << 20;
+/// No frame is larger, so a damaged length takes no more memory than this.
+const MAX_FRAME_BYTES: usize = 256 << 20;
+
+/// Every method blocks.
+#[derive(Debug)]
+pub struct Journal {
+    file: File,
+    name: String,
+    /// Where the frames that writers have checked end.
+    end: Mutex<u64>,
+}
+
+#[derive(Debug, Default)]
+pub struct Chunk {
+    pub records: Vec<Bytes>,
+    /// The offset from which to read on.
+    pub next: u64,
+    /// Whether no whole frame follows.
+    pub is_last: bool,
+}
+
+#[derive(Debug, Default)]
+pub struct Salvage {
+    /// Those of every whole frame.
+    pub records: Vec<Bytes>,
+    /// The bytes that are in none.
+    pub gaps: Vec<Range<u64>>,
+}
+
+impl Chunk {
+    pub fn facts(&self) -> Result<Vec<Fact>> {
+        self.records.iter().map(|record| Fact::decode_checksummed(record)).collect()
+    }
+}
+
+impl Journal {
+    /// Creates the file if there is none, and syncs its folder.
+    pub fn open(path: &Path) -> Result<Self> {
+        let failed = Error::io(format!("open {}", path.display()));
+        let file = File::options().read(true).write(true).create(true).truncate(false).open(path);
+        let file = file.map_err(&failed)?;
+        let folder = std::path::absolute(path).map_err(&failed)?.with_file_name(".");
+        File::open(folder).and_then(|folder| folder.sync_all()).map_err(&failed)?;
+        Ok(Self::over(file, &path.display().to_string()))
+    }
+
+    /// `file` may be empty, and may be open only for reading. `name` is for errors.
+    pub fn over(file: File, name: &str) -> Self {
+        Self { file, name: name.into(), end: Mutex::new(0) }
+    }
+
+    pub fn file(&self) -> &File {
+        &self.file
+    }
+
+    /// Adds `records` as one frame, all or nothing, and returns once they are synced. Gives the frame's
+    /// place in the file. Fails if the journal is damaged.
+    pub fn append(&self, records: &[impl AsRef<[u8]>]) -> Result<Range<u64>> {
+        let frame = frame::of_records(records);
+        if frame.len() > MAX_FRAME_BYTES {
+            return Err(Error::Refused(format!("{} can't take so much at once", self.name)));
+        }
+        let place = self.write(&frame)?;
+        self.file.sync_data().map_err(self.cannot("sync"))?;
+        self.write(&frame::seal(place.end))?;
+        Ok(place)
+    }
+
+    fn write(&self, frame: &[u8]) -> Result<Range<u64>> {
+        let mut end = self.end.lock().unwrap_or_else(PoisonError::into_inner);
+        // Most of a long journal is checked before the lock is taken.
+        *end = self.end_after(*end)?;
+        self.file.lock().map_err(self.cannot("lock"))?;
+        let written = self.write_locked(*end, frame);
+        self.file.unlock().map_err(self.cannot("unlock"))?;
+        written.inspect(|place| *end = place.end)
+    }
+
+    fn write_locked(&self, known_end: u64, frame: &[u8]) -> Result<Range<u64>> {
+        let (end, failed) = (self.end_after(known_end)?, self.cannot("write"));
+        if self.length()? > end {
+            self.file.set_len(end).map_err(&failed)?;
+        }
+        let header = if end == 0 { HEADER } else { &[] };
+        self.file.write_all_at(&[header, frame].concat(), end).map_err(&failed)?;
+        let start = end + header.len() as u64;
+        Ok(start..start + frame.len() as u64)
+    }
+
+    /// Where the last whole frame ends.
+    fn end_after(&self, mut offset: u64) -> Result<u64> {
+        loop {
+            let (chunk, _) = self.scan(offset, CHUNK_BYTES)?;
+            offset = chunk.next;
+            if chunk.is_last {
+                return Ok(offset);
+            }
+        }
+    }
+
+    /// The records of the frames from `offset` on, which is zero, or where a frame begins or ends. It reads
+    /// `about_bytes`, or one frame if that is more. All that it returns has been synced.
+    pub fn read(&self, offset: u64, about_bytes: u64) -> Result<Chunk> {
+        let (chunk, is_sealed) = self.scan(offset, about_bytes)?;
+        // Its writer may have been killed before it synced.
+        match if is_sealed { Ok(()) } else { self.file.sync_data() } {
+            Err(error) if !is_unwritable(&error) => Err(self.cannot("sync")(error)),
+            _ => Ok(chunk),
+        }
+    }
+
+    /// Also says whether seals cover all the records.
+    fn scan(&self, from: u64, about_bytes: u64) -> Result<(Chunk, bool)> {
+        let length = self.length()?;
+        if from > length {
+            return Err(Error::Replaced(self.name.clone()));
+        }
+        let Some(start) = self.skip_header(from)? else {
+            return Ok((Chunk { is_last: true, ..Chunk::default() }, true));
+        };
+        let bytes = self.frames_at(start, about_bytes.min(length.saturating_sub(start)))?;
+        let (mut chunk, mut rest) = (Chunk { next: start, ..Chunk::default() }, &bytes[..]);
+        let (mut sealed, mut unsealed) = (0, 0);
+        while let Some((frame, size)) = frame::parse(rest) {
+            match frame {
+                // Whole frames have been cut out before it.
+                Frame::Seal(synced) if synced > chunk.next => return Err(self.damage(chunk.next)),
+                Frame::Seal(synced) => sealed = sealed.max(synced),
+                Frame::Records(records) => {
+                    chunk.records.extend(records.into_iter().map(|it| bytes.slice_ref(it)));
+                    unsealed = chunk.next + size as u64;
+                }
+            }
+            (chunk.next, rest) = (chunk.next + size as u64, &rest[size..]);
+        }
+        chunk.is_last = chunk.next >= length || chunk.next == start && self.is_torn_at(start)?;
+        Ok((chunk, unsealed <= sealed))
+    }
+
+    /// Where the frames begin. `None` if the first write has not been completed.
+    fn skip_header(&self, from: u64) -> Result<Option<u64>> {
+        if from > 0 {
+            return Ok(Some(from));
+        }
+        let header = self.bytes_at(0, HEADER.len())?;
+        if header == HEADER {
+            return Ok(Some(HEADER.len() as u64));
+        }
+        let written = header.iter().rposition(|&byte| byte != 0).map_or(0, |last| last + 1);
+        let is_torn = HEADER.starts_with(&header[..written]);
+        let number = header.strip_prefix(ANY_HEADER).and_then(<[u8]>::first);
+        if is_torn && !self.is_sealed_beyond(0)? || self.bytes_at(0, HEADER.len())? == HEADER {
+            Ok(None)
+        } else if number.is_some_and(|digit| (b'2'..=b'9').contains(digit)) {
+            Err(Error::Refused(format!("{} was written by a newer Tidelock", self.name)))
+        } else {
+            Err(self.damage(0))
+        }
+    }
+
+    /// For an offset at which no whole frame was found. `false` if a writer has since put one there.
+    fn is_torn_at(&self, offset: u64) -> Result<bool> {
+        if !self.is_sealed_beyond(offset)? {
+            return Ok(true);
+        }
+        match frame::parse(&self.frames_at(offset, 0)?) {
+            Some(_) => Ok(false),
+            None => Err(self.damage(offset)),
+        }
+    }
+
+    /// Whether a seal after `offset` says that the byte there had been synced.
+    fn is_sealed_beyond(&self, offset: u64) -> Result<bool> {
+        for start in (offset..self.length()?).step_by(CHUNK_BYTES as usize) {
+            let bytes = self.bytes_at(start, CHUNK_BYTES as usize + SEAL_BYTES)?;
+            let covers = |found: usize| {
+                let seal = bytes.get(found..found + SEAL_BYTES).and_then(frame::parse);
+                matches!(seal, Some((Frame::Seal(synced), _)) if synced > offset)
+            };
+            if memchr::memmem::find_iter(&bytes, &frame::SEAL).any(covers) {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
+    /// All that can still be read, around any damage. It changes nothing.
+    pub fn salvage(&self) -> Result<Salvage> {
+        let (mut salvage, length) = (Salvage::default(), self.length()?);
+        let has_header = self.bytes_at(0, HEADER.len())? == HEADER;
+        let mut offset = if has_header { HEADER.len() as u64 } else { 0 };
+        while offset < length {
+            let bytes = self.frames_at(offset, 0)?;
+            if let Some((frame, size)) = frame::parse(&bytes) {
+                if let Frame::Records(records) = frame {
+                    salvage.records.extend(records.into_iter().map(|it| bytes.slice_ref(it)));
+                }
+                offset += size as u64;
+                continue;
+            }
+            let ahead = self.bytes_at(offset + 1, CHUNK_BYTES as usize + frame::MARKER.len())?;
+            let skipped = memchr::memmem::find(&ahead, frame::MARKER).map(|found| found as u64);
+            let end = length.min(offset + 1 + skipped.unwrap_or(CHUNK_BYTES));
+            let earlier = salvage.gaps.pop_if(|gap| gap.end == offset);
+            salvage.gaps.push(earlier.map_or(offset, |gap| gap.start)..end);
+            offset = end;
+        }
+        Ok(salvage)
+    }
+
+    /// `about_bytes` from `offset`, or all that the first frame there claims if that is more.
+    fn frames_at(&self, offset: u64, about_bytes: u64) -> Result<Bytes> {
+        let bytes = self.bytes_at(offset, (about_bytes as usize).max(SEAL_BYTES))?;
+        match frame::claimed_bytes(&bytes) {
+            Some(size) if (bytes.len() + 1..=MAX_FRAME_BYTES).contains(&size) => {
+                self.bytes_at(offset, size)
+            }
+            _ => Ok(bytes),
+        }
+    }
+
+    /// Fewer than `count` where the file ends.
+    fn bytes_at(&self, offset: u64, count: usize) -> Result<Bytes> {
+        let (mut bytes, mut filled) = (vec![0; count], 0);
+        while filled < count {
+            let read = self.file.read_at(&mut bytes[filled..], offset + filled as u64);
+            match read.map_err(self.cannot("read"))? {
+                0 => break,
+                read => filled += read,
+            }
+        }
+        bytes.truncate(filled);
+        Ok(bytes.into())
+    }
+
+    fn length(&self) -> Result<u64> {
+        Ok(self.file.metadata().map_err(self.cannot("read"))?.len())
+    }
+
+    fn damage(&self, offset: u64) -> Error {
+        Error::Damaged(format!("{} at byte {offset}", self.name))
+    }
+
+    fn cannot(&self, verb: &str) -> impl Fn(std::io::Error) -> Error {
+        move |cause| Error::Io { action: format!("{verb} {}", self.name), cause }
+    }
+}
+
+/// A file system that can't be written has nothing to sync.
+fn is_unwritable(error: &std::io::Error) -> bool {
+    use std::io::ErrorKind::{InvalidInput, ReadOnlyFilesystem};
+    matches!(error.kind(), InvalidInput | ReadOnlyFilesystem)
+}

@@ -1,0 +1,133 @@
+//! The ledger as its clients see it.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use async_trait::async_trait;
+use serde::{Deserialize, Serialize};
+
+use crate::{Body, ByteStream, Catalog, Content, Error, Fact, Hash, Result, Topic};
+use crate::{MAX_FACT_BYTES, checked, collect};
+
+/// For a definition or a large fact, which is read into memory.
+const MAX_DOCUMENT_BYTES: u64 = 1 << 30;
+/// How long one request waits for news.
+const LONG_WAIT: Duration = Duration::from_secs(20);
+
+/// A place in one topic. Only the ledger that gave it knows what it means. The default is the start.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Cursor {
+    pub position: u64,
+    /// Lets a ledger tell a position that is not its own, in which case it reads from the start.
+    pub check: u128,
+}
+
+#[derive(Clone, Debug, Default)]
+pub struct Page {
+    /// It may be empty, and may repeat facts.
+    pub facts: Vec<Fact>,
+    pub next: Cursor,
+    /// Whether the pages so far hold every fact that was committed before this one was asked for.
+    pub is_last: bool,
+}
+
+/// Each method rides out short outages by itself. Clients use the methods of `dyn Ledger` and a
+/// [`Follower`], which also deal with large facts and check hashes.
+#[async_trait]
+pub trait Ledger: Send + Sync {
+    /// Returns once all of `facts` are durable. If it fails or is dropped, any number of the first of them
+    /// may be. None is larger than [`MAX_FACT_BYTES`].
+    async fn append(&self, facts: &[Fact]) -> Result<()>;
+
+    /// The durable facts of `topic` that follow `from`, a few megabytes at most. If there are none, it
+    /// waits for some, no longer than `wait`.
+    async fn read(&self, topic: Topic, from: Cursor, wait: Duration) -> Result<Page>;
+
+    /// Returns once the input is durable. It takes the place of a damaged one with that hash.
+    async fn put_input(&self, content: Content) -> Result<()>;
+
+    /// The bytes that are kept under `hash`, unchecked, or [`Error::Missing`].
+    async fn get_input(&self, hash: Hash) -> Result<ByteStream>;
+}
+
+impl dyn Ledger {
+    /// As [`append`](Ledger::append), for facts of any size.
+    pub async fn commit(&self, mut facts: Vec<Fact>) -> Result<()> {
+        for fact in &mut facts {
+            let bytes = fact.encode();
+            if bytes.len() > MAX_FACT_BYTES {
+                let content = Content::of_bytes(bytes);
+                fact.body = Body::Large { input: content.hash, topic: fact.topic() };
+                self.put_input(content).await?;
+            }
+        }
+        if facts.is_empty() { Ok(()) } else { self.append(&facts).await }
+    }
+
+    /// An input, as a stream that ends in an error unless it has its hash.
+    pub async fn input(&self, hash: Hash) -> Result<ByteStream> {
+        Ok(checked(self.get_input(hash).await?, hash, &format!("the input {hash}")))
+    }
+
+    /// An input that is small enough for memory, checked.
+    pub async fn document(&self, hash: Hash) -> Result<Vec<u8>> {
+        collect(self.input(hash).await?, MAX_DOCUMENT_BYTES, &format!("the input {hash}")).await
+    }
+
+    /// Lists the sweeps, with their names and orders.
+    pub async fn catalog(self: &Arc<Self>) -> Result<Catalog> {
+        let mut catalog = Catalog::default();
+        self.follow(Topic::Catalog).catch_up(|fact| catalog.apply(&fact)).await?;
+        Ok(catalog)
+    }
+
+    pub fn follow(self: &Arc<Self>, topic: Topic) -> Follower {
+        Follower { ledger: self.clone(), topic, cursor: Cursor::default() }
+    }
+}
+
+/// Reads one topic from its start, and then what is added. Facts may come more than once. Its futures
+/// may be dropped at any point, and lose nothing by that.
+#[derive(Clone)]
+pub struct Follower {
+    ledger: Arc<dyn Ledger>,
+    topic: Topic,
+    cursor: Cursor,
+}
+
+impl Follower {
+    /// Passes on every fact that has been committed, and that it has not passed on yet.
+    pub async fn catch_up(&mut self, mut each: impl FnMut(Fact)) -> Result<()> {
+        loop {
+            let Page { facts, is_last, .. } = self.page(Duration::ZERO).await?;
+            facts.into_iter().for_each(&mut each);
+            if is_last {
+                return Ok(());
+            }
+        }
+    }
+
+    /// Waits until there is at least one more fact.
+    pub async fn more(&mut self) -> Result<Vec<Fact>> {
+        loop {
+            let facts = self.page(LONG_WAIT).await?.facts;
+            if !facts.is_empty() {
+                return Ok(facts);
+            }
+        }
+    }
+
+    async fn page(&mut self, wait: Duration) -> Result<Page> {
+        let mut page = self.ledger.read(self.topic, self.cursor, wait).await?;
+        for fact in &mut page.facts {
+            if let Body::Large { input, .. } = fact.body {
+                *fact = Fact::decode(&self.ledger.document(input).await?)?;
+            }
+            if fact.topic() != self.topic {
+                return Err(Error::Damaged(format!("the fact {}", fact.id())));
+            }
+        }
+        self.cursor = page.next;
+        Ok(page)
+    }
+}

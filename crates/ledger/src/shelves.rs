@@ -1,0 +1,32 @@
+//! The shelves as their clients see them.
+
+use std::ops::Range;
+
+use async_trait::async_trait;
+use futures_util::TryStreamExt;
+
+use crate::{BlobCopy, ByteStream, Content, DeletionOrder, Result, checked};
+
+/// Shelves know nothing of runs, and write no facts: whoever calls them commits what they return.
+#[async_trait]
+pub trait Shelves: Send + Sync {
+    /// Returns the new copies once all are synced: as many as make a run finished here, and one more, if
+    /// there is room for it, for a blob that `is_precious`.
+    async fn store(&self, blob: Content, is_precious: bool) -> Result<Vec<BlobCopy>>;
+
+    /// The bytes of that very copy, or of a range of it, unchecked. [`Missing`](crate::Error::Missing)
+    /// means that the shelf has said so, and [`Damaged`](crate::Error::Damaged) that the copy's size is wrong.
+    /// A shelf that is silent is only [`Unavailable`](crate::Error::Unavailable).
+    async fn read(&self, copy: &BlobCopy, range: Option<Range<u64>>) -> Result<ByteStream>;
+
+    /// Succeeds also if the copy is gone already.
+    async fn delete(&self, order: &DeletionOrder) -> Result<()>;
+}
+
+impl dyn Shelves {
+    /// Reads all of the copy, and fails unless it matches its hash.
+    pub async fn check(&self, copy: &BlobCopy) -> Result<()> {
+        let stream = checked(self.read(copy, None).await?, copy.blob, &copy.key());
+        stream.try_for_each(async |_| Ok(())).await
+    }
+}

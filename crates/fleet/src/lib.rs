@@ -4,12 +4,15 @@
 
 mod address;
 mod authority;
+mod local;
 mod plan;
 mod planner;
 mod process;
+pub mod shelf;
 mod tls;
 
 pub use crate::address::Address;
+pub use crate::local::{LocalFleet, Node};
 pub use crate::plan::{Credentials, KeeperSecrets, Member, Plan, Role, Server};
 pub use crate::planner::{KEEPER_PORT, Layout, SHELF_PORT, Site, plan_file, write_plans};
 pub use crate::process::{Process, find_program};

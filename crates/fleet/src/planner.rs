@@ -16,7 +16,7 @@ pub const KEEPER_PORT: u16 = 7400;
 pub const SHELF_PORT: u16 = 7410;
 /// One for its clients, and one for etcd's peers.
 const PORTS_OF_A_KEEPER: u16 = 2;
-const AUTHORITY_FILE: &str = "authority.json";
+pub(crate) const AUTHORITY_FILE: &str = "authority.json";
 
 /// The servers that a user asks for.
 #[derive(Default)]

@@ -1,8 +1,12 @@
 //! `tidelock fleet`, with a module for each subcommand.
 
 mod plan;
+mod shelf;
 
 use std::fmt::Display;
+
+use tracing_subscriber::filter::{LevelFilter, Targets};
+use tracing_subscriber::prelude::*;
 
 use crate::error::{Error, Exit, Result};
 
@@ -10,16 +14,26 @@ use crate::error::{Error, Exit, Result};
 #[derive(clap::Subcommand)]
 pub enum FleetCommand {
     Plan(plan::Plan),
+    Shelf(shelf::Shelf),
 }
 
 impl FleetCommand {
     pub fn execute(self) -> Result<Exit> {
         match self {
             Self::Plan(command) => command.execute(),
+            Self::Shelf(command) => command.execute(),
         }
     }
 }
 
 pub fn bad_input(problem: impl Display) -> Error {
     Error::new(Exit::BadInput, problem)
+}
+
+/// From now on, a server's log goes to stderr, as lines of JSON.
+fn log_json() {
+    let lines = tracing_subscriber::fmt::layer().json().flatten_event(true).with_target(false);
+    // What other crates log is not known to be free of secrets.
+    let ours = Targets::new().with_target("tidelock", LevelFilter::INFO);
+    tracing_subscriber::registry().with(lines.with_writer(std::io::stderr)).with(ours).init();
 }

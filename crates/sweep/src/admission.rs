@@ -3,12 +3,13 @@
 //!
 //! What a run needs is known only by running it, so the limit rests on a guess until the first run
 //! has ended. It falls as runs are seen to grow. If too many are then running, the youngest are
-//! aborted and queued again.
+//! aborted and handed out again. The runs of all sweeps share one [`Room`], and each sweep has an
+//! [`Admission`] to it, which remembers what its runs take.
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
-use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicU64};
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::Duration;
 
 use tidelock_engine::machine::{spare_memory_bytes, spare_processes};
@@ -30,31 +31,46 @@ pub struct Usage {
     pub processes: u64,
 }
 
-pub(crate) struct Admission {
-    max_jobs: u64,
+pub(crate) struct Room {
+    max_jobs: usize,
     /// For all runs together.
     budget: Usage,
     /// How many more process ids the machine has now.
     spare_processes: fn() -> u64,
-    /// In a packed sweep, the few unpacked runs take their ids from the quarter that is left over.
-    unpacked_runs: Semaphore,
-    occupancy: watch::Sender<Occupancy>,
+    /// Numbered in the order of entry.
+    slots: watch::Sender<BTreeMap<u64, Occupant>>,
 }
 
-struct Occupancy {
-    /// Numbered in the order of entry, each with the processes that its run was last seen to have.
-    slots: BTreeMap<u64, u64>,
+#[derive(Default)]
+struct Occupant {
+    /// That of its job's sweep. `None` until the slot has been admitted for a job.
+    appetite: Option<Arc<Appetite>>,
+    /// What its run was last seen to have.
+    processes: u64,
+}
+
+/// What the runs of one sweep take.
+struct Appetite(Mutex<Estimate>);
+
+struct Estimate {
     /// The most that any run has been seen to take.
     peak: Usage,
-    guess_bytes: u64,
-    guess_processes: u64,
+    guess: Usage,
+}
+
+pub(crate) struct Admission {
+    room: Arc<Room>,
+    appetite: Arc<Appetite>,
+    /// In a packed sweep, the few unpacked runs take their ids from the quarter that is left over.
+    unpacked_runs: Semaphore,
 }
 
 /// Permission to run one seed at a time.
 pub struct JobSlot {
-    admission: Arc<Admission>,
+    room: Arc<Room>,
     number: u64,
     has_unpacked_run: AtomicBool,
+    peak_bytes: AtomicU64,
 }
 
 /// Permission to make an unpacked run, such as a rerun, in a packed sweep.
@@ -63,76 +79,145 @@ pub(crate) struct UnpackedRun<'a> {
     _permit: SemaphorePermit<'a>,
 }
 
-impl Admission {
-    /// For a scenario that starts so many `processes`. A quarter of what is spare is left for runs
-    /// to grow in between two looks at them.
-    pub fn on_this_machine(jobs: usize, processes: u64) -> Arc<Self> {
-        let guess_bytes = processes.saturating_mul(GUESS_BYTES_PER_PROCESS);
-        let memory_bytes = guess_bytes.saturating_add(MIN_BYTES_PER_RUN);
-        let guess = Usage { memory_bytes, processes };
-        Self::new(jobs as u64, spare_memory_bytes() / 4 * 3, spare_processes, guess)
+impl Appetite {
+    fn estimate(&self) -> MutexGuard<'_, Estimate> {
+        self.0.lock().unwrap_or_else(PoisonError::into_inner)
     }
 
-    fn new(
-        max_jobs: u64,
-        memory_bytes: u64,
-        spare_processes: fn() -> u64,
-        guess: Usage,
-    ) -> Arc<Self> {
+    fn per_run(&self) -> Usage {
+        let Estimate { peak, guess } = *self.estimate();
+        Usage {
+            memory_bytes: peak.memory_bytes.max(guess.memory_bytes),
+            processes: peak.processes.max(guess.processes).saturating_add(OWN_PROCESSES),
+        }
+    }
+}
+
+fn appetites(slots: &BTreeMap<u64, Occupant>) -> impl Iterator<Item = Usage> {
+    slots.values().filter_map(|occupant| Some(occupant.appetite.as_ref()?.per_run()))
+}
+
+impl Room {
+    /// A quarter of what is spare is left for runs to grow in between two looks at them.
+    pub fn on_this_machine(jobs: usize) -> Arc<Self> {
+        Self::new(jobs, spare_memory_bytes() / 4 * 3, spare_processes)
+    }
+
+    fn new(max_jobs: usize, memory_bytes: u64, spare_processes: fn() -> u64) -> Arc<Self> {
         let budget = Usage { memory_bytes, processes: spare_processes() / 4 * 3 };
-        let occupancy = watch::Sender::new(Occupancy {
-            slots: BTreeMap::new(),
-            peak: Usage { memory_bytes: 0, processes: 0 },
-            guess_processes: guess.processes,
-            guess_bytes: guess.memory_bytes,
-        });
-        let unpacked_runs = budget.processes / 3 / occupancy.borrow().processes_per_run();
-        let unpacked_runs = Semaphore::new(unpacked_runs.min(max_jobs).max(1) as usize);
-        Arc::new(Self { max_jobs, budget, spare_processes, unpacked_runs, occupancy })
+        Arc::new(Self { max_jobs, budget, spare_processes, slots: watch::Sender::default() })
     }
 
-    fn capacity(&self, occupancy: &Occupancy) -> usize {
-        let run_bytes = occupancy.peak.memory_bytes.max(occupancy.guess_bytes);
-        let by_processes = self.budget.processes / occupancy.processes_per_run();
-        (self.budget.memory_bytes / run_bytes).min(by_processes).min(self.max_jobs).max(1) as usize
+    /// The most that a run can have which is alone.
+    pub fn memory_bytes(&self) -> u64 {
+        self.budget.memory_bytes / 3 * 4
     }
 
-    /// Whether the ids that are free now suffice for one more run, and for the others to reach their
-    /// peak. Other programs, and other sweeps, may have taken some since the budget was set.
-    fn has_process_ids(&self) -> bool {
-        let occupancy = self.occupancy.borrow();
-        let needed = occupancy.processes_per_run();
-        let promised: u64 = occupancy.slots.values().map(|&taken| needed - taken).sum();
-        occupancy.slots.is_empty() || (self.spare_processes)() / 8 * 7 >= promised + needed
+    /// What a further run may take. A run that would be alone is never refused.
+    pub fn free_bytes(&self) -> u64 {
+        let taken =
+            appetites(&self.slots.borrow()).map(|run| run.memory_bytes).reduce(u64::saturating_add);
+        taken.map_or(u64::MAX, |taken| self.budget.memory_bytes.saturating_sub(taken))
+    }
+
+    /// Whether no run is being made.
+    pub fn is_empty(&self) -> bool {
+        appetites(&self.slots.borrow()).next().is_none()
+    }
+
+    fn holds(&self, runs: impl Iterator<Item = Usage>) -> bool {
+        let (mut count, mut memory_bytes, mut processes) = (0, 0_u64, 0_u64);
+        for run in runs {
+            count += 1;
+            memory_bytes = memory_bytes.saturating_add(run.memory_bytes);
+            processes = processes.saturating_add(run.processes);
+        }
+        count <= 1 || memory_bytes <= self.budget.memory_bytes && processes <= self.budget.processes
+    }
+
+    /// Whether there is room for `run`, and the ids that are free now suffice for it and for the others
+    /// to reach their peak. Other programs may have taken some since the budget was set.
+    fn takes(&self, run: Usage) -> bool {
+        let slots = self.slots.borrow();
+        let promise = |occupant: &Occupant| {
+            Some(occupant.appetite.as_ref()?.per_run().processes.saturating_sub(occupant.processes))
+        };
+        let Some(promised) = slots.values().filter_map(promise).reduce(u64::saturating_add) else {
+            return true;
+        };
+        self.holds(appetites(&slots).chain([run]))
+            && (self.spare_processes)() / 8 * 7 >= promised.saturating_add(run.processes)
+    }
+
+    /// Waits for a slot whose job is not known yet. No other is given until that one has been admitted.
+    pub async fn reserve(self: &Arc<Self>) -> JobSlot {
+        let mut changes = self.slots.subscribe();
+        loop {
+            let mut number = None;
+            self.slots.send_if_modified(|slots| {
+                if slots.len() < self.max_jobs && appetites(slots).count() == slots.len() {
+                    let next = slots.keys().last().map_or(0, |last| last + 1);
+                    slots.insert(*number.insert(next), Occupant::default());
+                }
+                false
+            });
+            if let Some(number) = number {
+                let (has_unpacked_run, peak_bytes) = Default::default();
+                return JobSlot { room: self.clone(), number, has_unpacked_run, peak_bytes };
+            }
+            changes.changed().await.expect("the sender is here");
+        }
+    }
+}
+
+impl Admission {
+    /// For a scenario that starts so many `processes`.
+    pub fn new(room: &Arc<Room>, processes: u64) -> Self {
+        let memory_bytes = processes.saturating_mul(GUESS_BYTES_PER_PROCESS);
+        let memory_bytes = memory_bytes.saturating_add(MIN_BYTES_PER_RUN);
+        Self::guessing(room, Usage { memory_bytes, processes })
+    }
+
+    fn guessing(room: &Arc<Room>, guess: Usage) -> Self {
+        let peak = Usage { memory_bytes: 0, processes: 0 };
+        let appetite = Arc::new(Appetite(Estimate { peak, guess }.into()));
+        let unpacked_runs = room.budget.processes / 3 / appetite.per_run().processes;
+        let unpacked_runs = Semaphore::new((unpacked_runs as usize).min(room.max_jobs).max(1));
+        Self { room: room.clone(), appetite, unpacked_runs }
+    }
+
+    /// Runs elsewhere have taken this much.
+    pub fn expect(&self, memory_bytes: u64) {
+        let peak = &mut self.appetite.estimate().peak;
+        peak.memory_bytes = peak.memory_bytes.max(memory_bytes);
     }
 
     /// Whether the ids for so many `runs` were free at the start, and aren't now. Other workers on this
     /// machine may have taken them.
     pub fn is_crowded_out(&self, runs: u64) -> bool {
-        let needed = self.occupancy.borrow().processes_per_run().saturating_mul(runs);
-        needed <= self.budget.processes && (self.spare_processes)() / 8 * 7 < needed
+        let needed = self.appetite.per_run().processes.saturating_mul(runs);
+        needed <= self.room.budget.processes && (self.room.spare_processes)() / 8 * 7 < needed
     }
 
-    /// Only one task may wait here.
-    pub async fn enter(self: &Arc<Self>) -> JobSlot {
-        let has_free_slot =
-            |occupancy: &Occupancy| occupancy.slots.len() < self.capacity(occupancy);
-        loop {
-            self.occupancy.subscribe().wait_for(has_free_slot).await.expect("the sender is here");
-            if self.has_process_ids() {
-                break;
-            }
-            tokio::time::timeout(CROWDED_WAIT, self.occupancy.subscribe().changed()).await.ok();
+    /// Waits until a run of this sweep fits beside those that are running.
+    pub async fn admit(&self, slot: JobSlot) -> JobSlot {
+        let mut changes = self.room.slots.subscribe();
+        while !self.room.takes(self.appetite.per_run()) {
+            tokio::time::timeout(CROWDED_WAIT, changes.changed()).await.ok();
         }
-        let number = self.occupancy.borrow().slots.keys().last().map_or(0, |last| last + 1);
-        self.occupancy.send_modify(|occupancy| _ = occupancy.slots.insert(number, 0));
-        JobSlot { admission: self.clone(), number, has_unpacked_run: AtomicBool::new(false) }
+        let occupant = Occupant { appetite: Some(self.appetite.clone()), processes: 0 };
+        self.room.slots.send_modify(|slots| _ = slots.insert(slot.number, occupant));
+        slot
     }
-}
 
-impl Occupancy {
-    fn processes_per_run(&self) -> u64 {
-        self.peak.processes.max(self.guess_processes).saturating_add(OWN_PROCESSES)
+    pub async fn enter(&self) -> JobSlot {
+        self.admit(self.room.reserve().await).await
+    }
+
+    pub async fn for_unpacked_run<'a>(&'a self, slot: &'a JobSlot) -> UnpackedRun<'a> {
+        let _permit = self.unpacked_runs.acquire().await.expect("it is never closed");
+        slot.has_unpacked_run.store(true, Relaxed);
+        UnpackedRun { slot, _permit }
     }
 }
 
@@ -143,32 +228,39 @@ impl JobSlot {
         if self.has_unpacked_run.load(Relaxed) {
             usage.processes = 0;
         }
-        self.admission.occupancy.send_modify(|Occupancy { slots, peak, .. }| {
+        self.peak_bytes.fetch_max(usage.memory_bytes, Relaxed);
+        self.update(usage.processes, |Estimate { peak, .. }| {
             peak.memory_bytes = peak.memory_bytes.max(usage.memory_bytes);
             peak.processes = peak.processes.max(usage.processes);
-            slots.insert(self.number, usage.processes);
         });
-        let occupancy = self.admission.occupancy.borrow();
-        occupancy.slots.range(..self.number).count() < self.admission.capacity(&occupancy)
+        let slots = self.room.slots.borrow();
+        let older = slots.range(..=self.number).filter_map(|(_, slot)| slot.appetite.as_ref());
+        self.room.holds(older.map(|appetite| appetite.per_run()))
     }
 
-    pub(crate) async fn for_unpacked_run(&self) -> UnpackedRun<'_> {
-        let _permit = self.admission.unpacked_runs.acquire().await.expect("it is never closed");
-        self.has_unpacked_run.store(true, Relaxed);
-        UnpackedRun { slot: self, _permit }
+    /// The most memory that its runs were seen to use.
+    pub(crate) fn peak_bytes(&self) -> u64 {
+        self.peak_bytes.load(Relaxed)
     }
 
     /// Only a whole run shows how many of the scenario's processes stay packed.
     pub(crate) fn saw_a_packed_run(&self) {
-        self.admission.occupancy.send_modify(|occupancy| {
-            occupancy.guess_processes = occupancy.guess_processes.min(MAX_UNSEEN_PROCESSES);
+        self.update(0, |Estimate { guess, .. }| {
+            guess.processes = guess.processes.min(MAX_UNSEEN_PROCESSES)
         });
     }
 
     pub fn saw_a_whole_run(&self) {
-        self.admission.occupancy.send_modify(|occupancy| {
-            occupancy.guess_bytes = occupancy.guess_bytes.min(MIN_BYTES_PER_RUN);
-            occupancy.slots.insert(self.number, 0);
+        self.update(0, |Estimate { guess, .. }| {
+            guess.memory_bytes = guess.memory_bytes.min(MIN_BYTES_PER_RUN)
+        });
+    }
+
+    fn update(&self, processes: u64, change: impl FnOnce(&mut Estimate)) {
+        self.room.slots.send_modify(|slots| {
+            let occupant = slots.get_mut(&self.number).expect("it stays until the slot is dropped");
+            occupant.processes = processes;
+            change(&mut occupant.appetite.as_ref().expect("runs follow admission").estimate());
         });
     }
 }
@@ -181,17 +273,37 @@ impl Drop for UnpackedRun<'_> {
 
 impl Drop for JobSlot {
     fn drop(&mut self) {
-        self.admission.occupancy.send_modify(|occupancy| _ = occupancy.slots.remove(&self.number));
+        self.room.slots.send_modify(|slots| _ = slots.remove(&self.number));
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use std::sync::atomic::AtomicU64;
-
     use futures_util::FutureExt;
 
     use super::*;
+
+    fn admission(jobs: usize, memory_bytes: u64, spare: fn() -> u64, guess: Usage) -> Admission {
+        Admission::guessing(&Room::new(jobs, memory_bytes, spare), guess)
+    }
+
+    /// How many of its runs the room holds.
+    fn capacity(admission: &Admission) -> usize {
+        let runs = |count| std::iter::repeat_n(admission.appetite.per_run(), count);
+        (1..=admission.room.max_jobs).take_while(|&count| admission.room.holds(runs(count))).count()
+    }
+
+    #[tokio::test]
+    async fn the_runs_of_two_sweeps_share_the_room() {
+        let large = admission(8, 100, || 1000, bytes(60));
+        let small = Admission::guessing(&large.room, bytes(30));
+        let first = large.enter().await;
+        assert!(large.enter().now_or_never().is_none());
+        let _second = small.enter().await;
+        assert!(small.enter().now_or_never().is_none() && large.room.free_bytes() == 10);
+        drop(first);
+        let _third = large.enter().await;
+    }
 
     fn bytes(memory_bytes: u64) -> Usage {
         Usage { memory_bytes, processes: 1 }
@@ -203,7 +315,7 @@ mod tests {
 
     #[tokio::test]
     async fn the_youngest_runs_give_way_and_the_oldest_never() {
-        let admission = Admission::new(3, 100, || 1000, bytes(10));
+        let admission = admission(3, 100, || 1000, bytes(10));
         let [first, second, third] =
             [admission.enter().await, admission.enter().await, admission.enter().await];
         assert!(admission.enter().now_or_never().is_none());
@@ -215,8 +327,8 @@ mod tests {
 
     #[tokio::test]
     async fn a_guess_that_was_too_high_ends_with_the_first_whole_run() {
-        let admission = Admission::new(8, 8 << 30, || 1000, bytes(4 << 30));
-        let capacity = || admission.capacity(&admission.occupancy.borrow());
+        let admission = admission(8, 8 << 30, || 1000, bytes(4 << 30));
+        let capacity = || capacity(&admission);
         let [first, second] = [admission.enter().await, admission.enter().await];
         assert!(first.may_use(bytes(2 << 30)));
         drop(second);
@@ -227,8 +339,8 @@ mod tests {
 
     #[tokio::test]
     async fn runs_that_fork_leave_room_for_fewer() {
-        let admission = Admission::new(32, 100, || 32_000, processes(3900));
-        assert_eq!(admission.capacity(&admission.occupancy.borrow()), 6);
+        let admission = admission(32, 100, || 32_000, processes(3900));
+        assert_eq!(capacity(&admission), 6);
         let [first, second] = [admission.enter().await, admission.enter().await];
         assert!(first.may_use(processes(13_000)) && !second.may_use(processes(1)));
     }
@@ -236,7 +348,7 @@ mod tests {
     #[tokio::test]
     async fn no_run_starts_while_other_programs_hold_the_ids_that_it_needs() {
         static SPARE: AtomicU64 = AtomicU64::new(32_000);
-        let admission = Admission::new(32, 100, || SPARE.load(Relaxed), processes(3900));
+        let admission = admission(32, 100, || SPARE.load(Relaxed), processes(3900));
         let first = admission.enter().await;
         SPARE.store(6000, Relaxed);
         assert!(
@@ -252,7 +364,7 @@ mod tests {
     fn a_run_that_never_had_room_is_not_crowded_out() {
         static SPARE: AtomicU64 = AtomicU64::new(32_000);
         let [small, huge] =
-            [3900, 40_000].map(|it| Admission::new(1, 100, || SPARE.load(Relaxed), processes(it)));
+            [3900, 40_000].map(|count| admission(1, 100, || SPARE.load(Relaxed), processes(count)));
         assert!(!small.is_crowded_out(2));
         SPARE.store(700, Relaxed);
         assert!(small.is_crowded_out(1) && !huge.is_crowded_out(1));
@@ -260,14 +372,15 @@ mod tests {
 
     #[tokio::test]
     async fn packed_runs_fill_the_machine_and_its_unpacked_reruns_take_turns() {
-        let admission = Admission::new(32, 100, || 32_000, processes(3900));
-        let capacity = || admission.capacity(&admission.occupancy.borrow());
+        let admission = admission(32, 100, || 32_000, processes(3900));
+        let capacity = || capacity(&admission);
         let [first, second, third] =
             [admission.enter().await, admission.enter().await, admission.enter().await];
         assert!(first.may_use(processes(3)) && capacity() == 6);
         first.saw_a_packed_run();
-        let reruns = [first.for_unpacked_run().await, second.for_unpacked_run().await];
-        assert!(third.for_unpacked_run().now_or_never().is_none());
+        let reruns =
+            [admission.for_unpacked_run(&first).await, admission.for_unpacked_run(&second).await];
+        assert!(admission.for_unpacked_run(&third).now_or_never().is_none());
         assert!(first.may_use(processes(3900)) && capacity() == 32);
         drop(reruns);
         assert!(first.may_use(processes(3900)) && capacity() == 6);

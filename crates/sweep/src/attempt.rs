@@ -12,7 +12,7 @@ use tidelock_trace::{Digest, Outcome};
 use tracing::{error, info, warn};
 
 use crate::batch::BatchSlot;
-use crate::queue::WorkerId;
+use crate::job::WorkerId;
 use crate::{InputRequest, RunName, unix_time_ms};
 
 pub(crate) const SEEDS: &str = "seeds";
@@ -62,6 +62,10 @@ pub(crate) enum Event {
     /// The same again, and this worker has since lived through a control run. If it dies now, that
     /// counts against the run.
     TookOver {
+        worker: WorkerId,
+    },
+    /// That worker has ended the job alive, so its death at any later time counts for nothing.
+    Survived {
         worker: WorkerId,
     },
     /// The run has failed too often, and is not tried again without `--retry`.
@@ -236,6 +240,7 @@ impl AttemptRecord {
                 "failed"
             }
             Event::Inherited | Event::TookOver { .. } => "took_over",
+            Event::Survived { .. } => return,
             Event::SetAside(reason) | Event::Postponed(reason) => {
                 info!(seed, reason, "set aside");
                 "set_aside"

@@ -8,8 +8,7 @@ use tidelock_untrusted::private::temporary_folder;
 use crate::attempt::{Part, RunCopy};
 use crate::error::cannot;
 use crate::layers::Layers;
-use crate::remote_audit::{Vouchers, ask_workers};
-use crate::{CheckLevel, History, Queue, Result, State, Sweep, blocking, contents, traces};
+use crate::{CheckLevel, History, Result, State, Sweep, blocking, contents, traces};
 
 /// Each takes as much temporary space as the run has.
 const PARALLEL_RUNS: usize = 4;
@@ -19,8 +18,6 @@ pub struct Audit {
     pub inputs: usize,
     pub runs: usize,
     pub packets: u64,
-    /// How many of the runs workers have checked.
-    pub runs_by_workers: usize,
     /// Empty if all is well.
     pub problems: Vec<String>,
     /// Another build has made traces that this one can't read, so only their files were checked.
@@ -30,13 +27,8 @@ pub struct Audit {
 }
 
 impl Sweep {
-    /// `progress` is told how much has been checked, and of how much. With a `queue`, its workers
-    /// check the runs.
-    pub async fn audit(
-        &self,
-        queue: Option<&dyn Queue>,
-        progress: &dyn Fn(usize, usize),
-    ) -> Result<Audit> {
+    /// `progress` is told how much has been checked, and of how much.
+    pub async fn audit(&self, progress: &dyn Fn(usize, usize)) -> Result<Audit> {
         let mut audit = Audit::default();
         let mut layers = audit.unless_damaged(Layers::read(self).await)?;
         for hash in layers.iter().flat_map(Layers::contents) {
@@ -44,12 +36,7 @@ impl Sweep {
             audit.inputs += audit.unless_damaged(checked)?.iter().count();
         }
         audit.unless_damaged(self.requested().await)?;
-        audit.problems.extend(self.orders().await?.problems());
-        let mut survey = self.survey(None, CheckLevel::Quick).await?;
-        if let Some(queue) = queue {
-            let vouchers = ask_workers(queue, &self.store.place(), &survey, progress).await;
-            survey.retain(|_, history| !audit.accept(history, &vouchers));
-        }
+        let survey = self.survey(None, CheckLevel::Quick).await?;
         let seeds = stream::iter(survey.values()).map(|history| self.audit_seed(history));
         let mut seeds = seeds.buffered(PARALLEL_RUNS);
         for (done, seed) in (1..).zip(survey.keys()) {
@@ -118,20 +105,6 @@ impl Sweep {
 }
 
 impl Audit {
-    /// Counts the run's copies if workers have vouched for all, and nothing else is wrong with it.
-    fn accept(&mut self, history: &History, vouchers: &Vouchers) -> bool {
-        let copies = history.entries.iter().filter(|entry| entry.has_trace);
-        let packets = copies.map(|entry| vouchers.get(&entry.object.key)?.get(&history.name));
-        let is_sound = history.damage.is_empty() && !matches!(history.state(), State::Diverged(_));
-        let Some(packets) = packets.collect::<Option<Vec<_>>>().filter(|_| is_sound) else {
-            return false;
-        };
-        self.runs += packets.len();
-        self.runs_by_workers += packets.len();
-        self.packets = packets.into_iter().fold(self.packets, |sum, &it| sum.saturating_add(it));
-        true
-    }
-
     /// Damage is a finding. Any other error means that the check couldn't be made.
     fn unless_damaged<T>(&mut self, result: Result<T>) -> Result<Option<T>> {
         match result {

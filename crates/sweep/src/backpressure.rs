@@ -1,9 +1,8 @@
-//! Where a worker's time goes, and how it slows down when the store is behind.
+//! Where a worker's time goes, and how far its next job overlaps with the storing of its last.
 //!
 //! Each slot of a worker has at most one job being stored and one being run, and none asks the store
 //! twice for the same thing. So more workers never make the store do more for a job. But a store with
-//! a long line does less. The [window](crate::window) keeps that line short while the sweep has a
-//! submitter. In case it has none, a worker that finds the line long also rests between its jobs.
+//! a long line does less, and the dispatcher's window keeps that line short.
 
 use std::collections::VecDeque;
 use std::fmt;
@@ -19,12 +18,11 @@ const SIMULATING_SHARE: f64 = 0.7;
 const MAX_OVERLAPPED: u32 = 4;
 /// A store whose line is short takes a job in this time, and a quarter as long again for each MiB.
 const PROMPT_STORING: Duration = Duration::from_secs(1);
-const MAX_REST: Duration = Duration::from_secs(20);
-/// The bottleneck is judged by the heartbeats of this time.
+/// The bottleneck is judged by the workers' calls of this time.
 const RECENT: Duration = Duration::from_secs(10);
 
 /// What one of a worker's slots is doing, or waiting for.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Activity {
     Simulation,
     Store,
@@ -42,9 +40,8 @@ struct State {
     slots: [u32; 3],
     counted: Instant,
     spent: [Duration; 3],
-    /// The last job that was stored, and when.
-    latest: Option<(JobCost, Instant)>,
-    rest: Duration,
+    /// The last job that was stored.
+    latest: Option<JobCost>,
 }
 
 /// What a job took.
@@ -74,8 +71,8 @@ impl JobCost {
 
 impl Backpressure {
     pub fn new() -> Self {
-        let (slots, spent, rest) = Default::default();
-        Self(Mutex::new(State { slots, counted: Instant::now(), spent, latest: None, rest }))
+        let (slots, spent) = Default::default();
+        Self(Mutex::new(State { slots, counted: Instant::now(), spent, latest: None }))
     }
 
     pub fn doing(&self, activity: Activity) -> Doing<'_> {
@@ -92,30 +89,18 @@ impl Backpressure {
         Spent(std::mem::take(&mut self.state().spent).map(|time| time.as_millis() as u64))
     }
 
-    /// Returns how long to rest before the next job. A busy store takes jobs at a fixed rate, so each
-    /// second that all workers rest longer is a second less in its line. They aim for twice the prompt
-    /// time, so as to leave a line that the window controls alone. They correct half of the error
-    /// each time, and at random, so that they don't come back in waves.
-    pub fn record(&self, cost: JobCost) -> Duration {
-        let mut state = self.state();
-        // A store may be slow however little it is asked, and then resting is no use.
-        let longest = MAX_REST.min(4 * cost.storing);
-        let rest = (state.rest + cost.storing / 2).saturating_sub(cost.prompt_storing());
-        (state.rest, state.latest) = (rest.min(longest), Some((cost, Instant::now())));
-        state.rest.mul_f64(2.0 * fastrand::f64())
-    }
-
-    pub fn latest(&self) -> Option<(JobCost, Instant)> {
-        self.state().latest
+    pub fn record(&self, cost: JobCost) {
+        self.state().latest = Some(cost);
     }
 
     /// How long after a job has begun to be stored the next should start, so that it doesn't end its
     /// runs only to stand in line. Until then it is better left in the queue, for any worker. `None`
     /// if the store is so slow, or may be, that the next job should wait for this one's end.
     pub fn head_start(&self) -> Option<Duration> {
-        let state = self.state();
-        let (latest, _) = state.latest.filter(|_| state.rest.is_zero())?;
-        let latest = Some(latest).filter(|it| it.storing < MAX_OVERLAPPED * it.simulation)?;
+        let is_prompt = |cost: &JobCost| {
+            cost.storing < (MAX_OVERLAPPED * cost.simulation).min(2 * cost.prompt_storing())
+        };
+        let latest = self.state().latest.filter(is_prompt)?;
         Some(latest.storing.saturating_sub(latest.simulation))
     }
 
@@ -133,27 +118,39 @@ impl Drop for Doing<'_> {
     }
 }
 
-/// What limits a sweep, going by the workers' heartbeats of the last seconds.
-#[derive(Clone, Copy, Debug, PartialEq)]
+/// What limits a sweep, going by the workers' calls of the last seconds.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Bottleneck {
     pub activity: Activity,
     /// Of the workers' time. `None` if no worker has been heard from.
     pub share: Option<f64>,
 }
 
+/// What all workers have spent, summed for each of the last seconds.
 #[derive(Default)]
-pub(crate) struct RecentHeartbeats(VecDeque<(Instant, Spent)>);
+pub(crate) struct RecentTime(VecDeque<(Instant, Spent)>);
 
-impl RecentHeartbeats {
-    pub fn add(&mut self, spent: Spent) {
-        self.0.push_back((Instant::now(), spent));
+impl RecentTime {
+    pub fn add(&mut self, spent: Spent, now: Instant) {
+        self.0.retain(|&(since, _)| now - since <= RECENT);
+        match self.0.back_mut().filter(|(since, _)| (now - *since).as_secs() == 0) {
+            Some((_, sum)) => {
+                sum.0 = std::array::from_fn(|kind| sum.0[kind].saturating_add(spent.0[kind]))
+            }
+            None => self.0.push_back((now, spent)),
+        }
     }
 
-    /// Workers speak at least once in a `lease`.
-    pub fn bottleneck(&mut self, lease: Duration) -> Bottleneck {
-        let stale = self.0.partition_point(|(heard, _)| heard.elapsed() > RECENT.max(lease));
-        self.0.drain(..stale);
-        let sum = |it: Activity| self.0.iter().map(|(_, spent)| spent.on(it) as f64).sum();
+    /// For time that workers have waited, and only the dispatcher knows for what.
+    pub fn add_waiting(&mut self, activity: Activity, time: Duration, now: Instant) {
+        let mut spent = Spent::default();
+        spent.0[activity as usize] = time.as_millis() as u64;
+        self.add(spent, now);
+    }
+
+    pub fn bottleneck(&mut self, now: Instant) -> Bottleneck {
+        self.add(Spent::default(), now);
+        let sum = |activity| self.0.iter().map(|(_, spent)| spent.on(activity) as f64).sum();
         let [simulation, store, queue]: [f64; 3] =
             [Activity::Simulation, Activity::Store, Activity::Queue].map(sum);
         let all = simulation + store + queue;
@@ -178,30 +175,4 @@ impl fmt::Display for Bottleneck {
             None => write!(formatter, "{name} (no worker has a job)"),
         }
     }
-}
-
-/// The store takes a hundred jobs a second, one at a time.
-#[tokio::test(start_paused = true)]
-async fn a_thousand_workers_keep_a_store_busy_and_its_line_short() {
-    use tokio::time::sleep;
-    let (store, waits, start) =
-        (tokio::sync::Mutex::new(()), Mutex::new(Vec::new()), Instant::now());
-    let work = async |backpressure: Backpressure| {
-        while start.elapsed() < Duration::from_secs(120) {
-            let simulation = Duration::from_secs(1);
-            sleep(simulation).await;
-            let began = Instant::now();
-            let turn = store.lock().await;
-            sleep(Duration::from_millis(10)).await;
-            drop(turn);
-            let storing = began.elapsed();
-            if (60..120).contains(&start.elapsed().as_secs()) {
-                waits.lock().unwrap().push(storing);
-            }
-            sleep(backpressure.record(JobCost { simulation, storing, bytes: 2 << 20 })).await;
-        }
-    };
-    futures_util::future::join_all((0..1000).map(|_| work(Backpressure::new()))).await;
-    let waits = waits.into_inner().unwrap();
-    assert!(waits.len() > 5700 && waits.iter().max() < Some(&Duration::from_secs(6)));
 }

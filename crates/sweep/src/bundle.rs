@@ -153,10 +153,6 @@ impl Bundle {
         Ok(layers.listing.get(input.question, &input.path).is_some())
     }
 
-    pub async fn disagreement(&self, seen: &[Listing]) -> Result<Option<String>> {
-        self.state.lock().await.layers.disagreement(seen).await
-    }
-
     /// Adds what `run` on this machine has seen of the origin. That is the only way by
     /// which a file leaves this machine once the sweep has begun. Fails if it contradicts the store.
     pub async fn add(&self, run: &RunName, seen: &Listing, origin: &Origin) -> Result<()> {

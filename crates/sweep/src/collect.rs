@@ -89,8 +89,6 @@ impl Sweep {
 
     pub async fn collect(&self) -> Result<Collected> {
         self.store.remove_abandoned_probes().await?;
-        self.remove_withdrawn_orders().await?;
-        self.remove_rebuilding_turns().await?;
         let (drafts, reading) =
             (self.store.remove_unfinished_writes(), self.read_leftovers().await?);
         let mut doomed: Vec<&Object> = Vec::new();
@@ -169,9 +167,11 @@ impl Sweep {
         let is_void = |event: &Event| match event {
             Event::Postponed(_) => true,
             Event::NoResult(attempt) => all || attempt.is_machines_fault,
-            Event::Failed(_) | Event::Inherited | Event::TookOver { .. } | Event::SetAside(_) => {
-                all
-            }
+            Event::Failed(_)
+            | Event::Inherited
+            | Event::TookOver { .. }
+            | Event::Survived { .. }
+            | Event::SetAside(_) => all,
             Event::Ran(_) | Event::Waiting(_) | Event::Strayed(_) | Event::Rotten(_) => false,
         };
         self.delete_events(history, is_void).await

@@ -14,8 +14,8 @@ use tracing::{error, warn};
 use crate::attempt::{AttemptId, AttemptRecord, Event, Part};
 use crate::batch::{self, FULL_BYTES};
 use crate::error::cannot;
+use crate::job::{Job, Task};
 use crate::origin::view_of;
-use crate::queue::{Job, Purpose, Task};
 use crate::runner::Done;
 use crate::{Result, RunResult, Runner, archive, blocking, traces, unix_time_ms};
 
@@ -152,29 +152,26 @@ impl<'a> PendingCommit<'a> {
         self.runner.sweep.record(finished.task.run.clone(), self.attempt, Event::Ran(result))
     }
 
-    /// Stores the runs. Adds to `done` the keys of their records, and jobs for the reruns that are
-    /// now due.
+    /// Stores the runs. Adds to `done` the keys of their records.
     pub async fn commit(mut self, done: &mut Done) -> Result<()> {
-        let (sweep, mut records) = (&self.runner.sweep, Vec::new());
-        let mark = async |done: &mut Done| {
+        let sweep = &self.runner.sweep;
+        let mark = async || {
             let mark = self.runner.bundle.mark_since(self.generation).await?;
             if mark.is_none() {
                 warn!(
                     seed = self.job.first_seed(),
                     "the store's inputs have changed; starting again"
                 );
-                done.next = vec![Job { is_fresh: false, ..self.job.clone() }];
             }
             Result::Ok(mark)
         };
         if !self.batch.is_empty() {
-            let Some(mark) = mark(done).await? else { return Ok(()) };
+            let Some(mark) = mark().await? else { return Ok(()) };
             self.batch.iter_mut().for_each(|(record, _)| record.layers = Some(mark));
             done.records.push(batch::put(&sweep.store, &self.batch).await?);
             for (record, packed) in self.batch {
                 counter!("tidelock_stored_bytes_total").increment(packed.len() as u64);
                 record.log();
-                records.push(record);
             }
         }
         if let Some(Single { mut record, trace, folder }) = self.single {
@@ -182,25 +179,11 @@ impl<'a> PendingCommit<'a> {
                 Some(((out, it), copy)) => traces::upload(&sweep.store, copy, out, it).await?,
                 None => Vec::new(),
             };
-            let Some(mark) = mark(done).await? else { return Ok(()) };
+            let Some(mark) = mark().await? else { return Ok(()) };
             record.layers = Some(mark);
             complete(&mut record, parts);
             done.records.push(sweep.put_record(&record).await?);
-            records.push(record);
             blocking(move || drop(folder)).await;
-        }
-        let policy = self.job.policy;
-        let rerun = |record: &AttemptRecord| {
-            let is_due =
-                |it: &&RunResult| it.wants_rerun || !it.is_rerun && policy.samples(&record.run);
-            let result = record.result().filter(is_due)?;
-            Some(Task { run: record.run.clone(), digest: Some(result.digest) })
-        };
-        let reruns: Vec<Task> = records.iter().filter_map(rerun).collect();
-        if !reruns.is_empty() {
-            let first_worker = self.runner.name.clone();
-            let purpose = Purpose::Rerun { first_worker, since_ms: unix_time_ms() };
-            done.next.push(Job { is_fresh: true, purpose, ..self.job.part(&reruns) });
         }
         Ok(())
     }

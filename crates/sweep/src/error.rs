@@ -15,8 +15,6 @@ pub enum Error {
     Unasked { problem: String, help: String },
     #[error("can't use the store {location}: {problem}")]
     Store { location: String, problem: String },
-    #[error("can't use the queue: {0}")]
-    Queue(String),
     /// It may come back, so this is never a reason to delete anything.
     #[error("{0} is missing from the store")]
     Missing(String),
@@ -35,11 +33,6 @@ impl Error {
         Self::Refused { problem: problem.to_string(), help: help.to_string() }
     }
 
-    #[cfg(feature = "fleet")]
-    pub(crate) fn queue(problem: impl ToString) -> Self {
-        Self::Queue(problem.to_string())
-    }
-
     /// Whether the store answered, and the answer was not what had been stored.
     pub(crate) fn is_damage(&self) -> bool {
         matches!(self, Self::Missing(_) | Self::Damaged(_))
@@ -47,7 +40,7 @@ impl Error {
 
     /// Whether a server failed to answer.
     pub(crate) fn is_outage(&self) -> bool {
-        matches!(self, Self::Store { .. } | Self::Queue(_))
+        matches!(self, Self::Store { .. })
     }
 
     /// Whether servers that are starting, or being repaired, could be the cause.

@@ -10,9 +10,9 @@ use std::time::Duration;
 
 use crate::attempt::{AttemptRecord, Event, FailedAttempt, RunCopy};
 use crate::batch::BatchSlot;
-use crate::queue::{Job, Policy, Purpose, Task};
+use crate::job::{Policy, Task};
 use crate::store::Object;
-use crate::{Error, InputRequest, Result, RunName, RunResult, unix_time_ms};
+use crate::{Error, InputRequest, Result, RunName, RunResult};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum CheckLevel {
@@ -231,17 +231,6 @@ impl History {
 
     pub(crate) fn task(&self) -> Task {
         Task { run: self.name.clone(), digest: self.results().next().map(|it| it.digest) }
-    }
-
-    /// The job that would give the run what it still needs, if anything.
-    pub(crate) fn job(&self, policy: Policy) -> Option<Job> {
-        let purpose = match (self.need(&policy)?, self.state()) {
-            (Need::Rerun, State::Finished(first)) => {
-                Purpose::Rerun { first_worker: first.worker.clone(), since_ms: unix_time_ms() }
-            }
-            _ => Purpose::Run,
-        };
-        Some(Job::new(vec![self.task()], purpose, self.policy(policy)))
     }
 
     pub(crate) fn has_failed_attempts(&self) -> bool {

@@ -96,14 +96,12 @@ impl Sweep {
         })
     }
 
-    /// Fails if the store has been emptied, or another has taken its place. Whoever `uses_a_queue`
-    /// must also notice a copy of the same sweep, since that has another queue.
-    pub(crate) async fn require_current(&self, uses_a_queue: bool) -> Result<()> {
+    /// Fails if the store has been emptied, or another has taken its place.
+    pub(crate) async fn require_current(&self) -> Result<()> {
         let is_current = async {
             let store = self.store.reopened();
             let head: Head = store.get_claim(HEAD).await?;
-            let is_same_sweep = (head.sweep, head.start) == (self.id, self.start);
-            Ok(is_same_sweep && (!uses_a_queue || head.instance(&store).await? == self.instance))
+            Ok((head.sweep, head.start) == (self.id, self.start))
         };
         match is_current.await {
             Ok(true) | Err(Error::Damaged(_)) => Ok(()),

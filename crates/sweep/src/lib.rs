@@ -10,7 +10,7 @@
 //!
 //! # The store's protocol
 //!
-//! Workers may die or stall at any moment, and the [`Queue`] may lose or repeat jobs. No lock or
+//! Workers may die or stall at any moment, and the dispatcher may lose or repeat jobs. No lock or
 //! lease protects a result. The protocol rests instead on runs being deterministic, which makes
 //! running a seed twice harmless:
 //!
@@ -48,22 +48,19 @@ mod collect;
 mod commit;
 mod contents;
 mod definition;
-mod dispatch;
+pub mod dispatch;
 mod error;
 mod history;
 mod identity;
+mod job;
 mod layers;
+mod local;
 mod location;
 mod name;
-mod orders;
 mod origin;
 mod packing;
-mod permit;
 mod provenance;
-mod queue;
 mod records;
-mod recovery;
-mod remote_audit;
 mod repair;
 mod runner;
 mod scratch;
@@ -75,12 +72,12 @@ mod sweep;
 #[cfg(test)]
 mod tests;
 mod traces;
-mod triage;
-mod window;
 #[cfg(not(feature = "fleet"))]
 mod without_fleet;
 mod worker;
+mod workplace;
 
+pub use admission::JobSlot;
 pub use attempt::RunResult;
 pub use audit::Audit;
 pub use backpressure::{Activity, Bottleneck};
@@ -90,8 +87,8 @@ pub use collect::Collected;
 pub use definition::{Definition, Proposal};
 pub use error::{Error, Result};
 pub use history::{CheckLevel, History, State};
+pub use job::{Build, Job, Order, OrderId, Policy, Terms, WorkerId};
 pub use name::RunName;
-pub use queue::{MemoryQueue, Policy, Queue, QueueAddress};
 pub use records::Survey;
 pub use runner::{Runner, Setup};
 pub use seeds::Seeds;
@@ -100,7 +97,8 @@ pub use store::Store;
 pub use submitter::{Guide, Submitter};
 pub use sweep::Sweep;
 pub use traces::CopiedInputs;
-pub use worker::Worker;
+pub use worker::{Executor, Line, Worker};
+pub use workplace::Workplace;
 
 /// Gives a worker's metrics their help, and shows those that are still zero.
 pub fn describe_metrics() {

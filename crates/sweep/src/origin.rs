@@ -21,8 +21,8 @@ use tracing::warn;
 
 use crate::choice::ALLOW_FILES;
 use crate::identity::USE_ANOTHER;
+use crate::job::{Job, Policy, Purpose};
 use crate::layers::Layers;
-use crate::queue::{Job, Policy, Purpose, Queue};
 use crate::runner::Done;
 use crate::{
     Choice, Error, History, Result, RunName, Runner, State, Survey, Sweep, blocking, records,
@@ -205,7 +205,7 @@ impl Runner {
     }
 
     /// For a submitter that leaves before the results are there to be confirmed.
-    pub(crate) async fn require_confirmed_layers(&self) -> Result<()> {
+    pub async fn require_confirmed_layers(&self) -> Result<()> {
         let (Some(origin), Some(layers)) = (&self.origin, self.confirm_layers().await?) else {
             return Ok(());
         };
@@ -229,7 +229,6 @@ impl Runner {
         &self,
         survey: &mut Survey,
         policy: Policy,
-        queue: &dyn Queue,
     ) -> Result<Option<Error>> {
         let (Some(origin), Some(layers)) = (&self.origin, self.confirm_layers().await?) else {
             return Ok(None);
@@ -258,10 +257,9 @@ impl Runner {
             if origin.has_view_of(history) {
                 continue;
             }
-            let purpose = Purpose::Rerun { first_worker: String::new(), since_ms: 0 };
-            let job = Job { is_fresh: true, ..Job::new(vec![history.task()], purpose, policy) };
+            let job = Job::new(vec![history.task()], Purpose::Rerun, policy);
             let (mut done, mut news) = (Done::default(), Survey::new());
-            match self.attempt(&job, 0, self.admission.enter().await, queue, &mut done).await {
+            match self.attempt(&job, self.admission.enter().await, &mut done).await {
                 Err(error @ Error::Unasked { .. }) => {
                     refusal = Some(error);
                     unconfirmed.insert(history.name.clone());

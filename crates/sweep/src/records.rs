@@ -116,21 +116,6 @@ impl Sweep {
         Ok(history.unwrap_or_else(|| History::of(name.clone())))
     }
 
-    /// The histories of some runs from one block of seeds, with as few requests as possible. It may
-    /// miss a result, which only costs the worker a needless run. For more than one run, it looks
-    /// only in batches.
-    pub(crate) async fn quick_histories(&self, names: &[&RunName]) -> Result<Vec<History>> {
-        let mut folders = Vec::from_iter(names.first().map(|name| batch::folder_of(name.seed)));
-        if let [only] = names {
-            folders.push(folder_of(only.seed, only.branch_id()));
-        }
-        let wants = |range: RangeInclusive<u64>| names.iter().any(|it| range.contains(&it.seed));
-        let mut reading = Reading::default();
-        self.read_more(&mut reading, &folders, wants, CheckLevel::Quick).await?;
-        let history = |&name: &&RunName| reading.survey.get(name).cloned().ok_or(name.clone());
-        Ok(names.iter().map(|name| history(name).unwrap_or_else(History::of)).collect())
-    }
-
     /// Reads the record objects in `folders`, again and again until the stamp stays the same. So it
     /// misses no run that was finished when it began.
     async fn read_steadily(

@@ -51,7 +51,7 @@ impl Sweep {
     }
 
     /// Fails if `key` is one of the sweep's inputs, and is missing or damaged, or if a layer is.
-    pub(crate) async fn check_input(&self, key: &str) -> Result<()> {
+    pub async fn check_input(&self, key: &str) -> Result<()> {
         let inputs = Layers::read(self).await?.contents();
         match inputs.into_iter().find(|&hash| contents::key(hash) == key) {
             Some(hash) => contents::check(&self.store, hash).await,

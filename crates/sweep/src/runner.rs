@@ -1,4 +1,4 @@
-//! One attempt at a job: find which of its runs are still needed, make them, and commit them to the
+//! One attempt at a job: make its runs, and commit them to the
 //! store. It is safe to die or stall at any point, because a run counts only once its record is
 //! written, and that comes last.
 
@@ -6,35 +6,30 @@ use std::io;
 use std::path::Path;
 use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
-use std::thread::available_parallelism;
 use std::time::Duration;
 
-use futures_util::FutureExt;
 use futures_util::future::OptionFuture;
 use metrics::histogram;
 use rustix::io::Errno;
 use tempfile::TempDir;
 use tidelock_inputs::{Hash, Listing};
 use tidelock_trace::Manifest;
-use tokio::sync::{OnceCell, Semaphore};
 use tokio::time::{Instant, sleep};
 use tracing::info;
 
 use crate::admission::{Admission, JobSlot};
 use crate::attempt::{AttemptId, AttemptRecord, Event, FailedAttempt};
-use crate::backpressure::{Activity, Backpressure, JobCost};
+use crate::backpressure::{Activity, JobCost};
 use crate::bundle::Bundle;
 use crate::commit::{FinishedRun, PendingCommit};
 use crate::dispatch::JOB_TIME;
 use crate::error::cannot;
+use crate::job::{Job, Purpose, Task, WorkerId};
 use crate::origin::Origin;
 use crate::packing::Packing;
-use crate::permit::Permit;
-use crate::queue::{Job, Lane, Purpose, Queue, Task, WorkerId};
-use crate::remote_audit::Vouched;
 use crate::scratch::Scratch;
 use crate::simulator::{Ending, RunSpec, Simulator};
-use crate::triage::Triage;
+use crate::workplace::Workplace;
 use crate::{Error, Proposal, Result, RunName, State, Sweep, blocking, choice, traces};
 
 /// A run is set aside after this many failed attempts, or once this many workers have lived through
@@ -42,7 +37,7 @@ use crate::{Error, Proposal, Result, RunName, State, Sweep, blocking, choice, tr
 pub(crate) const MAX_TRIES: usize = 3;
 /// So many failures in a row are blamed on a machine that is short of process ids, and not on the seed.
 const MAX_EXCUSES: u32 = 8;
-/// A job whose runs have taken this long is stored as it is, and the rest goes back to the queue.
+/// A job whose runs have taken this long is stored as it is, and the rest is handed out again.
 const MAX_JOB_TIME: Duration = JOB_TIME.saturating_mul(2);
 
 pub struct Runner {
@@ -50,27 +45,22 @@ pub struct Runner {
     pub(crate) id: WorkerId,
     pub(crate) name: String,
     pub(crate) bundle: Bundle,
-    pub(crate) admission: Arc<Admission>,
-    pub(crate) permit: Arc<Permit>,
-    /// Bounds the jobs that are being stored at once. A job that waits for this keeps its slot, so
-    /// a slow store can't make finished runs fill the disk.
-    uploads: Semaphore,
+    pub(crate) admission: Admission,
+    pub(crate) workplace: Arc<Workplace>,
     scratch: Scratch,
     /// A run that is known to leave its worker alive.
     pub(crate) control: OnceLock<RunName>,
-    pub(crate) has_sought_control: OnceCell<()>,
     simulator: Box<dyn Simulator>,
     /// The scenario and its files, if this is the submitter's machine.
     pub(crate) origin: Option<Origin>,
     pub(crate) is_alone: bool,
     pub(crate) has_peers: bool,
-    pub(crate) backpressure: Backpressure,
     pub(crate) packing: Packing,
     failures_in_a_row: AtomicU32,
 }
 
 pub struct Setup<'a> {
-    pub jobs: usize,
+    pub workplace: Arc<Workplace>,
     pub packs: bool,
     pub cache: &'a Path,
     pub simulator: Box<dyn Simulator>,
@@ -82,16 +72,12 @@ pub struct Setup<'a> {
 /// The effects of a job, which are reported even if it ended with an error.
 #[derive(Default)]
 pub(crate) struct Done {
-    /// The keys of the record objects that it stored, or found to be there already.
+    /// The keys of the record objects that it stored.
     pub records: Vec<String>,
-    /// The jobs to queue in place of this one.
-    pub next: Vec<Job>,
-    /// Whether `next` is this very job, which this worker would rather leave to another.
-    pub is_deferred: bool,
-    pub lane: Lane,
     /// If it has stored any run.
     pub cost: Option<JobCost>,
-    pub vouched: Option<Vouched>,
+    /// The most that its runs were seen to take.
+    pub memory_bytes: u64,
 }
 
 impl Runner {
@@ -104,28 +90,19 @@ impl Runner {
         let is_in_store = sweep.store.folder().is_some_and(|store| cache.starts_with(store));
         let private = if is_in_store { tidelock_runner::work_cache() } else { Ok(cache.clone()) };
         let scratch = private.and_then(|private| Scratch::create(&private));
-        let machine = rustix::system::uname().nodename().to_string_lossy().into_owned();
         let origin = setup.proposal.map(|proposal| proposal.origin.clone());
         Ok(Self {
-            id: fastrand::u64(..),
-            name: format!("{machine}/{}", std::process::id()),
+            id: setup.workplace.id,
+            name: setup.workplace.name.clone(),
             bundle: Bundle::open(&sweep, &cache, setup.has_peers, origin.clone()).await?,
-            admission: Admission::on_this_machine(setup.jobs, sweep.definition.processes),
-            permit: Permit::new(
-                sweep.instance,
-                available_parallelism().map_or(1, usize::from),
-                setup.jobs,
-            )
-            .into(),
-            uploads: Semaphore::new(setup.jobs),
+            admission: Admission::new(&setup.workplace.room, sweep.definition.processes),
+            workplace: setup.workplace,
             scratch: scratch.map_err(unwritable)?,
             control: OnceLock::new(),
-            has_sought_control: OnceCell::new(),
             simulator: setup.simulator,
             origin,
             is_alone: false,
             has_peers: setup.has_peers,
-            backpressure: Backpressure::new(),
             packing: Packing::new(setup.packs),
             failures_in_a_row: AtomicU32::new(0),
             sweep,
@@ -139,56 +116,61 @@ impl Runner {
         (self.has_peers && failures > 0).then(|| Duration::from_millis(50 << failures.min(10)))
     }
 
-    pub(crate) async fn attempt(
-        &self,
-        job: &Job,
-        abandonments: u64,
-        slot: JobSlot,
-        queue: &dyn Queue,
-        done: &mut Done,
-    ) -> Result<()> {
-        if let Purpose::Verify { record, ticket } = &job.purpose {
-            return self.vouch(record, *ticket).await.map(|it| done.vouched = Some(it));
-        }
-        let (attempt, started) = (AttemptId::new(), Instant::now());
-        let waiting = self.backpressure.doing(Activity::Store);
-        let tasks = match self.triage(job, abandonments, queue, done).await? {
-            Triage::Run(tasks) if tasks.is_empty() => return Ok(()),
-            Triage::Run(tasks) => tasks,
-            Triage::Later(lane) => {
-                (done.next, done.is_deferred, done.lane) = (vec![job.clone()], true, lane);
-                return Ok(());
-            }
+    /// Does as `job` says. Whatever its runs still lack afterwards, the dispatcher sees in the store.
+    pub(crate) async fn attempt(&self, job: &Job, slot: JobSlot, done: &mut Done) -> Result<()> {
+        let event = match &job.purpose {
+            Purpose::Run | Purpose::Rerun => return self.run_and_store(job, slot, done).await,
+            Purpose::SetAside(reason) => Some(Event::SetAside(reason.clone())),
+            Purpose::Postpone(reason) => Some(Event::Postponed(reason.clone())),
+            Purpose::Resume => None,
         };
+        for run in job.runs() {
+            match event.clone() {
+                Some(event) => {
+                    done.records.push(self.sweep.add_record(run, AttemptId::new(), event).await?)
+                }
+                None => {
+                    self.sweep.reset_attempts(&mut self.sweep.history(run).await?, false).await?
+                }
+            }
+        }
+        Ok(())
+    }
+
+    async fn run_and_store(&self, job: &Job, slot: JobSlot, done: &mut Done) -> Result<()> {
+        let (attempt, started) = (AttemptId::new(), Instant::now());
+        let can_run = |run: &&RunName| self.origin.is_none() || self.sees_origin(run);
+        job.control.iter().filter(can_run).for_each(|run| _ = self.control.set(run.clone()));
+        let waiting = self.workplace.backpressure.doing(Activity::Store);
         self.bundle.listing().await?;
         drop(waiting);
+        let fetching = started.elapsed();
         if let [task] = &job.tasks[..]
-            && abandonments > 0
+            && job.abandonments > 0
         {
-            let record = self.take_over(&task.run, abandonments, job.policy.lease, &slot).await?;
-            done.records.push(record);
+            done.records.push(self.take_over(&task.run, job, &slot).await?);
         }
 
-        let purpose = match (job.backs_up, &job.purpose) {
-            (Some(_), _) => "Backup",
-            (None, Purpose::Run) => "Run",
-            (None, _) => "Rerun",
+        let purpose = match (job.is_backup, &job.purpose) {
+            (true, _) => "Backup",
+            (false, Purpose::Run) => "Run",
+            (false, _) => "Rerun",
         };
-        info!(seed = tasks[0].0.run.seed, runs = tasks.len(), purpose, "started");
+        info!(seed = job.first_seed(), runs = job.tasks.len(), purpose, "started");
         let (mut pending_commit, began) =
             (PendingCommit::new(self, job, attempt).await, Instant::now());
-        self.make_runs(job, &tasks, &slot, &mut pending_commit, done).await?;
+        self.make_runs(job, &slot, &mut pending_commit, done).await?;
         let simulation = began.elapsed();
         if pending_commit.runs() > 0 {
-            let (bytes, mut slot) = (pending_commit.bytes(), Some(slot));
-            self.store(pending_commit, &mut slot, done).await?;
-            let storing = started.elapsed().saturating_sub(simulation);
-            let rest =
-                self.backpressure.record(*done.cost.insert(JobCost { simulation, storing, bytes }));
-            if let Some(slot) = slot.filter(|_| self.has_peers && !rest.is_zero()) {
-                self.backpressure.add(Activity::Store, rest);
-                tokio::spawn(sleep(rest).map(|()| drop(slot)));
-            }
+            let bytes = pending_commit.bytes();
+            done.memory_bytes = slot.peak_bytes();
+            self.store(pending_commit, &mut Some(slot), done).await?;
+            let storing = fetching + began.elapsed().saturating_sub(simulation);
+            self.workplace.backpressure.record(*done.cost.insert(JobCost {
+                simulation,
+                storing,
+                bytes,
+            }));
             histogram!("tidelock_coordination_seconds").record(storing);
         }
         Ok(())
@@ -197,27 +179,24 @@ impl Runner {
     async fn make_runs(
         &self,
         job: &Job,
-        tasks: &[(Task, bool)],
         slot: &JobSlot,
         pending_commit: &mut PendingCommit<'_>,
         done: &mut Done,
     ) -> Result<()> {
-        let (began, _simulating) = (Instant::now(), self.backpressure.doing(Activity::Simulation));
-        for (count, (task, is_rerun)) in tasks.iter().cloned().enumerate() {
+        let _simulating = self.workplace.backpressure.doing(Activity::Simulation);
+        let (began, is_rerun) = (Instant::now(), job.purpose == Purpose::Rerun);
+        for (count, task) in job.tasks.iter().cloned().enumerate() {
             let is_broken = self.rest().is_some();
             if count > 0
                 && (pending_commit.is_full() || is_broken || began.elapsed() > MAX_JOB_TIME)
             {
-                let rest: Vec<Task> = tasks[count..].iter().map(|it| it.0.clone()).collect();
-                let part = |tasks| Job { is_fresh: job.is_fresh, ..job.part(tasks) };
-                done.next.extend(rest.chunks(count).map(part));
                 break;
             }
             let folder = self.scratch_folder()?;
             let out = folder.path().join("run");
             // A rerun gets a new process, to check that reusing one changes nothing. So does a
             // retry, in case reuse was what made the first attempt fail.
-            let is_cold = is_rerun || tasks.len() == 1 && !job.is_fresh;
+            let is_cold = is_rerun || job.is_retry;
             let packs = self.packing.is_on && !is_rerun;
             match self.simulate(&task.run, is_cold, packs, &out, slot).await? {
                 (Ending::Ran, took, wasted) => {
@@ -232,11 +211,8 @@ impl Runner {
                     let took = took + wasted;
                     blocking(move || drop(folder)).await;
                     let ending = self.blame(&task.run, ending, slot).await?;
-                    match self.bundle.mark_since(pending_commit.generation).await? {
-                        Some(mark) => {
-                            self.record_failed_attempt(job, task, ending, took, mark, done).await?;
-                        }
-                        None => done.next.push(job.part(&[task])),
+                    if let Some(mark) = self.bundle.mark_since(pending_commit.generation).await? {
+                        self.record_failed_attempt(task, ending, took, mark, done).await?;
                     }
                 }
             }
@@ -246,7 +222,6 @@ impl Runner {
 
     async fn record_failed_attempt(
         &self,
-        job: &Job,
         task: Task,
         ending: Ending,
         took: Duration,
@@ -271,10 +246,6 @@ impl Runner {
                 self.failed_attempt(&task.run, reason, is_unfit, took).map(Event::NoResult)
             }
         };
-        // A run that waits is queued again by the submitter that adds what it lacks.
-        if !matches!(event, Some(Event::Waiting(_) | Event::Strayed(_))) {
-            done.next.push(job.part(std::slice::from_ref(&task)));
-        }
         if let Some(event) = event {
             let record = self.sweep.record(task.run, AttemptId::new(), event);
             let record = AttemptRecord { layers: Some(mark), ..record };
@@ -323,10 +294,10 @@ impl Runner {
         slot: &mut Option<JobSlot>,
         done: &mut Done,
     ) -> Result<()> {
-        let waiting = self.backpressure.doing(Activity::Store);
-        let _upload = self.uploads.acquire().await.expect("it is never closed");
+        let waiting = self.workplace.backpressure.doing(Activity::Store);
+        let _upload = self.workplace.uploads.acquire().await.expect("it is never closed");
         let leave = async {
-            sleep(self.backpressure.head_start().unwrap_or(Duration::MAX)).await;
+            sleep(self.workplace.backpressure.head_start().unwrap_or(Duration::MAX)).await;
             drop((waiting, slot.take()));
             std::future::pending().await
         };
@@ -351,7 +322,9 @@ impl Runner {
         loop {
             let spec = self.spec(run.clone(), self.bundle.listing().await?, out);
             let is_exception = self.packing.is_on && !packs;
-            let _leave = OptionFuture::from(is_exception.then(|| slot.for_unpacked_run())).await;
+            let _leave =
+                OptionFuture::from(is_exception.then(|| self.admission.for_unpacked_run(slot)))
+                    .await;
             let (spec, started) = (RunSpec { is_cold, packs, ..spec }, Instant::now());
             match self.simulator.run(&spec, slot).await {
                 Ending::Unrecorded(input) if self.bundle.can_answer(&input).await? => {

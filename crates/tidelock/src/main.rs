@@ -62,7 +62,6 @@ enum Command {
     Debug(commands::debug::Debug),
     Bundle(commands::bundle::Bundle),
     Sweep(commands::sweep::Sweep),
-    Worker(commands::worker::Worker),
     Cluster(commands::cluster::Cluster),
     #[cfg(feature = "fleet")]
     #[command(subcommand)]
@@ -101,7 +100,6 @@ impl Command {
             Self::Debug(command) => command.execute(),
             Self::Bundle(command) => command.execute(),
             Self::Sweep(command) => command.execute(),
-            Self::Worker(command) => command.execute(),
             Self::Cluster(command) => command.execute(),
             #[cfg(feature = "fleet")]
             Self::Fleet(command) => command.execute(),

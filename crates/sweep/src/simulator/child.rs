@@ -28,7 +28,7 @@ const MEASURED_GUESTS: usize = 32;
 const MAX_IDLE_TIME: Duration = Duration::from_secs(5);
 const LAST_WORDS_BYTES: u64 = 500;
 /// A checker's output goes into the manifest, so it must not be able to print these.
-const SECRET_PREFIXES: [&str; 2] = ["AWS_", "NATS_"];
+const SECRET_PREFIX: &str = "AWS_";
 
 pub struct ChildProcess {
     allows_checkers: bool,
@@ -182,7 +182,7 @@ fn command(spec: &RunSpec) -> Command {
     // In the parent's group, Ctrl-C would reach it first, and look like a crash.
     command.process_group(0).kill_on_drop(true);
     for (name, _) in std::env::vars_os() {
-        if SECRET_PREFIXES.iter().any(|prefix| name.to_string_lossy().starts_with(prefix)) {
+        if name.to_string_lossy().starts_with(SECRET_PREFIX) {
             command.env_remove(name);
         }
     }

@@ -109,11 +109,6 @@ impl Addresses {
 }
 
 impl Store {
-    /// How long its requests have lately taken, or each MiB of a large one.
-    pub(crate) fn delay(&self) -> Duration {
-        self.addresses.endpoints[self.addresses.current.load(Relaxed)].delay()
-    }
-
     /// Sends `request` until it succeeds or the store's patience is used up. It is given an address
     /// and a timeout. Any request may be repeated, since repeating a write stores the same bytes.
     pub(super) async fn ask<'a, T, F: Future<Output = Try<T>>>(

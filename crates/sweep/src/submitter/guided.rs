@@ -2,15 +2,13 @@
 
 use std::cell::RefCell;
 use std::ops::ControlFlow;
-use std::sync::Arc;
 use std::time::Duration;
 
 use tokio::time::Instant;
 
 use super::{Submitter, is_worth_waiting_for};
-use crate::queue::{Lane, Policy, Queue};
-use crate::sweep::RANGES;
-use crate::{History, Result, RunName, Runner, State, Sweep, dispatch};
+use crate::job::Policy;
+use crate::{History, Result, RunName, Runner, State, Sweep};
 
 /// How many runs the workers hold at once is measured over at least this long.
 const MEASURING_PERIOD: Duration = Duration::from_secs(1);
@@ -56,7 +54,7 @@ impl Submitter {
     /// Shows `guide` all that the store has, in the order in which it was made.
     pub async fn guided(
         sweep: &Sweep,
-        queue: Arc<dyn Queue>,
+        worker: Runner,
         mut local_runner: Runner,
         policy: Policy,
         guide: &RefCell<impl Guide>,
@@ -65,8 +63,7 @@ impl Submitter {
         local_runner.is_alone = true;
         local_runner.confirm_layers().await?;
         let survey = sweep.survey_noting_rot(None).await?;
-        let is_under_way = !survey.is_empty() || !sweep.store.list(RANGES).await?.is_empty();
-        let mut submitter = Self::new(sweep, queue, local_runner, policy, survey).await?;
+        let mut submitter = Self::new(sweep, worker, local_runner, policy, survey).await?;
         // The guide decides which of the others are still wanted. Those that were set aside stay so.
         let mut known = Vec::from_iter(submitter.survey.values());
         known.retain(|history| history.need(&policy).is_none());
@@ -78,7 +75,6 @@ impl Submitter {
         };
         let unfinished = submitter.survey.values().filter(is_unfinished);
         submitter.outstanding = unfinished.map(|history| history.name.clone()).collect();
-        submitter.is_under_way = is_under_way;
         Ok(submitter)
     }
 
@@ -93,7 +89,7 @@ impl Submitter {
             }
         }
         let occupancy = Occupancy { since: Instant::now(), held: Duration::ZERO, runs: 0 };
-        let (occupancy, is_shared) = (RefCell::new(occupancy), self.queue.is_shared());
+        let (occupancy, is_shared) = (RefCell::new(occupancy), self.local_runner.has_peers);
         let watcher = &mut |history: &History| {
             occupancy.borrow_mut().add(history);
             guide.borrow_mut().learn(history);
@@ -132,17 +128,6 @@ impl Submitter {
             groups.push(names);
         }
         groups
-    }
-
-    /// If the queue can't take them now, a repair will send them.
-    pub(super) async fn send_groups(&self, groups: Vec<Vec<RunName>>) {
-        let jobs_of = |names: &Vec<RunName>| {
-            dispatch::jobs(names.iter().map(|name| &self.survey[name]), names.len(), self.policy)
-        };
-        let jobs = Vec::from_iter(groups.iter().flat_map(jobs_of));
-        if !jobs.is_empty() {
-            self.queue.send(&jobs, Lane::Back).await.ok();
-        }
     }
 }
 

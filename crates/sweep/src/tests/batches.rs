@@ -8,7 +8,7 @@ use object_store::throttle::{ThrottleConfig, ThrottledStore};
 
 use super::flawed::Flaw;
 use super::{Fake, Fixture, POLICY, steady};
-use crate::queue::{Job, Purpose, Task};
+use crate::job::{Job, Purpose, Task};
 use crate::runner::Done;
 use crate::simulator::Ending;
 use crate::store::StoreEndpoint;
@@ -16,7 +16,7 @@ use crate::*;
 
 fn job<T: Into<RunName>>(runs: impl IntoIterator<Item = T>) -> Job {
     let tasks = runs.into_iter().map(|run| Task { run: run.into(), digest: None }).collect();
-    Job { is_fresh: true, ..Job::new(tasks, Purpose::Run, POLICY) }
+    Job::new(tasks, Purpose::Run, POLICY)
 }
 
 async fn finished(sweep: &Sweep, check_level: CheckLevel) -> Vec<u64> {
@@ -28,7 +28,7 @@ async fn finished(sweep: &Sweep, check_level: CheckLevel) -> Vec<u64> {
 async fn tidy(sweep: &Sweep) -> Audit {
     sweep.obsolete_leftovers().await.unwrap();
     sweep.collect().await.unwrap();
-    sweep.audit(None, &|_, _| {}).await.unwrap()
+    sweep.audit(&|_, _| {}).await.unwrap()
 }
 
 #[tokio::test]
@@ -51,15 +51,8 @@ async fn a_run_that_fails_in_a_batch_takes_no_other_with_it() {
     let flaky =
         Fake(|seed| if seed == 3 { Err(Ending::Failed("no".into())) } else { steady(seed) });
     let (runner, mut done) = (fixture.runner(flaky).await.unwrap(), Done::default());
-    let (place, queue) = (runner.admission.enter().await, MemoryQueue::default());
-    runner.attempt(&job(1..=5), 0, place, &queue, &mut done).await.unwrap();
+    runner.attempt(&job(1..=5), runner.admission.enter().await, &mut done).await.unwrap();
     assert_eq!(finished(&fixture.sweep, CheckLevel::Thorough).await, [1, 2, 4, 5]);
-    assert!(matches!(&done.next[..], [it] if it.first_seed() == 3 && !it.is_fresh));
-
-    // A job that has killed two workers is split, so that the next death blames one run.
-    let (place, mut done) = (runner.admission.enter().await, Done::default());
-    runner.attempt(&job(4..=7), 2, place, &queue, &mut done).await.unwrap();
-    assert!(done.next.iter().map(|it| (it.first_seed(), it.tasks.len())).eq([(6, 1), (7, 1)]));
 }
 
 #[tokio::test]
@@ -76,7 +69,7 @@ async fn damage_anywhere_in_a_batch_is_found_costs_only_reruns_and_is_collected(
         }
         sweep.store.put(&key, bytes.into()).await.unwrap();
 
-        assert!(!sweep.audit(None, &|_, _| {}).await.unwrap().problems.is_empty());
+        assert!(!sweep.audit(&|_, _| {}).await.unwrap().problems.is_empty());
         let whole = finished(sweep, CheckLevel::Thorough).await;
         assert!(whole.is_empty() || whole.len() == 3);
         for seed in 1..=4 {
@@ -193,24 +186,6 @@ async fn each_branch_of_a_seed_is_a_run_of_its_own() {
         let out = fixture.folder.path().join(name.to_string());
         assert_eq!(fixture.sweep.fetch(7, wanted.as_deref(), &out).await.unwrap(), result.digest);
     }
-}
-
-#[tokio::test]
-async fn workers_vouch_for_whole_runs_and_leave_a_damaged_one_to_the_auditor() {
-    let fixture = Fixture::current().await;
-    let (sweep, key) = (&fixture.sweep, fixture.attempt(&job(1..=4)).await.records.remove(0));
-    fixture.attempt(&job([5])).await;
-    let mut bytes = sweep.store.get(&key).await.unwrap();
-    *bytes.last_mut().unwrap() ^= 1;
-    sweep.store.put(&key, bytes.into()).await.unwrap();
-    let queue = Arc::new(MemoryQueue::default());
-    let worker = Worker::new(fixture.runner(Fake(steady)).await.unwrap(), queue.clone());
-    let audit = tokio::select! {
-        audit = sweep.audit(Some(&*queue), &|_, _| {}) => audit.unwrap(),
-        error = worker.serve() => panic!("{error}"),
-    };
-    assert_eq!((audit.runs, audit.runs_by_workers), (4, 4));
-    assert!(matches!(&audit.problems[..], [it] if it.starts_with("seed 4")));
 }
 
 #[tokio::test]

@@ -178,16 +178,16 @@ async fn another_builds_traces_hide_no_damage_in_its_store() {
     let fixture = Fixture::current().await;
     fixture.complete("1", POLICY, OtherBuild).await;
     fixture.complete("2", POLICY, OtherBuild).await;
-    assert_eq!(fixture.sweep.audit(None, &|_, _| {}).await.unwrap().problems.len(), 2);
+    assert_eq!(fixture.sweep.audit(&|_, _| {}).await.unwrap().problems.len(), 2);
 
     let definition = Definition { version: "0.0.1+other".into(), ..Definition::default() };
     let sweep = Sweep { definition: definition.into(), ..fixture.sweep.clone() };
-    let intact = sweep.audit(None, &|_, _| {}).await.unwrap();
+    let intact = sweep.audit(&|_, _| {}).await.unwrap();
     assert!(intact.problems.is_empty() && intact.other_build.is_some());
     for object in sweep.store.list("seeds").await.unwrap() {
         let bytes = sweep.store.get(&object.key).await.unwrap();
         sweep.store.put(&object.key, bytes[1..].to_vec().into()).await.unwrap();
-        assert!(!sweep.audit(None, &|_, _| {}).await.unwrap().problems.is_empty());
+        assert!(!sweep.audit(&|_, _| {}).await.unwrap().problems.is_empty());
         sweep.store.put(&object.key, bytes.into()).await.unwrap();
     }
 }

@@ -11,8 +11,8 @@ use tokio::time::timeout;
 
 use super::{Fixture, POLICY, write_run_that_saw};
 use crate::admission::JobSlot;
+use crate::job::{Job, Purpose, Task};
 use crate::layers::{Layer, Layers};
-use crate::queue::{Job, Purpose, Task};
 use crate::runner::Done;
 use crate::simulator::{Ending, RunSpec, Simulator};
 use crate::store::StoreEndpoint;
@@ -60,9 +60,8 @@ async fn a_batch_is_not_collected_while_one_of_its_runs_lacks_a_layer() {
     let tasks = (1..=3).map(|seed| Task { run: seed.into(), digest: None }).collect();
     let (job, runner) =
         (Job::new(tasks, Purpose::Run, POLICY), fixture.runner(Curious).await.unwrap());
-    let (place, queue) = (runner.admission.enter().await, MemoryQueue::default());
-    runner.attempt(&job, 0, place, &queue, &mut Done::default()).await.unwrap();
-    fixture.attempt(&Job { is_fresh: true, ..Job::run(1.into(), POLICY) }).await;
+    runner.attempt(&job, runner.admission.enter().await, &mut Done::default()).await.unwrap();
+    fixture.attempt(&Job::run(1.into(), POLICY)).await;
 
     for folder in ["inputs", "witnesses"] {
         let object = sweep.store.list(folder).await.unwrap().remove(0);

@@ -6,7 +6,6 @@ mod flawed;
 mod hostile;
 mod marks;
 mod pieces;
-mod stragglers;
 mod waits;
 
 use std::ops::ControlFlow;
@@ -22,7 +21,7 @@ use tidelock_trace::{Durability, Publication, Writer};
 
 use self::flawed::Flawed;
 use crate::admission::JobSlot;
-use crate::queue::Job;
+use crate::job::Job;
 use crate::runner::Done;
 use crate::simulator::{Ending, RunSpec, Simulator};
 use crate::store::StoreEndpoint;
@@ -93,8 +92,14 @@ impl Fixture {
 
     async fn runner(&self, simulator: impl Simulator + 'static) -> Result<Runner> {
         let (cache, simulator) = (self.folder.path(), Box::new(simulator));
-        let setup =
-            Setup { jobs: 4, packs: false, cache, simulator, proposal: None, has_peers: false };
+        let setup = Setup {
+            workplace: Workplace::new(4),
+            packs: false,
+            cache,
+            simulator,
+            proposal: None,
+            has_peers: false,
+        };
         Runner::new(&self.sweep, setup).await
     }
 
@@ -104,17 +109,12 @@ impl Fixture {
         policy: Policy,
         simulator: impl Simulator + 'static,
     ) -> Survey {
-        let (queue, seeds) = (Arc::new(MemoryQueue::default()), seeds.parse().unwrap());
+        let (worker, seeds) = (self.runner(simulator).await.unwrap(), seeds.parse().unwrap());
         let local_runner = self.runner(Fake(steady)).await.unwrap();
-        let submitter =
-            Submitter::attach(&self.sweep, queue.clone(), local_runner, &seeds, policy, false);
+        let submitter = Submitter::attach(&self.sweep, worker, local_runner, &seeds, policy, false);
         let (mut submitter, watcher) =
             (submitter.await.unwrap(), &mut |_: &_| ControlFlow::Continue(()));
-        let worker = Worker::new(self.runner(simulator).await.unwrap(), queue);
-        tokio::select! {
-            done = submitter.complete(watcher) => done.unwrap(),
-            error = worker.serve() => panic!("{error}"),
-        }
+        submitter.complete(watcher).await.unwrap();
         submitter.survey
     }
 
@@ -122,8 +122,7 @@ impl Fixture {
     async fn attempt(&self, job: &Job) -> Done {
         let (runner, mut done) = (self.runner(Fake(steady)).await.unwrap(), Done::default());
         tokio::time::sleep(Duration::from_millis(2)).await;
-        let (place, queue) = (runner.admission.enter().await, MemoryQueue::default());
-        runner.attempt(job, 0, place, &queue, &mut done).await.unwrap();
+        runner.attempt(job, runner.admission.enter().await, &mut done).await.unwrap();
         done
     }
 
@@ -175,7 +174,7 @@ async fn two_digests_are_no_result_and_both_runs_are_kept() {
         let fetched = fixture.sweep.fetch(2, Some(&name), &fixture.folder.path().join(&name)).await;
         assert_eq!(fetched.unwrap(), digest);
     }
-    assert_eq!(fixture.sweep.audit(None, &|_, _| {}).await.unwrap().problems.len(), 1);
+    assert_eq!(fixture.sweep.audit(&|_, _| {}).await.unwrap().problems.len(), 1);
 }
 
 #[tokio::test]

@@ -24,4 +24,3 @@ pub mod store;
 pub mod sweep;
 pub mod trace;
 pub mod verify;
-pub mod worker;

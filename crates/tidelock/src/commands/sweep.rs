@@ -63,12 +63,6 @@ pub struct Sweep {
     /// How long a worker may be silent before its seeds go to others
     #[arg(long, value_name = "TIME", default_value = "10s", value_parser = lease)]
     lease: Duration,
-    // Frees this machine while the workers go on. Off because the exit status then says nothing of
-    // the seeds. Turn it on for a long sweep that you will attach to later. Gain not measured. See
-    // journal/bugs/detached-queue-lost.md.
-    /// Queue the seeds, and leave
-    #[arg(long, requires = "queue", conflicts_with = "stop_at_first_failure")]
-    detach: bool,
 }
 
 /// A seed takes some 200 bytes of memory, and a stranger's store can ask for millions with one empty file.
@@ -80,7 +74,7 @@ gave two digests, and otherwise with 4 if a seed is left without a result.
 
 Examples:
   tidelock sweep relay.yaml --seeds 1..2000 --store relay.store --stop-at-first-failure
-  tidelock sweep relay.yaml --seeds 1..2000 --store s3://hunts/relay --queue nats://queue:4222";
+  tidelock sweep relay.yaml --seeds 1..2000 --store s3://hunts/relay";
 
 fn percent(text: &str) -> std::result::Result<f64, &'static str> {
     let number = text.trim_end_matches('%').parse().ok();
@@ -109,7 +103,7 @@ impl Sweep {
     }
 
     async fn sweep(&self, proposal: Option<&Proposal>) -> Result<Exit> {
-        let session = self.session.open(proposal, self.verify).await?;
+        let session = self.session.open(proposal).await?;
         if self.verify {
             session.sweep.repair_inputs(session.setup()).await?;
         }
@@ -117,13 +111,8 @@ impl Sweep {
         let mut progress = Progress::new(submitter.survey.len(), self.stop_at_first_failure);
         let reporting = report(progress.bar.clone(), submitter.bottleneck());
         let watcher = &mut |history: &History| progress.show(history);
-        if self.detach {
-            let _never_stopped = submitter.submit(watcher).await?;
-            let totals = findings::totals(submitter.survey.values());
-            return conclude(Exit::Passed, format_args!("queued; {totals}"));
-        }
         tokio::select! {
-            done = session.serve_while(submitter.complete(watcher)) => done?,
+            done = submitter.complete(watcher) => done?,
             never = reporting => match never {},
         }
         drop(progress);
@@ -146,7 +135,7 @@ impl Sweep {
     }
 
     async fn attach(&self, session: &Session<'_>) -> Result<Submitter> {
-        let (sweep, queue) = (&session.sweep, session.queue.clone());
+        let (sweep, worker) = (&session.sweep, session.runner().await?);
         let local_runner = session.runner().await?;
         let seeds = match &self.seeds {
             Some(seeds) => seeds,
@@ -163,7 +152,7 @@ impl Sweep {
             return Err(Error::new(Exit::BadInput, problem).help(help));
         }
         let mut submitter =
-            Submitter::attach(sweep, queue, local_runner, seeds, self.policy(), self.verify)
+            Submitter::attach(sweep, worker, local_runner, seeds, self.policy(), self.verify)
                 .await?;
         if self.retry {
             submitter.retry_set_aside().await?;

@@ -1,15 +1,13 @@
-//! What the commands for sweeps share: the runtime, the queue's options, and how seeds are shown.
+//! What the commands for sweeps share: the runtime, a worker's options, and how seeds are shown.
 
 pub mod findings;
-#[cfg(feature = "fleet")]
-pub mod metrics;
 mod session;
 
 use std::future::Future;
 use std::num::NonZeroUsize;
 use std::path::{Path, PathBuf};
 
-use tidelock_sweep::{ChildProcess, QueueAddress, Setup, Sweep};
+use tidelock_sweep::{ChildProcess, Setup, Sweep, Workplace};
 use tokio::signal::unix::{SignalKind, signal};
 use tracing_subscriber::filter::{LevelFilter, Targets};
 use tracing_subscriber::prelude::*;
@@ -22,8 +20,7 @@ pub const VARIABLES: &str = "\
 Environment:
   AWS_ACCESS_KEY_ID, AWS_SECRET_ACCESS_KEY, AWS_REGION
   AWS_ENDPOINT      the S3 store's address, or several to fail over between, with commas
-  NATS_USER and NATS_PASSWORD, or NATS_TOKEN, or NATS_CREDS
-  NATS_CA, NATS_CERT, NATS_KEY, SSL_CERT_FILE      for TLS";
+  SSL_CERT_FILE     the certificate authority of that store";
 
 const REPAIR_ADVICE: &str = "`tidelock sweep SCENARIO --verify` repairs what can be computed again";
 
@@ -41,11 +38,6 @@ pub struct WorkerOptions {
     /// On this machine, run many light hosts in one real process, which saves process ids and memory
     #[arg(long)]
     pack: bool,
-    // Saves setting up credentials. Off because whoever can write to the queue decides what workers
-    // do. Turn it on only on a network that is yours alone. Gain not measured; no journal entry.
-    /// Use a queue that is not on loopback though it asks for no credentials
-    #[arg(long)]
-    allow_unauthenticated: bool,
     #[command(flatten)]
     pub checkers: Checkers,
 }
@@ -55,15 +47,11 @@ impl WorkerOptions {
         self.jobs.or(std::thread::available_parallelism().ok()).map_or(1, usize::from)
     }
 
-    pub fn address(&self, queue: &str) -> Result<QueueAddress> {
-        Ok(QueueAddress::new(queue, self.allow_unauthenticated)?)
-    }
-
     /// For a worker that is one of many, and has only the store's files.
     pub fn setup<'a>(&self, cache: &'a Path) -> Setup<'a> {
-        let (jobs, packs) = (self.jobs(), self.pack);
+        let (workplace, packs) = (Workplace::new(self.jobs()), self.pack);
         let simulator = Box::new(ChildProcess::new(self.checkers.allow_checkers));
-        Setup { jobs, packs, cache, simulator, proposal: None, has_peers: true }
+        Setup { workplace, packs, cache, simulator, proposal: None, has_peers: true }
     }
 }
 

@@ -2,10 +2,9 @@
 //! worker in this process if the queue is not shared with others.
 
 use std::path::PathBuf;
-use std::sync::Arc;
 
 use tidelock_scenario::Scenario;
-use tidelock_sweep::{Choice, MemoryQueue, Proposal, Queue, Runner, Setup, Sweep, Worker};
+use tidelock_sweep::{Choice, Proposal, Runner, Setup, Sweep};
 
 use super::{WorkerOptions, default_cache};
 use crate::error::Result;
@@ -15,12 +14,6 @@ pub struct SessionOptions {
     /// A folder, or s3://BUCKET/PREFIX
     #[arg(long, value_name = "DIR|s3://…")]
     pub store: String,
-    // Spreads the runs over machines: 165 workers screened 6,000 full Driftnets in 19 minutes. Off
-    // because it needs a NATS server and workers. Turn it on when one machine is too slow. See
-    // journal/hunt.md and journal/sweeps.md.
-    /// Have `tidelock worker`s make the runs. Put commas between several servers
-    #[arg(long, value_name = "nats://…")]
-    queue: Option<String>,
     #[command(flatten)]
     pub worker: WorkerOptions,
     // As `run --payloads`. Off because the store then holds all the traffic of every seed. Turn it
@@ -39,7 +32,6 @@ pub struct SessionOptions {
 /// An open store and queue, for the length of one command.
 pub struct Session<'a> {
     pub sweep: Sweep,
-    pub queue: Arc<dyn Queue>,
     worker: WorkerOptions,
     proposal: Option<&'a Proposal>,
     cache: PathBuf,
@@ -51,13 +43,7 @@ impl SessionOptions {
     }
 
     /// Starts or joins the proposed sweep. With no proposal, opens the sweep that the store holds.
-    /// `needs_local_runs` says that the command will make runs here even if there are remote workers.
-    pub async fn open<'a>(
-        &self,
-        proposal: Option<&'a Proposal>,
-        needs_local_runs: bool,
-    ) -> Result<Session<'a>> {
-        let address = self.queue.as_deref().map(|it| self.worker.address(it)).transpose()?;
+    pub async fn open<'a>(&self, proposal: Option<&'a Proposal>) -> Result<Session<'a>> {
         let open = if proposal.is_some() { Sweep::create_store } else { Sweep::open_store };
         let store = open(&self.store)?;
         store.probe().await?;
@@ -68,19 +54,13 @@ impl SessionOptions {
         // With a proposal, the store's checkers are those of a scenario that the user has named.
         let mut worker = self.worker;
         worker.checkers.allow_checkers |= proposal.is_some();
-        if address.is_none() || needs_local_runs {
-            worker.checkers.admit(&sweep.definition.text)?;
-        }
-        let queue = match &address {
-            Some(address) => address.open_queue(&sweep).await?,
-            None => Arc::new(MemoryQueue::default()),
-        };
+        worker.checkers.admit(&sweep.definition.text)?;
         let cache = match (sweep.local_cache()?, proposal) {
             (Some(cache), _) => cache,
             (None, Some(_)) => default_cache()?,
             (None, None) => sweep.own_part_of(&default_cache()?),
         };
-        Ok(Session { sweep, queue, worker, proposal, cache })
+        Ok(Session { sweep, worker, proposal, cache })
     }
 }
 
@@ -91,20 +71,5 @@ impl Session<'_> {
 
     pub async fn runner(&self) -> Result<Runner> {
         Ok(Runner::new(&self.sweep, self.setup()).await?)
-    }
-
-    /// Drives `submitting` to its end. Unless other processes take the jobs, a worker in this one does.
-    pub async fn serve_while<T>(
-        &self,
-        submitting: impl Future<Output = tidelock_sweep::Result<T>>,
-    ) -> Result<T> {
-        if self.queue.is_shared() {
-            return Ok(submitting.await?);
-        }
-        let worker = Worker::new(self.runner().await?, self.queue.clone());
-        tokio::select! {
-            done = submitting => Ok(done?),
-            error = worker.serve() => Err(error.into()),
-        }
     }
 }

@@ -155,17 +155,17 @@ impl Hunt {
         goal: Goal,
         how: Box<dyn Strategy>,
     ) -> Result<(Exit, Tally)> {
-        let session = self.session.open(Some(proposal), false).await?;
-        let (sweep, queue) = (&session.sweep, session.queue.clone());
+        let session = self.session.open(Some(proposal)).await?;
+        let (sweep, worker) = (&session.sweep, session.runner().await?);
         let tally = RefCell::new(Tally::new(goal, how, sweep.clone()));
         let local_runner = session.runner().await?;
-        let mut submitter = Submitter::guided(sweep, queue, local_runner, POLICY, &tally).await?;
+        let mut submitter = Submitter::guided(sweep, worker, local_runner, POLICY, &tally).await?;
         if tally.borrow().runs() > 0 {
             note(format_args!("resuming: {}", tally.borrow().status()));
         }
         let exploring = submitter.explore(&tally, self.session.worker.jobs());
         tokio::select! {
-            done = session.serve_while(exploring) => done?,
+            done = exploring => done?,
             never = report(&tally) => match never {},
         }
         let refusal = submitter.settle().await?;

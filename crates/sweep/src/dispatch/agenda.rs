@@ -1,0 +1,230 @@
+//! What is still to do in one store. It follows from the store's facts and from the jobs that
+//! workers have, and each fact or job changes it only for the runs that it names.
+
+use std::borrow::Cow;
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+
+use tokio::time::Instant;
+
+use super::size::Costs;
+use crate::blame::SUSPECT_AFTER;
+use crate::history::Need;
+use crate::job::{Job, Order, OrderId, Terms};
+use crate::{History, RunName, State, Survey, records};
+
+/// The order that nobody has placed: to make again every run whose copies are all lost.
+pub(super) const REPAIRS: OrderId = 0;
+/// When a dispatcher takes over, so many runs are taken to have been with workers that died.
+const SUSPECTED_RUNS: usize = 16;
+
+#[derive(Default)]
+pub(super) struct Agenda {
+    pub survey: Survey,
+    pub lanes: BTreeMap<OrderId, Lane>,
+    /// An order may be learnt after its withdrawal.
+    withdrawn: BTreeSet<OrderId>,
+    /// How many jobs have each run.
+    held: BTreeMap<RunName, u32>,
+    pub abandoned: BTreeMap<RunName, Abandoned>,
+    /// The runs that wait for an input which the store lacks.
+    waiting: BTreeSet<RunName>,
+    /// The runs for which no machine was fit, and since when that is known.
+    pub postponed: BTreeMap<RunName, Instant>,
+    pub costs: Costs,
+    /// A run that has had a result.
+    pub control: Option<RunName>,
+}
+
+/// What workers that went silent have left of a run.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Abandoned {
+    pub times: u64,
+    /// Whether it gets jobs of its own, so that no other run shares its blame.
+    pub is_alone: bool,
+}
+
+/// The queue of one order. It may name runs that have since been made, and is checked as it is read.
+pub(super) struct Lane {
+    pub terms: Terms,
+    seeds: Vec<(u64, u64)>,
+    runs: BTreeSet<RunName>,
+    pub state: LaneState,
+    /// The runs that this order has not handed out yet.
+    pub fresh: VecDeque<RunName>,
+    /// How many those were at first.
+    pub ordered: usize,
+    /// The runs that have had a turn and need another, each with the time since when. They come first.
+    pub again: BTreeMap<RunName, Instant>,
+    /// When it last got a job, by the dispatcher's count.
+    pub turn: u64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum LaneState {
+    /// It has yet to be compared with the results.
+    New,
+    /// The same, and an earlier dispatcher may have handed out its runs.
+    Inherited,
+    Open,
+}
+
+impl Lane {
+    fn new(terms: Terms, state: LaneState) -> Self {
+        let (seeds, runs, fresh, again) = Default::default();
+        Self { terms, seeds, runs, state, fresh, ordered: 0, again, turn: 0 }
+    }
+
+    pub fn includes(&self, run: &RunName) -> bool {
+        let range = self.seeds.get(self.seeds.partition_point(|&(_, last)| last < run.seed));
+        run.branches.is_empty() && range.is_some_and(|&(first, _)| first <= run.seed)
+            || self.runs.contains(run)
+    }
+
+    pub fn queued(&self) -> usize {
+        self.fresh.len() + self.again.len()
+    }
+}
+
+impl Agenda {
+    pub fn history(&self, run: &RunName) -> Cow<'_, History> {
+        self.survey.get(run).map_or_else(|| Cow::Owned(History::of(run.clone())), Cow::Borrowed)
+    }
+
+    /// What `order` wants done for the run now. `None` while a worker has it, or it lacks an input.
+    pub fn need(&self, order: OrderId, run: &RunName) -> Option<Need> {
+        let history = self.history(run);
+        let is_free = !self.held.contains_key(run) && !self.waiting.contains(run);
+        let is_wanted = order != REPAIRS || history.loss().is_some();
+        history.need(&self.lanes[&order].terms.policy).filter(|_| is_free && is_wanted)
+    }
+
+    pub fn holders(&self, run: &RunName) -> u32 {
+        self.held.get(run).copied().unwrap_or(0)
+    }
+
+    pub fn place(&mut self, order: Order, state: LaneState) {
+        if self.withdrawn.contains(&order.id) || order.id == REPAIRS {
+            return;
+        }
+        if order.terms.memory_bytes > 0 && self.costs.memory_bytes.value == 0.0 {
+            self.costs.memory_bytes.add(order.terms.memory_bytes as f64);
+        }
+        let lane =
+            self.lanes.entry(order.id).or_insert_with(|| Lane::new(order.terms.clone(), state));
+        lane.terms = order.terms;
+        if lane.seeds.is_empty() {
+            lane.seeds = order.seeds;
+        }
+        lane.fresh.extend(order.runs.into_iter().filter(|run| lane.runs.insert(run.clone())));
+    }
+
+    /// Lost runs are from now on made again on these terms, whether or not any order stands.
+    pub fn repair_on(&mut self, terms: &Terms, state: LaneState) {
+        let terms = Terms { job_runs: None, ..terms.clone() };
+        let lane = self.lanes.entry(REPAIRS).or_insert_with(|| Lane::new(terms.clone(), state));
+        lane.terms = terms;
+    }
+
+    pub fn withdraw(&mut self, order: OrderId) {
+        if order != REPAIRS {
+            self.withdrawn.insert(order);
+            self.lanes.remove(&order);
+        }
+    }
+
+    /// Finds what the order lacks. This is the only work that grows with a sweep, and is done once.
+    pub fn open(&mut self, order: OrderId) {
+        let lane = &self.lanes[&order];
+        let seeds = lane.seeds.iter().flat_map(|&(first, last)| first..=last).map(RunName::from);
+        let known = (order == REPAIRS).then(|| self.survey.keys()).into_iter().flatten();
+        let runs = seeds.chain(lane.fresh.iter().chain(known).cloned());
+        let fresh = VecDeque::from_iter(runs.filter(|run| self.need(order, run).is_some()));
+        if lane.state == LaneState::Inherited {
+            self.suspect(&fresh);
+        }
+        let lane = self.lanes.get_mut(&order).expect("it was there above");
+        (lane.ordered, lane.fresh, lane.state) = (fresh.len(), fresh, LaneState::Open);
+    }
+
+    /// The count of the workers that died of each run was lost with the last dispatcher. A run that
+    /// kills workers is among the first, or soon will be. So those are handed out as abandoned, which
+    /// makes their workers leave a record, and from then on the ledger keeps the count.
+    fn suspect(&mut self, runs: &VecDeque<RunName>) {
+        for (place, run) in runs.iter().enumerate() {
+            let takeovers = self.survey.get(run).map_or(0, History::takeovers);
+            if takeovers > 0 || place < SUSPECTED_RUNS {
+                self.abandoned
+                    .insert(run.clone(), Abandoned { times: takeovers + 1, is_alone: true });
+            }
+        }
+    }
+
+    pub fn learn(&mut self, addition: History, now: Instant) {
+        let run = addition.name.clone();
+        for result in addition.results() {
+            self.costs.add(result);
+            self.control.get_or_insert_with(|| run.clone());
+            self.abandoned.remove(&run);
+        }
+        records::merge(&mut self.survey, [addition]);
+        self.review(&run, now);
+    }
+
+    /// Queues the run for each order that wants something more of it.
+    fn review(&mut self, run: &RunName, now: Instant) {
+        let history = self.history(run);
+        let (is_waiting, is_postponed) =
+            (matches!(history.state(), State::Waiting(_)), history.is_postponed());
+        match is_waiting {
+            true => _ = self.waiting.insert(run.clone()),
+            false => _ = self.waiting.remove(run),
+        }
+        match is_postponed {
+            true => _ = self.postponed.entry(run.clone()).or_insert(now),
+            false => _ = self.postponed.remove(run),
+        }
+        let wants = |(&order, lane): (&OrderId, &Lane)| {
+            let is_its = lane.state == LaneState::Open && (order == REPAIRS || lane.includes(run));
+            (is_its && self.need(order, run).is_some()).then_some(order)
+        };
+        for order in Vec::from_iter(self.lanes.iter().filter_map(wants)) {
+            let lane = self.lanes.get_mut(&order).expect("it was there above");
+            lane.again.entry(run.clone()).or_insert(now);
+        }
+    }
+
+    pub fn hold(&mut self, job: &Job) {
+        job.runs().for_each(|run| *self.held.entry(run.clone()).or_default() += 1);
+    }
+
+    pub fn release(&mut self, job: &Job, now: Instant) {
+        for run in job.runs() {
+            let holders = self.held.get_mut(run).expect("the job was held");
+            *holders -= 1;
+            if *holders == 0 {
+                self.held.remove(run);
+                self.review(run, now);
+            }
+        }
+    }
+
+    /// A job of several runs that is abandoned too often is split, and its runs start afresh.
+    pub fn abandon(&mut self, job: &Job) {
+        for run in job.runs() {
+            let abandoned = self.abandoned.entry(run.clone()).or_default();
+            abandoned.times = abandoned.times.max(job.abandonments) + 1;
+            if job.tasks.len() > 1 && abandoned.times >= SUSPECT_AFTER {
+                *abandoned = Abandoned { times: 0, is_alone: true };
+            }
+        }
+    }
+
+    /// The job's worker has spoken after all, so its silence counts against no run.
+    pub fn pardon(&mut self, job: &Job) {
+        for run in job.runs() {
+            if let Some(abandoned) = self.abandoned.get_mut(run) {
+                abandoned.times = abandoned.times.saturating_sub(1);
+            }
+        }
+    }
+}

@@ -1,0 +1,153 @@
+//! Which runs of one order a certain worker is given next.
+
+use tokio::time::Instant;
+
+use super::agenda::{Agenda, REPAIRS};
+use super::roster::{Member, Roster};
+use crate::batch::BLOCK_SEEDS;
+use crate::blame::{self, Ruling, Witnesses};
+use crate::history::Need;
+use crate::job::{Job, OrderId, Purpose, Terms, WorkerId};
+use crate::{History, RunName, State};
+
+/// Postponed runs are resumed so many at a time.
+const MAX_RESUMED_RUNS: usize = 100;
+
+/// A worker that asks for a job of one order, among all the others.
+pub(super) struct Asker<'a> {
+    pub member: &'a Member,
+    pub roster: &'a Roster,
+    pub store: &'a str,
+    pub terms: &'a Terms,
+    pub run_bytes: u64,
+    pub now: Instant,
+}
+
+enum Pick {
+    /// The order wants nothing of the run any more, or not now.
+    Drop,
+    /// The run is for another worker, or for later.
+    Leave,
+    Take(Job),
+}
+
+impl Witnesses for Asker<'_> {
+    fn has_other_worker(&self, is_known: impl Fn(&Member) -> bool) -> bool {
+        self.roster.present(self.terms.policy.lease, self.now).any(|other| {
+            !is_known(other)
+                && other.profile.refusal(self.terms, self.run_bytes).is_none()
+                && !other.obstacles.contains_key(self.store)
+        })
+    }
+
+    fn silence_of(&self, worker: WorkerId) -> std::time::Duration {
+        self.roster.silence_of(worker, self.now)
+    }
+}
+
+impl Agenda {
+    /// A job of runs that have had a turn before.
+    pub fn take_again(&mut self, order: OrderId, asker: &Asker) -> Option<Job> {
+        let (size, mut job, mut settled) = (self.job_runs(order), None, Vec::new());
+        for (run, &since) in &self.lanes[&order].again {
+            match self.pick(order, run, since, asker) {
+                Pick::Drop => {}
+                Pick::Leave => continue,
+                Pick::Take(next) if self.join(&mut job, &next, size) => {}
+                Pick::Take(_) => break,
+            }
+            settled.push(run.clone());
+        }
+        let lane = self.lanes.get_mut(&order).expect("it was there above");
+        settled.iter().for_each(|run| _ = lane.again.remove(run));
+        job
+    }
+
+    /// A job of runs that have not.
+    pub fn take_fresh(&mut self, order: OrderId, asker: &Asker) -> Option<Job> {
+        let (size, mut job) = (self.job_runs(order), None);
+        while let Some(run) = self.lanes[&order].fresh.front().cloned() {
+            let is_left = match self.pick(order, &run, asker.now, asker) {
+                Pick::Drop => false,
+                Pick::Leave => true,
+                Pick::Take(next) if self.join(&mut job, &next, size) => false,
+                Pick::Take(_) => break,
+            };
+            let lane = self.lanes.get_mut(&order).expect("it was there above");
+            lane.fresh.pop_front();
+            lane.again.extend(is_left.then_some((run, asker.now)));
+        }
+        job
+    }
+
+    /// A worker that has come since runs were postponed may be fit for them.
+    pub fn take_postponed(&self, order: OrderId, asker: &Asker) -> Option<Job> {
+        let lane = &self.lanes[&order];
+        let is_due = |(run, since): &(&RunName, &Instant)| {
+            let history = self.history(run);
+            **since < asker.member.joined
+                && (lane.includes(run) || order == REPAIRS && history.loss().is_some())
+                && self.holders(run) == 0
+                && !blame::has_tried(&history, asker.member.profile.id)
+        };
+        let due = self.postponed.iter().filter(is_due).take(MAX_RESUMED_RUNS);
+        let tasks = Vec::from_iter(due.map(|(run, _)| self.history(run).task()));
+        (!tasks.is_empty()).then(|| Job::new(tasks, Purpose::Resume, lane.terms.policy))
+    }
+
+    pub fn job_runs(&self, order: OrderId) -> usize {
+        let lane = &self.lanes[&order];
+        lane.terms.job_runs.unwrap_or_else(|| self.costs.job_runs(lane.ordered))
+    }
+
+    fn pick(&self, order: OrderId, run: &RunName, since: Instant, asker: &Asker) -> Pick {
+        let Some(need) = self.need(order, run) else { return Pick::Drop };
+        let (history, policy) = (self.history(run), asker.terms.policy);
+        let abandonments = self.abandoned.get(run).map_or(0, |abandoned| abandoned.times);
+        let worker = asker.member.profile.id;
+        let purpose = match blame::rule(&history, worker, policy.lease, asker) {
+            Ruling::NotHereOrNow => return Pick::Leave,
+            Ruling::GiveUp(purpose) => {
+                return Pick::Take(Job::new(vec![history.task()], purpose, policy));
+            }
+            Ruling::Try if need == Need::Result => Purpose::Run,
+            Ruling::Try if asker.now < since + policy.lease && leaves_rerun(&history, asker) => {
+                return Pick::Leave;
+            }
+            Ruling::Try => Purpose::Rerun,
+        };
+        Pick::Take(Job {
+            is_retry: history.has_failed_attempts(),
+            abandonments,
+            control: self.control.clone(),
+            ..Job::new(vec![history.task()], purpose, history.policy(policy))
+        })
+    }
+
+    /// Adds the one run of `next` to `job`, if they can go together. A run that has met trouble gets
+    /// a job of its own.
+    fn join(&self, job: &mut Option<Job>, next: &Job, size: usize) -> bool {
+        let Some(job) = job else {
+            *job = Some(next.clone());
+            return true;
+        };
+        let is_plain = |job: &Job| {
+            let is_alone = self.abandoned.get(&job.tasks[0].run).is_some_and(|run| run.is_alone);
+            let is_run = matches!(job.purpose, Purpose::Run | Purpose::Rerun);
+            is_run && !job.is_retry && !is_alone && job.abandonments < blame::SUSPECT_AFTER
+        };
+        let are_alike = (&job.purpose, job.policy, job.abandonments)
+            == (&next.purpose, next.policy, next.abandonments)
+            && job.first_seed() / BLOCK_SEEDS == next.first_seed() / BLOCK_SEEDS;
+        let fits = job.tasks.len() < size && are_alike && is_plain(job) && is_plain(next);
+        job.tasks.extend(next.tasks.iter().filter(|_| fits).cloned());
+        fits
+    }
+}
+
+/// Whether the asker has made the first run, and another worker could make the second.
+fn leaves_rerun(history: &History, asker: &Asker) -> bool {
+    let State::Finished(first) = history.state() else { return false };
+    let is_first = |member: &Member| member.profile.name == first.worker;
+    is_first(asker.member) && asker.has_other_worker(is_first)
+}

@@ -1,0 +1,203 @@
+//! What workers and submitters say to a dispatcher, and what it answers.
+//!
+//! A worker's [`Call`] tells its whole state. So a call may be lost or repeated, and a dispatcher
+//! that has just been elected knows after one call all that it needs of that worker.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use tidelock_inputs::Hash;
+
+use crate::backpressure::{Bottleneck, JobCost, Spent};
+use crate::job::{Build, Job, OrderId, Terms, WorkerId};
+
+/// Drawn at random, so that two dispatchers never use the same.
+pub type JobId = u64;
+
+/// A call from a worker that has no job is answered after this time at the latest.
+pub(super) const LONGEST_IDLE_WAIT: Duration = Duration::from_secs(20);
+/// The same for a worker with jobs, however long their leases.
+const LONGEST_BUSY_WAIT: Duration = Duration::from_millis(2500);
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Call {
+    pub worker: Profile,
+    /// Counts this worker's calls. Each replaces those before it.
+    pub sequence: u64,
+    pub wish: Wish,
+    /// Renews the leases of these jobs. Any other that the worker was given is handed back.
+    pub held: Vec<Assignment>,
+    pub ended: Vec<Report>,
+    /// Since the last call.
+    pub spent: Spent,
+    pub has_idle_processor: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Wish {
+    /// One more job, whose runs take no more memory than this.
+    Job {
+        free_bytes: u64,
+    },
+    Nothing,
+    /// The worker is ending.
+    Leave,
+}
+
+/// What stays the same for as long as a worker lives.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Profile {
+    pub id: WorkerId,
+    /// As its results have it.
+    pub name: String,
+    /// Equal among workers that share their processors.
+    pub machine: String,
+    pub processors: usize,
+    /// The most runs that it makes at once.
+    pub jobs: usize,
+    /// The most that one run can have. `None` if the worker packs, so that others' figures don't hold.
+    pub memory_bytes: Option<u64>,
+    pub allowed: Allowed,
+}
+
+/// What a worker's owner lets it run.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Allowed {
+    /// That of the worker's own binary.
+    pub version: String,
+    pub binaries: BTreeSet<Hash>,
+    pub any_binary: bool,
+    pub checkers: bool,
+}
+
+/// A job, with all that a worker needs to find its sweep.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Assignment {
+    pub id: JobId,
+    pub store: String,
+    pub order: OrderId,
+    pub build: Build,
+    /// What a run is expected to take, or zero.
+    pub memory_bytes: u64,
+    pub job: Job,
+}
+
+/// How a job went. What it has achieved is read from the ledger, and never from here.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Report {
+    pub job: JobId,
+    /// If it has stored any run.
+    pub cost: Option<JobCost>,
+    /// The most that its runs were seen to take.
+    pub memory_bytes: u64,
+    /// For how long the worker wants no other job of this sweep.
+    pub rest: Duration,
+    pub obstacle: Option<Obstacle>,
+    /// The keys of the record objects that it stored.
+    pub records: Vec<String>,
+}
+
+/// Why a worker could not do a job, though no run is to blame.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Obstacle {
+    /// It will be no different the next time.
+    Lasting(String),
+    /// The key of an input that is missing or damaged.
+    Damaged(String),
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Answer {
+    pub job: Option<Assignment>,
+    /// Jobs that another worker has finished first.
+    pub overtaken: Vec<JobId>,
+    /// For how long the call was kept waiting on purpose.
+    pub waited: Duration,
+}
+
+/// What a submitter is told of its order, beyond what the ledger says.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Standing {
+    pub workers: usize,
+    /// Why none of those workers may run it.
+    pub refusal: Option<String>,
+    /// The keys of inputs that workers have found missing or damaged.
+    pub doubted: Vec<String>,
+    pub bottleneck: Option<Bottleneck>,
+}
+
+/// One user's part of a fleet.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Share {
+    pub user: String,
+    /// Those that workers have now.
+    pub jobs: usize,
+    /// About how many runs no worker has yet.
+    pub queued_runs: usize,
+}
+
+/// A fleet's work, for its status.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Overview {
+    pub workers: usize,
+    /// The most jobs that are handed out at a time.
+    pub window: u64,
+    pub shares: Vec<Share>,
+}
+
+impl Call {
+    /// For how long the answer may be put off. The next call then renews the leases in good time.
+    pub fn longest_wait(&self) -> Duration {
+        let renewals =
+            self.held.iter().map(|held| LONGEST_BUSY_WAIT.min(held.job.policy.lease / 4));
+        renewals.min().unwrap_or(LONGEST_IDLE_WAIT)
+    }
+}
+
+impl Allowed {
+    /// This build alone.
+    pub fn own_build(checkers: bool) -> Self {
+        let version = tidelock_runner::VERSION.into();
+        Self { version, binaries: BTreeSet::new(), any_binary: false, checkers }
+    }
+
+    pub fn admits(&self, build: &Build) -> bool {
+        let is_allowed = |binary| self.any_binary || self.binaries.contains(&binary);
+        build.version == self.version || build.binary.is_some_and(is_allowed)
+    }
+}
+
+/// Why a worker may not run an order.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Refusal {
+    Build,
+    Checkers,
+    Memory,
+}
+
+impl Profile {
+    pub(super) fn refusal(&self, terms: &Terms, run_bytes: u64) -> Option<Refusal> {
+        let refusals = [
+            (!self.allowed.admits(&terms.build), Refusal::Build),
+            (terms.has_checkers && !self.allowed.checkers, Refusal::Checkers),
+            (self.memory_bytes.is_some_and(|bytes| bytes < run_bytes), Refusal::Memory),
+        ];
+        refusals.into_iter().find_map(|(applies, refusal)| applies.then_some(refusal))
+    }
+}
+
+impl Refusal {
+    /// Completes "a worker …".
+    pub(super) fn explain(self, terms: &Terms, run_bytes: u64) -> String {
+        let Build { version, binary } = &terms.build;
+        match (self, binary) {
+            (Self::Build, Some(binary)) => {
+                format!("must be Tidelock {version}, or be started with --allow-build {binary}")
+            }
+            (Self::Build, None) => format!("must be Tidelock {version}"),
+            (Self::Checkers, _) => "must be started with --allow-checkers".into(),
+            (Self::Memory, _) => format!("must have {} MiB of memory to spare", run_bytes >> 20),
+        }
+    }
+}

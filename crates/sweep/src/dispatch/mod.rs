@@ -1,0 +1,402 @@
+//! Decides which worker makes which runs, and when.
+//!
+//! What is still to do is a function of the ledger: the runs that standing orders name, less those
+//! that have what they need, plus those whose copies are lost. A [`Dispatcher`] keeps that up to date
+//! fact by fact, and adds *leases*, which say what each worker has. It writes nothing, and all that it
+//! holds is a hint: a job that it hands out twice, or forgets, costs time and changes no result.
+//!
+//! A sweep on one machine has a dispatcher in its own process. A fleet's is that of the elected
+//! keeper. The next one reads the ledger, and learns the leases from the workers' first calls.
+//!
+//! The dispatcher does no input or output, and is told the time. A [`Desk`] runs it.
+
+mod agenda;
+mod choose;
+mod desk;
+mod messages;
+mod roster;
+mod size;
+mod standing;
+mod window;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use tokio::time::Instant;
+
+use self::agenda::{Agenda, LaneState};
+use self::choose::Asker;
+pub use self::desk::Desk;
+pub use self::messages::{
+    Allowed, Answer, Assignment, Call, JobId, Obstacle, Overview, Profile, Report, Share, Standing,
+    Wish,
+};
+pub(crate) use self::roster::Member;
+use self::roster::Roster;
+pub(crate) use self::size::JOB_TIME;
+use self::window::Window;
+use crate::backpressure::RecentTime;
+use crate::blame::{self, SUSPECT_AFTER};
+use crate::history::Need;
+use crate::job::{Job, Order, OrderId, Purpose, WorkerId};
+use crate::{Activity, History};
+
+/// How often [`Dispatcher::tick`] is to be called.
+const TICK: Duration = Duration::from_millis(100);
+/// A tick that is this late shows that the dispatcher itself has stood still.
+const STALL: Duration = Duration::from_millis(500);
+/// A new dispatcher leaves standing orders alone for a lease, or at most this long, so that workers
+/// can tell it which jobs they have.
+const MAX_GRACE: Duration = Duration::from_secs(10);
+
+/// Whom a dispatcher serves.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Scope {
+    /// The one worker in its own process, which needs no lease and no window.
+    Process,
+    Fleet,
+}
+
+pub struct Dispatcher {
+    scope: Scope,
+    agendas: BTreeMap<String, Agenda>,
+    /// The stores that may have something to hand out. The others cost no time.
+    active: BTreeSet<String>,
+    roster: Roster,
+    leases: BTreeMap<JobId, Lease>,
+    /// The jobs that are slow, and may be raced.
+    overdue: Vec<JobId>,
+    /// How many jobs workers have, by user and by order.
+    user_jobs: BTreeMap<String, UserJobs>,
+    order_jobs: BTreeMap<OrderId, usize>,
+    /// Counts the jobs that have been handed out.
+    turn: u64,
+    window: Window,
+    recent_time: RecentTime,
+    /// When it had read the ledger. `None` until then.
+    began: Option<Instant>,
+    last_tick: Instant,
+}
+
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+struct UserJobs {
+    held: usize,
+    /// When the user last got one.
+    turn: u64,
+}
+
+struct Lease {
+    worker: WorkerId,
+    user: String,
+    assignment: Assignment,
+    taken: Instant,
+    renewed: Instant,
+}
+
+impl Dispatcher {
+    pub fn new(scope: Scope, now: Instant) -> Self {
+        Self {
+            scope,
+            agendas: BTreeMap::new(),
+            active: BTreeSet::new(),
+            roster: Roster::new(now),
+            leases: BTreeMap::new(),
+            overdue: Vec::new(),
+            user_jobs: BTreeMap::new(),
+            order_jobs: BTreeMap::new(),
+            turn: 0,
+            window: Window::new(now),
+            recent_time: RecentTime::default(),
+            began: (scope == Scope::Process).then_some(now),
+            last_tick: now,
+        }
+    }
+
+    /// It has been told all that the ledger had when it was made, and may now hand out jobs.
+    pub fn begin(&mut self, now: Instant) {
+        self.began.get_or_insert(now);
+    }
+
+    pub fn place(&mut self, store: &str, order: Order) {
+        let state = if self.began.is_some() { LaneState::New } else { LaneState::Inherited };
+        let repairs = self.scope == Scope::Fleet;
+        let agenda = self.agenda(store);
+        if repairs {
+            agenda.repair_on(&order.terms, state);
+        }
+        agenda.place(order, state);
+    }
+
+    pub fn withdraw(&mut self, store: &str, order: OrderId) {
+        self.agenda(store).withdraw(order);
+    }
+
+    pub fn learn(&mut self, store: &str, addition: History, now: Instant) {
+        self.agenda(store).learn(addition, now);
+    }
+
+    /// For a change, after which the store may have something to hand out.
+    fn agenda(&mut self, store: &str) -> &mut Agenda {
+        self.active.insert(store.into());
+        self.agendas.entry(store.into()).or_default()
+    }
+
+    /// Takes in a call, which stays open until it is answered. The facts of the jobs that have ended
+    /// must have been learnt. Returns `false` if the call is out of date, and so is not open.
+    pub fn hear(&mut self, call: Call, now: Instant) -> bool {
+        if !self.roster.hear(&call, now) {
+            return false;
+        }
+        let worker = call.worker.id;
+        self.recent_time.add(call.spent, now);
+        if call.spent.on(Activity::Store) > call.spent.on(Activity::Simulation) {
+            self.window.hear_of_waiting(now);
+        }
+        call.ended.into_iter().for_each(|report| self.hear_report(worker, report, now));
+        let mut let_go = self.roster.member(worker).jobs.clone();
+        for assignment in call.held {
+            let_go.remove(&assignment.id);
+            match self.leases.get_mut(&assignment.id) {
+                Some(lease) => lease.renewed = now,
+                None => self.adopt(worker, assignment, now),
+            }
+        }
+        let_go.into_iter().for_each(|job| self.release(job, now));
+        true
+    }
+
+    fn hear_report(&mut self, worker: WorkerId, report: Report, now: Instant) {
+        let Some(lease) = self.leases.get(&report.job) else { return };
+        let store = lease.assignment.store.clone();
+        if let Some(cost) = report.cost {
+            self.window.add(cost, now);
+            if report.memory_bytes > 0 {
+                self.agenda(&store).costs.memory_bytes.add(report.memory_bytes as f64);
+            }
+        }
+        let member = self.roster.member_mut(worker);
+        member.rests.retain(|_, until| now < *until);
+        member.rests.extend(now.checked_add(report.rest).map(|until| (store.clone(), until)));
+        match report.obstacle {
+            Some(obstacle) => member.obstacles.insert(store, obstacle),
+            None => member.obstacles.remove(&store),
+        };
+    }
+
+    /// Believes a worker that has a job from an earlier dispatcher, or one whose lease has run out.
+    fn adopt(&mut self, worker: WorkerId, assignment: Assignment, now: Instant) {
+        self.agenda(&assignment.store).pardon(&assignment.job);
+        self.lease(worker, assignment, now);
+        self.window.admit(self.leases.len() as u64);
+    }
+
+    fn lease(&mut self, worker: WorkerId, assignment: Assignment, now: Instant) {
+        self.turn += 1;
+        let (turn, agenda) = (self.turn, self.agenda(&assignment.store));
+        agenda.hold(&assignment.job);
+        let user = agenda.lanes.get_mut(&assignment.order).map_or_else(String::new, |lane| {
+            lane.turn = turn;
+            lane.terms.user.clone()
+        });
+        let jobs = self.user_jobs.entry(user.clone()).or_default();
+        *jobs = UserJobs { held: jobs.held + 1, turn };
+        *self.order_jobs.entry(assignment.order).or_default() += 1;
+        self.roster.add_job(worker, assignment.id);
+        self.leases
+            .insert(assignment.id, Lease { worker, user, assignment, taken: now, renewed: now });
+    }
+
+    fn release(&mut self, job: JobId, now: Instant) {
+        let Lease { worker, user, assignment, .. } =
+            self.leases.remove(&job).expect("it is leased");
+        self.roster.remove_job(worker, job);
+        self.user_jobs.get_mut(&user).expect("it was counted").held -= 1;
+        let jobs = self.order_jobs.remove(&assignment.order).expect("it was counted");
+        self.order_jobs.extend((jobs > 1).then_some((assignment.order, jobs - 1)));
+        self.agenda(&assignment.store).release(&assignment.job, now);
+    }
+
+    /// Ends the leases of silent workers, finds the slow jobs, and sizes the window.
+    pub fn tick(&mut self, now: Instant) {
+        let elapsed = now - std::mem::replace(&mut self.last_tick, now);
+        if self.scope == Scope::Process {
+            return;
+        }
+        if elapsed > STALL {
+            self.roster.excuse(elapsed, now);
+            self.leases
+                .values_mut()
+                .for_each(|lease| lease.renewed = now.min(lease.renewed + elapsed));
+        }
+        let has_ended = |lease: &&Lease| now - lease.renewed > lease.assignment.job.policy.lease;
+        let ended = self.leases.values().filter(has_ended).map(|lease| lease.assignment.clone());
+        for assignment in Vec::from_iter(ended) {
+            self.agenda(&assignment.store).abandon(&assignment.job);
+            self.release(assignment.id, now);
+        }
+        let overdue = self.leases.values().filter(|lease| self.is_overdue(lease, now));
+        self.overdue = overdue.map(|lease| lease.assignment.id).collect();
+        self.roster.forget_the_gone(now);
+
+        let in_flight = self.leases.len() as u64;
+        let lanes = self.active.iter().flat_map(|store| self.agendas[store].lanes.values());
+        let has_backlog = lanes.into_iter().any(|lane| !lane.fresh.is_empty());
+        let is_full = has_backlog && !self.window.has_room(in_flight);
+        let held_back = if is_full { self.roster.asking().len() } else { 0 };
+        self.recent_time.add_waiting(Activity::Store, elapsed.min(STALL) * held_back as u32, now);
+        self.window.adjust(in_flight, held_back > 0, now);
+    }
+
+    /// When the store is slow for every job, none is a straggler.
+    fn is_overdue(&self, lease: &Lease, now: Instant) -> bool {
+        let Assignment { store, job, .. } = &lease.assignment;
+        let (costs, term) = (&self.agendas[store].costs, job.policy.lease);
+        let trial = if job.abandonments < SUSPECT_AFTER { 0 } else { 1 };
+        let expected = costs.time_of(job.tasks.len() + trial) + term * trial as u32;
+        now - lease.taken > term.max(2 * expected) + 2 * self.window.storing()
+    }
+
+    /// The workers that ask for a job, if there may be one for any of them.
+    pub fn candidates(&mut self, now: Instant) -> Vec<WorkerId> {
+        let has_work = !self.lanes_by_share(now).is_empty() || !self.overdue.is_empty();
+        if has_work { self.roster.asking() } else { Vec::new() }
+    }
+
+    /// Answers the worker's open call, if there is anything to say.
+    pub fn answer(&mut self, worker: WorkerId, now: Instant) -> Option<Answer> {
+        let member = self.roster.member(worker);
+        let wish = member.open_call?;
+        let is_overtaken = |job: &JobId| self.is_overtaken(&self.leases[job], member);
+        let overtaken = Vec::from_iter(member.jobs.iter().copied().filter(is_overtaken));
+        let job = match wish {
+            Wish::Job { free_bytes } => self.assign(worker, free_bytes, now),
+            Wish::Nothing | Wish::Leave => None,
+        };
+        if job.is_none() && overtaken.is_empty() && wish != Wish::Leave {
+            return None;
+        }
+        self.close_call(worker, now);
+        Some(Answer { job, overtaken, waited: Duration::ZERO })
+    }
+
+    /// The worker's call has ended without news.
+    pub fn close_call(&mut self, worker: WorkerId, now: Instant) {
+        self.roster.close_call(worker, now);
+    }
+
+    /// Whether other workers have given every run of the job what the job is for.
+    fn is_overtaken(&self, lease: &Lease, member: &Member) -> bool {
+        let Assignment { store, job, .. } = &lease.assignment;
+        let need = match job.purpose {
+            Purpose::Run => Need::Result,
+            Purpose::Rerun => Need::Rerun,
+            _ => return false,
+        };
+        job.runs().all(|run| {
+            let history = self.agendas[store].history(run);
+            let mut latest =
+                history.results().filter(|result| result.is_rerun == (need == Need::Rerun));
+            history.need(&job.policy) != Some(need)
+                && history.results().next().is_some()
+                && latest.all(|result| result.worker != member.profile.name)
+        })
+    }
+
+    fn assign(&mut self, worker: WorkerId, free_bytes: u64, now: Instant) -> Option<Assignment> {
+        let member = self.roster.member(worker);
+        let is_trial = |job| self.leases[job].assignment.job.abandonments >= SUSPECT_AFTER;
+        if member.jobs.iter().any(is_trial) || !self.roster.has_processor_for(member) {
+            return None;
+        }
+        let has_room =
+            self.scope == Scope::Process || self.window.has_room(self.leases.len() as u64);
+        let mut chosen = None;
+        for (store, order) in self.lanes_by_share(now) {
+            if !self.may_serve(worker, &store, order, now) {
+                continue;
+            }
+            let agenda = self.agendas.get_mut(&store).expect("it is active");
+            let (member, terms) = (self.roster.member(worker), &agenda.lanes[&order].terms.clone());
+            let run_bytes = agenda.costs.memory_bytes.value as u64;
+            // Smaller jobs must not take the memory as it comes free, or this one would never fit.
+            if run_bytes > free_bytes && agenda.lanes[&order].queued() > 0 {
+                return None;
+            }
+            let asker =
+                Asker { member, roster: &self.roster, store: &store, terms, run_bytes, now };
+            let job = agenda.take_again(order, &asker);
+            let job = job.or_else(|| has_room.then(|| agenda.take_fresh(order, &asker))?);
+            if let Some(job) = job.or_else(|| agenda.take_postponed(order, &asker)) {
+                let (id, build) = (fastrand::u64(..), terms.build.clone());
+                chosen = Some(Assignment { id, store, order, build, memory_bytes: run_bytes, job });
+                break;
+            }
+        }
+        let assignment =
+            chosen.or_else(|| has_room.then(|| self.backup(worker, free_bytes, now))?)?;
+        self.lease(worker, assignment.clone(), now);
+        Some(assignment)
+    }
+
+    fn may_serve(&self, worker: WorkerId, store: &str, order: OrderId, now: Instant) -> bool {
+        let (member, agenda) = (self.roster.member(worker), &self.agendas[store]);
+        let run_bytes = agenda.costs.memory_bytes.value as u64;
+        let is_fit = |terms| member.profile.refusal(terms, run_bytes).is_none();
+        agenda.lanes.get(&order).is_some_and(|lane| is_fit(&lane.terms))
+            && member.rests.get(store).is_none_or(|&until| until <= now)
+    }
+
+    /// A copy of a slow job, for a worker that has nothing else to do.
+    fn backup(&self, worker: WorkerId, free_bytes: u64, now: Instant) -> Option<Assignment> {
+        let may_race = |lease: &&Lease| {
+            let Assignment { store, order, memory_bytes, job, .. } = &lease.assignment;
+            let agenda = &self.agendas[store];
+            let is_open =
+                |run| agenda.holders(run) == 1 && !blame::has_tried(&agenda.history(run), worker);
+            lease.worker != worker
+                && *memory_bytes <= free_bytes
+                && self.may_serve(worker, store, *order, now)
+                && job.runs().all(is_open)
+                && !self.is_overtaken(lease, self.roster.member(worker))
+        };
+        let slow =
+            &self.overdue.iter().filter_map(|job| self.leases.get(job)).find(may_race)?.assignment;
+        let job = Job { is_backup: true, ..slow.job.clone() };
+        Some(Assignment { id: fastrand::u64(..), job, ..slow.clone() })
+    }
+
+    /// The orders that may have a job, and first those of the user who has the fewest. Among one
+    /// user's orders, the same holds. Between equals, the one that has waited longest is first.
+    fn lanes_by_share(&mut self, now: Instant) -> Vec<(String, OrderId)> {
+        let Some(began) = self.began else { return Vec::new() };
+        let mut lanes = Vec::new();
+        self.active.retain(|store| {
+            let agenda = self.agendas.get_mut(store).expect("it is active");
+            let mut is_active = false;
+            for order in Vec::from_iter(agenda.lanes.keys().copied()) {
+                let lane = &agenda.lanes[&order];
+                let grace = MAX_GRACE.min(lane.terms.policy.lease);
+                if lane.state == LaneState::Inherited && now < began + grace {
+                    is_active = true;
+                    continue;
+                }
+                if lane.state != LaneState::Open {
+                    agenda.open(order);
+                    let runs = agenda.job_runs(order);
+                    let bytes = agenda.costs.bytes.value * runs as f64;
+                    self.window.expect(agenda.costs.time_of(runs), bytes, now);
+                }
+                let lane = &agenda.lanes[&order];
+                if lane.queued() > 0 || agenda.postponed.keys().any(|run| lane.includes(run)) {
+                    let user = self.user_jobs.get(&lane.terms.user).copied().unwrap_or_default();
+                    let jobs = self.order_jobs.get(&order).copied().unwrap_or(0);
+                    lanes.push(((user, jobs, lane.turn), store.clone(), order));
+                    is_active = true;
+                }
+            }
+            is_active
+        });
+        lanes.sort();
+        lanes.into_iter().map(|(_, store, order)| (store, order)).collect()
+    }
+}

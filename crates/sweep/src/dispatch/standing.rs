@@ -1,0 +1,61 @@
+//! What a dispatcher can tell that the ledger can't: who is working, and why nobody is.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use tokio::time::Instant;
+
+use super::Dispatcher;
+use super::messages::{Obstacle, Overview, Share, Standing};
+use super::roster::Member;
+use crate::job::Terms;
+
+/// For the fleet's status, a worker counts until it has been silent this long.
+const PRESENCE: Duration = Duration::from_secs(10);
+
+impl Dispatcher {
+    /// How an order on these `terms` fares in `store`, or would.
+    pub fn standing(&mut self, store: &str, terms: &Terms, now: Instant) -> Standing {
+        let measured = self.agendas.get(store).map(|agenda| agenda.costs.memory_bytes.value as u64);
+        let run_bytes = measured.filter(|&bytes| bytes > 0).unwrap_or(terms.memory_bytes);
+        let present = Vec::from_iter(self.roster.present(terms.policy.lease, now));
+        let reason = |member: &&Member| match member.profile.refusal(terms, run_bytes) {
+            Some(refusal) => Some(format!("a worker {}", refusal.explain(terms, run_bytes))),
+            None => match member.obstacles.get(store)? {
+                Obstacle::Lasting(problem) => Some(format!("a worker says: {problem}")),
+                Obstacle::Damaged(_) => None,
+            },
+        };
+        let reasons = present.iter().map(reason).collect::<Option<BTreeSet<_>>>();
+        let refusal = reasons.filter(|reasons| !reasons.is_empty());
+        let doubted = present.iter().filter_map(|member| match member.obstacles.get(store)? {
+            Obstacle::Damaged(key) => Some(key.clone()),
+            Obstacle::Lasting(_) => None,
+        });
+        Standing {
+            workers: present.len(),
+            refusal: refusal.map(|reasons| Vec::from_iter(reasons.into_iter().take(3)).join("; ")),
+            doubted: Vec::from_iter(BTreeSet::from_iter(doubted)),
+            bottleneck: Some(self.recent_time.bottleneck(now)),
+        }
+    }
+
+    pub fn overview(&self, now: Instant) -> Overview {
+        let mut shares = BTreeMap::<&String, Share>::new();
+        for (user, jobs) in self.user_jobs.iter().filter(|(_, jobs)| jobs.held > 0) {
+            shares.entry(user).or_default().jobs = jobs.held;
+        }
+        let lanes = self.active.iter().flat_map(|store| self.agendas[store].lanes.values());
+        for lane in lanes.filter(|lane| lane.queued() > 0) {
+            shares.entry(&lane.terms.user).or_default().queued_runs += lane.queued();
+        }
+        Overview {
+            workers: self.roster.present(PRESENCE, now).count(),
+            window: self.window.size(),
+            shares: shares
+                .into_iter()
+                .map(|(user, share)| Share { user: user.clone(), ..share })
+                .collect(),
+        }
+    }
+}

@@ -1,0 +1,147 @@
+//! What a submitter asks for, an [`Order`], and the pieces in which workers do it, [`Job`]s.
+
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use tidelock_inputs::Hash;
+use tidelock_trace::Digest;
+
+use crate::RunName;
+
+/// Drawn at random when a worker starts.
+pub type WorkerId = u64;
+/// Drawn at random when a submitter starts.
+pub type OrderId = u64;
+
+/// Runs that somebody wants results for. Orders with one id are one order, which grows.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Order {
+    pub id: OrderId,
+    /// The first and last of each range of a sweep's seeds.
+    pub seeds: Vec<(u64, u64)>,
+    /// Further runs, such as a hunt's.
+    pub runs: Vec<RunName>,
+    pub terms: Terms,
+}
+
+/// How an order is to be carried out, and what that asks of a worker.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Terms {
+    /// Whose share of a fleet it takes.
+    pub user: String,
+    pub policy: Policy,
+    pub build: Build,
+    pub has_checkers: bool,
+    /// What the submitter's own run took, or zero.
+    pub memory_bytes: u64,
+    /// How many runs make a job, if the submitter knows better than the dispatcher.
+    pub job_runs: Option<usize>,
+}
+
+/// The Tidelock that must make a sweep's runs.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Build {
+    pub version: String,
+    /// The hash of a binary of that version, if the fleet has been given one.
+    pub binary: Option<Hash>,
+}
+
+/// The submitter's wishes. Unlike the definition, they may differ from one sitting to the next.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Policy {
+    pub keeps_passing: bool,
+    pub rerun_percent: f64,
+    pub lease: Duration,
+    /// Whether each result is to list its run's moments, for a hunt.
+    pub notes_moments: bool,
+}
+
+/// Runs that one worker makes in turn, and stores with one write.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Job {
+    pub tasks: Vec<Task>,
+    pub purpose: Purpose,
+    pub policy: Policy,
+    /// Whether an earlier attempt at its one run gave no result.
+    pub is_retry: bool,
+    /// Whether it only races a slow worker that has the same runs.
+    pub is_backup: bool,
+    /// How many workers went silent with its one run, or may have.
+    pub abandonments: u64,
+    /// A run that has had a result, by which a worker can try its own health.
+    pub control: Option<RunName>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Task {
+    pub run: RunName,
+    /// What an earlier run gave.
+    pub digest: Option<Digest>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Purpose {
+    Run,
+    /// To see whether a second run gets the same digest.
+    Rerun,
+    /// To record that the runs are set aside, and why. This and the next two run nothing: they are
+    /// jobs so that the dispatcher need never write.
+    SetAside(String),
+    /// To record that no machine was fit for the runs.
+    Postpone(String),
+    /// To record that postponed runs are to be tried again.
+    Resume,
+}
+
+impl Job {
+    pub(crate) fn new(tasks: Vec<Task>, purpose: Purpose, policy: Policy) -> Self {
+        Self {
+            tasks,
+            purpose,
+            policy,
+            is_retry: false,
+            is_backup: false,
+            abandonments: 0,
+            control: None,
+        }
+    }
+
+    pub(crate) fn run(run: RunName, policy: Policy) -> Self {
+        Self::new(vec![Task { run, digest: None }], Purpose::Run, policy)
+    }
+
+    pub(crate) fn runs(&self) -> impl Iterator<Item = &RunName> {
+        self.tasks.iter().map(|task| &task.run)
+    }
+
+    /// For logs.
+    pub fn first_seed(&self) -> u64 {
+        self.tasks.first().map_or(0, |task| task.run.seed)
+    }
+}
+
+impl Policy {
+    /// Whether `run` is to be made twice. Steps of the golden ratio spread the sample evenly over
+    /// any range of seeds, where a hash would leave some ranges without one.
+    pub(crate) fn samples(&self, run: &RunName) -> bool {
+        let position = run.number().wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 32;
+        (position as f64) < self.rerun_percent / 100.0 * (1_u64 << 32) as f64
+    }
+}
+
+#[test]
+fn the_sample_has_its_size_in_every_range() {
+    let sampled = |rerun_percent, first: u64| {
+        let policy = Policy {
+            keeps_passing: true,
+            rerun_percent,
+            lease: Duration::ZERO,
+            notes_moments: false,
+        };
+        (first..first + 1000).filter(|&seed| policy.samples(&seed.into())).count()
+    };
+    for first in [0, 1, 5000, 1 << 60] {
+        assert!((8..=12).contains(&sampled(1.0, first)));
+        assert_eq!((sampled(0.0, first), sampled(100.0, first)), (0, 1000));
+    }
+}

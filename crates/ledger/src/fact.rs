@@ -70,6 +70,15 @@ pub enum Body {
         input: Hash,
         topic: Topic,
     },
+    /// A fleet's shelf is at this `HOST:PORT`.
+    ShelfJoined {
+        name: String,
+        address: String,
+    },
+    /// The shelf takes no more copies, ever, and those that it has are to be moved.
+    ShelfRetired {
+        name: String,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]

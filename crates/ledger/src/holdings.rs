@@ -128,7 +128,11 @@ impl Holdings {
 
     /// The deletions that have been ordered, and not yet reported as done.
     pub fn deletion_orders(&self) -> impl Iterator<Item = DeletionOrder> {
-        let is_doomed = |copy: &&BlobCopy| matches!(self.standing(copy.id), Standing::Doomed(_));
-        self.copies().filter(is_doomed).cloned().map(DeletionOrder)
+        self.copies().filter_map(|copy| self.deletion_order(copy))
+    }
+
+    /// The order to delete `copy`, which is one of ours, if that is still to be carried out.
+    pub fn deletion_order(&self, copy: &BlobCopy) -> Option<DeletionOrder> {
+        matches!(self.standing(copy.id), Standing::Doomed(_)).then(|| DeletionOrder(copy.clone()))
     }
 }

@@ -108,7 +108,8 @@ pub struct Order {
 pub enum Runs {
     /// A sweep's: the first and last seed of each range.
     Seeds(Vec<(u64, u64)>),
-    /// A hunt's.
+    /// Further runs, such as a hunt's, for the order that has the same id. They may be very many, so
+    /// they are not in the catalog.
     Chosen(Vec<RunId>),
 }
 
@@ -126,7 +127,7 @@ pub enum Topic {
     Catalog,
     /// What a sweep's guests may see. It is all that a worker needs.
     Inputs(#[serde(with = "binary")] Hash),
-    /// A sweep's attempts, blobs and copies.
+    /// A sweep's attempts, blobs and copies, and the runs that its hunts have chosen.
     Runs(#[serde(with = "binary")] Hash),
 }
 
@@ -142,6 +143,7 @@ impl Fact {
     pub fn topic(&self) -> Topic {
         match (self.sweep, &self.body) {
             (_, Body::Large { topic, .. }) => *topic,
+            (Some(sweep), Body::Order(Order { runs: Runs::Chosen(_), .. })) => Topic::Runs(sweep),
             (None, _) | (_, Body::Named(_) | Body::Order(_) | Body::Withdrawn { .. }) => {
                 Topic::Catalog
             }

@@ -51,8 +51,13 @@ pub enum Event {
         lacks_control: bool,
         run_ms: u64,
     },
-    /// The worker's lease ended. It was on trial if it had just lived through a control run.
-    Abandoned { worker: u64, was_on_trial: bool },
+    /// The worker before this one lost its lease, or may have.
+    Inherited,
+    /// The same again, and this worker has since lived through a control run. If it dies now, that
+    /// counts against the run.
+    TookOver { worker: u64 },
+    /// That worker has ended the job alive, so its death at any later time counts for nothing.
+    Survived { worker: u64 },
     /// The run has failed too often, and is not tried again without `--retry`.
     SetAside(String),
     /// No worker's machine was fit for the run. The next submitter tries it again.

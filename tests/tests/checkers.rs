@@ -58,8 +58,6 @@ fn a_stored_checker_runs_only_when_it_is_allowed_and_a_skipped_one_is_no_pass() 
     fs::remove_file(bench.path("ran")).unwrap();
     bench.tidelock("replay bundle --host host").expect(0);
 
-    let worker = bench.tidelock("worker --store store --queue nats://127.0.0.1:1");
-    worker.expect(2).says("\n  ./check\n");
     let ways = [
         ("replay run", 0, 0),
         ("replay bundle", 0, 0),

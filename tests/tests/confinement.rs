@@ -1175,10 +1175,8 @@ fn a_strangers_names_forge_no_line() {
 
 #[test]
 fn no_mistyped_address_shows_its_secret() {
-    for mistake in
-        ["nats://user:CANARY@host", "--queues=nats://CANARY@host", "--queue nats://CANARY#@host"]
-    {
-        let ended = Bench::default().tidelock(&format!("worker --store store {mistake}")).expect(2);
+    for mistake in ["https://user:CANARY@host", "--fleets=https://CANARY@host"] {
+        let ended = Bench::default().tidelock(&format!("worker --fleet f {mistake}")).expect(2);
         assert!(!ended.stderr.contains(SECRET), "{}", ended.stderr);
     }
 }

@@ -1,4 +1,4 @@
-//! Three machines for the servers, as network namespaces that reach each other through the test's
+//! Machines for the servers and the clients, as network namespaces that reach each other through the test's
 //! own. That one lies in a user namespace, so no root is needed and the real network is untouched.
 
 use std::env;
@@ -6,14 +6,18 @@ use std::fs;
 use std::net::Ipv4Addr;
 use std::process::Command;
 
-use tidelock_cluster::{Machine, NODES, Process};
+use tidelock_tests::fleet::{Layout, Process};
 use tidelock_tests::{binary, eventually, execute};
 
+use crate::rig::{SERVERS, SUBMITTER};
+
+/// Each of the first has a keeper and a shelf, and each of the others one client.
+const MACHINES: usize = SERVERS + SUBMITTER + 1;
 const INSIDE: &str = "TIDELOCK_TEST_HAS_ITS_OWN_NETWORK";
 
 pub struct Network {
     /// Each keeps a namespace alive.
-    holders: [Process; NODES],
+    holders: [Process; MACHINES],
 }
 
 impl Network {
@@ -35,8 +39,8 @@ impl Network {
     fn build() -> Self {
         shell("ip link set lo up; echo 1 > /proc/sys/net/ipv4/ip_forward");
         let holders = std::array::from_fn(|node| {
-            let log = "/dev/null".as_ref();
-            let holder = Process::start("unshare", log, |it| it.args(["--net", "sleep", "inf"]));
+            let holder =
+                Process::start("unshare", None, |command| command.args(["--net", "sleep", "inf"]));
             let (holder, ours) = (holder.unwrap(), fs::read_link("/proc/self/ns/net").unwrap());
             eventually("a namespace", || fs::read_link(namespace(&holder)).unwrap() != ours);
             let (pid, address) = (holder.child.id(), address(node));
@@ -52,16 +56,20 @@ impl Network {
         Self { holders }
     }
 
-    pub fn machines(&self) -> [Machine; NODES] {
-        std::array::from_fn(|node| Machine {
-            address: address(node),
-            namespace: Some(namespace(&self.holders[node]).into()),
-        })
+    pub fn layout() -> Layout {
+        let sites =
+            || (0..SERVERS).map(|node| address(node).to_string().parse().unwrap()).collect();
+        Layout { keepers: sites(), shelves: sites(), ..Layout::default() }
+    }
+
+    /// The words that run a command on that machine.
+    pub fn wrapper(&self, machine: usize) -> Vec<String> {
+        vec!["nsenter".into(), format!("--net={}", namespace(&self.holders[machine]))]
     }
 
     /// Packets between it and the other two vanish, and neither end is told.
     pub fn cut_from_peers(&self, node: usize) {
-        (0..NODES).filter(|&peer| peer != node).for_each(|peer| self.cut_link(node, peer));
+        (0..SERVERS).filter(|&peer| peer != node).for_each(|peer| self.cut_link(node, peer));
     }
 
     pub fn cut_link(&self, node: usize, peer: usize) {
@@ -77,8 +85,13 @@ impl Network {
         }
     }
 
+    pub fn remove_filters(&self) {
+        shell("iptables -F");
+    }
+
     pub fn mend(&self) {
-        shell("while ip rule delete blackhole; do :; done; iptables -F");
+        shell("while ip rule delete blackhole; do :; done");
+        self.remove_filters();
     }
 }
 

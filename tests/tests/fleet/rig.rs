@@ -5,44 +5,47 @@ use std::fs;
 use std::path::PathBuf;
 use std::process::Command;
 
-use tidelock_cluster::store::Access;
-use tidelock_cluster::{Cluster, NODES, Process, Server};
+use tidelock_tests::fleet::{Fleet, Node, OWNER, Process};
 use tidelock_tests::sweeps::{by_seed, compare_with_plain_runs, tiny_bench};
-use tidelock_tests::{Bench, Ended, binary, eventually, execute};
+use tidelock_tests::{Bench, binary, eventually};
 
-use crate::relay::Relay;
+use crate::network::Network;
 
-pub const STORE: &str = "s3://tidelock/test";
+pub const STORE: &str = "test";
+/// So many keepers, and as many shelves.
+pub const SERVERS: usize = 3;
 pub const WORKERS: usize = 3;
 /// Clients are numbered: the workers, and then this one.
 pub const SUBMITTER: usize = WORKERS;
 const SEEDS_PER_ROUND: u64 = 24;
 
 pub struct Rig {
-    clients: BTreeMap<usize, Process>,
-    servers: Vec<(Server, Process)>,
-    /// From each client to each server.
-    relays: Vec<(usize, Server, Relay)>,
-    pub cluster: Cluster,
+    submitter: Option<Process>,
+    started_workers: [bool; WORKERS],
+    pub fleet: Fleet,
+    network: Option<Network>,
     pub variables: Vec<(&'static str, PathBuf)>,
     pub last_seed: u64,
-    pub bench: Bench,
 }
 
 impl Rig {
+    /// On loopback, where nothing can be cut.
     pub fn start() -> Self {
-        Self::start_with(|cluster| cluster)
+        Self::start_with(Fleet::plan(tiny_bench(), SERVERS, SERVERS), None)
     }
 
-    pub fn start_with(change: impl FnOnce(Cluster) -> Cluster) -> Self {
-        let bench = tiny_bench();
-        let cluster = change(Cluster::open(&bench.path("cluster")).unwrap());
-        let servers = cluster.start_all(&binary("tidelock")).unwrap();
-        let pairs = (0..=SUBMITTER).flat_map(|client| servers.iter().map(move |it| (client, it.0)));
-        let relays =
-            pairs.map(|(client, to)| (client, to, Relay::to(cluster.address(to)))).collect();
-        let (clients, variables) = (BTreeMap::new(), Vec::new());
-        Self { clients, servers, relays, cluster, variables, last_seed: 0, bench }
+    /// With a machine for each client and each pair of servers. `None` once the test has passed there.
+    pub fn start_on_machines() -> Option<Self> {
+        let network = Network::around_this_test()?;
+        Some(Self::start_with(Fleet::plan_as(tiny_bench(), &Network::layout()), Some(network)))
+    }
+
+    fn start_with(fleet: Fleet, network: Option<Network>) -> Self {
+        let (submitter, started_workers, variables) = Default::default();
+        let mut rig = Self { submitter, started_workers, fleet, network, variables, last_seed: 0 };
+        rig.fleet.local.servers().for_each(|server| rig.restart(server));
+        rig.fleet.wait_until_whole();
+        rig
     }
 
     pub fn with_workers(mut self) -> Self {
@@ -53,45 +56,46 @@ impl Rig {
     /// As a service manager would.
     pub fn revive_workers(&mut self) {
         for worker in 0..WORKERS {
-            if self.clients.get_mut(&worker).is_none_or(|process| process.check().is_err()) {
-                let cache = self.bench.path(format!("cache{worker}"));
-                self.start_client(
-                    worker,
-                    &format!("worker --allow-checkers --jobs 2 --cache {}", cache.display()),
-                );
+            if !self.started_workers[worker] || self.client(worker).check().is_err() {
+                self.restart(Node::Worker(worker));
             }
         }
     }
 
-    pub fn start_client(&mut self, client: usize, arguments: &str) {
-        let urls = |scheme: &str, is_queue: bool| {
-            let mine = self.relays.iter().filter(|(from, to, _)| {
-                *from == client && matches!(to, Server::Queue(_)) == is_queue
-            });
-            mine.map(|it| format!("{scheme}://{}", it.2.address)).collect::<Vec<_>>().join(",")
-        };
-        let log = self.bench.path(format!("client{client}.log"));
-        let process = Process::start(binary("tidelock"), &log, |command| {
-            command.args(arguments.split(' ')).args([
-                "--store",
-                STORE,
-                "--queue",
-                &urls("nats", true),
-            ]);
-            self.prepare(command).env("AWS_ENDPOINT", urls("http", false));
-            command.env("GATE", self.gate(client))
-        });
-        self.clients.insert(client, process.unwrap());
+    pub fn restart(&mut self, node: Node) {
+        let (wrapper, mut variables) = (self.wrapper(machine_of(node)), self.variables.clone());
+        let mut options = Vec::new();
+        if let Node::Worker(worker) = node {
+            options.extend(["--allow-checkers", "--jobs=2"]);
+            variables.push(("GATE", self.gate(worker)));
+            self.started_workers[worker] = true;
+        }
+        let wrapper = Vec::from_iter(wrapper.iter().map(String::as_str));
+        self.fleet.start_below(&wrapper, node, |command| command.args(options).envs(variables));
     }
 
-    pub fn prepare<'a>(&self, command: &'a mut Command) -> &'a mut Command {
-        command.current_dir(self.bench.path("")).env("XDG_CACHE_HOME", self.bench.path("cache"));
-        command.envs(self.cluster.variables()).envs(self.variables.clone())
+    fn wrapper(&self, machine: usize) -> Vec<String> {
+        self.network.as_ref().map_or_else(|| vec!["env".into()], |network| network.wrapper(machine))
+    }
+
+    pub fn start_submitter(&mut self, arguments: &str) {
+        self.submitter = None;
+        let (wrapper, bench) = (self.wrapper(SERVERS + SUBMITTER), &self.fleet.bench);
+        let prepare = |command: &mut Command| {
+            command.args(&wrapper[1..]).arg(binary("tidelock")).args(arguments.split(' '));
+            command.args(["--store", STORE, "--fleet", OWNER]).current_dir(bench.path(""));
+            command.env("XDG_CACHE_HOME", bench.path(Bench::CACHE)).envs(self.variables.clone());
+        };
+        let process = Process::start_group(&wrapper[0], &self.log_file(SUBMITTER), |command| {
+            prepare(command);
+            command
+        });
+        self.submitter = Some(process.unwrap());
     }
 
     pub fn submit(&mut self) {
         let seeds = format!("--seeds 1..{} --lease 2s --rerun-percent 10", self.last_seed);
-        self.start_client(SUBMITTER, &format!("sweep tiny/scenario.yaml {seeds}"));
+        self.start_submitter(&format!("sweep tiny/scenario.yaml {seeds}"));
     }
 
     /// Asks for more seeds, and returns when every worker is held in the middle of one.
@@ -133,98 +137,83 @@ impl Rig {
 
     /// Each seed has one result, which is whole, and has the digest of a plain run.
     pub fn check(&mut self) {
-        self.tidelock(&format!("collect {STORE}")).expect(0);
         let results = self.results();
         assert!(results.keys().copied().eq(1..=self.last_seed), "{:?}", results.keys());
-        compare_with_plain_runs(&self.bench, "tiny/scenario.yaml", &results);
-        self.read(&format!("verify {STORE}")).expect(0);
+        compare_with_plain_runs(&self.fleet.bench, "tiny/scenario.yaml", &results);
+        self.fleet.as_reader(&format!("verify {STORE}")).expect(0);
     }
 
     pub fn results(&self) -> BTreeMap<u64, serde_json::Value> {
-        by_seed(&self.read(&format!("results {STORE} --json")))
-    }
-
-    /// With the key that can't write.
-    pub fn read(&self, arguments: &str) -> Ended {
-        let key = self.cluster.store().variables(Access::Read, "http").into_iter().skip(2);
-        execute(self.prepare(&mut self.bench.command(arguments.split(' '))).envs(key))
-    }
-
-    pub fn tidelock(&self, arguments: &str) -> Ended {
-        execute(self.prepare(&mut self.bench.command(arguments.split(' '))))
+        by_seed(&self.fleet.as_reader(&format!("results {STORE} --json")))
     }
 
     pub fn log(&self, client: usize) -> String {
-        fs::read_to_string(self.bench.path(format!("client{client}.log"))).unwrap_or_default()
+        fs::read_to_string(self.log_file(client)).unwrap_or_default()
+    }
+
+    fn log_file(&self, client: usize) -> PathBuf {
+        match client {
+            SUBMITTER => self.fleet.bench.path(".tidelock-submitter.log"),
+            worker => self.fleet.local.log(Node::Worker(worker)),
+        }
     }
 
     pub fn client(&mut self, client: usize) -> &mut Process {
-        self.clients.get_mut(&client).unwrap()
+        match client {
+            SUBMITTER => self.submitter.as_mut().unwrap(),
+            worker => self.fleet.process(Node::Worker(worker)),
+        }
     }
 
     pub fn kill_client(&mut self, client: usize) {
-        self.clients.remove(&client);
+        match client {
+            SUBMITTER => self.submitter = None,
+            worker => {
+                self.fleet.kill(Node::Worker(worker));
+                self.started_workers[worker] = false;
+            }
+        }
     }
 
-    pub fn server(&self, server: Server) -> &Process {
-        &self.servers.iter().find(|(which, _)| *which == server).unwrap().1
+    pub fn restart_all(&mut self, kind: fn(usize) -> Node) {
+        (0..SERVERS).for_each(|node| self.fleet.kill(kind(node)));
+        (0..SERVERS).for_each(|node| self.restart(kind(node)));
     }
 
-    pub fn kill(&mut self, server: Server) {
-        self.servers.retain(|(which, _)| *which != server);
+    pub fn network(&self) -> &Network {
+        self.network.as_ref().expect("the rig was started on machines")
     }
 
-    pub fn restart(&mut self, server: Server) {
-        self.kill(server);
-        self.servers.push((server, self.cluster.start(server, &binary("tidelock")).unwrap()));
-    }
-
-    pub fn restart_all(&mut self, kind: fn(usize) -> Server, meanwhile: impl FnOnce(&Self)) {
-        (0..NODES).for_each(|node| self.kill(kind(node)));
-        meanwhile(self);
-        (0..NODES).for_each(|node| self.restart(kind(node)));
-    }
-
-    /// A node that has been away counts for nothing until it has caught up.
-    pub fn wait_for_store(&mut self) {
-        self.wait("the store is whole", |rig| rig.cluster.store().is_whole());
-    }
-
-    /// Cuts the links that are chosen by client and server, and mends all others.
-    pub fn cut(&self, is_cut: impl Fn(usize, Server) -> bool) {
-        self.relays.iter().for_each(|(from, to, relay)| relay.set_cut(is_cut(*from, *to)));
-    }
-
-    pub fn back_up_disk(&mut self, server: Server) {
-        self.kill(server);
-        let disk = self.cluster.disk(server);
-        execute(Command::new("cp").arg("-a").arg(&disk).arg(disk.with_extension("old"))).expect(0);
-        self.restart(server);
-    }
-
-    /// Restarts it with its backup, or with nothing if there is none.
-    pub fn replace_disk(&mut self, server: Server) {
-        self.kill(server);
-        let disk = self.cluster.disk(server);
-        fs::remove_dir_all(&disk).unwrap();
-        fs::rename(disk.with_extension("old"), disk).ok();
-        self.restart(server);
+    /// Cuts the links that are chosen by client and server, and mends all other such links.
+    pub fn cut(&self, is_cut: impl Fn(usize, Node) -> bool) {
+        self.network().remove_filters();
+        let local = &self.fleet.local;
+        for (server, site) in local.servers().zip(local.keepers.iter().chain(&local.shelves)) {
+            let selector = format!("-p tcp -m multiport --ports {}", site.address.port);
+            for client in (0..=SUBMITTER).filter(|&client| is_cut(client, server)) {
+                self.network().filter_link(SERVERS + client, machine_of(server), &selector);
+            }
+        }
     }
 
     fn gate(&self, client: usize) -> PathBuf {
-        self.bench.path(format!("gate{client}"))
+        self.fleet.bench.path(format!("gate{client}"))
+    }
+}
+
+pub fn machine_of(node: Node) -> usize {
+    match node {
+        Node::Keeper(index) | Node::Shelf(index) => index,
+        Node::Worker(index) => SERVERS + index,
     }
 }
 
 impl Drop for Rig {
     fn drop(&mut self) {
         if std::thread::panicking() {
-            for process in self.clients.values().chain(self.servers.iter().map(|it| &it.1)) {
-                let log = fs::read_to_string(&process.log).unwrap_or_default();
-                let lines: Vec<_> = log.lines().collect();
-                let last = lines[lines.len().saturating_sub(15)..].join("\n");
-                eprintln!("{}:\n{last}", process.log.display());
-            }
+            let log = self.log(SUBMITTER);
+            let lines: Vec<_> = log.lines().collect();
+            eprintln!("submitter:\n{}", lines[lines.len().saturating_sub(15)..].join("\n"));
         }
     }
 }

@@ -1,0 +1,124 @@
+//! One fleet for several users, scenarios, builds and sizes of machine.
+
+use std::fs;
+
+use tidelock_inputs::Hash;
+use tidelock_tests::fleet::OWNER;
+use tidelock_tests::sweeps::{by_seed, compare_with_plain_runs, hooked_bench, make_executable};
+use tidelock_tests::{alone, binary, eventually};
+
+use crate::rig::{HOLD, Rig, SWEEP, end, hear, log, worker_command};
+
+#[test]
+fn ten_seeds_behind_a_hundred_thousand_get_the_next_job() {
+    let rig = Rig::start();
+    let bench = &rig.fleet.bench;
+    bench.write("other.yaml", alone("/bin/true", ""));
+    bench.write("gate", "");
+    let worker = rig.worker("one", HOLD);
+    for store in ["first", "second", "third"] {
+        let large = "sweep s.yaml --seeds 1..100000 --lease 1h --detach --user ann --store";
+        bench.write("s.yaml", fs::read_to_string(bench.path("s.yaml")).unwrap() + "\n#");
+        end(rig.submit("ann", &format!("{large} {store}"))).expect(0);
+    }
+    eventually("a job is held", || bench.path("held").exists());
+    let small = "sweep other.yaml --seeds 1..10 --rerun-percent 0 --user bob --store small";
+    end(rig.submit("bob", &format!("{small} --detach"))).expect(0);
+    eventually("the order is seen", || rig.fleet.status().stdout.contains("bob"));
+    fs::remove_file(bench.path("gate")).unwrap();
+
+    // Ann's three sweeps have one share together, and so every other job is Bob's.
+    let stores = || {
+        let log = log(&worker);
+        let started = log.lines().filter(|line| line.contains(r#""started""#));
+        Vec::from_iter(started.map(|line| line.contains(r#""small""#)))
+    };
+    eventually("six jobs", || stores().len() >= 6);
+    assert_eq!(stores()[..6], [false, true, false, true, false, true]);
+}
+
+#[test]
+fn workers_take_the_sweep_of_a_rebuilt_program_and_the_old_results_stay() {
+    let rig = Rig::with(hooked_bench("/bin/cat", "/scenario/conf"));
+    let (bench, _worker) = (&rig.fleet.bench, rig.worker("one", ""));
+    let results = |store| by_seed(&rig.fleet.as_reader(&format!("results {store} --json")));
+    bench.write("conf", "old");
+    end(rig.sweep("1..4")).expect(0);
+    let old = results("store");
+    bench.write("conf", "new");
+    end(rig.sweep("1..4")).expect(2).says("other files");
+    end(rig.submit("sweep", &format!("{} 1..4", SWEEP.replace("store --", "rebuilt --"))))
+        .expect(0);
+    compare_with_plain_runs(bench, "s.yaml", &results("rebuilt"));
+    assert_eq!((results("store"), results("rebuilt").len()), (old, 4));
+}
+
+/// Makes `./other`, which is this Tidelock under another version. Returns its hash.
+fn make_another_build(rig: &Rig) -> Hash {
+    let version = rig.fleet.bench.tidelock("--version").stdout;
+    let sources = version.split(['+', ' ']).nth(2).unwrap().as_bytes();
+    let mut bytes = fs::read(binary("tidelock")).unwrap();
+    let places =
+        Vec::from_iter((0..bytes.len()).filter(|&place| bytes[place..].starts_with(sources)));
+    places.into_iter().for_each(|place| bytes[place] = b'x');
+    rig.fleet.bench.write("other", &bytes);
+    make_executable(&rig.fleet.bench.path("other"));
+    Hash::of(&bytes)
+}
+
+#[test]
+fn a_worker_fetches_another_build_only_if_its_owner_allows_that() {
+    let rig = Rig::start();
+    let hash = make_another_build(&rig);
+    let sweep = || end(rig.spawn_as("sweep", &format!("./other {SWEEP} 1..6 --fleet {OWNER}"), ""));
+    let strict = rig.worker("strict", "");
+    hear(&strict, "waiting for a sweep");
+    sweep().expect(4).says(&format!("--allow-build {hash}"));
+    assert_eq!(rig.finished(), 1);
+
+    let open = rig.worker_with("open", &format!("--allow-checkers --allow-build {hash}"), "");
+    hear(&open, r#""finished""#);
+    sweep().expect(0).says("6 passed");
+    assert!(!log(&strict).contains("started"));
+    rig.fleet.as_reader("fetch store --seed 6 --out run").expect(0);
+    assert!(fs::read_to_string(rig.fleet.bench.path("run/manifest.json")).unwrap().contains("+x"));
+}
+
+#[test]
+fn a_sweep_whose_checkers_no_worker_may_run_says_so() {
+    let rig = Rig::start();
+    let strict = rig.worker_with("strict", "", "touch $BENCH/ran");
+    hear(&strict, "waiting for a sweep");
+    end(rig.sweep("1..3")).expect(4).says("--allow-checkers");
+    end(rig.sweep("1..3 --detach")).expect(4).says("--allow-checkers");
+    assert!(!rig.fleet.bench.path("ran").exists());
+    // The order stands, and the worker still serves others.
+    rig.fleet.bench.write("other.yaml", alone("/bin/true", ""));
+    end(rig.submit("other", "sweep other.yaml --seeds 1..3 --store other")).expect(0);
+    let _open = rig.worker("open", "");
+    eventually("every result", || rig.finished() == 3);
+}
+
+#[test]
+fn a_worker_takes_only_what_fits_its_memory() {
+    // It computes for long enough to be measured.
+    let script =
+        "-c 'import time; block = b\"x\" * (600 << 20); [sum(range(10 ** 7)) for _ in range(9)]'";
+    let rig = Rig::with(hooked_bench("/usr/bin/python3", script));
+    rig.fleet
+        .bench
+        .write("meminfo", "MemTotal: 307200 kB\nMemAvailable: 307200 kB\nSwapFree: 0 kB\n");
+    let inside = format!(
+        "mount --bind meminfo /proc/meminfo && exec {} --allow-checkers",
+        worker_command("small")
+    );
+    let small =
+        rig.spawn_as("small", &format!("unshare --map-root-user --mount sh -c '{inside}'"), "");
+    hear(&small, "waiting for a sweep");
+    end(rig.sweep("1..4")).expect(4).says("MiB of memory");
+
+    let sound = rig.worker("sound", "");
+    hear(&sound, "started");
+    end(rig.sweep("1..4")).expect(0).says("4 passed");
+    assert!(!log(&small).contains("started"));
+}

@@ -4,14 +4,18 @@
 
 mod address;
 mod authority;
+mod client;
+pub mod keeper;
 mod local;
 mod plan;
 mod planner;
 mod process;
 pub mod shelf;
 mod tls;
+mod wire;
 
 pub use crate::address::Address;
+pub use crate::client::Client;
 pub use crate::local::{LocalFleet, Node};
 pub use crate::plan::{Credentials, KeeperSecrets, Member, Plan, Role, Server};
 pub use crate::planner::{KEEPER_PORT, Layout, SHELF_PORT, Site, plan_file, write_plans};

@@ -1,5 +1,6 @@
 //! `tidelock fleet`, with a module for each subcommand.
 
+mod keeper;
 mod plan;
 mod shelf;
 
@@ -14,6 +15,7 @@ use crate::error::{Error, Exit, Result};
 #[derive(clap::Subcommand)]
 pub enum FleetCommand {
     Plan(plan::Plan),
+    Keeper(keeper::Keeper),
     Shelf(shelf::Shelf),
 }
 
@@ -21,6 +23,7 @@ impl FleetCommand {
     pub fn execute(self) -> Result<Exit> {
         match self {
             Self::Plan(command) => command.execute(),
+            Self::Keeper(command) => command.execute(),
             Self::Shelf(command) => command.execute(),
         }
     }

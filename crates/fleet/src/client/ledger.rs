@@ -1,0 +1,128 @@
+//! The ledger, through whichever keeper serves.
+
+use std::time::Duration;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use futures_util::{StreamExt, TryStreamExt, stream};
+use reqwest::{Body, Method, RequestBuilder};
+use tidelock_ledger::{
+    ByteStream, Content, Cursor, Error, Fact, Hash, Ledger, Page, Result, Topic,
+};
+
+use super::receipts::Proof;
+use super::{CALL_TIMEOUT, Client, Miss};
+use crate::wire::{self, Appended, BATCH_BYTES, Read, Receipt, SignedPage};
+
+/// How often a download may break off without having got further.
+const FRUITLESS_DOWNLOADS: u32 = 3;
+
+#[async_trait]
+impl Ledger for Client {
+    async fn append(&self, facts: &[Fact]) -> Result<()> {
+        let facts: Vec<Bytes> = facts.iter().map(|fact| fact.encode().into()).collect();
+        for batch in Vec::from_iter(wire::batches(&facts, BATCH_BYTES)) {
+            let body = wire::encode(&batch);
+            let (answer, told) = self
+                .post(wire::APPEND, CALL_TIMEOUT, &|request| request.body(body.clone()))
+                .await?;
+            let Appended { signature, ledger } = wire::decode(&answer)?;
+            let proof =
+                Proof { receipt: Receipt { facts: batch.to_vec(), signature }, page_end: None };
+            self.receipts.note(told, ledger, Some(proof)).await;
+        }
+        Ok(())
+    }
+
+    async fn read(&self, topic: Topic, from: Cursor, wait: Duration) -> Result<Page> {
+        let body = wire::encode(&Read { topic, from, kept: self.receipts.kept(topic), wait });
+        let timeout = wait.saturating_add(CALL_TIMEOUT);
+        let (answer, told) =
+            self.post(wire::READ, timeout, &|request| request.body(body.clone())).await?;
+        let signed: SignedPage = wire::decode(&answer)?;
+        let page = signed.decode()?;
+        let SignedPage { facts, signature, next, ledger, .. } = signed;
+        let proof = signature.map(|signature| Proof {
+            receipt: Receipt { facts, signature },
+            page_end: Some((topic, next)),
+        });
+        self.receipts.note(told, ledger, proof).await;
+        Ok(page)
+    }
+
+    async fn put_input(&self, content: Content) -> Result<()> {
+        let (path, content) = (&input_path(content.hash), &content);
+        self.on_any_keeper(|keeper| async move {
+            let upload =
+                |request: RequestBuilder| request.body(Body::wrap_stream(content.stream()));
+            match self.send(keeper, Method::POST, path, &|request| request).await {
+                Err(Miss::Final(Error::Missing(_))) => {
+                    self.send(keeper, Method::PUT, path, &upload).await.map(drop)
+                }
+                spread => spread.map(drop),
+            }
+        })
+        .await
+    }
+
+    async fn get_input(&self, hash: Hash) -> Result<ByteStream> {
+        let download = Download {
+            client: self.clone(),
+            hash,
+            bytes: self.open_input(hash).await?,
+            given: 0,
+            received: 0,
+        };
+        let next = async |mut download: Download| {
+            Ok(download.next().await?.map(|piece| (piece, download)))
+        };
+        Ok(stream::try_unfold(download, next).boxed())
+    }
+}
+
+impl Client {
+    async fn open_input(&self, hash: Hash) -> Result<ByteStream> {
+        let path = &input_path(hash);
+        let open =
+            |keeper| async move { self.send(keeper, Method::GET, path, &|request| request).await };
+        Ok(wire::byte_stream(self.on_any_keeper(open).await?.0))
+    }
+}
+
+fn input_path(hash: Hash) -> String {
+    format!("{}/{hash}", wire::INPUTS)
+}
+
+/// An input on its way, which goes on from another keeper if one fails.
+struct Download {
+    client: Client,
+    hash: Hash,
+    bytes: ByteStream,
+    /// How many bytes have been passed on.
+    given: usize,
+    /// How many have come from the present keeper.
+    received: usize,
+}
+
+impl Download {
+    async fn next(&mut self) -> Result<Option<Bytes>> {
+        let mut failures = 0;
+        loop {
+            match self.bytes.try_next().await {
+                Ok(Some(piece)) => {
+                    self.received += piece.len();
+                    if self.received > self.given {
+                        let fresh =
+                            self.received - std::mem::replace(&mut self.given, self.received);
+                        return Ok(Some(piece.slice(piece.len() - fresh..)));
+                    }
+                }
+                Err(_) if failures < FRUITLESS_DOWNLOADS => {
+                    (self.bytes, self.received) = (self.client.open_input(self.hash).await?, 0);
+                    failures += 1;
+                }
+                ended => return ended,
+            }
+        }
+    }
+}

@@ -1,0 +1,315 @@
+//! The keepers' client. It tries one keeper after another until one serves, keeps a receipt for
+//! every fact that it is told, and offers those if the ledger turns out to lack any.
+
+mod ledger;
+mod receipts;
+
+use std::io;
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering};
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures_util::future::join_all;
+use reqwest::header::CONTENT_TYPE;
+use reqwest::{Method, RequestBuilder, Response};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use tidelock_ledger::{Error, Result, blocking};
+use tokio::sync::Mutex;
+use tokio::time::{Instant, sleep};
+use tracing::warn;
+
+use self::receipts::Receipts;
+use crate::keeper::Status;
+use crate::wire::{self, Position, Restored, refused, unavailable, within};
+use crate::{Plan, Role, Server};
+
+/// How long a call is repeated while no keeper serves.
+const PATIENCE: Duration = Duration::from_secs(60);
+/// An outage is mentioned once it has lasted so long.
+const QUIET_OUTAGE: Duration = Duration::from_secs(10);
+const MAX_RETRY_PAUSE: Duration = Duration::from_secs(1);
+/// While a keeper works on a call, it is asked so often whether it still serves.
+const PROBE_INTERVAL: Duration = Duration::from_millis(1500);
+const PROBE_TIMEOUT: Duration = Duration::from_secs(2);
+/// For a call that waits for nothing, to a keeper that says that it serves.
+const CALL_TIMEOUT: Duration = Duration::from_secs(30);
+
+/// Implements [`Ledger`](tidelock_ledger::Ledger). Its clones share their connections.
+#[derive(Clone)]
+pub struct Client {
+    shared: Arc<Shared>,
+    receipts: Arc<Receipts>,
+    patience: Duration,
+}
+
+struct Shared {
+    http: reqwest::Client,
+    keepers: Vec<Server>,
+    /// The keeper that served last. Calls to duties soon make this the elected one.
+    favourite: AtomicUsize,
+    /// Held while receipts are offered.
+    offering: Mutex<()>,
+    restored_facts: AtomicU64,
+}
+
+/// Why one keeper gave no answer.
+enum Miss {
+    Outage(Error),
+    /// TLS has failed. If that happens with every keeper, the credentials are wrong.
+    Stranger(Error),
+    Final(Error),
+}
+
+impl From<Error> for Miss {
+    fn from(error: Error) -> Self {
+        if matches!(error, Error::Unavailable(_)) {
+            Self::Outage(error)
+        } else {
+            Self::Final(error)
+        }
+    }
+}
+
+type Attempt<T> = std::result::Result<T, Miss>;
+
+impl Client {
+    /// Sends nothing yet.
+    pub fn new(plan: &Plan) -> io::Result<Self> {
+        let shared = Shared {
+            http: plan.credentials.http_client()?.build().map_err(io::Error::other)?,
+            keepers: plan.keepers.clone(),
+            favourite: AtomicUsize::new(0),
+            offering: Mutex::new(()),
+            restored_facts: AtomicU64::new(0),
+        };
+        // A shelf is told no facts, and may offer none.
+        let folder =
+            receipts::default_folder(&plan.fleet).filter(|_| plan.member.role != Role::Shelf);
+        Ok(Self { shared: Arc::new(shared), receipts: Receipts::new(folder), patience: PATIENCE })
+    }
+
+    /// A call then fails once no keeper has served it for `patience`, and each has been tried.
+    pub fn with_patience(self, patience: Duration) -> Self {
+        Self { patience, ..self }
+    }
+
+    /// Keeps receipts in `folder`, and not in the user's own.
+    pub fn with_receipts_in(self, folder: PathBuf) -> Self {
+        Self { receipts: Receipts::new(Some(folder)), ..self }
+    }
+
+    /// How many confirmed facts the ledger had lost, and this client has given back to it.
+    pub fn restored_facts(&self) -> u64 {
+        self.shared.restored_facts.load(Ordering::Relaxed)
+    }
+
+    /// Asks every keeper about itself, once.
+    pub async fn keepers(&self) -> Vec<(String, Result<Status>)> {
+        let ask = async |keeper: &Server| (keeper.name.clone(), self.status(keeper).await);
+        join_all(self.shared.keepers.iter().map(ask)).await
+    }
+
+    /// Posts `question` as JSON to a duty of the elected keeper, which has `timeout` to answer. It is
+    /// repeated after an outage, so it may arrive more than once.
+    pub async fn call<Q: Serialize, A: DeserializeOwned>(
+        &self,
+        path: &str,
+        question: &Q,
+        timeout: Duration,
+    ) -> Result<A> {
+        let body = Bytes::from(serde_json::to_vec(question).map_err(refused)?);
+        let fill = |request: RequestBuilder| {
+            request.header(CONTENT_TYPE, "application/json").body(body.clone())
+        };
+        let (answer, _) = self.post(path, timeout, &fill).await?;
+        // A handler that returns nothing answers with an empty body.
+        let answer = if answer.is_empty() { &b"null"[..] } else { &answer };
+        serde_json::from_slice(answer)
+            .map_err(|error| refused(format_args!("the answer to {path} is malformed: {error}")))
+    }
+
+    /// Returns the answer, and the positions that the keeper has said that it knows.
+    async fn post(
+        &self,
+        path: &str,
+        timeout: Duration,
+        fill: &Fill<'_>,
+    ) -> Result<(Bytes, Vec<Position>)> {
+        self.on_any_keeper(|keeper| async move {
+            let (response, told) = self
+                .send(keeper, Method::POST, path, &|request| fill(request).timeout(timeout))
+                .await?;
+            Ok((wire::bytes(response).await?, told))
+        })
+        .await
+    }
+
+    async fn on_any_keeper<'a, T, F: Future<Output = Attempt<T>>>(
+        &'a self,
+        attempt: impl Fn(&'a Server) -> F,
+    ) -> Result<T> {
+        let Shared { keepers, favourite, .. } = &*self.shared;
+        let (mut outage_began, mut is_mentioned, mut pause) = (None, false, MAX_RETRY_PAUSE / 16);
+        loop {
+            let (mut problems, mut strangers, first) =
+                (Vec::new(), 0, favourite.load(Ordering::Relaxed));
+            for index in (first..keepers.len()).chain(0..first) {
+                let outcome = tokio::select! {
+                    outcome = attempt(&keepers[index]) => outcome,
+                    error = self.stops_serving(&keepers[index]) => Err(Miss::Outage(error)),
+                };
+                strangers += usize::from(matches!(outcome, Err(Miss::Stranger(_))));
+                match outcome {
+                    Ok(answer) => {
+                        favourite.store(index, Ordering::Relaxed);
+                        return Ok(answer);
+                    }
+                    Err(Miss::Final(error)) => return Err(error),
+                    Err(Miss::Outage(error) | Miss::Stranger(error)) => {
+                        problems.push(format!("{}: {error}", keepers[index].name))
+                    }
+                }
+            }
+            problems.sort();
+            let problems = problems.join("; ");
+            if strangers > keepers.len() / 2 {
+                return Err(refused(format_args!(
+                    "the fleet's file doesn't fit its keepers ({problems})"
+                )));
+            }
+            let outage = outage_began.get_or_insert_with(Instant::now).elapsed();
+            if outage >= self.patience {
+                return Err(unavailable(format_args!("no keeper serves ({problems})")));
+            }
+            if outage >= QUIET_OUTAGE && !std::mem::replace(&mut is_mentioned, true) {
+                warn!("waiting for the keepers ({problems})");
+            }
+            sleep(pause.mul_f32(0.5 + fastrand::f32() / 2.0)).await;
+            pause = MAX_RETRY_PAUSE.min(pause * 2);
+        }
+    }
+
+    async fn status(&self, keeper: &Server) -> Result<Status> {
+        let request = self.shared.http.get(keeper.address.url(wire::STATUS)).timeout(PROBE_TIMEOUT);
+        serde_json::from_slice(&wire::bytes(wire::send(request).await?).await?).map_err(refused)
+    }
+
+    /// Returns when `keeper` is silent or has lost its majority. So a call may take long, and yet
+    /// not wait long for a keeper that has been paused.
+    async fn stops_serving(&self, keeper: &Server) -> Error {
+        loop {
+            sleep(PROBE_INTERVAL).await;
+            match self.status(keeper).await {
+                Ok(status) if status.standing.is_serving() => {}
+                Ok(status) => return unavailable(format_args!("it is {}", status.standing)),
+                Err(error) => return error,
+            }
+        }
+    }
+
+    /// Sends one request to one keeper, after offering the receipts if that keeper wants them.
+    async fn send(
+        &self,
+        keeper: &Server,
+        method: Method,
+        path: &str,
+        fill: &Fill<'_>,
+    ) -> Attempt<(Response, Vec<Position>)> {
+        loop {
+            let told = self.receipts.told();
+            match self.send_once(keeper, method.clone(), path, &told, fill).await? {
+                Some(response) => return Ok((response, told)),
+                None => {
+                    let now = self.offer_receipts(keeper, told).await?;
+                    // If the folder can't be written, it still names positions that are gone.
+                    if let Some(now) = now
+                        && let Some(response) =
+                            self.send_once(keeper, method.clone(), path, &[now], fill).await?
+                    {
+                        return Ok((response, vec![now]));
+                    }
+                }
+            }
+        }
+    }
+
+    /// Returns `None` if the ledger has never been at one of the positions `told`.
+    async fn send_once(
+        &self,
+        keeper: &Server,
+        method: Method,
+        path: &str,
+        told: &[Position],
+        fill: &Fill<'_>,
+    ) -> Attempt<Option<Response>> {
+        let told = Vec::from_iter(told.iter().map(Position::to_string)).join(",");
+        let request =
+            self.shared.http.request(method, keeper.address.url(path)).header(wire::TOLD, told);
+        match fill(request).send().await.map_err(wire::transport) {
+            Ok(response) if response.status() == wire::RECEIPTS_WANTED => Ok(None),
+            Ok(response) => Ok(Some(wire::successful(response).await?)),
+            Err(error @ Error::Refused(_)) => Err(Miss::Stranger(error)),
+            Err(error) => Err(Miss::Outage(error)),
+        }
+    }
+
+    /// Returns a position that holds the facts of all receipts, unless another call has just offered them.
+    async fn offer_receipts(
+        &self,
+        keeper: &Server,
+        told: Vec<Position>,
+    ) -> Attempt<Option<Position>> {
+        let Ok(_offering) = self.shared.offering.try_lock() else {
+            drop(self.shared.offering.lock().await);
+            return Ok(None);
+        };
+        let (mut batches, mut now) = (self.receipts.all(), None);
+        let mut tally = Tally { client: self, facts: 0, forged: 0 };
+        loop {
+            let batch;
+            (batch, batches) = blocking(move || (batches.next(), batches)).await;
+            if batch.is_none() && now.is_some() {
+                self.receipts.note(told, now.unwrap_or_default(), None).await;
+                return Ok(now);
+            }
+            let body = wire::encode(&batch.unwrap_or_default());
+            let fill = |request: RequestBuilder| request.body(body.clone());
+            let response =
+                self.send_once(keeper, Method::POST, wire::RECEIPTS, now.as_slice(), &fill).await?;
+            let response = response.ok_or_else(|| unavailable("the ledger has gone back again"))?;
+            let restored: Restored =
+                wire::decode(&within(CALL_TIMEOUT, "an offer", wire::bytes(response)).await?)?;
+            tally.facts += restored.facts;
+            tally.forged += restored.forged;
+            now = Some(restored.ledger);
+        }
+    }
+}
+
+/// Gives a request its body, each time that it is sent.
+type Fill<'a> = dyn Fn(RequestBuilder) -> RequestBuilder + Send + Sync + 'a;
+
+/// Reports what an offer of receipts has found, even if it is cut short.
+struct Tally<'a> {
+    client: &'a Client,
+    facts: u64,
+    forged: u64,
+}
+
+impl Drop for Tally<'_> {
+    fn drop(&mut self) {
+        let Self { client, facts, forged } = *self;
+        client.shared.restored_facts.fetch_add(facts, Ordering::Relaxed);
+        if facts > 0 {
+            warn!(
+                "the fleet's ledger had gone back: it lacked {facts} facts that it had confirmed, which this machine's receipts have restored"
+            );
+        }
+        if forged > 0 {
+            warn!("the keepers have refused {forged} receipts that they never signed");
+        }
+    }
+}

@@ -1,0 +1,170 @@
+//! What a client has been told, kept so that it can notice and mend a ledger that has gone back.
+//!
+//! All of a user's processes share one folder for a fleet, and take no lock in it:
+//!
+//! | file | holds |
+//! |---|---|
+//! | `receipts/ID` | a journal of one process's receipts |
+//! | `told/POSITION` | nothing. Each receipt's facts lie within one of these positions |
+//! | `read/TOPIC` | the cursor up to which there are receipts for that topic |
+//!
+//! A client whose folder fails goes on without it, and says so once.
+
+use std::fs::{self, File};
+use std::io;
+use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
+use std::sync::{Arc, Mutex, Once};
+
+use tidelock_ledger::{Cursor, Error, Hash, Id, Journal, Result, Topic, blocking};
+use tidelock_untrusted::private;
+use tracing::warn;
+
+use crate::wire::{self, BATCH_BYTES, Position, Receipt};
+
+/// A request names no more positions than this. Later ones take care of the rest.
+const MAX_TOLD: usize = 256;
+
+pub struct Receipts {
+    folder: Option<PathBuf>,
+    /// Opened for the first receipt.
+    own: Mutex<Option<Arc<Journal>>>,
+    complaint: Once,
+}
+
+/// A receipt, with the cursor at which it ends if it is for a page of a topic.
+pub struct Proof {
+    pub receipt: Receipt,
+    pub page_end: Option<(Topic, Cursor)>,
+}
+
+/// The folder for a user's receipts from the fleet with that id.
+pub fn default_folder(fleet: &str) -> Option<PathBuf> {
+    let variable =
+        |name| std::env::var_os(name).map(PathBuf::from).filter(|path| path.is_absolute());
+    let state =
+        variable("XDG_STATE_HOME").or_else(|| Some(variable("HOME")?.join(".local/state")))?;
+    Some(state.join("tidelock/receipts").join(fleet))
+}
+
+impl Receipts {
+    pub fn new(folder: Option<PathBuf>) -> Arc<Self> {
+        Arc::new(Self { folder, own: Mutex::new(None), complaint: Once::new() })
+    }
+
+    fn files(&self, part: &str) -> impl Iterator<Item = fs::DirEntry> + use<> {
+        self.folder
+            .as_ref()
+            .and_then(|folder| fs::read_dir(folder.join(part)).ok())
+            .into_iter()
+            .flatten()
+            .flatten()
+    }
+
+    pub fn told(&self) -> Vec<Position> {
+        self.files("told")
+            .filter_map(|file| file.file_name().to_str()?.parse().ok())
+            .take(MAX_TOLD)
+            .collect()
+    }
+
+    /// How far there are receipts for `topic`.
+    pub fn kept(&self, topic: Topic) -> Cursor {
+        let read =
+            |folder: &PathBuf| wire::decode(&fs::read(cursor_file(folder, topic)).ok()?).ok();
+        self.folder.as_ref().and_then(read).unwrap_or_default()
+    }
+
+    /// Notes that the ledger is at `now`, which holds the facts of `proof` and all within `before`.
+    pub async fn note(
+        self: &Arc<Self>,
+        before: Vec<Position>,
+        now: Position,
+        proof: Option<Proof>,
+    ) {
+        if proof.is_none() && before == [now] {
+            return;
+        }
+        let this = self.clone();
+        if let Err(error) = blocking(move || this.write(&before, now, proof)).await {
+            self.complaint.call_once(|| {
+                warn!("{error}; without receipts this client can't mend a ledger that goes back")
+            });
+        }
+    }
+
+    fn write(&self, before: &[Position], now: Position, proof: Option<Proof>) -> Result<()> {
+        let folder = self
+            .folder
+            .as_ref()
+            .ok_or_else(|| wire::refused("neither XDG_STATE_HOME nor HOME is set"))?;
+        let failed = Error::io(format!("keep receipts in {}", folder.display()));
+        if !folder.join("told").exists() {
+            *self.own.lock().expect("nothing panics with this lock") = None;
+            make_folders(folder).map_err(&failed)?;
+        }
+        if let Some(proof) = &proof {
+            self.own_journal(folder)?.append(&[wire::encode(&proof.receipt)])?;
+        }
+        let told = |position: &Position| folder.join("told").join(position.to_string());
+        File::create(told(&now)).map_err(&failed)?;
+        // Another process may have been quicker.
+        before.iter().filter(|&&old| old != now).for_each(|old| _ = fs::remove_file(told(old)));
+        if let Some((topic, cursor)) = proof.and_then(|proof| proof.page_end) {
+            let file = File::options()
+                .write(true)
+                .create(true)
+                .truncate(false)
+                .open(cursor_file(folder, topic));
+            file.and_then(|file| file.write_all_at(&wire::encode(&cursor), 0)).map_err(&failed)?;
+        }
+        Ok(())
+    }
+
+    fn own_journal(&self, folder: &Path) -> Result<Arc<Journal>> {
+        let mut own = self.own.lock().expect("nothing panics with this lock");
+        if own.is_none() {
+            *own = Some(Arc::new(Journal::open(
+                &folder.join("receipts").join(Id::random().to_string()),
+            )?));
+        }
+        Ok(own.clone().expect("it has just been opened"))
+    }
+
+    /// Returns every receipt, about a message's worth at a time. Each step blocks.
+    pub fn all(&self) -> impl Iterator<Item = Vec<Receipt>> + Send + use<> {
+        let mut files: Vec<_> = self.files("receipts").collect();
+        // Older receipts come first, so that facts return in about the order that they had.
+        files.sort_by_cached_key(|file| {
+            file.metadata().and_then(|metadata| metadata.modified()).ok()
+        });
+        let mut records = files.into_iter().flat_map(|file| records(&file.path()));
+        std::iter::from_fn(move || {
+            let (mut batch, mut bytes) = (Vec::new(), 0);
+            while let Some(record) = (bytes < BATCH_BYTES).then(|| records.next()).flatten() {
+                bytes += record.len();
+                batch.extend(wire::decode::<Receipt>(&record).ok());
+            }
+            (bytes > 0).then_some(batch)
+        })
+    }
+}
+
+/// All that can be read of a file of receipts.
+fn records(path: &Path) -> Vec<bytes::Bytes> {
+    let name = path.display().to_string();
+    let file = File::open(path).map_err(Error::io(format_args!("read {name}")));
+    let salvage = file.and_then(|file| Journal::over(file, &name).salvage());
+    salvage.inspect_err(|error| warn!("{error}")).map_or(Vec::new(), |salvage| salvage.records)
+}
+
+fn make_folders(folder: &Path) -> io::Result<()> {
+    private::folder(folder, |_| true)?;
+    ["receipts", "read", "told"]
+        .into_iter()
+        .try_for_each(|part| tidelock_untrusted::create_directories(&folder.join(part)))
+}
+
+fn cursor_file(folder: &Path, topic: Topic) -> PathBuf {
+    folder.join("read").join(Hash::of(&wire::encode(&topic)).to_string())
+}

@@ -1,0 +1,145 @@
+//! One keeper is elected, by a lease in etcd. It does the fleet's duties, and trims etcd.
+
+use std::sync::{Arc, Mutex};
+use std::time::Duration;
+
+use axum::Router;
+use futures_util::FutureExt;
+use futures_util::future::{BoxFuture, select_all};
+use tidelock_ledger::{Error, Ledger};
+use tokio::sync::watch;
+use tokio::time::{Instant, sleep, sleep_until};
+use tracing::info;
+
+use super::Keeper;
+use super::ledger::OwnLedger;
+use super::voter::Voter;
+
+const ELECTED_KEY: &str = "elected";
+/// Longer than etcd takes to replace its own leader, which is one or two seconds.
+const LEASE: Duration = Duration::from_secs(4);
+/// A keeper counts on less than its lease, in case its clock is slower than etcd's.
+const TENURE: Duration = Duration::from_millis(3600);
+const POLL_INTERVAL: Duration = Duration::from_millis(250);
+/// etcd keeps a confirmed block for at least so long, so that a slow keeper need not ask a journal.
+const TRIM_INTERVAL: Duration = Duration::from_secs(2);
+
+/// What a duty is given when its keeper is elected.
+pub struct Term {
+    pub keeper: String,
+    /// In the keeper's own process, and with its rights.
+    pub ledger: Arc<dyn Ledger>,
+}
+
+/// Work that only the elected keeper does. It is made anew for each term, and dropped with all
+/// its calls in flight when that ends. Its facts must be harmless if the next term repeats them.
+pub struct Duty {
+    /// Each gets the caller as `Extension<Role>` and `Extension<Member>`, and must check it.
+    pub routes: Router,
+    /// The term ends if this returns.
+    pub task: BoxFuture<'static, ()>,
+}
+
+pub type MakeDuty = Box<dyn Fn(Term) -> Duty + Send + Sync>;
+
+/// The duties' routes during one term.
+pub struct Office {
+    pub routes: Router,
+    tenure_end: Mutex<Instant>,
+}
+
+impl Office {
+    fn tenure_end(&self) -> Instant {
+        *self.tenure_end.lock().expect("nothing panics with this lock")
+    }
+
+    /// Whether no other keeper can have been elected yet.
+    pub fn is_held(&self) -> bool {
+        Instant::now() < self.tenure_end()
+    }
+}
+
+/// Closes the office when the term ends, however it does.
+struct Closer<'a>(&'a watch::Sender<Option<Arc<Office>>>);
+
+impl Drop for Closer<'_> {
+    fn drop(&mut self) {
+        self.0.send_replace(None);
+    }
+}
+
+/// Stands for election, and serves each term that it wins. Never returns.
+pub async fn stand(keeper: &Arc<Keeper>, voter: &Arc<Voter>) -> Error {
+    if voter.cluster.0.contains(&None) {
+        // The keeper that was skipped may still be in office in the cluster before.
+        sleep(LEASE).await;
+    }
+    loop {
+        let asked = Instant::now();
+        if voter.is_serving()
+            && let Ok(Some(lease)) = voter.etcd.claim(ELECTED_KEY, LEASE).await
+            && voter.barrier().await.is_ok()
+        {
+            info!("elected");
+            serve_term(keeper, voter, lease, asked + TENURE).await;
+            info!("no longer elected");
+        }
+        sleep(POLL_INTERVAL).await;
+    }
+}
+
+async fn serve_term(keeper: &Arc<Keeper>, voter: &Arc<Voter>, lease: u64, tenure_end: Instant) {
+    let (mut routes, mut tasks) = (Router::new(), vec![trim(voter).boxed()]);
+    for make in &keeper.duties {
+        let name = keeper.peers.name(keeper.peers.me).into();
+        let duty = make(Term { keeper: name, ledger: OwnLedger::of(keeper, voter) });
+        routes = routes.merge(duty.routes);
+        // A task of its own, so that a busy duty doesn't hold up the journal.
+        let mut own = tokio::task::JoinSet::new();
+        own.spawn(duty.task);
+        tasks.push(async move { _ = own.join_next().await }.boxed());
+    }
+    let office = Arc::new(Office { routes, tenure_end: Mutex::new(tenure_end) });
+    let _closer = Closer(&keeper.office);
+    keeper.office.send_replace(Some(office.clone()));
+    let lapse = async {
+        while office.is_held() {
+            sleep_until(office.tenure_end()).await;
+        }
+    };
+    tokio::select! {
+        biased;
+        () = lapse => {}
+        () = renew(voter, lease, &office) => {}
+        _ = select_all(tasks) => {}
+    }
+}
+
+/// Prolongs the tenure while etcd and a majority of the keepers agree. Returns if the lease is gone.
+async fn renew(voter: &Voter, lease: u64, office: &Office) {
+    loop {
+        let asked = Instant::now();
+        match tokio::join!(voter.etcd.renew(lease), voter.barrier()) {
+            (Ok(false), _) => return,
+            (Ok(true), Ok(_)) => {
+                *office.tenure_end.lock().expect("nothing panics with this lock") = asked + TENURE
+            }
+            _ => {}
+        }
+        sleep(POLL_INTERVAL).await;
+    }
+}
+
+/// A block that is in a majority of the journals is sealed: etcd may forget it.
+async fn trim(voter: &Voter) {
+    let mut trimmed = 0;
+    loop {
+        let sealed = voter.confirmed().map_or(0, |mark| mark.revision);
+        sleep(TRIM_INTERVAL).await;
+        if sealed > trimmed {
+            // If this fails, the next one covers it.
+            voter.etcd.compact(sealed).await.ok();
+            trimmed = sealed;
+        }
+    }
+}

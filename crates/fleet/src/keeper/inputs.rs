@@ -1,0 +1,175 @@
+//! A keeper's plain copy of each input, in a file that is named by its hash. A copy is checked
+//! whenever it is used, and one that is missing or damaged is taken from another keeper.
+
+use std::collections::BTreeSet;
+use std::fs::{self, File};
+use std::io::{self, ErrorKind};
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use futures_util::future::join_all;
+use futures_util::stream::{self, FuturesUnordered};
+use futures_util::{StreamExt, TryStreamExt};
+use tempfile::NamedTempFile;
+use tidelock_ledger::{ByteStream, Content, Error, Hash, Result, blocking};
+use tracing::warn;
+
+use super::peers::{KeepInput, ListInputs, Peers};
+use crate::wire;
+
+const FETCHES_AT_ONCE: usize = 8;
+/// Each time, a keeper fetches the inputs that it has missed, and checks one in 256 of its own.
+const REPAIR_INTERVAL: Duration = Duration::from_secs(30);
+
+#[derive(Clone)]
+pub struct Inputs {
+    folder: PathBuf,
+    drafts: PathBuf,
+    peers: Peers,
+}
+
+impl Inputs {
+    pub fn new(top: &Path, peers: Peers) -> Self {
+        Self { folder: top.join("inputs"), drafts: top.join("drafts"), peers }
+    }
+
+    /// Makes the folders, and deletes what uploads left when they were cut short.
+    pub fn prepare(&self) -> io::Result<()> {
+        tidelock_untrusted::create_directories(&self.folder)?;
+        fs::create_dir_all(&self.drafts)?;
+        fs::read_dir(&self.drafts)?.try_for_each(|draft| fs::remove_file(draft?.path()))
+    }
+
+    pub async fn list(&self) -> Result<Vec<Hash>> {
+        let folder = self.folder.clone();
+        let names = blocking(|| {
+            fs::read_dir(folder)?
+                .map(|entry| Ok(entry?.file_name()))
+                .collect::<io::Result<Vec<_>>>()
+        });
+        let names = names.await.map_err(Error::io("list the inputs"))?;
+        Ok(names.iter().filter_map(|name| name.to_str()?.parse().ok()).collect())
+    }
+
+    /// Returns this keeper's own copy. One that is damaged counts as missing.
+    pub async fn own(&self, hash: Hash) -> Result<Content> {
+        let path = self.folder.join(hash.to_string());
+        match blocking(|| Content::of_file(File::open(path)?)).await {
+            Ok(content) if content.hash == hash => return Ok(content),
+            Ok(_) => warn!("the copy of the input {hash} is damaged"),
+            Err(error) if error.kind() == ErrorKind::NotFound => {}
+            Err(error) => return Err(Error::io(format_args!("read the input {hash}"))(error)),
+        }
+        Err(Error::Missing(format!("the input {hash}")))
+    }
+
+    /// Keeps `bytes` durably, if they have that `hash`.
+    pub async fn receive(&self, hash: Hash, bytes: ByteStream) -> Result<Content> {
+        let name = format!("the input {hash}");
+        let failed = Error::io(format!("keep {name}"));
+        let (file, draft) = NamedTempFile::new_in(&self.drafts).map_err(&failed)?.into_parts();
+        let content =
+            Content::receive(bytes, hash, file.try_clone().map_err(&failed)?, &name).await?;
+        let path = self.folder.join(hash.to_string());
+        blocking(move || file.sync_all().and_then(|()| Ok(draft.persist(path)?)))
+            .await
+            .map_err(&failed)?;
+        Ok(content)
+    }
+
+    /// Returns a sound copy, which comes from another keeper if this one has none.
+    pub async fn obtain(&self, hash: Hash) -> Result<Content> {
+        let mut failures = match self.own(hash).await {
+            Ok(content) => return Ok(content),
+            Err(failure) => vec![failure],
+        };
+        let mut offers: FuturesUnordered<_> =
+            self.peers.others().map(|keeper| self.peers.input(keeper, hash)).collect();
+        while let Some(offer) = offers.next().await {
+            match async { self.receive(hash, offer?).await }.await {
+                Ok(content) => return Ok(content),
+                Err(failure) => failures.push(failure),
+            }
+        }
+        let (denials, outages): (Vec<_>, _) =
+            failures.into_iter().partition(|failure| matches!(failure, Error::Missing(_)));
+        // A keeper that has it and can't hand it over is no denial, and neither is a failure to keep it.
+        let is_missing = denials.len() >= self.peers.majority();
+        Err(if is_missing { denials } else { outages }.swap_remove(0))
+    }
+
+    /// Returns once this keeper has the input, and a power cut can't take it.
+    pub async fn keep(&self, hash: Hash) -> Result<()> {
+        self.obtain(hash).await?;
+        let folder = self.folder.clone();
+        blocking(|| File::open(folder)?.sync_all()).await.map_err(Error::io("sync the inputs"))
+    }
+
+    /// Returns once a majority keeps an input that this keeper has. The others go on fetching it.
+    pub async fn spread(&self, hash: Hash) -> Result<()> {
+        self.keep(hash).await?;
+        let ask = |keeper| {
+            let peers = self.peers.clone();
+            tidelock_ledger::joined(tokio::spawn(async move {
+                peers.ask(keeper, &KeepInput(hash)).await
+            }))
+        };
+        let mut answers: FuturesUnordered<_> = self.peers.others().map(ask).collect();
+        let mut failure = wire::unavailable("too few keepers answer");
+        let mut holders = 1;
+        while holders < self.peers.majority() {
+            match answers.next().await {
+                Some(Ok(())) => holders += 1,
+                Some(Err(error)) => failure = error,
+                None => return Err(failure),
+            }
+        }
+        Ok(())
+    }
+
+    /// Fetches what the others have. Fails unless `needed` of them say what that is.
+    pub async fn catch_up(&self, needed: usize) -> Result<()> {
+        let lists = self.peers.others().map(|keeper| self.peers.ask(keeper, &ListInputs));
+        let lists: Vec<_> = join_all(lists).await.into_iter().flatten().collect();
+        if lists.len() < needed {
+            return Err(wire::unavailable("too few keepers list their inputs"));
+        }
+        let own = BTreeSet::from_iter(self.list().await?);
+        let lacking: BTreeSet<_> =
+            lists.into_iter().flatten().filter(|hash| !own.contains(hash)).collect();
+        stream::iter(lacking)
+            .map(Ok)
+            .try_for_each_concurrent(FETCHES_AT_ONCE, |hash| self.mend(hash))
+            .await
+    }
+
+    /// An input that is lost to all is no reason for a keeper to stay away.
+    async fn mend(&self, hash: Hash) -> Result<()> {
+        match self.keep(hash).await {
+            Err(lost @ Error::Missing(_)) => warn!("{lost}; submit its sweep again"),
+            kept => kept?,
+        }
+        Ok(())
+    }
+
+    pub async fn repair_forever(&self) -> Error {
+        let mut turn = fastrand::u8(..);
+        loop {
+            tokio::time::sleep(REPAIR_INTERVAL).await;
+            turn = turn.wrapping_add(1);
+            if let Err(error) = self.repair(turn).await {
+                warn!("can't repair the inputs: {error}");
+            }
+        }
+    }
+
+    async fn repair(&self, first_byte: u8) -> Result<()> {
+        self.catch_up(0).await?;
+        for hash in self.list().await? {
+            if blake3::Hash::from(hash).as_bytes()[0] == first_byte {
+                self.mend(hash).await?;
+            }
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,294 @@
+//! A keeper's life: it opens its journal, waits, founds or joins a cluster, votes until it must
+//! leave, and begins again. Every failure leads back to the beginning, and none ends the process.
+
+use std::convert::Infallible;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use tidelock_ledger::{Body, Error, Fact, Hash, Id, Result, SkippedJournal, blocking};
+use tokio::time::{Instant, sleep};
+use tracing::{info, warn};
+
+use super::decision::{Founding, KeeperIndex, Phase, Start, Ticket, decide_start, must_leave};
+use super::etcd::{Etcd, EtcdProcess, Membership};
+use super::facts::Facts;
+use super::ledger::OwnLedger;
+use super::merge::Merge;
+use super::peers::{Admission, Admit, Mark, Promote, WhatAreYouDoing};
+use super::voter::Voter;
+use super::{Folder, Keeper, State, election};
+use crate::wire::{self, unavailable};
+
+const POLL_INTERVAL: Duration = Duration::from_millis(200);
+const RETRY_PAUSE: Duration = Duration::from_millis(500);
+/// A voter that could start again, and fails to serve in so many polls in a row, does so.
+const STALLED_POLLS: u32 = 100;
+const LEARNING_TIMEOUT: Duration = Duration::from_secs(60);
+/// So many facts of the journal are read again each second, to find rot before it matters.
+const SCRUBBED_FACTS: u64 = 2000;
+
+pub struct Life {
+    pub keeper: Arc<Keeper>,
+    pub folder: Folder,
+    /// Whether the journal is the one that this keeper had as a voter, and not a new or damaged one.
+    pub is_witness: bool,
+    /// The keepers whose skipped journals are still to be given up.
+    pub to_give_up: Vec<String>,
+}
+
+/// What it takes to vote.
+struct Seat {
+    cluster: Founding,
+    process: EtcdProcess,
+    etcd: Etcd,
+    mark: Mark,
+}
+
+impl Life {
+    pub async fn run(mut self) -> Infallible {
+        loop {
+            self.keeper.state.send_replace(State::Opening);
+            match self.open().await {
+                Ok(facts) => self.use_journal(&facts).await,
+                Err(error) => warn!("{error}"),
+            }
+            sleep(RETRY_PAUSE).await;
+        }
+    }
+
+    async fn open(&mut self) -> Result<Arc<Facts>> {
+        let failed = Error::io(format!("use {}", self.folder.path.display()));
+        self.folder.take_again().and_then(|()| self.keeper.inputs.prepare()).map_err(failed)?;
+        let (path, key) = (
+            self.folder.path.join("journal"),
+            self.keeper.derive_key("Tidelock 2027 ids of facts"),
+        );
+        let (facts, was_whole) = blocking(move || Facts::open(&path, key)).await?;
+        self.is_witness &= was_whole && facts.position().count > 0;
+        info!(facts = facts.position().count, "opened the journal");
+        Ok(facts)
+    }
+
+    /// Returns when the journal has failed.
+    async fn use_journal(&mut self, facts: &Arc<Facts>) {
+        while !facts.has_failed() {
+            let Err(error) = tokio::select! {
+                ended = self.take_part(facts) => ended,
+                error = facts.failed() => Err(error),
+                error = scrub(facts) => Err(error),
+            };
+            self.keeper.state.send_replace(State::Opening);
+            warn!("starting again: {error}");
+            sleep(RETRY_PAUSE).await;
+        }
+        facts.settled_position().await;
+    }
+
+    async fn take_part(&mut self, facts: &Arc<Facts>) -> Result<Infallible> {
+        let Seat { cluster, mut process, etcd, mark } = self.find_seat(facts).await?;
+        let keeper = self.keeper.clone();
+        let (voter, requests) =
+            Voter::new(cluster, etcd, facts.clone(), keeper.peers.clone(), mark);
+        keeper.state.send_replace(State::Voting(voter.clone()));
+        self.is_witness = true;
+        Err(tokio::select! {
+            error = voter.run(requests) => error,
+            error = process.ended() => error,
+            error = watch_the_others(&keeper, &voter) => error,
+            error = election::stand(&keeper, &voter) => error,
+            error = keeper.inputs.repair_forever() => error,
+            error = self.give_up_journals(&voter) => error,
+        })
+    }
+
+    async fn find_seat(&self, facts: &Arc<Facts>) -> Result<Seat> {
+        let (keeper, peers) = (&self.keeper, &self.keeper.peers);
+        let nonce = u128::from_le_bytes(Id::random().0) as u64;
+        let mut awaited = Vec::new();
+        loop {
+            let ticket = Ticket { nonce, journal: facts.settled_position().await };
+            keeper.state.send_replace(State::Waiting {
+                facts: facts.clone(),
+                ticket,
+                awaited: awaited.clone(),
+            });
+            let reports = peers.reports(keeper.report()).await;
+            match decide_start(peers.me, &reports) {
+                Start::Found(cluster) => return self.found(cluster, facts).await,
+                Start::Join(sponsor) => {
+                    let Some(Phase::Voting { cluster, .. }) =
+                        reports[sponsor].as_ref().map(|report| &report.phase)
+                    else {
+                        unreachable!("a sponsor votes");
+                    };
+                    return self.join(sponsor, cluster, facts).await;
+                }
+                Start::Merge(others) => {
+                    for other in others {
+                        Merge::new(peers, other, facts)
+                            .with_witness(self.is_witness)
+                            .pull()
+                            .await?;
+                    }
+                }
+                Start::WaitFor(absent) if absent != awaited => {
+                    info!("waiting for {}, as no majority runs", peers.names(&absent));
+                    awaited = absent;
+                }
+                Start::WaitFor(_) => {}
+            }
+            sleep(POLL_INTERVAL).await;
+        }
+    }
+
+    async fn found(&self, cluster: Founding, facts: &Arc<Facts>) -> Result<Seat> {
+        let peers = &self.keeper.peers;
+        let (founders, skipped): (Vec<_>, Vec<_>) =
+            (0..peers.all.len()).partition(|&keeper| cluster.0[keeper].is_some());
+        assert_eq!(cluster.0[peers.me].map(|ticket| ticket.journal), Some(facts.position()));
+        self.keeper.inputs.catch_up(founders.len() - 1).await?;
+        let note = |&keeper: &KeeperIndex| -> Bytes {
+            let journal =
+                SkippedJournal { keeper: peers.name(keeper).into(), founding: name_of(&cluster) };
+            Fact::of_fleet(Body::JournalSkipped(journal)).encode().into()
+        };
+        facts.append(vec![skipped.iter().map(note).collect()]).await?;
+        info!(cluster = name_of(&cluster), without = peers.names(&skipped), "founding a cluster");
+        let (process, etcd) = self.start_etcd(&cluster, &founders, true)?;
+        Ok(Seat { cluster, process, etcd, mark: Mark { revision: 0, ledger: facts.position() } })
+    }
+
+    async fn join(
+        &self,
+        sponsor: KeeperIndex,
+        cluster: &Founding,
+        facts: &Arc<Facts>,
+    ) -> Result<Seat> {
+        let (keeper, peers) = (&self.keeper, &self.keeper.peers);
+        keeper.state.send_replace(State::Joining(facts.clone()));
+        info!(cluster = name_of(cluster), sponsor = peers.name(sponsor), "joining");
+        keeper.inputs.catch_up(peers.majority()).await?;
+        let mark = Merge::new(peers, sponsor, facts)
+            .with_witness(self.is_witness)
+            .equalize(cluster)
+            .await?;
+        let admission = peers.ask(sponsor, &Admit(peers.me)).await?;
+        if admission.cluster != *cluster {
+            return Err(unavailable("the sponsor is in another cluster by now"));
+        }
+        let (mut process, etcd) = self.start_etcd(cluster, &admission.members, false)?;
+        tokio::select! {
+            learnt = self.learn(sponsor, &admission, &etcd) => learnt?,
+            error = process.ended() => return Err(error),
+        }
+        Ok(Seat { cluster: admission.cluster, process, etcd, mark })
+    }
+
+    /// Returns when the learner has caught up, and has been given its vote.
+    async fn learn(&self, sponsor: KeeperIndex, admission: &Admission, etcd: &Etcd) -> Result<()> {
+        let (peers, give_up) = (&self.keeper.peers, Instant::now() + LEARNING_TIMEOUT);
+        while Instant::now() < give_up {
+            let has_caught_up =
+                etcd.applied_index().await.is_ok_and(|index| index >= admission.index);
+            if has_caught_up && peers.ask(sponsor, &Promote(admission.learner)).await.is_ok() {
+                return Ok(());
+            }
+            match peers.ask(sponsor, &WhatAreYouDoing).await?.phase {
+                Phase::Voting { cluster, .. } if cluster == admission.cluster => {
+                    sleep(POLL_INTERVAL).await
+                }
+                _ => return Err(unavailable("the sponsor has left its cluster")),
+            }
+        }
+        Err(unavailable("etcd didn't catch up in time"))
+    }
+
+    fn start_etcd(
+        &self,
+        cluster: &Founding,
+        members: &[KeeperIndex],
+        is_founder: bool,
+    ) -> Result<(EtcdProcess, Etcd)> {
+        let (keeper, peers) = (&self.keeper, &self.keeper.peers);
+        let membership = Membership {
+            name: peers.name(peers.me).into(),
+            peer_url: peers.etcd_url(peers.me),
+            listen: keeper.etcd_address,
+            members: members
+                .iter()
+                .map(|&member| (peers.name(member).into(), peers.etcd_url(member)))
+                .collect(),
+            token: name_of(cluster),
+            is_founder,
+        };
+        let folder = self.folder.path.join("etcd");
+        EtcdProcess::start(&keeper.etcd_program, &folder, &membership, &keeper.secrets.etcd)
+            .map_err(Error::io("start etcd"))
+    }
+
+    /// Carries out `--give-up` once, and then never returns.
+    async fn give_up_journals(&mut self, voter: &Arc<Voter>) -> Error {
+        let ledger = OwnLedger::of(&self.keeper, voter);
+        while !self.to_give_up.is_empty() {
+            let commit = async {
+                let catalog = ledger.catalog().await?;
+                let named = catalog
+                    .skipped_journals()
+                    .filter(|journal| self.to_give_up.contains(&journal.keeper));
+                ledger
+                    .commit(
+                        named
+                            .map(|journal| Fact::of_fleet(Body::JournalGivenUp(journal.clone())))
+                            .collect(),
+                    )
+                    .await
+            };
+            match commit.await {
+                Ok(()) => self.to_give_up.clear(),
+                Err(_) => sleep(RETRY_PAUSE).await,
+            }
+        }
+        std::future::pending().await
+    }
+}
+
+fn name_of(cluster: &Founding) -> String {
+    format!("{:.16}", Hash::of(&wire::encode(cluster)).to_string())
+}
+
+/// Returns when the voter must leave its cluster.
+async fn watch_the_others(keeper: &Keeper, voter: &Voter) -> Error {
+    let mut stalled_polls = 0;
+    loop {
+        sleep(POLL_INTERVAL).await;
+        if voter.is_serving() {
+            stalled_polls = 0;
+            continue;
+        }
+        let reports = keeper.peers.reports(keeper.report()).await;
+        if must_leave(&voter.cluster, false, &reports) {
+            return unavailable("most keepers have left this cluster");
+        }
+        stalled_polls =
+            if must_leave(&voter.cluster, true, &reports) { stalled_polls + 1 } else { 0 };
+        if stalled_polls >= STALLED_POLLS {
+            return unavailable(
+                "the other keepers answer, but this one has long been unable to serve",
+            );
+        }
+    }
+}
+
+/// Reads the journal round and round. Returns when that fails.
+async fn scrub(facts: &Arc<Facts>) -> Error {
+    let mut next = 0;
+    loop {
+        sleep(Duration::from_secs(1)).await;
+        let count = facts.position().count;
+        match facts.read(next..count.min(next + SCRUBBED_FACTS)).await {
+            Ok(read) => next = (next + read.len() as u64) % count.max(1),
+            Err(error) => return error,
+        }
+    }
+}

@@ -1,0 +1,116 @@
+//! Making one keeper's journal the union of itself and another's.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use tidelock_ledger::{Body, Fact, Result};
+
+use super::decision::{Founding, KeeperIndex};
+use super::facts::Facts;
+use super::peers::{Contribute, JournalPage, Mark, Peers, ReadJournal};
+use crate::wire::{self, Position};
+
+pub struct Merge<'a> {
+    peers: &'a Peers,
+    other: KeeperIndex,
+    facts: &'a Arc<Facts>,
+    /// Where the other journal may be read on from.
+    resume: Vec<Position>,
+    /// The other keeper is known to have so many of this journal's first facts.
+    shared: Option<u64>,
+    is_witness: bool,
+}
+
+impl<'a> Merge<'a> {
+    pub fn new(peers: &'a Peers, other: KeeperIndex, facts: &'a Arc<Facts>) -> Self {
+        Self {
+            peers,
+            other,
+            facts,
+            resume: facts.past_positions(),
+            shared: None,
+            is_witness: false,
+        }
+    }
+
+    /// A witness has the journal that it had as a voter. If it learns that this journal was skipped,
+    /// it notes that it is merged. That note follows all its other facts wherever they go.
+    pub fn with_witness(self, is_witness: bool) -> Self {
+        Self { is_witness, ..self }
+    }
+
+    /// Adds all that the other journal has.
+    pub async fn pull(&mut self) -> Result<()> {
+        loop {
+            let page = self.peers.ask(self.other, &ReadJournal(self.resume.clone())).await?;
+            if self.add(page).await? {
+                return Ok(());
+            }
+        }
+    }
+
+    /// The same from a voter of `cluster`, and from nobody else. Returns where that voter is.
+    pub async fn pull_from_voter(&mut self, cluster: &Founding) -> Result<Mark> {
+        loop {
+            let mut page = self.peers.ask(self.other, &ReadJournal(self.resume.clone())).await?;
+            let vote = page.vote.take().filter(|(its_cluster, _)| its_cluster == cluster);
+            let (_, mark) =
+                vote.ok_or_else(|| wire::unavailable("a keeper has left the cluster"))?;
+            if self.add(page).await? {
+                return Ok(mark);
+            }
+        }
+    }
+
+    /// Has the cluster commit all that only this journal has, and adds all that it lacks. Returns
+    /// a mark whose facts are exactly the journal's.
+    pub async fn equalize(&mut self, cluster: &Founding) -> Result<Mark> {
+        loop {
+            let mark = self.pull_from_voter(cluster).await?;
+            let own = self.facts.position();
+            if mark.ledger == own {
+                return Ok(mark);
+            }
+            let mut shared = self.shared.expect("a page has been read");
+            while shared < own.count {
+                let facts = self.facts.read(shared..own.count).await?;
+                shared += facts.len() as u64;
+                self.peers.ask(self.other, &Contribute(facts)).await?;
+            }
+            self.shared = Some(shared);
+        }
+    }
+
+    /// Returns whether the page was the last.
+    async fn add(&mut self, page: JournalPage) -> Result<bool> {
+        let notes = if self.is_witness { self.notes_of_merging(&page.facts) } else { Vec::new() };
+        self.facts.append(vec![page.facts, notes]).await?;
+        self.shared.get_or_insert(page.start);
+        self.resume = vec![page.next];
+        Ok(page.is_last)
+    }
+
+    fn notes_of_merging(&self, facts: &[Bytes]) -> Vec<Bytes> {
+        let note = |fact: &Bytes| match Fact::decode_checksummed(fact).ok()?.body {
+            Body::JournalSkipped(skipped) if skipped.keeper == self.peers.name(self.peers.me) => {
+                Some(Fact::of_fleet(Body::JournalMerged(skipped)).encode().into())
+            }
+            _ => None,
+        };
+        self.facts.lacking(facts.to_vec()).iter().filter_map(note).collect()
+    }
+}
+
+/// Answers [`ReadJournal`]. A voter gives the facts up to its mark, and any other keeper all.
+pub async fn journal_page(
+    facts: &Arc<Facts>,
+    known: &[Position],
+    vote: Option<(Founding, Mark)>,
+) -> Result<JournalPage> {
+    let end = vote.as_ref().map_or_else(|| facts.position(), |(_, mark)| mark.ledger).count;
+    let is_shared = |position: &&Position| position.count <= end && facts.has_been_at(**position);
+    let start = known.iter().find(is_shared).map_or(0, |position| position.count);
+    let page = facts.read(start..end).await?;
+    let next = facts.position_after(start + page.len() as u64);
+    Ok(JournalPage { start, facts: page, next, is_last: next.count == end, vote })
+}

@@ -1,0 +1,277 @@
+//! A keeper: one of the three or five servers that hold the ledger.
+//!
+//! Facts last because they are in a majority of the keepers' journals (`facts`). Stock etcd only
+//! orders them and elects a keeper (`voter`, `election`), and never starts on an old folder. A keeper
+//! that starts catches up with a cluster that runs, or else founds one with all the others on the
+//! union of their journals (`decision`, `membership`).
+
+mod decision;
+mod election;
+mod etcd;
+mod facts;
+mod inputs;
+mod ledger;
+mod listener;
+mod membership;
+mod merge;
+#[cfg(test)]
+mod model;
+mod peers;
+mod rights;
+mod routes;
+mod sponsor;
+mod voter;
+
+use std::convert::Infallible;
+use std::fs::{File, TryLockError};
+use std::io;
+use std::net::SocketAddr;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use serde::{Deserialize, Serialize};
+use tidelock_ledger::Result;
+use tidelock_untrusted::{Directory, invalid, private};
+use tokio::net::TcpListener;
+use tokio::sync::watch;
+
+use self::decision::{KeeperIndex, Phase, Report, Ticket};
+use self::election::Office;
+pub use self::election::{Duty, MakeDuty, Term};
+use self::facts::Facts;
+use self::inputs::Inputs;
+use self::membership::Life;
+use self::peers::Peers;
+use self::voter::Voter;
+use crate::{KeeperSecrets, Plan, find_program, wire};
+
+#[derive(Default)]
+pub struct Options {
+    /// Keepers that aren't waited for, if they are silent when a cluster must be founded.
+    pub without: Vec<String>,
+    /// Keepers whose skipped journals will never be merged.
+    pub give_up: Vec<String>,
+    /// In place of the plan's address.
+    pub listen: Option<SocketAddr>,
+}
+
+/// What a keeper tells any member of the fleet about itself.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Status {
+    pub standing: Standing,
+    /// In its own journal.
+    pub facts: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Standing {
+    /// It is reading its journal, or can't.
+    Opening,
+    /// No majority runs, and these keepers are needed to found a cluster.
+    WaitingFor(Vec<String>),
+    Joining,
+    /// It is in a cluster, of which no majority answers.
+    CutOff,
+    Serving,
+    Elected,
+}
+
+impl Standing {
+    pub fn is_serving(&self) -> bool {
+        matches!(self, Self::Serving | Self::Elected)
+    }
+}
+
+impl std::fmt::Display for Standing {
+    fn fmt(&self, out: &mut std::fmt::Formatter) -> std::fmt::Result {
+        match self {
+            Self::Opening => out.pad("opening its journal"),
+            Self::WaitingFor(names) if names.is_empty() => out.pad("founding a cluster"),
+            Self::WaitingFor(names) => out.pad(&format!("waiting for {}", names.join(", "))),
+            Self::Joining => out.pad("catching up"),
+            Self::CutOff => out.pad("without a majority"),
+            Self::Serving => out.pad("serving"),
+            Self::Elected => out.pad("serving, elected"),
+        }
+    }
+}
+
+/// Runs a keeper until it is dropped. It fails only at its start, for what its owner must put right.
+/// Call it on a thread that lasts, as etcd ends with the thread that has started it.
+pub async fn serve(
+    plan: &Plan,
+    folder: &Path,
+    options: Options,
+    duties: Vec<MakeDuty>,
+) -> io::Result<Infallible> {
+    let peers = Peers::new(plan)?;
+    let secrets =
+        plan.keeper_secrets.clone().ok_or_else(|| invalid("the plan lacks a keeper's secrets"))?;
+    let without = other_keepers(&peers, &options.without)?;
+    if peers.all.len() - without.len() < peers.majority() {
+        return Err(invalid(
+            "--without can't skip a majority of the keepers, which may have facts that no other has",
+        ));
+    }
+    other_keepers(&peers, &options.give_up)?;
+    let (etcd_program, tls) =
+        (find_program("etcd", "etcd-server")?, plan.credentials.server_config()?);
+    let folder = Folder::take(folder, &plan.fleet)?;
+    let address = options
+        .listen
+        .map_or_else(|| peers.all[peers.me].address.to_string(), |address| address.to_string());
+    let listener = TcpListener::bind(&address)
+        .await
+        .map_err(|error| invalid(format_args!("can't listen on {address}: {error}")))?;
+    let mut etcd_address = listener.local_addr()?;
+    etcd_address.set_port(
+        etcd_address.port().checked_add(1).ok_or_else(|| invalid("etcd needs the next port"))?,
+    );
+    // Each worker holds a few connections.
+    let most = getrlimit(Resource::Nofile).maximum;
+    setrlimit(Resource::Nofile, Rlimit { current: most, maximum: most })?;
+
+    let keeper = Arc::new(Keeper {
+        inputs: Inputs::new(&folder.path, peers.clone()),
+        state: watch::Sender::new(State::Opening),
+        office: watch::Sender::new(None),
+        peers,
+        secrets,
+        etcd_program,
+        etcd_address,
+        without,
+        duties,
+    });
+    let routes = routes::all(&keeper);
+    let life = Life { keeper, folder, is_witness: true, to_give_up: options.give_up };
+    Ok(tokio::select! {
+        never = listener::serve(listener, tls, routes) => never,
+        never = life.run() => never,
+    })
+}
+
+fn other_keepers(peers: &Peers, names: &[String]) -> io::Result<Vec<KeeperIndex>> {
+    let others: Vec<_> = peers.others().collect();
+    if let Some(unknown) =
+        names.iter().find(|name| others.iter().all(|&other| peers.name(other) != *name))
+    {
+        return Err(invalid(format_args!(
+            "`{unknown}` is none of the other keepers ({})",
+            peers.names(&others)
+        )));
+    }
+    Ok(others
+        .into_iter()
+        .filter(|&other| names.iter().any(|name| name == peers.name(other)))
+        .collect())
+}
+
+/// A keeper's folder, locked. Any keeper's folder of the same fleet will do, however old.
+struct Folder {
+    path: PathBuf,
+    /// The name of an empty file that says whose folder it is.
+    label: String,
+    lock: Option<Directory>,
+}
+
+impl Folder {
+    fn take(path: &Path, fleet: &str) -> io::Result<Self> {
+        let mut folder = Self {
+            path: std::path::absolute(path)?,
+            label: format!("keeper-of-{fleet}"),
+            lock: None,
+        };
+        folder.take_again().map(|()| folder)
+    }
+
+    /// The folder may have been emptied or replaced since it was last taken.
+    fn take_again(&mut self) -> io::Result<()> {
+        self.lock = None;
+        let directory = private::folder(&self.path, |folder| folder.file(&self.label).is_ok())?;
+        directory.as_file().try_lock().map_err(|error| match error {
+            TryLockError::WouldBlock => invalid("another keeper is running in that folder"),
+            TryLockError::Error(error) => error,
+        })?;
+        File::create(self.path.join(&self.label))?;
+        directory.as_file().sync_all()?;
+        self.lock = Some(directory);
+        Ok(())
+    }
+}
+
+/// All that a keeper's routes and its main loop share.
+struct Keeper {
+    peers: Peers,
+    secrets: KeeperSecrets,
+    etcd_program: PathBuf,
+    etcd_address: SocketAddr,
+    without: Vec<KeeperIndex>,
+    duties: Vec<MakeDuty>,
+    inputs: Inputs,
+    state: watch::Sender<State>,
+    /// While it is elected.
+    office: watch::Sender<Option<Arc<Office>>>,
+}
+
+#[derive(Clone)]
+enum State {
+    Opening,
+    Waiting { facts: Arc<Facts>, ticket: Ticket, awaited: Vec<KeeperIndex> },
+    Joining(Arc<Facts>),
+    Voting(Arc<Voter>),
+}
+
+impl State {
+    fn facts(&self) -> Option<&Arc<Facts>> {
+        match self {
+            Self::Opening => None,
+            Self::Waiting { facts, .. } | Self::Joining(facts) => Some(facts),
+            Self::Voting(voter) => Some(&voter.facts),
+        }
+    }
+
+    fn voter(&self) -> Option<&Arc<Voter>> {
+        if let Self::Voting(voter) = self { Some(voter) } else { None }
+    }
+}
+
+impl Keeper {
+    fn derive_key(&self, purpose: &str) -> [u8; 32] {
+        blake3::derive_key(purpose, &self.secrets.receipt_key)
+    }
+
+    fn voter(&self) -> Result<Arc<Voter>> {
+        let voter = self.state.borrow().voter().cloned();
+        voter.ok_or_else(|| wire::unavailable(format_args!("it is {}", self.status().standing)))
+    }
+
+    fn report(&self) -> Report {
+        let phase = match &*self.state.borrow() {
+            State::Opening => Phase::Opening,
+            State::Waiting { ticket, .. } => Phase::Waiting(*ticket),
+            State::Joining(_) => Phase::Joining,
+            State::Voting(voter) => {
+                Phase::Voting { cluster: voter.cluster.clone(), is_serving: voter.is_serving() }
+            }
+        };
+        Report { phase, without: self.without.clone() }
+    }
+
+    fn status(&self) -> Status {
+        let state = self.state.borrow().clone();
+        let is_elected = self.office.borrow().as_ref().is_some_and(|office| office.is_held());
+        let standing = match &state {
+            State::Opening => Standing::Opening,
+            State::Waiting { awaited, .. } => Standing::WaitingFor(
+                awaited.iter().map(|&keeper| self.peers.name(keeper).into()).collect(),
+            ),
+            State::Joining(_) => Standing::Joining,
+            State::Voting(voter) if !voter.is_serving() => Standing::CutOff,
+            State::Voting(_) if is_elected => Standing::Elected,
+            State::Voting(_) => Standing::Serving,
+        };
+        Status { standing, facts: state.facts().map_or(0, |facts| facts.position().count) }
+    }
+}

@@ -1,0 +1,199 @@
+//! What keepers ask of each other. Only a keeper's certificate opens these routes.
+
+use std::io;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures_util::future::join_all;
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+use tidelock_ledger::{ByteStream, Hash, Result};
+
+use super::decision::{Founding, KeeperIndex, Report, majority};
+use super::etcd::Revision;
+use crate::wire::{self, Position};
+use crate::{Plan, Role, Server};
+
+/// A keeper that takes longer to say what it is doing counts as silent.
+const REPORT_TIMEOUT: Duration = Duration::from_secs(1);
+const FIRST_BYTE_TIMEOUT: Duration = Duration::from_secs(20);
+/// Followed by a hash. It gives the keeper's own copy of that input.
+pub const OWN_INPUTS: &str = "/peer/inputs";
+
+/// A question, with the route that takes it.
+pub trait Call: Serialize + DeserializeOwned {
+    const PATH: &str;
+    const TIMEOUT: Duration = Duration::from_secs(10);
+    type Answer: Serialize + DeserializeOwned;
+}
+
+/// The facts that a cluster has at one revision of its etcd.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Mark {
+    pub revision: Revision,
+    pub ledger: Position,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct WhatAreYouDoing;
+
+impl Call for WhatAreYouDoing {
+    const PATH: &str = "/peer/report";
+    const TIMEOUT: Duration = REPORT_TIMEOUT;
+    type Answer = Report;
+}
+
+/// Succeeds once the keeper, as a voter of `cluster`, has synced the facts of `mark`.
+#[derive(Serialize, Deserialize)]
+pub struct Confirm {
+    pub cluster: Founding,
+    pub mark: Mark,
+}
+
+impl Call for Confirm {
+    const PATH: &str = "/peer/confirm";
+    const TIMEOUT: Duration = Duration::from_secs(3);
+    type Answer = ();
+}
+
+/// Asks for the journal's facts after the first of these positions that it has been at.
+#[derive(Serialize, Deserialize)]
+pub struct ReadJournal(pub Vec<Position>);
+
+#[derive(Serialize, Deserialize)]
+pub struct JournalPage {
+    /// How many facts precede the page.
+    pub start: u64,
+    pub facts: Vec<Bytes>,
+    pub next: Position,
+    pub is_last: bool,
+    /// If the keeper votes: its cluster, and the mark at which the last page ends.
+    pub vote: Option<(Founding, Mark)>,
+}
+
+impl Call for ReadJournal {
+    const PATH: &str = "/peer/journal";
+    type Answer = JournalPage;
+}
+
+/// Has facts from the asking keeper's journal committed.
+#[derive(Serialize, Deserialize)]
+pub struct Contribute(pub Vec<Bytes>);
+
+impl Call for Contribute {
+    const PATH: &str = "/peer/contribute";
+    type Answer = ();
+}
+
+/// Has this keeper's old member of etcd replaced by a learner.
+#[derive(Serialize, Deserialize)]
+pub struct Admit(pub KeeperIndex);
+
+#[derive(Serialize, Deserialize)]
+pub struct Admission {
+    pub cluster: Founding,
+    pub learner: u64,
+    pub members: Vec<KeeperIndex>,
+    /// The learner must apply Raft's log up to here before it votes.
+    pub index: u64,
+}
+
+impl Call for Admit {
+    const PATH: &str = "/peer/admit";
+    type Answer = Admission;
+}
+
+/// Gives this learner its vote.
+#[derive(Serialize, Deserialize)]
+pub struct Promote(pub u64);
+
+impl Call for Promote {
+    const PATH: &str = "/peer/promote";
+    type Answer = ();
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct ListInputs;
+
+impl Call for ListInputs {
+    const PATH: &str = "/peer/list-inputs";
+    type Answer = Vec<Hash>;
+}
+
+/// Succeeds once the keeper has synced this input, which it takes from another if it must.
+#[derive(Serialize, Deserialize)]
+pub struct KeepInput(pub Hash);
+
+impl Call for KeepInput {
+    const PATH: &str = "/peer/keep-input";
+    const TIMEOUT: Duration = Duration::from_mins(10);
+    type Answer = ();
+}
+
+#[derive(Clone)]
+pub struct Peers {
+    http: reqwest::Client,
+    pub all: Vec<Server>,
+    pub me: KeeperIndex,
+}
+
+impl Peers {
+    pub fn new(plan: &Plan) -> io::Result<Self> {
+        let own = plan.own_server(Role::Keeper)?;
+        let me = plan.keepers.iter().position(|keeper| keeper == own).expect("it is one of them");
+        let http = plan.credentials.http_client()?.build().map_err(io::Error::other)?;
+        Ok(Self { http, all: plan.keepers.clone(), me })
+    }
+
+    pub fn majority(&self) -> usize {
+        majority(self.all.len())
+    }
+
+    pub fn others(&self) -> impl Iterator<Item = KeeperIndex> + use<> {
+        let me = self.me;
+        (0..self.all.len()).filter(move |&keeper| keeper != me)
+    }
+
+    pub fn name(&self, keeper: KeeperIndex) -> &str {
+        &self.all[keeper].name
+    }
+
+    pub fn names(&self, keepers: &[KeeperIndex]) -> String {
+        Vec::from_iter(keepers.iter().map(|&keeper| self.name(keeper))).join(", ")
+    }
+
+    /// Where the keeper's etcd listens for the others.
+    pub fn etcd_url(&self, keeper: KeeperIndex) -> String {
+        let address = &self.all[keeper].address;
+        address.with_port(address.port + 1).url("")
+    }
+
+    pub async fn ask<C: Call>(&self, keeper: KeeperIndex, question: &C) -> Result<C::Answer> {
+        let request = self.http.post(self.all[keeper].address.url(C::PATH)).timeout(C::TIMEOUT);
+        let answer = async {
+            wire::decode(
+                &wire::bytes(wire::send(request.body(wire::encode(question))).await?).await?,
+            )
+        };
+        answer.await.map_err(|error| {
+            wire::unavailable(format_args!("keeper {}: {error}", self.name(keeper)))
+        })
+    }
+
+    /// Returns a report for each keeper, with `own` for this one.
+    pub async fn reports(&self, own: Report) -> Vec<Option<Report>> {
+        let mut reports = join_all(
+            self.others().map(async |keeper| self.ask(keeper, &WhatAreYouDoing).await.ok()),
+        )
+        .await;
+        reports.insert(self.me, Some(own));
+        reports
+    }
+
+    pub async fn input(&self, keeper: KeeperIndex, hash: Hash) -> Result<ByteStream> {
+        let request = self.http.get(self.all[keeper].address.url(&format!("{OWN_INPUTS}/{hash}")));
+        wire::within(FIRST_BYTE_TIMEOUT, "another keeper", wire::send(request))
+            .await
+            .map(wire::byte_stream)
+    }
+}

@@ -1,0 +1,50 @@
+//! Which role may commit which kind of fact.
+
+use bytes::Bytes;
+use tidelock_ledger::{Body, Error, Event, Fact, MAX_FACT_BYTES, Result, collect};
+
+use super::inputs::Inputs;
+use crate::Role;
+use crate::wire::refused;
+
+/// A large fact is read into a keeper's memory to be checked.
+const MAX_LARGE_FACT_BYTES: u64 = 256 << 20;
+
+/// Fails unless `encoded` is a well-formed fact that `role` may commit.
+pub async fn check(role: Role, encoded: &Bytes, inputs: &Inputs) -> Result<()> {
+    if encoded.len() > MAX_FACT_BYTES {
+        return Err(refused("a fact is too large"));
+    }
+    let mut fact = Fact::decode(encoded)?;
+    if let Body::Large { input, topic } = fact.body {
+        let content = inputs.obtain(input).await?;
+        if content.bytes > MAX_LARGE_FACT_BYTES {
+            return Err(refused("a fact is too large"));
+        }
+        fact = Fact::decode(&collect(content.stream(), content.bytes, "a large fact").await?)?;
+        if fact.topic() != topic || matches!(fact.body, Body::Large { .. }) {
+            return Err(refused("a large fact is not what it claims to be"));
+        }
+    }
+    may_commit(role, &fact).then_some(()).ok_or_else(|| forbidden(role, "commit such a fact"))
+}
+
+/// `deed` completes "may not …".
+pub fn forbidden(role: Role, deed: &str) -> Error {
+    refused(format_args!("the fleet's file is for the role {role}, which may not {deed}"))
+}
+
+fn may_commit(role: Role, fact: &Fact) -> bool {
+    match (role, &fact.body) {
+        (Role::Keeper, _) => true,
+        (Role::Owner, Body::JournalSkipped(_) | Body::JournalMerged(_) | Body::Deleted { .. }) => {
+            false
+        }
+        (Role::Owner, _) => true,
+        // A worker says what it has run and stored. It orders no run and no deletion, and gives no input.
+        (Role::Worker, _) if fact.sweep.is_none() => false,
+        (Role::Worker, Body::Attempt(attempt)) => !matches!(attempt.event, Event::Forgiven(_)),
+        (Role::Worker, Body::Blob(_) | Body::Copy(_) | Body::Lost { .. }) => true,
+        (Role::Worker | Role::Reader | Role::Shelf, _) => false,
+    }
+}

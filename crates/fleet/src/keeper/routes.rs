@@ -1,0 +1,243 @@
+//! A keeper's HTTP routes: its status, the ledger, the other keepers' calls, and its duties.
+
+use std::sync::Arc;
+
+use axum::body::Body;
+use axum::extract::{DefaultBodyLimit, Path, Request, State};
+use axum::http::{HeaderMap, StatusCode};
+use axum::middleware::{self, Next};
+use axum::response::{IntoResponse, Response};
+use axum::routing::{get, post};
+use axum::{Extension, Json, Router};
+use bytes::Bytes;
+use futures_util::{StreamExt, TryStreamExt};
+use tidelock_ledger::{Error, Hash, Result};
+use tower::ServiceExt;
+use tracing::warn;
+
+use super::ledger::OwnLedger;
+use super::peers::{
+    Admit, Call, Confirm, Contribute, KeepInput, ListInputs, OWN_INPUTS, Promote, ReadJournal,
+    WhatAreYouDoing,
+};
+use super::rights::{self, forbidden};
+use super::{Keeper, merge, sponsor};
+use crate::wire::{self, Appended, Position, refused, unavailable};
+use crate::{Member, Role};
+
+const MAX_MESSAGE_BYTES: usize = 16 << 20;
+
+type Answer<T> = std::result::Result<T, Failure>;
+
+enum Failure {
+    Error(Error),
+    ReceiptsWanted,
+}
+
+impl From<Error> for Failure {
+    fn from(error: Error) -> Self {
+        Self::Error(error)
+    }
+}
+
+impl IntoResponse for Failure {
+    fn into_response(self) -> Response {
+        match self {
+            Self::ReceiptsWanted => wire::RECEIPTS_WANTED.into_response(),
+            Self::Error(Error::Refused(text)) => (StatusCode::FORBIDDEN, text).into_response(),
+            Self::Error(Error::Missing(what)) => (StatusCode::GONE, what).into_response(),
+            // What is wrong with this keeper's disk is an outage to a client.
+            Self::Error(error) => {
+                (StatusCode::SERVICE_UNAVAILABLE, error.to_string()).into_response()
+            }
+        }
+    }
+}
+
+pub fn all(keeper: &Arc<Keeper>) -> Router {
+    let ledger = Router::new()
+        .route(wire::APPEND, post(append))
+        .route(wire::READ, post(read))
+        .route(wire::RECEIPTS, post(restore))
+        .route(
+            &format!("{}/{{hash}}", wire::INPUTS),
+            get(get_input).put(put_input).post(spread_input),
+        )
+        .route_layer(middleware::from_fn_with_state(keeper.clone(), with_ledger));
+    let status = async |State(keeper): State<Arc<Keeper>>| Json(keeper.status());
+    Router::new()
+        .route(wire::STATUS, get(status))
+        .merge(ledger)
+        .merge(peer_routes().route_layer(middleware::from_fn(only_keepers)))
+        .fallback(duty)
+        .layer(DefaultBodyLimit::max(MAX_MESSAGE_BYTES))
+        .with_state(keeper.clone())
+}
+
+/// Returns the ledger, if it has been at every position that the client says it was told of.
+async fn ledger_for(keeper: &Arc<Keeper>, headers: &HeaderMap) -> Answer<OwnLedger> {
+    let voter = keeper.voter()?;
+    if !voter.is_serving() {
+        return Err(unavailable("it can't reach a majority of the keepers").into());
+    }
+    let told = headers.get(wire::TOLD).map_or(Ok(""), |told| told.to_str()).map_err(refused)?;
+    let told: Vec<Position> = told.split_terminator(',').map(str::parse).collect::<Result<_>>()?;
+    let knows_all = || told.iter().all(|&position| voter.facts.has_been_at(position));
+    // Another keeper may have told the client what this one is about to hear.
+    if !knows_all() && voter.barrier().await.map(|_| !knows_all())? {
+        return Err(Failure::ReceiptsWanted);
+    }
+    Ok(OwnLedger { keeper: keeper.clone(), voter })
+}
+
+async fn with_ledger(
+    State(keeper): State<Arc<Keeper>>,
+    Extension(role): Extension<Role>,
+    mut request: Request,
+    next: Next,
+) -> Answer<Response> {
+    if role == Role::Shelf {
+        return Err(forbidden(role, "use the ledger").into());
+    }
+    let ledger = ledger_for(&keeper, request.headers()).await?;
+    request.extensions_mut().insert(ledger);
+    Ok(next.run(request).await)
+}
+
+async fn append(
+    Extension(ledger): Extension<OwnLedger>,
+    Extension(role): Extension<Role>,
+    body: Bytes,
+) -> Answer<Bytes> {
+    let facts: Vec<Bytes> = wire::decode(&body)?;
+    for fact in &facts {
+        rights::check(role, fact, &ledger.keeper.inputs).await?;
+    }
+    let position = ledger.voter.commit(facts.clone()).await?;
+    Ok(wire::encode(&Appended { signature: ledger.sign(&facts), ledger: position }))
+}
+
+async fn read(Extension(ledger): Extension<OwnLedger>, body: Bytes) -> Answer<Bytes> {
+    Ok(wire::encode(&ledger.page(wire::decode(&body)?).await?))
+}
+
+async fn restore(
+    Extension(ledger): Extension<OwnLedger>,
+    Extension(member): Extension<Member>,
+    body: Bytes,
+) -> Answer<Bytes> {
+    let restored = ledger.restore(wire::decode(&body)?).await?;
+    if restored.facts > 0 {
+        warn!(facts = restored.facts, by = %member, "the ledger had gone back, and receipts have restored facts");
+    }
+    Ok(wire::encode(&restored))
+}
+
+async fn get_input(
+    Extension(ledger): Extension<OwnLedger>,
+    Path(hash): Path<Hash>,
+) -> Answer<Body> {
+    Ok(Body::from_stream(ledger.keeper.inputs.obtain(hash).await?.stream()))
+}
+
+fn may_store(role: Role) -> Result<()> {
+    (role != Role::Reader).then_some(()).ok_or_else(|| forbidden(role, "store an input"))
+}
+
+async fn put_input(
+    Extension(ledger): Extension<OwnLedger>,
+    Extension(role): Extension<Role>,
+    Path(hash): Path<Hash>,
+    body: Body,
+) -> Answer<()> {
+    may_store(role)?;
+    let bytes = body.into_data_stream().map_err(unavailable).boxed();
+    match ledger.keeper.inputs.receive(hash, bytes).await {
+        Err(damage @ Error::Damaged(_)) => Err(refused(damage))?,
+        received => received?,
+    };
+    Ok(ledger.keeper.inputs.spread(hash).await?)
+}
+
+async fn spread_input(
+    Extension(ledger): Extension<OwnLedger>,
+    Extension(role): Extension<Role>,
+    Path(hash): Path<Hash>,
+) -> Answer<()> {
+    may_store(role)?;
+    ledger.keeper.inputs.own(hash).await?;
+    Ok(ledger.keeper.inputs.spread(hash).await?)
+}
+
+async fn only_keepers(
+    Extension(role): Extension<Role>,
+    request: Request,
+    next: Next,
+) -> Answer<Response> {
+    if role != Role::Keeper {
+        return Err(forbidden(role, "act as a keeper").into());
+    }
+    Ok(next.run(request).await)
+}
+
+/// The route that answers one kind of [`Call`].
+fn call<C, F>(
+    answer: impl Fn(Arc<Keeper>, C) -> F + Copy + Send + Sync + 'static,
+) -> Router<Arc<Keeper>>
+where
+    C: Call + Send + 'static,
+    F: Future<Output = Result<C::Answer>> + Send + 'static,
+{
+    let handler = move |State(keeper), body: Bytes| async move {
+        let question = wire::decode(&body)?;
+        Answer::Ok(wire::encode(&answer(keeper, question).await?))
+    };
+    Router::new().route(C::PATH, post(handler))
+}
+
+fn peer_routes() -> Router<Arc<Keeper>> {
+    let own_input = async |State(keeper): State<Arc<Keeper>>, Path(hash)| {
+        Answer::Ok(Body::from_stream(keeper.inputs.own(hash).await?.stream()))
+    };
+    let read_journal = async |keeper: Arc<Keeper>, ReadJournal(known)| {
+        let state = keeper.state.borrow().clone();
+        let vote = state.voter().map(|voter| (voter.cluster.clone(), voter.mark()));
+        let facts = state.facts().ok_or_else(|| unavailable("it is opening its journal"))?;
+        merge::journal_page(facts, &known, vote).await
+    };
+    Router::new()
+        .route(&format!("{OWN_INPUTS}/{{hash}}"), get(own_input))
+        .merge(call(read_journal))
+        .merge(call(async |keeper: Arc<Keeper>, WhatAreYouDoing| Ok(keeper.report())))
+        .merge(call(async |keeper: Arc<Keeper>, question: Confirm| {
+            keeper.voter()?.confirm(question).await
+        }))
+        .merge(call(async |keeper: Arc<Keeper>, Contribute(facts)| {
+            keeper.voter()?.commit(facts).await.map(drop)
+        }))
+        .merge(call(async |keeper: Arc<Keeper>, Admit(joiner)| {
+            sponsor::admit(&keeper, &*keeper.voter()?, joiner).await
+        }))
+        .merge(call(async |keeper: Arc<Keeper>, Promote(learner)| {
+            sponsor::promote(&*keeper.voter()?, learner).await
+        }))
+        .merge(call(async |keeper: Arc<Keeper>, ListInputs| keeper.inputs.list().await))
+        .merge(call(async |keeper: Arc<Keeper>, KeepInput(hash)| keeper.inputs.keep(hash).await))
+}
+
+/// Passes a call on to the duties, and gives their answer only if the term outlasted it.
+async fn duty(State(keeper): State<Arc<Keeper>>, request: Request) -> Answer<Response> {
+    let not_elected = || Failure::from(unavailable("it is not the elected keeper"));
+    ledger_for(&keeper, request.headers()).await?;
+    let mut offices = keeper.office.subscribe();
+    let office = offices
+        .borrow_and_update()
+        .clone()
+        .filter(|office| office.is_held())
+        .ok_or_else(not_elected)?;
+    let Ok(response) = tokio::select! {
+        response = office.routes.clone().oneshot(request) => response,
+        _ = offices.changed() => return Err(not_elected()),
+    };
+    office.is_held().then_some(response).ok_or_else(not_elected)
+}

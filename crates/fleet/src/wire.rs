@@ -1,0 +1,209 @@
+//! What keepers and their clients say to each other over HTTP. A message is in `postcard`, except
+//! for a keeper's status and the calls to its duties, which are in JSON.
+
+use std::error::Error as _;
+use std::fmt::{self, Display};
+use std::str::FromStr;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures_util::{StreamExt, stream};
+use reqwest::{RequestBuilder, Response, StatusCode};
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+use tidelock_ledger::{ByteStream, Cursor, Error, Fact, Page, Result, Topic};
+
+pub const STATUS: &str = "/status";
+pub const APPEND: &str = "/ledger/append";
+pub const READ: &str = "/ledger/read";
+pub const RECEIPTS: &str = "/ledger/receipts";
+/// Followed by a hash. GET reads the input, PUT brings it, and POST spreads one that a keeper has.
+pub const INPUTS: &str = "/ledger/inputs";
+
+/// A header with the [`Position`]s that a client has been told of, with commas between them.
+pub const TOLD: &str = "tidelock-told";
+/// The answer if the ledger has never been at one of those. The client must offer its receipts.
+pub const RECEIPTS_WANTED: StatusCode = StatusCode::PRECONDITION_REQUIRED;
+
+/// About how many bytes of facts one message holds.
+pub const BATCH_BYTES: usize = 1 << 20;
+/// A transfer that has stood still for so long has failed.
+const STALL: Duration = Duration::from_secs(10);
+
+/// Names a set of facts, whatever their order.
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
+)]
+pub struct Position {
+    pub count: u64,
+    /// The sum of the facts' hashes. Those have a secret key, so no client can make two sums equal.
+    pub digest: u128,
+}
+
+/// Facts that the keepers have confirmed, with the proof of that.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Receipt {
+    pub facts: Vec<Bytes>,
+    pub signature: Signature,
+}
+
+pub type Signature = [u8; 32];
+
+/// The answer to [`APPEND`], whose question is a list of facts.
+#[derive(Serialize, Deserialize)]
+pub struct Appended {
+    pub signature: Signature,
+    pub ledger: Position,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct Read {
+    pub topic: Topic,
+    pub from: Cursor,
+    /// The client has receipts for the topic up to here.
+    pub kept: Cursor,
+    pub wait: Duration,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct SignedPage {
+    pub facts: Vec<Bytes>,
+    /// `None` if the client has a receipt for these facts already.
+    pub signature: Option<Signature>,
+    pub next: Cursor,
+    pub is_last: bool,
+    pub ledger: Position,
+}
+
+/// The answer to [`RECEIPTS`], whose question is a list of receipts.
+#[derive(Serialize, Deserialize)]
+pub struct Restored {
+    /// How many of their facts the ledger lacked. It has them now.
+    pub facts: u64,
+    /// How many of the receipts no keeper has signed.
+    pub forged: u64,
+    pub ledger: Position,
+}
+
+impl SignedPage {
+    pub fn decode(&self) -> Result<Page> {
+        let facts = self.facts.iter().map(|fact| Fact::decode_checksummed(fact));
+        Ok(Page { facts: facts.collect::<Result<_>>()?, next: self.next, is_last: self.is_last })
+    }
+}
+
+impl Display for Position {
+    fn fmt(&self, out: &mut fmt::Formatter) -> fmt::Result {
+        write!(out, "{}-{:x}", self.count, self.digest)
+    }
+}
+
+impl FromStr for Position {
+    type Err = Error;
+
+    fn from_str(text: &str) -> Result<Self> {
+        let parse = |(count, digest): (&str, &str)| {
+            Some(Self {
+                count: count.parse().ok()?,
+                digest: u128::from_str_radix(digest, 16).ok()?,
+            })
+        };
+        text.split_once('-').and_then(parse).ok_or_else(|| refused("a position is malformed"))
+    }
+}
+
+pub fn encode(message: &impl Serialize) -> Bytes {
+    postcard::to_allocvec(message).expect("a message is plain data").into()
+}
+
+pub fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T> {
+    postcard::from_bytes(bytes)
+        .map_err(|_| refused("a message is malformed; are all Tidelocks of one version?"))
+}
+
+/// Cuts `facts` into runs of at most `limit_bytes`, or of one fact if that is more.
+pub fn batches(facts: &[Bytes], limit_bytes: usize) -> impl Iterator<Item = &[Bytes]> {
+    let mut rest = facts;
+    std::iter::from_fn(move || {
+        let mut bytes = rest.first()?.len();
+        let fits = |fact: &&Bytes| {
+            bytes += fact.len();
+            bytes <= limit_bytes
+        };
+        rest.split_off(..1 + rest[1..].iter().take_while(fits).count())
+    })
+}
+
+pub fn unavailable(problem: impl ToString) -> Error {
+    Error::Unavailable(problem.to_string())
+}
+
+pub fn refused(problem: impl ToString) -> Error {
+    Error::Refused(problem.to_string())
+}
+
+/// Fails as unavailable if `work` takes longer than `limit`. `what` completes "… took too long".
+pub async fn within<T>(
+    limit: Duration,
+    what: &str,
+    work: impl Future<Output = Result<T>>,
+) -> Result<T> {
+    let late = |_| unavailable(format_args!("{what} took too long"));
+    tokio::time::timeout(limit, work).await.map_err(late)?
+}
+
+/// Sends `request`, and returns the response if it is a success.
+pub async fn send(request: RequestBuilder) -> Result<Response> {
+    successful(request.send().await.map_err(transport)?).await
+}
+
+/// Turns a failure's status back into the error that the keeper had.
+pub async fn successful(response: Response) -> Result<Response> {
+    let status = response.status();
+    if status.is_success() {
+        return Ok(response);
+    }
+    let text = response.text().await.map_err(transport)?;
+    let text = if text.is_empty() { status.to_string() } else { text };
+    Err(match status {
+        StatusCode::SERVICE_UNAVAILABLE => Error::Unavailable(text),
+        StatusCode::GONE => Error::Missing(text),
+        _ => Error::Refused(text),
+    })
+}
+
+pub async fn bytes(response: Response) -> Result<Bytes> {
+    response.bytes().await.map_err(transport)
+}
+
+pub fn byte_stream(response: Response) -> ByteStream {
+    let next = async |mut response: Response| {
+        let piece =
+            within(STALL, "a transfer", async { response.chunk().await.map_err(transport) });
+        Ok(piece.await?.map(|piece| (piece, response)))
+    };
+    stream::try_unfold(response, next).boxed()
+}
+
+/// A certificate that either end rejects is a refusal. All else that befalls a connection may pass.
+pub fn transport(error: reqwest::Error) -> Error {
+    use rustls::AlertDescription::{BadCertificate, CertificateRequired, DecryptError, UnknownCA};
+    let mut cause: &(dyn std::error::Error + 'static) = &error;
+    // The `source` of an `io::Error` skips the error that it wraps.
+    while let Some(next) = match cause.downcast_ref::<std::io::Error>() {
+        Some(wrapper) => wrapper.get_ref().map(|inner| inner as _),
+        None => cause.source(),
+    } {
+        cause = next;
+    }
+    match cause.downcast_ref() {
+        Some(rustls::Error::InvalidCertificate(_)) => {
+            refused("its certificate is not of this fleet")
+        }
+        Some(rustls::Error::AlertReceived(
+            BadCertificate | CertificateRequired | DecryptError | UnknownCA,
+        )) => refused("it rejects the credentials in the fleet's file"),
+        _ if error.source().is_none() => unavailable(error.without_url()),
+        _ => unavailable(cause),
+    }
+}

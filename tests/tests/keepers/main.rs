@@ -1,0 +1,6 @@
+//! Real keepers on real etcd, through their client. The decisions at a keeper's start are also
+//! tested in every order by a model, in `crates/fleet/src/keeper/model.rs`.
+
+#[allow(dead_code)]
+mod rig;
+mod serving;

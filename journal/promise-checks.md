@@ -401,7 +401,7 @@ that a listing has every confirmed object and no deleted one, and that `results`
 - I: the submitters' and the contents' kinds, and 19 new ones. For store nodes: a file system that hangs, fills or fails; a slow or flapping link; a pause of 150 s; a signal to the first process or the stamper; an old `mon` alone;
   a damaged monitor or OSD; a restart beside a dead node, and `--trust-disk`. For workers: the same disks, a slow link, and signals to their children. For the queue: a slow link, and torn files.
 
-No answer in those records was wrong, and nothing was lost. The remedies that [the documents](../docs/servers.md#when-a-node-comes-back) give for the three known bugs worked.
+No answer in those records was wrong, and nothing was lost. The remedies that the documents give for the three known bugs worked.
 
 ### By hand
 

@@ -1,4 +1,4 @@
-# Open: a backup of a history that was given up is let in if nothing proves it
+# A backup of a history that was given up is let in if nothing proves it
 
 **How it shows.** All three nodes are restored from Monday's backups, and a write is confirmed. Then one node gets Tuesday's backup, without its `mon`, and all start together while another lacks `mon` too. The backup passes the gate.
 A backup that is let in [can replace confirmed writes](abandoned-osd-replaces-writes.md).
@@ -19,4 +19,6 @@ To check once its own monitor has joined would need a note on disk that the chec
 
 **Found by** the author of the first check, while listing what it can't see.
 
-`tests/known_bugs/lost/abandoned-backup-admitted/run.sh` shows that the first is let in.
+**Fix.** All of the above is as of `77cac5d`, which also has the script that showed it. [Shelves](../shelves.md) have replaced Ceph. A shelf has no history. Any backup holds only copies with names of their own, which count if the ledger names them and they match its hashes.
+
+**Test.** `tests/tests/shelves`: `a_disk_that_comes_late_only_adds_copies`.

@@ -1,4 +1,4 @@
-# Open: a store's node that was cut off can destroy another client's object of over 64 MiB
+# A store's node that was cut off can destroy another client's object of over 64 MiB
 
 **How it showed.** Two submitters store one large input. The node of the second is cut off between its gateway's write and the answer, with its connections broken, and that submitter is killed. After thousands of writes
 to the same placement group the link is mended. The input then ends after its head on every node, and `store status` exits with 0.
@@ -20,4 +20,6 @@ own number, so a forged list can't count any bytes twice. A part of a run now en
 **What is open.** Objects of over 64 MiB from other S3 clients, or from earlier builds. A batch is not cut up either, but only records of half a MiB for each of its 100 runs would make it so large.
 A node could end a gateway that has waited long for an answer, but that is a race after a pause.
 
-`tests/known_bugs/lost/cut-destroys-large-object/run.sh` shows it with `curl`.
+**Fix.** All of the above is as of `77cac5d`, which also has the script that showed it. [Shelves](../shelves.md) have replaced Ceph. A copy is one file of any size, each write has a name of its own, and nothing cleans up after a write.
+
+**Test.** `tests/tests/shelves`: `a_large_write_that_was_cut_off_harms_no_other_when_it_goes_on`.

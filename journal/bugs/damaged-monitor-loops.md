@@ -1,4 +1,4 @@
-# Open: a monitor whose store is damaged fails for ever
+# A monitor whose store is damaged fails for ever
 
 **How it shows.** A node is stopped, and `rsync -aS` copies a backup over its folder. Its monitor then fails an assertion at every start, until somebody moves `mon` away.
 The node counts as away meanwhile, and nothing is lost.
@@ -16,6 +16,8 @@ also across crashes and pauses. Or the node needs proof that the store is damage
 **A second design, on paper.** A spare monitor is filled beside the old store, while the node keeps the others from counting on it, and takes the old one's place once it has caught up. That loses no copy.
 But the monitor's store is also the only proof of [which store a folder belongs to](foreign-disk-wins.md), since a backup may lie under another's mark. With a spare, such a folder's OSD would be let in. So it was not built.
 
-`tests/known_bugs/hangs/damaged-monitor-loops/run.sh` shows it.
-
 **Found by:** not recorded.
+
+**Fix.** All of the above is as of `77cac5d`, which also has the script that showed it. [Shelves](../shelves.md) have replaced Ceph. A shelf has no monitor, and a keeper starts etcd on a new folder each time.
+
+**Test.** `tests/tests/shelves`: `a_shelf_with_a_damaged_disk_starts_and_is_mended`.

@@ -1,4 +1,4 @@
-# A dead store node's copies are not made again, and a node that restarts waits for it (K15, open)
+# A dead store node's copies are not made again, and a node that restarts waits for it (K15)
 
 **On three nodes this can't be otherwise.** There is no fourth disk for the copies. And a node that restarts must wait: take two histories, in both of which C is paused, A and B go on, and A
 then dies. In one, B restarts with its latest disk. In the other, A and B confirmed one more write, and B's disk is a snapshot from just before that. B and C
@@ -31,6 +31,8 @@ as after a power cut, would wait even then.
 By reading, the OSDs that answer could all believe an old map, while B and the silent node have served a newer one. They would have to be checked against the monitors'
 map, and the last rule of this kind lost writes after its models had held. The wait loses nothing. So the copies stay, and the dead node must be replaced.
 
-`tests/known_bugs/hangs/restart-waits-for-dead/run.sh` shows it.
-
 **Found by** the review that began this round of fixes (K15), among the problems that were already recorded.
+
+**Fix.** All of the above is as of `77cac5d`, which also has the script that showed it. [Shelves](../shelves.md) have replaced Ceph. A shelf waits for nobody, and a dead one's blobs are copied elsewhere after 30 s. Of three keepers, one that restarts still waits for a dead one.
+
+**Test.** `tests/tests/shelves`: `a_restart_waits_for_no_dead_shelf_whose_blobs_are_copied_elsewhere`.

@@ -1,4 +1,4 @@
-# Open: a store's node can't tell that its machine has gone back to a snapshot with its memory
+# A store's node can't tell that its machine has gone back to a snapshot with its memory
 
 **How it shows.** C is paused, and A and B confirm a write. Then A is paused, C is resumed, and B is resumed from a snapshot of its memory and disk that was taken before the write.
 B doesn't pass the gate, since it has not started again. B and C answer `NoSuchKey`. A disk that goes back without its memory [is noticed](snapshot-beneath-stalled-node.md).
@@ -24,4 +24,6 @@ A node now follows `/dev/kmsg`. At that line it kills its daemons, forgets what 
 
 **Found by** the author of the stamp, while listing what it rests on.
 
-`tests/known_bugs/lost/memory-goes-back/run.sh` shows it, with no notice.
+**Fix.** All of the above is as of `77cac5d`, which also has the script that showed it. [Shelves](../shelves.md) have replaced Ceph. A shelf vouches for nothing. The audit checks sizes in rotation and before each status, and copies what is missing.
+
+**Test.** `tests/tests/shelves`: `a_disk_that_goes_back_beneath_a_running_shelf_is_found_out_unasked`.

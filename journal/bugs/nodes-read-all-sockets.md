@@ -4,7 +4,7 @@
 
 **Found by** CI.
 
-**Cause.** Every 4 s a node's main thread read all of `/proc/net/tcp` twice, to see whether its daemons were [stranded](../../crates/cluster/src/store/daemon.rs). That lists the whole machine's sockets, and the nodes filled it: each question
+**Cause.** Every 4 s a node's main thread read all of `/proc/net/tcp` twice, to see whether its daemons were stranded. That lists the whole machine's sockets, and the nodes filled it: each question
 left one in `TIME_WAIT`, some 40,000 after one store had started. So the work grew with the square of the number of nodes, and a node that was reading didn't go on with its start.
 A starting node also asked all daemons for their views 20 times a second, to learn whether the others had gone on without it, even while they were still starting too.
 

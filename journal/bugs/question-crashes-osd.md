@@ -1,4 +1,4 @@
-# Open: asking an OSD for its groups' states can crash it
+# Asking an OSD for its groups' states can crash it
 
 **How it shows.** Once, in a test of the gate, an OSD died of a segmentation fault while its groups were peering. Its node went back to the gate, and waited there for a node that was kept out. Nothing was lost.
 
@@ -9,6 +9,8 @@ The gate, `store status` and the scrubs ask that.
 
 **Why it is open.** We know of no other question that gives a replica's states with no quorum, and the gate's rules need those.
 
-**Script.** `tests/known_bugs/hangs/question-crashes-osd`, which has not yet met the race.
-
 **Found by** the author of another fix, in one of four runs of `a_backup_of_a_history_that_was_given_up_is_kept_out`.
+
+**Fix.** All of the above is as of `77cac5d`, which also has the script that showed it. [Shelves](../shelves.md) have replaced Ceph. The only question that a shelf is asked is for a small file.
+
+**Test.** `tests/tests/shelves`: `questions_end_no_server_while_shelves_restart`.

@@ -1,4 +1,4 @@
-# Open: a sound node without its monitor can be kept out as if it had another history
+# A sound node without its monitor can be kept out as if it had another history
 
 **How it shows.** Node 3 is down during some writes. Nodes 1 and 2 then have `mon` moved away, and all start. The last to pass the gate says "different histories" at every start, and the store serves nothing. Nothing was restored, and nothing is lost.
 
@@ -8,6 +8,8 @@
 
 **Not tried.** To skip the check while no OSD has passed its gate, since the disks are then compared anyway. That would let an abandoned backup in at such a start.
 
-**Script.** `tests/known_bugs/hangs/sound-osd-called-forked`.
-
 **Found by** an independent tester of that check.
+
+**Fix.** All of the above is as of `77cac5d`, which also has the script that showed it. [Shelves](../shelves.md) have replaced Ceph. A shelf has no history and no monitor, so none is kept out, whatever its folder holds.
+
+**Test.** `tests/tests/shelves`: `a_shelf_that_comes_back_with_an_old_or_an_empty_disk_is_filled_again`.

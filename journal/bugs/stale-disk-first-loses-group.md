@@ -1,4 +1,4 @@
-# Open: an old disk that meets two empty ones wins for good
+# An old disk that meets two empty ones wins for good
 
 **How it shows.** A, of five nodes, is away while 100 writes are confirmed. Then A, B and C start with empty folders, and `store status` says that some data is on no disk. A gets its own disk back: the status is 0, and 7 writes get 404.
 They still do once B and C have theirs, which hold those writes. Three nodes show it too, with no warning at all, if A starts with its disk while B and C lack their `osd`.
@@ -20,4 +20,6 @@ So a fix is not shown to be impossible. The second is the one to try.
 
 **Found by** an independent tester of the store's fixes.
 
-`tests/known_bugs/lost/stale-disk-first-loses-group/run.sh` shows it, on three nodes.
+**Fix.** All of the above is as of `77cac5d`, which also has the script that showed it. [Shelves](../shelves.md) have replaced Ceph. No disk wins. Runs with no copy are shown as lost, and a disk that comes late has its copies found again by their hashes.
+
+**Test.** `tests/tests/shelves`: `a_disk_that_comes_late_only_adds_copies`.

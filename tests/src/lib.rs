@@ -5,6 +5,7 @@ pub mod fleet;
 pub mod forgery;
 pub mod fuzzers;
 pub mod images;
+pub mod loop_disk;
 pub mod markdown;
 pub mod networks;
 pub mod ourselves;

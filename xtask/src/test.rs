@@ -25,7 +25,7 @@ const HISTORY_CHECK: &str = "faults";
 const FLEET: &str = "fleet";
 /// These start first, so that the lanes end together.
 const SLOWEST: [&str; 9] =
-    ["dist", "machines", "gate", "shrink", "suites", "examples", "java", "docs", "engine"];
+    ["dist", "machines", "shelves", "shrink", "suites", "examples", "java", "docs", "engine"];
 
 const CHECKS: [&str; 5] = [
     "fmt --all --check",

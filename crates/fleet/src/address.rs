@@ -11,7 +11,7 @@ use url::Host;
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 #[serde(try_from = "String", into = "String")]
 pub struct Address {
-    host: Host,
+    pub(crate) host: Host,
     pub port: u16,
 }
 

@@ -3,6 +3,7 @@
 //! its [`Role`].
 
 mod address;
+pub mod audit;
 mod authority;
 mod client;
 pub mod keeper;
@@ -11,6 +12,7 @@ mod plan;
 mod planner;
 mod process;
 pub mod shelf;
+mod shelves;
 mod tls;
 mod wire;
 
@@ -20,6 +22,7 @@ pub use crate::local::{LocalFleet, Node};
 pub use crate::plan::{Credentials, KeeperSecrets, Member, Plan, Role, Server};
 pub use crate::planner::{KEEPER_PORT, Layout, SHELF_PORT, Site, plan_file, write_plans};
 pub use crate::process::{Process, find_program};
+pub use crate::shelves::ShelfClient;
 
 /// `BYTES` bytes from the system's generator, in hexadecimal.
 pub fn random_hex<const BYTES: usize>() -> std::io::Result<String> {

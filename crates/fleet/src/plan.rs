@@ -139,6 +139,12 @@ pub(crate) fn read_secret<T: DeserializeOwned>(path: &Path) -> io::Result<T> {
     })
 }
 
+impl Server {
+    pub fn shares_machine_with(&self, other: &Self) -> bool {
+        self.address.host == other.address.host
+    }
+}
+
 impl Role {
     pub const ALL: [Self; 5] = [Self::Owner, Self::Worker, Self::Reader, Self::Keeper, Self::Shelf];
 

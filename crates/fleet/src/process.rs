@@ -79,6 +79,12 @@ impl Process {
         Ok(send(Pid::from_child(&self.child), signal)?)
     }
 
+    /// Asks the child alone to end.
+    pub fn terminate(&mut self) -> io::Result<()> {
+        self.check()?;
+        Ok(kill_process(Pid::from_child(&self.child), Signal::TERM)?)
+    }
+
     /// Fails if the child has ended.
     pub fn check(&mut self) -> io::Result<()> {
         let Some(status) = self.child.try_wait()? else { return Ok(()) };

@@ -62,12 +62,11 @@ enum Command {
     Debug(commands::debug::Debug),
     Bundle(commands::bundle::Bundle),
     Sweep(commands::sweep::Sweep),
+    #[cfg(feature = "fleet")]
     Cluster(commands::cluster::Cluster),
     #[cfg(feature = "fleet")]
     #[command(subcommand)]
     Fleet(commands::fleet::FleetCommand),
-    #[command(subcommand)]
-    Store(commands::store::StoreCommand),
     Results(commands::results::Results),
     Fetch(commands::fetch::Fetch),
     Collect(commands::collect::Collect),
@@ -100,10 +99,10 @@ impl Command {
             Self::Debug(command) => command.execute(),
             Self::Bundle(command) => command.execute(),
             Self::Sweep(command) => command.execute(),
+            #[cfg(feature = "fleet")]
             Self::Cluster(command) => command.execute(),
             #[cfg(feature = "fleet")]
             Self::Fleet(command) => command.execute(),
-            Self::Store(command) => command.execute(),
             Self::Results(command) => command.execute(),
             Self::Fetch(command) => command.execute(),
             Self::Collect(command) => command.execute(),

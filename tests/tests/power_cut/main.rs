@@ -167,11 +167,7 @@ fn a_result_that_is_reported_lasts_though_its_writer_was_killed_before_it_synced
 }
 
 #[test]
-fn a_plan_and_the_mark_of_a_nodes_folder_last() {
-    let (bench, plan) = (Bench::default(), "store plan plan.json 192.0.2.1 192.0.2.2 192.0.2.3");
-    leaves_for_good(&bench, plan, "").expect(0);
-    fs::rename(bench.path("disk/plan.json"), bench.path("plan.json")).unwrap();
-    // It ends once it has its folder, since that address is not this machine's.
-    let serve = "store serve ../plan.json new/node --address 192.0.2.1 --size-gib 1";
-    leaves_for_good(&bench, serve, "new").says("assign requested address");
+fn a_fleets_plans_last() {
+    let plan = "fleet plan new/plans --keepers 127.0.0.1 --shelves 127.0.0.1,127.0.0.2";
+    leaves_for_good(&Bench::default(), plan, "new").expect(0);
 }

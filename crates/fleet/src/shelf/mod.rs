@@ -4,19 +4,21 @@
 mod folder;
 mod nginx;
 
+use std::convert::Infallible;
 use std::io;
 use std::net::{SocketAddr, TcpListener, ToSocketAddrs};
 use std::path::Path;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use tracing::info;
+use tracing::{info, warn};
 
 use self::folder::Folder;
 use self::nginx::Nginx;
-use crate::{Plan, Role, random_hex};
+use crate::{Address, Client, Plan, Role, audit, random_hex};
 
 const WATCH_INTERVAL: Duration = Duration::from_millis(200);
+const ANNOUNCE_INTERVAL: Duration = Duration::from_secs(20);
 
 pub struct Options {
     /// With less room on its file system, the shelf refuses writes.
@@ -41,12 +43,15 @@ pub struct Shelf {
     folder: Folder,
     state: State,
     keep_free_bytes: u64,
+    keepers: Client,
+    address: Address,
 }
 
 impl Shelf {
     /// Starts nginx, which ends with the calling thread. An error is the user's to mend.
     pub fn start(plan: &Plan, folder: &Path, options: &Options) -> io::Result<Self> {
         let server = plan.own_server(Role::Shelf)?;
+        let keepers = Client::new(plan)?;
         let folder = Folder::open(folder, plan)?;
         let try_to_listen = || match options.listen {
             Some(address) => TcpListener::bind(address),
@@ -60,17 +65,25 @@ impl Shelf {
         let mut state = State { name, start, free_bytes: 0, has_room: false };
         state.measure(&folder, options.keep_free_bytes)?;
         let nginx = Nginx::start(&folder.path, listen, &plan.credentials, &state)?;
-        info!(shelf = state.name, %listen, state.has_room, "started");
-        Ok(Self { nginx, folder, state, keep_free_bytes: options.keep_free_bytes })
+        info!(shelf = state.name, %listen, has_room = state.has_room, "started");
+        let (keep_free_bytes, address) = (options.keep_free_bytes, server.address.clone());
+        Ok(Self { nginx, folder, state, keep_free_bytes, keepers, address })
     }
 
     /// Returns only if nginx has ended, or the folder has been changed.
     pub async fn serve(mut self) -> io::Error {
-        loop {
-            tokio::time::sleep(WATCH_INTERVAL).await;
-            if let Err(error) = self.watch() {
-                return error;
+        let announcing = announce(self.keepers.clone(), self.address.clone());
+        let watching = async {
+            loop {
+                tokio::time::sleep(WATCH_INTERVAL).await;
+                if let Err(error) = self.watch() {
+                    return error;
+                }
             }
+        };
+        tokio::select! {
+            never = announcing => match never {},
+            error = watching => error,
         }
     }
 
@@ -81,9 +94,18 @@ impl Shelf {
         self.state.measure(&self.folder, self.keep_free_bytes)?;
         if self.state.has_room != had_room {
             let news = if had_room { "full, so writes are refused" } else { "there is room again" };
-            info!(self.state.free_bytes, "{news}");
+            info!(free_bytes = self.state.free_bytes, "{news}");
         }
         self.nginx.publish(&self.state)
+    }
+}
+
+/// Tells the keepers of this shelf again and again, since their ledger may go back.
+async fn announce(keepers: Client, address: Address) -> Infallible {
+    loop {
+        let joined = audit::join(&keepers, &address).await;
+        let pause = joined.inspect_err(|error| warn!(%error, "can't join the fleet yet"));
+        tokio::time::sleep(pause.map_or(ANNOUNCE_INTERVAL / 10, |()| ANNOUNCE_INTERVAL)).await;
     }
 }
 

@@ -21,7 +21,7 @@ use crate::output;
 
 /// All come with `tests/packages.txt`.
 const SAMPLE_PACKAGES: &str = "libc6 coreutils util-linux libgcc-s1 libnettle8 libgmp10 zlib1g \
-    libzstd1 liblzma5 libpython3.11-stdlib postgresql-15 postfix iproute2 musl ceph-base";
+    libzstd1 liblzma5 libpython3.11-stdlib postgresql-15 postfix iproute2 musl";
 const SAMPLE_FILES: usize = 200;
 const SAMPLE_FILE_BYTES: u64 = 1 << 20;
 const NEARBY_INSTRUCTIONS: usize = 64;

@@ -1,80 +1,138 @@
-use std::io;
+use std::collections::BTreeMap;
+use std::convert::Infallible;
 use std::path::PathBuf;
 use std::time::Duration;
 
-use tidelock_cluster::{BUCKET, Process};
+use tidelock_fleet::audit::{self, Condition};
+use tidelock_fleet::{Client, LocalFleet, Node, Plan, Process, find_program};
+use tokio::time::{Instant, sleep};
 
+use super::fleet::bad_input;
 use crate::checkers::Checkers;
 use crate::error::{Error, Exit, Result};
 use crate::output::{conclude, note};
 use crate::sweeping::until_signal;
 
-/// Start a queue, a store and workers on this machine, each as a process, until stopped
+const KEEPERS: usize = 3;
+const SHELVES: usize = 3;
+const START_TIMEOUT: Duration = Duration::from_mins(10);
+/// For workers to hand their jobs back.
+const STOP_TIMEOUT: Duration = Duration::from_secs(10);
+const POLL_INTERVAL: Duration = Duration::from_millis(100);
+
+/// Start a whole fleet on this machine, each keeper, shelf and worker as a process, until stopped
 #[derive(clap::Args)]
 #[command(after_help = "\
-It needs Debian's nats-server, ceph-mon, ceph-osd, radosgw and curl, but no root. It prints the
-command that gives it work. Started again with the same folder, it still has its results.
+It needs Debian's etcd-server and nginx-light, but no root. It writes FOLDER/fleet.json, and prints
+the command that gives it work. Started again with the same folder, it still has its results.
 
 Example:
   tidelock cluster rehearsal --workers 8")]
 pub struct Cluster {
-    /// For the servers' disks, and everybody's logs; empty at first
+    /// For the plans, the servers' disks and everybody's logs; on ext4, and empty at first
     folder: PathBuf,
     /// Worker processes, each of which runs one seed at a time
     #[arg(long, value_name = "N", default_value_t = 4)]
     workers: usize,
-    /// The workers serve the store s3://tidelock/NAME
-    #[arg(long, default_value = "sweep")]
-    name: String,
     #[command(flatten)]
     checkers: Checkers,
 }
 
+type Processes = BTreeMap<Node, Process>;
+
 impl Cluster {
     pub fn execute(self) -> Result<Exit> {
-        if !cfg!(feature = "fleet") {
-            let problem = "a cluster's workers need a build with the `fleet` feature";
-            return Err(
-                Error::new(Exit::BadInput, problem).help("build it without --no-default-features")
-            );
-        }
-        let failed =
-            |error| Error::new(Exit::NoResult, format_args!("the cluster failed: {error}"));
-        let cluster = tidelock_cluster::Cluster::open(&self.folder).map_err(|error| {
-            Error::new(Exit::BadInput, format_args!("can't keep a cluster there: {error}"))
-        })?;
-        let (mut processes, instructions) = self.start(&cluster).map_err(failed)?;
-        conclude(Exit::Passed, instructions)?;
-        note("ready; Ctrl-C stops it all");
-        until_signal(async {
-            while !processes.is_empty() {
-                tokio::time::sleep(Duration::from_secs(1)).await;
-                processes.retain_mut(|process| process.check().map_err(note).is_ok());
-            }
-            Ok(())
-        })?;
+        find_program("etcd", "etcd-server")
+            .and(find_program("nginx", "nginx-light"))
+            .map_err(bad_input)?;
+        let open = || {
+            let fleet =
+                LocalFleet::open(&self.folder, &LocalFleet::loopback_layout(KEEPERS, SHELVES))?;
+            // It may be beside a scenario, and holds secrets.
+            std::fs::write(self.folder.join(tidelock_inputs::MARKER), "").map(|()| fleet)
+        };
+        let fleet = open()
+            .map_err(|error| bad_input(format_args!("can't keep a cluster there: {error}")))?;
+        let mut processes = Processes::new();
+        let None = until_signal(self.serve(&fleet, &mut processes))?;
+        stop_workers(&mut processes);
         Ok(Exit::Passed)
     }
 
-    fn start(&self, cluster: &tidelock_cluster::Cluster) -> io::Result<(Vec<Process>, String)> {
-        // It may be beside a scenario, and holds secrets.
-        std::fs::write(self.folder.join(tidelock_inputs::MARKER), "")?;
-        let mut processes = cluster.start_within_this_process()?;
-        let (queue, store) = (cluster.queue(), format!("s3://{BUCKET}/{}", self.name));
-        for index in 0..self.workers {
-            let cache = self.folder.join(format!("worker{index}"));
-            let log = cache.with_extension("log");
-            processes.push(Process::start(std::env::current_exe()?, &log, |command| {
-                command.args(["worker", "--jobs=1", "--queue", &queue, "--store", &store]);
-                command.args(self.checkers.allow_checkers.then_some("--allow-checkers"));
-                command.arg("--cache").arg(&cache).envs(cluster.variables())
-            })?);
+    async fn serve(&self, fleet: &LocalFleet, processes: &mut Processes) -> Result<Infallible> {
+        let tidelock = std::env::current_exe().map_err(failed)?;
+        for server in fleet.servers() {
+            processes.insert(server, fleet.start(server, &tidelock, &[]).map_err(failed)?);
         }
-        let variables = cluster.write_variables()?;
-        let instructions = format!(
-            ". {}\ntidelock sweep SCENARIO --seeds 1..1000 --store {store} --queue {queue}",
-            variables.display()
-        );
-        Ok((processes, instructions))
+        let keepers = Plan::read(&fleet.owners_plan()).and_then(|plan| Client::new(&plan));
+        let keepers = keepers.map_err(failed)?;
+        tokio::select! {
+            () = until_ready(&keepers) => {}
+            node = first_to_end(processes) => return Err(last_words(fleet, node)),
+            () = sleep(START_TIMEOUT) => {
+                return Err(failed(format_args!("see the logs in {}", self.folder.display())));
+            }
+        }
+        let mut options = vec!["--jobs=1"];
+        options.extend(self.checkers.allow_checkers.then_some("--allow-checkers"));
+        for worker in (0..self.workers).map(Node::Worker) {
+            processes.insert(worker, fleet.start(worker, &tidelock, &options).map_err(failed)?);
+        }
+        let plan = fleet.owners_plan().display().to_string();
+        let plan = shlex::try_quote(&plan).map_err(failed)?;
+        conclude(
+            Exit::Passed,
+            format_args!("tidelock sweep SCENARIO --seeds 1..1000 --fleet {plan} --store NAME"),
+        )?;
+        note("ready; Ctrl-C stops it all");
+        while !processes.is_empty() {
+            let node = first_to_end(processes).await;
+            processes.remove(&node);
+            note(format_args!("{node} has ended; see {}", fleet.log(node).display()));
+        }
+        Err(failed("all its processes have ended"))
     }
+}
+
+/// Returns when the keepers serve, and have heard from every shelf.
+async fn until_ready(keepers: &Client) {
+    let have_answered = |report: audit::Report| {
+        report.shelves.iter().all(|shelf| shelf.condition != Condition::Silent)
+    };
+    while !audit::report(keepers).await.is_ok_and(have_answered) {
+        sleep(POLL_INTERVAL).await;
+    }
+}
+
+async fn first_to_end(processes: &mut Processes) -> Node {
+    loop {
+        let has_ended =
+            |(node, process): (&Node, &mut Process)| process.check().is_err().then_some(*node);
+        match processes.iter_mut().find_map(has_ended) {
+            Some(node) => return node,
+            None => sleep(5 * POLL_INTERVAL).await,
+        }
+    }
+}
+
+fn stop_workers(processes: &mut Processes) {
+    let workers = || Node::Worker(0)..;
+    processes.range_mut(workers()).for_each(|(_, worker)| _ = worker.terminate());
+    let give_up = Instant::now() + STOP_TIMEOUT;
+    while processes.range_mut(workers()).any(|(_, worker)| worker.check().is_ok())
+        && Instant::now() < give_up
+    {
+        std::thread::sleep(POLL_INTERVAL);
+    }
+}
+
+fn last_words(fleet: &LocalFleet, node: Node) -> Error {
+    let log = std::fs::read_to_string(fleet.log(node)).unwrap_or_default();
+    let line = log.lines().rfind(|line| line.starts_with("error: ")).unwrap_or("it gave no reason");
+    failed(format_args!("{node} has ended: {}", line.trim_start_matches("error: ")))
+        .help(format_args!("see {}", fleet.log(node).display()))
+}
+
+fn failed(problem: impl std::fmt::Display) -> Error {
+    Error::new(Exit::NoResult, format_args!("the cluster failed: {problem}"))
 }

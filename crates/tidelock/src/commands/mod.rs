@@ -1,6 +1,7 @@
 //! A module for each command: its arguments, with its help, and an `execute` method.
 
 pub mod bundle;
+#[cfg(feature = "fleet")]
 pub mod cluster;
 pub mod collect;
 pub mod completions;
@@ -20,7 +21,6 @@ pub mod results;
 pub mod run;
 pub mod schema;
 pub mod shrink;
-pub mod store;
 pub mod sweep;
 pub mod trace;
 pub mod verify;

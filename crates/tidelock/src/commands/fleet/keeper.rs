@@ -1,8 +1,8 @@
 use std::net::SocketAddr;
 use std::path::PathBuf;
 
-use tidelock_fleet::Plan;
 use tidelock_fleet::keeper::{self, MakeDuty, Options};
+use tidelock_fleet::{Plan, audit};
 
 use super::{bad_input, log_json};
 use crate::error::{Exit, Result};
@@ -52,6 +52,6 @@ impl Keeper {
 }
 
 /// What the elected keeper does besides holding the ledger.
-fn duties(_plan: &Plan) -> Result<Vec<MakeDuty>> {
-    Ok(Vec::new())
+fn duties(plan: &Plan) -> Result<Vec<MakeDuty>> {
+    Ok(vec![audit::duty(plan, None).map_err(bad_input)?])
 }

@@ -1,8 +1,10 @@
 //! `tidelock fleet`, with a module for each subcommand.
 
 mod keeper;
+mod mending;
 mod plan;
 mod shelf;
+mod status;
 
 use std::fmt::Display;
 
@@ -17,6 +19,9 @@ pub enum FleetCommand {
     Plan(plan::Plan),
     Keeper(keeper::Keeper),
     Shelf(shelf::Shelf),
+    Status(status::Status),
+    Audit(mending::Audit),
+    Retire(mending::Retire),
 }
 
 impl FleetCommand {
@@ -25,12 +30,20 @@ impl FleetCommand {
             Self::Plan(command) => command.execute(),
             Self::Keeper(command) => command.execute(),
             Self::Shelf(command) => command.execute(),
+            Self::Status(command) => command.execute(),
+            Self::Audit(command) => command.execute(),
+            Self::Retire(command) => command.execute(),
         }
     }
 }
 
 pub fn bad_input(problem: impl Display) -> Error {
     Error::new(Exit::BadInput, problem)
+}
+
+fn unanswered(error: tidelock_ledger::Error) -> Error {
+    let is_refusal = matches!(error, tidelock_ledger::Error::Refused(_));
+    Error::new(if is_refusal { Exit::BadInput } else { Exit::NoResult }, error)
 }
 
 /// From now on, a server's log goes to stderr, as lines of JSON.

@@ -1,0 +1,197 @@
+//! What others may ask of the audit: each call's route, and the function that makes it.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::Duration;
+
+use axum::extract::State;
+use axum::http::StatusCode;
+use axum::routing::post;
+use axum::{Extension, Json, Router};
+use tidelock_ledger::{Body, Fact, Id, Result, Topic};
+use tokio::time::{Instant, sleep};
+
+use super::inventory::{Depth, Inventory, Reach};
+use super::rotation::Rotation;
+use super::{Audit, PROBE_INTERVAL, PROBE_PATIENCE, Report, locked};
+use crate::shelves::{COPIES, Listed};
+use crate::{Address, Client, Member, Role};
+
+const JOIN: &str = "/shelves/join";
+const LIST: &str = "/shelves/list";
+const RETIRE: &str = "/shelves/retire";
+const REPORT: &str = "/shelves/report";
+const READ_EVERYTHING: &str = "/shelves/read";
+
+const CLIENTS: [Role; 4] = [Role::Owner, Role::Worker, Role::Reader, Role::Keeper];
+/// For a keeper that is silent. It may take [`REPORT_WAIT`] over a report.
+const CALL_PATIENCE: Duration = Duration::from_secs(7);
+const REPORT_WAIT: Duration = PROBE_INTERVAL.saturating_add(PROBE_PATIENCE).saturating_add(POLL);
+const POLL: Duration = Duration::from_millis(50);
+/// A report first looks at the sizes of this many copies, which in a small fleet are all.
+const REPORT_SAMPLE: u32 = 1000;
+
+type Answer<T> = std::result::Result<Json<T>, Refusal>;
+type Refusal = (StatusCode, String);
+
+/// Tells the keepers that the calling shelf is at `address`.
+pub(crate) async fn join(keepers: &Client, address: &Address) -> Result<()> {
+    keepers.call(JOIN, address, CALL_PATIENCE).await
+}
+
+pub(crate) async fn list(keepers: &Client) -> Result<Vec<Listed>> {
+    keepers.call(LIST, &(), Duration::from_secs(1)).await
+}
+
+/// Has the shelf called `name` emptied. That is done when a [`report`] shows it as retired.
+pub async fn retire(keepers: &Client, name: &str) -> Result<()> {
+    keepers.call(RETIRE, &name.to_owned(), CALL_PATIENCE).await
+}
+
+/// It covers every copy that was committed before the call.
+pub async fn report(keepers: &Client) -> Result<Report> {
+    keepers.call(REPORT, &(), CALL_PATIENCE).await
+}
+
+/// Has every byte read that was stored before the first call with this `demand`. Returns for how many
+/// of those blobs something is still to be done.
+pub async fn read_everything(keepers: &Client, demand: Id) -> Result<usize> {
+    keepers.call(READ_EVERYTHING, &demand, CALL_PATIENCE).await
+}
+
+pub(super) fn routes(audit: Arc<Audit>) -> Router {
+    Router::new()
+        .route(JOIN, post(on_join))
+        .route(LIST, post(on_list))
+        .route(RETIRE, post(on_retire))
+        .route(REPORT, post(on_report))
+        .route(READ_EVERYTHING, post(on_read_everything))
+        .with_state(audit)
+}
+
+async fn on_join(
+    State(audit): State<Arc<Audit>>,
+    Extension(caller): Extension<Member>,
+    Json(address): Json<Address>,
+) -> Answer<()> {
+    admit(&caller, &[Role::Shelf])?;
+    audit.catch_up(Topic::Catalog).await.map_err(try_again)?;
+    let known =
+        audit.inventory().shelves.get(&caller.name).map(|shelf| shelf.server.address.clone());
+    match known {
+        Some(known) if known == address => Ok(Json(())),
+        Some(known) => Err(refuse(format!("the keepers know {caller} at {known}"))),
+        None => {
+            let joined = Body::ShelfJoined { name: caller.name, address: address.to_string() };
+            audit.commit(vec![Fact::of_fleet(joined)]).await.map(Json).map_err(try_again)
+        }
+    }
+}
+
+async fn on_list(
+    State(audit): State<Arc<Audit>>,
+    Extension(caller): Extension<Member>,
+) -> Answer<Vec<Listed>> {
+    admit(&caller, &CLIENTS)?;
+    if !locked(&audit.followers).contains_key(&Topic::Catalog) {
+        audit.catch_up(Topic::Catalog).await.map_err(try_again)?;
+    }
+    Ok(Json(audit.inventory().list()))
+}
+
+async fn on_retire(
+    State(audit): State<Arc<Audit>>,
+    Extension(caller): Extension<Member>,
+    Json(name): Json<String>,
+) -> Answer<()> {
+    admit(&caller, &[Role::Owner])?;
+    audit.catch_up(Topic::Catalog).await.map_err(try_again)?;
+    let mut others = audit.inventory().list();
+    if !others.iter().any(|shelf| shelf.server.name == name) {
+        let names = Vec::from_iter(others.iter().map(|shelf| &*shelf.server.name)).join(", ");
+        return Err(refuse(format!("the fleet has no shelf {name}; it has: {names}")));
+    }
+    others.retain(|shelf| !shelf.is_retired && shelf.server.name != name);
+    if BTreeSet::from_iter(others.iter().map(|shelf| shelf.server.address.host())).len() < COPIES {
+        let rule = "a fleet needs shelves on two or more hosts";
+        return Err(refuse(format!("{rule}, so add another before you retire {name}")));
+    }
+    let retired = Fact::of_fleet(Body::ShelfRetired { name });
+    audit.commit(vec![retired]).await.map(Json).map_err(try_again)
+}
+
+async fn on_report(
+    State(audit): State<Arc<Audit>>,
+    Extension(caller): Extension<Member>,
+) -> Answer<Report> {
+    admit(&caller, &CLIENTS)?;
+    let asked_at = catch_up_with_all(&audit).await?;
+    // Each request to a bucket may cost money, and it has no disk that could have been changed.
+    if audit.bucket.is_none() {
+        Rotation::sample(&mut audit.inventory(), REPORT_SAMPLE, asked_at);
+    }
+    while !has_looked_since(&audit.inventory(), asked_at) && asked_at.elapsed() < REPORT_WAIT {
+        sleep(POLL).await;
+    }
+    Ok(Json(Report::new(&audit.inventory(), asked_at, Instant::now())))
+}
+
+async fn on_read_everything(
+    State(audit): State<Arc<Audit>>,
+    Extension(caller): Extension<Member>,
+    Json(demand): Json<Id>,
+) -> Answer<usize> {
+    admit(&caller, &[Role::Owner])?;
+    let now = catch_up_with_all(&audit).await?;
+    let asked_at = *audit.inventory().demands.entry(demand).or_insert(now);
+    // A shelf that has not been probed yet would seem to need nothing.
+    while !has_probed_since(&audit.inventory(), asked_at) {
+        sleep(POLL).await;
+    }
+    let needy = audit.needy_blobs(Instant::now());
+    let inventory = audit.inventory();
+    Ok(Json(needy.into_iter().filter(|key| inventory.knew(*key, asked_at)).count()))
+}
+
+/// Returns a time by which every fact that was committed before the call had been applied.
+async fn catch_up_with_all(audit: &Audit) -> std::result::Result<Instant, Refusal> {
+    audit.catch_up(Topic::Catalog).await.map_err(try_again)?;
+    let topics = audit.topics().into_iter().map(|topic| audit.catch_up(topic));
+    futures_util::future::try_join_all(topics).await.map_err(try_again)?;
+    Ok(Instant::now())
+}
+
+fn has_probed_since(inventory: &Inventory, time: Instant) -> bool {
+    let serving =
+        inventory.shelves.iter().filter(|(name, _)| !inventory.retired.contains_key(*name));
+    serving.map(|(_, shelf)| shelf.probed_at).all(|at| at >= Some(time))
+}
+
+/// Whether every shelf has been probed since `time`, and no size that was then due is still unknown.
+fn has_looked_since(inventory: &Inventory, time: Instant) -> bool {
+    let is_awaited = |copy: &tidelock_ledger::BlobCopy| {
+        let record = &inventory.records[&copy.id];
+        record.known_at <= time
+            && matches!(inventory.reach(&copy.shelf, time), Reach::Answers { .. })
+            && inventory
+                .finding(copy)
+                .is_none_or(|finding| finding.at < time && record.due >= Some(Depth::Size))
+    };
+    has_probed_since(inventory, time)
+        && !inventory.sweeps.values().any(|holdings| {
+            holdings.blobs().flat_map(|(blob, _)| holdings.sound_copies(blob)).any(is_awaited)
+        })
+}
+
+fn admit(caller: &Member, roles: &[Role]) -> std::result::Result<(), Refusal> {
+    let refusal = || (StatusCode::FORBIDDEN, format!("the role {} may not ask that", caller.role));
+    if roles.contains(&caller.role) { Ok(()) } else { Err(refusal()) }
+}
+
+fn refuse(problem: String) -> Refusal {
+    (StatusCode::BAD_REQUEST, problem)
+}
+
+fn try_again(error: tidelock_ledger::Error) -> Refusal {
+    (StatusCode::SERVICE_UNAVAILABLE, error.to_string())
+}

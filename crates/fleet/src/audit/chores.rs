@@ -1,0 +1,150 @@
+//! Carries out the audit's steps for one blob. Each is harmless if it is repeated, or cut short.
+
+use std::ops::Range;
+use std::time::Duration;
+
+use futures_util::TryStreamExt;
+use tidelock_ledger::{BlobCopy, Body, Content, Error, Fact, Reason, Result};
+use tidelock_ledger::{ByteStream, DeletionOrder, checked};
+use tokio::time::Instant;
+use tracing::info;
+
+use super::Audit;
+use super::inventory::{BlobKey, Depth, Reach, Verdict, lost};
+use super::steps::{Case, Step};
+use crate::Server;
+use crate::shelves::place;
+
+/// A copy is taken for damaged if its shelf answers all this while, but fails to serve it.
+const UNREADABLE_AFTER: Duration = Duration::from_secs(10);
+
+impl Audit {
+    /// Returns when nothing more is to be done for the blob, or a step has failed.
+    pub(super) async fn tend(&self, key: BlobKey) -> Result<()> {
+        while let Some(step) = self.next_step(key) {
+            match step {
+                Step::Examine(copy, depth) => self.examine(key, &copy, depth).await?,
+                Step::Copy { source, shelves, count } => {
+                    self.copy(key, &source, shelves, count).await?;
+                }
+                Step::GiveUp(copy) => {
+                    self.record(key, vec![lost(&copy, "its shelf is gone")]).await?
+                }
+                Step::OrderDeletion(BlobCopy { id: copy, .. }) => {
+                    self.record(key, vec![Body::Delete { copy, reason: Reason::Spare }]).await?;
+                }
+                Step::Delete(order) => {
+                    self.delete(&order).await?;
+                    self.record(key, vec![Body::Deleted { copy: order.copy().id }]).await?;
+                }
+            }
+        }
+        Ok(())
+    }
+
+    fn next_step(&self, key: BlobKey) -> Option<Step> {
+        let inventory = self.inventory();
+        Case::new(&inventory, &inventory.capacity(), key, Instant::now()).next_step()
+    }
+
+    async fn examine(&self, key: BlobKey, copy: &BlobCopy, depth: Depth) -> Result<()> {
+        let began = Instant::now();
+        let look = async {
+            let bytes = match depth {
+                Depth::Bytes => checked(self.read(copy, None).await?, copy.blob, &copy.key()),
+                // Any read fails unless the copy has its size.
+                Depth::Size => self.read(copy, (copy.bytes > 0).then_some(0..1)).await?,
+            };
+            bytes.try_for_each(async |_| Ok(())).await
+        };
+        self.judge(key, copy, depth, began, look.await).await.map(drop)
+    }
+
+    async fn read(&self, copy: &BlobCopy, range: Option<Range<u64>>) -> Result<ByteStream> {
+        match &self.bucket {
+            Some(bucket) => bucket.read(copy, range).await,
+            None => self.wire.get(&self.shelf_of(copy), copy, range).await,
+        }
+    }
+
+    async fn delete(&self, order: &DeletionOrder) -> Result<()> {
+        match &self.bucket {
+            Some(bucket) => bucket.delete(order).await,
+            None => self.wire.delete(&self.shelf_of(order.copy()), order.copy()).await,
+        }
+    }
+
+    /// For a copy whose shelf has answered.
+    fn shelf_of(&self, copy: &BlobCopy) -> Server {
+        self.inventory().shelves[&copy.shelf].server.clone()
+    }
+
+    async fn copy(
+        &self,
+        key: BlobKey,
+        source: &BlobCopy,
+        mut shelves: Vec<Server>,
+        count: usize,
+    ) -> Result<()> {
+        let _turn = self.transfers.acquire().await;
+        let file = tempfile::tempfile().map_err(Error::io("make a temporary file"))?;
+        let (began, name) = (Instant::now(), source.key());
+        let read = async {
+            Content::receive(self.read(source, None).await?, source.blob, file, &name).await
+        };
+        let Some(blob) = self.judge(key, source, Depth::Bytes, began, read.await).await? else {
+            return Ok(());
+        };
+        fastrand::shuffle(&mut shelves);
+        let placed = place(&shelves, (1, count), blob.bytes, |shelf| self.wire.put(shelf, &blob));
+        let mut placed = placed.await;
+        if placed.copies.is_empty() {
+            return Err(placed.errors.pop().expect("a shelf was tried"));
+        }
+        for (shelf, _) in &placed.copies {
+            info!(blob = %key.blob, from = source.shelf, to = shelf.name, "copied");
+        }
+        self.record(key, placed.copies.into_iter().map(|(_, copy)| Body::Copy(copy)).collect())
+            .await
+    }
+
+    /// Records what a look at `copy` has `seen`, and returns that if the copy was in order.
+    async fn judge<T>(
+        &self,
+        key: BlobKey,
+        copy: &BlobCopy,
+        depth: Depth,
+        began: Instant,
+        seen: Result<T>,
+    ) -> Result<Option<T>> {
+        let (verdict, problem) = match &seen {
+            Ok(_) => (Verdict::Present, ""),
+            Err(Error::Missing(_)) => (Verdict::Absent, "it is missing"),
+            Err(Error::Damaged(_)) => (Verdict::Damaged, "it doesn't match its checksum"),
+            Err(Error::Unavailable(_)) if self.keeps_failing(copy, began) => {
+                (Verdict::Damaged, "its shelf can't read it")
+            }
+            Err(_) => return seen.map(Some),
+        };
+        let news = self.inventory().news(copy, depth, verdict, problem);
+        self.record(key, news).await?;
+        self.inventory().examined(copy, depth, verdict, began);
+        Ok(seen.ok())
+    }
+
+    /// Notes that a look at `copy` has failed, and says whether the fault must be the copy's own.
+    fn keeps_failing(&self, copy: &BlobCopy, began: Instant) -> bool {
+        let mut inventory = self.inventory();
+        let Reach::Answers { since } = inventory.reach(&copy.shelf, began) else { return false };
+        // Nothing probes a bucket, so its outage would look the same.
+        let is_probed = !inventory.is_bucket;
+        let record = inventory.records.get_mut(&copy.id).expect("no copy is ever forgotten");
+        let first = record.failing_since.filter(|first| *first >= since).unwrap_or(Instant::now());
+        record.failing_since = Some(first);
+        is_probed && began >= first + UNREADABLE_AFTER
+    }
+
+    async fn record(&self, key: BlobKey, bodies: Vec<Body>) -> Result<()> {
+        self.commit(bodies.into_iter().map(|body| Fact::of_sweep(key.sweep, body)).collect()).await
+    }
+}

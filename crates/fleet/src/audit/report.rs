@@ -1,0 +1,153 @@
+//! What the audit has to say of the shelves and their copies, for `tidelock fleet status`.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use serde::{Deserialize, Serialize};
+use tidelock_ledger::Standing;
+use tokio::time::Instant;
+
+use super::inventory::{Contact, Inventory, Shelf, Verdict};
+use super::steps::{Case, Seen};
+use crate::Address;
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Report {
+    pub shelves: Vec<ShelfReport>,
+    /// Those with a copy that isn't known to be lost.
+    pub blobs: u64,
+    /// Blobs whose audited copies are on too few machines.
+    pub short_blobs: u64,
+    /// Runs with no copy left, which have not been made again yet.
+    pub lost_runs: u64,
+    /// The copies that count.
+    pub copies: u64,
+    /// Those of them whose bytes have not been read since their shelf's start, or since the election.
+    pub unread_copies: u64,
+    /// How long ago the others were read, at most.
+    pub oldest_read_s: Option<u64>,
+    /// How long ago the keeper was elected. It knows of no audit before that.
+    pub term_s: u64,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ShelfReport {
+    pub name: String,
+    pub address: Address,
+    pub condition: Condition,
+    /// Why it doesn't answer.
+    pub problem: Option<String>,
+    pub free_bytes: Option<u64>,
+    /// What the ledger says that it has.
+    pub copies: u64,
+    pub bytes: u64,
+    /// Those that have not been looked at since its start, and so don't count.
+    pub unaudited_copies: u64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Condition {
+    Serving,
+    Full,
+    Silent,
+    /// It is retired, and still has copies.
+    Emptying,
+    Retired,
+}
+
+impl Report {
+    /// Blobs that the audit learnt of after `asked_at` are left out, since under load some always are new.
+    pub(super) fn new(inventory: &Inventory, asked_at: Instant, now: Instant) -> Self {
+        let mut report = Self { term_s: (now - inventory.began).as_secs(), ..Self::default() };
+        let describe = |(name, shelf)| (name, ShelfReport::new(inventory, shelf));
+        let mut shelves: BTreeMap<&String, _> = inventory.shelves.iter().map(describe).collect();
+        let (capacity, mut lost_runs) = (inventory.capacity(), BTreeSet::new());
+        let runs = |key: super::BlobKey| {
+            let blob =
+                inventory.sweeps[&key.sweep].get(key.blob).and_then(|held| held.blob.as_ref());
+            blob.into_iter().flat_map(|blob| &blob.runs).map(move |held| (key.sweep, &held.run))
+        };
+        for key in inventory.blobs().filter(|key| inventory.knew(*key, asked_at)) {
+            let case = Case::new(inventory, &capacity, key, now);
+            for seen in &case.copies {
+                shelves.entry(&seen.copy.shelf).and_modify(|shelf| shelf.count(seen));
+            }
+            if case.copies.iter().any(Seen::is_sound) {
+                report.count(&case, now);
+            } else if !case.copies.iter().any(Seen::has_expired) {
+                lost_runs.extend(runs(key));
+            }
+        }
+        let is_held = |key: &super::BlobKey| {
+            inventory.sweeps[&key.sweep].sound_copies(key.blob).next().is_some()
+        };
+        if !lost_runs.is_empty() {
+            inventory
+                .blobs()
+                .filter(is_held)
+                .flat_map(runs)
+                .for_each(|run| _ = lost_runs.remove(&run));
+        }
+        Self {
+            shelves: shelves.into_values().collect(),
+            lost_runs: lost_runs.len() as u64,
+            ..report
+        }
+    }
+
+    fn count(&mut self, case: &Case, now: Instant) {
+        let counts = |seen: &Seen| seen.stays() && seen.is(Verdict::Present);
+        self.blobs += 1;
+        self.short_blobs += u64::from(case.machines_with(counts) < case.wanted);
+        for seen in case.copies.iter().filter(|seen| counts(seen)) {
+            let read_at = seen.finding.and_then(|finding| finding.read_at);
+            self.copies += 1;
+            self.unread_copies += u64::from(read_at.is_none());
+            self.oldest_read_s = self.oldest_read_s.max(read_at.map(|at| (now - at).as_secs()));
+        }
+    }
+
+    /// Whether every shelf serves or is done with, and every run has all its copies.
+    pub fn is_whole(&self) -> bool {
+        let is_well = |shelf: &ShelfReport| {
+            matches!(shelf.condition, Condition::Serving | Condition::Retired)
+                && shelf.unaudited_copies == 0
+        };
+        self.shelves.iter().all(is_well) && self.short_blobs == 0 && self.lost_runs == 0
+    }
+}
+
+impl ShelfReport {
+    fn new(inventory: &Inventory, Shelf { server, contact, .. }: &Shelf) -> Self {
+        let (condition, problem, free_bytes) = match contact {
+            Contact::Silent { problem, .. } => (Condition::Silent, Some(problem.clone()), None),
+            Contact::Answers { state, .. } => {
+                let condition = if state.has_room { Condition::Serving } else { Condition::Full };
+                (condition, None, Some(state.free_bytes))
+            }
+        };
+        let is_retired = inventory.retired.contains_key(&server.name);
+        Self {
+            name: server.name.clone(),
+            address: server.address.clone(),
+            condition: if is_retired { Condition::Retired } else { condition },
+            problem,
+            free_bytes,
+            copies: 0,
+            bytes: 0,
+            unaudited_copies: 0,
+        }
+    }
+
+    fn count(&mut self, seen: &Seen) {
+        let awaits_deletion = matches!(seen.standing, Standing::Doomed(_)) && seen.answers();
+        if self.condition == Condition::Retired && (seen.is_sound() || awaits_deletion) {
+            self.condition = Condition::Emptying;
+        }
+        if seen.is_sound() {
+            self.copies += 1;
+            self.bytes = self.bytes.saturating_add(seen.copy.bytes);
+            self.unaudited_copies += u64::from(seen.finding.is_none());
+        }
+    }
+}

@@ -1,0 +1,181 @@
+//! The audit's rules, as a pure function from what it knows of a blob to the next thing to do.
+//!
+//! 1. A copy counts once it has been looked at since its shelf's start. One that is missing or
+//!    rotten is *lost*, and is *found* again if the blob is short of copies and it matches its hash.
+//! 2. A blob that is short of copies is copied from any sound one. Copies on a dead or a retired
+//!    shelf don't count towards that, and are given up only when they have been replaced.
+//! 3. A copy is deleted only after those that stay have been read again.
+
+use tidelock_ledger::{BlobCopy, DeletionOrder, Holdings, Reason, Standing};
+use tokio::time::Instant;
+
+use super::inventory::{BlobKey, Capacity, Depth, Finding, Inventory, Reach, Verdict};
+use crate::Server;
+
+#[derive(Debug)]
+pub enum Step {
+    Examine(BlobCopy, Depth),
+    /// Read `source`, and write it to `count` machines among `shelves`.
+    Copy {
+        source: BlobCopy,
+        shelves: Vec<Server>,
+        count: usize,
+    },
+    /// Record as lost a copy whose shelf is dead.
+    GiveUp(BlobCopy),
+    OrderDeletion(BlobCopy),
+    Delete(DeletionOrder),
+}
+
+/// One blob, with all that is known of its copies.
+pub struct Case<'a> {
+    inventory: &'a Inventory,
+    capacity: &'a Capacity,
+    holdings: &'a Holdings,
+    pub copies: Vec<Seen<'a>>,
+    /// On how many machines it should be.
+    pub wanted: usize,
+}
+
+pub struct Seen<'a> {
+    pub copy: &'a BlobCopy,
+    pub standing: Standing<'a>,
+    pub reach: Reach,
+    pub finding: Option<Finding>,
+    pub retired_at: Option<Instant>,
+}
+
+impl Seen<'_> {
+    pub fn is_sound(&self) -> bool {
+        self.standing == Standing::Sound
+    }
+
+    pub fn is_lost(&self) -> bool {
+        matches!(self.standing, Standing::Lost(_))
+    }
+
+    pub fn has_expired(&self) -> bool {
+        matches!(
+            self.standing,
+            Standing::Doomed(Reason::Expired) | Standing::Deleted(Reason::Expired)
+        )
+    }
+
+    pub fn answers(&self) -> bool {
+        matches!(self.reach, Reach::Answers { .. })
+    }
+
+    pub fn is(&self, verdict: Verdict) -> bool {
+        self.finding.is_some_and(|finding| finding.verdict == verdict)
+    }
+
+    /// Whether it is sound, and is expected to remain where it is.
+    pub fn stays(&self) -> bool {
+        self.is_sound() && self.reach != Reach::Dead && self.retired_at.is_none()
+    }
+
+    fn was_read_since(&self, time: Instant) -> bool {
+        self.finding.and_then(|finding| finding.read_at).is_some_and(|at| at >= time)
+    }
+}
+
+impl<'a> Case<'a> {
+    pub fn new(
+        inventory: &'a Inventory,
+        capacity: &'a Capacity,
+        key: BlobKey,
+        now: Instant,
+    ) -> Self {
+        let holdings = &inventory.sweeps[&key.sweep];
+        let holding = holdings.get(key.blob).expect("no blob is ever forgotten");
+        let seen = |copy: &'a BlobCopy| Seen {
+            copy,
+            standing: holdings.standing(copy.id),
+            reach: inventory.reach(&copy.shelf, now),
+            finding: inventory.finding(copy),
+            retired_at: inventory.retired.get(&copy.shelf).copied(),
+        };
+        let is_precious = holding.blob.iter().flat_map(|blob| &blob.runs).any(|run| run.has_failed);
+        let wanted = if is_precious { capacity.precious } else { capacity.ordinary };
+        Self {
+            inventory,
+            capacity,
+            holdings,
+            copies: holding.copies.iter().map(seen).collect(),
+            wanted,
+        }
+    }
+
+    pub fn next_step(&self) -> Option<Step> {
+        let reachable = || self.copies.iter().filter(|seen| seen.answers());
+        if let Some(step) = reachable().find_map(|seen| self.routine(seen)) {
+            return Some(step);
+        }
+        match self.wanted.saturating_sub(self.machines_with(Seen::stays)) {
+            0 => self.tidy(),
+            lacking => self.mend(lacking),
+        }
+    }
+
+    /// How many machines have a copy that is `chosen`.
+    pub fn machines_with(&self, chosen: impl Fn(&Seen<'a>) -> bool) -> usize {
+        self.inventory
+            .machines(self.copies.iter().filter(|seen| chosen(seen)).map(|seen| seen.copy))
+    }
+
+    /// What is to be done with a copy whose shelf answers, whatever the others are like.
+    fn routine(&self, seen: &Seen) -> Option<Step> {
+        if !seen.is_sound() && !seen.is_lost() {
+            return self.holdings.deletion_order(seen.copy).map(Step::Delete);
+        }
+        let record = &self.inventory.records[&seen.copy.id];
+        let demand =
+            self.inventory.demands.values().copied().max().filter(|at| record.known_at <= *at);
+        let demanded = demand.filter(|at| !seen.was_read_since(*at)).map(|_| Depth::Bytes);
+        let first = seen.finding.is_none().then_some(Depth::Size);
+        demanded.max(record.due).max(first).map(|depth| Step::Examine(seen.copy.clone(), depth))
+    }
+
+    fn mend(&self, lacking: usize) -> Option<Step> {
+        if let Some(seen) =
+            self.copies.iter().find(|seen| seen.is_lost() && seen.is(Verdict::Present))
+        {
+            return Some(Step::Examine(seen.copy.clone(), Depth::Bytes));
+        }
+        let sound = || self.copies.iter().filter(|seen| seen.is_sound());
+        // A copy that stays must be read before another is deleted, and to copy it does that too.
+        let Some(source) = sound().filter(|seen| seen.answers()).max_by_key(|seen| seen.stays())
+        else {
+            // With every copy given up, the blob's runs are made again, which needs shelves.
+            let is_hopeless = sound().all(|seen| seen.reach == Reach::Dead);
+            let copy = sound().next().filter(|_| is_hopeless && self.capacity.takes_runs)?.copy;
+            return Some(Step::GiveUp(copy.clone()));
+        };
+        let staying = self.copies.iter().filter(|seen| seen.stays());
+        let holders: Vec<_> =
+            staying.filter_map(|seen| self.inventory.shelves.get(&seen.copy.shelf)).collect();
+        let mut shelves = self.capacity.open.clone();
+        shelves
+            .retain(|shelf| holders.iter().all(|holder| !holder.server.shares_machine_with(shelf)));
+        let source = source.copy.clone();
+        (!shelves.is_empty()).then_some(Step::Copy { source, shelves, count: lacking })
+    }
+
+    /// For a blob with enough copies that stay.
+    fn tidy(&self) -> Option<Step> {
+        if let Some(seen) =
+            self.copies.iter().find(|seen| seen.is_sound() && seen.reach == Reach::Dead)
+        {
+            return Some(Step::GiveUp(seen.copy.clone()));
+        }
+        let (spare, spare_since) = self.copies.iter().find_map(|seen| {
+            let finding = seen.finding.filter(|finding| finding.verdict != Verdict::Absent)?;
+            let retired_at = seen.retired_at.filter(|_| seen.is_sound());
+            Some((seen.copy, retired_at.or(seen.is_lost().then_some(finding.at))?))
+        })?;
+        match self.copies.iter().find(|seen| seen.stays() && !seen.was_read_since(spare_since)) {
+            None => Some(Step::OrderDeletion(spare.clone())),
+            Some(seen) => seen.answers().then(|| Step::Examine(seen.copy.clone(), Depth::Bytes)),
+        }
+    }
+}

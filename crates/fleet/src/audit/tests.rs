@@ -1,0 +1,253 @@
+//! The audit's rules, on shelves that are only a table.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use tidelock_ledger::{Blob, BlobCopy, Body, Fact, Hash, Held, Id, Reason, Standing};
+use tokio::time::Instant;
+
+use super::Report;
+use super::inventory::{BlobKey, DEAD_AFTER, Depth, Inventory, Verdict};
+use super::rotation::Rotation;
+use super::steps::{Case, Step};
+use crate::Server;
+use crate::shelf::State;
+
+const SHELVES: [&str; 4] = ["a", "b", "c", "d"];
+
+/// Four shelves and one blob.
+struct World {
+    inventory: Inventory,
+    key: BlobKey,
+    now: Instant,
+    /// Whether each file that exists has the right bytes.
+    files: BTreeMap<Id, bool>,
+}
+
+impl World {
+    fn with_copies_on(shelves: &[&str], has_failed: bool) -> Self {
+        let server = |name: &str| Server {
+            name: name.into(),
+            address: format!("{name}:1").parse().unwrap(),
+        };
+        let (now, hash) = (Instant::now(), Hash::of(b""));
+        let inventory = Inventory::new(&SHELVES.map(server), false, now);
+        let key = BlobKey { sweep: hash, blob: hash };
+        let mut world = Self { inventory, key, now, files: BTreeMap::new() };
+        let held = Held { run: 1.into(), digest: hash, has_failed, range: 0..1, hash };
+        world.commit(Body::Blob(Blob { hash, bytes: 1, runs: vec![held] }));
+        shelves.iter().for_each(|shelf| world.write(shelf));
+        SHELVES.iter().for_each(|shelf| world.start(shelf));
+        world
+    }
+
+    fn tick(&mut self) -> Instant {
+        self.now += Duration::from_millis(1);
+        self.now
+    }
+
+    fn commit(&mut self, body: Body) {
+        let now = self.tick();
+        self.inventory.apply(&Fact::of_sweep(self.key.sweep, body), now);
+    }
+
+    fn write(&mut self, shelf: &str) {
+        let copy = BlobCopy::new(shelf, self.key.blob, 1);
+        self.files.insert(copy.id, true);
+        self.commit(Body::Copy(copy));
+    }
+
+    fn start(&mut self, shelf: &str) {
+        let (start, now) = (Id::random().to_string(), self.tick());
+        let state = State { name: shelf.into(), start, free_bytes: 1, has_room: true };
+        self.inventory.probed(shelf, Ok(state), now, now);
+    }
+
+    fn stop(&mut self, shelf: &str) {
+        let now = self.tick();
+        self.inventory.probed(shelf, Err(String::new()), now, now);
+    }
+
+    fn retire(&mut self, shelf: &str) {
+        let now = self.tick();
+        self.inventory.apply(&Fact::of_fleet(Body::ShelfRetired { name: shelf.into() }), now);
+    }
+
+    fn copy_on(&self, shelf: &str) -> Id {
+        let mut copies = self.inventory.sweeps[&self.key.sweep].copies();
+        copies.find(|copy| copy.shelf == shelf).unwrap().id
+    }
+
+    fn sound(&self) -> String {
+        let copies = self.inventory.sweeps[&self.key.sweep].sound_copies(self.key.blob);
+        let mut shelves = Vec::from_iter(copies.map(|copy| &*copy.shelf));
+        shelves.sort();
+        shelves.concat()
+    }
+
+    fn report(&self) -> Report {
+        Report::new(&self.inventory, self.now, self.now)
+    }
+
+    fn look(&mut self, copy: &BlobCopy, depth: Depth) -> bool {
+        let verdict = match self.files.get(&copy.id) {
+            None => Verdict::Absent,
+            Some(false) if depth == Depth::Bytes => Verdict::Damaged,
+            Some(_) => Verdict::Present,
+        };
+        let began = self.tick();
+        let news = self.inventory.news(copy, depth, verdict, "lost");
+        news.into_iter().for_each(|body| self.commit(body));
+        self.inventory.examined(copy, depth, verdict, began);
+        verdict == Verdict::Present
+    }
+
+    /// Takes one step, if there is one.
+    fn step(&mut self) -> bool {
+        let capacity = self.inventory.capacity();
+        let Some(step) = Case::new(&self.inventory, &capacity, self.key, self.now).next_step()
+        else {
+            return false;
+        };
+        match step {
+            Step::Examine(copy, depth) => _ = self.look(&copy, depth),
+            Step::Copy { source, shelves, count } if self.look(&source, Depth::Bytes) => {
+                shelves.iter().take(count).for_each(|shelf| self.write(&shelf.name));
+            }
+            Step::Copy { .. } => {}
+            Step::GiveUp(copy) => {
+                self.commit(Body::Lost {
+                    copy: copy.id,
+                    loss: Id::random(),
+                    problem: String::new(),
+                });
+            }
+            Step::OrderDeletion(copy) => {
+                self.commit(Body::Delete { copy: copy.id, reason: Reason::Spare })
+            }
+            Step::Delete(order) => {
+                self.files.remove(&order.copy().id);
+                self.commit(Body::Deleted { copy: order.copy().id });
+            }
+        }
+        true
+    }
+
+    fn settle(&mut self) {
+        assert!((0..1000).any(|_| !self.step()), "the audit never rests");
+    }
+}
+
+#[test]
+fn a_copy_counts_only_once_it_has_been_looked_at_since_its_shelf_started() {
+    let mut world = World::with_copies_on(&["a", "b"], false);
+    assert!(!world.report().is_whole());
+    world.settle();
+    assert!(world.report().is_whole());
+    world.start("a");
+    assert_eq!((world.report().copies, world.report().short_blobs), (1, 1));
+}
+
+#[test]
+fn a_failing_run_gets_a_third_copy() {
+    let mut world = World::with_copies_on(&["a", "d"], true);
+    world.settle();
+    assert_eq!(world.sound(), "abd");
+}
+
+#[test]
+fn a_dead_shelf_loses_only_the_copies_that_have_been_replaced() {
+    let mut world = World::with_copies_on(&["a", "b"], false);
+    ["b", "c", "d"].into_iter().for_each(|shelf| world.stop(shelf));
+    world.now += DEAD_AFTER;
+    world.settle();
+    assert_eq!(world.sound(), "ab");
+    world.start("c");
+    world.settle();
+    assert_eq!((world.sound(), world.files.len()), ("ac".into(), 3));
+    world.start("b");
+    world.settle();
+    assert_eq!((world.sound(), world.files.len()), ("ac".into(), 2));
+}
+
+#[test]
+fn a_keeper_that_reaches_no_shelf_gives_up_nothing() {
+    let mut world = World::with_copies_on(&["a", "b"], false);
+    SHELVES.into_iter().for_each(|shelf| world.stop(shelf));
+    world.now += DEAD_AFTER;
+    world.settle();
+    assert_eq!(world.sound(), "ab");
+    ["c", "d"].into_iter().for_each(|shelf| world.start(shelf));
+    world.settle();
+    assert_eq!((world.sound(), world.report().lost_runs), (String::new(), 1));
+    world.start("b");
+    world.settle();
+    assert_eq!((world.sound(), world.report().lost_runs), ("bc".into(), 0));
+}
+
+#[test]
+fn a_retired_shelf_keeps_its_copy_until_the_others_have_been_read_again() {
+    let mut world = World::with_copies_on(&["a", "b", "c"], false);
+    world.inventory.demands.insert(Id::random(), world.now);
+    world.settle();
+    ["b", "c"].into_iter().for_each(|shelf| _ = world.files.insert(world.copy_on(shelf), false));
+    world.retire("a");
+    world.settle();
+    assert_eq!(Vec::from_iter(world.files.values()), [&true, &true]);
+    assert!(world.report().is_whole() && !world.sound().contains('a'));
+}
+
+#[test]
+fn the_rotation_comes_to_every_copy_again() {
+    let mut world = World::with_copies_on(&["a", "b"], false);
+    let mut rotation = Rotation::of_bytes(world.now);
+    let mut turn = |world: &mut World, after| {
+        world.now += after;
+        rotation.turn(&mut world.inventory, world.now);
+        world.settle();
+    };
+    (0..2).for_each(|_| turn(&mut world, Duration::from_secs(1)));
+    assert_eq!(world.report().unread_copies, 0);
+    world.files.insert(world.copy_on("a"), false);
+    turn(&mut world, Duration::from_hours(25));
+    assert_eq!(Vec::from_iter(world.files.values()), [&true, &true]);
+}
+
+/// Copies rot, vanish and return. Shelves stop, start and retire, and the keeper forgets what it saw.
+#[test]
+fn the_audit_never_deletes_the_last_good_copy_and_mends_all_that_can_be() {
+    for seed in 0..5000 {
+        let mut random = fastrand::Rng::with_seed(seed);
+        let mut world = World::with_copies_on(&["a", "b"], random.bool());
+        let mut hidden = Vec::new();
+        for _ in 0..random.usize(1..12) {
+            let shelf = SHELVES[random.usize(..4)];
+            let file = world.files.keys().copied().nth(random.usize(..4));
+            match (random.u8(..8), file) {
+                (0, Some(file)) => _ = world.files.insert(file, false),
+                (1, Some(file)) => hidden.extend(world.files.remove_entry(&file)),
+                (2, _) => world.files.extend(hidden.pop()),
+                (3, _) => world.stop(shelf),
+                (4, _) => world.now += DEAD_AFTER,
+                (5, _) if shelf < "c" => world.retire(shelf),
+                (6, _) => {
+                    world.inventory.records.values_mut().for_each(|record| record.finding = None)
+                }
+                _ => world.start(shelf),
+            }
+            let had_good_copy = world.files.values().any(|is_good| *is_good);
+            world.settle();
+            assert_eq!(world.files.values().any(|is_good| *is_good), had_good_copy, "seed {seed}");
+        }
+        world.files.extend(hidden);
+        let holdings = &world.inventory.sweeps[&world.key.sweep];
+        world.files.retain(|id, _| !matches!(holdings.standing(*id), Standing::Deleted(_)));
+        let has_good_copy = world.files.values().any(|is_good| *is_good);
+        SHELVES.into_iter().for_each(|shelf| world.start(shelf));
+        world.inventory.demands.insert(Id::random(), world.now);
+        world.settle();
+        assert_eq!(world.report().is_whole(), has_good_copy, "seed {seed}");
+        assert_eq!(world.report().lost_runs, u64::from(!has_good_copy), "seed {seed}");
+        assert!(!has_good_copy || world.files.values().all(|is_good| *is_good), "seed {seed}");
+    }
+}

@@ -1,0 +1,93 @@
+//! The two things that an owner may ask of the audit.
+
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use tidelock_fleet::audit::{self, Condition};
+use tidelock_fleet::{Client, Plan, Role};
+use tidelock_ledger::Id;
+use tokio::time::{Instant, sleep};
+
+use super::status::Overview;
+use super::{bad_input, unanswered};
+use crate::error::{Exit, Result};
+use crate::output::{conclude, note};
+use crate::sweeping::until_interrupted;
+
+const POLL_INTERVAL: Duration = Duration::from_millis(500);
+const NOTE_INTERVAL: Duration = Duration::from_secs(10);
+
+/// Have every byte on the shelves read now, wait until all is mended that can be, and print the status
+#[derive(clap::Args)]
+pub struct Audit {
+    /// The owner's fleet.json
+    plan: PathBuf,
+}
+
+/// Move a shelf's copies to the others, for good, and wait until it is empty
+#[derive(clap::Args)]
+#[command(after_help = "\
+Leave the shelf running until this returns, if it still can. The keepers go on if you interrupt it.")]
+pub struct Retire {
+    /// The owner's fleet.json
+    plan: PathBuf,
+    /// The shelf's name, as `fleet status` shows it
+    shelf: String,
+}
+
+impl Audit {
+    pub fn execute(self) -> Result<Exit> {
+        let ((plan, keepers), demand) = (as_owner(&self.plan)?, Id::random());
+        let overview = until_interrupted(async {
+            until_done(async || {
+                let blobs = audit::read_everything(&keepers, demand).await?;
+                Ok((blobs > 0).then(|| format!("{blobs} blobs are still to be read or mended")))
+            })
+            .await?;
+            Overview::of(&plan).await
+        })?;
+        conclude(overview.exit(), overview)
+    }
+}
+
+impl Retire {
+    pub fn execute(self) -> Result<Exit> {
+        let ((_, keepers), name) = (as_owner(&self.plan)?, &self.shelf);
+        until_interrupted(until_done(async || {
+            audit::retire(&keepers, name).await?;
+            let shelves = audit::report(&keepers).await?.shelves;
+            let is_open = |shelf: &&audit::ShelfReport| shelf.condition == Condition::Serving;
+            let open = shelves.iter().filter(is_open).count();
+            let shelf = shelves.iter().find(|shelf| shelf.name == *name);
+            let left = shelf.filter(|shelf| shelf.condition != Condition::Retired);
+            Ok(left.map(|shelf| {
+                format!(
+                    "{} copies are still to be moved, and {open} shelves take them",
+                    shelf.copies
+                )
+            }))
+        }))?;
+        conclude(Exit::Passed, format_args!("shelf {name} is empty, and may be switched off"))
+    }
+}
+
+fn as_owner(path: &Path) -> Result<(Plan, Client)> {
+    let plan = Plan::read(path).map_err(bad_input)?;
+    plan.require(&[Role::Owner]).map_err(bad_input)?;
+    Client::new(&plan).map(|keepers| (plan, keepers)).map_err(bad_input)
+}
+
+/// Asks `what_is_left` until nothing is, and now and then prints the answer.
+async fn until_done(
+    what_is_left: impl AsyncFn() -> tidelock_ledger::Result<Option<String>>,
+) -> Result<()> {
+    let mut noted_at = Instant::now();
+    while let Some(left) = what_is_left().await.map_err(unanswered)? {
+        if noted_at.elapsed() >= NOTE_INTERVAL {
+            note(left);
+            noted_at = Instant::now();
+        }
+        sleep(POLL_INTERVAL).await;
+    }
+    Ok(())
+}

@@ -1,0 +1,180 @@
+use std::fmt::{self, Display};
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::Duration;
+
+use indicatif::DecimalBytes;
+use serde::Serialize;
+use tidelock_fleet::audit::{self, Condition, Report, ShelfReport};
+use tidelock_fleet::{Address, Client, Plan, Role, keeper};
+use tidelock_ledger::Ledger;
+
+use super::{bad_input, unanswered};
+use crate::error::{Exit, Result};
+use crate::output::conclude;
+use crate::sweeping::until_interrupted;
+
+/// Long enough for an election.
+const PATIENCE: Duration = Duration::from_secs(6);
+
+/// Print how keepers, shelves and copies are doing. Exits with 1 unless all is whole
+#[derive(clap::Args)]
+#[command(after_help = "\
+A fleet is whole if every keeper serves, every shelf answers and has room, and every run has all its
+copies. A copy counts once its size has been checked since its shelf's start. Its bytes are read in
+rotation, or by `tidelock fleet audit`.")]
+pub struct Status {
+    /// The owner's, a reader's or a worker's file from `fleet plan`
+    plan: PathBuf,
+    /// Print one JSON object
+    #[arg(long)]
+    json: bool,
+}
+
+/// All that is printed.
+#[derive(Serialize)]
+pub struct Overview {
+    is_whole: bool,
+    keepers: Vec<KeeperLine>,
+    /// The keepers that a cluster was founded without, and whose journals have not been merged since.
+    skipped_journals: Vec<String>,
+    audit: Option<Report>,
+    /// Why there is no audit.
+    problem: Option<String>,
+}
+
+#[derive(Serialize)]
+struct KeeperLine {
+    name: String,
+    address: Address,
+    #[serde(flatten)]
+    status: Option<keeper::Status>,
+    problem: Option<String>,
+}
+
+impl Status {
+    pub fn execute(self) -> Result<Exit> {
+        let plan = Plan::read(&self.plan).map_err(bad_input)?;
+        plan.require(&[Role::Owner, Role::Reader, Role::Worker, Role::Keeper])
+            .map_err(bad_input)?;
+        let overview = until_interrupted(Overview::of(&plan))?;
+        match self.json {
+            true => conclude(overview.exit(), serde_json::json!(overview)),
+            false => conclude(overview.exit(), overview),
+        }
+    }
+}
+
+impl Overview {
+    pub async fn of(plan: &Plan) -> Result<Self> {
+        let client = Client::new(plan).map_err(bad_input)?.with_patience(PATIENCE);
+        let ledger: Arc<dyn Ledger> = Arc::new(client.clone());
+        let (skipped_journals, audit, problem) =
+            match tokio::try_join!(ledger.catalog(), audit::report(&client)) {
+                Ok((catalog, report)) => {
+                    let skipped = catalog.skipped_journals().map(|journal| journal.keeper.clone());
+                    (skipped.collect(), Some(report), None)
+                }
+                Err(tidelock_ledger::Error::Unavailable(problem)) => (vec![], None, Some(problem)),
+                Err(error) => return Err(unanswered(error)),
+            };
+        let line = |(server, (name, status)): (
+            &tidelock_fleet::Server,
+            (_, tidelock_ledger::Result<_>),
+        )| {
+            let problem = status.as_ref().err().map(ToString::to_string);
+            KeeperLine { name, address: server.address.clone(), status: status.ok(), problem }
+        };
+        let keepers = Vec::from_iter(plan.keepers.iter().zip(client.keepers().await).map(line));
+        let serves = |line: &KeeperLine| {
+            line.status.as_ref().is_some_and(|status| status.standing.is_serving())
+        };
+        let is_whole = keepers.iter().all(serves)
+            && skipped_journals.is_empty()
+            && audit.as_ref().is_some_and(Report::is_whole);
+        Ok(Self { is_whole, keepers, skipped_journals, audit, problem })
+    }
+
+    pub fn exit(&self) -> Exit {
+        if self.is_whole { Exit::Passed } else { Exit::Failed }
+    }
+}
+
+impl Display for Overview {
+    fn fmt(&self, out: &mut fmt::Formatter) -> fmt::Result {
+        for KeeperLine { name, address, status, problem } in &self.keepers {
+            write!(out, "keeper {name:<4} {address:<21} ")?;
+            match status {
+                Some(keeper::Status { standing, facts, .. }) => {
+                    writeln!(out, "{standing}; {facts} facts")?
+                }
+                None => writeln!(out, "silent: {}", problem.as_deref().unwrap_or_default())?,
+            }
+        }
+        for keeper in &self.skipped_journals {
+            writeln!(
+                out,
+                "the journal of keeper {keeper} was skipped, so the ledger may lack facts"
+            )?;
+        }
+        match &self.audit {
+            Some(report) => {
+                report.shelves.iter().try_for_each(|shelf| write_shelf(out, shelf))?;
+                write_copies(out, report)?;
+            }
+            None => writeln!(out, "nothing is known of the shelves, since no keeper is elected")?,
+        }
+        out.write_str(if self.is_whole { "the fleet is whole" } else { "the fleet is NOT whole" })
+    }
+}
+
+fn write_shelf(out: &mut fmt::Formatter, shelf: &ShelfReport) -> fmt::Result {
+    let ShelfReport { name, address, copies, unaudited_copies, .. } = shelf;
+    let condition = match shelf.condition {
+        Condition::Serving => "serving",
+        Condition::Full => "full, so it refuses writes",
+        Condition::Silent => "silent",
+        Condition::Emptying => "being emptied",
+        Condition::Retired => return writeln!(out, "shelf  {name:<4} {address:<21} retired"),
+    };
+    write!(out, "shelf  {name:<4} {address:<21} {condition}; ")?;
+    write!(out, "{copies} copies, {}", DecimalBytes(shelf.bytes))?;
+    if let Some(free_bytes) = shelf.free_bytes {
+        write!(out, "; {} free", DecimalBytes(free_bytes))?;
+    }
+    match &shelf.problem {
+        Some(problem) => writeln!(out, "; {problem}"),
+        None if *unaudited_copies > 0 => {
+            writeln!(out, "; {unaudited_copies} don't count until they are audited")
+        }
+        None => writeln!(out),
+    }
+}
+
+fn write_copies(out: &mut fmt::Formatter, report: &Report) -> fmt::Result {
+    let Report { blobs, copies, short_blobs, lost_runs, unread_copies, .. } = report;
+    let age = |seconds| humantime::format_duration(Duration::from_secs(seconds));
+    writeln!(out, "{blobs} blobs have {copies} copies that count")?;
+    if let Some(seconds) = report.oldest_read_s {
+        writeln!(
+            out,
+            "{} copies were read in full, the oldest {} ago",
+            copies - unread_copies,
+            age(seconds)
+        )?;
+    }
+    if *unread_copies > 0 {
+        let term = age(report.term_s);
+        writeln!(
+            out,
+            "{unread_copies} copies have not been read in full since their shelf started, or since the election {term} ago"
+        )?;
+    }
+    if *short_blobs > 0 {
+        writeln!(out, "{short_blobs} blobs have too few copies")?;
+    }
+    if *lost_runs > 0 {
+        writeln!(out, "{lost_runs} runs are lost, until workers have run them again")?;
+    }
+    Ok(())
+}

@@ -1,0 +1,147 @@
+//! The audit, against disks that go back, rot and die.
+
+use std::fs;
+
+use tidelock_tests::eventually;
+use tidelock_tests::fleet::Node;
+
+use crate::{Rig, audit, report, retire, rot};
+
+#[test]
+fn a_shelf_that_comes_back_with_an_old_or_an_empty_disk_is_filled_again() {
+    let mut rig = Rig::with_shelves(3);
+    rig.store_seeds(0..20);
+    rig.back_up(Node::Shelf(0), "old");
+    rig.store_seeds(20..40);
+    rig.wait_until_whole();
+    rig.restore(Node::Shelf(0), "old");
+    rig.status().expect(1);
+    rig.start(Node::Shelf(0));
+    rig.wait_until_whole();
+    rig.assert_all_are_there(40);
+    rig.wipe(Node::Shelf(1));
+    rig.start(Node::Shelf(1));
+    rig.wait_until_whole();
+    rig.assert_all_are_there(40);
+}
+
+/// The history of `memory-goes-back` and `unheld-writes-go-back`: the shelf never learns of it.
+#[test]
+fn a_disk_that_goes_back_beneath_a_running_shelf_is_found_out_unasked() {
+    let rig = Rig::with_shelves(3);
+    rig.store_seeds(0..10);
+    let snapshot = rig.copies(0);
+    rig.store_seeds(10..40);
+    audit(&rig).expect(0);
+    let later = Vec::from_iter(rig.copies(0).into_iter().filter(|file| !snapshot.contains(file)));
+    later.iter().for_each(|file| fs::remove_file(file).unwrap());
+    eventually("every blob has two copies that are there", || {
+        let is_whole =
+            |copies: &Vec<_>| copies.len() == 2 && copies.iter().all(|copy| rig.is_intact(copy));
+        rig.sound_copies().iter().all(is_whole)
+    });
+    assert_eq!(rig.holdings().copies().count(), 80 + later.len());
+}
+
+#[test]
+fn status_looks_before_it_says_that_all_is_whole() {
+    let rig = Rig::with_shelves(2);
+    let copies = rig.store(1, 1000, false);
+    audit(&rig).expect(0);
+    copies.iter().for_each(|copy| fs::remove_file(rig.file(copy)).unwrap());
+    rig.status().expect(1);
+}
+
+/// The history of `stale-disk-first-loses-group` and `abandoned-backup-admitted`.
+#[test]
+fn a_disk_that_comes_late_only_adds_copies() {
+    let mut rig = Rig::with_shelves(3);
+    rig.store_seeds(0..10);
+    rig.back_up(Node::Shelf(2), "old");
+    rig.store_seeds(10..30);
+    (0..2).for_each(|shelf| rig.back_up(Node::Shelf(shelf), "latest"));
+    (0..2).for_each(|shelf| rig.wipe(Node::Shelf(shelf)));
+    rig.restore(Node::Shelf(2), "old");
+    (0..3).for_each(|shelf| rig.start(Node::Shelf(shelf)));
+    eventually("the runs are known to be lost", || report(&rig)["lost_runs"].as_u64() >= Some(20));
+    audit(&rig).expect(1).says("lost");
+
+    for shelf in (0..2).map(Node::Shelf) {
+        rig.restore(shelf, "latest");
+        rig.start(shelf);
+    }
+    rig.wait_until_whole();
+    rig.assert_all_are_there(30);
+}
+
+/// The history of `damage-counts-as-copy`: a copy rots unseen, and the disk with the other is replaced.
+#[test]
+fn a_shelf_is_not_retired_on_the_word_of_a_rotten_copy() {
+    let rig = Rig::with_shelves(3);
+    rig.store_seeds(0..20);
+    audit(&rig).expect(0);
+    let read = report(&rig);
+    assert!(read["unread_copies"] == 0 && read["oldest_read_s"].is_u64(), "{read}");
+    for copies in rig.sound_copies() {
+        if copies.iter().any(|copy| copy.shelf == "s1") {
+            copies.iter().filter(|copy| copy.shelf != "s1").for_each(|copy| rot(&rig.file(copy)));
+        }
+    }
+    retire(&rig, "s1").expect(0);
+    assert!(rig.copies(0).is_empty());
+    rig.assert_all_are_there(20);
+}
+
+#[test]
+fn rot_is_mended_when_an_owner_asks_and_after_a_restart_unasked() {
+    let mut rig = Rig::with_shelves(2);
+    rig.store_seeds(0..10);
+    audit(&rig).expect(0);
+    rig.copies(0).iter().for_each(|file| rot(file));
+    audit(&rig).expect(0);
+    rig.assert_all_are_there(10);
+    assert_eq!(rig.copies(0).len(), 10, "a rotten copy is deleted once it is replaced");
+
+    let rotten = rig.copies(1);
+    rotten.iter().for_each(|file| rot(file));
+    rig.start(Node::Shelf(1));
+    eventually("the rotten copies are gone", || rotten.iter().all(|file| !file.exists()));
+    rig.assert_all_are_there(10);
+}
+
+/// The history of `restart-waits-for-dead`.
+#[test]
+fn a_restart_waits_for_no_dead_shelf_whose_blobs_are_copied_elsewhere() {
+    let mut rig = Rig::with_shelves(3);
+    rig.store_seeds(0..30);
+    rig.wipe(Node::Shelf(0));
+    rig.start(Node::Shelf(1));
+    rig.store_seeds(30..40);
+    eventually("no copy is on the dead shelf", || {
+        rig.sound_copies().concat().iter().all(|copy| copy.shelf != "s1")
+    });
+    rig.assert_all_are_there(40);
+    rig.status().expect(1).says("s1");
+    retire(&rig, "s1").expect(0);
+    rig.wait_until_whole();
+}
+
+/// The history of `damaged-osd-loops`: the shelf's own record is damaged, and so are its copies.
+#[test]
+fn a_shelf_with_a_damaged_disk_starts_and_is_mended() {
+    let mut rig = Rig::with_shelves(2);
+    rig.store_seeds(0..10);
+    rig.kill(Node::Shelf(0));
+    let (disk, files) = (rig.local.disk(Node::Shelf(0)), rig.copies(0));
+    fs::write(disk.join("shelf.json"), [0xff; 100]).unwrap();
+    fs::write(disk.join("uploads/0000000001"), "left behind").unwrap();
+    fs::write(&files[0], "").unwrap();
+    fs::write(&files[1], [0; 20_000]).unwrap();
+    rot(&files[2]);
+    fs::remove_file(&files[3]).and_then(|()| fs::create_dir(&files[3])).unwrap();
+    fs::remove_dir_all(files[9].parent().unwrap()).unwrap();
+    rig.start(Node::Shelf(0));
+    rig.wait_until_whole();
+    audit(&rig).expect(0);
+    rig.assert_all_are_there(10);
+}

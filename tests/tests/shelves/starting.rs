@@ -1,0 +1,103 @@
+//! What a shelf demands of its folder, and how it ends.
+
+use std::fs;
+use std::os::unix::fs::PermissionsExt;
+use std::process::Command;
+
+use tidelock_tests::fleet::{Fleet, Node, READER, WORKER};
+use tidelock_tests::loop_disk::LoopDisk;
+use tidelock_tests::{Bench, binary, eventually, execute};
+
+use crate::access::{ask, lone_shelf, new_name, wait_for_shelf};
+
+const SHELF: Node = Node::Shelf(0);
+
+#[test]
+fn a_shelf_refuses_a_folder_that_could_lose_runs_or_is_not_its_own() {
+    let mut fleet = lone_shelf();
+    let start = |fleet: &Fleet, shelf, folder: &std::path::Path| {
+        let plan = fleet.local.plan(Node::Shelf(shelf));
+        execute(fleet.bench.command(["fleet", "shelf"]).arg(plan).arg(folder)).expect(2)
+    };
+    let disk = fleet.local.disk(SHELF);
+    start(&fleet, 1, &disk).says("another shelf is running");
+    start(&fleet, 0, &fleet.bench.path("second-folder")).says("can't listen on");
+    fleet.kill(SHELF);
+    start(&fleet, 1, &disk).says("is that of shelf s1");
+    start(&fleet, 1, &fleet.bench.path("")).says("is not empty");
+    let in_memory = tempfile::tempdir_in("/dev/shm").unwrap();
+    start(&fleet, 1, in_memory.path()).says("no synchronous folders");
+    fleet.bench.tidelock(&format!("fleet shelf {WORKER} new")).expect(2).says("needs shelf");
+}
+
+#[test]
+fn a_shelf_needs_no_root_and_leaves_no_key_in_its_folder() {
+    let fleet = Fleet::plan(Bench::default(), 1, 2);
+    let home = fleet.bench.path("home");
+    fleet.bench.write("home/plan.json", fs::read(fleet.local.plan(SHELF)).unwrap());
+    fs::copy(binary("tidelock"), home.join("tidelock")).unwrap();
+    fs::set_permissions(fleet.bench.path(""), PermissionsExt::from_mode(0o755)).unwrap();
+    fs::set_permissions(home.join("plan.json"), PermissionsExt::from_mode(0o600)).unwrap();
+    execute(Command::new("chown").args(["-R", "nobody"]).arg(&home)).expect(0);
+    let _shelf = tidelock_fleet::Process::start_group("setpriv", &home.join("log"), |command| {
+        command.args(["--reuid=nobody", "--regid=nogroup", "--clear-groups", "--pdeathsig=KILL"]);
+        command.args(["./tidelock", "fleet", "shelf", "plan.json", "a folder; with \"odd\" $name"]);
+        command.current_dir(&home)
+    });
+    wait_for_shelf(&fleet);
+    fleet.bench.write("first", "first");
+    assert_eq!(ask(&fleet, WORKER, &new_name(), "-T first"), "201");
+    let files = fleet.bench.files("home/a folder; with \"odd\" $name");
+    assert!(files.iter().all(|file| !fs::read_to_string(file).unwrap().contains("KEY")));
+    assert_eq!(files.len(), 3);
+}
+
+#[test]
+fn a_shelf_ends_with_its_nginx_and_leaves_its_port_free() {
+    let mut fleet = lone_shelf();
+    let ours = fleet.process(SHELF).child.id();
+    let master = fs::read_to_string(format!("/proc/{ours}/task/{ours}/children")).unwrap();
+    execute(Command::new("kill").args(["-KILL", master.trim()])).expect(0);
+    assert_eq!(fleet.process(SHELF).child.wait().unwrap().code(), Some(4));
+    fleet.start(SHELF);
+    wait_for_shelf(&fleet);
+
+    fleet.process(SHELF).child.kill().unwrap();
+    eventually("nginx has ended", || ask(&fleet, READER, "/state", "") == "000");
+}
+
+#[test]
+fn a_shelf_ends_if_its_folder_is_replaced_while_it_runs() {
+    let mut fleet = lone_shelf();
+    let blobs = fleet.local.disk(SHELF).join("blobs");
+    fs::rename(&blobs, blobs.with_extension("old")).unwrap();
+    fs::create_dir(&blobs).unwrap();
+    assert_eq!(fleet.process(SHELF).child.wait().unwrap().code(), Some(4));
+    assert!(fleet.log(SHELF).contains("was changed while the shelf ran"));
+}
+
+#[test]
+fn a_full_disk_refuses_writes_and_still_serves_after_a_restart() {
+    let mut fleet = Fleet::plan(Bench::default(), 1, 2);
+    let _disk = LoopDisk::new(&fleet.local.disk(SHELF), "32M");
+    let start = |fleet: &mut Fleet| {
+        fleet.start_with(SHELF, |command| command.arg("--keep-free-mib=4"));
+        wait_for_shelf(fleet);
+    };
+    start(&mut fleet);
+    let (name, ballast) = (new_name(), fleet.local.disk(SHELF).join("ballast"));
+    fleet.bench.write("first", "first");
+    fleet.bench.write("huge", vec![1; 40 << 20]);
+    assert_eq!(ask(&fleet, WORKER, &name, "-T first"), "201");
+    assert_ne!(ask(&fleet, WORKER, &new_name(), "-T huge"), "201");
+    assert_eq!(fleet.copies(0).len(), 1);
+
+    fs::write(&ballast, vec![1; 40 << 20]).unwrap_err();
+    eventually("it is full", || ask(&fleet, WORKER, &new_name(), "-T first") == "507");
+    start(&mut fleet);
+    assert_eq!(ask(&fleet, READER, &name, ""), "200");
+    assert_eq!(ask(&fleet, WORKER, &new_name(), "-T first"), "507");
+    fs::remove_file(ballast).unwrap();
+    eventually("it has room", || ask(&fleet, WORKER, &new_name(), "-T first") == "201");
+    fleet.kill(SHELF);
+}

@@ -1,0 +1,127 @@
+//! Real sweeps, whose traces the shelves then lose.
+
+use std::fs;
+
+use tidelock_tests::fleet::{Fleet, Node, Process};
+use tidelock_tests::loop_disk::LoopDisk;
+use tidelock_tests::sweeps::{by_seed, compare_with_plain_runs};
+use tidelock_tests::{Bench, alone, binary, eventually};
+
+use crate::{Rig, audit, report};
+
+fn bench() -> Bench {
+    let bench = Bench::default();
+    bench.write("scenario/s.yaml", alone("/usr/bin/od", "-An -N8 -tx8 /dev/urandom"));
+    bench
+}
+
+fn start_worker(fleet: &mut Fleet) {
+    fleet.start_with(Node::Worker(0), |command| command.arg("--jobs=2"));
+}
+
+fn sweep(fleet: &Fleet, seeds: &str) {
+    fleet.as_owner(&format!("sweep scenario/s.yaml --seeds {seeds} --store test")).expect(0);
+}
+
+#[test]
+fn runs_that_every_shelf_has_lost_are_shown_as_lost_and_then_run_again() {
+    let mut fleet = Fleet::plan(bench(), 1, 3).started();
+    start_worker(&mut fleet);
+    sweep(&fleet, "1..5");
+    (0..3).for_each(|shelf| fleet.back_up(Node::Shelf(shelf), "old"));
+    sweep(&fleet, "1..50");
+    let before = by_seed(&fleet.as_reader("results test --json").expect(0));
+    fleet.kill(Node::Worker(0));
+    (0..3).for_each(|shelf| fleet.restore(Node::Shelf(shelf), "old"));
+    (0..3).for_each(|shelf| fleet.start(Node::Shelf(shelf)));
+
+    assert_ne!(fleet.as_reader("verify test").code, Some(0));
+    eventually("45 runs are known to be lost", || report(&fleet)["lost_runs"] == 45);
+    fleet.status().expect(1).says("45 runs");
+    assert_ne!(fleet.as_reader("results test").says("lost").code, Some(0));
+    let finished = by_seed(&fleet.as_reader("results test --json"));
+    assert!(
+        finished
+            .iter()
+            .filter(|(_, line)| line["outcome"] == "passed")
+            .map(|(seed, _)| *seed)
+            .eq(1..=5)
+    );
+
+    start_worker(&mut fleet);
+    fleet.wait_until_whole();
+    fleet.as_reader("verify test").expect(0);
+    let after = by_seed(&fleet.as_reader("results test --json").expect(0));
+    assert!((1..=50).all(|seed| after[&seed]["digest"] == before[&seed]["digest"]));
+    fleet.as_reader("fetch test --seed 50 --out fetched").expect(0);
+    assert_eq!(before[&50]["digest"], fleet.bench.digest("fetched"));
+}
+
+#[test]
+fn a_power_cut_of_every_shelf_loses_no_copy_that_was_confirmed() {
+    let fleet = Fleet::plan(bench(), 1, 2);
+    let shelves = [0, 1].map(Node::Shelf);
+    let disks = shelves.map(|shelf| LoopDisk::new(&fleet.local.disk(shelf), "2G"));
+    let mut rig = Rig::around(fleet.started());
+    for round in 0..3 {
+        let witnesses = shelves.map(|shelf| rig.local.disk(shelf).join(format!("unsynced{round}")));
+        rig.store_seeds(round * 10..round * 10 + 9);
+        rig.store(round * 10 + 9, [100, 9 << 20, 30 << 20][round as usize], false);
+        witnesses.iter().for_each(|witness| fs::write(witness, "unsynced").unwrap());
+        disks.iter().for_each(LoopDisk::cut_power);
+        shelves.iter().for_each(|shelf| rig.kill(*shelf));
+        disks.iter().for_each(LoopDisk::restore_power);
+        assert!(witnesses.iter().all(|witness| fs::read(witness).unwrap_or_default().is_empty()));
+        assert!(rig.holdings().copies().all(|copy| rig.is_intact(copy)));
+        // A backup has no attributes, so the shelf must set them again.
+        if round == 1 {
+            for shelf in shelves {
+                let mut strip = std::process::Command::new("chattr");
+                strip.args(["-R", "-S", "-D"]).arg(rig.local.disk(shelf).join("blobs"));
+                tidelock_tests::execute(&mut strip).expect(0);
+            }
+        }
+        shelves.iter().for_each(|shelf| rig.start(*shelf));
+        rig.wait_until_whole();
+    }
+    audit(&rig).expect(0);
+    rig.assert_all_are_there(30);
+    shelves.iter().for_each(|shelf| rig.kill(*shelf));
+    drop(disks);
+}
+
+#[test]
+fn a_cluster_serves_a_sweep_and_still_has_it_after_a_restart() {
+    let bench = bench();
+    let start = |log: &str| {
+        let cluster = Process::start_group(binary("tidelock"), &bench.path(log), |command| {
+            command.args(["cluster", "rehearsal", "--workers=2"]).current_dir(bench.path(""));
+            command.env("XDG_CACHE_HOME", bench.path(Bench::CACHE))
+        });
+        let mut cluster = cluster.unwrap();
+        eventually("it is ready", || {
+            let log = fs::read_to_string(bench.path(log)).unwrap();
+            cluster.check().expect(&log);
+            log.contains("ready")
+        });
+        cluster
+    };
+    let mut cluster = start("first.log");
+    let plan = "rehearsal/fleet.json";
+    bench.tidelock("cluster rehearsal").expect(2).says("running there already");
+    bench.tidelock("cluster scenario").expect(2).says("is not empty");
+    bench
+        .tidelock(&format!("sweep scenario/s.yaml --seeds 1..20 --fleet {plan} --store test"))
+        .expect(0);
+    cluster.terminate().unwrap();
+    assert!(cluster.child.wait().unwrap().success());
+    bench.tidelock(&format!("fleet status {plan}")).expect(1);
+
+    let _cluster = start("second.log");
+    let results =
+        by_seed(&bench.tidelock(&format!("results test --json --fleet {plan}")).expect(0));
+    assert_eq!(results.len(), 20);
+    compare_with_plain_runs(&bench, "scenario/s.yaml", &results);
+    bench.tidelock(&format!("verify test --fleet {plan}")).expect(0);
+    bench.tidelock(&format!("fleet audit {plan}")).expect(0);
+}

@@ -11,7 +11,7 @@ use futures_util::{StreamExt, stream};
 use reqwest::{RequestBuilder, Response, StatusCode};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-use tidelock_ledger::{ByteStream, Cursor, Error, Fact, Page, Result, Topic};
+use tidelock_ledger::{Body, ByteStream, Cursor, Error, Fact, Hash, Page, Result, Topic};
 
 pub const STATUS: &str = "/status";
 pub const APPEND: &str = "/ledger/append";
@@ -109,6 +109,16 @@ impl FromStr for Position {
             })
         };
         text.split_once('-').and_then(parse).ok_or_else(|| refused("a position is malformed"))
+    }
+}
+
+/// The input without which `fact` makes no sense: its own bytes if it is large, or the definition
+/// of the sweep that it names. A client keeps that with its receipt, and any role may bring it back.
+pub fn needed_input(fact: &Fact) -> Option<Hash> {
+    match fact.body {
+        Body::Large { input, .. } => Some(input),
+        Body::Named(_) => fact.sweep,
+        _ => None,
     }
 }
 

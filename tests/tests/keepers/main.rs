@@ -1,6 +1,11 @@
 //! Real keepers on real etcd, through their client. The decisions at a keeper's start are also
 //! tested in every order by a model, in `crates/fleet/src/keeper/model.rs`.
 
-#[allow(dead_code)]
+mod access;
+mod disks;
+mod election;
+mod load;
+mod receipts;
 mod rig;
 mod serving;
+mod starts;

@@ -11,7 +11,8 @@ use tidelock_ledger::{
 };
 
 use super::receipts::Proof;
-use super::{CALL_TIMEOUT, Client, Miss};
+use super::{Attempt, CALL_TIMEOUT, Client, Miss};
+use crate::Server;
 use crate::wire::{self, Appended, BATCH_BYTES, Read, Receipt, SignedPage};
 
 /// How often a download may break off without having got further.
@@ -20,15 +21,22 @@ const FRUITLESS_DOWNLOADS: u32 = 3;
 #[async_trait]
 impl Ledger for Client {
     async fn append(&self, facts: &[Fact]) -> Result<()> {
-        let facts: Vec<Bytes> = facts.iter().map(|fact| fact.encode().into()).collect();
-        for batch in Vec::from_iter(wire::batches(&facts, BATCH_BYTES)) {
+        let encoded: Vec<Bytes> = facts.iter().map(|fact| fact.encode().into()).collect();
+        let mut rest = facts;
+        for batch in Vec::from_iter(wire::batches(&encoded, BATCH_BYTES)) {
             let body = wire::encode(&batch);
             let (answer, told) = self
                 .post(wire::APPEND, CALL_TIMEOUT, &|request| request.body(body.clone()))
                 .await?;
             let Appended { signature, ledger } = wire::decode(&answer)?;
-            let proof =
-                Proof { receipt: Receipt { facts: batch.to_vec(), signature }, page_end: None };
+            let facts = rest.split_off(..batch.len()).expect("a batch is a part of them");
+            let inputs =
+                self.inputs_to_keep(facts.iter().filter_map(wire::needed_input).collect()).await;
+            let proof = Proof {
+                receipt: Receipt { facts: batch.to_vec(), signature },
+                page_end: None,
+                inputs,
+            };
             self.receipts.note(told, ledger, Some(proof)).await;
         }
         Ok(())
@@ -42,27 +50,23 @@ impl Ledger for Client {
         let signed: SignedPage = wire::decode(&answer)?;
         let page = signed.decode()?;
         let SignedPage { facts, signature, next, ledger, .. } = signed;
-        let proof = signature.map(|signature| Proof {
-            receipt: Receipt { facts, signature },
-            page_end: Some((topic, next)),
-        });
+        let mut proof = None;
+        if let Some(signature) = signature {
+            let inputs = self
+                .inputs_to_keep(page.facts.iter().filter_map(wire::needed_input).collect())
+                .await;
+            proof = Some(Proof {
+                receipt: Receipt { facts, signature },
+                page_end: Some((topic, next)),
+                inputs,
+            });
+        }
         self.receipts.note(told, ledger, proof).await;
         Ok(page)
     }
 
     async fn put_input(&self, content: Content) -> Result<()> {
-        let (path, content) = (&input_path(content.hash), &content);
-        self.on_any_keeper(|keeper| async move {
-            let upload =
-                |request: RequestBuilder| request.body(Body::wrap_stream(content.stream()));
-            match self.send(keeper, Method::POST, path, &|request| request).await {
-                Err(Miss::Final(Error::Missing(_))) => {
-                    self.send(keeper, Method::PUT, path, &upload).await.map(drop)
-                }
-                spread => spread.map(drop),
-            }
-        })
-        .await
+        self.on_any_keeper(|keeper| self.bring_input(keeper, &content)).await
     }
 
     async fn get_input(&self, hash: Hash) -> Result<ByteStream> {
@@ -81,6 +85,27 @@ impl Ledger for Client {
 }
 
 impl Client {
+    /// Uploads `content` unless `keeper` has it. No rollback bears on that, so no position is sent.
+    pub(super) async fn bring_input(&self, keeper: &Server, content: &Content) -> Attempt<()> {
+        let path = &input_path(content.hash);
+        let upload = |request: RequestBuilder| request.body(Body::wrap_stream(content.stream()));
+        match self.send_once(keeper, Method::POST, path, &[], &|request| request).await {
+            Err(Miss::Final(Error::Missing(_))) => {
+                self.send_once(keeper, Method::PUT, path, &[], &upload).await.map(drop)
+            }
+            spread => spread.map(drop),
+        }
+    }
+
+    /// Returns those of the inputs that the receipts lack. One that can't be had is for its user to report.
+    async fn inputs_to_keep(&self, hashes: Vec<Hash>) -> Vec<Vec<u8>> {
+        let mut inputs = Vec::new();
+        for hash in hashes.into_iter().filter(|&hash| self.receipts.lacks_input(hash)) {
+            inputs.extend((self as &dyn Ledger).document(hash).await.ok());
+        }
+        inputs
+    }
+
     async fn open_input(&self, hash: Hash) -> Result<ByteStream> {
         let path = &input_path(hash);
         let open =

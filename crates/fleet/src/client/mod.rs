@@ -6,12 +6,14 @@ mod receipts;
 
 use std::io;
 use std::path::PathBuf;
+use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering};
 use std::time::Duration;
 
 use bytes::Bytes;
 use futures_util::future::join_all;
+use futures_util::{Stream, StreamExt, stream};
 use reqwest::header::CONTENT_TYPE;
 use reqwest::{Method, RequestBuilder, Response};
 use serde::Serialize;
@@ -23,7 +25,7 @@ use tracing::warn;
 
 use self::receipts::Receipts;
 use crate::keeper::Status;
-use crate::wire::{self, Position, Restored, refused, unavailable, within};
+use crate::wire::{self, Position, Restored, refused, unavailable};
 use crate::{Plan, Role, Server};
 
 /// How long a call is repeated while no keeper serves.
@@ -266,27 +268,39 @@ impl Client {
             drop(self.shared.offering.lock().await);
             return Ok(None);
         };
-        let (mut batches, mut now) = (self.receipts.all(), None);
         let mut tally = Tally { client: self, facts: 0, forged: 0 };
-        loop {
-            let batch;
-            (batch, batches) = blocking(move || (batches.next(), batches)).await;
-            if batch.is_none() && now.is_some() {
-                self.receipts.note(told, now.unwrap_or_default(), None).await;
-                return Ok(now);
-            }
-            let body = wire::encode(&batch.unwrap_or_default());
-            let fill = |request: RequestBuilder| request.body(body.clone());
+        // The first offer is empty, so that there is a position even with no receipt.
+        let mut batches = pin!(off_thread(std::iter::once(Vec::new()).chain(self.receipts.all())));
+        let mut now = None;
+        while let Some(batch) = batches.next().await {
+            let body = wire::encode(&batch);
+            let fill = |request: RequestBuilder| request.body(body.clone()).timeout(CALL_TIMEOUT);
             let response =
                 self.send_once(keeper, Method::POST, wire::RECEIPTS, now.as_slice(), &fill).await?;
             let response = response.ok_or_else(|| unavailable("the ledger has gone back again"))?;
-            let restored: Restored =
-                wire::decode(&within(CALL_TIMEOUT, "an offer", wire::bytes(response)).await?)?;
+            let restored: Restored = wire::decode(&wire::bytes(response).await?)?;
             tally.facts += restored.facts;
             tally.forged += restored.forged;
             now = Some(restored.ledger);
         }
+        let mut inputs = pin!(off_thread(self.receipts.inputs()));
+        while let Some(input) = inputs.next().await {
+            match self.bring_input(keeper, &input).await {
+                // Its receipt was damaged, so no fact needs it.
+                Err(Miss::Final(_)) => {}
+                brought => brought?,
+            }
+        }
+        self.receipts.note(told, now.expect("there was an offer"), None).await;
+        Ok(now)
     }
+}
+
+/// Takes each of the `items`, which block, on another thread.
+fn off_thread<T: Send + 'static>(
+    items: impl Iterator<Item = T> + Send + 'static,
+) -> impl Stream<Item = T> {
+    stream::unfold(items, |mut items| blocking(move || Some((items.next()?, items))))
 }
 
 /// Gives a request its body, each time that it is sent.

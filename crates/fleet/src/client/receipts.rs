@@ -5,6 +5,7 @@
 //! | file | holds |
 //! |---|---|
 //! | `receipts/ID` | a journal of one process's receipts |
+//! | `inputs/HASH` | an input that one of their facts needs |
 //! | `told/POSITION` | nothing. Each receipt's facts lie within one of these positions |
 //! | `read/TOPIC` | the cursor up to which there are receipts for that topic |
 //!
@@ -16,7 +17,8 @@ use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex, Once};
 
-use tidelock_ledger::{Cursor, Error, Hash, Id, Journal, Result, Topic, blocking};
+use bytes::Bytes;
+use tidelock_ledger::{Content, Cursor, Error, Hash, Id, Journal, Result, Topic, blocking};
 use tidelock_untrusted::private;
 use tracing::warn;
 
@@ -36,6 +38,8 @@ pub struct Receipts {
 pub struct Proof {
     pub receipt: Receipt,
     pub page_end: Option<(Topic, Cursor)>,
+    /// The inputs that its facts need, unless they are kept already.
+    pub inputs: Vec<Vec<u8>>,
 }
 
 /// The folder for a user's receipts from the fleet with that id.
@@ -66,6 +70,20 @@ impl Receipts {
             .filter_map(|file| file.file_name().to_str()?.parse().ok())
             .take(MAX_TOLD)
             .collect()
+    }
+
+    pub fn lacks_input(&self, hash: Hash) -> bool {
+        self.folder
+            .as_ref()
+            .is_some_and(|folder| !folder.join("inputs").join(hash.to_string()).exists())
+    }
+
+    /// Returns every sound input that is kept. Each step blocks.
+    pub fn inputs(&self) -> impl Iterator<Item = Content> + Send + use<> {
+        self.files("inputs").filter_map(|file| {
+            let content = File::open(file.path()).and_then(Content::of_file).ok()?;
+            (*file.file_name() == *content.hash.to_string()).then_some(content)
+        })
     }
 
     /// How far there are receipts for `topic`.
@@ -104,6 +122,10 @@ impl Receipts {
             make_folders(folder).map_err(&failed)?;
         }
         if let Some(proof) = &proof {
+            for input in &proof.inputs {
+                private::write(&folder.join("inputs").join(Hash::of(input).to_string()), input)
+                    .map_err(&failed)?;
+            }
             self.own_journal(folder)?.append(&[wire::encode(&proof.receipt)])?;
         }
         let told = |position: &Position| folder.join("told").join(position.to_string());
@@ -150,17 +172,26 @@ impl Receipts {
     }
 }
 
-/// All that can be read of a file of receipts.
-fn records(path: &Path) -> Vec<bytes::Bytes> {
+/// All that can be read of a file of receipts. Some may come twice if it is damaged.
+fn records(path: &Path) -> impl Iterator<Item = Bytes> + use<> {
     let name = path.display().to_string();
-    let file = File::open(path).map_err(Error::io(format_args!("read {name}")));
-    let salvage = file.and_then(|file| Journal::over(file, &name).salvage());
-    salvage.inspect_err(|error| warn!("{error}")).map_or(Vec::new(), |salvage| salvage.records)
+    let file = File::open(path).inspect_err(|error| warn!("can't read {name}: {error}"));
+    let (journal, mut offset) = (file.ok().map(|file| Journal::over(file, &name)), Some(0));
+    let next_chunk = move || {
+        let journal = journal.as_ref()?;
+        let Ok(chunk) = journal.read(offset.take()?, BATCH_BYTES as u64) else {
+            warn!("some receipts in {name} are damaged");
+            return Some(journal.salvage().ok()?.records);
+        };
+        offset = (!chunk.is_last).then_some(chunk.next);
+        Some(chunk.records)
+    };
+    std::iter::from_fn(next_chunk).flatten()
 }
 
 fn make_folders(folder: &Path) -> io::Result<()> {
     private::folder(folder, |_| true)?;
-    ["receipts", "read", "told"]
+    ["receipts", "inputs", "read", "told"]
         .into_iter()
         .try_for_each(|part| tidelock_untrusted::create_directories(&folder.join(part)))
 }

@@ -1,17 +1,18 @@
 //! One keeper is elected, by a lease in etcd. It does the fleet's duties, and trims etcd.
 
-use std::sync::{Arc, Mutex};
+use std::sync::Arc;
 use std::time::Duration;
 
 use axum::Router;
 use futures_util::FutureExt;
 use futures_util::future::{BoxFuture, select_all};
 use tidelock_ledger::{Error, Ledger};
-use tokio::sync::watch;
-use tokio::time::{Instant, sleep, sleep_until};
+use tokio::sync::{Notify, watch};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 use tracing::info;
 
 use super::Keeper;
+use super::etcd::Claim;
 use super::ledger::OwnLedger;
 use super::voter::Voter;
 
@@ -45,17 +46,28 @@ pub type MakeDuty = Box<dyn Fn(Term) -> Duty + Send + Sync>;
 /// The duties' routes during one term.
 pub struct Office {
     pub routes: Router,
-    tenure_end: Mutex<Instant>,
+    /// When the last renewal that has succeeded was begun.
+    renewed: watch::Sender<Instant>,
+    /// Asks for a renewal at once.
+    hurry: Notify,
 }
 
 impl Office {
     fn tenure_end(&self) -> Instant {
-        *self.tenure_end.lock().expect("nothing panics with this lock")
+        *self.renewed.borrow() + TENURE
     }
 
-    /// Whether no other keeper can have been elected yet.
+    /// Whether no other keeper can have been elected yet, by this machine's clock.
     pub fn is_held(&self) -> bool {
         Instant::now() < self.tenure_end()
+    }
+
+    /// Returns once the others have agreed that the office was still held at this call, and never
+    /// if it wasn't. That needs no clock, which may have stood still with the whole machine.
+    pub async fn confirm(&self) {
+        let (now, mut renewed) = (Instant::now(), self.renewed.subscribe());
+        self.hurry.notify_one();
+        renewed.wait_for(|&begun| begun > now).await.expect("the sender is in `self`");
     }
 }
 
@@ -77,18 +89,18 @@ pub async fn stand(keeper: &Arc<Keeper>, voter: &Arc<Voter>) -> Error {
     loop {
         let asked = Instant::now();
         if voter.is_serving()
-            && let Ok(Some(lease)) = voter.etcd.claim(ELECTED_KEY, LEASE).await
+            && let Ok(Some(claim)) = voter.etcd.claim(ELECTED_KEY, LEASE).await
             && voter.barrier().await.is_ok()
         {
             info!("elected");
-            serve_term(keeper, voter, lease, asked + TENURE).await;
+            serve_term(keeper, voter, claim, asked).await;
             info!("no longer elected");
         }
         sleep(POLL_INTERVAL).await;
     }
 }
 
-async fn serve_term(keeper: &Arc<Keeper>, voter: &Arc<Voter>, lease: u64, tenure_end: Instant) {
+async fn serve_term(keeper: &Arc<Keeper>, voter: &Arc<Voter>, claim: Claim, asked: Instant) {
     let (mut routes, mut tasks) = (Router::new(), vec![trim(voter).boxed()]);
     for make in &keeper.duties {
         let name = keeper.peers.name(keeper.peers.me).into();
@@ -99,7 +111,8 @@ async fn serve_term(keeper: &Arc<Keeper>, voter: &Arc<Voter>, lease: u64, tenure
         own.spawn(duty.task);
         tasks.push(async move { _ = own.join_next().await }.boxed());
     }
-    let office = Arc::new(Office { routes, tenure_end: Mutex::new(tenure_end) });
+    let office =
+        Arc::new(Office { routes, renewed: watch::Sender::new(asked), hurry: Notify::new() });
     let _closer = Closer(&keeper.office);
     keeper.office.send_replace(Some(office.clone()));
     let lapse = async {
@@ -110,23 +123,25 @@ async fn serve_term(keeper: &Arc<Keeper>, voter: &Arc<Voter>, lease: u64, tenure
     tokio::select! {
         biased;
         () = lapse => {}
-        () = renew(voter, lease, &office) => {}
+        () = renew(voter, claim, &office) => {}
         _ = select_all(tasks) => {}
     }
 }
 
 /// Prolongs the tenure while etcd and a majority of the keepers agree. Returns if the lease is gone.
-async fn renew(voter: &Voter, lease: u64, office: &Office) {
+async fn renew(voter: &Voter, claim: Claim, office: &Office) {
+    let etcd = &voter.etcd;
     loop {
         let asked = Instant::now();
-        match tokio::join!(voter.etcd.renew(lease), voter.barrier()) {
-            (Ok(false), _) => return,
-            (Ok(true), Ok(_)) => {
-                *office.tenure_end.lock().expect("nothing panics with this lock") = asked + TENURE
-            }
+        // A leader of etcd that has been replaced still renews leases, but answers no read.
+        match tokio::join!(etcd.renew(claim.lease), etcd.last_change(ELECTED_KEY), voter.barrier())
+        {
+            (Ok(false), ..) => return,
+            (_, Ok(revision), _) if revision != claim.revision => return,
+            (Ok(true), Ok(_), Ok(_)) => _ = office.renewed.send_replace(asked),
             _ => {}
         }
-        sleep(POLL_INTERVAL).await;
+        timeout(POLL_INTERVAL, office.hurry.notified()).await.ok();
     }
 }
 

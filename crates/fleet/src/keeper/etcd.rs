@@ -120,6 +120,13 @@ pub struct Member {
     pub is_learner: bool,
 }
 
+/// A key that was created with a lease.
+#[derive(Clone, Copy)]
+pub struct Claim {
+    pub lease: u64,
+    pub revision: Revision,
+}
+
 /// A value that a key was given.
 pub struct Change {
     pub revision: Revision,
@@ -187,8 +194,8 @@ impl Etcd {
         self.call("kv/compaction", json!({"revision": revision})).await.map(drop)
     }
 
-    /// Creates `key` with a new lease unless it exists, and returns that lease.
-    pub async fn claim(&self, key: &str, time_to_live: Duration) -> Result<Option<u64>> {
+    /// Creates `key` with a new lease unless it exists.
+    pub async fn claim(&self, key: &str, time_to_live: Duration) -> Result<Option<Claim>> {
         if self.last_change(key).await? != 0 {
             return Ok(None);
         }
@@ -197,8 +204,12 @@ impl Etcd {
             "compare": [{"key": encode(key), "target": "CREATE", "create_revision": 0}],
             "success": [{"request_put": {"key": encode(key), "lease": lease["ID"]}}],
         });
-        let has_won = self.call("kv/txn", transaction).await?["succeeded"] == true;
-        has_won.then(|| number(&lease["ID"])).transpose()
+        let outcome = self.call("kv/txn", transaction).await?;
+        let claim = Claim {
+            lease: number(&lease["ID"])?,
+            revision: number(&outcome["header"]["revision"])?,
+        };
+        Ok((outcome["succeeded"] == true).then_some(claim))
     }
 
     /// Returns whether the lease still ran, and so has its whole time again.

@@ -11,7 +11,8 @@ use std::path::{Path, PathBuf};
 use std::sync::{Arc, RwLock, RwLockReadGuard};
 
 use bytes::Bytes;
-use tidelock_ledger::{Cursor, Error, Fact, Id, Journal, Result, Topic, blocking};
+use rustix::fs::{Advice, fadvise};
+use tidelock_ledger::{Cursor, Error, Fact, Hash, Id, Journal, Result, Topic, blocking};
 use tokio::sync::{Mutex, watch};
 use tracing::warn;
 
@@ -40,6 +41,8 @@ struct Index {
     ids: HashSet<FactId>,
     all: Sums,
     topics: HashMap<Topic, TopicIndex>,
+    /// The inputs without which some fact makes no sense.
+    needed_inputs: HashSet<Hash>,
     /// Together these are the whole file, in order.
     extents: Vec<Extent>,
 }
@@ -52,6 +55,20 @@ struct Sums(Vec<u128>);
 struct TopicIndex {
     sums: Sums,
     ordinals: Vec<Ordinal>,
+}
+
+/// What the index needs to know of a fact.
+struct Entry {
+    id: FactId,
+    topic: Topic,
+    needed_input: Option<Hash>,
+}
+
+impl Entry {
+    fn of(id: FactId, fact: &[u8]) -> Result<Self> {
+        let fact = Fact::decode_checksummed(fact)?;
+        Ok(Self { id, topic: fact.topic(), needed_input: wire::needed_input(&fact) })
+    }
 }
 
 /// Some whole frames of the journal.
@@ -105,9 +122,10 @@ impl Index {
     }
 
     /// Notes the facts in the file from its known end up to `end`.
-    fn extend(&mut self, facts: Vec<(FactId, Topic)>, end: u64) {
+    fn extend(&mut self, facts: Vec<Entry>, end: u64) {
         let (first, start) = (self.count(), self.end());
-        for (id, topic) in facts {
+        for Entry { id, topic, needed_input } in facts {
+            self.needed_inputs.extend(needed_input);
             let ordinal = self.count();
             self.ids.insert(id);
             self.all.push(id);
@@ -148,10 +166,12 @@ impl Facts {
             writer: Arc::default(),
             failure: watch::Sender::new(None),
         };
+        // After a failed sync, Linux's cache shows bytes that the disk lacks.
+        fadvise(facts.journal.file(), 0, None, Advice::DontNeed).ok();
         let mut index = Index::default();
         loop {
             let chunk = facts.journal.read(index.end(), EXTENT_BYTES)?;
-            let entry = |fact: &Bytes| Ok((facts.id(fact), topic_of(fact)?));
+            let entry = |fact: &Bytes| Entry::of(facts.id(fact), fact);
             index.extend(chunk.records.iter().map(entry).collect::<Result<_>>()?, chunk.next);
             if chunk.is_last {
                 break;
@@ -199,6 +219,10 @@ impl Facts {
         self.index().all.of_first(position.count) == Some(position.digest)
     }
 
+    pub fn needs_input(&self, hash: Hash) -> bool {
+        self.index().needed_inputs.contains(&hash)
+    }
+
     /// Those of `facts` that the journal lacks, each once.
     pub fn lacking(&self, facts: Vec<Bytes>) -> Vec<Bytes> {
         self.unknown(facts, &mut HashSet::new()).into_iter().map(|(_, fact)| fact).collect()
@@ -230,8 +254,7 @@ impl Facts {
     }
 
     fn write(&self, new: &[(FactId, Bytes)]) -> Result<()> {
-        let entries =
-            new.iter().map(|(id, fact)| Ok((*id, topic_of(fact)?))).collect::<Result<_>>()?;
+        let entries = new.iter().map(|(id, fact)| Entry::of(*id, fact)).collect::<Result<_>>()?;
         self.journal.append(&Vec::from_iter(new.iter().map(|(_, fact)| fact)))?;
         let end = self.length_in_place()?;
         self.index.write().expect("nothing panics while it writes the index").extend(entries, end);
@@ -345,10 +368,6 @@ impl Facts {
     pub fn has_failed(&self) -> bool {
         self.failure.borrow().is_some()
     }
-}
-
-fn topic_of(fact: &[u8]) -> Result<Topic> {
-    Ok(Fact::decode_checksummed(fact)?.topic())
 }
 
 /// Replaces the journal by one with all that can be read of it. Returns the old file's new name.

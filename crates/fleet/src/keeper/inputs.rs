@@ -7,17 +7,19 @@ use std::io::{self, ErrorKind};
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use futures_util::future::join_all;
 use futures_util::stream::{self, FuturesUnordered};
 use futures_util::{StreamExt, TryStreamExt};
 use tempfile::NamedTempFile;
 use tidelock_ledger::{ByteStream, Content, Error, Hash, Result, blocking};
+use tokio::time::timeout;
 use tracing::warn;
 
-use super::peers::{KeepInput, ListInputs, Peers};
+use super::peers::{Call, KeepInput, ListInputs, Peers};
 use crate::wire;
 
 const FETCHES_AT_ONCE: usize = 8;
+/// How long a list of inputs is waited for, if enough others have come.
+const LIST_GRACE: Duration = Duration::from_millis(500);
 /// Each time, a keeper fetches the inputs that it has missed, and checks one in 256 of its own.
 const REPAIR_INTERVAL: Duration = Duration::from_secs(30);
 
@@ -79,23 +81,27 @@ impl Inputs {
 
     /// Returns a sound copy, which comes from another keeper if this one has none.
     pub async fn obtain(&self, hash: Hash) -> Result<Content> {
-        let mut failures = match self.own(hash).await {
+        let mut denials = match self.own(hash).await {
             Ok(content) => return Ok(content),
-            Err(failure) => vec![failure],
+            Err(error) => usize::from(matches!(error, Error::Missing(_))),
         };
-        let mut offers: FuturesUnordered<_> =
-            self.peers.others().map(|keeper| self.peers.input(keeper, hash)).collect();
+        let ask = |keeper| self.peers.input(keeper, hash);
+        let (mut offers, mut failure) =
+            (FuturesUnordered::from_iter(self.peers.others().map(ask)), None);
         while let Some(offer) = offers.next().await {
-            match async { self.receive(hash, offer?).await }.await {
-                Ok(content) => return Ok(content),
-                Err(failure) => failures.push(failure),
+            match offer {
+                Ok(bytes) => match self.receive(hash, bytes).await {
+                    Ok(content) => return Ok(content),
+                    Err(error) => failure = Some(error),
+                },
+                Err(error) => denials += usize::from(matches!(error, Error::Missing(_))),
             }
         }
-        let (denials, outages): (Vec<_>, _) =
-            failures.into_iter().partition(|failure| matches!(failure, Error::Missing(_)));
-        // A keeper that has it and can't hand it over is no denial, and neither is a failure to keep it.
-        let is_missing = denials.len() >= self.peers.majority();
-        Err(if is_missing { denials } else { outages }.swap_remove(0))
+        Err(match failure {
+            Some(failure) => wire::unavailable(failure),
+            None if denials >= self.peers.majority() => Error::Missing(format!("the input {hash}")),
+            None => wire::unavailable("no keeper that answers has the input"),
+        })
     }
 
     /// Returns once this keeper has the input, and a power cut can't take it.
@@ -129,8 +135,14 @@ impl Inputs {
 
     /// Fetches what the others have. Fails unless `needed` of them say what that is.
     pub async fn catch_up(&self, needed: usize) -> Result<()> {
-        let lists = self.peers.others().map(|keeper| self.peers.ask(keeper, &ListInputs));
-        let lists: Vec<_> = join_all(lists).await.into_iter().flatten().collect();
+        let ask = |keeper| self.peers.ask(keeper, &ListInputs);
+        let (mut answers, mut lists) =
+            (FuturesUnordered::from_iter(self.peers.others().map(ask)), Vec::new());
+        let patience =
+            |lists: &Vec<_>| if lists.len() < needed { ListInputs::TIMEOUT } else { LIST_GRACE };
+        while let Ok(Some(answer)) = timeout(patience(&lists), answers.next()).await {
+            lists.extend(answer.ok());
+        }
         if lists.len() < needed {
             return Err(wire::unavailable("too few keepers list their inputs"));
         }
@@ -164,7 +176,7 @@ impl Inputs {
     }
 
     async fn repair(&self, first_byte: u8) -> Result<()> {
-        self.catch_up(0).await?;
+        self.catch_up(self.peers.majority() - 1).await?;
         for hash in self.list().await? {
             if blake3::Hash::from(hash).as_bytes()[0] == first_byte {
                 self.mend(hash).await?;

@@ -189,7 +189,13 @@ impl Folder {
     /// The folder may have been emptied or replaced since it was last taken.
     fn take_again(&mut self) -> io::Result<()> {
         self.lock = None;
-        let directory = private::folder(&self.path, |folder| folder.file(&self.label).is_ok())?;
+        let directory = private::folder(&self.path, |folder| folder.file(&self.label).is_ok());
+        let directory = directory.map_err(|error| match error.kind() {
+            io::ErrorKind::DirectoryNotEmpty => {
+                invalid("it is neither empty nor a keeper's folder of this fleet")
+            }
+            _ => error,
+        })?;
         directory.as_file().try_lock().map_err(|error| match error {
             TryLockError::WouldBlock => invalid("another keeper is running in that folder"),
             TryLockError::Error(error) => error,

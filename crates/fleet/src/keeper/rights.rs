@@ -37,6 +37,7 @@ pub fn forbidden(role: Role, deed: &str) -> Error {
 fn may_commit(role: Role, fact: &Fact) -> bool {
     match (role, &fact.body) {
         (Role::Keeper, _) => true,
+        (Role::Owner, Body::ShelfJoined { .. } | Body::ShelfRetired { .. }) => false,
         (Role::Owner, Body::JournalSkipped(_) | Body::JournalMerged(_) | Body::Deleted { .. }) => {
             false
         }

@@ -140,8 +140,9 @@ async fn get_input(
     Ok(Body::from_stream(ledger.keeper.inputs.obtain(hash).await?.stream()))
 }
 
-fn may_store(role: Role) -> Result<()> {
-    (role != Role::Reader).then_some(()).ok_or_else(|| forbidden(role, "store an input"))
+fn may_store(ledger: &OwnLedger, role: Role, hash: Hash) -> Result<()> {
+    let may = role != Role::Reader || ledger.voter.facts.needs_input(hash);
+    may.then_some(()).ok_or_else(|| forbidden(role, "store an input"))
 }
 
 async fn put_input(
@@ -150,7 +151,7 @@ async fn put_input(
     Path(hash): Path<Hash>,
     body: Body,
 ) -> Answer<()> {
-    may_store(role)?;
+    may_store(&ledger, role, hash)?;
     let bytes = body.into_data_stream().map_err(unavailable).boxed();
     match ledger.keeper.inputs.receive(hash, bytes).await {
         Err(damage @ Error::Damaged(_)) => Err(refused(damage))?,
@@ -164,7 +165,7 @@ async fn spread_input(
     Extension(role): Extension<Role>,
     Path(hash): Path<Hash>,
 ) -> Answer<()> {
-    may_store(role)?;
+    may_store(&ledger, role, hash)?;
     ledger.keeper.inputs.own(hash).await?;
     Ok(ledger.keeper.inputs.spread(hash).await?)
 }
@@ -235,9 +236,13 @@ async fn duty(State(keeper): State<Arc<Keeper>>, request: Request) -> Answer<Res
         .clone()
         .filter(|office| office.is_held())
         .ok_or_else(not_elected)?;
-    let Ok(response) = tokio::select! {
-        response = office.routes.clone().oneshot(request) => response,
-        _ = offices.changed() => return Err(not_elected()),
+    let answer = async {
+        let Ok(response) = office.routes.clone().oneshot(request).await;
+        office.confirm().await;
+        response
     };
-    office.is_held().then_some(response).ok_or_else(not_elected)
+    tokio::select! {
+        response = answer => Ok(response),
+        _ = offices.changed() => Err(not_elected()),
+    }
 }

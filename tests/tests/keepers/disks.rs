@@ -1,0 +1,164 @@
+//! Power cuts, full disks, damaged files and an etcd that fails.
+
+use std::fs::{self, File};
+use std::os::unix::fs::FileExt;
+
+use rustix::process::{Pid, Signal, kill_process};
+use tidelock_ledger::{Content, Error, Journal};
+use tidelock_tests::eventually;
+use tidelock_tests::fleet::{Fleet, Node, Role};
+use tidelock_tests::loop_disk::LoopDisk;
+
+use crate::rig::*;
+
+/// The number of facts in the file, if it is sound.
+fn facts_on_disk(fleet: &Fleet, keeper: Node) -> Option<usize> {
+    let journal = Journal::over(File::open(fleet.journal(keeper)).ok()?, "journal");
+    Some(journal.read(0, 1 << 30).ok()?.records.len())
+}
+
+fn holders(fleet: &Fleet, input: &Content) -> usize {
+    let size = |keeper| {
+        fleet
+            .local
+            .disk(keeper)
+            .join(format!("inputs/{}", input.hash))
+            .metadata()
+            .ok()
+            .map(|file| file.len())
+    };
+    fleet.keepers().into_iter().filter(|&keeper| size(keeper) == Some(input.bytes)).count()
+}
+
+#[test]
+fn a_power_cut_of_all_keepers_takes_nothing_that_was_confirmed() {
+    let mut fleet = planned(3);
+    let disks = [A, B, C].map(|keeper| LoopDisk::new(&fleet.local.disk(keeper), "512M"));
+    for round in 1..=4 {
+        fleet.restart(&[A, B, C]);
+        let input = Content::of_bytes(format!("input {round}"));
+        let writer = ledger(&fleet.client(Role::Owner));
+        let facts = (round * 10 - 10..round * 10).map(fact).collect();
+        block_on(async { tokio::try_join!(writer.put_input(input.clone()), writer.commit(facts)) })
+            .unwrap();
+        [A, B, C].into_iter().for_each(|keeper| fleet.pause(keeper));
+        fs::write(fleet.local.disk(A).join("unsynced"), "lost").unwrap();
+        disks.iter().for_each(LoopDisk::cut_power);
+        [A, B, C].into_iter().for_each(|keeper| fleet.kill(keeper));
+        disks.iter().for_each(LoopDisk::restore_power);
+
+        assert!(fs::read(fleet.local.disk(A).join("unsynced")).unwrap_or_default().is_empty());
+        let has_all = |&keeper: &Node| facts_on_disk(&fleet, keeper) == Some(round as usize * 10);
+        assert!([A, B, C].into_iter().filter(has_all).count() >= 2 && holders(&fleet, &input) >= 2);
+    }
+    fleet.restart(&[A, B, C]);
+    fleet.expect(&[A, B, C], 0..40);
+    [A, B, C].into_iter().for_each(|keeper| fleet.kill(keeper));
+}
+
+#[test]
+fn a_keeper_with_a_full_disk_confirms_nothing_and_comes_back_when_there_is_room() {
+    let mut fleet = planned(3);
+    let _disk = LoopDisk::new(&fleet.local.disk(B), "256M");
+    fleet.restart(&[A, B, C]);
+    fleet.wait_for(&[A, B, C]);
+    let ballast = fleet.local.disk(B).join("ballast");
+    std::io::copy(&mut std::io::repeat(1), &mut File::create(&ballast).unwrap()).unwrap_err();
+    // So many that the room which etcd gives back doesn't hold them.
+    let large = |seed| fact_with(seed, tidelock_ledger::Event::SetAside("x".repeat(100_000)));
+    fleet.pause(C);
+    let writer = ledger(&fleet.client_of(A).with_patience(std::time::Duration::from_secs(5)));
+    let outcome = block_on(writer.commit((0..50).map(large).collect()));
+    assert!(matches!(outcome, Err(Error::Unavailable(_))), "{outcome:?}");
+    fleet.resume(C);
+    block_on(ledger(&fleet.client(Role::Worker)).commit((0..50).map(large).collect())).unwrap();
+    assert!(fleet.count(B, "starting again") > 0);
+    fs::remove_file(ballast).unwrap();
+    fleet.expect(&[B], 0..50);
+    fleet.kill(B);
+}
+
+#[test]
+fn journals_that_are_all_damaged_in_different_places_mend_each_other() {
+    let mut fleet = started(3);
+    (0..8).for_each(|turn| fleet.commit(turn * 100..turn * 100 + 100));
+    fleet.expect(&[A, B, C], 0..800);
+    for keeper in [A, B, C] {
+        fleet.kill(keeper);
+        let journal = File::options().write(true).open(fleet.journal(keeper)).unwrap();
+        journal
+            .write_all_at(b"rot", journal.metadata().unwrap().len() / 3 * index(keeper) as u64)
+            .unwrap();
+    }
+    fleet.restart(&[A, B, C]);
+    fleet.expect(&[A, B, C], 0..800);
+    assert_eq!([A, B, C].map(|keeper| fleet.count(keeper, "fill the gap")), [1; 3]);
+}
+
+/// The second is unheld-writes-go-back, in `journal/bugs`.
+#[test]
+fn a_running_keeper_notices_a_journal_that_rots_goes_back_or_vanishes() {
+    let mut fleet = started(3);
+    fleet.commit(0..10);
+    fleet.expect(&[B], 0..10);
+    let old = fs::read(fleet.journal(B)).unwrap();
+    fleet.commit(10..20);
+    let (journal, disk) = (fleet.journal(B), fleet.local.disk(B));
+    let overwrite = |bytes: &[u8], at| {
+        File::options().write(true).open(&journal).unwrap().write_all_at(bytes, at).unwrap()
+    };
+    let harms: [&dyn Fn(); 4] = [
+        &|| overwrite(b"rot", 100),
+        &|| fs::write(&journal, &old).unwrap(),
+        &|| {
+            overwrite(
+                &vec![0; journal.metadata().unwrap().len() as usize - old.len()],
+                old.len() as u64,
+            )
+        },
+        &|| fs::remove_dir_all(&disk).unwrap(),
+    ];
+    for harm in harms {
+        fleet.expect(&[B], 0..20);
+        fleet.pause(B);
+        harm();
+        assert_ne!(facts_on_disk(&fleet, B), Some(20));
+        fleet.resume(B);
+        eventually("it is mended with no reader's help", || facts_on_disk(&fleet, B) == Some(20));
+    }
+    fleet.expect(&[B], 0..20);
+}
+
+#[test]
+fn an_input_that_is_missing_or_damaged_comes_from_another_keeper() {
+    let mut fleet = started(3);
+    let input = Content::of_bytes("an input");
+    fleet.kill(C);
+    block_on(ledger(&fleet.client(Role::Owner)).put_input(input.clone())).unwrap();
+    fleet.start(C);
+    fleet.wait_for(&[C]);
+    assert_eq!(holders(&fleet, &input), 3);
+    let path = |keeper| fleet.local.disk(keeper).join(format!("inputs/{}", input.hash));
+    fs::write(path(A), "an inpot").unwrap();
+    fs::remove_file(path(B)).unwrap();
+    for keeper in [A, B] {
+        assert_eq!(
+            block_on(ledger(&fleet.client_of(keeper)).document(input.hash)).unwrap(),
+            b"an input"
+        );
+        assert_eq!(fs::read(path(keeper)).unwrap(), b"an input");
+    }
+}
+
+#[test]
+fn a_keeper_replaces_an_etcd_that_dies_or_hangs() {
+    let mut fleet = started(3);
+    for (turn, signal) in (0..).zip([Signal::KILL, Signal::STOP]) {
+        let keeper = fleet.process(B).child.id();
+        let children =
+            fs::read_to_string(format!("/proc/{keeper}/task/{keeper}/children")).unwrap();
+        kill_process(Pid::from_raw(children.trim().parse().unwrap()).unwrap(), signal).unwrap();
+        fleet.commit(turn..turn + 1);
+        fleet.expect(&[B], 0..turn + 1);
+    }
+}

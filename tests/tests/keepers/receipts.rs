@@ -1,0 +1,112 @@
+//! Every keeper goes back at once, and only clients know better.
+
+use std::fs;
+use std::time::Duration;
+
+use tidelock_fleet::Client;
+use tidelock_ledger::{Event, Journal};
+use tidelock_tests::fleet::{Fleet, Role};
+
+use crate::rig::*;
+
+fn with_receipts(fleet: &Fleet, role: Role, folder: &str) -> Client {
+    fleet.client(role).with_receipts_in(fleet.bench.path(folder))
+}
+
+fn backed_up_at(seeds: u64) -> Fleet {
+    let mut fleet = started(3);
+    fleet.commit(0..seeds);
+    fleet.expect(&[A, B, C], 0..seeds);
+    [A, B, C].into_iter().for_each(|keeper| fleet.back_up(keeper, "old"));
+    fleet
+}
+
+fn go_back(fleet: &mut Fleet) {
+    [A, B, C].into_iter().for_each(|keeper| fleet.restore(keeper, "old"));
+    fleet.restart(&[A, B, C]);
+}
+
+fn receipt_bytes(fleet: &Fleet, folder: &str) -> u64 {
+    fleet
+        .bench
+        .files(&format!("{folder}/receipts"))
+        .iter()
+        .map(|file| file.metadata().unwrap().len())
+        .sum()
+}
+
+#[test]
+fn a_writer_that_is_still_running_names_and_mends_a_rollback() {
+    let mut fleet = backed_up_at(5);
+    let writer = fleet.client(Role::Worker);
+    commit(&writer, 5..50).unwrap();
+    go_back(&mut fleet);
+    fleet.expect(&[A], 0..5);
+    // The ledger grows past where it was, so its length proves nothing.
+    fleet.commit(50..200);
+    // Any call will do, even one that no duty takes.
+    block_on(writer.call::<_, ()>("/nothing", &(), Duration::from_secs(60))).unwrap_err();
+    assert_eq!(writer.restored_facts(), 45);
+    fleet.expect(&[A, B, C], 0..200);
+    assert!([A, B, C].iter().any(|&keeper| fleet.count(keeper, "had gone back") > 0));
+}
+
+#[test]
+fn a_later_process_of_a_reader_does_so_too_and_keeps_each_fact_once() {
+    let mut fleet = backed_up_at(5);
+    fleet.commit(5..50_000);
+    read(&with_receipts(&fleet, Role::Reader, "kept")).unwrap();
+    let bytes = receipt_bytes(&fleet, "kept");
+    fleet.restart(&[A, B, C]);
+    let again = with_receipts(&fleet, Role::Reader, "kept");
+    read(&again).unwrap();
+    assert_eq!((receipt_bytes(&fleet, "kept"), again.restored_facts()), (bytes, 0));
+
+    go_back(&mut fleet);
+    let reader = with_receipts(&fleet, Role::Reader, "kept");
+    assert_eq!((read(&reader).unwrap().len(), reader.restored_facts()), (50_000, 49_995));
+    fleet.expect(&[A, B, C], 0..50_000);
+}
+
+#[test]
+fn a_reader_brings_back_a_fact_that_is_kept_as_an_input() {
+    let mut fleet = backed_up_at(1);
+    let large = fact_with(1, Event::SetAside("x".repeat(1 << 20)));
+    block_on(ledger(&fleet.client(Role::Worker)).commit(vec![large])).unwrap();
+    read(&with_receipts(&fleet, Role::Reader, "kept")).unwrap();
+    go_back(&mut fleet);
+    read(&with_receipts(&fleet, Role::Reader, "kept")).unwrap();
+    fleet.expect(&[A, B, C], 0..2);
+}
+
+#[test]
+fn a_receipt_that_was_altered_or_is_of_another_fleet_plants_nothing() {
+    let (mut fleet, other) = (backed_up_at(1), started(1));
+    let writer = with_receipts(&fleet, Role::Worker, "kept");
+    [1..2, 2..3].into_iter().for_each(|seeds| commit(&writer, seeds).unwrap());
+    commit(&other.client(Role::Worker).with_receipts_in(fleet.bench.path("foreign")), 7..8)
+        .unwrap();
+
+    let file = fleet.bench.files("kept/receipts").remove(0);
+    let records = Journal::open(&file).unwrap().read(0, 1 << 20).unwrap().records;
+    let (honest, planted) = (fact(2).encode(), fact(9).encode());
+    let mut altered = records[1].to_vec();
+    let at = altered.windows(honest.len()).position(|window| window == honest).unwrap();
+    altered[at..at + honest.len()].copy_from_slice(&planted);
+    fs::remove_file(&file).unwrap();
+    Journal::open(&file).unwrap().append(&[&altered[..], &records[0], b"rubbish"]).unwrap();
+    fs::rename(&fleet.bench.files("foreign/receipts")[0], file.with_file_name("foreign")).unwrap();
+
+    go_back(&mut fleet);
+    let reader = with_receipts(&fleet, Role::Reader, "kept");
+    assert_eq!((read(&reader).unwrap(), reader.restored_facts()), ([0, 1].into(), 1));
+}
+
+#[test]
+fn a_client_that_can_keep_no_receipts_still_works() {
+    let fleet = started(1);
+    fleet.bench.write("file", "");
+    let client = with_receipts(&fleet, Role::Worker, "file/below");
+    commit(&client, 0..3).unwrap();
+    assert_eq!(read(&client).unwrap().len(), 3);
+}

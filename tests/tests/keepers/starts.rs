@@ -1,0 +1,269 @@
+//! Restarts, pauses and old disks. Most are histories that lost data, or hung, in the store that
+//! keepers have replaced; those name their entry in `journal/bugs`.
+
+use std::fs;
+use std::net::SocketAddr;
+use std::sync::{Arc, Mutex};
+use std::time::Duration;
+
+use tidelock_fleet::keeper::Standing;
+use tidelock_tests::fleet::{Fleet, Node, Process};
+use tidelock_tests::{binary, eventually};
+use tokio::net::{TcpListener, TcpStream};
+
+use crate::rig::*;
+
+/// Returns with seeds 0..20 confirmed. The backup `old` of each keeper has only 0..10, and so has C's disk.
+fn with_c_dead_and_behind() -> Fleet {
+    let mut fleet = started(3);
+    fleet.commit(0..10);
+    fleet.expect(&[A, B, C], 0..10);
+    [A, B, C].into_iter().for_each(|keeper| fleet.back_up(keeper, "old"));
+    fleet.kill(C);
+    fleet.commit(10..20);
+    fleet
+}
+
+fn wait_until_awaited(fleet: &Fleet, keeper: Node, names: &[&str]) {
+    let waiting = Standing::WaitingFor(names.iter().map(|&name| name.into()).collect());
+    eventually("it says whom it waits for", || fleet.standing(keeper).as_ref() == Some(&waiting));
+}
+
+#[test]
+fn a_keeper_with_an_old_or_empty_disk_catches_up_before_it_answers() {
+    let mut fleet = with_c_dead_and_behind();
+    fleet.start(C);
+    fleet.expect(&[C], 0..20);
+    fleet.wipe(A);
+    fleet.start(A);
+    fleet.expect(&[A], 0..20);
+    fleet.restore(B, "old");
+    fleet.start(B);
+    fleet.expect(&[B], 0..20);
+    assert_eq!([A, B, C].map(|keeper| fleet.count(keeper, "founding a cluster")), [1; 3]);
+}
+
+/// Stock etcd loses every later write here.
+#[test]
+fn an_old_disk_and_a_lagging_keeper_make_no_majority() {
+    let mut fleet = started(3);
+    fleet.back_up(B, "old");
+    fleet.pause(C);
+    fleet.commit(0..10);
+    fleet.pause(A);
+    fleet.restore(B, "old");
+    fleet.start(B);
+    fleet.resume(C);
+    fleet.expect_no_answer();
+    fleet.resume(A);
+    fleet.expect(&[B, C, A], 0..10);
+}
+
+#[test]
+fn two_that_restart_found_a_new_cluster_with_the_third() {
+    let mut fleet = with_c_dead_and_behind();
+    fleet.wipe(B);
+    fleet.restart(&[B, C]);
+    fleet.expect(&[C, B, A], 0..20);
+}
+
+#[test]
+fn a_keeper_that_was_paused_while_etcd_forgot_catches_up_without_a_restart() {
+    let mut fleet = started(3);
+    fleet.pause(C);
+    // More than the sockets to the paused keeper hold, and for longer than etcd remembers.
+    let mut seeds = 0;
+    for _ in 0..10 {
+        fleet.commit(seeds..seeds + 20_000);
+        seeds += 20_000;
+        std::thread::sleep(Duration::from_secs(1));
+    }
+    fleet.kill(A);
+    fleet.resume(C);
+    fleet.expect(&[C], 0..seeds);
+}
+
+/// stale-disk-first-loses-group
+#[test]
+fn disks_that_come_back_late_add_their_facts() {
+    let mut fleet = with_c_dead_and_behind();
+    fleet.back_up(A, "late");
+    [A, B].into_iter().for_each(|keeper| fleet.wipe(keeper));
+    fleet.restart(&[A, B, C]);
+    fleet.commit(20..30);
+    fleet.restore(A, "late");
+    fleet.start(A);
+    fleet.expect(&[A, B, C], 0..30);
+}
+
+/// abandoned-backup-admitted
+#[test]
+fn a_backup_of_a_history_that_was_given_up_replaces_nothing() {
+    let mut fleet = with_c_dead_and_behind();
+    fleet.back_up(B, "abandoned");
+    [A, B, C].into_iter().for_each(|keeper| fleet.restore(keeper, "old"));
+    fleet.restart(&[A, B, C]);
+    fleet.commit(20..25);
+    fleet.restore(B, "abandoned");
+    fleet.wipe(C);
+    fleet.restart(&[B, C]);
+    fleet.expect(&[B, C, A], 0..25);
+}
+
+/// sound-osd-called-forked, damaged-monitor-loops
+#[test]
+fn whatever_is_in_etcds_folder_keeps_no_keeper_out() {
+    let mut fleet = with_c_dead_and_behind();
+    [A, B].into_iter().for_each(|keeper| fleet.kill(keeper));
+    fs::remove_dir_all(fleet.local.disk(A).join("etcd")).unwrap();
+    for file in fleet.bench.files(fleet.local.disk(B).join("etcd").to_str().unwrap()) {
+        fs::write(file, "rubbish").unwrap();
+    }
+    fleet.restart(&[A, B, C]);
+    fleet.expect(&[C, B, A], 0..20);
+}
+
+/// restart-waits-for-dead
+#[test]
+fn of_five_keepers_none_that_restarts_waits_for_a_dead_or_paused_one() {
+    let mut fleet = started(5);
+    fleet.commit(0..10);
+    fleet.kill(E);
+    fleet.wipe(A);
+    fleet.start(A);
+    fleet.expect(&[A], 0..10);
+    fleet.start(E);
+    fleet.wait_for(&[E]);
+    fleet.pause(D);
+    fleet.restart(&[B]);
+    fleet.expect(&[B], 0..10);
+    fleet.resume(D);
+    fleet.restart(&[A, C]);
+    fleet.expect(&[A, B, C, D, E], 0..10);
+}
+
+/// restart-waits-for-dead
+#[test]
+fn of_three_keepers_one_that_restarts_waits_for_a_dead_one_unless_told_not_to() {
+    let mut fleet = with_c_dead_and_behind();
+    fleet.restart(&[B]);
+    fleet.expect_no_answer();
+    fleet.start_with(B, |command| command.args(["--without", "c"]));
+    fleet.expect(&[B, A], 0..20);
+    assert_eq!(fleet.skipped(), ["c"]);
+    fleet.start(C);
+    fleet.expect(&[C], 0..20);
+    assert!(fleet.skipped().is_empty());
+}
+
+#[test]
+fn readers_are_told_of_a_skipped_journal_until_it_is_merged_or_given_up() {
+    let mut fleet = with_c_dead_and_behind();
+    fleet.kill(A);
+    fleet.restore(B, "old");
+    fleet.restart(&[B, C]);
+    wait_until_awaited(&fleet, B, &["a"]);
+    fleet.expect_no_answer();
+
+    fleet.start_with(C, |command| command.args(["--without", "a"]));
+    fleet.expect(&[B, C], 0..10);
+    assert_eq!(fleet.skipped(), ["a"]);
+
+    // A new machine under that name is not that journal.
+    fleet.back_up(A, "late");
+    fleet.wipe(A);
+    fleet.start(A);
+    fleet.wait_for(&[A]);
+    fleet.restart(&[A]);
+    fleet.wait_for(&[A]);
+    assert_eq!(fleet.skipped(), ["a"]);
+    fleet.start_with(B, |command| command.args(["--give-up", "a"]));
+    eventually("it is given up", || fleet.skipped().is_empty());
+
+    fleet.restore(A, "late");
+    fleet.start(A);
+    fleet.expect(&[A, B, C], 0..20);
+}
+
+#[test]
+fn a_keeper_that_was_skipped_while_paused_never_answers_from_its_old_cluster() {
+    let mut fleet = started(3);
+    fleet.commit(0..10);
+    fleet.pause(A);
+    fleet.start_with(B, |command| command.args(["--without", "a"]));
+    commit(&fleet.client_of(B), 10..20).unwrap();
+    fleet.resume(A);
+    fleet.expect(&[A], 0..20);
+    assert!(fleet.skipped().is_empty());
+}
+
+#[test]
+fn no_majority_can_be_skipped() {
+    let mut fleet = planned(3);
+    let keeper = format!("fleet keeper {} disk", fleet.local.plan(A).display());
+    fleet
+        .bench
+        .tidelock(&format!("{keeper} --without b --without c"))
+        .expect(2)
+        .says("can't skip a majority");
+    fleet
+        .bench
+        .tidelock(&format!("{keeper} --without x"))
+        .expect(2)
+        .says("none of the other keepers (b, c)");
+    fleet.start_with(A, |command| command.args(["--without", "b"]));
+    wait_until_awaited(&fleet, A, &["b", "c"]);
+}
+
+/// memory-goes-back. A paused keeper stands for the snapshot of a machine, and another on a copy of
+/// its disk for the machine that went on. A relay gives the plan's address to one or the other.
+#[test]
+fn a_keeper_that_goes_back_with_its_memory_denies_nothing() {
+    let mut fleet = planned(3);
+    let public: SocketAddr = fleet.local.keepers[1].address.to_string().parse().unwrap();
+    let behind = |offset: u16| SocketAddr::new(public.ip(), public.port() + offset);
+    let offset = Arc::new(Mutex::new(100));
+    for port in [behind(0), behind(1)] {
+        let offset = offset.clone();
+        block_on(async move {
+            let listener = TcpListener::bind(port).await.unwrap();
+            tokio::spawn(async move {
+                while let Ok((mut from, _)) = listener.accept().await {
+                    let to = SocketAddr::new(port.ip(), port.port() + *offset.lock().unwrap());
+                    tokio::spawn(async move {
+                        tokio::io::copy_bidirectional(&mut from, &mut TcpStream::connect(to).await?)
+                            .await
+                    });
+                }
+            });
+        });
+    }
+    fleet.restart(&[A, C]);
+    fleet.start_with(B, |command| command.arg(format!("--listen={}", behind(100))));
+    fleet.wait_for(&[A, B, C]);
+
+    fleet.back_up(B, "later");
+    fleet.pause(B);
+    *offset.lock().unwrap() = 200;
+    let later =
+        Process::start_group(binary("tidelock"), &fleet.bench.path("later.log"), |command| {
+            command
+                .args(["fleet", "keeper"])
+                .args([fleet.local.plan(B), fleet.local.disk(B).with_extension("later")]);
+            command.arg(format!("--listen={}", behind(200)))
+        });
+    fleet.wait_for(&[B]);
+    fleet.pause(C);
+    fleet.commit(0..10);
+
+    fleet.pause(A);
+    drop(later);
+    *offset.lock().unwrap() = 100;
+    [B, C].into_iter().for_each(|keeper| fleet.resume(keeper));
+    let answer = read(
+        &fleet.client(tidelock_tests::fleet::Role::Reader).with_patience(Duration::from_secs(10)),
+    );
+    assert!(answer.as_ref().ok().is_none_or(|seeds| seeds.len() == 10), "{answer:?}");
+    fleet.resume(A);
+    fleet.expect(&[B, C, A], 0..10);
+}

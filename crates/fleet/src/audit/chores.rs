@@ -1,7 +1,6 @@
 //! Carries out the audit's steps for one blob. Each is harmless if it is repeated, or cut short.
 
 use std::ops::Range;
-use std::time::Duration;
 
 use futures_util::TryStreamExt;
 use tidelock_ledger::{BlobCopy, Body, Content, Error, Fact, Reason, Result};
@@ -10,13 +9,10 @@ use tokio::time::Instant;
 use tracing::info;
 
 use super::Audit;
-use super::inventory::{BlobKey, Depth, Reach, Verdict, lost};
+use super::inventory::{BlobKey, Depth, Verdict, lost};
 use super::steps::{Case, Step};
 use crate::Server;
 use crate::shelves::place;
-
-/// A copy is taken for damaged if its shelf answers all this while, but fails to serve it.
-const UNREADABLE_AFTER: Duration = Duration::from_secs(10);
 
 impl Audit {
     /// Returns when nothing more is to be done for the blob, or a step has failed.
@@ -121,7 +117,9 @@ impl Audit {
             Ok(_) => (Verdict::Present, ""),
             Err(Error::Missing(_)) => (Verdict::Absent, "it is missing"),
             Err(Error::Damaged(_)) => (Verdict::Damaged, "it doesn't match its checksum"),
-            Err(Error::Unavailable(_)) if self.keeps_failing(copy, began) => {
+            Err(Error::Unavailable(_))
+                if self.inventory().keeps_failing(copy, began, Instant::now()) =>
+            {
                 (Verdict::Damaged, "its shelf can't read it")
             }
             Err(_) => return seen.map(Some),
@@ -130,18 +128,6 @@ impl Audit {
         self.record(key, news).await?;
         self.inventory().examined(copy, depth, verdict, began);
         Ok(seen.ok())
-    }
-
-    /// Notes that a look at `copy` has failed, and says whether the fault must be the copy's own.
-    fn keeps_failing(&self, copy: &BlobCopy, began: Instant) -> bool {
-        let mut inventory = self.inventory();
-        let Reach::Answers { since } = inventory.reach(&copy.shelf, began) else { return false };
-        // Nothing probes a bucket, so its outage would look the same.
-        let is_probed = !inventory.is_bucket;
-        let record = inventory.records.get_mut(&copy.id).expect("no copy is ever forgotten");
-        let first = record.failing_since.filter(|first| *first >= since).unwrap_or(Instant::now());
-        record.failing_since = Some(first);
-        is_probed && began >= first + UNREADABLE_AFTER
     }
 
     async fn record(&self, key: BlobKey, bodies: Vec<Body>) -> Result<()> {

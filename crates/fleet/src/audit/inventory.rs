@@ -14,6 +14,8 @@ use crate::shelves::{COPIES, Listed, PRECIOUS_COPIES};
 /// A shelf that is silent for this long has its blobs copied elsewhere. That is done early, since a
 /// copy is given up only when it has been replaced: a shelf that returns keeps the rest.
 pub const DEAD_AFTER: Duration = Duration::from_secs(30);
+/// A copy is taken for damaged if its shelf answers all this while, but fails to serve it.
+const UNREADABLE_AFTER: Duration = Duration::from_secs(10);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct BlobKey {
@@ -192,6 +194,16 @@ impl Inventory {
         record.finding = Some(Finding { verdict, at, read_at });
         record.due = record.due.filter(|due| *due > depth && verdict == Verdict::Present);
         record.failing_since = None;
+    }
+
+    /// Notes that a look at `copy` has failed, and says whether the fault must be the copy's own.
+    pub fn keeps_failing(&mut self, copy: &BlobCopy, began: Instant, now: Instant) -> bool {
+        let Reach::Answers { since } = self.reach(&copy.shelf, now) else { return false };
+        let record = self.records.get_mut(&copy.id).expect("no copy is ever forgotten");
+        let first = record.failing_since.filter(|first| *first >= since).unwrap_or(now);
+        record.failing_since = Some(first);
+        // Nothing probes a bucket, so its outage would look the same.
+        !self.is_bucket && began >= first + UNREADABLE_AFTER
     }
 
     pub fn reach(&self, shelf: &str, now: Instant) -> Reach {

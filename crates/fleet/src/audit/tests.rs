@@ -198,6 +198,21 @@ fn a_retired_shelf_keeps_its_copy_until_the_others_have_been_read_again() {
 }
 
 #[test]
+fn errors_count_against_a_copy_only_while_its_shelf_answers() {
+    let mut world = World::with_copies_on(&["a"], false);
+    let copy = world.inventory.sweeps[&world.key.sweep].copies().next().unwrap().clone();
+    let fails_again = |world: &mut World| {
+        world.now += Duration::from_secs(6);
+        world.inventory.keeps_failing(&copy, world.now, world.now)
+    };
+    assert_eq!([(); 3].map(|()| fails_again(&mut world)), [false, false, true]);
+    world.stop("a");
+    assert!(!fails_again(&mut world));
+    world.start("a");
+    assert_eq!([(); 3].map(|()| fails_again(&mut world)), [false, false, true]);
+}
+
+#[test]
 fn the_rotation_comes_to_every_copy_again() {
     let mut world = World::with_copies_on(&["a", "b"], false);
     let mut rotation = Rotation::of_bytes(world.now);

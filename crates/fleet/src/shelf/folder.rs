@@ -6,7 +6,7 @@ use std::io::{self, ErrorKind};
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
-use rustix::fs::{IFlags, fstatvfs, ioctl_getflags, ioctl_setflags};
+use rustix::fs::{IFlags, StatVfsMountFlags, fstatvfs, ioctl_getflags, ioctl_setflags};
 use serde::{Deserialize, Serialize};
 use tidelock_untrusted::{Directory, invalid, private};
 
@@ -71,9 +71,11 @@ impl Folder {
         Ok(())
     }
 
+    /// None are free on a file system that an error has made read-only.
     pub fn free_bytes(&self) -> io::Result<u64> {
         let disk = fstatvfs(self.top.as_file())?;
-        Ok(disk.f_bavail * disk.f_frsize)
+        let is_writable = !disk.f_flag.contains(StatVfsMountFlags::RDONLY);
+        Ok(if is_writable { disk.f_bavail * disk.f_frsize } else { 0 })
     }
 
     /// Has nginx take writes, or refuse them. Returns whether it takes them now.
@@ -81,7 +83,11 @@ impl Folder {
         let marker = self.path.join(HAS_ROOM);
         match (has_room, marker.exists()) {
             (true, false) => File::create(marker).is_ok(),
-            (false, true) => fs::remove_file(marker).is_err(),
+            (false, true) => {
+                // If that fails, so will nginx's writes.
+                fs::remove_file(marker).ok();
+                false
+            }
             _ => has_room,
         }
     }

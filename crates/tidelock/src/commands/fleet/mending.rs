@@ -67,7 +67,16 @@ impl Retire {
                 )
             }))
         }))?;
-        conclude(Exit::Passed, format_args!("shelf {name} is empty, and may be switched off"))
+        let report =
+            until_interrupted(async { audit::report(&keepers).await.map_err(unanswered) })?;
+        let done = format!("the fleet no longer needs shelf {name}");
+        match report.lost_runs {
+            0 => conclude(Exit::Passed, done),
+            lost => conclude(
+                Exit::Failed,
+                format_args!("{done}, but {lost} runs are lost until workers have run them again"),
+            ),
+        }
     }
 }
 

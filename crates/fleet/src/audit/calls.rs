@@ -8,10 +8,10 @@ use axum::extract::State;
 use axum::http::StatusCode;
 use axum::routing::post;
 use axum::{Extension, Json, Router};
-use tidelock_ledger::{Body, Fact, Id, Result, Topic};
-use tokio::time::{Instant, sleep};
+use tidelock_ledger::{BlobCopy, Body, Fact, Holdings, Id, Result, Standing, Topic};
+use tokio::time::{Instant, sleep, timeout};
 
-use super::inventory::{Depth, Inventory, Reach};
+use super::inventory::{Finding, Inventory, Reach};
 use super::rotation::Rotation;
 use super::{Audit, PROBE_INTERVAL, PROBE_PATIENCE, Report, locked};
 use crate::shelves::{COPIES, Listed};
@@ -130,9 +130,7 @@ async fn on_report(
     if audit.bucket.is_none() {
         Rotation::sample(&mut audit.inventory(), REPORT_SAMPLE, asked_at);
     }
-    while !has_looked_since(&audit.inventory(), asked_at) && asked_at.elapsed() < REPORT_WAIT {
-        sleep(POLL).await;
-    }
+    timeout(REPORT_WAIT, until_looked_at(&audit, asked_at)).await.ok();
     Ok(Json(Report::new(&audit.inventory(), asked_at, Instant::now())))
 }
 
@@ -145,9 +143,7 @@ async fn on_read_everything(
     let now = catch_up_with_all(&audit).await?;
     let asked_at = *audit.inventory().demands.entry(demand).or_insert(now);
     // A shelf that has not been probed yet would seem to need nothing.
-    while !has_probed_since(&audit.inventory(), asked_at) {
-        sleep(POLL).await;
-    }
+    until_probed(&audit, asked_at).await;
     let needy = audit.needy_blobs(Instant::now());
     let inventory = audit.inventory();
     Ok(Json(needy.into_iter().filter(|key| inventory.knew(*key, asked_at)).count()))
@@ -161,26 +157,39 @@ async fn catch_up_with_all(audit: &Audit) -> std::result::Result<Instant, Refusa
     Ok(Instant::now())
 }
 
-fn has_probed_since(inventory: &Inventory, time: Instant) -> bool {
-    let serving =
-        inventory.shelves.iter().filter(|(name, _)| !inventory.retired.contains_key(*name));
-    serving.map(|(_, shelf)| shelf.probed_at).all(|at| at >= Some(time))
+/// Returns when every shelf that is not retired has been probed since `time`.
+async fn until_probed(audit: &Audit, time: Instant) {
+    let is_done = |inventory: &Inventory| {
+        inventory.shelves.iter().all(|(name, shelf)| {
+            shelf.probed_at >= Some(time) || inventory.retired.contains_key(name)
+        })
+    };
+    while !is_done(&audit.inventory()) {
+        sleep(POLL).await;
+    }
 }
 
-/// Whether every shelf has been probed since `time`, and no size that was then due is still unknown.
-fn has_looked_since(inventory: &Inventory, time: Instant) -> bool {
-    let is_awaited = |copy: &tidelock_ledger::BlobCopy| {
+/// Returns when the shelves have been probed since `time`, and every size is known that was due then.
+async fn until_looked_at(audit: &Audit, time: Instant) {
+    let is_awaited = |inventory: &Inventory, copy: &BlobCopy| {
         let record = &inventory.records[&copy.id];
+        let is_stale = |finding: Finding| finding.at < time && record.due.is_some();
         record.known_at <= time
+            && inventory.sweeps[&record.key.sweep].standing(copy.id) == Standing::Sound
             && matches!(inventory.reach(&copy.shelf, time), Reach::Answers { .. })
-            && inventory
-                .finding(copy)
-                .is_none_or(|finding| finding.at < time && record.due >= Some(Depth::Size))
+            && inventory.finding(copy).is_none_or(is_stale)
     };
-    has_probed_since(inventory, time)
-        && !inventory.sweeps.values().any(|holdings| {
-            holdings.blobs().flat_map(|(blob, _)| holdings.sound_copies(blob)).any(is_awaited)
-        })
+    until_probed(audit, time).await;
+    let awaited = {
+        let inventory = audit.inventory();
+        let copies = inventory.sweeps.values().flat_map(Holdings::copies);
+        Vec::from_iter(copies.filter(|copy| is_awaited(&inventory, copy)).cloned())
+    };
+    for copy in awaited {
+        while is_awaited(&audit.inventory(), &copy) {
+            sleep(POLL).await;
+        }
+    }
 }
 
 fn admit(caller: &Member, roles: &[Role]) -> std::result::Result<(), Refusal> {

@@ -53,6 +53,16 @@ impl Content {
         Ok(Self { hash, bytes, place: Place::File(file) })
     }
 
+    /// Blocks.
+    pub fn write_to(&self, out: &mut impl std::io::Write) -> std::io::Result<()> {
+        match &self.place {
+            Place::Memory(bytes) => out.write_all(bytes),
+            Place::File(file) => (0..self.bytes)
+                .step_by(PIECE_BYTES as usize)
+                .try_for_each(|offset| out.write_all(&read_piece(file, offset, self.bytes)?)),
+        }
+    }
+
     pub fn stream(&self) -> ByteStream {
         match self.place.clone() {
             Place::Memory(bytes) => stream::iter([Ok(bytes)]).boxed(),
@@ -66,13 +76,16 @@ impl Content {
         let read = move |offset: u64| {
             let file = file.clone();
             blocking(move || {
-                let mut piece = vec![0; PIECE_BYTES.min(end - offset) as usize];
-                file.read_exact_at(&mut piece, offset).map_err(Error::io("read a stored file"))?;
-                Ok(piece.into())
+                read_piece(&file, offset, end).map_err(Error::io("read a stored file"))
             })
         };
         stream::iter(range.step_by(PIECE_BYTES as usize)).then(read).boxed()
     }
+}
+
+fn read_piece(file: &File, offset: u64, end: u64) -> std::io::Result<Bytes> {
+    let mut piece = vec![0; PIECE_BYTES.min(end - offset) as usize];
+    file.read_exact_at(&mut piece, offset).map(|()| piece.into())
 }
 
 /// The same bytes, followed by [`Error::Damaged`] unless they have that `hash`. So nothing in them may

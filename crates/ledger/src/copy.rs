@@ -47,6 +47,14 @@ impl BlobCopy {
         Self { id: Id::random(), shelf: shelf.into(), blob, bytes }
     }
 
+    /// The reverse of [`key`](Self::key). Takes only a key that we could have made.
+    pub fn of_key(key: &str, shelf: &str, bytes: u64) -> Option<Self> {
+        let (blob, id) = key.split_once('/')?.1.split_once('.')?;
+        let copy =
+            Self { id: id.parse().ok()?, shelf: shelf.into(), blob: blob.parse().ok()?, bytes };
+        (copy.key() == key).then_some(copy)
+    }
+
     /// Its name on its shelf: `3f/3f…(the blob's hash).(the copy's id)`.
     pub fn key(&self) -> String {
         let blob = self.blob.to_string();

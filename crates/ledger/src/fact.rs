@@ -70,6 +70,11 @@ pub enum Body {
         input: Hash,
         topic: Topic,
     },
+    /// A submitter is about to commit these answers as [`Body::Inputs`], unless it finds that an earlier
+    /// offer contradicts them. So of two that race with other files, one gives way.
+    Offered {
+        listing: String,
+    },
     /// A fleet's shelf is at this `HOST:PORT`.
     ShelfJoined {
         name: String,
@@ -87,6 +92,8 @@ pub struct Naming {
     pub name: String,
     /// Where the scenario was, which is no part of the sweep's identity.
     pub scenario: String,
+    /// Drawn at random, so that it differs each time that the same sweep is started in an empty store.
+    pub start: u64,
 }
 
 /// Says that workers are to finish some runs, with or without a submitter.
@@ -147,7 +154,7 @@ impl Fact {
             (None, _) | (_, Body::Named(_) | Body::Order(_) | Body::Withdrawn { .. }) => {
                 Topic::Catalog
             }
-            (Some(sweep), Body::Inputs { .. }) => Topic::Inputs(sweep),
+            (Some(sweep), Body::Inputs { .. } | Body::Offered { .. }) => Topic::Inputs(sweep),
             (Some(sweep), _) => Topic::Runs(sweep),
         }
     }

@@ -49,6 +49,8 @@ pub struct Salvage {
     pub records: Vec<Bytes>,
     /// The bytes that are in none.
     pub gaps: Vec<Range<u64>>,
+    /// How many of the records come before the first gap.
+    pub unbroken: usize,
 }
 
 impl Chunk {
@@ -71,6 +73,14 @@ impl Journal {
     /// `file` may be empty, and may be open only for reading. `name` is for errors.
     pub fn over(file: File, name: &str) -> Self {
         Self { file, name: name.into(), end: Mutex::new(0) }
+    }
+
+    /// The bytes of a journal that has these frames, for a file that is synced before anybody reads it.
+    pub fn encode<'a, R: AsRef<[u8]> + 'a>(frames: impl Iterator<Item = &'a [R]>) -> Vec<u8> {
+        let mut bytes = HEADER.to_vec();
+        frames.for_each(|records| bytes.extend(frame::of_records(records)));
+        bytes.extend(frame::seal(bytes.len() as u64));
+        bytes
     }
 
     pub fn file(&self) -> &File {
@@ -151,7 +161,7 @@ impl Journal {
                 Frame::Seal(synced) if synced > chunk.next => return Err(self.damage(chunk.next)),
                 Frame::Seal(synced) => sealed = sealed.max(synced),
                 Frame::Records(records) => {
-                    chunk.records.extend(records.into_iter().map(|it| bytes.slice_ref(it)));
+                    chunk.records.extend(records.into_iter().map(|record| bytes.slice_ref(record)));
                     unsealed = chunk.next + size as u64;
                 }
             }
@@ -217,7 +227,12 @@ impl Journal {
             let bytes = self.frames_at(offset, 0)?;
             if let Some((frame, size)) = frame::parse(&bytes) {
                 if let Frame::Records(records) = frame {
-                    salvage.records.extend(records.into_iter().map(|it| bytes.slice_ref(it)));
+                    salvage
+                        .records
+                        .extend(records.into_iter().map(|record| bytes.slice_ref(record)));
+                }
+                if salvage.gaps.is_empty() {
+                    salvage.unbroken = salvage.records.len();
                 }
                 offset += size as u64;
                 continue;

@@ -61,6 +61,11 @@ pub enum Error {
 }
 
 impl Error {
+    /// Whether the store answered, and the answer was not what had been stored.
+    pub fn is_damage(&self) -> bool {
+        matches!(self, Self::Missing(_) | Self::Damaged(_))
+    }
+
     /// `action` completes "can't …".
     pub fn io(action: impl ToString) -> impl Fn(std::io::Error) -> Self {
         move |cause| Self::Io { action: action.to_string(), cause }

@@ -75,6 +75,10 @@ pub struct Ran {
     pub failures: Vec<String>,
     /// Assertions that some seed must meet, and whether this one did, in the order of their texts.
     pub sometimes: Vec<(String, bool)>,
+    /// Each signature that only followed from another, with that other.
+    pub consequences: Vec<(String, String)>,
+    /// How much each entry of the scenario's `allow` has permitted.
+    pub allowed: Vec<(String, u64)>,
     /// The hash of all that the guests saw of the files. The oldest stores have none.
     #[serde(with = "optional")]
     pub view: Option<Hash>,

@@ -5,7 +5,7 @@ use std::ops::Range;
 use async_trait::async_trait;
 use futures_util::TryStreamExt;
 
-use crate::{BlobCopy, ByteStream, Content, DeletionOrder, Result, checked};
+use crate::{BlobCopy, ByteStream, Content, DeletionOrder, Hash, Result, checked};
 
 /// Shelves know nothing of runs, and write no facts: whoever calls them commits what they return.
 #[async_trait]
@@ -19,6 +19,16 @@ pub trait Shelves: Send + Sync {
     /// A shelf that is silent is only [`Unavailable`](crate::Error::Unavailable).
     async fn read(&self, copy: &BlobCopy, range: Option<Range<u64>>) -> Result<ByteStream>;
 
+    /// The same, as a stream that ends in an error unless it has that `hash`.
+    async fn read_checked(
+        &self,
+        copy: &BlobCopy,
+        range: Option<Range<u64>>,
+        hash: Hash,
+    ) -> Result<ByteStream> {
+        Ok(checked(self.read(copy, range).await?, hash, &format!("the blob {}", copy.key())))
+    }
+
     /// Succeeds also if the copy is gone already.
     async fn delete(&self, order: &DeletionOrder) -> Result<()>;
 }
@@ -26,7 +36,7 @@ pub trait Shelves: Send + Sync {
 impl dyn Shelves {
     /// Reads all of the copy, and fails unless it matches its hash.
     pub async fn check(&self, copy: &BlobCopy) -> Result<()> {
-        let stream = checked(self.read(copy, None).await?, copy.blob, &copy.key());
+        let stream = self.read_checked(copy, None, copy.blob).await?;
         stream.try_for_each(async |_| Ok(())).await
     }
 }

@@ -1,62 +1,37 @@
-//! The record that an attempt at a run leaves in the store, and the keys of its objects. A record
-//! is never changed.
+//! What an attempt at a run leaves in the ledger, in the simulator's types, and its translation to and
+//! from the ledger's own.
 
 use std::collections::BTreeMap;
-use std::fmt;
 
 use metrics::counter;
-use serde::{Deserialize, Serialize};
+use serde::Deserialize;
 use tidelock_inputs::Hash;
+pub(crate) use tidelock_ledger::AttemptId;
+use tidelock_ledger::{self as ledger, Body, Ran};
+use tidelock_protocol::lower::Question;
+use tidelock_protocol::{HostId, Instant};
 use tidelock_runner::Moment;
 use tidelock_trace::{Digest, Outcome};
-use tracing::{error, info, warn};
+use tracing::{error, info};
 
-use crate::batch::BatchSlot;
 use crate::job::WorkerId;
 use crate::{InputRequest, RunName, unix_time_ms};
 
-pub(crate) const SEEDS: &str = "seeds";
-
-/// Where the records and parts of a run lie, unless it is in a batch.
-pub(crate) fn folder_of(seed: u64, branch: Option<Hash>) -> String {
-    branch.map_or(format!("{SEEDS}/{seed}"), |branch| format!("{SEEDS}/{seed}/{branch}"))
-}
-
-/// The reverse of [`folder_of`], with the name within that folder.
-fn split_key(key: &str) -> Option<(u64, Option<Hash>, &str)> {
-    let (folder, name) = key.rsplit_once('/')?;
-    let mut fields = folder.split('/').skip(1);
-    let (seed, branch) =
-        (fields.next()?.parse().ok()?, fields.next().and_then(|it| it.parse().ok()));
-    (folder_of(seed, branch) == folder).then_some((seed, branch, name))
-}
-
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) struct AttemptRecord {
-    pub sweep: Hash,
-    /// That of the sweep's head. Earlier versions had none.
-    pub start: Option<u64>,
-    /// The mark of the layers that the run was made with. Earlier versions had none, nor has a record
-    /// that doesn't come from a run.
-    pub layers: Option<Hash>,
-    #[serde(flatten)]
-    pub run: RunName,
+#[derive(Clone, Debug, PartialEq)]
+pub(crate) struct Entry {
     pub attempt: AttemptId,
     pub event: Event,
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
-#[serde(rename_all = "snake_case")]
+#[derive(Clone, Debug, PartialEq)]
 pub(crate) enum Event {
-    /// The run has a result. This is written last, and only after every part that it names.
+    /// The run has a result. This is committed only after its trace is stored.
     Ran(RunResult),
     /// A guest asked for a file that the sweep's bundle doesn't have yet.
     Waiting(InputRequest),
     /// A run that has a result was made again, and asked for a file that it had not before.
     Strayed(InputRequest),
     NoResult(FailedAttempt),
-    /// What earlier versions wrote in place of that.
-    Failed(String),
     /// The worker before this one lost its lease, or may have.
     Inherited,
     /// The same again, and this worker has since lived through a control run. If it dies now, that
@@ -72,11 +47,12 @@ pub(crate) enum Event {
     SetAside(String),
     /// No worker's machine was fit for the run. The next submitter tries it again.
     Postponed(String),
-    /// The trace that this record object names has been read, and didn't match its checksum.
-    Rotten(String),
+    /// Those attempts no longer count, unless they have stored a trace.
+    Forgiven(Vec<AttemptId>),
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+/// Earlier stores hold this, and [`RunResult`], as JSON.
+#[derive(Clone, Debug, Default, PartialEq, Deserialize)]
 pub(crate) struct FailedAttempt {
     pub reason: String,
     pub worker: WorkerId,
@@ -88,22 +64,27 @@ pub(crate) struct FailedAttempt {
     pub run_ms: u64,
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Deserialize)]
 pub struct RunResult {
     pub digest: Digest,
     pub outcome: Outcome,
     /// Every distinct signature, the earliest first.
     pub failures: Vec<String>,
     /// Assertions that some seed must meet, and whether this one did.
-    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    #[serde(default)]
     pub sometimes: BTreeMap<String, bool>,
+    /// Each signature that only followed from another, with that other.
+    #[serde(default)]
+    pub consequences: BTreeMap<String, String>,
+    /// How much each entry of the scenario's `allow` has permitted.
+    #[serde(default)]
+    pub allowed: BTreeMap<String, u64>,
     pub worker: String,
     pub is_rerun: bool,
     /// Whether the run was packed, and is to be confirmed by an unpacked rerun.
-    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    #[serde(default)]
     pub wants_rerun: bool,
-    /// Unix times by the worker's clock: when it took the job, and just before the write that
-    /// committed the run.
+    /// Unix times by the worker's clock: when it took the job, and just before it stored the run.
     pub started_ms: u64,
     pub finished_ms: u64,
     /// How much of that time was spent simulating.
@@ -113,115 +94,176 @@ pub struct RunResult {
     pub cpu_us: u64,
     /// The points from which a hunt could branch, after the run's own last branch point. Empty
     /// unless a hunt asked for the run.
-    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    #[serde(default)]
     pub moments: Vec<Moment>,
     /// The hash of all that its guests saw of the files. Earlier versions had none.
     #[serde(default)]
     pub(crate) view: Option<Hash>,
-    /// Empty if the trace was not kept.
-    pub(crate) parts: Vec<Part>,
+    #[serde(skip)]
+    pub(crate) keeps_trace: bool,
 }
 
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub(crate) struct Part {
-    pub hash: Hash,
-    pub bytes: u64,
+pub(crate) fn new_attempt() -> AttemptId {
+    AttemptId { started_ms: unix_time_ms(), nonce: fastrand::u32(..) }
 }
 
-/// Unique, and roughly in order of time. Garbage collection keeps the latest copy of a run. It
-/// would be safe with any total order, but this one frees the most space.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub(crate) struct AttemptId {
-    pub started_ms: u64,
-    pub nonce: u32,
+/// A digest as the ledger holds it.
+pub(crate) fn hash_of(digest: Digest) -> Hash {
+    blake3::Hash::from(digest.0).into()
 }
 
-impl AttemptId {
-    pub fn new() -> Self {
-        Self { started_ms: unix_time_ms(), nonce: fastrand::u32(..) }
+pub(crate) fn digest_of(hash: Hash) -> Digest {
+    blake3::Hash::from(hash).into()
+}
+
+impl RunResult {
+    fn to_fact(&self) -> Ran {
+        let moment = |&Moment { kind, at, host }| ledger::Moment {
+            kind,
+            at_ns: at.as_nanos(),
+            host: host.0,
+        };
+        Ran {
+            digest: hash_of(self.digest),
+            outcome: match self.outcome {
+                Outcome::Passed => ledger::Outcome::Passed,
+                Outcome::Failed => ledger::Outcome::Failed,
+                Outcome::Stopped => ledger::Outcome::Stopped,
+                Outcome::Unchecked => ledger::Outcome::Unchecked,
+                Outcome::Undecided => ledger::Outcome::Undecided,
+            },
+            failures: self.failures.clone(),
+            sometimes: self.sometimes.clone().into_iter().collect(),
+            consequences: self.consequences.clone().into_iter().collect(),
+            allowed: self.allowed.clone().into_iter().collect(),
+            view: self.view,
+            keeps_trace: self.keeps_trace,
+            is_rerun: self.is_rerun,
+            wants_rerun: self.wants_rerun,
+            worker: self.worker.clone(),
+            took_ms: self.finished_ms.saturating_sub(self.started_ms),
+            run_ms: self.run_ms,
+            cpu_us: self.cpu_us,
+            moments: self.moments.iter().map(moment).collect(),
+        }
     }
 
-    pub fn after(earlier: Self) -> Self {
-        Self { started_ms: earlier.started_ms.saturating_add(1), ..Self::new() }
-    }
-
-    fn parse(text: &str) -> Option<Self> {
-        let (started_ms, nonce) = text.split_once('-')?;
-        Some(Self { started_ms: started_ms.parse().ok()?, nonce: nonce.parse().ok()? })
+    fn of_fact(ran: Ran, started_ms: u64) -> Self {
+        let moment = |ledger::Moment { kind, at_ns, host }| Moment {
+            kind,
+            at: Instant::from_nanos(at_ns),
+            host: HostId(host),
+        };
+        Self {
+            digest: digest_of(ran.digest),
+            outcome: match ran.outcome {
+                ledger::Outcome::Passed => Outcome::Passed,
+                ledger::Outcome::Failed => Outcome::Failed,
+                ledger::Outcome::Stopped => Outcome::Stopped,
+                ledger::Outcome::Unchecked => Outcome::Unchecked,
+                ledger::Outcome::Undecided => Outcome::Undecided,
+            },
+            failures: ran.failures,
+            sometimes: ran.sometimes.into_iter().collect(),
+            consequences: ran.consequences.into_iter().collect(),
+            allowed: ran.allowed.into_iter().collect(),
+            view: ran.view,
+            keeps_trace: ran.keeps_trace,
+            is_rerun: ran.is_rerun,
+            wants_rerun: ran.wants_rerun,
+            worker: ran.worker,
+            started_ms,
+            finished_ms: started_ms.saturating_add(ran.took_ms),
+            run_ms: ran.run_ms,
+            cpu_us: ran.cpu_us,
+            moments: ran.moments.into_iter().map(moment).collect(),
+        }
     }
 }
 
-/// One attempt's copy of a run.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) struct RunCopy {
-    pub seed: u64,
-    pub branch: Option<Hash>,
-    pub attempt: AttemptId,
-    pub digest: Digest,
-    /// Where the copy is, if it is in a batch. Otherwise each of its parts is an object that no
-    /// other copy shares.
-    pub slot: Option<BatchSlot>,
-}
-
-impl RunCopy {
-    pub fn key(&self, part: Hash) -> String {
-        format!("{}/{self}.{part}", folder_of(self.seed, self.branch))
-    }
-
-    /// The copy that an object is a part of.
-    pub fn of_key(key: &str) -> Option<Self> {
-        let (seed, branch, name) = split_key(key)?;
-        let mut fields = name.split('.');
-        let attempt = AttemptId::parse(fields.next()?)?;
-        let digest = fields.next()?.to_owned().try_into().ok()?;
-        let copy = Self { seed, branch, attempt, digest, slot: None };
-        (copy.key(fields.next()?.parse().ok()?) == key).then_some(copy)
-    }
-
-    /// Whether both are copies of one run, with one digest.
-    pub fn is_like(&self, other: Self) -> bool {
-        (self.seed, self.branch, self.digest) == (other.seed, other.branch, other.digest)
-    }
-}
-
-impl fmt::Display for RunCopy {
-    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
-        write!(formatter, "{}-{}.{}", self.attempt.started_ms, self.attempt.nonce, self.digest)
-    }
-}
-
-impl AttemptRecord {
-    /// `None` unless we could have given a record this key. Anything else in a store is left alone.
-    pub fn seed_of_key(key: &str) -> Option<u64> {
-        let (seed, _, name) = split_key(key)?;
-        name.strip_suffix(".json")?.parse::<Hash>().ok().map(|_| seed)
-    }
-
-    pub fn key(&self, hash: Hash) -> String {
-        format!("{}/{hash}.json", folder_of(self.run.seed, self.run.branch_id()))
+impl Entry {
+    pub fn now(event: Event) -> Self {
+        Self { attempt: new_attempt(), event }
     }
 
     pub fn result(&self) -> Option<&RunResult> {
         if let Event::Ran(result) = &self.event { Some(result) } else { None }
     }
 
-    /// The copy that it names, unless it is in a batch.
-    pub fn copy(&self) -> Option<RunCopy> {
-        let (seed, branch, attempt) = (self.run.seed, self.run.branch_id(), self.attempt);
-        Some(RunCopy { seed, branch, attempt, digest: self.result()?.digest, slot: None })
+    pub fn to_body(&self, run: &RunName) -> Body {
+        let event = match self.event.clone() {
+            Event::Ran(result) => ledger::Event::Ran(result.to_fact()),
+            Event::Waiting(InputRequest { question, path }) => {
+                ledger::Event::Waiting { question: question as u8, path: path.as_bytes().into() }
+            }
+            Event::Strayed(InputRequest { question, path }) => {
+                ledger::Event::Strayed { question: question as u8, path: path.as_bytes().into() }
+            }
+            Event::NoResult(FailedAttempt {
+                reason,
+                worker,
+                is_machines_fault,
+                lacks_control,
+                run_ms,
+            }) => {
+                ledger::Event::NoResult { reason, worker, is_machines_fault, lacks_control, run_ms }
+            }
+            Event::Inherited => ledger::Event::Inherited,
+            Event::TookOver { worker } => ledger::Event::TookOver { worker },
+            Event::Survived { worker } => ledger::Event::Survived { worker },
+            Event::SetAside(reason) => ledger::Event::SetAside(reason),
+            Event::Postponed(reason) => ledger::Event::Postponed(reason),
+            Event::Forgiven(attempts) => ledger::Event::Forgiven(attempts),
+        };
+        Body::Attempt(ledger::Attempt { run: run.into(), id: self.attempt, event })
     }
 
-    /// Reports in the worker's log and metrics that the record has been stored.
-    pub fn log(&self) {
-        let Self { run: RunName { seed, .. }, attempt, event, .. } = self;
-        let kind = match event {
-            Event::Ran(RunResult { digest, outcome, run_ms, is_rerun, parts, .. }) => {
+    /// `None` if it is about a question that no guest can ask.
+    pub fn of_fact(attempt: AttemptId, event: ledger::Event) -> Option<Self> {
+        let input = |question: u8, path: Vec<u8>| {
+            Some(InputRequest {
+                question: Question::from_word(question.into())?,
+                path: path.as_slice().into(),
+            })
+        };
+        let event = match event {
+            ledger::Event::Ran(ran) => Event::Ran(RunResult::of_fact(ran, attempt.started_ms)),
+            ledger::Event::Waiting { question, path } => Event::Waiting(input(question, path)?),
+            ledger::Event::Strayed { question, path } => Event::Strayed(input(question, path)?),
+            ledger::Event::NoResult {
+                reason,
+                worker,
+                is_machines_fault,
+                lacks_control,
+                run_ms,
+            } => Event::NoResult(FailedAttempt {
+                reason,
+                worker,
+                is_machines_fault,
+                lacks_control,
+                run_ms,
+            }),
+            ledger::Event::Inherited => Event::Inherited,
+            ledger::Event::TookOver { worker } => Event::TookOver { worker },
+            ledger::Event::Survived { worker } => Event::Survived { worker },
+            ledger::Event::SetAside(reason) => Event::SetAside(reason),
+            ledger::Event::Postponed(reason) => Event::Postponed(reason),
+            ledger::Event::Forgiven(attempts) => Event::Forgiven(attempts),
+        };
+        Some(Self { attempt, event })
+    }
+
+    /// Reports in the worker's log and metrics that the entry has been committed.
+    pub fn log(&self, run: &RunName) {
+        let seed = run.seed;
+        let kind = match &self.event {
+            Event::Ran(RunResult { digest, outcome, run_ms, is_rerun, keeps_trace, .. }) => {
                 let coordination_ms =
-                    unix_time_ms().saturating_sub(attempt.started_ms).saturating_sub(*run_ms);
-                let kind = match (is_rerun, parts.is_empty()) {
+                    unix_time_ms().saturating_sub(self.attempt.started_ms).saturating_sub(*run_ms);
+                let kind = match (is_rerun, keeps_trace) {
                     (true, _) => "rerun",
-                    (false, true) => "screened",
-                    (false, false) => "finished",
+                    (false, false) => "screened",
+                    (false, true) => "finished",
                 };
                 info!(seed, %digest, %outcome, run_ms, coordination_ms, "{kind}");
                 kind
@@ -235,19 +277,15 @@ impl AttemptRecord {
                 error!(seed, path = %input.path, "NONDETERMINISM: no earlier run looked there");
                 "strayed"
             }
-            Event::NoResult(FailedAttempt { reason, .. }) | Event::Failed(reason) => {
+            Event::NoResult(FailedAttempt { reason, .. }) => {
                 info!(seed, reason, "no result");
                 "failed"
             }
             Event::Inherited | Event::TookOver { .. } => "took_over",
-            Event::Survived { .. } => return,
+            Event::Survived { .. } | Event::Forgiven(_) => return,
             Event::SetAside(reason) | Event::Postponed(reason) => {
                 info!(seed, reason, "set aside");
                 "set_aside"
-            }
-            Event::Rotten(record) => {
-                warn!("the trace of seed {seed} in {record} doesn't match its checksum");
-                "rotten"
             }
         };
         counter!("tidelock_seeds_total", "event" => kind).increment(1);

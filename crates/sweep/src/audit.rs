@@ -1,19 +1,26 @@
-//! Checks all that a store holds: the bundle, every record, and every run as `verify RUN` would.
+//! Checks all that a store holds: the bundle, every copy of every blob, and every run as `verify RUN` would.
+
+use std::collections::BTreeSet;
+use std::fs::File;
+use std::sync::Mutex;
 
 use futures_util::{StreamExt, TryStreamExt, stream};
-use tidelock_inputs::Listing;
+use tidelock_inputs::{Hash, Listing};
+use tidelock_ledger::{BlobCopy, Body, Held, Holding, Holdings, Standing};
 use tidelock_trace::Error::OtherBuild;
 use tidelock_untrusted::private::temporary_folder;
+use tracing::warn;
 
-use crate::attempt::{Part, RunCopy};
 use crate::error::cannot;
 use crate::layers::Layers;
-use crate::{CheckLevel, History, Result, State, Sweep, blocking, contents, traces};
+use crate::traces::{self, Packed};
+use crate::watch::loss_of;
+use crate::{Error, Result, RunName, State, Sweep, Watch, blocking, contents};
 
-/// Each takes as much temporary space as the run has.
-const PARALLEL_RUNS: usize = 4;
+/// Each takes as much temporary space as the blob and one of its runs have.
+const PARALLEL_BLOBS: usize = 4;
 
-#[derive(Clone, Debug, Default)]
+#[derive(Debug, Default)]
 pub struct Audit {
     pub inputs: usize,
     pub runs: usize,
@@ -22,70 +29,151 @@ pub struct Audit {
     pub problems: Vec<String>,
     /// Another build has made traces that this one can't read, so only their files were checked.
     pub other_build: Option<String>,
-    /// What the guests of the runs saw, for one seed.
-    pub(crate) seen: Vec<Listing>,
+    /// Why some copy could not be looked at.
+    pub outage: Option<Error>,
+    /// What the ledger doesn't know yet: copies that are lost, or are back.
+    findings: Vec<Body>,
+    /// What the guests of each run saw, for one blob.
+    seen: Vec<(RunName, Listing)>,
+}
+
+/// One pass over all the copies.
+struct Pass<'a> {
+    sweep: &'a Sweep,
+    holdings: &'a Holdings,
+    /// Whether to unpack and verify each run, beyond the hash of its blob.
+    opens_runs: bool,
+    /// The shelves that didn't answer, and so are not waited for again.
+    silent: Mutex<BTreeSet<String>>,
 }
 
 impl Sweep {
-    /// `progress` is told how much has been checked, and of how much.
+    /// `progress` is told how much has been checked, and of how much. The ledger is told of the copies that
+    /// are lost, if the caller may write to it.
     pub async fn audit(&self, progress: &dyn Fn(usize, usize)) -> Result<Audit> {
-        let mut audit = Audit::default();
+        let mut audit = Audit { problems: self.doubts().await?, ..Audit::default() };
         let mut layers = audit.unless_damaged(Layers::read(self).await)?;
-        for hash in layers.iter().flat_map(Layers::contents) {
+        for hash in layers.iter().flat_map(|layers| layers.contents(self)) {
             let checked = contents::check(&self.store, hash).await;
             audit.inputs += audit.unless_damaged(checked)?.iter().count();
         }
         audit.unless_damaged(self.requested().await)?;
-        let survey = self.survey(None, CheckLevel::Quick).await?;
-        let seeds = stream::iter(survey.values()).map(|history| self.audit_seed(history));
-        let mut seeds = seeds.buffered(PARALLEL_RUNS);
-        for (done, seed) in (1..).zip(survey.keys()) {
-            let Audit { runs, packets, problems, other_build, seen, .. } =
-                seeds.try_next().await?.unwrap_or_default();
-            if let Some(layers) = &mut layers {
-                let problem = audit.unless_damaged(layers.disagreement(&seen).await)?.flatten();
-                audit.problems.extend(problem.map(|problem| format!("seed {seed}: {problem}")));
+        let mut watch = Watch::new(&self.store.ledger, self.id);
+        watch.read().await?;
+        {
+            let pass = Pass {
+                sweep: self,
+                holdings: watch.holdings(),
+                opens_runs: true,
+                silent: Mutex::default(),
+            };
+            let (mut blobs, count) = (pass.over_all(), watch.holdings().blobs().count());
+            for done in 1..=count {
+                let mut found = blobs.try_next().await?.unwrap_or_default();
+                for (run, seen) in std::mem::take(&mut found.seen) {
+                    let Some(layers) = &mut layers else { break };
+                    let problem = audit.unless_damaged(layers.disagreement(&seen).await)?.flatten();
+                    audit.problems.extend(problem.map(|problem| format!("seed {run}: {problem}")));
+                }
+                audit.add(found);
+                progress(done, count);
             }
-            audit.runs += runs;
-            audit.packets += packets;
-            audit.problems.extend(problems);
-            audit.other_build = audit.other_build.or(other_build);
-            progress(done, survey.len());
+        }
+        let findings = audit.settle(&mut watch).await?;
+        match self.commit(findings).await {
+            Ok(()) | Err(Error::Denied(_)) => {}
+            Err(error) => warn!("what was found is not recorded: {error}"),
         }
         Ok(audit)
     }
 
-    /// A copy may have been collected since it was listed, so a problem counts only if it stays.
-    pub(crate) async fn audit_seed(&self, history: &History) -> Result<Audit> {
-        let audit = self.audit_listed(history).await?;
-        if audit.problems.is_empty() {
-            return Ok(audit);
-        }
-        self.audit_listed(&self.history(&history.name).await?).await
-    }
-
-    pub(crate) async fn audit_listed(&self, history: &History) -> Result<Audit> {
+    /// Reads every copy, and tells the ledger which are lost and which are back.
+    pub async fn check_copies(&self) -> Result<()> {
+        let mut watch = Watch::new(&self.store.ledger, self.id);
+        watch.read().await?;
         let mut audit = Audit::default();
-        // A worker that commits after its parts were collected leaves a record that is of no use.
-        let is_late = |copy| history.supersedes(copy);
-        let damage = history.damage.iter().filter(|it| !it.incomplete.is_some_and(is_late));
-        let damage = damage.filter(|it| !it.is_of_unlisted || history.copies().next().is_none());
-        audit.problems.extend(damage.map(|damage| damage.problem.clone()));
-        if let State::Diverged(_) = history.state() {
-            audit.problems.push("it is not deterministic: its runs differ".into());
+        let pass = Pass {
+            sweep: self,
+            holdings: watch.holdings(),
+            opens_runs: false,
+            silent: Mutex::default(),
+        };
+        pass.over_all().map_ok(|found| audit.add(found)).try_collect::<()>().await?;
+        self.commit(audit.settle(&mut watch).await?).await?;
+        audit.outage.map_or(Ok(()), Err)
+    }
+}
+
+impl Pass<'_> {
+    fn over_all(&self) -> impl futures_util::Stream<Item = Result<Audit>> + Unpin {
+        let blobs = stream::iter(self.holdings.blobs());
+        blobs.map(|(hash, holding)| self.audit_blob(hash, holding)).buffered(PARALLEL_BLOBS)
+    }
+
+    async fn audit_blob(&self, hash: Hash, holding: &Holding) -> Result<Audit> {
+        let (mut audit, mut file) = (Audit::default(), None);
+        for copy in &holding.copies {
+            let standing = self.holdings.standing(copy.id);
+            if matches!(standing, Standing::Doomed(_) | Standing::Deleted(_))
+                || self.silent().contains(&copy.shelf) && standing != Standing::Sound
+            {
+                continue;
+            }
+            match (self.read(hash, copy, &mut file).await, standing) {
+                (Ok(()), _) => {
+                    let found = |(loss, _)| Body::Found { copy: copy.id, loss };
+                    audit.findings.extend(self.holdings.losses(copy.id).map(found));
+                }
+                (Err(error), _) if !error.may_pass() => return Err(error),
+                (Err(error), Standing::Sound) if error.is_damage() => {
+                    audit.findings.push(loss_of(copy.id, error))
+                }
+                (Err(error), Standing::Sound) => audit.outage = Some(error),
+                (Err(_), _) => {}
+            }
         }
-        for (copy, result) in history.copies() {
-            let checked = self.verify_copy(copy, &result.parts, &mut audit).await;
-            audit.unless_damaged(checked)?;
+        let Some((file, blob)) = file.zip(holding.blob.as_ref()) else { return Ok(audit) };
+        for held in &blob.runs {
+            let (run, mut found) = (RunName::from(held.run.clone()), Audit::default());
+            let verified = self.verify_run(&file, held, &mut found).await;
+            let seen = found.unless_damaged(verified)?;
+            found
+                .problems
+                .iter_mut()
+                .for_each(|problem| *problem = format!("seed {run}: {problem}"));
+            audit.seen.extend(seen.map(|seen| (run, seen)));
+            audit.add(found);
         }
-        audit.problems.iter_mut().for_each(|it| *it = format!("seed {}: {it}", history.name));
         Ok(audit)
     }
 
-    async fn verify_copy(&self, copy: RunCopy, parts: &[Part], audit: &mut Audit) -> Result<()> {
+    fn silent(&self) -> std::sync::MutexGuard<'_, BTreeSet<String>> {
+        self.silent.lock().expect("no holder panics")
+    }
+
+    /// Reads all of `copy`. The first that is whole is left in `file`, if its runs are to be opened.
+    async fn read(&self, hash: Hash, copy: &BlobCopy, file: &mut Option<File>) -> Result<()> {
+        let shelves = &self.sweep.store.shelves;
+        let read = async {
+            if self.silent().contains(&copy.shelf) {
+                return Err(Error::Store(format!("the shelf {} doesn't answer", copy.shelf)));
+            } else if file.is_some() || !self.opens_runs {
+                return Ok(shelves.check(copy).await?);
+            }
+            let stream = shelves.read_checked(copy, None, hash).await?;
+            *file = Some(traces::spool(stream, &std::env::temp_dir()).await?);
+            Ok(())
+        };
+        read.await.inspect_err(|error| {
+            self.silent().extend(error.is_outage().then(|| copy.shelf.clone()))
+        })
+    }
+
+    /// Returns what the run's guests saw.
+    async fn verify_run(&self, blob: &File, held: &Held, audit: &mut Audit) -> Result<Listing> {
         let folder = temporary_folder(&std::env::temp_dir(), ".tidelock-");
         let folder = folder.map_err(cannot("write in", &std::env::temp_dir()))?;
-        let manifest = traces::download(&self.store, copy, parts, folder.path()).await?;
+        let manifest = Packed::in_blob(blob, held)?.unpack(folder.path()).await?;
         match blocking(move || tidelock_trace::verify(folder.path())).await {
             Ok(found) => {
                 audit.runs += 1;
@@ -93,22 +181,55 @@ impl Sweep {
                 audit.problems.extend(found.problems.iter().map(ToString::to_string));
             }
             // In a sweep of this build, no run has that excuse.
-            Err(OtherBuild(_)) if self.definition.require_this_version().is_ok() => {
+            Err(OtherBuild(_)) if self.sweep.definition.require_this_version().is_ok() => {
                 audit.problems.push("its trace is another build's".into());
             }
             Err(OtherBuild(build)) => audit.other_build = Some(build),
             Err(error) => return Err(error.into()),
         }
-        audit.seen.push(traces::inputs_of(&manifest)?);
-        Ok(())
+        traces::inputs_of(&manifest)
     }
 }
 
 impl Audit {
+    fn add(&mut self, other: Self) {
+        self.runs += other.runs;
+        self.packets += other.packets;
+        self.problems.extend(other.problems);
+        self.findings.extend(other.findings);
+        self.other_build = self.other_build.take().or(other.other_build);
+        self.outage = self.outage.take().or(other.outage);
+    }
+
+    /// Adds the problems that follow from the findings and the ledger. Returns the findings that still hold.
+    async fn settle(&mut self, watch: &mut Watch) -> Result<Vec<Body>> {
+        // A copy may have been collected since the ledger was read.
+        watch.read().await?;
+        let mut findings = std::mem::take(&mut self.findings);
+        findings.retain(|finding| match finding {
+            Body::Lost { copy, .. } => watch.holdings().standing(*copy) == Standing::Sound,
+            _ => true,
+        });
+        watch.assume(&findings);
+        for (run, history) in watch.survey() {
+            self.problems.extend(history.loss().map(|loss| format!("seed {run} is lost: {loss}")));
+            if let State::Diverged(_) = history.state() {
+                self.problems.push(format!("seed {run}: it is not deterministic: its runs differ"));
+            }
+        }
+        self.problems.extend(findings.iter().filter_map(|finding| match finding {
+            Body::Lost { problem, .. } => Some(problem.clone()),
+            _ => None,
+        }));
+        Ok(findings)
+    }
+
     /// Damage is a finding. Any other error means that the check couldn't be made.
     fn unless_damaged<T>(&mut self, result: Result<T>) -> Result<Option<T>> {
         match result {
-            Err(error) if error.is_damage() => self.problems.push(error.to_string()),
+            Err(error) if error.is_damage() || matches!(error, Error::Split(_)) => {
+                self.problems.push(error.to_string())
+            }
             result => return result.map(Some),
         }
         Ok(None)

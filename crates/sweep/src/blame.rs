@@ -18,7 +18,7 @@ use tokio::time::sleep;
 use tracing::info;
 
 use crate::admission::JobSlot;
-use crate::attempt::{AttemptId, Event};
+use crate::attempt::Event;
 use crate::dispatch::Member;
 use crate::job::{Job, Purpose, WorkerId};
 use crate::runner::MAX_TRIES;
@@ -96,7 +96,7 @@ impl Sweep {
     /// Records that `worker` has ended `job` alive, if its death would have counted against a run.
     pub async fn acquit(&self, job: &Job, worker: WorkerId) -> Result<()> {
         for run in job.runs().filter(|_| job.is_trial()) {
-            self.add_record(run, AttemptId::new(), Event::Survived { worker }).await?;
+            self.add_event(run, Event::Survived { worker }).await?;
         }
         Ok(())
     }
@@ -110,17 +110,12 @@ impl Job {
 
 impl Runner {
     /// Prepares to make a run that workers have abandoned. Returns the key of the record that says so.
-    pub(crate) async fn take_over(
-        &self,
-        run: &RunName,
-        job: &Job,
-        slot: &JobSlot,
-    ) -> Result<String> {
+    pub(crate) async fn take_over(&self, run: &RunName, job: &Job, slot: &JobSlot) -> Result<()> {
         info!(seed = run.seed, "taking over from a silent worker");
         let is_on_trial = job.is_trial() && self.passes_control(job.policy.lease, slot).await?;
         let event =
             if is_on_trial { Event::TookOver { worker: self.id } } else { Event::Inherited };
-        self.sweep.add_record(run, AttemptId::new(), event).await
+        self.sweep.add_event(run, event).await
     }
 
     /// A machine may be sick in a way that no error shows, as when it is too slow for a checker.

@@ -14,7 +14,7 @@ use tokio::sync::Mutex;
 use crate::contents::{self, PARALLEL_FILES};
 use crate::layers::{Layer, Layers};
 use crate::location::CACHE;
-use crate::origin::{Origin, confirmed};
+use crate::origin::{Origin, confirmed, refuse};
 use crate::{History, Result, RunName, Sweep, blocking};
 
 const CONTENTS: &str = "contents";
@@ -106,20 +106,6 @@ impl Bundle {
         layers.refresh().await.map(|()| layers.clone())
     }
 
-    /// It changes whenever the store turns out to have other layers than those that were read.
-    pub async fn generation(&self) -> u64 {
-        self.state.lock().await.layers.held.generation
-    }
-
-    /// A mark that covers every layer that runs have been given since that `generation`. `None` if the
-    /// store no longer has them all.
-    pub async fn mark_since(&self, generation: u64) -> Result<Option<Hash>> {
-        let held = self.state.lock().await.layers.held.clone();
-        let is_stored = held.is_stored(&self.sweep).await?;
-        self.state.lock().await.ready.take_if(|_| !is_stored);
-        Ok((is_stored && held.generation == generation).then(|| held.mark()))
-    }
-
     /// Reads the cache, which anybody may have cleaned. Returns whether it has lost any file, which
     /// the next [`listing`](Self::listing) then fetches again.
     pub async fn has_lost_files(&self) -> Result<bool> {
@@ -133,7 +119,7 @@ impl Bundle {
         Ok(has_lost)
     }
 
-    /// Any input that the run has waited for, and that the store still can't answer. Records are in
+    /// Any input that the run has waited for, and that the store still can't answer. Entries are in
     /// the order of their workers' clocks, so the last one need not be the latest.
     pub async fn lacks<'a>(&self, history: &'a History) -> Result<Option<&'a InputRequest>> {
         for input in Vec::from_iter(history.waits()) {
@@ -147,10 +133,10 @@ impl Bundle {
     /// Whether the store can answer `input` by now.
     pub async fn can_answer(&self, input: &InputRequest) -> Result<bool> {
         let layers = &mut self.state.lock().await.layers;
-        if layers.listing.get(input.question, &input.path).is_none() {
+        if !layers.answers(input) {
             layers.refresh().await?;
         }
-        Ok(layers.listing.get(input.question, &input.path).is_some())
+        Ok(layers.answers(input))
     }
 
     /// Adds what `run` on this machine has seen of the origin. That is the only way by
@@ -165,12 +151,11 @@ impl Bundle {
         if beyond(layers).is_some() {
             layers.refresh().await?;
         }
-        while let Some(listing) = beyond(layers) {
-            confirmed(&layers.listing, seen, &self.sweep)?;
+        if let Some(listing) = beyond(layers) {
+            confirmed(&layers.offered, seen, &self.sweep)?;
             contents::put_all(&self.sweep.store, &listing, &origin.source).await?;
-            let mut layer = Layer { listing, ..Layer::default() };
-            layer.add_run(run);
-            layers.push(&layer).await?;
+            let layer = Layer { runs: vec![run.clone()], listing };
+            refuse(&layers.push(&layer, &self.sweep).await?, &self.sweep)?;
         }
         Ok(())
     }

@@ -1,5 +1,5 @@
-//! Commits a job's runs to the store. Several short runs are stored as one batch, with a single
-//! write. Any other run is stored part by part, and its record is written last.
+//! Commits a job's runs to the store: first one blob with all their traces, and then, with one write, the
+//! facts of that blob, its copies and the results.
 
 use std::path::PathBuf;
 use std::time::Duration;
@@ -7,35 +7,31 @@ use std::time::Duration;
 use metrics::{counter, histogram};
 use tempfile::TempDir;
 use tidelock_inputs::Hash;
+use tidelock_ledger::{Body, Fact};
 use tidelock_runner::{Moment, cost_of, moments_of};
 use tidelock_trace::{Manifest, Run, Stored};
-use tracing::{error, warn};
+use tracing::error;
 
-use crate::attempt::{AttemptId, AttemptRecord, Event, Part};
-use crate::batch::{self, FULL_BYTES};
+use crate::attempt::{AttemptId, Entry, Event};
+use crate::blob::{self, Archive, Opened};
 use crate::error::cannot;
 use crate::job::{Job, Task};
 use crate::origin::view_of;
-use crate::runner::Done;
-use crate::{Result, RunResult, Runner, archive, blocking, traces, unix_time_ms};
+use crate::{Result, RunName, RunResult, Runner, archive, blocking, traces, unix_time_ms};
+
+/// A job is stored once its runs are this large, and no larger run is packed in memory.
+const FULL_BYTES: u64 = 8 << 20;
 
 /// The runs that a job has made so far.
 pub(crate) struct PendingCommit<'a> {
     runner: &'a Runner,
     job: &'a Job,
     attempt: AttemptId,
-    /// That of the bundle, before the first run.
-    pub generation: u64,
-    batch: Vec<(AttemptRecord, Vec<u8>)>,
-    /// A run that gets objects of its own, and so is the job's last.
-    single: Option<Single>,
-}
-
-struct Single {
-    record: AttemptRecord,
-    /// Where the run is, if its trace is to be kept.
-    trace: Option<(PathBuf, Manifest)>,
-    folder: TempDir,
+    results: Vec<(RunName, RunResult)>,
+    /// One for each result that keeps its trace.
+    archives: Vec<Archive>,
+    /// Those that hold the runs which are not packed yet.
+    folders: Vec<TempDir>,
 }
 
 /// A run that the simulator has just left at `out`, which is in `folder`.
@@ -50,23 +46,25 @@ pub(crate) struct FinishedRun {
 }
 
 impl<'a> PendingCommit<'a> {
-    pub async fn new(runner: &'a Runner, job: &'a Job, attempt: AttemptId) -> Self {
-        let generation = runner.bundle.generation().await;
-        Self { runner, job, attempt, generation, batch: Vec::new(), single: None }
+    pub fn new(runner: &'a Runner, job: &'a Job, attempt: AttemptId) -> Self {
+        let (results, archives, folders) = Default::default();
+        Self { runner, job, attempt, results, archives, folders }
     }
 
     pub fn runs(&self) -> usize {
-        self.batch.len() + usize::from(self.single.is_some())
+        self.results.len()
     }
 
     pub fn bytes(&self) -> u64 {
-        let trace = self.single.as_ref().and_then(|single| single.trace.as_ref());
-        let packed = self.batch.iter().map(|(_, packed)| packed.len() as u64);
-        packed.chain(trace.map(|(_, manifest)| size_of(manifest))).sum()
+        let size = |archive: &Archive| match archive {
+            Archive::Packed(bytes) => bytes.len() as u64,
+            Archive::Folder(_, manifest) => size_of(manifest),
+        };
+        self.archives.iter().map(size).sum()
     }
 
     pub fn is_full(&self) -> bool {
-        self.single.is_some() || self.bytes() >= FULL_BYTES
+        self.bytes() >= FULL_BYTES
     }
 
     pub async fn add(&mut self, finished: FinishedRun) -> Result<()> {
@@ -77,24 +75,20 @@ impl<'a> PendingCommit<'a> {
             self.runner.bundle.add(run, &seen, origin).await?;
         }
         let moments = self.moments(&finished).await?;
-        let mut record = self.record(&finished, &manifest, moments, view_of(&seen));
-        let keeps_trace = self.keeps(&finished, &manifest);
-        let FinishedRun { out, folder, .. } = finished;
-        if self.job.tasks.len() == 1 || keeps_trace && size_of(&manifest) > FULL_BYTES {
-            self.single =
-                Some(Single { record, trace: keeps_trace.then_some((out, manifest)), folder });
-            return Ok(());
+        let result = self.result(&finished, &manifest, moments, view_of(&seen));
+        let (FinishedRun { task, out, folder, .. }, keeps_trace) = (finished, result.keeps_trace);
+        if keeps_trace && (self.job.tasks.len() == 1 || size_of(&manifest) > FULL_BYTES) {
+            self.archives.push(Archive::Folder(out, manifest.into()));
+            self.folders.push(folder);
+        } else {
+            let pack = move || {
+                let packed = keeps_trace.then(|| archive::pack(&out, &manifest, Vec::new()));
+                drop(folder);
+                packed.transpose().map_err(cannot("pack", &out))
+            };
+            self.archives.extend(blocking(pack).await?.map(Archive::Packed));
         }
-        let pack = move || {
-            let packed =
-                keeps_trace.then(|| archive::pack(&out, &manifest, Vec::new())).transpose();
-            drop(folder);
-            packed.map_err(cannot("pack", &out))
-        };
-        let packed = blocking(pack).await?;
-        let part = |bytes: &Vec<u8>| Part { hash: Hash::of(bytes), bytes: bytes.len() as u64 };
-        complete(&mut record, packed.iter().map(part).collect());
-        self.batch.push((record, packed.unwrap_or_default()));
+        self.results.push((task.run, result));
         Ok(())
     }
 
@@ -123,21 +117,24 @@ impl<'a> PendingCommit<'a> {
         Ok(blocking(move || moments_of(&Run::open(&out)?, since)).await?)
     }
 
-    fn record(
+    fn result(
         &self,
         finished: &FinishedRun,
         manifest: &Manifest,
         moments: Vec<Moment>,
         view: Hash,
-    ) -> AttemptRecord {
+    ) -> RunResult {
         let (failures, seed) = (manifest.verdict.signatures(), finished.task.run.seed);
         let cost = cost_of(&finished.out).unwrap_or(finished.took) + finished.wasted;
-        let result = RunResult {
+        histogram!("tidelock_run_seconds").record(finished.took);
+        RunResult {
             wants_rerun: !finished.is_rerun && self.runner.packing.wants_rerun(seed, &failures),
             digest: manifest.digest,
             outcome: manifest.verdict.outcome,
             failures,
             sometimes: manifest.verdict.sometimes.clone(),
+            consequences: Default::default(),
+            allowed: Default::default(),
             worker: self.runner.name.clone(),
             is_rerun: finished.is_rerun,
             started_ms: self.attempt.started_ms,
@@ -146,52 +143,46 @@ impl<'a> PendingCommit<'a> {
             cpu_us: cost.as_micros() as u64,
             moments,
             view: Some(view),
-            parts: Vec::new(),
-        };
-        histogram!("tidelock_run_seconds").record(finished.took);
-        self.runner.sweep.record(finished.task.run.clone(), self.attempt, Event::Ran(result))
+            keeps_trace: self.keeps(finished, manifest),
+        }
     }
 
-    /// Stores the runs. Adds to `done` the keys of their records.
-    pub async fn commit(mut self, done: &mut Done) -> Result<()> {
-        let sweep = &self.runner.sweep;
-        let mark = async || {
-            let mark = self.runner.bundle.mark_since(self.generation).await?;
-            if mark.is_none() {
-                warn!(
-                    seed = self.job.first_seed(),
-                    "the store's inputs have changed; starting again"
-                );
-            }
-            Result::Ok(mark)
+    /// Once this returns, the runs are finished.
+    pub async fn commit(mut self) -> Result<()> {
+        let (attempt, finished_ms) = (self.attempt, unix_time_ms());
+        let entry = |(run, result)| {
+            (run, Entry { attempt, event: Event::Ran(RunResult { finished_ms, ..result }) })
         };
-        if !self.batch.is_empty() {
-            let Some(mark) = mark().await? else { return Ok(()) };
-            self.batch.iter_mut().for_each(|(record, _)| record.layers = Some(mark));
-            done.records.push(batch::put(&sweep.store, &self.batch).await?);
-            for (record, packed) in self.batch {
-                counter!("tidelock_stored_bytes_total").increment(packed.len() as u64);
-                record.log();
-            }
-        }
-        if let Some(Single { mut record, trace, folder }) = self.single {
-            let parts = match trace.zip(record.copy()) {
-                Some(((out, it), copy)) => traces::upload(&sweep.store, copy, out, it).await?,
-                None => Vec::new(),
-            };
-            let Some(mark) = mark().await? else { return Ok(()) };
-            record.layers = Some(mark);
-            complete(&mut record, parts);
-            done.records.push(sweep.put_record(&record).await?);
-            blocking(move || drop(folder)).await;
-        }
+        let entries = Vec::from_iter(std::mem::take(&mut self.results).into_iter().map(entry));
+        let kept = entries
+            .iter()
+            .filter(|(_, entry)| entry.result().is_some_and(|result| result.keeps_trace));
+        let (sweep, kept) =
+            (&self.runner.sweep, Vec::from_iter(kept.map(|(run, entry)| entry.to_body(run))));
+        let mut bodies = if kept.is_empty() { Vec::new() } else { self.shelve(kept).await? };
+        bodies.extend(entries.iter().map(|(run, entry)| entry.to_body(run)));
+        sweep.commit(bodies).await?;
+        entries.iter().for_each(|(run, entry)| entry.log(run));
         Ok(())
     }
-}
 
-fn complete(record: &mut AttemptRecord, parts: Vec<Part>) {
-    if let Event::Ran(result) = &mut record.event {
-        (result.parts, result.finished_ms) = (parts, unix_time_ms());
+    /// Stores the archives as a blob that begins with their `results`. Returns its facts.
+    async fn shelve(self, results: Vec<Body>) -> Result<Vec<Body>> {
+        let Self { runner, archives, folders, .. } = self;
+        let (sweep, scratch) = (&runner.sweep, runner.scratch_folder()?);
+        let head = [sweep.naming()].into_iter().chain(results);
+        let head = Vec::from_iter(head.map(|body| Fact::of_sweep(sweep.id, body)));
+        let write = move || {
+            let written = tempfile::tempfile_in(&scratch)
+                .and_then(|file| blob::write(file, &head, &archives));
+            drop(folders);
+            written.map_err(cannot("pack a run in", scratch.path()))
+        };
+        let Opened { content, blob, .. } = blocking(write).await?;
+        let is_precious = blob.runs.iter().any(|held| held.has_failed);
+        let copies = sweep.store.shelves.store(content, is_precious).await?;
+        counter!("tidelock_stored_bytes_total").increment(blob.bytes);
+        Ok([Body::Blob(blob)].into_iter().chain(copies.into_iter().map(Body::Copy)).collect())
     }
 }
 

@@ -1,23 +1,16 @@
-//! The files that a sweep needs, in the store: compressed, and named by the hash of what they hold.
-
-use std::io::{self, Read};
+//! The files that a sweep needs, as the ledger's inputs.
 
 use futures_util::{StreamExt, TryStreamExt, stream};
 use tidelock_inputs::{ContentFolder, Hash, Listing, Name, Source};
-use tidelock_untrusted::budget;
+use tidelock_ledger::Content;
 
-use crate::{Error, Result, Store, blocking};
+use crate::{Result, Store, blocking, traces};
 
 pub const PARALLEL_FILES: usize = 8;
 
-pub fn key(hash: Hash) -> String {
-    format!("contents/{hash}")
-}
-
 pub async fn put(store: &Store, bytes: &[u8]) -> Result<()> {
-    let (key, bytes) = (key(Hash::of(bytes)), bytes.to_vec());
-    let packed = blocking(move || budget::pack(&bytes, 1)).await;
-    store.put_document(&key, packed.expect("it is all in memory").into()).await
+    let bytes = bytes.to_vec();
+    Ok(store.ledger.put_input(blocking(move || Content::of_bytes(bytes)).await).await?)
 }
 
 /// Stores every file that `listing` records as read.
@@ -31,7 +24,7 @@ pub async fn put_all(store: &Store, listing: &Listing, source: &Source) -> Resul
 
 /// Fails if the file is missing or damaged.
 pub async fn check(store: &Store, hash: Hash) -> Result<()> {
-    get_checked(store, hash).await.map(drop)
+    Ok(store.ledger.input(hash).await?.try_for_each(async |_| Ok(())).await?)
 }
 
 /// Puts the file into `folder`, unless it is there already. If other stores share the folder, this
@@ -44,26 +37,10 @@ pub async fn download(
 ) -> Result<()> {
     let same_folder = folder.clone();
     if !blocking(move || same_folder.contains(hash)).await {
-        let packed = get_checked(store, hash).await?;
-        blocking(move || folder.insert_from(hash, &mut unpacking(&packed))).await?;
+        let mut file = traces::spool(store.ledger.input(hash).await?, &folder.place()).await?;
+        blocking(move || folder.insert_from(hash, &mut file)).await?;
     } else if is_shared {
         check(store, hash).await?;
     }
     Ok(())
-}
-
-/// The compressed bytes. The file itself may be far larger, so it is only ever streamed.
-async fn get_checked(store: &Store, hash: Hash) -> Result<Vec<u8>> {
-    let packed = store.get_document(&key(hash)).await?;
-    let check = move || {
-        let is_whole = Hash::of_stream(unpacking(&packed)).is_ok_and(|found| found == hash);
-        is_whole.then_some(packed)
-    };
-    blocking(check).await.ok_or_else(|| Error::Damaged(key(hash)))
-}
-
-fn unpacking(packed: &[u8]) -> impl Read {
-    let decoder: io::Result<_> = budget::decoder(packed);
-    let limit = budget::document_limit(packed.len() as u64);
-    decoder.expect("making a decoder takes only memory").take(limit)
 }

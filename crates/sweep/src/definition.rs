@@ -18,6 +18,9 @@ pub struct Definition {
     pub version: String,
     /// Where the scenario was. It is stored empty, so that it is no part of the hash.
     pub path: PathBuf,
+    /// Its name on a fleet. So two sweeps of one scenario there may see different files.
+    #[serde(default, skip_serializing_if = "String::is_empty")]
+    pub(crate) name: String,
     pub text: String,
     #[serde(default)]
     pub course: Course,
@@ -27,7 +30,7 @@ pub struct Definition {
     /// How many the scenario starts, and one for each host that starts none.
     pub(crate) processes: u64,
     /// The start of the bundle: the programs, and the folders that the scenario includes.
-    pub(crate) inputs: Listing,
+    pub inputs: Listing,
 }
 
 /// A scenario on this machine, about to be swept.
@@ -64,6 +67,7 @@ impl Proposal {
         let definition = Definition {
             version: VERSION.into(),
             path: scenario.absolute_path(),
+            name: String::new(),
             text: scenario.text().into(),
             course: scenario.course().clone(),
             side_files: side_files.map(|(name, it)| (name.clone(), keep(it.clone()))).collect(),

@@ -13,8 +13,14 @@ pub enum Error {
     /// A run that the user has not chosen needs a file of this machine.
     #[error("{problem}")]
     Unasked { problem: String, help: String },
-    #[error("can't use the store {location}: {problem}")]
-    Store { location: String, problem: String },
+    /// It has not answered.
+    #[error("{0}")]
+    Store(String),
+    /// The store has refused, and to ask again won't help.
+    #[error("{0}")]
+    Denied(String),
+    #[error("the sweep is SPLIT, since its inputs have two answers for one path: {0}")]
+    Split(Box<tidelock_inputs::Change>),
     /// It may come back, so this is never a reason to delete anything.
     #[error("{0} is missing from the store")]
     Missing(String),
@@ -40,7 +46,7 @@ impl Error {
 
     /// Whether a server failed to answer.
     pub(crate) fn is_outage(&self) -> bool {
-        matches!(self, Self::Store { .. })
+        matches!(self, Self::Store(_))
     }
 
     /// Whether servers that are starting, or being repaired, could be the cause.
@@ -54,6 +60,20 @@ pub(crate) fn cannot(verb: &str, path: &Path) -> impl Fn(io::Error) -> Error + u
     let action = format!("{verb} {}", path.display());
     move |cause| {
         cause.downcast().unwrap_or_else(|cause| Error::Machine { action: action.clone(), cause })
+    }
+}
+
+impl From<tidelock_ledger::Error> for Error {
+    fn from(error: tidelock_ledger::Error) -> Self {
+        use tidelock_ledger::Error as Ledger;
+        match error {
+            Ledger::Unavailable(problem) => Self::Store(problem),
+            Ledger::Refused(problem) => Self::Denied(problem),
+            Ledger::Missing(what) => Self::Missing(what),
+            Ledger::Damaged(what) => Self::Damaged(what),
+            Ledger::Replaced(store) => Self::Replaced(store),
+            Ledger::Io { action, cause } => Self::Machine { action, cause },
+        }
     }
 }
 

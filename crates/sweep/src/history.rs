@@ -1,65 +1,48 @@
-//! All the attempt records of one run, and the one state that follows from them.
+//! All that the ledger says of one run, and the one state that follows from that.
 //!
 //! This is where "exactly one result" is decided: by readers, and not by writers racing for a key.
-//! A seed may be run any number of times. Records with equal digests count as one result, and
+//! A seed may be run any number of times. Results with equal digests count as one, and
 //! unequal digests mean that the run has diverged and has no result.
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
 use std::time::Duration;
 
-use crate::attempt::{AttemptRecord, Event, FailedAttempt, RunCopy};
-use crate::batch::BatchSlot;
-use crate::job::{Policy, Task};
-use crate::store::Object;
-use crate::{Error, InputRequest, Result, RunName, RunResult};
+use tidelock_inputs::Hash;
+use tidelock_trace::Digest;
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum CheckLevel {
-    /// A part must be there and have its size. It is read only if it is newer than its record.
-    Quick,
-    /// Every part is read, and must match its checksum.
-    Thorough,
-}
+use crate::attempt::{AttemptId, Entry, Event, FailedAttempt};
+use crate::job::{Policy, Task};
+use crate::{InputRequest, RunName, RunResult};
 
 #[derive(Clone, Debug, Default)]
 pub struct History {
     pub name: RunName,
-    /// In the order of their attempts.
+    /// In the order of their attempts, without those that are forgiven.
     pub(crate) entries: Vec<Entry>,
-    pub(crate) damage: Vec<Damage>,
-    pub(crate) damaged_objects: Vec<Arc<Object>>,
-    /// Runs that may have been made with the store's files, and don't count. Either no layer has some
-    /// file that they read, which a repair adds, or their manifests are damaged.
-    pub(crate) unlisted: Vec<Entry>,
-}
-
-/// Why a record, or the trace that it names, can't be used.
-#[derive(Clone, Debug, PartialEq)]
-pub(crate) struct Damage {
-    pub problem: String,
-    /// The copy that lacks a part, if that is all that is wrong.
-    pub incomplete: Option<RunCopy>,
-    /// Then it is of no concern once the run is finished.
-    pub is_of_unlisted: bool,
-}
-
-impl Damage {
-    pub fn new(problem: String) -> Self {
-        Self { problem, incomplete: None, is_of_unlisted: false }
-    }
+    forgiven: Vec<AttemptId>,
+    /// One for each blob that holds the run, or has held it.
+    pub(crate) traces: Vec<Trace>,
 }
 
 #[derive(Clone, Debug)]
-pub(crate) struct Entry {
-    /// The object that holds the record.
-    pub object: Arc<Object>,
-    pub record: AttemptRecord,
-    pub slot: Option<BatchSlot>,
-    /// Whether the record names a trace, and all of that trace is in the store.
-    pub has_trace: bool,
-    /// Whether that trace was read just now, and didn't match its checksum.
-    pub is_rotten: bool,
+pub(crate) struct Trace {
+    pub blob: Hash,
+    pub digest: Digest,
+    /// The size of the run's archive.
+    pub bytes: u64,
+    pub keeping: Keeping,
+}
+
+/// How a blob is kept, the best first.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Keeping {
+    /// Some copy of it counts.
+    Kept,
+    Expired,
+    /// With the problem that was found.
+    Lost(Box<str>),
+    /// It was spare, or the ledger has no copy of it.
+    Gone,
 }
 
 #[derive(Clone, Debug)]
@@ -70,6 +53,8 @@ pub enum State<'a> {
     /// It passed, and its trace was not kept.
     Screened(&'a RunResult),
     Finished(&'a RunResult),
+    /// It was finished, and no copy of its trace is left. Another run with that digest restores it.
+    Lost(&'a RunResult),
     /// One result for each distinct digest, and for each distinct verdict that checkers gave for
     /// one digest. There is only one if a later run took another path before it had a digest.
     Diverged(Vec<&'a RunResult>),
@@ -81,84 +66,67 @@ pub(crate) enum Need {
     Rerun,
 }
 
-impl Entry {
-    pub fn new(object: Arc<Object>, record: AttemptRecord, slot: Option<BatchSlot>) -> Self {
-        Self { object, record, slot, has_trace: false, is_rotten: false }
-    }
-
-    pub fn result(&self) -> Option<(RunCopy, &RunResult)> {
-        Some((RunCopy { slot: self.slot, ..self.record.copy()? }, self.record.result()?))
-    }
-}
-
 impl History {
     pub fn of(name: RunName) -> Self {
         Self { name, ..Self::default() }
     }
 
-    /// `checked` is what came of looking at the trace that the entry names.
-    pub(crate) fn of_entry(mut entry: Entry, checked: Result<()>) -> Self {
-        let names_a_trace = entry.record.result().is_some_and(|result| !result.parts.is_empty());
-        entry.has_trace = names_a_trace && checked.is_ok();
-        entry.is_rotten = matches!(checked, Err(Error::Damaged(_)));
-        let damage = checked.err().map(|error| {
-            let incomplete = entry.record.copy().filter(|_| matches!(error, Error::Missing(_)));
-            Damage { incomplete, ..Damage::new(error.to_string()) }
-        });
-        let name = entry.record.run.clone();
-        Self { entries: vec![entry], damage: Vec::from_iter(damage), ..Self::of(name) }
-    }
-
-    /// Adds the entries of `other`. One from an object that was read before replaces the earlier
-    /// entry.
-    pub(crate) fn merge(&mut self, other: Self) {
-        for entry in other.entries {
-            self.entries.retain(|known| known.object.key != entry.object.key);
-            let place =
-                self.entries.partition_point(|it| it.record.attempt <= entry.record.attempt);
-            self.entries.insert(place, entry);
-        }
-        self.entries.shrink_to_fit();
-        self.damage.retain(|known| !other.damage.contains(known));
-        self.damage.extend(other.damage);
-        self.damaged_objects
-            .retain(|known| other.damaged_objects.iter().all(|it| it.key != known.key));
-        self.damaged_objects.extend(other.damaged_objects);
-        self.unlisted.retain(|known| other.unlisted.iter().all(|it| it.object != known.object));
-        self.unlisted.extend(other.unlisted);
-        self.distrust_rotten_traces();
-    }
-
-    /// A quick look takes a trace on trust, but not one that a thorough look has found rotten.
-    fn distrust_rotten_traces(&mut self) {
-        for key in Vec::from_iter(self.rotten_records().cloned()) {
-            for entry in self.entries.iter_mut().filter(|it| it.has_trace && it.object.key == key) {
-                entry.has_trace = false;
-                let problem = Error::Damaged(key.clone()).to_string();
-                self.damage.push(Damage::new(problem));
+    /// The outcome depends neither on the order of entries nor on repeats.
+    pub(crate) fn add(&mut self, entry: Entry) {
+        let is_void = |entry: &Entry, forgiven: &[AttemptId]| {
+            forgiven.contains(&entry.attempt)
+                && entry.result().is_none_or(|result| !result.keeps_trace)
+        };
+        if let Event::Forgiven(attempts) = &entry.event {
+            self.entries.retain(|entry| !is_void(entry, attempts));
+            self.forgiven.extend(attempts);
+        } else if !is_void(&entry, &self.forgiven) {
+            let place = self.entries.partition_point(|known| known.attempt < entry.attempt);
+            let mut rivals =
+                self.entries[place..].iter().take_while(|known| known.attempt == entry.attempt);
+            if !rivals.any(|known| *known == entry) {
+                self.entries.reserve_exact(1);
+                self.entries.insert(place, entry);
             }
         }
     }
 
-    /// The keys of the record objects whose traces of this run have been recorded as rotten.
-    pub(crate) fn rotten_records(&self) -> impl Iterator<Item = &String> {
-        self.events().filter_map(|event| match event {
-            Event::Rotten(key) => Some(key),
-            _ => None,
-        })
+    pub(crate) fn set_trace(&mut self, trace: Trace) {
+        self.traces.retain(|known| known.blob != trace.blob);
+        self.traces.reserve_exact(1);
+        self.traces.insert(self.traces.partition_point(|known| known.blob < trace.blob), trace);
     }
 
-    pub fn state(&self) -> State<'_> {
-        let distinct: BTreeMap<_, _> =
-            self.results().map(|it| ((it.digest, &it.failures), it)).collect();
+    /// How much the attempt that gave `result` has stored of the run.
+    pub(crate) fn stored_bytes(&self, result: &RunResult) -> u64 {
+        self.traces.first().filter(|_| result.keeps_trace).map_or(0, |trace| trace.bytes)
+    }
+
+    /// The best that any blob does for `result`.
+    fn keeping(&self, result: &RunResult) -> &Keeping {
+        let traces = self.traces.iter().filter(|trace| trace.digest == result.digest);
+        traces.map(|trace| &trace.keeping).min().unwrap_or(&Keeping::Gone)
+    }
+
+    pub fn state<'a>(&'a self) -> State<'a> {
         let has_strayed = self.events().any(|event| matches!(event, Event::Strayed(_)));
-        if distinct.len() > 1 || distinct.len() == 1 && has_strayed {
+        let verdict = |result: &'a RunResult| (result.digest, &result.failures);
+        if let Some(first) = self.results().next()
+            && (has_strayed || self.results().any(|other| verdict(other) != verdict(first)))
+        {
+            let distinct =
+                BTreeMap::from_iter(self.results().map(|result| (verdict(result), result)));
             return State::Diverged(distinct.into_values().collect());
         }
-        if let Some((_, first)) = self.copies().min_by_key(|(_, result)| result.finished_ms) {
-            return State::Finished(first);
+        let stored = self.results().filter(|result| result.keeps_trace);
+        if let Some(first) = stored.min_by_key(|result| result.finished_ms) {
+            return match self.keeping(first) {
+                Keeping::Kept => State::Finished(first),
+                Keeping::Expired => State::Screened(first),
+                Keeping::Lost(_) | Keeping::Gone => State::Lost(first),
+            };
         }
-        if let Some(result) = self.results().find(|it| it.parts.is_empty() && !it.is_rerun) {
+        if let Some(result) = self.results().find(|result| !result.is_rerun) {
             return State::Screened(result);
         }
         let obstacle = self.set_aside().map(State::SetAside);
@@ -173,10 +141,17 @@ impl History {
         }
     }
 
-    /// Why what is stored of it can't be used, if it has no other result.
+    pub fn is_lost(&self) -> bool {
+        matches!(self.state(), State::Lost(_))
+    }
+
+    /// What has become of its trace, if it is lost.
     pub fn loss(&self) -> Option<&str> {
-        let has_result = matches!(self.state(), State::Finished(_) | State::Screened(_));
-        self.damage.first().filter(|_| !has_result).map(|it| &*it.problem)
+        let State::Lost(result) = self.state() else { return None };
+        Some(match self.keeping(result) {
+            Keeping::Lost(problem) => problem,
+            _ => "the ledger knows no copy of its trace",
+        })
     }
 
     pub fn was_rerun(&self) -> bool {
@@ -191,10 +166,8 @@ impl History {
     /// Whether it has been tried, and may have failed, but has no result that shows it.
     pub fn is_in_doubt(&self) -> bool {
         let may_fail = self.failed_attempts().any(|it| !it.is_machines_fault)
-            || self.results().any(|result| result.outcome.is_failure())
-            || !self.damaged_objects.is_empty()
-            || !self.unlisted.is_empty();
-        may_fail && matches!(self.state(), State::Pending | State::Waiting(_))
+            || self.results().any(|result| result.outcome.is_failure());
+        may_fail && matches!(self.state(), State::Pending | State::Waiting(_) | State::Lost(_))
     }
 
     /// The processor time of its result, and of the attempts that gave none.
@@ -212,10 +185,12 @@ impl History {
     fn lack(&self, policy: &Policy) -> Option<Need> {
         match self.state() {
             State::Diverged(_) => None,
-            State::Pending | State::Waiting(_) | State::SetAside(_) => Some(Need::Result),
-            State::Screened(_) => {
-                let has_lost_a_trace = self.results().any(|result| !result.parts.is_empty());
-                (self.policy(*policy).keeps_passing || has_lost_a_trace).then_some(Need::Result)
+            State::Pending | State::Waiting(_) | State::SetAside(_) | State::Lost(_) => {
+                Some(Need::Result)
+            }
+            // A trace that has expired is not wanted back.
+            State::Screened(result) => {
+                (policy.keeps_passing && !result.keeps_trace).then_some(Need::Result)
             }
             State::Finished(_) => {
                 let is_due = policy.samples(&self.name) || self.results().any(|it| it.wants_rerun);
@@ -224,9 +199,9 @@ impl History {
         }
     }
 
-    /// A record that can't be read may have named a trace, so the run's is kept whatever is `asked`.
+    /// A trace that was lost is kept again, whatever is `asked`.
     pub(crate) fn policy(&self, asked: Policy) -> Policy {
-        Policy { keeps_passing: asked.keeps_passing || !self.damage.is_empty(), ..asked }
+        Policy { keeps_passing: asked.keeps_passing || self.is_lost(), ..asked }
     }
 
     pub(crate) fn task(&self) -> Task {
@@ -234,7 +209,7 @@ impl History {
     }
 
     pub(crate) fn has_failed_attempts(&self) -> bool {
-        self.entries.iter().any(|entry| entry.record.result().is_none())
+        self.entries.iter().any(|entry| entry.result().is_none())
     }
 
     pub(crate) fn failed_attempts(&self) -> impl Iterator<Item = &FailedAttempt> {
@@ -263,41 +238,11 @@ impl History {
     }
 
     pub(crate) fn events(&self) -> impl Iterator<Item = &Event> {
-        self.entries.iter().map(|entry| &entry.record.event)
+        self.entries.iter().map(|entry| &entry.event)
     }
 
     pub(crate) fn results(&self) -> impl Iterator<Item = &RunResult> {
-        self.entries.iter().filter_map(|entry| entry.record.result())
-    }
-
-    /// The copies of the run whose traces are complete.
-    pub(crate) fn copies(&self) -> impl Iterator<Item = (RunCopy, &RunResult)> {
-        self.entries.iter().filter(|it| it.has_trace).filter_map(Entry::result)
-    }
-
-    /// Whether the store has a complete copy of the same run from a later attempt.
-    pub(crate) fn supersedes(&self, copy: RunCopy) -> bool {
-        self.copies().any(|(it, _)| it.is_like(copy) && it.attempt > copy.attempt)
-    }
-
-    /// Whether a later entry says all that `entry` does, so that `entry` may be deleted. A record
-    /// that has an object to itself and names no trace is too small to be worth deleting.
-    pub(crate) fn obsoletes(&self, entry: &Entry) -> bool {
-        let Some(result) = entry.record.result() else { return false };
-        let later = self.entries.iter().filter(|it| it.record.attempt > entry.record.attempt);
-        later.filter_map(|it| Some((it.has_trace, it.record.result()?))).any(|(has_trace, it)| {
-            let is_as_good = match (&result.parts[..], &it.parts[..]) {
-                ([], []) => entry.slot.is_some() && it.is_rerun == result.is_rerun,
-                (parts, _) => has_trace && !parts.is_empty(),
-            };
-            is_as_good && (it.digest, &it.failures) == (result.digest, &result.failures)
-        })
-    }
-
-    /// Whether the parts of `copy` may be deleted, whether or not it has a record.
-    pub(crate) fn can_spare(&self, copy: RunCopy) -> bool {
-        let mut records = self.entries.iter().filter(|entry| entry.record.copy() == Some(copy));
-        self.supersedes(copy) && records.all(|entry| self.obsoletes(entry))
+        self.entries.iter().filter_map(|entry| entry.result())
     }
 
     pub(crate) fn waits(&self) -> impl Iterator<Item = &InputRequest> {

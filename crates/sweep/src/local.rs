@@ -3,12 +3,12 @@
 use std::sync::Arc;
 
 use async_trait::async_trait;
-use tokio::sync::mpsc;
+use tokio::sync::{Mutex, mpsc};
 
 use crate::admission::JobSlot;
 use crate::dispatch::{Allowed, Answer, Assignment, Call, Desk, Report, Scope};
 use crate::worker::{Executor, Line, Worker};
-use crate::{Error, History, Result, Runner};
+use crate::{Error, History, Result, Runner, Watch};
 
 /// The dispatcher knows no other store, so any name will do.
 pub(crate) const STORE: &str = "";
@@ -16,14 +16,29 @@ pub(crate) const STORE: &str = "";
 pub(crate) struct Local {
     pub desk: Desk,
     runner: Runner,
+    watch: Mutex<Watch>,
     news: mpsc::UnboundedSender<Vec<History>>,
 }
 
 impl Local {
     /// Also returns what its worker adds to the store.
-    pub fn new(runner: Runner) -> (Arc<Self>, mpsc::UnboundedReceiver<Vec<History>>) {
+    pub fn new(runner: Runner, watch: Watch) -> (Arc<Self>, mpsc::UnboundedReceiver<Vec<History>>) {
         let (news, receiver) = mpsc::unbounded_channel();
-        (Arc::new(Self { desk: Desk::new(Scope::Process), runner, news }), receiver)
+        (
+            Arc::new(Self { desk: Desk::new(Scope::Process), runner, watch: watch.into(), news }),
+            receiver,
+        )
+    }
+
+    /// Reads what the ledger has gained, and tells the dispatcher and the submitter.
+    pub async fn catch_up(&self) -> Result<Vec<History>> {
+        let mut watch = self.watch.lock().await;
+        let changed = watch.catch_up().await?;
+        self.desk.tell(|dispatcher, now| {
+            changed.iter().for_each(|history| dispatcher.learn(STORE, history.clone(), now));
+        });
+        self.news.send(changed.clone()).ok();
+        Ok(changed)
     }
 
     /// Works until it is dropped, which ends its runs, or until it can't go on.
@@ -50,13 +65,7 @@ impl Line for Local {
 impl Executor for Local {
     async fn execute(&self, assignment: &Assignment, slot: JobSlot) -> Result<Report> {
         let report = self.runner.execute(assignment, slot).await?;
-        for key in &report.records {
-            let additions = self.runner.sweep.read_key(key).await?;
-            self.desk.tell(|dispatcher, now| {
-                additions.iter().for_each(|history| dispatcher.learn(STORE, history.clone(), now));
-            });
-            self.news.send(additions).ok();
-        }
+        self.catch_up().await?;
         Ok(report)
     }
 

@@ -8,7 +8,7 @@ use tidelock_inputs::{Hash, MARKER};
 use tidelock_untrusted::{Directory, create_directories};
 
 use crate::error::cannot;
-use crate::identity::{DEFINITIONS, HEAD};
+use crate::store::{BLOBS, DEFINITIONS, HEAD, JOURNAL};
 use crate::{Error, Result, Store, Sweep};
 
 /// The folder, within a store that is a folder, that this machine's workers use as their cache.
@@ -21,21 +21,21 @@ impl Sweep {
     }
 
     /// As [`open_store`](Self::open_store), but makes a folder if there is none.
-    pub fn create_store(location: &str) -> Result<Store> {
+    pub async fn create_store(location: &str) -> Result<Store> {
         if !is_url(location) {
             create_folder(location.as_ref())?;
         }
-        Self::open_store(location)
+        Self::open_store(location).await
     }
 
-    pub fn open_store(location: &str) -> Result<Store> {
+    pub async fn open_store(location: &str) -> Result<Store> {
         if is_url(location) {
-            return Store::in_bucket(location);
+            return Store::in_bucket(location).await;
         }
         let path = Path::new(location).canonicalize().ok().filter(|path| holds_a_sweep(path));
         let help = "give the folder that `tidelock sweep` had as its --store";
         let refusal = || Error::refused(format!("{location} is not a sweep's store"), help);
-        Store::in_folder(location, path.ok_or_else(refusal)?)
+        Store::in_folder(location, path.ok_or_else(refusal)?).await
     }
 
     /// Where the workers on this machine keep their files. `None` if the store is a bucket.
@@ -49,7 +49,8 @@ impl Sweep {
     /// The place in the user's `cache` for a stranger's sweep. Elsewhere there are the files of other
     /// sweeps, which it could have by naming their hashes.
     pub fn own_part_of(&self, cache: &Path) -> PathBuf {
-        let name = Hash::of(format!("{} {}", self.store, self.instance).as_bytes());
+        let name =
+            Hash::of(format!("{} {} {}", self.store.place(), self.id, self.start).as_bytes());
         cache.join("stores").join(name.to_string())
     }
 }
@@ -58,9 +59,14 @@ fn is_url(location: &str) -> bool {
     location.contains("://")
 }
 
-/// The head will do in place of the marker, because some tools leave hidden files out of a copy.
+/// The journal, or an earlier version's head, will do without the marker, because some tools leave hidden
+/// files out of a copy.
 fn holds_a_sweep(path: &Path) -> bool {
-    path.join(DEFINITIONS).is_dir() && [MARKER, HEAD].iter().any(|name| path.join(name).is_file())
+    let (has_file, has_folder) =
+        (|name| path.join(name).is_file(), |name| path.join(name).is_dir());
+    has_file(JOURNAL)
+        || has_file(MARKER) && has_folder(BLOBS)
+        || has_folder(DEFINITIONS) && (has_file(MARKER) || has_file(HEAD))
 }
 
 fn create_folder(path: &Path) -> Result<()> {
@@ -70,6 +76,9 @@ fn create_folder(path: &Path) -> Result<()> {
         let problem = format!("{} exists, and is not a sweep's store", path.display());
         return Err(Error::refused(problem, "give --store a new or empty folder"));
     }
+    if is_in_use {
+        return Ok(());
+    }
     let create = || {
         create_directories(path)?;
         let root = Directory::open(path)?;
@@ -78,7 +87,7 @@ fn create_folder(path: &Path) -> Result<()> {
             Err(error) if error.kind() != ErrorKind::AlreadyExists => return Err(error),
             _ => root.as_file().sync_all()?,
         }
-        root.make_directory(DEFINITIONS)?;
+        root.make_directory(BLOBS)?;
         root.as_file().sync_all()
     };
     create().map_err(cannot("create", path))

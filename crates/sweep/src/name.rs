@@ -4,6 +4,8 @@ use std::fmt;
 
 use serde::{Deserialize, Serialize};
 use tidelock_inputs::Hash;
+use tidelock_ledger::RunId;
+use tidelock_protocol::Instant;
 use tidelock_scenario::Branch;
 
 /// With the sweep's definition, this is all that it takes to make the run again from nothing. Two
@@ -17,7 +19,7 @@ pub struct RunName {
 }
 
 impl RunName {
-    /// Stands for the branch points in keys.
+    /// Stands for the branch points.
     pub(crate) fn branch_id(&self) -> Option<Hash> {
         let hash = || Hash::of(&serde_json::to_vec(&self.branches).expect("it is plain data"));
         (!self.branches.is_empty()).then(hash)
@@ -33,6 +35,20 @@ impl RunName {
 impl From<u64> for RunName {
     fn from(seed: u64) -> Self {
         Self { seed, branches: Vec::new() }
+    }
+}
+
+impl From<&RunName> for RunId {
+    fn from(run: &RunName) -> Self {
+        let branches = run.branches.iter().map(|branch| (branch.at.as_nanos(), branch.seed));
+        Self { seed: run.seed, branches: branches.collect() }
+    }
+}
+
+impl From<RunId> for RunName {
+    fn from(run: RunId) -> Self {
+        let branch = |(at_ns, seed)| Branch { at: Instant::from_nanos(at_ns), seed };
+        Self { seed: run.seed, branches: run.branches.into_iter().map(branch).collect() }
     }
 }
 

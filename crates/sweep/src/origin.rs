@@ -25,8 +25,7 @@ use crate::job::{Job, Policy, Purpose};
 use crate::layers::Layers;
 use crate::runner::Done;
 use crate::{
-    Choice, Error, History, Result, RunName, Runner, State, Survey, Sweep, blocking, records,
-    traces,
+    Choice, Error, History, Result, RunName, Runner, State, Survey, Sweep, Watch, blocking,
 };
 
 /// The scenario and its files, on the submitter's machine.
@@ -122,14 +121,6 @@ impl Origin {
         }
         Ok(())
     }
-
-    /// The marks up to which all the answers of `layers` are confirmed.
-    fn confirmed_marks(&self, layers: &Layers, sweep: &Sweep) -> BTreeSet<Hash> {
-        let listings = layers.each.iter().map(|layer| &layer.listing);
-        let listings = [&sweep.definition.inputs].into_iter().chain(listings);
-        let marks = listings.take_while(|it| self.has_seen(it)).zip(&layers.held.marks);
-        marks.map(|(_, &mark)| mark).collect()
-    }
 }
 
 /// The part of `stored` that is confirmed. Fails if another part contradicts what has been `seen`.
@@ -138,7 +129,7 @@ pub(crate) fn confirmed(stored: &Listing, seen: &Listing, sweep: &Sweep) -> Resu
     Ok(stored.beyond(&stored.beyond(seen)))
 }
 
-fn refuse(changes: &[Change], sweep: &Sweep) -> Result<()> {
+pub(crate) fn refuse(changes: &[Change], sweep: &Sweep) -> Result<()> {
     if changes.is_empty() {
         return Ok(());
     }
@@ -169,12 +160,13 @@ impl Runner {
         blocking(move || ours.recall(&stored, &sweep)).await?;
         let mut given = Listing::default();
         for layer in &layers.each {
-            for run in layer.runs().filter(|it| origin.choice.includes(it) && !origin.has_made(it))
+            for run in
+                layer.runs.iter().filter(|run| origin.choice.includes(run) && !origin.has_made(run))
             {
                 if is_misled || origin.has_seen(&layer.listing) {
                     break;
                 }
-                let seen = self.look(origin, &run, shown().await?, &layers).await?;
+                let seen = self.look(origin, run, shown().await?, &layers).await?;
                 // Only answers that prove right earn runs, or a forged layer could ask for any number.
                 // One that was known before counts, since the next run may give the rest.
                 let open = layer.listing.beyond(&given);
@@ -234,17 +226,16 @@ impl Runner {
             return Ok(None);
         };
         let (mut refusal, mut unconfirmed) = (None, BTreeSet::new());
-        let mut marks = origin.confirmed_marks(&layers, &self.sweep);
+        if origin.has_seen(&layers.listing) {
+            return Ok(None);
+        }
+        let mut watch = self.sweep.watch().await?;
         // The others can look only where the chosen runs have.
         let mut histories = Vec::from_iter(survey.values_mut());
         histories.sort_by_key(|history| !origin.choice.includes(&history.name));
         for history in histories {
-            let results = history.entries.iter().filter(|it| it.record.result().is_some());
-            let is_confirmed =
-                results.filter_map(|it| it.record.layers).any(|it| marks.contains(&it));
-            if is_confirmed
-                || origin.has_view_of(history)
-                || !self.may_rest_on_others(history, origin).await?
+            if origin.has_view_of(history)
+                || !self.may_rest_on_others(history, origin, &watch).await?
             {
                 continue;
             }
@@ -253,13 +244,11 @@ impl Runner {
                 continue;
             }
             self.look(origin, &history.name, self.bundle.listing().await?, &layers).await?;
-            marks = origin.confirmed_marks(&layers, &self.sweep);
             if origin.has_view_of(history) {
                 continue;
             }
             let job = Job::new(vec![history.task()], Purpose::Rerun, policy);
-            let (mut done, mut news) = (Done::default(), Survey::new());
-            match self.attempt(&job, self.admission.enter().await, &mut done).await {
+            match self.attempt(&job, self.admission.enter().await, &mut Done::default()).await {
                 Err(error @ Error::Unasked { .. }) => {
                     refusal = Some(error);
                     unconfirmed.insert(history.name.clone());
@@ -267,15 +256,13 @@ impl Runner {
                 }
                 attempted => attempted?,
             }
-            for key in &done.records {
-                records::merge(&mut news, self.sweep.read_key(key).await?);
-            }
-            let rerun = news.remove(&history.name).filter(|it| it.was_rerun());
-            history.merge(rerun.ok_or_else(|| Error::Machine {
-                action: format!("tell whether seed {} was run with these files", history.name),
-                cause: std::io::Error::other("it gives no result here"),
-            })?);
-            marks = origin.confirmed_marks(&layers, &self.sweep);
+            let is_remade = |news: &History| news.name == history.name && news.was_rerun();
+            *history = watch.catch_up().await?.into_iter().find(is_remade).ok_or_else(|| {
+                Error::Machine {
+                    action: format!("tell whether seed {} was run with these files", history.name),
+                    cause: std::io::Error::other("it gives no result here"),
+                }
+            })?;
         }
         survey.retain(|name, _| !unconfirmed.contains(name));
         if let count @ 1.. = unconfirmed.len() {
@@ -286,14 +273,20 @@ impl Runner {
         Ok(refusal)
     }
 
-    async fn may_rest_on_others(&self, history: &History, origin: &Origin) -> Result<bool> {
-        let Some((copy, result)) = history.copies().next() else {
-            return Ok(matches!(history.state(), State::Screened(_)));
-        };
-        match traces::inputs(&self.sweep.store, copy, &result.parts).await {
-            Err(error) if error.is_damage() => Ok(true),
-            Ok(seen) if origin.has_seen(&seen) => origin.saw(&seen).map(|()| false),
-            seen => seen.map(|_| true),
+    async fn may_rest_on_others(
+        &self,
+        history: &History,
+        origin: &Origin,
+        watch: &Watch,
+    ) -> Result<bool> {
+        match history.state() {
+            State::Screened(_) => return Ok(true),
+            State::Finished(_) | State::Diverged(_) if !history.traces.is_empty() => {}
+            _ => return Ok(false),
+        }
+        match self.sweep.seen_by(history, watch).await? {
+            Some(seen) if origin.has_seen(&seen) => origin.saw(&seen).map(|()| false),
+            _ => Ok(true),
         }
     }
 }

@@ -1,34 +1,26 @@
-//! Restores the inputs that a store has lost. A damaged run needs no repair: once a record says that
-//! it is damaged, it doesn't count as a result, and so is made again.
-//!
-//! A layer is rebuilt from the runs' manifests, each of which lists the files that its guests saw.
-//! A file is uploaded again from this machine's cache, or else from the submitter's own copy.
+//! Restores the inputs that a store has lost: from this machine's cache, or else from the submitter's own
+//! files. A damaged run needs no repair: once the ledger says that it is lost, it is made again.
 
 use std::collections::BTreeSet;
 
-use futures_util::{StreamExt, TryStreamExt, stream};
 use tidelock_inputs::{ContentFolder, Contents, Hash, Listing};
 use tracing::warn;
 
-use crate::attempt::{AttemptId, Event};
 use crate::choice::ALLOW_FILES;
-use crate::layers::{Layer, Layers};
-use crate::sweep::PARALLEL_READS;
-use crate::{CheckLevel, Error, Proposal, Result, Runner, Seeds, Setup, Survey, Sweep};
-use crate::{contents, traces};
-
-/// A store that lacks more layers than this has been forged, and is not repaired.
-const MAX_LOST_LAYERS: usize = 100_000;
+use crate::layers::Layers;
+use crate::{Error, Proposal, Result, Runner, Setup, Sweep, contents};
 
 impl Sweep {
-    /// Reads every input, and repairs those that are missing or damaged.
-    pub async fn repair_inputs(&self, setup: Setup<'_>) -> Result<()> {
+    /// Reads all that is stored. Adopts the blobs that the ledger lacks, tells it which copies are lost, and
+    /// repairs the inputs that are missing or damaged.
+    pub async fn repair(&self, setup: Setup<'_>) -> Result<()> {
         self.definition.require_this_version()?;
-        self.repair_layers().await?;
+        self.adopt().await?;
+        self.check_copies().await?;
         let (proposal, cache) = (setup.proposal, setup.cache);
         let runner = Runner::new(self, setup).await?;
         let mut lost = BTreeSet::new();
-        for hash in Layers::read(self).await?.contents() {
+        for hash in Layers::read(self).await?.contents(self) {
             if unless_damaged(contents::check(&self.store, hash).await)?.is_none() {
                 lost.insert(hash);
             }
@@ -50,74 +42,12 @@ impl Sweep {
         ))
     }
 
-    /// Fails if `key` is one of the sweep's inputs, and is missing or damaged, or if a layer is.
-    pub async fn check_input(&self, key: &str) -> Result<()> {
-        let inputs = Layers::read(self).await?.contents();
-        match inputs.into_iter().find(|&hash| contents::key(hash) == key) {
-            Some(hash) => contents::check(&self.store, hash).await,
-            None => Ok(()),
+    /// Fails if `hash` is that of one of the sweep's inputs, which is missing or damaged.
+    pub async fn check_input(&self, hash: Hash) -> Result<()> {
+        match Layers::read(self).await?.contents(self).contains(&hash) {
+            true => contents::check(&self.store, hash).await,
+            false => Ok(()),
         }
-    }
-
-    /// A thorough [`survey`](Self::survey). It records which traces are rotten, since workers take only
-    /// a quick look.
-    pub(crate) async fn survey_noting_rot(&self, seeds: Option<&Seeds>) -> Result<Survey> {
-        let mut survey = self.survey(seeds, CheckLevel::Thorough).await?;
-        for history in survey.values_mut() {
-            let rotten = history.entries.iter().filter(|it| it.is_rotten).map(|it| &it.object.key);
-            let news = rotten.filter(|&key| history.rotten_records().all(|known| known != key));
-            for key in Vec::from_iter(news.cloned()) {
-                let note = self.add_record(&history.name, AttemptId::new(), Event::Rotten(key));
-                self.read_key(&note.await?).await?.into_iter().for_each(|it| history.merge(it));
-            }
-        }
-        Ok(survey)
-    }
-
-    async fn repair_layers(&self) -> Result<()> {
-        // A run is stored after its layer, so a sweep that is going on shows no loss in this order.
-        let survey = self.survey(None, CheckLevel::Quick).await?;
-        let mut holes = Vec::new();
-        let mut known = self.definition.inputs.clone();
-        for number in 0..Layers::count_stored(self).await? {
-            let key = Layers::key(self, number);
-            match unless_damaged(self.store.get_claim::<Layer>(&key).await)? {
-                Some(layer) => known.merge(&layer.listing)?,
-                None if holes.len() < MAX_LOST_LAYERS => holes.push(key),
-                None => return Err(Error::Missing(key)),
-            }
-        }
-        let mut lost = self.seen_beyond(&known, &survey).await?;
-        for key in holes {
-            warn!("repairing {key}");
-            self.store.replace_claim(&key, &std::mem::take(&mut lost)).await?;
-        }
-        if lost != Layer::default() {
-            warn!("repairing the list of the files that the runs read");
-            Layers::read(self).await?.push(&lost).await?;
-        }
-        Layers::read(self).await?.renew_witnesses().await
-    }
-
-    /// What the stored runs saw, and `known` doesn't say. Where two disagree, one that counts wins.
-    async fn seen_beyond(&self, known: &Listing, survey: &Survey) -> Result<Layer> {
-        let whole = survey.values().flat_map(|it| &it.entries).filter(|it| it.has_trace);
-        let entries = whole.chain(survey.values().flat_map(|it| &it.unlisted));
-        let copies = entries.filter_map(|it| Some((&it.record.run, it.result()?)));
-        let reads = stream::iter(copies).map(async |(run, (copy, result))| {
-            let seen = unless_damaged(traces::inputs(&self.store, copy, &result.parts).await)?;
-            Result::Ok((run, seen.unwrap_or_default()))
-        });
-        let (mut reads, mut lost) = (reads.buffered(PARALLEL_READS / 8), Layer::default());
-        let mut known = known.clone();
-        while let Some((run, seen)) = reads.try_next().await? {
-            let news = seen.beyond(&known);
-            if news != Listing::default() && known.merge(&news).is_ok() {
-                lost.listing.merge(&news)?;
-                lost.add_run(run);
-            }
-        }
-        Ok(lost)
     }
 
     async fn repair_from_cache(

@@ -1,6 +1,6 @@
 //! One attempt at a job: make its runs, and commit them to the
-//! store. It is safe to die or stall at any point, because a run counts only once its record is
-//! written, and that comes last.
+//! store. It is safe to die or stall at any point, because a run counts only once its result is
+//! committed, and that comes last.
 
 use std::io;
 use std::path::Path;
@@ -12,13 +12,13 @@ use futures_util::future::OptionFuture;
 use metrics::histogram;
 use rustix::io::Errno;
 use tempfile::TempDir;
-use tidelock_inputs::{Hash, Listing};
+use tidelock_inputs::Listing;
 use tidelock_trace::Manifest;
 use tokio::time::{Instant, sleep};
 use tracing::info;
 
 use crate::admission::{Admission, JobSlot};
-use crate::attempt::{AttemptId, AttemptRecord, Event, FailedAttempt};
+use crate::attempt::{Event, FailedAttempt, new_attempt};
 use crate::backpressure::{Activity, JobCost};
 use crate::bundle::Bundle;
 use crate::commit::{FinishedRun, PendingCommit};
@@ -30,7 +30,7 @@ use crate::packing::Packing;
 use crate::scratch::Scratch;
 use crate::simulator::{Ending, RunSpec, Simulator};
 use crate::workplace::Workplace;
-use crate::{Error, Proposal, Result, RunName, State, Sweep, blocking, choice, traces};
+use crate::{Error, Proposal, Result, RunName, Sweep, blocking, choice, traces};
 
 /// A run is set aside after this many failed attempts, or once this many workers have lived through
 /// a control run and then died of it.
@@ -72,8 +72,6 @@ pub struct Setup<'a> {
 /// The effects of a job, which are reported even if it ended with an error.
 #[derive(Default)]
 pub(crate) struct Done {
-    /// The keys of the record objects that it stored.
-    pub records: Vec<String>,
     /// If it has stored any run.
     pub cost: Option<JobCost>,
     /// The most that its runs were seen to take.
@@ -83,7 +81,7 @@ pub(crate) struct Done {
 impl Runner {
     pub async fn new(sweep: &Sweep, setup: Setup<'_>) -> Result<Self> {
         sweep.definition.require_this_version()?;
-        let sweep = sweep.patient();
+        let sweep = sweep.clone();
         let unwritable = cannot("write in", setup.cache);
         let cache = std::path::absolute(setup.cache).map_err(&unwritable)?;
         // Checkers run from the scratch folder, so it can't be where the store's writers could replace it.
@@ -126,9 +124,7 @@ impl Runner {
         };
         for run in job.runs() {
             match event.clone() {
-                Some(event) => {
-                    done.records.push(self.sweep.add_record(run, AttemptId::new(), event).await?)
-                }
+                Some(event) => self.sweep.add_event(run, event).await?,
                 None => {
                     self.sweep.reset_attempts(&mut self.sweep.history(run).await?, false).await?
                 }
@@ -138,7 +134,7 @@ impl Runner {
     }
 
     async fn run_and_store(&self, job: &Job, slot: JobSlot, done: &mut Done) -> Result<()> {
-        let (attempt, started) = (AttemptId::new(), Instant::now());
+        let (attempt, started) = (new_attempt(), Instant::now());
         let can_run = |run: &&RunName| self.origin.is_none() || self.sees_origin(run);
         job.control.iter().filter(can_run).for_each(|run| _ = self.control.set(run.clone()));
         let waiting = self.workplace.backpressure.doing(Activity::Store);
@@ -148,7 +144,7 @@ impl Runner {
         if let [task] = &job.tasks[..]
             && job.abandonments > 0
         {
-            done.records.push(self.take_over(&task.run, job, &slot).await?);
+            self.take_over(&task.run, job, &slot).await?;
         }
 
         let purpose = match (job.is_backup, &job.purpose) {
@@ -157,14 +153,13 @@ impl Runner {
             (false, _) => "Rerun",
         };
         info!(seed = job.first_seed(), runs = job.tasks.len(), purpose, "started");
-        let (mut pending_commit, began) =
-            (PendingCommit::new(self, job, attempt).await, Instant::now());
-        self.make_runs(job, &slot, &mut pending_commit, done).await?;
+        let (mut pending_commit, began) = (PendingCommit::new(self, job, attempt), Instant::now());
+        self.make_runs(job, &slot, &mut pending_commit).await?;
         let simulation = began.elapsed();
         if pending_commit.runs() > 0 {
             let bytes = pending_commit.bytes();
             done.memory_bytes = slot.peak_bytes();
-            self.store(pending_commit, &mut Some(slot), done).await?;
+            self.store(pending_commit, &mut Some(slot)).await?;
             let storing = fetching + began.elapsed().saturating_sub(simulation);
             self.workplace.backpressure.record(*done.cost.insert(JobCost {
                 simulation,
@@ -181,7 +176,6 @@ impl Runner {
         job: &Job,
         slot: &JobSlot,
         pending_commit: &mut PendingCommit<'_>,
-        done: &mut Done,
     ) -> Result<()> {
         let _simulating = self.workplace.backpressure.doing(Activity::Simulation);
         let (began, is_rerun) = (Instant::now(), job.purpose == Purpose::Rerun);
@@ -211,9 +205,7 @@ impl Runner {
                     let took = took + wasted;
                     blocking(move || drop(folder)).await;
                     let ending = self.blame(&task.run, ending, slot).await?;
-                    if let Some(mark) = self.bundle.mark_since(pending_commit.generation).await? {
-                        self.record_failed_attempt(task, ending, took, mark, done).await?;
-                    }
+                    self.record_failed_attempt(task, ending, took).await?;
                 }
             }
         }
@@ -225,15 +217,12 @@ impl Runner {
         task: Task,
         ending: Ending,
         took: Duration,
-        mark: Hash,
-        done: &mut Done,
     ) -> Result<()> {
         let is_unfit = matches!(ending, Ending::Unfit(_));
         let event = match ending {
             Ending::Ran | Ending::GaveWay => None,
-            Ending::Unrecorded(input) if self.bundle_covers(&task).await? => {
-                Some(Event::Strayed(input))
-            }
+            // The bundle gains all that a run looks at before the run has a result.
+            Ending::Unrecorded(input) if task.digest.is_some() => Some(Event::Strayed(input)),
             Ending::Unrecorded(input) => Some(Event::Waiting(input)),
             // A full disk is no fault of the seed's, and here no other machine can take over.
             Ending::Failed(reason) | Ending::Unfit(reason)
@@ -247,21 +236,9 @@ impl Runner {
             }
         };
         if let Some(event) = event {
-            let record = self.sweep.record(task.run, AttemptId::new(), event);
-            let record = AttemptRecord { layers: Some(mark), ..record };
-            done.records.push(self.sweep.put_record(&record).await?);
+            self.sweep.add_event(&task.run, event).await?;
         }
         Ok(())
-    }
-
-    /// Whether the bundle has all that an earlier run of the task looked at. It gains that before the
-    /// run has a result, but a repair can restore it only for as long as that result is whole.
-    async fn bundle_covers(&self, task: &Task) -> Result<bool> {
-        if task.digest.is_none() {
-            return Ok(false);
-        }
-        let history = self.sweep.history(&task.run).await?;
-        Ok(matches!(history.state(), State::Finished(_) | State::Screened(_)))
     }
 
     /// `None` if it is not worth a record.
@@ -292,7 +269,6 @@ impl Runner {
         &self,
         pending_commit: PendingCommit<'_>,
         slot: &mut Option<JobSlot>,
-        done: &mut Done,
     ) -> Result<()> {
         let waiting = self.workplace.backpressure.doing(Activity::Store);
         let _upload = self.workplace.uploads.acquire().await.expect("it is never closed");
@@ -302,7 +278,7 @@ impl Runner {
             std::future::pending().await
         };
         tokio::select! {
-            committed = pending_commit.commit(done) => committed,
+            committed = pending_commit.commit() => committed,
             never = leave => never,
         }
     }
@@ -359,7 +335,7 @@ impl Runner {
         Ok(matches!(ending, Ending::Ran))
     }
 
-    fn scratch_folder(&self) -> Result<TempDir> {
+    pub(crate) fn scratch_folder(&self) -> Result<TempDir> {
         self.scratch.folder().map_err(cannot("write in", &self.bundle.cache.place()))
     }
 

@@ -1,100 +1,95 @@
-//! A store that holds a sweep.
-//!
-//! ```text
-//! head.json                           the ID of the store's one sweep, and where it was started
-//! sweep/ID.json                       the definition; ID is its hash
-//! starts/N                            the head's random number, in case the head is lost
-//! ranges/FIRST..LAST                  seeds that somebody has asked for
-//! orders/HASH.json                    seeds that workers are to finish, with or without a submitter
-//! orders/HASH.json.withdrawn          says that they no longer are
-//! rebuilds/N                          says that a worker is building the queue again
-//! inputs/ID/N.json                    a layer: what the bundle has gained since
-//! witnesses/ID/N.MARK                 says that there is such a layer; ends in .former after a repair
-//! contents/HASH                       a file that the bundle names, compressed
-//! pieces/HASH                         32 MiB of a larger file, layer or other document
-//! seeds/SEED/HASH.json                an attempt record: a result, or why there is none
-//! seeds/SEED/ATTEMPT.DIGEST.HASH      a part of a run's archive
-//! seeds/SEED/BRANCH/…                 the same for a branch; BRANCH is the hash of its points
-//! batches/BLOCK/FIRST..LAST.N.HASH    the records and the archives of many short runs
-//! collected                           changes before any of those is deleted
-//! ```
+//! A sweep in its store, and what is asked of it.
 
-use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use tidelock_inputs::Hash;
+use tidelock_ledger::{Body, Fact, Id, Order, Runs};
 
-use crate::attempt::{AttemptId, AttemptRecord, Event, folder_of};
+use crate::attempt::{Entry, Event};
 use crate::identity::USE_ANOTHER;
-use crate::provenance::LatestProvenance;
-use crate::{Definition, Error, Result, RunName, Seeds, Store};
-
-pub(crate) const RANGES: &str = "ranges";
-pub(crate) const PARALLEL_READS: usize = 64;
+use crate::{Definition, Error, History, Result, RunName, Seeds, Store};
 
 #[derive(Clone)]
 pub struct Sweep {
     pub store: Store,
+    /// The hash of the definition.
     pub id: Hash,
     /// Differs each time that the same sweep is started in an empty store. Copies share it.
-    pub(crate) start: Option<u64>,
-    /// Names the queue. It differs between any two stores, even if one is a copy of the other.
-    pub instance: Hash,
+    pub(crate) start: u64,
     pub definition: Arc<Definition>,
-    pub(crate) latest_provenance: LatestProvenance,
+}
+
+/// Says that somebody has asked for the seeds of `ranges`, and gives no worker anything to do.
+pub(crate) fn request_of(ranges: Vec<(u64, u64)>) -> [Body; 2] {
+    let (id, runs, (user, policy)) = (Id::random(), Runs::Seeds(ranges), Default::default());
+    let order = Order { id, user, runs, policy, build: None, placed_ms: 0 };
+    [Body::Withdrawn { orders: vec![id] }, Body::Order(order)]
 }
 
 impl Sweep {
-    /// For work that is worth more than a prompt error.
-    pub(crate) fn patient(&self) -> Self {
-        Self { store: self.store.clone().patient(), ..self.clone() }
+    /// Returns once all are durable.
+    pub async fn commit(&self, bodies: Vec<Body>) -> Result<()> {
+        let facts = bodies.into_iter().map(|body| Fact::of_sweep(self.id, body));
+        Ok(self.store.ledger.commit(facts.collect()).await?)
     }
 
     pub async fn request(&self, seeds: &Seeds) -> Result<()> {
-        let all = [self.requested().await?.ranges(), seeds.ranges()].concat();
-        Seeds::of_ranges(all).map_err(|problem| Error::refused(problem, USE_ANOTHER))?;
-        for (first, last) in seeds.ranges() {
-            self.store.put(&format!("{RANGES}/{first}..{last}"), Default::default()).await?;
+        let requested = self.requested().await?;
+        if requested.0.is_superset(&seeds.0) {
+            return Ok(());
         }
-        Ok(())
+        let all = [requested.ranges(), seeds.ranges()].concat();
+        Seeds::of_ranges(all).map_err(|problem| Error::refused(problem, USE_ANOTHER))?;
+        self.commit(request_of(seeds.ranges()).into()).await
     }
 
     /// Every seed that has ever been requested.
     pub async fn requested(&self) -> Result<Seeds> {
-        self.requested_within(0..=u64::MAX).await
+        let catalog = self.store.ledger.catalog().await?;
+        let ranges = catalog.orders_of(self.id).flat_map(|order| match &order.runs {
+            Runs::Seeds(ranges) => &ranges[..],
+            Runs::Chosen(_) => &[],
+        });
+        Seeds::of_ranges(ranges.copied().filter(|(first, last)| first <= last).collect())
+            .map_err(|_| Error::Damaged("the list of requested seeds".into()))
     }
 
-    pub(crate) async fn requested_within(&self, span: RangeInclusive<u64>) -> Result<Seeds> {
-        let ranges = self.store.list(RANGES).await?;
-        let ranges = ranges.iter().filter_map(|it| Seeds::range(it.key.rsplit('/').next()?).ok());
-        let ranges = ranges.map(|(first, last)| (first.max(*span.start()), last.min(*span.end())));
-        Seeds::of_ranges(ranges.filter(|(first, last)| first <= last).collect())
-            .map_err(|_| Error::Damaged(RANGES.into()))
+    pub(crate) async fn add_event(&self, run: &RunName, event: Event) -> Result<()> {
+        let entry = Entry::now(event);
+        self.commit(vec![entry.to_body(run)]).await.inspect(|()| entry.log(run))
     }
 
-    pub(crate) fn record(&self, run: RunName, attempt: AttemptId, event: Event) -> AttemptRecord {
-        AttemptRecord { sweep: self.id, start: self.start, layers: None, run, attempt, event }
+    /// Forgives a run's failed attempts, so that it is tried afresh: `all` of them, or else those that were
+    /// a machine's fault.
+    pub(crate) async fn reset_attempts(&self, history: &mut History, all: bool) -> Result<()> {
+        let is_void = |entry: &&Entry| match &entry.event {
+            Event::Postponed(_) => true,
+            Event::NoResult(attempt) => all || attempt.is_machines_fault,
+            Event::Inherited
+            | Event::TookOver { .. }
+            | Event::Survived { .. }
+            | Event::SetAside(_) => all,
+            Event::Ran(_) | Event::Waiting(_) | Event::Strayed(_) | Event::Forgiven(_) => false,
+        };
+        let void =
+            Vec::from_iter(history.entries.iter().filter(is_void).map(|entry| entry.attempt));
+        if !void.is_empty() {
+            let pardon = Entry::now(Event::Forgiven(void));
+            self.commit(vec![pardon.to_body(&history.name)]).await?;
+            history.add(pardon);
+        }
+        Ok(())
     }
 
-    /// A worker may go on writing for a while after its store has been emptied and used again.
-    pub(crate) fn owns(&self, record: &AttemptRecord) -> bool {
-        record.sweep == self.id && record.start.is_none_or(|start| Some(start) == self.start)
-    }
-
-    /// For an event that no file bears on. Returns the record's key.
-    pub(crate) async fn add_record(
-        &self,
-        run: &RunName,
-        attempt: AttemptId,
-        event: Event,
-    ) -> Result<String> {
-        self.put_record(&self.record(run.clone(), attempt, event)).await
-    }
-
-    pub(crate) async fn put_record(&self, record: &AttemptRecord) -> Result<String> {
-        let folder = folder_of(record.run.seed, record.run.branch_id());
-        let hash = self.store.put_json(&folder, record).await?;
-        record.log();
-        Ok(record.key(hash))
+    /// Reasons why the ledger may not say all that is true of this sweep.
+    pub async fn doubts(&self) -> Result<Vec<String>> {
+        let catalog = self.store.ledger.catalog().await?;
+        let skipped = catalog.skipped_journals().map(|journal| {
+            format!(
+                "the journal of keeper {} has not been merged, and may hold more results",
+                journal.keeper
+            )
+        });
+        Ok(skipped.chain(self.store.unreadable().iter().cloned()).collect())
     }
 }

@@ -176,10 +176,10 @@ impl Runner {
         }
         let mut done = Done::default();
         self.attempt(&assignment.job, self.admission.admit(slot).await, &mut done).await?;
-        let Done { records, cost, memory_bytes } = done;
+        let Done { cost, memory_bytes } = done;
         // Workers that don't pack would go by a figure that is too low.
         let memory_bytes = if self.packing.is_on { 0 } else { memory_bytes };
         let rest = self.rest().unwrap_or_default();
-        Ok(Report { cost, memory_bytes, rest, records, ..Report::default() })
+        Ok(Report { cost, memory_bytes, rest, ..Report::default() })
     }
 }

@@ -14,13 +14,15 @@ use tidelock_untrusted::private;
 use crate::error::Result;
 use crate::original::unchanged_source;
 use crate::output::note;
-use crate::sweeping::{block_on, default_cache};
+use crate::sweeping::{StoreAddress, block_on, default_cache};
 
 /// In the user's cache, this holds the path of the scenario file that the user named to make the run.
 const MADE: &str = "made";
 const EXPLAINED: &str = "explained";
 /// The location of the store that has the run's inputs.
 const FETCHED: &str = "fetched";
+/// The path of the file that leads to that store's fleet, or nothing.
+const FLEET: &str = "fleet";
 /// The inputs that have been copied from that store, or `null` if that has failed.
 const COPIED: &str = "copied";
 /// Empty. It says that the user has chosen, or allowed, the files that the run lists.
@@ -79,14 +81,16 @@ pub fn are_files_allowed(manifest: &Manifest) -> bool {
     read(ALLOWED, manifest).is_some()
 }
 
-pub fn note_fetched(manifest: &Manifest, store: &str) {
-    let folder = fs::canonicalize(store).ok();
-    write(FETCHED, manifest, folder.as_ref().and_then(|it| it.to_str()).unwrap_or(store));
+pub fn note_fetched(manifest: &Manifest, address: &StoreAddress) {
+    let StoreAddress { store, fleet } = address.absolute();
+    write(FETCHED, manifest, &store);
+    write(FLEET, manifest, &fleet.unwrap_or_default().to_string_lossy());
     record(COPIED, manifest).map(fs::remove_file);
 }
 
-pub fn store_of(manifest: &Manifest) -> Option<String> {
-    read(FETCHED, manifest)
+pub fn store_of(manifest: &Manifest) -> Option<StoreAddress> {
+    let fleet = read(FLEET, manifest).filter(|path| !path.is_empty()).map(PathBuf::from);
+    Some(StoreAddress { store: read(FETCHED, manifest)?, fleet })
 }
 
 /// The inputs of the store that the user fetched the run from. That store is read only the first time,
@@ -98,7 +102,7 @@ pub fn copied(manifest: &Manifest) -> Option<CopiedInputs> {
         return serde_json::from_str(&json).ok().flatten();
     }
     let copied = block_on(async {
-        let sweep = Sweep::open(&Sweep::open_store(&store)?).await?;
+        let sweep = Sweep::open(&store.open().await?).await?;
         Ok(sweep.copy_inputs(&default_cache()?).await?)
     });
     let copied = copied.ok();
@@ -112,7 +116,7 @@ pub fn source(manifest: &Manifest, recipe: &Recipe) -> Result<Source> {
     let own =
         unchanged_source(recipe.scenario.places(), &recipe.inputs, are_files_allowed(manifest));
     own.map(|source| source.confined_to(&recipe.inputs)).or_else(|changed| {
-        let Some(store) = store_of(manifest) else { return Err(changed) };
+        let Some(StoreAddress { store, .. }) = store_of(manifest) else { return Err(changed) };
         let is_whole = |it: &Source| recipe.inputs.changes(it).is_ok_and(|it| it.is_empty());
         let Some(source) = copied.map(CopiedInputs::into_source).filter(is_whole) else {
             return Err(changed.help(format_args!("if {store} has its files, fetch the run again")));

@@ -55,6 +55,15 @@ impl Directory {
 
     /// Opens the regular file at `path` for reading.
     pub fn file(&self, path: &str) -> io::Result<File> {
+        self.regular_file(path, OFlags::RDONLY)
+    }
+
+    /// The same, for writing too.
+    pub fn file_to_update(&self, path: &str) -> io::Result<File> {
+        self.regular_file(path, OFlags::RDWR)
+    }
+
+    fn regular_file(&self, path: &str, access: OFlags) -> io::Result<File> {
         let (parent, name) = self.split(path)?;
         let not_regular = || invalid(format_args!("{name} is not a regular file"));
         // Merely to open a device can have an effect, and to open a pipe waits for a writer.
@@ -62,7 +71,7 @@ impl Directory {
         if FileType::from_raw_mode(mode) != FileType::RegularFile {
             return Err(not_regular());
         }
-        let file = parent.open_entry(name, OFlags::NONBLOCK | OFlags::NOCTTY)?;
+        let file = parent.open_entry(name, access | OFlags::NONBLOCK | OFlags::NOCTTY)?;
         if file.metadata()?.is_file() { Ok(file) } else { Err(not_regular()) }
     }
 

@@ -51,18 +51,22 @@ impl Write for Sparse<'_> {
 
 /// As [`std::fs::copy`] to a new file, but holes are neither read nor written.
 pub fn copy_sparse(from: &Path, to: &Path) -> io::Result<()> {
-    let (mut from, mut to) = (File::open(from)?, File::create_new(to)?);
+    copy_sparse_file(&File::open(from)?, &File::create_new(to)?)
+}
+
+/// The same between open files, of which `to` is empty.
+pub fn copy_sparse_file(mut from: &File, mut to: &File) -> io::Result<()> {
     let metadata = from.metadata()?;
     let mut end = 0;
     while end < metadata.len() {
-        let start = match seek(&from, SeekFrom::Data(end)) {
+        let start = match seek(from, SeekFrom::Data(end)) {
             Err(Errno::NXIO) => break,
             start => start?,
         };
-        end = seek(&from, SeekFrom::Hole(start))?;
+        end = seek(from, SeekFrom::Hole(start))?;
         from.seek(io::SeekFrom::Start(start))?;
         to.seek(io::SeekFrom::Start(start))?;
-        io::copy(&mut (&from).take(end - start), &mut to)?;
+        io::copy(&mut from.take(end - start), &mut to)?;
     }
     to.set_len(metadata.len())?;
     to.set_permissions(metadata.permissions())

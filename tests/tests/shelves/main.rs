@@ -41,7 +41,7 @@ impl Rig {
         let runtime =
             tokio::runtime::Builder::new_multi_thread().worker_threads(2).enable_all().build();
         let (runtime, (owner, _)) = (runtime.unwrap(), clients(&fleet, OWNER));
-        let named = Body::Named(Naming { name: "blobs".into(), scenario: String::new() });
+        let named = Body::Named(Naming { name: "blobs".into(), scenario: String::new(), start: 1 });
         runtime.block_on(owner.commit(vec![Fact::of_sweep(sweep(), named)])).unwrap();
         let (ledger, shelves) = clients(&fleet, WORKER);
         Self { fleet, runtime, ledger, shelves }

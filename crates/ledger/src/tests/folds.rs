@@ -39,7 +39,8 @@ fn a_copys_standing_depends_on_no_order() {
 #[test]
 fn a_name_stays_with_the_sweep_that_used_it() {
     let [winner, loser] = [b"a", b"b"].map(|text| Hash::of(text));
-    let named = Body::Named(Naming { name: "nightly".into(), scenario: "/a.yaml".into() });
+    let named =
+        Body::Named(Naming { name: "nightly".into(), scenario: "/a.yaml".into(), start: 1 });
     let (id, runs) = (Id::random(), Runs::Seeds(vec![(1, 9)]));
     let order =
         Order { id, user: "ann".into(), runs, policy: "{}".into(), build: None, placed_ms: 1 };

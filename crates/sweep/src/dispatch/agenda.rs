@@ -10,7 +10,7 @@ use super::size::Costs;
 use crate::blame::SUSPECT_AFTER;
 use crate::history::Need;
 use crate::job::{Job, Order, OrderId, Terms};
-use crate::{History, RunName, State, Survey, records};
+use crate::{History, RunName, State, Survey};
 
 /// The order that nobody has placed: to make again every run whose copies are all lost.
 pub(super) const REPAIRS: OrderId = 0;
@@ -162,11 +162,11 @@ impl Agenda {
     pub fn learn(&mut self, addition: History, now: Instant) {
         let run = addition.name.clone();
         for result in addition.results() {
-            self.costs.add(result);
+            self.costs.add(result, addition.stored_bytes(result));
             self.control.get_or_insert_with(|| run.clone());
             self.abandoned.remove(&run);
         }
-        records::merge(&mut self.survey, [addition]);
+        self.survey.insert(run.clone(), addition);
         self.review(&run, now);
     }
 

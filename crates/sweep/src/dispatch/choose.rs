@@ -4,7 +4,6 @@ use tokio::time::Instant;
 
 use super::agenda::{Agenda, REPAIRS};
 use super::roster::{Member, Roster};
-use crate::batch::BLOCK_SEEDS;
 use crate::blame::{self, Ruling, Witnesses};
 use crate::history::Need;
 use crate::job::{Job, OrderId, Purpose, Terms, WorkerId};
@@ -137,8 +136,7 @@ impl Agenda {
             is_run && !job.is_retry && !is_alone && job.abandonments < blame::SUSPECT_AFTER
         };
         let are_alike = (&job.purpose, job.policy, job.abandonments)
-            == (&next.purpose, next.policy, next.abandonments)
-            && job.first_seed() / BLOCK_SEEDS == next.first_seed() / BLOCK_SEEDS;
+            == (&next.purpose, next.policy, next.abandonments);
         let fits = job.tasks.len() < size && are_alike && is_plain(job) && is_plain(next);
         job.tasks.extend(next.tasks.iter().filter(|_| fits).cloned());
         fits

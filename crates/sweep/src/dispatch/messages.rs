@@ -94,8 +94,6 @@ pub struct Report {
     /// For how long the worker wants no other job of this sweep.
     pub rest: Duration,
     pub obstacle: Option<Obstacle>,
-    /// The keys of the record objects that it stored.
-    pub records: Vec<String>,
 }
 
 /// Why a worker could not do a job, though no run is to blame.

@@ -41,10 +41,10 @@ impl Mean {
 }
 
 impl Costs {
-    pub fn add(&mut self, result: &RunResult) {
+    pub fn add(&mut self, result: &RunResult, stored_bytes: u64) {
         self.wall_s.add(MAX_RUN_S.min(result.run_ms as f64 / 1e3));
         self.processor_s.add(MAX_RUN_S.min(result.cpu_us as f64 / 1e6));
-        self.bytes.add(result.parts.iter().map(|part| part.bytes as f64).sum());
+        self.bytes.add(stored_bytes as f64);
     }
 
     /// The submitter's own run may have had several processors. A worker's has one.

@@ -59,20 +59,19 @@ impl Submitter {
         policy: Policy,
         guide: &RefCell<impl Guide>,
     ) -> Result<Self> {
-        let sweep = sweep.patient();
+        let sweep = sweep.clone();
         local_runner.is_alone = true;
         local_runner.confirm_layers().await?;
-        let survey = sweep.survey_noting_rot(None).await?;
-        let mut submitter = Self::new(sweep, worker, local_runner, policy, survey).await?;
+        let watch = sweep.watch_noting_losses().await?;
+        let survey = watch.survey().clone();
+        let mut submitter = Self::new(sweep, worker, local_runner, policy, survey, watch).await?;
         // The guide decides which of the others are still wanted. Those that were set aside stay so.
         let mut known = Vec::from_iter(submitter.survey.values());
         known.retain(|history| history.need(&policy).is_none());
-        known.sort_by_key(|history| history.entries.last().map(|entry| entry.record.attempt));
+        known.sort_by_key(|history| history.entries.last().map(|entry| entry.attempt));
         known.iter().for_each(|history| guide.borrow_mut().learn(history));
         submitter.has_found_a_failure = known.iter().any(|history| history.has_failed());
-        let is_unfinished = |it: &&History| {
-            it.need(&policy).is_some() && !(it.entries.is_empty() && it.damage.is_empty())
-        };
+        let is_unfinished = |it: &&History| it.need(&policy).is_some() && !it.entries.is_empty();
         let unfinished = submitter.survey.values().filter(is_unfinished);
         submitter.outstanding = unfinished.map(|history| history.name.clone()).collect();
         Ok(submitter)

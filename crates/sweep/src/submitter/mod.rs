@@ -6,7 +6,7 @@ mod guided;
 
 use std::collections::BTreeSet;
 use std::io;
-use std::ops::{ControlFlow, RangeInclusive};
+use std::ops::ControlFlow;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -19,9 +19,10 @@ use self::guided::More;
 use crate::choice::ALLOW_FILES;
 use crate::job::{Build, Job, Order, OrderId, Policy, Terms};
 use crate::local::{Local, STORE};
-use crate::records;
 use crate::runner::Done;
-use crate::{Bottleneck, Error, History, Result, RunName, Runner, Seeds, State, Survey, Sweep};
+use crate::{
+    Bottleneck, Error, History, Result, RunName, Runner, Seeds, State, Survey, Sweep, Watch,
+};
 
 /// After so many runs in a row for which no machine was fit, the rest would fare no better.
 const MAX_POSTPONED_RUNS: u32 = 3;
@@ -50,8 +51,7 @@ pub struct Submitter {
 }
 
 impl Submitter {
-    /// Reads every byte that the store has of `seeds`. One that `repairs_all` also reads the other runs,
-    /// and adds those that are damaged.
+    /// One that `repairs_all` also makes again the lost runs that are not among `seeds`.
     pub async fn attach(
         sweep: &Sweep,
         worker: Runner,
@@ -60,27 +60,25 @@ impl Submitter {
         mut policy: Policy,
         repairs_all: bool,
     ) -> Result<Self> {
-        let sweep = sweep.patient();
+        let sweep = sweep.clone();
         local_runner.is_alone = true;
         local_runner.confirm_layers().await?;
         sweep.request(seeds).await?;
-        let mut survey = sweep.survey_noting_rot((!repairs_all).then_some(seeds)).await?;
-        if repairs_all {
-            let in_doubt = sweep.seeds_in_doubt(&survey).await?;
-            records::spread_damage(&mut survey, &in_doubt);
-        }
+        let watch = sweep.watch_noting_losses().await?;
+        let mut survey = watch.survey().clone();
         survey.retain(|name, history| {
-            let is_damaged = !history.damage.is_empty() && history.need(&policy).is_some();
+            let is_damaged = repairs_all && history.is_lost() && history.need(&policy).is_some();
             policy.notes_moments |=
                 is_damaged && history.results().any(|it| !it.moments.is_empty());
             is_damaged || name.branches.is_empty() && seeds.0.contains(&name.seed)
         });
-        // A survey of the whole store lacks the seeds that have no record yet.
-        records::merge(&mut survey, seeds.0.iter().map(|&seed| History::of(seed.into())));
+        for run in seeds.0.iter().map(|&seed| RunName::from(seed)) {
+            survey.entry(run.clone()).or_insert(History::of(run));
+        }
         for history in survey.values_mut().filter(|history| history.is_blamed_without_proof()) {
             sweep.reset_attempts(history, true).await?;
         }
-        let submitter = Self::new(sweep, worker, local_runner, policy, survey).await?;
+        let submitter = Self::new(sweep, worker, local_runner, policy, survey, watch).await?;
         Ok(Self {
             outstanding: submitter.survey.keys().cloned().collect(),
             is_guided: false,
@@ -95,11 +93,12 @@ impl Submitter {
         local_runner: Runner,
         policy: Policy,
         mut survey: Survey,
+        watch: Watch,
     ) -> Result<Self> {
         for history in survey.values_mut().filter(|history| history.is_postponed()) {
             sweep.reset_attempts(history, false).await?;
         }
-        let (local, news) = Local::new(worker);
+        let (local, news) = Local::new(worker, watch);
         Ok(Self {
             survey,
             outstanding: BTreeSet::new(),
@@ -138,25 +137,20 @@ impl Submitter {
     /// Adds to the survey all that the store has gained unheard, such as a stalled worker's late
     /// result. Only then does the survey give a verdict. If it had to leave out runs, this returns why.
     pub async fn settle(&mut self) -> Result<Option<Error>> {
-        // The store may have got other layers since these were read, and then they are judged afresh.
-        let provenance = self.sweep.provenance(None).await?;
-        let entries = self.survey.values_mut().map(|history| &mut history.entries);
-        let dropped = entries.map(|it| it.extract_if(.., |it| !provenance.has_mark_of(&it.record)));
-        let is_outdated = dropped.flatten().count() > 0;
-        let known = if is_outdated { &Survey::new() } else { &self.survey };
-        let wants = |seeds: RangeInclusive<u64>| {
-            let first = self.survey.range(RunName::from(*seeds.start())..).next();
-            self.is_guided || first.is_some_and(|(name, _)| seeds.contains(&name.seed))
-        };
-        let mut news = self.sweep.read_beyond(known, wants).await?.survey;
-        news.retain(|name, _| self.follows(name));
-        records::merge(&mut self.survey, news.into_values());
+        self.local.catch_up().await?;
+        while let Ok(changed) = self.news.try_recv() {
+            changed.into_iter().for_each(|history| _ = self.learn(history));
+        }
         self.sweep.require_current().await?;
         self.local_runner.confirm_results(&mut self.survey, self.policy).await
     }
 
-    fn follows(&self, name: &RunName) -> bool {
-        self.is_guided || self.survey.contains_key(name)
+    /// Returns the run's name, if it is one that this submitter follows.
+    fn learn(&mut self, history: History) -> Option<RunName> {
+        let name = Some(history.name.clone())
+            .filter(|name| self.is_guided || self.survey.contains_key(name))?;
+        self.survey.insert(name.clone(), history);
+        Some(name)
     }
 
     async fn follow(&mut self, watcher: &mut Watcher<'_>, more: &mut More<'_>) -> Result<()> {
@@ -172,7 +166,7 @@ impl Submitter {
         watcher: &mut Watcher<'_>,
         more: &mut More<'_>,
     ) -> Result<()> {
-        let known = self.outstanding.clone().into_iter().map(History::of);
+        let known = Vec::from_iter(self.outstanding.iter().map(|name| self.survey[name].clone()));
         let mut flow = self.absorb_all(known, watcher).await?;
         self.local.desk.tell(|dispatcher, now| {
             self.survey.values().for_each(|history| dispatcher.learn(STORE, history.clone(), now));
@@ -216,13 +210,7 @@ impl Submitter {
         additions: impl IntoIterator<Item = History>,
         watcher: &mut Watcher<'_>,
     ) -> Result<ControlFlow<()>> {
-        let mut names = Vec::new();
-        for addition in additions {
-            if self.follows(&addition.name) {
-                names.push(addition.name.clone());
-                records::merge(&mut self.survey, [addition]);
-            }
-        }
+        let names = Vec::from_iter(additions.into_iter().filter_map(|history| self.learn(history)));
         for name in names {
             if self.outstanding.contains(&name) {
                 self.review(name, watcher).await?;
@@ -274,18 +262,20 @@ impl Submitter {
             // Anybody may have written that record. Only a run here shows what guests really read.
             warn!("seed {name} is waiting for {}; running it here", input.path);
         }
-        let history = self.run_locally(name).await?;
-        self.local.desk.tell(|dispatcher, now| dispatcher.learn(STORE, history.clone(), now));
-        records::merge(&mut self.survey, [history]);
+        self.run_locally(name).await?;
+        let changed = self.local.catch_up().await?;
+        changed
+            .into_iter()
+            .find(|history| history.name == *name)
+            .map(|history| self.learn(history));
         Ok(!matches!(self.survey[name].state(), State::Waiting(_)))
     }
 
     /// Runs a seed here, where the bundle can grow as it goes.
-    async fn run_locally(&self, run: &RunName) -> Result<History> {
+    async fn run_locally(&self, run: &RunName) -> Result<()> {
         let job = Job::run(run.clone(), self.survey[run].policy(self.policy));
         let slot = self.local_runner.admission.enter().await;
-        self.local_runner.attempt(&job, slot, &mut Done::default()).await?;
-        self.sweep.history(run).await
+        self.local_runner.attempt(&job, slot, &mut Done::default()).await
     }
 }
 

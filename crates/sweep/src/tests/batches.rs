@@ -1,45 +1,23 @@
-//! Many runs in one object, and branches.
+//! Many runs in one blob, their loss, and their collection.
 
 use std::sync::{Arc, Mutex};
-use std::time::Duration;
 
-use object_store::ObjectStoreExt;
-use object_store::throttle::{ThrottleConfig, ThrottledStore};
+use tidelock_ledger::{Body, Ledger, MemoryLedger, Reason, Standing, Topic};
 
-use super::flawed::Flaw;
-use super::{Fake, Fixture, POLICY, steady};
-use crate::job::{Job, Purpose, Task};
+use super::{Fake, Fixture, POLICY, job, steady};
 use crate::runner::Done;
 use crate::simulator::Ending;
-use crate::store::StoreEndpoint;
 use crate::*;
 
-fn job<T: Into<RunName>>(runs: impl IntoIterator<Item = T>) -> Job {
-    let tasks = runs.into_iter().map(|run| Task { run: run.into(), digest: None }).collect();
-    Job::new(tasks, Purpose::Run, POLICY)
-}
-
-async fn finished(sweep: &Sweep, check_level: CheckLevel) -> Vec<u64> {
-    let survey = sweep.survey(None, check_level).await.unwrap();
-    let finished = survey.values().filter(|it| matches!(it.state(), State::Finished(_)));
-    finished.map(|history| history.name.seed).collect()
-}
-
-async fn tidy(sweep: &Sweep) -> Audit {
-    sweep.obsolete_leftovers().await.unwrap();
-    sweep.collect().await.unwrap();
-    sweep.audit(&|_, _| {}).await.unwrap()
-}
-
 #[tokio::test]
-async fn short_seeds_share_writes_nobody_lists_and_reruns_go_on_throughout() {
+async fn short_seeds_share_blobs_and_reruns_go_on_throughout() {
     let (fixture, spec) = (Fixture::current().await, Arc::new(Mutex::new(Vec::new())));
     let noted = spec.clone();
     let noting = Fake(move |seed| (noted.lock().unwrap().push(seed), steady(seed)).1);
     let survey = fixture.complete("1..3000", Policy { rerun_percent: 1.0, ..POLICY }, noting).await;
-    assert!(fixture.objects.writes() < 1000 && fixture.objects.listings() < 20);
-    assert!(finished(&fixture.sweep, CheckLevel::Thorough).await.into_iter().eq(1..=3000));
-    assert!((28..=32).contains(&survey.values().filter(|it| it.was_rerun()).count()));
+    assert!(fixture.blobs().await.len() < 1000);
+    assert!(fixture.finished().await.into_iter().eq(1..=3000));
+    assert!((28..=32).contains(&survey.values().filter(|history| history.was_rerun()).count()));
     let mut first_half = spec.lock().unwrap()[..1500].to_vec();
     first_half.sort();
     assert!(first_half.windows(2).filter(|pair| pair[0] == pair[1]).count() >= 12);
@@ -52,120 +30,145 @@ async fn a_run_that_fails_in_a_batch_takes_no_other_with_it() {
         Fake(|seed| if seed == 3 { Err(Ending::Failed("no".into())) } else { steady(seed) });
     let (runner, mut done) = (fixture.runner(flaky).await.unwrap(), Done::default());
     runner.attempt(&job(1..=5), runner.admission.enter().await, &mut done).await.unwrap();
-    assert_eq!(finished(&fixture.sweep, CheckLevel::Thorough).await, [1, 2, 4, 5]);
+    assert_eq!(fixture.finished().await, [1, 2, 4, 5]);
 }
 
 #[tokio::test]
-async fn damage_anywhere_in_a_batch_is_found_costs_only_reruns_and_is_collected() {
+async fn damage_anywhere_in_a_blob_is_found_costs_only_reruns_and_is_collected() {
     for case in 0..24 {
         let fixture = Fixture::current().await;
-        let (sweep, key) = (&fixture.sweep, fixture.attempt(&job(1..=4)).await.records.remove(0));
-        let mut bytes = sweep.store.get(&key).await.unwrap();
+        let (sweep, path) = (&fixture.sweep, fixture.attempt(&job(1..=4)).await);
+        let mut bytes = std::fs::read(&path).unwrap();
         let place = bytes.len() * (case / 2) / 12;
         if case % 2 == 0 {
             bytes[place] ^= 1
         } else {
             bytes.truncate(place)
         }
-        sweep.store.put(&key, bytes.into()).await.unwrap();
+        std::fs::write(&path, bytes).unwrap();
 
         assert!(!sweep.audit(&|_, _| {}).await.unwrap().problems.is_empty());
-        let whole = finished(sweep, CheckLevel::Thorough).await;
-        assert!(whole.is_empty() || whole.len() == 3);
+        assert!(sweep.watch().await.unwrap().survey().values().map(History::is_lost).eq([true; 4]));
         for seed in 1..=4 {
-            let fetched =
-                sweep.fetch(seed, None, &fixture.folder.path().join(seed.to_string())).await;
-            assert_eq!(fetched.is_ok(), whole.contains(&seed));
+            let out = fixture.folder.path().join(seed.to_string());
+            match sweep.fetch(seed, None, &out).await {
+                Ok(_) => assert!(tidelock_trace::verify(&out).unwrap().problems.is_empty()),
+                Err(error) => assert!(error.is_damage() && !out.exists()),
+            }
         }
-        fixture.attempt(&job((1..=4).filter(|seed| !whole.contains(seed)))).await;
-        let audit = tidy(sweep).await;
-        assert_eq!((audit.runs, audit.problems), (4, Vec::new()), "case {case}");
+        fixture.complete("1..4", POLICY, Fake(steady)).await;
+        assert_eq!(fixture.tidy().await, (4, Vec::new()), "case {case}");
+        assert!(!path.exists());
     }
 }
 
 #[tokio::test]
-async fn a_damaged_batch_of_seeds_that_nobody_requested_waits_for_all_of_them() {
+async fn a_damaged_blob_of_a_hunt_is_kept_and_named_until_all_its_runs_are_made_again() {
     let fixture = Fixture::current().await;
-    let (sweep, key) = (&fixture.sweep, fixture.attempt(&job(1..=4)).await.records.remove(0));
-    sweep.store.put(&key, b"rotten".to_vec().into()).await.unwrap();
-    fixture.attempt(&job(1..=2)).await;
-    assert!(!tidy(sweep).await.problems.is_empty());
-    fixture.attempt(&job(3..=4)).await;
-    assert!(tidy(sweep).await.problems.is_empty());
+    let path = fixture.attempt(&job(1..=4)).await;
+    std::fs::write(&path, "rotten").unwrap();
+    fixture.complete("1,4", POLICY, Fake(steady)).await;
+    let (_, problems) = fixture.tidy().await;
+    assert!(problems.iter().map(|problem| &problem[..14]).eq(["seed 2 is lost", "seed 3 is lost"]));
+    assert!(path.exists());
+    fixture.attempt(&job(2..=3)).await;
+    assert_eq!(fixture.tidy().await, (4, Vec::new()));
 }
 
 #[tokio::test]
-async fn a_rotten_batch_that_is_the_later_duplicate_is_collected() {
-    let fixture = Fixture::current().await;
-    fixture.attempt(&job(1..=4)).await;
-    let (sweep, key) = (&fixture.sweep, fixture.attempt(&job(1..=4)).await.records.remove(0));
-    let mut bytes = sweep.store.get(&key).await.unwrap();
-    *bytes.last_mut().unwrap() ^= 1;
-    sweep.store.put(&key, bytes.into()).await.unwrap();
-    let audit = tidy(sweep).await;
-    assert_eq!((audit.runs, audit.problems), (4, Vec::new()));
+async fn of_two_duplicates_the_rotten_one_is_collected_whichever_it_is() {
+    for rotten in 0..2 {
+        let fixture = Fixture::current().await;
+        let mut paths = [fixture.attempt(&job(1..=4)).await, fixture.attempt(&job(1..=4)).await];
+        paths.sort();
+        let mut bytes = std::fs::read(&paths[rotten]).unwrap();
+        *bytes.last_mut().unwrap() ^= 1;
+        std::fs::write(&paths[rotten], bytes).unwrap();
+        fixture.tidy().await;
+        assert_eq!(fixture.tidy().await, (4, Vec::new()));
+        assert!(!paths[rotten].exists() && paths[1 - rotten].exists());
+    }
 }
 
 #[tokio::test]
-async fn a_write_that_the_store_loses_is_no_result_and_is_made_again() {
+async fn a_lost_run_comes_back_by_its_digest_and_by_no_other() {
     let fixture = Fixture::current().await;
-    fixture.objects.set_flaw(Some(Flaw::ForgetsBatches));
-    let runs = Arc::new(Mutex::new(0));
-    let counted = runs.clone();
-    let counting = Fake(move |seed| (*counted.lock().unwrap() += 1, steady(seed)).1);
-    fixture.complete("1..1000", POLICY, counting).await;
-    fixture.objects.set_flaw(None);
-    assert!(*runs.lock().unwrap() > 1000);
-    assert!(finished(&fixture.sweep, CheckLevel::Thorough).await.into_iter().eq(1..=1000));
+    std::fs::remove_file(fixture.attempt(&job(1..=2)).await).unwrap();
+    let lost = fixture.sweep.watch().await.unwrap().history(&1.into());
+    let State::Lost(first) = lost.state() else { panic!("{lost:?}") };
+    let changed = Fake(|seed| steady(if seed == 2 { 9 } else { seed }));
+    let survey = fixture.complete("1..2", Policy { keeps_passing: false, ..POLICY }, changed).await;
+    assert!(matches!(survey[&1.into()].state(), State::Finished(result) if result == first));
+    assert!(matches!(survey[&2.into()].state(), State::Diverged(_)));
 }
 
-/// Jobs overlap at random, and collectors work from views that lack any objects, and finish late.
 #[tokio::test]
-async fn collecting_batches_that_overlap_loses_no_run_and_ends_with_one_copy_of_each() {
+async fn a_copy_that_is_back_counts_again() {
+    let fixture = Fixture::current().await;
+    let (path, away) = (fixture.attempt(&job(1..=2)).await, fixture.folder.path().join("away"));
+    std::fs::rename(&path, &away).unwrap();
+    assert_eq!(fixture.tidy().await.1.len(), 2);
+    std::fs::rename(&away, &path).unwrap();
+    assert_eq!(fixture.tidy().await, (2, Vec::new()));
+    assert_eq!(fixture.finished().await, [1, 2]);
+}
+
+/// Jobs overlap at random. Collectors work from ledgers that lack any facts, and give their orders late.
+#[tokio::test]
+async fn collecting_blobs_that_overlap_loses_no_run() {
+    let mut deletions = 0;
     for case in 0..30 {
         let (fixture, mut random) = (Fixture::current().await, fastrand::Rng::with_seed(case));
-        let (sweep, mut doomed, mut before) = (&fixture.sweep, Vec::new(), Vec::new());
+        let (sweep, mut orders, mut before) = (&fixture.sweep, Vec::new(), Vec::new());
         for _ in 0..12 {
-            match random.usize(..4) {
-                0 => sweep.obsolete_leftovers().await.unwrap(),
-                1 => doomed.extend(super::deleted_in_a_stale_view(&fixture, &mut random).await),
-                _ => {
-                    let first = random.u64(1..5);
-                    fixture.attempt(&job(first..=first + random.u64(..3))).await;
-                }
+            if random.usize(..3) == 0 {
+                let (stale, mut facts) = (Arc::new(MemoryLedger::default()), Vec::new());
+                let mut follower = sweep.store.ledger.follow(Topic::Runs(sweep.id));
+                follower
+                    .catch_up(|fact| facts.extend((random.usize(..8) > 0).then_some(fact)))
+                    .await
+                    .unwrap();
+                stale.append(&facts).await.unwrap();
+                let stale = Sweep { store: sweep.store.with_ledger(stale), ..sweep.clone() };
+                let spare = stale.spare_copies(&stale.watch().await.unwrap()).await.unwrap();
+                orders.extend(
+                    spare.iter().map(|copy| Body::Delete { copy: copy.id, reason: Reason::Spare }),
+                );
+            } else {
+                let first = random.u64(1..4);
+                fixture.attempt(&job(first..=first + random.u64(..3))).await;
             }
-            for key in doomed.extract_if(.., |_| random.bool()) {
-                fixture.objects.delete(&key.into()).await.unwrap();
+            sweep.commit(orders.extract_if(.., |_| random.bool()).collect()).await.unwrap();
+            for order in sweep.watch().await.unwrap().holdings().deletion_orders() {
+                sweep.store.shelves.delete(&order).await.unwrap();
             }
-            let now = finished(sweep, CheckLevel::Thorough).await;
+            let now = fixture.finished().await;
             assert!(before.iter().all(|seed| now.contains(seed)), "case {case}");
             before = now;
         }
-        let audit = tidy(sweep).await;
-        assert_eq!((audit.runs, audit.problems), (before.len(), Vec::new()), "case {case}");
+        let watch = sweep.watch().await.unwrap();
+        let holdings = watch.holdings();
+        deletions +=
+            holdings.copies().filter(|copy| holdings.standing(copy.id) != Standing::Sound).count();
+        assert_eq!(fixture.tidy().await.1, Vec::<String>::new(), "case {case}");
+        assert_eq!(fixture.finished().await, before);
     }
+    assert!(deletions > 20, "{deletions}");
 }
 
-#[tokio::test(start_paused = true)]
-async fn a_reader_misses_no_run_that_moves_to_another_batch_while_it_reads() {
+#[tokio::test]
+async fn a_copy_that_is_collected_during_an_audit_is_no_damage() {
     let fixture = Fixture::current().await;
-    fixture.attempt(&job(1..=4)).await;
-    fixture.attempt(&job(4..=5)).await;
-    let delays =
-        ThrottleConfig { wait_get_per_call: Duration::from_secs(10), ..Default::default() };
-    let slow = StoreEndpoint::plain(Arc::new(ThrottledStore::new(fixture.objects.clone(), delays)));
-    let store = Store::over("slow", vec![slow], Duration::ZERO);
-    let reader = Sweep { store, ..fixture.sweep.clone() };
-    let collect = async {
-        // The reader has then listed both batches, and read neither.
-        tokio::time::sleep(Duration::from_secs(15)).await;
-        fixture.sweep.obsolete_leftovers().await.unwrap();
-        fixture.sweep.collect().await.unwrap().objects
+    for seed in (1..=8).chain(1..=8) {
+        fixture.attempt(&job([seed])).await;
+    }
+    let collect = |done, _| {
+        let runtime = || tokio::runtime::Runtime::new().unwrap();
+        let collect =
+            || assert_eq!(runtime().block_on(fixture.sweep.collect()).unwrap().objects, 8);
+        std::thread::scope(|scope| _ = (done == 1).then(|| scope.spawn(collect)));
     };
-    assert_eq!(
-        tokio::join!(finished(&reader, CheckLevel::Quick), collect),
-        (vec![1, 2, 3, 4, 5], 1)
-    );
+    assert_eq!(fixture.sweep.audit(&collect).await.unwrap().problems, Vec::<String>::new());
 }
 
 #[tokio::test]
@@ -177,8 +180,7 @@ async fn each_branch_of_a_seed_is_a_run_of_its_own() {
     for name in &names[2..] {
         fixture.attempt(&job([name.clone()])).await;
     }
-    let audit = tidy(&fixture.sweep).await;
-    assert_eq!((audit.runs, audit.problems), (5, Vec::new()));
+    assert_eq!(fixture.tidy().await, (5, Vec::new()));
     for name in names {
         let history = fixture.sweep.history(&name).await.unwrap();
         let State::Finished(result) = history.state() else { panic!("{name}") };
@@ -186,19 +188,4 @@ async fn each_branch_of_a_seed_is_a_run_of_its_own() {
         let out = fixture.folder.path().join(name.to_string());
         assert_eq!(fixture.sweep.fetch(7, wanted.as_deref(), &out).await.unwrap(), result.digest);
     }
-}
-
-#[tokio::test]
-async fn even_a_quick_look_reads_a_batch_that_was_modified_after_its_runs() {
-    let fixture = Fixture::current().await;
-    let (sweep, key) = (&fixture.sweep, fixture.attempt(&job(1..=4)).await.records.remove(0));
-    let mut bytes = sweep.store.get(&key).await.unwrap();
-    *bytes.last_mut().unwrap() ^= 1;
-    sweep.store.put(&key, bytes.into()).await.unwrap();
-    let mut object = sweep.store.head(&key).await.unwrap().unwrap();
-    object.modified_ms += 3_600_000;
-    let listed = [(key.clone(), object)].into();
-    let survey = sweep.read_objects([key].into(), &listed, CheckLevel::Quick).await.unwrap();
-    let is_finished = |history: &crate::History| matches!(history.state(), State::Finished(_));
-    assert!(survey.values().map(is_finished).eq([true, true, true, false]));
 }

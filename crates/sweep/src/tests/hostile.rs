@@ -5,14 +5,15 @@ use std::io::Write;
 use std::os::unix::fs::FileExt;
 
 use tidelock_inputs::Hash;
+use tidelock_ledger::Held;
 use tidelock_trace::{Digest, FileHasher, Manifest, Stored};
 use tidelock_untrusted::budget;
 
 use super::{Ending, Fake, Fixture, JobSlot, POLICY, RunSpec, Simulator, steady, write_run};
 use crate::archive::{pack, unpack};
-use crate::attempt::{Part, RunCopy};
-use crate::traces::{download, upload};
-use crate::{Definition, History, Sweep};
+use crate::attempt::hash_of;
+use crate::traces::Packed;
+use crate::{Definition, Sweep};
 
 #[tokio::test]
 async fn a_pack_can_not_write_outside_its_folder() {
@@ -97,16 +98,18 @@ async fn outputs_take_room_only_in_proportion_unless_we_padded_them() {
 }
 
 #[tokio::test]
-async fn only_parts_that_are_read_earn_a_budget_and_padding_is_no_repeat() {
+async fn only_bytes_that_are_read_earn_a_budget() {
     let fixture = Fixture::current().await;
-    let (run, store) = (fixture.folder.path().join("run"), &fixture.sweep.store);
+    let run = fixture.folder.path().join("run");
     fixture.complete("1", POLICY, Fake(steady)).await;
     fixture.sweep.fetch(1, None, &run).await.unwrap();
-    let survey = fixture.sweep.survey_seed(1).await.unwrap();
-    let copy = survey.values().flat_map(History::copies).next().unwrap().0;
-    let copy = RunCopy { slot: None, ..copy };
-    let downloads = async |parts: &[Part]| {
-        download(store, copy, parts, tempfile::tempdir().unwrap().path()).await.is_ok()
+    let digest = hash_of(Manifest::read(&run).unwrap().digest);
+    let unpacks = async |archive: &[u8]| {
+        let (mut blob, out) = (tempfile::tempfile().unwrap(), tempfile::tempdir().unwrap());
+        blob.write_all(archive).unwrap();
+        let (range, hash) = (0..1 << 40, Hash::of(archive));
+        let held = Held { run: 1.into(), digest, has_failed: false, range, hash };
+        Packed::in_blob(&blob, &held).unwrap().unpack(out.path()).await.is_ok()
     };
 
     let zeros = vec![0; 128 << 20];
@@ -118,10 +121,8 @@ async fn only_parts_that_are_read_earn_a_budget_and_padding_is_no_repeat() {
     let head = manifest.to_bytes();
     let plain = [&(head.len() as u64).to_le_bytes(), &head[..], &zeros].concat();
     let bomb = zstd::encode_all(&*plain, 1).unwrap();
-    let part = Part { hash: Hash::of(&bomb), bytes: bomb.len() as u64 };
-    store.put(&copy.key(part.hash), bomb.into()).await.unwrap();
-    assert!(!downloads(&[part, Part { hash: Hash::of(b"holes"), bytes: 1 << 40 }]).await);
-    assert!(downloads(&upload(store, copy, run, manifest).await.unwrap()).await);
+    assert!(!unpacks(&bomb).await);
+    assert!(unpacks(&pack(&run, &manifest, Vec::new()).unwrap()).await);
 }
 
 #[tokio::test]
@@ -184,10 +185,10 @@ async fn another_builds_traces_hide_no_damage_in_its_store() {
     let sweep = Sweep { definition: definition.into(), ..fixture.sweep.clone() };
     let intact = sweep.audit(&|_, _| {}).await.unwrap();
     assert!(intact.problems.is_empty() && intact.other_build.is_some());
-    for object in sweep.store.list("seeds").await.unwrap() {
-        let bytes = sweep.store.get(&object.key).await.unwrap();
-        sweep.store.put(&object.key, bytes[1..].to_vec().into()).await.unwrap();
+    for blob in fixture.blobs().await {
+        let bytes = std::fs::read(&blob).unwrap();
+        std::fs::write(&blob, &bytes[1..]).unwrap();
         assert!(!sweep.audit(&|_, _| {}).await.unwrap().problems.is_empty());
-        sweep.store.put(&object.key, bytes.into()).await.unwrap();
+        std::fs::write(&blob, bytes).unwrap();
     }
 }

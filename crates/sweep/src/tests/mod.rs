@@ -1,30 +1,28 @@
-//! The store's and the queue's logic, with a made-up simulator and a store in memory.
+//! The store's logic, with a made-up simulator.
 
 mod batches;
-mod endpoints;
-mod flawed;
 mod hostile;
-mod marks;
-mod pieces;
+mod ledgers;
 mod waits;
 
 use std::ops::ControlFlow;
+use std::path::PathBuf;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use async_trait::async_trait;
 use tempfile::TempDir;
+use tidelock_ledger::{Body, Content, Fact, Naming};
 use tidelock_protocol::Instant;
 use tidelock_protocol::world::{Conditions, HostEntry, HostPlan, Link, WorldBuilder};
 use tidelock_trace::{Durability, Publication, Writer};
 
-use self::flawed::Flawed;
 use crate::admission::JobSlot;
-use crate::job::Job;
+use crate::job::{Job, Purpose, Task};
 use crate::runner::Done;
 use crate::simulator::{Ending, RunSpec, Simulator};
-use crate::store::StoreEndpoint;
+use crate::store::key_of;
 use crate::*;
 
 const POLICY: Policy = Policy {
@@ -67,23 +65,31 @@ fn steady(seed: u64) -> std::result::Result<String, Ending> {
     Ok(format!("host{seed}"))
 }
 
+fn job<T: Into<RunName>>(runs: impl IntoIterator<Item = T>) -> Job {
+    let tasks = runs.into_iter().map(|run| Task { run: run.into(), digest: None }).collect();
+    Job::new(tasks, Purpose::Run, POLICY)
+}
+
 struct Fixture {
-    objects: Arc<Flawed>,
     sweep: Sweep,
     folder: TempDir,
 }
 
 impl Fixture {
     async fn new(version: &str) -> Self {
-        let objects = Arc::new(Flawed::default());
+        let folder = tempfile::tempdir().unwrap();
         let store =
-            Store::over("memory", vec![StoreEndpoint::plain(objects.clone())], Duration::ZERO);
+            Sweep::create_store(folder.path().join("store").to_str().unwrap()).await.unwrap();
         let definition = Definition { version: version.into(), ..Definition::default() };
-        let sweep = store.put_json(identity::DEFINITIONS, &definition).await.unwrap();
-        let head = identity::Head { sweep, start: Some(1), scenario: "".into() };
-        store.claim(identity::HEAD, &head).await.unwrap();
-        let sweep = Sweep::open(&store).await.unwrap();
-        Self { objects, sweep, folder: tempfile::tempdir().unwrap() }
+        let definition = Content::of_bytes(serde_json::to_vec(&definition).unwrap());
+        let naming = Naming { name: String::new(), scenario: String::new(), start: 1 };
+        store
+            .ledger
+            .commit(vec![Fact::of_sweep(definition.hash, Body::Named(naming))])
+            .await
+            .unwrap();
+        store.ledger.put_input(definition).await.unwrap();
+        Self { sweep: Sweep::open(&store).await.unwrap(), folder }
     }
 
     async fn current() -> Self {
@@ -118,30 +124,31 @@ impl Fixture {
         submitter.survey
     }
 
-    /// Each attempt is later than the one before.
-    async fn attempt(&self, job: &Job) -> Done {
-        let (runner, mut done) = (self.runner(Fake(steady)).await.unwrap(), Done::default());
-        tokio::time::sleep(Duration::from_millis(2)).await;
-        runner.attempt(job, runner.admission.enter().await, &mut done).await.unwrap();
-        done
+    /// Returns the file of the blob that it stores.
+    async fn attempt(&self, job: &Job) -> PathBuf {
+        let (runner, before) = (self.runner(Fake(steady)).await.unwrap(), self.blobs().await);
+        runner.attempt(job, runner.admission.enter().await, &mut Done::default()).await.unwrap();
+        self.blobs().await.into_iter().find(|blob| !before.contains(blob)).unwrap()
     }
 
-    /// What one attempt at seed 1 writes, in order, if it finds nothing there.
-    async fn writes_of_an_attempt() -> Vec<(String, Vec<u8>)> {
-        let elsewhere = Self::current().await;
-        elsewhere.attempt(&Job::run(1.into(), POLICY)).await;
-        let mut writes = Vec::new();
-        for object in elsewhere.sweep.store.list("seeds").await.unwrap() {
-            writes
-                .push((object.key.clone(), elsewhere.sweep.store.get(&object.key).await.unwrap()));
-        }
-        writes.sort_by_key(|(key, _)| key.ends_with(".json"));
-        writes
+    async fn blobs(&self) -> Vec<PathBuf> {
+        let store = &self.sweep.store;
+        let copies = store.embedded().unwrap().shelved().await.unwrap();
+        copies.iter().map(|copy| store.folder().unwrap().join(key_of(copy))).collect()
     }
 
-    async fn is_finished(&self) -> bool {
-        let survey = self.sweep.survey(None, CheckLevel::Thorough).await.unwrap();
-        survey.get(&1.into()).is_some_and(|history| matches!(history.state(), State::Finished(_)))
+    async fn finished(&self) -> Vec<u64> {
+        let survey = self.sweep.watch().await.unwrap().into_survey();
+        let finished =
+            survey.values().filter(|history| matches!(history.state(), State::Finished(_)));
+        finished.map(|history| history.name.seed).collect()
+    }
+
+    /// Collects, and then returns how many runs an audit verifies, and its problems.
+    async fn tidy(&self) -> (usize, Vec<String>) {
+        self.sweep.collect().await.unwrap();
+        let audit = self.sweep.audit(&|_, _| {}).await.unwrap();
+        (audit.runs, audit.problems)
     }
 }
 
@@ -196,94 +203,4 @@ async fn giving_way_for_memory_is_no_failure() {
 async fn a_worker_of_another_version_refuses() {
     let refusal = Fixture::new("0.0.0+other").await.runner(Fake(steady)).await.err().unwrap();
     assert!(matches!(refusal, Error::Refused { problem, .. } if problem.contains("0.0.0+other")));
-}
-
-#[tokio::test]
-async fn an_attempt_that_started_last_and_died_is_collected_though_it_commits_late() {
-    let (first, last) =
-        (Fixture::writes_of_an_attempt().await, Fixture::writes_of_an_attempt().await);
-    let (fixture, (late_record, parts)) = (Fixture::current().await, last.split_last().unwrap());
-    let sweep = &fixture.sweep;
-    for (key, bytes) in first.iter().chain(parts) {
-        sweep.store.put(key, bytes.clone().into()).await.unwrap();
-    }
-    let result = async || format!("{:?}", sweep.history(&1.into()).await.unwrap().state());
-    let before = result().await;
-    for deleted in [3, 0] {
-        sweep.obsolete_leftovers().await.unwrap();
-        assert_eq!(sweep.collect().await.unwrap().objects, deleted);
-        assert_eq!(sweep.store.list("seeds").await.unwrap().len(), first.len());
-    }
-    sweep.store.put(&late_record.0, late_record.1.clone().into()).await.unwrap();
-    assert!(fixture.is_finished().await && result().await == before);
-}
-
-#[tokio::test]
-async fn a_copy_that_is_collected_during_an_audit_is_no_damage() {
-    let fixture = Fixture::current().await;
-    let sweep = &fixture.sweep;
-    for _ in 0..2 {
-        for (key, bytes) in Fixture::writes_of_an_attempt().await {
-            sweep.store.put(&key, bytes.into()).await.unwrap();
-        }
-    }
-    let listed = sweep.history(&1.into()).await.unwrap();
-    assert_eq!(sweep.collect().await.unwrap().objects, 2);
-    let audit = sweep.audit_seed(&listed).await.unwrap();
-    assert_eq!((audit.runs, audit.problems), (1, Vec::new()));
-}
-
-/// Three attempts write in any interleaving, and may die. Between any two writes a collector may
-/// run, on a view of the store from which any objects are hidden, and delete much later.
-#[tokio::test]
-async fn collection_never_loses_a_finished_seed() {
-    use object_store::ObjectStoreExt;
-    let (mut attempts, mut deletions) = (Vec::new(), 0);
-    for _ in 0..3 {
-        attempts.push(Fixture::writes_of_an_attempt().await);
-    }
-    for case in 0..300 {
-        let (fixture, mut random) = (Fixture::current().await, fastrand::Rng::with_seed(case));
-        let mut writes: Vec<_> = attempts.iter().map(|it| it.iter()).collect();
-        let (store, mut doomed, mut was_finished) =
-            (&fixture.sweep.store, Vec::<String>::new(), false);
-        for _ in 0..24 {
-            match random.usize(..5) {
-                3 => doomed.extend(deleted_in_a_stale_view(&fixture, &mut random).await),
-                4 if !doomed.is_empty() => {
-                    let key = doomed.swap_remove(random.usize(..doomed.len()));
-                    fixture.objects.delete(&key.into()).await.unwrap();
-                    deletions += 1;
-                }
-                attempt => {
-                    if let Some((key, bytes)) = writes[attempt % 3].next() {
-                        store.put(key, bytes.clone().into()).await.unwrap();
-                    }
-                }
-            }
-            let is_finished = fixture.is_finished().await;
-            assert!(is_finished || !was_finished, "case {case}");
-            was_finished = is_finished;
-        }
-    }
-    assert!(deletions > 100);
-}
-
-async fn deleted_in_a_stale_view(fixture: &Fixture, random: &mut fastrand::Rng) -> Vec<String> {
-    let store = Store::over(
-        "stale",
-        vec![StoreEndpoint::plain(Arc::new(fixture.objects.objects.fork()))],
-        Duration::ZERO,
-    );
-    let mut seen = Vec::new();
-    for object in store.list("").await.unwrap() {
-        match random.usize(..4) {
-            0 => store.delete(&object.key).await.unwrap(),
-            _ => seen.push(object.key),
-        }
-    }
-    Sweep { store: store.clone(), ..fixture.sweep.clone() }.collect().await.unwrap();
-    let left = store.list("").await.unwrap();
-    seen.retain(|key| left.iter().all(|object| object.key != *key));
-    seen
 }

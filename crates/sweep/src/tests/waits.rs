@@ -6,7 +6,7 @@ use tidelock_inputs::Source;
 use tidelock_protocol::lower::Question;
 
 use super::{Fake, Fixture, POLICY, steady};
-use crate::attempt::{AttemptId, Event};
+use crate::attempt::{AttemptId, Entry, Event};
 use crate::simulator::Ending;
 use crate::*;
 
@@ -34,10 +34,11 @@ async fn a_wait_that_is_dated_in_the_future_hides_no_other() {
     let mut layer = layers::Layer::default();
     let nothing = Source::folder(fixture.folder.path()).unwrap();
     layer.listing.record(&nothing, answered.question, &answered.path).unwrap();
-    layers::Layers::read(&fixture.sweep).await.unwrap().push(&layer).await.unwrap();
+    layers::Layers::read(&fixture.sweep).await.unwrap().push(&layer, &fixture.sweep).await.unwrap();
     for (started_ms, input) in [(u64::MAX, answered), (1, open)] {
         let attempt = AttemptId { started_ms, nonce: 0 };
-        fixture.sweep.add_record(&1.into(), attempt, Event::Waiting(input)).await.unwrap();
+        let entry = Entry { attempt, event: Event::Waiting(input) };
+        fixture.sweep.commit(vec![entry.to_body(&1.into())]).await.unwrap();
     }
     // Without a scenario, nobody can supply the other file, so to run the seed is no use.
     let survey = fixture.complete("1", POLICY, Fake(steady)).await;
@@ -45,15 +46,10 @@ async fn a_wait_that_is_dated_in_the_future_hides_no_other() {
 }
 
 #[tokio::test]
-async fn a_run_whose_trace_is_lost_may_wait_for_a_file_that_was_lost_with_it() {
+async fn a_lost_run_that_looks_at_a_new_path_is_nondeterministic_since_no_layer_is_lost_with_it() {
     let fixture = Fixture::current().await;
-    fixture.complete("1", POLICY, Fake(steady)).await;
-    for object in fixture.sweep.store.list("seeds").await.unwrap() {
-        if !object.key.ends_with(".json") {
-            fixture.sweep.store.delete(&object.key).await.unwrap();
-        }
-    }
-    let lacking = Fake(|_| Err(Ending::Unrecorded(request("/lost"))));
-    let survey = fixture.complete("1", POLICY, lacking).await;
-    assert!(matches!(survey[&1.into()].state(), State::Waiting(_)));
+    std::fs::remove_file(fixture.attempt(&super::job([1])).await).unwrap();
+    let straying = Fake(|_| Err(Ending::Unrecorded(request("/new"))));
+    let survey = fixture.complete("1", POLICY, straying).await;
+    assert!(matches!(survey[&1.into()].state(), State::Diverged(_)));
 }

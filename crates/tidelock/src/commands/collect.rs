@@ -2,9 +2,9 @@ use indicatif::HumanBytes;
 
 use crate::error::{Exit, Result};
 use crate::output::conclude;
-use crate::sweeping::with_sweep;
+use crate::sweeping::{StoreAddress, log_warnings};
 
-/// Delete what dead and duplicate attempts have left in a sweep's store
+/// Delete the spare copies of runs that duplicate attempts have left in a sweep's store
 #[derive(clap::Args)]
 #[command(after_help = "\
 It is safe while workers are running.
@@ -12,17 +12,16 @@ It is safe while workers are running.
 Example:
   tidelock collect s3://hunts/relay")]
 pub struct Collect {
-    /// A folder, or s3://BUCKET/PREFIX
-    store: String,
+    #[command(flatten)]
+    address: StoreAddress,
 }
 
 impl Collect {
     pub fn execute(self) -> Result<Exit> {
-        let freed = with_sweep(&self.store, async |sweep| {
-            sweep.obsolete_leftovers().await?;
-            Ok(sweep.collect().await?)
-        })?;
-        let text = format!("deleted {} objects, {}", freed.objects, HumanBytes(freed.bytes));
+        log_warnings();
+        let freed = self.address.with_sweep(async |sweep| Ok(sweep.collect().await?))?;
+        let verb = if self.address.fleet.is_some() { "the keepers will delete" } else { "deleted" };
+        let text = format!("{verb} {} objects, {}", freed.objects, HumanBytes(freed.bytes));
         conclude(Exit::Passed, text)
     }
 }

@@ -6,7 +6,7 @@ use tidelock_trace::Manifest;
 use crate::error::{Exit, Result};
 use crate::output::{conclude, require_vacant};
 use crate::provenance;
-use crate::sweeping::{default_cache, with_sweep};
+use crate::sweeping::{StoreAddress, default_cache};
 
 /// Copy one seed's run out of a sweep's store
 #[derive(clap::Args)]
@@ -15,8 +15,8 @@ Example:
   tidelock fetch relay.store --seed 41 --out run41
   tidelock replay run41")]
 pub struct Fetch {
-    /// A folder, or s3://BUCKET/PREFIX
-    store: String,
+    #[command(flatten)]
+    address: StoreAddress,
     #[arg(long, value_name = "N")]
     seed: u64,
     /// The run's folder, which must not exist
@@ -35,10 +35,10 @@ pub struct Fetch {
 impl Fetch {
     pub fn execute(self) -> Result<Exit> {
         self.bundle.as_deref().map(require_vacant).transpose()?;
-        let digest = with_sweep(&self.store, async |sweep| {
+        let digest = self.address.with_sweep(async |sweep| {
             let digest = sweep.fetch(self.seed, self.digest.as_deref(), &self.out).await?;
             let manifest = Manifest::read(&self.out)?;
-            provenance::note_fetched(&manifest, &self.store);
+            provenance::note_fetched(&manifest, &self.address);
             if let Some(bundle) = &self.bundle {
                 let inputs = Recipe::inputs_of(&manifest)?;
                 let source = sweep.copy_inputs(&default_cache()?).await?.into_source();

@@ -1,12 +1,12 @@
 use std::path::PathBuf;
 
 use tidelock_kernel::syscall::signature;
-use tidelock_sweep::{CheckLevel, Sweep};
+use tidelock_sweep::Sweep;
 use tidelock_trace::Run;
 use tidelock_untrusted::Escaped;
 
 use crate::error::{Exit, Result};
-use crate::sweeping::{findings, with_sweep};
+use crate::sweeping::{StoreAddress, findings};
 use crate::{output, provenance};
 
 /// A few bytes of a store can ask for millions of seeds.
@@ -23,6 +23,9 @@ pub struct ReportCommand {
     /// A run's folder, or a sweep's store
     #[arg(value_name = "RUN|STORE")]
     path: PathBuf,
+    /// The fleet that holds the sweep, whose name is then given in place of a store
+    #[arg(long, value_name = "FLEET.json")]
+    fleet: Option<PathBuf>,
     /// The file to make, which must not exist; - is stdout
     #[arg(long, value_name = "FILE.html")]
     out: PathBuf,
@@ -33,8 +36,8 @@ impl ReportCommand {
         let write = |page: String| {
             output::write_file(&self.out, |out| Ok(write!(out, "{}", Escaped::lines(page))?))
         };
-        match self.path.to_str().filter(|location| tidelock_sweep::Sweep::is_stored_at(location)) {
-            Some(location) => write(with_sweep(location, async |sweep| sweep_page(&sweep).await)?)?,
+        match StoreAddress::unless_run(&self.path, self.fleet) {
+            Some(address) => write(address.with_sweep(async |sweep| sweep_page(&sweep).await)?)?,
             None => {
                 let run = Run::open(&self.path)?;
                 let explanation = provenance::explanation(run.manifest());
@@ -47,7 +50,7 @@ impl ReportCommand {
 
 async fn sweep_page(sweep: &Sweep) -> Result<String> {
     let requested = sweep.requested().await?;
-    let survey = sweep.survey(None, CheckLevel::Thorough).await?;
+    let survey = sweep.watch().await?.into_survey();
     let mut pending = 0;
     let listed = findings::with_pending(&survey, &requested).filter(|history| {
         pending += usize::from(!survey.contains_key(&history.name));
@@ -60,6 +63,8 @@ async fn sweep_page(sweep: &Sweep) -> Result<String> {
         totals += &format!("; only the first {MAX_PENDING} that are pending are listed");
     }
     let unmet = findings::Unmet::of(findings::with_pending(&survey, &requested), false);
-    let notes = Vec::from_iter(unmet.lines());
+    let (split, doubts) =
+        (sweep.split().await?.map(|split| split.to_string()), sweep.doubts().await?);
+    let notes = Vec::from_iter(split.into_iter().chain(doubts).chain(unmet.lines()));
     Ok(tidelock_report::sweep_report(&title, &totals, &seeds, &notes))
 }

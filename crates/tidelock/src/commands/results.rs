@@ -1,19 +1,21 @@
-use tidelock_sweep::{CheckLevel, State};
+use tidelock_sweep::State;
 
-use crate::error::{Exit, Result};
+use tidelock_untrusted::Escaped;
+
+use crate::error::{Error, Exit, Result};
 use crate::output::{note, print};
-use crate::sweeping::{findings, with_sweep};
+use crate::sweeping::{StoreAddress, findings};
 
 /// Print a line for each seed of a sweep
 #[derive(clap::Args)]
 #[command(after_help = "\
-Exits with 1 if a seed gave two results.
+It reads no trace. Exits with 1 if a seed gave two results, or the sweep has two answers for one path.
 
 Example:
   tidelock results relay.store --json | jq 'select(.outcome != \"passed\")'")]
 pub struct Results {
-    /// A folder, or s3://BUCKET/PREFIX
-    store: String,
+    #[command(flatten)]
+    address: StoreAddress,
     // For scripts; off, as people read text. Gain not measured; no journal entry.
     /// As JSON, and only the seeds that are finished
     #[arg(long)]
@@ -22,19 +24,14 @@ pub struct Results {
     /// Leave out no seed, not even those that are still to be run
     #[arg(long)]
     all: bool,
-    // Saves reading every trace, which for a large store may take hours; the gain was not measured.
-    // Off because it can call a rotten seed finished. Turn it on only to watch a large store's
-    // progress. See journal/bugs/rotten-trace-finished.md.
-    /// Don't read the traces, and so take for finished a seed whose trace has rotted
-    #[arg(long)]
-    quick: bool,
 }
 
 impl Results {
     pub fn execute(self) -> Result<Exit> {
-        let check_level = if self.quick { CheckLevel::Quick } else { CheckLevel::Thorough };
-        let (requested, survey) = with_sweep(&self.store, async |sweep| {
-            Ok((sweep.requested().await?, sweep.survey(None, check_level).await?))
+        let (requested, survey, split, doubts) = self.address.with_sweep(async |sweep| {
+            let (requested, survey) =
+                (sweep.requested().await?, sweep.watch().await?.into_survey());
+            Ok((requested, survey, sweep.split().await?, sweep.doubts().await?))
         })?;
         print(|out| {
             for history in findings::with_pending(&survey, &requested) {
@@ -48,7 +45,7 @@ impl Results {
                     _ if self.json => {}
                     state => {
                         let digests =
-                            findings::results(&state).into_iter().map(|it| it.digest.to_string());
+                            findings::digests(&state).into_iter().map(|digest| digest.to_string());
                         let rest: Vec<String> = digests.collect();
                         let causes = findings::causes(&state).join("; ");
                         writeln!(
@@ -63,13 +60,17 @@ impl Results {
             Ok(())
         })?;
         for (seed, loss) in survey.iter().filter_map(|(seed, it)| Some((seed, it.loss()?))) {
-            note(format_args!("warning: seed {seed} must be run again: {loss}"));
+            note(format_args!(
+                "warning: seed {seed} is lost, and must be run again: {}",
+                Escaped::field(loss)
+            ));
         }
+        doubts.iter().for_each(|doubt| note(format_args!("warning: {}", Escaped::field(doubt))));
         findings::Unmet::of(findings::with_pending(&survey, &requested), false)
             .lines()
             .for_each(note);
         note(findings::totals(findings::with_pending(&survey, &requested)));
-        let mut exit = Exit::Passed;
+        let mut exit = split.map_or(Exit::Passed, |split| Error::from(split).report());
         for history in survey.values().filter(|it| matches!(it.state(), State::Diverged(_))) {
             note(format_args!(
                 "error: NONDETERMINISM: seed {} gave different results",

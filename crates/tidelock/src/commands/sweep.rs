@@ -103,9 +103,9 @@ impl Sweep {
     }
 
     async fn sweep(&self, proposal: Option<&Proposal>) -> Result<Exit> {
-        let session = self.session.open(proposal).await?;
+        let session = self.session.open(proposal, self.verify).await?;
         if self.verify {
-            session.sweep.repair_inputs(session.setup()).await?;
+            session.sweep.repair(session.setup()).await?;
         }
         let mut submitter = self.attach(&session).await?;
         let mut progress = Progress::new(submitter.survey.len(), self.stop_at_first_failure);

@@ -2,13 +2,13 @@ use std::fmt::Display;
 use std::path::{Path, PathBuf};
 
 use indicatif::ProgressBar;
-use tidelock_sweep::{Audit, Sweep};
+use tidelock_sweep::Audit;
 use tidelock_trace::Verification;
 use tidelock_untrusted::Escaped;
 
 use crate::error::{Exit, Result};
 use crate::output;
-use crate::sweeping::with_sweep;
+use crate::sweeping::{StoreAddress, log_warnings};
 
 const LISTED_PROBLEMS: usize = 20;
 
@@ -24,25 +24,32 @@ pub struct Verify {
     /// A run's folder, or a sweep's store
     #[arg(value_name = "RUN|STORE")]
     path: PathBuf,
+    /// The fleet that holds the sweep, whose name is then given in place of a store
+    #[arg(long, value_name = "FLEET.json")]
+    fleet: Option<PathBuf>,
 }
 
 impl Verify {
     pub fn execute(self) -> Result<Exit> {
-        match self.path.to_str().filter(|location| Sweep::is_stored_at(location)) {
-            Some(location) => verify_store(location),
+        match StoreAddress::unless_run(&self.path, self.fleet) {
+            Some(address) => verify_store(&address),
             None => verify_run(&self.path),
         }
     }
 }
 
-fn verify_store(location: &str) -> Result<Exit> {
+fn verify_store(address: &StoreAddress) -> Result<Exit> {
+    log_warnings();
     let bar = ProgressBar::no_length();
     let progress = |done, all| (bar.set_length(all as u64), bar.set_position(done as u64)).1;
-    let audit = with_sweep(location, async |sweep| Ok(sweep.audit(&progress).await?));
+    let audit = address.with_sweep(async |sweep| Ok(sweep.audit(&progress).await?));
     bar.finish_and_clear();
-    let Audit { inputs, runs, packets, problems, other_build, .. } = audit?;
+    let Audit { inputs, runs, packets, problems, other_build, outage, .. } = audit?;
     if !problems.is_empty() {
-        return report_problems(location, &problems);
+        return report_problems(&address.store, &problems);
+    }
+    if let Some(outage) = outage {
+        return Err(outage.into());
     }
     if let Some(build) = other_build {
         return Err(tidelock_trace::Error::OtherBuild(build).into());

@@ -8,7 +8,7 @@ use serde_json::json;
 use tidelock_report::SeedOutcome;
 use tidelock_runner::is_about_input;
 use tidelock_sweep::{History, Policy, RunResult, Seeds, State, Survey, Sweep};
-use tidelock_trace::Outcome;
+use tidelock_trace::{Digest, Outcome};
 use tidelock_untrusted::Escaped;
 
 use crate::error::Exit;
@@ -20,6 +20,7 @@ pub fn status(state: &State) -> &'static str {
         State::Waiting(_) => "waiting",
         State::SetAside(_) => "set aside",
         State::Screened(_) => "screened",
+        State::Lost(_) => "lost",
         State::Diverged(_) => "NONDETERMINISTIC",
         State::Finished(result) => match result.outcome {
             Outcome::Passed => "passed",
@@ -39,7 +40,7 @@ pub fn causes(state: &State) -> Vec<String> {
 /// The same, each with its status. A run that has a result may still lack what `policy` asks for.
 pub fn troubles(history: &History, policy: &Policy) -> Vec<(&'static str, String)> {
     let state = history.state();
-    let has_result = !results(&state).is_empty();
+    let has_result = !digests(&state).is_empty();
     let given_up = history.given_up(policy).filter(|_| has_result).map(State::SetAside);
     let of = |state| causes(&state).into_iter().map(move |cause| (status(&state), cause));
     [state].into_iter().chain(given_up).flat_map(of).collect()
@@ -51,6 +52,7 @@ fn raw_causes(state: &State) -> Vec<String> {
     match state {
         State::Pending | State::Screened(_) => Vec::new(),
         State::Waiting(look) => vec![format!("{} is not in the sweep's bundle", look.path)],
+        State::Lost(_) => vec!["no copy of its trace is left".into()],
         State::SetAside(reason) => vec![(*reason).into()],
         State::Diverged(results) if results.len() == 1 => {
             vec!["a second run looked at a path that the first had not".into()]
@@ -75,10 +77,17 @@ pub fn results<'a>(state: &State<'a>) -> Vec<&'a RunResult> {
     }
 }
 
+/// Those of its results, or the one that a lost run must have when it is made again.
+pub fn digests(state: &State) -> Vec<Digest> {
+    match state {
+        State::Lost(result) => vec![result.digest],
+        state => results(state).iter().map(|result| result.digest).collect(),
+    }
+}
+
 /// The command that looks into it, if it has a trace.
 pub fn replay_command(sweep: &Sweep, history: &History) -> Option<String> {
-    let (seed, store) = (history.name.seed, sweep.store.to_string());
-    let store = shlex::try_quote(&store).ok()?;
+    let (seed, store) = (history.name.seed, sweep.store.words());
     let stem = sweep.definition.path.file_stem().unwrap_or_default().to_string_lossy();
     let stem = stem.replace(|it: char| !it.is_ascii_alphanumeric(), "_");
     let fetch = format!("tidelock fetch {store} --seed {seed}");
@@ -113,7 +122,7 @@ pub fn to_json(history: &History) -> serde_json::Value {
 fn state_to_json(history: &History) -> serde_json::Value {
     let (seed, state) = (history.name.seed, history.state());
     let State::Finished(result) = state else {
-        let digests: Vec<_> = results(&state).iter().map(|result| result.digest).collect();
+        let digests = digests(&state);
         let name = status(&state).to_lowercase().replace(' ', "_");
         return json!({ "seed": seed, "state": name, "cause": raw_causes(&state).first(), "digests": digests });
     };

@@ -1,5 +1,6 @@
 //! What the commands for sweeps share: the runtime, a worker's options, and how seeds are shown.
 
+mod address;
 pub mod findings;
 mod session;
 
@@ -7,11 +8,12 @@ use std::future::Future;
 use std::num::NonZeroUsize;
 use std::path::{Path, PathBuf};
 
-use tidelock_sweep::{ChildProcess, Setup, Sweep, Workplace};
+use tidelock_sweep::{ChildProcess, Setup, Workplace};
 use tokio::signal::unix::{SignalKind, signal};
 use tracing_subscriber::filter::{LevelFilter, Targets};
 use tracing_subscriber::prelude::*;
 
+pub use self::address::StoreAddress;
 pub use self::session::{Session, SessionOptions};
 use crate::checkers::Checkers;
 use crate::error::{Error, Exit, Result};
@@ -101,13 +103,6 @@ pub fn log_warnings() {
     tracing_subscriber::registry().with(lines.with_writer(std::io::stderr)).with(ours).init();
 }
 
-/// Does `task` with the sweep that is stored at `location`.
-pub fn with_sweep<T>(location: &str, task: impl AsyncFnOnce(Sweep) -> Result<T>) -> Result<T> {
-    let done =
-        until_signal(async { task(Sweep::open(&Sweep::open_store(location)?).await?).await });
-    done?.ok_or_else(|| Error::new(Exit::NoResult, "interrupted"))
-}
-
 /// Prints the `refusal` for which runs were left out. What the others found stands, but they make no pass.
 pub fn unless_refused(exit: Exit, refusal: Option<tidelock_sweep::Error>) -> Exit {
     let refused = refusal.map(|it| Error::from(it).report());
@@ -121,6 +116,8 @@ impl From<tidelock_sweep::Error> for Error {
             Sweep::Refused { problem, help } | Sweep::Unasked { problem, help } => {
                 Self::new(Exit::BadInput, problem).help(help)
             }
+            Sweep::Denied(_) => Self::new(Exit::BadInput, error),
+            Sweep::Split(_) => Self::new(Exit::Failed, error).help("sweep into another store"),
             Sweep::Runner(error) => error.into(),
             // What is only missing may lie on a node that has just gone away.
             Sweep::Damaged(_) => Self::new(Exit::Failed, error).help(REPAIR_ADVICE),

@@ -6,7 +6,7 @@ use std::path::PathBuf;
 use tidelock_scenario::Scenario;
 use tidelock_sweep::{Choice, Proposal, Runner, Setup, Sweep};
 
-use super::{WorkerOptions, default_cache};
+use super::{StoreAddress, WorkerOptions, default_cache};
 use crate::error::Result;
 
 #[derive(clap::Args)]
@@ -43,10 +43,18 @@ impl SessionOptions {
     }
 
     /// Starts or joins the proposed sweep. With no proposal, opens the sweep that the store holds.
-    pub async fn open<'a>(&self, proposal: Option<&'a Proposal>) -> Result<Session<'a>> {
-        let open = if proposal.is_some() { Sweep::create_store } else { Sweep::open_store };
-        let store = open(&self.store)?;
-        store.probe().await?;
+    /// A command that `repairs` first makes the store's journal whole.
+    pub async fn open<'a>(
+        &self,
+        proposal: Option<&'a Proposal>,
+        repairs: bool,
+    ) -> Result<Session<'a>> {
+        let address = StoreAddress { store: self.store.clone(), fleet: None };
+        let store =
+            if proposal.is_some() { address.create().await? } else { address.open().await? };
+        if repairs {
+            store.repair_journal().await?;
+        }
         let sweep = match proposal {
             Some(proposal) => Sweep::propose(&store, proposal).await?,
             None => Sweep::open(&store).await?,

@@ -155,7 +155,7 @@ impl Hunt {
         goal: Goal,
         how: Box<dyn Strategy>,
     ) -> Result<(Exit, Tally)> {
-        let session = self.session.open(Some(proposal)).await?;
+        let session = self.session.open(Some(proposal), false).await?;
         let (sweep, worker) = (&session.sweep, session.runner().await?);
         let tally = RefCell::new(Tally::new(goal, how, sweep.clone()));
         let local_runner = session.runner().await?;

@@ -17,9 +17,15 @@ use futures_util::future::select_ok;
 use tokio::sync::Mutex;
 use tokio::time::{Instant, sleep, timeout};
 
+use super::Bucket;
 use super::endpoint::{Failure, StoreEndpoint, Try};
-use super::{PAUSE, Store};
-use crate::{Error, Result};
+use tidelock_ledger::{Error, Result};
+
+const PAUSE: Duration = Duration::from_millis(50);
+/// How long a request is repeated.
+const PATIENCE: Duration = Duration::from_secs(20);
+/// The same for a command that has written to the store, and whose work is worth more than a prompt error.
+const WRITERS_PATIENCE: Duration = Duration::from_secs(120);
 
 /// The timeout of a request's first try. It is far longer than a store stalls when it loses a node,
 /// and doubles each time that it expires.
@@ -108,7 +114,7 @@ impl Addresses {
     }
 }
 
-impl Store {
+impl Bucket {
     /// Sends `request` until it succeeds or the store's patience is used up. It is given an address
     /// and a timeout. Any request may be repeated, since repeating a write stores the same bytes.
     pub(super) async fn ask<'a, T, F: Future<Output = Try<T>>>(
@@ -116,8 +122,8 @@ impl Store {
         request: impl Fn(&'a StoreEndpoint, Duration) -> F,
     ) -> Result<T> {
         let (addresses, started) = (&self.addresses, Instant::now());
-        // A disk that is slow is still the only one there is.
-        let mut silence = FIRST_SILENCE * if self.folder.is_some() { 1000 } else { 1 };
+        let patience = if self.has_written.load(Relaxed) { WRITERS_PATIENCE } else { PATIENCE };
+        let mut silence = FIRST_SILENCE;
         for tries in 1.. {
             let (index, count) = (addresses.current.load(Relaxed), addresses.endpoints.len());
             let failure = tokio::select! {
@@ -129,10 +135,11 @@ impl Store {
             };
             let problem = failure.to_string();
             let has_tried_enough = tries > count || matches!(failure, Failure::Silent);
-            if matches!(failure, Failure::Unsupported(_)) {
-                return Err(self.unfit(&problem));
-            } else if has_tried_enough && started.elapsed() > self.patience {
-                return Err(Error::Store { location: self.to_string(), problem });
+            let complaint = || format!("can't use the store {}: {problem}", self.location);
+            if matches!(failure, Failure::Refused(_)) {
+                return Err(Error::Refused(complaint()));
+            } else if has_tried_enough && started.elapsed() > patience {
+                return Err(Error::Unavailable(complaint()));
             }
             metrics::counter!("tidelock_store_retries_total").increment(1);
             tracing::info!(problem, "trying the store again");

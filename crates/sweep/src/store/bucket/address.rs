@@ -7,7 +7,7 @@ use object_store::aws::{AmazonS3Builder, AmazonS3ConfigKey};
 use object_store::{ClientConfigKey, RetryConfig};
 use url::Url;
 
-use super::StoreEndpoint;
+use super::endpoint::StoreEndpoint;
 use crate::{Error, Result};
 
 const HELP: &str = "write s3://BUCKET/PREFIX, and set AWS_ACCESS_KEY_ID, AWS_SECRET_ACCESS_KEY, \

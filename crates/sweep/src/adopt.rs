@@ -1,0 +1,171 @@
+//! Gives the ledger of a folder or a bucket back what it has lost, from the blobs on its shelf.
+//!
+//! A blob begins with its results, and each run's manifest lists the files that its guests saw. So a blob
+//! that the ledger doesn't know is *adopted*, unless it is another sweep's or has seen other files. Such a blob
+//! is left by a command that was killed before its commit, or by a journal that is damaged or has gone back.
+
+use std::collections::BTreeSet;
+use std::io::ErrorKind;
+use std::sync::Arc;
+
+use tidelock_inputs::Listing;
+use tidelock_ledger::{Attempt, BlobCopy, Body, Event, Fact, Ledger, MemoryLedger, Topic};
+use tracing::warn;
+
+use crate::attempt::{self, Entry};
+use crate::blob::{self, Opened};
+use crate::error::cannot;
+use crate::layers::{Layer, Layers};
+use crate::origin::view_of;
+use crate::store::{Draft, Salvaged, key_of};
+use crate::traces::{self, Packed};
+use crate::{Result, RunName, Store, Sweep, Watch, blocking, identity};
+
+/// The blob, and the file that holds it. `None` unless it has the hash that its name says.
+async fn open(store: &Store, copy: &BlobCopy) -> Result<Option<(Opened, std::fs::File)>> {
+    let folder = std::env::temp_dir();
+    let read = async {
+        traces::spool(store.shelves.read_checked(copy, None, copy.blob).await?, &folder).await
+    };
+    let file = match read.await {
+        Err(error) if error.is_damage() => return Ok(None),
+        file => file?,
+    };
+    match blocking(move || Ok::<_, std::io::Error>((blob::open(file.try_clone()?)?, file))).await {
+        Err(error) if error.kind() == ErrorKind::InvalidData => Ok(None),
+        opened => opened.map(Some).map_err(cannot("read in", &folder)),
+    }
+}
+
+impl Store {
+    /// Makes a folder's or a bucket's journal whole, if it is damaged or lost. What can't be brought back is
+    /// then as if it had never been run.
+    pub async fn repair_journal(&self) -> Result<()> {
+        let Some(embedded) = self.embedded() else { return Ok(()) };
+        match identity::named(self).await {
+            Err(error) if error.is_damage() => warn!("repairing the journal, since {error}"),
+            named => return named.map(drop),
+        }
+        let Salvaged { facts, unbroken } = embedded.log.salvage().await?;
+        let draft = Arc::new(Draft { facts: MemoryLedger::default(), inputs: self.ledger.clone() });
+        draft.append(&facts).await?;
+        let store = self.with_ledger(draft.clone());
+        if store.ledger.catalog().await?.named("").is_none() {
+            store.name_after_a_blob(embedded.shelved().await?).await?;
+        }
+        if let Some(sweep) = Sweep::find(&store).await? {
+            sweep.adopt().await?;
+            sweep.restore_layers(&facts[..unbroken]).await?;
+        }
+        Ok(embedded.log.mend(draft.facts.facts().split_off(facts.len())).await?)
+    }
+
+    async fn name_after_a_blob(&self, copies: Vec<BlobCopy>) -> Result<()> {
+        for copy in &copies {
+            let head = open(self, copy).await?.into_iter().flat_map(|(opened, _)| opened.head);
+            if let Some(naming) = head.into_iter().find(|fact| matches!(fact.body, Body::Named(_)))
+            {
+                return Ok(self.ledger.commit(vec![naming]).await?);
+            }
+        }
+        Ok(())
+    }
+}
+
+impl Sweep {
+    /// Adopts the blobs that the ledger doesn't know.
+    pub(crate) async fn adopt(&self) -> Result<()> {
+        let Some(embedded) = self.store.embedded() else { return Ok(()) };
+        let (mut strays, mut watch) =
+            (embedded.shelved().await?, Watch::new(&self.store.ledger, self.id));
+        watch.read().await?;
+        let known = BTreeSet::from_iter(watch.holdings().copies().map(|copy| copy.id));
+        strays.retain(|copy| !known.contains(&copy.id));
+        let mut layers = Layers::unread(self);
+        for copy in strays {
+            if !self.adopt_one(&copy, &mut layers).await? {
+                warn!(
+                    "{} is left alone: it is damaged, or not of this sweep and its files",
+                    key_of(&copy)
+                );
+            }
+        }
+        Ok(())
+    }
+
+    async fn adopt_one(&self, copy: &BlobCopy, layers: &mut Layers) -> Result<bool> {
+        let Some((Opened { blob, head, .. }, file)) = open(&self.store, copy).await? else {
+            return Ok(false);
+        };
+        if head.iter().any(|fact| fact.sweep != Some(self.id)) {
+            return Ok(false);
+        }
+        layers.refresh().await?;
+        for held in &blob.runs {
+            let seen = match Packed::in_blob(&file, held)?.inputs().await {
+                Err(error) if error.is_damage() => return Ok(false),
+                seen => seen?,
+            };
+            if !self.restore_layer(layers, held.run.clone().into(), &seen).await? {
+                return Ok(false);
+            }
+        }
+        let results = head.into_iter().map(|fact| fact.body);
+        let results = results
+            .filter(|body| matches!(body, Body::Attempt(Attempt { event: Event::Ran(_), .. })));
+        let bodies = [Body::Blob(blob), Body::Copy(copy.clone())].into_iter().chain(results);
+        self.commit(bodies.collect()).await.map(|()| true)
+    }
+
+    /// Makes sure that the layers have all that `run` has `seen`. `false` if they say otherwise.
+    async fn restore_layer(
+        &self,
+        layers: &mut Layers,
+        run: RunName,
+        seen: &Listing,
+    ) -> Result<bool> {
+        let layer = Layer { runs: vec![run], listing: seen.beyond(&layers.listing) };
+        if Listing::clone(&layers.offered).merge(&layer.listing).is_err() {
+            return Ok(false);
+        }
+        Ok(layer.listing == Listing::default() || layers.push(&layer, self).await?.is_empty())
+    }
+
+    /// A layer may have been lost with the damage, and other files could then take its place. So each result
+    /// that came after the `unbroken` facts gets back its layer from a trace with the same view. One that
+    /// has no trace, and can't, no longer counts.
+    async fn restore_layers(&self, unbroken: &[Fact]) -> Result<()> {
+        let attempts = unbroken.iter().filter_map(|fact| match &fact.body {
+            Body::Attempt(attempt) if fact.topic() == Topic::Runs(self.id) => Some(attempt.id),
+            _ => None,
+        });
+        let (earlier, watch) = (BTreeSet::from_iter(attempts), self.watch().await?);
+        let (mut layers, mut views) = (Layers::read(self).await?, BTreeSet::new());
+        for history in watch.survey().values() {
+            let is_known = history
+                .results()
+                .all(|result| result.view.is_some_and(|view| views.contains(&view)));
+            if let Some(seen) = if is_known { None } else { self.seen_by(history, &watch).await? }
+                && self.restore_layer(&mut layers, history.name.clone(), &seen).await?
+            {
+                views.insert(view_of(&seen));
+            }
+        }
+        let pardons = watch.survey().values().filter_map(|history| {
+            let is_unfounded = |entry: &&Entry| {
+                let is_unseen = |result: &crate::RunResult| {
+                    !result.keeps_trace
+                        && !result.is_rerun
+                        && result.view.is_none_or(|view| !views.contains(&view))
+                };
+                !earlier.contains(&entry.attempt) && entry.result().is_some_and(is_unseen)
+            };
+            let void = Vec::from_iter(
+                history.entries.iter().filter(is_unfounded).map(|entry| entry.attempt),
+            );
+            (!void.is_empty())
+                .then(|| Entry::now(attempt::Event::Forgiven(void)).to_body(&history.name))
+        });
+        self.commit(pardons.collect()).await
+    }
+}

@@ -1,0 +1,85 @@
+//! A blob: the traces of one job's runs. It begins with their results, so that a ledger that has lost
+//! those can get them back.
+//!
+//! ```text
+//! tidelock blob 1 │ length (8) │ a frame of facts │ length (8) │ a run's archive │ length (8) │ …
+//! ```
+//!
+//! The facts are the sweep's name, and then the result of each run in turn. Lengths are little-endian.
+
+use std::fs::File;
+use std::io::{self, BufWriter, Read, Seek, Write};
+use std::os::unix::fs::FileExt;
+use std::path::PathBuf;
+
+use tidelock_inputs::Hash;
+use tidelock_ledger::{Attempt, Blob, Body, Content, Event, Fact, Held, Outcome};
+use tidelock_trace::Manifest;
+use tidelock_untrusted::{budget, invalid};
+
+use crate::archive;
+
+const HEADER: &[u8] = b"tidelock blob 1\n";
+
+pub(crate) enum Archive {
+    Packed(Vec<u8>),
+    /// A run's folder, which is too large to be packed in memory.
+    Folder(PathBuf, Box<Manifest>),
+}
+
+/// A blob with all that it says of itself.
+pub(crate) struct Opened {
+    pub content: Content,
+    pub blob: Blob,
+    pub head: Vec<Fact>,
+}
+
+/// Fills `file`, which is empty. `head` has a result for each of `archives`. Blocks.
+pub(crate) fn write(file: File, head: &[Fact], archives: &[Archive]) -> io::Result<Opened> {
+    let mut out = BufWriter::with_capacity(1 << 20, &file);
+    out.write_all(HEADER)?;
+    for section in [&Archive::Packed(Fact::encode_all(head))].into_iter().chain(archives) {
+        match section {
+            Archive::Packed(bytes) => {
+                out.write_all(&(bytes.len() as u64).to_le_bytes())?;
+                out.write_all(bytes)?;
+            }
+            Archive::Folder(folder, manifest) => {
+                out.write_all(&[0; 8])?;
+                let start = out.stream_position()?;
+                archive::pack(folder, manifest, &mut out)?;
+                file.write_all_at(&(out.stream_position()? - start).to_le_bytes(), start - 8)?;
+            }
+        }
+    }
+    out.into_inner()?;
+    open(file)
+}
+
+/// Reads all of `file`. Blocks.
+pub(crate) fn open(file: File) -> io::Result<Opened> {
+    let content = Content::of_file(file.try_clone()?)?;
+    let mut file = &file;
+    file.rewind()?;
+    if budget::read_at_most(file.take(HEADER.len() as u64), HEADER.len() as u64)? != HEADER {
+        return Err(invalid("it is no blob of format 1"));
+    }
+    let mut section = || {
+        let mut length = [0; 8];
+        file.read_exact(&mut length).map_err(invalid)?;
+        let (start, length) = (file.stream_position()?, u64::from_le_bytes(length));
+        let end = start.checked_add(length).filter(|&end| end <= content.bytes);
+        io::Result::Ok((start..end.ok_or_else(|| invalid("it is cut short"))?, file.take(length)))
+    };
+    let head = budget::read_at_most(section()?.1, content.bytes)?;
+    let (head, mut runs) = (Fact::decode_all(&head, "its head").map_err(invalid)?, Vec::new());
+    for fact in &head {
+        if let Body::Attempt(Attempt { run, event: Event::Ran(ran), .. }) = &fact.body {
+            let (range, bytes) = section()?;
+            let has_failed = !matches!(ran.outcome, Outcome::Passed | Outcome::Undecided);
+            let (run, hash) = (run.clone(), Hash::of_stream(bytes)?);
+            runs.push(Held { run, digest: ran.digest, has_failed, range, hash });
+        }
+    }
+    Ok(Opened { blob: Blob { hash: content.hash, bytes: content.bytes, runs }, content, head })
+}

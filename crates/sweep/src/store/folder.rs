@@ -1,0 +1,141 @@
+//! Objects as the files below a directory. Only a regular file is an object, and no link is ever followed.
+//!
+//! An object is written as a draft, synced, and only then given its name. Then every directory on the way
+//! to it is synced, whoever made it.
+
+use std::fs::File;
+use std::io::{self, ErrorKind};
+use std::ops::Range;
+use std::path::Path;
+use std::sync::Arc;
+use std::time::Duration;
+
+use async_trait::async_trait;
+use rustix::fs::renameat;
+use tidelock_ledger::{Content, Error, Result, blocking};
+use tidelock_untrusted::{Directory, budget};
+
+use super::objects::{Found, Object, Objects};
+
+const DRAFTS: &str = ".tidelock-drafts";
+const DRAFT_PREFIX: &str = "draft-";
+/// A writer holds a lock on its draft, but only from a moment after it has made it.
+const ABANDONED_AFTER: Duration = Duration::from_secs(60);
+/// No key of ours has nearly so many parts.
+const MAX_DEPTH: usize = 16;
+
+#[derive(Clone)]
+pub(crate) struct Folder(pub Arc<Directory>);
+
+impl Folder {
+    pub fn open(path: &Path) -> io::Result<Self> {
+        Ok(Self(Directory::open(path)?.into()))
+    }
+
+    /// Removes what writers left when they were killed. Returns its size.
+    pub fn remove_abandoned_drafts(&self) -> io::Result<u64> {
+        let drafts = self.0.directory(DRAFTS)?;
+        let is_unlocked = |name| drafts.file(name).is_ok_and(|file| file.try_lock_shared().is_ok());
+        let entries = drafts.entries()?;
+        let removed = entries.iter().filter(|draft| {
+            let is_old = draft.modified.elapsed().is_ok_and(|age| age > ABANDONED_AFTER);
+            let is_ours = draft.name.starts_with(DRAFT_PREFIX);
+            is_ours && is_old && is_unlocked(&draft.name) && drafts.remove_file(&draft.name).is_ok()
+        });
+        Ok(removed.map(|draft| draft.bytes).sum())
+    }
+
+    /// Has `fill` write a file, which then takes the place of anything at `key`.
+    pub fn write(&self, key: &str, fill: impl FnOnce(File) -> io::Result<()>) -> io::Result<()> {
+        let (parents, name) = key.rsplit_once('/').unwrap_or(("", key));
+        let mut way = vec![self.0.directory("")?];
+        for parent in parents.split_terminator('/') {
+            way.push(way[way.len() - 1].make_directory(parent)?);
+        }
+        let drafts = self.0.make_directory(DRAFTS)?;
+        let draft = format!("{DRAFT_PREFIX}{:032x}", fastrand::u128(..));
+        let file = drafts.create_new(&draft)?;
+        let publish = || {
+            file.lock()?;
+            fill(file.try_clone()?)?;
+            file.sync_all()?;
+            io::Result::Ok(renameat(&drafts, &draft, &way[way.len() - 1], name)?)
+        };
+        publish().inspect_err(|_| drop(drafts.remove_file(&draft)))?;
+        way.iter().rev().try_for_each(|directory| directory.as_file().sync_all())
+    }
+
+    fn walk(&self, prefix: &str, depth: usize, found: &mut Vec<Object>) -> io::Result<()> {
+        let entries = match self.0.directory(prefix) {
+            Err(error) if is_absence(&error) => return Ok(()),
+            directory => directory?.entries()?,
+        };
+        for entry in entries {
+            let key = format!("{prefix}/{}", entry.name);
+            match (entry.is_directory, depth) {
+                (false, _) => found.push(Object { key, bytes: entry.bytes }),
+                (true, 0) => {}
+                (true, _) => self.walk(&key, depth - 1, found)?,
+            }
+        }
+        Ok(())
+    }
+
+    async fn on_a_thread<T: Send + 'static>(
+        &self,
+        verb: &str,
+        key: &str,
+        work: impl FnOnce(&Self, &str) -> io::Result<T> + Send + 'static,
+    ) -> Result<T> {
+        let (folder, own_key) = (self.clone(), key.to_owned());
+        let done = blocking(move || work(&folder, &own_key)).await;
+        done.map_err(|cause| Error::Io { action: format!("{verb} the store's {key}"), cause })
+    }
+}
+
+#[async_trait]
+impl Objects for Folder {
+    async fn put(&self, key: &str, content: Content) -> Result<()> {
+        let put = move |folder: &Self, key: &str| {
+            folder.write(key, |mut file| content.write_to(&mut file))
+        };
+        self.on_a_thread("write", key, put).await
+    }
+
+    async fn get(&self, key: &str, range: Range<u64>) -> Result<Option<Found>> {
+        let open = |folder: &Self, key: &str| match folder.0.file(key) {
+            Err(error) if is_absence(&error) => Ok(None),
+            file => file.map(|file| Some((budget::checked_length(&file).ok(), file))),
+        };
+        let Some((bytes, file)) = self.on_a_thread("read", key, open).await? else {
+            return Ok(None);
+        };
+        let bytes = bytes.ok_or_else(|| Error::Damaged(key.into()))?;
+        let stream = Content::stream_file(file.into(), range.start..range.end.min(bytes));
+        Ok(Some(Found { bytes, stream }))
+    }
+
+    async fn list(&self, folder: &str, after: &str) -> Result<Vec<Object>> {
+        let walk = |folder: &Self, prefix: &str| {
+            let mut found = Vec::new();
+            folder.walk(prefix, MAX_DEPTH, &mut found).map(|()| found)
+        };
+        let mut found = self.on_a_thread("list", folder, walk).await?;
+        found.retain(|object| *object.key > *after);
+        found.sort_unstable_by(|one, other| one.key.cmp(&other.key));
+        Ok(found)
+    }
+
+    async fn delete(&self, key: &str) -> Result<()> {
+        let remove = |folder: &Self, key: &str| match folder.0.remove_file(key) {
+            Err(error) if is_absence(&error) => Ok(()),
+            removed => removed,
+        };
+        self.on_a_thread("delete", key, remove).await
+    }
+}
+
+/// A link, a pipe or the like is no object, and so is as good as absent.
+pub(super) fn is_absence(error: &io::Error) -> bool {
+    matches!(error.kind(), ErrorKind::NotFound | ErrorKind::InvalidData)
+}

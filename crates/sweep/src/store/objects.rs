@@ -1,0 +1,53 @@
+//! What a folder and a bucket have in common: objects that are written whole, under keys.
+
+use std::ops::Range;
+
+use async_trait::async_trait;
+use tidelock_ledger::{ByteStream, Content, Error, Result, collect};
+
+#[derive(Clone, Debug, PartialEq)]
+pub(crate) struct Object {
+    pub key: String,
+    pub bytes: u64,
+}
+
+pub(crate) struct Found {
+    /// The size of the whole object.
+    pub bytes: u64,
+    pub stream: ByteStream,
+}
+
+#[async_trait]
+pub(crate) trait Objects: Send + Sync {
+    /// Returns once the object is durable.
+    async fn put(&self, key: &str, content: Content) -> Result<()>;
+
+    /// As much of `range` as the object has.
+    async fn get(&self, key: &str, range: Range<u64>) -> Result<Option<Found>>;
+
+    /// Everything below `folder` whose key comes `after` that one, in the order of the keys.
+    async fn list(&self, folder: &str, after: &str) -> Result<Vec<Object>>;
+
+    async fn delete(&self, key: &str) -> Result<()>;
+}
+
+pub(crate) const WHOLE: Range<u64> = 0..u64::MAX;
+
+impl dyn Objects {
+    pub async fn open(&self, key: &str, range: Range<u64>) -> Result<Found> {
+        self.get(key, range).await?.ok_or_else(|| Error::Missing(key.into()))
+    }
+
+    /// Into memory.
+    pub async fn read(&self, key: &str, range: Range<u64>) -> Result<Vec<u8>> {
+        let Found { bytes, stream } = self.open(key, range).await?;
+        collect(stream, bytes, key).await
+    }
+
+    pub async fn find(&self, key: &str) -> Result<Option<Vec<u8>>> {
+        match self.read(key, WHOLE).await {
+            Err(Error::Missing(_)) => Ok(None),
+            read => read.map(Some),
+        }
+    }
+}

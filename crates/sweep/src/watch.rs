@@ -1,0 +1,197 @@
+//! Folds a sweep's facts into the [`History`] of each run, and follows the ledger for more.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use tidelock_inputs::Hash;
+use tidelock_ledger::{Attempt, BlobCopy, Body, Fact, Follower, Held, Holdings, Id, Ledger};
+use tidelock_ledger::{Reason, Standing, Topic};
+
+use crate::attempt::{Entry, digest_of};
+use crate::history::{Keeping, Trace};
+use crate::store::key_of;
+use crate::{Error, History, Result, RunName, Sweep};
+
+/// What the store says of each run.
+pub type Survey = BTreeMap<RunName, History>;
+
+/// Its futures may be dropped at any point, and lose nothing by that.
+pub struct Watch {
+    follower: Follower,
+    fold: Fold,
+}
+
+#[derive(Default)]
+struct Fold {
+    survey: Survey,
+    holdings: Holdings,
+    /// The runs that have changed since that was last told. `None` while nobody wants to know.
+    changed: Option<BTreeSet<RunName>>,
+}
+
+impl Watch {
+    /// It has read nothing yet.
+    pub fn new(ledger: &Arc<dyn Ledger>, sweep: Hash) -> Self {
+        Self { follower: ledger.follow(Topic::Runs(sweep)), fold: Fold::default() }
+    }
+
+    /// A seed that is only requested takes no memory, and is not among these.
+    pub fn survey(&self) -> &Survey {
+        &self.fold.survey
+    }
+
+    pub fn into_survey(self) -> Survey {
+        self.fold.survey
+    }
+
+    pub fn history(&self, run: &RunName) -> History {
+        self.survey().get(run).cloned().unwrap_or_else(|| History::of(run.clone()))
+    }
+
+    pub(crate) fn holdings(&self) -> &Holdings {
+        &self.fold.holdings
+    }
+
+    /// Reads all that has been committed. Returns the whole histories of the runs that have changed.
+    pub async fn catch_up(&mut self) -> Result<Vec<History>> {
+        self.fold.changed.get_or_insert_default();
+        self.read().await.map(|()| self.news())
+    }
+
+    /// The same, but waits until some run has changed.
+    pub async fn more(&mut self) -> Result<Vec<History>> {
+        while self.fold.changed.get_or_insert_default().is_empty() {
+            self.follower.more().await?.into_iter().for_each(|fact| self.fold.apply(fact));
+        }
+        Ok(self.news())
+    }
+
+    pub(crate) async fn read(&mut self) -> Result<()> {
+        Ok(self.follower.catch_up(|fact| self.fold.apply(fact)).await?)
+    }
+
+    fn news(&mut self) -> Vec<History> {
+        let changed = self.fold.changed.replace(BTreeSet::new()).unwrap_or_default();
+        changed.iter().map(|run| self.history(run)).collect()
+    }
+
+    /// Takes in what this process has found, whether or not the ledger has been told.
+    pub(crate) fn assume(&mut self, bodies: &[Body]) {
+        bodies.iter().for_each(|body| self.fold.apply(Fact::of_fleet(body.clone())));
+    }
+
+    /// The copies from which a run could be read, each with the run's place in it. Those that count come
+    /// first, and then those that are lost, since they may be back.
+    pub(crate) fn copies_of(&self, history: &History) -> Vec<(BlobCopy, Held)> {
+        let (holdings, run, mut found) = (self.holdings(), (&history.name).into(), Vec::new());
+        for trace in &history.traces {
+            let Some(holding) = holdings.get(trace.blob) else { continue };
+            let held = holding.blob.iter().flat_map(|blob| &blob.runs).find(|held| held.run == run);
+            found.extend(
+                holding.copies.iter().filter_map(|copy| Some((copy.clone(), held?.clone()))),
+            );
+        }
+        found.retain(|(copy, _)| {
+            matches!(holdings.standing(copy.id), Standing::Sound | Standing::Lost(_))
+        });
+        found.sort_by_key(|(copy, _)| holdings.standing(copy.id) != Standing::Sound);
+        found
+    }
+}
+
+impl Fold {
+    fn apply(&mut self, fact: Fact) {
+        if let Body::Attempt(Attempt { run, id, event }) = fact.body {
+            if let Some(entry) = Entry::of_fact(id, event) {
+                changing(&mut self.survey, &mut self.changed, run.into()).add(entry);
+            }
+            return;
+        }
+        let Some(hash) = self.holdings.apply(&fact) else { return };
+        let Some(blob) = self.holdings.get(hash).and_then(|holding| holding.blob.as_ref()) else {
+            return;
+        };
+        let keeping = keeping_of(&self.holdings, hash);
+        for held in &blob.runs {
+            let trace = Trace {
+                blob: hash,
+                digest: digest_of(held.digest),
+                bytes: held.range.end.saturating_sub(held.range.start),
+                keeping: keeping.clone(),
+            };
+            changing(&mut self.survey, &mut self.changed, held.run.clone().into()).set_trace(trace);
+        }
+    }
+}
+
+fn changing<'a>(
+    survey: &'a mut Survey,
+    changed: &mut Option<BTreeSet<RunName>>,
+    run: RunName,
+) -> &'a mut History {
+    changed.iter_mut().for_each(|changed| _ = changed.insert(run.clone()));
+    survey.entry(run).or_insert_with_key(|run| History::of(run.clone()))
+}
+
+/// The best that any copy of `blob` does.
+fn keeping_of(holdings: &Holdings, blob: Hash) -> Keeping {
+    let copies = holdings.get(blob).into_iter().flat_map(|holding| &holding.copies);
+    let each = copies.map(|copy| match holdings.standing(copy.id) {
+        Standing::Sound => Keeping::Kept,
+        Standing::Doomed(Reason::Expired) | Standing::Deleted(Reason::Expired) => Keeping::Expired,
+        Standing::Lost(problem) => Keeping::Lost(problem.into()),
+        Standing::Doomed(Reason::Spare) | Standing::Deleted(Reason::Spare) => Keeping::Gone,
+    });
+    each.min().unwrap_or(Keeping::Gone)
+}
+
+pub(crate) fn loss_of(copy: Id, problem: impl ToString) -> Body {
+    Body::Lost { copy, loss: Id::random(), problem: problem.to_string() }
+}
+
+impl Sweep {
+    /// Reads the ledger, and no trace. It writes nothing.
+    pub async fn watch(&self) -> Result<Watch> {
+        Ok(self.watch_with_losses().await?.0)
+    }
+
+    /// The same, for a command that makes lost runs again. It tells the ledger of any that it finds.
+    pub(crate) async fn watch_noting_losses(&self) -> Result<Watch> {
+        let (watch, losses) = self.watch_with_losses().await?;
+        self.commit(losses).await.map(|()| watch)
+    }
+
+    /// No keeper audits the shelf of a folder or a bucket, so each command compares its names and sizes with
+    /// the ledger. This also returns the losses that it has found so.
+    pub(crate) async fn watch_with_losses(&self) -> Result<(Watch, Vec<Body>)> {
+        let mut watch = Watch::new(&self.store.ledger, self.id);
+        watch.read().await?;
+        let Some(embedded) = self.store.embedded() else { return Ok((watch, Vec::new())) };
+        let sizes = BTreeMap::from_iter(
+            embedded.shelved().await?.into_iter().map(|copy| ((copy.id, copy.blob), copy.bytes)),
+        );
+        let flawed =
+            watch.holdings().copies().filter_map(|copy| match sizes.get(&(copy.id, copy.blob)) {
+                Some(&bytes) if bytes == copy.bytes => None,
+                Some(_) => Some((copy.id, Error::Damaged(key_of(copy)))),
+                None => Some((copy.id, Error::Missing(key_of(copy)))),
+            });
+        let mut flawed = Vec::from_iter(flawed);
+        let is_sound = |watch: &Watch, copy| watch.holdings().standing(copy) == Standing::Sound;
+        if flawed.iter().any(|(copy, _)| is_sound(&watch, *copy)) {
+            // A deletion may have been ordered, and carried out, while the shelf was listed.
+            watch.read().await?;
+        }
+        flawed.retain(|(copy, _)| is_sound(&watch, *copy));
+        let losses =
+            Vec::from_iter(flawed.into_iter().map(|(copy, problem)| loss_of(copy, problem)));
+        watch.assume(&losses);
+        Ok((watch, losses))
+    }
+
+    /// It reads all the sweep's facts, so a caller that wants several histories keeps a [`Watch`].
+    pub async fn history(&self, run: &RunName) -> Result<History> {
+        let mut watch = Watch::new(&self.store.ledger, self.id);
+        watch.read().await.map(|()| watch.history(run))
+    }
+}

@@ -20,7 +20,7 @@ use tidelock_tests::fleet::{Fleet, Node, OWNER, Plan, READER, WORKER};
 use tidelock_tests::{Bench, Ended};
 use tokio::runtime::Runtime;
 
-/// A fleet with one keeper and one sweep, and a worker's clients.
+/// A fleet with one sweep, and a worker's clients.
 struct Rig {
     fleet: Fleet,
     runtime: Runtime,
@@ -47,19 +47,8 @@ impl Rig {
         Self { fleet, runtime, ledger, shelves }
     }
 
-    /// Stores a blob of `bytes` that holds the run of `seed`, and commits its copies.
     fn store(&self, seed: u64, bytes: usize, has_failed: bool) -> Vec<BlobCopy> {
-        let mut all = vec![0; bytes];
-        fastrand::Rng::with_seed(seed).fill(&mut all);
-        let blob = Content::of_bytes(all);
-        let (hash, bytes) = (blob.hash, blob.bytes);
-        let copies = self.runtime.block_on(self.shelves.store(blob, has_failed)).unwrap();
-        let held = Held { run: seed.into(), digest: hash, has_failed, range: 0..bytes, hash };
-        let bodies = [Body::Blob(Blob { hash, bytes, runs: vec![held] })].into_iter();
-        let bodies = bodies.chain(copies.iter().cloned().map(Body::Copy));
-        let facts = bodies.map(|body| Fact::of_sweep(sweep(), body)).collect();
-        self.runtime.block_on(self.ledger.commit(facts)).unwrap();
-        copies
+        self.runtime.block_on(store(&self.ledger, &self.shelves, (seed, has_failed), bytes))
     }
 
     fn store_seeds(&self, seeds: std::ops::Range<u64>) {
@@ -101,6 +90,25 @@ impl Rig {
             assert!(copies.iter().all(|copy| self.is_intact(copy)), "{copies:?}");
         }
     }
+}
+
+/// Stores a blob of `bytes` that holds the run of `seed`, and commits its copies.
+async fn store(
+    ledger: &Arc<dyn Ledger>,
+    shelves: &Arc<dyn Shelves>,
+    (seed, has_failed): (u64, bool),
+    bytes: usize,
+) -> Vec<BlobCopy> {
+    let mut all = vec![0; bytes];
+    fastrand::Rng::with_seed(seed).fill(&mut all);
+    let blob = Content::of_bytes(all);
+    let (hash, bytes) = (blob.hash, blob.bytes);
+    let copies = shelves.store(blob, has_failed).await.unwrap();
+    let held = Held { run: seed.into(), digest: hash, has_failed, range: 0..bytes, hash };
+    let bodies = [Body::Blob(Blob { hash, bytes, runs: vec![held] })].into_iter();
+    let bodies = bodies.chain(copies.iter().cloned().map(Body::Copy));
+    ledger.commit(bodies.map(|body| Fact::of_sweep(sweep(), body)).collect()).await.unwrap();
+    copies
 }
 
 fn clients(fleet: &Fleet, plan: &str) -> (Arc<dyn Ledger>, Arc<dyn Shelves>) {

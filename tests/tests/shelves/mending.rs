@@ -1,11 +1,14 @@
 //! The audit, against disks that go back, rot and die.
 
 use std::fs;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::time::Duration;
 
-use tidelock_tests::eventually;
-use tidelock_tests::fleet::Node;
+use tidelock_tests::fleet::{Fleet, Node};
+use tidelock_tests::{Bench, eventually};
 
-use crate::{Rig, audit, report, retire, rot};
+use crate::{Rig, audit, report, retire, rot, store};
 
 #[test]
 fn a_shelf_that_comes_back_with_an_old_or_an_empty_disk_is_filled_again() {
@@ -144,4 +147,52 @@ fn a_shelf_with_a_damaged_disk_starts_and_is_mended() {
     rig.wait_until_whole();
     audit(&rig).expect(0);
     rig.assert_all_are_there(10);
+}
+
+/// Each shelf in turn loses its disk under load, and the keeper that is mending it fails. There are no
+/// workers, so a blob that the status had wrongly called whole would stay lost.
+#[test]
+fn no_blob_is_lost_if_disks_are_replaced_on_the_word_of_the_status_under_load() {
+    const WRITERS: u64 = 4;
+    let mut rig = Rig::around(Fleet::plan(Bench::default(), 3, 4).started());
+    let is_done = Arc::new(AtomicBool::new(false));
+    let writers = Vec::from_iter((0..WRITERS).map(|writer| {
+        let (ledger, shelves, is_done) = (rig.ledger.clone(), rig.shelves.clone(), is_done.clone());
+        rig.runtime.spawn(async move {
+            let mut stored = 0;
+            while !is_done.load(Relaxed) {
+                let run = (stored * WRITERS + writer, stored % 5 == 0);
+                store(&ledger, &shelves, run, 20_000).await;
+                stored += 1;
+                tokio::time::sleep(Duration::from_millis(100)).await;
+            }
+            stored as usize
+        })
+    }));
+    for round in 0..4 {
+        let (shelf, other) = (Node::Shelf(round), Node::Shelf((round + 1) % 4));
+        let status = rig.status().stdout;
+        let elected =
+            Node::Keeper(status.lines().position(|line| line.contains("elected")).unwrap_or(0));
+        let seen = rig.log(elected).len();
+        rig.wipe(shelf);
+        rig.start(shelf);
+        rig.pause(other);
+        eventually("the audit has begun", || {
+            rig.log(elected)[seen..].contains("a copy is lost") || rig.copies(round).len() > 20
+        });
+        if round % 2 == 0 {
+            rig.start(elected)
+        } else {
+            rig.pause(elected)
+        }
+        rig.resume(other);
+        eventually("a keeper is elected", || report(&rig).is_object());
+        rig.resume(elected);
+        rig.wait_until_whole();
+    }
+    is_done.store(true, Relaxed);
+    let stored = writers.into_iter().map(|writer| rig.runtime.block_on(writer).unwrap()).sum();
+    audit(&rig).expect(0);
+    rig.assert_all_are_there(stored);
 }

@@ -84,6 +84,12 @@ pub fn write_plans(folder: &Path, layout: &Layout) -> io::Result<Vec<PathBuf>> {
     Ok(written)
 }
 
+fn is_bucket(location: &str) -> bool {
+    let names_one =
+        url::Url::parse(location).is_ok_and(|url| url.scheme() == "s3" && url.has_host());
+    names_one && !location.contains(['@', '?'])
+}
+
 fn write_json(path: &Path, value: &impl Serialize) -> io::Result<()> {
     private::write(path, serde_json::to_string_pretty(value)? + "\n")
 }
@@ -134,6 +140,9 @@ impl Founding {
             }
             Some(_) if !machines.is_empty() => {
                 return Err(invalid("a fleet has shelves or a bucket, and not both"));
+            }
+            Some(bucket) if !is_bucket(bucket) => {
+                return Err(invalid("write the bucket as s3://BUCKET/PREFIX, with no key in it"));
             }
             _ => {}
         }

@@ -88,6 +88,8 @@ pub use runner::{Runner, Setup};
 pub use seeds::Seeds;
 pub use simulator::{CHILD_COMMAND, ChildProcess, serve_parent};
 pub use store::Store;
+#[cfg(feature = "fleet")]
+pub use store::bucket_as_shelf;
 pub use submitter::{Guide, Submitter};
 pub use sweep::Sweep;
 pub use traces::CopiedInputs;

@@ -158,6 +158,13 @@ impl Store {
     }
 }
 
+/// The bucket at `location` as a fleet's only shelf. Its journal, if it has one, is left alone.
+#[cfg(feature = "fleet")]
+pub fn bucket_as_shelf(location: &str) -> Result<Arc<dyn Shelves>> {
+    let (objects, log) = bucket::open(location)?;
+    Ok(Arc::new(Embedded::new(objects, log)))
+}
+
 impl fmt::Display for Store {
     fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
         formatter.write_str(&self.location)

@@ -56,9 +56,9 @@ impl StoreAddress {
 fn on_fleet(name: &str, path: &Path) -> Result<Store> {
     use std::sync::Arc;
 
-    use tidelock_fleet::{Client, Plan, ShelfClient};
+    use tidelock_fleet::{Client, Plan};
 
-    use crate::commands::fleet::bad_input;
+    use crate::commands::fleet::{bad_input, shelves_of};
 
     let is_plain = |character: char| character.is_alphanumeric() || "._-/".contains(character);
     if !(1..=200).contains(&name.len()) || !name.chars().all(is_plain) {
@@ -67,8 +67,8 @@ fn on_fleet(name: &str, path: &Path) -> Result<Store> {
     }
     let plan = Plan::read(path).map_err(bad_input)?;
     let keepers = Client::new(&plan).map_err(bad_input)?;
-    let shelves = ShelfClient::new(&plan, keepers.clone()).map_err(bad_input)?;
-    Ok(Store::on_fleet(name, path, Arc::new(keepers), Arc::new(shelves)))
+    let shelves = shelves_of(&plan, &keepers)?;
+    Ok(Store::on_fleet(name, path, Arc::new(keepers), shelves))
 }
 
 #[cfg(not(feature = "fleet"))]

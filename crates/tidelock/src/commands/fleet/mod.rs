@@ -7,7 +7,10 @@ mod shelf;
 mod status;
 
 use std::fmt::Display;
+use std::sync::Arc;
 
+use tidelock_fleet::{Client, Plan, ShelfClient};
+use tidelock_ledger::Shelves;
 use tracing_subscriber::filter::{LevelFilter, Targets};
 use tracing_subscriber::prelude::*;
 
@@ -35,6 +38,18 @@ impl FleetCommand {
             Self::Retire(command) => command.execute(),
         }
     }
+}
+
+/// Where the fleet of `plan` keeps its blobs.
+pub fn shelves_of(plan: &Plan, keepers: &Client) -> Result<Arc<dyn Shelves>> {
+    match bucket_of(plan)? {
+        Some(bucket) => Ok(bucket),
+        None => Ok(Arc::new(ShelfClient::new(plan, keepers.clone()).map_err(bad_input)?)),
+    }
+}
+
+fn bucket_of(plan: &Plan) -> Result<Option<Arc<dyn Shelves>>> {
+    Ok(plan.bucket.as_deref().map(tidelock_sweep::bucket_as_shelf).transpose()?)
 }
 
 pub fn bad_input(problem: impl Display) -> Error {

@@ -28,11 +28,14 @@ pub struct Plan {
     /// On two or more hosts, called s1, s2… [default port: 7410]
     #[arg(long, value_name = "[NAME=]HOST[:PORT],…", value_delimiter = ',')]
     shelves: Vec<Site>,
+    /// Keep traces here, and have no shelves. Keepers, workers and readers then need its AWS_ variables
+    #[arg(long, value_name = "s3://BUCKET/PREFIX", conflicts_with = "shelves")]
+    bucket: Option<String>,
 }
 
 impl Plan {
     pub fn execute(self) -> Result<Exit> {
-        let layout = Layout { keepers: self.keepers, shelves: self.shelves, bucket: None };
+        let layout = Layout { keepers: self.keepers, shelves: self.shelves, bucket: self.bucket };
         let written = write_plans(&self.folder, &layout).map_err(bad_input)?;
         print(|out| {
             Ok(written.iter().try_for_each(|path| writeln!(out, "{}", path.display()))?)

@@ -6,6 +6,7 @@ mod address;
 pub mod audit;
 mod authority;
 mod client;
+pub mod jobs;
 pub mod keeper;
 mod local;
 mod plan;

@@ -14,16 +14,17 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
+use tidelock_ledger::Fact;
 use tokio::time::sleep;
 use tracing::info;
 
 use crate::admission::JobSlot;
-use crate::attempt::Event;
-use crate::dispatch::Member;
+use crate::attempt::{Entry, Event};
+use crate::dispatch::{Assignment, Member};
 use crate::job::{Job, Purpose, WorkerId};
 use crate::runner::MAX_TRIES;
 use crate::simulator::Ending;
-use crate::{History, Result, RunName, Runner, Sweep};
+use crate::{History, Result, RunName, Runner};
 
 /// A job that has been abandoned this often may be what kills the workers. It is split into single
 /// runs, and a worker takes no other job while it makes such a run, so that no innocent seed is
@@ -54,16 +55,15 @@ pub(crate) fn rule(
     lease: Duration,
     witnesses: &impl Witnesses,
 ) -> Ruling {
-    let is_new_here = !has_tried(history, worker);
-    let is_widely_failed = has_failed_widely(history);
     let has_failed_it = |other: &Member| has_tried(history, other.profile.id);
-    if !is_new_here && !is_widely_failed && witnesses.has_other_worker(has_failed_it) {
+    if has_tried(history, worker)
+        && !has_failed_widely(history)
+        && witnesses.has_other_worker(has_failed_it)
+    {
         return Ruling::NotHereOrNow;
     }
-    match repeated_failure(history).filter(|_| !is_new_here || is_widely_failed) {
-        Some(purpose) => Ruling::GiveUp(purpose),
-        None => repeated_death(history, lease, witnesses),
-    }
+    give_up(history, worker)
+        .map_or_else(|| repeated_death(history, lease, witnesses), Ruling::GiveUp)
 }
 
 /// Whether `worker` has made an attempt at the run that gave no result.
@@ -92,24 +92,24 @@ fn repeated_death(history: &History, lease: Duration, witnesses: &impl Witnesses
     }
 }
 
-impl Sweep {
-    /// Records that `worker` has ended `job` alive, if its death would have counted against a run.
-    pub async fn acquit(&self, job: &Job, worker: WorkerId) -> Result<()> {
-        for run in job.runs().filter(|_| job.is_trial()) {
-            self.add_event(run, Event::Survived { worker }).await?;
-        }
-        Ok(())
+impl Assignment {
+    /// The facts that `worker` has ended this job alive.
+    pub fn acquittals(&self, worker: WorkerId) -> Vec<Fact> {
+        let acquit =
+            |run| Fact::of_sweep(self.sweep, Entry::now(Event::Survived { worker }).to_body(run));
+        self.job.runs().map(acquit).collect()
     }
 }
 
 impl Job {
-    pub fn is_trial(&self) -> bool {
+    /// Whether its worker's death may count against its run.
+    pub(crate) fn is_trial(&self) -> bool {
         self.abandonments >= SUSPECT_AFTER
     }
 }
 
 impl Runner {
-    /// Prepares to make a run that workers have abandoned. Returns the key of the record that says so.
+    /// Prepares to make a run that workers have abandoned.
     pub(crate) async fn take_over(&self, run: &RunName, job: &Job, slot: &JobSlot) -> Result<()> {
         info!(seed = run.seed, "taking over from a silent worker");
         let is_on_trial = job.is_trial() && self.passes_control(job.policy.lease, slot).await?;
@@ -149,8 +149,12 @@ impl Runner {
     }
 }
 
-/// The purpose of the job that gives a run up, if it has failed too often.
-fn repeated_failure(history: &History) -> Option<Purpose> {
+/// The purpose of the job that gives a run up, if it has failed too often. `worker` has no other to
+/// leave it to.
+pub(crate) fn give_up(history: &History, worker: WorkerId) -> Option<Purpose> {
+    if !has_tried(history, worker) && !has_failed_widely(history) {
+        return None;
+    }
     let last_of_enough = |is_machines_fault| {
         let some = history.failed_attempts().filter(|it| it.is_machines_fault == is_machines_fault);
         some.skip(MAX_TRIES - 1).last().map(|it| it.reason.clone())

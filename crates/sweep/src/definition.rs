@@ -82,6 +82,10 @@ impl Proposal {
 }
 
 impl Definition {
+    pub fn has_checkers(&self) -> bool {
+        !tidelock_scenario::checker_commands(&self.text).is_empty()
+    }
+
     pub(crate) fn require_this_version(&self) -> Result<()> {
         if self.version == VERSION {
             return Ok(());

@@ -40,12 +40,12 @@ impl Error {
     }
 
     /// Whether the store answered, and the answer was not what had been stored.
-    pub(crate) fn is_damage(&self) -> bool {
+    pub fn is_damage(&self) -> bool {
         matches!(self, Self::Missing(_) | Self::Damaged(_))
     }
 
     /// Whether a server failed to answer.
-    pub(crate) fn is_outage(&self) -> bool {
+    pub fn is_outage(&self) -> bool {
         matches!(self, Self::Store(_))
     }
 

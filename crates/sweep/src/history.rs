@@ -227,6 +227,20 @@ impl History {
         self.events().filter(is_takeover).count().saturating_sub(has_result.into()) as u64
     }
 
+    /// The attempts that gave no result: `all` of them, or else those that were a machine's fault.
+    pub(crate) fn forgivable(&self, all: bool) -> Vec<AttemptId> {
+        let is_void = |entry: &&Entry| match &entry.event {
+            Event::Postponed(_) => true,
+            Event::NoResult(attempt) => all || attempt.is_machines_fault,
+            Event::Inherited
+            | Event::TookOver { .. }
+            | Event::Survived { .. }
+            | Event::SetAside(_) => all,
+            Event::Ran(_) | Event::Waiting(_) | Event::Strayed(_) | Event::Forgiven(_) => false,
+        };
+        Vec::from_iter(self.entries.iter().filter(is_void).map(|entry| entry.attempt))
+    }
+
     pub(crate) fn is_postponed(&self) -> bool {
         self.events().any(|event| matches!(event, Event::Postponed(_)))
     }

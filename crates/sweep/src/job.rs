@@ -4,22 +4,27 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use tidelock_inputs::Hash;
+use tidelock_ledger::{self as ledger, AttemptId, Body, Runs};
 use tidelock_trace::Digest;
 
-use crate::RunName;
+use crate::seeds::MAX_SEEDS;
+use crate::{RunName, unix_time_ms};
 
 /// Drawn at random when a worker starts.
 pub type WorkerId = u64;
-/// Drawn at random when a submitter starts.
-pub type OrderId = u64;
+/// Drawn at random for each order.
+pub type OrderId = ledger::Id;
+
+/// Neither an order nor a worker is believed that names a longer one.
+pub const MAX_LEASE: Duration = Duration::from_secs(3600);
 
 /// Runs that somebody wants results for. Orders with one id are one order, which grows.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq)]
 pub struct Order {
     pub id: OrderId,
     /// The first and last of each range of a sweep's seeds.
     pub seeds: Vec<(u64, u64)>,
-    /// Further runs, such as a hunt's.
+    /// Further runs, such as a hunt's. One fact holds either these or seeds.
     pub runs: Vec<RunName>,
     pub terms: Terms,
 }
@@ -84,13 +89,53 @@ pub enum Purpose {
     Run,
     /// To see whether a second run gets the same digest.
     Rerun,
-    /// To record that the runs are set aside, and why. This and the next two run nothing: they are
+    /// To record that the run is set aside, and why. This and the next two run nothing: they are
     /// jobs so that the dispatcher need never write.
     SetAside(String),
-    /// To record that no machine was fit for the runs.
+    /// To record that no machine was fit for the run.
     Postpone(String),
-    /// To record that postponed runs are to be tried again.
-    Resume,
+    /// To forgive these attempts at each of the runs, which were postponed.
+    Resume(Vec<Vec<AttemptId>>),
+}
+
+impl Order {
+    pub(crate) fn to_body(&self) -> Body {
+        assert!(self.seeds.is_empty() || self.runs.is_empty());
+        Body::Order(ledger::Order {
+            id: self.id,
+            user: self.terms.user.clone(),
+            runs: match &self.runs[..] {
+                [] => Runs::Seeds(self.seeds.clone()),
+                runs => Runs::Chosen(runs.iter().map(Into::into).collect()),
+            },
+            policy: serde_json::to_string(&self.terms).expect("it is plain data"),
+            build: self.terms.build.binary,
+            placed_ms: unix_time_ms(),
+        })
+    }
+
+    /// `None` if it asks nothing of workers, or more than any submitter would.
+    pub(crate) fn of_fact(order: &ledger::Order) -> Option<Self> {
+        let terms: Terms = serde_json::from_str(&order.policy).ok()?;
+        let (seeds, runs) = match &order.runs {
+            Runs::Seeds(ranges) => (ranges.clone(), Vec::new()),
+            Runs::Chosen(runs) => (Vec::new(), runs.iter().cloned().map(Into::into).collect()),
+        };
+        let add = |count: u64, &(first, last): &(u64, u64)| {
+            count.checked_add(last.checked_sub(first)?)?.checked_add(1)
+        };
+        let is_sensible =
+            seeds.iter().try_fold(0, add)? <= MAX_SEEDS && terms.policy.lease <= MAX_LEASE;
+        is_sensible.then_some(Self { id: order.id, seeds, runs, terms })
+    }
+
+    pub(crate) fn seed_runs(&self) -> impl Iterator<Item = RunName> {
+        runs_of(&self.seeds)
+    }
+}
+
+pub(crate) fn runs_of(ranges: &[(u64, u64)]) -> impl Iterator<Item = RunName> {
+    ranges.iter().flat_map(|&(first, last)| first..=last).map(RunName::from)
 }
 
 impl Job {
@@ -104,10 +149,6 @@ impl Job {
             abandonments: 0,
             control: None,
         }
-    }
-
-    pub(crate) fn run(run: RunName, policy: Policy) -> Self {
-        Self::new(vec![Task { run, digest: None }], Purpose::Run, policy)
     }
 
     pub(crate) fn runs(&self) -> impl Iterator<Item = &RunName> {

@@ -1,9 +1,9 @@
 //! Runs many seeds, on one machine or a thousand, so that each gets exactly one result.
 //!
 //! ```text
-//!   Submitter ──jobs──► Queue ──jobs──► Worker ─► Runner ─► a child process runs the seed
-//!       ▲                                            │
-//!       └────────────── reads ── Store ◄── writes ───┘
+//!   Submitter ──orders──► Store ──facts──► Dispatcher ──jobs──► Worker ─► Runner ─► a child runs the seed
+//!       ▲                 │   ▲                                             │
+//!       └───── results ───┘   └──────────────── traces and results ─────────┘
 //! ```
 //!
 //! On one machine all of these are in one process, and the store is a folder.
@@ -45,6 +45,7 @@ mod contents;
 mod definition;
 pub mod dispatch;
 mod error;
+mod feed;
 mod history;
 mod identity;
 mod job;
@@ -81,7 +82,7 @@ pub use collect::Collected;
 pub use definition::{Definition, Proposal};
 pub use error::{Error, Result};
 pub use history::{History, State};
-pub use job::{Build, Job, Order, OrderId, Policy, Terms, WorkerId};
+pub use job::{Build, Job, MAX_LEASE, Order, OrderId, Policy, Terms, WorkerId};
 pub use layers::Layers;
 pub use name::RunName;
 pub use runner::{Runner, Setup};
@@ -90,7 +91,7 @@ pub use simulator::{CHILD_COMMAND, ChildProcess, serve_parent};
 pub use store::Store;
 #[cfg(feature = "fleet")]
 pub use store::bucket_as_shelf;
-pub use submitter::{Guide, Submitter};
+pub use submitter::{Guide, Inquiry, Settled, Submitter, Workers};
 pub use sweep::Sweep;
 pub use traces::CopiedInputs;
 pub use watch::{Survey, Watch};

@@ -197,7 +197,7 @@ impl Runner {
     }
 
     /// For a submitter that leaves before the results are there to be confirmed.
-    pub async fn require_confirmed_layers(&self) -> Result<()> {
+    pub(crate) async fn require_confirmed_layers(&self) -> Result<()> {
         let (Some(origin), Some(layers)) = (&self.origin, self.confirm_layers().await?) else {
             return Ok(());
         };

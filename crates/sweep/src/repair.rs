@@ -42,12 +42,12 @@ impl Sweep {
         ))
     }
 
-    /// Fails if `hash` is that of one of the sweep's inputs, which is missing or damaged.
-    pub async fn check_input(&self, hash: Hash) -> Result<()> {
-        match Layers::read(self).await?.contents(self).contains(&hash) {
-            true => contents::check(&self.store, hash).await,
-            false => Ok(()),
+    /// Fails if one of the sweep's inputs is missing or damaged.
+    pub(crate) async fn check_inputs(&self) -> Result<()> {
+        for hash in Layers::read(self).await?.contents(self) {
+            contents::check(&self.store, hash).await?;
         }
+        Ok(())
     }
 
     async fn repair_from_cache(

@@ -116,19 +116,14 @@ impl Runner {
 
     /// Does as `job` says. Whatever its runs still lack afterwards, the dispatcher sees in the store.
     pub(crate) async fn attempt(&self, job: &Job, slot: JobSlot, done: &mut Done) -> Result<()> {
-        let event = match &job.purpose {
+        let events = match &job.purpose {
             Purpose::Run | Purpose::Rerun => return self.run_and_store(job, slot, done).await,
-            Purpose::SetAside(reason) => Some(Event::SetAside(reason.clone())),
-            Purpose::Postpone(reason) => Some(Event::Postponed(reason.clone())),
-            Purpose::Resume => None,
+            Purpose::SetAside(reason) => vec![Event::SetAside(reason.clone())],
+            Purpose::Postpone(reason) => vec![Event::Postponed(reason.clone())],
+            Purpose::Resume(attempts) => attempts.iter().cloned().map(Event::Forgiven).collect(),
         };
-        for run in job.runs() {
-            match event.clone() {
-                Some(event) => self.sweep.add_event(run, event).await?,
-                None => {
-                    self.sweep.reset_attempts(&mut self.sweep.history(run).await?, false).await?
-                }
-            }
+        for (run, event) in job.runs().zip(events) {
+            self.sweep.add_event(run, event).await?;
         }
         Ok(())
     }

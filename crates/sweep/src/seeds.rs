@@ -5,7 +5,7 @@ use std::fmt;
 use std::str::FromStr;
 
 /// A sweep keeps a few hundred bytes in memory for each.
-const MAX_SEEDS: u64 = 10_000_000;
+pub(crate) const MAX_SEEDS: u64 = 10_000_000;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Seeds(pub BTreeSet<u64>);

@@ -62,17 +62,7 @@ impl Sweep {
     /// Forgives a run's failed attempts, so that it is tried afresh: `all` of them, or else those that were
     /// a machine's fault.
     pub(crate) async fn reset_attempts(&self, history: &mut History, all: bool) -> Result<()> {
-        let is_void = |entry: &&Entry| match &entry.event {
-            Event::Postponed(_) => true,
-            Event::NoResult(attempt) => all || attempt.is_machines_fault,
-            Event::Inherited
-            | Event::TookOver { .. }
-            | Event::Survived { .. }
-            | Event::SetAside(_) => all,
-            Event::Ran(_) | Event::Waiting(_) | Event::Strayed(_) | Event::Forgiven(_) => false,
-        };
-        let void =
-            Vec::from_iter(history.entries.iter().filter(is_void).map(|entry| entry.attempt));
+        let void = history.forgivable(all);
         if !void.is_empty() {
             let pardon = Entry::now(Event::Forgiven(void));
             self.commit(vec![pardon.to_body(&history.name)]).await?;

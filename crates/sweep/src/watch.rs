@@ -22,8 +22,8 @@ pub struct Watch {
 }
 
 #[derive(Default)]
-struct Fold {
-    survey: Survey,
+pub(crate) struct Fold {
+    pub survey: Survey,
     holdings: Holdings,
     /// The runs that have changed since that was last told. `None` while nobody wants to know.
     changed: Option<BTreeSet<RunName>>,
@@ -42,6 +42,10 @@ impl Watch {
 
     pub fn into_survey(self) -> Survey {
         self.fold.survey
+    }
+
+    pub(crate) fn into_parts(self) -> (Follower, Fold) {
+        (self.follower, self.fold)
     }
 
     pub fn history(&self, run: &RunName) -> History {
@@ -71,8 +75,7 @@ impl Watch {
     }
 
     fn news(&mut self) -> Vec<History> {
-        let changed = self.fold.changed.replace(BTreeSet::new()).unwrap_or_default();
-        changed.iter().map(|run| self.history(run)).collect()
+        self.fold.take_changed().iter().map(|run| self.history(run)).collect()
     }
 
     /// Takes in what this process has found, whether or not the ledger has been told.
@@ -100,7 +103,12 @@ impl Watch {
 }
 
 impl Fold {
-    fn apply(&mut self, fact: Fact) {
+    /// The runs that have changed since the last call.
+    pub fn take_changed(&mut self) -> BTreeSet<RunName> {
+        self.changed.replace(BTreeSet::new()).unwrap_or_default()
+    }
+
+    pub fn apply(&mut self, fact: Fact) {
         if let Body::Attempt(Attempt { run, id, event }) = fact.body {
             if let Some(entry) = Entry::of_fact(id, event) {
                 changing(&mut self.survey, &mut self.changed, run.into()).add(entry);

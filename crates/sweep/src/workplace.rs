@@ -5,8 +5,8 @@ use std::sync::Arc;
 use rustix::thread::sched_getaffinity;
 use tokio::sync::Semaphore;
 
-use crate::admission::Room;
-use crate::backpressure::Backpressure;
+use crate::admission::{Admission, JobSlot, Room};
+use crate::backpressure::{Activity, Backpressure};
 use crate::dispatch::{Allowed, Profile};
 use crate::job::WorkerId;
 
@@ -38,8 +38,30 @@ impl Workplace {
         Arc::new(Self { id, name, jobs, room, uploads, backpressure: Backpressure::new() })
     }
 
-    /// What its dispatcher is told. A worker that `packs` needs less memory than others do.
-    pub fn profile(&self, allowed: Allowed, packs: bool) -> Profile {
+    /// The most that a run can have which is alone.
+    pub fn memory_bytes(&self) -> u64 {
+        self.room.memory_bytes()
+    }
+
+    pub async fn reserve(&self) -> JobSlot {
+        self.room.reserve().await
+    }
+
+    /// Waits until there is room for runs that another process makes, and that take so much memory.
+    pub async fn admit(&self, slot: JobSlot, memory_bytes: u64) -> JobSlot {
+        let admission = Admission::new(&self.room, 0);
+        admission.expect(memory_bytes);
+        admission.admit(slot).await
+    }
+
+    /// Counts the time of `work` as simulation.
+    pub async fn simulating<T>(&self, work: impl Future<Output = T>) -> T {
+        let _simulating = self.backpressure.doing(Activity::Simulation);
+        work.await
+    }
+
+    /// What its dispatcher is told. It is sent no run that takes more than `memory_bytes`.
+    pub fn profile(&self, allowed: Allowed, memory_bytes: Option<u64>) -> Profile {
         let processors = sched_getaffinity(None).expect("a process may ask about itself");
         let numbers =
             (0..rustix::thread::CpuSet::MAX_CPU).filter(|&number| processors.is_set(number));
@@ -49,7 +71,7 @@ impl Workplace {
             machine: format!("{}/{}", machine_name(), numbers.min().unwrap_or(0)),
             processors: processors.count() as usize,
             jobs: self.jobs,
-            memory_bytes: (!packs).then(|| self.room.memory_bytes()),
+            memory_bytes,
             allowed,
         }
     }

@@ -65,6 +65,8 @@ enum Command {
     #[cfg(feature = "fleet")]
     Cluster(commands::cluster::Cluster),
     #[cfg(feature = "fleet")]
+    Worker(commands::worker::Worker),
+    #[cfg(feature = "fleet")]
     #[command(subcommand)]
     Fleet(commands::fleet::FleetCommand),
     Results(commands::results::Results),
@@ -99,6 +101,8 @@ impl Command {
             Self::Debug(command) => command.execute(),
             Self::Bundle(command) => command.execute(),
             Self::Sweep(command) => command.execute(),
+            #[cfg(feature = "fleet")]
+            Self::Worker(command) => command.execute(),
             #[cfg(feature = "fleet")]
             Self::Cluster(command) => command.execute(),
             #[cfg(feature = "fleet")]

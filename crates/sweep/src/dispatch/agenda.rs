@@ -1,33 +1,40 @@
-//! What is still to do in one store. It follows from the store's facts and from the jobs that
+//! What is still to do in one sweep. It follows from the sweep's facts and from the jobs that
 //! workers have, and each fact or job changes it only for the runs that it names.
 
-use std::borrow::Cow;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::sync::Arc;
 
+use tidelock_inputs::Listing;
 use tokio::time::Instant;
 
 use super::size::Costs;
 use crate::blame::SUSPECT_AFTER;
+use crate::feed::SharedFold;
 use crate::history::Need;
-use crate::job::{Job, Order, OrderId, Terms};
-use crate::{History, RunName, State, Survey};
+use crate::job::{Job, Order, OrderId, Terms, runs_of};
+use crate::{History, RunName, State};
 
 /// The order that nobody has placed: to make again every run whose copies are all lost.
-pub(super) const REPAIRS: OrderId = 0;
+pub(super) const REPAIRS: OrderId = tidelock_ledger::Id([0; 16]);
 /// When a dispatcher takes over, so many runs are taken to have been with workers that died.
 const SUSPECTED_RUNS: usize = 16;
 
 #[derive(Default)]
 pub(super) struct Agenda {
-    pub survey: Survey,
+    pub name: String,
+    fold: SharedFold,
+    /// Since when the fold has the ledger's facts. `None` while the sweep is dormant.
+    pub awake_since: Option<Instant>,
+    /// Enough of the sweep's inputs to tell which runs need wait no longer.
+    inputs: Arc<Listing>,
     pub lanes: BTreeMap<OrderId, Lane>,
     /// An order may be learnt after its withdrawal.
-    withdrawn: BTreeSet<OrderId>,
+    pub withdrawn: BTreeSet<OrderId>,
     /// How many jobs have each run.
     held: BTreeMap<RunName, u32>,
     pub abandoned: BTreeMap<RunName, Abandoned>,
     /// The runs that wait for an input which the store lacks.
-    waiting: BTreeSet<RunName>,
+    pub waiting: BTreeSet<RunName>,
     /// The runs for which no machine was fit, and since when that is known.
     pub postponed: BTreeMap<RunName, Instant>,
     pub costs: Costs,
@@ -59,9 +66,10 @@ pub(super) struct Lane {
     pub turn: u64,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub(super) enum LaneState {
     /// It has yet to be compared with the results.
+    #[default]
     New,
     /// The same, and an earlier dispatcher may have handed out its runs.
     Inherited,
@@ -86,16 +94,45 @@ impl Lane {
 }
 
 impl Agenda {
-    pub fn history(&self, run: &RunName) -> Cow<'_, History> {
-        self.survey.get(run).map_or_else(|| Cow::Owned(History::of(run.clone())), Cow::Borrowed)
+    pub fn history(&self, run: &RunName) -> History {
+        self.fold.history(run)
     }
 
     /// What `order` wants done for the run now. `None` while a worker has it, or it lacks an input.
     pub fn need(&self, order: OrderId, run: &RunName) -> Option<Need> {
-        let history = self.history(run);
         let is_free = !self.held.contains_key(run) && !self.waiting.contains(run);
-        let is_wanted = order != REPAIRS || history.loss().is_some();
-        history.need(&self.lanes[&order].terms.policy).filter(|_| is_free && is_wanted)
+        self.fold.read(run, |history| {
+            let is_wanted = order != REPAIRS || history.is_lost();
+            history.need(&self.lanes[&order].terms.policy).filter(|_| is_free && is_wanted)
+        })
+    }
+
+    pub fn wake(&mut self, fold: SharedFold, now: Instant) {
+        self.awake_since = Some(now);
+        let mut stuck = Vec::new();
+        for history in fold.lock().survey.values() {
+            self.note_results(history);
+            let is_stuck = history.is_postponed() || matches!(history.state(), State::Waiting(_));
+            stuck.extend(is_stuck.then(|| history.name.clone()));
+        }
+        self.fold = fold;
+        stuck.iter().for_each(|run| self.review(run, now));
+    }
+
+    /// Forgets all that can be read again, if nothing is to do or being done. Returns whether that is so.
+    pub fn let_sleep(&mut self) -> bool {
+        let is_done = |lane: &Lane| lane.state == LaneState::Open && lane.queued() == 0;
+        let is_idle = self.held.is_empty()
+            && self.waiting.is_empty()
+            && self.postponed.is_empty()
+            && self.lanes.values().all(is_done);
+        if is_idle {
+            (self.fold, self.awake_since, self.inputs, self.abandoned) = Default::default();
+            self.lanes
+                .values_mut()
+                .for_each(|lane| (lane.state, lane.runs, lane.fresh) = Default::default());
+        }
+        is_idle
     }
 
     pub fn holders(&self, run: &RunName) -> u32 {
@@ -103,17 +140,18 @@ impl Agenda {
     }
 
     pub fn place(&mut self, order: Order, state: LaneState) {
-        if self.withdrawn.contains(&order.id) || order.id == REPAIRS {
-            return;
-        }
         if order.terms.memory_bytes > 0 && self.costs.memory_bytes.value == 0.0 {
             self.costs.memory_bytes.add(order.terms.memory_bytes as f64);
+        }
+        if self.withdrawn.contains(&order.id) || order.id == REPAIRS {
+            return;
         }
         let lane =
             self.lanes.entry(order.id).or_insert_with(|| Lane::new(order.terms.clone(), state));
         lane.terms = order.terms;
-        if lane.seeds.is_empty() {
-            lane.seeds = order.seeds;
+        // An order's further runs are in another topic, and may be read before its seeds.
+        if lane.seeds.is_empty() && !order.seeds.is_empty() {
+            (lane.seeds, lane.state) = (order.seeds, state);
         }
         lane.fresh.extend(order.runs.into_iter().filter(|run| lane.runs.insert(run.clone())));
     }
@@ -135,9 +173,17 @@ impl Agenda {
     /// Finds what the order lacks. This is the only work that grows with a sweep, and is done once.
     pub fn open(&mut self, order: OrderId) {
         let lane = &self.lanes[&order];
-        let seeds = lane.seeds.iter().flat_map(|&(first, last)| first..=last).map(RunName::from);
-        let known = (order == REPAIRS).then(|| self.survey.keys()).into_iter().flatten();
-        let runs = seeds.chain(lane.fresh.iter().chain(known).cloned());
+        let mut lost = Vec::new();
+        if order == REPAIRS {
+            let fold = self.fold.lock();
+            lost.extend(
+                fold.survey
+                    .values()
+                    .filter(|history| history.is_lost())
+                    .map(|history| history.name.clone()),
+            );
+        }
+        let runs = runs_of(&lane.seeds).chain(lane.runs.iter().cloned()).chain(lost);
         let fresh = VecDeque::from_iter(runs.filter(|run| self.need(order, run).is_some()));
         if lane.state == LaneState::Inherited {
             self.suspect(&fresh);
@@ -151,7 +197,7 @@ impl Agenda {
     /// makes their workers leave a record, and from then on the ledger keeps the count.
     fn suspect(&mut self, runs: &VecDeque<RunName>) {
         for (place, run) in runs.iter().enumerate() {
-            let takeovers = self.survey.get(run).map_or(0, History::takeovers);
+            let takeovers = self.fold.read(run, History::takeovers);
             if takeovers > 0 || place < SUSPECTED_RUNS {
                 self.abandoned
                     .insert(run.clone(), Abandoned { times: takeovers + 1, is_alone: true });
@@ -159,22 +205,40 @@ impl Agenda {
         }
     }
 
-    pub fn learn(&mut self, addition: History, now: Instant) {
-        let run = addition.name.clone();
-        for result in addition.results() {
-            self.costs.add(result, addition.stored_bytes(result));
-            self.control.get_or_insert_with(|| run.clone());
-            self.abandoned.remove(&run);
+    /// The fold has something new of the run.
+    pub fn learn(&mut self, run: &RunName, now: Instant) {
+        self.fold.clone().read(run, |history| self.note_results(history));
+        self.review(run, now);
+    }
+
+    fn note_results(&mut self, history: &History) {
+        let Some(result) = history.results().next() else { return };
+        self.costs.add(result, history.stored_bytes(result));
+        self.abandoned.remove(&history.name);
+        // A submitter's own worker may make only the runs that were ordered.
+        let is_ordered = |run| self.lanes.values().any(|lane| lane.includes(run));
+        if self
+            .control
+            .as_ref()
+            .is_none_or(|control| !is_ordered(control) && is_ordered(&history.name))
+        {
+            self.control = Some(history.name.clone());
         }
-        self.survey.insert(run.clone(), addition);
-        self.review(&run, now);
+    }
+
+    pub fn learn_inputs(&mut self, inputs: Arc<Listing>, now: Instant) {
+        if !Arc::ptr_eq(&std::mem::replace(&mut self.inputs, inputs), &self.inputs) {
+            self.waiting.clone().iter().for_each(|run| self.review(run, now));
+        }
     }
 
     /// Queues the run for each order that wants something more of it.
     fn review(&mut self, run: &RunName, now: Instant) {
-        let history = self.history(run);
-        let (is_waiting, is_postponed) =
-            (matches!(history.state(), State::Waiting(_)), history.is_postponed());
+        let (is_waiting, is_postponed) = self.fold.read(run, |history| {
+            let lacks_input =
+                history.waits().any(|input| self.inputs.get(input.question, &input.path).is_none());
+            (lacks_input && matches!(history.state(), State::Waiting(_)), history.is_postponed())
+        });
         match is_waiting {
             true => _ = self.waiting.insert(run.clone()),
             false => _ = self.waiting.remove(run),
@@ -212,7 +276,7 @@ impl Agenda {
     pub fn abandon(&mut self, job: &Job) {
         for run in job.runs() {
             let abandoned = self.abandoned.entry(run.clone()).or_default();
-            abandoned.times = abandoned.times.max(job.abandonments) + 1;
+            abandoned.times = abandoned.times.max(job.abandonments).saturating_add(1);
             if job.tasks.len() > 1 && abandoned.times >= SUSPECT_AFTER {
                 *abandoned = Abandoned { times: 0, is_alone: true };
             }

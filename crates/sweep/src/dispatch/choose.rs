@@ -1,5 +1,6 @@
 //! Which runs of one order a certain worker is given next.
 
+use tidelock_inputs::Hash;
 use tokio::time::Instant;
 
 use super::agenda::{Agenda, REPAIRS};
@@ -16,7 +17,7 @@ const MAX_RESUMED_RUNS: usize = 100;
 pub(super) struct Asker<'a> {
     pub member: &'a Member,
     pub roster: &'a Roster,
-    pub store: &'a str,
+    pub sweep: Hash,
     pub terms: &'a Terms,
     pub run_bytes: u64,
     pub now: Instant,
@@ -35,7 +36,7 @@ impl Witnesses for Asker<'_> {
         self.roster.present(self.terms.policy.lease, self.now).any(|other| {
             !is_known(other)
                 && other.profile.refusal(self.terms, self.run_bytes).is_none()
-                && !other.obstacles.contains_key(self.store)
+                && !other.obstacles.contains_key(&self.sweep)
         })
     }
 
@@ -85,13 +86,14 @@ impl Agenda {
         let is_due = |(run, since): &(&RunName, &Instant)| {
             let history = self.history(run);
             **since < asker.member.joined
-                && (lane.includes(run) || order == REPAIRS && history.loss().is_some())
+                && (lane.includes(run) || order == REPAIRS && history.is_lost())
                 && self.holders(run) == 0
                 && !blame::has_tried(&history, asker.member.profile.id)
         };
         let due = self.postponed.iter().filter(is_due).take(MAX_RESUMED_RUNS);
-        let tasks = Vec::from_iter(due.map(|(run, _)| self.history(run).task()));
-        (!tasks.is_empty()).then(|| Job::new(tasks, Purpose::Resume, lane.terms.policy))
+        let resume = |history: History| (history.task(), history.forgivable(false));
+        let (tasks, attempts): (Vec<_>, _) = due.map(|(run, _)| resume(self.history(run))).unzip();
+        (!tasks.is_empty()).then(|| Job::new(tasks, Purpose::Resume(attempts), lane.terms.policy))
     }
 
     pub fn job_runs(&self, order: OrderId) -> usize {

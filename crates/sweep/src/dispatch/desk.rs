@@ -10,7 +10,7 @@ use tokio::time::{Instant, MissedTickBehavior, interval, timeout};
 use super::{Answer, Call, Dispatcher, Scope, TICK};
 use crate::job::WorkerId;
 
-pub struct Desk {
+pub(crate) struct Desk {
     state: Mutex<State>,
     has_changed: Notify,
 }

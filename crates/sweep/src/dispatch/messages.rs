@@ -56,7 +56,7 @@ pub struct Profile {
     pub processors: usize,
     /// The most runs that it makes at once.
     pub jobs: usize,
-    /// The most that one run can have. `None` if the worker packs, so that others' figures don't hold.
+    /// The most that one run can have. `None` if it is to try any run, as when it packs.
     pub memory_bytes: Option<u64>,
     pub allowed: Allowed,
 }
@@ -75,6 +75,8 @@ pub struct Allowed {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Assignment {
     pub id: JobId,
+    pub sweep: Hash,
+    /// The sweep's name.
     pub store: String,
     pub order: OrderId,
     pub build: Build,
@@ -101,8 +103,8 @@ pub struct Report {
 pub enum Obstacle {
     /// It will be no different the next time.
     Lasting(String),
-    /// The key of an input that is missing or damaged.
-    Damaged(String),
+    /// An input is missing or damaged.
+    Damage,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -120,8 +122,9 @@ pub struct Standing {
     pub workers: usize,
     /// Why none of those workers may run it.
     pub refusal: Option<String>,
-    /// The keys of inputs that workers have found missing or damaged.
-    pub doubted: Vec<String>,
+    /// Whether a worker has found an input missing or damaged.
+    pub doubts_inputs: bool,
+    pub is_withdrawn: bool,
     pub bottleneck: Option<Bottleneck>,
 }
 

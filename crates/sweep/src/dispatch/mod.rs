@@ -8,38 +8,44 @@
 //! A sweep on one machine has a dispatcher in its own process. A fleet's is that of the elected
 //! keeper. The next one reads the ledger, and learns the leases from the workers' first calls.
 //!
-//! The dispatcher does no input or output, and is told the time. A [`Desk`] runs it.
+//! The dispatcher does no input or output, and is told the time. A [`Desk`] runs it, and a fleet's
+//! [`Office`] reads the ledger for it.
 
 mod agenda;
 mod choose;
 mod desk;
 mod messages;
+mod office;
 mod roster;
 mod size;
 mod standing;
 mod window;
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 use std::time::Duration;
 
+use tidelock_inputs::{Hash, Listing};
 use tokio::time::Instant;
 
-use self::agenda::{Agenda, LaneState};
+use self::agenda::{Agenda, LaneState, REPAIRS};
 use self::choose::Asker;
-pub use self::desk::Desk;
+pub(crate) use self::desk::Desk;
 pub use self::messages::{
     Allowed, Answer, Assignment, Call, JobId, Obstacle, Overview, Profile, Report, Share, Standing,
     Wish,
 };
+pub use self::office::Office;
 pub(crate) use self::roster::Member;
 use self::roster::Roster;
 pub(crate) use self::size::JOB_TIME;
 use self::window::Window;
+use crate::Activity;
 use crate::backpressure::RecentTime;
-use crate::blame::{self, SUSPECT_AFTER};
+use crate::blame;
+use crate::feed::{News, SharedFold};
 use crate::history::Need;
-use crate::job::{Job, Order, OrderId, Purpose, WorkerId};
-use crate::{Activity, History};
+use crate::job::{Job, MAX_LEASE, Order, OrderId, Purpose, WorkerId};
 
 /// How often [`Dispatcher::tick`] is to be called.
 const TICK: Duration = Duration::from_millis(100);
@@ -51,17 +57,17 @@ const MAX_GRACE: Duration = Duration::from_secs(10);
 
 /// Whom a dispatcher serves.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Scope {
+pub(crate) enum Scope {
     /// The one worker in its own process, which needs no lease and no window.
     Process,
     Fleet,
 }
 
-pub struct Dispatcher {
+pub(crate) struct Dispatcher {
     scope: Scope,
-    agendas: BTreeMap<String, Agenda>,
-    /// The stores that may have something to hand out. The others cost no time.
-    active: BTreeSet<String>,
+    agendas: BTreeMap<Hash, Agenda>,
+    /// The sweeps that may have something to hand out. The others cost no time.
+    active: BTreeSet<Hash>,
     roster: Roster,
     leases: BTreeMap<JobId, Lease>,
     /// The jobs that are slow, and may be raced.
@@ -73,8 +79,6 @@ pub struct Dispatcher {
     turn: u64,
     window: Window,
     recent_time: RecentTime,
-    /// When it had read the ledger. `None` until then.
-    began: Option<Instant>,
     last_tick: Instant,
 }
 
@@ -107,38 +111,71 @@ impl Dispatcher {
             turn: 0,
             window: Window::new(now),
             recent_time: RecentTime::default(),
-            began: (scope == Scope::Process).then_some(now),
             last_tick: now,
         }
     }
 
-    /// It has been told all that the ledger had when it was made, and may now hand out jobs.
-    pub fn begin(&mut self, now: Instant) {
-        self.began.get_or_insert(now);
+    pub fn name(&mut self, sweep: Hash, name: String) {
+        self.agenda(sweep).name = name;
     }
 
-    pub fn place(&mut self, store: &str, order: Order) {
-        let state = if self.began.is_some() { LaneState::New } else { LaneState::Inherited };
+    /// An earlier dispatcher may have handed out the runs of an order that `is_inherited`.
+    pub fn place(&mut self, sweep: Hash, order: Order, is_inherited: bool) {
+        let state = if is_inherited { LaneState::Inherited } else { LaneState::New };
         let repairs = self.scope == Scope::Fleet;
-        let agenda = self.agenda(store);
+        let agenda = self.agenda(sweep);
         if repairs {
             agenda.repair_on(&order.terms, state);
         }
         agenda.place(order, state);
     }
 
-    pub fn withdraw(&mut self, store: &str, order: OrderId) {
-        self.agenda(store).withdraw(order);
+    pub fn withdraw(&mut self, sweep: Hash, orders: &[OrderId]) {
+        orders.iter().for_each(|&order| self.agenda(sweep).withdraw(order));
     }
 
-    pub fn learn(&mut self, store: &str, addition: History, now: Instant) {
-        self.agenda(store).learn(addition, now);
+    /// `fold` has all that the ledger had a moment ago, so the sweep's jobs can now be handed out.
+    pub fn wake(&mut self, sweep: Hash, fold: SharedFold, now: Instant) {
+        self.agenda(sweep).wake(fold, now);
     }
 
-    /// For a change, after which the store may have something to hand out.
-    fn agenda(&mut self, store: &str) -> &mut Agenda {
-        self.active.insert(store.into());
-        self.agendas.entry(store.into()).or_default()
+    /// Returns whether the sweep had nothing to do, and is now dormant.
+    pub fn let_sleep(&mut self, sweep: Hash) -> bool {
+        self.agenda(sweep).let_sleep()
+    }
+
+    pub fn learn(&mut self, sweep: Hash, news: News, now: Instant) {
+        let agenda = self.agenda(sweep);
+        news.orders.into_iter().for_each(|order| agenda.place(order, LaneState::New));
+        news.runs.iter().for_each(|run| agenda.learn(run, now));
+    }
+
+    pub fn learn_inputs(&mut self, sweep: Hash, inputs: Arc<Listing>, now: Instant) {
+        self.agenda(sweep).learn_inputs(inputs, now);
+    }
+
+    /// For a change, after which the sweep may have something to hand out.
+    fn agenda(&mut self, sweep: Hash) -> &mut Agenda {
+        self.active.insert(sweep);
+        self.agendas.entry(sweep).or_default()
+    }
+
+    pub fn has_orders(&self, sweep: Hash) -> bool {
+        self.agendas
+            .get(&sweep)
+            .is_some_and(|agenda| agenda.lanes.keys().any(|&order| order != REPAIRS))
+    }
+
+    pub fn is_withdrawn(&self, sweep: Hash, order: OrderId) -> bool {
+        self.agendas.get(&sweep).is_some_and(|agenda| agenda.withdrawn.contains(&order))
+    }
+
+    pub fn has_waiting_runs(&self, sweep: Hash) -> bool {
+        self.agendas.get(&sweep).is_some_and(|agenda| !agenda.waiting.is_empty())
+    }
+
+    pub fn sweep_of(&self, job: JobId) -> Option<Hash> {
+        self.leases.get(&job).map(|lease| lease.assignment.sweep)
     }
 
     /// Takes in a call, which stays open until it is answered. The facts of the jobs that have ended
@@ -154,7 +191,7 @@ impl Dispatcher {
         }
         call.ended.into_iter().for_each(|report| self.hear_report(worker, report, now));
         let mut let_go = self.roster.member(worker).jobs.clone();
-        for assignment in call.held {
+        for assignment in call.held.into_iter().filter(|held| held.job.policy.lease <= MAX_LEASE) {
             let_go.remove(&assignment.id);
             match self.leases.get_mut(&assignment.id) {
                 Some(lease) => lease.renewed = now,
@@ -167,32 +204,29 @@ impl Dispatcher {
 
     fn hear_report(&mut self, worker: WorkerId, report: Report, now: Instant) {
         let Some(lease) = self.leases.get(&report.job) else { return };
-        let store = lease.assignment.store.clone();
+        let sweep = lease.assignment.sweep;
         if let Some(cost) = report.cost {
             self.window.add(cost, now);
             if report.memory_bytes > 0 {
-                self.agenda(&store).costs.memory_bytes.add(report.memory_bytes as f64);
+                self.agenda(sweep).costs.memory_bytes.add(report.memory_bytes as f64);
             }
         }
         let member = self.roster.member_mut(worker);
         member.rests.retain(|_, until| now < *until);
-        member.rests.extend(now.checked_add(report.rest).map(|until| (store.clone(), until)));
-        match report.obstacle {
-            Some(obstacle) => member.obstacles.insert(store, obstacle),
-            None => member.obstacles.remove(&store),
-        };
+        member.rests.extend(now.checked_add(report.rest).map(|until| (sweep, until)));
+        member.obstacles.extend(report.obstacle.map(|obstacle| (sweep, obstacle)));
     }
 
     /// Believes a worker that has a job from an earlier dispatcher, or one whose lease has run out.
     fn adopt(&mut self, worker: WorkerId, assignment: Assignment, now: Instant) {
-        self.agenda(&assignment.store).pardon(&assignment.job);
+        self.agenda(assignment.sweep).pardon(&assignment.job);
         self.lease(worker, assignment, now);
         self.window.admit(self.leases.len() as u64);
     }
 
     fn lease(&mut self, worker: WorkerId, assignment: Assignment, now: Instant) {
         self.turn += 1;
-        let (turn, agenda) = (self.turn, self.agenda(&assignment.store));
+        let (turn, agenda) = (self.turn, self.agenda(assignment.sweep));
         agenda.hold(&assignment.job);
         let user = agenda.lanes.get_mut(&assignment.order).map_or_else(String::new, |lane| {
             lane.turn = turn;
@@ -202,6 +236,7 @@ impl Dispatcher {
         *jobs = UserJobs { held: jobs.held + 1, turn };
         *self.order_jobs.entry(assignment.order).or_default() += 1;
         self.roster.add_job(worker, assignment.id);
+        self.roster.member_mut(worker).obstacles.remove(&assignment.sweep);
         self.leases
             .insert(assignment.id, Lease { worker, user, assignment, taken: now, renewed: now });
     }
@@ -213,7 +248,7 @@ impl Dispatcher {
         self.user_jobs.get_mut(&user).expect("it was counted").held -= 1;
         let jobs = self.order_jobs.remove(&assignment.order).expect("it was counted");
         self.order_jobs.extend((jobs > 1).then_some((assignment.order, jobs - 1)));
-        self.agenda(&assignment.store).release(&assignment.job, now);
+        self.agenda(assignment.sweep).release(&assignment.job, now);
     }
 
     /// Ends the leases of silent workers, finds the slow jobs, and sizes the window.
@@ -231,7 +266,7 @@ impl Dispatcher {
         let has_ended = |lease: &&Lease| now - lease.renewed > lease.assignment.job.policy.lease;
         let ended = self.leases.values().filter(has_ended).map(|lease| lease.assignment.clone());
         for assignment in Vec::from_iter(ended) {
-            self.agenda(&assignment.store).abandon(&assignment.job);
+            self.agenda(assignment.sweep).abandon(&assignment.job);
             self.release(assignment.id, now);
         }
         let overdue = self.leases.values().filter(|lease| self.is_overdue(lease, now));
@@ -239,7 +274,7 @@ impl Dispatcher {
         self.roster.forget_the_gone(now);
 
         let in_flight = self.leases.len() as u64;
-        let lanes = self.active.iter().flat_map(|store| self.agendas[store].lanes.values());
+        let lanes = self.active.iter().flat_map(|sweep| self.agendas[sweep].lanes.values());
         let has_backlog = lanes.into_iter().any(|lane| !lane.fresh.is_empty());
         let is_full = has_backlog && !self.window.has_room(in_flight);
         let held_back = if is_full { self.roster.asking().len() } else { 0 };
@@ -249,9 +284,9 @@ impl Dispatcher {
 
     /// When the store is slow for every job, none is a straggler.
     fn is_overdue(&self, lease: &Lease, now: Instant) -> bool {
-        let Assignment { store, job, .. } = &lease.assignment;
-        let (costs, term) = (&self.agendas[store].costs, job.policy.lease);
-        let trial = if job.abandonments < SUSPECT_AFTER { 0 } else { 1 };
+        let Assignment { sweep, job, .. } = &lease.assignment;
+        let (costs, term) = (&self.agendas[sweep].costs, job.policy.lease);
+        let trial = usize::from(job.is_trial());
         let expected = costs.time_of(job.tasks.len() + trial) + term * trial as u32;
         now - lease.taken > term.max(2 * expected) + 2 * self.window.storing()
     }
@@ -286,14 +321,14 @@ impl Dispatcher {
 
     /// Whether other workers have given every run of the job what the job is for.
     fn is_overtaken(&self, lease: &Lease, member: &Member) -> bool {
-        let Assignment { store, job, .. } = &lease.assignment;
+        let Assignment { sweep, job, .. } = &lease.assignment;
         let need = match job.purpose {
             Purpose::Run => Need::Result,
             Purpose::Rerun => Need::Rerun,
             _ => return false,
         };
         job.runs().all(|run| {
-            let history = self.agendas[store].history(run);
+            let history = self.agendas[sweep].history(run);
             let mut latest =
                 history.results().filter(|result| result.is_rerun == (need == Need::Rerun));
             history.need(&job.policy) != Some(need)
@@ -304,31 +339,39 @@ impl Dispatcher {
 
     fn assign(&mut self, worker: WorkerId, free_bytes: u64, now: Instant) -> Option<Assignment> {
         let member = self.roster.member(worker);
-        let is_trial = |job| self.leases[job].assignment.job.abandonments >= SUSPECT_AFTER;
+        let is_trial = |job| self.leases[job].assignment.job.is_trial();
         if member.jobs.iter().any(is_trial) || !self.roster.has_processor_for(member) {
             return None;
         }
         let has_room =
             self.scope == Scope::Process || self.window.has_room(self.leases.len() as u64);
         let mut chosen = None;
-        for (store, order) in self.lanes_by_share(now) {
-            if !self.may_serve(worker, &store, order, now) {
+        for (sweep, order) in self.lanes_by_share(now) {
+            if !self.may_serve(worker, sweep, order, now) {
                 continue;
             }
-            let agenda = self.agendas.get_mut(&store).expect("it is active");
+            let agenda = self.agendas.get_mut(&sweep).expect("it is active");
             let (member, terms) = (self.roster.member(worker), &agenda.lanes[&order].terms.clone());
             let run_bytes = agenda.costs.memory_bytes.value as u64;
             // Smaller jobs must not take the memory as it comes free, or this one would never fit.
             if run_bytes > free_bytes && agenda.lanes[&order].queued() > 0 {
                 return None;
             }
-            let asker =
-                Asker { member, roster: &self.roster, store: &store, terms, run_bytes, now };
+            let asker = Asker { member, roster: &self.roster, sweep, terms, run_bytes, now };
             let job = agenda.take_again(order, &asker);
             let job = job.or_else(|| has_room.then(|| agenda.take_fresh(order, &asker))?);
             if let Some(job) = job.or_else(|| agenda.take_postponed(order, &asker)) {
-                let (id, build) = (fastrand::u64(..), terms.build.clone());
-                chosen = Some(Assignment { id, store, order, build, memory_bytes: run_bytes, job });
+                let (id, store, build) =
+                    (fastrand::u64(..), agenda.name.clone(), terms.build.clone());
+                chosen = Some(Assignment {
+                    id,
+                    sweep,
+                    store,
+                    order,
+                    build,
+                    memory_bytes: run_bytes,
+                    job,
+                });
                 break;
             }
         }
@@ -338,24 +381,24 @@ impl Dispatcher {
         Some(assignment)
     }
 
-    fn may_serve(&self, worker: WorkerId, store: &str, order: OrderId, now: Instant) -> bool {
-        let (member, agenda) = (self.roster.member(worker), &self.agendas[store]);
+    fn may_serve(&self, worker: WorkerId, sweep: Hash, order: OrderId, now: Instant) -> bool {
+        let (member, agenda) = (self.roster.member(worker), &self.agendas[&sweep]);
         let run_bytes = agenda.costs.memory_bytes.value as u64;
         let is_fit = |terms| member.profile.refusal(terms, run_bytes).is_none();
         agenda.lanes.get(&order).is_some_and(|lane| is_fit(&lane.terms))
-            && member.rests.get(store).is_none_or(|&until| until <= now)
+            && member.rests.get(&sweep).is_none_or(|&until| until <= now)
     }
 
     /// A copy of a slow job, for a worker that has nothing else to do.
     fn backup(&self, worker: WorkerId, free_bytes: u64, now: Instant) -> Option<Assignment> {
         let may_race = |lease: &&Lease| {
-            let Assignment { store, order, memory_bytes, job, .. } = &lease.assignment;
-            let agenda = &self.agendas[store];
+            let Assignment { sweep, order, memory_bytes, job, .. } = &lease.assignment;
+            let agenda = &self.agendas[sweep];
             let is_open =
                 |run| agenda.holders(run) == 1 && !blame::has_tried(&agenda.history(run), worker);
             lease.worker != worker
                 && *memory_bytes <= free_bytes
-                && self.may_serve(worker, store, *order, now)
+                && self.may_serve(worker, *sweep, *order, now)
                 && job.runs().all(is_open)
                 && !self.is_overtaken(lease, self.roster.member(worker))
         };
@@ -367,11 +410,11 @@ impl Dispatcher {
 
     /// The orders that may have a job, and first those of the user who has the fewest. Among one
     /// user's orders, the same holds. Between equals, the one that has waited longest is first.
-    fn lanes_by_share(&mut self, now: Instant) -> Vec<(String, OrderId)> {
-        let Some(began) = self.began else { return Vec::new() };
+    fn lanes_by_share(&mut self, now: Instant) -> Vec<(Hash, OrderId)> {
         let mut lanes = Vec::new();
-        self.active.retain(|store| {
-            let agenda = self.agendas.get_mut(store).expect("it is active");
+        self.active.retain(|sweep| {
+            let agenda = self.agendas.get_mut(sweep).expect("it is active");
+            let Some(began) = agenda.awake_since else { return false };
             let mut is_active = false;
             for order in Vec::from_iter(agenda.lanes.keys().copied()) {
                 let lane = &agenda.lanes[&order];
@@ -387,16 +430,16 @@ impl Dispatcher {
                     self.window.expect(agenda.costs.time_of(runs), bytes, now);
                 }
                 let lane = &agenda.lanes[&order];
-                if lane.queued() > 0 || agenda.postponed.keys().any(|run| lane.includes(run)) {
+                if lane.queued() > 0 || !agenda.postponed.is_empty() {
                     let user = self.user_jobs.get(&lane.terms.user).copied().unwrap_or_default();
                     let jobs = self.order_jobs.get(&order).copied().unwrap_or(0);
-                    lanes.push(((user, jobs, lane.turn), store.clone(), order));
+                    lanes.push(((user, jobs, lane.turn), *sweep, order));
                     is_active = true;
                 }
             }
             is_active
         });
         lanes.sort();
-        lanes.into_iter().map(|(_, store, order)| (store, order)).collect()
+        lanes.into_iter().map(|(_, sweep, order)| (sweep, order)).collect()
     }
 }

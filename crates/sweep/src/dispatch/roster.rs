@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use tidelock_inputs::Hash;
 use tokio::time::Instant;
 
 use super::messages::{Call, JobId, Obstacle, Profile, Wish};
@@ -23,10 +24,10 @@ pub(crate) struct Member {
     pub open_call: Option<Wish>,
     has_left: bool,
     pub jobs: BTreeSet<JobId>,
-    /// By store, until when it takes no job of that sweep.
-    pub rests: BTreeMap<String, Instant>,
-    /// By store, what has kept it from its last job.
-    pub obstacles: BTreeMap<String, Obstacle>,
+    /// By sweep, until when it takes no job of it.
+    pub rests: BTreeMap<Hash, Instant>,
+    /// By sweep, what has kept it from its last job.
+    pub obstacles: BTreeMap<Hash, Obstacle>,
 }
 
 /// Workers that share their processors. Runs that share a processor spoil each other's caches: 17

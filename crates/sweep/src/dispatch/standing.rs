@@ -3,39 +3,46 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use tidelock_inputs::Hash;
 use tokio::time::Instant;
 
 use super::Dispatcher;
 use super::messages::{Obstacle, Overview, Share, Standing};
 use super::roster::Member;
-use crate::job::Terms;
+use crate::job::{OrderId, Terms};
 
 /// For the fleet's status, a worker counts until it has been silent this long.
 const PRESENCE: Duration = Duration::from_secs(10);
 
 impl Dispatcher {
-    /// How an order on these `terms` fares in `store`, or would.
-    pub fn standing(&mut self, store: &str, terms: &Terms, now: Instant) -> Standing {
-        let measured = self.agendas.get(store).map(|agenda| agenda.costs.memory_bytes.value as u64);
+    /// How an order on these `terms` fares, though the dispatcher may not have read it yet.
+    pub fn standing(
+        &mut self,
+        sweep: Hash,
+        order: OrderId,
+        terms: &Terms,
+        now: Instant,
+    ) -> Standing {
+        let measured =
+            self.agendas.get(&sweep).map(|agenda| agenda.costs.memory_bytes.value as u64);
         let run_bytes = measured.filter(|&bytes| bytes > 0).unwrap_or(terms.memory_bytes);
         let present = Vec::from_iter(self.roster.present(terms.policy.lease, now));
         let reason = |member: &&Member| match member.profile.refusal(terms, run_bytes) {
             Some(refusal) => Some(format!("a worker {}", refusal.explain(terms, run_bytes))),
-            None => match member.obstacles.get(store)? {
+            None => match member.obstacles.get(&sweep)? {
                 Obstacle::Lasting(problem) => Some(format!("a worker says: {problem}")),
-                Obstacle::Damaged(_) => None,
+                Obstacle::Damage => None,
             },
         };
         let reasons = present.iter().map(reason).collect::<Option<BTreeSet<_>>>();
         let refusal = reasons.filter(|reasons| !reasons.is_empty());
-        let doubted = present.iter().filter_map(|member| match member.obstacles.get(store)? {
-            Obstacle::Damaged(key) => Some(key.clone()),
-            Obstacle::Lasting(_) => None,
-        });
+        let doubts_inputs =
+            |member: &&Member| member.obstacles.get(&sweep) == Some(&Obstacle::Damage);
         Standing {
             workers: present.len(),
             refusal: refusal.map(|reasons| Vec::from_iter(reasons.into_iter().take(3)).join("; ")),
-            doubted: Vec::from_iter(BTreeSet::from_iter(doubted)),
+            doubts_inputs: present.iter().any(doubts_inputs),
+            is_withdrawn: self.is_withdrawn(sweep, order),
             bottleneck: Some(self.recent_time.bottleneck(now)),
         }
     }
@@ -45,7 +52,7 @@ impl Dispatcher {
         for (user, jobs) in self.user_jobs.iter().filter(|(_, jobs)| jobs.held > 0) {
             shares.entry(user).or_default().jobs = jobs.held;
         }
-        let lanes = self.active.iter().flat_map(|store| self.agendas[store].lanes.values());
+        let lanes = self.active.iter().flat_map(|sweep| self.agendas[sweep].lanes.values());
         for lane in lanes.filter(|lane| lane.queued() > 0) {
             shares.entry(&lane.terms.user).or_default().queued_runs += lane.queued();
         }

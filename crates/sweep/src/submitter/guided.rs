@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use tokio::time::Instant;
 
-use super::{Submitter, is_worth_waiting_for};
+use super::{Submitter, Workers, is_worth_waiting_for};
 use crate::job::Policy;
 use crate::{History, Result, RunName, Runner, State, Sweep};
 
@@ -54,41 +54,39 @@ impl Submitter {
     /// Shows `guide` all that the store has, in the order in which it was made.
     pub async fn guided(
         sweep: &Sweep,
-        worker: Runner,
-        mut local_runner: Runner,
+        workers: Workers,
+        local_runner: Runner,
         policy: Policy,
         guide: &RefCell<impl Guide>,
     ) -> Result<Self> {
-        let sweep = sweep.clone();
-        local_runner.is_alone = true;
-        local_runner.confirm_layers().await?;
-        let watch = sweep.watch_noting_losses().await?;
-        let survey = watch.survey().clone();
-        let mut submitter = Self::new(sweep, worker, local_runner, policy, survey, watch).await?;
+        let mut submitter = Self::new(sweep, workers, local_runner, policy).await?;
+        submitter.forgive(History::is_postponed, false).await?;
+        let fold = submitter.feed.fold.clone();
+        let fold = fold.lock();
         // The guide decides which of the others are still wanted. Those that were set aside stay so.
-        let mut known = Vec::from_iter(submitter.survey.values());
-        known.retain(|history| history.need(&policy).is_none());
+        let (mut known, mut unfinished): (Vec<_>, Vec<_>) =
+            fold.survey.values().partition(|history| history.need(&policy).is_none());
         known.sort_by_key(|history| history.entries.last().map(|entry| entry.attempt));
         known.iter().for_each(|history| guide.borrow_mut().learn(history));
         submitter.has_found_a_failure = known.iter().any(|history| history.has_failed());
-        let is_unfinished = |it: &&History| it.need(&policy).is_some() && !it.entries.is_empty();
-        let unfinished = submitter.survey.values().filter(is_unfinished);
-        submitter.outstanding = unfinished.map(|history| history.name.clone()).collect();
+        unfinished.retain(|history| !history.entries.is_empty());
+        submitter.outstanding = unfinished.iter().map(|history| history.name.clone()).collect();
         Ok(submitter)
     }
 
     /// Follows `guide` until it wants no more. At least `jobs` jobs are outstanding meanwhile.
     pub async fn explore(&mut self, guide: &RefCell<impl Guide>, jobs: usize) -> Result<()> {
         if guide.borrow().is_satisfied() {
-            let (survey, has_found_a_failure) = (&self.survey, self.has_found_a_failure);
-            self.outstanding.retain(|it| is_worth_waiting_for(&survey[it], has_found_a_failure));
+            let is_awaited =
+                |history: &History| is_worth_waiting_for(history, self.has_found_a_failure);
+            self.outstanding.retain(|run| self.feed.fold.read(run, is_awaited));
             self.is_stopping = true;
             if self.outstanding.is_empty() {
                 return Ok(());
             }
         }
         let occupancy = Occupancy { since: Instant::now(), held: Duration::ZERO, runs: 0 };
-        let (occupancy, is_shared) = (RefCell::new(occupancy), self.local_runner.has_peers);
+        let (occupancy, is_shared) = (RefCell::new(occupancy), self.crew.is_fleet());
         let watcher = &mut |history: &History| {
             occupancy.borrow_mut().add(history);
             guide.borrow_mut().learn(history);
@@ -120,9 +118,9 @@ impl Submitter {
             && let mut names = more(self.outstanding.len())
             && !names.is_empty()
         {
-            names.retain(|name| {
-                let history = self.survey.entry(name.clone()).or_insert(History::of(name.clone()));
-                matches!(history.state(), State::Pending) && self.outstanding.insert(name.clone())
+            let is_new = |history: &History| matches!(history.state(), State::Pending);
+            names.retain(|run| {
+                self.feed.fold.read(run, is_new) && self.outstanding.insert(run.clone())
             });
             groups.push(names);
         }

@@ -1,8 +1,10 @@
-//! Places an order, and follows the store until it lacks nothing that the order asks for.
+//! Places an order, and follows the ledger until it lacks nothing that the order asks for.
 //!
-//! It owns no state, so it may die at any moment, and any number may run.
+//! It owns no state, so it may die at any moment, and any number may run. Every result that it reports
+//! was read from the ledger, and not heard from a worker.
 
 mod guided;
+mod ordering;
 
 use std::collections::BTreeSet;
 use std::io;
@@ -11,17 +13,22 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tokio::sync::{mpsc, watch};
-use tokio::time::{MissedTickBehavior, interval};
+use tokio::time::sleep;
 use tracing::warn;
 
 pub use self::guided::Guide;
 use self::guided::More;
+use self::ordering::Crew;
+pub use self::ordering::{Inquiry, Workers};
 use crate::choice::ALLOW_FILES;
-use crate::job::{Build, Job, Order, OrderId, Policy, Terms};
-use crate::local::{Local, STORE};
+use crate::dispatch::{Desk, Scope, Standing};
+use crate::feed::{Feed, News};
+use crate::history::Need;
+use crate::job::{Job, OrderId, Policy, Purpose};
+use crate::local::Local;
 use crate::runner::Done;
 use crate::{
-    Bottleneck, Error, History, Result, RunName, Runner, Seeds, State, Survey, Sweep, Watch,
+    Bottleneck, Error, History, Result, RunName, Runner, Seeds, State, Survey, Sweep, blame,
 };
 
 /// After so many runs in a row for which no machine was fit, the rest would fare no better.
@@ -33,15 +40,19 @@ pub type Watcher<'a> = dyn FnMut(&History) -> ControlFlow<()> + 'a;
 
 pub struct Submitter {
     sweep: Sweep,
-    local: Arc<Local>,
-    news: mpsc::UnboundedReceiver<Vec<History>>,
-    order: OrderId,
     policy: Policy,
-    /// Adds to the bundle what remote workers miss.
+    crew: Crew,
+    order: OrderId,
+    /// Adds to the bundle what the fleet's workers miss.
     local_runner: Runner,
-    pub survey: Survey,
+    /// What a run of its own has taken, or zero.
+    memory_bytes: u64,
+    feed: Arc<Feed>,
+    /// The runs whose histories the feed has changed.
+    news: mpsc::UnboundedReceiver<Vec<RunName>>,
+    /// `None` for a hunt, which speaks of all the store's runs.
+    asked: Option<Asked>,
     outstanding: BTreeSet<RunName>,
-    is_guided: bool,
     /// The runs that even a sweep that the watcher has stopped waits for.
     unchecked: BTreeSet<RunName>,
     is_stopping: bool,
@@ -50,71 +61,108 @@ pub struct Submitter {
     bottleneck: watch::Sender<Option<Bottleneck>>,
 }
 
-impl Submitter {
-    /// One that `repairs_all` also makes again the lost runs that are not among `seeds`.
-    pub async fn attach(
-        sweep: &Sweep,
-        worker: Runner,
-        mut local_runner: Runner,
-        seeds: &Seeds,
-        mut policy: Policy,
-        repairs_all: bool,
-    ) -> Result<Self> {
-        let sweep = sweep.clone();
-        local_runner.is_alone = true;
-        local_runner.confirm_layers().await?;
-        sweep.request(seeds).await?;
-        let watch = sweep.watch_noting_losses().await?;
-        let mut survey = watch.survey().clone();
-        survey.retain(|name, history| {
-            let is_damaged = repairs_all && history.is_lost() && history.need(&policy).is_some();
-            policy.notes_moments |=
-                is_damaged && history.results().any(|it| !it.moments.is_empty());
-            is_damaged || name.branches.is_empty() && seeds.0.contains(&name.seed)
-        });
-        for run in seeds.0.iter().map(|&seed| RunName::from(seed)) {
-            survey.entry(run.clone()).or_insert(History::of(run));
-        }
-        for history in survey.values_mut().filter(|history| history.is_blamed_without_proof()) {
-            sweep.reset_attempts(history, true).await?;
-        }
-        let submitter = Self::new(sweep, worker, local_runner, policy, survey, watch).await?;
-        Ok(Self {
-            outstanding: submitter.survey.keys().cloned().collect(),
-            is_guided: false,
-            ..submitter
-        })
+struct Asked {
+    seeds: Seeds,
+    /// Other runs, which are to be repaired.
+    lost: BTreeSet<RunName>,
+}
+
+/// What a submitter has found in the end.
+pub struct Settled {
+    pub survey: Survey,
+    /// Why runs had to be left out of it, if any were.
+    pub refusal: Option<Error>,
+}
+
+impl Asked {
+    fn runs(&self) -> impl Iterator<Item = RunName> {
+        self.seeds.0.iter().map(|&seed| seed.into()).chain(self.lost.iter().cloned())
     }
 
-    /// The runs that were postponed get another chance, since the machines may have been mended.
-    async fn new(
-        sweep: Sweep,
-        worker: Runner,
+    fn includes(&self, run: &RunName) -> bool {
+        run.branches.is_empty() && self.seeds.0.contains(&run.seed) || self.lost.contains(run)
+    }
+}
+
+impl Submitter {
+    /// One that `repairs_all` also sees to the lost runs that are not among `seeds`.
+    pub async fn attach(
+        sweep: &Sweep,
+        workers: Workers,
         local_runner: Runner,
+        seeds: &Seeds,
         policy: Policy,
-        mut survey: Survey,
-        watch: Watch,
+        repairs_all: bool,
     ) -> Result<Self> {
-        for history in survey.values_mut().filter(|history| history.is_postponed()) {
-            sweep.reset_attempts(history, false).await?;
+        let mut submitter = Self::new(sweep, workers, local_runner, policy).await?;
+        sweep.request(seeds).await?;
+        let mut asked = Asked { seeds: seeds.clone(), lost: BTreeSet::new() };
+        for history in
+            submitter.feed.fold.lock().survey.values().filter(|history| history.is_lost())
+        {
+            let is_asked = asked.includes(&history.name);
+            asked.lost.extend((repairs_all && !is_asked).then(|| history.name.clone()));
+            let has_moments = history.results().any(|result| !result.moments.is_empty());
+            submitter.policy.notes_moments |= has_moments && (is_asked || repairs_all);
         }
-        let (local, news) = Local::new(worker, watch);
+        submitter.asked = Some(asked);
+        submitter.forgive(History::is_blamed_without_proof, true).await?;
+        submitter.forgive(History::is_postponed, false).await?;
+        Ok(submitter)
+    }
+
+    async fn new(
+        sweep: &Sweep,
+        workers: Workers,
+        mut local_runner: Runner,
+        policy: Policy,
+    ) -> Result<Self> {
+        local_runner.is_alone = true;
+        local_runner.confirm_layers().await?;
+        let (follower, fold) = sweep.watch_noting_losses().await?.into_parts();
+        let ((sender, news), id) = (mpsc::unbounded_channel(), sweep.id);
+        let tell_submitter = move |news: News| _ = sender.send(news.runs);
+        let (feed, crew) = match workers {
+            Workers::Fleet { keepers, user } => {
+                (Feed::new(follower, fold, tell_submitter).into(), Crew::fleet(keepers, user))
+            }
+            Workers::Here(runner) => {
+                let desk = Arc::new(Desk::new(Scope::Process));
+                let same_desk = desk.clone();
+                let feed = Arc::new(Feed::new(follower, fold, move |news| {
+                    let runs = News { runs: news.runs.clone(), orders: Vec::new() };
+                    same_desk.tell(|dispatcher, now| dispatcher.learn(id, runs, now));
+                    tell_submitter(news);
+                }));
+                (feed.clone(), Crew::Here(Local { desk, feed, runner: *runner }.into()))
+            }
+        };
         Ok(Self {
-            survey,
+            sweep: sweep.clone(),
+            policy,
+            crew,
+            order: OrderId::random(),
+            local_runner,
+            memory_bytes: 0,
+            feed,
+            news,
+            asked: None,
             outstanding: BTreeSet::new(),
             unchecked: BTreeSet::new(),
-            order: fastrand::u64(1..),
-            is_guided: true,
             is_stopping: false,
             has_found_a_failure: false,
             postponed_in_a_row: 0,
             bottleneck: watch::Sender::new(None),
-            sweep,
-            local,
-            news,
-            policy,
-            local_runner,
         })
+    }
+
+    pub fn asked_runs(&self) -> usize {
+        self.asked.as_ref().map_or(0, |asked| asked.seeds.0.len() + asked.lost.len())
+    }
+
+    /// Those of a sweep's runs, as far as they are known.
+    pub fn histories(&self) -> impl Iterator<Item = History> {
+        self.asked.iter().flat_map(Asked::runs).map(|run| self.feed.fold.history(&run))
     }
 
     /// What limits the sweep, while [`complete`](Self::complete) follows it.
@@ -122,42 +170,92 @@ impl Submitter {
         self.bottleneck.subscribe()
     }
 
-    pub async fn retry_set_aside(&mut self) -> Result<()> {
-        for history in self.survey.values_mut() {
-            self.sweep.reset_attempts(history, true).await?;
+    pub async fn retry_set_aside(&self) -> Result<()> {
+        self.forgive(History::has_failed_attempts, true).await
+    }
+
+    /// Gives the runs that are `chosen` another chance, since the machines may have been mended. It
+    /// forgives `all` their failures, or only those that were a machine's.
+    async fn forgive(&self, is_chosen: impl Fn(&History) -> bool, all: bool) -> Result<()> {
+        let is_chosen = |history: &&History| self.follows(&history.name) && is_chosen(history);
+        let chosen =
+            Vec::from_iter(self.feed.fold.lock().survey.values().filter(is_chosen).cloned());
+        for mut history in chosen {
+            self.sweep.reset_attempts(&mut history, all).await?;
+        }
+        self.feed.catch_up().await
+    }
+
+    fn follows(&self, run: &RunName) -> bool {
+        self.asked.as_ref().is_none_or(|asked| asked.includes(run))
+    }
+
+    /// Places the order. A fleet can then finish without a submitter, unless a seed looks outside the bundle.
+    pub async fn submit(&mut self, watcher: &mut Watcher<'_>) -> Result<()> {
+        self.local_runner.require_confirmed_layers().await?;
+        self.begin(watcher).await?;
+        while !self.outstanding.is_empty() && self.check().await?.refusal.is_some() {
+            sleep(CHECK_PERIOD).await;
         }
         Ok(())
     }
 
-    /// Submits, and then follows the workers to the end.
+    /// Places the order, and then follows the workers to the end.
     pub async fn complete(&mut self, watcher: &mut Watcher<'_>) -> Result<()> {
         self.follow(watcher, &mut |_| Vec::new()).await
     }
 
-    /// Adds to the survey all that the store has gained unheard, such as a stalled worker's late
-    /// result. Only then does the survey give a verdict. If it had to leave out runs, this returns why.
-    pub async fn settle(&mut self) -> Result<Option<Error>> {
-        self.local.catch_up().await?;
-        while let Ok(changed) = self.news.try_recv() {
-            changed.into_iter().for_each(|history| _ = self.learn(history));
-        }
+    /// Reads the ledger once more, for what has come late, such as a stalled worker's result. Only then
+    /// is there a verdict.
+    pub async fn settle(self) -> Result<Settled> {
+        self.feed.catch_up().await?;
         self.sweep.require_current().await?;
-        self.local_runner.confirm_results(&mut self.survey, self.policy).await
+        let mut survey = std::mem::take(&mut *self.feed.fold.lock()).survey;
+        survey.retain(|run, _| self.follows(run));
+        for run in self.asked.iter().flat_map(Asked::runs) {
+            survey.entry(run).or_insert_with_key(|run| History::of(run.clone()));
+        }
+        let refusal = self.local_runner.confirm_results(&mut survey, self.policy).await?;
+        Ok(Settled { survey, refusal })
     }
 
-    /// Returns the run's name, if it is one that this submitter follows.
-    fn learn(&mut self, history: History) -> Option<RunName> {
-        let name = Some(history.name.clone())
-            .filter(|name| self.is_guided || self.survey.contains_key(name))?;
-        self.survey.insert(name.clone(), history);
-        Some(name)
+    /// Reviews what the ledger has, and orders the rest.
+    async fn begin(&mut self, watcher: &mut Watcher<'_>) -> Result<()> {
+        let first =
+            self.asked.iter().flat_map(Asked::runs).chain(self.outstanding.first().cloned()).next();
+        let has_result = |history: &History| history.results().next().is_some();
+        let is_new = || !self.feed.fold.lock().survey.values().any(has_result);
+        // The first run gives workers the files that all runs read.
+        if let Some(first) = first
+            .filter(|run| self.crew.is_fleet() && self.local_runner.sees_origin(run) && is_new())
+        {
+            self.run_here(&first).await?;
+        }
+        self.outstanding.extend(self.asked.iter().flat_map(Asked::runs));
+        let mut next = self.outstanding.first().cloned();
+        while let Some(run) = next {
+            self.review(&run, watcher).await?;
+            next = self.outstanding.range(&run..).find(|&other| *other != run).cloned();
+        }
+        self.place().await
     }
 
     async fn follow(&mut self, watcher: &mut Watcher<'_>, more: &mut More<'_>) -> Result<()> {
-        let serving = self.local.clone().serve();
+        let (feed, is_fleet, serving) =
+            (self.feed.clone(), self.crew.is_fleet(), self.crew.serve());
+        let following = async {
+            loop {
+                match tolerate(feed.more().await, is_fleet) {
+                    Ok(Some(())) => {}
+                    Ok(None) => sleep(CHECK_PERIOD).await,
+                    Err(error) => return error,
+                }
+            }
+        };
         tokio::select! {
             followed = self.follow_workers(watcher, more) => followed,
             error = serving => Err(error),
+            error = following => Err(error),
         }
     }
 
@@ -166,117 +264,125 @@ impl Submitter {
         watcher: &mut Watcher<'_>,
         more: &mut More<'_>,
     ) -> Result<()> {
-        let known = Vec::from_iter(self.outstanding.iter().map(|name| self.survey[name].clone()));
-        let mut flow = self.absorb_all(known, watcher).await?;
-        self.local.desk.tell(|dispatcher, now| {
-            self.survey.values().for_each(|history| dispatcher.learn(STORE, history.clone(), now));
-        });
-        self.place(self.outstanding.iter().cloned().collect(), None);
-        let mut checks = interval(CHECK_PERIOD);
-        checks.set_missed_tick_behavior(MissedTickBehavior::Delay);
-        while flow.is_continue() {
-            for runs in self.extend(more) {
-                let job_runs = Some(runs.len());
-                self.place(runs, job_runs);
-            }
+        self.extend(more);
+        self.begin(watcher).await?;
+        let mut check = self.inquire();
+        while !self.has_stopped() {
+            let groups = self.extend(more);
+            self.order_more(groups).await?;
             if self.outstanding.is_empty() {
                 break;
             }
             tokio::select! {
-                Some(additions) = self.news.recv() => flow = self.absorb_all(additions, watcher).await?,
-                _ = checks.tick() => {
-                    let terms = self.terms(None);
-                    let standing = self.local.desk.ask(|dispatcher, now| dispatcher.standing(STORE, &terms, now));
-                    self.bottleneck.send_replace(standing.bottleneck);
+                Some(runs) = self.news.recv() => self.review_all(runs, watcher).await?,
+                standing = &mut check => {
+                    self.heed(standing).await?;
+                    check = self.inquire();
                 }
+            }
+        }
+        self.withdraw(self.is_stopping).await;
+        Ok(())
+    }
+
+    fn has_stopped(&mut self) -> bool {
+        let (fold, has_found_a_failure) = (&self.feed.fold, self.has_found_a_failure);
+        let is_awaited = |history: &History| is_worth_waiting_for(history, has_found_a_failure);
+        self.is_stopping && {
+            self.unchecked.retain(|run| fold.read(run, is_awaited));
+            self.unchecked.is_empty()
+        }
+    }
+
+    /// Takes in all the news that there is, so that a hunt orders its next runs together.
+    async fn review_all(
+        &mut self,
+        mut runs: Vec<RunName>,
+        watcher: &mut Watcher<'_>,
+    ) -> Result<()> {
+        runs.extend(std::iter::from_fn(|| self.news.try_recv().ok()).flatten());
+        for run in runs {
+            if self.outstanding.contains(&run) {
+                self.review(&run, watcher).await?;
             }
         }
         Ok(())
     }
 
-    fn terms(&self, job_runs: Option<usize>) -> Terms {
-        let build = Build { version: self.sweep.definition.version.clone(), binary: None };
-        let (user, policy) = (String::new(), self.policy);
-        Terms { user, policy, build, has_checkers: false, memory_bytes: 0, job_runs }
-    }
-
-    fn place(&self, runs: Vec<RunName>, job_runs: Option<usize>) {
-        let order = Order { id: self.order, seeds: Vec::new(), runs, terms: self.terms(job_runs) };
-        self.local.desk.tell(|dispatcher, _| dispatcher.place(STORE, order));
-    }
-
-    async fn absorb_all(
-        &mut self,
-        additions: impl IntoIterator<Item = History>,
-        watcher: &mut Watcher<'_>,
-    ) -> Result<ControlFlow<()>> {
-        let names = Vec::from_iter(additions.into_iter().filter_map(|history| self.learn(history)));
-        for name in names {
-            if self.outstanding.contains(&name) {
-                self.review(name, watcher).await?;
-            }
-        }
-        let (survey, has_found_a_failure) = (&self.survey, self.has_found_a_failure);
-        if self.is_stopping {
-            self.unchecked.retain(|name| is_worth_waiting_for(&survey[name], has_found_a_failure));
-        }
-        let stops = self.is_stopping && self.unchecked.is_empty();
-        Ok(if stops { ControlFlow::Break(()) } else { ControlFlow::Continue(()) })
-    }
-
-    /// Acts on what has been learnt of an outstanding run.
-    async fn review(&mut self, name: RunName, watcher: &mut Watcher<'_>) -> Result<()> {
-        let can_go_on = self.supply(&name).await?;
-        let history = &self.survey[&name];
+    /// Acts on what is known of an outstanding run.
+    async fn review(&mut self, run: &RunName, watcher: &mut Watcher<'_>) -> Result<()> {
+        let mut history = self.feed.fold.history(run);
+        let can_go_on =
+            !matches!(history.state(), State::Waiting(_)) || self.supply(&mut history).await?;
         if can_go_on && history.need(&self.policy).is_some() {
-            self.unchecked.extend(is_worth_waiting_for(history, false).then_some(name));
+            self.unchecked.extend(is_worth_waiting_for(&history, false).then_some(history.name));
             return Ok(());
         }
-        self.outstanding.remove(&name);
-        self.unchecked.remove(&name);
+        self.outstanding.remove(run);
+        self.unchecked.remove(run);
         self.has_found_a_failure |= history.has_failed();
-        self.is_stopping |= watcher(history).is_break();
+        self.is_stopping |= watcher(&history).is_break();
         let reason = history.given_up(&self.policy).filter(|_| history.is_postponed());
         self.postponed_in_a_row = reason.map_or(0, |_| self.postponed_in_a_row + 1);
         if let Some(reason) = reason.filter(|_| self.postponed_in_a_row >= MAX_POSTPONED_RUNS) {
             let (action, cause) = ("run seeds on any machine".into(), io::Error::other(reason));
+            // The workers would only go on to postpone every other seed.
+            self.withdraw(true).await;
             return Err(Error::Machine { action, cause });
         }
         Ok(())
     }
 
     /// Adds what a waiting run lacks. Returns whether that could be done.
-    async fn supply(&mut self, name: &RunName) -> Result<bool> {
-        let history = &self.survey[name];
-        if !matches!(history.state(), State::Waiting(_)) {
+    async fn supply(&mut self, history: &mut History) -> Result<bool> {
+        let run = history.name.clone();
+        let Some(input) = self.local_runner.bundle.lacks(history).await? else {
+            self.crew.tell_inputs(self.sweep.id, self.local_runner.bundle.layers().await?.listing);
             return Ok(true);
-        }
-        let lacking = self.local_runner.bundle.lacks(history).await?;
-        if let Some(input) = lacking {
-            if !self.local_runner.sees_origin(name) {
-                if self.local_runner.origin.is_some() {
-                    warn!("you didn't ask for seed {name}, which is waiting; {ALLOW_FILES}");
-                }
-                return Ok(false);
+        };
+        if !self.local_runner.sees_origin(&run) {
+            if self.local_runner.origin.is_some() {
+                warn!("you didn't ask for seed {run}, which is waiting; {ALLOW_FILES}");
             }
-            // Anybody may have written that record. Only a run here shows what guests really read.
-            warn!("seed {name} is waiting for {}; running it here", input.path);
+            return Ok(false);
         }
-        self.run_locally(name).await?;
-        let changed = self.local.catch_up().await?;
-        changed
-            .into_iter()
-            .find(|history| history.name == *name)
-            .map(|history| self.learn(history));
-        Ok(!matches!(self.survey[name].state(), State::Waiting(_)))
+        // Anybody may have written that record. Only a run here shows what guests really read.
+        warn!("seed {run} is waiting for {}; running it here", input.path);
+        *history = self.run_here(&run).await?;
+        Ok(true)
     }
 
-    /// Runs a seed here, where the bundle can grow as it goes.
-    async fn run_locally(&self, run: &RunName) -> Result<()> {
-        let job = Job::run(run.clone(), self.survey[run].policy(self.policy));
-        let slot = self.local_runner.admission.enter().await;
-        self.local_runner.attempt(&job, slot, &mut Done::default()).await
+    /// Runs a seed here, where the bundle can grow as it goes, until it has a result or is set aside.
+    async fn run_here(&mut self, run: &RunName) -> Result<History> {
+        loop {
+            let history = self.feed.fold.history(run);
+            if history.need(&self.policy) != Some(Need::Result) {
+                return Ok(history);
+            }
+            let purpose = blame::give_up(&history, self.local_runner.id).unwrap_or(Purpose::Run);
+            let job = Job::new(vec![history.task()], purpose, history.policy(self.policy));
+            let job = Job { is_retry: history.has_failed_attempts(), ..job };
+            let (slot, mut done) = (self.local_runner.admission.enter().await, Done::default());
+            let attempted = self.local_runner.attempt(&job, slot, &mut done).await;
+            self.memory_bytes = self.memory_bytes.max(done.memory_bytes);
+            tolerate(attempted, self.crew.is_fleet())?;
+            while tolerate(self.feed.catch_up().await, self.crew.is_fleet())?.is_none() {}
+        }
     }
+
+    async fn check(&mut self) -> Result<Standing> {
+        let standing = self.crew.standing(self.sweep.id, self.order, self.terms(None)).await;
+        self.heed(standing).await
+    }
+}
+
+/// A fleet's servers may be away for any length of time.
+fn tolerate<T>(result: Result<T>, is_fleet: bool) -> Result<Option<T>> {
+    match result {
+        Err(error) if is_fleet && error.is_outage() => warn!("{error}"),
+        result => return result.map(Some),
+    }
+    Ok(None)
 }
 
 /// Whether a submitter that is stopping should still see the run through. A packed run that has failed

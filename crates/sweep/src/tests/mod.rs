@@ -117,11 +117,18 @@ impl Fixture {
     ) -> Survey {
         let (worker, seeds) = (self.runner(simulator).await.unwrap(), seeds.parse().unwrap());
         let local_runner = self.runner(Fake(steady)).await.unwrap();
-        let submitter = Submitter::attach(&self.sweep, worker, local_runner, &seeds, policy, false);
+        let submitter = Submitter::attach(
+            &self.sweep,
+            Workers::Here(worker.into()),
+            local_runner,
+            &seeds,
+            policy,
+            false,
+        );
         let (mut submitter, watcher) =
             (submitter.await.unwrap(), &mut |_: &_| ControlFlow::Continue(()));
         submitter.complete(watcher).await.unwrap();
-        submitter.survey
+        submitter.settle().await.unwrap().survey
     }
 
     /// Returns the file of the blob that it stores.

@@ -24,3 +24,5 @@ pub mod shrink;
 pub mod sweep;
 pub mod trace;
 pub mod verify;
+#[cfg(feature = "fleet")]
+pub mod worker;

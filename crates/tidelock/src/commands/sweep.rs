@@ -6,7 +6,9 @@ use std::time::Duration;
 
 use indicatif::{ProgressBar, ProgressStyle};
 use tidelock_scenario::{Course, Scenario};
-use tidelock_sweep::{Bottleneck, Choice, History, Policy, Proposal, Seeds, State, Submitter};
+use tidelock_sweep::{
+    Bottleneck, Choice, History, MAX_LEASE, Policy, Proposal, Seeds, Settled, State, Submitter,
+};
 use tokio::sync::watch;
 
 use crate::error::{Error, Exit, Result};
@@ -63,6 +65,15 @@ pub struct Sweep {
     /// How long a worker may be silent before its seeds go to others
     #[arg(long, value_name = "TIME", default_value = "10s", value_parser = lease)]
     lease: Duration,
+    // Frees this machine while the workers go on. Off because the exit status then says nothing of
+    // the seeds. Turn it on for a long sweep that you will attach to later. Gain not measured. See
+    // journal/jobs.md.
+    /// Order the seeds from the fleet, and leave
+    #[arg(long, requires = "fleet", conflicts_with = "stop_at_first_failure")]
+    detach: bool,
+    /// Call off what detached sweeps have ordered for this store. Its results stay
+    #[arg(long, requires = "fleet", conflicts_with_all = ["scenario", "seeds", "detach", "retry", "verify"])]
+    cancel: bool,
 }
 
 /// A seed takes some 200 bytes of memory, and a stranger's store can ask for millions with one empty file.
@@ -74,7 +85,7 @@ gave two digests, and otherwise with 4 if a seed is left without a result.
 
 Examples:
   tidelock sweep relay.yaml --seeds 1..2000 --store relay.store --stop-at-first-failure
-  tidelock sweep relay.yaml --seeds 1..2000 --store s3://hunts/relay";
+  tidelock sweep relay.yaml --seeds 1..2000 --store relay --fleet fleet.json";
 
 fn percent(text: &str) -> std::result::Result<f64, &'static str> {
     let number = text.trim_end_matches('%').parse().ok();
@@ -82,7 +93,7 @@ fn percent(text: &str) -> std::result::Result<f64, &'static str> {
 }
 
 fn lease(text: &str) -> std::result::Result<Duration, &'static str> {
-    let sensible = Duration::from_secs(1)..=Duration::from_secs(3600);
+    let sensible = Duration::from_secs(1)..=MAX_LEASE;
     let time = humantime::parse_duration(text).ok();
     time.filter(|time| sensible.contains(time)).ok_or("write a time from 1s to 1h")
 }
@@ -104,20 +115,29 @@ impl Sweep {
 
     async fn sweep(&self, proposal: Option<&Proposal>) -> Result<Exit> {
         let session = self.session.open(proposal, self.verify).await?;
+        if self.cancel {
+            let orders = session.sweep.withdraw(|_| true).await?;
+            return conclude(Exit::Passed, format_args!("{orders} orders withdrawn"));
+        }
         if self.verify {
             session.sweep.repair(session.setup()).await?;
         }
         let mut submitter = self.attach(&session).await?;
-        let mut progress = Progress::new(submitter.survey.len(), self.stop_at_first_failure);
+        let mut progress = Progress::new(submitter.asked_runs(), self.stop_at_first_failure);
         let reporting = report(progress.bar.clone(), submitter.bottleneck());
         let watcher = &mut |history: &History| progress.show(history);
+        if self.detach {
+            submitter.submit(watcher).await?;
+            let totals = findings::totals(submitter.histories());
+            return conclude(Exit::Passed, format_args!("queued; {totals}"));
+        }
         tokio::select! {
             done = submitter.complete(watcher) => done?,
             never = reporting => match never {},
         }
         drop(progress);
-        let refusal = submitter.settle().await?;
-        let (survey, policy) = (&submitter.survey, &self.policy());
+        let Settled { survey, refusal } = submitter.settle().await?;
+        let (survey, policy) = (&survey, &self.policy());
         let unmet = findings::Unmet::of(survey.values(), refusal.is_some());
         let exit = findings::exit(survey.values(), policy, unmet.is_failure());
         let summary = findings::summary(&session.sweep, survey, policy, &unmet);
@@ -135,7 +155,7 @@ impl Sweep {
     }
 
     async fn attach(&self, session: &Session<'_>) -> Result<Submitter> {
-        let (sweep, worker) = (&session.sweep, session.runner().await?);
+        let (sweep, workers) = (&session.sweep, session.workers().await?);
         let local_runner = session.runner().await?;
         let seeds = match &self.seeds {
             Some(seeds) => seeds,
@@ -151,14 +171,14 @@ impl Sweep {
             let help = format_args!("if you want so many, give --seeds {seeds:.20}");
             return Err(Error::new(Exit::BadInput, problem).help(help));
         }
-        let mut submitter =
-            Submitter::attach(sweep, worker, local_runner, seeds, self.policy(), self.verify)
+        let submitter =
+            Submitter::attach(sweep, workers, local_runner, seeds, self.policy(), self.verify)
                 .await?;
         if self.retry {
             submitter.retry_set_aside().await?;
         }
-        if submitter.survey.values().any(|it| !matches!(it.state(), State::Pending)) {
-            note(format_args!("resuming: {}", findings::totals(submitter.survey.values())));
+        if submitter.histories().any(|history| !matches!(history.state(), State::Pending)) {
+            note(format_args!("resuming: {}", findings::totals(submitter.histories())));
         }
         Ok(submitter)
     }

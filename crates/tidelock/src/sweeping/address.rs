@@ -73,6 +73,11 @@ fn on_fleet(name: &str, path: &Path) -> Result<Store> {
 
 #[cfg(not(feature = "fleet"))]
 fn on_fleet(_name: &str, _path: &Path) -> Result<Store> {
+    Err(without_fleet())
+}
+
+#[cfg(not(feature = "fleet"))]
+pub fn without_fleet() -> Error {
     let problem = "this build of Tidelock can't use a fleet, because it lacks the `fleet` feature";
-    Err(Error::new(Exit::BadInput, problem).help("build it without --no-default-features"))
+    Error::new(Exit::BadInput, problem).help("build it without --no-default-features")
 }

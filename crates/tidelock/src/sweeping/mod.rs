@@ -2,13 +2,14 @@
 
 mod address;
 pub mod findings;
+#[cfg(feature = "fleet")]
+pub mod metrics;
 mod session;
 
 use std::future::Future;
 use std::num::NonZeroUsize;
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 
-use tidelock_sweep::{ChildProcess, Setup, Workplace};
 use tokio::signal::unix::{SignalKind, signal};
 use tracing_subscriber::filter::{LevelFilter, Targets};
 use tracing_subscriber::prelude::*;
@@ -39,7 +40,7 @@ pub struct WorkerOptions {
     // journal/bugs/pack-far-pointer.md.
     /// On this machine, run many light hosts in one real process, which saves process ids and memory
     #[arg(long)]
-    pack: bool,
+    pub pack: bool,
     #[command(flatten)]
     pub checkers: Checkers,
 }
@@ -47,13 +48,6 @@ pub struct WorkerOptions {
 impl WorkerOptions {
     pub fn jobs(&self) -> usize {
         self.jobs.or(std::thread::available_parallelism().ok()).map_or(1, usize::from)
-    }
-
-    /// For a worker that is one of many, and has only the store's files.
-    pub fn setup<'a>(&self, cache: &'a Path) -> Setup<'a> {
-        let (workplace, packs) = (Workplace::new(self.jobs()), self.pack);
-        let simulator = Box::new(ChildProcess::new(self.checkers.allow_checkers));
-        Setup { workplace, packs, cache, simulator, proposal: None, has_peers: true }
     }
 }
 
@@ -68,12 +62,22 @@ pub fn default_cache() -> Result<PathBuf> {
 /// gives `None`.
 pub fn until_signal<T>(task: impl Future<Output = Result<T>>) -> Result<Option<T>> {
     block_on(async {
-        let mut interrupt = signal(SignalKind::interrupt())?;
-        let mut terminate = signal(SignalKind::terminate())?;
+        let signalled = signals()?;
         tokio::select! {
             done = task => done.map(Some),
-            _ = interrupt.recv() => Ok(None),
-            _ = terminate.recv() => Ok(None),
+            () = signalled => Ok(None),
+        }
+    })
+}
+
+/// Catches Ctrl-C and SIGTERM from now on. The future ends with the first.
+pub fn signals() -> Result<impl Future<Output = ()>> {
+    let mut interrupt = signal(SignalKind::interrupt())?;
+    let mut terminate = signal(SignalKind::terminate())?;
+    Ok(async move {
+        tokio::select! {
+            _ = interrupt.recv() => {}
+            _ = terminate.recv() => {}
         }
     })
 }

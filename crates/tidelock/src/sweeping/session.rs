@@ -1,19 +1,28 @@
-//! What `sweep` and `hunt` both need before they can submit a run: the store, the queue, and a
-//! worker in this process if the queue is not shared with others.
+//! What `sweep` and `hunt` both need before they can submit a run: the store, and either a fleet or a
+//! worker in this process.
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
 
 use tidelock_scenario::Scenario;
-use tidelock_sweep::{Choice, Proposal, Runner, Setup, Sweep};
+use tidelock_sweep::{
+    ChildProcess, Choice, Inquiry, Proposal, Runner, Setup, Sweep, Workers, Workplace,
+};
 
 use super::{StoreAddress, WorkerOptions, default_cache};
 use crate::error::Result;
 
 #[derive(clap::Args)]
 pub struct SessionOptions {
-    /// A folder, or s3://BUCKET/PREFIX
-    #[arg(long, value_name = "DIR|s3://…")]
+    /// A folder, s3://BUCKET/PREFIX, or with --fleet a name for the sweep
+    #[arg(long, value_name = "DIR|s3://…|NAME")]
     pub store: String,
+    /// Have this fleet's workers make the runs, and its shelves keep them
+    #[arg(long, value_name = "FLEET.json")]
+    fleet: Option<PathBuf>,
+    /// Whose share of the fleet to use [default: $USER]
+    #[arg(long, value_name = "NAME", requires = "fleet")]
+    user: Option<String>,
     #[command(flatten)]
     pub worker: WorkerOptions,
     // As `run --payloads`. Off because the store then holds all the traffic of every seed. Turn it
@@ -29,12 +38,20 @@ pub struct SessionOptions {
     allow_files: bool,
 }
 
-/// An open store and queue, for the length of one command.
+/// An open store, for the length of one command.
 pub struct Session<'a> {
     pub sweep: Sweep,
+    /// `None` if the runs are made here.
+    fleet: Option<Remote>,
     worker: WorkerOptions,
     proposal: Option<&'a Proposal>,
     cache: PathBuf,
+}
+
+#[derive(Clone)]
+struct Remote {
+    keepers: Arc<dyn Inquiry>,
+    user: String,
 }
 
 impl SessionOptions {
@@ -49,7 +66,10 @@ impl SessionOptions {
         proposal: Option<&'a Proposal>,
         repairs: bool,
     ) -> Result<Session<'a>> {
-        let address = StoreAddress { store: self.store.clone(), fleet: None };
+        let address = StoreAddress { store: self.store.clone(), fleet: self.fleet.clone() };
+        let user = self.user.clone().or(std::env::var("USER").ok()).unwrap_or("nobody".into());
+        let keepers = self.fleet.as_deref().map(keepers_of).transpose()?;
+        let fleet = keepers.map(|keepers| Remote { keepers, user });
         let store =
             if proposal.is_some() { address.create().await? } else { address.open().await? };
         if repairs {
@@ -62,22 +82,54 @@ impl SessionOptions {
         // With a proposal, the store's checkers are those of a scenario that the user has named.
         let mut worker = self.worker;
         worker.checkers.allow_checkers |= proposal.is_some();
-        worker.checkers.admit(&sweep.definition.text)?;
+        if fleet.is_none() || repairs {
+            worker.checkers.admit(&sweep.definition.text)?;
+        }
         let cache = match (sweep.local_cache()?, proposal) {
             (Some(cache), _) => cache,
             (None, Some(_)) => default_cache()?,
             (None, None) => sweep.own_part_of(&default_cache()?),
         };
-        Ok(Session { sweep, worker, proposal, cache })
+        Ok(Session { sweep, fleet, worker, proposal, cache })
     }
 }
 
 impl Session<'_> {
     pub fn setup(&self) -> Setup<'_> {
-        Setup { proposal: self.proposal, has_peers: false, ..self.worker.setup(&self.cache) }
+        Setup {
+            workplace: Workplace::new(self.worker.jobs()),
+            packs: self.worker.pack,
+            cache: &self.cache,
+            simulator: Box::new(ChildProcess::new(self.worker.checkers.allow_checkers)),
+            proposal: self.proposal,
+            has_peers: false,
+        }
     }
 
     pub async fn runner(&self) -> Result<Runner> {
         Ok(Runner::new(&self.sweep, self.setup()).await?)
     }
+
+    pub async fn workers(&self) -> Result<Workers> {
+        Ok(match self.fleet.clone() {
+            Some(Remote { keepers, user }) => Workers::Fleet { keepers, user },
+            None => Workers::Here(self.runner().await?.into()),
+        })
+    }
+}
+
+#[cfg(feature = "fleet")]
+fn keepers_of(plan: &Path) -> Result<Arc<dyn Inquiry>> {
+    use tidelock_fleet::{Client, Plan, Role, jobs};
+
+    use crate::commands::fleet::bad_input;
+
+    let plan = Plan::read(plan).map_err(bad_input)?;
+    plan.require(&[Role::Owner]).map_err(bad_input)?;
+    Ok(Arc::new(jobs::Keepers(Client::new(&plan).map_err(bad_input)?)))
+}
+
+#[cfg(not(feature = "fleet"))]
+fn keepers_of(_plan: &Path) -> Result<Arc<dyn Inquiry>> {
+    Err(super::address::without_fleet())
 }

@@ -2,7 +2,7 @@ use std::net::SocketAddr;
 use std::path::PathBuf;
 
 use tidelock_fleet::keeper::{self, MakeDuty, Options};
-use tidelock_fleet::{Plan, audit};
+use tidelock_fleet::{Plan, audit, jobs};
 
 use super::{bad_input, log_json};
 use crate::error::{Exit, Result};
@@ -53,5 +53,5 @@ impl Keeper {
 
 /// What the elected keeper does besides holding the ledger.
 fn duties(plan: &Plan) -> Result<Vec<MakeDuty>> {
-    Ok(vec![audit::duty(plan, super::bucket_of(plan)?).map_err(bad_input)?])
+    Ok(vec![audit::duty(plan, super::bucket_of(plan)?).map_err(bad_input)?, Box::new(jobs::duty)])
 }

@@ -62,7 +62,7 @@ fn unanswered(error: tidelock_ledger::Error) -> Error {
 }
 
 /// From now on, a server's log goes to stderr, as lines of JSON.
-fn log_json() {
+pub fn log_json() {
     let lines = tracing_subscriber::fmt::layer().json().flatten_event(true).with_target(false);
     // What other crates log is not known to be free of secrets.
     let ours = Targets::new().with_target("tidelock", LevelFilter::INFO);

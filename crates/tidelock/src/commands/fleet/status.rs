@@ -6,8 +6,10 @@ use std::time::Duration;
 use indicatif::DecimalBytes;
 use serde::Serialize;
 use tidelock_fleet::audit::{self, Condition, Report, ShelfReport};
+use tidelock_fleet::jobs::Keepers;
 use tidelock_fleet::{Address, Client, Plan, Role, keeper};
 use tidelock_ledger::Ledger;
+use tidelock_sweep::dispatch::{self, Share};
 
 use super::{bad_input, unanswered};
 use crate::error::{Exit, Result};
@@ -39,6 +41,7 @@ pub struct Overview {
     /// The keepers that a cluster was founded without, and whose journals have not been merged since.
     skipped_journals: Vec<String>,
     audit: Option<Report>,
+    work: Option<dispatch::Overview>,
     /// Why there is no audit.
     problem: Option<String>,
 }
@@ -86,13 +89,17 @@ impl Overview {
             KeeperLine { name, address: server.address.clone(), status: status.ok(), problem }
         };
         let keepers = Vec::from_iter(plan.keepers.iter().zip(client.keepers().await).map(line));
+        let work = match audit {
+            Some(_) => Keepers(client).overview().await.ok(),
+            None => None,
+        };
         let serves = |line: &KeeperLine| {
             line.status.as_ref().is_some_and(|status| status.standing.is_serving())
         };
         let is_whole = keepers.iter().all(serves)
             && skipped_journals.is_empty()
             && audit.as_ref().is_some_and(Report::is_whole);
-        Ok(Self { is_whole, keepers, skipped_journals, audit, problem })
+        Ok(Self { is_whole, keepers, skipped_journals, audit, work, problem })
     }
 
     pub fn exit(&self) -> Exit {
@@ -123,6 +130,16 @@ impl Display for Overview {
                 write_copies(out, report)?;
             }
             None => writeln!(out, "nothing is known of the shelves, since no keeper is elected")?,
+        }
+        if let Some(dispatch::Overview { workers, window, shares }) = &self.work {
+            writeln!(out, "{workers} workers, which may have {window} jobs at a time")?;
+            for Share { user, jobs, queued_runs } in shares {
+                let user = tidelock_untrusted::Escaped::field(user);
+                writeln!(
+                    out,
+                    "user   {user} has {jobs} jobs, and about {queued_runs} runs queued"
+                )?;
+            }
         }
         out.write_str(if self.is_whole { "the fleet is whole" } else { "the fleet is NOT whole" })
     }

@@ -10,7 +10,7 @@ use std::time::Duration;
 use regex::Regex;
 use tidelock_hunt::{FreshSeeds, Like, Search, Strategy};
 use tidelock_scenario::{Course, Scenario};
-use tidelock_sweep::{Policy, Proposal, Submitter};
+use tidelock_sweep::{Policy, Proposal, Settled, Submitter};
 
 use self::before::Trials;
 use self::tally::{Goal, Tally};
@@ -156,10 +156,10 @@ impl Hunt {
         how: Box<dyn Strategy>,
     ) -> Result<(Exit, Tally)> {
         let session = self.session.open(Some(proposal), false).await?;
-        let (sweep, worker) = (&session.sweep, session.runner().await?);
+        let (sweep, workers) = (&session.sweep, session.workers().await?);
         let tally = RefCell::new(Tally::new(goal, how, sweep.clone()));
         let local_runner = session.runner().await?;
-        let mut submitter = Submitter::guided(sweep, worker, local_runner, POLICY, &tally).await?;
+        let mut submitter = Submitter::guided(sweep, workers, local_runner, POLICY, &tally).await?;
         if tally.borrow().runs() > 0 {
             note(format_args!("resuming: {}", tally.borrow().status()));
         }
@@ -168,10 +168,10 @@ impl Hunt {
             done = exploring => done?,
             never = report(&tally) => match never {},
         }
-        let refusal = submitter.settle().await?;
+        let Settled { survey, refusal } = submitter.settle().await?;
         let mut tally = tally.into_inner();
         tally.is_partial = refusal.is_some();
-        Ok((unless_refused(tally.conclude(&submitter.survey), refusal), tally))
+        Ok((unless_refused(tally.conclude(&survey), refusal), tally))
     }
 }
 

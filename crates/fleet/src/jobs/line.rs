@@ -1,0 +1,48 @@
+//! How workers and submitters reach the dispatcher, whichever keeper has it.
+
+use std::time::Duration;
+
+use async_trait::async_trait;
+use metrics::counter;
+use tidelock_ledger::{Error, Hash};
+use tidelock_sweep::dispatch::{Answer, Call, Overview, Standing};
+use tidelock_sweep::{Inquiry, Line, OrderId, Result, Terms};
+use tracing::warn;
+
+use super::{CALL, OVERVIEW, STANDING};
+use crate::Client;
+
+/// A keeper whose answer is this late is taken to be gone, and the others are asked.
+const PATIENCE: Duration = Duration::from_secs(3);
+const RETRY_PAUSE: Duration = Duration::from_millis(500);
+
+pub struct Keepers(pub Client);
+
+impl Keepers {
+    pub async fn overview(&self) -> tidelock_ledger::Result<Overview> {
+        self.0.call(OVERVIEW, &(), PATIENCE).await
+    }
+}
+
+#[async_trait]
+impl Line for Keepers {
+    async fn call(&self, call: Call) -> Result<Answer> {
+        loop {
+            match self.0.call(CALL, &call, call.longest_wait() + PATIENCE).await {
+                Err(error @ Error::Unavailable(_)) => {
+                    counter!("tidelock_queue_errors_total").increment(1);
+                    warn!(%error, "waiting for the keepers");
+                    tokio::time::sleep(RETRY_PAUSE).await;
+                }
+                answer => return Ok(answer?),
+            }
+        }
+    }
+}
+
+#[async_trait]
+impl Inquiry for Keepers {
+    async fn standing(&self, sweep: Hash, order: OrderId, terms: &Terms) -> Result<Standing> {
+        Ok(self.0.call(STANDING, &(sweep, order, terms), PATIENCE).await?)
+    }
+}

@@ -1,0 +1,16 @@
+//! A fleet's jobs: the elected keeper's [duty](duty()) to hand them out, and the [worker](serve) that
+//! does them. The logic of both is in `tidelock_sweep`. This gives them a network, and many sweeps.
+
+mod deputy;
+mod duty;
+mod line;
+mod worker;
+
+pub use self::deputy::serve_as_deputy;
+pub use self::duty::duty;
+pub use self::line::Keepers;
+pub use self::worker::{WorkerOptions, serve};
+
+const CALL: &str = "/jobs/call";
+const STANDING: &str = "/jobs/standing";
+const OVERVIEW: &str = "/jobs/overview";

@@ -1,0 +1,150 @@
+//! A worker of the whole fleet. It finds each job's sweep in the ledger, and makes the runs itself if
+//! the sweep is of its own version, or else through a [deputy](super::deputy).
+
+use std::collections::BTreeMap;
+use std::path::PathBuf;
+use std::sync::{Arc, Mutex, PoisonError};
+use std::time::Duration;
+
+use async_trait::async_trait;
+use tidelock_ledger::{Hash, Ledger, Shelves};
+use tidelock_sweep::dispatch::{Allowed, Assignment, Obstacle, Report};
+use tidelock_sweep::{
+    ChildProcess, Error, Executor, JobSlot, Result, Runner, Setup, Store, Sweep, Worker, Workplace,
+};
+use tokio::sync::OnceCell;
+use tokio::time::Instant;
+use tracing::{Instrument, info, info_span, warn};
+
+use super::Keepers;
+use super::deputy::Deputies;
+use crate::Client;
+
+/// What is known of a sweep is dropped when it has had no job here for this long.
+const MEMORY: Duration = Duration::from_secs(600);
+/// How long a worker leaves a sweep to others after a server has failed it, or after any other error.
+const OUTAGE_REST: Duration = Duration::from_millis(500);
+const MAX_ERROR_REST: Duration = Duration::from_secs(10);
+
+pub struct WorkerOptions {
+    /// The path of this worker's plan.
+    pub plan: PathBuf,
+    pub cache: PathBuf,
+    pub packs: bool,
+    pub allowed: Allowed,
+    pub workplace: Arc<Workplace>,
+}
+
+/// Does the jobs of any sweep.
+pub(super) struct Generalist {
+    options: WorkerOptions,
+    ledger: Arc<dyn Ledger>,
+    shelves: Arc<dyn Shelves>,
+    runners: Mutex<BTreeMap<Hash, Known>>,
+    deputies: Deputies,
+}
+
+struct Known {
+    runner: Arc<OnceCell<Runner>>,
+    last_used: Instant,
+}
+
+/// Works until it is refused, or until `stop`, at which it hands its jobs back.
+pub async fn serve(
+    client: Client,
+    shelves: Arc<dyn Shelves>,
+    options: WorkerOptions,
+    stop: impl Future<Output = ()>,
+) -> Result<()> {
+    let workplace = options.workplace.clone();
+    // Others' figures don't hold for packed runs.
+    let memory_bytes = (!options.packs).then(|| workplace.memory_bytes());
+    let profile = workplace.profile(options.allowed.clone(), memory_bytes);
+    info!(version = profile.allowed.version, jobs = profile.jobs, "waiting for a sweep");
+    let executor = Arc::new(Generalist::new(Arc::new(client.clone()), shelves, options));
+    Worker::new(workplace, profile, Arc::new(Keepers(client)), executor).serve(stop).await
+}
+
+impl Generalist {
+    pub fn new(ledger: Arc<dyn Ledger>, shelves: Arc<dyn Shelves>, options: WorkerOptions) -> Self {
+        Self { options, ledger, shelves, runners: Mutex::default(), deputies: Deputies::default() }
+    }
+
+    /// The dispatcher sends no job that is not allowed here, but its word is not enough.
+    async fn try_to_execute(&self, assignment: &Assignment, slot: JobSlot) -> Result<Report> {
+        let (build, allowed) = (&assignment.build, &self.options.allowed);
+        if build.version == allowed.version {
+            let runner = self.runner_of(assignment.sweep);
+            let runner = runner.get_or_try_init(|| self.join(assignment)).await?;
+            return runner.execute(assignment, slot).await;
+        }
+        let Some(binary) = build.binary.filter(|_| allowed.admits(build)) else {
+            return Err(refusal(format!("Tidelock {} is not allowed here", build.version)));
+        };
+        let workplace = &self.options.workplace;
+        let _slot = workplace.admit(slot, assignment.memory_bytes).await;
+        workplace
+            .simulating(self.deputies.execute(binary, assignment, &self.ledger, &self.options))
+            .await
+    }
+
+    fn runner_of(&self, sweep: Hash) -> Arc<OnceCell<Runner>> {
+        let mut runners = self.runners.lock().unwrap_or_else(PoisonError::into_inner);
+        let runner = runners.remove(&sweep).map(|known| known.runner).unwrap_or_default();
+        runners.retain(|_, known| {
+            known.last_used.elapsed() < MEMORY || Arc::strong_count(&known.runner) > 1
+        });
+        runners.insert(sweep, Known { runner: runner.clone(), last_used: Instant::now() });
+        runner
+    }
+
+    async fn join(&self, assignment: &Assignment) -> Result<Runner> {
+        let WorkerOptions { plan, cache, packs, allowed, workplace } = &self.options;
+        let store =
+            Store::on_fleet(&assignment.store, plan, self.ledger.clone(), self.shelves.clone());
+        let sweep = Sweep::with_id(&store, assignment.sweep).await?;
+        if sweep.definition.has_checkers() && !allowed.checkers {
+            return Err(refusal("the sweep's checkers are not allowed here".into()));
+        }
+        let (workplace, simulator) =
+            (workplace.clone(), Box::new(ChildProcess::new(allowed.checkers)));
+        let setup =
+            Setup { workplace, packs: *packs, cache, simulator, proposal: None, has_peers: true };
+        let runner = Runner::new(&sweep, setup).await?;
+        info!(sweep = %sweep.id, "joined");
+        Ok(runner)
+    }
+}
+
+fn refusal(problem: String) -> Error {
+    Error::Refused { problem, help: "see `tidelock worker --help`".into() }
+}
+
+#[async_trait]
+impl Executor for Generalist {
+    /// No sweep's trouble ends the worker, which has other sweeps to serve.
+    async fn execute(&self, assignment: &Assignment, slot: JobSlot) -> Result<Report> {
+        let span = info_span!("job", store = assignment.store);
+        let error = match self.try_to_execute(assignment, slot).instrument(span.clone()).await {
+            Ok(report) => return Ok(report),
+            Err(error) => error,
+        };
+        warn!(parent: span, seed = assignment.job.first_seed(), %error, "putting the job back");
+        let obstacle = match &error {
+            error if error.is_outage() => None,
+            error if error.is_damage() => Some(Obstacle::Damage),
+            error => Some(Obstacle::Lasting(error.to_string())),
+        };
+        let rest = obstacle
+            .as_ref()
+            .map_or(OUTAGE_REST, |_| MAX_ERROR_REST.min(assignment.job.policy.lease));
+        Ok(Report { obstacle, rest, ..Report::default() })
+    }
+
+    async fn acquit(&self, assignment: &Assignment) {
+        let facts = assignment.acquittals(self.options.workplace.id);
+        if let Err(error) = self.ledger.commit(facts).await {
+            warn!(%error, "can't record that this worker has outlived the seed");
+        }
+    }
+}

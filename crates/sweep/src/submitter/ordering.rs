@@ -1,0 +1,277 @@
+//! A submitter's dealings with whoever makes its runs: placing the order, asking how it fares, and
+//! withdrawing it. A fleet's dispatcher reads orders in the ledger. One in this process is just told.
+
+use std::fs::File;
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use async_trait::async_trait;
+use futures_util::FutureExt;
+use futures_util::future::BoxFuture;
+use tidelock_inputs::{Hash, Listing};
+use tidelock_ledger::{Body, Content};
+use tokio::time::{Instant, sleep};
+use tracing::warn;
+
+use super::{CHECK_PERIOD, Submitter, tolerate};
+use crate::dispatch::Standing;
+use crate::error::cannot;
+use crate::job::{Build, Order, OrderId, Terms};
+use crate::local::Local;
+use crate::{Error, Result, RunName, Runner, Sweep, blocking};
+
+/// A fleet's word that no worker may run an order, or that it has none, counts once it has held this
+/// long. A keeper that has just been elected has yet to hear from most workers.
+const SETTLING_TIME: Duration = Duration::from_secs(5);
+/// The inputs are read no more often than this, however many workers doubt them.
+const INPUT_CHECK_PERIOD: Duration = Duration::from_secs(10);
+/// Keeps each fact of an order far below the ledger's limit.
+const MAX_FACT_RUNS: usize = 1000;
+
+/// Who makes a submitter's runs.
+pub enum Workers {
+    /// One worker in this process.
+    Here(Box<Runner>),
+    Fleet {
+        keepers: Arc<dyn Inquiry>,
+        user: String,
+    },
+}
+
+/// A submitter's way to a fleet's dispatcher.
+#[async_trait]
+pub trait Inquiry: Send + Sync {
+    async fn standing(&self, sweep: Hash, order: OrderId, terms: &Terms) -> Result<Standing>;
+}
+
+pub(super) enum Crew {
+    Here(Arc<Local>),
+    Fleet(Fleet),
+}
+
+pub(super) struct Fleet {
+    keepers: Arc<dyn Inquiry>,
+    user: String,
+    /// That of this program, once the ledger has it.
+    binary: Option<Hash>,
+    /// When it was last heard that the order may be run, or that nothing is known.
+    last_hope: Instant,
+    has_said_it_waits: bool,
+    inputs_checked: Option<Instant>,
+}
+
+impl Crew {
+    pub fn fleet(keepers: Arc<dyn Inquiry>, user: String) -> Self {
+        let last_hope = Instant::now();
+        Self::Fleet(Fleet {
+            keepers,
+            user,
+            binary: None,
+            last_hope,
+            has_said_it_waits: false,
+            inputs_checked: None,
+        })
+    }
+
+    pub fn is_fleet(&self) -> bool {
+        matches!(self, Self::Fleet(_))
+    }
+
+    /// Runs the worker in this process, if there is one, until it can't go on.
+    pub fn serve(&self) -> BoxFuture<'static, Error> {
+        match self {
+            Self::Here(local) => local.clone().serve().boxed(),
+            Self::Fleet(_) => std::future::pending().boxed(),
+        }
+    }
+
+    pub fn tell_inputs(&self, sweep: Hash, inputs: Arc<Listing>) {
+        if let Self::Here(local) = self {
+            local.desk.tell(|dispatcher, now| dispatcher.learn_inputs(sweep, inputs, now));
+        }
+    }
+
+    pub fn standing(
+        &self,
+        sweep: Hash,
+        order: OrderId,
+        terms: Terms,
+    ) -> BoxFuture<'static, Result<Standing>> {
+        match self {
+            Self::Here(local) => {
+                let desk = local.desk.clone();
+                async move {
+                    Ok(desk.ask(|dispatcher, now| dispatcher.standing(sweep, order, &terms, now)))
+                }
+                .boxed()
+            }
+            Self::Fleet(Fleet { keepers, .. }) => {
+                let keepers = keepers.clone();
+                async move { keepers.standing(sweep, order, &terms).await }.boxed()
+            }
+        }
+    }
+}
+
+impl Submitter {
+    pub(super) fn terms(&self, job_runs: Option<usize>) -> Terms {
+        let (user, binary) = match &self.crew {
+            Crew::Here(_) => Default::default(),
+            Crew::Fleet(fleet) => (fleet.user.clone(), fleet.binary),
+        };
+        Terms {
+            user,
+            policy: self.policy,
+            build: Build { version: self.sweep.definition.version.clone(), binary },
+            has_checkers: self.sweep.definition.has_checkers(),
+            memory_bytes: self.memory_bytes,
+            job_runs,
+        }
+    }
+
+    /// Places a new order. A fleet gets one even if nothing is outstanding, since that also tells it on
+    /// what terms to make lost runs again.
+    pub(super) async fn place(&mut self) -> Result<()> {
+        self.order = OrderId::random();
+        let seeds = self.asked.as_ref().map(|asked| asked.seeds.ranges()).unwrap_or_default();
+        let is_in_ranges =
+            |run: &&RunName| self.asked.as_ref().is_some_and(|asked| !asked.lost.contains(run));
+        let runs =
+            Vec::from_iter(self.outstanding.iter().filter(|run| !is_in_ranges(run)).cloned());
+        let (sweep, fold, is_wanted) = (self.sweep.id, self.feed.fold.clone(), !self.has_stopped());
+        match &mut self.crew {
+            Crew::Here(local) => {
+                local.desk.tell(|dispatcher, now| dispatcher.wake(sweep, fold, now))
+            }
+            Crew::Fleet(fleet) if fleet.binary.is_none() => {
+                fleet.binary = Some(upload_this_program(&self.sweep).await?)
+            }
+            Crew::Fleet(_) => {}
+        }
+        let (seeds, runs) = if is_wanted { (seeds, runs) } else { Default::default() };
+        let order = Order { id: self.order, seeds, runs: Vec::new(), terms: self.terms(None) };
+        self.send([order].into_iter().chain(self.additions(&runs, None)).collect()).await
+    }
+
+    /// Adds runs to the order, in the groups in which a guide has chosen them.
+    pub(super) async fn order_more(&self, groups: Vec<Vec<RunName>>) -> Result<()> {
+        let job_runs = groups.iter().map(Vec::len).max();
+        self.send(self.additions(&groups.concat(), job_runs).collect()).await
+    }
+
+    fn additions(&self, runs: &[RunName], job_runs: Option<usize>) -> impl Iterator<Item = Order> {
+        runs.chunks(MAX_FACT_RUNS).map(move |runs| Order {
+            id: self.order,
+            seeds: Vec::new(),
+            runs: runs.into(),
+            terms: self.terms(job_runs),
+        })
+    }
+
+    async fn send(&self, orders: Vec<Order>) -> Result<()> {
+        match &self.crew {
+            _ if orders.is_empty() => {}
+            Crew::Here(local) => local.desk.tell(|dispatcher, _| {
+                orders.into_iter().for_each(|order| dispatcher.place(self.sweep.id, order, false));
+            }),
+            Crew::Fleet(_) => {
+                let bodies = Vec::from_iter(orders.iter().map(Order::to_body));
+                while tolerate(self.sweep.commit(bodies.clone()).await, true)?.is_none() {}
+            }
+        }
+        Ok(())
+    }
+
+    /// Asks how the order fares, after a pause.
+    pub(super) fn inquire(&self) -> BoxFuture<'static, Result<Standing>> {
+        let standing = self.crew.standing(self.sweep.id, self.order, self.terms(None));
+        sleep(CHECK_PERIOD).then(|()| standing).boxed()
+    }
+
+    /// Fails if the order can't be carried out as things are. It stands all the same.
+    pub(super) async fn heed(&mut self, standing: Result<Standing>) -> Result<Standing> {
+        let standing = tolerate(standing, self.crew.is_fleet())?;
+        self.bottleneck.send_replace(standing.as_ref().and_then(|standing| standing.bottleneck));
+        let Crew::Fleet(fleet) = &mut self.crew else { return Ok(standing.unwrap_or_default()) };
+        if standing
+            .as_ref()
+            .is_none_or(|standing| standing.workers > 0 && standing.refusal.is_none())
+        {
+            fleet.last_hope = Instant::now();
+        }
+        let standing = standing.unwrap_or_default();
+        if fleet.last_hope.elapsed() > SETTLING_TIME {
+            if let Some(refusal) = &standing.refusal {
+                let cause =
+                    io::Error::other(format!("{refusal}. The order stands until one is fit"));
+                return Err(Error::Machine {
+                    action: "have any of the fleet's workers make the runs".into(),
+                    cause,
+                });
+            }
+            if !std::mem::replace(&mut fleet.has_said_it_waits, true) {
+                warn!("the fleet has no worker; waiting for one");
+            }
+        }
+        // Workers put a job back for as long as an input is damaged, and can't mend it.
+        if standing.doubts_inputs
+            && fleet.inputs_checked.is_none_or(|time| time.elapsed() > INPUT_CHECK_PERIOD)
+        {
+            fleet.inputs_checked = Some(Instant::now());
+            tolerate(self.sweep.check_inputs().await, true)?;
+        }
+        // Another command has withdrawn it, and this one still wants it.
+        if standing.is_withdrawn {
+            self.place().await?;
+        }
+        Ok(standing)
+    }
+
+    /// Withdraws its order, and the others that it has carried out. A sweep that `is_stopped` also
+    /// withdraws those of the same user that ask for none but its seeds, as when it had been detached.
+    pub(super) async fn withdraw(&self, is_stopped: bool) {
+        let Crew::Fleet(Fleet { user, .. }) = &self.crew else { return };
+        let is_over = |order: &Order| {
+            let is_called_off = is_stopped && order.terms.user == *user;
+            let is_over = |run: RunName| {
+                let is_done = || {
+                    self.feed.fold.read(&run, |history| history.need(&order.terms.policy).is_none())
+                };
+                self.follows(&run) && (is_called_off || is_done())
+            };
+            order.id == self.order
+                || self.asked.is_some() && !order.seeds.is_empty() && order.seed_runs().all(is_over)
+        };
+        if let Err(error) = self.sweep.withdraw(is_over).await {
+            warn!("can't withdraw the order: {error}");
+        }
+    }
+}
+
+impl Sweep {
+    /// Withdraws the standing orders that are `chosen`. Returns how many those were.
+    pub async fn withdraw(&self, is_chosen: impl Fn(&Order) -> bool) -> Result<usize> {
+        let catalog = self.store.ledger.catalog().await?;
+        let standing = catalog.standing().filter(|(sweep, _)| *sweep == self.id);
+        let chosen = standing.filter_map(|(_, order)| Order::of_fact(order)).filter(is_chosen);
+        let orders = Vec::from_iter(chosen.map(|order| order.id));
+        let count = orders.len();
+        self.commit(Vec::from_iter((count > 0).then_some(Body::Withdrawn { orders })))
+            .await
+            .map(|()| count)
+    }
+}
+
+/// Returns the hash by which workers of other versions can fetch it.
+async fn upload_this_program(sweep: &Sweep) -> Result<Hash> {
+    // This is still the same program after a rebuild has replaced the file.
+    let path = std::path::Path::new("/proc/self/exe");
+    let content = blocking(move || Content::of_file(File::open(path)?))
+        .await
+        .map_err(cannot("read", path))?;
+    while tolerate(sweep.store.ledger.put_input(content.clone()).await.map_err(Error::from), true)?
+        .is_none()
+    {}
+    Ok(content.hash)
+}

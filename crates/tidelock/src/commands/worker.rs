@@ -1,0 +1,97 @@
+use std::net::SocketAddr;
+use std::path::PathBuf;
+use std::sync::Arc;
+
+use tidelock_fleet::{Client, Plan, Role, jobs};
+use tidelock_inputs::Hash;
+use tidelock_sweep::dispatch::Allowed;
+use tidelock_sweep::{WorkerId, Workplace};
+use tracing::info;
+
+use super::fleet::{bad_input, log_json, shelves_of};
+use crate::error::{Exit, Result};
+use crate::sweeping::metrics::serve_metrics;
+use crate::sweeping::{WorkerOptions, block_on, default_cache, signals};
+
+/// Make the runs of a fleet's sweeps and hunts, until stopped
+#[derive(clap::Args)]
+#[command(after_help = "\
+It needs no other file, and may join or leave at any time. It logs JSON lines to stderr. On SIGTERM
+it hands its jobs back.
+
+Example:
+  tidelock worker --fleet worker.json --metrics 0.0.0.0:9464")]
+pub struct Worker {
+    /// The worker.json that `fleet plan` wrote, or the owner's fleet.json
+    #[arg(long, value_name = "FLEET.json")]
+    fleet: PathBuf,
+    #[command(flatten)]
+    worker_options: WorkerOptions,
+    /// Also serve the sweeps of another version of Tidelock, by fetching and running the binary that
+    /// has this hash. A submitter that no worker serves prints it
+    #[arg(long, value_name = "HASH")]
+    allow_build: Vec<Hash>,
+    // Lets users change their version without touching the workers. Off because a submitter's binary
+    // can do whatever this worker's user can. Turn it on if you would give them all a login here.
+    // Gain not measured. See journal/jobs.md.
+    /// Run whatever binary a submitter calls its Tidelock, with your rights
+    #[arg(long)]
+    allow_any_build: bool,
+    /// A folder for programs, and for runs until they are stored [default: ~/.cache/tidelock]
+    #[arg(long, value_name = "DIR")]
+    cache: Option<PathBuf>,
+    // Lets you watch a fleet. Off because it opens a port. Turn it on if you run Prometheus. Gain
+    // not measured. See journal/bugs/metrics-port-stalls.md.
+    /// Serve Prometheus metrics here
+    #[arg(long, value_name = "ADDRESS:PORT")]
+    metrics: Option<SocketAddr>,
+    /// Make the runs that a worker of another version sends on stdin. Those pass this option, so it
+    /// must never change
+    #[arg(long, hide = true, value_name = "ID:NAME", value_parser = identity)]
+    deputy_of: Option<(WorkerId, String)>,
+}
+
+fn identity(text: &str) -> std::result::Result<(WorkerId, String), &'static str> {
+    let parsed = text.split_once(':').and_then(|(id, name)| Some((id.parse().ok()?, name.into())));
+    parsed.ok_or("write ID:NAME")
+}
+
+impl Worker {
+    pub fn execute(self) -> Result<Exit> {
+        let plan = Plan::read(&self.fleet).map_err(bad_input)?;
+        plan.require(&[Role::Worker, Role::Owner]).map_err(bad_input)?;
+        tidelock_runner::check_processor()?;
+        log_json();
+        block_on(self.serve(&plan)).map(|()| Exit::Passed)
+    }
+
+    async fn serve(&self, plan: &Plan) -> Result<()> {
+        let client = Client::new(plan).map_err(bad_input)?;
+        let shelves = shelves_of(plan, &client)?;
+        if self.deputy_of.is_some() {
+            return Ok(jobs::serve_as_deputy(Arc::new(client), shelves, self.options()?).await?);
+        }
+        let stop = signals()?;
+        if let Some(address) = self.metrics {
+            serve_metrics(address).await?;
+        }
+        jobs::serve(client, shelves, self.options()?, stop).await?;
+        info!("stopped");
+        Ok(())
+    }
+
+    fn options(&self) -> Result<jobs::WorkerOptions> {
+        let own_build = Allowed::own_build(self.worker_options.checkers.allow_checkers);
+        let binaries = self.allow_build.iter().copied().collect();
+        Ok(jobs::WorkerOptions {
+            plan: self.fleet.clone(),
+            cache: self.cache.clone().map_or_else(default_cache, Ok)?,
+            packs: self.worker_options.pack,
+            allowed: Allowed { binaries, any_binary: self.allow_any_build, ..own_build },
+            workplace: match self.deputy_of.clone() {
+                Some((id, name)) => Workplace::of_worker(id, name, 1),
+                None => Workplace::new(self.worker_options.jobs()),
+            },
+        })
+    }
+}

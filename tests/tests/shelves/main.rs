@@ -2,6 +2,7 @@
 //! clients' library, so that they can choose the bytes. Those in `sweeps` use only commands.
 
 mod access;
+mod bucket;
 mod mending;
 mod starting;
 mod sweeps;

@@ -9,7 +9,7 @@ use tidelock_tests::{Bench, alone, binary, eventually};
 
 use crate::{Rig, audit, report};
 
-fn bench() -> Bench {
+pub fn bench() -> Bench {
     let bench = Bench::default();
     bench.write("scenario/s.yaml", alone("/usr/bin/od", "-An -N8 -tx8 /dev/urandom"));
     bench
@@ -38,7 +38,10 @@ fn runs_that_every_shelf_has_lost_are_shown_as_lost_and_then_run_again() {
     assert_ne!(fleet.as_reader("verify test").code, Some(0));
     eventually("45 runs are known to be lost", || report(&fleet)["lost_runs"] == 45);
     fleet.status().expect(1).says("45 runs");
-    assert_ne!(fleet.as_reader("results test").says("lost").code, Some(0));
+    fleet.as_reader("verify test").expect(1).says("seed 6 is lost");
+    let shown = fleet.as_reader("results test").stdout;
+    let states = Vec::from_iter(shown.lines().map(|line| line.split_whitespace().nth(1).unwrap()));
+    assert_eq!(states, [["passed"; 5].as_slice(), &["lost"; 45]].concat());
     let finished = by_seed(&fleet.as_reader("results test --json"));
     assert!(
         finished

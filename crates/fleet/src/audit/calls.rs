@@ -8,7 +8,7 @@ use axum::extract::State;
 use axum::http::StatusCode;
 use axum::routing::post;
 use axum::{Extension, Json, Router};
-use tidelock_ledger::{BlobCopy, Body, Fact, Holdings, Id, Result, Standing, Topic};
+use tidelock_ledger::{BlobCopy, Body, Error, Fact, Hash, Holdings, Id, Result, Standing, Topic};
 use tokio::time::{Instant, sleep, timeout};
 
 use super::inventory::{Finding, Inventory, Reach};
@@ -126,12 +126,20 @@ async fn on_report(
 ) -> Answer<Report> {
     admit(&caller, &CLIENTS)?;
     let asked_at = catch_up_with_all(&audit).await?;
-    // Each request to a bucket may cost money, and it has no disk that could have been changed.
-    if audit.bucket.is_none() {
-        Rotation::sample(&mut audit.inventory(), REPORT_SAMPLE, asked_at);
+    Rotation::sample(&mut audit.inventory(), REPORT_SAMPLE, asked_at);
+    let looked = timeout(REPORT_WAIT, until_looked_at(&audit, asked_at));
+    let (bucket_problem, _) = tokio::join!(bucket_problem(&audit), looked);
+    Ok(Json(Report { bucket_problem, ..Report::new(&audit.inventory(), asked_at, Instant::now()) }))
+}
+
+/// Asks the fleet's bucket, if it has one, for a copy that was never written.
+async fn bucket_problem(audit: &Audit) -> Option<String> {
+    let (bucket, unknown) = (audit.bucket.as_ref()?, BlobCopy::new("", Hash::of(b""), 1));
+    match timeout(PROBE_PATIENCE, bucket.read(&unknown, None)).await {
+        Ok(Ok(_) | Err(Error::Missing(_))) => None,
+        Ok(Err(error)) => Some(error.to_string()),
+        Err(_) => Some("it doesn't answer".into()),
     }
-    timeout(REPORT_WAIT, until_looked_at(&audit, asked_at)).await.ok();
-    Ok(Json(Report::new(&audit.inventory(), asked_at, Instant::now())))
 }
 
 async fn on_read_everything(

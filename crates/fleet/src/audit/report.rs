@@ -13,6 +13,8 @@ use crate::Address;
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Report {
     pub shelves: Vec<ShelfReport>,
+    /// What is wrong with the fleet's bucket, if it has one.
+    pub bucket_problem: Option<String>,
     /// Those with a copy that isn't known to be lost.
     pub blobs: u64,
     /// Blobs whose audited copies are on too few machines.
@@ -113,7 +115,10 @@ impl Report {
             matches!(shelf.condition, Condition::Serving | Condition::Retired)
                 && shelf.unaudited_copies == 0
         };
-        self.shelves.iter().all(is_well) && self.short_blobs == 0 && self.lost_runs == 0
+        self.shelves.iter().all(is_well)
+            && self.bucket_problem.is_none()
+            && self.short_blobs == 0
+            && self.lost_runs == 0
     }
 }
 

@@ -127,6 +127,9 @@ impl Display for Overview {
         match &self.audit {
             Some(report) => {
                 report.shelves.iter().try_for_each(|shelf| write_shelf(out, shelf))?;
+                if let Some(problem) = &report.bucket_problem {
+                    writeln!(out, "the bucket can't be read: {problem}")?;
+                }
                 write_copies(out, report)?;
             }
             None => writeln!(out, "nothing is known of the shelves, since no keeper is elected")?,

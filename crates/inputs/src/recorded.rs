@@ -82,8 +82,8 @@ impl ContentFolder {
         Ok(folder)
     }
 
-    /// Anybody may have cleaned the cache.
-    fn make(&self) -> io::Result<Directory> {
+    /// Makes the folder if it is gone, since anybody may have cleaned the cache.
+    pub fn make(&self) -> io::Result<Directory> {
         fs::create_dir_all(&self.base)?;
         let base = Directory::open(&self.base)?;
         self.names.iter().try_fold(base, |parent, name| parent.make_directory(name))

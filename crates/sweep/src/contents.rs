@@ -4,6 +4,7 @@ use futures_util::{StreamExt, TryStreamExt, stream};
 use tidelock_inputs::{ContentFolder, Hash, Listing, Name, Source};
 use tidelock_ledger::Content;
 
+use crate::error::cannot;
 use crate::{Result, Store, blocking, traces};
 
 pub const PARALLEL_FILES: usize = 8;
@@ -37,6 +38,7 @@ pub async fn download(
 ) -> Result<()> {
     let same_folder = folder.clone();
     if !blocking(move || same_folder.contains(hash)).await {
+        folder.make().map_err(cannot("write in", &folder.place()))?;
         let mut file = traces::spool(store.ledger.input(hash).await?, &folder.place()).await?;
         blocking(move || folder.insert_from(hash, &mut file)).await?;
     } else if is_shared {

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use tidelock_inputs::Hash;
-use tidelock_ledger::{self as ledger, AttemptId, Body, Runs};
+use tidelock_ledger::{self as ledger, Body, Runs};
 use tidelock_trace::Digest;
 
 use crate::seeds::MAX_SEEDS;
@@ -89,13 +89,11 @@ pub enum Purpose {
     Run,
     /// To see whether a second run gets the same digest.
     Rerun,
-    /// To record that the run is set aside, and why. This and the next two run nothing: they are
-    /// jobs so that the dispatcher need never write.
+    /// To record that the run is set aside, and why. This and the next run nothing, and let the
+    /// worker's log and metrics tell of it.
     SetAside(String),
     /// To record that no machine was fit for the run.
     Postpone(String),
-    /// To forgive these attempts at each of the runs, which were postponed.
-    Resume(Vec<Vec<AttemptId>>),
 }
 
 impl Order {

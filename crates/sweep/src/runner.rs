@@ -116,14 +116,13 @@ impl Runner {
 
     /// Does as `job` says. Whatever its runs still lack afterwards, the dispatcher sees in the store.
     pub(crate) async fn attempt(&self, job: &Job, slot: JobSlot, done: &mut Done) -> Result<()> {
-        let events = match &job.purpose {
+        let event = match &job.purpose {
             Purpose::Run | Purpose::Rerun => return self.run_and_store(job, slot, done).await,
-            Purpose::SetAside(reason) => vec![Event::SetAside(reason.clone())],
-            Purpose::Postpone(reason) => vec![Event::Postponed(reason.clone())],
-            Purpose::Resume(attempts) => attempts.iter().cloned().map(Event::Forgiven).collect(),
+            Purpose::SetAside(reason) => Event::SetAside(reason.clone()),
+            Purpose::Postpone(reason) => Event::Postponed(reason.clone()),
         };
-        for (run, event) in job.runs().zip(events) {
-            self.sweep.add_event(run, event).await?;
+        for run in job.runs() {
+            self.sweep.add_event(run, event.clone()).await?;
         }
         Ok(())
     }

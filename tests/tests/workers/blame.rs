@@ -116,7 +116,8 @@ fn sigterm_acquits_a_seed_that_is_on_trial() {
         let mut worker = rig.worker("spot", &hook);
         hear(&worker, r#""purpose":"Run""#);
         worker.process.signal(signal).unwrap();
-        end(worker);
+        let ended = end(worker);
+        assert!(signal == Signal::KILL || ended.stdout.contains("Control"), "{ended:?}");
     }
     let worker = rig.worker("well", "");
     end(sweep).expect(0).says("2 passed");

@@ -56,6 +56,7 @@ fn a_sweep_does_not_detach_before_it_knows_that_the_files_are_its_own() {
 fn nor_while_the_store_has_a_file_of_which_no_run_here_says_anything() {
     let script = "-c 'cat /scenario/data/$(od -An -N4 -tx4 /dev/urandom | tr -d \" \"); true'";
     let rig = Rig::with(hooked_bench("/bin/sh", script));
+    rig.fleet.bench.write("data/other", "");
     end(rig.sweep("1 --detach")).expect(0);
     fs::remove_dir_all(rig.fleet.bench.path(Bench::CACHE)).unwrap();
     end(rig.sweep("2..3 --detach")).expect(2).says("leave out --detach");

@@ -56,11 +56,13 @@ fn workers_take_the_sweep_of_a_rebuilt_program_and_the_old_results_stay() {
 /// Makes `./other`, which is this Tidelock under another version. Returns its hash.
 fn make_another_build(rig: &Rig) -> Hash {
     let version = rig.fleet.bench.tidelock("--version").stdout;
-    let sources = version.split(['+', ' ']).nth(2).unwrap().as_bytes();
+    // The compiler may have cut the version into words of eight bytes, so only its start is sought.
+    let version = version.split(' ').nth(1).unwrap();
+    let start = &version.as_bytes()[..version.find('+').unwrap() + 2];
     let mut bytes = fs::read(binary("tidelock")).unwrap();
-    let places =
-        Vec::from_iter((0..bytes.len()).filter(|&place| bytes[place..].starts_with(sources)));
-    places.into_iter().for_each(|place| bytes[place] = b'x');
+    let is_there = |&place: &usize| bytes[place] == start[0] && bytes[place..].starts_with(start);
+    let places = Vec::from_iter((0..bytes.len()).filter(is_there));
+    places.into_iter().for_each(|place| bytes[place + start.len() - 1] = b'x');
     rig.fleet.bench.write("other", &bytes);
     make_executable(&rig.fleet.bench.path("other"));
     Hash::of(&bytes)

@@ -1,17 +1,16 @@
 //! Which runs of one order a certain worker is given next.
 
 use tidelock_inputs::Hash;
+use tidelock_ledger::Fact;
 use tokio::time::Instant;
 
 use super::agenda::{Agenda, REPAIRS};
 use super::roster::{Member, Roster};
+use crate::attempt::{Entry, Event};
 use crate::blame::{self, Ruling, Witnesses};
 use crate::history::Need;
 use crate::job::{Job, OrderId, Purpose, Terms, WorkerId};
 use crate::{History, RunName, State};
-
-/// Postponed runs are resumed so many at a time.
-const MAX_RESUMED_RUNS: usize = 100;
 
 /// A worker that asks for a job of one order, among all the others.
 pub(super) struct Asker<'a> {
@@ -80,20 +79,20 @@ impl Agenda {
         job
     }
 
-    /// A worker that has come since runs were postponed may be fit for them.
-    pub fn take_postponed(&self, order: OrderId, asker: &Asker) -> Option<Job> {
-        let lane = &self.lanes[&order];
+    /// A worker that has come since runs were postponed may be fit for them. Returns the facts that
+    /// give those runs another chance.
+    pub fn resume_postponed(&mut self, order: OrderId, asker: &Asker) -> Vec<Fact> {
         let is_due = |(run, since): &(&RunName, &Instant)| {
-            let history = self.history(run);
+            let is_lost = || order == REPAIRS && self.history(run).is_lost();
             **since < asker.member.joined
-                && (lane.includes(run) || order == REPAIRS && history.is_lost())
-                && self.holders(run) == 0
-                && !blame::has_tried(&history, asker.member.profile.id)
+                && (self.lanes[&order].includes(run) || is_lost())
+                && !blame::has_tried(&self.history(run), asker.member.profile.id)
         };
-        let due = self.postponed.iter().filter(is_due).take(MAX_RESUMED_RUNS);
-        let resume = |history: History| (history.task(), history.forgivable(false));
-        let (tasks, attempts): (Vec<_>, _) = due.map(|(run, _)| resume(self.history(run))).unzip();
-        (!tasks.is_empty()).then(|| Job::new(tasks, Purpose::Resume(attempts), lane.terms.policy))
+        let due = Vec::from_iter(self.postponed.iter().filter(is_due).map(|(run, _)| run.clone()));
+        due.iter().for_each(|run| _ = self.postponed.remove(run));
+        let forgive =
+            |run| Entry::now(Event::Forgiven(self.history(run).forgivable(false))).to_body(run);
+        due.iter().map(|run| Fact::of_sweep(asker.sweep, forgive(run))).collect()
     }
 
     pub fn job_runs(&self, order: OrderId) -> usize {

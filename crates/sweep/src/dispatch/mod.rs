@@ -2,7 +2,7 @@
 //!
 //! What is still to do is a function of the ledger: the runs that standing orders name, less those
 //! that have what they need, plus those whose copies are lost. A [`Dispatcher`] keeps that up to date
-//! fact by fact, and adds *leases*, which say what each worker has. It writes nothing, and all that it
+//! fact by fact, and adds *leases*, which say what each worker has. All that it
 //! holds is a hint: a job that it hands out twice, or forgets, costs time and changes no result.
 //!
 //! A sweep on one machine has a dispatcher in its own process. A fleet's is that of the elected
@@ -26,6 +26,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tidelock_inputs::{Hash, Listing};
+use tidelock_ledger::Fact;
 use tokio::time::Instant;
 
 use self::agenda::{Agenda, LaneState, REPAIRS};
@@ -77,6 +78,8 @@ pub(crate) struct Dispatcher {
     order_jobs: BTreeMap<OrderId, usize>,
     /// Counts the jobs that have been handed out.
     turn: u64,
+    /// Facts that it wants committed.
+    pardons: Vec<Fact>,
     window: Window,
     recent_time: RecentTime,
     last_tick: Instant,
@@ -109,6 +112,7 @@ impl Dispatcher {
             user_jobs: BTreeMap::new(),
             order_jobs: BTreeMap::new(),
             turn: 0,
+            pardons: Vec::new(),
             window: Window::new(now),
             recent_time: RecentTime::default(),
             last_tick: now,
@@ -174,6 +178,11 @@ impl Dispatcher {
         self.agendas.get(&sweep).is_some_and(|agenda| !agenda.waiting.is_empty())
     }
 
+    /// The facts by which postponed runs get another chance. Workers may not commit those.
+    pub fn take_pardons(&mut self) -> Vec<Fact> {
+        std::mem::take(&mut self.pardons)
+    }
+
     pub fn sweep_of(&self, job: JobId) -> Option<Hash> {
         self.leases.get(&job).map(|lease| lease.assignment.sweep)
     }
@@ -198,12 +207,19 @@ impl Dispatcher {
                 None => self.adopt(worker, assignment, now),
             }
         }
-        let_go.into_iter().for_each(|job| self.release(job, now));
+        for job in let_go {
+            // It has been handed back, or never arrived, so its user is next again.
+            self.user_jobs.entry(self.leases[&job].user.clone()).or_default().turn = 0;
+            self.release(job, now);
+        }
         true
     }
 
     fn hear_report(&mut self, worker: WorkerId, report: Report, now: Instant) {
-        let Some(lease) = self.leases.get(&report.job) else { return };
+        let Some(lease) = self.leases.get(&report.job).filter(|lease| lease.worker == worker)
+        else {
+            return;
+        };
         let sweep = lease.assignment.sweep;
         if let Some(cost) = report.cost {
             self.window.add(cost, now);
@@ -211,6 +227,7 @@ impl Dispatcher {
                 self.agenda(sweep).costs.memory_bytes.add(report.memory_bytes as f64);
             }
         }
+        self.release(report.job, now);
         let member = self.roster.member_mut(worker);
         member.rests.retain(|_, until| now < *until);
         member.rests.extend(now.checked_add(report.rest).map(|until| (sweep, until)));
@@ -282,13 +299,14 @@ impl Dispatcher {
         self.window.adjust(in_flight, held_back > 0, now);
     }
 
-    /// When the store is slow for every job, none is a straggler.
+    /// When the store is slow for every job, none is a straggler. Nor is one whose lease is about to end.
     fn is_overdue(&self, lease: &Lease, now: Instant) -> bool {
         let Assignment { sweep, job, .. } = &lease.assignment;
         let (costs, term) = (&self.agendas[sweep].costs, job.policy.lease);
         let trial = usize::from(job.is_trial());
         let expected = costs.time_of(job.tasks.len() + trial) + term * trial as u32;
         now - lease.taken > term.max(2 * expected) + 2 * self.window.storing()
+            && now - lease.renewed < term / 2
     }
 
     /// The workers that ask for a job, if there may be one for any of them.
@@ -360,7 +378,8 @@ impl Dispatcher {
             let asker = Asker { member, roster: &self.roster, sweep, terms, run_bytes, now };
             let job = agenda.take_again(order, &asker);
             let job = job.or_else(|| has_room.then(|| agenda.take_fresh(order, &asker))?);
-            if let Some(job) = job.or_else(|| agenda.take_postponed(order, &asker)) {
+            self.pardons.extend(agenda.resume_postponed(order, &asker));
+            if let Some(job) = job {
                 let (id, store, build) =
                     (fastrand::u64(..), agenda.name.clone(), terms.build.clone());
                 chosen = Some(Assignment {

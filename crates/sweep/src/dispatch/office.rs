@@ -24,8 +24,8 @@ use crate::watch::Fold;
 const RETRY_PAUSE: Duration = Duration::from_millis(500);
 /// How often a sweep is asked whether it may become dormant.
 const IDLE_PERIOD: Duration = Duration::from_secs(60);
-/// How often a sweep is asked whether any run waits for an input.
-const WAITING_PERIOD: Duration = Duration::from_millis(250);
+/// How often the dispatcher is asked whether it has facts to commit, or runs that wait for an input.
+const LOOK_PERIOD: Duration = Duration::from_millis(250);
 
 pub struct Office {
     desk: Arc<Desk>,
@@ -64,6 +64,17 @@ impl Office {
         tokio::select! {
             never = self.desk.run() => never,
             never = self.follow_catalog() => never,
+            never = self.commit_pardons() => never,
+        }
+    }
+
+    async fn commit_pardons(&self) -> Infallible {
+        loop {
+            sleep(LOOK_PERIOD).await;
+            let pardons = self.desk.ask(|dispatcher, _| dispatcher.take_pardons());
+            while let Err(error) = self.ledger.commit(pardons.clone()).await {
+                pause_after(error).await;
+            }
         }
     }
 
@@ -169,7 +180,7 @@ impl Office {
         let mut layers = Layers::new(&self.ledger, sweep, Default::default());
         loop {
             while !self.desk.ask(|dispatcher, _| dispatcher.has_waiting_runs(sweep)) {
-                sleep(WAITING_PERIOD).await;
+                sleep(LOOK_PERIOD).await;
             }
             match layers.more().await {
                 Ok(()) => self.desk.tell(|dispatcher, now| {
@@ -217,6 +228,6 @@ async fn follow_runs(feed: &Feed) -> Infallible {
 }
 
 async fn pause_after(error: impl std::fmt::Display) {
-    warn!(%error, "the dispatcher can't read the ledger");
+    warn!(%error, "the dispatcher can't use the ledger");
     sleep(RETRY_PAUSE).await;
 }

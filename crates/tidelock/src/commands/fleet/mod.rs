@@ -63,7 +63,11 @@ fn unanswered(error: tidelock_ledger::Error) -> Error {
 
 /// From now on, a server's log goes to stderr, as lines of JSON.
 pub fn log_json() {
-    let lines = tracing_subscriber::fmt::layer().json().flatten_event(true).with_target(false);
+    let lines = tracing_subscriber::fmt::layer()
+        .json()
+        .flatten_event(true)
+        .with_target(false)
+        .with_span_list(false);
     // What other crates log is not known to be free of secrets.
     let ours = Targets::new().with_target("tidelock", LevelFilter::INFO);
     tracing_subscriber::registry().with(lines.with_writer(std::io::stderr)).with(ours).init();

@@ -41,6 +41,7 @@ Its rules are a pure function of what is known of one blob (`audit/steps.rs`). A
 - **A dead shelf's copy is given up only when it has been replaced.** That makes an early verdict cheap, so it comes after 30 s, and a reboot costs only what was copied meanwhile.
   A blob whose copies are all on dead shelves is given up only while two machines take writes. Otherwise a keeper that is cut off from the shelves would have every seed run again.
 - **Every new copy has its size checked too.** A shelf can go back between a write and its fact, after the audit of its start. One rule covers that, and a worker that names a copy which it never wrote.
+- **A copy that two sweeps name is never deleted as spare.** A worker may commit copies and losses. It could otherwise name another sweep's copy under its own, call that lost, and have the audit tidy it away.
 - **What was read is not in the ledger.** That would be a fact for each copy in each round, for ever. So a new term starts with the sizes, and its rotation at a random place, and the status says how many copies it hasn't read yet.
 - **The status looks before it answers,** at up to 1,000 sizes. Without that, files removed beneath a running shelf would be called whole for up to 30 s.
 

@@ -8,7 +8,7 @@ use axum::extract::State;
 use axum::http::StatusCode;
 use axum::routing::post;
 use axum::{Extension, Json, Router};
-use tidelock_ledger::{BlobCopy, Body, Error, Fact, Hash, Holdings, Id, Result, Standing, Topic};
+use tidelock_ledger::{BlobCopy, Body, Error, Fact, Hash, Id, Result, Standing, Topic};
 use tokio::time::{Instant, sleep, timeout};
 
 use super::inventory::{Finding, Inventory, Reach};
@@ -179,22 +179,26 @@ async fn until_probed(audit: &Audit, time: Instant) {
 
 /// Returns when the shelves have been probed since `time`, and every size is known that was due then.
 async fn until_looked_at(audit: &Audit, time: Instant) {
-    let is_awaited = |inventory: &Inventory, copy: &BlobCopy| {
-        let record = &inventory.records[&copy.id];
+    let is_awaited = |inventory: &Inventory, sweep: Hash, copy: &BlobCopy| {
+        let record = &inventory.records[&(copy.id, sweep)];
         let is_stale = |finding: Finding| finding.at < time && record.due.is_some();
         record.known_at <= time
-            && inventory.sweeps[&record.key.sweep].standing(copy.id) == Standing::Sound
+            && inventory.sweeps[&sweep].standing(copy.id) == Standing::Sound
             && matches!(inventory.reach(&copy.shelf, time), Reach::Answers { .. })
-            && inventory.finding(copy).is_none_or(is_stale)
+            && inventory.finding(sweep, copy).is_none_or(is_stale)
     };
     until_probed(audit, time).await;
     let awaited = {
         let inventory = audit.inventory();
-        let copies = inventory.sweeps.values().flat_map(Holdings::copies);
-        Vec::from_iter(copies.filter(|copy| is_awaited(&inventory, copy)).cloned())
+        let copies = inventory
+            .sweeps
+            .iter()
+            .flat_map(|(&sweep, holdings)| holdings.copies().map(move |copy| (sweep, copy)));
+        let awaited = copies.filter(|(sweep, copy)| is_awaited(&inventory, *sweep, copy));
+        Vec::from_iter(awaited.map(|(sweep, copy)| (sweep, copy.clone())))
     };
-    for copy in awaited {
-        while is_awaited(&audit.inventory(), &copy) {
+    for (sweep, copy) in awaited {
+        while is_awaited(&audit.inventory(), sweep, &copy) {
             sleep(POLL).await;
         }
     }

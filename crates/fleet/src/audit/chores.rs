@@ -4,13 +4,13 @@ use std::ops::Range;
 
 use futures_util::TryStreamExt;
 use tidelock_ledger::{BlobCopy, Body, Content, Error, Fact, Reason, Result};
-use tidelock_ledger::{ByteStream, DeletionOrder, checked};
+use tidelock_ledger::{ByteStream, DeletionOrder, Id, Topic, checked};
 use tokio::time::Instant;
 use tracing::info;
 
-use super::Audit;
 use super::inventory::{BlobKey, Depth, Verdict, lost};
 use super::steps::{Case, Step};
+use super::{Audit, locked};
 use crate::Server;
 use crate::shelves::place;
 
@@ -27,6 +27,7 @@ impl Audit {
                     self.record(key, vec![lost(&copy, "its shelf is gone")]).await?
                 }
                 Step::OrderDeletion(BlobCopy { id: copy, .. }) => {
+                    self.require_uncontested(copy)?;
                     self.record(key, vec![Body::Delete { copy, reason: Reason::Spare }]).await?;
                 }
                 Step::Delete(order) => {
@@ -36,6 +37,15 @@ impl Audit {
             }
         }
         Ok(())
+    }
+
+    /// Fails until every sweep has been read, since any of them may name a copy that seems spare.
+    fn require_uncontested(&self, copy: Id) -> Result<()> {
+        let is_read = |topic: &Topic| locked(&self.followers).contains_key(topic);
+        if self.topics().iter().all(is_read) && !self.inventory().is_contested(copy) {
+            return Ok(());
+        }
+        Err(Error::Unavailable("another sweep may name the copy that is to be deleted".into()))
     }
 
     fn next_step(&self, key: BlobKey) -> Option<Step> {
@@ -118,15 +128,15 @@ impl Audit {
             Err(Error::Missing(_)) => (Verdict::Absent, "it is missing"),
             Err(Error::Damaged(_)) => (Verdict::Damaged, "it doesn't match its checksum"),
             Err(Error::Unavailable(_))
-                if self.inventory().keeps_failing(copy, began, Instant::now()) =>
+                if self.inventory().keeps_failing(key.sweep, copy, began, Instant::now()) =>
             {
                 (Verdict::Damaged, "its shelf can't read it")
             }
             Err(_) => return seen.map(Some),
         };
-        let news = self.inventory().news(copy, depth, verdict, problem);
+        let news = self.inventory().news(key.sweep, copy, depth, verdict, problem);
         self.record(key, news).await?;
-        self.inventory().examined(copy, depth, verdict, began);
+        self.inventory().examined(key.sweep, copy, depth, verdict, began);
         Ok(seen.ok())
     }
 

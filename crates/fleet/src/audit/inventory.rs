@@ -31,7 +31,8 @@ pub struct Inventory {
     pub shelves: BTreeMap<String, Shelf>,
     /// When we learnt that each shelf is retired.
     pub retired: BTreeMap<String, Instant>,
-    pub records: BTreeMap<Id, Record>,
+    /// By copy and sweep, since a worker can name another sweep's copy as its own.
+    pub records: BTreeMap<(Id, Hash), Record>,
     /// When each demand of an owner came, that every byte be read.
     pub demands: HashMap<Id, Instant>,
 }
@@ -64,7 +65,7 @@ pub enum Reach {
 
 /// What the audit has seen of one copy.
 pub struct Record {
-    pub key: BlobKey,
+    pub blob: Hash,
     pub known_at: Instant,
     pub finding: Option<Finding>,
     /// Set when its turn has come in the rotation.
@@ -136,17 +137,21 @@ impl Inventory {
         match &fact.body {
             Body::Copy(copy) => {
                 holdings.apply(fact);
-                let key = BlobKey { sweep, blob: copy.blob };
-                let new =
-                    Record { key, known_at: now, finding: None, due: None, failing_since: None };
-                self.records.entry(copy.id).or_insert(new);
+                let new = Record {
+                    blob: copy.blob,
+                    known_at: now,
+                    finding: None,
+                    due: None,
+                    failing_since: None,
+                };
+                self.records.entry((copy.id, sweep)).or_insert(new);
             }
             // Whoever changes a copy's standing has looked at it later than we have.
             Body::Lost { copy, .. } | Body::Found { copy, .. } => {
                 let was_sound = holdings.standing(*copy) == Standing::Sound;
                 holdings.apply(fact);
                 if was_sound != (holdings.standing(*copy) == Standing::Sound) {
-                    self.records.entry(*copy).and_modify(|record| record.finding = None);
+                    self.records.entry((*copy, sweep)).and_modify(|record| record.finding = None);
                 }
             }
             _ => _ = holdings.apply(fact),
@@ -170,12 +175,13 @@ impl Inventory {
     /// What the ledger must be told after a look at `copy`. `problem` is for a bad verdict.
     pub fn news(
         &self,
+        sweep: Hash,
         copy: &BlobCopy,
         depth: Depth,
         verdict: Verdict,
         problem: &str,
     ) -> Vec<Body> {
-        let holdings = &self.sweeps[&self.records[&copy.id].key.sweep];
+        let holdings = &self.sweeps[&sweep];
         match (holdings.standing(copy.id), verdict) {
             (Standing::Lost(_), Verdict::Present) if depth == Depth::Bytes => holdings
                 .losses(copy.id)
@@ -187,19 +193,32 @@ impl Inventory {
     }
 
     /// Takes the verdict of a look at `copy` that began `at` that time.
-    pub fn examined(&mut self, copy: &BlobCopy, depth: Depth, verdict: Verdict, at: Instant) {
-        let earlier = self.finding(copy).and_then(|finding| finding.read_at);
+    pub fn examined(
+        &mut self,
+        sweep: Hash,
+        copy: &BlobCopy,
+        depth: Depth,
+        verdict: Verdict,
+        at: Instant,
+    ) {
+        let earlier = self.finding(sweep, copy).and_then(|finding| finding.read_at);
         let read_at = if depth == Depth::Bytes { Some(at) } else { earlier };
-        let record = self.records.get_mut(&copy.id).expect("no copy is ever forgotten");
+        let record = self.records.get_mut(&(copy.id, sweep)).expect("no copy is ever forgotten");
         record.finding = Some(Finding { verdict, at, read_at });
         record.due = record.due.filter(|due| *due > depth && verdict == Verdict::Present);
         record.failing_since = None;
     }
 
     /// Notes that a look at `copy` has failed, and says whether the fault must be the copy's own.
-    pub fn keeps_failing(&mut self, copy: &BlobCopy, began: Instant, now: Instant) -> bool {
+    pub fn keeps_failing(
+        &mut self,
+        sweep: Hash,
+        copy: &BlobCopy,
+        began: Instant,
+        now: Instant,
+    ) -> bool {
         let Reach::Answers { since } = self.reach(&copy.shelf, now) else { return false };
-        let record = self.records.get_mut(&copy.id).expect("no copy is ever forgotten");
+        let record = self.records.get_mut(&(copy.id, sweep)).expect("no copy is ever forgotten");
         let first = record.failing_since.filter(|first| *first >= since).unwrap_or(now);
         record.failing_since = Some(first);
         // Nothing probes a bucket, so its outage would look the same.
@@ -220,9 +239,14 @@ impl Inventory {
 
     /// What was seen of `copy` since its shelf last began to answer. An earlier finding is worth
     /// nothing, since the disk may have been another.
-    pub fn finding(&self, copy: &BlobCopy) -> Option<Finding> {
+    pub fn finding(&self, sweep: Hash, copy: &BlobCopy) -> Option<Finding> {
         let Reach::Answers { since } = self.reach(&copy.shelf, self.began) else { return None };
-        self.records[&copy.id].finding.filter(|finding| finding.at >= since)
+        self.records[&(copy.id, sweep)].finding.filter(|finding| finding.at >= since)
+    }
+
+    /// Whether more than one sweep names `copy`. What is spare to one may be the other's last.
+    pub fn is_contested(&self, copy: Id) -> bool {
+        self.sweeps.keys().filter(|sweep| self.records.contains_key(&(copy, **sweep))).count() > 1
     }
 
     /// How many machines have one of `copies`.
@@ -272,7 +296,7 @@ impl Inventory {
         let holding = self.sweeps[&key.sweep].get(key.blob).into_iter();
         holding
             .flat_map(|holding| &holding.copies)
-            .any(|copy| self.records[&copy.id].known_at <= time)
+            .any(|copy| self.records[&(copy.id, key.sweep)].known_at <= time)
     }
 
     pub fn blobs(&self) -> impl Iterator<Item = BlobKey> {

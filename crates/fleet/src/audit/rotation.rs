@@ -3,7 +3,7 @@
 use std::ops::Bound::{Excluded, Unbounded};
 use std::time::Duration;
 
-use tidelock_ledger::{Id, Standing};
+use tidelock_ledger::{Hash, Id, Standing};
 use tokio::time::Instant;
 
 use super::inventory::{Depth, Inventory, Verdict};
@@ -21,7 +21,7 @@ pub struct Rotation {
     /// A copy is passed by if it was looked at more recently than this.
     rest: Duration,
     /// It starts at random, since a term may be too short for a whole round.
-    last: Id,
+    last: (Id, Hash),
     /// In bytes. A large copy leaves a debt.
     credit: f64,
     credited_at: Instant,
@@ -29,7 +29,13 @@ pub struct Rotation {
 
 impl Rotation {
     pub fn of_bytes(now: Instant) -> Self {
-        Self { depth: Depth::Bytes, rest: DAY, last: Id::random(), credit: 0.0, credited_at: now }
+        Self {
+            depth: Depth::Bytes,
+            rest: DAY,
+            last: (Id::random(), Hash::of(b"")),
+            credit: 0.0,
+            credited_at: now,
+        }
     }
 
     /// Each request to a bucket may cost money.
@@ -71,12 +77,17 @@ impl Rotation {
     }
 
     /// What a look at the copy would read, if one is due.
-    fn bytes_to_read(&self, inventory: &Inventory, id: Id, now: Instant) -> Option<u64> {
-        let record =
-            Some(&inventory.records[&id]).filter(|record| record.due < Some(self.depth))?;
-        let holdings = &inventory.sweeps[&record.key.sweep];
-        let copy = holdings.get(record.key.blob)?.copies.iter().find(|copy| copy.id == id)?;
-        let finding = inventory.finding(copy)?;
+    fn bytes_to_read(
+        &self,
+        inventory: &Inventory,
+        (id, sweep): (Id, Hash),
+        now: Instant,
+    ) -> Option<u64> {
+        let record = Some(&inventory.records[&(id, sweep)])
+            .filter(|record| record.due < Some(self.depth))?;
+        let holdings = &inventory.sweeps[&sweep];
+        let copy = holdings.get(record.blob)?.copies.iter().find(|copy| copy.id == id)?;
+        let finding = inventory.finding(sweep, copy)?;
         // A lost copy is watched for its return, which for a rotten one only its bytes can show.
         let is_watched = match (holdings.standing(id), self.depth) {
             (Standing::Sound, _) => true,

@@ -6,7 +6,7 @@
 //!    shelf don't count towards that, and are given up only when they have been replaced.
 //! 3. A copy is deleted only after those that stay have been read again.
 
-use tidelock_ledger::{BlobCopy, DeletionOrder, Holdings, Reason, Standing};
+use tidelock_ledger::{BlobCopy, DeletionOrder, Hash, Holdings, Reason, Standing};
 use tokio::time::Instant;
 
 use super::inventory::{BlobKey, Capacity, Depth, Finding, Inventory, Reach, Verdict};
@@ -31,6 +31,7 @@ pub enum Step {
 pub struct Case<'a> {
     inventory: &'a Inventory,
     capacity: &'a Capacity,
+    sweep: Hash,
     holdings: &'a Holdings,
     pub copies: Vec<Seen<'a>>,
     /// On how many machines it should be.
@@ -92,7 +93,7 @@ impl<'a> Case<'a> {
             copy,
             standing: holdings.standing(copy.id),
             reach: inventory.reach(&copy.shelf, now),
-            finding: inventory.finding(copy),
+            finding: inventory.finding(key.sweep, copy),
             retired_at: inventory.retired.get(&copy.shelf).copied(),
         };
         let is_precious = holding.blob.iter().flat_map(|blob| &blob.runs).any(|run| run.has_failed);
@@ -100,6 +101,7 @@ impl<'a> Case<'a> {
         Self {
             inventory,
             capacity,
+            sweep: key.sweep,
             holdings,
             copies: holding.copies.iter().map(seen).collect(),
             wanted,
@@ -128,7 +130,7 @@ impl<'a> Case<'a> {
         if !seen.is_sound() && !seen.is_lost() {
             return self.holdings.deletion_order(seen.copy).map(Step::Delete);
         }
-        let record = &self.inventory.records[&seen.copy.id];
+        let record = &self.inventory.records[&(seen.copy.id, self.sweep)];
         let demand =
             self.inventory.demands.values().copied().max().filter(|at| record.known_at <= *at);
         let demanded = demand.filter(|at| !seen.was_read_since(*at)).map(|_| Depth::Bytes);
@@ -171,7 +173,8 @@ impl<'a> Case<'a> {
         let (spare, spare_since) = self.copies.iter().find_map(|seen| {
             let finding = seen.finding.filter(|finding| finding.verdict != Verdict::Absent)?;
             let retired_at = seen.retired_at.filter(|_| seen.is_sound());
-            Some((seen.copy, retired_at.or(seen.is_lost().then_some(finding.at))?))
+            let since = retired_at.or(seen.is_lost().then_some(finding.at))?;
+            (!self.inventory.is_contested(seen.copy.id)).then_some((seen.copy, since))
         })?;
         match self.copies.iter().find(|seen| seen.stays() && !seen.was_read_since(spare_since)) {
             None => Some(Step::OrderDeletion(spare.clone())),

@@ -96,9 +96,9 @@ impl World {
             Some(_) => Verdict::Present,
         };
         let began = self.tick();
-        let news = self.inventory.news(copy, depth, verdict, "lost");
+        let news = self.inventory.news(self.key.sweep, copy, depth, verdict, "lost");
         news.into_iter().for_each(|body| self.commit(body));
-        self.inventory.examined(copy, depth, verdict, began);
+        self.inventory.examined(self.key.sweep, copy, depth, verdict, began);
         verdict == Verdict::Present
     }
 
@@ -197,13 +197,28 @@ fn a_retired_shelf_keeps_its_copy_until_the_others_have_been_read_again() {
     assert!(world.report().is_whole() && !world.sound().contains('a'));
 }
 
+/// A worker may commit copies and losses, and must not get a deletion by them.
+#[test]
+fn a_copy_that_another_sweep_names_too_is_never_deleted() {
+    let mut world = World::with_copies_on(&["a", "b"], false);
+    let theirs = BlobCopy::new("c", world.key.blob, 1);
+    world.files.insert(theirs.id, true);
+    world
+        .inventory
+        .apply(&Fact::of_sweep(Hash::of(b"other"), Body::Copy(theirs.clone())), world.now);
+    world.commit(Body::Copy(theirs.clone()));
+    world.commit(Body::Lost { copy: theirs.id, loss: Id::random(), problem: String::new() });
+    world.settle();
+    assert!(world.files.contains_key(&theirs.id));
+}
+
 #[test]
 fn errors_count_against_a_copy_only_while_its_shelf_answers() {
     let mut world = World::with_copies_on(&["a"], false);
     let copy = world.inventory.sweeps[&world.key.sweep].copies().next().unwrap().clone();
     let fails_again = |world: &mut World| {
         world.now += Duration::from_secs(6);
-        world.inventory.keeps_failing(&copy, world.now, world.now)
+        world.inventory.keeps_failing(world.key.sweep, &copy, world.now, world.now)
     };
     assert_eq!([(); 3].map(|()| fails_again(&mut world)), [false, false, true]);
     world.stop("a");

@@ -134,7 +134,9 @@ fn speed() {
     let mut fleet = started(3);
     let next = Arc::new(AtomicU64::new(0));
     for writers in [1, 32, 1000] {
-        let end = Instant::now() + Duration::from_secs(5);
+        // The first seconds go to connecting, and don't count.
+        let start = Instant::now() + Duration::from_secs(3);
+        let end = start + Duration::from_secs(5);
         let client = ledger(&fleet.client(Role::Worker));
         let write = |_| {
             let (client, next) = (client.clone(), next.clone());
@@ -145,7 +147,7 @@ fn speed() {
                         .commit(vec![result(next.fetch_add(1, Ordering::Relaxed))])
                         .await
                         .unwrap();
-                    waits.push(began.elapsed());
+                    waits.extend((began >= start).then(|| began.elapsed()));
                 }
                 waits
             }

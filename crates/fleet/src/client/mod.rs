@@ -224,16 +224,7 @@ impl Client {
             let told = self.receipts.told();
             match self.send_once(keeper, method.clone(), path, &told, fill).await? {
                 Some(response) => return Ok((response, told)),
-                None => {
-                    let now = self.offer_receipts(keeper, told).await?;
-                    // If the folder can't be written, it still names positions that are gone.
-                    if let Some(now) = now
-                        && let Some(response) =
-                            self.send_once(keeper, method.clone(), path, &[now], fill).await?
-                    {
-                        return Ok((response, vec![now]));
-                    }
-                }
+                None => self.offer_receipts(keeper, told).await?,
             }
         }
     }
@@ -258,15 +249,12 @@ impl Client {
         }
     }
 
-    /// Returns a position that holds the facts of all receipts, unless another call has just offered them.
-    async fn offer_receipts(
-        &self,
-        keeper: &Server,
-        told: Vec<Position>,
-    ) -> Attempt<Option<Position>> {
+    /// Gives the ledger all that it lacks of the receipts, after which `told` no longer matters.
+    async fn offer_receipts(&self, keeper: &Server, told: Vec<Position>) -> Attempt<()> {
         let Ok(_offering) = self.shared.offering.try_lock() else {
+            // Another call is doing that.
             drop(self.shared.offering.lock().await);
-            return Ok(None);
+            return Ok(());
         };
         let mut tally = Tally { client: self, facts: 0, forged: 0 };
         // The first offer is empty, so that there is a position even with no receipt.
@@ -292,7 +280,7 @@ impl Client {
             }
         }
         self.receipts.note(told, now.expect("there was an offer"), None).await;
-        Ok(now)
+        Ok(())
     }
 }
 

@@ -11,15 +11,16 @@
 //!
 //! A client whose folder fails goes on without it, and says so once.
 
+use std::collections::BTreeSet;
 use std::fs::{self, File};
 use std::io;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
-use std::sync::{Arc, Mutex, Once};
+use std::sync::{Arc, Mutex, MutexGuard, Once};
 
 use bytes::Bytes;
-use tidelock_ledger::{Content, Cursor, Error, Hash, Id, Journal, Result, Topic, blocking};
-use tidelock_untrusted::private;
+use tidelock_ledger::{Content, Cursor, Hash, Id, Journal, Result, Topic, blocking};
+use tidelock_untrusted::{invalid, private};
 use tracing::warn;
 
 use crate::wire::{self, BATCH_BYTES, Position, Receipt};
@@ -29,6 +30,8 @@ const MAX_TOLD: usize = 256;
 
 pub struct Receipts {
     folder: Option<PathBuf>,
+    /// The positions that were in the folder at the start, as later answers have replaced them.
+    told: Mutex<BTreeSet<Position>>,
     /// Opened for the first receipt.
     own: Mutex<Option<Arc<Journal>>>,
     complaint: Once,
@@ -53,7 +56,10 @@ pub fn default_folder(fleet: &str) -> Option<PathBuf> {
 
 impl Receipts {
     pub fn new(folder: Option<PathBuf>) -> Arc<Self> {
-        Arc::new(Self { folder, own: Mutex::new(None), complaint: Once::new() })
+        let this =
+            Self { folder, told: Mutex::default(), own: Mutex::new(None), complaint: Once::new() };
+        let told = this.files("told").filter_map(|file| file.file_name().to_str()?.parse().ok());
+        Arc::new(Self { told: Mutex::new(told.collect()), ..this })
     }
 
     fn files(&self, part: &str) -> impl Iterator<Item = fs::DirEntry> + use<> {
@@ -66,10 +72,7 @@ impl Receipts {
     }
 
     pub fn told(&self) -> Vec<Position> {
-        self.files("told")
-            .filter_map(|file| file.file_name().to_str()?.parse().ok())
-            .take(MAX_TOLD)
-            .collect()
+        locked(&self.told).iter().rev().take(MAX_TOLD).copied().collect()
     }
 
     pub fn lacks_input(&self, hash: Hash) -> bool {
@@ -104,47 +107,66 @@ impl Receipts {
             return;
         }
         let this = self.clone();
-        if let Err(error) = blocking(move || this.write(&before, now, proof)).await {
+        // The receipt comes first, so that whoever finds the position finds its receipts too.
+        let noted = blocking(move || {
+            proof.map_or(Ok(()), |proof| this.keep(proof)).and(this.move_on(before, now))
+        });
+        if let Err(error) = noted.await {
             self.complaint.call_once(|| {
-                warn!("{error}; without receipts this client can't mend a ledger that goes back")
+                warn!("can't keep receipts, with which to mend a ledger that goes back: {error}")
             });
         }
     }
 
-    fn write(&self, before: &[Position], now: Position, proof: Option<Proof>) -> Result<()> {
+    /// Returns the folder, which is made again if somebody has deleted it.
+    fn prepared(&self) -> io::Result<&Path> {
         let folder = self
             .folder
             .as_ref()
-            .ok_or_else(|| wire::refused("neither XDG_STATE_HOME nor HOME is set"))?;
-        let failed = Error::io(format!("keep receipts in {}", folder.display()));
+            .ok_or_else(|| invalid("neither XDG_STATE_HOME nor HOME is set"))?;
         if !folder.join("told").exists() {
-            *self.own.lock().expect("nothing panics with this lock") = None;
-            make_folders(folder).map_err(&failed)?;
+            *locked(&self.own) = None;
+            make_folders(folder)
+                .map_err(|error| invalid(format_args!("{}: {error}", folder.display())))?;
         }
-        if let Some(proof) = &proof {
-            for input in &proof.inputs {
-                private::write(&folder.join("inputs").join(Hash::of(input).to_string()), input)
-                    .map_err(&failed)?;
-            }
-            self.own_journal(folder)?.append(&[wire::encode(&proof.receipt)])?;
+        Ok(folder)
+    }
+
+    fn keep(&self, proof: Proof) -> io::Result<()> {
+        let folder = self.prepared()?;
+        for input in &proof.inputs {
+            private::write(&folder.join("inputs").join(Hash::of(input).to_string()), input)?;
         }
-        let told = |position: &Position| folder.join("told").join(position.to_string());
-        File::create(told(&now)).map_err(&failed)?;
-        // Another process may have been quicker.
-        before.iter().filter(|&&old| old != now).for_each(|old| _ = fs::remove_file(told(old)));
-        if let Some((topic, cursor)) = proof.and_then(|proof| proof.page_end) {
-            let file = File::options()
-                .write(true)
-                .create(true)
-                .truncate(false)
-                .open(cursor_file(folder, topic));
-            file.and_then(|file| file.write_all_at(&wire::encode(&cursor), 0)).map_err(&failed)?;
+        self.own_journal(folder)
+            .and_then(|own| own.append(&[wire::encode(&proof.receipt)]))
+            .map_err(invalid)?;
+        let Some((topic, cursor)) = proof.page_end else { return Ok(()) };
+        let file = File::options()
+            .write(true)
+            .create(true)
+            .truncate(false)
+            .open(cursor_file(folder, topic));
+        file?.write_all_at(&wire::encode(&cursor), 0)
+    }
+
+    fn move_on(&self, mut before: Vec<Position>, now: Position) -> io::Result<()> {
+        let mut told = locked(&self.told);
+        before.retain(|old| *old != now && told.remove(old));
+        let is_new = told.insert(now);
+        drop(told);
+        let folder = self.prepared()?.join("told");
+        let path = |position: Position| folder.join(position.to_string());
+        // To make and delete a file for each answer takes ext4 longer than all else. Another process
+        // may have been quicker with an old one.
+        if is_new && before.pop().is_none_or(|old| fs::rename(path(old), path(now)).is_err()) {
+            File::create(path(now))?;
         }
+        before.into_iter().for_each(|old| _ = fs::remove_file(path(old)));
         Ok(())
     }
 
     fn own_journal(&self, folder: &Path) -> Result<Arc<Journal>> {
-        let mut own = self.own.lock().expect("nothing panics with this lock");
+        let mut own = locked(&self.own);
         if own.is_none() {
             *own = Some(Arc::new(Journal::open(
                 &folder.join("receipts").join(Id::random().to_string()),
@@ -187,6 +209,10 @@ fn records(path: &Path) -> impl Iterator<Item = Bytes> + use<> {
         Some(chunk.records)
     };
     std::iter::from_fn(next_chunk).flatten()
+}
+
+fn locked<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+    mutex.lock().expect("nothing panics with these locks")
 }
 
 fn make_folders(folder: &Path) -> io::Result<()> {

@@ -61,6 +61,8 @@ impl Fleet {
         let words: Vec<_> = words.chain(self.local.arguments(node)).collect();
         let process = Process::start_group(&words[0], &self.local.log(node), |command| {
             command.args(&words[1..]).current_dir(self.bench.path(""));
+            // Each node has receipts of its own, as on its own machine.
+            command.env("XDG_STATE_HOME", self.local.disk(node).with_extension("state"));
             prepare(command.env("XDG_CACHE_HOME", self.bench.path(Bench::CACHE)))
         });
         self.processes.insert(node, process.expect("it starts"));

@@ -249,6 +249,7 @@ impl Bench {
         command
             .args(arguments)
             .current_dir(self.0.path())
+            .env("XDG_STATE_HOME", self.path(Self::CACHE).join("state"))
             .env("XDG_CACHE_HOME", self.path(Self::CACHE));
         command
     }

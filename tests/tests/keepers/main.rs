@@ -8,4 +8,5 @@ mod load;
 mod receipts;
 mod rig;
 mod serving;
+mod simulated;
 mod starts;

@@ -5,7 +5,8 @@ use std::time::Duration;
 
 use tidelock_fleet::Client;
 use tidelock_ledger::{Event, Journal};
-use tidelock_tests::fleet::{Fleet, Role};
+use tidelock_tests::fleet::{Fleet, Node, Role};
+use tidelock_tests::sweeps::by_seed;
 
 use crate::rig::*;
 
@@ -109,4 +110,31 @@ fn a_client_that_can_keep_no_receipts_still_works() {
     let client = with_receipts(&fleet, Role::Worker, "file/below");
     commit(&client, 0..3).unwrap();
     assert_eq!(read(&client).unwrap().len(), 3);
+}
+
+#[test]
+fn after_a_rollback_of_keepers_and_shelves_verify_names_it_and_fails_until_the_runs_are_made_again()
+{
+    let mut fleet = planned(3).started();
+    fleet.bench.write("tiny.yaml", tidelock_tests::alone("od", "-N8 /dev/urandom"));
+    let servers: Vec<_> = fleet.local.servers().collect();
+    fleet.start_with(Node::Worker(0), |command| command.arg("--jobs=2"));
+    fleet.as_owner("sweep tiny.yaml --seeds 1..5 --store s").expect(0);
+    servers.iter().for_each(|&server| fleet.back_up(server, "old"));
+    fleet.as_owner("sweep tiny.yaml --seeds 1..50 --store s").expect(0);
+    let digests = |fleet: &Fleet| -> Vec<_> {
+        let results = by_seed(&fleet.as_reader("results s --json").expect(0));
+        results.values().map(|result| result["digest"].as_str().unwrap().to_owned()).collect()
+    };
+    let before = digests(&fleet);
+
+    fleet.kill(Node::Worker(0));
+    servers.iter().for_each(|&server| fleet.restore(server, "old"));
+    servers.iter().for_each(|&server| fleet.start(server));
+    let verify = fleet.as_reader("verify s").says("ledger had gone back");
+    assert_ne!(verify.code, Some(0), "{verify:?}");
+
+    fleet.start_with(Node::Worker(0), |command| command.arg("--jobs=2"));
+    tidelock_tests::eventually("it is mended", || fleet.as_reader("verify s").code == Some(0));
+    assert_eq!((before.len(), digests(&fleet)), (50, before));
 }

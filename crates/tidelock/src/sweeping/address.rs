@@ -66,6 +66,7 @@ fn on_fleet(name: &str, path: &Path) -> Result<Store> {
         return Err(bad_input(format_args!("{name:?} is no name for a sweep")).help(help));
     }
     let plan = Plan::read(path).map_err(bad_input)?;
+    super::log_warnings();
     let keepers = Client::new(&plan).map_err(bad_input)?;
     let shelves = shelves_of(&plan, &keepers)?;
     Ok(Store::on_fleet(name, path, Arc::new(keepers), shelves))

@@ -100,11 +100,16 @@ pub fn until_interrupted<T>(task: impl Future<Output = Result<T>>) -> Result<T> 
     })
 }
 
-/// From now on, the warnings of the submitter and its worker go to stderr.
+/// From now on warnings go to stderr, unless there is a log already. One may be that a fleet's
+/// ledger had gone back.
 pub fn log_warnings() {
     let lines = tracing_subscriber::fmt::layer().without_time().with_target(false);
     let ours = Targets::new().with_target("tidelock", LevelFilter::WARN);
-    tracing_subscriber::registry().with(lines.with_writer(std::io::stderr)).with(ours).init();
+    tracing_subscriber::registry()
+        .with(lines.with_writer(std::io::stderr))
+        .with(ours)
+        .try_init()
+        .ok();
 }
 
 /// Prints the `refusal` for which runs were left out. What the others found stands, but they make no pass.

@@ -60,6 +60,7 @@ impl Status {
         let plan = Plan::read(&self.plan).map_err(bad_input)?;
         plan.require(&[Role::Owner, Role::Reader, Role::Worker, Role::Keeper])
             .map_err(bad_input)?;
+        crate::sweeping::log_warnings();
         let overview = until_interrupted(Overview::of(&plan))?;
         match self.json {
             true => conclude(overview.exit(), serde_json::json!(overview)),

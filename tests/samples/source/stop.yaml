@@ -1,0 +1,3 @@
+general: { stop_time: 1s, root: ./root }
+hosts:
+  host: { processes: [{ path: /bin/guest, args: unsupported }] }

@@ -64,12 +64,8 @@ fn failed_run_report() -> String {
     let waiting = Event::Waiting { process: PID, thread: PID, number: 0, arguments, since };
     script.event(BOB, millis(9000), waiting);
 
-    let failure = Failure {
-        host: Some("alice".into()),
-        at_ns: Some(millis(60)),
-        text: HOSTILE.into(),
-        signature: HOSTILE.into(),
-    };
+    let failure =
+        Failure::new(Some("alice".into()), Some(millis(60)), HOSTILE.into(), HOSTILE.into());
     let (signature, failures) = (Some(HOSTILE.into()), vec![failure]);
     let publication = Publication {
         verdict: Verdict { outcome: Outcome::Failed, signature, failures, ..Verdict::default() },

@@ -14,7 +14,6 @@ use tidelock_trace::{Digest, HostHasher, Manifest, Publication, Run, Writer};
 
 use crate::arrivals::{Arrivals, Capture};
 use crate::checks::unread::{WHOLE_FILES, has_whole_files, make_whole};
-use crate::controls::Launchers;
 use crate::naps::Jobs;
 use crate::{
     Attempt, Error, Options, Recipe, Result, VERSION, WarmState, check_processor, recipe, stats_of,
@@ -71,7 +70,6 @@ impl<'a> Alone<'a> {
         let Original { recipe, source, .. } = original;
         // The kernel trusts its table, so it never gets the one that a stranger's run holds.
         let mut table = Attempt::new(&recipe.scenario, recipe.seed, source.clone())?.resolved.table;
-        Launchers::of(original.manifest()).mark(&mut table);
         Jobs::of(original.manifest()).mark(&mut table);
         let host = World::new(&table).and_then(|world| world.resolve(name));
         let host = host.filter(|host| host.index() < original.manifest().hosts.len());
@@ -225,7 +223,6 @@ impl<'a> Alone<'a> {
         let digest = self.run(&mut store, watch)?;
         let (mut draft, manifest) = (writer.finish()?, self.original.manifest());
         let mut settings = recipe::attach(&self.original.recipe.scenario, &draft)?;
-        Launchers::of(manifest).add_to(&mut settings);
         Jobs::of(manifest).add_to(&mut settings, false);
         if has_whole_files(manifest) {
             let world = World::new(&self.table).expect("the builder wrote it");

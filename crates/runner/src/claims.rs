@@ -9,7 +9,6 @@ use tidelock_trace::{Failure, Manifest, Outcome, Verdict, layout};
 use tidelock_untrusted::Escaped;
 
 use crate::Original;
-use crate::checks::UNDECIDED;
 use crate::verdict::faultless;
 
 /// The first thing that `original` says and that `replayed`, which has the same digest, doesn't.
@@ -42,6 +41,9 @@ pub fn false_claim(original: &Original, replayed: &Manifest) -> Option<String> {
     if before.sometimes != now.sometimes {
         return Some("other assertions were met".into());
     }
+    if !before.allowed.is_empty() && before.allowed != now.allowed {
+        return Some("other entries of `allow` were used".into());
+    }
     let paths = stored.files.keys().chain(replayed.files.keys());
     let mut claimed = paths.filter(|path| {
         let is_table = [layout::WORLD, layout::TALKS].contains(&path.as_str());
@@ -57,8 +59,9 @@ fn signatures<'a>(failures: &[&'a Failure]) -> BTreeSet<&'a str> {
 
 /// The outcome and the failures that a run would have without the checkers that have `signatures`.
 fn without<'a>(verdict: &'a Verdict, signatures: &BTreeSet<String>) -> (Outcome, Vec<&'a Failure>) {
-    let is_theirs = |it: &&Failure| {
-        it.host.is_none() && signatures.contains(it.signature.trim_end_matches(UNDECIDED))
+    let is_theirs = |failure: &&Failure| {
+        failure.host.is_none()
+            && signatures.iter().any(|check| failure.signature.starts_with(check))
     };
     let (theirs, others): (Vec<_>, Vec<_>) = verdict.failures.iter().partition(is_theirs);
     let outcome = match verdict.outcome {

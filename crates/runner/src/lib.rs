@@ -9,10 +9,11 @@ mod cache;
 mod cause;
 mod checks;
 mod claims;
+mod contract;
 mod controls;
-mod defects;
 mod endings;
 mod files;
+mod findings;
 mod masked;
 mod moments;
 mod naps;
@@ -22,7 +23,7 @@ mod recipe;
 mod service;
 mod settle;
 mod strikes;
-mod suspects;
+mod transcript;
 mod verdict;
 mod warm_state;
 
@@ -49,7 +50,7 @@ pub use crate::checks::is_about_input;
 pub use crate::checks::unread::has_whole_files;
 use crate::checks::unread::{WHOLE_FILES, make_whole};
 pub use crate::claims::false_claim;
-use crate::controls::{Simulate, Wrappers};
+use crate::controls::{Simulate, SoundDisk};
 pub use crate::files::{source_in, source_of};
 pub use crate::moments::{MAX_MOMENTS, Moment, moments_of};
 pub use crate::naps::Jobs;
@@ -59,7 +60,7 @@ pub use crate::profile::{Activity, Profile};
 use crate::profile::{Profiler, own_cpu};
 pub use crate::recipe::Recipe;
 use crate::settle::{Settled, settle};
-pub use crate::strikes::{has_chaotic_controls, strikes_of};
+pub use crate::strikes::strikes_of;
 pub use crate::verdict::MISSED_FAULT;
 pub use crate::warm_state::WarmState;
 
@@ -173,8 +174,6 @@ pub struct Attempt<'a> {
     resolved: Resolved,
     /// If it is a branch, the table of the run that it has left.
     trunk: Option<Vec<u8>>,
-    /// If its faults are chaos that was written out, the table with that chaos.
-    chaotic: Option<Vec<u8>>,
     source: Source,
     /// What was looked at to find the programs.
     looked_at: Listing,
@@ -211,14 +210,12 @@ impl<'a> Attempt<'a> {
         let resolved = scenario.resolve(seed, &mut look);
         let needs_trunk = scenario.is_branch() && scenario.jobs().is_none();
         let trunk = needs_trunk.then(|| scenario.trunk()?.resolve(seed, &mut look));
-        let chaotic = scenario.chaotic(seed)?.map(|it| it.resolve(seed, &mut look));
         match failure {
             Some(error) => Err(error.into()),
             None => Ok(Self {
                 scenario,
                 resolved: resolved?,
                 trunk: trunk.transpose()?.map(|it| it.table),
-                chaotic: chaotic.transpose()?.map(|it| it.table),
                 source,
                 looked_at,
                 echo: None,
@@ -264,7 +261,7 @@ impl<'a> Attempt<'a> {
         check_processor()?;
         let (started, cpu_before) = (std::time::Instant::now(), own_cpu() + reaped_cpu());
         let world = self.resolved.world();
-        let inputs = warm_state.inputs(self.source, Calls::Direct)?;
+        let inputs = warm_state.inputs(self.source.clone(), Calls::Direct)?;
         let engine_options = tidelock_engine::Options {
             follows_output: self.follows_output,
             ..options.for_engine(self.scenario, world.host_count())
@@ -308,53 +305,39 @@ impl<'a> Attempt<'a> {
             let ended = simulate(table, Detail::DigestOnly, Observers::default(), quiet);
             ended.map_err(controls::blame_control)
         };
-        let in_full = |table: &[u8]| {
-            let ended = simulate(table, Detail::Full, Observers::default(), quiet);
-            Ok(ended.map_err(controls::blame_control)?.0)
-        };
-        let mut has_controls = false;
-        let mut control = |table: &[u8]| {
-            has_controls = true;
-            Ok(quietly(table)?.0)
-        };
+        let mut control = |table: &[u8]| Ok(quietly(table)?.0);
         let jobs = match &self.trunk {
-            Some(trunk) => Some(settle(trunk, None, None, &quietly, &mut control)?.jobs),
+            Some(trunk) => Some(settle(trunk, None, &quietly, &mut control)?.jobs),
             None => self.scenario.jobs().map(Jobs),
         };
         let run = |table: &[u8]| simulate(table, options.detail, observers, engine_options);
-        let Settled { table, ended, launchers, jobs, metered, mut restarts } =
-            settle(&self.resolved.table, self.chaotic.as_deref(), jobs, &run, &mut control)?;
+        let Settled { table, ended, jobs, metered, mut restarts } =
+            settle(&self.resolved.table, jobs, &run, &mut control)?;
         let (mut draft, summary, profile) = ended;
 
         let as_run = World::new(&table).expect("the builder wrote it");
         let masked = masked::run(as_run, &draft.hosts, &mut control)?;
         let is_made_whole = options.stores_whole_files && make_whole(&mut draft, world, &inputs)?;
         let watch = |at| watch.borrow_mut()(at);
-        let judge = |world: World<'_>, draft: &_, masked: &[_], control: &mut Simulate<'_>| {
+        let judge = |draft: &_, masked: &[_], control: &mut Simulate<'_>| {
             let (scenario, resolved, inputs) = (self.scenario, &self.resolved, &inputs);
             let watch = &mut || watch(summary.end);
             let mut evidence =
                 checks::Evidence { scenario, resolved, draft, inputs, masked, watch };
-            verdict::judge(
-                &mut evidence,
-                Wrappers::new(world, control, &in_full),
-                options.lists_checkers_inputs,
-            )
+            let write_out = || strikes::written_out(scenario, resolved, draft, &self.source);
+            let sound_disk = SoundDisk::new(&write_out, control);
+            verdict::judge(&mut evidence, sound_disk, options.lists_checkers_inputs)
         };
-        let mut verdict = judge(as_run, &draft, &masked, &mut control)?;
+        let mut verdict = judge(&draft, &masked, &mut control)?;
         if let Some(metered) = &metered {
-            let otherwise = judge(metered.world(), &metered.draft, &[], &mut control)?;
+            let otherwise = judge(&metered.draft, &[], &mut control)?;
             let otherwise = (otherwise, &metered.draft.hosts[..]);
             naps::compare(as_run, &draft.hosts, self.scenario.checks(), &mut verdict, otherwise);
         }
         let mut listing = inputs.listing();
         listing.merge(&self.looked_at)?;
         let mut settings = recipe::attach(self.scenario, &draft)?;
-        launchers.add_to(&mut settings);
         jobs.add_to(&mut settings, metered.is_some());
-        if has_controls && self.scenario.has_chaos() {
-            settings[strikes::HAS_CONTROLS] = json!(true);
-        }
         if is_made_whole {
             settings[WHOLE_FILES] = json!(true);
         }

@@ -9,7 +9,6 @@ use tidelock_protocol::world::{Masking, World};
 use tidelock_trace::{Failure, HostSummary};
 
 use crate::Result;
-use crate::checks::UNDECIDED;
 use crate::controls::Simulate;
 use crate::endings::{self, RunEnd};
 use crate::service::{self, Service};
@@ -89,14 +88,20 @@ pub fn compare(
             let service = Service::of(&hosts[host.index()], place);
             let calm_since = |at| service::calm_since(world, hosts, at);
             service.starts.iter().any(|it| it.ready_at.is_some())
-                && endings::slow_recovery(&planned, &service, end, &calm_since).is_none()
+                && endings::slow_recovery(
+                    endings::Subject { host: world.name(host), planned: &planned },
+                    &service,
+                    end,
+                    &calm_since,
+                )
+                .is_none()
         });
         // Only the service's own read can have had its news taken for a copy.
         let counts = is_in_time || masking == Masking::Starting;
         (counts && is_in_time != is_so_masked).then_some((at, host, planned.path, is_in_time))
     });
     let Some((at, host, path, is_in_time)) = differing.min() else { return };
-    let signature = format!("whether {path} was ready{UNDECIDED}");
+    let signature = format!("whether {path} was ready could not be decided");
     if failures.iter().any(|it| it.signature == signature) {
         return;
     }
@@ -113,5 +118,5 @@ pub fn compare(
         "{signature}: on {} an old line that matches its `prints` was read, and {why}; give its `ready` a port or a probe",
         world.name(host)
     );
-    failures.push(Failure { host: None, at_ns: Some(at), text, signature });
+    failures.push(Failure { undecided: true, ..Failure::new(None, Some(at), text, signature) });
 }

@@ -17,7 +17,7 @@ use tidelock_scenario::{Check, Requirement};
 use tidelock_trace::{Draft, Failure, HostSummary, Manifest, Outcome, Verdict};
 
 use crate::Result;
-use crate::checks::{UNDECIDED, is_about_input};
+use crate::checks::is_about_input;
 use crate::controls::Simulate;
 
 /// A relay that logs now and then does one job after another. The trace isn't filled with more rounds.
@@ -143,9 +143,9 @@ pub fn compare(
 ) {
     let Some((since, label, host)) = first_nap(world, hosts) else { return };
     let mark = |failure: &mut Failure, otherwise: &str| {
-        failure.signature = format!("{}{UNDECIDED}", failure.signature.trim_end_matches(UNDECIDED));
+        *failure = failure.clone().undecided();
         failure.text += &format!(
-            "; this{UNDECIDED}, because {label} on {} kept polling and was slowed down, and {otherwise}: give that host `execution: counted`",
+            "; this could not be decided, because {label} on {} kept polling and was slowed down, and {otherwise}: give that host `execution: counted`",
             world.name(host)
         );
     };
@@ -161,7 +161,7 @@ pub fn compare(
             let has_jobs = metered.iter().any(|it| it.jobs.is_some());
             let in_doubt = verdict.failures.iter_mut().filter(|failure| {
                 failure.at_ns.is_none_or(|at| at >= since)
-                    && !failure.signature.ends_with(UNDECIDED)
+                    && !failure.undecided
                     && !is_wrong_at_any_speed(world, hosts, checks, has_jobs, failure)
                     && control.failures.iter().all(|it| it.signature != failure.signature)
             });
@@ -193,7 +193,7 @@ fn is_wrong_at_any_speed(
     let host = failure.host.as_ref().and_then(|name| world.resolve(name));
     let mut ends = host.into_iter().map(|host| &hosts[host.index()]).flat_map(|host| {
         let starts = host.processes.iter().filter_map(|it| it.end.as_ref());
-        starts.chain(host.crashes.iter().map(|it| &it.1))
+        starts.chain(host.descendants.iter().map(|child| &child.end))
     });
     let mut histories =
         checks.iter().filter(|it| matches!(it.requirement, Requirement::History(_)));

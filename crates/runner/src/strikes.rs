@@ -4,51 +4,75 @@
 use std::collections::HashMap;
 
 use regex::bytes::RegexBuilder;
+use tidelock_inputs::Source;
 use tidelock_protocol::record::{Event, Record};
 use tidelock_protocol::world::chaos::words_of;
 use tidelock_protocol::world::strike::Cue;
 use tidelock_protocol::{HostId, Instant};
-use tidelock_scenario::Struck;
-use tidelock_trace::{Manifest, Run};
+use tidelock_scenario::{Resolved, Scenario, Struck, Variant};
+use tidelock_trace::{Cursor, Draft, Run};
 
-use crate::Result;
 use crate::checks::lines::{self, Line};
+use crate::{Attempt, Result};
 
 /// A pattern has the last so many of a line's words. The first are mostly a logger's.
 const WORDS_IN_PATTERN: usize = 4;
-
-/// Where a manifest's settings have [`has_chaotic_controls`].
-pub(crate) const HAS_CONTROLS: &str = "has_controls";
-
-/// Whether the verdict may rest on strikes that only the run's controls have met.
-pub fn has_chaotic_controls(manifest: &Manifest) -> bool {
-    manifest.settings.get(HAS_CONTROLS).is_some()
-}
 
 /// Each host's are in the order of its trace.
 pub fn strikes_of(run: &Run) -> Result<Vec<Struck>> {
     let mut all = Vec::new();
     for host in run.hosts() {
-        let (first, mut records) = (all.len(), run.records(host));
         let origin = run.world_of(host).fault_origin().unwrap_or_default();
-        while let Some(entry) = records.read()? {
-            if let Record::Event(Event::Struck { strike, .. }) = entry.record {
-                all.push(Struck { host, at: entry.at, origin, strike, line: None });
-            }
-        }
-        name_lines(run, host, &mut all[first..])?;
+        all.extend(strikes_on(host, origin, &|| run.records(host))?);
     }
     Ok(all)
 }
 
+/// The table of a scenario that has no chaos, and gives the run in `draft`.
+pub fn written_out(
+    scenario: &Scenario,
+    resolved: &Resolved,
+    draft: &Draft,
+    source: &Source,
+) -> Result<Vec<u8>> {
+    if !scenario.has_chaos() {
+        return Ok(resolved.table.clone());
+    }
+    let (world, streams, mut strikes) = (resolved.world(), draft.streams()?, Vec::new());
+    let origin = world.fault_origin().or(draft.hosts.iter().find_map(|host| host.fault_origin));
+    let origin = origin.unwrap_or_default();
+    for host in world.hosts() {
+        strikes.extend(strikes_on(host, origin, &|| streams.records(host, world.name(host)))?);
+    }
+    let text =
+        Variant::whole(scenario, world.seed())?.begun_at(origin).with_strikes(strikes).text();
+    let written = Scenario::parse(&text, &scenario.absolute_path(), scenario.side_files())?;
+    Ok(Attempt::new(&written, world.seed(), source.clone())?.resolved.table)
+}
+
+fn strikes_on<'a>(
+    host: HostId,
+    origin: Instant,
+    records: &dyn Fn() -> Cursor<'a>,
+) -> Result<Vec<Struck>> {
+    let (mut strikes, mut cursor) = (Vec::new(), records());
+    while let Some(entry) = cursor.read()? {
+        if let Record::Event(Event::Struck { strike, .. }) = entry.record {
+            strikes.push(Struck { host, at: entry.at, origin, strike, line: None });
+        }
+    }
+    name_lines(records(), &mut strikes)?;
+    Ok(strikes)
+}
+
 /// Finds a pattern for each of a host's strikes that a line set off.
-fn name_lines(run: &Run, host: HostId, strikes: &mut [Struck]) -> Result<()> {
+fn name_lines(records: Cursor<'_>, strikes: &mut [Struck]) -> Result<()> {
     let printed_at = |struck: &Struck| match struck.strike.cue {
         Cue::Output { delay } => Some(struck.at - delay),
         _ => None,
     };
     let Some(last) = strikes.iter().filter_map(printed_at).max() else { return Ok(()) };
-    let lines = lines_until(run, host, last)?;
+    let lines = lines_until(records, last)?;
     for struck in strikes {
         struck.line = printed_at(struck).and_then(|at| describe(&lines, at));
     }
@@ -63,9 +87,9 @@ struct Cause {
     whole: Option<Vec<u8>>,
 }
 
-fn lines_until(run: &Run, host: HostId, last: Instant) -> Result<Vec<Cause>> {
+fn lines_until(records: Cursor<'_>, last: Instant) -> Result<Vec<Cause>> {
     let mut causes = Vec::<Cause>::new();
-    lines::find(run.records(host), |Line { at, text, has_newline, source }| {
+    lines::find(records, |Line { at, text, has_newline, source }| {
         match (source, causes.last_mut()) {
             _ if !has_newline => {}
             _ if at > last => return Some(()),

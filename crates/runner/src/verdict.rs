@@ -12,94 +12,108 @@ use tidelock_trace::summary::Stop;
 use tidelock_trace::{Failure, HostSummary, Outcome, Verdict};
 
 use crate::addresses::name_hosts_in;
-use crate::cause::Causes;
-use crate::checks::{self, Evidence, UNDECIDED, is_about_input};
-use crate::controls::Wrappers;
+use crate::checks::{self, Evidence, is_about_input};
+use crate::contract::Contract;
+use crate::controls::SoundDisk;
 use crate::endings::RunEnd;
+use crate::findings::{self, Finding, Symptom};
 use crate::{Result, endings, masked, service};
 
 pub fn judge(
     evidence: &mut Evidence<'_>,
-    mut wrappers: Wrappers<'_>,
+    mut sound_disk: SoundDisk<'_>,
     lists_checkers_inputs: bool,
 ) -> Result<Verdict> {
-    let (resolved, hosts) = (evidence.resolved, &evidence.draft.hosts);
-    let world = resolved.world();
-    let end = RunEnd::of(world, hosts);
-    let (run_end, is_interrupted) = (end.at, end.is_interrupted);
-    let stops = world.hosts().zip(hosts).filter_map(|(id, it)| Some((it.stop.as_ref()?.at, id)));
-    let stopped_by = stops.min().map(|(_, id)| id);
-    let (mut verdict, streams) = (Verdict::default(), evidence.draft.streams()?);
-    let calm_since = |at| service::calm_since(world, hosts, at);
-    for (host, summary) in world.hosts().zip(hosts) {
-        let plan = world.plan(host);
-        let judge = |causes: &_| endings::judge(host, &plan, summary, &end, causes, &calm_since);
-        // Finding causes takes a pass over the host's trace, which one that passed is spared.
-        let is_in_doubt =
-            summary.has_uncaught || endings::provisionally_excused(summary).next().is_some();
-        if is_in_doubt || !judge(&Causes::default()).is_empty() {
-            let causes = Causes::read(streams.records(host, world.name(host)), &plan)?;
-            let with_doubts = |causes, wrappers: &mut _| {
-                let mut failures = judge(&causes);
-                endings::add_doubts(host, &plan, summary, &causes, wrappers, &mut failures)
-                    .map(|()| failures)
-            };
-            let mut failures = with_doubts(causes, &mut wrappers)?;
-            if failures.iter().any(|it| it.signature.ends_with(UNDECIDED))
-                && let Some(causes) = wrappers.without_copies(host, summary)?
-            {
-                let without_copies = with_doubts(causes, &mut wrappers)?;
-                if without_copies.len() < failures.len() && wrappers.ignores_masks(host)? {
-                    failures = without_copies;
-                }
-            }
-            verdict.failures.extend(failures);
-        }
+    let (world, hosts) = (evidence.resolved.world(), &evidence.draft.hosts);
+    let (run_end, mut verdict) = (RunEnd::of(world, hosts), Verdict::default());
+    let mut findings = judge_hosts(evidence, &run_end, &mut sound_disk, &mut verdict)?;
+    findings.extend(make_checks(evidence, &run_end, lists_checkers_inputs, &mut verdict)?);
+    for Finding { failure, .. } in &mut findings {
+        make_portable(failure, world);
     }
-    let scenario = evidence.scenario;
-    for check in scenario.checks() {
-        // These two need a whole run: its last files, or its last reads.
-        let is_skipped = match check.requirement {
-            Requirement::Checker(_) => is_interrupted || !scenario.are_checkers_allowed(),
-            Requirement::History(Consistency::NoLostWrites) => is_interrupted,
-            _ => false,
-        };
-        if is_skipped && !is_interrupted && lists_checkers_inputs {
-            checks::list_inputs(check, evidence)?;
-        }
-        match is_skipped {
-            true => verdict.skipped.push(check.name.clone()),
-            false => checks::evaluate(check, evidence, &mut verdict)?,
-        }
-    }
+    verdict.failures = findings::fold(findings, hosts);
     for masked in evidence.masked {
         masked::compare(world, hosts, masked, &mut verdict.failures);
     }
-    if let Some(host) = stopped_by {
-        let summary = &hosts[host.index()];
-        if let Some(stop) = &summary.stop {
-            // What was still to come, such as an exit or a line that must be printed, is unknown.
-            verdict.failures.retain(|failure| failure.at_ns.is_some_and(|at| at < stop.at));
-            verdict.failures.push(named_error(world.name(host), summary, stop));
-        }
-        return Ok(conclude(Outcome::Stopped, verdict, world));
+
+    let stops =
+        world.hosts().zip(hosts).filter_map(|(id, host)| Some((id, host, host.stop.as_ref()?)));
+    if let Some((host, summary, stop)) = stops.min_by_key(|(.., stop)| stop.at) {
+        // What was still to come, such as an exit or a line that must be printed, is unknown.
+        verdict.failures.retain(|failure| failure.at_ns.is_some_and(|at| at < stop.at));
+        let mut error = named_error(world.name(host), summary, stop);
+        make_portable(&mut error, world);
+        verdict.failures.push(error);
+        return Ok(conclude(Outcome::Stopped, verdict));
     }
-    if is_interrupted {
-        verdict.failures.retain(|failure| failure.at_ns.is_some_and(|at| at < run_end));
+    if run_end.is_interrupted {
+        verdict.failures.retain(|failure| failure.at_ns.is_some_and(|at| at < run_end.at));
         if verdict.failures.is_empty() {
             verdict
                 .failures
                 .push(of_the_run("it was cut short by a failure that no check confirms"));
         }
     } else {
-        verdict.failures.extend(faults_that_could_not_strike(scenario, world, hosts));
+        verdict.failures.extend(faults_that_could_not_strike(evidence.scenario, world, hosts));
     }
     let outcome = match (verdict.failures.is_empty(), verdict.skipped.is_empty()) {
         (false, _) => Outcome::Failed,
         (true, false) => Outcome::Unchecked,
         (true, true) => faultless(&verdict),
     };
-    Ok(conclude(outcome, verdict, world))
+    Ok(conclude(outcome, verdict))
+}
+
+/// Returns what the hosts' processes did wrong, and counts in `verdict` what they were allowed.
+fn judge_hosts(
+    Evidence { scenario, resolved, draft, .. }: &Evidence<'_>,
+    run_end: &RunEnd,
+    sound_disk: &mut SoundDisk<'_>,
+    verdict: &mut Verdict,
+) -> Result<Vec<Finding>> {
+    let (world, mut findings) = (resolved.world(), Vec::new());
+    let calm_since = |at| service::calm_since(world, &draft.hosts, at);
+    for (host, summary) in world.hosts().zip(&draft.hosts) {
+        let (plan, allowances) = (&world.plan(host), &scenario.allowances(host));
+        for allowance in allowances {
+            verdict.allowed.entry(allowance.name.clone()).or_default();
+        }
+        let contract = Contract { host, plan, allowances };
+        findings.extend(contract.judge(draft, sound_disk, &mut verdict.allowed)?);
+        findings.extend(endings::judge(host, plan, summary, run_end, &calm_since));
+    }
+    Ok(findings)
+}
+
+/// Returns the failures of the scenario's checks, and notes the rest of what they find in `verdict`.
+fn make_checks(
+    evidence: &mut Evidence<'_>,
+    run_end: &RunEnd,
+    lists_checkers_inputs: bool,
+    verdict: &mut Verdict,
+) -> Result<Vec<Finding>> {
+    let (scenario, mut findings) = (evidence.scenario, Vec::new());
+    for check in scenario.checks() {
+        // These two need a whole run: its last files, or its last reads.
+        let is_skipped = match check.requirement {
+            Requirement::Checker(_) => run_end.is_interrupted || !scenario.are_checkers_allowed(),
+            Requirement::History(Consistency::NoLostWrites) => run_end.is_interrupted,
+            _ => false,
+        };
+        if is_skipped && !run_end.is_interrupted && lists_checkers_inputs {
+            checks::list_inputs(check, evidence)?;
+        }
+        match is_skipped {
+            true => verdict.skipped.push(check.name.clone()),
+            false => checks::evaluate(check, evidence, verdict)?,
+        }
+        let symptom = match check.requirement {
+            Requirement::MustPrint { .. } | Requirement::Deadline(_) => Symptom::Wait,
+            _ => Symptom::Defect,
+        };
+        findings.extend(verdict.failures.drain(..).map(|failure| Finding::new(failure, symptom)));
+    }
+    Ok(findings)
 }
 
 /// The outcome if nothing has failed, and nothing was skipped.
@@ -132,16 +146,18 @@ fn faults_that_could_not_strike(
 pub const MISSED_FAULT: &str = "a listed fault could not strike";
 
 fn of_the_run(text: &str) -> Failure {
-    Failure { host: None, at_ns: None, text: text.into(), signature: text.into() }
+    Failure::new(None, None, text.into(), text.into())
 }
 
-fn conclude(outcome: Outcome, mut verdict: Verdict, world: World<'_>) -> Verdict {
+/// Names the hosts behind the addresses in its text, and takes its host's folder out of its signature.
+fn make_portable(failure: &mut Failure, world: World<'_>) {
     static HOSTS_OWN: LazyLock<Regex> =
         LazyLock::new(|| Regex::new(&format!("{HOSTS_FOLDER}/[^/ ]+/")).expect("valid"));
-    for failure in &mut verdict.failures {
-        name_hosts_in(&mut failure.text, world);
-        failure.signature = HOSTS_OWN.replace_all(&failure.signature, "./").into();
-    }
+    name_hosts_in(&mut failure.text, world);
+    failure.signature = HOSTS_OWN.replace_all(&failure.signature, "./").into();
+}
+
+fn conclude(outcome: Outcome, mut verdict: Verdict) -> Verdict {
     verdict.failures.sort_by_key(|failure| failure.at_ns.unwrap_or(Instant::NEVER));
     let signature = verdict.failures.first().map(|first| first.signature.clone());
     Verdict { outcome, signature, ..verdict }
@@ -164,5 +180,5 @@ fn named_error(host: &str, summary: &HostSummary, stop: &Stop) -> Failure {
         text += "\nAn entry of '*' does that for everything that would stop the run.";
     }
     let signature = format!("{name}: {feature}");
-    Failure { host: Some(host.into()), at_ns: Some(*at), text, signature }
+    Failure::new(Some(host.into()), Some(*at), text, signature)
 }

@@ -4,6 +4,7 @@
 //! hosts and finds the routes. [`Scenario::resolve`] then makes every draw, so that nothing about
 //! the network or the faults is left to decide while hosts run.
 
+mod allowances;
 mod chaos;
 mod checks;
 mod command;
@@ -27,10 +28,13 @@ use std::{fs, io};
 
 use tidelock_protocol::{HostId, Instant};
 
+pub use crate::allowances::{Allowance, EndFacts, ReportFacts, without_numbers};
 pub use crate::chaos::Course;
 pub use crate::checks::{Check, Checker, Pattern, Requirement, checker_commands};
-pub use crate::document::{Branch, Consistency, Fault, FaultKind, FinalState, Signal, json_schema};
-use crate::document::{Defaults, Document, WrittenFrom};
+pub use crate::document::{
+    Allow, Branch, Consistency, Fault, FaultKind, FinalState, Signal, json_schema,
+};
+use crate::document::{Defaults, Document};
 pub use crate::error::Error;
 use crate::error::Result;
 use crate::hosts::Hosts;
@@ -107,26 +111,6 @@ impl Scenario {
         Ok(trunk)
     }
 
-    /// The chaotic scenario that this one was written out from, if it says so and has not been changed since.
-    /// With another `seed` than its own, that chaos has nothing to do with these faults.
-    pub fn chaotic(&self, seed: u64) -> Result<Option<Self>, Error> {
-        let written_from = self.written_from().filter(|_| seed == self.seed());
-        let Some(WrittenFrom { chaos, faults, .. }) = written_from.cloned() else {
-            return Ok(None);
-        };
-        let (text, course) = (self.text.clone(), Course::default());
-        let mut chaotic = Self::build(text, &self.path, course, reader_of(&self.side_files))?;
-        let Self { document, hosts, .. } = &mut chaotic;
-        (document.chaos, document.faults) = (Some(chaos), faults);
-        let checked = faults::validate(document, hosts).and(chaos::validate(document, hosts));
-        checked.map_err(|mistake| mistake.in_file(&self.path, &self.text))?;
-        Ok(Some(chaotic))
-    }
-
-    fn written_from(&self) -> Option<&WrittenFrom> {
-        self.document.written_from.as_ref().filter(|it| it.checksum == self.document.checksum())
-    }
-
     /// The work of each host's jobs, by its number, if the scenario states that.
     pub fn jobs(&self) -> Option<BTreeMap<u32, u64>> {
         let stated = self.document.general.jobs.as_ref()?.iter();
@@ -193,6 +177,7 @@ impl Scenario {
             let network = Network::read(&document, &hosts, &text, &mut read_and_keep)?;
             let places = Places::of(&document, folder.clone(), &mut read_and_keep)?;
             files::read(&document, &mut read_and_keep)?;
+            allowances::validate(&document)?;
             faults::validate(&document, &hosts)?;
             chaos::validate(&document, &hosts)?;
             let checks = checks::read(&document, &hosts, &places, &mut read_and_keep)?;

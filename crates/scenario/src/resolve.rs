@@ -21,7 +21,7 @@ use crate::faults::{self, HostEvents, Timelines};
 use crate::files::{self, View};
 use crate::hosts::HostInstance;
 use crate::places::SEARCH_PATH;
-use crate::{Check, Found, Requirement, Scenario, chaos, dns, lifecycle};
+use crate::{Allowance, Check, Found, Requirement, Scenario, chaos, dns, lifecycle};
 
 /// Two hosts that say nothing are 1 ms apart at 1 Gbit/s, as on Shadow's `1_gbit_switch`.
 const DEFAULT_LATENCY: Span = Span::from_micros(500);
@@ -230,11 +230,13 @@ impl<'a> Resolver<'a> {
             absent: self.all_of(host, |given| given.absent).map(|it| it.0.clone()).collect(),
             send_buffer: scenario.document.socket_buffer(&SEND_BUFFER)?,
             receive_buffer: scenario.document.socket_buffer(&RECEIVE_BUFFER)?,
-            may_crash: self.all_of(host, |given| given.may_crash).cloned().collect(),
-            harmless_reports: self
-                .all_of(host, |given| given.harmless_reports)
-                .map(|it| it.0.clone())
-                .collect(),
+            may_crash: Vec::from_iter(
+                scenario
+                    .allowances_of(host)
+                    .iter()
+                    .filter_map(Allowance::program_that_may_end)
+                    .map(String::from),
+            ),
             first_pid: self
                 .setting(host, |given| given.first_pid)
                 .map_or(DEFAULT_FIRST_PID, |range| self.draw(host, "first pid", **range).0 as u32),

@@ -18,7 +18,7 @@ use std::io;
 pub use crate::downsize::downsize;
 pub use crate::explain::{Conclusion, Explainer, Explanation, Odds, Place, Step};
 pub use crate::search::{Progress, Search};
-pub use crate::trials::{Launcher, reproduces};
+pub use crate::trials::Launcher;
 
 #[derive(Debug, thiserror::Error)]
 pub enum Error {

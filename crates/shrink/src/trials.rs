@@ -95,18 +95,6 @@ fn hash_outputs(manifest: &Manifest, only: Option<&str>) -> BTreeSet<u64> {
     by_host.values().map(|it| BuildHasherDefault::<DefaultHasher>::new().hash_one(it)).collect()
 }
 
-/// Whether `variant` has the failure of `original` that has `signature`.
-pub fn reproduces(
-    variant: &Variant<'_>,
-    original: &Run,
-    signature: &str,
-    launcher: Launcher<'_>,
-) -> Result<bool> {
-    let trials = Trials::new(launcher, original, signature)?;
-    let original = trials.read(original)?;
-    Ok(trials.run(variant, &|| false)?.is_some_and(|trial| trial.reproduces(&original)))
-}
-
 pub(crate) struct Trials<'a> {
     pub launcher: Launcher<'a>,
     pub signature: String,

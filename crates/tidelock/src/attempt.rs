@@ -10,16 +10,16 @@ use std::time::Duration;
 use indicatif::{ProgressBar, ProgressState, ProgressStyle};
 use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM};
 use tidelock_protocol::Instant;
-use tidelock_protocol::record::Status;
 use tidelock_runner::{Finished, Options, is_about_input};
 use tidelock_trace::show::call_name;
 use tidelock_trace::summary::{End, Excuse};
 use tidelock_trace::{Detail, Durability, Failure, Outcome, Verdict};
 
+use crate::allowances;
 use crate::error::{Exit, Result};
 use crate::output::note;
 
-/// Of failures, crashes and spinners, this many of each are shown.
+/// Of failures, spinners and other notes, this many of each are shown.
 const LISTED: usize = 10;
 
 #[derive(clap::Args, Default)]
@@ -157,38 +157,21 @@ pub fn summarise(finished: &Finished) -> Exit {
             })
         }),
     );
+    let outcome = manifest.verdict.outcome;
     list(
-        "crashes",
-        named().flat_map(|(name, host)| {
-            let excused = host
-                .crashes
-                .iter()
-                .filter(|(_, end)| end.excuse.is_some() && end.status.is_crash());
-            excused.map(move |(process, end)| {
-                let frames: String =
-                    end.backtrace.lines().map(|frame| format!("\n  {frame}")).collect();
-                format!("note: {name}: process {process} was {} at {}{frames}", end.status, end.at)
-            })
-        }),
-    );
-    list(
-        "restarts",
-        named().filter_map(|(name, host)| {
-            let has_failed =
-                |end: &&End| end.excuse == Some(Excuse::Restart) && end.status != Status::Exited(0);
-            let mut ends = host
-                .processes
-                .iter()
-                .filter_map(|it| Some((it, it.end.as_ref().filter(has_failed)?)));
-            let (first, end) = ends.next()?;
+        "hosts on which a process gave up",
+        named().filter(|_| outcome == Outcome::Passed).filter_map(|(name, host)| {
+            let ends = host.processes.iter().filter_map(|start| Some((start, start.end.as_ref()?)));
+            let mut ends = ends.filter(|(_, end)| end.excuse == Some(Excuse::GaveUp));
+            let (first, End { status, at, .. }) = ends.next()?;
             let (label, times) = (first.label(), 1 + ends.count());
             Some(format!(
-                "note: {name}: {label} {} at {}, and was started again ({times} such in all)",
-                end.status, end.at
+                "note: {name}: {label} {status} at {at}, after an error of the disk ({times} such in all)"
             ))
         }),
     );
-    let outcome = manifest.verdict.outcome;
+    let used = manifest.verdict.allowed.iter().filter(|&(_, &uses)| uses > 0);
+    list("entries", used.map(|(entry, &uses)| format!("note: {}", allowances::line(entry, uses))));
     list_failures(&manifest.verdict);
 
     let unmet = manifest.verdict.sometimes.iter().filter(|&(_, &is_met)| !is_met);
@@ -217,22 +200,43 @@ pub fn summarise(finished: &Finished) -> Exit {
     }
 }
 
-/// The first failure of each signature comes first, so that many of one kind hide no other.
+/// The first failure of each signature comes first, so that many of one kind hide no other. Beneath it are
+/// those that follow from it.
 fn list_failures(verdict: &Verdict) {
     let mut failures = &verdict.failures[..];
     let stop = (verdict.outcome == Outcome::Stopped).then(|| failures.split_off_last()).flatten();
     let mut seen = BTreeSet::new();
     let (firsts, repeats): (Vec<_>, Vec<_>) =
         failures.iter().partition(|failure| seen.insert(&failure.signature));
-    let line = |Failure { host, at_ns, text, .. }: &Failure| match (host, at_ns) {
-        (Some(host), Some(at)) => format!("failed: {host} at {at}: {text}"),
-        (Some(host), None) => format!("failed: {host}: {text}"),
-        (None, _) => format!("failed: {text}"),
+    let is_root = |signature: &String| {
+        firsts.iter().any(|first| first.follows.is_none() && first.signature == *signature)
     };
-    firsts.into_iter().map(line).for_each(note);
-    list("failures of those kinds", repeats.into_iter().map(line));
+    for root in firsts.iter().filter(|first| !first.follows.as_ref().is_some_and(is_root)) {
+        note(format_args!("failed: {}", describe(root)));
+        let follows_it = |other: &&&Failure| {
+            root.follows.is_none() && other.follows.as_ref() == Some(&root.signature)
+        };
+        for follower in firsts.iter().filter(follows_it) {
+            note(format_args!("  and then: {}", describe(follower).replace('\n', "\n  ")));
+        }
+    }
+    let repeats = repeats.into_iter().map(|repeat| format!("failed: {}", describe(repeat)));
+    list("failures of those kinds", repeats);
     verdict.skipped.iter().for_each(|name| note(format_args!("skipped: check `{name}`")));
     stop.into_iter().for_each(|stop| note(format_args!("error: {}", stop.text)));
+}
+
+fn describe(Failure { host, at_ns, text, allow, .. }: &Failure) -> String {
+    let mut text = match (host, at_ns) {
+        (Some(host), Some(at)) => format!("{host} at {at}: {text}"),
+        (Some(host), None) => format!("{host}: {text}"),
+        (None, _) => text.clone(),
+    };
+    if !allow.is_empty() {
+        text += "\n  if that may happen, add to the host's `allow`:";
+        text.extend(allow.iter().map(|entry| format!("\n    - {entry}")));
+    }
+    text
 }
 
 fn list(what: &str, mut lines: impl Iterator<Item = String>) {

@@ -39,10 +39,6 @@ pub fn after_failure(
             hints.extend(hidden_file(&lines, &run.manifest().inputs));
         }
     }
-    // A stack trace may have pushed the reason out of the last lines.
-    if failure.signature.matches(": ").count() > 1 {
-        hints.push(format!("note: in short, {}", failure.signature.replace(char::is_control, " ")));
-    }
     let plan = run.world().plan(host);
     let planned = plan.processes.get(process.planned as usize)?;
     let values = planned.arguments.iter().skip(1).filter_map(|word| word.rsplit('=').next());

@@ -2,6 +2,7 @@
 //! goes to stdout; progress and diagnostics go to stderr.
 
 mod allocator;
+mod allowances;
 mod arguments;
 mod attempt;
 mod checkers;

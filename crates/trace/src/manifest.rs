@@ -70,6 +70,9 @@ pub struct Verdict {
     /// The names of the checks that were not made. A run that has any has not passed.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub skipped: Vec<String>,
+    /// Each entry of the scenario's `allow` and of its short forms, and how much it has permitted.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub allowed: BTreeMap<String, u64>,
 }
 
 impl Verdict {
@@ -78,6 +81,13 @@ impl Verdict {
         let mut seen = BTreeSet::new();
         let all = self.failures.iter().map(|failure| &failure.signature);
         all.filter(|signature| seen.insert(*signature)).cloned().collect()
+    }
+
+    /// The signatures whose first failure [follows](Failure::follows) from another, each with that one's.
+    pub fn consequences(&self) -> BTreeMap<String, String> {
+        let mut seen = BTreeSet::new();
+        let firsts = self.failures.iter().filter(|failure| seen.insert(&failure.signature));
+        firsts.filter_map(|first| Some((first.signature.clone(), first.follows.clone()?))).collect()
     }
 }
 
@@ -121,6 +131,34 @@ pub struct Failure {
     pub text: String,
     /// The text without what differs between runs that failed in the same way.
     pub signature: String,
+    /// The run can't show whether this is a failure, and so can't pass.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub undecided: bool,
+    /// The signature of the earlier failure that this one is taken to follow from.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub follows: Option<String>,
+    /// The entries of its host's `allow` that would together permit it, in YAML.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub allow: Vec<String>,
+}
+
+impl Failure {
+    pub fn new(
+        host: Option<String>,
+        at_ns: Option<Instant>,
+        text: String,
+        signature: String,
+    ) -> Self {
+        Self { host, at_ns, text, signature, undecided: false, follows: None, allow: Vec::new() }
+    }
+
+    /// The same as a doubt. Its signature says so too, or it would be grouped with what is sure.
+    pub fn undecided(mut self) -> Self {
+        if !std::mem::replace(&mut self.undecided, true) {
+            self.signature += " could not be decided";
+        }
+        self
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

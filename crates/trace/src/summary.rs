@@ -17,8 +17,8 @@ pub struct HostSummary {
     pub counts: Counts,
     /// Those that the scenario started, in the order in which they started.
     pub processes: Vec<Process>,
-    /// Their descendants that died of a fault signal, aborted, or may have reported a defect.
-    pub crashes: Vec<(u32, End)>,
+    /// Their descendants that crashed, failed as daemons or gave up, in the order of their ends.
+    pub descendants: Vec<Descendant>,
     /// For each place in the host's plan, the states that its service entered, and when.
     pub states: BTreeMap<u32, Vec<(Instant, State)>>,
     /// The places whose service has read an old line that is its sign of readiness, and when it first did.
@@ -33,12 +33,10 @@ pub struct HostSummary {
     pub missed_trigger: Option<Instant>,
     /// When and why the host was told to stop before the stop time.
     pub early_end: Option<(Instant, EndReason)>,
-    /// The supervisor's reason for not blaming the process whose end is recorded next.
-    excuse: Option<(u32, Excuse)>,
-    /// The program of each of their descendants that lives, or that a note here is about.
-    programs: BTreeMap<u32, String>,
-    /// The living processes that have written some output.
-    writers: BTreeSet<u32>,
+    /// What the supervisor has said of the end that is recorded next.
+    remarks: Vec<(u32, Action)>,
+    /// The processes that live, or that a note here is about.
+    members: BTreeMap<u32, Member>,
     /// Whether some runtime has reported a failure, which its process may have outlived.
     pub has_uncaught: bool,
     pub spinners: Vec<Spinner>,
@@ -67,10 +65,6 @@ pub struct Process {
     pub ready_at: Option<Instant>,
     /// That sign came from a process that may have kept an old one.
     pub may_repeat_sign: bool,
-    /// How many daemons were left when it ended as expected, and whenever one of them did.
-    pub daemons: Vec<(Instant, u32)>,
-    /// Those of these numbers that may be too low because of an error of the disk.
-    pub doubtful_daemons: Vec<(Instant, u32)>,
     pub end: Option<End>,
 }
 
@@ -78,31 +72,37 @@ pub struct Process {
 pub struct End {
     pub at: Instant,
     pub status: Status,
+    /// The file name of the program that the process ran last.
+    pub program: String,
     pub backtrace: String,
     pub excuse: Option<Excuse>,
+    /// Its restart policy starts it again.
+    pub is_restarted: bool,
 }
 
-/// Why a process is not blamed for its end.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Descendant {
+    pub id: u32,
+    /// The place of its service in the host's plan. A readiness probe has none.
+    pub planned: Option<u32>,
+    /// No parent was left to see it fail.
+    pub is_daemon: bool,
+    pub end: End,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+struct Member {
+    /// The file name of the program that it runs.
+    program: String,
+    planned: Option<u32>,
+}
+
+/// What the supervisor knows in defence of a process that ends.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Excuse {
     Fault,
-    /// It has had an error from a fault of the disk.
+    /// It exits or aborts soon after an error from a fault of the disk.
     GaveUp,
-    /// The scenario allows the program to crash.
-    Allowed,
-    /// Its restart policy starts it again.
-    Restart,
-    /// It is a daemon, whose exit status the scenario says nothing of.
-    Daemon,
-    /// It is some other descendant, whose exit status is its parent's business.
-    Child,
-}
-
-impl Excuse {
-    /// Whether it holds only if the process has reported no defect.
-    pub fn is_provisional(self) -> bool {
-        matches!(self, Self::GaveUp | Self::Restart | Self::Daemon | Self::Child)
-    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -152,13 +152,8 @@ impl HostSummary {
 
     /// `PROGRAM.PID`, or `process.PID` for a descendant that has been forgotten.
     pub fn label(&self, id: u32) -> String {
-        let program = self.program_of(id);
+        let program = self.members.get(&id).map_or("process", |member| &member.program);
         self.process(id).map_or_else(|| format!("{program}.{id}"), Process::label)
-    }
-
-    /// The file name of the program that a descendant ran when it crashed.
-    pub fn program_of(&self, id: u32) -> &str {
-        self.programs.get(&id).map_or("process", String::as_str)
     }
 
     fn living(&mut self, id: u32) -> Option<&mut Process> {
@@ -177,17 +172,48 @@ impl HostSummary {
             Action::SignIsRead => _ = self.read_signs.entry(planned).or_insert(at),
             Action::MayRepeatSign => latest.into_iter().for_each(|it| it.may_repeat_sign = true),
             Action::TakesOver => latest.into_iter().for_each(|it| it.leader = id),
-            Action::LeavesDaemons(left) => {
-                latest.into_iter().for_each(|it| it.daemons.push((at, left)))
+            Action::EndedByFault | Action::GaveUp | Action::FailsUnseen | Action::WillRestart => {
+                self.remarks.push((id, action));
             }
-            Action::MayHaveLostDaemon(left) => {
-                latest.into_iter().for_each(|it| it.doubtful_daemons.push((at, left)))
-            }
-            Action::EndedByFault => self.excuse = Some((id, Excuse::Fault)),
-            Action::GaveUp => self.excuse = Some((id, Excuse::GaveUp)),
-            Action::CrashAllowed => self.excuse = Some((id, Excuse::Allowed)),
-            Action::FailsUnseen => self.excuse = Some((id, Excuse::Daemon)),
-            Action::WillRestart => self.excuse = Some((id, Excuse::Restart)),
+            Action::CrashAllowed | Action::LeavesDaemons(_) | Action::MayHaveLostDaemon(_) => {}
+        }
+    }
+
+    fn note_start(&mut self, at: Instant, id: u32, parent: u32, planned: Option<u32>, path: &str) {
+        let program = file_name(path);
+        if let Some(planned) = planned.filter(|_| self.living(id).is_none()) {
+            self.processes.push(Process {
+                id,
+                planned,
+                program: program.clone(),
+                started: at,
+                leader: id,
+                ready_at: None,
+                may_repeat_sign: false,
+                end: None,
+            });
+        }
+        let inherited = || self.members.get(&parent).or(self.members.get(&id))?.planned;
+        let planned = planned.or_else(inherited);
+        self.members.insert(id, Member { program, planned });
+    }
+
+    fn note_end(&mut self, at: Instant, id: u32, status: Status, backtrace: &str) {
+        let remarks = std::mem::take(&mut self.remarks);
+        let has = |action| remarks.contains(&(id, action));
+        let is_noted = self.stop.is_some() || self.spinners.iter().any(|known| known.process == id);
+        let member =
+            if is_noted { self.members.get(&id).cloned() } else { self.members.remove(&id) };
+        let Member { program, planned } =
+            member.unwrap_or_else(|| Member { program: "process".into(), planned: None });
+        let excuse = has(Action::EndedByFault).then_some(Excuse::Fault);
+        let excuse = excuse.or(has(Action::GaveUp).then_some(Excuse::GaveUp));
+        let (is_restarted, is_daemon) = (has(Action::WillRestart), has(Action::FailsUnseen));
+        let end = End { at, status, program, backtrace: backtrace.into(), excuse, is_restarted };
+        if let Some(process) = self.living(id) {
+            process.end = Some(end);
+        } else if status.is_crash() || is_daemon || excuse == Some(Excuse::GaveUp) {
+            self.descendants.push(Descendant { id, planned, is_daemon, end });
         }
     }
 
@@ -205,48 +231,11 @@ impl HostSummary {
 
     pub(crate) fn observe_event(&mut self, at: Instant, event: &Event<'_>) {
         match *event {
-            Event::ProcessStarted { process: id, planned: Some(planned), program, .. }
-                if self.living(id).is_none() =>
-            {
-                self.processes.push(Process {
-                    id,
-                    planned,
-                    program: file_name(program),
-                    started: at,
-                    leader: id,
-                    ready_at: None,
-                    may_repeat_sign: false,
-                    daemons: Vec::new(),
-                    doubtful_daemons: Vec::new(),
-                    end: None,
-                });
+            Event::ProcessStarted { process, parent, planned, program } => {
+                self.note_start(at, process, parent, planned, program);
             }
-            Event::ProcessStarted { process: id, program, .. } => {
-                self.programs.insert(id, file_name(program));
-            }
-            Event::Output { writer, .. } | Event::LastWords { process: writer, .. } => {
-                self.writers.insert(writer);
-            }
-            Event::ProcessEnded { process: id, status, backtrace } => {
-                let mut excuse = self.excuse.take().filter(|it| it.0 == id).map(|it| it.1);
-                if self.writers.remove(&id)
-                    && matches!(status, Status::Exited(1..))
-                    && self.living(id).is_none()
-                {
-                    excuse.get_or_insert(Excuse::Child);
-                }
-                let end = End { at, status, backtrace: backtrace.into(), excuse };
-                // Crashes that are excused must not crowd out one that isn't.
-                let alike = || self.crashes.iter().filter(|it| it.1.excuse == excuse).count();
-                let is_kept = excuse.is_some_and(Excuse::is_provisional)
-                    || status.is_crash() && alike() < MAX_NOTES;
-                if let Some(process) = self.living(id) {
-                    process.end = Some(end);
-                } else if is_kept {
-                    self.crashes.push((id, end));
-                } else if self.stop.is_none() && self.spinners.iter().all(|it| it.process != id) {
-                    self.programs.remove(&id);
-                }
+            Event::ProcessEnded { process, status, backtrace } => {
+                self.note_end(at, process, status, backtrace);
             }
             Event::Supervised { planned, process, action } => {
                 self.follow(at, planned, process, action)

@@ -30,8 +30,6 @@ pub fn end_thread(kernel: &mut Kernel, ending: Change) {
 /// Ends the caller's process. `ending` is an exit or a kill.
 pub fn end_process(kernel: &mut Kernel, ending: Change) {
     let pid = kernel.pid();
-    let is_forced = kernel.plan.forced_successes.contains(&(pid.0, kernel.now));
-    let ending = if is_forced { Change::Exited(0) } else { ending };
     kernel.process().threads.clone().into_iter().for_each(|tid| kernel.record_if_waiting(tid));
     record_ending(kernel, ending);
     kernel.process().life = Life::Dying(ending);

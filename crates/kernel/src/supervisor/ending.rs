@@ -1,15 +1,17 @@
 //! What the end of a process means for its service, and for the verdict.
 
 use tidelock_protocol::record::{Action, Event, Hold, State, Status, Wait};
-use tidelock_protocol::world::lifecycle::{
-    GRACE_AFTER_DISK_ERROR, Readiness, Runs, daemons_needed,
-};
+use tidelock_protocol::world::lifecycle::{GRACE_AFTER_DISK_ERROR, Readiness, Runs};
 
 use super::service::{self, Phase, Service, Strike, record, service, view};
 use super::{barrier, readiness, state};
 use crate::filesystem::disk;
 use crate::prelude::*;
 use crate::signal::Signal;
+
+/// A process that `SIGTERM` or the like ends this soon after its parent has gone with that, as after a
+/// script's `kill $!` or by `PR_SET_PDEATHSIG`. It has never been a daemon.
+const GOES_WITH_PARENT: Span = Span::from_secs(1);
 
 /// An error that a fault of the disk has given to a call.
 #[derive(Clone, Copy)]
@@ -41,18 +43,30 @@ pub fn on_exit(kernel: &mut Kernel, pid: Pid, status: Status) {
     record_last_words(kernel, pid, status);
     let is_leader = service::leaders(kernel, place).contains(&pid);
     let cause = cause_of(kernel, place, pid, is_leader, status);
+    let fails_unseen =
+        !matches!(cause, Cause::Strikes(_)) && fails_unseen(kernel, place, pid, status);
+    if fails_unseen {
+        record(kernel, place, Some(pid), Action::FailsUnseen);
+    }
+    let (now, children) =
+        (kernel.now, kernel.tasks.select(|child| child.parent == pid && !child.is_zombie()));
     let start = &mut service(kernel, place).start;
     start.struck.remove(&pid);
     start.stopping.remove(&pid);
-    // A daemon may give up before its launcher has exited. `finish` decides whether this was one.
+    start.orphaned.remove(&pid);
+    start.orphaned.extend(children.into_iter().map(|child| (child, now)));
+    // A daemon may give up before its launcher has exited.
     if let Some(error) = recent_disk_error(kernel, place, status)
         && !is_leader
+        && status != Status::Exited(0)
         && !readiness::is_probing(kernel, place, pid)
     {
         service(kernel, place).start.lost_child_to = Some(error);
-        if matches!(status, Status::Exited(1..)) {
+        if !status.is_crash() {
             record(kernel, place, Some(pid), Action::GaveUp);
         }
+    } else if fails_unseen && matches!(cause, Cause::Itself) {
+        report_failure(kernel, pid, status);
     }
     match cause {
         Cause::Strikes(strikes) => {
@@ -110,15 +124,34 @@ fn cause_of(kernel: &Kernel, place: u32, pid: Pid, is_leader: bool, status: Stat
     if !strikes.is_empty() && (is_leader || service.start.struck.contains(&pid)) {
         return Cause::Strikes(strikes);
     }
-    // A step may leave a job that ends in the same way. The runner finds out which it is.
-    let needed = daemons_needed(&plan.lifecycle.daemons, kernel.now)
-        .max(plan.lifecycle.ready.is_shown().into());
-    let is_missed =
-        || is_daemon(service, pid) && left_by(kernel, place, pid).len() < needed as usize;
-    let is_too_soon = || is_leader && (!plan.expects(status) || is_missed());
     recent_disk_error(kernel, place, status)
-        .filter(|_| status.is_crash() || is_too_soon())
+        .filter(|_| status.is_crash() || is_leader && !plan.expects(status))
         .map_or(Cause::Itself, Cause::Disk)
+}
+
+/// Whether `pid` is a daemon, which no parent waits for, and this end is a failure of its own.
+fn fails_unseen(kernel: &Kernel, place: u32, pid: Pid, status: Status) -> bool {
+    let (service, plan) = view(kernel, place);
+    let Some(&orphaned) = service.start.orphaned.get(&pid) else { return false };
+    let is_orphan = kernel.tasks.process(pid).is_some_and(|process| process.parent == Pid::INIT);
+    let dies_of =
+        |signal: u8| [Status::Signalled(signal), Status::Exited(128 + signal)].contains(&status);
+    let is_told_to = [Signal::SIGHUP, Signal::SIGINT, Signal::SIGKILL, Signal::SIGTERM]
+        .into_iter()
+        .any(|signal| dies_of(signal.number()));
+    // What is left of a service that is down may well fail for want of the rest.
+    let is_left_over = match plan.shutdown.filter(|_| service.is_shut_down) {
+        Some(shutdown) => !service.start.stopping.contains(&pid) || dies_of(shutdown.signal),
+        None => matches!(service.phase, Phase::Pending { .. }),
+    };
+    let is_struck = service.start.strikes.iter().any(|strike| strike.explains(status, kernel.now));
+    let is_ordinary = status == Status::Exited(0)
+        || status == Status::Running
+        || is_told_to && (is_struck || kernel.now <= orphaned + GOES_WITH_PARENT);
+    is_orphan
+        && service.pid() != Some(pid)
+        && !readiness::is_probing(kernel, place, pid)
+        && !(is_ordinary || is_left_over || plan.expects(status))
 }
 
 fn is_daemon(service: &Service, pid: Pid) -> bool {
@@ -189,7 +222,6 @@ fn give_up(kernel: &mut Kernel, place: u32, error: DiskError) {
 }
 
 fn end_by_itself(kernel: &mut Kernel, place: u32, pid: Pid, status: Status) {
-    let is_orphan = kernel.process_of(pid).parent == Pid::INIT;
     let (service, plan) = view(kernel, place);
     let (is_main, is_probe) =
         (service.pid() == Some(pid), service.progress.probe_pid() == Some(pid));
@@ -197,22 +229,13 @@ fn end_by_itself(kernel: &mut Kernel, place: u32, pid: Pid, status: Status) {
     let is_final = status == Status::Exited(0) || is_expected;
     let policy = plan.lifecycle.restart.filter(|_| is_main && !service.is_shut_down);
     let retry = policy.filter(|policy| policy.always || !is_final);
-    let restarts = retry.is_some();
-    // What is left of a service that is down may well fail for want of the rest.
-    let is_unseen =
-        is_orphan && !is_main && !is_probe && !matches!(service.phase, Phase::Pending { .. });
+    let is_routine = is_expected || retry.is_some() && status == Status::Exited(0);
 
-    let excuse = match status.is_crash() {
-        // Its own final state is the scenario's to expect, whatever its children of one name may do.
-        true if is_main && !restarts => None,
-        true => may_crash(kernel, pid).then_some(Action::CrashAllowed),
-        false if is_unseen && matches!(status, Status::Exited(1..)) => Some(Action::FailsUnseen),
-        false => restarts.then_some(Action::WillRestart),
-    };
-    match excuse {
-        Some(action) => record(kernel, place, Some(pid), action),
-        None if !is_expected && (is_main || status.is_crash()) => barrier::report_failure(kernel),
-        None => {}
+    if retry.is_some() {
+        record(kernel, place, Some(pid), Action::WillRestart);
+    }
+    if !is_routine && (is_main || status.is_crash()) {
+        report_failure(kernel, pid, status);
     }
 
     if is_probe {
@@ -227,9 +250,14 @@ fn end_by_itself(kernel: &mut Kernel, place: u32, pid: Pid, status: Status) {
     }
 }
 
-fn may_crash(kernel: &mut Kernel, pid: Pid) -> bool {
-    let program = kernel.process_of(pid).program.clone();
-    kernel.plan.lets_crash(service::file_name(&program))
+/// Lets the run end at this failure, unless the scenario may allow it. Only the verdict can tell that.
+fn report_failure(kernel: &mut Kernel, pid: Pid, _status: Status) {
+    let process = kernel.process_of(pid);
+    let (program, place) = (process.program.clone(), process.origin);
+    let paths = [&*program, &view(kernel, place).1.path];
+    if !paths.iter().any(|path| kernel.plan.lets_crash(service::file_name(path))) {
+        barrier::report_failure(kernel);
+    }
 }
 
 /// The service has ended as expected, and `pid`, its leader or a daemon, is ending now.
@@ -238,18 +266,13 @@ fn finish(kernel: &mut Kernel, place: u32, pid: Pid, status: Status) {
     let runs_once = plan.lifecycle.runs == Runs::Once;
     let daemons = if runs_once { Vec::new() } else { left_by(kernel, place, pid) };
     let (is_main, left) = (service.pid() == Some(pid), daemons.len() as u32);
-    let owes_sign = plan.lifecycle.ready.is_shown() && !service.progress.is_ready;
-    let needed = daemons_needed(&plan.lifecycle.daemons, kernel.now);
-    let lacks_daemon = is_main && left < needed.max(owes_sign.into());
+    // A launcher that has lost its daemon makes the same calls as a step that has put up with a failure.
     let error = match is_main {
         true => service.start.lost_child_to,
         false => recent_disk_error(kernel, place, status),
     };
-    match error.filter(|_| !runs_once) {
-        Some(error) if lacks_daemon => return give_up(kernel, place, error),
-        // A step that has put up with a child's failure looks the same. The runner finds out which it is.
-        Some(_) => record(kernel, place, Some(pid), Action::MayHaveLostDaemon(left)),
-        None => {}
+    if let Some(error) = error.filter(|_| !runs_once) {
+        return give_up(kernel, place, error);
     }
     if left > 0 || !is_main {
         record(kernel, place, Some(pid), Action::LeavesDaemons(left));

@@ -46,9 +46,11 @@ pub struct Start {
     pub elders: Vec<Pid>,
     /// The processes that were sent the shutdown signal, and have not ended.
     pub stopping: BTreeSet<Pid>,
+    /// Those of the family whose parent has ended, and when it did.
+    pub orphaned: BTreeMap<Pid, Instant>,
     /// The latest injected disk error that any of the family has had.
     pub disk_error: Option<DiskError>,
-    /// The same, if a descendant has ended soon after it.
+    /// The same, if a descendant has failed soon after it.
     pub lost_child_to: Option<DiskError>,
     /// What the leader, or the last of these to end, has left. A job that one has cast off since is none.
     pub daemons: Vec<Pid>,

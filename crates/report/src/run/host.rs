@@ -178,8 +178,9 @@ impl Scan {
     fn describe_processes(&mut self) {
         self.host.syscalls = self.summary.counts.syscalls;
         let planned = self.summary.processes.iter().map(|it| (it.label(), it.end.as_ref()));
+        let crashed = self.summary.descendants.iter();
         let crashed =
-            self.summary.crashes.iter().map(|(id, end)| (self.summary.label(*id), Some(end)));
+            crashed.map(|child| (format!("{}.{}", child.end.program, child.id), Some(&child.end)));
         let described = planned.chain(crashed).map(|(label, end)| match end {
             Some(end) if end.status == Status::Running => format!("{label} {}", end.status),
             Some(end) => format!("{label} {} at {}\n{}", end.status, end.at, end.backtrace),

@@ -142,7 +142,7 @@ fn repair(line: &str) -> String {
 fn unreadable(line: &str, error: &serde_json::Error, host: &str, at: Instant) -> Failure {
     let signature = "an assertion can't be read".to_owned();
     let text = format!("{signature} ({error}): {:?}", excerpt(line));
-    Failure { host: Some(host.into()), at_ns: Some(at), text, signature }
+    Failure::new(Some(host.into()), Some(at), text, signature)
 }
 
 impl Assertion {
@@ -177,6 +177,6 @@ impl Assertion {
         if let Some(details) = self.details.as_ref().filter(|details| details.get() != "{}") {
             text += &excerpt(&format!(": {details}"));
         }
-        Failure { host: Some(host.into()), at_ns: Some(at), text, signature }
+        Failure::new(Some(host.into()), Some(at), text, signature)
     }
 }

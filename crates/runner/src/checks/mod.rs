@@ -17,15 +17,13 @@ use tidelock_protocol::record::Status;
 use tidelock_protocol::world::HOSTS_FOLDER;
 use tidelock_protocol::{HostId, Instant};
 use tidelock_scenario::{Check, FinalState, Pattern, Requirement, Resolved, Scenario};
-use tidelock_trace::summary::{End, Excuse};
+use tidelock_trace::summary::End;
 use tidelock_trace::{Draft, Failure, Verdict};
 
 use self::lines::Line;
 use crate::service::Delays;
 use crate::{Error, Result};
 
-/// Ends the signature of a check that has neither held nor failed.
-pub const UNDECIDED: &str = " could not be decided";
 /// How the claims begin that checks make of their own accord.
 const SDK_CLAIM: &str = "the SDK writes something for check";
 const LOG_CLAIM: &str = "a program writes to the log";
@@ -64,19 +62,14 @@ pub fn list_inputs(check: &Check, evidence: &mut Evidence<'_>) -> Result<()> {
 /// Adds what `check` finds to the verdict.
 pub fn evaluate(check: &Check, evidence: &mut Evidence<'_>, verdict: &mut Verdict) -> Result<()> {
     let world = evidence.resolved.world();
-    let failure = |host: Option<HostId>, at_ns, problem: String| Failure {
-        host: host.map(|host| world.name(host).into()),
-        at_ns,
-        text: format!("check `{}`: {problem}", check.name),
-        signature: check.signature(),
+    let failure = |host: Option<HostId>, at_ns, problem: String| {
+        let text = format!("check `{}`: {problem}", check.name);
+        Failure::new(host.map(|host| world.name(host).into()), at_ns, text, check.signature())
     };
     let of_anomaly = |Anomaly { kind, place, text }| {
         let (host, at) = place.unzip();
-        let mut failure = failure(host, at, text);
-        if kind == AnomalyKind::Undecided {
-            failure.signature += UNDECIDED;
-        }
-        failure
+        let failure = failure(host, at, text);
+        if kind == AnomalyKind::Undecided { failure.undecided() } else { failure }
     };
     if let Requirement::Checker(checker) = &check.requirement {
         verdict.failures.extend(checker::run(checker, &check.hosts, evidence)?.map(of_anomaly));
@@ -185,10 +178,7 @@ pub fn excerpt(text: &str) -> String {
 
 fn late_process(evidence: &Evidence<'_>, host: HostId, deadline: Instant) -> Option<String> {
     let expected = &evidence.resolved.expected_final_states[host.index()];
-    let is_retried = |end: &End| {
-        matches!(end.excuse, Some(Excuse::Restart | Excuse::Allowed))
-            && end.status != Status::Exited(0)
-    };
+    let is_retried = |end: &End| end.is_restarted && end.status != Status::Exited(0);
     // For each place that has started, whether its next start is another try at this deadline.
     let mut is_owed = BTreeMap::new();
     let mut delays = Delays::new(evidence.resolved.world(), &evidence.draft.hosts);

@@ -13,7 +13,7 @@ use tidelock_protocol::Instant;
 
 use super::units::{Drawn, Time};
 use super::values::from_scalar;
-use super::{Fault, FaultKind, Located, Words};
+use super::{FaultKind, Located, Words};
 
 #[derive(Clone, Default, Serialize, Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields)]
@@ -41,19 +41,6 @@ pub struct Chaos {
     /// From each of these times on, chaos is drawn from another seed, or there is none.
     #[serde(default)]
     pub branches: Vec<Branch>,
-}
-
-/// The chaos that a scenario's faults were written out from. Tidelock writes it, and its controls use it.
-#[derive(Clone, Serialize, Deserialize, JsonSchema)]
-#[serde(deny_unknown_fields)]
-pub struct WrittenFrom {
-    pub chaos: Chaos,
-    /// Those that were listed beside it.
-    #[serde(default)]
-    #[schemars(with = "Vec<Fault>")]
-    pub faults: Vec<Located<Fault>>,
-    /// Of the rest of the scenario with its seed, but for its programs. If that is changed, this section has no effect.
-    pub checksum: String,
 }
 
 /// `true`, `false` or the settings.

@@ -1,6 +1,7 @@
 //! The scenario as it is written. These types are the format: the parser, the suggestions for a
 //! misspelt key and the JSON schema all come from them.
 
+mod allow;
 pub mod attachment;
 mod chaos;
 mod dns;
@@ -21,9 +22,10 @@ use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 use tidelock_protocol::Instant;
 
+pub use self::allow::{After, Allow};
 use self::attachment::{CongestionControl, Nat, NatKind, OrType, Queue, QueueKind};
 use self::chaos::ChaosSection;
-pub use self::chaos::{Branch, Chaos, WrittenFrom};
+pub use self::chaos::{Branch, Chaos};
 pub use self::dns::{Dns, Record, RecordKind};
 pub use self::fault::{Direction, Fault, FaultKind};
 pub use self::files::{DirectoryKind, File};
@@ -31,7 +33,7 @@ pub use self::lifecycle::{Ready, RestartPolicy, Runs};
 pub use self::located::{Entries, Located};
 pub use self::shadow::{RECEIVE_BUFFER, SEND_BUFFER};
 use self::units::{Bandwidth, Count, Drawn, Fraction, Frequency, Size, Time};
-use self::values::{Account, Address, Feature, Ignored, Nodes, Paths, ReportPart, User};
+use self::values::{Account, Address, Feature, Ignored, LinePart, Nodes, Paths, User};
 pub use self::values::{FinalState, Signal};
 pub use self::words::Words;
 
@@ -63,7 +65,6 @@ pub struct Document {
     /// Delays and failures that each seed draws for itself.
     #[schemars(with = "Option<ChaosSection>")]
     pub chaos: Option<Chaos>,
-    pub written_from: Option<WrittenFrom>,
     #[schemars(with = "Option<Vec<Check>>")]
     pub checks: Vec<Located<Check>>,
     /// Shadow's options. Those for socket buffers are obeyed, and the rest are ignored.
@@ -135,18 +136,6 @@ impl Document {
         strip(&mut settings);
         let rest = serde_json::json!([settings, network, dns, chaos, checks, self.experimental]);
         serde_json::json!({ "faults": faults, "rest": rest })
-    }
-
-    /// For [`WrittenFrom::checksum`]. The order of faults doesn't count, since a variant sorts them anew.
-    pub fn checksum(&self) -> String {
-        let mut all = self.without_programs();
-        all["faults"]
-            .as_array_mut()
-            .into_iter()
-            .for_each(|it| it.sort_by_cached_key(ToString::to_string));
-        all["seed"] = self.general.seed.into();
-        let text = all.to_string();
-        format!("xxh3-{:016x}", xxhash_rust::xxh3::xxh3_64(text.as_bytes()))
     }
 
     /// All the settings that apply to a host, its own first.
@@ -380,15 +369,14 @@ with_settings! {
         // See journal/io-uring.md and journal/bugs/absent-flag-ignored.md.
         /// Features to report as missing, as an older Linux would.
         absent: Vec<Feature>,
-        // Lets a run pass in spite of a crash. Off because it hides real defects. Set it for a
-        // program that is meant to crash. Gain not measured. See journal/verdicts.md.
-        /// Programs, by file name, that may die of a fault signal or abort. `*` stands for all.
+        // Lets a run pass in spite of an end or a report. Empty because each entry can hide a real
+        // defect. Add the one that a failure prints, if that is meant. See journal/contract.md.
+        /// The ends of processes, and the reports, that don't fail the run.
+        allow: Vec<Located<Allow>>,
+        /// A short form of `allow`: programs, by file name, that may crash or report. `*` stands for all.
         may_crash: Vec<String>,
-        // Settles a run that a handled exception leaves undecided. Off because it would hide a
-        // defect with the same text. Set it when the run's message asks for it. Gain not measured.
-        // See journal/bugs/handled-traceback-blamed.md.
-        /// Texts. An exception or a panic whose report has one of them is no defect.
-        harmless_reports: Vec<ReportPart>,
+        /// A short form of `allow`: each text is the `report` of an entry.
+        harmless_reports: Vec<LinePart>,
         // A range varies the ids between hosts and seeds. Off because scripts for Shadow open
         // `NAME.1000.stdout`. Set it if programs take their id for a random number. Gain not
         // measured. See journal/reboots.md.
@@ -460,9 +448,7 @@ pub struct Process {
     pub ready: Option<Located<Ready>>,
     /// It starts when these are ready: `HOSTS`, `HOSTS/PROCESS`, or `./PROCESS` on its own host. With `:started`, once they have started.
     pub after: Option<Located<Words>>,
-    // Stands in for a service manager. Off because it excuses ends that would fail the run. Turn it
-    // on if the real system has one. Gain not measured. See journal/supervisor.md.
-    /// When it is started again after it has ended by itself. Never by default.
+    /// When it is started again after it has ended by itself. Never by default. It excuses no failure: see `allow`.
     pub restart: Option<Located<RestartPolicy>>,
     /// With `restart`: how long it stays down. 100 ms by default.
     pub restart_delay: Option<Located<Time>>,

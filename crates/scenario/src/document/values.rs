@@ -53,7 +53,7 @@ macro_rules! scalars {
 scalars!(Time: "10 min", Signal: "SIGTERM", User: "root", Nodes: "0..11", Address: "12.0.0.1");
 scalars!(Size: "4 GiB", Mode: "600", Owner: "70:70");
 scalars!(Feature: "io_uring_setup", Account: "sshd", Paths: "/usr/lib/*.py");
-scalars!(ReportPart: "KeyError: 'colour'");
+scalars!(LinePart: "KeyError: 'colour'", ProgramName: "worker");
 
 /// One of Shadow's tuning options, which may be anything.
 pub type Ignored = Option<Anything>;
@@ -82,6 +82,7 @@ const SIGNAL_NAMES: [&str; 31] = [
 ];
 
 impl Signal {
+    pub const ABORT: Self = Self(6);
     pub const KILL: Self = Self(9);
     pub const TERMINATE: Self = Self(15);
     pub const CONTINUE: Self = Self(18);
@@ -269,17 +270,33 @@ impl FromStr for Account {
     }
 }
 
-/// A part of the report of an exception or a panic.
-#[derive(Serialize)]
-pub struct ReportPart(pub String);
+/// A part of a line that a guest writes.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+pub struct LinePart(pub String);
 
-impl FromStr for ReportPart {
+impl FromStr for LinePart {
     type Err = String;
 
     fn from_str(text: &str) -> Result<Self, String> {
-        match text.contains(char::is_alphanumeric) {
+        match text.contains(|letter: char| letter.is_alphanumeric() && letter != 'N') {
             true => Ok(Self(text.to_owned())),
-            false => Err(format!("`{text}` could be in any report; give some of its words")),
+            false => Err(format!("`{text}` could be in any line; give some of its words")),
+        }
+    }
+}
+
+/// The file name of a program, or `*` for all.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+pub struct ProgramName(pub String);
+
+impl FromStr for ProgramName {
+    type Err = String;
+
+    fn from_str(text: &str) -> Result<Self, String> {
+        match text.rsplit_once('/') {
+            Some((_, name)) => Err(format!("a program goes by its file name; write `{name}`")),
+            None if text.is_empty() => Err("the name is empty; leave it out to mean any".into()),
+            None => Ok(Self(text.to_owned())),
         }
     }
 }

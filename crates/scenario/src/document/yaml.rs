@@ -21,7 +21,6 @@ const SECTIONS: &[&str] = &[
     "hosts",
     "faults",
     "chaos",
-    "written_from",
     "checks",
     "experimental",
 ];
@@ -70,17 +69,14 @@ impl Document {
     fn all_words(&mut self) -> impl Iterator<Item = &mut Located<Words>> {
         let processes = self.hosts.0.iter_mut().flat_map(|(_, host)| &mut host.processes);
         let of_checks = self.checks.iter_mut().map(|it| [&mut it.value.run, &mut it.value.hosts]);
-        let (chaos, faults) =
-            self.written_from.as_mut().map(|it| (&mut it.chaos, &mut it.faults)).unzip();
-        let faults = self.faults.iter_mut().chain(faults.into_iter().flatten());
-        let of_faults = faults.map(|it| [&mut it.value.hosts, &mut it.value.peers]);
+        let of_faults = self.faults.iter_mut().map(|it| [&mut it.value.hosts, &mut it.value.peers]);
         let of_general = [&mut self.general.faults_after, &mut self.general.stop_after];
         let optional = of_checks.chain(of_faults).chain([of_general]).flatten().flatten();
         let of_processes = processes.flat_map(|Process { args, after, ready, .. }| {
             let probe = ready.as_mut().and_then(|ready| ready.value.run.as_mut());
             [Some(args), after.as_mut(), probe]
         });
-        let may_fail = self.chaos.iter_mut().chain(chaos).filter_map(|it| it.may_fail.as_mut());
+        let may_fail = self.chaos.iter_mut().filter_map(|it| it.may_fail.as_mut());
         of_processes.flatten().chain(optional).chain(may_fail)
     }
 }
@@ -146,7 +142,7 @@ impl<'de> Visitor<'de> for Sections {
     fn visit_map<A: MapAccess<'de>>(self, mut map: A) -> Result<Document, A::Error> {
         let (mut general, mut network, mut host_option_defaults) = (None, None, None);
         let (mut hosts, mut faults, mut checks, mut experimental) = (None, None, None, None);
-        let (mut dns, mut written_from) = (None, None);
+        let mut dns = None;
         let mut chaos: Option<ChaosSection> = None;
         while let Some(key) = map.next_key::<String>()? {
             match key.as_str() {
@@ -157,7 +153,8 @@ impl<'de> Visitor<'de> for Sections {
                 "hosts" => hosts = map.next_value()?,
                 "faults" => faults = map.next_value()?,
                 "chaos" => chaos = map.next_value()?,
-                "written_from" => written_from = map.next_value()?,
+                // The scenarios of stored runs may have this section, which served only their controls.
+                "written_from" => _ = map.next_value::<IgnoredAny>()?,
                 "checks" => checks = map.next_value()?,
                 "experimental" => experimental = map.next_value()?,
                 own if own.starts_with("x-") => _ = map.next_value::<IgnoredAny>()?,
@@ -172,7 +169,6 @@ impl<'de> Visitor<'de> for Sections {
             hosts: hosts.ok_or_else(|| A::Error::missing_field("hosts"))?,
             faults: faults.unwrap_or_default(),
             chaos: chaos.and_then(|section| section.0),
-            written_from,
             checks: checks.unwrap_or_default(),
             experimental: experimental.unwrap_or_default(),
         })

@@ -24,7 +24,6 @@ pub use self::strikes::Struck;
 pub use self::write::yaml as to_yaml;
 use crate::document::units::Time;
 use crate::document::{Chaos, Defaults, Fault, FaultKind, Host, Located, Words};
-use crate::document::{Document, WrittenFrom};
 use crate::hosts::HostInstance;
 use crate::lifecycle::{STARTED, split_reference};
 use crate::{Error, Scenario, chaos, faults};
@@ -41,8 +40,6 @@ pub struct Variant<'a> {
     pub faults: Vec<DrawnFault>,
     /// Until it is [written out](Self::with_strikes) as faults.
     chaos: Option<Chaos>,
-    /// It is written only while its checksum is that of the rest.
-    written_from: Option<WrittenFrom>,
     pub stops_at_first_failure: bool,
     /// As in [`Scenario::jobs`].
     pub jobs: Option<BTreeMap<u32, u64>>,
@@ -91,7 +88,6 @@ impl<'a> Variant<'a> {
             hosts: (0..scenario.hosts.all.len() as u32).map(HostId).collect(),
             faults: drawn.into_iter().map(with_window).collect(),
             chaos: document.chaos.clone().map(|chaos| chaos::with_fixed_window(document, chaos)),
-            written_from: scenario.written_from().cloned(),
             stops_at_first_failure: document.general.stop_at_first_failure == Some(true),
             jobs: scenario.jobs(),
             follows_counts: false,
@@ -138,14 +134,6 @@ impl<'a> Variant<'a> {
 
     /// The scenario file. It need not be valid: a process may be due to start after the end.
     pub fn text(&self) -> String {
-        let mut text = self.sections();
-        if let Some(from) = self.written_from.as_ref().filter(|it| it.checksum == checksum(&text)) {
-            text += &write::yaml(&json!({ "written_from": from }));
-        }
-        text
-    }
-
-    fn sections(&self) -> String {
         let document = &self.scenario.document;
         let mut general = json!(document.general);
         general["seed"] = json!(self.seed);
@@ -315,10 +303,6 @@ impl<'a> Variant<'a> {
         }
         Home::numbered(number)
     }
-}
-
-fn checksum(text: &str) -> String {
-    Document::parse(text).map(|document| document.checksum()).unwrap_or_default()
 }
 
 /// Placeholders and DNS still know its name. It refers to no other host, since those may be left out.

@@ -7,9 +7,9 @@ use tidelock_protocol::world::HostFault;
 use tidelock_protocol::world::strike::{self, Cue, Peers, Phase, Strike};
 use tidelock_protocol::{HostId, Instant};
 
-use super::{DrawnFault, Variant, checksum};
+use super::{DrawnFault, Variant};
 use crate::document::units::{Drawn, Frequency, Quantity, Signed, Time};
-use crate::document::{Direction, Fault, Located, Signal, Words, WrittenFrom};
+use crate::document::{Direction, Fault, Located, Signal, Words};
 use crate::faults;
 
 /// A strike as a run's trace has it.
@@ -53,16 +53,6 @@ impl Variant<'_> {
         }));
         faults.sort_by_key(|drawn| drawn.begins);
         Self { faults, chaos: None, ..self.clone() }
-    }
-
-    /// Has its controls meet the chaos of `chaotic`, whose strikes it has, for as long as nothing is changed.
-    /// A control makes other calls than the run, so chaos strikes it in other places.
-    pub fn written_from(self, chaotic: &Self) -> Self {
-        let faults = chaotic.faults.iter().map(|it| unplaced(it.fault.clone())).collect();
-        let checksum = checksum(&self.sections());
-        let written_from =
-            chaotic.chaos.clone().map(|chaos| WrittenFrom { chaos, faults, checksum });
-        Self { written_from, ..self }
     }
 
     /// Without the occurrences that came too late in a run whose faults counted from `origin`.

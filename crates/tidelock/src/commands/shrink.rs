@@ -2,9 +2,9 @@ use std::fmt;
 use std::num::NonZeroUsize;
 use std::path::PathBuf;
 
-use tidelock_runner::{Jobs, MISSED_FAULT, Recipe, has_chaotic_controls, strikes_of};
+use tidelock_runner::{Jobs, MISSED_FAULT, Recipe, strikes_of};
 use tidelock_scenario::Variant;
-use tidelock_shrink::{Launcher, Search, downsize, reproduces};
+use tidelock_shrink::{Launcher, Search, downsize};
 use tidelock_trace::Run;
 
 use crate::error::{Error, Exit, Result};
@@ -90,18 +90,8 @@ impl Shrink {
         if signature != MISSED_FAULT && recipe.scenario.has_chaos() {
             let strikes = strikes_of(run)?;
             if strikes.len() <= MAX_STRIKES {
-                let mut written = whole.with_strikes(strikes);
-                written.jobs = Jobs::to_state(run.manifest());
-                // A failure that rests on how chaos strikes a control needs that chaos.
-                let is_enough = !has_chaotic_controls(run.manifest())
-                    || case
-                        .launch(scratch.path(), whole.hosts.len(), |launcher| {
-                            reproduces(&written, run, &signature, launcher)
-                        })?
-                        .map_err(|error| Error::caused_by(Exit::NoResult, &error))?;
-                if is_enough {
-                    whole = written;
-                }
+                whole = whole.with_strikes(strikes);
+                whole.jobs = Jobs::to_state(run.manifest());
             }
         }
         let found = case.launch(scratch.path(), whole.hosts.len(), |launcher| {

@@ -4,7 +4,7 @@ use std::path::{Path, PathBuf};
 use tidelock_consistency::{write_edn, write_json};
 use tidelock_kernel::syscall::signature;
 use tidelock_protocol::Instant;
-use tidelock_runner::{Jobs, MISSED_FAULT, Recipe, has_chaotic_controls, strikes_of};
+use tidelock_runner::{Jobs, MISSED_FAULT, Recipe, strikes_of};
 use tidelock_scenario::Variant;
 use tidelock_trace::show::{self, Style};
 use tidelock_trace::{Connection, Filter, Run};
@@ -184,10 +184,8 @@ impl Trace {
                 }
                 variant = variant.begun_at(run.fault_origin());
                 if recipe.scenario.has_chaos() {
-                    let mut written = variant.with_strikes(strikes_of(&run)?);
-                    written.jobs = Jobs::to_state(run.manifest());
-                    let has_controls = has_chaotic_controls(run.manifest());
-                    variant = if has_controls { written.written_from(&variant) } else { written };
+                    variant = variant.with_strikes(strikes_of(&run)?);
+                    variant.jobs = Jobs::to_state(run.manifest());
                 }
                 write_to(None, |out| Ok(out.write_all(variant.text().as_bytes())?))
             }

@@ -1,0 +1,173 @@
+//! Puts the ends and reports that break a host's contract into words: a text, a signature, and the
+//! entries of `allow` that would permit each.
+
+use std::collections::BTreeMap;
+use std::fmt::Write;
+
+use tidelock_protocol::record::Status;
+use tidelock_scenario::{Allow, EndFacts, FinalState, ReportFacts};
+use tidelock_trace::Failure;
+
+use super::{Contract, Ending, LAST_SECOND, Role};
+use crate::cause::{self, LAST_MOMENT};
+use crate::checks::excerpt;
+use crate::endings::wrong_state;
+use crate::findings::{Finding, Symptom};
+use crate::transcript::{Report, Said};
+
+pub struct BadEnd<'a> {
+    pub(super) ending: Ending<'a>,
+    pub facts: EndFacts<'a>,
+    pub last_words: &'a [Said],
+    pub objection: Objection,
+}
+
+#[derive(Clone, Copy)]
+pub enum Objection {
+    NotAllowed,
+    /// It followed an error of the disk, of which it said nothing.
+    ErrorUnnamed,
+    /// It followed an error of the disk, but is the same in the control.
+    Unprovoked,
+}
+
+pub struct BadReport<'a> {
+    report: &'a Report,
+    entry: Allow,
+}
+
+impl<'a> BadReport<'a> {
+    pub fn new(report: &'a Report, facts: &ReportFacts<'_>) -> Self {
+        Self { report, entry: Allow::for_report(facts, cause::without_stamp(&report.line)) }
+    }
+}
+
+/// A process that dies with a report is one failure. So are those that only repeat it on its host.
+pub fn describe(
+    contract: &Contract<'_>,
+    ends: Vec<BadEnd<'_>>,
+    mut reports: Vec<BadReport<'_>>,
+) -> Vec<Finding> {
+    let of_ends = ends.into_iter().map(|end| {
+        let own = take_dying_reports(&end.ending, &mut reports);
+        describe_end(contract, &end, &own)
+    });
+    let mut all = Vec::from_iter(of_ends);
+    all.extend(reports.iter().map(|report| describe_report(contract, report)));
+    all.iter_mut().for_each(|finding| finding.failure.host = Some(contract.plan.name.clone()));
+    without_repeats(all)
+}
+
+/// The last report of the service's last second, and the lines of that kind that came with it, such as
+/// a sanitizer's first and its summary. A crash takes only those of the process that crashes.
+fn take_dying_reports<'a>(
+    ending: &Ending<'_>,
+    reports: &mut Vec<BadReport<'a>>,
+) -> Vec<BadReport<'a>> {
+    let end = ending.end;
+    let is_last_word = |report: &Report| {
+        report.planned == ending.place
+            && (report.at..=report.at + LAST_SECOND).contains(&end.at)
+            && (report.process == ending.id || matches!(end.status, Status::Exited(_)))
+    };
+    let Some(last) = reports.iter().map(|bad| bad.report).rfind(|report| is_last_word(report))
+    else {
+        return Vec::new();
+    };
+    let came_with_it = |BadReport { report, .. }: &mut BadReport<'_>| {
+        (report.process, report.kind.name) == (last.process, last.kind.name)
+            && (report.at..=report.at + LAST_MOMENT).contains(&last.at)
+    };
+    reports.extract_if(.., came_with_it).collect()
+}
+
+fn describe_end(contract: &Contract<'_>, bad: &BadEnd<'_>, reports: &[BadReport<'_>]) -> Finding {
+    let Ending { id, place, role, end } = bad.ending;
+    let fatal_line = cause::fatal_line(bad.last_words, id, end);
+    let mut lines = reports.iter().map(|bad| bad.report);
+    let reason = lines.clone().find(|report| report.place.is_some()).or(lines.next_back());
+    let reason = reason.map(cause::describe_report).or(fatal_line.map(cause::describe_line));
+
+    let service = cause::service_name(&contract.plan.name, &end.program);
+    let mut signature = format!("{service}: {}", FinalState::from(end.status));
+    signature.extend(cause::own_frame(&end.backtrace).map(|frame| format!(" at {frame}")));
+    signature.extend(reason.map(|reason| format!(": {reason}")));
+
+    let mut text = headline(bad);
+    let said = reports.iter().map(|bad| bad.report.line.as_str());
+    for line in said.chain(fatal_line.filter(|_| reports.is_empty())) {
+        write!(text, "\n  it said: {}", excerpt(line.trim())).ok();
+    }
+    text.extend(end.backtrace.lines().map(|frame| format!("\n  {frame}")));
+
+    let mut allow = vec![Allow::for_end(&bad.facts, fatal_line).to_string()];
+    allow.extend(reports.iter().map(|bad| bad.entry.to_string()));
+    allow.dedup();
+    let stays_down = match role {
+        Role::Leader { planned, .. } => planned.expected == Status::Running,
+        Role::Daemon => true,
+        Role::Child => false,
+    };
+    Finding {
+        failure: Failure { allow, ..Failure::new(None, Some(end.at), text, signature) },
+        service: place.map(|place| (contract.host, place)),
+        symptom: match end.status {
+            Status::Exited(_) if reports.is_empty() => Symptom::Exit,
+            _ => Symptom::Defect,
+        },
+        leaves_service_down: stays_down && !end.is_restarted && !bad.ending.follows_disk_error(),
+    }
+}
+
+fn headline(BadEnd { ending, objection, .. }: &BadEnd<'_>) -> String {
+    let Ending { id, role, end, .. } = ending;
+    let what = match role {
+        Role::Leader { started_as, .. } if end.is_restarted => {
+            format!("{started_as}.{id}: {}, which its `restart` doesn't excuse", end.status)
+        }
+        Role::Leader { started_as, planned } => {
+            wrong_state(&format!("{started_as}.{id}"), end.status, planned)
+        }
+        Role::Daemon => format!("the daemon {}.{id}: {}", end.program, end.status),
+        Role::Child => format!("{}.{id}: {}", end.program, end.status),
+    };
+    what + match objection {
+        Objection::NotAllowed => "",
+        Objection::ErrorUnnamed => "; it had met an error of the disk, but didn't name that",
+        Objection::Unprovoked => "; it had met an error of the disk, but ends alike without that",
+    }
+}
+
+fn describe_report(
+    contract: &Contract<'_>,
+    BadReport { report, entry }: &BadReport<'_>,
+) -> Finding {
+    let Report { at, process, program, planned, line, .. } = report;
+    let service = cause::service_name(&contract.plan.name, program);
+    let signature = format!("{service}: reported: {}", cause::describe_report(report));
+    let text = format!("{program}.{process} reported: {}", excerpt(line.trim()));
+    let allow = vec![entry.to_string()];
+    let failure = Failure { allow, ..Failure::new(None, Some(*at), text, signature) };
+    Finding {
+        service: planned.map(|place| (contract.host, place)),
+        ..Finding::new(failure, Symptom::Defect)
+    }
+}
+
+/// Keeps the first of those that have one signature and need the same entries, and has it count the rest.
+fn without_repeats(mut findings: Vec<Finding>) -> Vec<Finding> {
+    let kind =
+        |Finding { failure, .. }: &Finding| (failure.signature.clone(), failure.allow.clone());
+    let mut counts = BTreeMap::<_, usize>::new();
+    findings.retain(|finding| {
+        let count = counts.entry(kind(finding)).or_default();
+        *count += 1;
+        *count == 1
+    });
+    for finding in &mut findings {
+        if let times @ 2.. = counts[&kind(finding)] {
+            write!(finding.failure.text, "\n  that happened {times} times").ok();
+        }
+    }
+    findings
+}

@@ -1,0 +1,264 @@
+//! Judges how a host's processes ended and what they reported. Each end and each report fails the run
+//! unless the scenario expects or allows it, a fault did it, or it is the giving up after an error of
+//! the disk. Nothing here asks what a program meant.
+
+mod breach;
+
+use std::collections::BTreeMap;
+use std::sync::LazyLock;
+
+use regex::Regex;
+use tidelock_protocol::record::Status;
+use tidelock_protocol::world::lifecycle::GRACE_AFTER_DISK_ERROR;
+use tidelock_protocol::world::{HostPlan, ProcessPlan};
+use tidelock_protocol::{HostId, Span};
+use tidelock_scenario::{Allowance, EndFacts, ReportFacts};
+use tidelock_trace::summary::{End, Excuse};
+use tidelock_trace::{Draft, HostSummary};
+
+use self::breach::{BadEnd, BadReport, Objection};
+use crate::Result;
+use crate::controls::SoundDisk;
+use crate::findings::Finding;
+use crate::transcript::{Report, Transcript};
+
+/// What a service writes for this long before a process ends counts as that one's last words.
+pub const LAST_SECOND: Span = Span::from_secs(1);
+
+/// How C libraries, runtimes and databases name `ENOSPC`, `EIO` and the short write of a full disk.
+const DISK_ERRORS: &str = concat!(
+    r"(?i)no space left|(not enough|out of|insufficient) (disk )?space|disk (is )?full|StorageFull",
+    r"|short write|input/output error|i/o error|\bE(NOSPC|IO)\b|\b(errno|os error)\W{1,3}(5|28)\b",
+);
+
+/// The terms that a host is held to.
+pub struct Contract<'a> {
+    pub host: HostId,
+    pub plan: &'a HostPlan,
+    pub allowances: &'a [Allowance],
+}
+
+/// The end of a process that no fault has ended.
+#[derive(Clone, Copy)]
+struct Ending<'a> {
+    id: u32,
+    /// The place of its service in the host's plan. A readiness probe has none.
+    place: Option<u32>,
+    role: Role<'a>,
+    end: &'a End,
+}
+
+#[derive(Clone, Copy)]
+enum Role<'a> {
+    /// The process that the scenario started, or its successor.
+    Leader { planned: &'a ProcessPlan, started_as: &'a str },
+    /// It has outlived its parent.
+    Daemon,
+    /// Its exit status is its parent's business.
+    Child,
+}
+
+/// What a host did in one run.
+struct Conduct<'a> {
+    summary: &'a HostSummary,
+    /// In order of time.
+    endings: Vec<Ending<'a>>,
+    transcript: Transcript,
+}
+
+impl Contract<'_> {
+    /// Returns the breaches, and adds to `uses` what each allowance has permitted.
+    pub fn judge(
+        &self,
+        draft: &Draft,
+        sound_disk: &mut SoundDisk<'_>,
+        uses: &mut BTreeMap<String, u64>,
+    ) -> Result<Vec<Finding>> {
+        let conduct = self.conduct(draft)?;
+        let mut is_permitted = |permits: &dyn Fn(&Allowance) -> bool| {
+            let first = self.allowances.iter().find(|allowance| permits(allowance));
+            first.inspect(|first| *uses.entry(first.name.clone()).or_default() += 1).is_some()
+        };
+        let mut open = Vec::from_iter(conduct.endings.iter().copied().filter(Ending::is_judged));
+        open.retain(|ending| {
+            !is_permitted(&|entry| entry.permits_end(&conduct.facts(ending, false)))
+        });
+        let unprovoked = self.first_unprovoked(&conduct, &open, sound_disk)?;
+        let gives_up = |ending: &Ending<'_>| {
+            ending.follows_disk_error() && unprovoked != Some((ending.id, ending.end))
+        };
+
+        let mut bad_ends = Vec::new();
+        for ending in open {
+            let facts = conduct.facts(&ending, gives_up(&ending));
+            let objection = match (ending.follows_disk_error(), gives_up(&ending)) {
+                (false, _) => Objection::NotAllowed,
+                (true, false) => Objection::Unprovoked,
+                _ if facts.last_lines.iter().any(|line| names_disk_error(line)) => continue,
+                _ if is_permitted(&|entry| entry.permits_end(&facts)) => continue,
+                _ => Objection::ErrorUnnamed,
+            };
+            let last_words = conduct.transcript.last_words(ending.id, ending.end.at);
+            bad_ends.push(BadEnd { ending, facts, last_words, objection });
+        }
+
+        let mut bad_reports = Vec::new();
+        for report in &conduct.transcript.reports {
+            let mut next_ends = conduct.ends_soon_after(report);
+            let is_expected =
+                next_ends.clone().any(|end| end.id == report.process && end.is_expected_failure());
+            let follows_disk_error = next_ends.any(gives_up);
+            let (programs, text) = (conduct.programs_of(report), with_place(report));
+            let facts = ReportFacts { programs, text: &text, follows_disk_error };
+            let is_excused = is_expected || follows_disk_error && names_disk_error(&report.line);
+            if !is_excused && !is_permitted(&|entry| entry.permits_report(&facts)) {
+                bad_reports.push(BadReport::new(report, &facts));
+            }
+        }
+        Ok(breach::describe(self, bad_ends, bad_reports))
+    }
+
+    fn conduct<'a>(&'a self, draft: &'a Draft) -> Result<Conduct<'a>> {
+        let summary = &draft.hosts[self.host.index()];
+        let leaders = summary.processes.iter().filter_map(|start| {
+            let planned = &self.plan.processes[start.planned as usize];
+            let role = Role::Leader { planned, started_as: &start.program };
+            Some(Ending {
+                id: start.leader,
+                place: Some(start.planned),
+                role,
+                end: start.end.as_ref()?,
+            })
+        });
+        let descendants = summary.descendants.iter().map(|process| {
+            let role = if process.is_daemon { Role::Daemon } else { Role::Child };
+            Ending { id: process.id, place: process.planned, role, end: &process.end }
+        });
+        let mut endings =
+            Vec::from_iter(leaders.chain(descendants).filter(|Ending { end, .. }| {
+                end.status != Status::Running && end.excuse != Some(Excuse::Fault)
+            }));
+        endings.sort_by_key(|ending| ending.end.at);
+        // That takes a pass over the host's records, which most hosts are spared.
+        let transcript = match summary.has_uncaught || endings.iter().any(Ending::is_judged) {
+            true => Transcript::read(draft.streams()?.records(self.host, &self.plan.name))?,
+            false => Transcript::default(),
+        };
+        Ok(Conduct { summary, endings, transcript })
+    }
+
+    /// The first of the `open` ends that followed an error of the disk, but comes without that too.
+    /// One is enough to fail the run, so no control is spent on the rest.
+    fn first_unprovoked<'a>(
+        &self,
+        conduct: &Conduct<'_>,
+        open: &[Ending<'a>],
+        sound_disk: &mut SoundDisk<'_>,
+    ) -> Result<Option<(u32, &'a End)>> {
+        let in_doubt = Vec::from_iter(open.iter().filter(|ending| ending.follows_disk_error()));
+        let times = Vec::from_iter(in_doubt.iter().map(|ending| ending.end.at));
+        let mut waiting = &in_doubt[..];
+        while !waiting.is_empty() {
+            let times = &times[times.len() - waiting.len()..];
+            let (control, answered) = sound_disk.run(self.host, conduct.summary, times)?;
+            let otherwise = self.conduct(&control)?;
+            let failed = Vec::from_iter(otherwise.endings.iter().filter(|other| {
+                let permits = |entry: &Allowance| entry.permits_end(&otherwise.facts(other, false));
+                other.is_judged() && !self.allowances.iter().any(permits)
+            }));
+            let (asked, rest) = waiting.split_at(answered);
+            let recurs = |ending: &&&Ending<'_>| failed.iter().any(|other| ending.is_like(other));
+            if let Some(ending) = asked.iter().find(recurs) {
+                return Ok(Some((ending.id, ending.end)));
+            }
+            waiting = rest;
+        }
+        Ok(None)
+    }
+}
+
+impl Ending<'_> {
+    /// Whether it needs an entry of `allow`, or an error of the disk.
+    fn is_judged(&self) -> bool {
+        match self.role {
+            Role::Leader { planned, .. } => {
+                let always_restarts = planned.lifecycle.restart.is_some_and(|policy| policy.always);
+                let starts_again = self.end.is_restarted || self.follows_disk_error();
+                let is_routine =
+                    self.end.status == Status::Exited(0) && always_restarts && starts_again;
+                !is_routine && !planned.expects(self.end.status)
+            }
+            Role::Daemon => true,
+            Role::Child => self.end.status.is_crash(),
+        }
+    }
+
+    /// Whether the scenario expects the process to fail like this by itself, and not at its shutdown.
+    fn is_expected_failure(&self) -> bool {
+        let (Role::Leader { planned, .. }, End { at, status, .. }) = (self.role, self.end) else {
+            return false;
+        };
+        planned.expects(*status)
+            && (status.is_crash() || matches!(status, Status::Exited(1..)))
+            && planned.shutdown.is_none_or(|shutdown| *at < shutdown.at)
+    }
+
+    fn follows_disk_error(&self) -> bool {
+        self.end.excuse == Some(Excuse::GaveUp)
+    }
+
+    /// Whether the `other`, which is of a control, is the same end.
+    fn is_like(&self, other: &Ending<'_>) -> bool {
+        let (ours, theirs) = (self.end, other.end);
+        let are_leaders =
+            [self.role, other.role].iter().all(|role| matches!(role, Role::Leader { .. }));
+        (self.place, ours.status) == (other.place, theirs.status)
+            && (are_leaders || ours.program == theirs.program)
+            && !other.follows_disk_error()
+            && ours.at <= theirs.at + GRACE_AFTER_DISK_ERROR
+            && theirs.at < ours.at + GRACE_AFTER_DISK_ERROR
+    }
+}
+
+impl<'a> Conduct<'a> {
+    fn facts(&'a self, ending: &Ending<'a>, follows_disk_error: bool) -> EndFacts<'a> {
+        let &Ending { id, role, end, .. } = ending;
+        let started_as =
+            if let Role::Leader { started_as, .. } = role { Some(started_as) } else { None };
+        let last_words = self.transcript.last_words(id, end.at);
+        let mut reports = self.transcript.reports.iter();
+        EndFacts {
+            programs: [end.program.as_str()].into_iter().chain(started_as).collect(),
+            status: end.status,
+            last_lines: last_words.iter().map(|said| said.text.as_str()).collect(),
+            has_reported: reports.any(|report| report.process == id && report.at <= end.at),
+            is_final_state: matches!(role, Role::Leader { planned, .. } if planned.lifecycle.restart.is_none()),
+            follows_disk_error,
+        }
+    }
+
+    fn programs_of(&self, report: &'a Report) -> Vec<&'a str> {
+        let started_as = self.summary.process(report.process).map(|start| start.program.as_str());
+        [report.program.as_str()].into_iter().chain(started_as).collect()
+    }
+
+    /// The ends in its writer's service among whose last words `report` is.
+    fn ends_soon_after(&self, report: &Report) -> impl Iterator<Item = &Ending<'a>> + Clone {
+        let later =
+            &self.endings[self.endings.partition_point(|ending| ending.end.at < report.at)..];
+        let soon = later.iter().take_while(|ending| ending.end.at <= report.at + LAST_SECOND);
+        soon.filter(|ending| ending.place == report.planned)
+    }
+}
+
+fn names_disk_error(line: &str) -> bool {
+    static NAMES: LazyLock<Regex> = LazyLock::new(|| Regex::new(DISK_ERRORS).expect("valid"));
+    NAMES.is_match(line)
+}
+
+fn with_place(report: &Report) -> String {
+    report
+        .place
+        .as_ref()
+        .map_or_else(|| report.line.clone(), |place| format!("{} ({place})", report.line))
+}

@@ -1,0 +1,280 @@
+//! What a scenario lets happen that would fail a run: the entries of `allow`, and its short forms
+//! `may_crash` and `harmless_reports`. Each can be asked whether it permits an end or a report, and
+//! the narrowest entry that does is made here too, so that the two agree.
+
+use std::sync::LazyLock;
+
+use regex::Regex;
+use tidelock_protocol::HostId;
+use tidelock_protocol::record::Status;
+
+use crate::Scenario;
+use crate::document::values::{LinePart, ProgramName};
+use crate::document::{After, Allow, Document, Located, Settings, Signal};
+use crate::error::Result;
+use crate::hosts::HostInstance;
+
+/// An entry that is made for a line has at most so many of its characters.
+const QUOTED_CHARACTERS: usize = 120;
+
+/// The end of a process, as far as an allowance looks at it.
+pub struct EndFacts<'a> {
+    /// The file name of the program that it ran last, and then of any that the scenario started it as.
+    pub programs: Vec<&'a str>,
+    pub status: Status,
+    /// What its service wrote in its last second.
+    pub last_lines: Vec<&'a str>,
+    /// Whether the process itself made a report in that time.
+    pub has_reported: bool,
+    /// The scenario started it, and no `restart` policy starts it again.
+    pub is_final_state: bool,
+    /// It may be giving up after an error of the disk.
+    pub follows_disk_error: bool,
+}
+
+/// A report, as far as an allowance looks at it.
+pub struct ReportFacts<'a> {
+    /// As for an end.
+    pub programs: Vec<&'a str>,
+    pub text: &'a str,
+    /// It is among the last words of a process that gives up after an error of the disk.
+    pub follows_disk_error: bool,
+}
+
+pub struct Allowance {
+    /// Where and how the scenario has it. Hosts that share an entry share its name.
+    pub name: String,
+    terms: Terms,
+}
+
+enum Terms {
+    Entry(Allow),
+    /// The program's crashes, its reports, and the exits that follow those. But not its final state.
+    MayCrash(ProgramName),
+}
+
+impl Allowance {
+    pub fn permits_end(&self, end: &EndFacts<'_>) -> bool {
+        match &self.terms {
+            Terms::Entry(entry) => {
+                let is_said = |part| end.last_lines.iter().any(|line| has_part(line, part));
+                entry.status() == Some(end.status)
+                    && entry.applies_to(&end.programs, end.follows_disk_error)
+                    && entry.says.as_ref().is_none_or(is_said)
+            }
+            Terms::MayCrash(name) => {
+                name.is_among(&end.programs)
+                    && !end.is_final_state
+                    && (end.status.is_crash() || end.has_reported)
+            }
+        }
+    }
+
+    pub fn permits_report(&self, report: &ReportFacts<'_>) -> bool {
+        match &self.terms {
+            Terms::Entry(entry) => {
+                entry.report.as_ref().is_some_and(|part| has_part(report.text, part))
+                    && entry.applies_to(&report.programs, report.follows_disk_error)
+            }
+            Terms::MayCrash(name) => name.is_among(&report.programs),
+        }
+    }
+
+    /// The program whose ends it may permit, or `*`.
+    pub(crate) fn program_that_may_end(&self) -> Option<&str> {
+        match &self.terms {
+            Terms::Entry(entry) => {
+                entry.status().map(|_| entry.program.as_ref().map_or("*", |name| &name.0))
+            }
+            Terms::MayCrash(name) => Some(&name.0),
+        }
+    }
+}
+
+impl Allow {
+    /// The entry that permits `end`. It quotes `fatal_line`, which is a part of one of the last lines.
+    pub fn for_end(end: &EndFacts<'_>, fatal_line: Option<&str>) -> Self {
+        Self {
+            program: end.programs[0].parse().ok(),
+            exit: if let Status::Exited(code) = end.status { Some(code) } else { None },
+            signal: if let Status::Signalled(number) = end.status {
+                Some(Signal(number))
+            } else {
+                None
+            },
+            says: fatal_line.and_then(quote),
+            report: None,
+            after: end.follows_disk_error.then_some(After::DiskError),
+        }
+    }
+
+    /// The entry that permits `report`. It quotes `part` of that report's text.
+    pub fn for_report(report: &ReportFacts<'_>, part: &str) -> Self {
+        Self {
+            program: report.programs[0].parse().ok(),
+            report: quote(part),
+            after: report.follows_disk_error.then_some(After::DiskError),
+            ..Self::default()
+        }
+    }
+
+    fn status(&self) -> Option<Status> {
+        self.exit.map(Status::Exited).or(self.signal.map(|signal| Status::Signalled(signal.0)))
+    }
+
+    fn applies_to(&self, programs: &[&str], follows_disk_error: bool) -> bool {
+        self.program.as_ref().is_none_or(|name| name.is_among(programs))
+            && (self.after.is_none() || follows_disk_error)
+    }
+}
+
+impl ProgramName {
+    fn is_among(&self, programs: &[&str]) -> bool {
+        self.0 == "*" || programs.contains(&self.0.as_str())
+    }
+}
+
+/// The line with `N` for each number, and one space for each gap.
+pub fn without_numbers(line: &str) -> String {
+    static NUMBER: LazyLock<Regex> =
+        LazyLock::new(|| Regex::new(r"\b(0x)?[0-9a-f]*\d[0-9a-f]*\b|\d+").expect("valid"));
+    with_plain_gaps(&NUMBER.replace_all(line, "N"))
+}
+
+fn with_plain_gaps(text: &str) -> String {
+    let words = text.split(|letter: char| letter.is_whitespace() || letter.is_control());
+    Vec::from_iter(words.filter(|word| !word.is_empty())).join(" ")
+}
+
+fn has_part(line: &str, part: &LinePart) -> bool {
+    let part = with_plain_gaps(&part.0);
+    with_plain_gaps(line).contains(&part) || without_numbers(line).contains(&part)
+}
+
+fn quote(line: &str) -> Option<LinePart> {
+    String::from_iter(without_numbers(line).chars().take(QUOTED_CHARACTERS)).trim_end().parse().ok()
+}
+
+impl Scenario {
+    /// Those of `host`, its own first.
+    pub fn allowances(&self, host: HostId) -> Vec<Allowance> {
+        self.allowances_of(&self.hosts.all[host.index()])
+    }
+
+    pub(crate) fn allowances_of(&self, host: &HostInstance) -> Vec<Allowance> {
+        let own = self.document.own_layers(host.written(&self.document));
+        let own = own.flat_map(|settings| listed_in(host.group(), &settings));
+        let defaults = self.document.layers(host.written(&self.document)).last();
+        let defaults = defaults.filter(|_| self.document.host_option_defaults.is_some());
+        own.chain(defaults.iter().flat_map(|settings| listed_in("host_option_defaults", settings)))
+            .collect()
+    }
+}
+
+fn listed_in(owner: &str, settings: &Settings<'_>) -> Vec<Allowance> {
+    let named = |key, written: String, terms| Allowance {
+        name: format!("{written} in `{key}` of {owner}"),
+        terms,
+    };
+    let entries = settings.allow.into_iter().flatten();
+    let entries =
+        entries.map(|entry| named("allow", entry.to_string(), Terms::Entry(entry.value.clone())));
+    let crashes = settings.may_crash.into_iter().flatten().map(|name| {
+        named("may_crash", format!("{name:?}"), Terms::MayCrash(ProgramName(name.clone())))
+    });
+    let reports = settings.harmless_reports.into_iter().flatten().map(|part| {
+        let entry = Allow { report: Some(part.clone()), ..Allow::default() };
+        named("harmless_reports", format!("{:?}", part.0), Terms::Entry(entry))
+    });
+    entries.chain(crashes).chain(reports).collect()
+}
+
+/// Refuses an entry that could permit nothing, or that says two things.
+pub fn validate(document: &Document) -> Result<()> {
+    document.all_settings().filter_map(|settings| settings.allow).flatten().try_for_each(check)
+}
+
+fn check(entry: &Located<Allow>) -> Result<()> {
+    let Allow { exit, signal, says, report, after, .. } = &entry.value;
+    let subjects = [exit.is_some(), signal.is_some(), report.is_some()];
+    let (message, help) = if subjects.iter().filter(|&&is_given| is_given).count() != 1 {
+        (
+            "an entry allows exactly one thing",
+            "give it one of `exit`, `signal` and `report`, and make an entry for each other",
+        )
+    } else if says.is_some() && report.is_some() {
+        ("`says` goes with `exit` or `signal`", "put that text in `report`")
+    } else if after.is_some() && signal.is_some_and(|signal| signal != Signal::ABORT) {
+        ("only an exit or `SIGABRT` counts as giving up", "remove `after`")
+    } else {
+        return Ok(());
+    };
+    Err(entry.mistake(message, help))
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeMap;
+
+    use proptest::prelude::*;
+
+    use super::*;
+
+    /// The allowance that a scenario has once `entry` is pasted into it.
+    fn pasted(entry: &Allow) -> Allowance {
+        let text =
+            format!("general: {{ stop_time: 1s }}\nhosts:\n  db:\n    allow:\n    - {entry}\n");
+        let scenario = Scenario::parse(&text, "s.yaml".as_ref(), &BTreeMap::new());
+        scenario.unwrap_or_else(|error| panic!("{text}: {error}")).allowances(HostId(0)).remove(0)
+    }
+
+    fn line() -> impl Strategy<Value = String> {
+        prop_oneof![
+            any::<String>(),
+            r#"([ -~\t\r\x00\x7f\u{85}\u{feff}\u{ffff}]|0x1f|null){0,200}"#
+        ]
+    }
+
+    fn program() -> impl Strategy<Value = String> {
+        prop_oneof!["[^/\0]{0,8}", "null|Null|true|no|1|1e3|~|\\*|a: b|a\\.sh"]
+    }
+
+    proptest! {
+        #[test]
+        fn the_entry_for_an_end_permits_it_and_no_other_status(
+            program in program(),
+            line in line(),
+            status in prop_oneof![any::<u8>().prop_map(Status::Exited), (1..=64_u8).prop_map(Status::Signalled)],
+            after_disk_error: bool,
+        ) {
+            let can_give_up = matches!(status, Status::Exited(_) | Status::Signalled(6));
+            let end = EndFacts {
+                programs: vec![&program],
+                status,
+                last_lines: vec!["starting", &line],
+                has_reported: false,
+                is_final_state: true,
+                follows_disk_error: after_disk_error && can_give_up,
+            };
+            let allowance = pasted(&Allow::for_end(&end, Some(&line)));
+            prop_assert!(allowance.permits_end(&end));
+            let status = Status::Exited(u8::from(status == Status::Exited(0)));
+            let other = EndFacts { status, ..end };
+            prop_assert!(!allowance.permits_end(&other));
+        }
+
+        #[test]
+        fn the_entry_for_a_report_permits_it_and_no_other(
+            program in program(),
+            message in line(),
+            follows_disk_error: bool,
+        ) {
+            let text = format!("panic: {message}");
+            let report = ReportFacts { programs: vec![&program], text: &text, follows_disk_error };
+            let allowance = pasted(&Allow::for_report(&report, &text));
+            prop_assert!(allowance.permits_report(&report));
+            let other = ReportFacts { text: "AssertionError", ..report };
+            prop_assert!(!allowance.permits_report(&other));
+        }
+    }
+}

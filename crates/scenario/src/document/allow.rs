@@ -4,7 +4,6 @@ use std::fmt;
 
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
-use serde_json::json;
 
 use super::values::{LinePart, ProgramName, Signal};
 
@@ -41,8 +40,8 @@ impl fmt::Display for Allow {
             program.as_ref().map(|name| format!("program: {}", plain_or_quoted(&name.0))),
             exit.map(|code| format!("exit: {code}")),
             signal.map(|signal| format!("signal: {signal}")),
-            says.as_ref().map(|part| format!("says: {}", json!(part.0))),
-            report.as_ref().map(|part| format!("report: {}", json!(part.0))),
+            says.as_ref().map(|part| format!("says: {}", quoted(&part.0))),
+            report.as_ref().map(|part| format!("report: {}", quoted(&part.0))),
             after.map(|After::DiskError| "after: disk_error".into()),
         ];
         write!(f, "{{ {} }}", Vec::from_iter(keys.into_iter().flatten()).join(", "))
@@ -53,5 +52,16 @@ fn plain_or_quoted(name: &str) -> String {
     let is_plain = name.starts_with(|first: char| first.is_ascii_alphabetic())
         && name.chars().all(|letter| letter.is_ascii_alphanumeric() || "._-".contains(letter))
         && !name.eq_ignore_ascii_case("null");
-    if is_plain { name.into() } else { json!(name).to_string() }
+    if is_plain { name.into() } else { quoted(name) }
+}
+
+/// With an escape for whatever YAML forbids, or a terminal would not show as it is.
+fn quoted(text: &str) -> String {
+    let escaped = text.chars().map(|letter| match letter {
+        '"' | '\\' => format!("\\{letter}"),
+        ' '..='~' => letter.into(),
+        _ if letter.is_alphanumeric() => letter.into(),
+        _ => format!("\\U{:08X}", u32::from(letter)),
+    });
+    format!("\"{}\"", String::from_iter(escaped))
 }

@@ -7,6 +7,7 @@ pub mod images;
 pub mod markdown;
 pub mod networks;
 pub mod ourselves;
+pub mod samples;
 pub mod sweeps;
 
 use std::ffi::OsStr;

@@ -1098,10 +1098,11 @@ fn holes_in_a_run_take_no_time_to_check() {
     limited("bundle run").says("GiB of holes");
     limited("replay run").says("GiB of holes");
 
-    doctor(&bench, |it| it["format"] = json!(3));
-    limited("verify run").expect(0);
-    add_holes("run/hosts/host/holes");
-    limited("verify run").expect(2).says("format 3");
+    let sample = Bench::with_sample(3);
+    fs::rename(sample.path("runs/stop"), bench.path("old")).unwrap();
+    limited("verify old").expect(0);
+    add_holes("old/hosts/host/holes");
+    limited("verify old").expect(2).says("format 3");
 
     add_holes("new/hosts/host/holes");
     limited("verify new").expect(1).says("holes is no part of the run");

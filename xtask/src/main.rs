@@ -9,6 +9,7 @@ mod fuzz;
 mod hunt;
 mod pgo;
 mod promises;
+mod sample;
 mod setup;
 mod soak;
 mod test;
@@ -28,6 +29,8 @@ enum Task {
     Dist,
     /// Write the pages of the documentation that follow from the code
     Docs,
+    /// Describe the format that this build writes, and make its sample, unless that format is released
+    Sample,
     /// Build the documentation as a book, in target/book
     Book,
     /// Measure the performance table of docs/performance.md
@@ -54,6 +57,7 @@ fn main() -> Result<()> {
         Task::Test => test::test(&shell),
         Task::Dist => dist::dist(&shell),
         Task::Docs => docs::write(&shell),
+        Task::Sample => sample::renew(&shell),
         Task::Book => book::build(&shell),
         Task::Bench(bench) => bench.run(&shell),
         Task::Corpus(corpus) => corpus.run(),

@@ -45,9 +45,11 @@ pub fn false_claim(original: &Original, replayed: &Manifest) -> Option<String> {
         return Some("other entries of `allow` were used".into());
     }
     let paths = stored.files.keys().chain(replayed.files.keys());
+    // Tables in different formats differ even if they say the same.
+    let has_tables = original.trace().is_some() && stored.format == replayed.format;
     let mut claimed = paths.filter(|path| {
         let is_table = [layout::WORLD, layout::TALKS].contains(&path.as_str());
-        Path::new(path).starts_with(layout::HOSTS) || (is_table && original.trace().is_some())
+        Path::new(path).starts_with(layout::HOSTS) || (is_table && has_tables)
     });
     let changed = claimed.find(|&path| stored.files.get(path) != replayed.files.get(path))?;
     Some(format!("{} differs", Escaped::field(changed)))

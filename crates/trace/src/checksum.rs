@@ -9,7 +9,7 @@ use std::path::Path;
 use rustix::fs::{SeekFrom, seek};
 use rustix::io::Errno;
 
-use crate::manifest::PLAIN_FORMAT;
+use crate::formats::PLAIN_FORMAT;
 use crate::{Stored, layout};
 
 const PIECE_BYTES: u64 = 1 << 20;
@@ -112,8 +112,7 @@ impl FileHasher {
 
 #[test]
 fn a_checksum_depends_on_the_bytes_and_not_on_holes_or_cuts() {
-    use crate::Digest;
-    use crate::manifest::FORMAT;
+    use crate::{Digest, FORMAT};
     const P: u64 = PIECE_BYTES;
 
     let mut seen = Vec::new();

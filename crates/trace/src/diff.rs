@@ -30,6 +30,8 @@ pub enum Difference {
         records: RangeInclusive<u64>,
         times: RangeInclusive<Instant>,
     },
+    /// All records look equal. The digests of runs in these two formats can say no more than that.
+    Formats([u64; 2]),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -58,8 +60,11 @@ pub fn diff(first: &Run, second: &Run, signatures: Signatures) -> Result<Option<
     let mut differing = first.hosts();
     differing.retain(|host| ours[host.index()] != theirs[host.index()]);
     let partings = differing.par_iter().map(|&host| part(runs, host));
-    let earliest = partings.collect::<Result<Vec<_>>>()?.into_iter().min();
-    let Some(Place { at, host, number, until }) = earliest else { return Ok(None) };
+    let partings = Vec::from_iter(partings.collect::<Result<Vec<_>>>()?.into_iter().flatten());
+    let Some(&Place { at, host, number, until }) = partings.iter().min() else {
+        let formats = Difference::Formats(runs.map(|run| run.manifest().format));
+        return Ok((!differing.is_empty()).then_some(formats));
+    };
     if let Some((last_at, last)) = until {
         let (host, records, times) = (first.name(host).into(), number..=last, at..=last_at);
         return Ok(Some(Difference::Data { host, records, times }));
@@ -81,7 +86,7 @@ pub fn diff(first: &Run, second: &Run, signatures: Signatures) -> Result<Option<
         at,
         before: lines(first, number.saturating_sub(CONTEXT_RECORDS), number)?,
         next: [lines(first, number, number + 1)?.pop(), lines(second, number, number + 1)?.pop()],
-        hosts_differing: differing.len(),
+        hosts_differing: partings.len(),
     })))
 }
 
@@ -95,29 +100,31 @@ struct Place {
     until: Option<(Instant, u64)>,
 }
 
-fn part(runs: [&Run; 2], host: HostId) -> Result<Place> {
+/// `None` if the runs have different formats, which cut and hash equal records differently.
+fn part(runs: [&Run; 2], host: HostId) -> Result<Option<Place>> {
+    let is_one_format = runs[0].manifest().format == runs[1].manifest().format;
     let [mut ours, mut theirs]: [Cursor<'_>; 2] = runs.map(|run| run.records(host));
     let mut chunk_start = None;
     for number in 0.. {
         let pair = [ours.read()?, theirs.read()?];
         let Some(at) = pair.iter().flatten().map(|entry| entry.at).min() else { break };
-        let [first, second] = pair.map(|entry| entry.map(|it| (it.at, it.record.stored())));
+        let [first, second] =
+            pair.map(|entry| entry.map(|it| (it.at, it.record.without_payload())));
         if first != second {
-            return Ok(Place { at, host, number, until: None });
+            return Ok(Some(Place { at, host, number, until: None }));
         }
         let (first_at, first_number) = *chunk_start.get_or_insert((at, number));
         match pair.map(|entry| entry.and_then(|it| it.chunk_hash)) {
-            [Some(first), Some(second)] if first != second => {
-                return Ok(Place {
-                    at: first_at,
-                    host,
-                    number: first_number,
-                    until: Some((at, number)),
-                });
+            [Some(first), Some(second)] if first != second && is_one_format => {
+                let until = Some((at, number));
+                return Ok(Some(Place { at: first_at, host, number: first_number, until }));
             }
             [Some(_), Some(_)] => chunk_start = None,
             _ => {}
         }
+    }
+    if !is_one_format {
+        return Ok(None);
     }
     let what = format!("the digest of {}", runs[0].name(host));
     Err(Error::damaged(what, "it differs between runs with equal records"))
@@ -138,6 +145,11 @@ impl fmt::Display for Difference {
                 times.end(),
                 records.start(),
                 records.end(),
+            ),
+            Self::Formats([first, second]) => write!(
+                f,
+                "no record differs, but the runs are in formats {first} and {second}, so their \
+                 digests can't show that all their data is equal"
             ),
             Self::Record(Divergence { host, number, at, before, next, hosts_differing }) => {
                 writeln!(f, "the runs first differ on {host} at {at}, in its record {number}:")?;

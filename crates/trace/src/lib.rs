@@ -5,6 +5,7 @@ mod checksum;
 mod diff;
 mod digest;
 mod error;
+mod formats;
 pub mod headers;
 pub mod layout;
 mod lines;
@@ -19,6 +20,7 @@ pub use checksum::FileHasher;
 pub use diff::{Difference, Divergence, diff};
 pub use digest::{Digest, HostHasher};
 pub use error::{Error, Result};
+pub use formats::FORMAT;
 pub use lines::{Lines, MAX_LINE_BYTES};
 pub use manifest::{Failure, HostDigest, Manifest, Outcome, Stored, Verdict};
 pub use read::{

@@ -15,24 +15,20 @@ use tidelock_untrusted::{Directory, budget};
 use walkdir::{DirEntry, WalkDir};
 
 use crate::error::IoContext;
+use crate::formats::{PLAIN_FORMAT, is_known};
 use crate::layout::{self, MANIFEST};
 use crate::{Digest, Error, FileHasher, Result};
 
-/// Changes when an old reader would misread a new run.
-pub(crate) const FORMAT: u64 = 4;
-/// The one before, which is still read. Its checksums hash zeros like any other bytes.
-pub(crate) const PLAIN_FORMAT: u64 = 3;
-/// Records have no tags that would show a change of their layout, so a trace names the one that it has.
-pub(crate) const PROTOCOL: &str = env!("PROTOCOL_HASH");
 /// How much of a folder is hashed byte by byte, however little room it takes.
 const HASHED_FLOOR_BYTES: u64 = 16 << 30;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Manifest {
+    /// The number of the encoding of the whole folder. This build writes [`crate::FORMAT`].
     pub format: u64,
     /// Of the simulator.
     pub version: String,
-    /// Of the trace's records and its world. Builds that agree in this can read each other's.
+    /// Only in format 4: a hash of the sources that laid out the records.
     #[serde(default, skip_serializing_if = "String::is_empty")]
     pub protocol: String,
     pub digest: Digest,
@@ -259,7 +255,6 @@ impl Manifest {
         struct Format {
             format: u64,
         }
-        let is_known = |format| [PLAIN_FORMAT, FORMAT].contains(&format);
         let damaged = |problem: &dyn fmt::Display| Error::damaged(MANIFEST, problem);
 
         let (body, end) = bytes.split_at(bytes.len().saturating_sub(seal(&[]).len()));

@@ -60,9 +60,15 @@ impl Record<'_> {
             Self::Call(call) => call.data_hash = call.shown_hash().map(DataHash::stored),
             Self::Sent(Sent { packet, .. }) => {
                 packet.payload_hash = packet.shown_hash().stored();
-                packet.payload = packet.payload.filter(|bytes| bytes.is_empty());
             }
             _ => {}
+        }
+        self.without_payload()
+    }
+
+    pub fn without_payload(mut self) -> Self {
+        if let Self::Sent(Sent { packet, .. }) = &mut self {
+            packet.payload = packet.payload.filter(|bytes| bytes.is_empty());
         }
         self
     }
@@ -345,6 +351,15 @@ pub enum Event<'a> {
         reader: u32,
         pipe: u64,
         since: Instant,
+    },
+    /// No host records this. It stands for an event of an old format that has no counterpart here.
+    Retired {
+        process: Option<u32>,
+        /// Whether it is shown between a host's calls.
+        is_listed: bool,
+        text: &'a str,
+        #[serde(serialize_with = "in_bulk")]
+        stored: &'a [u8],
     },
 }
 

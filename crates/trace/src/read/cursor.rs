@@ -1,18 +1,18 @@
 //! One host's records in order, with one block in memory at a time.
 
-use std::fs::File;
 use std::io;
 use std::os::unix::fs::FileExt;
 
 use tidelock_protocol::Instant;
-use tidelock_protocol::record::{Decoded, Decoder, Record};
+use tidelock_protocol::record::{Chunk, Column, Decoded, Decoder, Record};
 
+use super::Streams;
 use crate::block::Unpacked;
 use crate::layout::{self, Block};
 use crate::{Digest, Error, HostHasher, Result};
 
 pub struct Cursor<'run> {
-    file: &'run File,
+    streams: &'run Streams,
     name: &'run str,
     blocks: &'run [(Block, u64)],
     block: Unpacked,
@@ -34,10 +34,14 @@ pub struct Entry<'a> {
 }
 
 impl<'run> Cursor<'run> {
-    pub(super) fn new(file: &'run File, name: &'run str, blocks: &'run [(Block, u64)]) -> Self {
+    pub(super) fn new(
+        streams: &'run Streams,
+        name: &'run str,
+        blocks: &'run [(Block, u64)],
+    ) -> Self {
         let number = blocks.first().map_or(0, |(block, _)| block.first_record);
         let (block, decoder) = Default::default();
-        Self { file, name, blocks, block, data_hash: 0, number, decoder, hasher: None }
+        Self { streams, name, blocks, block, data_hash: 0, number, decoder, hasher: None }
     }
 
     /// Makes [`Self::digest`] work. Call it before reading.
@@ -77,13 +81,19 @@ impl<'run> Cursor<'run> {
             if let Some(chunk) = self.block.next_chunk() {
                 self.hasher.iter_mut().for_each(|hasher| hasher.add_chunks(&[chunk]));
                 self.data_hash = chunk.header.data_hash;
-                self.decoder.load(&chunk);
+                let (mut columns, upgraded) = (chunk.columns, &mut Vec::new());
+                if let Some(old_events) = self.streams.old_events {
+                    let events = &mut columns[Column::Events as usize];
+                    *upgraded = old_events.upgrade(events).map_err(io::Error::other)?;
+                    *events = upgraded;
+                }
+                self.decoder.load(&Chunk { columns, ..chunk });
                 return Ok(true);
             }
             self.block = Unpacked::default();
             let Some((block, offset)) = self.blocks.split_off_first() else { return Ok(false) };
             let mut packed = vec![0; block.packed_bytes as usize];
-            self.file.read_exact_at(&mut packed, *offset)?;
+            self.streams.blocks.read_exact_at(&mut packed, *offset)?;
             self.block = Unpacked::new(&packed, block.unpacked_bytes as usize)?;
         }
     }

@@ -24,7 +24,6 @@ pub use self::journeys::Journey;
 use self::merge::Merged;
 pub use self::streams::Streams;
 use crate::layout::{self, Block};
-use crate::manifest::PROTOCOL;
 use crate::{Error, Manifest, Result};
 
 pub struct Run {
@@ -37,12 +36,10 @@ pub struct Run {
 impl Run {
     pub fn open(folder: &Path) -> Result<Self> {
         let manifest = Manifest::read(folder)?;
-        if manifest.protocol != PROTOCOL {
-            return Err(Error::OtherBuild(manifest.version));
-        }
+        let old_events = manifest.old_events()?;
         let world = read_world(folder, &manifest)?;
         let index = manifest.read_file(folder, layout::INDEX)?;
-        let streams = Streams::open(folder, &index, &manifest.hosts, &manifest.files)?;
+        let streams = Streams::open(folder, &index, &manifest.hosts, &manifest.files, old_events)?;
         Ok(Self { folder: folder.into(), manifest, world, streams })
     }
 
@@ -113,7 +110,7 @@ impl Run {
             let start = blocks[..=first].iter().rposition(|(block, _)| block.restarts != 0);
             start.unwrap_or(0)..last + 1
         });
-        Cursor::new(&self.streams.blocks, self.name(host), &blocks[range])
+        Cursor::new(&self.streams, self.name(host), &blocks[range])
     }
 
     /// Every pair of hosts, source and destination, between which a packet was sent.

@@ -9,6 +9,7 @@ use tidelock_untrusted::{Directory, budget, invalid};
 use zerocopy::FromBytes;
 
 use super::Cursor;
+use crate::formats::OldEvents;
 use crate::layout::{self, Block};
 use crate::{Error, HostDigest, Result, Stored};
 
@@ -16,6 +17,7 @@ pub struct Streams {
     pub(super) blocks: File,
     /// Each host's blocks in order, with their places in the file.
     pub(super) index: Vec<Vec<(Block, u64)>>,
+    pub(super) old_events: Option<OldEvents>,
 }
 
 impl Streams {
@@ -24,6 +26,7 @@ impl Streams {
         entries: &[u8],
         hosts: &[HostDigest],
         files: &BTreeMap<String, Stored>,
+        old_events: Option<OldEvents>,
     ) -> Result<Self> {
         let damaged = || Error::damaged(layout::INDEX, "it doesn't describe the blocks");
         let mut index = vec![Vec::new(); hosts.len()];
@@ -46,11 +49,11 @@ impl Streams {
             if is_whole { Ok(blocks) } else { Err(invalid("it is cut short")) }
         };
         let unreadable = |error| Error::unreadable(layout::BLOCKS, layout::BLOCKS, error);
-        Ok(Self { blocks: open().map_err(unreadable)?, index })
+        Ok(Self { blocks: open().map_err(unreadable)?, index, old_events })
     }
 
     /// `name` is the host's, for errors.
     pub fn records<'a>(&'a self, host: HostId, name: &'a str) -> Cursor<'a> {
-        Cursor::new(&self.blocks, name, &self.index[host.index()])
+        Cursor::new(self, name, &self.index[host.index()])
     }
 }

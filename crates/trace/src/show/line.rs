@@ -6,6 +6,7 @@ use tidelock_protocol::HostId;
 use tidelock_protocol::call::Access;
 use tidelock_protocol::notice::Notice;
 use tidelock_protocol::record::{Call, Crossing, Dropped, Event, Received, Record, Sent};
+use tidelock_untrusted::Escaped;
 
 use super::call::{Invocation, ReturnValue, Signatures, call_name};
 use super::structures::Memory;
@@ -114,6 +115,7 @@ impl Line<'_> {
             Event::Supervised { planned, process, action } => {
                 write!(f, "[{process}] +++ supervisor of process {planned}: it {action} +++")
             }
+            Event::Retired { text, .. } => write!(f, "{}", Escaped::field(text)),
             Event::Accessed { thread, .. } => write!(f, "[{thread}] --- memory accessed ---"),
             Event::Rejoined { bytes } => {
                 write!(f, "--- {} bytes of a log's line are rejoined ---", bytes.len())
@@ -241,7 +243,7 @@ impl fmt::Display for NoticeText {
 }
 
 /// A process and one of its threads.
-struct ProcessAndThread(u32, u32);
+pub(crate) struct ProcessAndThread(pub u32, pub u32);
 
 impl fmt::Display for ProcessAndThread {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {

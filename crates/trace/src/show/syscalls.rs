@@ -125,6 +125,9 @@ pub(super) fn is_wanted(filter: &Filter, signatures: Signatures, record: &Record
             | Event::NoticeSent { .. }
             | Event::NoticeReceived { .. },
         ) => shows_events,
+        Record::Event(Event::Retired { process, is_listed, .. }) => {
+            is_listed && shows_events && process.is_none_or(|process| filter.has_process(process))
+        }
         // These name only a thread, and a process's first thread has the process's number.
         Record::ClockReads { thread, .. } => shows_events && filter.has_process(thread),
         Record::Event(

@@ -57,7 +57,7 @@ impl Draft {
     pub fn streams(&self) -> Result<crate::Streams> {
         let index = self.path().join(layout::INDEX);
         let index = fs::read(&index).trying_to("read", &index)?;
-        crate::Streams::open(self.path(), &index, &self.digests, &self.files)
+        crate::Streams::open(self.path(), &index, &self.digests, &self.files, None)
     }
 
     fn counts(&self) -> Counts {
@@ -82,9 +82,9 @@ impl Draft {
         let written = self.written.into_inner().unwrap_or_else(PoisonError::into_inner);
         let digest_only = self.detail == Detail::DigestOnly;
         let mut manifest = Manifest {
-            format: manifest::FORMAT,
+            format: crate::FORMAT,
             version,
-            protocol: manifest::PROTOCOL.into(),
+            protocol: String::new(),
             digest: Digest::of_run(&self.digests),
             digest_only,
             seed: self.seed,
@@ -94,7 +94,7 @@ impl Draft {
             payloads,
             settings,
             inputs,
-            files: manifest::survey(self.folder.path(), manifest::FORMAT, &self.files)?,
+            files: manifest::survey(self.folder.path(), crate::FORMAT, &self.files)?,
             hosts: self.digests,
         };
         written.check(self.folder.path())?;

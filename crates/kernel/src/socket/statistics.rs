@@ -59,11 +59,20 @@ pub fn dev(kernel: &Kernel) -> String {
 fn section(title: &str, all: &str, counted: &[(&str, u64)]) -> String {
     let mut text = format!("{title}: {all}\n{title}:");
     for name in all.split(' ') {
-        let value = counted.iter().find(|column| column.0 == name).map_or(0, |column| column.1);
         // `MaxConn` is -1.
-        write!(text, " {}", value as i64).expect("a string takes anything");
+        write!(text, " {}", value_of(name, counted) as i64).expect("a string takes anything");
     }
     text + "\n"
+}
+
+/// The same as [`section`], with a line for each name.
+fn rows(title: &str, all: &str, counted: &[(&str, u64)]) -> String {
+    let row = |name| format!("{:32}\t{}\n", format!("{title}{name}"), value_of(name, counted));
+    all.split(' ').map(row).collect()
+}
+
+fn value_of(name: &str, counted: &[(&str, u64)]) -> u64 {
+    counted.iter().find(|column| column.0 == name).map_or(0, |column| column.1)
 }
 
 pub fn snmp(kernel: &Kernel) -> String {
@@ -85,26 +94,40 @@ pub fn snmp(kernel: &Kernel) -> String {
         section("Icmp", ICMP, &icmp_columns(v4, ["InEchoReps", "OutEchoReps"])),
         section("Tcp", TCP, &tcp_columns(kernel)),
         section("Udp", &names_of(&udp), &udp),
+        section("UdpLite", &names_of(&udp), &[]),
     ]
     .concat()
 }
 
 pub fn snmp6(kernel: &Kernel) -> String {
+    const IP: &str = "InReceives InHdrErrors InTooBigErrors InNoRoutes InAddrErrors InUnknownProtos \
+        InTruncatedPkts InDiscards InDelivers OutForwDatagrams OutRequests OutDiscards OutNoRoutes \
+        ReasmTimeout ReasmReqds ReasmOKs ReasmFails FragOKs FragFails FragCreates InMcastPkts \
+        OutMcastPkts InOctets OutOctets InMcastOctets OutMcastOctets InBcastOctets OutBcastOctets \
+        InNoECTPkts InECT1Pkts InECT0Pkts InCEPkts OutTransmits";
+    const ICMP: &str = "InMsgs InErrors OutMsgs OutErrors InCsumErrors OutRateLimitHost InDestUnreachs \
+        InPktTooBigs InTimeExcds InParmProblems InEchos InEchoReplies InGroupMembQueries \
+        InGroupMembResponses InGroupMembReductions InRouterSolicits InRouterAdvertisements \
+        InNeighborSolicits InNeighborAdvertisements InRedirects InMLDv2Reports OutDestUnreachs \
+        OutPktTooBigs OutTimeExcds OutParmProblems OutEchos OutEchoReplies OutGroupMembQueries \
+        OutGroupMembResponses OutGroupMembReductions OutRouterSolicits OutRouterAdvertisements \
+        OutNeighborSolicits OutNeighborAdvertisements OutRedirects OutMLDv2Reports";
     let v6 = kernel.network.stack.counters().family(Family::V6);
-    let sections = [
-        ("Ip6", [ip_columns(kernel, Family::V6), traffic_columns(v6)].concat()),
-        ("Icmp6", icmp_columns(v6, ["InEchoReplies", "OutEchoReplies"])),
-        ("Udp6", udp_columns(v6)),
-    ];
-    let rows = sections.iter().flat_map(|(title, columns)| {
-        columns
-            .iter()
-            .map(move |(name, value)| format!("{:32}\t{value}\n", format!("{title}{name}")))
-    });
-    rows.collect()
+    let (ip, udp) =
+        ([ip_columns(kernel, Family::V6), traffic_columns(v6)].concat(), udp_columns(v6));
+    [
+        rows("Ip6", IP, &ip),
+        rows("Icmp6", ICMP, &icmp_columns(v6, ["InEchoReplies", "OutEchoReplies"])),
+        rows("Udp6", &names_of(&udp), &udp),
+        rows("UdpLite6", &names_of(&udp).replace(" IgnoredMulti", ""), &[]),
+    ]
+    .concat()
 }
 
 pub fn netstat(kernel: &Kernel) -> String {
+    const IP: &str = "InNoRoutes InTruncatedPkts InMcastPkts OutMcastPkts InBcastPkts OutBcastPkts InOctets \
+        OutOctets InMcastOctets OutMcastOctets InBcastOctets OutBcastOctets InCsumErrors InNoECTPkts \
+        InECT1Pkts InECT0Pkts InCEPkts ReasmOverlaps";
     let counters = kernel.network.stack.counters();
     let tcp = [
         ("SyncookiesSent", 0),
@@ -115,7 +138,7 @@ pub fn netstat(kernel: &Kernel) -> String {
         ("TCPSynRetrans", counters.tcp.syn_retrans),
     ];
     let ip = traffic_columns(counters.family(Family::V4));
-    section("TcpExt", &names_of(&tcp), &tcp) + &section("IpExt", &names_of(&ip), &ip)
+    section("TcpExt", &names_of(&tcp), &tcp) + &section("IpExt", IP, &ip)
 }
 
 fn names_of(columns: &[(&str, u64)]) -> String {

@@ -40,6 +40,7 @@ show_table("/proc/net/snmp", {
 show_table("/proc/net/netstat", {"IpExt:": "InOctets OutOctets"})
 six = dict(line.split() for line in open("/proc/net/snmp6"))
 print(*(f"{name} {six[name]}" for name in ["Ip6InReceives", "Ip6OutOctets", "Icmp6InDestUnreachs", "Udp6InDatagrams", "Udp6NoPorts"]))
+print(*(six[name] for name in ["Ip6InHdrErrors", "Ip6OutNoRoutes", "Icmp6InErrors", "Icmp6OutPktTooBigs", "Icmp6InRedirects"]))
 print(*(line for line in open("/proc/net/dev") if "lo:" in line))
 print(open("/sys/class/net/lo/statistics/rx_bytes").read(), open("/sys/class/net/lo/statistics/tx_packets").read())
 print("drops", sorted(line.split()[-1] for line in open("/proc/net/udp").readlines()[1:]))

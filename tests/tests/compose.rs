@@ -52,7 +52,7 @@ services:
     networks: [back]
   migrate:
     image: postgres:15
-    entrypoint: [psql, -h, database, -U, postgres, -c, "insert into items values ('tea')"]
+    entrypoint: [psql, -h, database.shop_back, -U, postgres, -c, "insert into items values ('tea')"]
     env_file: client.env
     depends_on: { db: { condition: service_healthy } }
     networks: [back]
@@ -67,7 +67,7 @@ services:
       - |
         psql -At -h 10.5.0.9 -U postgres -c 'select * from items'
         printf 'incr visits\r\nquit\r\n' | nc cache 6379 | grep -c :1
-        for host in web shop-web-1 shop-web-2; do wget -qO- http://$$host/; done
+        for host in web.shop_back shop-web-1.shop_back shop-web-2; do wget -qO- http://$$host/; done
     depends_on:
       migrate: { condition: service_completed_successfully }
       cache: { condition: service_healthy }

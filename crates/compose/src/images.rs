@@ -7,7 +7,8 @@ use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
 use std::rc::Rc;
 
-use tidelock_inputs::{ImageConfig, Reference, Source, StoredImage, is_oci_layout};
+use tidelock_inputs::{Fact, ImageConfig, Listing, Reference, Source, StoredImage, is_oci_layout};
+use tidelock_scenario::antithesis;
 
 use crate::accounts::Accounts;
 use crate::omissions::Omissions;
@@ -26,6 +27,8 @@ pub struct Image {
     pub location: String,
     pub config: ImageConfig,
     pub accounts: Accounts,
+    pub has_sdk_library: bool,
+    pub has_test_commands: bool,
 }
 
 /// One of the images in an archive or a layout.
@@ -226,8 +229,17 @@ impl<'a> Images<'a> {
         if !self.opened.contains_key(&location) {
             let files = Source::image(path, selector).map_err(Error::new)?;
             let accounts = Accounts::of(&files).map_err(Error::new)?;
-            let opened =
-                Image { location: location.clone(), config: image.config.clone(), accounts };
+            let has = |path: &str| {
+                let found = Listing::default().follow(&files, path.as_ref()).map_err(Error::new)?;
+                Ok::<_, Error>(matches!(found.1, Fact::Directory | Fact::File { .. }))
+            };
+            let opened = Image {
+                location: location.clone(),
+                config: image.config.clone(),
+                accounts,
+                has_sdk_library: has(antithesis::LIBRARY)?,
+                has_test_commands: has(antithesis::TEST_COMMANDS)?,
+            };
             self.opened.insert(location.clone(), opened.into());
         }
         Ok(self.opened[&location].clone())

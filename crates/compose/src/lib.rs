@@ -95,6 +95,11 @@ pub fn import(options: &Options) -> Result<Imported> {
         hosts.insert(name.clone(), host.map_err(|it| it.within(format!("service `{name}`")))?);
     }
     mounts::report_shared(&services, &hosts, &project.volumes, &mut omissions);
+    for (name, _) in images.iter().filter(|(_, image)| image.has_test_commands) {
+        let reason = "these test commands are not run, and until they are no run passes";
+        omissions.add(name, tidelock_scenario::antithesis::TEST_COMMANDS, reason);
+    }
+    let uses_sdk = images.values().any(|image| image.has_sdk_library || image.has_test_commands);
     omissions.leftovers("the top level", &project.rest);
 
     let out_directory = absolute(&options.out_directory)?;
@@ -103,6 +108,7 @@ pub fn import(options: &Options) -> Result<Imported> {
         "general": { "stop_time": STOP_TIME, "folder": folder, "first_address": addresses.first },
         "dns": { "resolver": RESOLVER, "ipv6": addresses.has_ipv6 },
         "hosts": Value::Object(hosts),
+        "checks": uses_sdk.then(|| json!([{ "assertions": "antithesis" }])),
     });
     let omissions = omissions.lines();
     Ok(Imported {

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::net::Ipv4Addr;
 
 use serde_json::{Value, json};
-use tidelock_scenario::escape_placeholders;
+use tidelock_scenario::{escape_placeholders, is_dns_name};
 
 use crate::Result;
 use crate::omissions::Omissions;
@@ -41,8 +41,9 @@ impl Addresses {
                 omissions.leftovers_below(&place, "ipam.config.", &range);
             }
             // These say how an engine makes the network, and nothing that a service could tell.
-            keys.retain(|key, _| !["name", "driver", "internal", "attachable"].contains(&&**key));
-            omissions.leftovers(&place, keys);
+            let mut rest = keys.clone();
+            rest.retain(|key, _| !["name", "driver", "internal", "attachable"].contains(&&**key));
+            omissions.leftovers(&place, &rest);
         }
         for subnet in subnets.iter().skip(1) {
             let reason = "hosts with no fixed address get one in the first subnet";
@@ -51,6 +52,16 @@ impl Addresses {
         // The first address of a subnet is its gateway's.
         let first = subnets.first().unwrap_or(&DEFAULT_SUBNET).to_bits().saturating_add(2);
         Self { first: Ipv4Addr::from_bits(first).to_string(), has_ipv6 }
+    }
+}
+
+/// What Docker calls the network that the Compose file lists under `key`.
+fn network_name(project: &Project, key: &str) -> String {
+    let written = project.networks.get(key).unwrap_or(&Value::Null);
+    match written["name"].as_str() {
+        Some(name) => name.into(),
+        None if written["external"] == "true" => key.into(),
+        None => format!("{}_{key}", project.name),
     }
 }
 
@@ -72,10 +83,10 @@ fn report_isolation(services: &Services, omissions: &mut Omissions) {
 impl Translator<'_> {
     /// The host's keys for its address and its names. `linked` are the aliases that others' `links` give it.
     pub(crate) fn identity_on_network(&mut self, linked: &[String]) -> Result<Value> {
-        let (mut aliases, mut addresses) = (linked.to_vec(), Vec::new());
-        for network in self.keys.take_mapping("networks")?.into_values() {
+        let (mut aliases, mut addresses, mut joined) = (Vec::new(), Vec::new(), Vec::new());
+        for (key, network) in self.keys.take_mapping("networks")? {
             let mut network = tree::mapping(network)?;
-            aliases.extend(network.take_texts("aliases")?);
+            joined.push((key, network.take_texts("aliases")?));
             addresses.extend(network.take_text("ipv4_address")?);
             self.omissions.leftovers_below(self.name, "networks.", &network);
         }
@@ -102,11 +113,30 @@ impl Translator<'_> {
         let container = self.keys.take_text("container_name")?;
         let numbered = Some(numbered.trim_start_matches('-').into());
         aliases.extend(container.or(numbered.filter(|it: &String| it.len() <= MAX_LABEL_BYTES)));
-        let mut aliases = BTreeSet::from_iter(aliases);
+        aliases.push(self.name.into());
+        if joined.is_empty() {
+            joined.push(("default".into(), Vec::new()));
+        }
+        let mut aliases = self.names_on(&joined, &aliases);
+        aliases.extend(linked.iter().cloned());
         aliases.remove(self.name);
         Ok(
             json!({ "ip_addr": addresses.first(), "secondary_ip_addr": addresses.get(1), "hostname": hostname, "aliases": aliases }),
         )
+    }
+
+    /// Docker's resolver knows each name of a container by itself, and with its network's name appended.
+    /// `joined` has each network's key with the aliases there, and `common` the names on all of them.
+    fn names_on(&self, joined: &[(String, Vec<String>)], common: &[String]) -> BTreeSet<String> {
+        let mut names = BTreeSet::new();
+        for (key, aliases) in joined {
+            let network = network_name(self.project, key);
+            for name in aliases.iter().chain(common) {
+                names.insert(name.clone());
+                names.extend(is_dns_name(&network).then(|| format!("{name}.{network}")));
+            }
+        }
+        names
     }
 
     /// The text of an `/etc/hosts` with `extra_hosts` in it, if there are any.

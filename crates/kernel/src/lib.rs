@@ -17,6 +17,7 @@ extern crate alloc;
 mod boot;
 mod chaos;
 mod cpu;
+mod elf;
 mod error;
 mod file;
 mod filesystem;

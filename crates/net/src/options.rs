@@ -47,6 +47,8 @@ pub struct Options {
     pub initial_receive_buffer_bytes: u32,
     /// `SO_RCVLOWAT`, at least 1. It affects readiness only.
     pub receive_low_water_bytes: u32,
+    /// Whether a connection remembers where its unread segments end. That changes nothing that it does.
+    pub notes_segments: bool,
     /// `SO_LINGER`. With zero, `close` resets the connection.
     pub linger: Option<Span>,
     /// `SO_OOBINLINE`.
@@ -139,6 +141,7 @@ impl Default for Options {
             initial_send_buffer_bytes: 16_384,
             initial_receive_buffer_bytes: 131_072,
             receive_low_water_bytes: 1,
+            notes_segments: false,
             linger: None,
             urgent_inline: false,
             traffic_class: PerFamily::both(0),

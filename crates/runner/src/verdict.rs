@@ -6,6 +6,7 @@ use std::sync::LazyLock;
 use regex::Regex;
 use tidelock_protocol::Instant;
 use tidelock_protocol::world::{HOSTS_FOLDER, World};
+use tidelock_scenario::antithesis::TEST_COMMANDS;
 use tidelock_scenario::{Consistency, Requirement, Scenario};
 use tidelock_trace::show::Invocation;
 use tidelock_trace::summary::Stop;
@@ -32,6 +33,7 @@ pub fn judge(
         make_portable(failure, world);
     }
     verdict.failures = findings::fold(findings, hosts);
+    verdict.failures.extend(evidence.resolved.with_test_commands.iter().map(|host| untested(host)));
     for masked in evidence.masked {
         masked::compare(world, hosts, masked, &mut verdict.failures);
     }
@@ -55,6 +57,7 @@ pub fn judge(
         }
     } else {
         verdict.failures.extend(faults_that_could_not_strike(evidence.scenario, world, hosts));
+        crate::listed_faults::judge(evidence.resolved, evidence.draft, run_end.at, &mut verdict)?;
     }
     let outcome = match (verdict.failures.is_empty(), verdict.skipped.is_empty()) {
         (false, _) => Outcome::Failed,
@@ -144,6 +147,13 @@ fn faults_that_could_not_strike(
 
 /// The signature of a failure that would be lost if only the faults that struck were written down.
 pub const MISSED_FAULT: &str = "a listed fault could not strike";
+
+/// A run can't pass without the workload that `host` has for Antithesis.
+fn untested(host: &str) -> Failure {
+    let failure = of_the_run(&format!("the test commands in {TEST_COMMANDS} were not run"));
+    let advice = "start them as processes, and give it `ignore_test_commands: true`";
+    Failure { text: format!("{}: {host} has them, so {advice}", failure.text), ..failure }
+}
 
 fn of_the_run(text: &str) -> Failure {
     Failure::new(None, None, text.into(), text.into())

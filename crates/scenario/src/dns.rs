@@ -110,14 +110,15 @@ pub fn spelt_out(record: &Record, hosts: &Hosts) -> Result<Vec<(String, String)>
     chosen.unwrap_or(vec![HostId(0)]).into_iter().map(for_host).collect()
 }
 
-fn is_name(name: &str) -> bool {
+/// Whether a host or a record may have this name.
+pub fn is_dns_name(name: &str) -> bool {
     let is_allowed = |byte: u8| byte.is_ascii_alphanumeric() || b"-_".contains(&byte);
     let is_label = |label: &str| (1..=63).contains(&label.len()) && label.bytes().all(is_allowed);
     name.len() <= 253 && name.strip_suffix('.').unwrap_or(name).split('.').all(is_label)
 }
 
 fn checked(written: &Located<String>, name: String) -> Result<String> {
-    match is_name(name.strip_prefix("*.").unwrap_or(&name)) {
+    match is_dns_name(name.strip_prefix("*.").unwrap_or(&name)) {
         true => Ok(name.trim_end_matches('.').into()),
         false => Err(written
             .mistake(format!("`{name}` is no DNS name"), "use letters, digits, `-`, `_` and `.`")),
@@ -128,7 +129,7 @@ fn rdata(kind: RecordKind, value: &str) -> Option<Vec<u8>> {
     let numbers_and_name = |count: usize| {
         let words = Vec::from_iter(value.split_whitespace());
         let (name, numbers) =
-            words.split_last().filter(|it| is_name(it.0) && it.1.len() == count)?;
+            words.split_last().filter(|it| is_dns_name(it.0) && it.1.len() == count)?;
         let numbers = numbers.iter().map(|number| number.parse().ok().map(u16::to_be_bytes));
         Some([numbers.collect::<Option<Vec<_>>>()?.concat(), encode_name(name)].concat())
     };

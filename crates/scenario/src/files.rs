@@ -191,6 +191,16 @@ impl View {
         }
     }
 
+    /// Whether anything is at or below `path` that the scenario has put there, by its `files`, by an
+    /// image or by a root of its own.
+    pub fn has_own(&self, path: &str, has_root: bool, look: &mut dyn FnMut(&str) -> Found) -> bool {
+        let has_content =
+            |file: &PlannedFile| matches!(file.source, FileSource::Bind(_) | FileSource::Text(_));
+        let is_own = has_root || !self.image.is_empty() || self.covering(path).is_some();
+        self.files.iter().any(|file| below(&file.path, path).is_some() && has_content(file))
+            || is_own && self.look(path, look) != Found::Nothing
+    }
+
     /// Where the lower layer has what the host finds at `path`. No `..` leads out of an image or a bind.
     pub fn lower_path(&self, path: &str) -> Option<String> {
         let normal = without_dots(path);

@@ -5,6 +5,7 @@
 //! the network or the faults is left to decide while hosts run.
 
 mod allowances;
+pub mod antithesis;
 mod chaos;
 mod checks;
 mod command;
@@ -31,12 +32,14 @@ use tidelock_protocol::{HostId, Instant};
 pub use crate::allowances::{Allowance, EndFacts, ReportFacts, without_numbers};
 pub use crate::chaos::Course;
 pub use crate::checks::{Check, Checker, Pattern, Requirement, checker_commands};
+pub use crate::dns::is_dns_name;
 pub use crate::document::{
     Allow, Branch, Consistency, Fault, FaultKind, FinalState, Signal, json_schema,
 };
 use crate::document::{Defaults, Document};
 pub use crate::error::Error;
 use crate::error::Result;
+pub use crate::faults::ListedFault;
 use crate::hosts::Hosts;
 use crate::lifecycle::Lifecycles;
 use crate::network::Network;

@@ -6,8 +6,8 @@ use std::collections::{BTreeSet, HashMap};
 use tidelock_protocol::home::Home;
 use tidelock_protocol::random::Random;
 use tidelock_protocol::world::{
-    ASSERTIONS_FILE, Chance, Conditions, HOSTS_FOLDER, HostEntry, HostPlan, Link, ProcessPlan,
-    Shutdown, World, WorldBuilder,
+    Chance, Conditions, HOSTS_FOLDER, HostEntry, HostPlan, Link, ProcessPlan, Shutdown, World,
+    WorldBuilder,
 };
 use tidelock_protocol::{HostId, Instant, Span};
 
@@ -17,18 +17,19 @@ use crate::document::{
     Fault, FinalState, Located, Process, RECEIVE_BUFFER, SEND_BUFFER, Settings, Signal,
 };
 use crate::error::Result;
-use crate::faults::{self, HostEvents, Timelines};
+use crate::faults::{self, HostEvents, ListedFault, Timelines};
 use crate::files::{self, View};
 use crate::hosts::HostInstance;
 use crate::places::SEARCH_PATH;
-use crate::{Allowance, Check, Found, Requirement, Scenario, chaos, dns, lifecycle};
+use crate::{Allowance, Check, Found, Requirement, Scenario, antithesis, chaos, dns, lifecycle};
 
 /// Two hosts that say nothing are 1 ms apart at 1 Gbit/s, as on Shadow's `1_gbit_switch`.
 const DEFAULT_LATENCY: Span = Span::from_micros(500);
 const DEFAULT_BANDWIDTH: Bandwidth = Bandwidth(1_000_000_000);
 /// Linux's `vm.dirty_expire_centisecs`.
 const DEFAULT_DIRTY_EXPIRE: Span = Span::from_secs(30);
-const DEFAULT_CPU_SPEED: u64 = 2_000_000_000;
+/// In instructions, of which a server's core runs several in each cycle. See journal/counted-time.md.
+const DEFAULT_CPU_SPEED: u64 = 8_000_000_000;
 /// As in Shadow, where users' scripts expect it in the names of output files.
 const DEFAULT_FIRST_PID: u32 = 1000;
 
@@ -40,6 +41,9 @@ pub struct Resolved {
     pub expected_final_states: Vec<Vec<FinalState>>,
     /// In order of time, each with a fixed time, hosts and values. They are all in the table too.
     pub faults: Vec<Fault>,
+    pub listed_faults: Vec<ListedFault>,
+    /// The groups and hosts that have Antithesis's test commands, which nothing runs.
+    pub with_test_commands: BTreeSet<String>,
     /// The programs of all processes and probes, by their paths in the lower layer.
     pub programs: BTreeSet<String>,
 }
@@ -59,6 +63,7 @@ pub fn resolve(
     let drawn = faults::draw(document, hosts, seed)?;
     let timelines = Timelines::new(hosts, &drawn)?;
     let events = faults::host_events(document, hosts, &drawn)?;
+    let listed_faults = faults::listed(document, &drawn, &events);
     let events = events.into_iter().zip(chaos::plans(document, hosts, seed)?);
 
     let mut builder = WorldBuilder::new(seed, document.stop_time());
@@ -76,10 +81,11 @@ pub fn resolve(
         look,
         programs: HashMap::new(),
         chosen: BTreeSet::new(),
+        with_test_commands: BTreeSet::new(),
         next_home: Home::FIRST,
     };
     for ((id, host), (events, chaos)) in (0..).map(HostId).zip(&hosts.all).zip(events) {
-        let HostEvents { timed, triggered, watches } = events;
+        let HostEvents { timed, triggered, watches, .. } = events;
         let mut plan =
             HostPlan { faults: timed, triggered, watches, chaos, ..resolver.plan(host)? };
         plan.network = network.plans[id.index()];
@@ -92,7 +98,7 @@ pub fn resolve(
         if scenario.checks.iter().any(|check| is_about_assertions(check, id))
             || plan.watches.iter().any(|watch| watch.reads_assertions)
         {
-            plan.processes.iter_mut().for_each(direct_assertions);
+            antithesis::hear_assertions(&mut plan);
         }
         builder.add_host(HostEntry {
             plan: &plan,
@@ -109,19 +115,14 @@ pub fn resolve(
         table: builder.build(),
         expected_final_states: hosts.all.iter().map(of_host).collect(),
         faults: drawn.into_iter().map(|fault| fault.value).collect(),
+        listed_faults,
+        with_test_commands: resolver.with_test_commands,
         programs: resolver.chosen,
     })
 }
 
 fn is_about_assertions(check: &Check, host: HostId) -> bool {
     matches!(check.requirement, Requirement::Assertions) && check.hosts.binary_search(&host).is_ok()
-}
-
-/// Has the Antithesis SDK write where the kernel takes note of it.
-fn direct_assertions(process: &mut ProcessPlan) {
-    const SETTING: &str = "ANTITHESIS_SDK_LOCAL_OUTPUT=";
-    process.environment.retain(|variable| !variable.starts_with(SETTING));
-    process.environment.push(format!("{SETTING}{ASSERTIONS_FILE}{}", process.uid));
 }
 
 struct Resolver<'a> {
@@ -132,6 +133,7 @@ struct Resolver<'a> {
     programs: HashMap<(&'a str, String, Option<String>), String>,
     /// The same programs, in the lower layer.
     chosen: BTreeSet<String>,
+    with_test_commands: BTreeSet<String>,
     next_home: Home,
 }
 
@@ -199,6 +201,11 @@ impl<'a> Resolver<'a> {
         let processes = processes.map(|(place, process)| self.process(host, place, process, &view));
         let processes = processes.collect::<Result<Vec<_>>>()?;
         view.bind_named(&processes, self.look);
+        if self.setting(host, |given| given.ignore_test_commands) != Some(&true)
+            && view.has_own(antithesis::TEST_COMMANDS, scenario.places.root.is_some(), self.look)
+        {
+            self.with_test_commands.insert(host.group().into());
+        }
         let patterns = |pick| {
             let paths = files::patterns_for(scenario, host, pick);
             paths.map(|paths| Vec::from_iter(paths.iter().map(|it| files::absolute(it, host))))

@@ -179,8 +179,9 @@ pub fn summarise(finished: &Finished) -> Exit {
     let kind = |name| if is_undecided && is_about_input(name) { "undecided" } else { "note" };
     list(
         "such assertions",
-        unmet.map(|(name, _)| {
-            format!("{}: assertion {name:?} was not met in this seed", kind(name))
+        unmet.map(|(name, _)| match tidelock_runner::fault_of_claim(name) {
+            Some(fault) => format!("warning: {fault} never struck in this seed"),
+            None => format!("{}: assertion {name:?} was not met in this seed", kind(name)),
         }),
     );
 

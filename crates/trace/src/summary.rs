@@ -219,7 +219,7 @@ impl HostSummary {
 
     fn note_strike(&mut self, at: Instant, Strike { fault, lasts, .. }: Strike) {
         let end = match fault {
-            HostFault::Kill { .. } | HostFault::Restart { .. } => return,
+            HostFault::Kill { .. } | HostFault::Restart { .. } | HostFault::Sync => return,
             HostFault::ShortRead { .. } | HostFault::ShortWrite { .. } => return,
             _ => lasts.map_or(Instant::NEVER, |lasts| at + lasts),
         };

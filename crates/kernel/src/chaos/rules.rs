@@ -14,7 +14,7 @@ use tidelock_protocol::world::strike::{Cue, Peers, Phase, Site, Strike};
 use super::Chaos;
 use super::rarity::{Role, Sites, spread};
 use crate::prelude::*;
-use crate::supervisor;
+use crate::supervisor::{self, installation};
 
 /// A strike comes this soon after the line that sets it off.
 const DELAY_AFTER_LINE: Range<Span> = Span::from_micros(200)..Span::from_millis(500);
@@ -243,19 +243,21 @@ pub fn on_line(kernel: &mut Kernel, count: u32, kinds: u32) {
     }
 }
 
-/// The length to which a rule for this `kind` of fault cuts a transfer, if any does.
-pub fn on_transfer(kernel: &mut Kernel, kind: HostFault, lengths: Range<usize>) -> Option<u32> {
+/// At which of the `cuts` a rule for this `kind` of fault ends a transfer, if any does.
+pub fn on_transfer(kernel: &mut Kernel, kind: HostFault, cuts: Range<usize>) -> Option<usize> {
+    if cuts.is_empty() {
+        return None;
+    }
     let (now, places) = (kernel.now, open_places(kernel));
     let active = Chaos::of(kernel).rules.active[places].iter_mut().find(|active| {
         active.rule.aim == Aim::Transfers && now < active.rule.until && active.rule.faults == [kind]
     })?;
     active.transfers = active.transfers.saturating_add(1);
     let is_cut = active.chooses(now - active.rule.from, active.transfers.into());
-    let [least, most] = [lengths.start, lengths.end - 1].map(|it| it.min(u32::MAX as usize) as u64);
     // Headers are at the front, so early cuts are favoured.
     is_cut.then(|| {
         active.pay();
-        (least - 1 + active.random.log_uniform(1, most - least + 1)) as u32
+        cuts.start + active.random.log_uniform(1, cuts.len() as u64) as usize - 1
     })
 }
 
@@ -265,10 +267,9 @@ fn active(kernel: &mut Kernel, place: usize) -> &mut Active {
 
 /// Chaos waits for all that the scenario's own faults wait for, and for a start of its own.
 fn has_begun(kernel: &Kernel) -> bool {
-    let plan = &kernel.plan.chaos;
     kernel.world.fault_origin().is_some_and(|origin| origin <= kernel.now)
-        && plan.after_barrier.is_none_or(|barrier| kernel.supervisor.is_open(barrier))
-        && !(plan.spares_first_starts && supervisor::awaits_first_sign(kernel))
+        && installation::is_complete(kernel)
+        && installation::is_on_disk(kernel)
 }
 
 fn open_places(kernel: &mut Kernel) -> Range<usize> {

@@ -22,30 +22,38 @@ pub fn prepare(kernel: &mut Kernel, strike: Strike) {
     Chaos::thread(kernel).short.listed = Some(Box::new(strike));
 }
 
-/// How many bytes a read gets, if that is to be fewer than those `available`.
-pub fn cut_read(kernel: &mut Kernel, available: usize) -> Option<usize> {
-    cut(kernel, 1..available, |bytes| HostFault::ShortRead { bytes })
+/// How many bytes a read gets, if that is to be fewer than those `available`. A segment arrives
+/// whole, so chaos cuts only at one of the `segment_ends`, which are in order.
+pub fn cut_read(kernel: &mut Kernel, available: usize, segment_ends: &[usize]) -> Option<usize> {
+    let fault = |bytes| HostFault::ShortRead { bytes };
+    cut(kernel, available, fault, |kernel| {
+        let place = rules::on_transfer(kernel, fault(0), 0..segment_ends.len())?;
+        Some(segment_ends[place])
+    })
 }
 
 /// The same for a write of `lengths.end` bytes, of which Linux would take at least `lengths.start`.
 pub fn cut_write(kernel: &mut Kernel, lengths: Range<usize>) -> Option<usize> {
-    cut(kernel, lengths, |bytes| HostFault::ShortWrite { bytes })
+    let fault = |bytes| HostFault::ShortWrite { bytes };
+    cut(kernel, lengths.end, fault, |kernel| rules::on_transfer(kernel, fault(0), lengths))
 }
 
-fn cut(kernel: &mut Kernel, lengths: Range<usize>, fault: fn(u32) -> HostFault) -> Option<usize> {
+/// The length of a transfer of `whole` bytes, if a listed strike cuts it, or else chaos by `draw`.
+fn cut(
+    kernel: &mut Kernel,
+    whole: usize,
+    fault: fn(u32) -> HostFault,
+    draw: impl FnOnce(&mut Kernel) -> Option<usize>,
+) -> Option<usize> {
     let Attempt { cue, listed } = core::mem::take(&mut Chaos::thread(kernel).short);
     let strike = match listed {
         Some(strike) => *strike,
-        None => {
-            let cue = cue.filter(|_| !lengths.is_empty())?;
-            let bytes = rules::on_transfer(kernel, fault(0), lengths.clone())?;
-            Strike { cue, fault: fault(bytes), lasts: None }
-        }
+        None => Strike { cue: cue?, fault: fault(draw(kernel)?.try_into().ok()?), lasts: None },
     };
     let (HostFault::ShortRead { bytes } | HostFault::ShortWrite { bytes }) = strike.fault else {
         return None;
     };
-    (strike.fault == fault(bytes) && (bytes as usize) < lengths.end).then(|| {
+    (strike.fault == fault(bytes) && (bytes as usize) < whole).then(|| {
         super::record(kernel, strike);
         bytes as usize
     })

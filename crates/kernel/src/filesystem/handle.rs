@@ -6,8 +6,6 @@ use core::ops::Range;
 
 use linux_raw_sys::general::*;
 use linux_raw_sys::ioctl::FIONREAD;
-use tidelock_protocol::record::{Event, Stream};
-use tidelock_protocol::world::ASSERTIONS_FILE;
 
 use super::content::Regular;
 use super::dentry::Dentry;
@@ -102,13 +100,10 @@ pub fn advance(files: &mut OpenFiles, file: FileId, transfer: &Transfer, end: u6
     }
 }
 
-pub fn is_for_assertions(dentry: &Dentry) -> bool {
-    dentry.path().starts_with(ASSERTIONS_FILE.as_bytes())
-}
-
 impl RegularHandle {
     pub fn new(kernel: &Kernel, dentry: Dentry, flags: u32) -> Self {
-        let holds_assertions = flags & O_ACCMODE != O_RDONLY && is_for_assertions(&dentry);
+        let holds_assertions =
+            flags & O_ACCMODE != O_RDONLY && super::assertions::is_their_file(kernel, &dentry);
         let errors_seen = dentry.regular().map(|it| it.content.borrow().writeback_errors.sample());
         let errors_seen = errors_seen.unwrap_or_default();
         let (has_written, mappings) = Default::default();
@@ -209,14 +204,7 @@ impl Object for RegularHandle {
                 super::sources::note_new_frames(kernel, &self.dentry, start + at, piece);
             }
             if self.holds_assertions {
-                let (process, stream) = (kernel.pid().0, Stream::Assertions);
-                kernel.record_event(Event::Output {
-                    process,
-                    writer: process,
-                    stream,
-                    bytes: piece,
-                });
-                kernel.on_output(kernel.pid(), stream, piece);
+                super::assertions::record(kernel, piece);
             } else if !kernel.plan.logs.is_empty() {
                 // One that appends can't tell that the log was rotated in the middle of its line.
                 let is_chosen = !self.has_written.replace(true) || flags & O_APPEND == 0;

@@ -6,6 +6,7 @@
 //! bit come from the machine; every number, time, owner and order is made here.
 
 mod accounts;
+pub mod assertions;
 mod content;
 mod context;
 mod dentry;

@@ -232,6 +232,10 @@ fn lay(kernel: &mut Kernel, root: &Dentry, place: usize) -> Option<Dentry> {
             let body = Content::body(Image::generated(text.as_bytes()));
             add(kernel, dir, name, S_IFREG | 0o644, dir.volume, body)
         }
+        FileSource::AssertionLibrary => {
+            let body = Content::body(Image::generated(&super::assertions::library()));
+            add(kernel, dir, name, S_IFREG | 0o755, dir.volume, body)
+        }
         FileSource::Directory | FileSource::Volume => own_directory(kernel, place, dir, name),
         FileSource::Tmpfs => add(kernel, dir, name, S_IFDIR | 0o1777, Volume::Run, Dir::body(None)),
     };

@@ -3,7 +3,7 @@
 use linux_raw_sys::general::*;
 
 use super::dentry::Dentry;
-use super::handle::{DirHandle, PathHandle, RegularHandle, is_for_assertions};
+use super::handle::{DirHandle, PathHandle, RegularHandle};
 use super::inode::{Access, Body, Volume};
 use super::names::{self, Shape};
 use super::pseudo::PseudoHandle;
@@ -151,10 +151,7 @@ impl OpenHow {
             S_IFDIR if access.contains(Access::WRITE) || self.has(O_CREAT) => {
                 return Err(Errno::EISDIR);
             }
-            // A descendant under another account inherits the path of the SDK's file.
-            _ => dentry
-                .require(kernel.credentials(), access)
-                .or_else(|error| is_for_assertions(dentry).then_some(()).ok_or(error))?,
+            _ => dentry.require(kernel.credentials(), access)?,
         }
         if self.has(O_NOATIME) && !dentry.is_callers(kernel) {
             return Err(Errno::EPERM);

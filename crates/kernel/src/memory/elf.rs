@@ -4,60 +4,19 @@
 use alloc::vec::Vec;
 use core::ops::Range;
 
-use linux_raw_sys::elf_uapi::{self, PF_W, PT_GNU_EH_FRAME, PT_GNU_STACK, PT_INTERP};
-pub use linux_raw_sys::elf_uapi::{PF_R, PF_X, PT_DYNAMIC, PT_LOAD};
+use linux_raw_sys::elf_uapi::{
+    PF_R, PF_W, PF_X, PT_DYNAMIC, PT_GNU_EH_FRAME, PT_GNU_STACK, PT_INTERP, PT_LOAD,
+};
 use tidelock_protocol::layout::{PAGE_BYTES, USER_END};
-use zerocopy::{FromBytes, Immutable, IntoBytes};
+use zerocopy::IntoBytes;
 
 use super::{page_down, page_up};
+pub use crate::elf::*;
 use crate::platform::Protection;
-
-pub const MAGIC: [u8; 4] = *b"\x7fELF";
-pub const ELFCLASS64: u8 = elf_uapi::ELFCLASS64 as u8;
-pub const ET_EXEC: u16 = elf_uapi::ET_EXEC as u16;
-pub const ET_DYN: u16 = elf_uapi::ET_DYN as u16;
-pub const EM_X86_64: u16 = elf_uapi::EM_X86_64 as u16;
-pub const EM_386: u16 = elf_uapi::EM_386 as u16;
 
 /// Linux's limit on the table of program headers.
 const MAX_TABLE_BYTES: u64 = 65536;
 const MAX_PATH_BYTES: u64 = 4096;
-
-#[derive(Clone, Copy, Debug, Default, FromBytes, IntoBytes, Immutable)]
-#[repr(C)]
-pub struct Header {
-    pub magic: [u8; 4],
-    pub class: u8,
-    pub encoding: u8,
-    pub format_version: u8,
-    pub abi: [u8; 9],
-    pub kind: u16,
-    pub machine: u16,
-    pub version: u32,
-    pub entry: u64,
-    pub program_headers_offset: u64,
-    pub section_headers_offset: u64,
-    pub flags: u32,
-    pub header_bytes: u16,
-    pub program_header_bytes: u16,
-    pub program_header_count: u16,
-    pub section_header_bytes: u16,
-    pub section_header_count: u16,
-    pub section_names_index: u16,
-}
-
-#[derive(Clone, Copy, Debug, Default, FromBytes, IntoBytes, Immutable)]
-#[repr(C)]
-pub struct ProgramHeader {
-    pub kind: u32,
-    pub flags: u32,
-    pub offset: u64,
-    pub address: u64,
-    pub physical_address: u64,
-    pub file_bytes: u64,
-    pub memory_bytes: u64,
-    pub alignment: u64,
-}
 
 /// The file is not a program that Linux on x86-64 would run.
 #[derive(Debug, PartialEq, Eq)]

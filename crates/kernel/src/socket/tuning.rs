@@ -72,6 +72,9 @@ pub fn apply(kernel: &mut Kernel, socket: &Socket) {
     {
         kernel.network.stack.configure(kernel.now, id, |it| it.congestion_control = control);
     }
+    if let Some(id) = socket.endpoint.in_stack().filter(|_| kernel.may_cut_transfers()) {
+        kernel.network.stack.configure(kernel.now, id, |options| options.notes_segments = true);
+    }
     apply_to_tcp(kernel, socket);
 }
 

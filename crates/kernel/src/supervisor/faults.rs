@@ -166,6 +166,7 @@ fn begin(kernel: &mut Kernel, Strike { cue, fault, .. }: Strike, until: Instant)
             record(kernel, &format!("{} begins", kind.name()));
         }
         HostFault::Repair | HostFault::DropCache => kernel.supervisor.faults.keep(fault, until),
+        HostFault::Sync => disk::sync_all(kernel),
         HostFault::HoldIn => kernel.network.hold_in(until),
         HostFault::HoldOut { peers } => kernel.network.hold_out(kernel.now, peers, until),
         // These strike the thread that sets them off, at once.

@@ -12,6 +12,7 @@
 mod barrier;
 mod ending;
 mod faults;
+pub mod installation;
 mod lines;
 mod notice;
 mod readiness;
@@ -27,7 +28,7 @@ use self::faults::Faults;
 pub use self::faults::enqueue;
 pub use self::lines::{on_abandoned_line, on_output, on_rejoined_line};
 pub use self::notice::receive;
-pub use self::readiness::{awaited_line, awaits_first_sign, on_old_sign, on_port};
+pub use self::readiness::{awaited_line, on_old_sign, on_port};
 use self::service::Service;
 use crate::chaos;
 use crate::prelude::*;
@@ -47,6 +48,8 @@ pub struct Supervisor {
     arrivals: BTreeMap<u32, u32>,
     open_barriers: BTreeSet<u32>,
     has_reported_failure: bool,
+    /// The time of the latest `sync` that chaos has made, or is going to.
+    installed_at: Instant,
     /// When all hosts stop, if that is before the stop time.
     run_ends: Instant,
 }
@@ -68,6 +71,7 @@ impl Supervisor {
             arrivals: BTreeMap::new(),
             open_barriers: BTreeSet::new(),
             has_reported_failure: false,
+            installed_at: Instant::ZERO,
             run_ends: Instant::NEVER,
         }
     }
@@ -96,6 +100,7 @@ pub fn start(kernel: &mut Kernel) {
         kernel.network.prepare_to_recall();
     }
     kernel.world.fault_origin().into_iter().for_each(|it| faults::schedule_plan(kernel, it));
+    installation::sync_if_complete(kernel);
     wake_at(kernel, Instant::ZERO);
 }
 

@@ -55,12 +55,18 @@ fn take(kernel: &mut Kernel, envelope: Envelope, notice: Notice, sent: Instant) 
     kernel.record_event(Event::NoticeReceived { source, sequence, sent, notice });
     match notice {
         Notice::Arrive { barrier } => barrier::count(kernel, barrier),
-        Notice::Open { barrier } => _ = kernel.supervisor.open_barriers.insert(barrier),
+        Notice::Open { barrier } => {
+            kernel.supervisor.open_barriers.insert(barrier);
+            if kernel.plan.chaos.after_barrier == Some(barrier) {
+                super::installation::sync_if_complete(kernel);
+            }
+        }
         Notice::BeginFaults { origin } => {
             kernel.world = kernel.world.with_faults_from(origin);
             let lost = kernel.network.begin_faults(origin);
             recall(kernel, lost);
             faults::schedule_plan(kernel, origin);
+            super::installation::sync_if_complete(kernel);
         }
         Notice::Strike(timed) => faults::schedule(kernel, timed),
         Notice::Recall { sequence, why } => {

@@ -102,6 +102,10 @@ pub fn become_ready(kernel: &mut Kernel, place: u32) {
     state::settle(kernel, place);
     if !core::mem::replace(&mut progress(kernel, place).was_ever_ready, true) {
         barriers.into_iter().for_each(|barrier| barrier::arrive(kernel, barrier));
+        if kernel.plan.chaos.spares_first_starts && view(kernel, place).1.lifecycle.ready.is_shown()
+        {
+            super::installation::sync_if_complete(kernel);
+        }
     }
     wake_waiters(kernel, place);
 }

@@ -6,6 +6,7 @@ use tidelock_protocol::layout::USER_END;
 use tidelock_protocol::xsave;
 
 use super::seccomp::{SECCOMP_SET_MODE_FILTER, SECCOMP_SET_MODE_STRICT, seccomp};
+use crate::filesystem::assertions;
 use crate::prelude::*;
 use crate::signal::{Signal, timer};
 use crate::task::{Credentials, Limit, Limits, Name};
@@ -45,6 +46,9 @@ fn prctl(
         return Ok(value);
     }
     match which {
+        assertions::PR_REPORT_ASSERTION if kernel.plan.hears_assertions => {
+            assertions::report(kernel, first, second)?;
+        }
         option::PR_SET_NAME => kernel.thread().name = read_name(kernel, first)?,
         option::PR_GET_NAME => {
             let name = kernel.thread().name;

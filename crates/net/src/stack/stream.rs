@@ -53,6 +53,14 @@ impl Stack {
         lent.unwrap_or_default()
     }
 
+    /// The lengths, in order, that a read would have had if it had come before some of the segments
+    /// that wait. There are none without [`Options::notes_segments`](crate::Options::notes_segments).
+    pub fn earlier_lengths(&self, id: SocketId) -> impl Iterator<Item = usize> {
+        let socket = &self.sockets[id];
+        let connection = socket.connection().into_iter();
+        connection.flat_map(|connection| connection.earlier_lengths(&socket.options))
+    }
+
     /// Gives `drain` up to `capacity` bytes in consecutive pieces, and none at the stream's end.
     /// With `peek`, that many are skipped first, and nothing is consumed.
     pub fn receive(

@@ -1,5 +1,7 @@
 //! The incoming stream: reassembly, SACK blocks, the window that we offer, and the urgent mark.
 
+use alloc::boxed::Box;
+use alloc::collections::VecDeque;
 use core::ops::Range;
 
 use tidelock_protocol::{Instant, Span};
@@ -58,6 +60,9 @@ pub struct Receiver {
     urgent: Option<Urgent>,
     pub window_scale: u8,
     tuning: Tuning,
+    /// Each position beyond `copied_seq` at which `rcv_nxt` has stood, in order, if the options ask for that.
+    #[allow(clippy::box_collection, reason = "nearly all connections have none, and stay small")]
+    segment_ends: Option<Box<VecDeque<u64>>>,
 }
 
 impl Receiver {
@@ -83,6 +88,7 @@ impl Receiver {
                 round: (Instant::ZERO, first),
                 max_read_bytes: 14_480,
             },
+            segment_ends: options.notes_segments.then(Box::default),
         };
         receiver.wnd_end += u64::from(receiver.syn_window(options));
         receiver
@@ -155,6 +161,9 @@ impl Receiver {
             } else {
                 self.out_of_order.absorb(range.end)
             };
+            if let Some(ends) = &mut self.segment_ends {
+                ends.push_back(self.rcv_nxt);
+            }
             return;
         }
         self.out_of_order.insert(range.clone(), |_| {});
@@ -259,6 +268,16 @@ impl Receiver {
         self.copied_seq = position;
         self.buffer.keep(pool, position..self.held_end());
         self.urgent.take_if(|urgent| urgent.position < position);
+        if let Some(ends) = &mut self.segment_ends {
+            ends.drain(..ends.partition_point(|&end| end <= position));
+        }
+    }
+
+    /// The lengths, in order, that a read would have had if it had come before some of the segments.
+    pub fn earlier_lengths(&self, options: &Options) -> impl Iterator<Item = usize> + use<'_> {
+        let Range { start, end } = self.readable(options, 0);
+        let ends = self.segment_ends.iter().flat_map(|ends| ends.iter().copied());
+        ends.filter(move |&at| start < at && at < end).map(move |at| (at - start) as usize)
     }
 
     pub fn sample_rtt(&mut self, sample: Span) {

@@ -65,6 +65,10 @@ impl Connection {
         self.receiver.buffer.lent.slice(start..start + length)
     }
 
+    pub fn earlier_lengths(&self, options: &Options) -> impl Iterator<Item = usize> + use<'_> {
+        self.receiver.earlier_lengths(options)
+    }
+
     pub fn receive(
         &mut self,
         context: &mut TcpContext,

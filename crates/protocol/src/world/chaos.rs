@@ -19,6 +19,9 @@ pub struct ChaosPlan {
     pub after_barrier: Option<u32>,
     /// Nor while a process of the host has started, and has yet to show its first sign of readiness.
     pub spares_first_starts: bool,
+    /// Given if the host may fail: when chaos begins, and when it is over. What the host has
+    /// installed by the time that it can first be struck is put on its disk.
+    pub syncs_installation: Option<(Instant, Instant)>,
     /// The longest that one delay may last, or a series of delays with little time between them.
     pub longest_delay: Span,
     /// In order of `from`.

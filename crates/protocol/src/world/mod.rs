@@ -35,10 +35,9 @@ pub const SCENARIO_FOLDER: &str = "/scenario";
 /// Where guests see the hosts' working directories, each named after its host.
 pub const HOSTS_FOLDER: &str = "/scenario/run/hosts";
 
-/// Followed by a user's number, the file to which that user's programs write their assertions. It
-/// is an ordinary file, as their libraries insist, but each write to it also goes into the trace,
-/// where it has a time and outlasts truncation and crashes.
-pub const ASSERTIONS_FILE: &str = "/dev/shm/tidelock-assertions.";
+/// The name of the files to which programs write their assertions. They are ordinary files, as the
+/// programs' libraries insist, but each write to one also goes into the trace.
+pub const ASSERTIONS_NAME: &str = "sdk.jsonl";
 
 /// A host's IPv6 address is this 96-bit prefix, then its IPv4 address.
 pub const IPV6_PREFIX: Ipv6Addr = Ipv6Addr::new(0xfd00, 0, 0, 0, 0, 0, 0, 0);

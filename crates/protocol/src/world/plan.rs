@@ -28,6 +28,8 @@ pub struct HostPlan {
     pub logs: Vec<String>,
     /// What the host has written at or below these paths is stored at the end, as are its logs.
     pub kept: Vec<String>,
+    /// Whether what its programs assert goes into the trace.
+    pub hears_assertions: bool,
     /// A folder of the lower layer. The working directory starts with its contents.
     pub template: Option<String>,
     /// The scenario names a root folder or an image, whose accounts are no part of the machine.
@@ -122,6 +124,8 @@ pub enum FileSource {
     Tmpfs,
     /// As `Directory`, but mounted, and on the disk wherever it lies.
     Volume,
+    /// A shared library through which programs report assertions.
+    AssertionLibrary,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -242,6 +246,8 @@ pub enum HostFault {
     /// When it ends, a host on which a sync has failed is synced and rebooted. Until then its page
     /// cache shows pages that the disk lacks, and a restarted process would take them for durable.
     DropCache,
+    /// All that the host has written goes to its disk.
+    Sync,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

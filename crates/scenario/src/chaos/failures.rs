@@ -155,6 +155,10 @@ impl Round {
 }
 
 impl Pool {
+    pub(super) fn members(&self) -> &[HostId] {
+        &self.members
+    }
+
     /// Adds the epoch's failures to the members' rules.
     pub(super) fn draw(&mut self, bounds: &Bounds<'_>, epoch: &Epoch, rules: &mut [Vec<Rule>]) {
         let random = &mut epoch.stream(&self.name, "failures");

@@ -155,7 +155,13 @@ pub fn plans(document: &Document, hosts: &Hosts, seed: u64) -> Result<Vec<ChaosP
         between: between(document, chaos),
     };
     let mut pools = failures::pools(&bounds, chaos)?;
-    for epoch in epochs(seed, &chaos.branches, &bounds.between) {
+    let epochs = epochs(seed, &chaos.branches, &bounds.between);
+    let first = epochs.first().filter(|_| !chaos.without.contains(&FaultKind::Sync));
+    let mut syncs = vec![None; rules.len()];
+    for host in pools.iter().flat_map(failures::Pool::members) {
+        syncs[host.index()] = first.map(|epoch| (epoch.time.start, bounds.between.end));
+    }
+    for epoch in epochs {
         delays::draw(&bounds, &epoch, &mut rules);
         pools.iter_mut().for_each(|pool| pool.draw(&bounds, &epoch, &mut rules));
     }
@@ -168,7 +174,7 @@ pub fn plans(document: &Document, hosts: &Hosts, seed: u64) -> Result<Vec<ChaosP
             rules.retain_mut(fit_to_nat);
         }
     }
-    let plan = |mut rules: Vec<Rule>| {
+    let plan = |(mut rules, syncs_installation): (Vec<Rule>, _)| {
         rules.retain_mut(|rule| {
             rule.faults.retain(|&fault| !is_left_out(kind_of(fault)));
             rule.faults.iter().any(|it| !matches!(it, HostFault::Repair | HostFault::DropCache))
@@ -176,9 +182,16 @@ pub fn plans(document: &Document, hosts: &Hosts, seed: u64) -> Result<Vec<ChaosP
         rules.sort_by_key(|rule| rule.from);
         let (since, longest_delay) = (bounds.between.start, bounds.longest_delay);
         let spares_first_starts = document.general.startup_time.is_some();
-        ChaosPlan { since, after_barrier: None, spares_first_starts, longest_delay, rules }
+        ChaosPlan {
+            since,
+            after_barrier: None,
+            spares_first_starts,
+            syncs_installation,
+            longest_delay,
+            rules,
+        }
     };
-    Ok(rules.into_iter().map(plan).collect())
+    Ok(rules.into_iter().zip(syncs).map(plan).collect())
 }
 
 /// A NAT has no process or disk to fail, and no call or line to aim at. So its failures come at random

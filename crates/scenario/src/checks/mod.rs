@@ -2,7 +2,7 @@
 //! judged after the run.
 
 mod checker;
-mod pattern;
+pub(crate) mod pattern;
 
 use tidelock_protocol::{HostId, Instant};
 

@@ -46,6 +46,8 @@ pub enum FaultKind {
     Repair,
     /// When it ends, syncs and reboots the hosts on which a sync has failed, so that its loss shows.
     DropCache,
+    /// Puts all that the hosts have written on their disks.
+    Sync,
     /// Has the hosts themselves drop the packets that they exchange with `peers`.
     Firewall,
     /// Holds packets up in the hosts, and then lets them go in order.

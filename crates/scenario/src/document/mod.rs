@@ -253,6 +253,9 @@ pub struct Graph {
     /// The graph, in GML.
     pub inline: Option<Located<String>>,
     pub file: Option<GraphFile>,
+    /// Attributes of the graph that are to have no effect. Any other that isn't obeyed is refused.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub ignore: Vec<String>,
 }
 
 #[derive(Serialize, Deserialize, JsonSchema)]
@@ -332,7 +335,7 @@ with_settings! {
         // races, overload, or a loop that makes no call. See journal/counted-execution.md.
         /// How the host's processes are run. `native` by default.
         execution: Execution,
-        /// The instructions a second of each CPU, for counted processes. A value, or a range. 2 GHz by default.
+        /// The instructions a second of each CPU, for counted processes. A value, or a range. 8 GHz by default.
         cpu_speed: Drawn<Frequency>,
         /// Who runs the host's processes: `root`, `nobody`, `UID` or `UID:GID`.
         user: User,
@@ -345,6 +348,8 @@ with_settings! {
         image: Located<String>,
         /// Whether a host with an image is given the files in /scenario that its processes name. True by default.
         bind_named: bool,
+        /// Lets a run pass although the host has Antithesis's test commands, which nothing runs.
+        ignore_test_commands: bool,
         /// Files and directories to lay over the root, by their paths. A relative one is in the working directory.
         #[schemars(with = "Option<BTreeMap<String, File>>")]
         files: Entries<File>,

@@ -27,6 +27,8 @@ pub struct HostEvents {
     /// In order of time.
     pub timed: Vec<TimedFault>,
     pub triggered: Vec<TriggeredFault>,
+    /// For each of those, where its entry begins in the scenario's text.
+    pub written_at: Vec<usize>,
     pub watches: Vec<LineWatch>,
 }
 
@@ -40,6 +42,7 @@ pub fn host_events(
     let over_by = quiet_start(document).instant();
     for fault in drawn {
         let (at, lasts) = (fault.start(), fault.lasts.map(|lasts| lasts.low.span()));
+        let written_at = fault.bytes.start;
         let (trigger, nth) = (triggers::trigger(fault)?, fault.nth.map(u64::from));
         let until = fault.between.map_or(Instant::NEVER, |between| between.high.instant());
         let pattern = fault.on_output.as_ref().map(pattern::for_hosts).transpose()?;
@@ -63,6 +66,7 @@ pub fn host_events(
                 let triggered =
                     TriggeredFault { trigger, nth, from: at, until, over_by, lasts, fault };
                 own.triggered.push(triggered);
+                own.written_at.push(written_at);
             }
         }
     }
@@ -116,6 +120,7 @@ fn parts(fault: &Fault, processes: &[Process], peers: &[Peers]) -> Vec<HostFault
         FaultKind::TornWrites => vec![Disk(DiskFault::TornWrites)],
         FaultKind::Repair => vec![Repair],
         FaultKind::DropCache => vec![DropCache],
+        FaultKind::Sync => vec![Sync],
         FaultKind::Stall => vec![Stall],
         FaultKind::Starve => vec![Starve],
         FaultKind::ShortRead => vec![ShortRead { bytes }],
@@ -146,6 +151,7 @@ pub fn kind_of(fault: HostFault) -> FaultKind {
         HostFault::HoldIn | HostFault::HoldOut { .. } => FaultKind::Hold,
         HostFault::Repair => FaultKind::Repair,
         HostFault::DropCache => FaultKind::DropCache,
+        HostFault::Sync => FaultKind::Sync,
         HostFault::Stall => FaultKind::Stall,
         HostFault::Starve => FaultKind::Starve,
         HostFault::ShortRead { .. } => FaultKind::ShortRead,

@@ -4,6 +4,7 @@
 
 mod draw;
 mod events;
+mod listed;
 mod timelines;
 mod triggers;
 
@@ -14,6 +15,7 @@ use tidelock_protocol::{HostId, Instant};
 
 pub use self::draw::draw;
 pub use self::events::{HostEvents, host_events, kind_of, peer_ranges, usual_grace};
+pub use self::listed::{ListedFault, listed};
 pub use self::timelines::Timelines;
 use crate::document::units::Time;
 use crate::document::{Direction, Document, Fault, FaultKind, Located, Process};
@@ -40,6 +42,7 @@ fn own_keys(kind: FaultKind) -> (&'static [&'static str], &'static [&'static str
         | FaultKind::TornWrites => (&["for"], &[]),
         FaultKind::Kill => (&["for", "process", "signal", "grace"], &[]),
         FaultKind::Pause => (&["for", "process"], &[]),
+        FaultKind::Sync => (&[], &[]),
         FaultKind::Restart => (&["process"], &[]),
         FaultKind::ClockJump => (&["for", "by"], &["by"]),
         FaultKind::ClockSkew => (&["for", "rate"], &["rate"]),

@@ -1,4 +1,4 @@
-//! Reads a graph in GML, with the attributes that Shadow gives meaning to. Others are skipped.
+//! Reads a graph in GML. Each attribute is obeyed or refused, unless it only describes something.
 //! Graphs of the Internet have millions of edges, so this reads in one pass and builds no tree.
 
 use std::collections::HashMap;
@@ -9,6 +9,13 @@ use tidelock_protocol::world::{Chance, Route};
 
 use crate::document::units::{Bandwidth, Fraction, Time};
 use crate::error::{Mistake, Result};
+
+/// Attributes that say nothing of how packets travel: GML's own, and those of Shadow's generators.
+#[rustfmt::skip]
+const DESCRIPTIONS: [&str; 13] = [
+    "Creator", "Version", "id", "label", "name", "comment", "graphics", "LabelGraphics", "multigraph",
+    "ip_address", "city_code", "country_code", "asn",
+];
 
 #[derive(Default)]
 pub struct Graph {
@@ -32,15 +39,20 @@ struct Edge {
     start: usize,
 }
 
-pub fn parse(text: &str) -> Result<Graph> {
-    let mut reader = Reader { text, at: 0 };
-    loop {
-        let key = reader.token()?;
-        if key.text == "graph" {
-            return reader.graph();
+/// `ignored` are further attributes that the scenario says have no meaning.
+pub fn parse(text: &str, ignored: &[String]) -> Result<Graph> {
+    let at = text.len() - text.trim_start_matches('\u{feff}').len();
+    let (mut reader, mut graph) = (Reader { text, at, ignored }, None);
+    while graph.is_none() || !reader.rest().is_empty() {
+        match reader.token()? {
+            key if key.text == "graph" && graph.is_some() => {
+                return Err(key.mistake("this is a second graph", "keep one"));
+            }
+            key if key.text == "graph" => graph = Some(reader.graph()?),
+            key => reader.skip(&key)?,
         }
-        reader.skip_value()?;
     }
+    Ok(graph.expect("the loop ends only after a graph"))
 }
 
 #[derive(Clone)]
@@ -63,6 +75,7 @@ impl Token<'_> {
 struct Reader<'a> {
     text: &'a str,
     at: usize,
+    ignored: &'a [String],
 }
 
 impl<'a> Reader<'a> {
@@ -80,7 +93,7 @@ impl<'a> Reader<'a> {
                     }
                     graph.nodes.push(node);
                 }
-                _ => reader.skip_value()?,
+                _ => reader.skip(key)?,
             }
             Ok(())
         })?;
@@ -110,7 +123,7 @@ impl<'a> Reader<'a> {
                 "id" => id = Some(reader.number()?),
                 "host_bandwidth_up" => node.bandwidth_up = Some(reader.quantity()?),
                 "host_bandwidth_down" => node.bandwidth_down = Some(reader.quantity()?),
-                _ => reader.skip_value()?,
+                _ => reader.skip(key)?,
             }
             Ok(())
         })?;
@@ -132,7 +145,7 @@ impl<'a> Reader<'a> {
                     })?;
                 }
                 "packet_loss" => loss = reader.quantity::<Fraction>()?.chance(),
-                _ => reader.skip_value()?,
+                _ => reader.skip(key)?,
             }
             Ok(())
         })?;
@@ -152,16 +165,44 @@ impl<'a> Reader<'a> {
         if open.text != "[" {
             return Err(open.mistake("a list belongs here", "begin it with `[`"));
         }
+        let mut seen = Vec::with_capacity(8);
         loop {
             let key = self.token()?;
             match key.text.as_bytes()[0] {
                 b']' => return Ok(()),
-                b'a'..=b'z' | b'A'..=b'Z' | b'_' => entry(self, &key)?,
+                b'a'..=b'z' | b'A'..=b'Z' | b'_' => {
+                    if seen.contains(&key.text) {
+                        let message = format!("`{}` is given twice", key.text);
+                        return Err(key.mistake(message, "keep one"));
+                    }
+                    if !matches!(key.text, "node" | "edge") && !self.is_ignored(&key) {
+                        seen.push(key.text);
+                    }
+                    entry(self, &key)?;
+                }
                 _ => {
                     return Err(key.mistake("a key belongs here", "quote a value that has a space"));
                 }
             }
         }
+    }
+
+    fn is_ignored(&self, key: &Token<'_>) -> bool {
+        DESCRIPTIONS.contains(&key.text) || self.ignored.iter().any(|name| name == key.text)
+    }
+
+    /// Passes over the value of a `key` that has no meaning here, if it may be ignored.
+    fn skip(&mut self, key: &Token<'_>) -> Result<()> {
+        self.skip_value()?;
+        if !self.is_ignored(key) {
+            let help = format!(
+                "an edge takes `latency`, `jitter` and `packet_loss`, and a node `host_bandwidth_up` and \
+                 `host_bandwidth_down`; to run without this one, add `ignore: [{}]` to `network.graph`",
+                key.text
+            );
+            return Err(key.mistake(format!("`{}` would have no effect here", key.text), help));
+        }
+        Ok(())
     }
 
     fn skip_value(&mut self) -> Result<()> {
@@ -194,12 +235,18 @@ impl<'a> Reader<'a> {
         })
     }
 
-    /// Never empty.
-    fn token(&mut self) -> Result<Token<'a>> {
+    /// The text from the next token on.
+    fn rest(&self) -> &'a str {
         let mut rest = self.text[self.at..].trim_ascii_start();
         while rest.starts_with('#') {
             rest = rest.split_once('\n').unwrap_or_default().1.trim_ascii_start();
         }
+        rest
+    }
+
+    /// Never empty.
+    fn token(&mut self) -> Result<Token<'a>> {
+        let rest = self.rest();
         let start = self.text.len() - rest.len();
         let ends_word = |byte: u8| byte.is_ascii_whitespace() || b"[]".contains(&byte);
         let length = match rest.as_bytes().first() {

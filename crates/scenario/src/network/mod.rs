@@ -135,9 +135,9 @@ fn read_graph(
     read: &mut ReadSideFile<'_>,
 ) -> Result<Graph> {
     match (&graph.kind, &graph.inline, &graph.file) {
-        (GraphKind::Switch, None, None) => gml::parse(SWITCH),
+        (GraphKind::Switch, None, None) => gml::parse(SWITCH, &[]),
         (GraphKind::Gml, Some(inline), None) => {
-            gml::parse(inline).map_err(|mistake| match mistake {
+            gml::parse(inline, &graph.ignore).map_err(|mistake| match mistake {
                 Mistake::InText { bytes, message, help } => {
                     Mistake::new(within_scenario(bytes, inline, text), message, help)
                 }
@@ -150,7 +150,8 @@ fn read_graph(
                 file.path.mistake(format!("can't read `{}`: {error}", file.path.value), help)
             })?;
             let path = Path::new(file.path.as_str());
-            gml::parse(&gml).map_err(|mistake| Mistake::Elsewhere(mistake.in_file(path, &gml)))
+            gml::parse(&gml, &graph.ignore)
+                .map_err(|mistake| Mistake::Elsewhere(mistake.in_file(path, &gml)))
         }
         _ => Err(graph.mistake(
             "it isn't clear which graph to use",

@@ -126,6 +126,7 @@ impl Variant<'_> {
             | HostFault::Disk(_)
             | HostFault::Repair
             | HostFault::DropCache
+            | HostFault::Sync
             | HostFault::Stall
             | HostFault::Starve => {}
         }

@@ -119,3 +119,22 @@ faults: [{ do: link, every: 2s, for: 3s, pick: 1, latency: 0..20ms }]";
         }
     }
 }
+
+#[test]
+fn an_attribute_is_obeyed_refused_or_listed_as_having_no_effect() {
+    let with = |attributes: &str| {
+        let edges = [edge(0, 0, 1), edge(0, 1, 1), edge(1, 2, 1)];
+        triangle(
+            true,
+            &[&edges[..], &[format!("edge [ source 0 target 2 latency \"9 ms\" {attributes} ]")]]
+                .concat(),
+        )
+    };
+    let problem = |text: &str| crate::try_resolve(text, 1).err().map(|error| error.to_string());
+    assert_eq!(problem(&with("label \"far\" label \"away\"")), None);
+    let shaped = with("bandwidth \"10 Mbit\"");
+    assert!(problem(&shaped).unwrap().contains("`bandwidth` would have no effect"));
+    assert_eq!(problem(&shaped.replace("type: gml", "type: gml\n    ignore: [bandwidth]")), None);
+    assert!(problem(&with("latency \"1 ms\"")).unwrap().contains("`latency` is given twice"));
+    assert!(problem(&with("] ] graph [ node [ id 0")).unwrap().contains("a second graph"));
+}

@@ -72,6 +72,7 @@ impl Described<'_> {
             HostFault::Disk(fault) => write!(f, "give the disk the fault {}", fault.name()),
             HostFault::Repair => f.write_str("repair the disk"),
             HostFault::DropCache => f.write_str("wait to drop the page cache"),
+            HostFault::Sync => f.write_str("sync the disk"),
             HostFault::Stall => write!(f, "stall thread {thread}"),
             HostFault::Starve => write!(f, "starve thread {thread}"),
             HostFault::ShortRead { bytes } => {

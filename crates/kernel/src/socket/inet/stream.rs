@@ -3,7 +3,6 @@
 
 use linux_raw_sys::net::{SOCK_STREAM, SOL_TCP, TCP_CM_INQ, TCP_INQ};
 use tidelock_net::{self as net, Fault, SendFlags, SocketId, State};
-use tidelock_protocol::packet::MTU;
 
 use super::ancillary;
 use crate::network::Network;
@@ -114,7 +113,8 @@ fn cut_write(
         return None;
     }
     // The last segment may have room for any number of bytes, as long as it has not been sent.
-    let least = if kernel.network.stack.queues(id).unsent > 0 { 1 } else { MTU };
+    let stack = &kernel.network.stack;
+    let least = if stack.queues(id).unsent > 0 { 1 } else { stack.path_mtu(id).ok()? as usize };
     let bytes = kernel.cut_write(least..message.buffer.remaining())?;
     kernel.notify(socket.channel, Events::WRITABLE);
     Some(bytes)
@@ -135,7 +135,8 @@ fn cut_read(
         return None;
     }
     let available = stack.queues(id).readable.min(message.buffer.remaining());
-    let bytes = kernel.cut_read(available)?;
+    let earlier = Vec::from_iter(stack.earlier_lengths(id).take_while(|&bytes| bytes < available));
+    let bytes = kernel.cut_read(available, &earlier)?;
     kernel.notify(socket.channel, Events::READABLE);
     Some(bytes)
 }

@@ -1,0 +1,63 @@
+//! The entries of `faults` with what each has become in one seed, so that a run can tell which have struck.
+
+use std::collections::HashMap;
+use std::sync::OnceLock;
+
+use tidelock_protocol::world::strike::TriggeredFault;
+use tidelock_protocol::{HostId, Instant};
+
+use super::HostEvents;
+use crate::Pattern;
+use crate::checks::pattern;
+use crate::document::{Document, Fault, Located};
+
+pub struct ListedFault {
+    /// Its place in the list and its kind, as in "fault 2 (`do: kill`)".
+    pub name: String,
+    /// The first of the times that were drawn for it, counted from the origin of faults.
+    pub first_at: Option<Instant>,
+    /// What waits for its call or its line.
+    pub triggers: Vec<(HostId, TriggeredFault)>,
+    on_output: Option<Located<String>>,
+    pattern: OnceLock<Option<Pattern>>,
+}
+
+impl ListedFault {
+    /// Whether its `on_output` matches `line`.
+    pub fn awaits(&self, line: &[u8]) -> bool {
+        let pattern = self.pattern.get_or_init(|| pattern::compile(self.on_output.as_ref()?).ok());
+        pattern.as_ref().is_some_and(|pattern| pattern.is_match(line))
+    }
+}
+
+/// `drawn` are in order of time, and `events` are those of each host.
+pub fn listed(
+    document: &Document,
+    drawn: &[Located<Fault>],
+    events: &[HostEvents],
+) -> Vec<ListedFault> {
+    // An entry is known by where it is written. Those that YAML's aliases repeat count as one.
+    let (mut listed, mut places) = (Vec::new(), HashMap::new());
+    for (number, fault) in (1..).zip(&document.faults) {
+        places.entry(fault.bytes.start).or_insert_with(|| {
+            let kind = serde_json::json!(fault.kind);
+            listed.push(ListedFault {
+                name: format!("fault {number} (`do: {}`)", kind.as_str().unwrap_or_default()),
+                first_at: None,
+                triggers: Vec::new(),
+                on_output: fault.on_output.clone(),
+                pattern: OnceLock::new(),
+            });
+            listed.len() - 1
+        });
+    }
+    for fault in drawn.iter().filter(|fault| !fault.is_triggered()) {
+        listed[places[&fault.bytes.start]].first_at.get_or_insert(fault.start());
+    }
+    for (host, events) in (0..).map(HostId).zip(events) {
+        for (&trigger, written_at) in events.triggered.iter().zip(&events.written_at) {
+            listed[places[written_at]].triggers.push((host, trigger));
+        }
+    }
+    listed
+}

@@ -1,0 +1,79 @@
+//! Each way in which a set-up for Antithesis reports is heard, and its workload is never passed over.
+
+use tidelock_tests::Bench;
+
+const BROKEN: &str = r#"{"antithesis_assert":{"hit":true,"must_hit":true,"assert_type":"always","message":"one leader","condition":false}}"#;
+
+fn scenario(settings: &str, process: &str) -> String {
+    format!(
+        "general: {{ stop_time: 20s }}
+hosts: {{ h: {{ {settings} processes: [{process}] }} }}
+checks: [{{ assertions: antithesis }}]"
+    )
+}
+
+#[test]
+fn the_library_takes_the_place_of_a_stub_and_draws_from_the_seed() {
+    let bench = Bench::with_program("voidstar_client");
+    for execution in ["native", "counted"] {
+        let settings = format!(
+            "execution: {execution}, files: {{ /usr/lib/libvoidstar.so: {{ text: stub }} }},"
+        );
+        let client =
+            |truth| scenario(&settings, &format!("{{ path: ./voidstar_client, args: [{truth}] }}"));
+        bench
+            .run(&client("false"), &format!("{execution}-broken"), "")
+            .expect(1)
+            .says("`one leader` was false");
+        bench.tidelock(&format!("replay {execution}-broken")).expect(0);
+        let draws = [1, 2].map(|seed| {
+            let run = format!("{execution}{seed}");
+            bench.run(&client("true"), &run, &format!("--seed {seed}")).expect(0);
+            bench.output(&run, "h", "stdout")
+        });
+        let numbers = std::collections::BTreeSet::from_iter(
+            draws.iter().flat_map(|line| line.split_whitespace()),
+        );
+        assert_eq!(numbers.len(), 4, "{draws:?}");
+    }
+}
+
+#[test]
+fn a_script_is_heard_by_either_variable_under_any_account_and_with_no_environment() {
+    let bench = Bench::default();
+    bench.write("broken", format!("{BROKEN}\n"));
+    let files =
+        ["$ANTITHESIS_SDK_LOCAL_OUTPUT", "$ANTITHESIS_OUTPUT_DIR/sdk.jsonl", "/tmp/sdk.jsonl"];
+    for (run, file) in files.into_iter().enumerate() {
+        let first = "{ path: sh, args: [-c, ': > $ANTITHESIS_SDK_LOCAL_OUTPUT'], user: 0 }";
+        let second = format!(
+            "{{ path: sh, args: [-c, 'cat /scenario/broken >> {file}'], user: 77, start_time: 9s }}"
+        );
+        let text = scenario("", &format!("{first}, {second}"))
+            + "\nfaults: [{ do: crash, at: 1s, for: 1s }]";
+        bench.run(&text, &format!("run{run}"), "").expect(1).says("`one leader` was false");
+    }
+}
+
+#[test]
+fn a_host_with_test_commands_passes_only_if_the_scenario_says_so() {
+    let bench = Bench::default();
+    bench.write("commands/test/v1/bank/parallel_driver_pay", "#!/bin/sh\nexit 1\n");
+    let with = |settings: &str| {
+        format!(
+            "general: {{ stop_time: 1s }}\nhosts: {{ h: {{ {settings}, processes: [{{ path: 'true' }}] }} }}"
+        )
+    };
+    let (whole, one) =
+        ("/opt/antithesis: { bind: commands }", "/opt/antithesis/test/v1/a/first_x: { text: x }");
+    for (run, files) in [whole, one].into_iter().enumerate() {
+        let files = format!("files: {{ {files} }}");
+        bench
+            .run(&with(&files), &format!("run{run}"), "")
+            .expect(1)
+            .says("were not run: h has them");
+        bench
+            .run(&with(&(files + ", ignore_test_commands: true")), &format!("said{run}"), "")
+            .expect(0);
+    }
+}

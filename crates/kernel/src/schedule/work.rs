@@ -21,7 +21,8 @@ const NANOS_PER_SECOND: u128 = 1_000_000_000;
 /// spread over that many counters.
 const SLICE: Span = Span::from_micros(20);
 const MIN_SLICE_WORK: u64 = 256;
-const MAX_SLICE_WORK: u64 = 1 << 20;
+/// A quick processor gets shorter slices, so that its threads are cut as often for the same work.
+const MAX_SLICE_WORK: u64 = 40_000;
 /// Most cuts come within this many instructions of the start of a block. One in four comes within
 /// twice as many, and so on, up to the longest block.
 const USUAL_CUT: u64 = 8;

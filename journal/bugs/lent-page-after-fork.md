@@ -1,7 +1,7 @@
-# Open: the reader of a pipe sees the first store after a `fork` into a lent page
+# A limit: the reader of a pipe sees the first store after a `fork` into a lent page
 
 **How it shows.** A process gives `vmsplice` a page that it hasn't written since a `fork`, and then stores into it. On Linux the store goes to a copy, so the reader gets the old bytes. Here it gets the new
-([script](../../tests/known_bugs/linux/lent-page-after-fork/run.sh)). Only a program that changes a buffer while it is lent can tell.
+([script](../../tests/limits/lent-page-after-fork/run.sh)). Only a program that changes a buffer while it is lent can tell.
 
 **Cause.** The real kernel copies such pages, unseen. So we don't know whether a page has been written since the `fork`, and its bytes don't say: a store may have left them as they were.
 
@@ -24,5 +24,7 @@ And it missed every page whose other holders had ended or run another program, a
 **What is left.** A fix is possible, but must see the first store into every private page after every `fork`, since any process may call `vmsplice` later. The [watch on files](store-dated-late.md) would do that for a signal
 and a real `mprotect` for each page, in every shell and server. And its fallback for many runs of pages forgets just what is needed here. A hash of all private memory at each `fork` would only tell when to stop by name.
 Whether the real page is shared depends on the machine's swapping and merging of pages, so asking the real kernel would break replays.
+
+**Why it is a stated limit, and no open bug.** Only a program that changes a buffer which it has lent can tell, and such a program has a race on Linux too.
 
 **Found by:** not recorded.

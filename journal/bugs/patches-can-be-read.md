@@ -1,4 +1,4 @@
-# Open: a program can read its patches
+# A limit: a program can read its patches
 
 **How it shows.** A checksum of code in memory fails, and so does running a copy of a patched call site.
 
@@ -18,6 +18,8 @@ Nor are fences counted then, without which [a JVM's spins](../../docs/spins.md#l
 
 **Why there is no warning.** A load from a page that can run raises no event. The file doesn't tell either: `lea code(%rip), %rdi; call f` is a self-test if `f` is `memcmp`, and a callback if it is `atexit`. What a program sees is the same on every machine. [Overwriting patched code](overwritten-call-stays.md) works.
 
-**Script.** `tests/known_bugs/linux/patches-can-be-read`.
+**Script.** `tests/limits/patches-can-be-read`.
+
+**Why it is a stated limit, and no open bug.** It is the same on every machine, the program fails loudly, and counted execution cures it. A failed run whose last lines speak of a self-test or of Valgrind gets that hint.
 
 **Found by:** not recorded.

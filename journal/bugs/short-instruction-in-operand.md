@@ -1,4 +1,4 @@
-# Open: a short instruction inside another reaches the real processor
+# A limit: a short instruction inside another reaches the real processor
 
 **How it shows.** A jump into the middle of a file's instruction finds an `rsqrtss` there, which gives the real processor's approximation. The same goes for `rcpps`, the x87 unit's instructions, most of those that read system tables, TSX, loads of segment registers and branches with an odd prefix. No compiler writes such a jump.
 
@@ -14,6 +14,8 @@
 
 So nearly all code would be translated, with a fault after each syscall. [Counted execution](../../docs/counted.md) translates all of it with no such fault, and misses none.
 
-**Script.** `tests/known_bugs/digests/short-instruction-in-operand`.
+**Script.** `tests/limits/short-instruction-in-operand`.
+
+**Why it is a stated limit, and no open bug.** No compiler writes such a jump, the processor can't trap it, and the one cure, translating all code, is what counted execution is. So it is a term of the first promise.
 
 **Found by:** not recorded.

@@ -1,4 +1,4 @@
-# Open: a program that looks for the shim's state can overwrite it
+# A limit: a program that looks for the shim's state can overwrite it
 
 **How it shows.** A guest reads the [place](wild-stores.md) out of the shim's code, and changes what the encoder remembers. The trace has a wrong record and a right checksum. A random pointer lands in the shim's writable memory once in 40 million times. A load of the shim's 4 MiB of code, or a store to its 512 KiB of idle stack, harms nothing, but doesn't crash.
 
@@ -14,6 +14,8 @@
 | protection keys | not built: our processors have none to test on, and a store would crash on one machine and work on the next |
 | decoding each record again, against a hash of it as it was made | not built: the hash would lie beside the model, and the same store into any other state of the kernel gives wrong records that hash right |
 
-**Script.** `tests/known_bugs/digests/sought-store-in-trace`.
+**Script.** `tests/limits/sought-store-in-trace`.
+
+**Why it is a stated limit, and no open bug.** It takes a guest that means harm, and no protection within one address space stops that. Tidelock says that it is no sandbox.
 
 **Found by:** not recorded.

@@ -1,4 +1,4 @@
-# Open: in native code, undefined flags are the vendor's
+# A limit: in native code, undefined flags are the vendor's
 
 **How it shows.** After `imul`, `bsf` or `div`, some flags differ between Intel and AMD. A program that isn't counted and looks at them, or prints a signal's context, can have another digest on the other make.
 
@@ -28,6 +28,8 @@ We did not keep it. No program would run natively any more, and at that rate the
 
 **Why the kernel can't hide them.** Take `cmp; jmp L` and `imul; jmp L`, with operands that leave the same registers, and a fault at `L`. The kernel sees the same state. The first program needs its sign flag back, and may read it in its handler. The second must not be shown it.
 
-**Script.** `tests/known_bugs/digests/undefined-flags`.
+**Script.** `tests/limits/undefined-flags`.
+
+**Why it is a stated limit, and no open bug.** No compiled code reads these flags, and the one cure is what counted execution does. So it is a term of the first promise.
 
 **Found by:** not recorded.

@@ -1,5 +1,6 @@
-//! Each bug that is still open has a script, `known_bugs/CLASS/NAME/run.sh`, that is expected to
-//! fail, and a line under the README's "Known issues". A fix deletes both, and adds an ordinary test.
+//! Each bug that is still open has a script, `known_bugs/CLASS/NAME/run.sh`, and each stated limit one
+//! in `limits/NAME`. It is expected to fail, and the manual links to it. A fix deletes both the script
+//! and the line, and adds an ordinary test.
 //!
 //! A script takes the binary. It exits with 1 while its bug is there, with 0 once it is gone, and
 //! with 2 if this machine can't show it. A file named `by-chance` beside it says why it may exit with
@@ -7,39 +8,44 @@
 
 use std::collections::BTreeSet;
 use std::fs;
+use std::path::PathBuf;
 use std::process::Command;
 
 use libtest_mimic::{Arguments, Completion, Failed, Trial};
 use tidelock_tests::{binary, execute, root};
 
-const FOLDER: &str = "tests/known_bugs/";
+/// Each folder of scripts, and the page that lists them.
+const LISTS: [(&str, &str); 2] =
+    [("tests/known_bugs/", "docs/known-issues.md"), ("tests/limits/", "docs/limits.md")];
 
 fn main() {
-    let mut trials = vec![Trial::test("the_readme_lists_each", the_readme_lists_each)];
-    for name in names() {
-        trials.push(Trial::ignorable_test(name.clone(), move || is_still_there(&name)));
+    let mut trials = Vec::new();
+    for (folder, page) in LISTS {
+        trials.push(Trial::test(format!("{page} lists each"), move || lists_each(page, folder)));
+        for name in names(folder) {
+            let path = root().join(folder).join(&name);
+            trials.push(Trial::ignorable_test(name, move || is_still_there(path)));
+        }
     }
     libtest_mimic::run(&Arguments::from_args(), trials).exit();
 }
 
-fn names() -> BTreeSet<String> {
-    let folder = root().join(FOLDER);
-    let scripts = glob::glob(&folder.join("*/*/run.sh").to_string_lossy()).unwrap().flatten();
-    let name = |script: std::path::PathBuf| {
-        Some(script.parent()?.strip_prefix(&folder).ok()?.to_str()?.to_owned())
-    };
+fn names(folder: &str) -> BTreeSet<String> {
+    let folder = root().join(folder);
+    let scripts = glob::glob(&folder.join("**/run.sh").to_string_lossy()).unwrap().flatten();
+    let name =
+        |script: PathBuf| Some(script.parent()?.strip_prefix(&folder).ok()?.to_str()?.to_owned());
     scripts.filter_map(name).collect()
 }
 
-fn the_readme_lists_each() -> Result<(), Failed> {
-    let readme = fs::read_to_string(root().join("README.md"))?;
-    let listed = readme.split(FOLDER).skip(1).filter_map(|rest| rest.split_once("/run.sh)"));
-    assert_eq!(BTreeSet::from_iter(listed.map(|it| it.0.to_owned())), names());
+fn lists_each(page: &str, folder: &str) -> Result<(), Failed> {
+    let text = fs::read_to_string(root().join(page))?;
+    let listed = text.split(folder).skip(1).filter_map(|rest| rest.split_once("/run.sh)"));
+    assert_eq!(BTreeSet::from_iter(listed.map(|(name, _)| name.to_owned())), names(folder));
     Ok(())
 }
 
-fn is_still_there(name: &str) -> Result<Completion, Failed> {
-    let folder = root().join(FOLDER).join(name);
+fn is_still_there(folder: PathBuf) -> Result<Completion, Failed> {
     let mut script = Command::new(folder.join("run.sh"));
     let ended = execute(script.arg(binary("tidelock")).current_dir(root()));
     let said = format!("{}{}", ended.stdout, ended.stderr);

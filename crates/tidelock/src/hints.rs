@@ -37,6 +37,7 @@ pub fn after_failure(
         if let Some(lines) = last_lines(&path).ok().filter(|lines| !lines.is_empty()) {
             hints.push(format!("note: {} ends with:{lines}", path.display()));
             hints.extend(hidden_file(&lines, &run.manifest().inputs));
+            hints.extend(reads_own_code(&lines));
         }
     }
     let plan = run.world().plan(host);
@@ -62,6 +63,16 @@ pub fn after_failure(
         ));
     }
     Some(hints)
+}
+
+/// Patches break a program that checks or copies its own code.
+fn reads_own_code(last_lines: &str) -> Option<String> {
+    let lines = last_lines.to_lowercase();
+    let help = "help: a program that reads its own code sees Tidelock's patches; give it `execution: counted`";
+    ["self-test", "self test", "selftest", "integrity test", "valgrind"]
+        .iter()
+        .any(|word| lines.contains(word))
+        .then(|| help.into())
 }
 
 /// A daemon that gives up often tells only syslog, while the script that started it succeeds and

@@ -51,7 +51,7 @@ fn bugs() -> Result<String> {
 <!-- Written by `cargo xtask docs` from the entries' titles. -->
 
 Each entry says how a bug showed, what caused it, how it was fixed, which test shows it, and what the fix cost.
-Those that are still open are under [Known issues](../../README.md#known-issues).
+Those that are still open are under [Known issues](../../docs/known-issues.md).
 
 ",
     );

@@ -81,7 +81,7 @@ fn judge_hosts(
         for allowance in allowances {
             verdict.allowed.entry(allowance.name.clone()).or_default();
         }
-        let contract = Contract { host, plan, allowances };
+        let contract = Contract { host, plan, allowances, is_interrupted: run_end.is_interrupted };
         findings.extend(contract.judge(draft, sound_disk, &mut verdict.allowed)?);
         findings.extend(endings::judge(host, plan, summary, run_end, &calm_since));
     }

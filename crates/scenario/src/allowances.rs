@@ -7,6 +7,7 @@ use std::sync::LazyLock;
 use regex::Regex;
 use tidelock_protocol::HostId;
 use tidelock_protocol::record::Status;
+use tidelock_protocol::world::AllowedEnd;
 
 use crate::Scenario;
 use crate::document::values::{LinePart, ProgramName};
@@ -26,7 +27,7 @@ pub struct EndFacts<'a> {
     pub last_lines: Vec<&'a str>,
     /// Whether the process itself made a report in that time.
     pub has_reported: bool,
-    /// The scenario started it, and no `restart` policy starts it again.
+    /// The scenario started it, and its `restart` policy, if it has one, doesn't start it again in time.
     pub is_final_state: bool,
     /// It may be giving up after an error of the disk.
     pub follows_disk_error: bool,
@@ -80,14 +81,13 @@ impl Allowance {
         }
     }
 
-    /// The program whose ends it may permit, or `*`.
-    pub(crate) fn program_that_may_end(&self) -> Option<&str> {
-        match &self.terms {
-            Terms::Entry(entry) => {
-                entry.status().map(|_| entry.program.as_ref().map_or("*", |name| &name.0))
-            }
-            Terms::MayCrash(name) => Some(&name.0),
-        }
+    /// The ends that it may permit.
+    pub(crate) fn end(&self) -> Option<AllowedEnd> {
+        let (program, status) = match &self.terms {
+            Terms::Entry(entry) => (entry.program.as_ref(), Some(entry.status()?)),
+            Terms::MayCrash(name) => (Some(name), None),
+        };
+        Some(AllowedEnd { program: program.map_or("*", |name| &name.0).into(), status })
     }
 }
 

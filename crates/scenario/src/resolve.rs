@@ -237,13 +237,7 @@ impl<'a> Resolver<'a> {
             absent: self.all_of(host, |given| given.absent).map(|it| it.0.clone()).collect(),
             send_buffer: scenario.document.socket_buffer(&SEND_BUFFER)?,
             receive_buffer: scenario.document.socket_buffer(&RECEIVE_BUFFER)?,
-            may_crash: Vec::from_iter(
-                scenario
-                    .allowances_of(host)
-                    .iter()
-                    .filter_map(Allowance::program_that_may_end)
-                    .map(String::from),
-            ),
+            allowed_ends: scenario.allowances_of(host).iter().filter_map(Allowance::end).collect(),
             first_pid: self
                 .setting(host, |given| given.first_pid)
                 .map_or(DEFAULT_FIRST_PID, |range| self.draw(host, "first pid", **range).0 as u32),

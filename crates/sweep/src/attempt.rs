@@ -47,6 +47,7 @@ pub(crate) struct AttemptRecord {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
+#[expect(clippy::large_enum_variant, reason = "most events are results")]
 pub(crate) enum Event {
     /// The run has a result. This is written last, and only after every part that it names.
     Ran(RunResult),
@@ -93,6 +94,12 @@ pub struct RunResult {
     /// Assertions that some seed must meet, and whether this one did.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub sometimes: BTreeMap<String, bool>,
+    /// The `failures` that follow from another, each with that one.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub consequences: BTreeMap<String, String>,
+    /// How much each entry of the scenario's `allow` has permitted.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub allowed: BTreeMap<String, u64>,
     pub worker: String,
     pub is_rerun: bool,
     /// Whether the run was packed, and is to be confirmed by an unpacked rerun.

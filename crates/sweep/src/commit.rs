@@ -138,6 +138,8 @@ impl<'a> PendingCommit<'a> {
             outcome: manifest.verdict.outcome,
             failures,
             sometimes: manifest.verdict.sometimes.clone(),
+            consequences: manifest.verdict.consequences(),
+            allowed: manifest.verdict.allowed.clone(),
             worker: self.runner.name.clone(),
             is_rerun: finished.is_rerun,
             started_ms: self.attempt.started_ms,

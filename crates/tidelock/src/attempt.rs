@@ -15,9 +15,9 @@ use tidelock_trace::show::call_name;
 use tidelock_trace::summary::{End, Excuse};
 use tidelock_trace::{Detail, Durability, Failure, Outcome, Verdict};
 
-use crate::allowances;
 use crate::error::{Exit, Result};
 use crate::output::note;
+use crate::verdicts;
 
 /// Of failures, spinners and other notes, this many of each are shown.
 const LISTED: usize = 10;
@@ -171,7 +171,7 @@ pub fn summarise(finished: &Finished) -> Exit {
         }),
     );
     let used = manifest.verdict.allowed.iter().filter(|&(_, &uses)| uses > 0);
-    list("entries", used.map(|(entry, &uses)| format!("note: {}", allowances::line(entry, uses))));
+    list("entries", used.map(|(entry, &uses)| format!("note: {}", verdicts::uses_of(entry, uses))));
     list_failures(&manifest.verdict);
 
     let unmet = manifest.verdict.sometimes.iter().filter(|&(_, &is_met)| !is_met);
@@ -209,14 +209,10 @@ fn list_failures(verdict: &Verdict) {
     let mut seen = BTreeSet::new();
     let (firsts, repeats): (Vec<_>, Vec<_>) =
         failures.iter().partition(|failure| seen.insert(&failure.signature));
-    let is_root = |signature: &String| {
-        firsts.iter().any(|first| first.follows.is_none() && first.signature == *signature)
-    };
-    for root in firsts.iter().filter(|first| !first.follows.as_ref().is_some_and(is_root)) {
+    let causes = verdict.consequences();
+    for root in firsts.iter().filter(|first| !causes.contains_key(&first.signature)) {
         note(format_args!("failed: {}", describe(root)));
-        let follows_it = |other: &&&Failure| {
-            root.follows.is_none() && other.follows.as_ref() == Some(&root.signature)
-        };
+        let follows_it = |other: &&&Failure| causes.get(&other.signature) == Some(&root.signature);
         for follower in firsts.iter().filter(follows_it) {
             note(format_args!("  and then: {}", describe(follower).replace('\n', "\n  ")));
         }

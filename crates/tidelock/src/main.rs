@@ -2,7 +2,6 @@
 //! goes to stdout; progress and diagnostics go to stderr.
 
 mod allocator;
-mod allowances;
 mod arguments;
 mod attempt;
 mod checkers;
@@ -18,6 +17,7 @@ mod provenance;
 mod python;
 mod sweeping;
 mod variants;
+mod verdicts;
 
 use std::process::ExitCode;
 use std::sync::LazyLock;

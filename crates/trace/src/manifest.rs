@@ -79,11 +79,18 @@ impl Verdict {
         all.filter(|signature| seen.insert(*signature)).cloned().collect()
     }
 
-    /// The signatures whose first failure [follows](Failure::follows) from another, each with that one's.
+    /// The signatures to show beneath another, each with that one, which is itself beneath none. They go by
+    /// what their first failure [follows](Failure::follows) from.
     pub fn consequences(&self) -> BTreeMap<String, String> {
-        let mut seen = BTreeSet::new();
-        let firsts = self.failures.iter().filter(|failure| seen.insert(&failure.signature));
-        firsts.filter_map(|first| Some((first.signature.clone(), first.follows.clone()?))).collect()
+        let mut causes = BTreeMap::new();
+        for failure in &self.failures {
+            let root = failure.follows.as_ref().filter(|cause| causes.get(cause) == Some(&None));
+            causes.entry(&failure.signature).or_insert(root);
+        }
+        causes
+            .into_iter()
+            .filter_map(|(effect, cause)| Some((effect.clone(), cause?.clone())))
+            .collect()
     }
 }
 

@@ -175,7 +175,7 @@ impl HostSummary {
             Action::EndedByFault | Action::GaveUp | Action::FailsUnseen | Action::WillRestart => {
                 self.remarks.push((id, action));
             }
-            Action::CrashAllowed | Action::LeavesDaemons(_) | Action::MayHaveLostDaemon(_) => {}
+            Action::LeavesDaemons(_) => {}
         }
     }
 

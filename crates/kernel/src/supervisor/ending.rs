@@ -43,30 +43,22 @@ pub fn on_exit(kernel: &mut Kernel, pid: Pid, status: Status) {
     record_last_words(kernel, pid, status);
     let is_leader = service::leaders(kernel, place).contains(&pid);
     let cause = cause_of(kernel, place, pid, is_leader, status);
-    let fails_unseen =
-        !matches!(cause, Cause::Strikes(_)) && fails_unseen(kernel, place, pid, status);
-    if fails_unseen {
+    if !matches!(cause, Cause::Strikes(_)) && fails_unseen(kernel, place, pid, status) {
         record(kernel, place, Some(pid), Action::FailsUnseen);
+        if recent_disk_error(kernel, place, status).is_none() {
+            report_failure(kernel, pid, status);
+        }
     }
-    let (now, children) =
-        (kernel.now, kernel.tasks.select(|child| child.parent == pid && !child.is_zombie()));
-    let start = &mut service(kernel, place).start;
-    start.struck.remove(&pid);
-    start.stopping.remove(&pid);
-    start.orphaned.remove(&pid);
-    start.orphaned.extend(children.into_iter().map(|child| (child, now)));
+    leave_family(kernel, place, pid);
     // A daemon may give up before its launcher has exited.
     if let Some(error) = recent_disk_error(kernel, place, status)
         && !is_leader
-        && status != Status::Exited(0)
         && !readiness::is_probing(kernel, place, pid)
     {
         service(kernel, place).start.lost_child_to = Some(error);
-        if !status.is_crash() {
+        if matches!(status, Status::Exited(1..)) {
             record(kernel, place, Some(pid), Action::GaveUp);
         }
-    } else if fails_unseen && matches!(cause, Cause::Itself) {
-        report_failure(kernel, pid, status);
     }
     match cause {
         Cause::Strikes(strikes) => {
@@ -106,6 +98,15 @@ fn record_last_words(kernel: &mut Kernel, pid: Pid, status: Status) {
     if traceback.is_some() {
         kernel.record_event(Event::EndsInTraceback { process: pid.0 });
     }
+}
+
+fn leave_family(kernel: &mut Kernel, place: u32, pid: Pid) {
+    let children = kernel.tasks.select(|child| child.parent == pid && !child.is_zombie());
+    let (now, start) = (kernel.now, &mut service(kernel, place).start);
+    start.struck.remove(&pid);
+    start.stopping.remove(&pid);
+    start.orphaned.remove(&pid);
+    start.orphaned.extend(children.into_iter().map(|child| (child, now)));
 }
 
 /// The service has ended for good.
@@ -251,11 +252,12 @@ fn end_by_itself(kernel: &mut Kernel, place: u32, pid: Pid, status: Status) {
 }
 
 /// Lets the run end at this failure, unless the scenario may allow it. Only the verdict can tell that.
-fn report_failure(kernel: &mut Kernel, pid: Pid, _status: Status) {
+fn report_failure(kernel: &mut Kernel, pid: Pid, status: Status) {
     let process = kernel.process_of(pid);
     let (program, place) = (process.program.clone(), process.origin);
-    let paths = [&*program, &view(kernel, place).1.path];
-    if !paths.iter().any(|path| kernel.plan.lets_crash(service::file_name(path))) {
+    let names = [&*program, &view(kernel, place).1.path].map(service::file_name);
+    let mut allowed = kernel.plan.allowed_ends.iter();
+    if !allowed.any(|end| names.iter().any(|name| end.covers(name, status))) {
         barrier::report_failure(kernel);
     }
 }

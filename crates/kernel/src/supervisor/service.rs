@@ -50,7 +50,7 @@ pub struct Start {
     pub orphaned: BTreeMap<Pid, Instant>,
     /// The latest injected disk error that any of the family has had.
     pub disk_error: Option<DiskError>,
-    /// The same, if a descendant has failed soon after it.
+    /// The same, if a descendant has ended soon after it.
     pub lost_child_to: Option<DiskError>,
     /// What the leader, or the last of these to end, has left. A job that one has cast off since is none.
     pub daemons: Vec<Pid>,

@@ -17,11 +17,9 @@ pub enum Action {
     EndedByFault,
     /// The process, whose end is recorded next, ends soon after an error from a fault of the disk.
     GaveUp,
-    /// The process, whose end is recorded next, crashes as the scenario allows it to.
-    CrashAllowed,
     /// The process, whose end is recorded next, is to be started again by its restart policy.
     WillRestart,
-    /// The descendant, whose end is recorded next, exits with a failure that no parent will see.
+    /// The daemon, whose end is recorded next, fails, and no parent will see that.
     FailsUnseen,
     /// While it is not ready, it reads a line of an old log that would be its sign if it wrote that.
     ReadsOldSign,
@@ -31,8 +29,6 @@ pub enum Action {
     MayRepeatSign,
     /// The process that the scenario started ends as expected, or a daemon ends, and so many run on.
     LeavesDaemons(u32),
-    /// So many run on, and there might be more but for an error from a fault of the disk.
-    MayHaveLostDaemon(u32),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -111,12 +107,10 @@ impl fmt::Display for Action {
             Self::TakesOver => "hands over to this successor",
             Self::EndedByFault => "ends because of a fault",
             Self::GaveUp => "gives up after an error of the disk",
-            Self::CrashAllowed => "is allowed to crash",
             Self::FailsUnseen => "loses a daemon",
             Self::LeavesDaemons(0) => "leaves no daemon",
             Self::LeavesDaemons(1) => "leaves a daemon",
             Self::LeavesDaemons(count) => return write!(f, "leaves {count} daemons"),
-            Self::MayHaveLostDaemon(_) => "may have lost a daemon to an error of the disk",
             Self::WillRestart => "will be restarted",
         })
     }

@@ -7,7 +7,6 @@ use core::net::Ipv4Addr;
 
 use zerocopy::IntoBytes;
 
-use super::lifecycle::Meaning;
 use super::{
     AddressSlot, Chance, Conditions, Extent, Header, HostPlan, HostRow, NO_GATEWAY, Route, World,
     address_slots, folded, probe_order,
@@ -170,21 +169,12 @@ impl World<'_> {
         self.rewrite(self.hosts().map(|host| self.row(host)).collect(), edit)
     }
 
-    /// The table of the same world with no faults or chaos, in which nothing ends a run before `stop_time`.
-    pub fn without_faults(&self, stop_time: Instant) -> Vec<u8> {
-        let changes = Extent { start: 0, end: 0 };
-        let rows = self.hosts().map(|host| HostRow { changes, ..self.row(host) }).collect();
-        World { header: Header { stop_time, ..self.header }, ..*self }.rewrite(rows, |_, plan| {
-            (plan.faults, plan.triggered, plan.chaos, plan.when_failed) = Default::default();
-            plan.watches.retain(|it| !matches!(it.meaning, Meaning::Trigger(_)));
-            plan.processes.iter_mut().for_each(|it| it.lifecycle.when_done = None);
-        })
-    }
-
     /// The table of the same world up to `stop_time`, in which the disk of `host` works `since` then.
+    /// No failure ends it sooner.
     pub fn with_sound_disk(&self, host: HostId, since: Instant, stop_time: Instant) -> Vec<u8> {
         World { header: Header { stop_time, ..self.header }, ..*self }.with_plans(|other, plan| {
             plan.sound_disk_from = (other == host).then_some(since);
+            plan.when_failed = None;
         })
     }
 

@@ -5,7 +5,7 @@ use alloc::vec::Vec;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{HostId, Instant, Span};
+use crate::{HostId, Span};
 
 /// How long a program may take to give up after an error from the disk.
 pub const GRACE_AFTER_DISK_ERROR: Span = Span::from_secs(10);
@@ -13,9 +13,6 @@ pub const GRACE_AFTER_DISK_ERROR: Span = Span::from_secs(10);
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Lifecycle {
     pub runs: Runs,
-    /// A control has shown that it leaves at least so many daemons if no fault strikes. Each number counts
-    /// from the time at which the doubt arose, so that it changes nothing before, and until the next one's.
-    pub daemons: Vec<(Instant, u32)>,
     pub restart: Option<Restart>,
     pub ready: Readiness,
     /// How long a later start may go without its sign of readiness, if the scenario says.
@@ -31,15 +28,10 @@ pub struct Lifecycle {
     pub when_started: Vec<Barrier>,
 }
 
-/// How many of its [`Lifecycle::daemons`] a process needs `at` that time.
-pub fn daemons_needed(daemons: &[(Instant, u32)], at: Instant) -> u32 {
-    daemons.iter().rfind(|it| it.0 <= at).map_or(0, |it| it.1)
-}
-
 /// What becomes of a process that has ended as expected.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Runs {
-    /// It is started again only if a fault ends descendants that it has left running.
+    /// It is started again only if a fault has ended, or may have ended, a daemon of its.
     #[default]
     AsNeeded,
     /// It is never started again, and what it wrote is synced.

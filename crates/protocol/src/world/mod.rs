@@ -24,8 +24,8 @@ pub use self::builder::{HostEntry, WorldBuilder};
 pub use self::conditions::{Chance, Conditions, Link, Path, Route};
 use self::network::Lan;
 pub use self::plan::{
-    DiskFault, FileOwner, FileSource, HostFault, HostPlan, Masking, PlannedFile, ProcessPlan,
-    Shutdown, SocketBuffer, TimedFault,
+    AllowedEnd, DiskFault, FileOwner, FileSource, HostFault, HostPlan, Masking, PlannedFile,
+    ProcessPlan, Shutdown, SocketBuffer, TimedFault,
 };
 use crate::{HostId, Instant, Span, prefetch};
 

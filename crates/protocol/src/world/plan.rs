@@ -53,10 +53,8 @@ pub struct HostPlan {
     pub send_buffer: Option<SocketBuffer>,
     pub receive_buffer: Option<SocketBuffer>,
     pub network: NetworkPlan,
-    /// The file names of programs that may die of a fault signal or abort. `*` stands for all.
-    pub may_crash: Vec<String>,
-    /// A report that has one of these texts shows no defect.
-    pub harmless_reports: Vec<String>,
+    /// The failures that don't end a run early, since the scenario may allow them.
+    pub allowed_ends: Vec<AllowedEnd>,
     /// The first process id of the first boot.
     pub first_pid: u32,
     /// In the scenario's order, which is not always that of their start times.
@@ -78,8 +76,6 @@ pub struct HostPlan {
     pub allowance: Option<u64>,
     /// Where to report a failure, if the first one is to end the run.
     pub when_failed: Option<Barrier>,
-    /// Only in a control: processes, with the times of their exits, whose status is changed to 0.
-    pub forced_successes: Vec<(u32, Instant)>,
     /// Only in a control: from when faults of the disk have no effect.
     pub sound_disk_from: Option<Instant>,
 }
@@ -93,6 +89,22 @@ pub enum Masking {
     All,
     /// From nobody. But whoever may have kept one can't make the service ready.
     Kept,
+}
+
+/// As much of an entry of `allow` as a host can check.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct AllowedEnd {
+    /// A file name. `*` stands for all.
+    pub program: String,
+    /// `None` stands for all.
+    pub status: Option<Status>,
+}
+
+impl AllowedEnd {
+    pub fn covers(&self, program: &str, status: Status) -> bool {
+        (self.program == "*" || self.program == program)
+            && self.status.is_none_or(|allowed| allowed == status)
+    }
 }
 
 /// Something that is laid over the host's root before anything runs.
@@ -139,11 +151,6 @@ pub struct SocketBuffer {
 impl HostPlan {
     pub fn hostname(&self) -> &str {
         self.hostname.as_ref().unwrap_or(&self.name)
-    }
-
-    /// Whether `may_crash` covers the program with this file name.
-    pub fn lets_crash(&self, program: &str) -> bool {
-        self.may_crash.iter().any(|name| name == "*" || name == program)
     }
 
     pub fn has_counted_process(&self) -> bool {

@@ -125,7 +125,7 @@ fn headline(BadEnd { ending, objection, .. }: &BadEnd<'_>) -> String {
         Role::Leader { started_as, .. } if end.is_restarted => {
             format!("{started_as}.{id}: {}, which its `restart` doesn't excuse", end.status)
         }
-        Role::Leader { started_as, planned } => {
+        Role::Leader { started_as, planned, .. } => {
             wrong_state(&format!("{started_as}.{id}"), end.status, planned)
         }
         Role::Daemon => format!("the daemon {}.{id}: {}", end.program, end.status),

@@ -20,6 +20,7 @@ use self::breach::{BadEnd, BadReport, Objection};
 use crate::Result;
 use crate::controls::SoundDisk;
 use crate::findings::Finding;
+use crate::service::Service;
 use crate::transcript::{Report, Transcript};
 
 /// What a service writes for this long before a process ends counts as that one's last words.
@@ -36,6 +37,8 @@ pub struct Contract<'a> {
     pub host: HostId,
     pub plan: &'a HostPlan,
     pub allowances: &'a [Allowance],
+    /// The run was cut short, so nobody is blamed for a restart that was still to come.
+    pub is_interrupted: bool,
 }
 
 /// The end of a process that no fault has ended.
@@ -51,7 +54,12 @@ struct Ending<'a> {
 #[derive(Clone, Copy)]
 enum Role<'a> {
     /// The process that the scenario started, or its successor.
-    Leader { planned: &'a ProcessPlan, started_as: &'a str },
+    Leader {
+        planned: &'a ProcessPlan,
+        started_as: &'a str,
+        /// Its policy starts it again, or would but for a fault or an early end of the run.
+        comes_back: bool,
+    },
     /// It has outlived its parent.
     Daemon,
     /// Its exit status is its parent's business.
@@ -120,9 +128,15 @@ impl Contract<'_> {
 
     fn conduct<'a>(&'a self, draft: &'a Draft) -> Result<Conduct<'a>> {
         let summary = &draft.hosts[self.host.index()];
+        let places = 0..self.plan.processes.len() as u32;
+        let services = Vec::from_iter(places.map(|place| Service::of(summary, place)));
         let leaders = summary.processes.iter().filter_map(|start| {
             let planned = &self.plan.processes[start.planned as usize];
-            let role = Role::Leader { planned, started_as: &start.program };
+            let service = &services[start.planned as usize];
+            let is_last = service.starts.last().is_some_and(|&last| std::ptr::eq(last, start));
+            let comes_back = planned.lifecycle.restart.is_some()
+                && (!is_last || service.is_kept_down() || self.is_interrupted);
+            let role = Role::Leader { planned, started_as: &start.program, comes_back };
             Some(Ending {
                 id: start.leader,
                 place: Some(start.planned),
@@ -232,7 +246,7 @@ impl<'a> Conduct<'a> {
             status: end.status,
             last_lines: last_words.iter().map(|said| said.text.as_str()).collect(),
             has_reported: reports.any(|report| report.process == id && report.at <= end.at),
-            is_final_state: matches!(role, Role::Leader { planned, .. } if planned.lifecycle.restart.is_none()),
+            is_final_state: matches!(role, Role::Leader { comes_back: false, .. }),
             follows_disk_error,
         }
     }

@@ -12,6 +12,7 @@ use tidelock_trace::Outcome;
 use tidelock_untrusted::Escaped;
 
 use crate::error::Exit;
+use crate::verdicts;
 
 /// One word for where a seed stands.
 pub fn status(state: &State) -> &'static str {
@@ -73,6 +74,10 @@ pub fn results<'a>(state: &State<'a>) -> Vec<&'a RunResult> {
         State::Diverged(results) => results.clone(),
         _ => Vec::new(),
     }
+}
+
+fn result_of(history: &History) -> Option<&RunResult> {
+    results(&history.state()).first().copied()
 }
 
 /// The command that looks into it, if it has a trace.
@@ -165,7 +170,9 @@ pub fn summary(sweep: &Sweep, survey: &Survey, policy: &Policy, unmet: &Unmet) -
     let mut groups = BTreeMap::<_, Vec<&History>>::new();
     for history in survey.values() {
         for trouble in troubles(history, policy) {
-            groups.entry(trouble).or_default().push(history);
+            if !result_of(history).is_some_and(|run| verdicts::is_consequence(run, &trouble.1)) {
+                groups.entry(trouble).or_default().push(history);
+            }
         }
     }
     let mut text = String::new();
@@ -173,6 +180,7 @@ pub fn summary(sweep: &Sweep, survey: &Survey, policy: &Policy, unmet: &Unmet) -
         let seeds = Seeds(members.iter().map(|history| history.name.seed).collect());
         let noun = if members.len() == 1 { "seed" } else { "seeds" };
         writeln!(text, "{status}: {cause}\n  {} {noun}: {seeds:.20}", members.len()).ok();
+        text += &verdicts::consequences(members.iter().copied().filter_map(result_of), &cause);
         for command in members.iter().take(COMMANDS).filter_map(|it| replay_command(sweep, it)) {
             writeln!(text, "  {command}").ok();
         }
@@ -180,6 +188,7 @@ pub fn summary(sweep: &Sweep, survey: &Survey, policy: &Policy, unmet: &Unmet) -
             text += "  --retry tries again\n";
         }
     }
+    text += &verdicts::allowed(survey.values().filter_map(result_of));
     unmet.lines().fold(text, |text, line| text + &line + "\n") + &totals(survey.values())
 }
 

@@ -9,6 +9,7 @@ mod fuzz;
 mod hunt;
 mod pgo;
 mod promises;
+mod python;
 mod sample;
 mod setup;
 mod soak;
@@ -25,6 +26,8 @@ enum Task {
     Hunt,
     /// Install what the tests need, then check formatting and lints, and run every test
     Test,
+    /// Lint the Python, and check its types
+    Python,
     /// Build a static binary, an archive, a Debian package and a container image, and try them out
     Dist,
     /// Write the pages of the documentation that follow from the code
@@ -55,6 +58,7 @@ fn main() -> Result<()> {
     match task {
         Task::Hunt => hunt::hunt(&shell),
         Task::Test => test::test(&shell),
+        Task::Python => python::check(&shell),
         Task::Dist => dist::dist(&shell),
         Task::Docs => docs::write(&shell),
         Task::Sample => sample::renew(&shell),

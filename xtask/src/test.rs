@@ -47,9 +47,11 @@ pub fn test(shell: &Shell) -> Result<()> {
     let mut jobs = build()?;
     println!("Built after {:.0?}.", started.elapsed());
 
-    let mut dist = Command::new(std::env::current_exe()?);
-    dist.arg("dist");
-    jobs.push(Job { name: "dist".into(), command: dist });
+    for task in ["dist", "python"] {
+        let mut command = Command::new(std::env::current_exe()?);
+        command.arg(task);
+        jobs.push(Job { name: task.into(), command });
+    }
     jobs.sort_by_key(|job| SLOWEST.iter().position(|name| *name == job.name).unwrap_or(usize::MAX));
     jobs.extend(CHECKS.map(|it| Job { name: format!("cargo {it}"), command: cargo(it) }));
     let failed = run_all(jobs);

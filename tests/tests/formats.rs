@@ -3,8 +3,10 @@
 
 use std::fs;
 
-use serde_json::Value;
-use tidelock_tests::{Bench, samples};
+use serde_json::{Value, json};
+use tidelock_inputs::Hash;
+use tidelock_tests::forgery::Members;
+use tidelock_tests::{Bench, alone, samples};
 
 /// What an old build got wrong: its format, the command, and the field that it should not have filled.
 const MISTAKES: [(u64, &str, &str); 1] = [
@@ -59,7 +61,8 @@ fn content(arguments: &str, stdout: &[u8]) -> Value {
     } else if arguments.contains("perfetto") {
         json(&text)
     } else if arguments.contains("--json") {
-        text.lines().map(json).collect()
+        // The builds of formats 3 and 4 left such calls out.
+        text.lines().map(json).filter(|row| row["still_waiting"] != true).collect()
     } else if arguments.starts_with("trace scenario") {
         text.lines().filter(|line| line.contains("{ do: ")).collect()
     } else {
@@ -94,4 +97,90 @@ fn the_runs_of_each_format_read_as_their_own_build_read_them() {
 #[test]
 fn the_stores_of_each_format_read_as_their_own_build_read_them() {
     samples::formats().for_each(|format| compare(format, |command| !command.contains("runs/")));
+}
+
+/// Each old format, with how a note names the build that made its sample.
+const RELEASES: [(u64, &str); 2] =
+    [(3, "0.1.0+7f01fb6bf3b8 (commit b49ecbf)"), (4, "0.1.0+9dcff261981d (commit 77cac5d)")];
+
+/// Replays to the end. Whether the digest holds depends on what has changed since.
+fn replay(bench: &Bench, arguments: &str, build: &str) {
+    let ended = bench.tidelock(&format!("replay {arguments}")).says(build).says(" simulated in ");
+    let expected = if ended.stdout.starts_with("identical: digest") { 0 } else { 1 };
+    ended.expect(expected).says("digest");
+}
+
+#[test]
+fn an_old_bundle_is_replayed_into_a_run_of_this_format() {
+    for (format, build) in RELEASES {
+        let bench = Bench::with_sample(format);
+        for name in ["chaos", "ends", "written"] {
+            replay(&bench, &format!("bundles/{name} --out {name}"), build);
+            bench.tidelock(&format!("verify {name}")).expect(0);
+            assert!(bench.json(&format!("{name}/manifest.json"))["format"].as_u64() > Some(format));
+        }
+        let ended = bench.tidelock("diff runs/chaos chaos");
+        assert!(matches!(ended.code, Some(0 | 1)) && ended.stderr.is_empty(), "{ended:?}");
+    }
+}
+
+#[test]
+fn a_run_from_an_old_store_is_replayed_and_bundled_with_its_own_manifest() {
+    for (format, build) in RELEASES {
+        let bench = Bench::with_sample(format);
+        bench.tidelock("fetch stores/sweep --seed 1 --out run --bundle bundle").expect(0);
+        replay(&bench, "run", build);
+        replay(&bench, "bundle", build);
+        // A bundle names each member by its hash, so the old build finds the bytes that it wrote.
+        let hash = Hash::of(&fs::read(bench.path("run/manifest.json")).unwrap());
+        let bundle = fs::read(bench.path("bundle")).unwrap().escape_ascii().to_string();
+        assert!(bundle.contains(&format!("contents/{hash}.zst")));
+    }
+}
+
+#[test]
+fn the_linkers_cache_in_format_3_is_no_changed_input() {
+    const CACHE: &str = "/.tidelock-linker/cache";
+    let mut old_cache = b"glibc-ld.so.cache1.1\0\0\0\0\x01".to_vec();
+    old_cache.resize(49, 0);
+    let bench = Bench::default();
+    bench.run(&alone("/bin/echo", "hi"), "run", "").expect(0);
+    for (name, cache) in [("old", &old_cache[..]), ("changed", b"another cache")] {
+        let mut run = Members::of_folder(&bench.path("run"));
+        run.edit("manifest.json", &mut |bytes| {
+            let mut manifest: Value = serde_json::from_slice(&bytes).unwrap();
+            manifest["inputs"][CACHE]["content"]["blake3"] = json!(Hash::of(cache));
+            manifest["version"] = "0.0.1+other".into();
+            format!("{manifest:#}").into()
+        });
+        run.write_folder(&bench.path(name));
+    }
+    bench.tidelock("bundle old").expect(0);
+    replay(&bench, "old", "0.0.1+other");
+    replay(&bench, "old.bundle", "0.0.1+other");
+    bench.tidelock("bundle changed").expect(2).says("an input has changed");
+}
+
+#[test]
+fn a_later_format_is_refused_by_its_number() {
+    let bench = Bench::with_sample(4);
+    let mut run = Members::of_folder(&bench.path("runs/stop"));
+    run.edit("manifest.json", &mut |_| format!("{:#}", json!({"format": 999})).into());
+    run.write_folder(&bench.path("later"));
+    for command in ["verify", "trace output", "replay", "bundle"] {
+        bench.tidelock(&format!("{command} later")).expect(2).says("format 999");
+    }
+}
+
+#[test]
+fn the_list_of_calls_in_json_has_those_that_never_returned() {
+    let bench = Bench::with_sample(4);
+    let list =
+        |options| bench.tidelock(&format!("trace syscalls runs/chaos --call poll {options}"));
+    let (text, rows) = (list("").expect(0).stdout, list("--json").expect(0).stdout);
+    assert_eq!(text.lines().count(), rows.lines().count());
+    let last: Value = serde_json::from_str(rows.lines().last().unwrap()).unwrap();
+    let expected = json!({"name": "poll", "result": null, "blocked": true, "still_waiting": true});
+    assert_eq!(loss(&expected, &last, None), None);
+    assert!(last["started_ns"].as_u64() < last["time_ns"].as_u64());
 }

@@ -24,14 +24,23 @@ fn reseal(bench: &Bench, change: impl Fn(&mut Value)) {
     run.write_folder(&bench.path("run"));
 }
 
-/// `cargo xtask fuzz readers` tries far more. `FORGERIES=FIRST..LAST` chooses the seeds here.
 #[test]
 fn forgeries_do_no_harm() {
-    let seeds = std::env::var("FORGERIES").unwrap_or("1..160".into());
+    try_forgeries("1..160", Originals::attack);
+}
+
+#[test]
+fn forgeries_do_no_harm_in_old_formats() {
+    try_forgeries("1..60", Originals::attack_with_old_format);
+}
+
+/// `cargo xtask fuzz readers` tries far more. `FORGERIES=FIRST..LAST` chooses the seeds here.
+fn try_forgeries(seeds: &str, attack: fn(&Originals, u64) -> Result<Vec<i32>, String>) {
+    let seeds = std::env::var("FORGERIES").unwrap_or(seeds.into());
     let (first, last) = seeds.split_once("..").unwrap_or((&seeds, &seeds));
     let originals = Originals::new(binary("tidelock"));
     let seeds = first.parse::<u64>().unwrap()..=last.parse().unwrap();
-    let cases: Vec<_> = seeds.into_par_iter().map(|seed| originals.attack(seed)).collect();
+    let cases: Vec<_> = seeds.into_par_iter().map(|seed| attack(&originals, seed)).collect();
     let problems: Vec<_> = cases.iter().filter_map(|case| case.clone().err()).collect();
     assert!(problems.is_empty(), "{}", problems.join("\n"));
 
@@ -71,6 +80,29 @@ fn another_build_tries_a_replay_and_says_whether_the_digest_held() {
 
     doctor(&bench, |manifest| manifest["seed"] = 99.into());
     bench.tidelock("replay run").expect(1).says("0.0.1+other").says("different: digest");
+}
+
+#[test]
+fn what_a_strangers_run_of_another_build_does_not_list_is_missing() {
+    let bench = Bench::default();
+    bench.write("key", "CANARY");
+    bench.write("folder/CANARY", "");
+    bench
+        .run(&alone("/bin/sh", "-c 'cat /scenario/key; ls /scenario/folder'"), "run", "")
+        .expect(0);
+    doctor(&bench, |manifest| {
+        manifest["version"] = "0.0.1+other".into();
+        let inputs = manifest["inputs"].as_object_mut().unwrap();
+        inputs.remove("/scenario/key").unwrap();
+        inputs["/scenario/folder"].as_object_mut().unwrap().remove("list").unwrap();
+    });
+    bench.tidelock("bundle run --allow-files").expect(0).says("0.0.1+other made this run");
+    for (run, out) in [("run", "again"), ("run.bundle", "unbundled")] {
+        let ended = bench.tidelock(&format!("replay {run} --out {out} --allow-files")).expect(1);
+        ended.says("only this build looked at").says("/scenario/key: missing");
+        assert_eq!(bench.output(out, "host", "stdout"), "");
+        assert!(bench.output(out, "host", "stderr").contains("No such file"));
+    }
 }
 
 #[test]

@@ -17,9 +17,10 @@ use crate::setup::run_cargo;
 const PACKAGES: &str = "-p tidelock -p tidelock-consistency -p tidelock-inputs -p tidelock-kernel -p tidelock-net \
                         -p tidelock-patch -p tidelock-protocol -p tidelock-scenario -p tidelock-trace \
                         -p tidelock-translate";
-const PROPERTIES: [&str; 21] = [
+const PROPERTIES: [&str; 22] = [
     "fuzz::programs::a_damaged_program_is_refused_or_loaded",
     "damage::a_forged_run_causes_no_panic",
+    "formats::events::tests::any_column_gives_events_or_is_malformed",
     "tampering::no_damaged_packet_breaks_a_stack_in_use",
     "hostile::no_segment_breaks_a_connection_in_use",
     "hostile::no_bytes_break_a_stack",
@@ -152,8 +153,11 @@ fn checked_tidelock() -> PathBuf {
 fn readers(cases: u64) -> Result<u64> {
     let originals = Originals::new(checked_tidelock());
     let first = u64::from(fastrand::u32(..));
-    let problems: Vec<_> =
-        (first..first + cases).filter_map(|it| originals.attack(it).err()).collect();
+    let attack = |seed| match seed % 4 {
+        0 => originals.attack_with_old_format(seed),
+        _ => originals.attack(seed),
+    };
+    let problems: Vec<_> = (first..first + cases).filter_map(|seed| attack(seed).err()).collect();
     ensure!(problems.is_empty(), "{}", problems.join("\n"));
     Ok(cases)
 }

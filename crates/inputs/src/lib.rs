@@ -22,6 +22,7 @@ mod pool;
 mod recorded;
 mod source;
 mod symbols;
+mod unlisted;
 
 use std::sync::{Mutex, MutexGuard, PoisonError};
 

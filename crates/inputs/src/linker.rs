@@ -12,8 +12,8 @@ use std::os::unix::ffi::OsStrExt;
 use std::path::Path;
 use std::sync::OnceLock;
 
-use tidelock_protocol::lower::Question;
 use tidelock_protocol::lower::linker::{CACHE, PLACES};
+use tidelock_protocol::lower::{Question, split_image};
 
 use crate::source::{Found, Tree};
 use crate::{Fact, Name, Result};
@@ -99,6 +99,14 @@ impl<T: Tree> Tree for WithLinker<T> {
             self.root.look(question, path)
         }
     }
+}
+
+/// What is `found` at `path`, in the form that runs of format 3 have listed, if it is one of our caches.
+pub(crate) fn as_in_format_3(path: &Name, found: &Found) -> Option<Found> {
+    let is_ours = split_image(path.as_bytes()).1.starts_with(CACHE.as_bytes());
+    let libraries = is_ours.then(|| parse(&found.bytes))??;
+    let plain = libraries.iter().filter(|library| library.level().is_none());
+    Some(Found::content(write(&Vec::from_iter(plain))))
 }
 
 /// A cache may start with a table in an older format, which says nothing more. Entries for

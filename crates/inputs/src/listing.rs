@@ -151,7 +151,7 @@ impl Listing {
         let mut changes = Vec::<Change>::new();
         for (question, path, before) in self.iter() {
             if changes.last().is_none_or(|last| last.path != *path) {
-                let now = source.fact(question, path)?;
+                let now = source.fact(question, path, before)?;
                 if now != *before {
                     changes.push(Change { path: path.clone(), before: before.clone(), now });
                 }

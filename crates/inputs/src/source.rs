@@ -13,8 +13,9 @@ use tidelock_protocol::lower::{Kind, Question, REVEALED, SCRATCH_DIRS, split_ima
 use crate::accounts::WithAccounts;
 use crate::folder::{Folder, Links};
 use crate::image::{Image, ImageBudget, is_oci_layout};
-use crate::linker::WithLinker;
+use crate::linker::{self, WithLinker};
 use crate::recorded::Recorded;
+use crate::unlisted::Unlisted;
 use crate::{Change, Contents, Error, Fact, Hash, Listing, Name, Result, Unchecked};
 
 /// An answer, with the bytes of the file if it is [`Fact::Blake3`].
@@ -131,6 +132,11 @@ impl Source {
         Self { times: Times::AsGiven, ..Self::over(Fallback(self, fallback)) }
     }
 
+    /// For a source that has recorded `listing`: any other path is missing, and in no folder.
+    pub fn or_missing(self, listing: &Listing) -> Self {
+        self.or(Self::over(Unlisted(listing.clone())))
+    }
+
     /// Shows the software that is installed in `folders` of the base. Of any other path it says only
     /// that it is missing or is a folder, and every other answer is [`Error::Unrecorded`].
     pub fn only_installed(self, folders: &'static [&'static str]) -> Self {
@@ -191,7 +197,7 @@ impl Source {
 
     /// The bytes of a file, provided that they are still the ones that a listing names.
     pub fn read(&self, path: &Name, hash: Hash) -> Result<Vec<u8>> {
-        match self.look(Question::Content, path)? {
+        match self.look_for(Question::Content, path, &Fact::Blake3(hash))? {
             Found { fact, bytes } if fact == Fact::Blake3(hash) => Ok(bytes),
             Found { fact: now, .. } => {
                 Err(Change { path: path.clone(), before: Fact::Blake3(hash), now }.into())
@@ -210,13 +216,19 @@ impl Source {
         is_file.then(|| tree.open(&path))?
     }
 
-    /// The answer alone, which takes no memory for a real file however large it is.
-    pub(crate) fn fact(&self, question: Question, path: &Name) -> Result<Fact> {
+    /// The answer for a run that has `listed` one. A file of Tidelock's own making has the form that it had then.
+    fn look_for(&self, question: Question, path: &Name, listed: &Fact) -> Result<Found> {
+        let found = self.look(question, path)?;
+        Ok(linker::as_in_format_3(path, &found).filter(|old| old.fact == *listed).unwrap_or(found))
+    }
+
+    /// That answer alone, which takes no memory for a real file however large it is.
+    pub(crate) fn fact(&self, question: Question, path: &Name, listed: &Fact) -> Result<Fact> {
         match (question == Question::Content).then(|| self.open(path)).flatten() {
             Some(file) => {
                 Hash::of_stream(file).map(Fact::Blake3).map_err(Error::reading(path.as_path()))
             }
-            None => Ok(self.look(question, path)?.fact),
+            None => Ok(self.look_for(question, path, listed)?.fact),
         }
     }
 

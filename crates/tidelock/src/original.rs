@@ -6,18 +6,50 @@ use tidelock_inputs::{Change, Listing, Source};
 use tidelock_runner::{Alone, Bundled, Kept, Original, Recipe, VERSION, source_in};
 use tidelock_scenario::Places;
 use tidelock_trace::{Durability, Manifest, Run};
-use tidelock_untrusted::parent_of;
 use tidelock_untrusted::private::temporary_folder;
+use tidelock_untrusted::{Escaped, parent_of};
 
 use crate::attempt::{self, RunOptions};
 use crate::error::{Error, Exit, Result};
 use crate::output::note;
 use crate::provenance;
 
-/// A run's folder or a bundle, if it can be run again here. Its guests see only what it lists.
+/// A run's folder or a bundle, if it can be run again here. Its guests see only what it lists, unless
+/// it is [another build's](for_this_build).
 pub fn open(path: &Path) -> Result<Original> {
-    let Original { recipe, source, kept } = open_for_other_seeds(path)?;
-    Ok(Original { source: source.confined_to(&recipe.inputs), recipe, kept })
+    let original = open_for_other_seeds(path)?;
+    let listed = original.source.clone().confined_to(&original.recipe.inputs);
+    let source = for_this_build(listed, path, original.manifest(), &original.recipe)?;
+    Ok(Original { source, ..original })
+}
+
+/// This build may look at paths that another build's run doesn't list. In a folder that the user
+/// made here they are this machine's. In any other run they are missing, so that nothing leaks.
+pub fn for_this_build(
+    listed: Source,
+    run: &Path,
+    manifest: &Manifest,
+    recipe: &Recipe,
+) -> Result<Source> {
+    Ok(if manifest.version == VERSION {
+        listed
+    } else if run.is_dir() && provenance::was_made_by_user(manifest, recipe) {
+        listed.or(source_in(recipe.scenario.places())?)
+    } else {
+        listed.or_missing(&recipe.inputs)
+    })
+}
+
+/// Says which build gives the run's digest, unless this one does.
+pub fn note_build(manifest: &Manifest) {
+    if manifest.version != VERSION {
+        let version = Escaped::field(&manifest.version);
+        let commit = manifest.commit().map(|commit| format!(" (commit {commit})"));
+        note(format_args!(
+            "note: Tidelock {version}{} made this run, and gives its digest. This is {VERSION}, so the digest may not hold",
+            commit.unwrap_or_default()
+        ));
+    }
 }
 
 /// The same, but if its files come from the store that the user fetched it from, it has them all.
@@ -35,12 +67,7 @@ pub fn open_for_other_seeds(path: &Path) -> Result<Original> {
         };
         Original { source, recipe, kept }
     };
-    let version = &original.manifest().version;
-    if version != VERSION {
-        note(format_args!(
-            "note: Tidelock {version} made this run, and this is {VERSION}, so the digest may not hold"
-        ));
-    }
+    note_build(original.manifest());
     Ok(original)
 }
 

@@ -18,7 +18,7 @@ use tidelock_untrusted::Escaped;
 
 use crate::checkers::Checkers;
 use crate::error::{Error, Exit, Result};
-use crate::original::require_recorded;
+use crate::original::{for_this_build, note_build, require_recorded};
 use crate::output::note;
 use crate::own_files::SYSTEM_FOLDERS;
 use crate::{attempt, provenance};
@@ -68,6 +68,8 @@ impl Subject {
             manifest.verdict.failures.iter().find(|it| it.signature == signature).cloned();
         let failure = failure.expect("the signature is one of theirs");
         let source = provenance::source(manifest, &recipe)?;
+        let source = for_this_build(source, &self.run, manifest, &recipe)?;
+        note_build(manifest);
         Attempt::new(&recipe.scenario, recipe.seed, source)?;
         Ok(Case { run, recipe, failure, jobs: self.jobs, checkers })
     }

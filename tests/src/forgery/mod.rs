@@ -18,7 +18,7 @@ use self::members::MAX_DOCUMENT_BYTES;
 pub use self::members::Members;
 pub use self::mutate::BOMB;
 use self::mutate::pick;
-use crate::{Bench, Ended, execute};
+use crate::{Bench, Ended, execute, samples};
 
 /// A bomb unpacks to more than twice this.
 const MAX_RESIDENT_KIB: u64 = 400 << 10;
@@ -42,9 +42,6 @@ hosts: { a: { processes: [{ path: /busybox, args: grep -r x /a /home }] } }
 const RUN_READERS: &[&str] = &[
     "verify input",
     "report input --out out/page",
-    "replay input --out out/run",
-    "replay input --host a",
-    "bundle input --out out/bundle",
     "diff input input",
     "trace syscalls input",
     "trace packets input --json",
@@ -52,9 +49,14 @@ const RUN_READERS: &[&str] = &[
     "trace output input",
     "trace faults input",
     "trace scenario input",
-    "trace syscalls input --host a --replay",
     "trace perfetto input --out out/perfetto",
+    "trace syscalls input --host a --replay",
+    "replay input --out out/run",
+    "replay input --host a",
+    "bundle input --out out/bundle",
 ];
+/// So many of those, from the first on, need none of the run's inputs.
+const TRACE_READERS: usize = 10;
 const IMPORTERS: &[&str] = &[
     "import project/compose.yaml --image a:1=input --out out/scenario.yaml",
     "run out/scenario.yaml --out out/run",
@@ -97,11 +99,24 @@ impl Originals {
 
     /// The exit status of each reader, or what went wrong with the case that `seed` gives.
     pub fn attack(&self, seed: u64) -> Result<Vec<i32>, String> {
+        self.try_case(seed, |random, bench| self.forge(random, bench))
+    }
+
+    /// The same, with a run or a bundle that an earlier release made.
+    pub fn attack_with_old_format(&self, seed: u64) -> Result<Vec<i32>, String> {
+        self.try_case(seed, forge_sample)
+    }
+
+    fn try_case(
+        &self,
+        seed: u64,
+        forge: impl Fn(&mut Rng, &Bench) -> &'static [&'static str],
+    ) -> Result<Vec<i32>, String> {
         let (bench, random) = (Bench::default(), &mut Rng::with_seed(seed));
         bench.write("home/key", SECRET);
         bench.write("image.yaml", IN_IMAGE);
         fs::create_dir(bench.path("out")).expect("a folder");
-        let readers = self.forge(random, &bench);
+        let readers = forge(random, &bench);
         let victims = |bench: &Bench| {
             let mut files = bench.files("");
             let may_change =
@@ -188,6 +203,25 @@ impl Originals {
             &said[said.ceil_char_boundary(said.len().saturating_sub(1500))..]
         ))
     }
+}
+
+/// Makes `input` of a sample, and returns the commands that read it.
+fn forge_sample(random: &mut Rng, bench: &Bench) -> &'static [&'static str] {
+    let sample = Bench::with_sample(pick(random, &samples::released()));
+    if random.u8(..6) == 0 {
+        let bundle = File::open(sample.path("bundles/chaos")).expect("each sample has it");
+        tar::Archive::new(bundle).unpack(sample.path("bundle")).expect("a bundle is a tar file");
+        bench.write("input", forged(random, &Members::of_folder(&sample.path("bundle"))).to_tar());
+        return BUNDLE_READERS;
+    }
+    let name = pick(random, &["runs/faults", "runs/chaos", "runs/ends", "runs/stop"]);
+    let mut run = Members::of_folder(&sample.path(name));
+    match random.u8(..3) {
+        0 => run = forged(random, &run),
+        _ => run.edit("trace/blocks", &mut |frame| mutate::late_byte(random, frame)),
+    }
+    run.write_folder(&bench.path("input"));
+    &RUN_READERS[..TRACE_READERS]
 }
 
 fn forged(random: &mut Rng, original: &Members) -> Members {

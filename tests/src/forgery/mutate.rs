@@ -56,6 +56,16 @@ pub fn document(random: &mut Rng, mut bytes: Vec<u8>) -> Vec<u8> {
     bytes
 }
 
+/// Now and then changes one byte in the second half, which is where a block of a trace has its events.
+/// All lengths stay right, so the change reaches the decoder.
+pub fn late_byte(random: &mut Rng, mut bytes: Vec<u8>) -> Vec<u8> {
+    if !bytes.is_empty() && random.u8(..3) == 0 {
+        let (place, limit) = (random.usize(bytes.len() / 2..bytes.len()), pick(random, &[40, 255]));
+        bytes[place] = random.u8(..=limit);
+    }
+    bytes
+}
+
 /// Goes down at random, so that a field near the top is as likely to change as a long list.
 fn json_value(random: &mut Rng, value: &mut Value) {
     match value {

@@ -5,7 +5,7 @@ use tidelock_trace::Manifest;
 
 use crate::allocator;
 use crate::error::{Exit, Result};
-use crate::original::unchanged_source;
+use crate::original::{note_build, unchanged_source};
 use crate::output::{conclude, note, require_vacant};
 use crate::own_files::OwnFiles;
 use crate::provenance;
@@ -48,6 +48,7 @@ impl Bundle {
         let source = unchanged_source(&places, &inputs, is_own)?;
         self.own_files.admit(&manifest, &places, &inputs)?;
         Bundled::write(&out, &self.run, &manifest, &inputs, &source)?;
+        note_build(&manifest);
         note(format_args!("bundled {} files", inputs.contents().len()));
         conclude(Exit::Passed, out.display())
     }

@@ -1,9 +1,12 @@
+use std::collections::BTreeMap;
 use std::path::PathBuf;
 
 use tidelock_inputs::Error::Unrecorded;
+use tidelock_inputs::Listing;
 use tidelock_kernel::syscall::signature;
 use tidelock_runner::{Attempt, Error, Options, Original, Recipe, false_claim, has_whole_files};
 use tidelock_trace::{Detail, Durability, Manifest, Run, layout};
+use tidelock_untrusted::Escaped;
 
 use crate::attempt::{self, RunOptions};
 use crate::checkers::Checkers;
@@ -152,6 +155,7 @@ impl Replay {
                 None => conclude(Exit::Passed, format_args!("identical: digest {first}")),
             };
         }
+        note_unlisted(&Recipe::inputs_of(&finished.manifest)?.beyond(&recipe.inputs));
         if let Some(original) = original.trace() {
             match tidelock_trace::diff(original, &Run::open(&out)?, signature) {
                 Ok(difference) => difference.into_iter().for_each(note),
@@ -159,6 +163,21 @@ impl Replay {
             }
         }
         conclude(Exit::Failed, format_args!("different: digest {first}, and now {second}"))
+    }
+}
+
+/// What only the replay has looked at, because another build made the run.
+fn note_unlisted(unlisted: &Listing) {
+    const MAX_LISTED: usize = 10;
+    let answers = unlisted.iter().map(|(_, path, fact)| (path, fact));
+    let answers = BTreeMap::from_iter(answers);
+    if !answers.is_empty() {
+        let line = |(path, fact)| format!("\n  {}", Escaped::field(format_args!("{path}: {fact}")));
+        let lines = String::from_iter(answers.iter().take(MAX_LISTED).map(line));
+        note(format_args!(
+            "note: paths that only this build looked at ({}):{lines}",
+            answers.len()
+        ));
     }
 }
 

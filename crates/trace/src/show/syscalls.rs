@@ -31,6 +31,9 @@ struct Row<'a> {
     errno: Option<Cow<'static, str>>,
     started_ns: Instant,
     blocked: bool,
+    /// It was blocked until the run ended, which is then its time.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    still_waiting: bool,
     data_hash: Option<String>,
 }
 
@@ -55,14 +58,30 @@ pub(super) fn line(line: &Line<'_>, filter: &Filter, style: Style) -> Option<Str
     match (style, &line.entry.record) {
         (_, record) if !is_wanted(filter, line.signatures, record) => None,
         (Style::Text, _) => Some(line.to_string()),
-        (Style::Json, Record::Call(call)) => {
-            Some(serde_json::to_string(&row(line, call)).expect("a row is plain data"))
+        (Style::Json, Record::Call(call)) => Some(json(line, call)),
+        (
+            Style::Json,
+            &Record::Event(Event::Waiting { process, thread, number, arguments, since }),
+        ) => {
+            let call = Call {
+                process,
+                thread,
+                number,
+                arguments,
+                started: since,
+                blocked: true,
+                result: Returned::Never,
+                data_hash: None,
+                other_hash: 0,
+                text: &[],
+            };
+            Some(json(line, &call))
         }
         (Style::Json, _) => None,
     }
 }
 
-fn row<'a>(line: &Line<'a>, call: &Call<'a>) -> Row<'a> {
+fn json(line: &Line<'_>, call: &Call<'_>) -> String {
     let (result, errno) = match call.result {
         Returned::Value(value) => (Some(value as i64), None),
         Returned::Errno(errno) => (Some(-1), Some(errno_name(errno))),
@@ -73,7 +92,7 @@ fn row<'a>(line: &Line<'a>, call: &Call<'a>) -> Row<'a> {
         let arguments = invocation.arguments().enumerate();
         arguments.map(|(place, argument)| invocation.pointee(place, argument, memory)).collect()
     });
-    Row {
+    let row = Row {
         time_ns: line.entry.at,
         host: line.run.name(line.host),
         record: line.entry.number,
@@ -87,8 +106,10 @@ fn row<'a>(line: &Line<'a>, call: &Call<'a>) -> Row<'a> {
         errno,
         started_ns: call.started,
         blocked: call.blocked,
+        still_waiting: matches!(line.entry.record, Record::Event(Event::Waiting { .. })),
         data_hash: call.data_hash.map(|hash| hash.to_string()),
-    }
+    };
+    serde_json::to_string(&row).expect("a row is plain data")
 }
 
 /// Whether a list of calls shows `record`.

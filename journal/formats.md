@@ -64,6 +64,8 @@ Two things stood in the way.
   another version. So only a run that the user made here gets real answers. For all others an unlisted path is missing, and the replay lists those.
   The contents of a file are never made up, so a replay that needs unlisted contents still ends with "different".
 
+Once old traces opened, `shrink` and `explain` took them, and said that the run "no longer fails": the signature had gained its service's name. They now ask for a run that this build has judged.
+
 ## What didn't work
 
 `serde-reflection`'s own types hold an `Rc`, so they can't be a `static` that readers' threads share. The trace has an enum of its own for the same JSON, which also keeps that

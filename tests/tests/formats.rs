@@ -139,6 +139,17 @@ fn a_run_from_an_old_store_is_replayed_and_bundled_with_its_own_manifest() {
 }
 
 #[test]
+fn an_old_failure_is_judged_again_before_it_is_studied() {
+    let bench = Bench::with_sample(4);
+    bench.tidelock("fetch stores/sweep --seed 1 --out old").expect(0);
+    for command in ["shrink old --out small", "explain old"] {
+        bench.tidelock(command).expect(2).says("tidelock replay RUN --out RUN2");
+    }
+    replay(&bench, "old --out new", RELEASES[1].1);
+    bench.tidelock("shrink new --out small --jobs 2").expect(0);
+}
+
+#[test]
 fn the_linkers_cache_in_format_3_is_no_changed_input() {
     const CACHE: &str = "/.tidelock-linker/cache";
     let mut old_cache = b"glibc-ld.so.cache1.1\0\0\0\0\x01".to_vec();

@@ -14,11 +14,37 @@ use crate::error::{Error, Exit, Result};
 use crate::output::note;
 use crate::provenance;
 
+/// For a run whose failures this build would name in other words.
+pub const JUDGE_AGAIN: &str =
+    "`tidelock replay RUN --out RUN2` has this build judge it; then give RUN2";
+
 /// A run's folder or a bundle, if it can be run again here. Its guests see only what it lists, unless
 /// it is [another build's](for_this_build).
 pub fn open(path: &Path) -> Result<Original> {
-    let original = open_for_other_seeds(path)?;
-    let listed = original.source.clone().confined_to(&original.recipe.inputs);
+    open_with(path, Source::confined_to)
+}
+
+/// The same, but if its files come from the store that the user fetched it from, it has them all.
+pub fn open_for_other_seeds(path: &Path) -> Result<Original> {
+    open_with(path, |source, _| source)
+}
+
+fn open_with(path: &Path, confine: fn(Source, &Listing) -> Source) -> Result<Original> {
+    let original = if path.is_file() {
+        let Bundled { manifest, recipe, source } = Bundled::open(path)?;
+        Original { recipe, source, kept: Kept::Bundle(manifest) }
+    } else {
+        let manifest = Manifest::read_even_if_digest_only(path)?;
+        let recipe = Recipe::in_folder(path, &manifest)?;
+        let source = provenance::source(&manifest, &recipe)?;
+        let kept = match Run::open(path) {
+            Err(_) if manifest.digest_only || manifest.version != VERSION => Kept::Bundle(manifest),
+            run => Kept::Folder(run?),
+        };
+        Original { source, recipe, kept }
+    };
+    note_build(original.manifest());
+    let listed = confine(original.source.clone(), &original.recipe.inputs);
     let source = for_this_build(listed, path, original.manifest(), &original.recipe)?;
     Ok(Original { source, ..original })
 }
@@ -50,25 +76,6 @@ pub fn note_build(manifest: &Manifest) {
             commit.unwrap_or_default()
         ));
     }
-}
-
-/// The same, but if its files come from the store that the user fetched it from, it has them all.
-pub fn open_for_other_seeds(path: &Path) -> Result<Original> {
-    let original = if path.is_file() {
-        let Bundled { manifest, recipe, source } = Bundled::open(path)?;
-        Original { recipe, source, kept: Kept::Bundle(manifest) }
-    } else {
-        let manifest = Manifest::read_even_if_digest_only(path)?;
-        let recipe = Recipe::in_folder(path, &manifest)?;
-        let source = provenance::source(&manifest, &recipe)?;
-        let kept = match Run::open(path) {
-            Err(_) if manifest.digest_only || manifest.version != VERSION => Kept::Bundle(manifest),
-            run => Kept::Folder(run?),
-        };
-        Original { source, recipe, kept }
-    };
-    note_build(original.manifest());
-    Ok(original)
 }
 
 /// One of a run's hosts, with the packets that reach it.

@@ -13,12 +13,12 @@ use tidelock_inputs::Source;
 use tidelock_runner::{Attempt, Finished, Options, Recipe, has_whole_files, source_of};
 use tidelock_scenario::{Scenario, Variant};
 use tidelock_shrink::Launcher;
-use tidelock_trace::{Durability, Failure, Manifest, Run};
+use tidelock_trace::{Durability, FORMAT, Failure, Manifest, Run};
 use tidelock_untrusted::Escaped;
 
 use crate::checkers::Checkers;
 use crate::error::{Error, Exit, Result};
-use crate::original::{for_this_build, note_build, require_recorded};
+use crate::original::{JUDGE_AGAIN, for_this_build, note_build, require_recorded};
 use crate::output::note;
 use crate::own_files::SYSTEM_FOLDERS;
 use crate::{attempt, provenance};
@@ -61,6 +61,11 @@ impl Subject {
         let run = Run::open(&self.run)?;
         let (manifest, recipe, mut checkers) = (run.manifest(), Recipe::of(&run)?, self.checkers);
         require_recorded(manifest, None)?;
+        if manifest.format != FORMAT {
+            let problem =
+                "an earlier release made this run, and gave its failures other signatures";
+            return Err(Error::new(Exit::BadInput, problem).help(JUDGE_AGAIN));
+        }
         checkers.allow_checkers |= provenance::was_made_by_user(manifest, &recipe);
         checkers.admit(recipe.scenario.text())?;
         let signature = self.target(manifest)?;

@@ -31,7 +31,7 @@ struct Row<'a> {
     errno: Option<Cow<'static, str>>,
     started_ns: Instant,
     blocked: bool,
-    /// It was blocked until the run ended, which is then its time.
+    /// The call was blocked until its thread or the run ended, and has the time of that.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     still_waiting: bool,
     data_hash: Option<String>,

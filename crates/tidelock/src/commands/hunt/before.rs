@@ -40,6 +40,10 @@ pub fn read(run: &Path) -> Result<(Recipe, Regex)> {
             Error::new(Exit::BadInput, problem).help("give --like a run that shows the bug")
         );
     }
+    if manifest.format != tidelock_trace::FORMAT {
+        note("note: an earlier release made this run, so its signatures may match no failure now");
+        note(format_args!("help: {}", original::JUDGE_AGAIN));
+    }
     let pattern = Regex::new(&format!("^(?:{})$", signatures.join("|")));
     Ok((recipe, pattern.map_err(|error| Error::new(Exit::BadInput, error))?))
 }

@@ -85,7 +85,15 @@ pub fn note_fetched(manifest: &Manifest, store: &str) {
     record(COPIED, manifest).map(fs::remove_file);
 }
 
-pub fn store_of(manifest: &Manifest) -> Option<String> {
+/// A run that was `made` from a fetched one has the same copy of the store's inputs. Reading the store
+/// again would tell its writer that the first run had worked with this machine's files.
+pub fn inherit_store(made: &Manifest, original: &Manifest) {
+    for kind in [FETCHED, COPIED] {
+        read(kind, original).inspect(|text| write(kind, made, text));
+    }
+}
+
+fn store_of(manifest: &Manifest) -> Option<String> {
     read(FETCHED, manifest)
 }
 
@@ -113,11 +121,15 @@ pub fn source(manifest: &Manifest, recipe: &Recipe) -> Result<Source> {
         unchanged_source(recipe.scenario.places(), &recipe.inputs, are_files_allowed(manifest));
     own.map(|source| source.confined_to(&recipe.inputs)).or_else(|changed| {
         let Some(store) = store_of(manifest) else { return Err(changed) };
-        let is_whole = |it: &Source| recipe.inputs.changes(it).is_ok_and(|it| it.is_empty());
+        // A later build's replay of the store's run also lists paths that it took as missing.
+        let is_whole = |stored: &Source| {
+            let changes = recipe.inputs.changes(&stored.clone().or_missing(&recipe.inputs));
+            changes.is_ok_and(|changes| changes.is_empty())
+        };
         let Some(source) = copied.map(CopiedInputs::into_source).filter(is_whole) else {
             return Err(changed.help(format_args!("if {store} has its files, fetch the run again")));
         };
         note(format_args!("note: the run's inputs have changed here; taking them from {store}"));
-        Ok(source)
+        Ok(source.clone().or(source.confined_to(&recipe.inputs)))
     })
 }

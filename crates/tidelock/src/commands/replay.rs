@@ -67,7 +67,10 @@ impl Replay {
         let compared = self.compare(&original);
         match (Manifest::read(out), admitted) {
             // The replay of one host lists all that the original does, whether or not that was there.
-            (Ok(kept), Ok(())) if self.host.is_none() => provenance::note_files_allowed(&kept),
+            (Ok(kept), Ok(())) if self.host.is_none() => {
+                provenance::note_files_allowed(&kept);
+                provenance::inherit_store(&kept, original.manifest());
+            }
             (Ok(kept), Err(refusal)) if !holds_nothing_new(&kept, original.manifest()) => {
                 std::fs::remove_dir_all(out)?;
                 note(format_args!("note: {} is not kept", out.display()));

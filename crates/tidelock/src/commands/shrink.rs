@@ -102,9 +102,7 @@ impl Shrink {
         let text = found.best.text();
         let finished = case.run_variant(&text, &self.out)?;
         provenance::note_files_allowed(&finished.manifest);
-        if let Some(store) = provenance::store_of(case.run.manifest()) {
-            provenance::note_fetched(&finished.manifest, &store);
-        }
+        provenance::inherit_store(&finished.manifest, case.run.manifest());
         attempt::summarise(&finished);
         self.describe(&whole, &found);
         if !finished.manifest.verdict.signatures().contains(&signature) {

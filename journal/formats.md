@@ -46,8 +46,11 @@ four lists of `trace` printed the same bytes as the old build.
 Golden digests change whenever a guest sees something else, so they can't say whether the *encoding* has changed. Three things do:
 
 - the description of every type that `serde` stores: events, plans, the verdict and the listing of inputs;
-- checksums of what is coded by hand: the records of format 4's sample when they are encoded again, a small world, a manifest and a bundle's head;
+- checksums of what is coded by hand: the records of format 4's sample as they are decoded and encoded again, a small world, a manifest and a bundle's head;
 - a sample of runs, bundles and stores, with what its own build printed of them. Each is some 400 KB.
+
+I tried six edits. A comment passed, and a plan's new field, two swapped fields of the world's rows, and a renamed key of the manifest or of a bundle each failed. A changed constant of
+the records' model passed at first: decoding and encoding with the same wrong constant gives the same bytes. That is why the decoded records are hashed too.
 
 A program in C can't be made to leave every kind of event. So a test builds each variant of each old format from its description, and checks that it is kept.
 

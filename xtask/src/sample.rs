@@ -14,6 +14,7 @@ use tidelock_protocol::world::{self, Conditions, HostEntry, HostPlan, Link, Worl
 use tidelock_protocol::world::{chaos, lifecycle, network, strike, zone};
 use tidelock_protocol::{Instant, Span, lower, notice};
 use tidelock_tests::{Bench, binary, root, samples};
+use tidelock_trace::show::Line;
 use tidelock_trace::{Digest, FORMAT, HostDigest, HostHasher, Manifest, Run, Stored, Verdict};
 use xshell::{Shell, cmd};
 
@@ -131,15 +132,21 @@ fn in_lines(value: &Value, depth: usize) -> String {
     }
 }
 
-/// The digest that the example's records get from this build's encoder.
-fn records(example: &Bench) -> Result<Digest> {
-    let mut hasher = HostHasher::default();
+/// A digest of the example's calls and packets as this build decodes them, and one of its records as it
+/// encodes them again. A change that the decoder and the encoder share shows only in the first.
+fn records(example: &Bench) -> Result<[Digest; 2]> {
+    let (mut decoded, mut hasher) = (String::new(), HostHasher::default());
     for name in ["runs/faults", "runs/chaos", "runs/ends", "runs/job"] {
         let run = Run::open(&example.path(name))?;
         for host in run.hosts() {
             let (mut cursor, mut encoder) = (run.records(host), Encoder::new(false));
             let mut frames = Vec::new();
             while let Some(entry) = cursor.read()? {
+                if !matches!(entry.record, Record::Event(_)) {
+                    let (run, entry) = (&run, &entry);
+                    decoded += &Line { run, signatures: |_| None, host, entry, accesses: None }
+                        .to_string();
+                }
                 if !matches!(entry.record, Record::Event(Event::Retired { .. })) {
                     encoder.encode(entry.at, &entry.record, &mut frames);
                 }
@@ -148,7 +155,7 @@ fn records(example: &Bench) -> Result<Digest> {
             hasher.add(&frames);
         }
     }
-    Ok(hasher.digest())
+    Ok([Digest::of(decoded.as_bytes()), hasher.digest()])
 }
 
 fn table() -> Vec<u8> {

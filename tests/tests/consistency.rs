@@ -89,28 +89,21 @@ fn a_line_that_a_slow_relay_prints_has_the_time_at_which_its_client_wrote_it() {
     }
     let long = r#"long=\"$(printf %0999999d 1)\"; { say invoke write $long; say ok write; } | cat"#;
     judge(&format!("{long}; say invoke read; say ok read $long"), "linearizable").expect(0);
-    let unheard = "say invoke write 1 | cat > /dev/null; say invoke read; say ok read 1";
-    judge(unheard, "linearizable").expect(1).says("a read of 1");
 }
 
 #[test]
-fn a_relays_own_line_is_no_copy_though_it_has_relayed_the_same_text() {
+fn a_line_is_no_copy_though_a_relay_has_printed_the_same_text() {
     let work = "say invoke write 1; say ok write; say invoke read; say ok read 1; \
                 say invoke write 2; say ok write";
     for (value, code) in [(1, 1), (2, 0)] {
-        let copy = r#"while read -r line; do printf '%s\n' "$line"; done"#;
-        let driver = format!("{{ {work}; }} | {{ {copy}; say invoke read; say ok read {value}; }}");
         let last = format!(r#"printf 'history: {{"type": "ok", "f": "read", "value": {value}}}'"#);
         let unended = format!("{{ {work}; say invoke read; {last}; }} | cat");
         let read = format!("say invoke read; say ok read {value}");
-        let captured =
-            work.replace("say invoke read; say ok read 1", "x=$(say invoke read; say ok read 1)");
-        let captured = format!("{captured}; {read}");
         let two_readers = format!(
             "{{ say invoke write 1; say ok write; }} | cat; say invoke read; say ok read 1; \
              {{ say invoke write 2; say ok write; }} | cat; {{ {read}; }} >> /tmp/log"
         );
-        for script in [driver, unended, captured, two_readers] {
+        for script in [unended, two_readers] {
             let ended = judge(&script, "linearizable").expect(code);
             assert_eq!(ended.stderr.contains("a read of 1"), code == 1, "{ended:?}");
         }
@@ -123,4 +116,28 @@ fn the_children_of_one_script_are_clients_of_their_own() {
         (sleep 1; say invoke write 1; sleep 2; say ok write) & wait";
     judge(siblings, "linearizable").expect(0);
     judge("echo=/bin/echo; say invoke read; say ok read", "linearizable").expect(0);
+}
+
+#[test]
+fn a_line_that_goes_where_its_time_cannot_be_followed_leaves_the_check_undecided() {
+    let socket =
+        "python3 -Sc 'import os, socket; pair = socket.socketpair(); pair[0].send(os.read(0, 99))'";
+    let (write, read) = ("say invoke write 1", "say invoke read; say ok read 1");
+    for client in [
+        format!("{write} > spool; {read}; cat spool"),
+        format!("{write} > /dev/null; {read}"),
+        format!("{write} | cat > spool; {read}; cat spool"),
+        format!("{write} | {{ sleep 1; sed s/a/a/; }} & {read}; wait"),
+        format!("line=$({write}); {read}; echo \"$line\""),
+        format!("{write} >> /tmp/log; {socket} < /tmp/log; {read}"),
+    ] {
+        judge(&client, "linearizable")
+            .expect(1)
+            .says("the time of a line of the history is unknown");
+    }
+    for client in
+        [format!("{{ {write}; {read}; }} | tee copy"), format!("{write} | sleep 1; {read}")]
+    {
+        judge(&client, "linearizable").expect(0);
+    }
 }

@@ -134,16 +134,11 @@ fn restart_with(rotate: &str, then: &str) -> Ended {
     bench.run(RESTARTED, "run", "")
 }
 
+const UNDECIDED: &str = "was ready could not be decided";
+
 #[test]
-fn an_old_line_makes_no_server_ready_and_the_same_line_anew_does() {
-    for rotate in [
-        "mv log old; cat old | tee log",
-        "mv log old; cat old | cat > log",
-        "cat log",
-        "gzip < log > old.gz; rm log",
-        "lines=$(cat log)",
-        "echo starting >> log; mv log old; grep up old > log",
-    ] {
+fn a_server_whose_old_line_nobody_has_read_must_write_it_anew() {
+    for rotate in [":", "mv log old", ": > log", "cat /etc/hosts > copy"] {
         restart_with(rotate, ":").expect(1).says("never ready again");
         restart_with(rotate, "echo up >> log").expect(0);
     }
@@ -151,225 +146,72 @@ fn an_old_line_makes_no_server_ready_and_the_same_line_anew_does() {
 
 /// Each of these makes the very calls of a server that looks at its old log, and then says that it is up.
 #[test]
-fn a_server_that_may_only_repeat_an_old_line_does_not_pass() {
-    for rotate in [
+fn a_start_that_may_only_repeat_an_old_line_is_neither_passed_nor_blamed() {
+    let python = |code: &str| format!("python3 -Sc 'import mmap, os; {code}' < log");
+    for repeat in [
+        "cat log",
+        "mv log old; cat old | tee log",
         "echo \"$(tail -n 1 log)\" > log",
-        "mv log old; while read line; do echo $line; done < old > log",
         "mv log old; sed 's/^/old: /' old > log",
-        "echo starting >> log; tac log | tail -n 1",
         "gzip < log > old.gz; zcat old.gz > log",
+        "old=$(cat log); case $old in up) echo \"$old\" > log ;; *) echo up > log ;; esac",
+        &python("print(mmap.mmap(0, 0, prot=1)[:].decode())"),
+        &python("os.sendfile(1, 0, 0, 9)"),
     ] {
-        let ended = restart_with(rotate, ":").expect(1);
-        assert!(ended.stderr.contains("could not be decided"), "{rotate}: {}", ended.stderr);
-        restart_with(rotate, "echo up > log").expect(0);
+        let ended = restart_with(repeat, ":").expect(1).says(UNDECIDED);
+        assert!(!ended.stderr.contains("never ready"), "{repeat}: {}", ended.stderr);
     }
+    restart_with("cat log > /dev/null", ":").expect(1).says("never ready again");
 }
 
-#[test]
-fn an_old_line_that_is_mapped_or_was_packed_away_does_not_make_a_hung_server_pass() {
-    let mapped = "python3 -c 'import mmap; print(mmap.mmap(0, 0, prot=1)[:].decode())' < log";
-    for (keep, restore) in [
-        (":", mapped),
-        ("gzip log", "zcat log.gz > log"),
-        ("python3 -c 'import os; os.sendfile(1, 0, 0, 9)' < log | gzip > old.gz", "zcat old.gz"),
-        ("cat log | base64 > old", "base64 -d old > log"),
-        ("sed 's/^/old: /' log > old", "cat old >> log"),
-        (&format!("{mapped} | gzip > old.gz"), "zcat old.gz"),
-    ] {
-        let run = |then: &str| {
-            let bench = Bench::default();
-            let first = format!("touch seen; echo up > log; sleep 1; {keep}");
-            let script = format!("if [ -e seen ]; then {restore}; {then}; else {first}; fi");
-            bench.write("script", script + "; sleep 99");
-            bench.run(RESTARTED, "run", "")
-        };
-        let ended = run(":").expect(1);
-        assert!(ended.stderr.contains("could not be decided"), "{restore}: {}", ended.stderr);
-        run("echo up > log").expect(0);
-    }
-}
-
-#[test]
-fn a_wrapper_may_wait_for_its_servers_line_in_the_log() {
-    let run = |server: &str| {
-        let bench = Bench::default();
-        let wait = "sleep 1; grep -q up log || [ -e seen ] || exit 3; touch seen";
-        bench.write("script", format!("{{ {server}; }} > log; {wait}; sleep 99"));
-        bench.run(RESTARTED, "run", "")
-    };
-    run("echo up").expect(0);
-    run("[ -e seen ] || echo up").expect(1).says("never ready again");
-}
-
-/// A server whose first start logs that it is up and does `first`, and whose second does `second`.
+/// A server whose first start does `first`, and whose second does `second`.
 fn two_starts(scenario: &str, first: &str, second: &str) -> Ended {
     let bench = Bench::default();
-    bench.write("server", "echo up > log; sleep 99");
-    let first = format!("sh /scenario/server & sleep 1; {first}");
-    bench.write("script", format!("if [ -e kept ]; then {second}; else {first}; fi; sleep 99"));
+    bench.write(
+        "script",
+        format!("if [ -e seen ]; then {second}; else touch seen; {first}; fi; sleep 99"),
+    );
     bench.run(scenario, "run", "")
 }
 
 #[test]
-fn an_old_line_is_followed_wherever_it_is_kept() {
-    let python = |code: &str| {
-        format!("python3 -Sc 'import ctypes, os, socket; c = ctypes.CDLL(None); {code}'")
+fn an_old_line_counts_in_any_file_and_whoever_has_read_it_however_early() {
+    let unlisted = RESTARTED.replace("logs: [log], ", "");
+    let early = |code: &str| {
+        let look = format!("python3 -Sc 'import mmap, os, time; {code}; time.sleep(2)' < log");
+        format!("echo .. > log; {look} | sleep 3 & sleep 1; echo up 1<> log; echo up")
     };
-    let listen = python(
-        "s = socket.create_server((\"\", 99)); d = s.accept()[0].recv(9); s.accept()[0].send(d)",
-    );
-    let store = serde_json::json!({ "path": "sh", "args": ["-c", format!("{listen} & sleep 99")], "expected_final_state": "running" });
-    let scenario =
-        RESTARTED.replace("}] } }", &format!("}}] }}, store: {{ processes: [{store}] }} }}"));
-    let scenario = scenario.replace("at: 10s", "at: 10s, hosts: db");
-    let connect = "socket.create_connection((\"store\", 99))";
-    let number = "int.from_bytes(os.read(0, 3), \"big\")";
-    let from_status = |field| {
-        python(&format!("os.write(1, int(os.stat(\"kept\").st_{field}).to_bytes(3, \"big\"))"))
-    };
-    for (keep, restore) in [
-        ("ln -s $(cat log) link".into(), "readlink link".into()),
-        ("mkdir old; touch old/$(cat log)".into(), "ls old".into()),
-        ("mkdir old; touch old/$(rev log)".into(), "ls old | rev".into()),
-        (python(&format!("os.utime(\"kept\", ({number},) * 2)")), from_status("mtime")),
-        (python(&format!("os.truncate(\"kept\", {number})")), from_status("size")),
-        ("gzip > kept".into(), "python3 -c 'import pty; pty.spawn([\"zcat\", \"kept\"])'".into()),
-        ("printenv L; gzip > kept".into(), "L=$(zcat < kept) printenv L".into()),
-        (
-            python("os.setxattr(\".\", \"user.a\", os.read(0, 3))"),
-            python("os.write(1, os.getxattr(\".\", \"user.a\"))"),
-        ),
-        (
-            python("c.msgsnd(c.msgget(1, 0o1600), b\"\\1\" * 8 + os.read(0, 3), 3, 0)"),
-            python(
-                "d = ctypes.create_string_buffer(11); c.msgrcv(c.msgget(1, 0), d, 3, 0, 0); os.write(1, d[8:])",
-            ),
-        ),
-        (
-            python(&format!("{connect}.send(os.read(0, 3))")),
-            python(&format!("os.write(1, {connect}.recv(9))")),
-        ),
+    for first in [
+        "touch log; tail -f log & echo up >> log",
+        "echo up | tee log; gzip log",
+        "echo up; printf up > /tmp/any | :; wc -l /tmp/any",
+        &early("m = mmap.mmap(0, 0, prot=1)"),
+        &early("os.splice(0, 1, 3)"),
     ] {
-        let keep = format!("grep -q up log || exit 3; touch kept; {keep} < log");
-        let ended = two_starts(&scenario, &keep, &restore).expect(1);
-        assert!(ended.stderr.contains("may have kept"), "{restore}: {}", ended.stderr);
+        two_starts(&unlisted, first, "echo up").expect(1).says(UNDECIDED);
+        two_starts(&unlisted.replace("do: restart", "do: pause, for: 1s"), first, ":").expect(0);
+    }
+    let other = "running }, { path: cat, args: log, start_time: 5s }]";
+    let scenario = RESTARTED.replace("running }]", other);
+    two_starts(&scenario, "echo up > log", "echo up > log").expect(1).says(UNDECIDED);
+    for first in ["echo up | tee log", "echo down > log; cat log; echo up >> log; echo up"] {
+        two_starts(&unlisted, first, "echo up; cat log").expect(0);
     }
 }
 
-/// A masked run says nothing of these, since its first start never comes to keep the line.
 #[test]
-fn an_old_line_that_is_checked_and_then_kept_does_not_make_a_hung_server_pass() {
-    let python = |code: &str| format!("python3 -Sc 'import os, zlib; {code}'");
-    let pack = python(
-        "d = open(\"log\", \"rb\").read(); b\"up\" in d and open(\"kept\", \"wb\").write(zlib.compress(d))",
-    );
-    let unpack = python("os.write(1, zlib.decompress(open(\"kept\", \"rb\").read()))");
-    let store = python("import mmap; m = mmap.mmap(1, 3); m[:] = os.read(0, 3)");
-    let store = format!("grep -q up log || exit 3; echo .. > kept; {store} < log 1<> kept");
-    let gzip = "grep -q up log || exit 3; gzip < log > kept";
-    for (keep, restore) in [
-        (gzip, "zcat < kept > log"),
-        (gzip, "zcat < kept > new; mv new log"),
-        (gzip, "/bin/echo $(zcat < kept)"),
-        ("grep up log | base64 > new; [ -s new ] && mv new kept", "base64 -d kept | cat > log"),
-        (&pack, &unpack),
-        (&store, "cat kept"),
-    ] {
-        let ended = two_starts(RESTARTED, keep, restore).expect(1);
-        assert!(ended.stderr.contains("could not be decided"), "{restore}: {}", ended.stderr);
-        two_starts(RESTARTED, keep, &format!("{restore}; sh /scenario/server")).expect(0);
-    }
-    let script = "if grep -qs up log; then echo \"$(cat log)\" > log; else echo up > log; fi";
-    two_starts(RESTARTED, "touch kept", script).expect(1).says("could not be decided");
-}
-
-#[test]
-fn a_line_that_overwrites_a_spliced_page_does_not_make_a_hung_server_pass() {
-    let run = |check: &str, then: &str| {
+fn a_line_that_a_log_came_with_makes_not_even_the_first_start_pass() {
+    let run = |script: &str| {
         let bench = Bench::default();
-        let splice = "python3 -Sc 'import os; os.splice(0, 1, 3)' < log";
-        let keep = format!("sleep 2; read line; {check} echo $line | gzip > kept");
-        let first = format!("echo .. > log; {splice} | {{ {keep}; }} & sleep 1; echo up 1<> log");
-        let script = format!("if [ -e kept ]; then zcat < kept; {then}; else {first}; fi");
-        bench.write("script", script + "; sleep 99");
-        bench.run(RESTARTED, "run", "")
+        bench.write("old", "up\n");
+        bench.write("script", format!("{script}; sleep 99"));
+        let scenario =
+            RESTARTED.replace("logs: [log]", "logs: [/log], files: { /log: { bind: old } }");
+        bench.run(&scenario.replace("do: restart", "do: pause, for: 1s"), "run", "")
     };
-    run("", ":").expect(1).says("could not be decided");
-    run("[ $line = up ] &&", ":").expect(1).says("could not be decided");
-    run("", "echo up > log").expect(0);
-}
-
-#[test]
-fn nor_does_one_that_is_appended_to_such_a_page_after_a_truncation() {
-    let bench = Bench::default();
-    let keep = "python3 -Sc 'import os; os.splice(0, 1, 4)' < log | { sleep 2; gzip > kept; }";
-    let overwrite = "sleep 1; truncate -s 1 log; echo up >&3";
-    let first = format!("exec 3>> log; printf '\\n..\\n' >&3; {keep} & {overwrite}");
-    bench.write("script", format!("if [ -e kept ]; then zcat < kept; else {first}; fi; sleep 99"));
-    bench.run(RESTARTED, "run", "").expect(1).says("could not be decided");
-}
-
-#[test]
-fn a_command_that_has_differed_only_in_numbers_may_have_the_line() {
-    let scenario = RESTARTED.replace("prints: up", "prints: '^80$'");
-    let first = "/bin/echo; echo 80 >> log; grep -q 80 log || exit 3; gzip < log > kept";
-    let ended = two_starts(&scenario, first, "/bin/echo $(zcat < kept | tail -n 1)");
-    ended.expect(1).says("may have kept");
-}
-
-#[test]
-fn a_wrapper_that_has_read_the_line_may_leave_a_file_for_its_next_start() {
-    let first = "until [ \"$(grep up log)\" ]; do sleep 1; done; echo $! > kept";
-    two_starts(RESTARTED, first, "read pid < kept; sh /scenario/server").expect(0);
-    two_starts(RESTARTED, first, "echo * > /dev/null; echo up > log").expect(0);
-}
-
-#[test]
-fn an_old_line_is_masked_though_the_mask_would_match() {
-    for pattern in ["'.'", r"'^\w+$'"] {
-        let scenario = RESTARTED.replace("prints: up", &format!("prints: {pattern}"));
-        two_starts(&scenario, "gzip < log > kept", "zcat < kept > log").expect(1);
-        two_starts(&scenario, "gzip < log > kept", "sh /scenario/server").expect(0);
-    }
-}
-
-#[test]
-fn an_old_line_is_not_hidden_by_a_mapping_that_was_made_before_it() {
-    let first = "echo .. > log; (sleep 1; echo up 1<> log) & \
-        python3 -Sc 'import mmap, os, time; m = mmap.mmap(0, 0, prot=1); time.sleep(2); os.write(1, m[:].hex().encode())' < log > kept";
-    let second = "python3 -Sc 'print(bytes.fromhex(input()).decode())' < kept";
-    two_starts(RESTARTED, first, second).expect(1).says("could not be decided");
-    two_starts(RESTARTED, first, &format!("{second}; echo up > log")).expect(0);
-}
-
-#[test]
-fn a_server_that_reads_its_old_log_may_begin_a_new_one_with_the_same_lines() {
-    let run = |second_start: &str| {
-        let bench = Bench::default();
-        let script = format!(
-            "if [ -e log ]; then old=$(cat log); {second_start}; else printf 'starting\\nup\\n' > log; fi; sleep 99"
-        );
-        bench.write("script", script);
-        bench.run(RESTARTED, "run", "")
-    };
-    run("printf 'starting\\nup\\n' > log").expect(0);
-    run("echo \"$old\" > log").expect(1).says("could not be decided");
-    // Another program says it this time, and is taken for a filter. It is not blamed for that.
-    let ended = run("exec bash -c 'old=$(<log); echo up > log; sleep 99'").expect(1);
-    assert!(ended.stderr.contains("taken for a copy") && !ended.stderr.contains("never ready"));
-}
-
-#[test]
-fn an_old_line_is_known_in_a_log_that_another_service_writes_too() {
-    let bench = Bench::default();
-    let script =
-        "if [ -e log ]; then echo \"$(grep up log)\" > log; else echo up > log; fi; sleep 99";
-    bench.write("script", script);
-    let other = "running }, { path: bash, args: [-c, 'echo note >> log'], start_time: 5s }]";
-    bench
-        .run(&RESTARTED.replace("running }]", other), "run", "")
-        .expect(1)
-        .says("could not be decided");
+    run("tail -f /log").expect(1).says(UNDECIDED);
+    run("echo starting >> /log; cat /log").expect(1).says(UNDECIDED);
+    run("echo up >> /log; cat /log").expect(0);
 }
 
 #[test]

@@ -17,7 +17,9 @@ use crate::setup::run_cargo;
 const PACKAGES: &str = "-p tidelock -p tidelock-consistency -p tidelock-inputs -p tidelock-kernel -p tidelock-net \
                         -p tidelock-patch -p tidelock-protocol -p tidelock-scenario -p tidelock-trace \
                         -p tidelock-translate";
-const PROPERTIES: [&str; 22] = [
+const PROPERTIES: [&str; 24] = [
+    "supervisor::lines::tests::any_cutting_of_the_writes_gives_the_same_reports",
+    "supervisor::lines::sieve::it_finds_what_a_search_for_each_needle_finds",
     "fuzz::programs::a_damaged_program_is_refused_or_loaded",
     "damage::a_forged_run_causes_no_panic",
     "formats::events::tests::any_column_gives_events_or_is_malformed",

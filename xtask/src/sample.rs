@@ -80,7 +80,6 @@ fn types() -> Result<String> {
         world::FileOwner,
         world::FileSource,
         world::HostFault,
-        world::Masking,
         chaos::Aim,
         chaos::Harm,
         lifecycle::Effect,

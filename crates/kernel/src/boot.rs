@@ -81,6 +81,7 @@ impl Kernel {
     /// nothing is flushed and no peer hears of it.
     pub(crate) fn cut_power(&mut self) {
         self.record_waiting_threads();
+        supervisor::end_all_lines(self);
         self.record_deaths();
         self.note_end_of_job();
         filesystem::crash(self);

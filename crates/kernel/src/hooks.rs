@@ -7,9 +7,24 @@ use core::ops::Range;
 
 use tidelock_protocol::record::{Status, Stream};
 use tidelock_protocol::world::DiskFault;
-use tidelock_protocol::world::lifecycle::{LineWatch, Port};
+use tidelock_protocol::world::lifecycle::Port;
 
 use crate::prelude::*;
+
+/// Where a process writes text that the trace has no copy of.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Destination {
+    /// Descriptor 2, and what it leads to if it is open, unless that is an output or a text file.
+    Stderr(Option<FileId>),
+    Syslog,
+    /// The regular file with this inode number.
+    File {
+        number: u64,
+        is_log: bool,
+    },
+    /// A socket or a device. Only a host whose history is checked tells of those.
+    Elsewhere(FileId),
+}
 
 pub trait Hooks {
     /// The place in the host's plan for which `pid` was started, unless it is only a descendant.
@@ -19,21 +34,16 @@ pub trait Hooks {
 
     /// The caller has written `bytes` to the `stream` that the trace files under `process`.
     fn on_output(&mut self, process: Pid, stream: Stream, bytes: &[u8]);
-    /// The same for bytes that its service had written to a log before, which can't make it ready.
-    fn on_old_output(&mut self, process: Pid, stream: Stream, bytes: &[u8]);
-    /// Whether the `bytes` that the caller writes to this stdout or stderr are such.
-    fn is_own_old_output(&mut self, pipe: u64, bytes: &[u8]) -> bool;
-    /// The line that would make the caller's service ready, unless it is.
-    fn awaited_line(&self) -> Option<&LineWatch>;
-    /// The caller has read the sign of the service at `place` from a log, and may be waiting to show it.
-    fn on_old_sign(&mut self, place: u32, is_awaited: bool);
+    /// The same for any other `destination`. Returns whether they complete a sign of readiness.
+    fn on_text(&mut self, destination: Destination, bytes: &[u8]) -> bool;
+    /// The caller has read or mapped the regular file with this inode number.
+    fn on_file_read(&mut self, file: u64);
+    /// The caller has read `bytes` that a log had when the run began.
+    fn on_old_log_read(&mut self, bytes: &[u8]);
     /// The caller has put `bytes` into a pipe, after `offset` others. Only a host with logs says so.
     fn on_pipe_write(&mut self, pipe: u64, offset: u64, bytes: &[u8]);
     /// The same for what it takes out.
     fn on_pipe_read(&mut self, pipe: u64, offset: u64, bytes: &[u8]);
-    /// A terminal too may carry an old line of readiness.
-    fn on_terminal_write(&mut self);
-    fn on_terminal_read(&mut self);
     /// The line that `process` has begun in a log gets no newline.
     fn on_abandoned_line(&mut self, process: Pid);
     /// The caller has completed a `line` of a log whose first `cut_bytes` had been abandoned. The rest
@@ -49,8 +59,6 @@ pub trait Hooks {
     fn disk_has(&self, fault: DiskFault) -> bool;
     /// The caller gets an error because of `fault`.
     fn on_disk_error(&mut self, fault: DiskFault);
-    /// Whether the caller's service has just had such an error.
-    fn may_give_up(&mut self) -> bool;
     /// The caller's write waits for the device, as a sync does.
     fn on_synchronous_write(&mut self);
 

@@ -81,7 +81,7 @@ pub fn describe_line(line: &str) -> String {
 /// A report as signatures have it. The numbers of its place don't vary, and so they stay.
 pub fn describe_report(report: &Report) -> String {
     let place = report.place.as_ref().map(|place| format!(" ({})", excerpt(place)));
-    describe_line(&report.line) + &place.unwrap_or_default()
+    describe_line(&report.gist) + &place.unwrap_or_default()
 }
 
 /// The innermost frame that is in a file, and not in a runtime library. A handler that raises a

@@ -15,10 +15,10 @@ mod endings;
 mod files;
 mod findings;
 mod listed_faults;
-mod masked;
 mod moments;
 mod naps;
 mod packing;
+mod passages;
 mod profile;
 mod recipe;
 mod service;
@@ -318,21 +318,26 @@ impl<'a> Attempt<'a> {
         let (mut draft, summary, profile) = ended;
 
         let as_run = World::new(&table).expect("the builder wrote it");
-        let masked = masked::run(as_run, &draft.hosts, &mut control)?;
         let is_made_whole = options.stores_whole_files && make_whole(&mut draft, world, &inputs)?;
         let watch = |at| watch.borrow_mut()(at);
-        let judge = |draft: &_, masked: &[_], control: &mut Simulate<'_>| {
+        let judge = |draft: &_, control: &mut Simulate<'_>| {
             let (scenario, resolved, inputs) = (self.scenario, &self.resolved, &inputs);
             let watch = &mut || watch(summary.end);
-            let mut evidence =
-                checks::Evidence { scenario, resolved, draft, inputs, masked, watch };
+            let mut evidence = checks::Evidence {
+                scenario,
+                resolved,
+                draft,
+                inputs,
+                patterns: Default::default(),
+                watch,
+            };
             let write_out = || strikes::written_out(scenario, resolved, draft, &self.source);
             let sound_disk = SoundDisk::new(&write_out, control);
             verdict::judge(&mut evidence, sound_disk, options.lists_checkers_inputs)
         };
-        let mut verdict = judge(&draft, &masked, &mut control)?;
+        let mut verdict = judge(&draft, &mut control)?;
         if let Some(metered) = &metered {
-            let otherwise = judge(&metered.draft, &[], &mut control)?;
+            let otherwise = judge(&metered.draft, &mut control)?;
             let otherwise = (otherwise, &metered.draft.hosts[..]);
             naps::compare(as_run, &draft.hosts, self.scenario.checks(), &mut verdict, otherwise);
         }

@@ -1,68 +1,208 @@
-//! What a host's processes wrote, as far as a verdict looks at it.
+//! What a host's processes have said, as far as the verdict asks: their reports, and their last words.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 
-use tidelock_protocol::record::{Event, Record};
-use tidelock_protocol::{Instant, Span};
-use tidelock_trace::Cursor;
+use tidelock_protocol::Instant;
+use tidelock_protocol::record::{Event, Record, Status, Stream};
+use tidelock_protocol::world::lifecycle::LAST_WORDS_SPAN;
+use tidelock_scenario::reports::{Reading, ReportKind};
+use tidelock_trace::{Cursor, Lines};
 
 use crate::Result;
+use crate::checks::excerpt;
+use crate::passages::{self, Found};
+
+/// Of each of a service's streams, at least so much of the end may be among its last words.
+const TAIL_BYTES: usize = 256 << 10;
 
 #[derive(Default)]
 pub struct Transcript {
+    /// Those that count, in order of time.
     pub reports: Vec<Report>,
+    /// By the process that ended, and when.
     last_words: BTreeMap<(u32, Instant), Vec<Said>>,
 }
 
-#[derive(Clone)]
+#[derive(Clone, Debug)]
+pub struct Report {
+    pub at: Instant,
+    pub process: u32,
+    /// Its file name.
+    pub program: String,
+    /// The place of its service in the host's plan.
+    pub planned: Option<u32>,
+    pub kind: &'static ReportKind,
+    /// The line that matches, joined with the one that completes it, such as a panic's message.
+    pub line: String,
+    /// The part of that which says what has happened, with no logger's prefix and no thread's name.
+    pub gist: String,
+    /// Where in the source, if the lines around it say so.
+    pub place: Option<String>,
+}
+
+/// A line, and who wrote it.
+#[derive(Clone, Debug)]
 pub struct Said {
     pub at: Instant,
     pub process: u32,
     pub text: String,
 }
 
-#[allow(dead_code)]
-pub struct Report {
-    pub at: Instant,
-    pub process: u32,
-    pub program: String,
-    pub planned: Option<u32>,
-    pub kind: &'static ReportKind,
-    pub line: String,
-    pub place: Option<String>,
+#[derive(Clone, Default)]
+struct Process {
+    program: String,
+    planned: Option<u32>,
+    parent: u32,
+    is_alive: bool,
 }
 
-#[allow(dead_code)]
-pub struct ReportKind {
-    pub name: &'static str,
+/// The latest writes to one of a service's streams, each with its time and its writer.
+#[derive(Default)]
+struct Tail {
+    writes: VecDeque<(Instant, u32, Vec<u8>)>,
+    bytes: usize,
+}
+
+#[derive(Default)]
+struct Reader {
+    processes: BTreeMap<u32, Process>,
+    /// By the service, and the output. `None` stands for all that [`Event::Said`] has.
+    tails: BTreeMap<(Option<u32>, Option<Stream>), Tail>,
+    /// Each process's reports, and whether each lacks its exception.
+    reports: BTreeMap<u32, Vec<(Report, bool)>>,
+    last_words: BTreeMap<(u32, Instant), Vec<Said>>,
 }
 
 impl Transcript {
     pub fn read(mut records: Cursor<'_>) -> Result<Self> {
-        let (mut transcript, mut recent) = (Self::default(), Vec::<Said>::new());
-        let mut lines = tidelock_trace::Lines::default();
+        let mut reader = Reader::default();
         while let Some(entry) = records.read()? {
-            let (at, Record::Event(event)) = (entry.at, entry.record) else { continue };
-            recent.retain(|said| at <= said.at + Span::from_secs(1));
-            match event {
-                Event::Output { writer: process, bytes, .. }
-                | Event::LastWords { process, bytes } => {
-                    recent.extend(lines.add(process, at, bytes).map(|line| Said {
-                        at,
-                        process,
-                        text: String::from_utf8_lossy(&line).into(),
-                    }));
-                }
-                Event::ProcessEnded { process, .. } => {
-                    transcript.last_words.insert((process, at), recent.clone());
-                }
-                _ => {}
+            if let Record::Event(event) = entry.record {
+                reader.follow(entry.at, event);
             }
         }
-        Ok(transcript)
+        let mut reports = Vec::from_iter(reader.reports.into_values().flatten().map(|it| it.0));
+        reports.sort_by_key(|report| report.at);
+        Ok(Self { reports, last_words: reader.last_words })
     }
 
+    /// The lines that the whole service of `process` wrote in the second before that ended `at` this time,
+    /// oldest first. There are none for a process that exits while its parent lives.
     pub fn last_words(&self, process: u32, at: Instant) -> &[Said] {
         self.last_words.get(&(process, at)).map_or(&[], Vec::as_slice)
+    }
+}
+
+impl Reader {
+    fn process(&self, id: u32) -> Process {
+        self.processes.get(&id).cloned().unwrap_or_default()
+    }
+
+    fn follow(&mut self, at: Instant, event: Event<'_>) {
+        match event {
+            Event::ProcessStarted { process, parent, planned, program } => {
+                let before_exec = self.processes.get(&process).filter(|known| known.is_alive);
+                let elder = before_exec.or(self.processes.get(&parent));
+                let planned = planned.or_else(|| elder?.planned);
+                let program = excerpt(program.rsplit('/').next().unwrap_or(program));
+                self.processes
+                    .insert(process, Process { program, planned, parent, is_alive: true });
+            }
+            Event::Output {
+                writer,
+                stream: stream @ (Stream::Stdout | Stream::Stderr),
+                bytes,
+                ..
+            } => {
+                self.keep(Some(stream), at, writer, bytes.to_vec());
+            }
+            Event::Said { process, since, bytes } => {
+                let lines = bytes.strip_suffix(b"\n").unwrap_or(bytes);
+                self.keep(None, since, process, [lines, b"\n"].concat());
+            }
+            Event::Passage { process, since, text } => {
+                for found in passages::reports_in(text) {
+                    self.add_report(process, since, found);
+                }
+            }
+            Event::ProcessEnded { process, status, .. } => self.end(process, at, status),
+            _ => {}
+        }
+    }
+
+    fn keep(&mut self, stream: Option<Stream>, at: Instant, writer: u32, bytes: Vec<u8>) {
+        let planned = self.processes.get(&writer).and_then(|process| process.planned);
+        let tail = self.tails.entry((planned, stream)).or_default();
+        // A host has set its own limits to what it tells of.
+        let is_full = |tail: &Tail| stream.is_some() && tail.bytes > TAIL_BYTES;
+        while let Some((written, _, old)) = tail.writes.front()
+            && (*written + LAST_WORDS_SPAN < at || is_full(tail))
+        {
+            tail.bytes -= old.len();
+            tail.writes.pop_front();
+        }
+        tail.bytes += bytes.len();
+        tail.writes.push_back((at, writer, bytes));
+    }
+
+    fn add_report(&mut self, process: u32, at: Instant, found: Found) {
+        let Found { kind, line, gist, place, lacks_exception } = found;
+        let Process { program, planned, .. } = self.process(process);
+        let own = self.reports.entry(process).or_default();
+        own.pop_if(|(last, _)| {
+            (last.kind.reading, last.kind.name) == (Reading::Heading, kind.name)
+                && kind.reading != Reading::Heading
+        });
+        own.push((
+            Report { at, process, program, planned, kind, line, gist, place },
+            lacks_exception,
+        ));
+    }
+
+    fn end(&mut self, id: u32, at: Instant, status: Status) {
+        // A process that is killed in the middle of a traceback has not said what ended its thread.
+        if matches!(status, Status::Signalled(_)) && !status.is_crash() {
+            self.reports.entry(id).and_modify(|own| {
+                own.retain(|(report, lacks_exception)| {
+                    !lacks_exception || report.at + LAST_WORDS_SPAN < at
+                });
+            });
+        }
+        let Process { planned, parent, .. } = self.process(id);
+        if status.is_crash() || !self.process(parent).is_alive {
+            self.last_words.insert((id, at), self.last_words_of(planned, at));
+        }
+        self.processes.entry(id).and_modify(|process| process.is_alive = false);
+    }
+
+    fn last_words_of(&self, planned: Option<u32>, end: Instant) -> Vec<Said> {
+        let is_recent = |at: Instant| end <= at + LAST_WORDS_SPAN;
+        let (mut cutter, mut lines) = (Lines::default(), Vec::new());
+        for ((_, stream), tail) in self.tails.iter().filter(|((service, _), _)| *service == planned)
+        {
+            for &(at, writer, ref bytes) in tail.writes.iter().filter(|write| is_recent(write.0)) {
+                lines.extend(
+                    cutter.add((writer, *stream), at, bytes).map(|text| (at, writer, text)),
+                );
+            }
+        }
+        lines.extend(cutter.unfinished().map(|(at, (writer, _), text)| (at, writer, text)));
+        lines.retain(|(.., text)| !text.contains(&0));
+        let said = |(at, process, text): (Instant, u32, Vec<u8>)| Said {
+            at,
+            process,
+            text: passages::plain(&text),
+        };
+        let mut words = Vec::from_iter(lines.into_iter().map(said));
+        // A long dump may have crowded out the report with which it began.
+        let reports = self.reports.values().flatten().map(|(report, _)| report);
+        for report in reports.filter(|report| report.planned == planned && is_recent(report.at)) {
+            if !words.iter().any(|said| said.text.contains(&report.gist)) {
+                let Report { at, process, line: text, .. } = report.clone();
+                words.push(Said { at, process, text });
+            }
+        }
+        words.sort_by_key(|said| said.at);
+        words
     }
 }

@@ -18,7 +18,7 @@ use crate::contract::Contract;
 use crate::controls::SoundDisk;
 use crate::endings::RunEnd;
 use crate::findings::{self, Finding, Symptom};
-use crate::{Result, endings, masked, service};
+use crate::{Result, endings, service};
 
 pub fn judge(
     evidence: &mut Evidence<'_>,
@@ -34,9 +34,7 @@ pub fn judge(
     }
     verdict.failures = findings::fold(findings, hosts);
     verdict.failures.extend(evidence.resolved.with_test_commands.iter().map(|host| untested(host)));
-    for masked in evidence.masked {
-        masked::compare(world, hosts, masked, &mut verdict.failures);
-    }
+    verdict.failures.extend(checks::readiness::doubts(world, hosts));
 
     let stops =
         world.hosts().zip(hosts).filter_map(|(id, host)| Some((id, host, host.stop.as_ref()?)));

@@ -19,6 +19,7 @@ mod lifecycle;
 mod network;
 mod placeholders;
 mod places;
+pub mod reports;
 mod resolve;
 mod variant;
 

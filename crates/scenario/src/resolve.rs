@@ -68,7 +68,8 @@ pub fn resolve(
 
     let mut builder = WorldBuilder::new(seed, document.stop_time());
     builder.set_routes(&network.routes);
-    builder.set_zone(dns::zone(document, hosts, &dns::entries(document, hosts)?)?);
+    let entries = dns::entries(document, hosts)?;
+    builder.set_zone_and_cues(dns::zone(document, hosts, &entries)?, &crate::reports::cues());
     builder.set_lossless_until(document.general.bootstrap_end_time.instant());
     if document.general.faults_after.is_some() {
         let has_quiet_period = document.general.quiet_period.0 > 0;

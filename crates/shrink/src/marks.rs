@@ -37,7 +37,7 @@ impl Marks {
             let Record::Event(event) = entry.record else { continue };
             match event {
                 Event::Output { writer: process, bytes, .. }
-                | Event::LastWords { process, bytes, .. }
+                | Event::Said { process, bytes, .. }
                     if entry.at >= from =>
                 {
                     said.entry(process).or_default().extend(bytes);

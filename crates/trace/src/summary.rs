@@ -21,10 +21,6 @@ pub struct HostSummary {
     pub descendants: Vec<Descendant>,
     /// For each place in the host's plan, the states that its service entered, and when.
     pub states: BTreeMap<u32, Vec<(Instant, State)>>,
-    /// The places whose service has read an old line that is its sign of readiness, and when it first did.
-    pub old_signs: BTreeMap<u32, Instant>,
-    /// The same for the reads of everybody but that service in its starts.
-    pub read_signs: BTreeMap<u32, Instant>,
     /// When faults were in force, but for those whose effect `states` shows. In order, and merged.
     pub faults_in_force: Vec<Range<Instant>>,
     /// What the times of faults count from, if the run decided that.
@@ -37,8 +33,8 @@ pub struct HostSummary {
     remarks: Vec<(u32, Action)>,
     /// The processes that live, or that a note here is about.
     members: BTreeMap<u32, Member>,
-    /// Whether some runtime has reported a failure, which its process may have outlived.
-    pub has_uncaught: bool,
+    /// Whether it has recorded lines that may be reports.
+    pub has_reports: bool,
     pub spinners: Vec<Spinner>,
     /// Since when naps may have made something late, and the label of a process that took them.
     pub first_nap: Option<(Instant, String)>,
@@ -63,7 +59,7 @@ pub struct Process {
     pub started: Instant,
     /// When it showed the sign of readiness that the scenario gives it.
     pub ready_at: Option<Instant>,
-    /// That sign came from a process that may have kept an old one.
+    /// That sign may be a copy of an old one, which somebody had read from a file.
     pub may_repeat_sign: bool,
     pub end: Option<End>,
 }
@@ -168,8 +164,6 @@ impl HostSummary {
             Action::ShowsSign => {
                 latest.into_iter().for_each(|it| _ = it.ready_at.get_or_insert(at))
             }
-            Action::ReadsOldSign => _ = self.old_signs.entry(planned).or_insert(at),
-            Action::SignIsRead => _ = self.read_signs.entry(planned).or_insert(at),
             Action::MayRepeatSign => latest.into_iter().for_each(|it| it.may_repeat_sign = true),
             Action::TakesOver => latest.into_iter().for_each(|it| it.leader = id),
             Action::EndedByFault | Action::GaveUp | Action::FailsUnseen | Action::WillRestart => {
@@ -249,7 +243,7 @@ impl HostSummary {
             Event::Napping { process, .. } => self.first_nap = Some((at, self.label(process))),
             Event::Jobs { work, rounds } => self.jobs = Some((work, rounds)),
             Event::Struck { strike, .. } => self.note_strike(at, strike),
-            Event::Uncaught { .. } => self.has_uncaught = true,
+            Event::Passage { .. } => self.has_reports = true,
             Event::TriggerMissed => _ = self.missed_trigger.get_or_insert(at),
             Event::LogUnopened { place } => _ = self.unopened_logs.insert(place),
             Event::Spinning { process, thread, number } => {

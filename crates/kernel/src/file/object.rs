@@ -95,11 +95,6 @@ pub trait Object: Any {
         None
     }
 
-    /// The most that a write can move without waiting, if that has a bound.
-    fn max_write_bytes(&self) -> Option<usize> {
-        None
-    }
-
     /// Whether it takes `O_ASYNC`. One that does has a channel.
     fn can_signal_owner(&self) -> bool {
         false

@@ -61,10 +61,7 @@ impl Object for Output {
                 stream: self.stream,
                 bytes: &bytes,
             });
-            match kernel.is_own_old_output(self.channel.number(), &bytes) {
-                true => kernel.on_old_output(self.process, self.stream, &bytes),
-                false => kernel.on_output(self.process, self.stream, &bytes),
-            }
+            kernel.on_output(self.process, self.stream, &bytes);
         }
         Ok(transfer.buffer.done() as u64)
     }

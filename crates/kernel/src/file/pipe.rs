@@ -395,10 +395,6 @@ impl Object for Pipe {
         }
     }
 
-    fn max_write_bytes(&self) -> Option<usize> {
-        Some(self.capacity_bytes())
-    }
-
     fn can_signal_owner(&self) -> bool {
         true
     }

@@ -11,7 +11,6 @@ use core::ops::Range;
 
 use linux_raw_sys::general::{S_IFMT, S_IFREG, SEEK_CUR, SEEK_SET};
 use tidelock_net::LentParts;
-use tidelock_protocol::world::Masking;
 
 use super::pipe::Page;
 use super::{Facility, OpenFiles, Pipe, Transfer};
@@ -122,10 +121,6 @@ impl Side {
             if self.is_seekable(&kernel.files) { Some(self.position(kernel)?) } else { None };
         let buffer = Buffer::in_kernel(vec![0; max_bytes], LentParts::default());
         let (bytes, mut lent) = self.transfer(kernel, Events::IN, buffer, offset)?.1.into_bytes();
-        // The file's own page would show a line that has just been masked.
-        if matches!(kernel.plan.masking, Some(Masking::Starting | Masking::All)) {
-            return Ok((bytes, lent));
-        }
         let (open, offset) = (&kernel.files[self.file], offset.unwrap_or(0));
         for part in split_at_pages(offset, bytes.len()) {
             let position = part.start as u64;

@@ -16,7 +16,7 @@ use super::image::{Image, Place, QUOTA_BYTES};
 use super::inode::{Body, Timestamp, Volume};
 use super::stored::{BlockKind, Stored};
 use super::unread::Part;
-use super::{Mappings, device, inotify, log_keepers, logs};
+use super::{Mappings, device, inotify, logs};
 use crate::lent_page::LentPage;
 use crate::memory_file::Extent;
 use crate::platform::Platform;
@@ -29,6 +29,7 @@ pub struct Content {
     pub(super) blocks: Option<Box<Blocks>>,
     seals: u32,
     pub(super) writeback_errors: WritebackErrors,
+    pub(super) head: super::texts::Head,
 }
 
 /// What a mapping of a file shows.
@@ -57,6 +58,7 @@ impl Content {
             blocks: None,
             seals: F_SEAL_SEAL,
             writeback_errors: WritebackErrors::default(),
+            head: Default::default(),
         }))
     }
 
@@ -85,19 +87,6 @@ impl Dentry {
         Ok(file.content.borrow_mut().image.read(platform, offset, into)?)
     }
 
-    /// Reads from the first byte after `offset` that is in no hole, and adds nothing to the run's inputs.
-    /// Returns where that is, and how much was read.
-    pub fn peek_at_data(
-        &self,
-        platform: &dyn Platform,
-        offset: u64,
-        into: &mut [u8],
-    ) -> Option<(u64, usize)> {
-        let image = &mut self.regular()?.content.borrow_mut().image;
-        let start = image.data_in(offset..u64::MAX)?.start;
-        Some((start, image.peek(platform, start, into).ok()?))
-    }
-
     pub fn is_zero_device(&self) -> bool {
         matches!(self.body, Body::Special(device::ZERO))
     }
@@ -105,7 +94,7 @@ impl Dentry {
     /// `may_write_shared` is for a shared mapping that is writable or could be made so.
     pub fn pages(&self, kernel: &mut Kernel, may_write_shared: bool) -> Result<Pages> {
         let file = self.regular().ok_or(Errno::ENODEV)?;
-        logs::on_mapping(kernel, self, may_write_shared)?;
+        kernel.on_file_read(self.number);
         if may_write_shared {
             file.prepare_change(kernel, WRITE_SEALS)?;
             disk::mapped(kernel, self);
@@ -205,6 +194,10 @@ impl Dentry {
 }
 
 impl Regular<'_> {
+    pub fn is_binary(self) -> bool {
+        self.content.borrow().head.is_binary()
+    }
+
     pub(super) fn fetch(self, platform: &dyn Platform) -> Result<(), Errno> {
         self.content.borrow_mut().image.fetch(platform).map(drop)
     }
@@ -271,12 +264,14 @@ impl Regular<'_> {
     }
 
     pub fn resize(self, kernel: &mut Kernel, size: u64) -> Result<(), Errno> {
-        log_keepers::on_growth(kernel, self.dentry, size);
         if size > self.dentry.size() {
             Self::limit(kernel, size)?;
         }
         self.prepare_change(kernel, self.seal_against(size))?;
         self.set_size(kernel, size)?;
+        if size == 0 {
+            self.content.borrow_mut().head = Default::default();
+        }
         self.finish_change(kernel);
         Ok(())
     }
@@ -289,7 +284,6 @@ impl Regular<'_> {
 
     /// `fallocate`, which may first zero the range, and afterwards move the end of the file over it.
     pub fn allocate(self, kernel: &mut Kernel, range: Range<u64>, mode: u32) -> Result<(), Errno> {
-        log_keepers::on_growth(kernel, self.dentry, range.end);
         let grows = mode & FALLOC_FL_KEEP_SIZE == 0 && range.end > self.dentry.size();
         if grows {
             Self::limit(kernel, range.end)?;

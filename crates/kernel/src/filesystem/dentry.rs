@@ -13,15 +13,6 @@ use crate::prelude::*;
 #[derive(Clone)]
 pub struct Dentry(Rc<Entry>);
 
-/// Follows a file when it is renamed, but doesn't keep it when it is removed.
-pub struct WeakDentry(alloc::rc::Weak<Entry>);
-
-impl WeakDentry {
-    pub fn upgrade(&self) -> Option<Dentry> {
-        self.0.upgrade().map(Dentry)
-    }
-}
-
 struct Entry {
     inode: Rc<Inode>,
     /// A removed dentry keeps its parent and name. The root and foreign dentries have no parent.
@@ -69,10 +60,6 @@ impl Dentry {
             &name,
             Inode::new(number, Volume::Foreign, attributes, Body::Foreign(object)),
         )
-    }
-
-    pub fn downgrade(&self) -> WeakDentry {
-        WeakDentry(Rc::downgrade(&self.0))
     }
 
     pub(super) fn inode(&self) -> Rc<Inode> {

@@ -15,7 +15,7 @@ use super::disk::{self, Integrity};
 use super::image::PIECE_BYTES;
 use super::inode::Volume;
 use super::status::SECTOR_BYTES;
-use super::{inotify, log_keepers, logs};
+use super::{inotify, logs, texts};
 use crate::file::{Facility, Object, OpenFile, OpenFiles, Transfer};
 use crate::lent_page::LentPage;
 use crate::page::{page_down, page_up};
@@ -133,6 +133,67 @@ impl RegularHandle {
         }
     }
 
+    fn try_write(
+        &self,
+        kernel: &mut Kernel,
+        file: FileId,
+        transfer: &mut Transfer,
+    ) -> SyscallResult {
+        if transfer.buffer.remaining() == 0 {
+            return Ok(0);
+        }
+        let flags = kernel.files[file].flags;
+        let start = match flags & O_APPEND {
+            0 => transfer.offset.unwrap_or(kernel.files[file].position),
+            _ => self.dentry.size(),
+        };
+        check_end(start, &transfer.buffer)?;
+        let room = Regular::limit(kernel, start.saturating_add(1))? - start;
+        self.check_alignment(flags, start, &transfer.buffer)?;
+        let wanted = start..start + room.min(transfer.buffer.remaining() as u64);
+        let end = disk::faults::end_of_write(kernel, &self.dentry, wanted);
+        if self.is_direct(flags) {
+            let pages = page_down(start)..end;
+            self.regular().content.borrow_mut().image.with_loans(|loans| loans.end(pages));
+            disk::faults::drop_lost_pages(kernel, &self.dentry, start..end)?;
+        }
+        let done = in_pieces(end - start, |at, piece| {
+            let lent = transfer.buffer.lent_ahead(piece.len());
+            let taken = copy(&kernel.user, self.is_direct(flags), |user| {
+                transfer
+                    .buffer
+                    .until_fault(piece.len(), |from, part| from.take(user, &mut piece[part]))
+            })?;
+            self.regular().copy_in_place(start + at, &mut piece[..taken], &lent);
+            let piece = &piece[..taken];
+            if !self.holds_assertions {
+                texts::on_write(kernel, &self.dentry, piece);
+            }
+            self.regular().write(kernel, start + at, piece)?;
+            if self.holds_assertions {
+                super::assertions::record(kernel, piece);
+            } else if !kernel.plan.logs.is_empty() {
+                // One that appends can't tell that the log was rotated in the middle of its line.
+                let is_chosen = !self.has_written.replace(true) || flags & O_APPEND == 0;
+                logs::on_write(kernel, &self.dentry, start + at, piece, is_chosen);
+            }
+            Ok(taken)
+        })?;
+        self.regular().finish_change(kernel);
+        if flags & O_DSYNC != 0 {
+            let integrity =
+                if flags & O_SYNC == O_SYNC { Integrity::File } else { Integrity::Data };
+            let synced =
+                disk::write_through(kernel, &self.dentry, start..start + done, Some(integrity));
+            self.errors_seen.report(kernel, &self.dentry, synced)?;
+        } else if flags & O_DIRECT != 0 {
+            disk::write_through(kernel, &self.dentry, start..start + done, None)?;
+        }
+        // A write whose sync has failed leaves the position, so a retry goes to the same place.
+        advance(&mut kernel.files, file, transfer, start + done);
+        Ok(done)
+    }
+
     fn regular(&self) -> Regular<'_> {
         self.dentry.regular().expect("it was opened as a regular file")
     }
@@ -166,65 +227,15 @@ impl Object for RegularHandle {
         })?;
         advance(&mut kernel.files, file, transfer, start + done);
         if done > 0 {
+            kernel.on_file_read(self.dentry.number);
             inotify::happened(kernel, &self.dentry, IN_ACCESS);
         }
         Ok(done)
     }
 
     fn write(&self, kernel: &mut Kernel, file: FileId, transfer: &mut Transfer) -> SyscallResult {
-        if transfer.buffer.remaining() == 0 {
-            return Ok(0);
-        }
-        let flags = kernel.files[file].flags;
-        let start = match flags & O_APPEND {
-            0 => transfer.offset.unwrap_or(kernel.files[file].position),
-            _ => self.dentry.size(),
-        };
-        check_end(start, &transfer.buffer)?;
-        let room = Regular::limit(kernel, start.saturating_add(1))? - start;
-        self.check_alignment(flags, start, &transfer.buffer)?;
-        let wanted = start..start + room.min(transfer.buffer.remaining() as u64);
-        let end = disk::faults::end_of_write(kernel, &self.dentry, wanted);
-        if self.is_direct(flags) {
-            let pages = page_down(start)..end;
-            self.regular().content.borrow_mut().image.with_loans(|loans| loans.end(pages));
-            disk::faults::drop_lost_pages(kernel, &self.dentry, start..end)?;
-        }
-        let done = in_pieces(end - start, |at, piece| {
-            let lent = transfer.buffer.lent_ahead(piece.len());
-            let taken = copy(&kernel.user, self.is_direct(flags), |user| {
-                transfer
-                    .buffer
-                    .until_fault(piece.len(), |from, part| from.take(user, &mut piece[part]))
-            })?;
-            self.regular().copy_in_place(start + at, &mut piece[..taken], &lent);
-            let piece = &piece[..taken];
-            self.regular().write(kernel, start + at, piece)?;
-            if kernel.plan.masks_frames {
-                super::sources::note_new_frames(kernel, &self.dentry, start + at, piece);
-            }
-            if self.holds_assertions {
-                super::assertions::record(kernel, piece);
-            } else if !kernel.plan.logs.is_empty() {
-                // One that appends can't tell that the log was rotated in the middle of its line.
-                let is_chosen = !self.has_written.replace(true) || flags & O_APPEND == 0;
-                logs::on_write(kernel, &self.dentry, start + at, piece, is_chosen);
-            }
-            Ok(taken)
-        })?;
-        self.regular().finish_change(kernel);
-        if flags & O_DSYNC != 0 {
-            let integrity =
-                if flags & O_SYNC == O_SYNC { Integrity::File } else { Integrity::Data };
-            let synced =
-                disk::write_through(kernel, &self.dentry, start..start + done, Some(integrity));
-            self.errors_seen.report(kernel, &self.dentry, synced)?;
-        } else if flags & O_DIRECT != 0 {
-            disk::write_through(kernel, &self.dentry, start..start + done, None)?;
-        }
-        // A write whose sync has failed leaves the position, so a retry goes to the same place.
-        advance(&mut kernel.files, file, transfer, start + done);
-        Ok(done)
+        let outcome = self.try_write(kernel, file, transfer);
+        outcome.inspect_err(|_| texts::on_failed_write(kernel, &self.dentry, &transfer.buffer))
     }
 
     fn has(&self, facility: Facility) -> bool {
@@ -306,7 +317,6 @@ impl DirHandle {
         if self.dentry.is_removed() {
             return Err(Errno::ENOENT.into());
         }
-        log_keepers::on_listing(kernel, &self.dentry);
         let listing = &mut *self.listing.borrow_mut();
         if kernel.files[file].position == 0 || listing.is_empty() {
             *listing = self.dentry.list_with_dots(kernel)?;

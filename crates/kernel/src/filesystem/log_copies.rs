@@ -5,9 +5,6 @@
 //! how `read` and `write` copy, and how `copy_file_range`, `sendfile` and `splice` are carried out.
 //! It is also one if it has several lines, and its process has just read them all in that order, as a
 //! filter has. One line alone may well be written anew by a server that has looked at its old log.
-//!
-//! For a line that makes a service ready, it also counts [who has said it](Voice) before. All this is
-//! a guess, which [a masked run](super::log_signs) checks.
 
 use alloc::collections::VecDeque;
 use core::ops::Range;
@@ -21,7 +18,6 @@ use crate::prelude::*;
 const WINDOW_BYTES: usize = 1 << 20;
 /// A filter that writes this much may be in the middle of one long line.
 const BUFFER_BYTES: usize = 4096;
-const MAX_SIGNS: usize = 1024;
 
 /// A file by its inode number, or a pipe by its channel. A pipe's offsets count all that it has carried.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -30,50 +26,20 @@ pub enum Place {
     Pipe(u64),
 }
 
-/// A write that has a line which would make its writer's service ready.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub struct Sign {
-    pub service: u32,
-    /// A hash of the program's path.
-    pub program: u64,
-    /// A hash of the bytes, and of the path to which they go.
-    pub write: u64,
-}
-
-/// What the signs that were no copies say of another.
-#[derive(Clone, Copy, PartialEq, Eq)]
-enum Voice {
-    /// The program has made this very write, so it needs no log for that.
-    Own,
-    /// Only other programs have made the service ready, so this one is a filter even of a single line.
-    Foreign,
-    Unknown,
-}
-
 #[derive(Default)]
 pub struct Copies {
-    /// Those that were no copies.
-    signs: BTreeSet<Sign>,
     /// The processes that have read such bytes.
     readers: BTreeMap<Pid, Reader>,
     /// Where each place has such bytes. A file may become a log later.
     old: BTreeMap<Place, RangeSet<u64>>,
-    sources: BTreeMap<Place, Source>,
-    /// Each log with each service that has written news to it.
-    authors: BTreeSet<(u64, u32)>,
-}
-
-/// Where the latest of a place's bytes have come from.
-#[derive(Clone, Copy)]
-struct Source {
-    /// The place itself, unless that is a pipe.
-    file: Place,
-    /// The service that wrote them first.
-    author: Option<u32>,
+    /// Where the latest of each place's bytes have come from: the place itself, unless that is a pipe.
+    sources: BTreeMap<Place, Place>,
+    /// The files that had bytes when the run began, and have been opened for writing.
+    installed: BTreeSet<u64>,
 }
 
 struct Reader {
-    source: Source,
+    source: Place,
     /// The pieces of its last read that it has not written yet.
     pieces: VecDeque<Piece>,
     /// What comes from a pipe may be written more than once, as by `tee`.
@@ -108,33 +74,19 @@ impl Reader {
     }
 
     /// The parts of `bytes` that are no news, if writing them is a copy.
-    fn copies(
-        &mut self,
-        to: Place,
-        offset: u64,
-        bytes: &[u8],
-        voice: Voice,
-    ) -> Option<Vec<Range<u64>>> {
-        // In the middle of a copy, a line may happen to be written as it first was.
-        if voice == Voice::Own && !self.cursors.contains_key(&to) {
-            return None;
-        }
-        let is_elsewhere = self.source.file != to;
-        let is_filtered = (is_elsewhere
-            || offset == 0
-            || self.cursors.contains_key(&to)
-            || voice == Voice::Foreign)
-            && self.filters(to, bytes, voice);
+    fn copies(&mut self, to: Place, offset: u64, bytes: &[u8]) -> Option<Vec<Range<u64>>> {
+        let is_elsewhere = self.source != to;
+        let is_filtered = (is_elsewhere || offset == 0 || self.cursors.contains_key(&to))
+            && self.filters(to, bytes);
         let piece = self.pieces.front().filter(|it| is_elsewhere && it.hash == xxh3_64(bytes));
         let old = piece.map(|piece| piece.old.clone());
         self.pieces.pop_front_if(|_| old.is_some() && !self.is_from_pipe);
         old.or(is_filtered.then(|| Vec::from_iter(core::iter::once(0..bytes.len() as u64))))
     }
 
-    fn filters(&mut self, to: Place, bytes: &[u8], voice: Voice) -> bool {
+    fn filters(&mut self, to: Place, bytes: &[u8]) -> bool {
         let lines = |bytes| <[u8]>::split_inclusive(bytes, |&byte| byte == b'\n');
-        let is_batch =
-            voice == Voice::Foreign || bytes.len() >= BUFFER_BYTES || lines(bytes).nth(1).is_some();
+        let is_batch = bytes.len() >= BUFFER_BYTES || lines(bytes).nth(1).is_some();
         let Some(mut cursor) = self.cursors.remove(&to).or(is_batch.then(Cursor::default)) else {
             return false;
         };
@@ -158,13 +110,17 @@ impl Copies {
     pub fn note_installed(&mut self, file: u64, size: u64) {
         if size > 0 {
             self.old.entry(Place::File(file)).or_default().insert(0..size);
+            self.installed.insert(file);
         }
     }
 
-    pub fn note_author(&mut self, log: u64, service: u32) {
-        self.authors.insert((log, service));
-        let file = Place::File(log);
-        self.sources.insert(file, Source { file, author: Some(service) });
+    pub fn has_installed_bytes(&self, file: u64) -> bool {
+        self.installed.contains(&file)
+            && self.old.get(&Place::File(file)).is_some_and(|old| !old.is_empty())
+    }
+
+    pub fn note_news(&mut self, log: u64) {
+        self.sources.insert(Place::File(log), Place::File(log));
     }
 
     /// A call has read `bytes` at `offset`.
@@ -186,8 +142,7 @@ impl Copies {
             Some(old) => old.overlapping(&range).map(within).collect(),
             None => return,
         };
-        let source =
-            self.sources.get(&from).copied().unwrap_or(Source { file: from, author: None });
+        let source = self.sources.get(&from).copied().unwrap_or(from);
         let reader = self.readers.entry(process).or_insert_with(|| Reader {
             source,
             is_from_pipe,
@@ -204,39 +159,17 @@ impl Copies {
     }
 
     /// Returns whether it is a copy.
-    pub fn note_write(
-        &mut self,
-        process: Pid,
-        to: Place,
-        offset: u64,
-        bytes: &[u8],
-        sign: Option<Sign>,
-    ) -> bool {
+    pub fn note_write(&mut self, process: Pid, to: Place, offset: u64, bytes: &[u8]) -> bool {
         self.old.entry(to).and_modify(|old| old.remove(offset..offset + bytes.len() as u64));
-        let Some((source, old)) = self.copied(process, to, offset, bytes, sign) else {
+        let Some((source, old)) = self.copied(process, to, offset, bytes) else {
             return false;
         };
         for part in old {
             self.old.entry(to).or_default().insert(offset + part.start..offset + part.end);
-            let file = if matches!(to, Place::File(_)) { to } else { source.file };
-            self.sources.insert(to, Source { file, ..source });
+            let file = if matches!(to, Place::File(_)) { to } else { source };
+            self.sources.insert(to, file);
         }
         true
-    }
-
-    /// Whether `process` prints nothing but old bytes, which no other than `service` has written.
-    pub fn is_reprint(
-        &mut self,
-        process: Pid,
-        service: u32,
-        to: Place,
-        bytes: &[u8],
-        sign: Option<Sign>,
-    ) -> bool {
-        self.copied(process, to, 0, bytes, sign).is_some_and(|(source, old)| {
-            source.author.is_none_or(|author| author == service)
-                && old.first() == Some(&(0..bytes.len() as u64))
-        })
     }
 
     fn copied(
@@ -245,34 +178,14 @@ impl Copies {
         to: Place,
         offset: u64,
         bytes: &[u8],
-        sign: Option<Sign>,
-    ) -> Option<(Source, Vec<Range<u64>>)> {
-        let voice = sign.map_or(Voice::Unknown, |sign| self.voice_of(sign));
-        if let Some(reader) = self.readers.get_mut(&process) {
-            if let Some(old) = reader.copies(to, offset, bytes, voice).filter(|old| !old.is_empty())
-            {
-                return Some((reader.source, old));
-            }
+    ) -> Option<(Place, Vec<Range<u64>>)> {
+        let reader = self.readers.get_mut(&process)?;
+        let old = reader.copies(to, offset, bytes).filter(|old| !old.is_empty());
+        if old.is_none() {
             reader.pieces.retain(|_| !reader.is_from_pipe);
             (reader.window, reader.cursors) = Default::default();
         }
-        self.signs.extend(sign.filter(|_| self.signs.len() < MAX_SIGNS));
-        None
-    }
-
-    fn voice_of(&self, sign: Sign) -> Voice {
-        let mut earlier = self.signs.iter().filter(|it| it.service == sign.service);
-        match earlier.clone().next() {
-            _ if self.signs.contains(&sign) => Voice::Own,
-            Some(_) if earlier.all(|it| it.program != sign.program) => Voice::Foreign,
-            _ => Voice::Unknown,
-        }
-    }
-
-    /// Whether `file` has what `service` has logged, or is a log that came with the run.
-    pub fn is_past_of(&self, service: u32, file: u64, is_log: bool) -> bool {
-        let author = self.sources.get(&Place::File(file)).and_then(|source| source.author);
-        self.authors.contains(&(file, service)) || author.map_or(is_log, |it| it == service)
+        Some((reader.source, old?))
     }
 
     /// Whether a guest has logged anything in `file`, or copied a log to it.

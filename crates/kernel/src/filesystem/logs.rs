@@ -7,15 +7,13 @@
 
 use linux_raw_sys::general::AT_SYMLINK_NOFOLLOW;
 use tidelock_protocol::record::{Event, Status, Stream};
-use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use super::dentry::Dentry;
 use super::inode::Body;
-use super::log_copies::{Copies, Place, Sign};
-use super::log_keepers::{self, Keeper, Keepers};
-use super::log_signs;
+use super::log_copies::{Copies, Place};
 use super::persistence::descendants;
 use super::walk::Walk;
+use crate::hooks::Destination;
 use crate::prelude::*;
 
 /// An unfinished line is recorded as it is once it has this length.
@@ -40,7 +38,6 @@ pub struct Logs {
     /// The places of the plan's patterns that some file has matched.
     matched: BTreeSet<usize>,
     copies: Copies,
-    keepers: Keepers,
 }
 
 /// What follows a log's last newline.
@@ -69,17 +66,8 @@ struct Unfinished {
 }
 
 impl Logs {
-    fn has(&self, file: &Dentry) -> bool {
+    pub(super) fn has(&self, file: &Dentry) -> bool {
         self.files.contains(&file.number)
-    }
-
-    #[inline]
-    pub(super) fn keepers(&mut self) -> &mut Keepers {
-        &mut self.keepers
-    }
-
-    pub(super) fn is_past_of(&self, service: u32, file: &Dentry) -> bool {
-        self.copies.is_past_of(service, file.number, self.has(file))
     }
 
     /// `bytes` are no news. If they end in half a line, it is like one that was cut: news may complete it.
@@ -120,10 +108,13 @@ fn patterns_for(kernel: &Kernel, path: &[u8]) -> Vec<usize> {
     patterns.filter(|(_, pattern)| is_match(pattern)).map(|(place, _)| place).collect()
 }
 
+fn is_installed(file: &Dentry) -> bool {
+    file.regular().is_some_and(|regular| regular.content.borrow().image.is_installed())
+}
+
 /// `file` is about to be opened, and perhaps to be changed.
 pub fn before_open(kernel: &mut Kernel, file: &Dentry, is_for_writing: bool) {
-    let Some(regular) = file.regular().filter(|_| !kernel.plan.logs.is_empty()) else { return };
-    if !regular.content.borrow().image.is_installed() {
+    if kernel.plan.logs.is_empty() || !is_installed(file) {
         return;
     }
     if is_for_writing {
@@ -156,7 +147,6 @@ pub fn on_name(kernel: &mut Kernel, top: &Dentry) {
     if kernel.plan.logs.is_empty() {
         return;
     }
-    log_keepers::on_name(kernel, top);
     for name in descendants(top).chain([top.clone()]) {
         let path = name.path();
         if !matches!(name.body, Body::Link(_)) {
@@ -239,27 +229,9 @@ fn adopt(kernel: &mut Kernel, path: &[u8], file: &Dentry) {
         offset = data.start + length as u64;
         // Room that was only set aside is no output.
         if piece.iter().any(|&byte| byte != 0) {
-            log_keepers::on_read(kernel, Place::File(file.number));
             add_new_parts(kernel, file, data.start, &piece[..length]);
         }
     }
-}
-
-/// The caller is about to map `file`, and can then read all of it with no call, and perhaps write it.
-pub fn on_mapping(kernel: &mut Kernel, file: &Dentry, may_write: bool) -> Result<(), Errno> {
-    if kernel.plan.logs.is_empty() {
-        return Ok(());
-    }
-    let (process, place) = (Keeper::Process(kernel.pid()), Keeper::Place(Place::File(file.number)));
-    let logs = &mut kernel.filesystem.logs;
-    logs.keepers.pass_on(place, process);
-    if may_write || logs.has(file) {
-        logs.keepers.link(place, process);
-    }
-    if may_write {
-        logs.keepers.link(process, place);
-    }
-    log_signs::on_exposure(kernel, file, 0..u64::MAX)
 }
 
 /// Stores into a mapping make no call, so no check would see them.
@@ -274,27 +246,17 @@ pub fn on_shared_mapping(kernel: &mut Kernel, file: &Dentry) {
 }
 
 /// A call that began at `start` is about to get `bytes`, which are at `offset`.
-pub fn on_read(kernel: &mut Kernel, file: &Dentry, start: u64, offset: u64, bytes: &mut [u8]) {
-    if kernel.plan.masks_frames {
-        super::sources::mask_frames(kernel, file, bytes);
-    }
+pub fn on_read(kernel: &mut Kernel, file: &Dentry, start: u64, offset: u64, bytes: &[u8]) {
     if kernel.plan.logs.is_empty() || bytes.is_empty() {
         return;
     }
-    log_signs::on_read(kernel, file, offset, bytes);
-    log_keepers::on_file_read(kernel, file, bytes);
+    let logs = &kernel.filesystem.logs;
+    if logs.has(file) && (is_installed(file) || logs.copies.has_installed_bytes(file.number)) {
+        kernel.on_old_log_read(bytes);
+    }
     let process = kernel.pid();
     let source = (Place::File(file.number), kernel.filesystem.logs.has(file));
     kernel.filesystem.logs.copies.note_read(process, source, offset, bytes, offset == start);
-}
-
-/// The sign of readiness, if the caller's service awaits one that is among these `bytes`.
-fn sign_in(kernel: &mut Kernel, file: Option<&Dentry>, bytes: &[u8]) -> Option<Sign> {
-    let awaited = kernel.awaited_line()?;
-    bytes.split(|&byte| byte == b'\n').find(|line| awaited.matches(line))?;
-    let write = xxh3_64_with_seed(bytes, file.map_or(0, |file| xxh3_64(&file.path())));
-    let process = kernel.process();
-    Some(Sign { service: process.origin, program: xxh3_64(process.program.as_bytes()), write })
 }
 
 /// The caller has written `bytes` to `file`. If it chose `offset` itself, and that is not where the
@@ -303,31 +265,23 @@ pub fn on_write(kernel: &mut Kernel, file: &Dentry, offset: u64, bytes: &[u8], i
     if bytes.is_empty() {
         return;
     }
-    let place = Keeper::Place(Place::File(file.number));
-    log_keepers::on_write(kernel, place);
-    log_keepers::on_growth(kernel, file, offset + bytes.len() as u64);
-    let (process, sign) = (kernel.pid(), sign_in(kernel, Some(file), bytes));
+    let process = kernel.pid();
     if kernel.filesystem.logs.has(file) {
         resume_line(kernel, file, offset);
     }
     let logs = &mut kernel.filesystem.logs;
-    let is_copy = logs.copies.note_write(process, Place::File(file.number), offset, bytes, sign);
+    let is_copy = logs.copies.note_write(process, Place::File(file.number), offset, bytes);
     if !logs.has(file) {
         return;
     }
     if !is_copy {
-        let service = kernel.process().origin;
-        kernel.filesystem.logs.copies.note_author(file.number, service);
+        kernel.filesystem.logs.copies.note_news(file.number);
     }
     let logs = &kernel.filesystem.logs;
     if is_chosen && logs.unfinished.get(&file.number).is_some_and(|line| line.end != offset) {
         end_lines(kernel, |number, _| number == file.number);
     }
     add_new_parts(kernel, file, offset, bytes);
-    log_keepers::on_overwrite(kernel, file, offset..offset + bytes.len() as u64);
-    if kernel.filesystem.logs.keepers.linked_to(place).next().is_some() {
-        log_signs::on_exposure(kernel, file, offset..offset + bytes.len() as u64).ok();
-    }
 }
 
 /// A log that has been cut short, or is overwritten, may go on at `offset` in the middle of an old line.
@@ -354,27 +308,15 @@ fn resume_line(kernel: &mut Kernel, file: &Dentry, offset: u64) {
 }
 
 pub fn on_pipe_read(kernel: &mut Kernel, pipe: u64, offset: u64, bytes: &[u8]) {
-    log_keepers::on_read(kernel, Place::Pipe(pipe));
     let (process, source) = (kernel.pid(), (Place::Pipe(pipe), false));
     kernel.filesystem.logs.copies.note_read(process, source, offset, bytes, true);
 }
 
 pub fn on_pipe_write(kernel: &mut Kernel, pipe: u64, offset: u64, bytes: &[u8]) {
     if !bytes.is_empty() {
-        log_keepers::on_write(kernel, Keeper::Place(Place::Pipe(pipe)));
-        let (process, sign) = (kernel.pid(), sign_in(kernel, None, bytes));
-        kernel.filesystem.logs.copies.note_write(process, Place::Pipe(pipe), offset, bytes, sign);
+        let process = kernel.pid();
+        kernel.filesystem.logs.copies.note_write(process, Place::Pipe(pipe), offset, bytes);
     }
-}
-
-/// Whether the caller only prints what a log had, and no other service wrote there.
-pub fn is_own_old_output(kernel: &mut Kernel, pipe: u64, bytes: &[u8]) -> bool {
-    if kernel.plan.logs.is_empty() {
-        return false;
-    }
-    let (process, service) = (kernel.pid(), kernel.process().origin);
-    let sign = sign_in(kernel, None, bytes);
-    kernel.filesystem.logs.copies.is_reprint(process, service, Place::Pipe(pipe), bytes, sign)
 }
 
 fn add_new_parts(kernel: &mut Kernel, file: &Dentry, offset: u64, bytes: &[u8]) {
@@ -462,6 +404,7 @@ pub fn on_syslog(kernel: &mut Kernel, line: &[u8]) {
     const NO_FILE: u64 = 0;
     let process = kernel.pid().0;
     if !kernel.is_probe() {
+        kernel.on_text(Destination::Syslog, line);
         add_lines(kernel, process, NO_FILE, line);
     }
 }
@@ -498,7 +441,6 @@ pub fn on_exit(kernel: &mut Kernel, status: Status) {
     let process = kernel.pid();
     let logs = &mut kernel.filesystem.logs;
     logs.copies.forget_reader(process);
-    logs.keepers.forget(process);
     if status != Status::Exited(0) {
         end_lines(kernel, |_, line| line.process == process.0);
     }
@@ -508,7 +450,6 @@ pub fn on_exit(kernel: &mut Kernel, status: Status) {
 pub fn flush(kernel: &mut Kernel) {
     let logs = &mut kernel.filesystem.logs;
     logs.copies.forget_readers();
-    logs.keepers.forget_processes();
     end_lines(kernel, |_, _| true);
 }
 

@@ -25,8 +25,6 @@ pub mod leases;
 mod linker;
 pub mod locks;
 mod log_copies;
-pub mod log_keepers;
-mod log_signs;
 pub mod logs;
 mod lower;
 mod mapped;
@@ -35,9 +33,9 @@ pub mod names;
 mod open;
 mod persistence;
 pub mod pseudo;
-pub mod sources;
 pub mod status;
 mod stored;
+mod texts;
 mod unread;
 mod walk;
 
@@ -48,7 +46,7 @@ use crate::prelude::*;
 
 pub use content::Pages;
 pub use context::{FsContext, start_context};
-pub use dentry::{Dentry, WeakDentry};
+pub use dentry::Dentry;
 pub use directory::Listed;
 pub use handle::{DirHandle, RegularHandle, seek};
 pub use image::QUOTA_BYTES as DISK_BYTES;
@@ -84,14 +82,6 @@ pub struct Filesystem {
     settings: BTreeMap<u64, Vec<u8>>,
     mounts: mounts::Mounts,
     logs: logs::Logs,
-    /// The paths and lines that have been looked up in [`sources`].
-    printed_frames: BTreeSet<(String, usize)>,
-    /// Those of them whose file no guest has opened yet.
-    unread_frames: BTreeSet<(String, usize)>,
-    /// In the control that masks old frames, the inode numbers of the files that have been given others.
-    files_with_new_frames: BTreeSet<u64>,
-    /// The names of the exceptions whose classes have been looked up there.
-    printed_classes: BTreeSet<String>,
     libraries: linker::Libraries,
     kept_open: mapped::KeptOpen,
     locks: locks::Locks,

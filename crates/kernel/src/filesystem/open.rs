@@ -47,7 +47,6 @@ impl OpenHow {
                 if kernel.files[file].is_writable() && !self.has(O_PATH) {
                     logs::on_open(kernel, fd, path, dentry);
                 }
-                super::sources::on_open(kernel, path);
                 Ok(file)
             },
         )

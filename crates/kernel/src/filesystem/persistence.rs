@@ -49,13 +49,8 @@ pub fn crash(kernel: &mut Kernel) {
 pub fn mount(kernel: &mut Kernel, old: Filesystem) {
     let Filesystem { top, disk, inodes_created, names_added, used_bytes, scratch_targets, .. } =
         old;
-    let (mounts, logs, files_with_new_frames) = (old.mounts, old.logs, old.files_with_new_frames);
-    let fresh = Filesystem {
-        mounts,
-        logs,
-        files_with_new_frames,
-        ..Filesystem::new(kernel.filesystem.pseudo_roots)
-    };
+    let (mounts, logs) = (old.mounts, old.logs);
+    let fresh = Filesystem { mounts, logs, ..Filesystem::new(kernel.filesystem.pseudo_roots) };
     kernel.filesystem =
         Filesystem { top, disk, inodes_created, names_added, used_bytes, scratch_targets, ..fresh };
     mounts::remount(kernel);

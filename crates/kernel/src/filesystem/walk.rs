@@ -55,12 +55,6 @@ impl<'a> Walk<'a> {
         Walk::find(kernel, fd, &path, flags)
     }
 
-    /// The same for a path that the caller has only mentioned, and that must add nothing to the run's inputs.
-    pub(super) fn find_known(kernel: &mut Kernel, path: &[u8]) -> Result<Dentry> {
-        let (walk, start) = Walk::begin(kernel, Fd::WORKING_DIRECTORY, path, 0)?;
-        Walk { finds_only_known: true, ..walk }.dentry(start, path, true)
-    }
-
     pub fn find_last(kernel: &mut Kernel, fd: Fd, path: &[u8]) -> Result<Last> {
         let (mut walk, start) = Walk::begin(kernel, fd, path, 0)?;
         walk.last(start, path)

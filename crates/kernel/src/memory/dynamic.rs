@@ -1,7 +1,5 @@
 //! The little that the kernel reads of an ELF file's dynamic section. A damaged one counts as empty.
 
-use core::ops::Range;
-
 use linux_raw_sys::elf_uapi;
 use linux_raw_sys::general::{NAME_MAX, PATH_MAX};
 
@@ -14,7 +12,6 @@ use crate::user::text_of;
 const DT_NULL: u64 = elf_uapi::DT_NULL as u64;
 const DT_NEEDED: u64 = elf_uapi::DT_NEEDED as u64;
 const DT_STRTAB: u64 = elf_uapi::DT_STRTAB as u64;
-const DT_SYMTAB: u64 = elf_uapi::DT_SYMTAB as u64;
 const DT_STRSZ: u64 = elf_uapi::DT_STRSZ as u64;
 const DT_RPATH: u64 = elf_uapi::DT_RPATH as u64;
 const DT_RUNPATH: u64 = 29;
@@ -104,20 +101,6 @@ pub(super) fn dynamic_names(platform: &dyn Platform, dentry: &Dentry) -> Vec<u8>
     let mut names = vec![0; bytes.min(dentry.size()).min(MAX_STRINGS_BYTES) as usize];
     let _stays_zeros = dentry.read_at(platform, section.strings, &mut names);
     names
-}
-
-/// The addresses of the symbol that the file exports as `name`. Nothing says how long the table of
-/// symbols is, but linkers put it before their names.
-pub(super) fn export(platform: &dyn Platform, dentry: &Dentry, name: &str) -> Option<Range<u64>> {
-    let section = Section::read(platform, dentry)?;
-    let bytes = section.values(DT_STRTAB).next()?.checked_sub(section.values(DT_SYMTAB).next()?)?;
-    let mut symbols = vec![[0_u64; 3]; bytes.min(MAX_STRINGS_BYTES) as usize / 24];
-    dentry.read_at(platform, section.strings.checked_sub(bytes)?, symbols.as_mut_bytes()).ok()?;
-    let (names, name) = (dynamic_names(platform, dentry), [name.as_bytes(), b"\0"].concat());
-    let has_name =
-        |head: u64| names.get(head as u32 as usize..).is_some_and(|it| it.starts_with(&name));
-    let [_, start, bytes] = symbols.into_iter().find(|&[head, ..]| has_name(head))?;
-    Some(start..start.checked_add(bytes)?)
 }
 
 /// The names that the linker may be looking for, but for those in `DT_NEEDED`, and other strings.

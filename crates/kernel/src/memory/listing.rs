@@ -4,7 +4,6 @@ use core::ops::Range;
 
 use super::AddressSpace;
 use super::mapping::{Mapping, Source, VmFlags};
-use crate::filesystem::Dentry;
 use crate::platform::Protection;
 use crate::prelude::*;
 
@@ -68,14 +67,6 @@ pub struct Module {
     pub bias: u64,
     /// Where its `.eh_frame_hdr` is in memory.
     pub unwinding_index: Option<Range<u64>>,
-    dentry: Dentry,
-}
-
-impl Module {
-    /// The addresses for which the symbol that it exports as `name` was linked.
-    pub fn export(&self, kernel: &Kernel, name: &str) -> Option<Range<u64>> {
-        super::dynamic::export(kernel.platform, &self.dentry, name)
-    }
 }
 
 pub fn module_at(kernel: &mut Kernel, address: u64) -> Option<Module> {
@@ -87,5 +78,5 @@ pub fn module_at(kernel: &mut Kernel, address: u64) -> Option<Module> {
     let bias = address.wrapping_sub(segment.address + (offset - segment.offset));
     let index = image.unwinding_index;
     let unwinding_index = index.map(|it| it.start.wrapping_add(bias)..it.end.wrapping_add(bias));
-    Some(Module { path: dentry.path(), bias, unwinding_index, dentry })
+    Some(Module { path: dentry.path(), bias, unwinding_index })
 }

@@ -169,9 +169,6 @@ impl Mapping {
         let writes_through =
             vm_flags.contains(VmFlags::SHARED) && !vm_flags.contains(VmFlags::NEVER_WRITABLE);
         let pages = dentry.pages(kernel, writes_through)?;
-        if writes_through {
-            super::long_texts::on_shared_mapping(kernel, &dentry, false);
-        }
         let source = match pages {
             Pages::Input(content) => Source::Input { dentry, content },
             Pages::MemoryFile(extent) => Source::Written {

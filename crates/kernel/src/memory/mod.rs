@@ -15,7 +15,6 @@ mod growth;
 mod lending;
 mod listing;
 mod load;
-pub mod long_texts;
 mod map;
 mod mapping;
 mod program;

@@ -57,17 +57,6 @@ pub struct AddressSpace {
     /// The two as they were when they were last fetched, for other processes to read.
     pub strings: [Rc<[u8]>; 2],
     pub executable: Option<crate::filesystem::Dentry>,
-    pub is_python: bool,
-    /// It has the option `-c`, with which Python calls its program `<string>`.
-    pub has_inline_program: bool,
-    /// The paths of the scripts that the program has opened, and the names of its modules that are only bytecode.
-    pub scripts: Rc<BTreeSet<Vec<u8>>>,
-    /// Those of Java's classes, and of their archives, their sources and their virtual machine.
-    pub classes: Rc<BTreeSet<Vec<u8>>>,
-    /// The files that it could store into, by their inode numbers.
-    pub mapped_logs: Rc<BTreeMap<u64, Rc<super::long_texts::MappedLog>>>,
-    /// Whether its file with this inode number has these bytes.
-    pub sought_constants: BTreeMap<(u64, Vec<u8>), bool>,
     /// Where the program's dynamic linker was loaded.
     pub linker: Range<u64>,
     /// The stack pointer with which the program started.
@@ -106,12 +95,6 @@ impl Default for AddressSpace {
             first_strings: Rc::default(),
             strings: Default::default(),
             executable: None,
-            is_python: false,
-            has_inline_program: false,
-            scripts: Rc::default(),
-            classes: Rc::default(),
-            mapped_logs: Rc::default(),
-            sought_constants: BTreeMap::new(),
             linker: 0..0,
             stack_start: 0,
             completions: BTreeMap::new(),
@@ -124,11 +107,6 @@ impl Default for AddressSpace {
 }
 
 impl AddressSpace {
-    /// Whether its first arguments or environment had this text.
-    pub fn was_started_with(&self, text: &[u8]) -> bool {
-        self.first_strings.windows(text.len()).any(|it| it == text)
-    }
-
     pub fn mapped_bytes(&self) -> u64 {
         self.mapped_bytes
     }

@@ -64,13 +64,6 @@ pub fn build(kernel: &mut Kernel, program: &Program, addresses: &Addresses) -> V
     space.environment = strings[argument_count]..pointers.path;
     space.first_strings = data[offsets[0] as usize..offsets[path_index] as usize].into();
     space.executable = Some(program.dentry.clone());
-    let path = program.dentry.path();
-    space.is_python =
-        path.rsplit(|&byte| byte == b'/').next().is_some_and(|it| it.starts_with(b"python"));
-    let mut options = program.arguments.iter().skip(1).take_while(|it| it.starts_with(b"-"));
-    space.has_inline_program = options.any(|it| it.ends_with(b"c") && !it.starts_with(b"--"))
-        // That only starts a worker, whose code is in files.
-        && !program.arguments.iter().any(|it| it.starts_with(b"from multiprocessing."));
     space.stack_start = stack_start;
     contents
 }

@@ -20,7 +20,6 @@ use crate::user::UserMemory;
 use crate::{memory, signal};
 
 const MAX_FRAMES: usize = 32;
-const MAX_SEARCHED_FRAMES: usize = 256;
 /// It must fit a record, however long the files' paths are.
 const ENOUGH_TEXT_BYTES: usize = 32 << 10;
 const MAX_TABLE_BYTES: u64 = 16 << 20;
@@ -49,7 +48,7 @@ impl From<Registers> for Frame {
 
 pub fn capture(kernel: &mut Kernel) -> String {
     let mut text = String::new();
-    for (frame, module) in frames(kernel, MAX_FRAMES) {
+    for (frame, module) in frames(kernel) {
         let _never_fails = match &module {
             Some(it) => write!(
                 text,
@@ -68,19 +67,9 @@ pub fn capture(kernel: &mut Kernel) -> String {
     text
 }
 
-/// Whether the function that is exported as `name` is on the caller's stack.
-pub fn is_within(kernel: &mut Kernel, name: &str) -> bool {
-    let mut functions = BTreeMap::new();
-    frames(kernel, MAX_SEARCHED_FRAMES).into_iter().any(|(frame, module)| {
-        let Some(module) = module else { return false };
-        let function = functions.entry(module.bias).or_insert_with(|| module.export(kernel, name));
-        function.as_ref().is_some_and(|it| it.contains(&frame.place.wrapping_sub(module.bias)))
-    })
-}
-
-fn frames(kernel: &mut Kernel, most: usize) -> Vec<(Frame, Option<Module>)> {
+fn frames(kernel: &mut Kernel) -> Vec<(Frame, Option<Module>)> {
     let (mut next, mut frames) = (Some(Frame::from(kernel.context().registers)), Vec::new());
-    while let Some(frame) = next.filter(|_| frames.len() < most) {
+    while let Some(frame) = next.filter(|_| frames.len() < MAX_FRAMES) {
         let module = memory::module_at(kernel, frame.place);
         let index = module.as_ref().and_then(|it| it.unwinding_index.clone());
         next = match index.and_then(|index| find_entry(&kernel.user, index, frame.place)) {

@@ -4,7 +4,6 @@ use linux_raw_sys::general::{self as linux, CAP_SYS_ADMIN, CAP_SYS_RESOURCE, RLI
 
 use super::context;
 use crate::file::PidFd;
-use crate::filesystem::log_keepers::{self, Keeper};
 use crate::ipc::semaphores;
 use crate::memory;
 use crate::platform::Registers;
@@ -111,7 +110,6 @@ fn add_process(kernel: &mut Kernel, pid: Pid, request: &Request) -> Result<()> {
     kernel.tasks.add_process(pid, child);
     kernel.filesystem.inherit_context(kernel.pid(), pid, request.has(linux::CLONE_FS));
     super::exec::record_start(kernel, pid, None);
-    log_keepers::on_write(kernel, Keeper::Process(pid));
     timer::watch_cpu_time(kernel, pid);
     if request.has(linux::CLONE_PIDFD) {
         PidFd::open(kernel, pid, 0)?;

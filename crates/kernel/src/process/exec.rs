@@ -5,7 +5,6 @@ use tidelock_protocol::record::Event;
 
 use super::{context, exit};
 use crate::filesystem::Access;
-use crate::filesystem::log_keepers;
 use crate::memory::{self, Program};
 use crate::prelude::*;
 use crate::signal::{self, SigAltStack, Signal, timer};
@@ -30,21 +29,13 @@ pub fn exec(kernel: &mut Kernel, path: &[u8], mut program: Program) {
     let thread = kernel.thread();
     thread.name = Name::of_program(path);
     thread.signals.alternate = SigAltStack::default();
-    (thread.uncaught, thread.other_stderr) = (None, None);
-    let bytes = &core::mem::take(&mut kernel.process().last_words);
-    if !bytes.is_empty() {
-        kernel.record_event(Event::LastWords { process: pid.0, bytes });
-    }
-    let lacks_stderr = kernel.usable_file(super::last_words::STDERR).is_err();
     let process = kernel.process();
-    (process.traceback, process.lacks_stderr) = (None, lacks_stderr);
     process.signals.clear_handlers();
     process.program = String::from_utf8_lossy(path).into();
     process.exit_signal = Some(Signal::SIGCHLD);
     (process.has_execed, process.barriers) = (true, 0);
     let command = super::site::hash_command(&program.arguments);
     (process.command, process.last_child) = (Some(command), None);
-    log_keepers::on_exec(kernel, &program.arguments, &program.environment);
     let planned = kernel.place_in_plan(pid);
     record_start(kernel, pid, planned);
 

@@ -60,7 +60,6 @@ fn record_ending(kernel: &mut Kernel, ending: Change) {
         _ => (Status::Exited((ending.status_word() >> 8) as u8), None),
     };
     super::site::on_end(kernel, matches!(status, Status::Exited(1..)));
-    super::last_words::note_exit(kernel, status);
     kernel.on_exit(status);
     let backtrace = backtrace.as_deref().unwrap_or_default();
     kernel.record_event(Event::ProcessEnded { process: kernel.pid().0, status, backtrace });

@@ -172,11 +172,7 @@ impl Kernel {
         } else {
             if call.has_blocked {
                 self.scheduler.recall_strings(&mut self.user);
-                crate::process::last_words::note_wait(self);
             }
-            let (number, fd) = (syscall.map(|it| it.number), Fd(call.arguments[0] as i32));
-            let wait = call.has_blocked.then(|| self.now - call.started);
-            crate::process::parting::note_return(self, number, fd, wait, result);
             let (data_hash, other_hash) = self.user.hash().for_record();
             let record = record::Call {
                 process: pid.0,

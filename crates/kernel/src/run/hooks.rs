@@ -4,10 +4,10 @@ use core::ops::Range;
 
 use tidelock_protocol::record::{Status, Stream};
 use tidelock_protocol::world::DiskFault;
-use tidelock_protocol::world::lifecycle::{LineWatch, Port};
+use tidelock_protocol::world::lifecycle::Port;
 
-use crate::filesystem::log_keepers::{self, Keeper};
-use crate::filesystem::{logs, sources};
+use crate::filesystem::logs;
+use crate::hooks::Destination;
 use crate::prelude::*;
 use crate::syscall::io_uring;
 use crate::{chaos, supervisor};
@@ -22,40 +22,27 @@ impl Hooks for Kernel {
     }
 
     fn on_output(&mut self, process: Pid, stream: Stream, bytes: &[u8]) {
-        supervisor::on_output(self, process.0, stream, bytes, true);
+        supervisor::on_output(self, process, stream, bytes);
         if stream != Stream::Assertions {
-            sources::on_output(self, bytes);
             chaos::on_output(self, process.0, stream, bytes);
         }
     }
 
-    fn on_old_output(&mut self, process: Pid, stream: Stream, bytes: &[u8]) {
-        supervisor::on_output(self, process.0, stream, bytes, false);
-        chaos::on_output(self, process.0, stream, bytes);
+    fn on_text(&mut self, destination: Destination, bytes: &[u8]) -> bool {
+        supervisor::on_text(self, destination, bytes)
     }
 
-    fn is_own_old_output(&mut self, pipe: u64, bytes: &[u8]) -> bool {
-        logs::is_own_old_output(self, pipe, bytes)
+    #[inline]
+    fn on_file_read(&mut self, file: u64) {
+        supervisor::on_file_read(self, file);
     }
 
-    fn awaited_line(&self) -> Option<&LineWatch> {
-        supervisor::awaited_line(self)
-    }
-
-    fn on_old_sign(&mut self, place: u32, is_awaited: bool) {
-        supervisor::on_old_sign(self, place, is_awaited);
+    fn on_old_log_read(&mut self, bytes: &[u8]) {
+        supervisor::on_old_log_read(self, bytes);
     }
 
     fn on_pipe_write(&mut self, pipe: u64, offset: u64, bytes: &[u8]) {
         logs::on_pipe_write(self, pipe, offset, bytes);
-    }
-
-    fn on_terminal_write(&mut self) {
-        log_keepers::on_write(self, Keeper::Peers);
-    }
-
-    fn on_terminal_read(&mut self) {
-        log_keepers::on_receive(self);
     }
 
     fn on_pipe_read(&mut self, pipe: u64, offset: u64, bytes: &[u8]) {
@@ -63,7 +50,7 @@ impl Hooks for Kernel {
     }
 
     fn on_abandoned_line(&mut self, process: Pid) {
-        supervisor::on_abandoned_line(self, process.0);
+        supervisor::on_abandoned_line(self, process);
     }
 
     fn on_rejoined_line(&mut self, line: &[u8], cut_bytes: usize) {
@@ -76,11 +63,13 @@ impl Hooks for Kernel {
 
     fn on_thread_end(&mut self, tid: Tid) {
         self.chaos.iter_mut().for_each(|chaos| chaos.forget_thread(tid));
+        supervisor::on_thread_end(self, tid);
         io_uring::on_thread_end(self, tid);
     }
 
     fn on_exit(&mut self, status: Status) {
         logs::on_exit(self, status);
+        supervisor::on_last_line(self, status);
         supervisor::on_exit(self, self.pid(), status);
     }
 
@@ -90,10 +79,6 @@ impl Hooks for Kernel {
 
     fn on_synchronous_write(&mut self) {
         chaos::on_synchronous_write(self);
-    }
-
-    fn may_give_up(&mut self) -> bool {
-        supervisor::may_give_up(self)
     }
 
     fn on_disk_error(&mut self, fault: DiskFault) {

@@ -260,6 +260,7 @@ impl Kernel {
         self.record_waiting_threads();
         self.record_parked_threads();
         self.record_jobs();
+        supervisor::end_all_lines(self);
         process::finish(self);
         filesystem::export(self);
         self.recorder.finish();

@@ -85,8 +85,6 @@ pub struct Socket {
     legacies: RefCell<VecDeque<(options::Settings, transfer::Waiting)>>,
     /// The program has asked how much there is to read, and may count on getting all of that.
     is_measured: Cell<bool>,
-    /// A listener has made it.
-    pub is_accepted: bool,
 }
 
 /// Which directions are shut down.
@@ -189,8 +187,8 @@ impl Socket {
     }
 
     fn new(identity: Identity, channel: Channel, endpoint: Box<dyn Endpoint>) -> Self {
-        let (waiting, settings, legacies, is_measured, is_accepted) = Default::default();
-        Self { endpoint, identity, channel, waiting, settings, legacies, is_measured, is_accepted }
+        let (waiting, settings, legacies, is_measured) = Default::default();
+        Self { endpoint, identity, channel, waiting, settings, legacies, is_measured }
     }
 
     /// An option is about to change, which the connections that are already made won't inherit.
@@ -220,7 +218,7 @@ impl Socket {
         unix::set_passes_credentials(&mut kernel.sockets, channel, passes_credentials);
         let (settings, waiting) = (settings.into(), waiting.into());
         let blank = Self::new(self.identity, channel, endpoint);
-        let socket = Self { settings, waiting, is_accepted: true, ..blank };
+        let socket = Self { settings, waiting, ..blank };
         tuning::apply_to_tcp(kernel, &socket);
         Ok((socket, peer))
     }

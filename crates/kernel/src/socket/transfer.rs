@@ -6,7 +6,6 @@
 use linux_raw_sys::net::{AF_UNIX, SOCK_STREAM};
 
 use super::{Incoming, MessageFlags, Outgoing, Socket};
-use crate::filesystem::log_keepers::{self, Keeper};
 use crate::prelude::*;
 use crate::signal::{self, Signal};
 use crate::time::Deadline;
@@ -94,7 +93,6 @@ impl Socket {
     }
 
     pub fn send(&self, kernel: &mut Kernel, message: &mut Outgoing) -> Result<usize> {
-        log_keepers::on_write(kernel, Keeper::Peers);
         let result = self.with_wait(kernel, Events::OUT, message.flags, |kernel, wait| {
             if self.identity.kind == SOCK_STREAM {
                 return self.send_stream(kernel, message, wait);
@@ -112,7 +110,6 @@ impl Socket {
     }
 
     pub fn receive(&self, kernel: &mut Kernel, message: &mut Incoming) -> Result<usize> {
-        log_keepers::on_receive(kernel);
         let is_stream = self.identity.kind == SOCK_STREAM;
         if message.flags.contains(MessageFlags::ERROR_QUEUE)
             || (is_stream && message.flags.contains(MessageFlags::OUT_OF_BAND))

@@ -1,6 +1,6 @@
 //! What the end of a process means for its service, and for the verdict.
 
-use tidelock_protocol::record::{Action, Event, Hold, State, Status, Wait};
+use tidelock_protocol::record::{Action, Hold, State, Status, Wait};
 use tidelock_protocol::world::lifecycle::{GRACE_AFTER_DISK_ERROR, Readiness, Runs};
 
 use super::service::{self, Phase, Service, Strike, record, service, view};
@@ -40,7 +40,6 @@ enum Cause {
 /// Any process is ending, and that is about to be recorded.
 pub fn on_exit(kernel: &mut Kernel, pid: Pid, status: Status) {
     let place = kernel.process_of(pid).origin;
-    record_last_words(kernel, pid, status);
     let is_leader = service::leaders(kernel, place).contains(&pid);
     let cause = cause_of(kernel, place, pid, is_leader, status);
     if !matches!(cause, Cause::Strikes(_)) && fails_unseen(kernel, place, pid, status) {
@@ -81,22 +80,6 @@ pub fn on_exit(kernel: &mut Kernel, pid: Pid, status: Status) {
         super::wake_at(kernel, kernel.now);
     } else if service.pid().is_none() {
         become_done(kernel, place);
-    }
-}
-
-fn record_last_words(kernel: &mut Kernel, pid: Pid, status: Status) {
-    let process = kernel.process_of(pid);
-    let (bytes, traceback) = (&core::mem::take(&mut process.last_words), process.traceback);
-    let place = kernel.supervisor.place_of(pid);
-    let has_policy = place.is_some_and(|it| view(kernel, it).1.lifecycle.restart.is_some());
-    if !has_policy && !status.is_crash() && !matches!(status, Status::Exited(1..)) {
-        return;
-    }
-    if !bytes.is_empty() {
-        kernel.record_event(Event::LastWords { process: pid.0, bytes });
-    }
-    if traceback.is_some() {
-        kernel.record_event(Event::EndsInTraceback { process: pid.0 });
     }
 }
 
@@ -175,12 +158,6 @@ fn recent_disk_error(kernel: &Kernel, place: u32, status: Status) -> Option<Disk
         || status == Status::Signalled(Signal::SIGABRT.number());
     let error = view(kernel, place).0.start.disk_error;
     error.filter(|error| is_deliberate && kernel.now <= error.at + GRACE_AFTER_DISK_ERROR)
-}
-
-/// Whether the caller's service has just had an error from the disk.
-pub fn may_give_up(kernel: &mut Kernel) -> bool {
-    let place = kernel.process().origin;
-    recent_disk_error(kernel, place, Status::Exited(1)).is_some()
 }
 
 /// The leader `pid` ends in answer to `strikes`. So does the service, unless it has only reloaded.

@@ -23,12 +23,15 @@ use tidelock_protocol::world::HostPlan;
 use tidelock_protocol::world::strike::Strike;
 use tidelock_protocol::world::{DiskFault, HostFault};
 
-pub use self::ending::{may_give_up, on_exit, on_power_cut};
+pub use self::ending::{on_exit, on_power_cut};
 use self::faults::Faults;
 pub use self::faults::enqueue;
-pub use self::lines::{on_abandoned_line, on_output, on_rejoined_line};
+pub use self::lines::{
+    end_all_lines, on_abandoned_line, on_last_line, on_output, on_rejoined_line, on_text,
+    on_thread_end,
+};
 pub use self::notice::receive;
-pub use self::readiness::{awaited_line, on_old_sign, on_port};
+pub use self::readiness::{on_file_read, on_old_log_read, on_port};
 use self::service::Service;
 use crate::chaos;
 use crate::prelude::*;
@@ -43,6 +46,7 @@ pub struct Supervisor {
     /// When it next has something to do. Its timer may fire sooner, for chaos to choose.
     due: Instant,
     lines: lines::Lines,
+    signed_files: readiness::SignedFiles,
     notices_sent: u64,
     /// How many have arrived at each barrier that this host collects.
     arrivals: BTreeMap<u32, u32>,
@@ -67,6 +71,7 @@ impl Supervisor {
             timer: None,
             due: Instant::NEVER,
             lines: lines::Lines::default(),
+            signed_files: readiness::SignedFiles::new(),
             notices_sent: 0,
             arrivals: BTreeMap::new(),
             open_barriers: BTreeSet::new(),

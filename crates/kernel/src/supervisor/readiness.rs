@@ -1,25 +1,30 @@
 //! When a service is ready, and who waits for that.
+//!
+//! No call shows whether a program that writes a line says so anew, or only passes an old one on. So once
+//! anybody has read a file to which a service's sign was written, the trace says of each later start that
+//! it may only have repeated that.
 
 use tidelock_protocol::record::{Action, Status};
-use tidelock_protocol::world::Masking;
-use tidelock_protocol::world::lifecycle::{LineWatch, Meaning, Port, Probe, Readiness};
+use tidelock_protocol::world::lifecycle::{Meaning, Port, Probe, Readiness};
 
 use super::service::{self, Phase, view};
-use super::{barrier, state};
-use crate::filesystem::log_keepers;
+use super::{Supervisor, barrier, state};
 use crate::prelude::*;
 use crate::process;
 use crate::signal::{self, Signal};
+
+/// For each file that has got a service's sign, by its inode number and that service's place: how often
+/// the service had then started.
+pub type SignedFiles = BTreeMap<(u64, u32), u32>;
 
 #[derive(Default)]
 pub struct Progress {
     /// A power cut takes it back, so that a host's processes start in order at each boot.
     pub is_ready: bool,
     was_ever_ready: bool,
-    /// In this start.
-    has_read_old_sign: bool,
-    /// By anybody else than itself in a start.
-    was_sign_read: bool,
+    starts: u32,
+    /// The earliest of them whose sign somebody has read from a file, or 0 for one from before the run.
+    first_read_sign: Option<u32>,
     probe: Probing,
 }
 
@@ -112,30 +117,38 @@ pub fn become_ready(kernel: &mut Kernel, place: u32) {
 
 /// The caller has printed the sign of its service.
 pub fn on_line(kernel: &mut Kernel, place: u32) {
-    if !progress(kernel, place).is_ready && log_keepers::is_keeper(kernel, place) {
-        if kernel.plan.masking == Some(Masking::Kept) {
-            return;
-        }
+    if !progress(kernel, place).is_ready && may_repeat_sign(kernel, place) {
         service::record(kernel, place, Some(kernel.pid()), Action::MayRepeatSign);
     }
     become_ready(kernel, place);
 }
 
-pub fn awaited_line(kernel: &Kernel) -> Option<&LineWatch> {
-    let place = kernel.tasks.process(kernel.pid())?.origin;
-    let is_ready = kernel.supervisor.services.get(place as usize)?.progress.is_ready;
-    let mut watches = kernel.plan.watches.iter().filter(|it| !is_ready && !it.reads_assertions);
-    watches.find(|watch| watch.meaning == Meaning::Ready(place))
+pub fn may_repeat_sign(kernel: &Kernel, place: u32) -> bool {
+    let Progress { starts, first_read_sign, .. } = view(kernel, place).0.progress;
+    first_read_sign.is_some_and(|start| start < starts)
 }
 
-pub fn on_old_sign(kernel: &mut Kernel, place: u32, is_awaited: bool) {
-    let (pid, progress) = (kernel.pid(), progress(kernel, place));
-    let (is_known, action) = match is_awaited {
-        true => (&mut progress.has_read_old_sign, Action::ReadsOldSign),
-        false => (&mut progress.was_sign_read, Action::SignIsRead),
-    };
-    if !core::mem::replace(is_known, true) {
-        service::record(kernel, place, Some(pid), action);
+pub fn on_sign_in_file(kernel: &mut Kernel, file: u64, place: u32) {
+    let starts = progress(kernel, place).starts;
+    kernel.supervisor.signed_files.entry((file, place)).or_insert(starts);
+}
+
+#[inline]
+pub fn on_file_read(kernel: &mut Kernel, file: u64) {
+    let Supervisor { signed_files, services, .. } = &mut *kernel.supervisor;
+    for (&(_, place), &start) in signed_files.range((file, 0)..=(file, u32::MAX)) {
+        let first = &mut services[place as usize].progress.first_read_sign;
+        *first = Some(first.map_or(start, |first| first.min(start)));
+    }
+}
+
+pub fn on_old_log_read(kernel: &mut Kernel, bytes: &[u8]) {
+    for watch in kernel.plan.watches.iter().filter(|watch| !watch.reads_assertions) {
+        if let Meaning::Ready(place) = watch.meaning
+            && bytes.split(|&byte| byte == b'\n').any(|line| watch.matches(line))
+        {
+            kernel.supervisor.services[place as usize].progress.first_read_sign = Some(0);
+        }
     }
 }
 
@@ -149,7 +162,7 @@ pub fn wake_waiters(kernel: &mut Kernel, place: u32) {
 /// its recovery is noticed.
 pub fn on_start(kernel: &mut Kernel, place: u32) {
     progress(kernel, place).is_ready = false;
-    progress(kernel, place).has_read_old_sign = false;
+    progress(kernel, place).starts += 1;
     if view(kernel, place).0.restarted_at.is_none() {
         let barriers = view(kernel, place).1.lifecycle.when_started.clone();
         barriers.into_iter().for_each(|barrier| barrier::arrive(kernel, barrier));

@@ -4,7 +4,7 @@ use linux_raw_sys::general::*;
 
 use super::{HERE, allow_only};
 use crate::filesystem::status::{Stat, StatFs, Statx};
-use crate::filesystem::{self, Access, Attributes, Dentry, Timestamp, Walk, inotify, log_keepers};
+use crate::filesystem::{self, Access, Attributes, Dentry, Timestamp, Walk, inotify};
 use crate::prelude::*;
 
 syscalls![
@@ -82,7 +82,6 @@ fn find_for_status(kernel: &mut Kernel, fd: Fd, path: Text, flags: u32) -> Resul
         false => Walk::find_text(kernel, fd, path, flags)?,
     };
     dentry.notice_stores();
-    log_keepers::on_look(kernel, &dentry);
     Ok(dentry)
 }
 
@@ -118,7 +117,6 @@ fn change(
     edit: impl FnOnce(&mut Attributes),
 ) -> SyscallResult {
     dentry.change(kernel, edit);
-    log_keepers::on_change(kernel, dentry);
     inotify::happened(kernel, dentry, IN_ATTRIB);
     Ok(0)
 }
@@ -280,7 +278,6 @@ fn set_times(
             }
         }
     });
-    log_keepers::on_change(kernel, &dentry);
     let event = match times.map(|time| time.nanos) {
         [OMIT, _] => IN_MODIFY,
         [_, OMIT] => IN_ACCESS,

@@ -48,7 +48,6 @@ fn closing(
 fn close_lingering(kernel: &mut Kernel, fd: Fd, lingering: &mut Vec<Lingering>) -> SyscallResult {
     lingering.extend(Lingering::begin(kernel, fd));
     kernel.close(fd)?;
-    kernel.thread().other_stderr.take_if(|it| *it == fd);
     Ok(0)
 }
 

@@ -5,7 +5,6 @@ use linux_raw_sys::general::{
 };
 
 use super::timeout;
-use crate::filesystem::log_keepers::{self, Keeper};
 use crate::ipc::mqueue::{self, MqAttr, Subscriber};
 use crate::ipc::semaphores::{self, SemBuf};
 use crate::ipc::{Kind, messages, shared};
@@ -55,8 +54,6 @@ fn shmget(kernel: &mut Kernel, key: i32, bytes: usize, flags: u32) -> SyscallRes
 }
 
 fn shmat(kernel: &mut Kernel, id: i32, address: u64, flags: u32) -> SyscallResult {
-    log_keepers::on_write(kernel, Keeper::Peers);
-    log_keepers::on_receive(kernel);
     shared::attach(kernel, id, address, flags)
 }
 
@@ -159,7 +156,6 @@ fn msgsnd(
     bytes: usize,
     flags: u32,
 ) -> SyscallResult {
-    log_keepers::on_write(kernel, Keeper::Peers);
     messages::send(kernel, id, message, bytes, flags)
 }
 
@@ -171,7 +167,6 @@ fn msgrcv(
     wanted: i64,
     flags: u32,
 ) -> SyscallResult {
-    log_keepers::on_receive(kernel);
     messages::receive(kernel, id, into, room, wanted, flags)
 }
 
@@ -235,7 +230,6 @@ fn mq_timedsend(
         return Err(Errno::EINVAL.into());
     }
     let (queue, deadline) = queue_and_deadline(kernel, fd, O_RDONLY, deadline)?;
-    log_keepers::on_write(kernel, Keeper::Peers);
     queue.send(kernel, from, bytes, priority as u32, deadline)
 }
 
@@ -248,7 +242,6 @@ fn mq_timedreceive(
     deadline: UserPtr<Timespec>,
 ) -> SyscallResult {
     let (queue, deadline) = queue_and_deadline(kernel, fd, O_WRONLY, deadline)?;
-    log_keepers::on_receive(kernel);
     queue.receive(kernel, into, room, priority, deadline)
 }
 

@@ -170,7 +170,7 @@ fn file_mapping(
         dentry.copy_up(kernel)?;
     }
     filesystem::on_mapping(kernel, &dentry);
-    let (offset, bytes) = (offsets.start, offsets.end - offsets.start);
+    let offset = offsets.start;
     // Programs and libraries have no holes, so theirs are left alone.
     let may_change = || vm_flags.contains(VmFlags::SHARED) || dentry.has_hole_in(offsets);
     let touches_tmpfs = !dentry.is_on_disk() && may_change();
@@ -188,12 +188,6 @@ fn file_mapping(
         }
         result => result,
     }?;
-    if vm_flags.contains(VmFlags::SHARED)
-        && protection.contains(Protection::WRITE)
-        && bytes >= dentry.size() / 2
-    {
-        memory::long_texts::on_shared_mapping(kernel, &dentry, true);
-    }
     Ok(mapping.through(mapped))
 }
 

@@ -7,7 +7,6 @@ use linux_raw_sys::general;
 use super::socket::{MAX_ADDRESS_BYTES, count_of, read_address, socket_of, write_address};
 use super::timeout;
 use crate::prelude::*;
-use crate::process::last_words::note_message;
 use crate::signal;
 use crate::socket::{Address, Incoming, MessageFlags, Outgoing, Socket};
 use crate::time::{Deadline, Timespec};
@@ -100,7 +99,7 @@ fn sendto(
             true => Address::new(),
             false => read_address(kernel, address, address_length)?,
         };
-        note_message(kernel, fd, &buffer);
+        super::texts::on_send(kernel, fd, &buffer);
         Ok(Sending { buffer, flags, destination, control: Vec::new() })
     };
     kernel.with_state(enter, |kernel, sending| Ok(sending.attempt(kernel, &socket)?.bytes as u64))
@@ -262,7 +261,8 @@ fn send_message(
     flags: MessageFlags,
 ) -> Result<Moved> {
     let enter = |kernel: &mut Kernel| {
-        Sending::read(kernel, pointer, flags).inspect(|it| note_message(kernel, fd, &it.buffer))
+        Sending::read(kernel, pointer, flags)
+            .inspect(|sending| super::texts::on_send(kernel, fd, &sending.buffer))
     };
     kernel.with_state(enter, |kernel, sending| sending.attempt(kernel, socket))
 }

@@ -15,6 +15,7 @@ mod memory;
 mod numa;
 mod poll;
 mod splice;
+mod texts;
 mod transfer;
 
 // Paths and files.

@@ -3,7 +3,7 @@
 use linux_raw_sys::general::*;
 
 use super::HERE;
-use crate::filesystem::{self, Access, Dentry, DirHandle, Listed, OpenHow, Walk, log_keepers};
+use crate::filesystem::{self, Access, Dentry, DirHandle, Listed, OpenHow, Walk};
 use crate::prelude::*;
 
 syscalls![
@@ -138,7 +138,6 @@ fn readlinkat(
         return Err(Errno::ENOENT.into());
     }
     let mut target = dentry.link_target(kernel)?;
-    log_keepers::on_look(kernel, &dentry);
     target.truncate(size as usize);
     kernel.user.write_bytes(into.address(), &target)?;
     Ok(target.len() as u64)

@@ -2,14 +2,13 @@
 
 use linux_raw_sys::general::{
     O_APPEND, O_DIRECT, O_DSYNC, O_SYNC, RWF_APPEND, RWF_DSYNC, RWF_HIPRI, RWF_NOWAIT, RWF_SYNC,
-    SEEK_MAX, UIO_MAXIOV,
+    SEEK_MAX,
 };
-use zerocopy::IntoBytes;
 
+use super::texts;
 use crate::file::{EventFd, Facility, Transfer};
 use crate::ipc::mqueue::Queue;
 use crate::prelude::*;
-use crate::process::last_words::note_error_texts;
 use crate::user::IoVec;
 
 syscalls![
@@ -71,7 +70,7 @@ fn begin(
 fn attempt(
     kernel: &mut Kernel,
     direction: Direction,
-    file: FileId,
+    (fd, file): (Fd, FileId),
     transfer: &mut Transfer,
     flags: u32,
 ) -> SyscallResult {
@@ -80,6 +79,11 @@ fn attempt(
     open.flags |= file_flags(flags)?;
     let outcome = match direction {
         Read => object.read(kernel, file, transfer),
+        Write if texts::may_matter(kernel, fd) => {
+            texts::follow_write(kernel, (fd, file), transfer, |kernel, transfer| {
+                object.write(kernel, file, transfer)
+            })
+        }
         Write => object.write(kernel, file, transfer),
     };
     kernel.files[file].flags = usual_flags;
@@ -129,16 +133,15 @@ pub(super) fn single(
     offset: Option<i64>,
     flags: u32,
 ) -> SyscallResult {
-    if let Write = direction {
-        note_error_texts(kernel, fd, &[IoVec { base: start.address(), length: bytes as u64 }]);
-    }
-    let file = file_for(kernel, direction, fd, offset)?;
+    let file = file_for(kernel, direction, fd, offset).inspect_err(|_| {
+        texts::on_refusal(kernel, direction, fd, |_| Some(Buffer::new(start, bytes)));
+    })?;
     if isize::try_from(bytes).is_err() {
         return Err(Errno::EFAULT.into());
     }
     kernel.with_state(
         |kernel| Ok(begin(kernel, file, Buffer::new(start, bytes).in_user_space()?, offset, flags)),
-        |kernel, transfer| attempt(kernel, direction, file, transfer, flags),
+        |kernel, transfer| attempt(kernel, direction, (fd, file), transfer, flags),
     )
 }
 
@@ -151,10 +154,9 @@ pub(super) fn vectored(
     offset: Option<i64>,
     flags: u32,
 ) -> SyscallResult {
-    if let Write = direction {
-        note_ranges(kernel, fd, ranges, count);
-    }
-    let file = file_for(kernel, direction, fd, offset)?;
+    let file = file_for(kernel, direction, fd, offset).inspect_err(|_| {
+        texts::on_refusal(kernel, direction, fd, |user| Buffer::gather(user, ranges, count).ok());
+    })?;
     kernel.with_state(
         |kernel| {
             let buffer = Buffer::gather(&kernel.user, ranges, count)?.in_user_space()?;
@@ -162,7 +164,7 @@ pub(super) fn vectored(
         },
         |kernel, transfer| match transfer.buffer.done() + transfer.buffer.remaining() {
             0 => Ok(0),
-            _ => attempt(kernel, direction, file, transfer, flags),
+            _ => attempt(kernel, direction, (fd, file), transfer, flags),
         },
     )
 }
@@ -197,15 +199,6 @@ fn pwrite64(
 
 fn readv(kernel: &mut Kernel, fd: Fd, into: UserPtr<IoVec>, count: usize) -> SyscallResult {
     vectored(kernel, Read, fd, into, count, None, 0)
-}
-
-fn note_ranges(kernel: &mut Kernel, fd: Fd, from: UserPtr<IoVec>, count: usize) {
-    if count <= UIO_MAXIOV as usize {
-        let mut ranges = vec![IoVec { base: 0, length: 0 }; count];
-        if kernel.user.overhear(from.address(), ranges.as_mut_bytes()).is_ok() {
-            note_error_texts(kernel, fd, &ranges);
-        }
-    }
 }
 
 fn writev(kernel: &mut Kernel, fd: Fd, from: UserPtr<IoVec>, count: usize) -> SyscallResult {

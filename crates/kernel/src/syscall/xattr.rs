@@ -2,7 +2,7 @@
 
 use linux_raw_sys::general::*;
 
-use crate::filesystem::{self, Access, Dentry, Volume, Walk, inotify, log_keepers};
+use crate::filesystem::{self, Access, Dentry, Volume, Walk, inotify};
 use crate::prelude::*;
 
 /// Declares a call in its three forms: by path, by the path of a link itself, and by descriptor.
@@ -47,7 +47,6 @@ syscalls![
 
 fn get(kernel: &mut Kernel, dentry: &Dentry, name: Text, into: u64, size: usize) -> SyscallResult {
     let name = admitted_name(kernel, dentry, name, Access::READ)?;
-    log_keepers::on_look(kernel, dentry);
     answer(
         kernel,
         dentry.extended_attributes.borrow().get(&name).ok_or(Errno::ENODATA)?,
@@ -77,7 +76,6 @@ fn set(
     flags: u32,
 ) -> SyscallResult {
     super::allow_only(flags, XATTR_CREATE | XATTR_REPLACE)?;
-    log_keepers::on_change(kernel, dentry);
     if size > XATTR_SIZE_MAX as usize {
         return Err(Errno::E2BIG.into());
     }

@@ -23,8 +23,8 @@ use crate::schedule::Scheduler;
 pub use credentials::{Capabilities, Credentials, Ids};
 pub use descriptors::{Descriptor, Descriptors};
 pub use limits::{Limit, Limits};
-pub use process::{Change, Life, Notes, Parting, Process, Traceback};
-pub use thread::{Inspection, JavasStack, Name, PrintedChain, Scheduling, Stage, Thread, Uncaught};
+pub use process::{Change, Life, Notes, Process};
+pub use thread::{Inspection, Name, Scheduling, Thread};
 
 /// The Linux that a host says it runs. Later calls and flags are not promised.
 pub const RELEASE: &str = "6.1.0-tidelock";

@@ -69,37 +69,12 @@ pub struct Process {
     pub command: Option<u64>,
     /// When a child last ended, and the command that it stands for.
     pub last_child: Option<(Instant, u64)>,
-    /// The end of what its program has written to a standard error that is not recorded.
-    pub last_words: Vec<u8>,
-    pub traceback: Option<Traceback>,
-    pub parting: Parting,
-    /// The stacks of Java's that it has logged, by their innermost classes, if no file shows those to be its own.
-    pub unproven_stacks: BTreeMap<String, String>,
-    /// Its program began with descriptor 2 closed.
-    pub lacks_stderr: bool,
     pub is_subreaper: bool,
     pub is_dumpable: bool,
     pub are_huge_pages_off: bool,
     pub personality: u32,
     /// The `membarrier` commands for which it has registered.
     pub barriers: u32,
-}
-
-/// What a process has said since it last served on, each with the time until which that may be why it fails.
-#[derive(Default)]
-pub struct Parting {
-    pub messages: VecDeque<(Instant, Vec<u8>)>,
-    pub logs: VecDeque<(Instant, Vec<u8>)>,
-    /// Its next message shows that it serves on.
-    pub has_waited: bool,
-}
-
-/// The last traceback on a Python program's standard error, if an exit now would surely be for that.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub enum Traceback {
-    Uncaught,
-    /// The main thread has handled the exception, and has not blocked since.
-    Handled,
 }
 
 /// Settings in `/proc/PID` that children inherit, and that change nothing on a host with no OOM
@@ -173,13 +148,8 @@ impl Process {
                 login_uid: u32::MAX,
             },
             has_execed: false,
-            traceback: None,
-            lacks_stderr: false,
             command: None,
             last_child: None,
-            last_words: Vec::new(),
-            parting: Parting::default(),
-            unproven_stacks: BTreeMap::new(),
             is_subreaper: false,
             is_dumpable: true,
             are_huge_pages_off: false,

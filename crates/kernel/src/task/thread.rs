@@ -24,50 +24,6 @@ pub struct Thread {
     /// The thread that waits in `vfork` until this one execs or ends.
     pub vfork_parent: Option<Tid>,
     pub inspection: Option<Inspection>,
-    pub uncaught: Option<Uncaught>,
-    /// Where it has begun a report of a failure, if that is not descriptor 2.
-    pub other_stderr: Option<Fd>,
-    pub javas_stack: JavasStack,
-    pub printed_chain: Option<Box<PrintedChain>>,
-}
-
-/// The chain of exceptions that a thread of Python's is printing, perhaps in many writes.
-#[derive(Default)]
-pub struct PrintedChain {
-    pub text: String,
-    /// It has no newline yet.
-    pub line: String,
-    pub stage: Stage,
-}
-
-#[derive(Clone, Copy, Default, PartialEq, Eq)]
-pub enum Stage {
-    /// The latest traceback begins at this place in the text, and its exception is still to come.
-    Frames(usize),
-    Ended,
-    /// A line has announced one more traceback.
-    Linked,
-    #[default]
-    Over,
-}
-
-/// Whose the stack is that a thread of Java's may be logging, perhaps line by line.
-pub enum JavasStack {
-    /// No frame of this text so far has told.
-    Unknown(String),
-    Own,
-    /// Its innermost class, which is in no file that the process has opened.
-    Unproven(String),
-}
-
-/// A thread's latest report of a failure.
-#[derive(Clone, Copy)]
-pub struct Uncaught {
-    pub since: Instant,
-    /// How many more bytes may belong to it.
-    pub room: usize,
-    /// It ends with its first exception.
-    pub has_no_chain: bool,
 }
 
 /// A stop by `ptrace`. It lasts for as long as the thread has this.
@@ -94,10 +50,6 @@ impl Thread {
             rseq_extensions: 0,
             vfork_parent: None,
             inspection: None,
-            uncaught: None,
-            other_stderr: None,
-            javas_stack: JavasStack::Unknown(String::new()),
-            printed_chain: None,
         }
     }
 }

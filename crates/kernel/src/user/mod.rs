@@ -2,6 +2,7 @@
 //! record, so the trace covers all data without any handler's help.
 
 mod buffer;
+mod overheard;
 mod stack_room;
 
 use core::cell::{Cell, RefCell};

@@ -263,25 +263,6 @@ pub enum Event<'a> {
         source: HostId,
         sequence: u64,
     },
-    /// A process is about to fail, to be restarted or to exec, and this is the end of what it has written to a standard error that
-    /// the trace doesn't have.
-    LastWords {
-        process: u32,
-        #[serde(serialize_with = "in_bulk")]
-        bytes: &'a [u8],
-    },
-    /// A Python program is about to fail, and its last traceback is surely why.
-    EndsInTraceback {
-        process: u32,
-    },
-    /// What a thread writes to its standard error, from the first line of a runtime's report of a failure on.
-    Uncaught {
-        process: u32,
-        /// When that report began.
-        since: Instant,
-        follows_disk_error: bool,
-        bytes: &'a [u8],
-    },
     /// The host's pollers have napped for some time, though they may be working. This is the latest.
     Napping {
         process: u32,
@@ -299,16 +280,6 @@ pub enum Event<'a> {
         process: u32,
         hash: u16,
     },
-    /// A Python traceback has a frame at this `place`, where the source has `except` clauses for these.
-    Catches {
-        place: &'a str,
-        exceptions: &'a str,
-    },
-    /// A process writes a stack of its own code to a descriptor that is no standard error, and that the trace doesn't have.
-    LoggedStack {
-        process: u32,
-        bytes: &'a [u8],
-    },
     /// Follows the pieces of a [`Event::File`]. Where those have zeros, from `offset` on, the file has bytes
     /// of this input that no guest of the host has read.
     Unread {
@@ -317,25 +288,6 @@ pub enum Event<'a> {
         #[serde(serialize_with = "in_bulk")]
         input: &'a [u8],
         input_offset: u64,
-    },
-    /// A process is about to fail, and has not served on since it sent this stack of its own, or logged this exception.
-    PartingWords {
-        process: u32,
-        bytes: &'a [u8],
-    },
-    /// A traceback ends with an exception of this name, whose class derives from `AssertionError`.
-    AssertionClass {
-        name: &'a str,
-    },
-    /// Only in a control: a guest has written a text with this hash, but for the case of its letters.
-    Text {
-        hash: u64,
-    },
-    /// A process is about to write this traceback of another script's, in the message of an exception of its own.
-    Quoted {
-        process: u32,
-        #[serde(serialize_with = "in_bulk")]
-        bytes: &'a [u8],
     },
     /// A line of a history has gone into a pipe, which has had such lines `since` that time.
     /// A long one has several records in a row, and the last ends with its newline.
@@ -351,6 +303,26 @@ pub enum Event<'a> {
         reader: u32,
         pipe: u64,
         since: Instant,
+    },
+    /// A process has written its first line of a history to something that is no output, log or pipe.
+    StrayHistory {
+        writer: u32,
+    },
+    /// Lines that may be a report: one with a [cue](crate::world::Cue), written `since` then, and its
+    /// neighbours. A process's later ones are left out if they differ only in their numbers.
+    Passage {
+        process: u32,
+        since: Instant,
+        #[serde(serialize_with = "in_bulk")]
+        text: &'a [u8],
+    },
+    /// Comes before an end, and has lines that a process of that service wrote `since` then, in its last second.
+    /// They went to a file, to syslog, or to a standard error that is no output.
+    Said {
+        process: u32,
+        since: Instant,
+        #[serde(serialize_with = "in_bulk")]
+        bytes: &'a [u8],
     },
     /// No host records this. It stands for an event of an old format that has no counterpart here.
     Retired {

@@ -21,11 +21,7 @@ pub enum Action {
     WillRestart,
     /// The daemon, whose end is recorded next, fails, and no parent will see that.
     FailsUnseen,
-    /// While it is not ready, it reads a line of an old log that would be its sign if it wrote that.
-    ReadsOldSign,
-    /// For the first time, such a line is read while it is ready, or by another service.
-    SignIsRead,
-    /// The sign that is recorded next comes from a process that may have kept such a line.
+    /// The sign that is recorded next may be the copy of an old one, which somebody has read from a file.
     MayRepeatSign,
     /// The process that the scenario started ends as expected, or a daemon ends, and so many run on.
     LeavesDaemons(u32),
@@ -101,8 +97,6 @@ impl fmt::Display for Action {
             Self::Enters(State::Finished) => "has finished",
             Self::Enters(State::Failed) => "has failed",
             Self::ShowsSign => "shows its sign of readiness",
-            Self::ReadsOldSign => "reads an old sign of readiness",
-            Self::SignIsRead => "has its sign of readiness read from a log",
             Self::MayRepeatSign => "may only be repeating an old sign of readiness",
             Self::TakesOver => "hands over to this successor",
             Self::EndedByFault => "ends because of a fault",

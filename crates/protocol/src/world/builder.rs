@@ -74,8 +74,9 @@ impl<'a> WorldBuilder<'a> {
         (self.header.fault_origin, self.header.calm_from) = (Instant::NEVER, calm_from);
     }
 
-    pub fn set_zone(&mut self, zone: super::zone::Zone<'_>) {
-        let bytes = postcard::to_allocvec(&zone).expect("a zone is plain data");
+    /// What all hosts share.
+    pub fn set_zone_and_cues(&mut self, zone: super::zone::Zone<'_>, cues: &[super::Cue<'_>]) {
+        let bytes = postcard::to_allocvec(&(zone, cues)).expect("they are plain data");
         self.header.zone = append(&mut self.blobs, &bytes);
     }
 

@@ -10,6 +10,9 @@ use crate::{HostId, Span};
 /// How long a program may take to give up after an error from the disk.
 pub const GRACE_AFTER_DISK_ERROR: Span = Span::from_secs(10);
 
+/// How far back from an end the lines go that are its service's last words.
+pub const LAST_WORDS_SPAN: Span = Span::from_secs(1);
+
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Lifecycle {
     pub runs: Runs,
@@ -119,6 +122,11 @@ pub struct LineWatch {
 }
 
 impl LineWatch {
+    /// A line that matches has one of these texts, unless there are none.
+    pub fn cues(&self) -> &[Vec<u8>] {
+        self.patterns.first().filter(|_| !self.reads_assertions).map_or(&[], |first| &first.cues)
+    }
+
     /// `line` has no newline.
     pub fn matches(&self, line: &[u8]) -> bool {
         self.patterns.iter().all(|it| it.accepts[usize::from(it.advance(0, line))])
@@ -134,8 +142,7 @@ pub enum Meaning {
     Trigger(u32),
 }
 
-/// A regular expression as a deterministic automaton, so that a host needs no compiler and no
-/// buffer for the line.
+/// A regular expression as a deterministic automaton, so that a host needs no compiler.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct LinePattern {
     /// For each byte, its column in `transitions`.
@@ -144,6 +151,8 @@ pub struct LinePattern {
     pub transitions: Vec<Vec<u16>>,
     /// For each state, whether a line that ends in it matches.
     pub accepts: Vec<bool>,
+    /// A line that matches has one of these texts, unless there are none.
+    pub cues: Vec<Vec<u8>>,
 }
 
 impl LinePattern {

@@ -9,6 +9,7 @@
 mod builder;
 pub mod chaos;
 mod conditions;
+mod cue;
 pub mod lifecycle;
 pub mod network;
 mod plan;
@@ -22,10 +23,11 @@ use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout, Unalign};
 
 pub use self::builder::{HostEntry, WorldBuilder};
 pub use self::conditions::{Chance, Conditions, Link, Path, Route};
+pub use self::cue::Cue;
 use self::network::Lan;
 pub use self::plan::{
-    AllowedEnd, DiskFault, FileOwner, FileSource, HostFault, HostPlan, Masking, PlannedFile,
-    ProcessPlan, Shutdown, SocketBuffer, TimedFault,
+    AllowedEnd, DiskFault, FileOwner, FileSource, HostFault, HostPlan, PlannedFile, ProcessPlan,
+    Shutdown, SocketBuffer, TimedFault,
 };
 use crate::{HostId, Instant, Span, prefetch};
 
@@ -62,7 +64,7 @@ struct Header {
     hosts_behind_nats: u32,
     /// One for each host, and one more for each that has a secondary address.
     addresses: u32,
-    /// Among the blobs. Empty for the default.
+    /// Among the blobs: the zone, and after it the cues.
     zone: Extent,
 }
 
@@ -220,6 +222,15 @@ impl<'a> World<'a> {
     }
 
     pub fn zone(&self) -> zone::Zone<'a> {
+        self.shared()
+    }
+
+    /// Those of the table of reports, which is the same for all hosts.
+    pub fn cues(&self) -> alloc::vec::Vec<Cue<'a>> {
+        self.shared::<(zone::Zone<'a>, _)>().1
+    }
+
+    fn shared<T: serde::Deserialize<'a> + Default>(&self) -> T {
         let Extent { start, end } = self.header.zone;
         let bytes = self.blobs.get(start as usize..end as usize);
         bytes.and_then(|bytes| postcard::from_bytes(bytes).ok()).unwrap_or_default()

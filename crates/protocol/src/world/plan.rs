@@ -66,29 +66,14 @@ pub struct HostPlan {
     /// The barriers of which this host is the collector.
     pub collections: Vec<Collection>,
     pub watches: Vec<LineWatch>,
-    /// Only in a masked run.
-    pub masking: Option<Masking>,
-    /// Only in a control: the frames of the stacks that guests read from files are altered, and so their copies.
-    pub masks_frames: bool,
-    /// Only in a control: each text that may hold a report is recorded, as a hash that no mask changes.
-    pub hashes_texts: bool,
+    /// Whether a check reads the history that its processes print.
+    pub has_history_check: bool,
     /// Given if the host is metered: for how much work its pollers' naps are no longer than their rounds.
     pub allowance: Option<u64>,
     /// Where to report a failure, if the first one is to end the run.
     pub when_failed: Option<Barrier>,
     /// Only in a control: from when faults of the disk have no effect.
     pub sound_disk_from: Option<Instant>,
-}
-
-/// From whom a masked run hides the lines in a service's logs that would make it ready.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Masking {
-    /// From that service, while it is not ready.
-    Starting,
-    /// From everybody, so that no copy in any form can have them.
-    All,
-    /// From nobody. But whoever may have kept one can't make the service ready.
-    Kept,
 }
 
 /// As much of an entry of `allow` as a host can check.

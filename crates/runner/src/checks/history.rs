@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use std::ops::ControlFlow;
 
 use tidelock_consistency::{
-    Anomaly, History, Printed, check_linearizable_while, check_no_lost_writes,
+    Anomaly, AnomalyKind, History, Printed, check_linearizable_while, check_no_lost_writes,
 };
 use tidelock_protocol::HostId;
 use tidelock_protocol::record::{Event, Stream};
@@ -21,7 +21,18 @@ pub fn read<'a>(
 ) -> tidelock_trace::Result<std::result::Result<History, Anomaly>> {
     let mut printed = Vec::new();
     for (host, records) in hosts {
-        let mut lines = lines_of(host, records)?;
+        let (mut lines, relays) = lines_of(host, records)?;
+        if let Some((at, how)) = relays.first_stray() {
+            let text = format!(
+                "the time of a line of the history is unknown: {how}; have clients print to stdout, or list the file in `logs`"
+            );
+            return Ok(Err(Anomaly {
+                kind: AnomalyKind::Undecided,
+                place: Some((host, at)),
+                text,
+            }));
+        }
+        lines.extend(relays.originals(host));
         drop_second_copies(&mut lines);
         printed.extend(lines.into_iter().map(|(_, line)| line));
     }
@@ -30,7 +41,10 @@ pub fn read<'a>(
 
 /// A line with no newline counts only if it is whole: its process may have been killed while it
 /// wrote that.
-fn lines_of(host: HostId, records: Cursor<'_>) -> tidelock_trace::Result<Vec<(Stream, Printed)>> {
+fn lines_of(
+    host: HostId,
+    records: Cursor<'_>,
+) -> tidelock_trace::Result<(Vec<(Stream, Printed)>, Relays)> {
     let (mut printed, relays) = (Vec::new(), RefCell::new(Relays::default()));
     let note = |at, event: &Event<'_>| relays.borrow_mut().note(at, event);
     lines::find_among(records, note, |Line { at, text: line, has_newline, source }| {
@@ -45,8 +59,7 @@ fn lines_of(host: HostId, records: Cursor<'_>) -> tidelock_trace::Result<Vec<(St
         }
         None::<()>
     })?;
-    printed.extend(relays.into_inner().originals(host));
-    Ok(printed)
+    Ok((printed, relays.into_inner()))
 }
 
 /// Leaves out the host's logs, if they have the very same operations as its stdout and stderr.

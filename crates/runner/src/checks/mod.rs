@@ -4,10 +4,11 @@ pub mod assertions;
 pub mod checker;
 pub mod history;
 pub mod lines;
+mod patterns;
+pub mod readiness;
 mod relays;
 pub mod unread;
 
-use std::borrow::Cow;
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::ControlFlow;
 
@@ -16,11 +17,11 @@ use tidelock_inputs::Inputs;
 use tidelock_protocol::record::Status;
 use tidelock_protocol::world::HOSTS_FOLDER;
 use tidelock_protocol::{HostId, Instant};
-use tidelock_scenario::{Check, FinalState, Pattern, Requirement, Resolved, Scenario};
+use tidelock_scenario::{Check, FinalState, Requirement, Resolved, Scenario};
 use tidelock_trace::summary::End;
 use tidelock_trace::{Draft, Failure, Verdict};
 
-use self::lines::Line;
+pub use self::patterns::Patterns;
 use crate::service::Delays;
 use crate::{Error, Result};
 
@@ -40,8 +41,7 @@ pub struct Evidence<'a> {
     pub resolved: &'a Resolved,
     pub draft: &'a Draft,
     pub inputs: &'a Inputs,
-    /// The [masked runs](crate::masked) that were needed.
-    pub masked: &'a [crate::masked::Masked],
+    pub patterns: Patterns,
     /// Asked now and then whether to go on.
     pub watch: &'a mut dyn FnMut() -> ControlFlow<()>,
 }
@@ -98,18 +98,19 @@ pub fn evaluate(check: &Check, evidence: &mut Evidence<'_>, verdict: &mut Verdic
         return Ok(());
     }
     for &host in &check.hosts {
-        let records = streams.records(host, world.name(host));
+        let (checks, records) =
+            (evidence.scenario.checks(), || streams.records(host, world.name(host)));
         let problem = match &check.requirement {
             Requirement::MustPrint { pattern, by } => {
+                evidence.patterns.search(host, checks, records)?;
                 let by = by.unwrap_or(Instant::NEVER).min(world.stop_time());
-                let found = lines::find(records, |Line { at, text, .. }| {
-                    let counts = at <= by && !lines::is_cut(&text);
-                    (counts && first_match(&text, pattern).is_some()).then_some(())
-                })?;
-                found.is_none().then(|| (by, format!("no line matched `{pattern}`")))
+                let is_late =
+                    evidence.patterns.first_printed(host, pattern).is_none_or(|at| at > by);
+                is_late.then(|| (by, format!("no line matched `{pattern}`")))
             }
             Requirement::MustNotPrint { pattern } => {
-                lines::find(records, |line| Some((line.at, offence(&line.text, pattern)?)))?
+                evidence.patterns.search(host, checks, records)?;
+                evidence.patterns.first_offence(host, pattern)
             }
             &Requirement::Deadline(deadline) => late_process(evidence, host, deadline)
                 .map(|label| (deadline, format!("{label} had not ended"))),
@@ -148,27 +149,6 @@ fn claim_logs(check: &Check, evidence: &Evidence<'_>, verdict: &mut Verdict) {
     verdict
         .sometimes
         .extend(checked.into_iter().map(|claim| (claim.clone(), opened.contains(&claim))));
-}
-
-/// The line as `pattern` matched it, and where the match starts. No class of Unicode's, not even
-/// `.`, takes a byte that isn't UTF-8, so a line with such bytes is tried with U+FFFD for them too.
-fn first_match<'a>(line: &'a [u8], pattern: &Pattern) -> Option<(Cow<'a, [u8]>, usize)> {
-    if let Some(found) = pattern.find(line) {
-        return Some((line.into(), found.start()));
-    }
-    let Cow::Owned(repaired) = String::from_utf8_lossy(line) else { return None };
-    let start = pattern.find(repaired.as_bytes())?.start();
-    Some((repaired.into_bytes().into(), start))
-}
-
-/// What `must_not_print` has against a line.
-fn offence(line: &[u8], pattern: &Pattern) -> Option<String> {
-    const CONTEXT_BYTES: usize = 150;
-    let Some((line, start)) = first_match(line, pattern) else {
-        return lines::is_cut(line).then(|| "printed a line that is too long to be checked".into());
-    };
-    let shown = &line[start.saturating_sub(CONTEXT_BYTES)..];
-    Some(format!("printed {:?}", excerpt(&String::from_utf8_lossy(shown))))
 }
 
 /// As much of a guest's text as belongs in a message.

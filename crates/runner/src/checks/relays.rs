@@ -1,5 +1,6 @@
 //! Gives the lines of a history that a relay such as `tee` has printed the times at which their clients
 //! wrote them to its pipe. A late stamp on an invocation would blame a correct store, and one on a completion would hide a stale read.
+//! So a line that goes any other way, and could come out late, leaves the history undecided.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -9,6 +10,8 @@ use tidelock_protocol::{HostId, Instant};
 
 /// These make no operations of their own. Any other program's line may be one, though it has read the same text.
 const RELAYS: [&str; 3] = ["cat", "dd", "tee"];
+
+const ELSEWHERE: &str = "writes it to something that is no output, log or pipe";
 
 /// Its number, and when it got its first line of a history.
 type PipeId = (u64, Instant);
@@ -20,6 +23,12 @@ pub struct Relays {
     line: Vec<u8>,
     /// The processes that run one of the [`RELAYS`].
     readers: BTreeMap<u32, Reader>,
+    /// When a line first went a way that can't be followed, and which.
+    first_stray: Option<(Instant, String)>,
+    /// When a relay wrote a copy to a file or a device, and where that had begun.
+    spills: Vec<(Instant, BTreeSet<PipeId>)>,
+    /// The file name of each process's program.
+    programs: BTreeMap<u32, String>,
 }
 
 #[derive(Default)]
@@ -51,12 +60,29 @@ impl Relays {
         match *event {
             Event::ProcessStarted { process, program, .. } => {
                 self.readers.remove(&process);
-                if program.rsplit('/').next().is_some_and(|name| RELAYS.contains(&name)) {
+                let name = program.rsplit('/').next().unwrap_or(program);
+                self.programs.insert(process, name.into());
+                if RELAYS.contains(&name) {
                     self.readers.insert(process, Reader::default());
                 }
             }
-            Event::HistoryRead { reader, pipe, since } => {
-                self.readers.entry(reader).and_modify(|it| _ = it.pipes.insert((pipe, since)));
+            Event::HistoryRead { reader, pipe, since } => match self.readers.get_mut(&reader) {
+                Some(relay) => _ = relay.pipes.insert((pipe, since)),
+                None => self.note_stray(
+                    at,
+                    reader,
+                    "reads it from a pipe, and is no `cat`, `dd` or `tee`",
+                ),
+            },
+            Event::StrayHistory { writer } => {
+                let pipes = self.readers.get(&writer).into_iter().flat_map(|relay| &relay.pipes);
+                let carried = pipes
+                    .filter_map(|id| self.pipes.get(id))
+                    .flat_map(|pipe| pipe.carried.values());
+                match BTreeSet::from_iter(carried.flat_map(|(_, origins)| origins).copied()) {
+                    origins if origins.is_empty() => self.note_stray(at, writer, ELSEWHERE),
+                    origins => self.spills.push((at, origins)),
+                }
             }
             Event::PipedHistory { writer, pipe, since, bytes } => {
                 self.line.extend_from_slice(bytes);
@@ -76,6 +102,19 @@ impl Relays {
             }
             _ => {}
         }
+    }
+
+    fn note_stray(&mut self, at: Instant, process: u32, deed: &str) {
+        let program = self.programs.get(&process).map_or("process", String::as_str);
+        self.first_stray.get_or_insert_with(|| (at, format!("{program}.{process} {deed}")));
+    }
+
+    /// When a line first went where it can't be followed, and how. A relay's second copy does no harm.
+    pub fn first_stray(&self) -> Option<(Instant, String)> {
+        let is_lost = |origin: &PipeId| self.pipes[origin].outlets == [None; 2];
+        let spill = self.spills.iter().find(|(_, origins)| origins.iter().any(is_lost));
+        let spill = spill.map(|(at, _)| (*at, format!("a relay only {ELSEWHERE}")));
+        self.first_stray.clone().into_iter().chain(spill).min()
     }
 
     /// Where a `line` began, if its `writer` has only copied it to that `place`.
@@ -115,9 +154,13 @@ impl Relays {
 
     /// Those that a relay still had when it ended are among them, since their operations have happened.
     pub fn originals(self, host: HostId) -> impl Iterator<Item = (Stream, Printed)> {
-        let relayed = self.pipes.into_values().flat_map(|Pipe { outlets, originals, .. }| {
-            outlets.into_iter().flatten().map(move |outlet| (outlet, originals.clone()))
-        });
+        let relayed =
+            self.pipes.into_values().flat_map(|Pipe { mut outlets, originals, .. }| {
+                if outlets == [None; 2] {
+                    outlets[0] = originals.first().map(|(_, writer, _)| (*writer, Stream::Stdout));
+                }
+                outlets.into_iter().flatten().map(move |outlet| (outlet, originals.clone()))
+            });
         relayed.flat_map(move |((pid, stream), lines)| {
             lines
                 .into_iter()

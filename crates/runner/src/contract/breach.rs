@@ -38,7 +38,7 @@ pub struct BadReport<'a> {
 
 impl<'a> BadReport<'a> {
     pub fn new(report: &'a Report, facts: &ReportFacts<'_>) -> Self {
-        Self { report, entry: Allow::for_report(facts, cause::without_stamp(&report.line)) }
+        Self { report, entry: Allow::for_report(facts, &report.gist) }
     }
 }
 

@@ -154,7 +154,7 @@ impl Contract<'_> {
             }));
         endings.sort_by_key(|ending| ending.end.at);
         // That takes a pass over the host's records, which most hosts are spared.
-        let transcript = match summary.has_uncaught || endings.iter().any(Ending::is_judged) {
+        let transcript = match summary.has_reports || endings.iter().any(Ending::is_judged) {
             true => Transcript::read(draft.streams()?.records(self.host, &self.plan.name))?,
             false => Transcript::default(),
         };

@@ -92,9 +92,11 @@ impl Lifecycles {
             let of_sdk = ready.setup_complete.as_ref();
             plan.watches.extend(of_sdk.map(|_| watch(&SETUP_COMPLETE, true, meaning)));
         }
+        let own_checks = checks.iter().filter(|check| check.hosts.binary_search(&host).is_ok());
+        plan.has_history_check =
+            own_checks.clone().any(|check| matches!(check.requirement, Requirement::History(_)));
         let stops_early = plan.when_failed.is_some();
-        for check in checks.iter().filter(|it| stops_early && it.hosts.binary_search(&host).is_ok())
-        {
+        for check in own_checks.filter(|_| stops_early) {
             match &check.requirement {
                 Requirement::MustNotPrint { pattern } => {
                     plan.watches.push(watch(

@@ -1,10 +1,13 @@
 //! Compiles a regular expression to the table that a host steps through as its guests write.
 
+use std::cmp::Reverse;
 use std::collections::HashMap;
 
 use regex_automata::dfa::{Automaton, StartKind, dense};
 use regex_automata::nfa::thompson;
 use regex_automata::util::{start, syntax};
+use regex_syntax::hir::literal::Extractor;
+use regex_syntax::hir::{Hir, HirKind};
 use tidelock_protocol::world::lifecycle::LinePattern;
 
 use crate::checks::refuse_impossible;
@@ -13,6 +16,10 @@ use crate::error::Result;
 
 /// Every host that watches for the pattern holds a copy. This also keeps states within 16 bits.
 const MAX_BYTES: usize = 256 << 10;
+/// A shorter cue is in most lines, and a longer one than the second is found no faster.
+const MIN_CUE_BYTES: usize = 2;
+const AMPLE_CUE_BYTES: usize = 7;
+const MAX_CUES: usize = 32;
 
 /// [`compile`] for a pattern that the scenario gives.
 pub fn for_hosts(text: &Located<String>) -> Result<LinePattern> {
@@ -34,7 +41,11 @@ pub fn for_check(text: &Located<String>) -> Result<Vec<LinePattern>> {
 
 /// Matches the lines that `pattern` doesn't.
 pub fn negated(pattern: LinePattern) -> LinePattern {
-    LinePattern { accepts: pattern.accepts.iter().map(|accepts| !accepts).collect(), ..pattern }
+    LinePattern {
+        accepts: pattern.accepts.iter().map(|accepts| !accepts).collect(),
+        cues: Vec::new(),
+        ..pattern
+    }
 }
 
 /// Classes such as `\w` are those of ASCII, or the tables would be hundreds of times as large.
@@ -43,12 +54,13 @@ pub fn compile(text: &str) -> Result<LinePattern, String> {
 }
 
 fn compile_with(text: &str, is_unicode: bool) -> Result<LinePattern, String> {
+    let syntax = syntax::Config::new().unicode(is_unicode).utf8(false).multi_line(true).crlf(true);
     let limits = dense::Config::new().dfa_size_limit(Some(MAX_BYTES));
     let automaton = dense::Builder::new()
         .configure(
             limits.determinize_size_limit(Some(64 * MAX_BYTES)).start_kind(StartKind::Unanchored),
         )
-        .syntax(syntax::Config::new().unicode(is_unicode).utf8(false).multi_line(true).crlf(true))
+        .syntax(syntax)
         .thompson(thompson::Config::new().utf8(false).nfa_size_limit(Some(4 * MAX_BYTES)))
         .build(text)
         .map_err(|error| innermost_cause(&error))?;
@@ -77,7 +89,42 @@ fn compile_with(text: &str, is_unicode: bool) -> Result<LinePattern, String> {
         classes: (0..=u8::MAX).map(|byte| classes.get(byte)).collect(),
         transitions,
         accepts: states.iter().map(accepts).collect(),
+        cues: syntax::parse_with(text, &syntax)
+            .ok()
+            .and_then(|tree| cues_of(&tree))
+            .unwrap_or_default(),
     })
+}
+
+/// Texts of which each match of `tree` has one, as long and as few as can be found. A host steps only the
+/// lines that have one through the table.
+fn cues_of(tree: &Hir) -> Option<Vec<Vec<u8>>> {
+    let merit = |cues: &Vec<Vec<u8>>| {
+        let shortest = cues.iter().map(Vec::len).min();
+        (shortest.min(Some(AMPLE_CUE_BYTES)), Reverse(cues.len()), shortest)
+    };
+    let inner = match tree.kind() {
+        HirKind::Capture(group) => cues_of(&group.sub),
+        HirKind::Repetition(repeated) if repeated.min > 0 => cues_of(&repeated.sub),
+        HirKind::Alternation(choices) => {
+            choices.iter().map(cues_of).collect::<Option<Vec<_>>>().map(|all| all.concat())
+        }
+        HirKind::Concat(parts) => {
+            let ends =
+                (1..parts.len()).map(|start| beginnings(&Hir::concat(parts[start..].to_vec())));
+            ends.chain(parts.iter().map(cues_of)).flatten().max_by_key(merit)
+        }
+        _ => None,
+    };
+    inner.into_iter().chain(beginnings(tree)).max_by_key(merit)
+}
+
+/// The texts with which a match of `tree` can begin, unless they are many, or one is no use as a cue.
+fn beginnings(tree: &Hir) -> Option<Vec<Vec<u8>>> {
+    let found = Extractor::new().limit_total(MAX_CUES).extract(tree);
+    let texts = Vec::from_iter(found.literals()?.iter().map(|text| text.as_bytes().to_vec()));
+    let is_useful = |text: &Vec<u8>| text.len() >= MIN_CUE_BYTES && !text.contains(&b'\n');
+    (!texts.is_empty() && texts.iter().all(is_useful)).then_some(texts)
 }
 
 fn innermost_cause(error: &dyn std::error::Error) -> String {
@@ -103,6 +150,8 @@ mod tests {
             let (head, tail) = line.split_at(cut.min(line.len()));
             let state = pattern.advance(pattern.advance(0, head), tail);
             prop_assert_eq!(pattern.accepts[usize::from(state)], reference.is_match(line));
+            let has_cue = pattern.cues.iter().any(|cue| line.windows(cue.len()).any(|part| part == cue));
+            prop_assert!(has_cue || pattern.cues.is_empty() || !reference.is_match(line));
         }
     }
 }

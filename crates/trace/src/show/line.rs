@@ -120,19 +120,6 @@ impl Line<'_> {
             Event::Rejoined { bytes } => {
                 write!(f, "--- {} bytes of a log's line are rejoined ---", bytes.len())
             }
-            Event::LastWords { process, bytes } => {
-                let quoted = bytes[bytes.len().saturating_sub(QUOTED_BYTES)..].escape_ascii();
-                write!(f, "[{process}] --- its redirected stderr ends in \"{quoted}\" ---")
-            }
-            Event::Uncaught { process, bytes, .. } => {
-                let quoted = bytes[..bytes.len().min(QUOTED_BYTES)].escape_ascii();
-                write!(f, "[{process}] --- its runtime reports \"{quoted}\" ---")
-            }
-            Event::Text { hash } => write!(f, "--- a text with the hash {hash:016x} ---"),
-            Event::Quoted { process, bytes } => {
-                let quoted = bytes[..bytes.len().min(QUOTED_BYTES)].escape_ascii();
-                write!(f, "[{process}] --- it only quotes \"{quoted}\" ---")
-            }
             Event::PipedHistory { writer, pipe, bytes, .. } => {
                 let quoted = bytes[..bytes.len().min(QUOTED_BYTES)].escape_ascii();
                 write!(f, "[{writer}] --- pipe {pipe} gets \"{quoted}\" ---")
@@ -140,30 +127,22 @@ impl Line<'_> {
             Event::HistoryRead { reader, pipe, .. } => {
                 write!(f, "[{reader}] --- it reads pipe {pipe}, which has a history ---")
             }
-            Event::AssertionClass { name } => {
-                write!(f, "--- {} is an AssertionError ---", name.escape_debug())
+            Event::StrayHistory { writer } => {
+                write!(f, "[{writer}] --- it writes a history where no check looks ---")
             }
-            Event::PartingWords { process, bytes } => {
+            Event::Passage { process, text, .. } => {
+                let quoted = text[..text.len().min(QUOTED_BYTES)].escape_ascii();
+                write!(f, "[{process}] --- it may have reported \"{quoted}\" ---")
+            }
+            Event::Said { process, bytes, .. } => {
                 let quoted = bytes[..bytes.len().min(QUOTED_BYTES)].escape_ascii();
-                write!(f, "[{process}] --- it has just said \"{quoted}\" ---")
-            }
-            Event::LoggedStack { process, bytes } => {
-                let quoted = bytes[..bytes.len().min(QUOTED_BYTES)].escape_ascii();
-                write!(f, "[{process}] --- it logs \"{quoted}\" ---")
-            }
-            Event::EndsInTraceback { process } => {
-                write!(f, "[{process}] --- its last traceback is why it ends ---")
+                write!(f, "[{process}] --- it has just written \"{quoted}\" ---")
             }
             Event::Napping { process, thread } => {
                 write!(f, "{} --- naps between its polls ---", ProcessAndThread(process, thread))
             }
             Event::Jobs { rounds, .. } => {
                 write!(f, "--- its jobs took {rounds} rounds of polls ---")
-            }
-            Event::Catches { place, exceptions } => {
-                let [place, exceptions] =
-                    [place, exceptions].map(|it| it.as_bytes().escape_ascii());
-                write!(f, "--- the source at {place} has: {exceptions}---")
             }
             Event::ExitSite { process, hash } => {
                 write!(f, "[{process}] --- exits at #{hash:04x} ---")

@@ -159,19 +159,13 @@ pub(super) fn is_wanted(filter: &Filter, signatures: Signatures, record: &Record
             | Event::Firewalled { .. }
             | Event::HeldBack { .. }
             | Event::Rejoined { .. }
-            | Event::LastWords { .. }
-            | Event::LoggedStack { .. }
-            | Event::PartingWords { .. }
-            | Event::AssertionClass { .. }
-            | Event::Text { .. }
-            | Event::Quoted { .. }
             | Event::PipedHistory { .. }
             | Event::HistoryRead { .. }
-            | Event::EndsInTraceback { .. }
-            | Event::Uncaught { .. }
+            | Event::StrayHistory { .. }
+            | Event::Passage { .. }
+            | Event::Said { .. }
             | Event::LogUnopened { .. }
             | Event::Jobs { .. }
-            | Event::Catches { .. }
             | Event::ExitSite { .. }
             | Event::Accessed { .. },
         )

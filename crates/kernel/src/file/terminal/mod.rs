@@ -161,7 +161,6 @@ impl Terminal {
         has_room: fn(&LineDiscipline) -> bool,
         take: fn(&Self, u8) -> Option<Signal>,
     ) -> SyscallResult {
-        kernel.on_terminal_write();
         while transfer.buffer.remaining() > 0 {
             if !has_room(&self.discipline.borrow()) {
                 return transfer.wait_for_room(kernel, channel);
@@ -186,7 +185,6 @@ impl Object for Master {
     }
 
     fn read(&self, kernel: &mut Kernel, _: FileId, transfer: &mut Transfer) -> SyscallResult {
-        kernel.on_terminal_read();
         let (terminal, readiness) = (&self.0, self.0.master_readiness());
         if transfer.buffer.remaining() == 0 {
             return Ok(0);
@@ -226,10 +224,6 @@ impl Object for Master {
         facility != Facility::NoWait
     }
 
-    fn max_write_bytes(&self) -> Option<usize> {
-        Some(discipline::QUEUE_BYTES)
-    }
-
     fn can_signal_owner(&self) -> bool {
         true
     }
@@ -260,7 +254,6 @@ impl Object for Slave {
     }
 
     fn read(&self, kernel: &mut Kernel, file: FileId, transfer: &mut Transfer) -> SyscallResult {
-        kernel.on_terminal_read();
         self.0.read_input(kernel, file, transfer)
     }
 
@@ -288,10 +281,6 @@ impl Object for Slave {
 
     fn has(&self, facility: Facility) -> bool {
         facility != Facility::NoWait
-    }
-
-    fn max_write_bytes(&self) -> Option<usize> {
-        Some(discipline::QUEUE_BYTES)
     }
 
     fn can_signal_owner(&self) -> bool {

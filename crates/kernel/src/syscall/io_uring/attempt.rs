@@ -2,14 +2,13 @@
 
 use core::mem::{replace, take};
 
-use tidelock_protocol::io_uring::{FIRST_NUMBER, Opcode};
+use tidelock_protocol::io_uring::FIRST_NUMBER;
 use tidelock_protocol::record::{self, Arguments, Record, Returned};
 
 use super::abi::Sqe;
 use super::operations;
 use crate::filesystem::disk;
 use crate::prelude::*;
-use crate::process::parting;
 use crate::schedule::DetachedCall;
 use crate::user::CallMemory;
 
@@ -65,12 +64,6 @@ impl RequestCall {
         kernel.recorder.record_accesses(kernel.now, Tid(record::DETACHED_THREAD), &take(accesses));
         let (hash, started) = (take(hash), replace(&mut call.started, kernel.now));
         let (data_hash, other_hash) = hash.for_record();
-        let receives = [Opcode::RECV, Opcode::RECVMSG].map(|it| FIRST_NUMBER + it as u16);
-        let is_vain = result == 0 && receives.contains(&call.short_number())
-            || result < 0 && parting::is_about_peer(Errno::new(result.saturating_neg()));
-        if is_vain || started < kernel.now {
-            parting::note_wait(kernel, pid, is_vain);
-        }
         kernel.record(&Record::Call(record::Call {
             process: pid.0,
             thread: tid.0,

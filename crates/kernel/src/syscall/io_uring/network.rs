@@ -13,7 +13,6 @@ use super::files::Destination;
 use super::request::{Action, Completion, FILE, Request};
 use super::ring::Ring;
 use crate::prelude::*;
-use crate::process::last_words::note_message;
 use crate::socket::{Address, Incoming, MessageFlags, Socket};
 use crate::syscall::allow_only;
 use crate::syscall::message::{MsgHdr, Sending, report_message};
@@ -194,7 +193,7 @@ pub fn send(kernel: &mut Kernel, sqe: &Sqe) -> Result<Action> {
     let action: Action = Box::new(move |kernel, _, request| {
         let socket = transfer.begin(kernel, request)?;
         if sending.buffer.done() == 0 {
-            note_message(kernel, FILE, &sending.buffer);
+            crate::syscall::texts::on_send(kernel, FILE, &sending.buffer);
         }
         transfer.run(kernel, request, &socket, length, |kernel| {
             Ok((sending.attempt(kernel, &socket)?.bytes, false))

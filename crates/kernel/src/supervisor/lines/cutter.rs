@@ -1,0 +1,102 @@
+//! Cuts one stream of writes into lines, in the same way however the writes have cut it, and keeps its end.
+
+use core::ops::Range;
+
+use memchr::arch::all::memchr::One;
+use tidelock_protocol::world::lifecycle::LAST_WORDS_SPAN;
+
+use crate::prelude::*;
+
+/// A line that reaches this length is given in parts, which overlap so that no cue is lost between them.
+pub const MAX_LINE_BYTES: usize = 1 << 20;
+const OVERLAP_BYTES: usize = 256;
+/// At least so much of what comes before a line is at hand.
+pub const CONTEXT_BYTES: usize = 1 << 10;
+const LAST_WORDS_BYTES: usize = 32 << 10;
+
+#[derive(Default)]
+pub struct Cutter {
+    /// The end of the stream.
+    text: Vec<u8>,
+    /// How much of the stream came before that.
+    dropped_bytes: usize,
+    /// Where `text` has the line that is not finished yet.
+    line_start: usize,
+    /// The lines from each of these offsets in the stream to the next were written at that time.
+    times: VecDeque<(usize, Instant)>,
+}
+
+pub fn first_newline(text: &[u8]) -> Option<usize> {
+    One::new(b'\n').find(text)
+}
+
+/// Where the line begins that goes on after `text`.
+pub fn last_line_start(text: &[u8]) -> usize {
+    One::new(b'\n').rfind(text).map_or(0, |newline| newline + 1)
+}
+
+impl Cutter {
+    /// Shows `look` the end of the stream, and where in that the lines are that `bytes` complete. Only
+    /// bytes that come with a `time` can become last words.
+    pub fn add(
+        &mut self,
+        mut bytes: &[u8],
+        time: Option<Instant>,
+        mut look: impl FnMut(&[u8], Range<usize>),
+    ) {
+        self.trim(if time.is_some() { LAST_WORDS_BYTES } else { CONTEXT_BYTES });
+        if let Some(now) = time {
+            let offset = self.dropped_bytes + self.line_start;
+            self.times.pop_back_if(|(latest, _)| *latest == offset);
+            self.times.push_back((offset, now));
+            while self.times.pop_front_if(|(_, at)| *at + LAST_WORDS_SPAN < now).is_some() {}
+        }
+        while let Some(piece) = bytes.split_off(..self.room().min(bytes.len()))
+            && !piece.is_empty()
+        {
+            let (old_length, whole_bytes) = (self.text.len(), last_line_start(piece));
+            self.text.extend_from_slice(piece);
+            if whole_bytes > 0 {
+                look(&self.text, self.line_start..old_length + whole_bytes);
+                self.line_start = old_length + whole_bytes;
+            } else if self.room() == 0 {
+                look(&self.text, self.line_start..self.text.len());
+                self.line_start = self.text.len() - OVERLAP_BYTES;
+            }
+        }
+    }
+
+    fn room(&self) -> usize {
+        MAX_LINE_BYTES - (self.text.len() - self.line_start)
+    }
+
+    fn trim(&mut self, kept_bytes: usize) {
+        if self.line_start > 4 * kept_bytes {
+            self.dropped_bytes += self.text.drain(..self.line_start - kept_bytes).len();
+            self.line_start = kept_bytes;
+            while self.times.get(1).is_some_and(|(offset, _)| *offset <= self.dropped_bytes) {
+                self.times.pop_front();
+            }
+        }
+    }
+
+    /// The end of the stream, and where in that the line is that has no newline yet.
+    pub fn unfinished(&self) -> (&[u8], Range<usize>) {
+        (&self.text, self.line_start..self.text.len())
+    }
+
+    /// The lines of the last second that have not been taken before, each run of them with its time.
+    pub fn take_last_words(&mut self, now: Instant) -> Vec<(Instant, Vec<u8>)> {
+        let (times, mut end) = (core::mem::take(&mut self.times), self.text.len());
+        let (earliest, mut runs) = (end.saturating_sub(LAST_WORDS_BYTES), Vec::new());
+        for (offset, at) in times.into_iter().rev() {
+            let start = offset.saturating_sub(self.dropped_bytes).max(earliest);
+            if start < end && now <= at + LAST_WORDS_SPAN {
+                runs.push((at, self.text[start..end].to_vec()));
+            }
+            end = start;
+        }
+        runs.reverse();
+        runs
+    }
+}

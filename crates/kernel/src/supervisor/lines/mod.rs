@@ -1,0 +1,181 @@
+//! All that a host does with the text that its guests write.
+//!
+//! Each stream of writes is [cut into lines](cutter), and [sieved](sieve) once for the cues of the world's
+//! table of reports and of the plan's watches. A line that a watch matches sets something off. One with
+//! the cue of a report is recorded as a [passage], for the verdict to judge. Nothing here knows a
+//! language or a logger.
+
+mod cutter;
+mod passage;
+mod reader;
+mod sieve;
+#[cfg(test)]
+mod tests;
+
+use tidelock_protocol::record::{Event, Status, Stream};
+use tidelock_protocol::world::lifecycle::{LineWatch, Meaning};
+
+use self::passage::Passage;
+use self::reader::{Finding, Reader, Source, Writer};
+use super::{barrier, readiness, service};
+use crate::chaos;
+use crate::hooks::Destination;
+use crate::prelude::*;
+
+/// To record more different passages from outside the output would only fill the trace.
+const MAX_PASSAGES_BYTES: usize = 64 << 20;
+/// A shorter passage counts as this long.
+const MIN_PASSAGE_BYTES: usize = 256;
+const MAX_FINGERPRINTS: usize = MAX_PASSAGES_BYTES / MIN_PASSAGE_BYTES;
+
+#[derive(Default)]
+pub struct Lines {
+    /// Made for the first text.
+    reader: Option<Box<Reader>>,
+    /// Those of the passages that have been recorded.
+    fingerprints: BTreeSet<u64>,
+    passages_bytes: usize,
+    /// The processes of which the trace says that they have written a stray line of a history.
+    strays: BTreeSet<Pid>,
+}
+
+/// The caller has written `bytes` to the `stream` that the trace files under `process`.
+pub fn on_output(kernel: &mut Kernel, process: Pid, stream: Stream, bytes: &[u8]) {
+    if matches!(stream, Stream::Stdout | Stream::Stderr) || !kernel.plan.watches.is_empty() {
+        read(kernel, Source::Traced(process, stream), bytes);
+    }
+}
+
+/// The same for any other `destination`. Returns whether they have a sign of readiness.
+pub fn on_text(kernel: &mut Kernel, destination: Destination, bytes: &[u8]) -> bool {
+    !super::is_probe(kernel) && read(kernel, Source::Untraced(kernel.pid(), destination), bytes)
+}
+
+fn read(kernel: &mut Kernel, source: Source, bytes: &[u8]) -> bool {
+    let service = kernel.process().origin;
+    let writer = Writer { process: kernel.pid(), thread: kernel.tid(), service, at: kernel.now };
+    let Kernel { supervisor, world, plan, .. } = kernel;
+    let fresh = || Box::new(Reader::new(&world.cues(), &plan.watches, plan.has_history_check));
+    let reader = supervisor.lines.reader.get_or_insert_with(fresh);
+    reader.add(&plan.watches, source, writer, bytes);
+    let mut has_sign = false;
+    for finding in reader.take_findings() {
+        if let Finding::Sign { file, place } = finding {
+            has_sign = true;
+            // A log passes over what looks like a copy. But the service must not be blamed for that.
+            if source
+                == Source::Untraced(
+                    writer.process,
+                    Destination::File { number: file, is_log: true },
+                )
+                && readiness::may_repeat_sign(kernel, place)
+            {
+                set_off(kernel, Meaning::Ready(place));
+            }
+        }
+        act_on(kernel, finding);
+    }
+    if kernel.supervisor.lines.passages_bytes > MAX_PASSAGES_BYTES {
+        let detail = "files have got 64 MiB, or 250,000, of different lines that look like reports: have the program log less";
+        kernel.stop("TooManyReports", detail);
+    }
+    has_sign
+}
+
+/// Tells the reader of something else than text, if there has been any.
+fn tell(kernel: &mut Kernel, news: impl FnOnce(&mut Reader, &[LineWatch])) {
+    let Some(reader) = &mut kernel.supervisor.lines.reader else { return };
+    news(reader, &kernel.plan.watches);
+    reader.take_findings().into_iter().for_each(|finding| act_on(kernel, finding));
+}
+
+pub fn on_abandoned_line(kernel: &mut Kernel, process: Pid) {
+    tell(kernel, |reader, _| reader.forget(Source::Traced(process, Stream::Log)));
+}
+
+pub fn on_thread_end(kernel: &mut Kernel, thread: Tid) {
+    tell(kernel, |reader, _| reader.end_thread(thread));
+}
+
+/// The caller's process is ending. The verdict may ask what its service has just said, unless this is only
+/// a child's exit, or the success that the scenario expects.
+pub fn on_last_line(kernel: &mut Kernel, status: Status) {
+    let (process, now) = (kernel.pid(), kernel.now);
+    tell(kernel, |reader, watches| reader.end_processes(watches, now, |other| other == process));
+    kernel.supervisor.lines.strays.remove(&process);
+    let (place, is_child) = (kernel.process().origin, kernel.process().parent != Pid::INIT);
+    let (service, plan) = service::view(kernel, place);
+    let is_plain =
+        status == Status::Exited(0) && plan.expects(status) && service.start.disk_error.is_none();
+    if status.is_crash() || !is_child && !is_plain && !super::is_probe(kernel) {
+        record_last_words(kernel, place);
+    }
+}
+
+/// No process will write any more: the power is failing, or the run is over.
+pub fn end_all_lines(kernel: &mut Kernel) {
+    tell(kernel, |reader, watches| reader.end_processes(watches, Instant::NEVER, |_| true));
+}
+
+fn record_last_words(kernel: &mut Kernel, place: u32) {
+    let Some(reader) = &mut kernel.supervisor.lines.reader else { return };
+    for (since, Pid(process), bytes) in reader.take_last_words(place, kernel.now) {
+        kernel.record_event(Event::Said { process, since, bytes: &bytes });
+    }
+}
+
+/// Acts on what the whole `line` means and its rest didn't. What a process wrote before it failed
+/// doesn't make the next one ready.
+pub fn on_rejoined_line(kernel: &mut Kernel, line: &[u8], cut_bytes: usize) {
+    let line = line.strip_suffix(b"\n").unwrap_or(line);
+    let (head, rest) = line.split_at(cut_bytes);
+    let news = kernel.plan.watches.iter().filter(|watch| {
+        let is_stale = matches!(watch.meaning, Meaning::Ready(_)) && watch.matches(head);
+        !watch.reads_assertions && watch.matches(line) && !watch.matches(rest) && !is_stale
+    });
+    for meaning in Vec::from_iter(news.map(|watch| watch.meaning)) {
+        set_off(kernel, meaning);
+    }
+}
+
+fn act_on(kernel: &mut Kernel, finding: Finding) {
+    match finding {
+        Finding::Watched(meaning) => set_off(kernel, meaning),
+        Finding::Sign { file, place } => readiness::on_sign_in_file(kernel, file, place),
+        Finding::StrayHistory(writer) => {
+            if kernel.supervisor.lines.strays.insert(writer) {
+                kernel.record_event(Event::StrayHistory { writer: writer.0 });
+            }
+        }
+        Finding::Passage(passage, source) => record_passage(kernel, &passage, source),
+    }
+}
+
+fn set_off(kernel: &mut Kernel, meaning: Meaning) {
+    match meaning {
+        Meaning::Ready(place) if place == kernel.process().origin => {
+            readiness::on_line(kernel, place);
+        }
+        Meaning::Ready(_) => {}
+        Meaning::Failure => barrier::report_failure(kernel),
+        Meaning::Trigger(place) => chaos::on_matching_line(kernel, place),
+    }
+}
+
+/// A flood of one passage costs one record, and hides no other.
+fn record_passage(kernel: &mut Kernel, passage: &Passage, source: Source) {
+    let (lines, fingerprint) = (&mut kernel.supervisor.lines, passage.fingerprint());
+    if lines.fingerprints.len() >= MAX_FINGERPRINTS {
+        lines.fingerprints.clear();
+    }
+    let has_overflowed = lines.passages_bytes > MAX_PASSAGES_BYTES && kernel.scheduler.is_stopped();
+    if has_overflowed || !lines.fingerprints.insert(fingerprint) {
+        return;
+    }
+    // The trace has the output anyway, and has a limit for that.
+    if matches!(source, Source::Untraced(..)) {
+        lines.passages_bytes += passage.text.len().max(MIN_PASSAGE_BYTES);
+    }
+    let &Passage { process: Pid(process), since, ref text, .. } = passage;
+    kernel.record_event(Event::Passage { process, since, text });
+}

@@ -1,0 +1,309 @@
+//! Reads all of a host's streams of text, and says what it has found. It knows nothing of the kernel.
+
+use core::ops::Range;
+
+use tidelock_protocol::record::{HISTORY_PREFIX, Stream};
+use tidelock_protocol::world::Cue;
+use tidelock_protocol::world::lifecycle::{LAST_WORDS_SPAN, LineWatch, Meaning};
+
+use super::cutter::{Cutter, first_newline, last_line_start};
+use super::passage::{Passage, Role, for_each_part};
+use super::sieve::{Hit, Sieve};
+use crate::hooks::Destination;
+use crate::prelude::*;
+
+/// With more streams of text that the trace lacks, the one that has been silent longest is ended.
+const MAX_STREAMS: usize = 256;
+/// The last words of a service are those of so many of its streams.
+const MAX_LAST_STREAMS: usize = 16;
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Source {
+    /// One that the trace files under this process, whoever writes to it.
+    Traced(Pid, Stream),
+    /// What this process itself writes there.
+    Untraced(Pid, Destination),
+}
+
+#[derive(Clone, Copy)]
+pub struct Writer {
+    pub process: Pid,
+    pub thread: Tid,
+    /// The place of its service in the plan.
+    pub service: u32,
+    pub at: Instant,
+}
+
+pub enum Finding {
+    /// A whole line of an output matches a watch.
+    Watched(Meaning),
+    /// This file has got a line that is the sign of readiness of the service at `place`.
+    Sign {
+        file: u64,
+        place: u32,
+    },
+    /// A line of a history has gone where no check looks.
+    StrayHistory(Pid),
+    Passage(Passage, Source),
+}
+
+#[derive(Clone, Copy)]
+enum Needle {
+    Report(Role),
+    /// The watch at this place in the plan may match the line.
+    Watch(u32),
+    History,
+}
+
+pub struct Reader {
+    streams: BTreeMap<Source, Flow>,
+    matcher: Matcher,
+}
+
+struct Flow {
+    cutter: Cutter,
+    latest: Writer,
+    /// That writer has ended, and the flow is kept only for its last words or its unfinished line.
+    is_ended: bool,
+}
+
+struct Matcher {
+    sieve: Sieve<Needle>,
+    /// The places of the watches that the sieve can't vouch for, so that each line is put to them.
+    unsieved: Vec<u32>,
+    /// Those that may go on. Each thread has its own, or two that fail at once would spoil each other's.
+    passages: BTreeMap<(Tid, Source), Passage>,
+    findings: Vec<Finding>,
+}
+
+/// The lines of one write.
+struct Lines<'a> {
+    /// The end of the stream, and where in that they are.
+    text: &'a [u8],
+    range: Range<usize>,
+    source: Source,
+    writer: Writer,
+    watches: &'a [LineWatch],
+}
+
+impl Source {
+    /// What goes to a log was searched on its way to the file, or to syslog.
+    fn may_have_reports(self) -> bool {
+        !matches!(
+            self,
+            Self::Traced(_, Stream::Log | Stream::Assertions)
+                | Self::Untraced(_, Destination::Elsewhere(_))
+        )
+    }
+
+    fn has_last_words(self) -> bool {
+        matches!(self, Self::Untraced(..)) && self.may_have_reports()
+    }
+
+    fn is_file(self) -> bool {
+        matches!(self, Self::Untraced(_, Destination::File { .. }))
+    }
+
+    fn is_lost_to_checks(self) -> bool {
+        use Destination::{Elsewhere, File};
+        matches!(self, Self::Untraced(_, File { is_log: false, .. } | Elsewhere(_)))
+    }
+
+    /// What a line that matches `watch` would mean here.
+    fn finding_for(self, watch: &LineWatch) -> Option<Finding> {
+        match (self, watch.meaning) {
+            (Self::Traced(_, stream), meaning) => (watch.reads_assertions
+                == (stream == Stream::Assertions))
+                .then_some(Finding::Watched(meaning)),
+            (Self::Untraced(_, Destination::File { number, .. }), Meaning::Ready(place)) => {
+                (!watch.reads_assertions).then_some(Finding::Sign { file: number, place })
+            }
+            _ => None,
+        }
+    }
+}
+
+impl Reader {
+    pub fn new(cues: &[Cue<'_>], watches: &[LineWatch], has_history: bool) -> Self {
+        let of_reports = cues.iter().map(|&Cue { text, begins, takes }| {
+            (text.as_bytes().into(), Needle::Report(Role { begins, carries_on: !begins, takes }))
+        });
+        let (mut needles, mut unsieved) = (Vec::from_iter(of_reports), Vec::new());
+        needles.extend(has_history.then(|| (HISTORY_PREFIX.into(), Needle::History)));
+        for (place, watch) in (0..).zip(watches) {
+            let cues = watch.cues();
+            needles.extend(cues.iter().map(|cue| (cue[..].into(), Needle::Watch(place))));
+            unsieved.extend(cues.is_empty().then_some(place));
+        }
+        let (sieve, passages, findings) = (Sieve::new(needles), BTreeMap::new(), Vec::new());
+        Self { streams: BTreeMap::new(), matcher: Matcher { sieve, unsieved, passages, findings } }
+    }
+
+    pub fn take_findings(&mut self) -> Vec<Finding> {
+        core::mem::take(&mut self.matcher.findings)
+    }
+
+    pub fn add(&mut self, watches: &[LineWatch], source: Source, writer: Writer, bytes: &[u8]) {
+        if self.streams.len() >= MAX_STREAMS && !self.streams.contains_key(&source) {
+            self.make_room(watches, writer.at);
+        }
+        let fresh = || Flow { cutter: Cutter::default(), latest: writer, is_ended: false };
+        let flow = self.streams.entry(source).or_insert_with(fresh);
+        (flow.latest, flow.is_ended) = (writer, false);
+        flow.cutter.add(bytes, source.has_last_words().then_some(writer.at), |text, range| {
+            self.matcher.read(&Lines { text, range, source, writer, watches });
+        });
+    }
+
+    fn make_room(&mut self, watches: &[LineWatch], now: Instant) {
+        let untraced = self.streams.iter().filter(|it| matches!(it.0, Source::Untraced(..)));
+        let stalest = untraced.min_by_key(|(source, flow)| {
+            (!source.is_file() && now <= flow.latest.at + LAST_WORDS_SPAN, flow.latest.at)
+        });
+        if let Some(source) = stalest.map(|(source, _)| *source)
+            && let Some(mut flow) = self.streams.remove(&source)
+        {
+            self.matcher.end_flow(watches, source, &mut flow);
+            self.matcher.end_passages(|_, other, _| other == source);
+        }
+    }
+
+    /// The unfinished line of `source` gets no newline.
+    pub fn forget(&mut self, source: Source) {
+        self.streams.remove(&source);
+    }
+
+    pub fn end_thread(&mut self, thread: Tid) {
+        self.matcher.end_passages(|writer, _, _| writer == thread);
+    }
+
+    /// The processes that are `over` write no more.
+    pub fn end_processes(
+        &mut self,
+        watches: &[LineWatch],
+        now: Instant,
+        is_over: impl Fn(Pid) -> bool,
+    ) {
+        self.streams.retain(|&source, flow| {
+            if is_over(flow.latest.process) {
+                self.matcher.end_flow(watches, source, flow);
+            }
+            match source {
+                _ if !flow.is_ended => true,
+                Source::Traced(..) => !flow.cutter.unfinished().1.is_empty(),
+                Source::Untraced(..) => now <= flow.latest.at + LAST_WORDS_SPAN,
+            }
+        });
+        self.matcher.end_passages(|_, _, passage| is_over(passage.process));
+    }
+
+    /// What the processes of `service` have written in the last second and the trace lacks, in order of time.
+    pub fn take_last_words(&mut self, service: u32, now: Instant) -> Vec<(Instant, Pid, Vec<u8>)> {
+        let own = self.streams.iter_mut().filter(|(source, flow)| {
+            source.has_last_words()
+                && flow.latest.service == service
+                && now <= flow.latest.at + LAST_WORDS_SPAN
+        });
+        let (mut own, mut words) = (Vec::from_iter(own), Vec::new());
+        own.sort_by_key(|(source, flow)| (source.is_file(), now - flow.latest.at));
+        // Neither files nor the standard errors of many processes may crowd out the others.
+        let (others, files) = own.into_iter().partition::<Vec<_>, _>(|it| !it.0.is_file());
+        for (_, flow) in
+            [others, files].into_iter().flat_map(|it| it.into_iter().take(MAX_LAST_STREAMS))
+        {
+            let runs = flow.cutter.take_last_words(now).into_iter();
+            words.extend(runs.map(|(at, text)| (at, flow.latest.process, text)));
+        }
+        words.sort_by_key(|(at, ..)| *at);
+        words
+    }
+}
+
+impl Matcher {
+    /// A line with no newline may be a report, but it sets nothing off.
+    fn end_flow(&mut self, watches: &[LineWatch], source: Source, flow: &mut Flow) {
+        if !core::mem::replace(&mut flow.is_ended, true) {
+            let (text, range) = flow.cutter.unfinished();
+            let watches = if source.is_file() { watches } else { &[] };
+            self.read(&Lines { text, range, source, writer: flow.latest, watches });
+        }
+    }
+
+    fn end_passages(&mut self, is_over: impl Fn(Tid, Source, &Passage) -> bool) {
+        let over = self.passages.extract_if(.., |key, passage| is_over(key.0, key.1, passage));
+        self.findings.extend(over.map(|((_, source), passage)| Finding::Passage(passage, source)));
+    }
+
+    /// Skips to the lines that have a needle, unless a watch or a passage wants them all.
+    fn read(&mut self, lines: &Lines<'_>) {
+        let text = &lines.text[lines.range.clone()];
+        let hits = self.sieve.find(text);
+        let mut unsieved = self.unsieved.iter().filter_map(|&it| lines.watches.get(it as usize));
+        let is_watched = unsieved.any(|watch| lines.source.finding_for(watch).is_some());
+        let (mut start, mut hits) = (0, &hits[..]);
+        while start < text.len() {
+            if !is_watched && !self.passages.contains_key(&(lines.writer.thread, lines.source)) {
+                let Some(hit) = hits.first() else { return };
+                start += last_line_start(&text[start..hit.at]);
+            }
+            let end = first_newline(&text[start..]).map_or(text.len(), |length| start + length);
+            let own;
+            (own, hits) = hits.split_at(hits.partition_point(|hit| hit.at < end));
+            self.watch(lines, &text[start..end], own);
+            self.follow(lines, start..end, own);
+            start = end + 1;
+        }
+    }
+
+    fn watch(&mut self, lines: &Lines<'_>, line: &[u8], hits: &[Hit<Needle>]) {
+        let mut places = Vec::new();
+        for hit in hits {
+            if let Needle::Watch(place) = hit.meaning {
+                places.push(place);
+            }
+        }
+        if !places.is_empty() {
+            places.extend(&self.unsieved);
+            places.sort_unstable();
+            places.dedup();
+        }
+        let places = if places.is_empty() { &self.unsieved } else { &places };
+        for watch in places.iter().filter_map(|&place| lines.watches.get(place as usize)) {
+            self.findings.extend(lines.source.finding_for(watch).filter(|_| watch.matches(line)));
+        }
+        if lines.source.is_lost_to_checks()
+            && line.starts_with(HISTORY_PREFIX)
+            && hits.iter().any(|hit| matches!(hit.meaning, Needle::History))
+        {
+            self.findings.push(Finding::StrayHistory(lines.writer.process));
+        }
+    }
+
+    /// Adds the line at this `place` among the `lines` to its writer's passage, or begins or ends one.
+    fn follow(&mut self, lines: &Lines<'_>, place: Range<usize>, hits: &[Hit<Needle>]) {
+        let &Lines { source, writer, .. } = lines;
+        let (before, rest) = lines.text.split_at(lines.range.start + place.start);
+        let (line, key) = (&rest[..place.len()], (writer.thread, source));
+        if !source.may_have_reports() || source.is_file() && line.contains(&0) {
+            return;
+        }
+        let cues = hits.iter().filter_map(|hit| match hit.meaning {
+            Needle::Report(role) if role.begins || hit.at == place.start => {
+                Some((hit.at - place.start, role))
+            }
+            _ => None,
+        });
+        let cues = Vec::from_iter(cues);
+        for_each_part(line, &cues, |part, role| {
+            if self.passages.get(&key).is_some_and(|open| !open.is_continued_by(part, role)) {
+                let over = self.passages.remove(&key);
+                self.findings.extend(over.map(|passage| Finding::Passage(passage, source)));
+            }
+            if role.is_some_and(|role| role.begins) {
+                let begun = || Passage::new(writer.process, writer.at, before);
+                self.passages.entry(key).or_insert_with(begun);
+            }
+            self.passages.entry(key).and_modify(|passage| passage.add(part, role));
+        });
+    }
+}

@@ -1,0 +1,158 @@
+//! Finds many short texts in one pass that doesn't look at every byte.
+//!
+//! A text of at least seven bytes covers a whole word of four at some multiple of four, wherever it lies.
+//! So only those words are looked up, first in a set of bits. Shorter texts make for shorter strides.
+
+use crate::prelude::*;
+
+const WORD_BYTES: usize = 4;
+/// The words of so many bytes are tested with no branch between them.
+const BLOCK_BYTES: usize = 32;
+const FILTER_ROWS: usize = 512;
+
+pub struct Sieve<T> {
+    needles: Vec<(Box<[u8]>, T)>,
+    /// In order.
+    anchors: Vec<Anchor>,
+    filter: Box<[u64; FILTER_ROWS]>,
+    stride: usize,
+    /// Hashes a word, and overflows with those of its bytes that the shortest needle lacks.
+    multiplier: u32,
+}
+
+/// The needle at this place has a word with this hash at this offset.
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
+struct Anchor {
+    hash: u32,
+    needle: u32,
+    offset: u8,
+}
+
+/// A needle with this meaning begins `at` that place.
+#[derive(Clone, Copy)]
+pub struct Hit<T> {
+    pub at: usize,
+    pub meaning: T,
+}
+
+impl<T: Copy> Sieve<T> {
+    /// No needle is empty.
+    pub fn new(needles: Vec<(Box<[u8]>, T)>) -> Self {
+        let shortest = needles.iter().map(|(text, _)| text.len()).min().unwrap_or(usize::MAX);
+        let stride = match shortest {
+            0 => panic!("an empty needle is everywhere"),
+            1..5 => 1,
+            5..7 => 2,
+            7.. => 4,
+        };
+        let multiplier = 0x9e37_79b1 << (8 * WORD_BYTES.saturating_sub(shortest));
+        let (mut anchors, mut filter) = (Vec::new(), Box::new([0; FILTER_ROWS]));
+        for (needle, (text, _)) in (0..).zip(&needles) {
+            for offset in 0..stride {
+                let hash = word_at(text, offset).wrapping_mul(multiplier);
+                filter[row_of(hash)] |= 1 << bit_of(hash);
+                anchors.push(Anchor { hash, needle, offset: offset as u8 });
+            }
+        }
+        anchors.sort_unstable();
+        Self { needles, anchors, filter, stride, multiplier }
+    }
+
+    /// All needles in `text`, in order of their places.
+    pub fn find(&self, text: &[u8]) -> Vec<Hit<T>> {
+        let mut hits = Vec::new();
+        match self.stride {
+            1 => self.find_with::<1>(text, &mut hits),
+            2 => self.find_with::<2>(text, &mut hits),
+            _ => self.find_with::<4>(text, &mut hits),
+        }
+        hits.sort_by_key(|hit| hit.at);
+        hits
+    }
+
+    fn find_with<const STRIDE: usize>(&self, text: &[u8], hits: &mut Vec<Hit<T>>) {
+        let mut start = 0;
+        while start < text.len() {
+            start += self.clear_bytes::<STRIDE>(&text[start..]);
+            let end = text.len().min(start + BLOCK_BYTES);
+            for at in (start..end).step_by(STRIDE) {
+                let word = word_at(text, at);
+                if self.test(word) & 1 != 0 {
+                    self.confirm(text, at, word, hits);
+                }
+            }
+            start = end;
+        }
+    }
+
+    /// The length of the first blocks of `text`, as far as the filter has none of their words.
+    #[inline(never)]
+    fn clear_bytes<const STRIDE: usize>(&self, text: &[u8]) -> usize {
+        let mut rest = text;
+        while let Some(block) = rest.first_chunk::<{ BLOCK_BYTES + WORD_BYTES }>() {
+            let mut found = 0;
+            for step in 0..BLOCK_BYTES / STRIDE {
+                found |= self.test(word_at(block, step * STRIDE));
+            }
+            if found & 1 != 0 {
+                break;
+            }
+            rest = &rest[BLOCK_BYTES..];
+        }
+        text.len() - rest.len()
+    }
+
+    /// The lowest bit of the result says whether some anchor may have `word`.
+    #[inline(always)]
+    fn test(&self, word: u32) -> u64 {
+        let hash = word.wrapping_mul(self.multiplier);
+        self.filter[row_of(hash)] >> bit_of(hash)
+    }
+
+    fn confirm(&self, text: &[u8], at: usize, word: u32, hits: &mut Vec<Hit<T>>) {
+        let hash = word.wrapping_mul(self.multiplier);
+        let first = self.anchors.partition_point(|anchor| anchor.hash < hash);
+        for anchor in self.anchors[first..].iter().take_while(|anchor| anchor.hash == hash) {
+            let (needle, meaning) = &self.needles[anchor.needle as usize];
+            let start = at.checked_sub(anchor.offset.into());
+            if let Some(at) = start.filter(|&start| text[start..].starts_with(needle)) {
+                hits.push(Hit { at, meaning: *meaning });
+            }
+        }
+    }
+}
+
+/// Zeros stand for what lies beyond the end.
+#[inline(always)]
+fn word_at(text: &[u8], at: usize) -> u32 {
+    match text[at..].first_chunk() {
+        Some(word) => u32::from_le_bytes(*word),
+        None => text[at..].iter().rev().fold(0, |word, &byte| word << 8 | u32::from(byte)),
+    }
+}
+
+#[inline(always)]
+fn row_of(hash: u32) -> usize {
+    (hash >> (u32::BITS - FILTER_ROWS.ilog2())) as usize
+}
+
+#[inline(always)]
+fn bit_of(hash: u32) -> u32 {
+    (hash >> (u32::BITS - FILTER_ROWS.ilog2() - u64::BITS.ilog2())) % u64::BITS
+}
+
+#[cfg(test)]
+proptest::proptest! {
+    #[test]
+    fn it_finds_what_a_search_for_each_needle_finds(
+        needles in proptest::collection::vec("[ab]{1,9}", 0..4),
+        text in "[ab]{0,20}c{0,70}[ab]{0,50}",
+    ) {
+        let numbered = needles.iter().enumerate().map(|(place, text)| (text.as_bytes().into(), place));
+        let hits = Sieve::new(numbered.collect()).find(text.as_bytes());
+        for (place, needle) in needles.iter().enumerate() {
+            let starts = (0..text.len()).filter(|&start| text[start..].starts_with(needle));
+            assert!(hits.iter().filter(|hit| hit.meaning == place).map(|hit| hit.at).eq(starts));
+        }
+    }
+}

@@ -1,0 +1,81 @@
+//! Tells the [hooks](Hooks::on_text) of the text that neither an output nor a regular file gets: what goes
+//! to a standard error that leads elsewhere, and what may be a history on its way to a socket or a device.
+
+use super::io_uring;
+use super::transfer::Direction;
+use crate::file::{Output, Pipe, Transfer};
+use crate::hooks::Destination;
+use crate::prelude::*;
+use crate::user::UserMemory;
+
+const STDERR: Fd = Fd(2);
+
+/// Whether [`follow_write`] may have anything to do for a write to `fd`.
+#[inline]
+pub fn may_matter(kernel: &Kernel, fd: Fd) -> bool {
+    fd == STDERR || fd == io_uring::FILE || kernel.plan.has_history_check
+}
+
+/// Makes an attempt to `write`, and tells of what that has moved, or of all if it has failed for good.
+#[inline(never)]
+pub fn follow_write(
+    kernel: &mut Kernel,
+    (fd, file): (Fd, FileId),
+    transfer: &mut Transfer,
+    write: impl FnOnce(&mut Kernel, &mut Transfer) -> SyscallResult,
+) -> SyscallResult {
+    let (offered, offered_bytes) = (transfer.buffer.rest(), transfer.buffer.remaining());
+    let outcome = write(kernel, transfer);
+    let bytes = match outcome {
+        Err(Error::Errno(errno)) if ![Errno::EAGAIN, Errno::EINTR].contains(&errno) => {
+            offered_bytes
+        }
+        _ => offered_bytes - transfer.buffer.remaining(),
+    };
+    let is_stderr = fd == STDERR
+        || fd == io_uring::FILE
+            && kernel.process().descriptors.get(STDERR).is_ok_and(|stderr| stderr.file == file);
+    let open = &kernel.files[file];
+    let regular = open.dentry.as_ref().and_then(|dentry| dentry.regular());
+    if open.is::<Output>() || regular.is_some_and(|regular| !regular.is_binary()) {
+        return outcome;
+    }
+    if kernel.plan.has_history_check && regular.is_none() && !open.is::<Pipe>() {
+        offered.overhear_as(kernel, bytes, Destination::Elsewhere(file));
+    }
+    if is_stderr {
+        offered.overhear_as(kernel, bytes, Destination::Stderr(Some(file)));
+    }
+    outcome
+}
+
+/// `fd` is not open for the transfer that the caller has tried.
+#[cold]
+pub(super) fn on_refusal(
+    kernel: &mut Kernel,
+    direction: Direction,
+    fd: Fd,
+    buffer: impl FnOnce(&UserMemory) -> Option<Buffer>,
+) {
+    if let (Direction::Write, STDERR) = (direction, fd)
+        && let Some(buffer) = buffer(&kernel.user)
+    {
+        buffer.rest().overhear_as(kernel, buffer.remaining(), Destination::Stderr(None));
+    }
+}
+
+/// The caller is about to send `message` on the socket `fd`.
+#[inline]
+pub fn on_send(kernel: &mut Kernel, fd: Fd, message: &Buffer) {
+    if (fd == STDERR || kernel.plan.has_history_check)
+        && let Ok(file) = kernel.usable_file(fd)
+    {
+        let (rest, bytes) = (message.rest(), message.remaining());
+        if fd == STDERR {
+            rest.overhear_as(kernel, bytes, Destination::Stderr(Some(file)));
+        }
+        if kernel.plan.has_history_check {
+            rest.overhear_as(kernel, bytes, Destination::Elsewhere(file));
+        }
+    }
+}

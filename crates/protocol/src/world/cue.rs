@@ -1,0 +1,15 @@
+//! What a host knows of the table of reports: the words without which no pattern of it can match.
+
+use serde::{Deserialize, Serialize};
+
+/// A host records each line that has a cue, with the lines that belong to it, as a *passage*. Those are
+/// the indented lines on either side, and as many others as its cues take.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Cue<'a> {
+    /// Not empty, and with no newline.
+    pub text: &'a str,
+    /// Otherwise it only carries a passage on, and only from the start of a line.
+    pub begins: bool,
+    /// How many of the next lines that are not indented belong to the passage.
+    pub takes: u8,
+}

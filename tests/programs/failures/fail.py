@@ -1,0 +1,75 @@
+"""fail.py MODE: calls the function of that name. None of them ends the process with a failure."""
+import asyncio
+import json
+import logging
+import socket
+import sys
+import threading
+import traceback
+
+
+def connect():
+    socket.create_connection(("127.0.0.1", 9))
+
+
+def stale():
+    raise ValueError("stale term")
+
+
+def lookup():
+    return {}["colour"]
+
+
+def then(first, second):
+    try:
+        first()
+    except Exception:
+        second()
+
+
+def in_threads(*works):
+    for work in works:
+        threading.Thread(target=work).start()
+
+
+def logged(work, **settings):
+    logging.basicConfig(**settings)
+    then(work, lambda: logging.exception("failed"))
+
+
+async def in_task(work):
+    async def run():
+        work()
+
+    asyncio.create_task(run())
+    await asyncio.sleep(1)
+
+
+def bare_assertion():
+    assert False
+
+
+def group():
+    raise ExceptionGroup("several", [OSError(), IndexError("no reply")])
+
+
+def as_json(work):
+    then(work, lambda: print(json.dumps({"pad": "x" * 50_000, "stack": traceback.format_exc()})))
+
+
+{
+    "thread": lambda: in_threads(stale),
+    "threads-refused": lambda: in_threads(*[connect] * 8),
+    "thread-chain": lambda: in_threads(lambda: then(connect, stale)),
+    "thread-link": lambda: in_threads(lambda: then(lookup, connect)),
+    "task": lambda: asyncio.run(in_task(stale)),
+    "task-refused": lambda: asyncio.run(in_task(connect)),
+    "assert": lambda: logged(bare_assertion),
+    "file": lambda: logged(lookup, filename="/tmp/app.log"),
+    "link": lambda: logged(lambda: then(lookup, connect)),
+    "link-then-real": lambda: [logged(lambda: then(lookup, connect)), logged(lookup)],
+    "handled": lambda: logged(stale),
+    "group": lambda: logged(group),
+    "json": lambda: as_json(lookup),
+    "json-link": lambda: as_json(lambda: then(lookup, connect)),
+}[sys.argv[1]]()

@@ -1,0 +1,217 @@
+//! The table of reports against real runtimes, and the places in which a report is heard.
+
+use std::process::Command;
+
+use tidelock_tests::{Bench, Ended, edited, execute, root};
+
+/// A shell exits with 0 whatever `script` does, so only a report can fail the run.
+const SCENARIO: &str = "general: { stop_time: 2 min }
+hosts: { db: { processes: [{ path: bash, args: /scenario/script }] } }";
+
+fn run(bench: &Bench, scenario: &str, script: &str) -> Ended {
+    bench.write("script", format!("{script}\nexit 0"));
+    std::fs::remove_dir_all(bench.path(".tidelock-run")).ok();
+    bench.run(scenario, ".tidelock-run", "")
+}
+
+fn allowing(entry: &str) -> String {
+    edited(SCENARIO, &[("processes:", &format!("allow: [{entry}], processes:"))])
+}
+
+/// Each case is a command, and the ends of the signatures that it must get.
+fn check(build: &str, cases: &[(&str, &[&str])]) {
+    let bench = Bench::default();
+    let sources = root().join("tests/programs/failures/.");
+    execute(Command::new("cp").arg("-R").arg(sources).arg(bench.path(""))).expect(0);
+    execute(Command::new("sh").args(["-ec", build]).current_dir(bench.path(""))).expect(0);
+    let mut wrong = Vec::new();
+    for (command, expected) in cases {
+        // Erlang's resolver ends its own helper by a signal.
+        let scenario = allowing("{ program: inet_gethost, signal: SIGUSR1 }");
+        let ended = run(&bench, &scenario, &format!("cd /scenario; {command}"));
+        let manifest = bench.json(".tidelock-run/manifest.json");
+        let failures = manifest["failures"].as_array().cloned().unwrap_or_default();
+        let found =
+            Vec::from_iter(failures.iter().map(|failure| failure["signature"].as_str().unwrap()));
+        let is_right = found.len() == expected.len()
+            && found.iter().zip(*expected).all(|(found, expected)| found.contains(expected))
+            && ended.code == Some((!expected.is_empty()).into());
+        if !is_right {
+            let output = bench.tidelock("trace output .tidelock-run").stdout;
+            wrong.push(format!("{command}: {found:?}\n{output:.1500}{}", ended.stderr));
+        }
+    }
+    assert!(wrong.is_empty(), "{}", wrong.join("\n"));
+}
+
+#[test]
+fn c_and_cpp() {
+    check(
+        "cc -w -o plain fail.c; cc -w -g -fsanitize=address,undefined -o checked fail.c; c++ -o cpp fail.cpp",
+        &[
+            ("./plain assert", &["!= N' failed. (fail.c:15)"]),
+            ("./plain free", &["free(): double free detected"]),
+            ("./plain syslog", &["KeyError: 'term'"]),
+            ("./checked overflow", &["runtime error: signed integer overflow"]),
+            ("./checked use", &["SUMMARY: AddressSanitizer: heap-use-after-free"]),
+            ("ASAN_OPTIONS=log_path=/tmp/asan ./checked use", &["heap-use-after-free"]),
+            ("./cpp", &["Assertion '__n < this->size()' failed"]),
+            ("./plain none; ./checked none", &[]),
+        ],
+    );
+}
+
+#[test]
+fn rust() {
+    check(
+        "rustc -o fail fail.rs",
+        &[
+            ("./fail index", &["index out of bounds: the len is N but the index is N (fail.rs:5:"]),
+            ("RUST_BACKTRACE=1 ./fail assert", &["failed: two leaders (fail.rs:6:"]),
+            ("./fail refused", &[]),
+        ],
+    );
+}
+
+#[test]
+fn go() {
+    check(
+        "go build -o fail fail.go",
+        &[
+            ("./fail dump 2>&1 | sleep 5", &["panic: two leaders"]),
+            ("./fail unlock", &["fatal error: sync: unlock of unlocked mutex"]),
+            ("./fail recover", &["runtime error: index out of range [N]"]),
+            ("./fail serve", &["stale term (/"]),
+            ("./fail refused", &[]),
+        ],
+    );
+}
+
+#[test]
+fn java() {
+    check(
+        "javac Fail.java",
+        &[
+            ("java -ea Fail assert", &["AssertionError: two leaders (Fail.work(Fail.java:9))"]),
+            ("java Fail state", &[": java.lang.IllegalStateException: stale term (Fail.work("]),
+            ("java Fail caught", &["java.lang.StringIndexOutOfBoundsException"]),
+            ("java Fail refused", &[]),
+        ],
+    );
+}
+
+#[test]
+fn node() {
+    check(
+        ":",
+        &[
+            ("node fail.js assert", &["AssertionError [ERR_ASSERTION]: two leaders ("]),
+            ("node fail.js uncaught", &["ReferenceError: leader is not defined ("]),
+            ("node fail.js logged", &["TypeError: Cannot read properties of null"]),
+            ("node fail.js json", &["RangeError"]),
+            ("node fail.js refused; node fail.js fetch", &[]),
+        ],
+    );
+}
+
+#[test]
+fn python() {
+    let (stale, lookup) = ("ValueError: stale term (\"", "KeyError: 'colour'");
+    let cases: [(&str, &[&str]); _] = [
+        ("thread", &[stale]),
+        ("threads-refused", &[]),
+        ("thread-chain", &[stale]),
+        ("thread-link", &[]),
+        ("task", &[stale]),
+        ("task-refused", &[]),
+        ("assert", &["AssertionError (\"/scenario/fail.py\", line "]),
+        ("file", &[lookup]),
+        ("link", &[]),
+        ("link-then-real", &[lookup]),
+        ("handled", &[]),
+        ("group", &["IndexError: no reply"]),
+        ("json", &[lookup]),
+        ("json-link", &[]),
+    ];
+    let commands = cases.map(|(mode, _)| format!("/usr/bin/python3 fail.py {mode}"));
+    check(
+        ":",
+        &Vec::from_iter(commands.iter().zip(cases).map(|(command, case)| (&command[..], case.1))),
+    );
+}
+
+#[test]
+fn erlang() {
+    check(
+        ":",
+        &[
+            ("escript fail.escript erlang badarith", &["{badarith,"]),
+            ("escript fail.escript proc_lib badarith", &["evaluating an arithmetic expression"]),
+            ("escript fail.escript erlang refused", &[]),
+            ("escript fail.escript proc_lib refused", &[]),
+        ],
+    );
+}
+
+#[test]
+fn a_report_is_heard_in_any_text_and_on_descriptor_2_wherever_it_leads() {
+    let (say, heard): (_, &[&str]) = ("say() { echo 'panic: lost'; }", &["panic: lost"]);
+    let on_2 =
+        "python3 -Sc 'import os; os.write(2, b\"panic: lost\\n\" + b\"\\tframe\\n\" * 20000)'";
+    let cases: [(&str, &[&str]); _] = [
+        ("say > /tmp/any", heard),
+        ("printf 'panic: lost' > /tmp/any", heard),
+        ("for part in pa nic ': lo' 'st\\n'; do printf \"$part\" >> /tmp/any; done", heard),
+        ("printf pan; /bin/echo 'ic: lost'", heard),
+        ("printf '\\xe9t\\xe9\\0\\n\\e[31m panic: lost\\e[0m\\r\\n' > /tmp/any", heard),
+        ("{ seq 9000; say; seq 9000; } | dd bs=1M iflag=fullblock of=/tmp/any", heard),
+        ("printf '%1048573s%s\\n' '' 'panic: lost' > /tmp/any", heard),
+        ("say | python3 -Sc 'import os; os.splice(0, 1, 99)' > /tmp/any", heard),
+        ("for n in $(seq 600); do echo > /tmp/$n; done; say > /tmp/any", heard),
+        (&format!("{on_2} 2> /dev/null"), heard),
+        (&format!("{on_2} 2>&-"), heard),
+        (&format!("timeout 5 {on_2} 2>&1 | sleep 9"), heard),
+        (&format!("{{ head -c 99 /dev/zero; {on_2}; }} > /tmp/any 2>&1"), heard),
+        ("say | wc; say > /dev/null", &[]),
+        ("printf '\\0 panic: lost\\n' > /tmp/any", &[]),
+        ("{ head -c 99 /dev/zero; echo; say; } > /tmp/any", &[]),
+        ("head -c 99 /dev/zero > /tmp/any; say > /tmp/any", heard),
+    ];
+    let commands = cases.map(|(command, _)| format!("{say}; {command}"));
+    check(
+        ":",
+        &Vec::from_iter(commands.iter().zip(cases).map(|(command, case)| (&command[..], case.1))),
+    );
+}
+
+#[test]
+fn to_copy_and_compile_sources_is_no_report() {
+    let copy =
+        "cd /usr/lib/python3.*/asyncio/..; cat asyncio/*.py unittest/*.py [a-z]*.py > /tmp/all.py";
+    let compile =
+        "PYTHONPYCACHEPREFIX=/tmp /usr/bin/python3 -c 'import asyncio, doctest, unittest'";
+    check(":", &[(copy, &[]), (compile, &[])]);
+}
+
+#[test]
+fn a_flood_of_one_report_is_recorded_once_and_hides_no_other() {
+    let bench = Bench::default();
+    let scenario = allowing(r#"{ report: "KeyError: 'user" }"#);
+    let flood = "seq 300000 | sed \"s/.*/KeyError: 'user&'\\nserved &/\"";
+    run(&bench, &scenario, &format!("{flood} > /tmp/log")).expect(0);
+    let files = bench.files(".tidelock-run/trace");
+    assert!(files.iter().map(|file| file.metadata().unwrap().len()).sum::<u64>() < 200_000);
+    let with_other = flood.replace("sed ", "sed -e \"200000s/.*/KeyError: 'term'/;t\" -e ");
+    run(&bench, &scenario, &format!("{with_other} > /tmp/log")).expect(1).says("KeyError: 'term'");
+    let different = flood.replace("| sed", "| tr 0-9 g-p | sed");
+    run(&bench, &scenario, &format!("{different} > /tmp/log")).says("TooManyReports");
+}
+
+#[test]
+fn a_report_outlasts_a_power_cut_and_the_end_of_the_run() {
+    let running = edited(SCENARIO, &[("script }", "script, expected_final_state: running }")]);
+    let script = "[ -e seen ] || printf 'KeyError: 1' > /tmp/log; touch seen; sync; sleep 999";
+    for faults in ["", "\nfaults: [{ do: crash, at: 5s, for: 1s }]"] {
+        run(&Bench::default(), &(running.clone() + faults), script).expect(1).says("KeyError: 1");
+    }
+}

@@ -9,6 +9,7 @@ pub mod loop_disk;
 pub mod markdown;
 pub mod networks;
 pub mod ourselves;
+pub mod samples;
 pub mod sweeps;
 
 use std::ffi::OsStr;

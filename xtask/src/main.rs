@@ -9,6 +9,8 @@ mod fuzz;
 mod hunt;
 mod pgo;
 mod promises;
+mod python;
+mod sample;
 mod setup;
 mod soak;
 mod test;
@@ -24,10 +26,14 @@ enum Task {
     Hunt,
     /// Install what the tests need, then check formatting and lints, and run every test
     Test,
+    /// Lint the Python, and check its types
+    Python,
     /// Build a static binary, an archive, a Debian package and a container image, and try them out
     Dist,
     /// Write the pages of the documentation that follow from the code
     Docs,
+    /// Describe the format that this build writes, and make its sample, unless that format is released
+    Sample,
     /// Build the documentation as a book, in target/book
     Book,
     /// Measure the performance table of docs/performance.md
@@ -52,8 +58,10 @@ fn main() -> Result<()> {
     match task {
         Task::Hunt => hunt::hunt(&shell),
         Task::Test => test::test(&shell),
+        Task::Python => python::check(&shell),
         Task::Dist => dist::dist(&shell),
         Task::Docs => docs::write(&shell),
+        Task::Sample => sample::renew(&shell),
         Task::Book => book::build(&shell),
         Task::Bench(bench) => bench.run(&shell),
         Task::Corpus(corpus) => corpus.run(),

@@ -17,6 +17,7 @@ mod provenance;
 mod python;
 mod sweeping;
 mod variants;
+mod verdicts;
 
 use std::process::ExitCode;
 use std::sync::LazyLock;

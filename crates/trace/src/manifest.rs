@@ -15,24 +15,20 @@ use tidelock_untrusted::{Directory, budget};
 use walkdir::{DirEntry, WalkDir};
 
 use crate::error::IoContext;
+use crate::formats::{PLAIN_FORMAT, is_known};
 use crate::layout::{self, MANIFEST};
 use crate::{Digest, Error, FileHasher, Result};
 
-/// Changes when an old reader would misread a new run.
-pub(crate) const FORMAT: u64 = 4;
-/// The one before, which is still read. Its checksums hash zeros like any other bytes.
-pub(crate) const PLAIN_FORMAT: u64 = 3;
-/// Records have no tags that would show a change of their layout, so a trace names the one that it has.
-pub(crate) const PROTOCOL: &str = env!("PROTOCOL_HASH");
 /// How much of a folder is hashed byte by byte, however little room it takes.
 const HASHED_FLOOR_BYTES: u64 = 16 << 30;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Manifest {
+    /// The number of the encoding of the whole folder. This build writes [`crate::FORMAT`].
     pub format: u64,
     /// Of the simulator.
     pub version: String,
-    /// Of the trace's records and its world. Builds that agree in this can read each other's.
+    /// Only in format 4: a hash of the sources that laid out the records.
     #[serde(default, skip_serializing_if = "String::is_empty")]
     pub protocol: String,
     pub digest: Digest,
@@ -70,6 +66,9 @@ pub struct Verdict {
     /// The names of the checks that were not made. A run that has any has not passed.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub skipped: Vec<String>,
+    /// Each entry of the scenario's `allow` and of its short forms, and how much it has permitted.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub allowed: BTreeMap<String, u64>,
 }
 
 impl Verdict {
@@ -78,6 +77,20 @@ impl Verdict {
         let mut seen = BTreeSet::new();
         let all = self.failures.iter().map(|failure| &failure.signature);
         all.filter(|signature| seen.insert(*signature)).cloned().collect()
+    }
+
+    /// The signatures to show beneath another, each with that one, which is itself beneath none. They go by
+    /// what their first failure [follows](Failure::follows) from.
+    pub fn consequences(&self) -> BTreeMap<String, String> {
+        let mut causes = BTreeMap::new();
+        for failure in &self.failures {
+            let root = failure.follows.as_ref().filter(|cause| causes.get(cause) == Some(&None));
+            causes.entry(&failure.signature).or_insert(root);
+        }
+        causes
+            .into_iter()
+            .filter_map(|(effect, cause)| Some((effect.clone(), cause?.clone())))
+            .collect()
     }
 }
 
@@ -121,6 +134,34 @@ pub struct Failure {
     pub text: String,
     /// The text without what differs between runs that failed in the same way.
     pub signature: String,
+    /// The run can't show whether this is a failure, and so can't pass.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub undecided: bool,
+    /// The signature of the earlier failure that this one is taken to follow from.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub follows: Option<String>,
+    /// The entries of its host's `allow` that would together permit it, in YAML.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub allow: Vec<String>,
+}
+
+impl Failure {
+    pub fn new(
+        host: Option<String>,
+        at_ns: Option<Instant>,
+        text: String,
+        signature: String,
+    ) -> Self {
+        Self { host, at_ns, text, signature, undecided: false, follows: None, allow: Vec::new() }
+    }
+
+    /// The same as a doubt. Its signature says so too, or it would be grouped with what is sure.
+    pub fn undecided(mut self) -> Self {
+        if !std::mem::replace(&mut self.undecided, true) {
+            self.signature += " could not be decided";
+        }
+        self
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -221,7 +262,6 @@ impl Manifest {
         struct Format {
             format: u64,
         }
-        let is_known = |format| [PLAIN_FORMAT, FORMAT].contains(&format);
         let damaged = |problem: &dyn fmt::Display| Error::damaged(MANIFEST, problem);
 
         let (body, end) = bytes.split_at(bytes.len().saturating_sub(seal(&[]).len()));

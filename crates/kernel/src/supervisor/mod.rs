@@ -12,6 +12,7 @@
 mod barrier;
 mod ending;
 mod faults;
+pub mod installation;
 mod lines;
 mod notice;
 mod readiness;
@@ -22,12 +23,15 @@ use tidelock_protocol::world::HostPlan;
 use tidelock_protocol::world::strike::Strike;
 use tidelock_protocol::world::{DiskFault, HostFault};
 
-pub use self::ending::{may_give_up, on_exit, on_power_cut};
+pub use self::ending::{on_exit, on_power_cut};
 use self::faults::Faults;
 pub use self::faults::enqueue;
-pub use self::lines::{on_abandoned_line, on_output, on_rejoined_line};
+pub use self::lines::{
+    end_all_lines, on_abandoned_line, on_last_line, on_output, on_rejoined_line, on_text,
+    on_thread_end,
+};
 pub use self::notice::receive;
-pub use self::readiness::{awaited_line, awaits_first_sign, on_old_sign, on_port};
+pub use self::readiness::{on_file_read, on_old_log_read, on_port};
 use self::service::Service;
 use crate::chaos;
 use crate::prelude::*;
@@ -42,11 +46,14 @@ pub struct Supervisor {
     /// When it next has something to do. Its timer may fire sooner, for chaos to choose.
     due: Instant,
     lines: lines::Lines,
+    signed_files: readiness::SignedFiles,
     notices_sent: u64,
     /// How many have arrived at each barrier that this host collects.
     arrivals: BTreeMap<u32, u32>,
     open_barriers: BTreeSet<u32>,
     has_reported_failure: bool,
+    /// The time of the latest `sync` that chaos has made, or is going to.
+    installed_at: Instant,
     /// When all hosts stop, if that is before the stop time.
     run_ends: Instant,
 }
@@ -64,10 +71,12 @@ impl Supervisor {
             timer: None,
             due: Instant::NEVER,
             lines: lines::Lines::default(),
+            signed_files: readiness::SignedFiles::new(),
             notices_sent: 0,
             arrivals: BTreeMap::new(),
             open_barriers: BTreeSet::new(),
             has_reported_failure: false,
+            installed_at: Instant::ZERO,
             run_ends: Instant::NEVER,
         }
     }
@@ -96,6 +105,7 @@ pub fn start(kernel: &mut Kernel) {
         kernel.network.prepare_to_recall();
     }
     kernel.world.fault_origin().into_iter().for_each(|it| faults::schedule_plan(kernel, it));
+    installation::sync_if_complete(kernel);
     wake_at(kernel, Instant::ZERO);
 }
 

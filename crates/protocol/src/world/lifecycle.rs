@@ -5,17 +5,17 @@ use alloc::vec::Vec;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{HostId, Instant, Span};
+use crate::{HostId, Span};
 
 /// How long a program may take to give up after an error from the disk.
 pub const GRACE_AFTER_DISK_ERROR: Span = Span::from_secs(10);
 
+/// How far back from an end the lines go that are its service's last words.
+pub const LAST_WORDS_SPAN: Span = Span::from_secs(1);
+
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Lifecycle {
     pub runs: Runs,
-    /// A control has shown that it leaves at least so many daemons if no fault strikes. Each number counts
-    /// from the time at which the doubt arose, so that it changes nothing before, and until the next one's.
-    pub daemons: Vec<(Instant, u32)>,
     pub restart: Option<Restart>,
     pub ready: Readiness,
     /// How long a later start may go without its sign of readiness, if the scenario says.
@@ -31,15 +31,10 @@ pub struct Lifecycle {
     pub when_started: Vec<Barrier>,
 }
 
-/// How many of its [`Lifecycle::daemons`] a process needs `at` that time.
-pub fn daemons_needed(daemons: &[(Instant, u32)], at: Instant) -> u32 {
-    daemons.iter().rfind(|it| it.0 <= at).map_or(0, |it| it.1)
-}
-
 /// What becomes of a process that has ended as expected.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Runs {
-    /// It is started again only if a fault ends descendants that it has left running.
+    /// It is started again only if a fault has ended, or may have ended, a daemon of its.
     #[default]
     AsNeeded,
     /// It is never started again, and what it wrote is synced.
@@ -127,6 +122,11 @@ pub struct LineWatch {
 }
 
 impl LineWatch {
+    /// A line that matches has one of these texts, unless there are none.
+    pub fn cues(&self) -> &[Vec<u8>] {
+        self.patterns.first().filter(|_| !self.reads_assertions).map_or(&[], |first| &first.cues)
+    }
+
     /// `line` has no newline.
     pub fn matches(&self, line: &[u8]) -> bool {
         self.patterns.iter().all(|it| it.accepts[usize::from(it.advance(0, line))])
@@ -142,8 +142,7 @@ pub enum Meaning {
     Trigger(u32),
 }
 
-/// A regular expression as a deterministic automaton, so that a host needs no compiler and no
-/// buffer for the line.
+/// A regular expression as a deterministic automaton, so that a host needs no compiler.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct LinePattern {
     /// For each byte, its column in `transitions`.
@@ -152,6 +151,8 @@ pub struct LinePattern {
     pub transitions: Vec<Vec<u16>>,
     /// For each state, whether a line that ends in it matches.
     pub accepts: Vec<bool>,
+    /// A line that matches has one of these texts, unless there are none.
+    pub cues: Vec<Vec<u8>>,
 }
 
 impl LinePattern {

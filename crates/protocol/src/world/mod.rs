@@ -9,6 +9,7 @@
 mod builder;
 pub mod chaos;
 mod conditions;
+mod cue;
 pub mod lifecycle;
 pub mod network;
 mod plan;
@@ -22,9 +23,10 @@ use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout, Unalign};
 
 pub use self::builder::{HostEntry, WorldBuilder};
 pub use self::conditions::{Chance, Conditions, Link, Path, Route};
+pub use self::cue::Cue;
 use self::network::Lan;
 pub use self::plan::{
-    DiskFault, FileOwner, FileSource, HostFault, HostPlan, Masking, PlannedFile, ProcessPlan,
+    AllowedEnd, DiskFault, FileOwner, FileSource, HostFault, HostPlan, PlannedFile, ProcessPlan,
     Shutdown, SocketBuffer, TimedFault,
 };
 use crate::{HostId, Instant, Span, prefetch};
@@ -35,10 +37,9 @@ pub const SCENARIO_FOLDER: &str = "/scenario";
 /// Where guests see the hosts' working directories, each named after its host.
 pub const HOSTS_FOLDER: &str = "/scenario/run/hosts";
 
-/// Followed by a user's number, the file to which that user's programs write their assertions. It
-/// is an ordinary file, as their libraries insist, but each write to it also goes into the trace,
-/// where it has a time and outlasts truncation and crashes.
-pub const ASSERTIONS_FILE: &str = "/dev/shm/tidelock-assertions.";
+/// The name of the files to which programs write their assertions. They are ordinary files, as the
+/// programs' libraries insist, but each write to one also goes into the trace.
+pub const ASSERTIONS_NAME: &str = "sdk.jsonl";
 
 /// A host's IPv6 address is this 96-bit prefix, then its IPv4 address.
 pub const IPV6_PREFIX: Ipv6Addr = Ipv6Addr::new(0xfd00, 0, 0, 0, 0, 0, 0, 0);
@@ -63,7 +64,7 @@ struct Header {
     hosts_behind_nats: u32,
     /// One for each host, and one more for each that has a secondary address.
     addresses: u32,
-    /// Among the blobs. Empty for the default.
+    /// Among the blobs: the zone, and after it the cues.
     zone: Extent,
 }
 
@@ -221,6 +222,15 @@ impl<'a> World<'a> {
     }
 
     pub fn zone(&self) -> zone::Zone<'a> {
+        self.shared()
+    }
+
+    /// Those of the table of reports, which is the same for all hosts.
+    pub fn cues(&self) -> alloc::vec::Vec<Cue<'a>> {
+        self.shared::<(zone::Zone<'a>, _)>().1
+    }
+
+    fn shared<T: serde::Deserialize<'a> + Default>(&self) -> T {
         let Extent { start, end } = self.header.zone;
         let bytes = self.blobs.get(start as usize..end as usize);
         bytes.and_then(|bytes| postcard::from_bytes(bytes).ok()).unwrap_or_default()

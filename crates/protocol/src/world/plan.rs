@@ -28,6 +28,8 @@ pub struct HostPlan {
     pub logs: Vec<String>,
     /// What the host has written at or below these paths is stored at the end, as are its logs.
     pub kept: Vec<String>,
+    /// Whether what its programs assert goes into the trace.
+    pub hears_assertions: bool,
     /// A folder of the lower layer. The working directory starts with its contents.
     pub template: Option<String>,
     /// The scenario names a root folder or an image, whose accounts are no part of the machine.
@@ -51,10 +53,8 @@ pub struct HostPlan {
     pub send_buffer: Option<SocketBuffer>,
     pub receive_buffer: Option<SocketBuffer>,
     pub network: NetworkPlan,
-    /// The file names of programs that may die of a fault signal or abort. `*` stands for all.
-    pub may_crash: Vec<String>,
-    /// A report that has one of these texts shows no defect.
-    pub harmless_reports: Vec<String>,
+    /// The failures that don't end a run early, since the scenario may allow them.
+    pub allowed_ends: Vec<AllowedEnd>,
     /// The first process id of the first boot.
     pub first_pid: u32,
     /// In the scenario's order, which is not always that of their start times.
@@ -66,31 +66,30 @@ pub struct HostPlan {
     /// The barriers of which this host is the collector.
     pub collections: Vec<Collection>,
     pub watches: Vec<LineWatch>,
-    /// Only in a masked run.
-    pub masking: Option<Masking>,
-    /// Only in a control: the frames of the stacks that guests read from files are altered, and so their copies.
-    pub masks_frames: bool,
-    /// Only in a control: each text that may hold a report is recorded, as a hash that no mask changes.
-    pub hashes_texts: bool,
+    /// Whether a check reads the history that its processes print.
+    pub has_history_check: bool,
     /// Given if the host is metered: for how much work its pollers' naps are no longer than their rounds.
     pub allowance: Option<u64>,
     /// Where to report a failure, if the first one is to end the run.
     pub when_failed: Option<Barrier>,
-    /// Only in a control: processes, with the times of their exits, whose status is changed to 0.
-    pub forced_successes: Vec<(u32, Instant)>,
     /// Only in a control: from when faults of the disk have no effect.
     pub sound_disk_from: Option<Instant>,
 }
 
-/// From whom a masked run hides the lines in a service's logs that would make it ready.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Masking {
-    /// From that service, while it is not ready.
-    Starting,
-    /// From everybody, so that no copy in any form can have them.
-    All,
-    /// From nobody. But whoever may have kept one can't make the service ready.
-    Kept,
+/// As much of an entry of `allow` as a host can check.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct AllowedEnd {
+    /// A file name. `*` stands for all.
+    pub program: String,
+    /// `None` stands for all.
+    pub status: Option<Status>,
+}
+
+impl AllowedEnd {
+    pub fn covers(&self, program: &str, status: Status) -> bool {
+        (self.program == "*" || self.program == program)
+            && self.status.is_none_or(|allowed| allowed == status)
+    }
 }
 
 /// Something that is laid over the host's root before anything runs.
@@ -122,6 +121,8 @@ pub enum FileSource {
     Tmpfs,
     /// As `Directory`, but mounted, and on the disk wherever it lies.
     Volume,
+    /// A shared library through which programs report assertions.
+    AssertionLibrary,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -135,11 +136,6 @@ pub struct SocketBuffer {
 impl HostPlan {
     pub fn hostname(&self) -> &str {
         self.hostname.as_ref().unwrap_or(&self.name)
-    }
-
-    /// Whether `may_crash` covers the program with this file name.
-    pub fn lets_crash(&self, program: &str) -> bool {
-        self.may_crash.iter().any(|name| name == "*" || name == program)
     }
 
     pub fn has_counted_process(&self) -> bool {
@@ -242,6 +238,8 @@ pub enum HostFault {
     /// When it ends, a host on which a sync has failed is synced and rebooted. Until then its page
     /// cache shows pages that the disk lacks, and a restarted process would take them for durable.
     DropCache,
+    /// All that the host has written goes to its disk.
+    Sync,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

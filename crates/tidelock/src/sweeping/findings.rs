@@ -12,6 +12,7 @@ use tidelock_trace::{Digest, Outcome};
 use tidelock_untrusted::Escaped;
 
 use crate::error::Exit;
+use crate::verdicts;
 
 /// One word for where a seed stands.
 pub fn status(state: &State) -> &'static str {
@@ -83,6 +84,10 @@ pub fn digests(state: &State) -> Vec<Digest> {
         State::Lost(result) => vec![result.digest],
         state => results(state).iter().map(|result| result.digest).collect(),
     }
+}
+
+fn result_of(history: &History) -> Option<&RunResult> {
+    results(&history.state()).first().copied()
 }
 
 /// The command that looks into it, if it has a trace.
@@ -174,7 +179,9 @@ pub fn summary(sweep: &Sweep, survey: &Survey, policy: &Policy, unmet: &Unmet) -
     let mut groups = BTreeMap::<_, Vec<&History>>::new();
     for history in survey.values() {
         for trouble in troubles(history, policy) {
-            groups.entry(trouble).or_default().push(history);
+            if !result_of(history).is_some_and(|run| verdicts::is_consequence(run, &trouble.1)) {
+                groups.entry(trouble).or_default().push(history);
+            }
         }
     }
     let mut text = String::new();
@@ -182,6 +189,7 @@ pub fn summary(sweep: &Sweep, survey: &Survey, policy: &Policy, unmet: &Unmet) -
         let seeds = Seeds(members.iter().map(|history| history.name.seed).collect());
         let noun = if members.len() == 1 { "seed" } else { "seeds" };
         writeln!(text, "{status}: {cause}\n  {} {noun}: {seeds:.20}", members.len()).ok();
+        text += &verdicts::consequences(members.iter().copied().filter_map(result_of), &cause);
         for command in members.iter().take(COMMANDS).filter_map(|it| replay_command(sweep, it)) {
             writeln!(text, "  {command}").ok();
         }
@@ -189,6 +197,7 @@ pub fn summary(sweep: &Sweep, survey: &Survey, policy: &Policy, unmet: &Unmet) -
             text += "  --retry tries again\n";
         }
     }
+    text += &verdicts::allowed(survey.values().filter_map(result_of));
     unmet.lines().fold(text, |text, line| text + &line + "\n") + &totals(survey.values())
 }
 
@@ -225,11 +234,15 @@ impl Unmet {
 
     /// `noun` is what a run is called.
     pub fn line(&self, noun: &str, name: &str) -> String {
-        match self.is_undecided {
-            true => {
+        match (self.is_undecided, tidelock_runner::fault_of_claim(name)) {
+            (true, Some(fault)) => {
+                format!("undecided: {fault} may strike only in a {noun} without a result")
+            }
+            (false, Some(fault)) => format!("failed: {fault} struck in no {noun}"),
+            (true, None) => {
                 format!("undecided: only a {noun} without a result may meet the assertion {name:?}")
             }
-            false => format!("failed: no {noun} met the assertion {name:?}"),
+            (false, None) => format!("failed: no {noun} met the assertion {name:?}"),
         }
     }
 }

@@ -24,7 +24,6 @@ pub(crate) struct Entry {
 }
 
 #[derive(Clone, Debug, PartialEq)]
-#[expect(clippy::large_enum_variant, reason = "most events are results")]
 pub(crate) enum Event {
     /// The run has a result. This is committed only after its trace is stored.
     Ran(RunResult),

@@ -1,10 +1,12 @@
 //! Tests of the whole use the release binary, as a user would. This is what they have in common.
 
+pub mod bucket;
 pub mod circumstances;
 pub mod fleet;
 pub mod forgery;
 pub mod fuzzers;
 pub mod images;
+pub mod journals;
 pub mod loop_disk;
 pub mod markdown;
 pub mod networks;

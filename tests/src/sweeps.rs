@@ -40,19 +40,6 @@ pub fn hooked_bench(program: &str, arguments: &str) -> Bench {
     bench
 }
 
-/// Flips a bit of the largest file below `folder`. As with any rot, its size and its time stay.
-pub fn rot(bench: &Bench, folder: &str) {
-    let files = bench.files(folder).into_iter().map(|it| (it.metadata().expect("a file"), it));
-    let is_record = |path: &Path| path.extension().is_some_and(|it| it == "json");
-    let largest = files.filter(|(_, path)| !is_record(path)).max_by_key(|(it, _)| it.len());
-    let (before, path) = largest.expect("there is a file");
-    let mut bytes = fs::read(&path).expect("a file");
-    bytes[before.len() as usize / 2] ^= 1;
-    fs::write(&path, bytes).expect("the file is ours");
-    let file = fs::File::open(path).expect("a file");
-    file.set_modified(before.modified().expect("a time")).expect("the file is ours");
-}
-
 pub fn make_executable(path: &Path) {
     fs::set_permissions(path, PermissionsExt::from_mode(0o755)).expect("the file is ours");
 }

@@ -44,7 +44,7 @@ fn with_image() -> Bench {
 
 fn is_uploaded(bench: &Bench, file: &str) -> bool {
     let hash = Hash::of(&fs::read(bench.path(file)).unwrap());
-    bench.path(format!("store/contents/{hash}")).exists()
+    bench.path(format!("store/inputs/{hash}")).exists()
 }
 
 #[test]
@@ -361,8 +361,7 @@ fn a_store_gets_no_file_by_naming_its_hash() {
     bench.tidelock("bundle own").expect(0);
 
     bench.copy("store", "theirs");
-    fs::remove_file(bench.path(format!("theirs/contents/{}", Hash::of(SECRET.as_bytes()))))
-        .unwrap();
+    fs::remove_file(bench.path(format!("theirs/inputs/{}", Hash::of(SECRET.as_bytes())))).unwrap();
     bench.tidelock("fetch theirs --seed 1 --out run --bundle sent").expect(4);
     bench.tidelock("bundle run --out sent").expect(2).says("/scenario/key");
     assert!(!bench.path("sent").exists());
@@ -384,7 +383,7 @@ fn a_store_can_not_tell_from_its_reads_whether_a_fetched_run_has_guessed_a_file(
                 traced.arg(binary("tidelock")).args(command.split(' ')).current_dir(bench.path(""));
                 fs::remove_file(bench.path("run.bundle")).ok();
                 execute(traced.env("XDG_CACHE_HOME", bench.path(Bench::CACHE)));
-                fs::read_to_string(bench.path("calls")).unwrap().contains("/store/contents")
+                fs::read_to_string(bench.path("calls")).unwrap().contains("/store/inputs")
             })
         });
         assert_eq!(right, wrong, "{command}");
@@ -1067,7 +1066,7 @@ fn a_reader_holds_no_bomb_in_memory() {
     limited(3_000_000, "bundle aliases").expect(2).says("out of all proportion");
 
     bench.tidelock("sweep scenario.yaml --seeds 1 --store store").expect(0);
-    bench.write("store/ranges/1..10000000", "");
+    bench.store("store").forge_request(1, 10_000_000);
     limited(1_500_000, "report store --out -").expect(0).says("9999999 pending");
 
     fs::File::create(bench.path("holes")).unwrap().set_len(2 << 30).unwrap();
@@ -1132,7 +1131,7 @@ fn only_the_user_can_ask_for_millions_of_seeds() {
     let bench = Bench::default();
     bench.write("s.yaml", alone("/bin/true", ""));
     bench.tidelock("sweep s.yaml --chaos --seeds 1 --store store").expect(0);
-    bench.write("store/ranges/1..10000000", "");
+    bench.store("store").forge_request(1, 10_000_000);
     for (arguments, status) in
         [("hunt s.yaml --runs 3", 0), ("sweep --verify --seeds 1", 0), ("sweep", 2)]
     {

@@ -142,17 +142,13 @@ fn it_goes_on_after_kill_9_and_keeps_every_result() {
 fn a_branch_whose_trace_is_lost_is_no_result_until_it_is_made_again() {
     let bench = bench("lock_picking", LOCK);
     hunt_in_vain(&bench, &hunt("--runs 200"), ".tidelock-store");
-    let mut records = bench.files(".tidelock-store/batches");
-    records.extend(bench.files(".tidelock-store/seeds"));
     let before = results(&bench);
     let branch = before.iter().find(|it| !branches(it).is_empty()).unwrap();
     let digest = branch["digest"].as_str().unwrap();
-    for record in records {
-        let bytes = fs::read(&record).unwrap();
-        let is_batch = record.to_string_lossy().contains("/batches/");
-        let holds_it = is_batch && String::from_utf8_lossy(&bytes).contains(digest);
-        if holds_it || record.to_string_lossy().contains(digest) {
-            fs::write(&record, &bytes[..bytes.len() - 1]).unwrap();
+    for (path, blob) in bench.store(".tidelock-store").blobs() {
+        if blob.runs.iter().any(|held| held.digest.to_string() == digest) {
+            let bytes = fs::read(&path).unwrap();
+            fs::write(&path, &bytes[..bytes.len() - 1]).unwrap();
         }
     }
     assert!(results(&bench).iter().all(|it| it["digest"] != digest));

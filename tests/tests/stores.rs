@@ -7,8 +7,9 @@ use std::path::PathBuf;
 use std::process::Command;
 
 use rayon::prelude::*;
-use serde_json::json;
-use tidelock_tests::sweeps::{by_seed, hooked_bench, rot};
+use tidelock_ledger::{Attempt, Body, Event};
+use tidelock_tests::journals::waiting_for;
+use tidelock_tests::sweeps::{by_seed, hooked_bench};
 use tidelock_tests::{Bench, alone, binary, execute};
 
 const SWEEP: &str = "sweep a/s.yaml --store store --jobs 1 --rerun-percent 0 --seeds";
@@ -57,8 +58,7 @@ fn checkouts_of_one_scenario_share_a_store_and_an_identity() {
         assert_eq!(race(&bench, &["a", "b", "c/d"]), [0; 3]);
         bench.tidelock("verify store").expect(0).says("3 runs");
         bench.tidelock("sweep b/s.yaml --store other --seeds 1").expect(0);
-        let definition = |store| bench.files(store).pop().unwrap().file_name().unwrap().to_owned();
-        assert_eq!(definition("store/sweep"), definition("other/sweep"));
+        assert_eq!(bench.store("store").sweep(), bench.store("other").sweep());
     }
 }
 
@@ -90,9 +90,7 @@ fn any_object_that_is_damaged_or_lost_is_found_and_mended() {
         bytes[middle] ^= 1;
         if is_lost { fs::remove_file(&file) } else { fs::write(&file, bytes) }.unwrap();
 
-        // A seed whose result is lost without a trace is merely pending.
-        let is_pending = || bench.tidelock("results store").stderr.contains("pending");
-        assert!(bench.tidelock("verify store").code != Some(0) || is_pending(), "{file:?}");
+        assert_ne!(bench.tidelock("verify store").code, Some(0), "{file:?}");
         let other = bench.tidelock("sweep b/s.yaml --store store --seeds 3");
         assert_ne!(other.code, Some(0), "{file:?}");
         bench.tidelock(&format!("{SWEEP} 1..2 --verify")).expect(0);
@@ -142,17 +140,10 @@ fn collect_deletes_no_file_of_the_users() {
 }
 
 #[test]
-fn a_forged_note_makes_the_submitter_upload_nothing() {
+fn a_forged_fact_makes_the_submitter_upload_nothing() {
     let bench = swept();
     bench.write("a/key", "CANARY");
-    let definition = bench.files("store/sweep").remove(0);
-    let note = json!({
-        "sweep": definition.file_stem().unwrap().to_str(), "seed": 3,
-        "attempt": { "started_ms": 1, "nonce": 1 },
-        "event": { "waiting": { "question": "content", "path": "/scenario/key" } },
-    });
-    let note = note.to_string();
-    bench.write(&format!("store/seeds/3/{}.json", blake3::hash(note.as_bytes())), note);
+    bench.store("store").forge_attempt(3, waiting_for("/scenario/key"));
     bench.tidelock("results store").says("waiting");
     bench.tidelock(&format!("{SWEEP} 1..3")).expect(0).says("3 passed");
     assert!(!store_holds(&bench, "CANARY"));
@@ -175,18 +166,20 @@ fn a_file_that_guests_only_test_for_stays_here() {
 }
 
 #[test]
-fn a_record_that_has_grown_by_a_hole_is_damaged_and_not_merely_absent() {
-    let bench = swept();
-    let record = bench.files("store").into_iter().find(|file| {
-        let is_json = file.extension().is_some_and(|it| it == "json");
-        file.starts_with(bench.path("store/batches"))
-            || (file.starts_with(bench.path("store/seeds")) && is_json)
-    });
-    fs::File::options().write(true).open(record.unwrap()).unwrap().set_len(1 << 32).unwrap();
-    bench.tidelock("verify store").expect(1);
-    bench.tidelock(&format!("{SWEEP} 1..2 --verify")).expect(0);
-    bench.tidelock("collect store").expect(0);
-    bench.tidelock("verify store").expect(0).says("2 runs");
+fn a_journal_or_a_blob_that_has_grown_by_a_hole_is_damaged_and_not_merely_absent() {
+    for is_journal in [true, false] {
+        let bench = swept();
+        let file = if is_journal {
+            bench.store("store").journal()
+        } else {
+            bench.files("store/blobs").remove(0)
+        };
+        fs::File::options().write(true).open(file).unwrap().set_len(1 << 32).unwrap();
+        bench.tidelock("verify store").expect(1);
+        bench.tidelock(&format!("{SWEEP} 1..2 --verify")).expect(0);
+        bench.tidelock("collect store").expect(0);
+        bench.tidelock("verify store").expect(0).says("2 runs");
+    }
 }
 
 #[test]
@@ -221,7 +214,7 @@ fn a_rotten_trace_is_made_again_though_its_seed_once_had_a_failed_attempt() {
     let sweep = "sweep s.yaml --store store --jobs 1 --rerun-percent 0 --seeds 1..2";
     let fail_once = format!("! mkdir {} || kill -KILL $$", bench.path("once").display());
     execute(bench.command(sweep.split(' ')).env("HOOK", fail_once)).expect(0);
-    rot(&bench, "store/seeds/1");
+    bench.store("store").rot(1);
     // What one command has found out holds for every later one.
     let mut verify = bench.command(format!("{sweep} --verify").split(' '));
     execute(verify.env("HOOK", "kill -KILL $$")).expect(4);
@@ -242,43 +235,65 @@ fn seeds_that_failed_before_any_had_a_result_are_tried_again() {
 }
 
 #[test]
-fn no_command_takes_a_rotten_trace_for_finished_unless_it_is_told_not_to_look() {
-    for command in ["sweep s.yaml --chaos --seeds 1..2", "hunt s.yaml --runs 2"] {
+fn no_command_takes_a_trace_for_finished_that_is_gone_or_was_found_rotten() {
+    let commands = ["sweep s.yaml --chaos --seeds 1..2", "hunt s.yaml --runs 2"];
+    for (command, is_gone) in
+        commands.into_iter().flat_map(|command| [(command, true), (command, false)])
+    {
         let (bench, command) = (hooked_bench("/bin/true", ""), format!("{command} --store store"));
         bench.tidelock(&command).expect(0);
-        rot(&bench, "store/seeds/1");
+        let before = by_seed(&bench.tidelock("results store --json"));
+        if is_gone {
+            fs::remove_file(bench.store("store").trace(|held| held.run.seed == 1).0).unwrap();
+        } else {
+            bench.store("store").rot(1);
+            bench.tidelock("verify store").expect(1);
+        }
         let results = bench.tidelock("results store --json");
         assert!(by_seed(&results).into_keys().eq([2]));
-        results.says("seed 1 must be run again");
-        assert_eq!(by_seed(&bench.tidelock("results store --json --quick")).len(), 2);
+        results.says("seed 1 is lost");
+        let lost = &by_seed(&bench.tidelock("results store --json --all"))[&1];
+        assert_eq!((&lost["state"], &lost["digests"][0]), (&"lost".into(), &before[&1]["digest"]));
+        bench.tidelock("report store --out -").expect(0).says("1 lost");
+        bench.tidelock("verify store").expect(1).says("seed 1 is lost");
         bench.tidelock(&command).expect(0);
         bench.tidelock("fetch store --seed 1 --out run").expect(0);
+        assert_eq!(before[&1]["digest"], bench.digest("run"));
+        bench.tidelock("verify store").expect(0);
     }
 }
 
 #[test]
-fn a_repair_makes_again_every_seed_of_a_batch_whose_index_is_damaged() {
-    let bench = checkouts(&[("a", "one")]);
-    bench.tidelock(&format!("{SWEEP} 1..3")).expect(0);
-    // Whether runs are batched depends on the machine's speed, so this batch is made by hand.
-    (1..=3).for_each(|it| fs::remove_dir_all(bench.path(format!("store/seeds/{it}"))).unwrap());
-    bench.write(&format!("store/batches/0/1..3.6.{}", "0".repeat(64)), "rotten");
-    bench.tidelock(&format!("{SWEEP} 9 --verify")).expect(0).says("4 passed");
-    bench.tidelock("collect store").expect(0);
-    bench.tidelock("verify store").expect(0).says("4 runs");
+fn a_lost_run_that_comes_back_with_another_verdict_is_nondeterministic() {
+    let (bench, sweep) = (hooked_bench("/bin/true", ""), "sweep s.yaml --store store --seeds 1");
+    bench.tidelock(sweep).expect(0);
+    fs::remove_dir_all(bench.path("store/blobs")).unwrap();
+    execute(bench.command(sweep.split(' ')).env("HOOK", "exit 1"))
+        .expect(1)
+        .says("NONDETERMINISTIC");
+    bench.tidelock("results store").expect(1).says("NONDETERMINISTIC");
 }
 
 #[test]
-fn a_damaged_batch_is_not_collected_for_its_first_seed_alone() {
-    let bench = checkouts(&[("a", "one")]);
-    bench.tidelock(&format!("{SWEEP} 1..3")).expect(0);
-    (2..=3).for_each(|it| fs::remove_dir_all(bench.path(format!("store/seeds/{it}"))).unwrap());
-    bench.write(&format!("store/batches/0/1..3.6.{}", "0".repeat(64)), "rotten");
+fn a_hunts_damaged_blob_is_not_collected_for_a_sweep_of_its_first_and_last_seed() {
+    let bench = Bench::default();
+    bench.write("s.yaml", alone("/bin/echo", "hello"));
+    bench.tidelock("hunt s.yaml --runs 600 --store store --jobs 2").expect(0);
+    let blobs = bench.store("store").blobs();
+    let (path, blob) = blobs.iter().max_by_key(|(_, blob)| blob.runs.len()).unwrap();
+    fs::File::options().write(true).open(path).unwrap().set_len(blob.bytes - 1).unwrap();
+    let (first, last) = (blob.runs[0].run.seed, blob.runs[blob.runs.len() - 1].run.seed);
+    let sweep = format!("sweep s.yaml --chaos --store store --jobs 2 --seeds {first},{last}");
+    bench.tidelock(&sweep).expect(0);
     bench.tidelock("collect store").expect(0);
-    bench.tidelock("verify store").expect(1);
-    bench.tidelock(&format!("{SWEEP} 1 --verify")).expect(0).says("3 passed");
+    // How many runs share a blob depends on the machine's speed.
+    let others = blob.runs.len().saturating_sub(2);
+    assert_eq!(by_seed(&bench.tidelock("results store --json")).len(), 600 - others);
+    assert_eq!(bench.tidelock("verify store").code, Some((others > 0).into()));
+    bench.tidelock(&format!("{sweep} --verify")).expect(0);
     bench.tidelock("collect store").expect(0);
-    bench.tidelock("verify store").expect(0).says("3 runs");
+    bench.tidelock("verify store").expect(0).says("600 runs");
+    assert!(!path.exists());
 }
 
 #[test]
@@ -286,7 +301,7 @@ fn a_sweep_that_keeps_only_failures_still_replaces_a_rotten_trace() {
     let bench = checkouts(&[("a", "one")]);
     bench.tidelock(&format!("{SWEEP} 1 --keep-failing-only")).expect(0);
     bench.tidelock(&format!("{SWEEP} 1..2")).expect(0);
-    ["store/seeds/1", "store/seeds/2"].iter().for_each(|seed| rot(&bench, seed));
+    (1..=2).for_each(|seed| bench.store("store").rot(seed));
     let repair = bench.tidelock(&format!("{SWEEP} 3 --verify --keep-failing-only"));
     repair.expect(0).says("2 passed, 1 screened");
     bench.tidelock("collect store").expect(0);
@@ -300,45 +315,100 @@ fn a_branch_and_an_input_that_only_it_has_read_are_repaired() {
     bench.write("conf", "text\n");
     bench.tidelock("run s.yaml --chaos --seed 99 --out old").expect(1);
     bench.tidelock("hunt s.yaml --like old --store store --runs 1 --jobs 1").expect(1);
-    rot(&bench, "store/seeds/1");
+    bench.store("store").rot(1);
     // A repair finds an input again by the run that read it, which must be the branch.
-    let layer = fs::read_to_string(bench.files("store/inputs").remove(0)).unwrap();
-    assert!(layer.contains(r#""branches":[{"seed":1,"#), "{layer}");
+    let is_branchs =
+        |body: &Body| matches!(body, Body::Inputs { runs, .. } if !runs[0].branches.is_empty());
+    assert!(bench.store("store").facts().iter().any(|fact| is_branchs(&fact.body)));
     fs::remove_dir_all(bench.path("store/cache")).unwrap();
-    fs::remove_dir_all(bench.path("store/contents")).unwrap();
+    fs::remove_dir_all(bench.path("store/inputs")).unwrap();
     bench.tidelock("sweep s.yaml --chaos --seeds 2 --store store --verify").expect(1);
     bench.tidelock("collect store").expect(0);
     bench.tidelock("verify store").expect(0).says("2 runs");
 }
 
 #[test]
-fn nothing_is_reported_before_its_directory_is_synced() {
+fn nothing_is_reported_before_it_is_synced() {
     let bench = swept();
+    // As if its writer had been killed before it synced the last commit.
+    let (last, _) = bench.store("store").commits().pop().unwrap();
+    let journal = fs::File::options().write(true).open(bench.store("store").journal());
+    journal.unwrap().set_len(last.end as u64).unwrap();
     let mut results = Command::new("strace");
-    results.args("-f -y -e trace=fsync,write -o calls".split(' ')).arg(binary("tidelock"));
-    execute(results.args(["results", "store"]).current_dir(bench.path(""))).expect(0);
+    results.args("-f -y -e trace=fdatasync,write -o calls".split(' ')).arg(binary("tidelock"));
+    execute(results.args(["results", "store"]).current_dir(bench.path("")))
+        .expect(0)
+        .says("2 passed");
     let calls = fs::read_to_string(bench.path("calls")).unwrap();
-    let (before_report, _) = calls.split_once("write(1<").unwrap();
-    for directory in ["store", "store/seeds", "store/seeds/1", "store/seeds/2"] {
-        assert!(before_report.contains(&format!("/{directory}>")), "{directory}: {calls}");
-    }
+    assert!(calls.split_once("write(1<").unwrap().0.contains("/ledger.journal>"), "{calls}");
 }
 
 #[test]
-fn results_are_kept_when_the_head_is_mended_and_not_when_the_store_is_emptied() {
+fn results_are_kept_when_the_journal_is_mended_and_not_when_the_store_is_emptied() {
     let bench = swept();
     let results = || by_seed(&bench.tidelock("results store --json"));
     let before = results();
-    fs::remove_file(bench.path("store/head.json")).unwrap();
-    bench.tidelock(&format!("{SWEEP} 1")).expect(0);
+    fs::remove_file(bench.store("store").journal()).unwrap();
+    bench.tidelock(&format!("{SWEEP} 1")).expect(4).says("journal is missing").says("--verify");
+    bench.tidelock("sweep --store store --seeds 1 --verify").expect(0);
     assert_eq!(results(), before);
 
     fs::rename(bench.path("store"), bench.path("old")).unwrap();
     bench.write("a/conf", "two");
     bench.tidelock(&format!("{SWEEP} 1")).expect(0);
-    // As a worker of the old sweep would store it.
-    bench.copy("old/seeds/2", "store/seeds/2");
+    // As a command that still held the old sweep would store them.
+    execute(Command::new("cp").args(["-r", "old/blobs", "store"]).current_dir(bench.path("")))
+        .expect(0);
+    bench.tidelock("collect store").expect(0).says("left alone").says("deleted 0");
     assert!(results().into_keys().eq([1]));
+}
+
+#[test]
+fn a_sweep_whose_store_is_replaced_stops_and_adds_nothing_to_the_new_one() {
+    let (bench, sweep) =
+        (hooked_bench("/bin/true", ""), "sweep s.yaml --store store --jobs 1 --seeds");
+    bench.tidelock(&format!("{sweep} 1")).expect(0);
+    let swap = format!("cd {} && mv store old && cp -r old store", bench.path("").display());
+    let mut swapped = bench.command(format!("{sweep} 2").split(' '));
+    execute(swapped.env("HOOK", swap)).expect(4).says("emptied or replaced");
+    assert_eq!(counted(&bench), [1]);
+}
+
+#[test]
+fn a_copy_of_hard_links_is_a_store_of_its_own() {
+    let bench = swept();
+    execute(Command::new("cp").args(["-al", "store", "copy"]).current_dir(bench.path("")))
+        .expect(0);
+    bench.tidelock(&format!("{SWEEP} 3")).expect(0);
+    bench.tidelock("verify copy").expect(0).says("2 runs");
+    bench.tidelock("verify store").expect(0).says("3 runs");
+}
+
+#[test]
+fn commands_that_write_to_one_folder_at_once_lose_nothing() {
+    let bench = checkouts(&[("a", "one")]);
+    std::thread::scope(|scope| {
+        for seeds in ["1..60", "40..100", "80..120"] {
+            scope.spawn(|| bench.tidelock(&[SWEEP, seeds].join(" ")).expect(0));
+        }
+        (0..5).for_each(|_| _ = bench.tidelock("collect store"));
+    });
+    bench.tidelock("collect store").expect(0);
+    bench.tidelock("verify store").expect(0);
+    assert!(counted(&bench).into_iter().eq(1..=120));
+}
+
+#[test]
+fn two_answers_for_one_path_split_a_sweep_for_every_command() {
+    let bench = swept();
+    bench.store("store").forge_layer(&[3], "/scenario/conf", "two");
+    for command in
+        ["results store", "verify store", "sweep --store store --seeds 3", &format!("{SWEEP} 1")]
+    {
+        bench.tidelock(command).expect(1).says("SPLIT").says("/scenario/conf");
+    }
+    bench.tidelock("report store --out -").says("SPLIT");
+    bench.tidelock("fetch store --seed 1 --out run").expect(0);
 }
 
 /// The seeds that have a result which `results` counts.
@@ -348,51 +418,41 @@ fn counted(bench: &Bench) -> Vec<u64> {
     results.into_keys().collect()
 }
 
-fn remove(bench: &Bench, folders: &[&str]) {
-    for folder in folders {
-        fs::remove_dir_all(bench.path("store").join(folder)).unwrap();
-    }
+fn is_layer(body: &Body) -> bool {
+    matches!(body, Body::Inputs { .. } | Body::Offered { .. })
 }
 
-/// Overwrites every layer, and keeps its witness.
-fn damage_layers(bench: &Bench) {
-    bench.files("store/inputs").iter().for_each(|layer| fs::write(layer, "rotten").unwrap());
+fn is_result(body: &Body) -> bool {
+    matches!(body, Body::Attempt(Attempt { event: Event::Ran(_), .. }))
 }
 
 #[test]
-fn a_late_record_of_old_files_does_not_count_in_a_store_that_kept_its_head() {
-    for policy in ["", " --keep-failing-only"] {
-        let bench = checkouts(&[("a", "old")]);
-        bench.tidelock(&format!("{SWEEP} 1..2{policy}")).expect(0);
-        fs::rename(bench.path("store/seeds/2"), bench.path("late")).unwrap();
-        remove(&bench, &["inputs", "witnesses", "seeds"]);
-        bench.write("a/conf", "new");
-        bench.tidelock(&format!("{SWEEP} 1")).expect(0);
-        // As a worker that had stalled would store it.
-        bench.copy("late", "store/seeds/2");
-        assert_eq!(counted(&bench), [1]);
-        damage_layers(&bench);
-        assert_eq!(counted(&bench), [1]);
-        bench.tidelock(&format!("{SWEEP} 1 --verify")).expect(0);
-        assert_eq!(counted(&bench), [1]);
-        bench.tidelock(&format!("{SWEEP} 1..2")).expect(0).says("2 passed");
-        bench.tidelock("fetch store --seed 2 --out run").expect(0);
-        assert_eq!(bench.output("run", "host", "stdout"), "new");
-        bench.tidelock("verify store").expect(0);
-    }
+fn a_run_of_old_files_does_not_count_in_a_store_whose_journal_went_back() {
+    let bench = checkouts(&[("a", "old")]);
+    bench.tidelock(&format!("{SWEEP} 1..2")).expect(0);
+    bench.store("store").rewrite(|body| matches!(body, Body::Named(_)));
+    bench.write("a/conf", "new");
+    bench.tidelock(&format!("{SWEEP} 1")).expect(0);
+    assert_eq!(counted(&bench), [1]);
+    bench.store("store").damage(is_layer);
+    bench.tidelock(&format!("{SWEEP} 1 --verify")).expect(0);
+    assert_eq!(counted(&bench), [1]);
+    bench.tidelock(&format!("{SWEEP} 1..2")).expect(0).says("2 passed");
+    bench.tidelock("fetch store --seed 2 --out run").expect(0);
+    assert_eq!(bench.output("run", "host", "stdout"), "new");
+    bench.tidelock("verify store").expect(0);
 }
 
 #[test]
 fn nor_does_a_screened_one_after_a_repair_has_forgotten_its_files() {
     let bench = checkouts(&[("a", "old")]);
     bench.tidelock(&format!("{SWEEP} 1..2 --keep-failing-only")).expect(0);
-    fs::rename(bench.path("store/seeds/2"), bench.path("late")).unwrap();
-    damage_layers(&bench);
+    bench.store("store").damage(is_layer);
     bench.write("a/conf", "new");
     bench.tidelock(&format!("{SWEEP} 1 --verify")).expect(0);
-    bench.copy("late", "store/seeds/2");
     assert_eq!(counted(&bench), [1]);
-    damage_layers(&bench);
+    bench.store("store").damage(is_layer);
+    bench.tidelock(&format!("{SWEEP} 1 --verify")).expect(0);
     assert_eq!(counted(&bench), [1]);
 }
 
@@ -409,7 +469,6 @@ fn choosy() -> Bench {
 fn results_outlast_their_layers_and_repairs_that_build_others() {
     let bench = choosy();
     bench.tidelock(&format!("{SWEEP} 1..12")).expect(0);
-    assert!(bench.files("store/inputs").len() > 1);
     let results = || by_seed(&bench.tidelock("results store --json"));
     let before = results();
     let repair = || {
@@ -418,12 +477,12 @@ fn results_outlast_their_layers_and_repairs_that_build_others() {
         bench.tidelock("verify store").expect(0).says("12 runs");
         assert_eq!(results(), before);
     };
-    for _ in 0..2 {
-        damage_layers(&bench);
-        assert_eq!(results(), before);
-        repair();
-    }
-    remove(&bench, &["inputs", "witnesses"]);
+    assert!(bench.store("store").damage(is_layer) > 2);
+    bench.tidelock("results store").expect(1).says("ledger.journal at byte");
+    repair();
+    bench.store("store").damage(is_result);
+    repair();
+    bench.store("store").rewrite(|body| !is_layer(body));
     bench.tidelock("verify store").expect(1).says("inputs lack");
     repair();
 }
@@ -432,40 +491,32 @@ fn results_outlast_their_layers_and_repairs_that_build_others() {
 fn a_screened_result_outlasts_a_layer_that_is_repaired_as_it_was() {
     let bench = swept();
     bench.tidelock(&format!("{SWEEP} 3 --keep-failing-only")).expect(0);
-    damage_layers(&bench);
-    assert_eq!(counted(&bench), [1, 2, 3]);
+    bench.store("store").damage(is_layer);
     bench.tidelock(&format!("{SWEEP} 1 --verify")).expect(0);
     assert_eq!(counted(&bench), [1, 2, 3]);
 }
 
 #[test]
-fn a_repair_that_keeps_only_failures_brings_back_a_run_whose_record_is_damaged() {
+fn a_repair_that_keeps_only_failures_brings_back_a_run_whose_facts_are_damaged() {
     let bench = checkouts(&[("a", "one")]);
     bench.tidelock(&format!("{SWEEP} 1 --keep-failing-only")).expect(0);
-    let screening = bench.files("store/seeds/1");
     bench.tidelock(&format!("{SWEEP} 1..4")).expect(0);
-    for file in [bench.files("store/seeds/1"), bench.files("store/seeds/2")].concat() {
-        if !screening.contains(&file) && file.extension().is_some_and(|it| it == "json") {
-            fs::write(file, "rotten").unwrap();
-        }
-    }
-    remove(&bench, &["seeds/3", "seeds/4"]);
-    bench.write(&format!("store/batches/0/3..4.6.{}", "0".repeat(64)), "rotten");
-    bench.tidelock("collect store").expect(0);
-    let repair = bench.tidelock(&format!("{SWEEP} 5 --verify --keep-failing-only"));
-    repair.expect(0).says("4 passed, 1 screened");
+    bench.store("store").damage(|body| matches!(body, Body::Blob(_)));
+    let before = bench.files("store");
+    bench.tidelock("collect store").expect(1);
+    assert_eq!(bench.files("store"), before);
+    bench
+        .tidelock(&format!("{SWEEP} 1..5 --verify --keep-failing-only"))
+        .expect(0)
+        .says("4 passed, 1 screened");
     bench.tidelock("collect store").expect(0);
     bench.tidelock("verify store").expect(0).says("4 runs");
 }
 
 /// Adds a layer, which says that the runs of `seeds` have read `text` at `path`.
 fn forge_layer(bench: &Bench, seeds: &[u64], path: &str, text: &str) {
-    let hash = blake3::hash(text.as_bytes()).to_string();
-    let layer = json!({ "seeds": seeds, "listing": { path: { "content": { "blake3": hash } } } });
-    let sealed = format!("{layer}\n\"{}\"\n", blake3::hash(layer.to_string().as_bytes()));
-    bench.write(&format!("store/contents/{hash}"), zstd::encode_all(text.as_bytes(), 1).unwrap());
-    let layers = bench.files("store/inputs");
-    fs::write(layers[0].with_file_name(format!("{}.json", layers.len())), sealed).unwrap();
+    bench.store("store").forge_layer(seeds, path, text);
+    fs::write(bench.store("store").input(text), text).unwrap();
 }
 
 #[test]
@@ -486,19 +537,22 @@ fn a_guess_at_a_file_that_no_guest_reads_is_never_compared() {
     assert_eq!(right, wrong);
 }
 
+/// An honest layer and a forged guess look the same until a guest has looked, so it can't be fewer.
 #[test]
 fn a_sweep_runs_the_seed_of_a_layer_once_on_each_machine() {
     let bench = swept();
-    let runs = || {
+    let runs = |arguments: &str| {
         let mut sweep = Command::new("strace");
         sweep.args("-f -b execve -e trace=execve -o calls".split(' ')).arg(binary("tidelock"));
-        sweep.args(format!("{SWEEP} 1..2").split(' ')).current_dir(bench.path(""));
+        sweep.args(arguments.split(' ')).current_dir(bench.path(""));
         execute(sweep.env("XDG_CACHE_HOME", bench.path(Bench::CACHE))).expect(0);
         fs::read_to_string(bench.path("calls")).unwrap().contains("run-for-worker")
     };
-    assert!(!runs());
+    let with_scenario = &format!("{SWEEP} 1..2");
+    assert!(!runs(with_scenario));
     fs::remove_dir_all(bench.path(Bench::CACHE)).unwrap();
-    assert_eq!([runs(), runs()], [true, false]);
+    assert!(!runs("sweep --store store --rerun-percent 0"));
+    assert_eq!([runs(with_scenario), runs(with_scenario)], [true, false]);
 }
 
 #[test]
@@ -518,12 +572,12 @@ fn a_changed_file_that_only_finished_seeds_read_is_found_on_any_machine() {
         sweep().expect(0).says("0 run twice");
 
         // Now no layer says which run has read it.
-        for path in bench.files("store/inputs") {
-            let text = fs::read_to_string(&path).unwrap();
-            let (_, rest) = text.lines().next().unwrap().split_once(']').unwrap();
-            let layer = format!("{{\"seeds\":[]{rest}");
-            fs::write(path, format!("{layer}\n\"{}\"\n", blake3::hash(layer.as_bytes()))).unwrap();
-        }
+        bench.store("store").rewrite(|body| {
+            if let Body::Inputs { runs, .. } = body {
+                runs.clear();
+            }
+            true
+        });
         sweep().expect(0);
         bench.write("a/3", "new 3");
         sweep().expect(2).says("/scenario/3 was");
@@ -558,36 +612,20 @@ fn forged_layers_get_one_run_however_many_they_name() {
     };
     // Each run has a folder.
     assert!((1..15).contains(&runs("")));
-    let lost = blake3::hash(b"guess");
-    fs::remove_file(bench.path(format!("store/contents/{lost}"))).unwrap();
+    fs::remove_file(bench.store("store").input("guess")).unwrap();
     assert!((1..15).contains(&runs(" --verify")));
 }
 
 #[test]
-fn a_hunt_does_not_forget_a_failure_whose_layer_is_lost_with_its_witness() {
+fn a_hunt_does_not_forget_a_failure_whose_layer_is_lost() {
     let bench = choosy();
     fs::remove_file(bench.path("a/3")).unwrap();
     let hunt = "hunt a/s.yaml --store store --jobs 1 --keep-going";
     bench.tidelock(&format!("{hunt} --runs 30")).expect(1);
-    let layers = bench.files("store/inputs");
-    let last = layers.last().unwrap();
-    assert!(layers.len() > 1 && fs::read_to_string(last).unwrap().contains("/scenario/3"));
-    fs::remove_file(last).unwrap();
-    fs::remove_file(bench.files("store/witnesses").pop().unwrap()).unwrap();
-    bench.tidelock(&format!("{hunt} --core-time 1us")).expect(1);
+    let has_it = |body: &Body| matches!(body, Body::Inputs { listing, .. } | Body::Offered { listing } if listing.contains("/scenario/3"));
+    assert!(bench.store("store").damage(has_it) > 0);
+    bench.tidelock(&format!("{hunt} --core-time 1us")).expect(1).says("ledger.journal");
+    bench.tidelock("sweep --store store --seeds 1 --verify");
+    bench.tidelock(&format!("{hunt} --core-time 1us")).expect(1).says("tidelock fetch");
     bench.tidelock("verify store").expect(0);
-}
-
-#[test]
-fn rot_is_named_in_a_run_whose_mark_no_witness_has() {
-    let bench = choosy();
-    bench.tidelock(&format!("{SWEEP} 1..12")).expect(0);
-    remove(&bench, &["inputs", "witnesses"]);
-    let repair = || bench.tidelock(&format!("{SWEEP} 1 --verify")).expect(0);
-    repair();
-    rot(&bench, "store/seeds/4");
-    bench.tidelock("verify store").expect(1).says("seed 4");
-    repair().says("2 passed");
-    bench.tidelock("collect store").expect(0);
-    bench.tidelock("verify store").expect(0).says("12 runs");
 }

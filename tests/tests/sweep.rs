@@ -185,7 +185,7 @@ fn another_scenario_or_program_never_mixes_in() {
 fn short_seeds_share_objects_and_each_is_fetched_whole() {
     let bench = flaky_bench();
     bench.tidelock("sweep flaky.yaml --seeds 1..800 --store store --jobs 4").expect(1);
-    assert!(!bench.files("store/batches").is_empty());
+    assert!(bench.files("store/blobs").len() < 800);
     let mut results = by_seed(&bench.tidelock("results store --json").expect(0));
     assert!(results.keys().copied().eq(1..=800));
     bench.tidelock("verify store").expect(0).says("800 runs");
@@ -195,27 +195,16 @@ fn short_seeds_share_objects_and_each_is_fetched_whole() {
 }
 
 #[test]
-fn a_store_with_no_credentials_is_refused_at_once() {
-    let bench = Bench::default();
-    let mut results = bench.command(["results", "s3://bucket/sweep"]);
-    execute(results.env_clear()).expect(2).says("there are no credentials");
-}
-
-#[test]
 fn a_damaged_trace_does_not_count_and_is_run_again() {
     let bench = tiny_bench();
     bench.tidelock(&format!("{SWEEP} 1..3")).expect(0);
-    let objects = fs::read_dir(bench.path("store/seeds/2")).unwrap().map(|it| it.unwrap().path());
-    let part = objects.max_by_key(|path| path.metadata().unwrap().len()).unwrap();
-    let mut bytes = fs::read(&part).unwrap();
-    bytes[100] ^= 1;
-    fs::write(&part, bytes).unwrap();
+    bench.store("store").rot(2);
 
     bench.tidelock("verify store").expect(1).says("seed 2");
     bench.tidelock("fetch store --seed 2 --out run").expect(1);
     assert!(!bench.path("run").exists());
     bench.tidelock(&format!("{SWEEP} 1..3 --verify")).expect(0);
-    bench.tidelock("collect store").expect(0).says("deleted 2 objects");
+    bench.tidelock("collect store").expect(0).says("deleted 1 objects");
     bench.tidelock("verify store").expect(0).says("3 runs");
 }
 
@@ -232,13 +221,14 @@ fn what_the_store_lacks_for_now_is_no_failure_of_the_sweep() {
     let bench = tiny_bench();
     bench.tidelock(&format!("{SWEEP} 1..1")).expect(0);
     fs::remove_dir_all(bench.path("store/cache")).unwrap();
-    fs::rename(bench.path("store/contents"), bench.path("contents")).unwrap();
+    let program = bench.store("store").input(fs::read("/usr/bin/od").unwrap());
+    fs::rename(&program, bench.path("away")).unwrap();
     bench
         .tidelock("sweep --allow-checkers --store store --seeds 1..2")
         .expect(4)
         .says("is missing from the store");
     bench.tidelock("verify store").expect(1);
-    fs::rename(bench.path("contents"), bench.path("store/contents")).unwrap();
+    fs::rename(bench.path("away"), program).unwrap();
     bench.tidelock("sweep --allow-checkers --store store --seeds 1..2").expect(0);
 }
 

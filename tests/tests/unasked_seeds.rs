@@ -3,7 +3,8 @@
 use std::fs;
 use std::process::Command;
 
-use serde_json::json;
+use tidelock_ledger::{Attempt, Body, Event};
+use tidelock_tests::journals::waiting_for;
 use tidelock_tests::{Bench, alone, binary, execute};
 
 const PIN: &str = "CANARY";
@@ -36,29 +37,12 @@ impl Secretive {
         format!("sweep s.yaml {OPTIONS} --rerun-percent 0 --seeds {seeds}")
     }
 
-    fn forge_layer(&self, guess: &str) -> String {
-        let hash = blake3::hash(guess.as_bytes()).to_string();
-        let listing = json!({ "/scenario/pin": { "content": { "blake3": hash } } });
-        let layer = json!({ "seeds": [self.reader], "listing": listing }).to_string();
-        let sealed = format!("{layer}\n\"{}\"\n", blake3::hash(layer.as_bytes()));
-        let layers = self.bench.files("store/inputs");
-        fs::write(layers[0].with_file_name(format!("{}.json", layers.len())), sealed).unwrap();
-        hash
-    }
-
-    fn forge_record(&self, seed: u64, event: serde_json::Value) {
-        let definition = self.bench.files("store/sweep").remove(0);
-        let record = json!({
-            "sweep": definition.file_stem().unwrap().to_str(), "seed": seed,
-            "attempt": { "started_ms": 1, "nonce": 1 }, "event": event,
-        });
-        let (record, hash) = (record.to_string(), blake3::hash(record.to_string().as_bytes()));
-        self.bench.write(&format!("store/seeds/{seed}/{hash}.json"), record);
+    fn forge_layer(&self, guess: &str) {
+        self.bench.store("store").forge_layer(&[self.reader], "/scenario/pin", guess);
     }
 
     fn has_leaked(&self) -> bool {
-        let hash = blake3::hash(PIN.as_bytes());
-        self.bench.path(format!("store/contents/{hash}")).exists()
+        self.bench.store("store").input(PIN).exists()
     }
 
     fn change_machine(&self) {
@@ -71,9 +55,8 @@ fn a_layer_that_names_it_tests_no_guess() {
     let [right, wrong] = [PIN, "PIGEON"].map(|guess| {
         let it = Secretive::new();
         it.bench.tidelock(&it.sweep(it.plain)).expect(0);
-        let hash = it.forge_layer(guess);
-        let packed = zstd::encode_all(guess.as_bytes(), 1).unwrap();
-        it.bench.write(&format!("store/contents/{hash}"), packed);
+        it.forge_layer(guess);
+        fs::write(it.bench.store("store").input(guess), guess).unwrap();
         let sweeps = ["", " --verify"].map(|more| it.bench.tidelock(&(it.sweep(it.plain) + more)));
         (sweeps.map(|ended| ended.expect(0).stdout), it.bench.files("store").len())
     });
@@ -81,14 +64,22 @@ fn a_layer_that_names_it_tests_no_guess() {
 }
 
 #[test]
-fn a_repair_of_its_record_uploads_the_file_only_if_that_is_allowed() {
+fn a_repair_of_its_lost_run_uploads_the_file_only_if_that_is_allowed() {
     let it = Secretive::new();
     it.bench.tidelock(&it.sweep(it.plain)).expect(0);
-    it.bench.write(&format!("store/seeds/{}/{}.json", it.reader, "0".repeat(64)), "rotten");
+    // The store says that the seed has had its true result, of which no copy is left.
+    it.bench.tidelock(&it.sweep(it.reader).replace("--store store", "--store other")).expect(0);
+    for fact in it.bench.store("other").facts() {
+        if let Body::Attempt(Attempt { event, .. }) = fact.body {
+            it.bench.store("store").forge_attempt(it.reader, event);
+        }
+    }
     let repair = it.sweep(it.plain) + " --verify";
-    let refused = it.bench.tidelock(&repair);
+    it.bench.copy("store", "forged");
+    // No layer has the files that it must then have read.
+    it.bench.tidelock(&repair).expect(1).says("NONDETERMINISTIC");
     assert!(!it.has_leaked());
-    refused.expect(4).says("--allow-files");
+    it.bench.copy("forged", "store");
     it.bench.tidelock(&format!("{repair} --allow-files")).expect(0).says("2 passed");
     assert!(it.has_leaked());
 }
@@ -108,8 +99,7 @@ fn so_does_a_repair_of_a_file_that_the_store_knows_by_its_hash() {
 
 #[test]
 fn a_hunt_that_finds_it_unfinished_uploads_nothing() {
-    let waiting = json!({ "waiting": { "question": "content", "path": "/scenario/pin" } });
-    for event in [waiting, json!("inherited")] {
+    for event in [waiting_for("/scenario/pin"), Event::Inherited] {
         let it = Secretive::new();
         // The first seed of some hunt doesn't read the file.
         let hunt = (1..).map(|seed| format!("hunt s.yaml {OPTIONS} --runs 1 --seed {seed}"));
@@ -119,7 +109,7 @@ fn a_hunt_that_finds_it_unfinished_uploads_nothing() {
             !it.has_leaked()
         };
         let hunt = hunt.into_iter().find(is_plain).unwrap();
-        it.forge_record(it.reader, event);
+        it.bench.store("store").forge_attempt(it.reader, event);
         it.bench.tidelock(&hunt);
         assert!(!it.has_leaked());
         it.bench.tidelock(&format!("{hunt} --allow-files")).expect(0);
@@ -138,7 +128,7 @@ fn a_hunt_that_cannot_confirm_it_still_reports_its_own_runs() {
         let is_plain = |seed: &u64| {
             fs::remove_dir_all(bench.path("store")).ok();
             bench.tidelock(&hunt(*seed));
-            !bench.path(format!("store/contents/{}", blake3::hash(PIN.as_bytes()))).exists()
+            !bench.path(format!("store/inputs/{}", blake3::hash(PIN.as_bytes()))).exists()
         };
         let short = hunt((1..).find(is_plain).unwrap());
         bench.tidelock(&short.replace("--runs 1", "--runs 12")).expect(status);
@@ -179,7 +169,7 @@ fn a_repair_on_a_new_machine_makes_it_with_the_stored_files_or_asks() {
     let it = Secretive::new();
     it.bench.tidelock(&it.sweep(format!("{},{}", it.plain, it.reader))).expect(0);
     let repair = it.sweep(it.plain) + " --verify";
-    let damage = || tidelock_tests::sweeps::rot(&it.bench, &format!("store/seeds/{}", it.reader));
+    let damage = || it.bench.store("store").rot(it.reader);
     it.change_machine();
     damage();
     it.bench.tidelock(&repair).expect(2).says("didn't ask for").says("--allow-files");
@@ -194,11 +184,11 @@ fn a_repair_makes_a_layers_second_run_though_its_first_shows_nothing_new() {
         folders.iter().for_each(|name| fs::remove_dir_all(it.bench.path(name)).unwrap());
     };
     it.bench.tidelock(&repair).expect(0);
-    lose(&["store/inputs"]);
+    it.bench.store("store").damage(|body| matches!(body, Body::Inputs { .. }));
     it.bench.tidelock(&repair).expect(0);
     it.change_machine();
     it.bench.tidelock(&it.sweep(it.plain)).expect(0);
-    lose(&["store/contents", "store/cache"]);
+    lose(&["store/inputs", "store/cache"]);
     it.bench.tidelock(&repair).expect(0).says("2 passed");
     it.bench.tidelock("verify store").expect(0);
 }

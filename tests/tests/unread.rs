@@ -27,7 +27,7 @@ hosts: {{ a: {{ {settings} files: {{ /data: {{ bind: data }} }}, processes: [{{ 
 fn uploaded(bench: &Bench) -> [bool; 2] {
     ["data/log", "template/hosts/a/old/file"].map(|file| {
         let hash = Hash::of(&fs::read(bench.path(file)).unwrap());
-        bench.path(format!("store/contents/{hash}")).exists()
+        bench.path(format!("store/inputs/{hash}")).exists()
     })
 }
 
@@ -140,7 +140,7 @@ fn a_file_that_only_a_checker_reads_is_an_input_like_any_other() {
     for folder in [Bench::CACHE, "store/cache"] {
         fs::remove_dir_all(bench.path(folder)).unwrap();
     }
-    fs::remove_file(bench.path(format!("store/contents/{hash}"))).unwrap();
+    fs::remove_file(bench.path(format!("store/inputs/{hash}"))).unwrap();
     bench.tidelock(&format!("{sweep} --verify")).expect(0);
     assert_eq!(uploaded(&bench), [false, true]);
 
@@ -198,7 +198,7 @@ checks: [{checks}]"
     let is_uploaded = |store: &str, scenario: &str| {
         bench.write("s.yaml", scenario);
         bench.tidelock(&format!("sweep s.yaml --seeds 1..1 --jobs 1 --store {store}")).expect(0);
-        bench.path(format!("{store}/contents/{}", Hash::of(numbers.as_bytes()))).exists()
+        bench.path(format!("{store}/inputs/{}", Hash::of(numbers.as_bytes()))).exists()
     };
     assert!(!is_uploaded("unchecked.store", &scenario.replace(&checks, "")));
     assert!(is_uploaded("checked.store", &scenario));

@@ -295,7 +295,7 @@ fn a_reader_takes_little_memory_whatever_the_run_names() {
     limited(3, "trace scenario costly").expect(2).says("out of all proportion");
 
     bench.tidelock("sweep scenario.yaml --seeds 1 --store store").expect(0);
-    bench.write("store/ranges/1..10000000", "");
+    bench.store("store").forge_request(1, 10_000_000);
     limited(1, "results store").expect(0).says("9999999 pending");
     limited(1, "verify store").expect(0);
 

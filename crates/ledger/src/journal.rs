@@ -75,10 +75,11 @@ impl Journal {
         Self { file, name: name.into(), end: Mutex::new(0) }
     }
 
-    /// The bytes of a journal that has these frames, for a file that is synced before anybody reads it.
-    pub fn encode<'a, R: AsRef<[u8]> + 'a>(frames: impl Iterator<Item = &'a [R]>) -> Vec<u8> {
+    /// The bytes of a whole journal, for a file that is synced before anybody reads it. Each record has a
+    /// frame of its own, so that later damage costs little.
+    pub fn encode(records: &[impl AsRef<[u8]>]) -> Vec<u8> {
         let mut bytes = HEADER.to_vec();
-        frames.for_each(|records| bytes.extend(frame::of_records(records)));
+        records.iter().for_each(|record| bytes.extend(frame::of_records(&[record])));
         bytes.extend(frame::seal(bytes.len() as u64));
         bytes
     }

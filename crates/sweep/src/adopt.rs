@@ -8,8 +8,8 @@ use std::collections::BTreeSet;
 use std::io::ErrorKind;
 use std::sync::Arc;
 
-use tidelock_inputs::Listing;
-use tidelock_ledger::{Attempt, BlobCopy, Body, Event, Fact, Ledger, MemoryLedger, Topic};
+use tidelock_inputs::{Hash, Listing};
+use tidelock_ledger::{Attempt, BlobCopy, Body, Event, Fact, Ledger, MemoryLedger};
 use tracing::warn;
 
 use crate::attempt::{self, Entry};
@@ -19,7 +19,7 @@ use crate::layers::{Layer, Layers};
 use crate::origin::view_of;
 use crate::store::{Draft, Salvaged, key_of};
 use crate::traces::{self, Packed};
-use crate::{Result, RunName, Store, Sweep, Watch, blocking, identity};
+use crate::{Result, RunName, RunResult, Store, Sweep, Watch, blocking, identity};
 
 /// The blob, and the file that holds it. `None` unless it has the hash that its name says.
 async fn open(store: &Store, copy: &BlobCopy) -> Result<Option<(Opened, std::fs::File)>> {
@@ -54,8 +54,10 @@ impl Store {
             store.name_after_a_blob(embedded.shelved().await?).await?;
         }
         if let Some(sweep) = Sweep::find(&store).await? {
+            // The files of the results that are left come before those of any stray blob.
+            sweep.restore_layers().await?;
             sweep.adopt().await?;
-            sweep.restore_layers(&facts[..unbroken]).await?;
+            sweep.forgive_unfounded(&facts[..unbroken], &sweep.restore_layers().await?).await?;
         }
         Ok(embedded.log.mend(draft.facts.facts().split_off(facts.len())).await?)
     }
@@ -83,6 +85,7 @@ impl Sweep {
         strays.retain(|copy| !known.contains(&copy.id));
         let mut layers = Layers::unread(self);
         for copy in strays {
+            embedded.objects.sync(&key_of(&copy)).await?;
             if !self.adopt_one(&copy, &mut layers).await? {
                 warn!(
                     "{} is left alone: it is damaged, or not of this sweep and its files",
@@ -131,35 +134,36 @@ impl Sweep {
         Ok(layer.listing == Listing::default() || layers.push(&layer, self).await?.is_empty())
     }
 
-    /// A layer may have been lost with the damage, and other files could then take its place. So each result
-    /// that came after the `unbroken` facts gets back its layer from a trace with the same view. One that
-    /// has no trace, and can't, no longer counts.
-    async fn restore_layers(&self, unbroken: &[Fact]) -> Result<()> {
-        let attempts = unbroken.iter().filter_map(|fact| match &fact.body {
-            Body::Attempt(attempt) if fact.topic() == Topic::Runs(self.id) => Some(attempt.id),
-            _ => None,
-        });
-        let (earlier, watch) = (BTreeSet::from_iter(attempts), self.watch().await?);
-        let (mut layers, mut views) = (Layers::read(self).await?, BTreeSet::new());
+    /// Reads one trace for each view, and adds what it has seen beyond the layers. Returns the views that the
+    /// layers are now known to cover.
+    pub(crate) async fn restore_layers(&self) -> Result<BTreeSet<Hash>> {
+        let (watch, mut layers, mut views) =
+            (self.watch().await?, Layers::read(self).await?, BTreeSet::new());
         for history in watch.survey().values() {
-            let is_known = history
-                .results()
-                .all(|result| result.view.is_some_and(|view| views.contains(&view)));
-            if let Some(seen) = if is_known { None } else { self.seen_by(history, &watch).await? }
+            if !history.results().all(|result| result.is_among(&views))
+                && let Some(seen) = self.seen_by(history, &watch).await?
                 && self.restore_layer(&mut layers, history.name.clone(), &seen).await?
             {
                 views.insert(view_of(&seen));
             }
         }
-        let pardons = watch.survey().values().filter_map(|history| {
-            let is_unfounded = |entry: &&Entry| {
-                let is_unseen = |result: &crate::RunResult| {
-                    !result.keeps_trace
-                        && !result.is_rerun
-                        && result.view.is_none_or(|view| !views.contains(&view))
-                };
-                !earlier.contains(&entry.attempt) && entry.result().is_some_and(is_unseen)
-            };
+        Ok(views)
+    }
+
+    /// A layer may have been lost with the damage, and other files could then take its place. So a screened
+    /// result that came after the `unbroken` facts no longer counts, unless it has one of those `views`.
+    async fn forgive_unfounded(&self, unbroken: &[Fact], views: &BTreeSet<Hash>) -> Result<()> {
+        let earlier = BTreeSet::from_iter(unbroken.iter().filter_map(|fact| match &fact.body {
+            Body::Attempt(attempt) => Some(attempt.id),
+            _ => None,
+        }));
+        let is_screened_apart =
+            |result: &RunResult| !result.keeps_trace && !result.is_rerun && !result.is_among(views);
+        let is_unfounded = |entry: &&Entry| {
+            !earlier.contains(&entry.attempt) && entry.result().is_some_and(is_screened_apart)
+        };
+        let survey = self.watch().await?.into_survey();
+        let pardons = survey.values().filter_map(|history| {
             let void = Vec::from_iter(
                 history.entries.iter().filter(is_unfounded).map(|entry| entry.attempt),
             );
@@ -167,5 +171,11 @@ impl Sweep {
                 .then(|| Entry::now(attempt::Event::Forgiven(void)).to_body(&history.name))
         });
         self.commit(pardons.collect()).await
+    }
+}
+
+impl RunResult {
+    fn is_among(&self, views: &BTreeSet<Hash>) -> bool {
+        self.view.is_some_and(|view| views.contains(&view))
     }
 }

@@ -83,3 +83,14 @@ pub(crate) fn open(file: File) -> io::Result<Opened> {
     }
     Ok(Opened { blob: Blob { hash: content.hash, bytes: content.bytes, runs }, content, head })
 }
+
+#[test]
+fn the_encoding_is_that_of_its_number() {
+    let fact = Fact::of_fleet(Body::Withdrawn { orders: Vec::new() });
+    let (file, head) =
+        (tempfile::tempfile().unwrap(), Fact::encode_all(std::slice::from_ref(&fact)));
+    let written = write(file, &[fact], &[Archive::Packed(b"run".into())]).unwrap();
+    let sample =
+        [&b"tidelock blob 1\n\x20\0\0\0\0\0\0\0"[..], &head, b"\x03\0\0\0\0\0\0\0run"].concat();
+    assert_eq!(written.blob.hash, Hash::of(&sample));
+}

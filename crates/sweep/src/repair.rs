@@ -15,8 +15,9 @@ impl Sweep {
     /// repairs the inputs that are missing or damaged.
     pub async fn repair(&self, setup: Setup<'_>) -> Result<()> {
         self.definition.require_this_version()?;
-        self.adopt().await?;
         self.check_copies().await?;
+        self.restore_layers().await?;
+        self.adopt().await?;
         let (proposal, cache) = (setup.proposal, setup.cache);
         let runner = Runner::new(self, setup).await?;
         let mut lost = BTreeSet::new();

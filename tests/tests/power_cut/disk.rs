@@ -15,14 +15,17 @@ pub const CALLS: &str = "open,openat,creat,mkdir,mkdirat,symlink,symlinkat,link,
 pub type Inode = usize;
 const ROOT: Inode = 0;
 
-/// By path, each inode that is there, and whether it has all that was written to it.
-pub type Remains = BTreeMap<PathBuf, (Inode, bool)>;
+/// By path, each inode that is there, and whether it has all that was written to it. A journal grows
+/// after it has got its name, so it also has its length.
+pub type Remains = BTreeMap<PathBuf, (Inode, bool, Option<u64>)>;
 
 #[derive(Default)]
 struct Node {
     entries: BTreeMap<PathBuf, Inode>,
     synced_entries: BTreeMap<PathBuf, Inode>,
     has_unsynced_bytes: bool,
+    /// For a journal, how much of it is synced, and how much is written.
+    lengths: Option<(u64, u64)>,
 }
 
 pub struct Disk {
@@ -70,7 +73,16 @@ impl Disk {
                 self.find(first).into_iter().for_each(|it| self.nodes[it].sync())
             }
             _ => {
-                self.find(last).into_iter().for_each(|it| self.nodes[it].has_unsynced_bytes = true)
+                let Some(node) = self.find(last).map(|inode| &mut self.nodes[inode]) else {
+                    return;
+                };
+                node.has_unsynced_bytes = true;
+                if last.ends_with("ledger.journal") {
+                    assert_eq!(call, "pwrite64");
+                    let numbers = arguments.trim_end_matches([')', ' ']).rsplit(", ").take(2);
+                    node.lengths.get_or_insert_default().1 =
+                        numbers.map(|number| number.parse::<u64>().unwrap()).sum();
+                }
             }
         }
     }
@@ -136,12 +148,14 @@ impl Disk {
     fn remains(&self, lasts: &dyn Fn(Inode, &Path) -> bool) -> Remains {
         let (mut remains, mut pending) = (Remains::new(), vec![(PathBuf::new(), ROOT)]);
         while let Some((path, inode)) = pending.pop() {
-            let Node { entries, synced_entries, has_unsynced_bytes } = &self.nodes[inode];
+            let Node { entries, synced_entries, has_unsynced_bytes, lengths } = &self.nodes[inode];
             let new = entries.iter().filter(|(name, _)| lasts(inode, name));
             let old = synced_entries.iter().filter(|(name, _)| !lasts(inode, name));
             let children = new.chain(old).filter(|(name, _)| !is_draft(name));
             pending.extend(children.map(|(name, &child)| (path.join(name), child)));
-            remains.insert(path, (inode, !has_unsynced_bytes));
+            let (synced, written) = lengths.unwrap_or_default();
+            let length = path.ends_with("ledger.journal").then(|| synced.midpoint(written));
+            remains.insert(path, (inode, !has_unsynced_bytes, length));
         }
         remains
     }
@@ -160,5 +174,6 @@ impl Node {
     fn sync(&mut self) {
         self.sync_names();
         self.has_unsynced_bytes = false;
+        self.lengths = self.lengths.map(|(_, written)| (written, written));
     }
 }

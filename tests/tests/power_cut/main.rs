@@ -55,7 +55,9 @@ fn cut_at_each_step(bench: &Bench, arguments: &str, judge: impl Fn(&Bench, bool)
     ended.expect(0);
     for call in &calls {
         disk.apply(call);
-        if !call.contains("write") && !call.contains("O_RDONLY") {
+        if (!call.contains("write") || call.contains("ledger.journal"))
+            && !call.contains("O_RDONLY")
+        {
             states.extend(disk.after_a_power_cut().into_iter().map(|remains| (remains, false)));
         }
     }
@@ -74,11 +76,12 @@ fn cut_at_each_step(bench: &Bench, arguments: &str, judge: impl Fn(&Bench, bool)
     });
 }
 
-/// Each inode's bytes are those that it had in the end, or half of them.
+/// Each inode's bytes are those that it had in the end, or half of them. A journal has all that was
+/// synced, and half of the rest.
 fn restore(remains: &Remains, whole: &Remains, recorded: &Bench) -> Bench {
     let bench = Bench::default();
-    let by_inode: BTreeMap<_, _> = whole.iter().map(|(path, (inode, _))| (inode, path)).collect();
-    for (path, (inode, has_all_bytes)) in remains {
+    let by_inode: BTreeMap<_, _> = whole.iter().map(|(path, (inode, ..))| (inode, path)).collect();
+    for (path, (inode, has_all_bytes, length)) in remains {
         let place = bench.path(path);
         let Some(end) = by_inode.get(inode).map(|it| recorded.path("disk").join(it)) else {
             panic!("{path:?} was there for a while, and its bytes are not known");
@@ -88,7 +91,8 @@ fn restore(remains: &Remains, whole: &Remains, recorded: &Bench) -> Bench {
             Err(_) if end.is_dir() => fs::create_dir_all(place).unwrap(),
             Err(_) => {
                 let bytes = fs::read(end).unwrap();
-                fs::write(place, &bytes[..bytes.len() / if *has_all_bytes { 1 } else { 2 }])
+                let whole_or_half = bytes.len() / if *has_all_bytes { 1 } else { 2 };
+                fs::write(place, &bytes[..length.map_or(whole_or_half, |length| length as usize)])
                     .unwrap();
             }
         }
@@ -153,17 +157,12 @@ fn a_store_is_sound_and_its_sweep_goes_on() {
 }
 
 #[test]
-fn a_result_that_is_reported_lasts_though_its_writer_was_killed_before_it_synced() {
-    // Beyond a thousand directories, a listing syncs them in another way.
-    for strays in [0, 1001] {
-        let bench = bench_with("-c true");
-        bench.tidelock("sweep s.yaml --seeds 1..2 --store disk/store").expect(0);
-        (0..strays).for_each(|it| bench.write(&format!("disk/store/seeds/stray{it}/file"), ""));
-        // The store's own name was synced before anything was put in it.
-        fs::rename(bench.path("disk"), bench.path("outer")).unwrap();
-        fs::rename(bench.path("outer/store"), bench.path("disk")).unwrap();
-        leaves_for_good(&bench, "results .", "seeds").expect(0).says("2 passed");
-    }
+fn a_blob_that_is_adopted_lasts_though_its_writer_was_killed_before_it_synced() {
+    let bench = bench_with("-c true");
+    bench.tidelock("sweep s.yaml --seeds 1..2 --store disk").expect(0);
+    bench.store("disk").rewrite(|body| matches!(body, tidelock_ledger::Body::Named(_)));
+    leaves_for_good(&bench, "collect .", "blobs").expect(0);
+    bench.tidelock("results disk").says("2 passed");
 }
 
 #[test]

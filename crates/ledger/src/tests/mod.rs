@@ -1,2 +1,3 @@
 mod folds;
+mod format;
 mod journal;

@@ -16,8 +16,6 @@ use super::folder::{Folder, is_absence};
 
 pub(crate) const JOURNAL: &str = "ledger.journal";
 const PAGE_BYTES: u64 = 1 << 20;
-/// How many facts a frame has in a journal that is written anew.
-const FRAME_FACTS: usize = 1000;
 
 #[derive(Clone)]
 pub(super) struct FileJournal(Arc<Shared>);
@@ -134,9 +132,7 @@ impl Shared {
             self.folder.write(&kept, keep).map_err(self.cannot("keep a copy of"))?;
         }
         records.extend(additions.iter().map(|fact| fact.encode().into()));
-        let fill = |mut file: File| {
-            io::Write::write_all(&mut file, &Journal::encode(records.chunks(FRAME_FACTS)))
-        };
+        let fill = |mut file: File| io::Write::write_all(&mut file, &Journal::encode(&records));
         self.folder.write(JOURNAL, fill).map_err(self.cannot("write"))?;
         *self.open.lock().unwrap_or_else(PoisonError::into_inner) = Open::NotYet;
         Ok(())

@@ -102,6 +102,15 @@ impl Objects for Folder {
         self.on_a_thread("write", key, put).await
     }
 
+    /// Its bytes were synced before it had a name.
+    async fn sync(&self, key: &str) -> Result<()> {
+        let sync = |folder: &Self, key: &str| {
+            let mut way = key.match_indices('/').map(|(end, _)| &key[..end]).chain([""]);
+            way.try_for_each(|path| folder.0.directory(path)?.as_file().sync_all())
+        };
+        self.on_a_thread("sync", key, sync).await
+    }
+
     async fn get(&self, key: &str, range: Range<u64>) -> Result<Option<Found>> {
         let open = |folder: &Self, key: &str| match folder.0.file(key) {
             Err(error) if is_absence(&error) => Ok(None),

@@ -22,6 +22,9 @@ pub(crate) trait Objects: Send + Sync {
     /// Returns once the object is durable.
     async fn put(&self, key: &str, content: Content) -> Result<()>;
 
+    /// Makes an object durable that has been read, and whose writer may have been killed.
+    async fn sync(&self, key: &str) -> Result<()>;
+
     /// As much of `range` as the object has.
     async fn get(&self, key: &str, range: Range<u64>) -> Result<Option<Found>>;
 

@@ -40,16 +40,20 @@ pub fn endpoints(location: &str) -> Result<Vec<StoreEndpoint>> {
         None => vec![builder],
         Some(list) => list.split(',').map(|it| at(builder.clone(), it)).collect::<Result<_>>()?,
     };
-    // With none of these the client would keep asking a cloud's metadata service, wherever it runs.
-    let is_set = |name| std::env::var_os(name).is_some();
-    if !CREDENTIAL_SOURCES.into_iter().any(is_set) {
-        return Err(Error::refused("there are no credentials for the store", HELP));
-    }
+    require_credentials(|name| std::env::var_os(name).is_some())?;
     let build = |builder: AmazonS3Builder| -> Result<StoreEndpoint> {
         let bucket = Arc::new(builder.build().map_err(|error| Error::refused(error, HELP))?);
         Ok(StoreEndpoint::below(bucket, url.path().into()))
     };
     builders.into_iter().map(build).collect()
+}
+
+/// With none of the variables the client would keep asking a cloud's metadata service, wherever it runs.
+fn require_credentials(is_set: impl Fn(&str) -> bool) -> Result<()> {
+    match CREDENTIAL_SOURCES.into_iter().any(is_set) {
+        true => Ok(()),
+        false => Err(Error::refused("there are no credentials for the store", HELP)),
+    }
 }
 
 fn at(builder: AmazonS3Builder, endpoint: &str) -> Result<AmazonS3Builder> {
@@ -67,4 +71,13 @@ fn at(builder: AmazonS3Builder, endpoint: &str) -> Result<AmazonS3Builder> {
 
 fn is_free_of_secrets(url: &Url) -> bool {
     url.username().is_empty() && url.password().is_none() && url.query().is_none()
+}
+
+#[test]
+fn a_store_with_no_credentials_is_refused() {
+    let refusal = require_credentials(|name| ["AWS_ENDPOINT", "AWS_REGION"].contains(&name));
+    assert!(
+        matches!(refusal, Err(Error::Refused { problem, .. }) if problem.contains("no credentials"))
+    );
+    assert!(require_credentials(|name| name == "AWS_ACCESS_KEY_ID").is_ok());
 }

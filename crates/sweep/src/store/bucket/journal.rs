@@ -279,3 +279,10 @@ impl Log for ObjectJournal {
         Ok(())
     }
 }
+
+#[test]
+fn the_encoding_is_that_of_its_number() {
+    let head = "tidelock journal object 1\n00000000000000000000000000000000 e572dff82304700b\n";
+    assert_eq!(encode(Id([0; 16]), &[]), [head.as_bytes(), &Fact::encode_all(&[])].concat());
+    assert_eq!(key(7), "journal/000000000007");
+}

@@ -68,6 +68,11 @@ impl Objects for Bucket {
         Ok(())
     }
 
+    /// A bucket shows no object that is not durable.
+    async fn sync(&self, _key: &str) -> Result<()> {
+        Ok(())
+    }
+
     async fn get(&self, key: &str, range: Range<u64>) -> Result<Option<Found>> {
         if range.is_empty() {
             return Err(Error::Damaged(key.into()));

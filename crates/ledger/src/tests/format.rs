@@ -1,0 +1,124 @@
+//! `format-1.txt` is a sample of every kind of fact, and of a journal, in hexadecimal. Stores hold such bytes,
+//! so a line may be added to it, and none may ever change.
+
+use crate::*;
+
+const SAMPLE: &str = include_str!("format-1.txt");
+
+fn events() -> Vec<Event> {
+    let hash = Hash::of(b"digest");
+    let ran = |outcome| Ran {
+        digest: hash,
+        outcome,
+        failures: vec!["a: exited with 1".into()],
+        sometimes: vec![("a leader".into(), true)],
+        consequences: vec![("b: hung".into(), "a: exited with 1".into())],
+        allowed: vec![("a crash".into(), 2)],
+        view: Some(Hash::of(b"view")),
+        keeps_trace: true,
+        is_rerun: false,
+        wants_rerun: true,
+        worker: "vm/7".into(),
+        took_ms: 300,
+        run_ms: 200,
+        cpu_us: 100_000,
+        moments: vec![Moment { kind: 1, at_ns: 2, host: 3 }],
+    };
+    let outcomes = [
+        Outcome::Passed,
+        Outcome::Failed,
+        Outcome::Stopped,
+        Outcome::Unchecked,
+        Outcome::Undecided,
+    ];
+    let others = [
+        Event::Waiting { question: 2, path: b"/a".into() },
+        Event::Strayed { question: 1, path: b"/b".into() },
+        Event::NoResult {
+            reason: "died".into(),
+            worker: 7,
+            is_machines_fault: true,
+            lacks_control: false,
+            run_ms: 9,
+        },
+        Event::Inherited,
+        Event::TookOver { worker: 7 },
+        Event::Survived { worker: 8 },
+        Event::SetAside("poison".into()),
+        Event::Postponed("full".into()),
+        Event::Forgiven(vec![AttemptId { started_ms: 1, nonce: 2 }]),
+    ];
+    outcomes.map(ran).map(Event::Ran).into_iter().chain(others).collect()
+}
+
+fn facts() -> Vec<Fact> {
+    let (sweep, blob, copy, loss) =
+        (Hash::of(b"sweep"), Hash::of(b"blob"), Id([1; 16]), Id([2; 16]));
+    let run = RunId { seed: 41, branches: vec![(5, Some(6)), (7, None)] };
+    let order = |runs| {
+        Body::Order(Order {
+            id: Id([3; 16]),
+            user: "ann".into(),
+            runs,
+            policy: "{}".into(),
+            build: Some(blob),
+            placed_ms: 4,
+        })
+    };
+    let held = Held { run: run.clone(), digest: sweep, has_failed: true, range: 8..90, hash: blob };
+    let skipped = SkippedJournal { keeper: "c".into(), founding: "f".into() };
+    let id = AttemptId { started_ms: 1_799_000_000_000, nonce: 77 };
+    let attempts =
+        events().into_iter().map(|event| Body::Attempt(Attempt { run: run.clone(), id, event }));
+    let of_sweep = [
+        Body::Named(Naming { name: "nightly".into(), scenario: "/s.yaml".into(), start: 5 }),
+        order(Runs::Seeds(vec![(1, 1000)])),
+        order(Runs::Chosen(vec![run.clone()])),
+        Body::Withdrawn { orders: vec![Id([3; 16])] },
+        Body::Inputs { runs: vec![run.clone()], listing: "{}".into() },
+        Body::Offered { listing: "{}".into() },
+        Body::Blob(Blob { hash: blob, bytes: 90, runs: vec![held] }),
+        Body::Copy(BlobCopy { id: copy, shelf: "s1".into(), blob, bytes: 90 }),
+        Body::Lost { copy, loss, problem: "rotten".into() },
+        Body::Found { copy, loss },
+        Body::Delete { copy, reason: Reason::Spare },
+        Body::Delete { copy, reason: Reason::Expired },
+        Body::Deleted { copy },
+        Body::Large { input: blob, topic: Topic::Catalog },
+        Body::Large { input: blob, topic: Topic::Inputs(sweep) },
+        Body::Large { input: blob, topic: Topic::Runs(sweep) },
+    ];
+    let of_fleet = [
+        Body::JournalSkipped(skipped.clone()),
+        Body::JournalMerged(skipped.clone()),
+        Body::JournalGivenUp(skipped),
+        Body::ShelfJoined { name: "s1".into(), address: "a:7410".into() },
+        Body::ShelfRetired { name: "s1".into() },
+    ];
+    let of_sweep = attempts.chain(of_sweep).map(|body| Fact::of_sweep(sweep, body));
+    of_sweep.chain(of_fleet.map(Fact::of_fleet)).collect()
+}
+
+fn hex(bytes: &[u8]) -> String {
+    bytes.iter().map(|byte| format!("{byte:02x}")).collect()
+}
+
+#[test]
+fn the_encoding_is_that_of_its_number() {
+    let (folder, facts) = (tempfile::tempdir().unwrap(), facts());
+    let path = folder.path().join("journal");
+    Journal::open(&path).unwrap().append(&["one", "two"]).unwrap();
+    let encodings =
+        [std::fs::read(path).unwrap()].into_iter().chain(facts.iter().map(Fact::encode));
+    let now = String::from_iter(encodings.map(|bytes| hex(&bytes) + "\n"));
+    assert!(now == SAMPLE, "the encoding is now:\n{now}");
+    assert!(facts.iter().all(|fact| Fact::decode(&fact.encode()).unwrap() == *fact));
+}
+
+#[test]
+fn a_fact_has_only_one_encoding_and_a_newer_one_is_refused() {
+    let bytes = Fact::of_fleet(Body::ShelfRetired { name: "s".into() }).encode();
+    let padded = [&bytes[..3], &[0x81, 0], &bytes[4..]].concat();
+    let others = [padded, [&bytes[..], &[0]].concat(), [&[FORMAT + 1], &bytes[1..]].concat()];
+    assert!(others.iter().all(|bytes| matches!(Fact::decode(bytes), Err(Error::Refused(_)))));
+}

@@ -1,0 +1,179 @@
+//! A store in an S3 bucket, with no fleet.
+
+use std::fs;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+
+use tidelock_tests::bucket::Bucket;
+use tidelock_tests::sweeps::by_seed;
+use tidelock_tests::{Bench, Ended, alone, execute};
+
+const STORE: &str = "s3://bucket/store";
+const SWEEP: &str = "sweep s.yaml --store s3://bucket/store --jobs 1 --rerun-percent 0 --seeds";
+
+struct Rig {
+    bench: Bench,
+    bucket: Bucket,
+}
+
+impl Rig {
+    /// With the scenario `s.yaml`, which reads an empty file and one that is not.
+    fn new() -> Self {
+        let bench = Bench::default();
+        bench.write("s.yaml", alone("/bin/cat", "/scenario/conf /scenario/empty"));
+        bench.write("conf", "text");
+        bench.write("empty", "");
+        Self { bench, bucket: Bucket::start() }
+    }
+
+    fn command(&self, arguments: &str) -> std::process::Command {
+        let mut command = self.bench.command(arguments.split(' '));
+        self.bucket.admit(&mut command);
+        command
+    }
+
+    fn tidelock(&self, arguments: &str) -> Ended {
+        execute(&mut self.command(arguments))
+    }
+
+    fn finished(&self) -> Vec<u64> {
+        by_seed(&self.tidelock(&format!("results {STORE} --json")).expect(0)).into_keys().collect()
+    }
+
+    fn keys(&self, folder: &str) -> Vec<String> {
+        let prefix = format!("store/{folder}/");
+        self.bucket.state().objects.keys().filter(|key| key.starts_with(&prefix)).cloned().collect()
+    }
+}
+
+#[test]
+fn commands_that_write_at_once_lose_nothing() {
+    let rig = Rig::new();
+    std::thread::scope(|scope| {
+        for seeds in ["1..30", "20..50", "40..60"] {
+            scope.spawn(|| rig.tidelock(&[SWEEP, seeds].join(" ")).expect(0));
+        }
+    });
+    assert!(rig.finished().into_iter().eq(1..=60));
+    rig.tidelock(&format!("collect {STORE}")).expect(0);
+    rig.tidelock(&format!("verify {STORE}")).expect(0);
+    fs::remove_dir_all(rig.bench.path(Bench::CACHE)).unwrap();
+    rig.tidelock(&format!("sweep --store {STORE} --seeds 61")).expect(0);
+    rig.tidelock(&format!("fetch {STORE} --seed 25 --out run --bundle bundle")).expect(0);
+    rig.tidelock("replay bundle").expect(0).says("identical");
+}
+
+#[test]
+fn a_conflict_on_any_conditional_write_is_tried_again() {
+    let (rig, mut is_due) = (Rig::new(), false);
+    rig.bucket.state().hook = Box::new(move |request| {
+        is_due ^= request.headers.contains_key("if-none-match");
+        (is_due && request.headers.contains_key("if-none-match"))
+            .then_some((409, "ConditionalRequestConflict"))
+    });
+    rig.tidelock(&format!("{SWEEP} 1..2")).expect(0);
+    assert_eq!(rig.finished(), [1, 2]);
+}
+
+#[test]
+fn a_listing_goes_on_from_the_page_that_failed() {
+    let (rig, pages) = (Rig::new(), Arc::new(AtomicUsize::new(0)));
+    (1..=8).for_each(|seed| _ = rig.tidelock(&format!("{SWEEP} {seed}")).expect(0));
+    // A listing that started over would never get past the fifth page.
+    let counted = pages.clone();
+    rig.bucket.state().page_keys = 1;
+    rig.bucket.state().hook = Box::new(move |request| {
+        (request.method == "LIST" && counted.fetch_add(1, Relaxed) % 6 == 5)
+            .then_some((503, "SlowDown"))
+    });
+    assert!(rig.finished().into_iter().eq(1..=8));
+    assert!(pages.load(Relaxed) > 20);
+}
+
+#[test]
+fn a_wrong_key_or_bucket_is_refused_after_one_request() {
+    for (code, advice) in
+        [(None, "refuses the key"), (Some((404, "NoSuchBucket")), "no such bucket")]
+    {
+        let (rig, requests) = (Rig::new(), Arc::new(AtomicUsize::new(0)));
+        let counted = requests.clone();
+        rig.bucket.state().hook = Box::new(move |_| (counted.fetch_add(1, Relaxed), code).1);
+        execute(rig.command(&format!("{SWEEP} 1")).env("AWS_ACCESS_KEY_ID", "wrong"))
+            .expect(2)
+            .says(advice);
+        assert_eq!(requests.load(Relaxed), 1);
+    }
+}
+
+#[test]
+fn only_verify_and_fetch_read_traces_and_a_key_that_can_read_is_enough() {
+    let rig = Rig::new();
+    // Too large for one request.
+    rig.bench.write("s.yaml", alone("/bin/dd", "if=/dev/urandom of=data bs=1M count=40"));
+    rig.tidelock(&format!("{SWEEP} 1..2")).expect(0);
+    let reads_traces = |arguments: &str| {
+        rig.bucket.state().served.clear();
+        rig.tidelock(&arguments.replace("STORE", STORE)).expect(0);
+        rig.bucket
+            .state()
+            .served
+            .iter()
+            .any(|(method, key)| method == "GET" && key.contains("/blobs/"))
+    };
+    assert!(!reads_traces("collect STORE"));
+    rig.bucket.state().hook = Box::new(|request| {
+        (!["GET", "LIST"].contains(&&*request.method)).then_some((403, "AccessDenied"))
+    });
+    for arguments in
+        ["results STORE", "report STORE --out page.html", "sweep --store STORE --rerun-percent 0"]
+    {
+        assert!(!reads_traces(arguments), "{arguments}");
+    }
+    assert!(reads_traces("verify STORE") && reads_traces("fetch STORE --seed 2 --out run"));
+    let blob = rig.keys("blobs").remove(0);
+    rig.bucket.state().objects.get_mut(&blob).unwrap()[999] ^= 1;
+    rig.tidelock(&format!("verify {STORE}")).expect(1).says("is lost");
+}
+
+#[test]
+fn a_bucket_that_has_lost_its_blobs_shows_their_seeds_as_lost_until_they_are_run_again() {
+    let rig = Rig::new();
+    rig.tidelock(&format!("{SWEEP} 1..5")).expect(0);
+    let before = rig.tidelock(&format!("results {STORE} --json")).stdout;
+    rig.bucket.state().objects.retain(|key, _| !key.contains("/blobs/"));
+    assert!(rig.finished().is_empty());
+    rig.tidelock(&format!("results {STORE}")).says("5 seeds: 5 lost");
+    rig.tidelock(&format!("verify {STORE}")).expect(1).says("seed 5 is lost");
+    rig.tidelock(&format!("{SWEEP} 1..5")).expect(0);
+    assert_eq!(rig.tidelock(&format!("results {STORE} --json")).stdout, before);
+    rig.tidelock(&format!("verify {STORE}")).expect(0).says("5 runs");
+}
+
+#[test]
+fn any_object_of_the_journal_that_is_damaged_or_lost_costs_no_run() {
+    let rig = Rig::new();
+    rig.tidelock(&format!("{SWEEP} 1..2")).expect(0);
+    let keys = rig.keys("journal");
+    let whole = rig.bucket.state().objects.clone();
+    let results = || rig.tidelock(&format!("results {STORE} --json"));
+    let before = results().stdout;
+    let singles = keys.iter().flat_map(|key| [(vec![key], true), (vec![key], false)]);
+    for (struck, is_lost) in singles.chain([(keys.iter().collect(), true)]) {
+        rig.bucket.state().objects = whole.clone();
+        for &key in &struck {
+            let objects = &mut rig.bucket.state().objects;
+            if is_lost {
+                _ = objects.remove(key)
+            } else {
+                *objects.get_mut(key).unwrap().last_mut().unwrap() ^= 1
+            }
+        }
+        // Without its last object a journal is whole, as if the command had been killed before that.
+        if !is_lost || struck[0] != keys.last().unwrap() {
+            assert_ne!(results().says("journal").code, Some(0), "{struck:?}");
+        }
+        rig.tidelock(&format!("{SWEEP} 1..2 --verify")).expect(0);
+        assert_eq!(results().stdout, before, "{struck:?}");
+        rig.tidelock(&format!("verify {STORE}")).expect(0).says("2 runs");
+    }
+}

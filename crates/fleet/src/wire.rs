@@ -22,6 +22,8 @@ pub const INPUTS: &str = "/ledger/inputs";
 
 /// A header with the [`Position`]s that a client has been told of, with commas between them.
 pub const TOLD: &str = "tidelock-told";
+/// A header by which a client asks a keeper that is not elected to pass a call on to the one that is.
+pub const RELAY: &str = "tidelock-relay";
 /// The answer if the ledger has never been at one of those. The client must offer its receipts.
 pub const RECEIPTS_WANTED: StatusCode = StatusCode::PRECONDITION_REQUIRED;
 

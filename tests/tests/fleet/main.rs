@@ -115,8 +115,11 @@ fn keepers_fail() {
     rig.fleet.wait_until_whole();
     rig.round(|rig| rig.fleet.pause(Keeper(1)));
     rig.fleet.resume(Keeper(1));
-    rig.round(|rig| rig.cut(|_, server| server == Keeper(2)));
-    rig.cut(|_, _| false);
+    // One of them is the elected one, and stays so.
+    for keeper in 0..SERVERS {
+        rig.round(|rig| rig.cut(|_, server| server == Keeper(keeper)));
+        rig.cut(|_, _| false);
+    }
     rig.check();
 }
 

@@ -36,6 +36,9 @@ const MAX_RETRY_PAUSE: Duration = Duration::from_secs(1);
 /// While a keeper works on a call, it is asked so often whether it still serves.
 const PROBE_INTERVAL: Duration = Duration::from_millis(1500);
 const PROBE_TIMEOUT: Duration = Duration::from_secs(2);
+/// After no keeper has served a call, calls may be relayed for so long. The elected keeper is then
+/// sought again.
+const RELAY_TIME: Duration = Duration::from_secs(60);
 /// For a call that waits for nothing, to a keeper that says that it serves.
 const CALL_TIMEOUT: Duration = Duration::from_secs(30);
 
@@ -52,6 +55,8 @@ struct Shared {
     keepers: Vec<Server>,
     /// The keeper that served last. Calls to duties soon make this the elected one.
     favourite: AtomicUsize,
+    /// Until when keepers are asked to relay calls.
+    relay_until: std::sync::Mutex<Instant>,
     /// Held while receipts are offered.
     offering: Mutex<()>,
     restored_facts: AtomicU64,
@@ -84,6 +89,7 @@ impl Client {
             http: plan.credentials.http_client()?.build().map_err(io::Error::other)?,
             keepers: plan.keepers.clone(),
             favourite: AtomicUsize::new(0),
+            relay_until: Instant::now().into(),
             offering: Mutex::new(()),
             restored_facts: AtomicU64::new(0),
         };
@@ -124,7 +130,12 @@ impl Client {
     ) -> Result<A> {
         let body = Bytes::from(serde_json::to_vec(question).map_err(refused)?);
         let fill = |request: RequestBuilder| {
-            request.header(CONTENT_TYPE, "application/json").body(body.clone())
+            let request = request.header(CONTENT_TYPE, "application/json").body(body.clone());
+            if Instant::now() < *self.relay_until() {
+                request.header(wire::RELAY, "yes")
+            } else {
+                request
+            }
         };
         let (answer, _) = self.post(path, timeout, &fill).await?;
         // A handler that returns nothing answers with an empty body.
@@ -175,6 +186,7 @@ impl Client {
                     }
                 }
             }
+            *self.relay_until() = Instant::now() + RELAY_TIME;
             problems.sort();
             let problems = problems.join("; ");
             if strangers > keepers.len() / 2 {
@@ -192,6 +204,10 @@ impl Client {
             sleep(pause.mul_f32(0.5 + fastrand::f32() / 2.0)).await;
             pause = MAX_RETRY_PAUSE.min(pause * 2);
         }
+    }
+
+    fn relay_until(&self) -> std::sync::MutexGuard<'_, Instant> {
+        self.shared.relay_until.lock().expect("nothing panics while it is held")
     }
 
     async fn status(&self, keeper: &Server) -> Result<Status> {

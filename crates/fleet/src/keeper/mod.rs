@@ -17,6 +17,7 @@ mod merge;
 #[cfg(test)]
 mod model;
 mod peers;
+mod relay;
 mod rights;
 mod routes;
 mod sponsor;

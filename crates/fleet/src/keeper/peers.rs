@@ -15,7 +15,7 @@ use crate::wire::{self, Position};
 use crate::{Plan, Role, Server};
 
 /// A keeper that takes longer to say what it is doing counts as silent.
-const REPORT_TIMEOUT: Duration = Duration::from_secs(1);
+pub const REPORT_TIMEOUT: Duration = Duration::from_secs(1);
 const FIRST_BYTE_TIMEOUT: Duration = Duration::from_secs(20);
 /// Followed by a hash. It gives the keeper's own copy of that input.
 pub const OWN_INPUTS: &str = "/peer/inputs";
@@ -132,7 +132,7 @@ impl Call for KeepInput {
 
 #[derive(Clone)]
 pub struct Peers {
-    http: reqwest::Client,
+    pub http: reqwest::Client,
     pub all: Vec<Server>,
     pub me: KeeperIndex,
 }

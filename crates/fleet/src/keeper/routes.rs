@@ -21,7 +21,7 @@ use super::peers::{
     WhatAreYouDoing,
 };
 use super::rights::{self, forbidden};
-use super::{Keeper, merge, sponsor};
+use super::{Keeper, merge, relay, sponsor};
 use crate::wire::{self, Appended, Position, refused, unavailable};
 use crate::{Member, Role};
 
@@ -227,15 +227,22 @@ fn peer_routes() -> Router<Arc<Keeper>> {
 }
 
 /// Passes a call on to the duties, and gives their answer only if the term outlasted it.
-async fn duty(State(keeper): State<Arc<Keeper>>, request: Request) -> Answer<Response> {
+async fn duty(
+    State(keeper): State<Arc<Keeper>>,
+    Extension(sender): Extension<Member>,
+    mut request: Request,
+) -> Answer<Response> {
     let not_elected = || Failure::from(unavailable("it is not the elected keeper"));
     ledger_for(&keeper, request.headers()).await?;
     let mut offices = keeper.office.subscribe();
-    let office = offices
-        .borrow_and_update()
-        .clone()
-        .filter(|office| office.is_held())
-        .ok_or_else(not_elected)?;
+    let office = offices.borrow_and_update().clone().filter(|office| office.is_held());
+    let Some(office) = office else {
+        if !request.headers().contains_key(wire::RELAY) {
+            return Err(not_elected());
+        }
+        return Ok(relay::pass_on(&keeper.peers, &sender, request, MAX_MESSAGE_BYTES).await?);
+    };
+    relay::unwrap_caller(&mut request, sender.role)?;
     let answer = async {
         let Ok(response) = office.routes.clone().oneshot(request).await;
         office.confirm().await;

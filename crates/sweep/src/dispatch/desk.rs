@@ -74,10 +74,7 @@ impl Desk {
                 _ = ticks.tick() => self.state().dispatcher.tick(Instant::now()),
                 () = self.has_changed.notified() => {}
             }
-            let (state, now) = (&mut *self.state(), Instant::now());
-            for worker in state.dispatcher.candidates(now) {
-                state.answer(worker, now);
-            }
+            self.state().hand_out(Instant::now());
         }
     }
 
@@ -87,12 +84,23 @@ impl Desk {
 }
 
 impl State {
-    fn answer(&mut self, worker: WorkerId, now: Instant) {
-        if let Some(answer) = self.dispatcher.answer(worker, now) {
-            let (_, sender) = self.calls.remove(&worker).expect("the call was open");
-            // If the worker has hung up, its next call hands the job back, or else the lease ends.
-            sender.send(answer).ok();
+    fn hand_out(&mut self, now: Instant) {
+        if self.dispatcher.has_work(now) {
+            for worker in self.dispatcher.asking() {
+                if self.answer(worker, now) && !self.dispatcher.has_work(now) {
+                    break;
+                }
+            }
         }
+    }
+
+    /// Returns whether there was anything to say.
+    fn answer(&mut self, worker: WorkerId, now: Instant) -> bool {
+        let Some(answer) = self.dispatcher.answer(worker, now) else { return false };
+        let (_, sender) = self.calls.remove(&worker).expect("the call was open");
+        // If the worker has hung up, its next call hands the job back, or else the lease ends.
+        sender.send(answer).ok();
+        true
     }
 }
 

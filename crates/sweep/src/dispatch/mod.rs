@@ -17,8 +17,11 @@ mod desk;
 mod messages;
 mod office;
 mod roster;
+mod share;
 mod size;
 mod standing;
+#[cfg(test)]
+mod tests;
 mod window;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -30,7 +33,6 @@ use tidelock_ledger::Fact;
 use tokio::time::Instant;
 
 use self::agenda::{Agenda, LaneState, REPAIRS};
-use self::choose::Asker;
 pub(crate) use self::desk::Desk;
 pub use self::messages::{
     Allowed, Answer, Assignment, Call, JobId, Obstacle, Overview, Profile, Report, Share, Standing,
@@ -43,18 +45,14 @@ pub(crate) use self::size::JOB_TIME;
 use self::window::Window;
 use crate::Activity;
 use crate::backpressure::RecentTime;
-use crate::blame;
 use crate::feed::{News, SharedFold};
 use crate::history::Need;
-use crate::job::{Job, MAX_LEASE, Order, OrderId, Purpose, WorkerId};
+use crate::job::{MAX_LEASE, Order, OrderId, Purpose, WorkerId};
 
 /// How often [`Dispatcher::tick`] is to be called.
 const TICK: Duration = Duration::from_millis(100);
 /// A tick that is this late shows that the dispatcher itself has stood still.
 const STALL: Duration = Duration::from_millis(500);
-/// A new dispatcher leaves standing orders alone for a lease, or at most this long, so that workers
-/// can tell it which jobs they have.
-const MAX_GRACE: Duration = Duration::from_secs(10);
 
 /// Whom a dispatcher serves.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -309,17 +307,16 @@ impl Dispatcher {
             && now - lease.renewed < term / 2
     }
 
-    /// The workers that ask for a job, if there may be one for any of them.
-    pub fn candidates(&mut self, now: Instant) -> Vec<WorkerId> {
-        let has_work = !self.lanes_by_share(now).is_empty() || !self.overdue.is_empty();
-        if has_work { self.roster.asking() } else { Vec::new() }
+    /// The workers that ask for a job, in the order in which to answer them.
+    pub fn asking(&self) -> Vec<WorkerId> {
+        self.roster.asking()
     }
 
     /// Answers the worker's open call, if there is anything to say.
     pub fn answer(&mut self, worker: WorkerId, now: Instant) -> Option<Answer> {
         let member = self.roster.member(worker);
         let wish = member.open_call?;
-        let is_overtaken = |job: &JobId| self.is_overtaken(&self.leases[job], member);
+        let is_overtaken = |job: &JobId| self.is_overtaken(&self.leases[job]);
         let overtaken = Vec::from_iter(member.jobs.iter().copied().filter(is_overtaken));
         let job = match wish {
             Wish::Job { free_bytes } => self.assign(worker, free_bytes, now),
@@ -337,128 +334,23 @@ impl Dispatcher {
         self.roster.close_call(worker, now);
     }
 
-    /// Whether other workers have given every run of the job what the job is for.
-    fn is_overtaken(&self, lease: &Lease, member: &Member) -> bool {
+    /// Whether other workers have given every run of the job what the job is for. A worker that has
+    /// just committed its own results is left to end the job by itself.
+    fn is_overtaken(&self, lease: &Lease) -> bool {
         let Assignment { sweep, job, .. } = &lease.assignment;
         let need = match job.purpose {
             Purpose::Run => Need::Result,
             Purpose::Rerun => Need::Rerun,
             _ => return false,
         };
+        let holder = &self.roster.member(lease.worker).profile.name;
         job.runs().all(|run| {
             let history = self.agendas[sweep].history(run);
-            let mut latest =
+            let mut alike =
                 history.results().filter(|result| result.is_rerun == (need == Need::Rerun));
             history.need(&job.policy) != Some(need)
                 && history.results().next().is_some()
-                && latest.all(|result| result.worker != member.profile.name)
+                && alike.all(|result| result.worker != *holder)
         })
-    }
-
-    fn assign(&mut self, worker: WorkerId, free_bytes: u64, now: Instant) -> Option<Assignment> {
-        let member = self.roster.member(worker);
-        let is_trial = |job| self.leases[job].assignment.job.is_trial();
-        if member.jobs.iter().any(is_trial) || !self.roster.has_processor_for(member) {
-            return None;
-        }
-        let has_room =
-            self.scope == Scope::Process || self.window.has_room(self.leases.len() as u64);
-        let mut chosen = None;
-        for (sweep, order) in self.lanes_by_share(now) {
-            if !self.may_serve(worker, sweep, order, now) {
-                continue;
-            }
-            let agenda = self.agendas.get_mut(&sweep).expect("it is active");
-            let (member, terms) = (self.roster.member(worker), &agenda.lanes[&order].terms.clone());
-            let run_bytes = agenda.costs.memory_bytes.value as u64;
-            // Smaller jobs must not take the memory as it comes free, or this one would never fit.
-            if run_bytes > free_bytes && agenda.lanes[&order].queued() > 0 {
-                return None;
-            }
-            let asker = Asker { member, roster: &self.roster, sweep, terms, run_bytes, now };
-            let job = agenda.take_again(order, &asker);
-            let job = job.or_else(|| has_room.then(|| agenda.take_fresh(order, &asker))?);
-            self.pardons.extend(agenda.resume_postponed(order, &asker));
-            if let Some(job) = job {
-                let (id, store, build) =
-                    (fastrand::u64(..), agenda.name.clone(), terms.build.clone());
-                chosen = Some(Assignment {
-                    id,
-                    sweep,
-                    store,
-                    order,
-                    build,
-                    memory_bytes: run_bytes,
-                    job,
-                });
-                break;
-            }
-        }
-        let assignment =
-            chosen.or_else(|| has_room.then(|| self.backup(worker, free_bytes, now))?)?;
-        self.lease(worker, assignment.clone(), now);
-        Some(assignment)
-    }
-
-    fn may_serve(&self, worker: WorkerId, sweep: Hash, order: OrderId, now: Instant) -> bool {
-        let (member, agenda) = (self.roster.member(worker), &self.agendas[&sweep]);
-        let run_bytes = agenda.costs.memory_bytes.value as u64;
-        let is_fit = |terms| member.profile.refusal(terms, run_bytes).is_none();
-        agenda.lanes.get(&order).is_some_and(|lane| is_fit(&lane.terms))
-            && member.rests.get(&sweep).is_none_or(|&until| until <= now)
-    }
-
-    /// A copy of a slow job, for a worker that has nothing else to do.
-    fn backup(&self, worker: WorkerId, free_bytes: u64, now: Instant) -> Option<Assignment> {
-        let may_race = |lease: &&Lease| {
-            let Assignment { sweep, order, memory_bytes, job, .. } = &lease.assignment;
-            let agenda = &self.agendas[sweep];
-            let is_open =
-                |run| agenda.holders(run) == 1 && !blame::has_tried(&agenda.history(run), worker);
-            lease.worker != worker
-                && *memory_bytes <= free_bytes
-                && self.may_serve(worker, *sweep, *order, now)
-                && job.runs().all(is_open)
-                && !self.is_overtaken(lease, self.roster.member(worker))
-        };
-        let slow =
-            &self.overdue.iter().filter_map(|job| self.leases.get(job)).find(may_race)?.assignment;
-        let job = Job { is_backup: true, ..slow.job.clone() };
-        Some(Assignment { id: fastrand::u64(..), job, ..slow.clone() })
-    }
-
-    /// The orders that may have a job, and first those of the user who has the fewest. Among one
-    /// user's orders, the same holds. Between equals, the one that has waited longest is first.
-    fn lanes_by_share(&mut self, now: Instant) -> Vec<(Hash, OrderId)> {
-        let mut lanes = Vec::new();
-        self.active.retain(|sweep| {
-            let agenda = self.agendas.get_mut(sweep).expect("it is active");
-            let Some(began) = agenda.awake_since else { return false };
-            let mut is_active = false;
-            for order in Vec::from_iter(agenda.lanes.keys().copied()) {
-                let lane = &agenda.lanes[&order];
-                let grace = MAX_GRACE.min(lane.terms.policy.lease);
-                if lane.state == LaneState::Inherited && now < began + grace {
-                    is_active = true;
-                    continue;
-                }
-                if lane.state != LaneState::Open {
-                    agenda.open(order);
-                    let runs = agenda.job_runs(order);
-                    let bytes = agenda.costs.bytes.value * runs as f64;
-                    self.window.expect(agenda.costs.time_of(runs), bytes, now);
-                }
-                let lane = &agenda.lanes[&order];
-                if lane.queued() > 0 || !agenda.postponed.is_empty() {
-                    let user = self.user_jobs.get(&lane.terms.user).copied().unwrap_or_default();
-                    let jobs = self.order_jobs.get(&order).copied().unwrap_or(0);
-                    lanes.push(((user, jobs, lane.turn), *sweep, order));
-                    is_active = true;
-                }
-            }
-            is_active
-        });
-        lanes.sort();
-        lanes.into_iter().map(|(_, sweep, order)| (sweep, order)).collect()
     }
 }

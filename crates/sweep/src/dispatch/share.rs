@@ -1,0 +1,145 @@
+//! Whose job a worker gets next: the users' fair shares, within the window, and else a slow job to race.
+
+use std::time::Duration;
+
+use tidelock_inputs::Hash;
+use tokio::time::Instant;
+
+use super::agenda::LaneState;
+use super::choose::Asker;
+use super::{Assignment, Dispatcher, Lease, Scope};
+use crate::blame;
+use crate::job::{Job, OrderId, Purpose, WorkerId};
+
+/// A new dispatcher leaves standing orders alone for a lease, or at most this long, so that workers
+/// can tell it which jobs they have.
+const MAX_GRACE: Duration = Duration::from_secs(10);
+
+impl Dispatcher {
+    /// Whether there may be a job for any worker. While there is none, no worker need be considered.
+    pub fn has_work(&mut self, now: Instant) -> bool {
+        let lanes = self.lanes_by_share(now);
+        let passes_window = |(sweep, order): &(Hash, OrderId)| {
+            let agenda = &self.agendas[sweep];
+            !agenda.lanes[order].again.is_empty() || !agenda.postponed.is_empty()
+        };
+        self.has_room() && !(lanes.is_empty() && self.overdue.is_empty())
+            || lanes.iter().any(passes_window)
+    }
+
+    fn has_room(&self) -> bool {
+        self.scope == Scope::Process || self.window.has_room(self.leases.len() as u64)
+    }
+
+    pub(super) fn assign(
+        &mut self,
+        worker: WorkerId,
+        free_bytes: u64,
+        now: Instant,
+    ) -> Option<Assignment> {
+        let member = self.roster.member(worker);
+        let is_trial = |job| self.leases[job].assignment.job.is_trial();
+        if member.jobs.iter().any(is_trial) || !self.roster.has_processor_for(member) {
+            return None;
+        }
+        let has_room = self.has_room();
+        let mut chosen = None;
+        for (sweep, order) in self.lanes_by_share(now) {
+            if !self.may_serve(worker, sweep, order, now) {
+                continue;
+            }
+            let agenda = self.agendas.get_mut(&sweep).expect("it is active");
+            let (member, terms) = (self.roster.member(worker), &agenda.lanes[&order].terms.clone());
+            let run_bytes = agenda.costs.memory_bytes.value as u64;
+            // Smaller jobs must not take the memory as it comes free, or this one would never fit.
+            if run_bytes > free_bytes && agenda.lanes[&order].queued() > 0 {
+                return None;
+            }
+            let asker = Asker { member, roster: &self.roster, sweep, terms, run_bytes, now };
+            let job = agenda.take_again(order, &asker);
+            let job = job.or_else(|| has_room.then(|| agenda.take_fresh(order, &asker))?);
+            self.pardons.extend(agenda.resume_postponed(order, &asker));
+            if let Some(job) = job {
+                let (id, store, build) =
+                    (fastrand::u64(..), agenda.name.clone(), terms.build.clone());
+                chosen = Some(Assignment {
+                    id,
+                    sweep,
+                    store,
+                    order,
+                    build,
+                    memory_bytes: run_bytes,
+                    job,
+                });
+                break;
+            }
+        }
+        let assignment =
+            chosen.or_else(|| has_room.then(|| self.backup(worker, free_bytes, now))?)?;
+        self.lease(worker, assignment.clone(), now);
+        Some(assignment)
+    }
+
+    fn may_serve(&self, worker: WorkerId, sweep: Hash, order: OrderId, now: Instant) -> bool {
+        let (member, agenda) = (self.roster.member(worker), &self.agendas[&sweep]);
+        let run_bytes = agenda.costs.memory_bytes.value as u64;
+        let is_fit = |terms| member.profile.refusal(terms, run_bytes).is_none();
+        agenda.lanes.get(&order).is_some_and(|lane| is_fit(&lane.terms))
+            && member.rests.get(&sweep).is_none_or(|&until| until <= now)
+    }
+
+    /// A copy of a slow job, for a worker that has nothing else to do.
+    fn backup(&self, worker: WorkerId, free_bytes: u64, now: Instant) -> Option<Assignment> {
+        let may_race = |lease: &&Lease| {
+            let Assignment { sweep, order, memory_bytes, job, .. } = &lease.assignment;
+            let agenda = &self.agendas[sweep];
+            let is_open =
+                |run| agenda.holders(run) == 1 && !blame::has_tried(&agenda.history(run), worker);
+            lease.worker != worker
+                && matches!(job.purpose, Purpose::Run | Purpose::Rerun)
+                && *memory_bytes <= free_bytes
+                && self.may_serve(worker, *sweep, *order, now)
+                && job.runs().all(is_open)
+                && !self.is_overtaken(lease)
+        };
+        let slow =
+            &self.overdue.iter().filter_map(|job| self.leases.get(job)).find(may_race)?.assignment;
+        let job = Job { is_backup: true, ..slow.job.clone() };
+        Some(Assignment { id: fastrand::u64(..), job, ..slow.clone() })
+    }
+
+    /// The orders that may have a job, and first those of the user who has the fewest. Among one
+    /// user's orders, the same holds. Between equals, the one that has waited longest is first.
+    fn lanes_by_share(&mut self, now: Instant) -> Vec<(Hash, OrderId)> {
+        let mut lanes = Vec::new();
+        self.active.retain(|sweep| {
+            let agenda = self.agendas.get_mut(sweep).expect("it is active");
+            let Some(began) = agenda.awake_since else { return false };
+            let mut is_active = false;
+            for order in Vec::from_iter(agenda.lanes.keys().copied()) {
+                let lane = &agenda.lanes[&order];
+                let grace = MAX_GRACE.min(lane.terms.policy.lease);
+                if lane.state == LaneState::Inherited && now < began + grace {
+                    is_active = true;
+                    continue;
+                }
+                if lane.state != LaneState::Open {
+                    agenda.open(order);
+                    let runs = agenda.job_runs(order);
+                    let bytes = agenda.costs.bytes.value * runs as f64;
+                    self.window.expect(agenda.costs.time_of(runs), bytes, now);
+                }
+                let lane = &agenda.lanes[&order];
+                if lane.queued() > 0 || !agenda.postponed.is_empty() {
+                    let user = self.user_jobs.get(&lane.terms.user).copied().unwrap_or_default();
+                    let jobs = self.order_jobs.get(&order).copied().unwrap_or(0);
+                    lanes.push(((user, jobs, lane.turn), *sweep, order));
+                    is_active = true;
+                }
+            }
+            is_active
+        });
+        lanes.sort();
+        lanes.into_iter().map(|(_, sweep, order)| (sweep, order)).collect()
+    }
+}

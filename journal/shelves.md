@@ -18,7 +18,22 @@ A prototype stored parts of 8 MiB on one machine, without TLS.
 | SeaweedFS 4.18 | 16 to 20 | It confirmed 101 writes with no `fsync`, even when told to sync |
 | **nginx's WebDAV, on synchronous folders** | 1 to 3 for each copy | Chosen. After a power cut it had 20 of 20 runs, and with plain folders none |
 
-TIMING
+## Against Ceph
+
+`tidelock cluster --workers 4` of `77cac5d` and of `24a6b8a9`, both built for release, took turns on one machine of 32 cores with one virtual disk. Other work kept its load at 49 to 71, so the rates are
+low and noisy. Each swept 32 seeds that write 24 MiB of random bytes, and then 3,000 of `bench/tiny.yaml`, with `--rerun-percent 0`. The servers' CPU is that of every process but the workers and the submitter.
+
+| | Ceph and NATS: three copies, no TLS | shelves and keepers: two copies, TLS |
+|---|---|---|
+| ready after, s | 20.7, 19.7, 22.8 | 1.4, 1.9, 1.2 |
+| large seeds, MB/s | 45, 41, 41 | 197, 186, 227 |
+| servers' CPU, ms/MB | 47.6, 43.4, 45.4 | 12.0, 13.4, 10.8 |
+| tiny seeds a second | 148, 140, 142 | 203, **102**, 207 |
+| servers' CPU, ms for each tiny seed | 5.5, 6.3, 6.7 | 4.3, 6.1, 3.9 |
+
+An earlier run of Ceph alone gave 60 MB/s and 223 tiny seeds a second, so **for tiny seeds no gain is shown**. We don't know why the one run was slow. Half of their cost is etcd's, and a third the keepers'.
+nginx took 4.3 to 5.5 ms/MB for each copy, where the prototype took 1 to 3. That now includes TLS and the audit's reading, and Ceph's figure has doubled on this busy machine too.
+The gains of two copies for three, of no read-back, and of nginx for Ceph were not measured apart, except in the table above.
 
 ## nginx's settings
 

@@ -31,8 +31,8 @@ pub struct Plan {
     pub last: u64,
     #[arg(long)]
     pub store: String,
-    #[arg(long)]
-    pub queue: Option<String>,
+    #[arg(long, value_name = "FLEET.json")]
+    pub fleet: Option<PathBuf>,
     // Checks a sweep that screens, as the one of 6,000 seeds in journal/hunt.md did. Off because
     // passing seeds then have no trace to check. Turn it on if the store can't take every trace.
     // Gain not measured.

@@ -51,12 +51,11 @@ impl Client<'_> {
     /// Returns whether it saw the sweep to its end.
     pub fn sweep(&self, last: u64, attaches: bool) -> Result<bool> {
         let Plan { first, screens, .. } = *self.plan;
-        let mut command = self.tidelock("sweep");
+        let mut command = self.on_store("sweep");
         if !attaches {
             command.arg(&self.plan.scenario);
         }
         command.args(["--seeds", &format!("{first}..{last}"), "--store", &self.plan.store]);
-        command.args(self.plan.queue.iter().flat_map(|queue| ["--queue", queue]));
         command.args(screens.then_some("--keep-failing-only")).args(&self.plan.sweep_options);
         let ended =
             self.ask(&mut command, |_| Ok(Request::Sweep { first, last, screens, attaches }))?;
@@ -65,13 +64,13 @@ impl Client<'_> {
     }
 
     pub fn results(&self) -> Result<Vec<Line>> {
-        let mut command = self.tidelock("results");
+        let mut command = self.on_store("results");
         command.args([&self.plan.store, "--json", "--all"]);
         self.ask(&mut command, |ended| ended.lines().map(Request::Results))?.lines()
     }
 
     pub fn fetch(&self, seed: u64) -> Result<()> {
-        let mut command = self.tidelock("fetch");
+        let mut command = self.on_store("fetch");
         self.make_run(command.arg(&self.plan.store), seed, |left| Request::Fetch { seed, left })
     }
 
@@ -82,11 +81,11 @@ impl Client<'_> {
     }
 
     pub fn collect(&self) -> Result<()> {
-        self.ask(self.tidelock("collect").arg(&self.plan.store), |_| Ok(Request::Collect)).map(drop)
+        self.ask(self.on_store("collect").arg(&self.plan.store), |_| Ok(Request::Collect)).map(drop)
     }
 
     pub fn verify_store(&self) -> Result<()> {
-        let mut command = self.tidelock("verify");
+        let mut command = self.on_store("verify");
         self.ask(command.arg(&self.plan.store), |_| Ok(Request::VerifyStore)).map(drop)
     }
 
@@ -132,6 +131,15 @@ impl Client<'_> {
     fn tidelock(&self, verb: &str) -> Command {
         let mut command = Command::new(&self.plan.tidelock);
         command.arg(verb).stdin(Stdio::null());
+        command
+    }
+
+    /// A command that names the store, which may be a fleet's.
+    fn on_store(&self, verb: &str) -> Command {
+        let mut command = self.tidelock(verb);
+        if let Some(fleet) = &self.plan.fleet {
+            command.arg("--fleet").arg(fleet);
+        }
         command
     }
 

@@ -39,7 +39,7 @@ pub enum Request {
         seed: u64,
         left: Option<Folder>,
     },
-    /// A plain `run`, which no queue or store has a part in.
+    /// A plain `run`, which no fleet or store has a part in.
     Run {
         seed: u64,
         left: Option<Folder>,

@@ -2,13 +2,14 @@
 //! and paused, and servers come back with old and empty disks.
 
 use std::fs;
-use std::process::Command;
 use std::thread::sleep;
 use std::time::Duration;
 
-use tidelock_cluster::{BUCKET, Cluster, NODES, Process, Server};
-use tidelock_tests::{Bench, alone, binary, eventually, execute};
+use tidelock_tests::fleet::{Fleet, Node, OWNER, Process};
+use tidelock_tests::{Bench, alone, binary};
 
+/// Of keepers, and of shelves.
+const SERVERS: usize = 3;
 const WORKERS: usize = 4;
 /// The sweep starts with this many, and gets more whenever it ends before the faults do.
 const SEEDS: u64 = 1500;
@@ -17,34 +18,29 @@ const OUTAGE: Duration = Duration::from_secs(3);
 /// While this file exists the clients go on asking, so that no fault comes after their last round.
 const FAULTS_REMAIN: &str = "faults-remain";
 
-struct Rig {
-    servers: Vec<(Server, Process)>,
-    workers: Vec<Process>,
-    cluster: Cluster,
-    bench: Bench,
-}
-
 #[test]
 fn clients_are_told_one_story_whatever_fails() {
-    let mut rig = Rig::start();
-    rig.bench.write(FAULTS_REMAIN, "");
-    let mut checker = rig.start_checker();
-    for node in 0..NODES {
-        rig.pause(&[&rig.workers[node], rig.process(Server::Queue(node))]);
-        rig.workers[node + 1] = rig.start_worker(node + 1);
-        rig.return_with_old_disk(Server::Store(node));
-        rig.pause(&[&rig.workers[node], rig.process(Server::Store(node))]);
-        rig.return_with_old_disk(Server::Queue(node));
+    let mut fleet = start_fleet();
+    fleet.bench.write(FAULTS_REMAIN, "");
+    let mut checker = start_checker(&fleet.bench);
+    for node in 0..SERVERS {
+        pause(&mut fleet, &[Node::Worker(node), Node::Keeper(node)]);
+        start_worker(&mut fleet, node + 1);
+        return_with_old_disk(&mut fleet, Node::Shelf(node));
+        pause(&mut fleet, &[Node::Worker(node), Node::Shelf(node)]);
+        return_with_old_disk(&mut fleet, Node::Keeper(node));
     }
-    // The last disk that was rolled back may have left some writes on this node alone.
-    rig.wait_for_store();
-    rig.return_with_empty_disks(&[Server::Store(1)]);
-    rig.return_with_empty_disks(&[0, 1, 2].map(Server::Queue));
-    rig.crash(&[0, 1, 2].map(Server::Store), |_| ());
-    let log = checker.log.clone();
-    let said = || fs::read_to_string(&log).unwrap();
+    // A disk that was rolled back may have left some blobs on one shelf alone.
+    fleet.wait_until_whole();
+    crash(&mut fleet, &[Node::Shelf(1), Node::Keeper(1)], Fleet::wipe);
+    // All lose their memory, and with it every lease, and one its disk too.
+    fleet.wipe(Node::Keeper(2));
+    crash(&mut fleet, &[0, 1, 2].map(Node::Keeper), Fleet::kill);
+    let servers = Vec::from_iter(fleet.local.servers());
+    crash(&mut fleet, &servers, Fleet::kill);
+    let said = || fs::read_to_string(fleet.bench.path("checker.log")).unwrap();
     assert!(checker.check().is_ok(), "the checker ended before the faults: {}", said());
-    fs::remove_file(rig.bench.path(FAULTS_REMAIN)).unwrap();
+    fs::remove_file(fleet.bench.path(FAULTS_REMAIN)).unwrap();
 
     let has_passed = checker.child.wait().unwrap().success();
     let judgement = said();
@@ -55,93 +51,52 @@ fn clients_are_told_one_story_whatever_fails() {
     println!("{judgement}");
 }
 
-impl Rig {
-    fn start() -> Self {
-        let bench = Bench::default();
-        // Static, so that installing a package meanwhile changes none of its inputs.
-        bench.compile("programs/random_bytes.c", &["-static"]);
-        bench.write("scenario.yaml", alone("./random_bytes", ""));
-        let cluster = Cluster::open(&bench.path("cluster")).unwrap();
-        let servers = cluster.start_all(&binary("tidelock")).unwrap();
-        let mut rig = Self { servers, workers: Vec::new(), cluster, bench };
-        rig.workers = (0..WORKERS).map(|index| rig.start_worker(index)).collect();
-        rig
-    }
+fn start_fleet() -> Fleet {
+    let bench = Bench::default();
+    // Static, so that installing a package meanwhile changes none of its inputs.
+    bench.compile("programs/random_bytes.c", &["-static"]);
+    bench.write("scenario.yaml", alone("./random_bytes", ""));
+    let mut fleet = Fleet::plan(bench, SERVERS, SERVERS).started();
+    (0..WORKERS).for_each(|index| start_worker(&mut fleet, index));
+    fleet
+}
 
-    fn start_worker(&self, index: usize) -> Process {
-        let name = format!("worker{index}");
-        self.start_client(&binary("tidelock"), &name, |it| it.args(["worker", "--jobs=1"]), &[])
-    }
+/// It takes the place of one that runs.
+fn start_worker(fleet: &mut Fleet, index: usize) {
+    let cache = fleet.bench.path(format!("worker{index}"));
+    fleet.start_with(Node::Worker(index), |command| {
+        command.arg("--jobs=1").env("XDG_CACHE_HOME", cache)
+    });
+}
 
-    fn start_checker(&self) -> Process {
-        let program = env!("CARGO_BIN_EXE_history-check").as_ref();
-        let last = format!("--last={SEEDS}");
-        let options = [&last, "--more=50", "--submitter-life-s=10", "--at-least-s=70"];
-        let sweep_options = ["--", "--lease=2s", "--rerun-percent=10"];
-        self.start_client(
-            program,
-            "checker",
-            |command| {
-                command.args(["record", "record.jsonl", "--scenario=scenario.yaml"]);
-                command.args(["--while-exists", FAULTS_REMAIN]);
-                command.arg("--tidelock").arg(binary("tidelock")).args(options)
-            },
-            &sweep_options,
-        )
-    }
+fn start_checker(bench: &Bench) -> Process {
+    let (program, log) = (env!("CARGO_BIN_EXE_history-check"), bench.path("checker.log"));
+    let started = Process::start_group(program, &log, |command| {
+        command.args(["record", "record.jsonl", "--scenario=scenario.yaml", "--store=history"]);
+        command.args(["--fleet", OWNER, "--while-exists", FAULTS_REMAIN]);
+        command.arg("--tidelock").arg(binary("tidelock")).arg(format!("--last={SEEDS}"));
+        command.args(["--more=50", "--submitter-life-s=10", "--at-least-s=70"]);
+        command.args(["--", "--lease=2s", "--rerun-percent=10"]).current_dir(bench.path(""));
+        command.envs(["XDG_CACHE_HOME", "XDG_STATE_HOME"].map(|name| (name, bench.path("checker"))))
+    });
+    started.unwrap()
+}
 
-    fn start_client(
-        &self,
-        program: &std::path::Path,
-        name: &str,
-        prepare: impl FnOnce(&mut Command) -> &mut Command,
-        last: &[&str],
-    ) -> Process {
-        let store = format!("s3://{BUCKET}/history");
-        let started = Process::start(program, &self.bench.path(format!("{name}.log")), |command| {
-            prepare(command).args(["--queue", &self.cluster.queue(), "--store", &store]).args(last);
-            command.envs(self.cluster.variables()).env("XDG_CACHE_HOME", self.bench.path(name));
-            command.current_dir(self.bench.path(""))
-        });
-        started.unwrap()
-    }
+fn pause(fleet: &mut Fleet, nodes: &[Node]) {
+    nodes.iter().for_each(|&node| fleet.pause(node));
+    sleep(OUTAGE);
+    nodes.iter().for_each(|&node| fleet.resume(node));
+}
 
-    fn wait_for_store(&self) {
-        eventually("the store is whole", || self.cluster.store().is_whole());
-    }
+/// Ends the `servers` by `end`, and starts them again after an outage.
+fn crash(fleet: &mut Fleet, servers: &[Node], end: impl Fn(&mut Fleet, Node)) {
+    servers.iter().for_each(|&server| end(fleet, server));
+    sleep(OUTAGE);
+    servers.iter().for_each(|&server| fleet.start(server));
+}
 
-    fn process(&self, server: Server) -> &Process {
-        &self.servers.iter().find(|(it, _)| *it == server).unwrap().1
-    }
-
-    fn pause(&self, processes: &[&Process]) {
-        processes.iter().for_each(|process| process.pause().unwrap());
-        sleep(OUTAGE);
-        processes.iter().for_each(|process| process.resume().unwrap());
-    }
-
-    fn crash(&mut self, servers: &[Server], meanwhile: impl FnOnce(&Cluster)) {
-        self.servers.retain(|(server, _)| !servers.contains(server));
-        meanwhile(&self.cluster);
-        sleep(OUTAGE);
-        let start = |&server| (server, self.cluster.start(server, &binary("tidelock")).unwrap());
-        self.servers.extend(servers.iter().map(start));
-    }
-
-    fn return_with_old_disk(&mut self, server: Server) {
-        let (disk, old) = (self.cluster.disk(server), self.bench.path("old"));
-        self.process(server).pause().unwrap();
-        execute(Command::new("cp").arg("-a").arg(&disk).arg(&old)).expect(0);
-        self.process(server).resume().unwrap();
-        sleep(OUTAGE);
-        self.crash(&[server], |_| {
-            fs::remove_dir_all(&disk).and_then(|()| fs::rename(&old, &disk)).unwrap();
-        });
-    }
-
-    fn return_with_empty_disks(&mut self, servers: &[Server]) {
-        self.crash(servers, |cluster| {
-            servers.iter().for_each(|&server| fs::remove_dir_all(cluster.disk(server)).unwrap());
-        });
-    }
+fn return_with_old_disk(fleet: &mut Fleet, server: Node) {
+    fleet.back_up(server, "old");
+    sleep(OUTAGE);
+    crash(fleet, &[server], |fleet, server| fleet.restore(server, "old"));
 }

@@ -1,4 +1,4 @@
-# Open: a panic passes if its own words quote an error of the system
+# A panic passed if its message quoted an error of the system
 
 **How it showed.** Under a `restart` policy, `panic("a confirmed write was lost; last error: connection refused")` passes. So does Rust's `assert!` with such a message, which replaces the words `assertion failed`.
 
@@ -13,6 +13,8 @@ Asking only whether the process was ever refused spares that client, but catches
 
 The kind of panic doesn't help either. Go prints a string and an error alike, and Rust an `assert!` and a `panic!`. A control without the fault has no error to quote, so both programs' panics are gone from it.
 
-`tests/known_bugs/verdicts/own-words-quote-error` shows it.
+**Fix.** [The contract](../contract.md). A restart policy excuses nothing, and every panic is a report, whatever it quotes.
+
+**Test.** `ends::a_defect_that_is_unsaid_encrypted_or_quoted_fails_for_its_exit`.
 
 **Found by** an independent tester, in [the checks of the promises](../promise-checks.md).

@@ -1,4 +1,4 @@
-# Open: a defect passes under a restart policy if its only report is encrypted, or is followed by more work
+# A defect passed if its report was only sent encrypted or packed
 
 **How it shows.** A server sends the stack of its failed assertion to a collector, encrypted, and exits with 1. It is restarted, and the run passes.
 
@@ -9,6 +9,8 @@
   The same calls can't have two verdicts, and to count them [blamed correct workers](parting-words-blamed.md).
 - [A class from no known file](unknown-class-passes.md) is found by how HotSpot keeps its name. By their sources, Java 12 to 14 have the length four bytes before it, as any Java string has, so a program that only copies a stack would be blamed.
 
-**Script.** `tests/known_bugs/verdicts/packed-report-passes`.
+**Fix.** [The contract](../contract.md). A restart policy excuses nothing, so the exit fails the run, and no message is searched.
+
+**Test.** `ends::a_defect_that_is_unsaid_encrypted_or_quoted_fails_for_its_exit`.
 
 **Found by:** not recorded.

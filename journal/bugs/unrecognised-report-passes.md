@@ -1,4 +1,4 @@
-# Open: a defect passes if we can't tell that a library has caught it
+# A defect passed if a library caught it, printed it and went on
 
 It breaks P98 for these. `must_not_print` finds it.
 
@@ -13,6 +13,8 @@ the first is the program in `python -m app`, and the library in `gunicorn app`. 
 
 A defect also passes if its only own frame is in a method such as `__init__`, of a program that `-c` loads with `exec`, since `dataclasses` makes the like.
 
-**Script.** `tests/known_bugs/verdicts/unrecognised-report-passes`.
+**Fix.** [The contract](../contract.md). A report fails the run whoever has caught it. A stack that is only in a mapping is not searched, which is a stated limit.
+
+**Test.** `ends::an_assertion_that_a_framework_prints_and_goes_past_is_a_report`.
 
 **Found by:** not recorded.

@@ -1,4 +1,4 @@
-# Open: a Python program is blamed for the traceback of a zipapp that another process of its host runs
+# A client was blamed, by a guess, for a zipapp's traceback that it had logged
 
 **How it shows.** A client logs its `ConnectionError`, which quotes the handled `TypeError` of a zipapp on the same host, and exits. The run fails. `harmless_reports` settles it.
 
@@ -6,6 +6,8 @@
 
 **Not yet tried.** Asking whether the writer itself has opened it. An archive can have any name, so each process would have to keep all the paths that it opens.
 
-**Script.** `tests/known_bugs/verdicts/unused-archive-blamed`.
+**Fix.** [The contract](../contract.md). Nothing guesses whose a report is, or why a process exits. The run fails plainly, for an exit and a report that the scenario doesn't allow, and prints the entries with which it passes.
+
+**Test.** `ends::a_right_program_that_prints_a_report_fails_until_that_is_allowed`.
 
 **Found by** an independent tester of that fix.

@@ -1,4 +1,4 @@
-# Open: a written scenario can give no result once its program has changed
+# A written scenario could give no result once its program had changed
 
 **How it shows.** A scenario from `trace scenario` is run with a changed program, as to check a fix. It exits with 4, and passes once its `written_from` is deleted.
 
@@ -9,6 +9,8 @@ A run that had failed then **passed**, which is worse than no result.
 
 **Not chosen.** Ignoring a trial that runs out of its budget would let the verdict depend on the machine's speed. A checksum of the programs misses a changed script.
 
-**Script.** `tests/known_bugs/hangs/written-chaos-other-program`.
+**Fix.** [The contract](../contract.md). The one control that is left starts from the written-out strikes in the chaotic run too, so a written scenario needs no chaos, and `written_from` is gone.
+
+**Test.** `chaos::another_seed_of_a_written_scenario_meets_none_of_its_chaos`.
 
 **Found by** a review of [the fix for other seeds](written-chaos-other-seed.md), and the fault of the fix by an independent tester.

@@ -1,7 +1,9 @@
-// Appends to a file until that fails, and then asserts that it hadn't, or frees its buffer twice.
+// Appends to a file until that fails, and then names the error. After that it aborts, asserts that
+// the write hadn't failed, or frees its buffer twice.
 // With a second argument it does so as a daemon.
 #include <assert.h>
 #include <fcntl.h>
+#include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
 #include <unistd.h>
@@ -13,6 +15,8 @@ int main(int count, char **arguments) {
     for (;; usleep(100000)) {
         char *record = calloc(1, 512);
         int has_failed = write(fd, record, 512) != 512;
+        if (has_failed) perror("write");
+        if (has_failed && strcmp(arguments[1], "abort") == 0) abort();
         assert(!has_failed || strcmp(arguments[1], "assert") != 0);
         if (has_failed) release(record);
         release(record);

@@ -18,7 +18,7 @@ int main(int count, char **arguments) {
     int may_end = time(0) % 60 < 20, file = open("data", O_WRONLY | O_CREAT, 0600);
     sleep(1);
     for (dprintf(1, "up\n");; usleep(500000)) {
-        if (pwrite(file, "x", 1, 0) != 1) return 1;
+        if (pwrite(file, "x", 1, 0) != 1) return perror("pwrite"), 1;
         if (!may_end || time(0) % 60 != 20) continue;
         if (!strcmp(arguments[2], "crash")) raise(SIGSEGV);
         if (!strncmp(arguments[2], "exit", 4)) return arguments[2][4] - '0';

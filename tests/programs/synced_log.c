@@ -17,7 +17,7 @@ int main(int count, char **arguments) {
     for (;; usleep(50000)) {
         pwrite(log, page, sizeof page, pages++ * sizeof page);
         while (fsync(log)) {
-            if (!retries) return 2;
+            if (!retries) return perror("fsync"), 2;
             usleep(1000);
         }
         pwrite(note, &pages, sizeof pages, 0);

@@ -1,6 +1,7 @@
 //! Tests of the whole use the release binary, as a user would. This is what they have in common.
 
 pub mod circumstances;
+pub mod contract;
 pub mod forgery;
 pub mod fuzzers;
 pub mod images;

@@ -74,9 +74,13 @@ hosts:
 faults: [{ do: disk_full, at: 0s, hosts: full }]
 chaos: { may_fail: [], without: [pause] }";
     bench.run(scenario, "run", "--seed 1").expect(0);
-    let written = bench.tidelock("trace scenario run").expect(0).says("written_from").stdout;
+    let written = bench.tidelock("trace scenario run").expect(0).stdout;
+    assert!(!written.contains("chaos"), "{written}");
     bench.run(&written, "given", "--seed 2").expect(0);
     bench.run(&tidelock_tests::edited(&written, &[("seed: 1", "seed: 2")]), "edited", "").expect(0);
+    // Nor does the scenario's own seed, once the program has changed.
+    bench.write("app.py", tidelock_tests::edited(program, &[(" * (os.urandom(1)[0] % 2)", "")]));
+    bench.run(&written, "changed", "").expect(0);
 }
 
 #[test]

@@ -35,8 +35,8 @@ fn assert_passes(script: &str, rest: &str) {
 #[test]
 fn the_earliest_wrong_final_state_gives_the_signature() {
     let script = "sleep $((5 - $0)); exit $((3 + $0))";
-    assert_fails(script, "", "sh: exited with 4", &[("h1", 4), ("h0", 5)]);
-    assert_fails("sleep $(($0 * 100))", "", "sh: running", &[("h1", 60)]);
+    assert_fails(script, "", "h: exited with 4", &[("h1", 4), ("h0", 5)]);
+    assert_fails("sleep $(($0 * 100))", "", "h: running", &[("h1", 60)]);
 }
 
 #[test]
@@ -50,17 +50,12 @@ fn a_process_is_not_blamed_for_what_a_fault_did() {
     assert_fails(
         "trap 'exit 1' TERM; sleep 10 & wait",
         &terminate,
-        "sh: exited with 1",
+        "h: exited with 1",
         &[("h0", 5)],
     );
     // It is blamed for what it does when it is back.
     let script = "test ! -e pid || exit 2; touch pid; sleep 10";
-    assert_fails(
-        script,
-        &fault("do: restart, hosts: h1".into()),
-        "sh: exited with 2",
-        &[("h1", 5)],
-    );
+    assert_fails(script, &fault("do: restart, hosts: h1".into()), "h: exited with 2", &[("h1", 5)]);
 }
 
 #[test]

@@ -18,6 +18,9 @@ const CHAOS: &str = "chaos:
   { longest_delay: 1ms, may_fail: db, at_most: 4, longest_outage: 1ms, between: 5ms..140ms,
     without: [WITHOUT], branches: ['30ms:SEED', '55ms:SEED', '80ms:SEED', '105ms:SEED'] }";
 
+/// That is all that SQLite says if the disk has no room for its journal.
+const CANNOT_OPEN: &str = "{ exit: 1, says: unable to open database file, after: disk_error }";
+
 /// What the processes on each host, which share a database, went through.
 #[derive(Debug, Default)]
 struct Tally {
@@ -81,7 +84,7 @@ fn suffer_from(trouble: &str, rounds: u64, processes: usize, arguments: &str) ->
     let processes = vec![process; processes].join(", ");
     let scenario = format!(
         "general: {{ stop_time: 150ms }}
-hosts: {{ db: {{ count: {HOSTS}, dirty_expire: 2ms, processes: [{processes}] }} }}
+hosts: {{ db: {{ count: {HOSTS}, dirty_expire: 2ms, processes: [{processes}], allow: [{CANNOT_OPEN}] }} }}
 {trouble}"
     );
     let mut tally = Tally::default();

@@ -181,7 +181,7 @@ faults: [{ do: failed_sync, at: 500ms, for: 1s }, { do: drop_cache, at: 500ms, f
 }
 
 #[test]
-fn a_disk_error_excuses_an_assertion_but_no_double_free() {
+fn a_disk_error_excuses_an_abort_but_no_assertion_or_double_free() {
     let bench = Bench::with_program("error_path");
     for (way, state) in [("", "running"), (" daemon", "{ exited: 0 }")] {
         let run = |answer: &str| {
@@ -192,8 +192,9 @@ faults: [{{ do: io_error, at: 2s, for: 1s }}]"
             );
             bench.run(&scenario, &format!("{answer}{}", way.trim()), "")
         };
-        run("assert").expect(0);
-        run("free").expect(1).says("reporting a defect");
+        run("abort").expect(0);
+        run("assert").expect(1).says("reported: error_path: ").says("after: disk_error");
+        run("free").expect(1).says("reported: double free");
     }
 }
 
@@ -301,8 +302,8 @@ fn glibcs_report_is_told_from_a_programs_own_wherever_it_stands() {
         let faults = "faults: [{ do: disk_full, at: 0s, for: 500ms }]";
         bench.run(&(tidelock_tests::alone("sh", "/scenario/app") + faults), "run", "")
     };
-    abort_after(r"free(): invalid pointer\nBUG REPORT\n").expect(1).says("a defect");
-    abort_after(r"saving... double free or corruption (out)\n").expect(1).says("a defect");
+    abort_after(r"free(): invalid pointer\nBUG REPORT\n").expect(1).says("reported: free()");
+    abort_after(r"saving... double free or corruption (out)\n").expect(1).says("reported: saving");
     abort_after(r"write(): No space left on device\n").expect(0);
     abort_after(r"*** cannot save ***\n").expect(0);
 }

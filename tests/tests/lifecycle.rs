@@ -21,6 +21,13 @@ fn host(processes: impl IntoIterator<Item = Value>) -> Value {
     json!({ "latency": "10ms", "processes": Value::from_iter(processes) })
 }
 
+/// A host whose processes may exit with 1, as those do that a restart policy is meant for.
+fn retrying_host(processes: impl IntoIterator<Item = Value>) -> Value {
+    let mut host = host(processes);
+    host["allow"] = json!([{ "exit": 1 }]);
+    host
+}
+
 /// Runs a scenario for up to a minute. It must verify, and replay whole and host by host.
 fn run(mut scenario: Value) -> (Bench, Ended) {
     let bench = Bench::default();
@@ -221,7 +228,7 @@ fn a_crash_between_two_tries_begins_the_time_to_recover_anew() {
             json!({ "ready": { "prints": "up" }, "restart": "always", "restart_delay": "5s" });
         let scenario = json!({
             "general": { "stop_time": stop_time },
-            "hosts": { "db": host([server(script, keys)]) },
+            "hosts": { "db": retrying_host([server(script, keys)]) },
             "faults": [{ "do": "restart", "at": "5s" }, { "do": "crash", "at": "52s", "for": "8s" }],
         });
         Bench::default().run(&scenario.to_string(), "run", "")
@@ -251,7 +258,7 @@ fn a_server_that_fails_in_each_recovery_fails_the_run() {
         let db = server(&script, json!({ "ready": { "prints": "up" }, "restart": "always" }));
         let scenario = json!({
             "general": { "stop_time": "3 min" },
-            "hosts": { "db": host([db]) },
+            "hosts": { "db": retrying_host([db]) },
             "faults": [{ "do": "crash", "at": "5s", "for": "1s" }],
         });
         Bench::default().run(&scenario.to_string(), "run", "")
@@ -288,15 +295,17 @@ fn steps_run_once_or_at_each_boot_and_in_order() {
 }
 
 #[test]
-fn a_restart_policy_excuses_exits_and_undoes_kills_but_hides_no_crash() {
+fn a_restart_policy_starts_a_process_again_and_undoes_kills_but_excuses_no_failure() {
     let with = |script: &str, policy: &str, faults: Value| {
         let keys = json!({ "restart": policy, "restart_delay": "2s" });
         let process = server(&format!("mark start; {script}"), keys);
-        let (bench, ended) = run(json!({ "hosts": { "a": host([process]) }, "faults": faults }));
+        let (bench, ended) =
+            run(json!({ "hosts": { "a": retrying_host([process]) }, "faults": faults }));
         (ended.code.unwrap(), marks(&bench, "a", "start"))
     };
     let at_first = |action| format!("test -e old || {{ touch old; {action}; }}");
-    assert_eq!(with(&at_first("exit 3"), "on_failure", json!([])), (0, vec![0, 20]));
+    assert_eq!(with(&at_first("exit 1"), "on_failure", json!([])), (0, vec![0, 20]));
+    assert_eq!(with(&at_first("exit 3"), "on_failure", json!([])), (1, vec![0, 20]));
     assert_eq!(with(&at_first("exit 0"), "on_failure", json!([])), (1, vec![0]));
     assert_eq!(with(&at_first("exit 0"), "always", json!([])), (0, vec![0, 20]));
     assert_eq!(with(&at_first("kill -SEGV $$"), "always", json!([])), (1, vec![0, 20]));
@@ -328,7 +337,8 @@ fn the_run_ends_at_the_first_failure_and_blames_nothing_that_was_still_to_come()
     let broken = &format!("echo '{assertion}' >> $ANTITHESIS_SDK_LOCAL_OUTPUT");
     for (offence, phrase) in [
         ("exit 1", "exited with 1"),
-        ("sh -c 'kill -ABRT $$'", "may_crash"),
+        ("sh -c 'kill -ABRT $$'", "{ program: sh, signal: SIGABRT }"),
+        ("( (sleep 0.01; exit 4) & )", "the daemon bash"),
         ("echo panicked", "printed"),
         (broken, "assertion `sane`"),
     ] {
@@ -419,12 +429,12 @@ fn an_early_end_blames_no_restart_and_no_read_that_was_still_to_come() {
     let retried = shell("exit 1", json!({ "restart": "on_failure", "restart_delay": "9s" }));
     let (bench, ended) = run(json!({
         "general": { "stop_at_first_failure": true },
-        "hosts": { "a": host([server(client, json!({})), retried, shell("sleep 5; exit 3", json!({}))]) },
+        "hosts": { "a": retrying_host([server(client, json!({})), retried, shell("sleep 5; exit 3", json!({}))]) },
         "checks": [{ "history": "no_lost_writes" }],
     }));
     ended.expect(1).says("skipped: check `no lost writes`");
     let manifest = bench.json("run/manifest.json");
-    assert_eq!(manifest["signature"], "bash: exited with 3");
+    assert_eq!(manifest["signature"], "a: exited with 3");
     assert_eq!(manifest["failures"].as_array().unwrap().len(), 1);
 }
 
@@ -434,7 +444,7 @@ fn a_deadline_holds_for_what_a_restart_policy_starts_after_it() {
         let keys = json!({ "restart": "on_failure", "restart_delay": delay });
         let process = shell("test -e old || { touch old; exit 1; }", keys);
         let checks = json!([{ "deadline": "10s" }]);
-        run(json!({ "hosts": { "a": host([process]) }, "checks": checks })).1.expect(code);
+        run(json!({ "hosts": { "a": retrying_host([process]) }, "checks": checks })).1.expect(code);
     }
 }
 
@@ -538,12 +548,13 @@ fn a_restart_policy_hides_no_failed_assertion() {
         let keys = json!({ "restart": "on_failure", "expected_final_state": "running" });
         let bench = Bench::default();
         bench.write("app.py", program);
-        let process = shell("python3 /scenario/app.py; exit $?", keys);
-        let hosts = json!({ "a": { "may_crash": may_crash, "processes": [process] } });
-        bench.run(&json!({ "general": { "stop_time": 5 }, "hosts": hosts }).to_string(), "run", "")
+        let mut host = retrying_host([shell("python3 /scenario/app.py; exit $?", keys)]);
+        host["may_crash"] = json!(may_crash);
+        let scenario = json!({ "general": { "stop_time": 5 }, "hosts": { "a": host } });
+        bench.run(&scenario.to_string(), "run", "")
     };
-    with("assert False, 'two leaders'", &[]).expect(1).says("reporting a defect");
-    with("assert False, 'two leaders'", &["bash"]).expect(1).says("add `python3` to");
+    with("assert False, 'two leaders'", &[]).expect(1).says("AssertionError: two leaders");
+    with("assert False, 'two leaders'", &["bash"]).expect(1).says("{ program: python3, report:");
     with("assert False, 'two leaders'", &["python3"]).expect(0);
     with("socket.create_connection(('127.0.0.1', 1))", &[]).expect(0);
 }

@@ -85,8 +85,8 @@ impl Case {
         let (end, fails) = match self.ending {
             "shutdown" if state != "is frozen" => (vec![(20, "is shut down")], false),
             _ if state != "is ready" || self.ending == "none" => (Vec::new(), false),
-            ending if self.is_daemon => (vec![(20, "has finished")], ending == "crash"),
-            "exit1" | "crash" if self.has_policy => (retry, self.ending == "crash"),
+            ending if self.is_daemon => (vec![(20, "has finished")], ending != "exit0"),
+            "exit1" | "crash" if self.has_policy => (retry, true),
             _ => (vec![(20, "has failed")], true),
         };
         ([start(0), outage, end].concat(), fails)
@@ -153,9 +153,10 @@ fn shell(script: &str, keys: &str) -> String {
 }
 
 const RUNNING: &str = "expected_final_state: running";
+const MAY_EXIT: &str = "host_option_defaults: { allow: [{ program: sh, exit: 1 }, { exit: 3 }] }";
 
 #[test]
-fn a_daemon_that_gives_up_is_started_again_and_a_step_is_not() {
+fn a_daemon_that_gives_up_is_started_again() {
     let serve = "while echo x > $$.$(date +%S); do sleep 1; done";
     let full = |at| format!("faults: [{{ do: disk_full, at: {at}, for: 5s }}");
     for (script, faults, starts) in [
@@ -175,11 +176,6 @@ fn a_daemon_that_gives_up_is_started_again_and_a_step_is_not() {
         ),
         ("exec bash -c \"(echo x > f && sleep 999) & sleep 0.5\"".into(), full("0s"), "00 05"),
         ("(sleep 0.1; echo x > f && sleep 999) & sleep 0.5".into(), full("0s"), "00 05"),
-        ("(sleep 0.1; echo x > f) & wait; sleep 0.5".into(), full("0s"), "00"),
-        ("(echo x > f); sleep 0.5".into(), full("0s"), "00"),
-        ("(echo x > f) | sleep 0.5".into(), full("0s"), "00"),
-        ("(echo x > f) & sleep 0.5 & wait".into(), full("0s"), "00"),
-        ("(echo x > f || exit 1) & wait".into(), full("0s"), "00"),
     ] {
         let (ended, said) = run(&shell(&format!("date +%S; {script}"), ""), &(faults + "]"));
         ended.expect(0);
@@ -196,7 +192,10 @@ fn a_daemon_that_the_disk_keeps_down_is_not_blamed_for_that_time() {
 
 #[test]
 fn to_see_no_room_is_a_reason_to_give_up() {
-    let server = shell("while [ $(stat -fc %a .) != 0 ]; do sleep 5; done; exit 1", RUNNING);
+    let server = shell(
+        "while [ $(stat -fc %a .) != 0 ]; do sleep 5; done; echo the disk is full; exit 1",
+        RUNNING,
+    );
     run(&server, "faults: [{ do: disk_full, at: 3s, for: 4s }]").0.expect(0);
 }
 
@@ -292,13 +291,14 @@ fn the_restart_delay_goes_by_the_fault_that_ended_the_service() {
 }
 
 #[test]
-fn a_daemon_that_ends_in_a_failed_assertion_fails_the_run() {
+fn a_daemon_that_fails_fails_the_run() {
     let daemon = |statement| shell(&format!("python3 -c \"{statement}\" &"), "");
-    run(&daemon("assert False"), "").0.expect(1).says("reporting a defect");
-    run(&daemon("exit(1)"), "").0.expect(0);
+    run(&daemon("assert False"), "").0.expect(1).says("AssertionError");
+    run(&daemon("exit(1)"), "").0.expect(1).says("the daemon python3");
+    run(&daemon("exit(0)"), "").0.expect(0);
     for redirection in ["2>&1", "2> errors"] {
         let daemon = shell(&format!("python3 -c \"assert False\" {redirection} &"), "");
-        run(&daemon, "host_option_defaults: { logs: [errors] }").0.expect(1).says("a defect");
+        run(&daemon, "host_option_defaults: { logs: [errors] }").0.expect(1).says("AssertionError");
     }
 }
 
@@ -306,8 +306,9 @@ fn a_daemon_that_ends_in_a_failed_assertion_fails_the_run() {
 fn the_tries_of_a_step_that_a_reboot_runs_again_add_up() {
     let keys = "runs: at_each_boot, restart: on_failure";
     let step = shell("mkdir old && sync || { sleep 7; exit 1; }", keys);
-    run(&step, "faults: [{ do: crash, at: 280s, for: 1s }]").0.expect(0);
-    run(&step, "faults: [{ do: crash, at: 180s, for: 1s }]").0.expect(1).says("still running");
+    let crash = |at| format!("{MAY_EXIT}\nfaults: [{{ do: crash, at: {at}, for: 1s }}]");
+    run(&step, &crash("280s")).0.expect(0);
+    run(&step, &crash("180s")).0.expect(1).says("still running");
 }
 
 /// Prints what Go does for a nil pointer, and exits as Go does.
@@ -316,23 +317,22 @@ const NIL_POINTER: &str = "(echo panic: runtime error: nil pointer dereference >
 #[test]
 fn a_child_whose_runtime_turns_its_crash_into_an_exit_fails_the_run() {
     let master = |child: &str| shell(&format!("{child}; sleep 999"), RUNNING);
-    run(&master(NIL_POINTER), "").0.expect(1).says("reporting a defect");
+    run(&master(NIL_POINTER), "").0.expect(1).says("reported: panic");
     run(&master(NIL_POINTER), "host_option_defaults: { may_crash: ['*'] }").0.expect(0);
     let asserts = master("python3 -c \"assert False\"");
-    run(&asserts, "").0.expect(1).says("could not be decided");
+    run(&asserts, "").0.expect(1).says("reported: AssertionError");
     run(&asserts, "host_option_defaults: { may_crash: [python3] }").0.expect(0);
 }
 
 #[test]
-fn a_wrapper_has_the_reason_of_the_child_that_made_it_fail() {
+fn a_wrapper_that_may_exit_hides_no_assertion_of_its_child() {
     let wrapper = |then: &str| {
         let script = format!("mkdir old || exec sleep 999; python3 -c \"assert False\"; {then}");
-        run(&shell(&script, &format!("restart: on_failure, {RUNNING}")), "").0
+        run(&shell(&script, &format!("restart: on_failure, {RUNNING}")), MAY_EXIT).0
     };
-    wrapper("exit 3").expect(1).says("reporting a defect");
-    wrapper("sleep 5; exit 3").expect(1).says("could not be decided");
-    wrapper("sleep 5; cat missing || exit 3").expect(1).says("could not be decided");
-    wrapper("exec false").expect(1).says("could not be decided");
+    for then in ["exit 3", "sleep 5; exit 3", "sleep 5; cat missing || exit 3", "exec false"] {
+        wrapper(then).expect(1).says("AssertionError");
+    }
 }
 
 #[test]
@@ -340,7 +340,7 @@ fn a_server_is_not_blamed_for_the_assertion_of_a_probe() {
     let keys = format!("restart: on_failure, {RUNNING}");
     let probe = r#"ready: { run: 'python3 -c "import os; assert os.path.exists(\"up\")"' }"#;
     let script = "mkdir old && sleep 3 && exit 1; touch up; sleep 999";
-    run(&shell(script, &format!("{keys}, {probe}")), "").0.expect(0);
+    run(&shell(script, &format!("{keys}, {probe}")), MAY_EXIT).0.expect(0);
 }
 
 #[test]
@@ -348,17 +348,23 @@ fn no_cleanup_hides_an_assertion() {
     let keys = format!("restart: on_failure, {RUNNING}");
     let server = r#"mkdir old || exec sleep 999; python3 -c "assert False" 2> /dev/null"#;
     for then in ["exit 1", "cat missing; exit 3", "rm pid; exit 1", "rm pid 2> /dev/null; exit 1"] {
-        let (ended, _) = run(&shell(&format!("{server}; {then}"), &keys), "");
-        ended.expect(1).says("reporting a defect");
+        let (ended, _) = run(&shell(&format!("{server}; {then}"), &keys), MAY_EXIT);
+        ended.expect(1).says("reported: AssertionError");
     }
 }
 
+/// The first seven are steps, and the last three have lost a daemon. Only the scenario can tell.
 #[test]
-fn a_step_is_not_run_again_for_a_job_that_has_done_its_work() {
+fn a_step_that_may_have_lost_a_daemon_is_run_again_unless_it_runs_once() {
     let (save, quit) = ("until echo x > f; do sleep 1; done", "sleep 0.2; exit 0");
     for (script, starts) in [
-        (format!("sleep 1 & {save}; sleep 1; wait"), "00"),
-        (format!("({save}) & sleep 8; wait"), "00"),
+        ("(sleep 0.1; echo x > f) & wait; sleep 0.5".into(), "00 05"),
+        ("(echo x > f); sleep 0.5".into(), "00 05"),
+        ("(echo x > f) | sleep 0.5".into(), "00 05"),
+        ("(echo x > f) & sleep 0.5 & wait".into(), "00 05"),
+        ("(echo x > f || exit 1) & wait".into(), "00 05"),
+        (format!("sleep 1 & {save}; sleep 1; wait"), "00 06"),
+        (format!("({save}) & sleep 8; wait"), "00 08"),
         ("(echo x > f && sleep 999; exit 0) & sleep 0.5".into(), "00 05"),
         (
             format!("(echo x > f && sleep 999; {quit}) & sleep 0.1; echo 1 > pid; sleep 0.5"),
@@ -366,10 +372,12 @@ fn a_step_is_not_run_again_for_a_job_that_has_done_its_work() {
         ),
         (format!("( ( (echo x > f); exit) && sleep 999; {quit}) & sleep 0.5"), "00 05"),
     ] {
-        let faults = "faults: [{ do: disk_full, at: 0s, for: 5s }]";
-        let (ended, said) = run(&shell(&format!("date +%S; {script}"), ""), faults);
-        ended.expect(0);
-        assert_eq!(said, starts, "{script}");
+        for (keys, starts) in [("", starts), ("runs: once", "00")] {
+            let faults = "faults: [{ do: disk_full, at: 0s, for: 5s }]";
+            let (ended, said) = run(&shell(&format!("date +%S; {script}"), keys), faults);
+            ended.expect(0);
+            assert_eq!(said, starts, "{script}");
+        }
     }
 }
 
@@ -407,7 +415,7 @@ fn a_defect_is_not_excused_for_being_reported_where_nobody_looks() {
         let with_policy = |code: &str| {
             let script =
                 format!("mkdir old || exec sleep 999; python3 -c \"{code}\" {place}; exit 3");
-            run(&shell(&script, &format!("restart: on_failure, {RUNNING}")), "").0
+            run(&shell(&script, &format!("restart: on_failure, {RUNNING}")), MAY_EXIT).0
         };
         with_policy("assert False").expect(1).says("AssertionError");
         with_policy("raise ConnectionError").expect(0);

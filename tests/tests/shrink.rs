@@ -77,7 +77,7 @@ fn a_failure_is_not_traded_for_a_trivial_one_with_the_same_signature() {
     let more =
         "faults: [{ do: pause, at: 5001ms, hosts: client }, { do: dns_failure, every: 9min }]";
     let small = shrink(&bench, &format!("{WAITING}{more}"));
-    assert_eq!(bench.json("small/manifest.json")["signature"], "stream: running");
+    assert_eq!(bench.json("small/manifest.json")["signature"], "server/stream: running");
     assert_eq!(hosts(&bench), ["client", "server"]);
     assert!(matches!(faults(&small)[..], [only] if only.starts_with("pause")), "{small}");
     assert!(small.contains("stop_time: 14s"), "{small}");
@@ -234,9 +234,9 @@ hosts:
   late: { processes: [{ path: sh, args: -c 'sleep 5; exit 4' }] }";
     bench.run(scenario, "large", "").expect(1);
     let shrink = |part| bench.tidelock(&format!("shrink large --out small --failure {part}"));
-    shrink("exited").expect(2).says("sh: exited with 3\n  sh: exited with 4");
+    shrink("exited").expect(2).says("early: exited with 3\n  late: exited with 4");
     shrink("4").expect(0).says("removed the hosts early").says("removed the time from 6.0");
-    assert_eq!(bench.json("small/manifest.json")["signature"], "sh: exited with 4");
+    assert_eq!(bench.json("small/manifest.json")["signature"], "late: exited with 4");
 }
 
 #[test]
@@ -248,7 +248,7 @@ fn a_fetched_run_whose_inputs_have_changed_takes_them_from_its_store() {
     bench.write("s/app.sh", "exit 0");
     bench.tidelock("fetch store --seed 1 --out large").expect(0);
     bench.tidelock("shrink large --out small").expect(0).says("stop_time: 1s");
-    assert_eq!(bench.json("small/manifest.json")["signature"], "sh: exited with 3");
+    assert_eq!(bench.json("small/manifest.json")["signature"], "host: exited with 3");
     bench.tidelock("replay small").expect(0);
 }
 

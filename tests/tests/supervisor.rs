@@ -208,8 +208,8 @@ fn a_descendant_that_crashes_fails_the_run_unless_it_may() {
     let crashes = "cp /bin/sh other; for i in $(seq 20); do ./other -c 'kill -ABRT $$'; done
         sh -c 'sleep 1; kill -SEGV $$' &";
     let allowing = |names| format!("host_option_defaults: {{ may_crash: {names} }}");
-    script(crashes, "", "").1.expect(1).says("add `other` to `may_crash`");
-    script(crashes, "", &allowing("[other]")).1.expect(1).says("add `sh` to `may_crash`");
+    script(crashes, "", "").1.expect(1).says("{ program: other, signal: SIGABRT }");
+    script(crashes, "", &allowing("[other]")).1.expect(1).says("{ program: sh, signal: SIGSEGV }");
     script(crashes, "", &allowing("[other, sh]")).1.expect(0);
 }
 

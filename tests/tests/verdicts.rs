@@ -98,7 +98,8 @@ fn a_named_error_keeps_the_failures_before_it_and_invents_none() {
     });
     let ended = bench.run(&scenario.to_string(), "run", "").expect(3);
     ended.says("error: UnsupportedSyscall").says("failed: a at").says("skipped: check `false`");
-    let expected = ["check `calm`", "sh: exited with 3", "UnsupportedSyscall: userfaultfd"];
+    let expected =
+        ["check `calm`", "a: exited with 3: panicked", "UnsupportedSyscall: userfaultfd"];
     assert_eq!(signatures(&bench, "run"), expected);
 }
 
@@ -141,7 +142,7 @@ fn different_deaths_have_different_signatures_in_the_programs_own_code() {
     };
     let all = ["first", "second", "store", "load", "call", "library"].map(signature);
     assert!(all.iter().all(|it| it.contains(" at /scenario/deaths+0x")), "{all:#?}");
-    assert!(all[1].contains("Assertion `strcmp(way, \"second\") != 0' failed"), "{all:#?}");
+    assert!(all[1].contains("Assertion `strcmp(way, \"second\") != N' failed"), "{all:#?}");
     assert_eq!(BTreeSet::from_iter(&all).len(), all.len(), "{all:#?}");
 }
 
@@ -249,7 +250,7 @@ fn a_signature_has_a_descendants_reason_and_no_hosts_name() {
 hosts: { db: { count: 2, files: { a.py: { text: 1/0 } }, processes: [{ path: python3, args: a.py }] } }";
     bench.run(scenario, "own", "").expect(1);
     let signature =
-        r#"python3: exited with 1: ZeroDivisionError: division by zero ("./a.py", line 1)"#;
+        r#"db/python3: exited with 1: ZeroDivisionError: division by zero ("./a.py", line 1)"#;
     assert_eq!(signatures(&bench, "own"), [signature; 2]);
 }
 

@@ -1,5 +1,5 @@
 // Small routines for the corpus's C programs. A line that begins with "BUG" means that the bug has shown.
-// Any other error ends the program with status 2, and its scenario restarts it.
+// Any other error ends the program with status 2, and names that error.
 #define _GNU_SOURCE
 #include <arpa/inet.h>
 #include <errno.h>
@@ -93,7 +93,7 @@ static inline int write_all(int fd, const void *data, size_t size) {
 // Replaces a file so that any crash leaves its old contents or its new ones.
 static inline void save(const char *name, const void *data, size_t size) {
     int fd = open("new", O_WRONLY | O_CREAT | O_TRUNC, 0644);
-    NEED(write_all(fd, data, size) && !fsync(fd) && !close(fd) && !rename("new", name));
+    NEED(fd >= 0 && write_all(fd, data, size) && !fsync(fd) && !close(fd) && !rename("new", name));
     fd = open(".", O_RDONLY);
     NEED(!fsync(fd) && !close(fd));
 }

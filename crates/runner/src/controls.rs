@@ -55,17 +55,20 @@ impl<'a> SoundDisk<'a> {
             true => first,
             false => first + (first - since) + GRACE_AFTER_DISK_ERROR,
         };
-        let shares_it = |&&end: &&Instant| end <= horizon && troubles_began(summary, end) == since;
-        let answered = ends.iter().take_while(shares_it).count();
         let table = match &mut self.table {
             Some(table) => table,
             none => none.insert((self.write_out)()?),
         };
         let world = World::new(table).expect("the builder wrote it");
-        let stop_time = world.stop_time().min(ends[answered - 1] + GRACE_AFTER_DISK_ERROR);
+        let needs = |end: Instant| world.stop_time().min(end + GRACE_AFTER_DISK_ERROR);
+        let shares_it = |&&end: &&Instant| {
+            needs(end) <= needs(horizon) && troubles_began(summary, end) == since
+        };
+        let answered = ends.iter().take_while(shares_it).count();
+        let stop_time = needs(ends[answered - 1]);
         match (self.simulate)(&world.with_sound_disk(host, since, stop_time)) {
             // A shorter one has all that the first end needs, so a faster machine has the same answer.
-            Err(Error::Engine(Guest(_) | Machine(_))) if ends[answered - 1] > first => {
+            Err(Error::Engine(Guest(_) | Machine(_))) if stop_time > needs(first) => {
                 self.has_overreached = true;
                 self.run(host, summary, ends)
             }

@@ -22,6 +22,7 @@ static long recover(int log) {
 
 static void server(void) {
     int log = open("log", O_RDWR | O_CREAT | O_APPEND, 0644);
+    NEED(log >= 0);
     long length = recover(log), request;
     struct sockaddr_in from;
     for (int fd = serve(SOCK_DGRAM);;) {

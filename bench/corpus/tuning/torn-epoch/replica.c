@@ -23,6 +23,7 @@ static void replica(void) {
     load("epoch", &epoch, sizeof epoch);
     if (snapshot.epoch > epoch) BUG("can't start: epoch %d is older than the snapshot's, %d\n", epoch, snapshot.epoch);
     int fd = serve(SOCK_DGRAM), log = open("log", O_WRONLY | O_CREAT | O_APPEND, 0644);
+    NEED(log >= 0);
     printf("started in epoch %d\n", epoch);
     while (recv(fd, &entry, sizeof entry, 0) == sizeof entry) {
         if (entry.epoch < epoch) continue;

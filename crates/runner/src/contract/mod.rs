@@ -115,7 +115,8 @@ impl Contract<'_> {
             let mut next_ends = conduct.ends_soon_after(report);
             let is_expected =
                 next_ends.clone().any(|end| end.id == report.process && end.is_expected_failure());
-            let follows_disk_error = next_ends.any(gives_up);
+            let follows_disk_error =
+                next_ends.any(|end| gives_up(end) && (end.is_judged() || end.id == report.process));
             let (programs, text) = (conduct.programs_of(report), with_place(report));
             let facts = ReportFacts { programs, text: &text, follows_disk_error };
             let is_excused = is_expected || follows_disk_error && names_disk_error(&report.line);

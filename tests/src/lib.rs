@@ -194,6 +194,16 @@ impl Bench {
         bench
     }
 
+    /// Holds the programs of `tests/programs/spinners`, built.
+    pub fn with_spinners() -> Self {
+        let (bench, sources) = (Self::default(), root().join("tests/programs/spinners"));
+        let build = |command: &mut Command| execute(command.current_dir(&sources)).expect(0);
+        build(Command::new("cp").args(["spin.py", "spin.js"]).arg(bench.path("")));
+        build(Command::new("javac").args(["Spin.java", "-d"]).arg(bench.path("")));
+        build(Command::new("go").args(["build", "-o"]).arg(bench.path("spin")).arg("spin.go"));
+        bench
+    }
+
     /// Leaves the folder behind, for somebody to look at.
     pub fn keep(self) -> PathBuf {
         self.0.keep()
@@ -302,12 +312,21 @@ pub const MAY_CRASH: &str = "host_option_defaults: { may_crash: ['*'] }\n";
 
 /// The same scenario, in which a host's processes are counted unless it says otherwise.
 pub fn counted(scenario: &str) -> String {
+    with_execution(scenario, "counted")
+}
+
+/// The same, in which they are never counted.
+pub fn native(scenario: &str) -> String {
+    with_execution(scenario, "native")
+}
+
+fn with_execution(scenario: &str, execution: &str) -> String {
     const KEY: &str = "host_option_defaults:";
     match scenario.split_once(KEY) {
-        None => format!("{scenario}\n{KEY} {{ execution: counted }}\n"),
+        None => format!("{scenario}\n{KEY} {{ execution: {execution} }}\n"),
         Some((before, after)) => match after.trim_start_matches(' ').strip_prefix('{') {
-            Some(after) => format!("{before}{KEY} {{ execution: counted,{after}"),
-            None => format!("{before}{KEY}\n  execution: counted{after}"),
+            Some(after) => format!("{before}{KEY} {{ execution: {execution},{after}"),
+            None => format!("{before}{KEY}\n  execution: {execution}{after}"),
         },
     }
 }

@@ -5,11 +5,14 @@ use std::process::Command;
 
 use tidelock_tests::{Bench, alone, counted, edited, execute, root};
 
-/// One counted program, on a host with these further settings.
+/// One counted program, on a host with these further settings. `worker.c` then does 10 ms of work.
 fn scenario(program: &str, arguments: &str, settings: &str) -> String {
     edited(
         &counted(&alone(program, arguments)),
-        &[("{ processes", &format!("{{ {settings} processes"))],
+        &[
+            ("{ processes", &format!("{{ {settings} processes")),
+            ("counted }", "counted, cpu_speed: 2 GHz }"),
+        ],
     )
 }
 
@@ -51,12 +54,7 @@ fn a_loop_that_changes_only_memory_is_not_parked() {
 /// The JVM and Node.js compile the loop while it runs.
 #[test]
 fn so_does_a_loop_that_counts_its_turns_in_any_language() {
-    let bench = Bench::default();
-    let sources = root().join("tests/programs/spinners");
-    let build = |command: &mut Command| execute(command.current_dir(&sources)).expect(0);
-    build(Command::new("cp").args(["spin.py", "spin.js"]).arg(bench.path("")));
-    build(Command::new("javac").args(["Spin.java", "-d"]).arg(bench.path("")));
-    build(Command::new("go").args(["build", "-o"]).arg(bench.path("spin")).arg("spin.go"));
+    let bench = Bench::with_spinners();
     for (program, arguments) in [
         ("python3", "/scenario/spin.py 100"),
         ("node", "/scenario/spin.js 100"),
@@ -146,6 +144,7 @@ fn one_process_of_a_host_may_be_counted() {
 general: { stop_time: 1s }
 hosts:
   host:
+    cpu_speed: 2 GHz
     processes:
       - { path: ./worker, args: threads 1 }
       - { path: ./worker, args: threads 1, start_time: 100ms, execution: counted }

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use tidelock_tests::sweeps::{by_seed, hooked_bench};
-use tidelock_tests::{Bench, Ended, driftnet, eventually};
+use tidelock_tests::{Bench, Ended, driftnet, eventually, native};
 
 const RESTART: &str = "began again";
 
@@ -94,28 +94,30 @@ fn an_error_that_a_wild_pointer_has_caused_in_a_neighbour_is_not_the_runs() {
         let bench = Bench::with_program("lodger");
         let (victim, rash) = (lodger(&format!("rest {reaction}")), lodger("poke"));
         let hosts = [("a", 3, &*victim), ("b", 1, &rash)];
-        let scenario = scenario(&hosts).replace("1 s", "1 s, cpu_budget: 300 ms");
+        let scenario = native(&scenario(&hosts).replace("1 s", "1 s, cpu_budget: 300 ms"));
         bench.run(&scenario, "first", "--workers 1").expect(1);
         bench.tidelock("replay first --workers 1 --pack").expect(0).says("no result while");
         agrees(&bench, &scenario, 0).expect(1).says("signal 11");
     }
 }
 
-/// No watchdog ends a metered host's loop, so it would go on until the stop time.
+/// Counted, its loop would go on until the stop time.
 #[test]
-fn nor_does_a_metered_neighbour_loop_for_it_until_the_end() {
+fn nor_is_a_neighbour_counted_for_it() {
     let bench = Bench::with_program("lodger");
-    let hosts = [("a", 3, &*lodger("rest count-if-poked")), ("b", 1, &lodger("poke"))];
-    let scenario = scenario(&hosts).replace("1 s", "20 s, cpu_budget: 4 s, jobs: { a: 0, b: 0 }");
-    agrees(&bench, &scenario, 0).expect(1).says("computed for all of `cpu_budget`");
+    let daemon = lodger("rest count-if-poked").replace("' }", "', shutdown_time: 19 s }");
+    let hosts = [("a", 3, &*daemon), ("b", 1, &lodger("poke"))];
+    let scenario = scenario(&hosts).replace("1 s", "20 s");
+    let said = agrees(&bench, &scenario, 3).expect(1).says("had to be measured").stderr;
+    assert!(!said.contains("is counted from"), "{said}");
 }
 
 #[test]
-fn nor_does_one_whose_loop_moves_new_data() {
+fn nor_does_one_whose_loop_moves_new_data_go_on() {
     let bench = Bench::with_program("lodger");
     let hosts = [("a", 3, &*lodger("rest work-if-poked")), ("b", 1, &lodger("poke"))];
-    let scenario = scenario(&hosts).replace("1 s", "1 s, cpu_budget: 4 s, jobs: { a: 0, b: 0 }");
-    agrees(&bench, &scenario, 0).expect(1).says("computed for all of `cpu_budget`");
+    let scenario = scenario(&hosts).replace("1 s", "1 s, cpu_budget: 2 s");
+    agrees(&bench, &scenario, 0).expect(1).says("no result while");
 }
 
 #[test]
@@ -151,7 +153,7 @@ fn the_watchdog_parks_those_that_spin_and_names_one_that_counts() {
     let bench = Bench::with_program("lodger");
     agrees(&bench, &scenario(&[("host", 6, &lodger("spin"))]), 6).expect(0);
     let hosts = [("calm", 3, &*lodger("file")), ("endless", 1, &lodger("file count"))];
-    let scenario = scenario(&hosts).replace("1 s", "1 s, cpu_budget: 300 ms");
+    let scenario = native(&scenario(&hosts).replace("1 s", "1 s, cpu_budget: 300 ms"));
     bench.run(&scenario, "run", "--workers 1 --pack").expect(4).says("error: host endless0:");
 }
 
@@ -321,7 +323,7 @@ fn a_sweep_stores_no_failure_that_only_a_pack_has() {
 fn the_cpu_time_of_a_run_includes_an_attempt_that_was_given_up() {
     let bench = Bench::with_program("lodger");
     let hosts = [("a", 1, &*lodger("rest count-if-poked")), ("b", 1, &lodger("poke"))];
-    bench.write("s.yaml", scenario(&hosts).replace("1 s", "1 s, cpu_budget: 2 s"));
+    bench.write("s.yaml", native(&scenario(&hosts).replace("1 s", "1 s, cpu_budget: 2 s")));
     bench.tidelock("sweep s.yaml --seeds 1 --pack --jobs 1 --store store").expect(1);
     bench.tidelock("run s.yaml --workers 1 --pack --out run").expect(1).says(RESTART);
     let swept = &by_seed(&bench.tidelock("results store --json"))[&1];

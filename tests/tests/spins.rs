@@ -1,6 +1,6 @@
 //! Loops with no call in them end, and the same way however the real clock falls.
 
-use tidelock_tests::{Bench, alone, counted};
+use tidelock_tests::{Bench, alone, counted, native};
 
 /// What the spinner printed. Each replay is interrupted at other points of its loop.
 fn spin(way: &str) -> String {
@@ -67,7 +67,10 @@ fn the_watchdog_steps_no_instruction_that_its_translation_differs_from() {
 fn slow_generated_code_is_charged_all_its_time() {
     let scenario =
         alone("./spinner", "generated-count").replace("10 min", "10 min, cpu_budget: 4s");
-    Bench::with_program("spinner").run(&scenario, "run", "").expect(4).says("has made no call");
+    Bench::with_program("spinner")
+        .run(&native(&scenario), "run", "")
+        .expect(4)
+        .says("has made no call");
 }
 
 #[test]
@@ -135,10 +138,11 @@ hosts: { host: { processes: [{ path: ./spinner, args: nothing, expected_final_st
 }
 
 #[test]
-fn a_loop_that_counts_its_turns_is_given_up_on_with_the_line_that_ends_it() {
+fn a_native_loop_that_counts_its_turns_is_given_up_on_with_the_line_that_ends_it() {
     let bench = Bench::with_program("spinner");
     let scenario = "
 general: { stop_time: 1s, cpu_budget: 400ms }
+host_option_defaults: { execution: native }
 hosts:
   host:
     processes: [{ path: ./spinner, args: counted }]
@@ -157,7 +161,7 @@ fn a_loop_that_computes_long_between_reads_of_the_clock_is_told_of_that_line_too
 general: { stop_time: 1s, cpu_budget: 200ms }
 hosts: { host: { processes: [{ path: ./spinner, args: benchmark }] } }
 ";
-    let ended = Bench::with_program("spinner").run(scenario, "run", "");
+    let ended = Bench::with_program("spinner").run(&native(scenario), "run", "");
     ended.expect(0).says("between reads of the clock").says("`execution: counted`");
 }
 
@@ -187,7 +191,7 @@ fn a_loop_is_caught_however_much_has_been_spent_on_an_earlier_one() {
 #[test]
 fn a_loop_that_holds_the_clock_back_is_given_up_on_whatever_calls_it_makes() {
     let scenario = alone("./spinner", "collected").replace("10 min", "10 min, cpu_budget: 1s");
-    let ended = Bench::with_program("spinner").run(&scenario, "run", "").expect(4);
+    let ended = Bench::with_program("spinner").run(&native(&scenario), "run", "").expect(4);
     ended.says("warning: host host").says("clock hardly moved").says("`execution: counted`");
 }
 

@@ -76,6 +76,8 @@ fn types() -> Result<String> {
         notice::EndReason,
         notice::Notice,
         HostPlan,
+        tidelock_protocol::counted::Execution,
+        tidelock_protocol::counted::Metering,
         world::DiskFault,
         world::FileOwner,
         world::FileSource,

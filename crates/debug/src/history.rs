@@ -202,6 +202,7 @@ fn named_in(record: &Record<'_>) -> (Option<u32>, Option<u32>) {
         | Record::Event(
             Event::Signal { process, thread, .. }
             | Event::Spinning { process, thread, .. }
+            | Event::Counted { process, thread, .. }
             | Event::Waiting { process, thread, .. }
             | Event::Stopped { process, thread, .. },
         ) => (Some(process), Some(thread)),

@@ -39,7 +39,7 @@ use crate::guests::Guests;
 pub use crate::guests::reaped_cpu;
 use crate::meter::CpuMeter;
 use crate::placement::Placement;
-pub use crate::placement::{PackFailure, PackLimits};
+pub use crate::placement::{HostKind, PackFailure, PackLimits, kind_of};
 use crate::run_state::{Findings, RunState};
 use crate::shared_memory::{MailboxKey, SharedMemory};
 pub use crate::single_host::{Listener, SingleHost, TurnEnd};
@@ -142,6 +142,8 @@ pub enum Error {
     Guest(String),
     #[error("{0}")]
     CannotPack(PackFailure),
+    #[error("{host} computed for so long, from {from} on, that its work had to be measured")]
+    NeedsMetering { host: String, from: Instant },
     #[error(transparent)]
     Input(#[from] tidelock_inputs::Error),
     #[error("can't store the trace")]
@@ -190,7 +192,7 @@ pub fn run(
     let doubt = |error| {
         let has_room = || machine::make_room_for(world.host_count(), world.host_count()).is_ok();
         match error {
-            Error::Interrupted | Error::CannotPack(_) => error,
+            Error::Interrupted | Error::CannotPack(_) | Error::NeedsMetering { .. } => error,
             _ if doubts_errors && has_room() => Error::CannotPack(PackFailure::NoResult),
             _ => error,
         }
@@ -244,7 +246,9 @@ pub fn run(
     let life_cycle_cpu =
         state.starting.total() + guests.killed_cpu().saturating_sub(cpu_before_kill);
     let end = state.into_result().map_err(doubt).inspect_err(|error| {
-        if observers.echo.is_some() && !matches!(error, Error::CannotPack(_)) {
+        if observers.echo.is_some()
+            && !matches!(error, Error::CannotPack(_) | Error::NeedsMetering { .. })
+        {
             for mailbox in (0..placement.processes.mailboxes()).map(Doorbell) {
                 observers.drain_echo(shared.mailbox(&mut MailboxKey::new(mailbox)));
             }

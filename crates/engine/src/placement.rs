@@ -1,17 +1,17 @@
 //! Which hosts get a real process of their own, and which are packed together into one.
 //!
 //! Hosts that run the same programs are of one kind, and a kind is packed whole or not at all. A
-//! pack belongs to one worker for good. It counts the work of all its hosts or of none, so metered hosts
-//! have packs of their own.
+//! pack belongs to one worker for good.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 
 use serde::{Deserialize, Serialize};
 use tidelock_protocol::HostId;
+use tidelock_protocol::counted::Metering;
 use tidelock_protocol::home::Home;
 use tidelock_protocol::mailbox::{Doorbell, Obstacle, Processes};
-use tidelock_protocol::world::World;
+use tidelock_protocol::world::{HostPlan, World};
 
 use crate::{Error, Options, machine};
 
@@ -84,12 +84,12 @@ impl PackLimits {
     }
 }
 
-fn kind_of(world: World<'_>, host: HostId) -> HostKind {
-    kind_and_homes(world, host).0
+pub fn kind_of(world: World<'_>, host: HostId) -> HostKind {
+    kind_and_homes(world.plan(host)).0
 }
 
-fn kind_and_homes(world: World<'_>, host: HostId) -> (HostKind, Vec<Home>) {
-    world.plan(host).processes.into_iter().map(|process| (process.path, process.home)).unzip()
+fn kind_and_homes(plan: HostPlan) -> (HostKind, Vec<Home>) {
+    plan.processes.into_iter().map(|process| (process.path, process.home)).unzip()
 }
 
 pub struct Placement<'a> {
@@ -102,7 +102,6 @@ pub struct Placement<'a> {
 
 pub struct Pack {
     pub worker: usize,
-    is_metered: bool,
     hosts: Vec<HostId>,
     homes: BTreeSet<usize>,
 }
@@ -161,13 +160,12 @@ impl<'a> Placement<'a> {
 
 fn fill_packs(world: World<'_>, options: Options, limits: &PackLimits) -> Vec<Pack> {
     let mut kinds = BTreeMap::<HostKind, Vec<_>>::new();
-    let is_metered = |host| world.has_counted_process() && world.plan(host).allowance.is_some();
-    // Alone in its pack, a metered host would only be run twice.
-    let metered_hosts = world.hosts().filter(|&host| is_metered(host)).count();
-    let packs_metered = metered_hosts > options.workers || options.is_disturbed;
-    for host in world.hosts().filter(|&host| packs_metered || !is_metered(host)) {
-        let (kind, homes) = kind_and_homes(world, host);
-        kinds.entry(kind).or_default().push((host, homes));
+    for (host, plan) in world.hosts().map(|host| (host, world.plan(host))) {
+        // A host that is to be metered will probably be counted, and would then have to leave its pack.
+        if plan.metering == Metering::OnSuspicion || options.is_disturbed {
+            let (kind, homes) = kind_and_homes(plan);
+            kinds.entry(kind).or_default().push((host, homes));
+        }
     }
     // A disturbed run is a test, and is to pack whatever it can.
     let is_shared_out = options.workers > 1 && !options.is_disturbed;
@@ -183,7 +181,7 @@ fn fill_packs(world: World<'_>, options: Options, limits: &PackLimits) -> Vec<Pa
         for (place, (host, homes)) in small {
             // Neighbours are dealt to different workers, since the busiest often come first.
             let worker = place % options.workers;
-            let pack = pack_with_room(&mut packs, worker, is_metered(*host), homes, max_processes);
+            let pack = pack_with_room(&mut packs, worker, homes, max_processes);
             pack.hosts.push(*host);
             pack.homes.extend(homes.iter().map(|home| home.index()));
         }
@@ -194,17 +192,16 @@ fn fill_packs(world: World<'_>, options: Options, limits: &PackLimits) -> Vec<Pa
 fn pack_with_room<'a>(
     packs: &'a mut Vec<Pack>,
     worker: usize,
-    is_metered: bool,
     homes: &[Home],
     max_processes: usize,
 ) -> &'a mut Pack {
     let has_room = |pack: &Pack| {
-        (pack.worker, pack.is_metered) == (worker, is_metered)
+        pack.worker == worker
             && pack.processes() + homes.len() <= max_processes
             && homes.iter().all(|home| !pack.homes.contains(&home.index()))
     };
     let place = packs.iter().position(has_room).unwrap_or_else(|| {
-        packs.push(Pack { worker, is_metered, hosts: Vec::new(), homes: BTreeSet::new() });
+        packs.push(Pack { worker, hosts: Vec::new(), homes: BTreeSet::new() });
         packs.len() - 1
     });
     &mut packs[place]

@@ -3,6 +3,7 @@
 use std::mem;
 
 use tidelock_inputs::Inputs;
+use tidelock_protocol::Instant;
 use tidelock_protocol::lower::{Catalog, Question};
 use tidelock_protocol::mailbox::{Mailbox, TurnReport};
 use xxhash_rust::xxh3::xxh3_128;
@@ -41,6 +42,10 @@ pub fn serve(
         TurnReport::HAS_WARNING => {
             let text = String::from_utf8_lossy(mailbox.warning.contents());
             eprintln!("warning: host {name}: {}", text.escape_debug());
+        }
+        TurnReport::NEEDS_METERING => {
+            let from = Instant::from_nanos(mailbox.report.question);
+            return Err(Error::NeedsMetering { host: name.into(), from });
         }
         TurnReport::NEEDS_MOVE => {
             cores::pin_guest(mailbox.report.question as u32, mailbox.command.cpu as usize);

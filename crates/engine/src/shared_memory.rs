@@ -85,6 +85,7 @@ impl SharedMemory {
             is_profiled: options.is_profiled,
             is_disturbed: options.is_disturbed,
             forks_for_each_host,
+            jiffy: machine::jiffy(),
             cpu_budget: options
                 .cpu_budget
                 .as_nanos()

@@ -105,7 +105,7 @@ impl Pool {
         let slot = self.slot(hash);
         match &mut *lock(&slot) {
             Some(entry) => Ok(self.touch(entry)),
-            empty => self.fill(empty, self.patch(hash, &bytes), bytes),
+            empty => self.fill(empty, hash, self.patch(hash, &bytes, self.calls), bytes),
         }
     }
 
@@ -116,8 +116,8 @@ impl Pool {
         match &mut *lock(&slot) {
             Some(entry) => Ok(entry.content.patched.map(|_| self.touch(entry))),
             empty => {
-                let patch = self.patch(hash, &program).filter(Patch::changes_code);
-                patch.map(|patch| self.fill(empty, Some(patch), program)).transpose()
+                let patch = self.patch(hash, &program, self.calls).filter(Patch::changes_code);
+                patch.map(|patch| self.fill(empty, hash, Some(patch), program)).transpose()
             }
         }
     }
@@ -126,20 +126,21 @@ impl Pool {
         Arc::clone(lock(&self.slots).entry(hash).or_default())
     }
 
-    fn patch(&self, hash: Hash, bytes: &[u8]) -> Option<Patch> {
+    fn patch(&self, hash: Hash, bytes: &[u8], calls: Calls) -> Option<Patch> {
         match &self.patches {
-            Some(cache) => cache.patch(hash, bytes, self.calls),
-            None => tidelock_patch::patch(bytes, self.calls),
+            Some(cache) => cache.patch(hash, bytes, calls),
+            None => tidelock_patch::patch(bytes, calls),
         }
     }
 
     fn fill(
         &self,
         slot: &mut Option<Entry>,
+        hash: Hash,
         patch: Option<Patch>,
         bytes: Vec<u8>,
     ) -> Result<Content> {
-        let content = self.publish(bytes, patch).map_err(Error::Memory)?;
+        let content = self.publish(hash, bytes, patch).map_err(Error::Memory)?;
         Ok(self.touch(slot.insert(Entry { content, last_run: 0 })))
     }
 
@@ -148,7 +149,7 @@ impl Pool {
         entry.content
     }
 
-    fn publish(&self, mut bytes: Vec<u8>, patch: Option<Patch>) -> io::Result<Content> {
+    fn publish(&self, hash: Hash, mut bytes: Vec<u8>, patch: Option<Patch>) -> io::Result<Content> {
         let original = self.memory.append(&bytes)?;
         let patch = patch.unwrap_or_default();
         let bounds = patch.native.iter().flat_map(|pages| [pages.start, pages.end]);
@@ -158,6 +159,8 @@ impl Pool {
         }
         let page = PAGE_BYTES as usize;
         let code = patch.code.start / page * page..patch.code.end.next_multiple_of(page);
+        let direct =
+            (self.calls == Calls::InPlace).then(|| self.patch(hash, &bytes, Calls::Direct));
         let mut sites = Vec::new();
         let mut edited = |edits: &[Edit], unedited| {
             edits.iter().for_each(|edit| edit.apply(&mut bytes));
@@ -171,12 +174,14 @@ impl Pool {
         };
         let standalone = edited(&patch.traps, original.offset + code.start as u64)?;
         let fast = edited(&patch.detours, standalone)?;
+        let direct = direct.flatten().map_or(Ok(fast), |direct| edited(&direct.detours, fast))?;
         sites.sort_by_key(|site| site.offset);
         sites.dedup_by_key(|site| (site.offset, site.bytes));
         let patched = Patched {
             code: Extent { offset: code.start as u64, length: code.len() as u64 },
             standalone,
             fast,
+            direct,
             traps: self.memory.append(sites.as_bytes())?,
             trampolines: self.memory.append(&patch.trampolines)?,
             trampolines_address: patch.trampolines_address,

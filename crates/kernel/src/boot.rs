@@ -57,7 +57,7 @@ impl Kernel {
             spaces: schedule::Spaces::default(),
             traps: Default::default(),
             debugger: run::Debugger::default(),
-            meter: run::Meter::default(),
+            meter: run::Meter::new(plan.metering),
             supervisor: Box::new(supervisor::Supervisor::new(&plan)),
             chaos: None,
 
@@ -83,7 +83,6 @@ impl Kernel {
         self.record_waiting_threads();
         supervisor::end_all_lines(self);
         self.record_deaths();
-        self.note_end_of_job();
         filesystem::crash(self);
         let lost_packets = self.network.crash(self.now);
         self.record_event(Event::PowerCut { lost_packets });
@@ -92,7 +91,7 @@ impl Kernel {
         let old = core::mem::replace(self, next);
         (self.now, self.memory_file, self.recorder) = (old.now, old.memory_file, old.recorder);
         (self.spaces, self.debugger, self.chaos) = (old.spaces, old.debugger, old.chaos);
-        self.meter = old.meter;
+        self.meter = old.meter.after_power_cut();
         self.scheduler.stay_busy_until(old.scheduler.busy_until());
         old.scheduler.threads().for_each(|(tid, it)| self.spaces.leave(it.space(), tid));
         (self.supervisor, self.network, self.clocks) = (old.supervisor, old.network, old.clocks);

@@ -31,6 +31,8 @@ pub trait Hooks {
     fn place_in_plan(&self, pid: Pid) -> Option<u32>;
     /// Whether the caller belongs to a readiness probe, whose output counts for nothing.
     fn is_probe(&self) -> bool;
+    /// Whether the caller's execution is counted by now.
+    fn is_counted(&self) -> bool;
 
     /// The caller has written `bytes` to the `stream` that the trace files under `process`.
     fn on_output(&mut self, process: Pid, stream: Stream, bytes: &[u8]);

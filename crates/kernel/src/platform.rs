@@ -34,11 +34,11 @@ pub trait Platform {
     /// Drops private changes, so that the pages read as their backing again.
     fn discard(&self, pages: Range<u64>);
 
-    /// The address space is empty, and its next program is to be counted. That lasts until
-    /// [`Self::unmap_all`]. If the host `is_metered`, all its programs are.
-    fn start_counting(&self, is_metered: bool);
-    /// A metered thread works on where the watchdog would have given up on a native one.
-    fn note_stall(&self);
+    /// The program in this address space, or the next if it is empty, is to be counted. That lasts until
+    /// [`Self::unmap_all`].
+    fn start_counting(&self);
+    /// Ends the attempt. The next one is to meter the host from this time on.
+    fn begin_again_metered(&self, from: Instant) -> !;
 
     /// Asks about the read-only lower layer of the file system.
     fn ask(&self, question: Question, path: &[u8]) -> Answer;

@@ -1,5 +1,18 @@
 //! What the kernel and the translator tell each other about a guest whose work is counted.
 
+use serde::{Deserialize, Serialize};
+
+use crate::Instant;
+
+/// Whether a process runs from translations whose work takes virtual time.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Execution {
+    Native,
+    Counted,
+    /// Native, until its host has computed for too long while its clock hardly moved.
+    Auto,
+}
+
 /// How long a thread may run before the kernel sees it again.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Slice {
@@ -11,6 +24,40 @@ pub struct Slice {
     pub seek: u32,
     /// Whether it is then followed for a while, to see if it only goes round in a cycle.
     pub is_probed: bool,
+    /// Whether `pause` weighs no more than any other instruction.
+    pub hastens_pauses: bool,
+}
+
+impl Slice {
+    /// One that ends where a block starts, after at least this much `work`.
+    pub const fn of(work: u32) -> Self {
+        Self { work, cut: 0, seek: 0, is_probed: false, hastens_pauses: false }
+    }
+}
+
+/// No processor does more of the work that a native guest's translations count: 12 units in a cycle, at 5 GHz.
+pub const MAX_WORK_A_NANOSECOND: u64 = 60;
+
+/// When a host's native processes are *metered*, which means that they run from translations to learn
+/// whether the host must be counted. Unless it is a wrong [`Self::Known`], this changes nothing that the host does.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Metering {
+    /// When one has computed for some real time. If it goes on for long, the attempt must begin again.
+    #[default]
+    OnSuspicion,
+    /// The same, and always from this time on.
+    From(Instant),
+    /// An earlier run has shown where the host begins to be counted, if anywhere.
+    Known(Option<Onset>),
+}
+
+/// The point from which a host is counted.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Onset {
+    pub at: Instant,
+    pub thread: u32,
+    /// What the host's threads had done since its clock came to that time.
+    pub work: u64,
 }
 
 /// A page that the guest may execute.

@@ -48,6 +48,8 @@ pub struct Setup {
     pub world_bytes: u64,
     /// The real CPU time that a host may use while its clock hardly moves.
     pub cpu_budget: Span,
+    /// The real kernel looks at CPU timers no more often than this.
+    pub jiffy: Span,
     pub processes: Processes,
     pub engine_pid: u32,
     pub keeps_payloads: bool,
@@ -106,7 +108,6 @@ pub enum Obstacle {
     /// The real process may have no more mappings or descriptors. No one host is to blame.
     PackIsFull,
     Counted,
-    Stalls,
     /// The engine finds these two, when it checks a packed run.
     Differs,
     ReceivesTooMuch,
@@ -121,7 +122,6 @@ impl Obstacle {
             Self::StackLeavesHome,
             Self::PackIsFull,
             Self::Counted,
-            Self::Stalls,
         ];
         all.into_iter().find(|&obstacle| obstacle as u32 == word)
     }
@@ -139,7 +139,6 @@ impl Obstacle {
             }
             Self::ReceivesTooMuch => "there is no room to keep its packets, for running it again",
             Self::Counted => "its execution is counted",
-            Self::Stalls => "it has computed for all of `cpu_budget` while its clock hardly moved",
             Self::PackIsFull => "its pack has run out of mappings or descriptors",
         }
     }
@@ -284,6 +283,8 @@ impl TurnReport {
     pub const NEEDS_MOVE: u32 = 9;
     /// A packed host has met `obstacle`, and can't go on.
     pub const CANNOT_BE_PACKED: u32 = 10;
+    /// The host can't go on, since it should have been metered from the instant in `question`.
+    pub const NEEDS_METERING: u32 = 11;
 }
 
 /// Bytes that one side appends and the other consumes. It starts over whenever it is emptied, so

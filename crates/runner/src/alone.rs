@@ -14,7 +14,7 @@ use tidelock_trace::{Digest, HostHasher, Manifest, Publication, Run, Writer};
 
 use crate::arrivals::{Arrivals, Capture};
 use crate::checks::unread::{WHOLE_FILES, has_whole_files, make_whole};
-use crate::naps::Jobs;
+use crate::metering::Onsets;
 use crate::{
     Attempt, Error, Options, Recipe, Result, VERSION, WarmState, check_processor, recipe, stats_of,
 };
@@ -69,8 +69,8 @@ impl<'a> Alone<'a> {
         check_processor()?;
         let Original { recipe, source, .. } = original;
         // The kernel trusts its table, so it never gets the one that a stranger's run holds.
-        let mut table = Attempt::new(&recipe.scenario, recipe.seed, source.clone())?.resolved.table;
-        Jobs::of(original.manifest()).mark(&mut table);
+        let resolved = Attempt::new(&recipe.scenario, recipe.seed, source.clone())?.resolved;
+        let table = Onsets::of(original.manifest()).mark(resolved.world());
         let host = World::new(&table).and_then(|world| world.resolve(name));
         let host = host.filter(|host| host.index() < original.manifest().hosts.len());
         let host =
@@ -223,7 +223,7 @@ impl<'a> Alone<'a> {
         let digest = self.run(&mut store, watch)?;
         let (mut draft, manifest) = (writer.finish()?, self.original.manifest());
         let mut settings = recipe::attach(&self.original.recipe.scenario, &draft)?;
-        Jobs::of(manifest).add_to(&mut settings, false);
+        Onsets::of(manifest).add_to(&mut settings);
         if has_whole_files(manifest) {
             let world = World::new(&self.table).expect("the builder wrote it");
             make_whole(&mut draft, world, &self.inputs(Calls::Direct)?)?;

@@ -15,14 +15,14 @@ mod endings;
 mod files;
 mod findings;
 mod listed_faults;
+mod metering;
 mod moments;
-mod naps;
 mod packing;
 mod passages;
 mod profile;
 mod recipe;
 mod service;
-mod settle;
+mod simulator;
 mod strikes;
 mod transcript;
 mod verdict;
@@ -35,13 +35,12 @@ use std::sync::LazyLock;
 use std::time::Duration;
 
 use serde_json::json;
-use tidelock_engine::Error::CannotPack;
-use tidelock_engine::{Echo, Observers, reaped_cpu};
+use tidelock_engine::{Echo, Summary, reaped_cpu};
 use tidelock_inputs::{Calls, Listing, Source};
 use tidelock_protocol::Instant;
 use tidelock_protocol::world::World;
 use tidelock_scenario::{Requirement, Resolved, Scenario};
-use tidelock_trace::{Detail, Durability, HostSummary, Manifest, Publication, Writer};
+use tidelock_trace::{Detail, Draft, Durability, HostSummary, Manifest, Publication};
 
 pub use crate::alone::{Alone, Kept, Original};
 pub use crate::bundle::Bundled;
@@ -51,17 +50,17 @@ pub use crate::checks::is_about_input;
 pub use crate::checks::unread::has_whole_files;
 use crate::checks::unread::{WHOLE_FILES, make_whole};
 pub use crate::claims::false_claim;
-use crate::controls::{Simulate, SoundDisk};
+use crate::controls::SoundDisk;
 pub use crate::files::{source_in, source_of};
 pub use crate::listed_faults::fault_of_claim;
+use crate::metering::Onsets;
 pub use crate::moments::{MAX_MOMENTS, Moment, moments_of};
-pub use crate::naps::Jobs;
 use crate::packing::Packer;
 pub use crate::packing::packing_advice;
+use crate::profile::own_cpu;
 pub use crate::profile::{Activity, Profile};
-use crate::profile::{Profiler, own_cpu};
 pub use crate::recipe::Recipe;
-use crate::settle::{Settled, settle};
+use crate::simulator::{Simulated, Simulator};
 pub use crate::strikes::strikes_of;
 pub use crate::verdict::MISSED_FAULT;
 pub use crate::warm_state::WarmState;
@@ -174,8 +173,6 @@ impl Default for Options {
 pub struct Attempt<'a> {
     scenario: &'a Scenario,
     resolved: Resolved,
-    /// If it is a branch, the table of the run that it has left.
-    trunk: Option<Vec<u8>>,
     source: Source,
     /// What was looked at to find the programs.
     looked_at: Listing,
@@ -210,14 +207,11 @@ impl<'a> Attempt<'a> {
             })
         };
         let resolved = scenario.resolve(seed, &mut look);
-        let needs_trunk = scenario.is_branch() && scenario.jobs().is_none();
-        let trunk = needs_trunk.then(|| scenario.trunk()?.resolve(seed, &mut look));
         match failure {
             Some(error) => Err(error.into()),
             None => Ok(Self {
                 scenario,
                 resolved: resolved?,
-                trunk: trunk.transpose()?.map(|it| it.table),
                 source,
                 looked_at,
                 echo: None,
@@ -262,89 +256,44 @@ impl<'a> Attempt<'a> {
     ) -> Result<Finished> {
         check_processor()?;
         let (started, cpu_before) = (std::time::Instant::now(), own_cpu() + reaped_cpu());
-        let world = self.resolved.world();
-        let inputs = warm_state.inputs(self.source.clone(), Calls::Direct)?;
-        let engine_options = tidelock_engine::Options {
-            follows_output: self.follows_output,
-            ..options.for_engine(self.scenario, world.host_count())
+        let (scenario, resolved, world) = (self.scenario, &self.resolved, self.resolved.world());
+        let inputs = &warm_state.inputs(self.source.clone(), Calls::Direct)?;
+        let watch = RefCell::new(watch);
+        let watch = &|at| watch.borrow_mut()(at);
+        let mut simulator = Simulator {
+            out,
+            inputs,
+            options: tidelock_engine::Options {
+                follows_output: self.follows_output,
+                ..options.for_engine(scenario, world.host_count())
+            },
+            packer: options.packs.then(|| Packer::recall(scenario, &self.looked_at, out)),
+            unpacks_on_error: options.unpacks_on_error,
+            hints: &mut warm_state.hints,
+            watch,
+            restarts: Vec::new(),
         };
-        let observers = Observers { tap: None, echo: self.echo };
-        let packer = options.packs.then(|| Packer::recall(self.scenario, &self.looked_at, out));
-        let (packer, watch) = (RefCell::new(packer), RefCell::new(watch));
-        let simulate =
-            |table: &[u8], detail, observers, engine_options: tidelock_engine::Options| loop {
-                let writer = Writer::with_detail(out, table, detail)?;
-                let profiler = engine_options.is_profiled.then(Profiler::start);
-                let sink = |host, records: &[u8]| Ok(writer.append(host, records)?);
-                let (mut packer, asked_before) = (packer.borrow_mut(), inputs.listing());
-                let packing = packer.as_ref().map(|it| it.packing(options.unpacks_on_error));
-                let result = tidelock_engine::run(
-                    table,
-                    &inputs,
-                    &sink,
-                    observers,
-                    engine_options,
-                    packing,
-                    *watch.borrow_mut(),
-                );
-                if let (Err(CannotPack(failure)), Some(packer)) = (&result, &mut *packer) {
-                    packer.learn(failure);
-                    inputs.go_back_to(asked_before);
-                    continue;
-                }
-                // A long run is profiled for a while, and then interrupted.
-                inputs.write_symbols()?;
-                let summary = result?;
-                let profile = profiler.map(|it| it.finish(&summary, engine_options.workers));
-                return Ok::<_, Error>((writer.finish()?, summary, profile));
-            };
-        let quiet = tidelock_engine::Options {
-            follows_output: false,
-            is_profiled: false,
-            ..engine_options
-        };
-        let quietly = |table: &[u8]| {
-            let ended = simulate(table, Detail::DigestOnly, Observers::default(), quiet);
-            ended.map_err(controls::blame_control)
-        };
-        let mut control = |table: &[u8]| Ok(quietly(table)?.0);
-        let jobs = match &self.trunk {
-            Some(trunk) => Some(settle(trunk, None, &quietly, &mut control)?.jobs),
-            None => self.scenario.jobs().map(Jobs),
-        };
-        let run = |table: &[u8]| simulate(table, options.detail, observers, engine_options);
-        let Settled { table, ended, jobs, metered, mut restarts } =
-            settle(&self.resolved.table, jobs, &run, &mut control)?;
-        let (mut draft, summary, profile) = ended;
+        let Simulated { mut draft, summary, profile } =
+            simulator.run(&resolved.table, options.detail, self.echo)?;
+        let is_made_whole = options.stores_whole_files && make_whole(&mut draft, world, inputs)?;
 
-        let as_run = World::new(&table).expect("the builder wrote it");
-        let is_made_whole = options.stores_whole_files && make_whole(&mut draft, world, &inputs)?;
-        let watch = |at| watch.borrow_mut()(at);
-        let judge = |draft: &_, control: &mut Simulate<'_>| {
-            let (scenario, resolved, inputs) = (self.scenario, &self.resolved, &inputs);
-            let watch = &mut || watch(summary.end);
-            let mut evidence = checks::Evidence {
-                scenario,
-                resolved,
-                draft,
-                inputs,
-                patterns: Default::default(),
-                watch,
-            };
+        let verdict = {
+            let (draft, watch, patterns) = (&draft, &mut || watch(summary.end), Default::default());
+            let evidence =
+                &mut checks::Evidence { scenario, resolved, draft, inputs, patterns, watch };
+            let control = &mut |table: &[u8]| simulator.control(table);
             let write_out = || strikes::written_out(scenario, resolved, draft, &self.source);
-            let sound_disk = SoundDisk::new(&write_out, control);
-            verdict::judge(&mut evidence, sound_disk, options.lists_checkers_inputs)
+            verdict::judge(
+                evidence,
+                SoundDisk::new(&write_out, control),
+                options.lists_checkers_inputs,
+            )?
         };
-        let mut verdict = judge(&draft, &mut control)?;
-        if let Some(metered) = &metered {
-            let otherwise = judge(&metered.draft, &mut control)?;
-            let otherwise = (otherwise, &metered.draft.hosts[..]);
-            naps::compare(as_run, &draft.hosts, self.scenario.checks(), &mut verdict, otherwise);
-        }
+
         let mut listing = inputs.listing();
         listing.merge(&self.looked_at)?;
-        let mut settings = recipe::attach(self.scenario, &draft)?;
-        jobs.add_to(&mut settings, metered.is_some());
+        let mut settings = recipe::attach(scenario, &draft)?;
+        Onsets::among(&draft.hosts).add_to(&mut settings);
         if is_made_whole {
             settings[WHOLE_FILES] = json!(true);
         }
@@ -353,26 +302,8 @@ impl<'a> Attempt<'a> {
         }
         let cpu = own_cpu() + reaped_cpu() - cpu_before;
         let mut stats = stats_of(summary.end, started.elapsed());
-        stats.insert("cpu_s".into(), json!(cpu.as_secs_f64()));
-        stats.insert("wakeups".into(), json!(summary.wakeups));
-        stats.insert("workers".into(), json!(engine_options.workers));
-        stats.insert("packed_hosts".into(), json!(summary.packed_hosts));
-        stats.extend(summary.packable_hosts.map(|hosts| ("packable_hosts".into(), json!(hosts))));
-        let hosts = draft.hosts.clone();
-        let mut caveats = Vec::from_iter(summary.caveats.iter().map(|caveat| caveat.text().into()));
-        caveats.extend(metered.and_then(|it| it.caveat()));
-        caveats.extend(world.hosts().zip(&draft.left_out).find_map(|(host, left_out)| {
-            let (name, path) = (world.name(host), checks::excerpt(left_out.example()?));
-            Some(format!(
-                "hosts/{name} can't hold {path:?}, or not all of it; only the trace has that"
-            ))
-        }));
-        caveats.extend(world.hosts().zip(&draft.left_out).find_map(|(host, left_out)| {
-            let (name, path) = (world.name(host), checks::excerpt(left_out.unread.keys().next()?));
-            Some(format!(
-                "hosts/{name} has zeros for the old bytes of {path:?}, as for all that no program has read"
-            ))
-        }));
+        stats.extend(costs_of(&summary, cpu, simulator.options.workers));
+        let (hosts, caveats) = (draft.hosts.clone(), caveats_of(world, &draft, &summary));
         let manifest = draft.publish(Publication {
             version: VERSION.into(),
             verdict,
@@ -384,10 +315,47 @@ impl<'a> Attempt<'a> {
             stats,
             durability: options.durability,
         })?;
-        restarts.extend(packer.into_inner().into_iter().flat_map(|packer| packer.restarts));
         let (wall, packable_hosts) = (started.elapsed(), summary.packable_hosts);
-        Ok(Finished { manifest, hosts, wall, profile, restarts, packable_hosts })
+        Ok(Finished {
+            manifest,
+            hosts,
+            wall,
+            profile,
+            restarts: simulator.restarts,
+            packable_hosts,
+        })
     }
+}
+
+fn caveats_of(world: World<'_>, draft: &Draft, summary: &Summary) -> Vec<String> {
+    let mut caveats = Vec::from_iter(summary.caveats.iter().map(|caveat| caveat.text().into()));
+    caveats.extend(world.hosts().zip(&draft.left_out).find_map(|(host, left_out)| {
+        let (name, path) = (world.name(host), checks::excerpt(left_out.example()?));
+        Some(format!("hosts/{name} can't hold {path:?}, or not all of it; only the trace has that"))
+    }));
+    caveats.extend(world.hosts().zip(&draft.left_out).find_map(|(host, left_out)| {
+        let (name, path) = (world.name(host), checks::excerpt(left_out.unread.keys().next()?));
+        Some(format!(
+            "hosts/{name} has zeros for the old bytes of {path:?}, as for all that no program has read"
+        ))
+    }));
+    caveats
+}
+
+/// What a whole run adds to [`stats_of`].
+fn costs_of(
+    summary: &Summary,
+    cpu: Duration,
+    workers: usize,
+) -> impl Iterator<Item = (String, serde_json::Value)> {
+    let costs = [
+        ("cpu_s", json!(cpu.as_secs_f64())),
+        ("wakeups", json!(summary.wakeups)),
+        ("workers", json!(workers)),
+        ("packed_hosts", json!(summary.packed_hosts)),
+    ];
+    let packable = summary.packable_hosts.map(|hosts| ("packable_hosts", json!(hosts)));
+    costs.into_iter().chain(packable).map(|(name, value)| (name.into(), value))
 }
 
 /// The processor time of a run that was just made on this machine, with guests, controls and checkers.

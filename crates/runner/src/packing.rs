@@ -23,8 +23,6 @@ pub fn packing_advice(hosts: usize) -> String {
 
 pub struct Packer {
     limits: PackLimits,
-    /// Why each attempt so far was given up.
-    pub restarts: Vec<String>,
     file: Option<PathBuf>,
     scratch_folder: PathBuf,
 }
@@ -39,7 +37,6 @@ impl Packer {
         let read = |file| serde_json::from_slice(&fs::read(file).ok()?).ok();
         Self {
             limits: file.as_ref().and_then(read).unwrap_or_default(),
-            restarts: Vec::new(),
             file,
             scratch_folder: Path::new(".").join(out.parent().unwrap_or(out)),
         }
@@ -51,7 +48,6 @@ impl Packer {
 
     pub fn learn(&mut self, failure: &PackFailure) {
         self.limits.learn(failure);
-        self.restarts.push(failure.to_string());
         let _only_costs_restarts = self.keep();
     }
 

@@ -1,10 +1,12 @@
-//! What a process keeps from one run for the next: files that are read and patched already.
+//! What a process keeps from one run for the next: files that are read and patched already, and which
+//! hosts are worth metering.
 
 use std::fs::File;
 use std::sync::Arc;
 
 use tidelock_inputs::{Calls, Inputs, PatchCache, Pool, Source};
 
+use crate::metering::Hints;
 use crate::{Result, VERSION, user_cache};
 
 /// Seeds may each read or write other files, and a pool only grows. It is replaced when it holds
@@ -15,12 +17,13 @@ const MAX_UNUSED_BYTES: u64 = 32 << 20;
 pub struct WarmState {
     pool: Option<(Calls, Arc<Pool>)>,
     file_for_symbols: Option<File>,
+    pub(crate) hints: Hints,
 }
 
 impl WarmState {
     /// Has the next run keep guests' code in this empty file, with symbols that `perf` can read.
     pub fn with_symbols_in(file: File) -> Self {
-        Self { pool: None, file_for_symbols: Some(file) }
+        Self { file_for_symbols: Some(file), ..Self::default() }
     }
 
     pub(crate) fn inputs(&mut self, source: Source, calls: Calls) -> Result<Inputs> {

@@ -100,29 +100,6 @@ impl Scenario {
         Ok(Self { are_checkers_allowed: self.are_checkers_allowed, ..built })
     }
 
-    /// Whether it has a branch after time 0, and so a past that it shares with other runs.
-    pub fn is_branch(&self) -> bool {
-        self.document.chaos.iter().flat_map(|chaos| &chaos.branches).any(|it| it.at > Instant::ZERO)
-    }
-
-    /// The same without such branches.
-    pub fn trunk(&self) -> Result<Self, Error> {
-        let is_root = |branch: &Branch| branch.at == Instant::ZERO;
-        let (text, course) = (self.text.clone(), self.course.clone());
-        let mut trunk = Self::build(text, &self.path, course, reader_of(&self.side_files))?;
-        trunk.document.chaos.iter_mut().for_each(|chaos| chaos.branches.retain(is_root));
-        trunk.course.branches.retain(is_root);
-        Ok(trunk)
-    }
-
-    /// The work of each host's jobs, by its number, if the scenario states that.
-    pub fn jobs(&self) -> Option<BTreeMap<u32, u64>> {
-        let stated = self.document.general.jobs.as_ref()?.iter();
-        let each =
-            stated.flat_map(|(name, work)| self.hosts.named(name).map(|id| (id, work.value)));
-        Some(each.collect())
-    }
-
     pub fn course(&self) -> &Course {
         &self.course
     }
@@ -175,9 +152,6 @@ impl Scenario {
                 Ok(bytes)
             };
             let hosts = Hosts::expand(&document)?;
-            for (name, work) in document.general.jobs.iter().flatten() {
-                hosts.require(name, &work.bytes)?;
-            }
             let network = Network::read(&document, &hosts, &text, &mut read_and_keep)?;
             let places = Places::of(&document, folder.clone(), &mut read_and_keep)?;
             files::read(&document, &mut read_and_keep)?;
@@ -259,11 +233,6 @@ impl Scenario {
     pub fn cpu_budget(&self) -> Duration {
         const DEFAULT: Duration = Duration::from_secs(120);
         self.document.general.cpu_budget.map_or(DEFAULT, |budget| Duration::from_nanos(budget.0))
-    }
-
-    /// The same in units of counted work, but never so little that a small budget weakens a verdict.
-    fn work_budget(&self) -> u64 {
-        self.cpu_budget().as_secs().max(4).saturating_mul(2_000_000_000)
     }
 
     /// How much real memory the run may take, if the scenario says.

@@ -217,8 +217,12 @@ impl<'a> Resolver<'a> {
             template: scenario.places.template_for(&working_directory, self.look),
             working_directory,
             has_own_root: scenario.places.root.is_some(),
+            cpu_budget: scenario
+                .cpu_budget()
+                .as_nanos()
+                .try_into()
+                .map_or(Span::MAX, Span::from_nanos),
             cpus: self.setting(host, |given| given.cpus).map_or(1, |cpus| cpus.get()),
-            work_budget: scenario.work_budget(),
             cpu_speed: self
                 .setting(host, |given| given.cpu_speed)
                 .map_or(DEFAULT_CPU_SPEED, |&range| self.draw(host, "CPU speed", range).0),
@@ -313,7 +317,7 @@ impl<'a> Resolver<'a> {
             gid: user.gid,
             may_exit: process.may_exit == Some(true),
             home,
-            is_counted: document.is_counted(host.written(document), process),
+            execution: document.execution(host.written(document), process).into(),
             start,
             expected: process.expected().into(),
             lifecycle: lifecycle::of(process, probe),

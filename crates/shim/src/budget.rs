@@ -46,6 +46,10 @@ impl Debts {
         self.has_warned &= self.stalled.max(self.working) > Span::ZERO;
     }
 
+    pub fn forgive_stall(&mut self) {
+        self.stalled = Span::ZERO;
+    }
+
     /// `silence` is the CPU time since the host's last call.
     pub fn judge(&mut self, silence: Span, budget: Span) -> Option<Judgement> {
         let silent = Stall { cpu_time: silence, is_silent: true };

@@ -3,9 +3,6 @@
 //!
 //! The frame always holds the guest's own registers while the shim runs, and every way back is
 //! through [`resume`]. So the kernel never sees an address in the cache.
-//!
-//! Metered hosts are packed only with each other, so a pack counts all its guests or none. They share one
-//! cache: no two have code at the same address, and a slice ends before the kernel can pass the turn on.
 
 use core::cell::{Cell, RefCell, RefMut};
 use core::ops::Range;
@@ -15,7 +12,9 @@ use tidelock_kernel::platform::{CpuState, Exception, Registers};
 use tidelock_kernel::{Platform, Trap};
 use tidelock_protocol::counted::CodePage;
 use tidelock_protocol::debug::Cause;
-use tidelock_protocol::layout::{CODE_CACHE, DECODER_TABLES, PAGE_BYTES};
+use tidelock_protocol::layout::{
+    CODE_CACHE, DECODER_TABLES, INSTRUCTION_ENTRY, PAGE_BYTES, SHIM, SYSCALL_ENTRY, USER_END,
+};
 use tidelock_translate::{Process, REGION_BYTES, Stop, Translator};
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -24,7 +23,7 @@ use crate::place::PIECE_BYTES;
 use crate::platform::RealPlatform;
 use crate::process::this;
 use crate::trap::{self, SignalContext, SignalInfo};
-use crate::{cause, debug, disturb, gate, generated, heap, host, pack, place};
+use crate::{cause, debug, disturb, gate, generated, heap, host, place};
 
 /// The piece after the translator's region holds this. Like the region it is private, so that a
 /// forked child has its own.
@@ -64,18 +63,15 @@ pub fn prepare() {
     }
 }
 
-/// The address space is empty, and is about to get a program.
+/// The program in this address space, or the next if it is empty, is to be counted.
 pub fn start() {
     if this().has_code_cache.get() && !translator().is_counted() {
+        before_change(&(0..USER_END));
         discard_cache();
     }
     this().is_counted.set(true);
     start_translating();
     state().flushes.set(disturb::Flushes::new());
-    // Most of what the neighbours have translated has run once, as they started.
-    if pack::is_packed() {
-        translator().flush_if_large();
-    }
 }
 
 /// The guest in the frame is to go on in the cache.
@@ -100,9 +96,6 @@ pub fn start_translating() {
 /// The address space is about to be emptied. Its cache may stay, for the next program.
 pub fn end_program() {
     this().work_in_doubt.set(0);
-    if is_on() && pack::is_packed() {
-        return;
-    }
     this().is_translated.set(false);
     if this().is_counted.take() && !translator().end_program(&mut RealPlatform) {
         discard_cache();
@@ -188,9 +181,24 @@ pub fn after_syscall(registers: Registers, next: u64) -> Registers {
     Registers { rip: next, rcx: next, r11: registers.flags, ..registers }
 }
 
+/// A program that began natively keeps its vDSO and its trampolines, which jump to the shim. Returns the
+/// instruction that such a jump stands for.
+fn site_of_jump(stop: Stop) -> Option<u64> {
+    let Registers { rcx, rdx, .. } = registers();
+    match stop {
+        Stop::NotExecutable { address: SYSCALL_ENTRY } => Some(rcx.wrapping_sub(2)),
+        Stop::NotExecutable { address: INSTRUCTION_ENTRY } => Some(rdx),
+        _ => None,
+    }
+    .filter(|&site| site < USER_END && !SHIM.contains(&site))
+}
+
 fn serve(stop: Stop) {
     if !is_on() {
         return generated::serve(stop);
+    }
+    if let Some(rip) = site_of_jump(stop) {
+        return set_registers(Registers { rip, ..registers() });
     }
     if !matches!(stop, Stop::Breakpoint | Stop::Stepped) {
         end_slice();

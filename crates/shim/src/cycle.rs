@@ -27,24 +27,49 @@ use crate::{gate, host};
 
 /// A loop that writes to more pages than this is taken to be doing work.
 const MAX_PAGES: usize = 64;
-/// A loop is also taken to be doing work if its general registers come back this often while the
-/// rest of its state doesn't. Giving up at the first such return would miss cycles that pass the
-/// same registers twice.
-const MAX_RETURNS: usize = 16;
+
+/// When a search for a cycle gives up.
+#[derive(Clone, Copy)]
+pub struct Effort {
+    pub steps: usize,
+    /// How often the general registers may come back while the rest of the state doesn't.
+    pub returns: usize,
+}
 
 /// Single-steps the guest until its whole state is back to what it was, and then returns the pages
-/// that it wrote on the way. `None` if that doesn't happen within `max_steps`. `visit` sees the
-/// registers before each step, and `writable` is all the memory that the guest may write.
+/// that it wrote on the way. If that takes more than the `effort`, the steps are undone, since a
+/// meter has not counted them. `visit` sees the registers before each step, and `writable` is all the
+/// memory that the guest may write.
 pub fn find_period(
     stepper: &mut Stepper,
     writable: Vec<(Range<u64>, Protection)>,
-    max_steps: usize,
-    mut visit: impl FnMut(&Registers),
+    effort: Effort,
+    visit: impl FnMut(&Registers),
 ) -> Option<Vec<u64>> {
-    let (registers, others) = (stepper.registers(), other_state(stepper));
+    let (registers, vectors) =
+        (stepper.context().registers, stepper.context().vector_area().to_vec());
+    let (bases, fences) = (gate::segment_bases(), gate::fence_count());
     let mut memory = WriteTracker::guard(writable);
+    if comes_back(stepper, &mut memory, effort, visit) {
+        return Some(memory.before.iter().map(|&(page, _)| page).collect());
+    }
+    memory.undo();
+    stepper.context().registers = registers;
+    stepper.context().vector_area().copy_from_slice(&vectors);
+    gate::set_segment_bases(bases);
+    gate::set_fence_count(fences);
+    None
+}
+
+fn comes_back(
+    stepper: &mut Stepper,
+    memory: &mut WriteTracker,
+    effort: Effort,
+    mut visit: impl FnMut(&Registers),
+) -> bool {
+    let (registers, others) = (stepper.registers(), other_state(stepper));
     let mut returns = 0;
-    for _ in 0..max_steps {
+    for _ in 0..effort.steps {
         visit(&stepper.registers());
         let rip = stepper.registers().rip;
         loop {
@@ -53,18 +78,18 @@ pub fn find_period(
             match step {
                 Step::Done => break,
                 Step::Faulted { address } if memory.release(address) => {}
-                _ => return None,
+                _ => return false,
             }
         }
         if stepper.registers() == registers {
             returns += 1;
             let is_back = other_state(stepper) == others && memory.is_unchanged();
-            if is_back || returns == MAX_RETURNS {
-                return is_back.then(|| memory.before.iter().map(|&(page, _)| page).collect());
+            if is_back || returns == effort.returns {
+                return is_back;
             }
         }
     }
-    None
+    false
 }
 
 /// Fingerprints that include memory, for a cycle whose states the general registers don't tell
@@ -192,6 +217,13 @@ impl WriteTracker {
         RealPlatform.protect(page..page + PAGE_BYTES, protection);
         self.before.push((page, bytes));
         true
+    }
+
+    /// The last copy goes back first, in case two of the pages are mappings of one.
+    fn undo(&self) {
+        for (page, bytes) in self.before.iter().rev() {
+            RealPlatform.write(*page, bytes).expect("the page was made writable");
+        }
     }
 
     fn is_unchanged(&self) -> bool {

@@ -11,7 +11,7 @@ use tidelock_protocol::mailbox::TurnReport;
 use crate::process::this;
 use crate::stepper::{self, PUSH_FLAGS, TRAP_FLAG};
 use crate::trap::{self, SignalContext, SignalInfo};
-use crate::{counted, gate, guard, host, mailbox};
+use crate::{counted, gate, guard, host, mailbox, meter};
 
 #[derive(Clone, Copy, PartialEq)]
 pub enum Step {
@@ -68,6 +68,7 @@ pub fn halt(cause: Cause) {
     // SAFETY: the frame is ours until we return to the gate.
     let registers = unsafe { *gate::registers() };
     let halt = host::kernel().halt(cause, &registers);
+    meter::end();
     replace_step(Step::None);
     mailbox::tell_debugger(&debug::encode(&halt));
     host::yield_turn(TurnReport::HALTED, halt.at);

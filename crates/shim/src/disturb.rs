@@ -4,6 +4,7 @@
 //! - The host pauses at extra horizons of its own, which may be only a nanosecond apart.
 //! - A second timer interrupts each process thousands of times a second, and often has the
 //!   [`watchdog`] inspect whatever the guest is doing.
+//! - Now and then that timer has a process metered, as if it had computed for long.
 //! - A process that has a code cache flushes it now and then.
 
 use core::cell::Cell;
@@ -29,6 +30,7 @@ const FLUSH_BITS: u64 = 10;
 /// An inspection gets this many steps, and twice as many half as often.
 const MIN_STEPS: usize = 4;
 const MAX_DOUBLINGS: u32 = 10;
+const TICKS_A_SUSPICION: u64 = 256;
 
 #[derive(Clone, Copy)]
 struct Timer {
@@ -104,6 +106,9 @@ pub extern "C" fn on_tick(_: i32, _: &SignalInfo, context: &mut SignalContext) {
     }
     set(timer);
     this().disturbance.is_in_tick.store(false, SeqCst);
+    if hash(timer.draws.rotate_left(32)).is_multiple_of(TICKS_A_SUSPICION) {
+        watchdog::suspect_now(context);
+    }
     // Half of the ticks only come and go.
     if let Some(doublings) = hash(!timer.draws).trailing_zeros().checked_sub(1) {
         let steps = MIN_STEPS << doublings.min(MAX_DOUBLINGS);
@@ -112,6 +117,10 @@ pub extern "C" fn on_tick(_: i32, _: &SignalInfo, context: &mut SignalContext) {
             false => watchdog::inspect_now(context, steps),
         }
     }
+}
+
+pub fn has_late_tick() -> bool {
+    this().disturbance.late_steps.load(SeqCst) > 0
 }
 
 /// A guest is about to enter the code cache, where it can't be inspected.

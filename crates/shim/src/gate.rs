@@ -334,10 +334,20 @@ pub fn segment_bases() -> [u64; 2] {
     [fs, gs]
 }
 
+pub fn set_segment_bases([fs, gs]: [u64; 2]) {
+    // SAFETY: as above, and the shim uses neither.
+    unsafe { asm!("wrfsbase {}", "wrgsbase {}", in(reg) fs, in(reg) gs, options(nostack)) };
+}
+
 /// The counter that the trampolines of patched fence instructions update.
 pub fn fence_count() -> u32 {
     // SAFETY: the linker script reserves it, and the guest, which writes it, isn't running.
     unsafe { (FENCE_COUNT as *const u32).read_volatile() }
+}
+
+pub fn set_fence_count(count: u32) {
+    // SAFETY: as above.
+    unsafe { (FENCE_COUNT as *mut u32).write_volatile(count) };
 }
 
 pub fn is_zero(bytes: &[u8]) -> bool {

@@ -14,10 +14,10 @@ use tidelock_translate::Stop;
 use crate::process::this;
 use crate::stepper::{self, TRAP_FLAG};
 use crate::trap::{self, SignalContext, SignalInfo};
-use crate::{cause, counted, debug, disturb, gate, host, watchdog};
+use crate::{cause, counted, debug, disturb, gate, host, meter, watchdog};
 
 /// Usually far shorter than the watchdog's tick, which must wait for its end, and far longer than a fault.
-const SLICE: Slice = Slice { work: 1 << 20, cut: 0, seek: 0, is_probed: false };
+const SLICE: Slice = Slice::of(1 << 20);
 
 /// Around a file's page that is in doubt lies code that needs no translating, and much of it runs only once.
 /// So a stay that begins there is short, and grows by this much with each fault that the program has paid.
@@ -38,7 +38,7 @@ pub fn catch_entry(info: &SignalInfo, context: &mut SignalContext, is_for_debugg
     }
     extern "C" fn enter_doubtful() {
         this().work_in_doubt.update(|work| (work + WORK_A_FAULT).min(SLICE.work));
-        enter(Slice { work: this().work_in_doubt.get(), ..SLICE })
+        enter(Slice::of(this().work_in_doubt.get()))
     }
     fn enter(slice: Slice) {
         counted::start_translating();
@@ -66,6 +66,7 @@ pub fn catch_entry(info: &SignalInfo, context: &mut SignalContext, is_for_debugg
     if !is_for_debugger {
         watchdog::take_late_ticks(context);
         disturb::take_late_tick(context);
+        meter::go_on(context);
     }
     let is_doubtful = !host::kernel().is_all_generated(info.address);
     trap::go_in(context, if is_doubtful { enter_doubtful } else { enter_generated })
@@ -73,15 +74,19 @@ pub fn catch_entry(info: &SignalInfo, context: &mut SignalContext, is_for_debugg
 
 /// The thread has left the cache, with these registers.
 pub fn leave(registers: &Registers) {
-    counted::translator().end_slice(registers);
+    let work = counted::translator().end_slice(registers);
     this().is_translated.set(false);
+    if meter::is_on() {
+        host::kernel().add_metered_work(work);
+    }
 }
 
 pub fn serve(stop: Stop) {
     let registers = counted::registers();
     leave(&registers);
-    let may_be_generated = host::kernel().touches_generated_code(registers.rip);
+    let may_be_generated = || host::kernel().touches_generated_code(registers.rip);
     match stop {
+        Stop::SliceOver { .. } if meter::is_on() => meter::end_slice(),
         Stop::SliceOver { .. } => {}
         Stop::Stepped => debug::halt(Cause::Stepped),
         Stop::Syscall { next } => {
@@ -89,8 +94,9 @@ pub fn serve(stop: Stop) {
             host::serve_cold(Trap::Syscall);
         }
         // Other code must do just what it does outside the cache.
-        _ if !may_be_generated => {}
-        Stop::Emulated | Stop::BadTarget if !stepper::is_generated(registers.rip) => {}
+        Stop::NotExecutable { .. } if !may_be_generated() => {}
+        _ if !may_be_generated() => run_natively(),
+        Stop::Emulated | Stop::BadTarget if !stepper::is_generated(registers.rip) => run_natively(),
         Stop::Emulated | Stop::BadTarget => {
             host::serve_cold(Trap::Exception(Exception::PROTECTION_FAULT))
         }
@@ -99,6 +105,13 @@ pub fn serve(stop: Stop) {
             host::serve_cold(Trap::Exception(cause::fetch_fault(address)))
         }
         _ => step(false),
+    }
+}
+
+/// A metered thread must come back after one instruction.
+fn run_natively() {
+    if meter::is_on() {
+        step(false)
     }
 }
 
@@ -124,6 +137,9 @@ pub fn end_step(step: Step, info: &SignalInfo, context: &mut SignalContext) -> b
     let is_plain = context.is_64_bit() && context.registers.flags & TRAP_FLAG == 0;
     if has_run && is_plain && this().is_entry_stepped.get() {
         trap::go_in(context, debug::after_step);
+    }
+    if has_run {
+        meter::go_on(context);
     }
     has_run
 }

@@ -20,8 +20,8 @@ use crate::prefetch::{self, footprint};
 use crate::process::{host, space, this};
 use crate::space::{Space, Spaces};
 use crate::{
-    counted, debug, disturb, doorbell, extended_state, gate, guard, heap, linux, mailbox, pack,
-    profiler, saved_registers, watchdog,
+    counted, debug, disturb, doorbell, extended_state, gate, guard, heap, linux, mailbox, meter,
+    pack, profiler, saved_registers, watchdog,
 };
 
 /// What all of a host's processes share. It is on the kernel's heap, and is never freed.
@@ -105,7 +105,7 @@ pub extern "C" fn on_syscall() {
     serve(Trap::Syscall);
 }
 
-/// Has the guest run the instruction that its trampoline stood for. The vDSO has none.
+/// Has the guest run the instruction that its trampoline stood for.
 #[cold]
 fn go_back_to_syscall() -> bool {
     // SAFETY: the gate has just filled the frame, which is ours until we return to it.
@@ -119,6 +119,7 @@ fn go_back_to_syscall() -> bool {
 pub fn serve(trap: Trap) {
     pack::check_stack_pointer();
     watchdog::charge_for_shim();
+    meter::end();
     // SAFETY: the gate has just filled the frame, which is ours until we return to it.
     let next = kernel().enter(trap, unsafe { &mut *gate::registers() });
     if next != Next::Run {
@@ -140,9 +141,12 @@ fn proceed() -> Next {
 fn run(mut next: Next) {
     loop {
         match next {
-            Next::Run => {
+            Next::Run | Next::Meter => {
                 footprint::before_running();
                 saved_registers::restore();
+                if next == Next::Meter {
+                    meter::begin();
+                }
                 return disturb::keep_ticking();
             }
             Next::Halt => return debug::halt(Cause::Watched),

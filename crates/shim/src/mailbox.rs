@@ -170,6 +170,12 @@ pub fn report_obstacle(obstacle: Obstacle, is_final: bool) {
     }
 }
 
+pub fn ask_for_metering(from: Instant) -> ! {
+    mail!(report).question = from.as_nanos();
+    pass_turn(command().worker, TurnReport::NEEDS_METERING);
+    unreachable!("a turn for a host that can't go on");
+}
+
 /// Shows the user a warning, which is not part of the trace.
 pub fn warn(text: &str) {
     if mail!(warning).set(text.as_bytes()) {

@@ -31,6 +31,7 @@ mod host;
 mod launch;
 mod linux;
 mod mailbox;
+mod meter;
 mod pack;
 mod place;
 mod platform;

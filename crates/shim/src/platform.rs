@@ -166,16 +166,13 @@ impl Platform for RealPlatform {
         unsafe { real!(madvise, pages.start, guest_bytes(&pages), MADV_DONTNEED) };
     }
 
-    fn start_counting(&self, is_metered: bool) {
-        if !is_metered {
-            pack::meet(Obstacle::Counted);
-        }
+    fn start_counting(&self) {
+        pack::meet(Obstacle::Counted);
         counted::start();
     }
 
-    /// A neighbour's wild pointer may have caused it, and only a run that ends is confirmed.
-    fn note_stall(&self) {
-        pack::meet(Obstacle::Stalls);
+    fn begin_again_metered(&self, from: Instant) -> ! {
+        mailbox::ask_for_metering(from)
     }
 
     fn ask(&self, question: Question, path: &[u8]) -> Answer {

@@ -20,7 +20,7 @@ use crate::host::HostState;
 use crate::linux::{self, attempt};
 use crate::pack::Pack;
 use crate::space::Space;
-use crate::{debug, disturb, generated, guard, mailbox, place, watchdog};
+use crate::{debug, disturb, generated, guard, mailbox, meter, place, watchdog};
 
 /// The fields that every call uses come first.
 #[repr(C)]
@@ -44,6 +44,7 @@ pub struct Process {
     pub needs_dispatch: Cell<bool>,
     /// See [`watchdog::charge_for_shim`].
     pub ticks_in_shim: AtomicU32,
+    pub meter: meter::Meter,
     pub mailbox: mailbox::MailboxCursor,
     pub disturbance: disturb::Disturbance,
     /// Set from a save that found the x87 unit unused, as it nearly always is, until the next load.
@@ -89,6 +90,7 @@ static INITIAL: Process = Process {
     wants_traps: Cell::new(false),
     needs_dispatch: Cell::new(false),
     ticks_in_shim: AtomicU32::new(0),
+    meter: meter::Meter::new(),
     mailbox: mailbox::MailboxCursor::new(),
     disturbance: disturb::Disturbance::new(),
     x87_is_initial: Cell::new(false),

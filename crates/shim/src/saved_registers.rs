@@ -9,7 +9,6 @@ use alloc::boxed::Box;
 use core::arch::asm;
 use core::cell::Cell;
 
-use tidelock_protocol::layout::FENCE_COUNT;
 use tidelock_protocol::xsave::{self, AVX_AT, MXCSR_AT, X87_REGISTERS};
 
 use crate::process::{space, this};
@@ -115,12 +114,11 @@ fn load() {
         load_rare(&area);
         saved_registers.rare.set(Some(area));
     }
-    let [fs, gs] = saved_registers.segment_bases.get();
+    gate::set_segment_bases(saved_registers.segment_bases.get());
+    gate::set_fence_count(saved_registers.fences.get());
     // SAFETY: the values came from these places, the shim uses none of them, and the frame is ours.
     unsafe {
-        asm!("wrfsbase {}", "wrgsbase {}", in(reg) fs, in(reg) gs, options(nostack));
         asm!("ldmxcsr [{}]", in(reg) saved_registers.mxcsr.as_ptr(), options(nostack));
         *gate::xmm() = saved_registers.xmm.get();
-        (FENCE_COUNT as *mut u32).write_volatile(saved_registers.fences.get());
     }
 }

@@ -18,7 +18,7 @@ use tidelock_translate::revealing::{instruction_bytes, runs_as_translated};
 use crate::platform::RealPlatform;
 use crate::process::{Process, this};
 use crate::trap::{SignalContext, SignalInfo};
-use crate::{counted, gate, host};
+use crate::{counted, gate, host, meter};
 
 pub const TRAP_FLAG: u64 = 1 << 8;
 pub const PUSH_FLAGS: u8 = 0x9c;
@@ -44,6 +44,7 @@ pub fn take_over(context: &mut SignalContext, work: fn(&mut Stepper)) -> ! {
         let mut stepper = Stepper(context);
         // SAFETY: `take_over` passes such a function.
         (unsafe { core::mem::transmute::<*const (), fn(&mut Stepper)>(work) })(&mut stepper);
+        meter::go_on(stepper.context());
         // SAFETY: the context is the guest's, and nothing of the shim's is left to finish.
         unsafe { resume(stepper.0) }
     }

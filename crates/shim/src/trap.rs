@@ -14,7 +14,7 @@ use tidelock_protocol::xsave;
 use crate::linux::{fail, real};
 use crate::process::this;
 use crate::{
-    bytes, cause, counted, debug, displaced, disturb, gate, generated, guard, host, place,
+    bytes, cause, counted, debug, displaced, disturb, gate, generated, guard, host, meter, place,
     profiler, stepper, watchdog,
 };
 
@@ -56,15 +56,20 @@ impl SignalContext {
         self.segments as u16 == CODE_SEGMENT
     }
 
-    /// Every vector register that the real processor has, for comparing.
-    pub fn vectors(&self) -> Vec<u8> {
+    /// The area in which Linux has saved the vector registers.
+    pub fn vector_area(&mut self) -> &mut [u8] {
         /// `_fpx_sw_bytes.xstate_size`.
         const SIZE_AT: usize = gate::SAVED_COMPONENTS_AT + 8;
-        // SAFETY: Linux has written an area of that size.
-        let area = unsafe {
+        // SAFETY: Linux has written an area of that size, which belongs to this context.
+        unsafe {
             let bytes = self.vector_state.add(SIZE_AT).cast::<u32>().read();
-            core::slice::from_raw_parts(self.vector_state, bytes as usize)
-        };
+            core::slice::from_raw_parts_mut(self.vector_state.cast_mut(), bytes as usize)
+        }
+    }
+
+    /// Every vector register that the real processor has, for comparing.
+    pub fn vectors(&mut self) -> Vec<u8> {
+        let area = self.vector_area();
         [&area[..xsave::XMM.end], &area[xsave::AVX_AT..]].concat()
     }
 }
@@ -111,6 +116,7 @@ extern "C" fn on_signal(signal: i32, info: &mut SignalInfo, context: &mut Signal
     if place::open_piece(info, context) {
         return;
     }
+    meter::catch_look(context);
     if this().generated_step.take().is_some_and(|step| generated::end_step(step, info, context)) {
         return;
     }

@@ -19,8 +19,8 @@
 //!    recorded.
 //!
 //! Stepping is a thousand times slower than running, so an [`Account`] rations it. A loop that
-//! counts its iterations never repeats a state. It ends the attempt with an error when its
-//! [`crate::budget`] is used up, and needs `execution: counted`.
+//! counts its iterations never repeats a state. The ticks have it [metered](crate::meter), and in the end
+//! counted. Under `execution: native` it ends the attempt when its [`crate::budget`] is used up.
 
 use alloc::vec::Vec;
 use core::cell::Cell;
@@ -34,14 +34,15 @@ use tidelock_protocol::{Instant, Span};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::budget::Judgement;
+use crate::cycle::Effort;
 use crate::linux::{self, real};
 use crate::platform::RealPlatform;
 use crate::process::{host, space, this};
 use crate::stepper::{self, Step, Stepper};
 use crate::trap::{self, SignalContext, SignalInfo};
-use crate::{counted, cycle, doorbell, gate, host};
+use crate::{counted, cycle, doorbell, gate, host, meter};
 
-const TICK: Span = Span::from_millis(4);
+pub const TICK: Span = Span::from_millis(4);
 /// The single steps that each tick earns. At 18 µs a step in a virtual machine, these and the tick
 /// itself take 1.6% of the tick's period.
 const STEPS_A_TICK: usize = 2;
@@ -49,14 +50,18 @@ const STEPS_A_TICK: usize = 2;
 /// down.
 const STEPS_A_TICK_AT_PAUSE: usize = 256;
 const MIN_STEPS: usize = 1 << 10;
-const MAX_STEPS: usize = 1 << 20;
+/// No longer cycle is ever parked.
+const MAX_STEPS: usize = 1 << 14;
 /// What a loop gets that shows the same sample at two ticks in a row, while the account is saving up
 /// for a longer inspection. Such a loop is probably short, whatever the one before it was.
 const SHORT_LOOP_STEPS: usize = 64;
 /// An earlier loop may have left the account saving up for minutes. So every so many silent ticks, a
 /// thread is given an inspection: of [`MIN_STEPS`], and of twice as many half as often.
 const TICKS_A_GIFT: u64 = 1024;
-const MAX_GIFT_DOUBLINGS: u32 = 4;
+const MAX_GIFT_DOUBLINGS: u32 = (MAX_STEPS / MIN_STEPS).ilog2();
+/// A loop is taken to be doing work if its general registers come back this often while the rest of its
+/// state doesn't. Giving up at the first such return would miss cycles that pass the same registers twice.
+const MAX_RETURNS: usize = 16;
 const MAX_PENALTY_TICKS: usize = 256;
 
 /// The watchdog's state for one address space: how long it has been silent, and how many single
@@ -128,21 +133,30 @@ pub fn start() {
 
 pub extern "C" fn on_tick(_: i32, _: &SignalInfo, context: &mut SignalContext) {
     gate::allow_unaligned_access();
-    if !is_running_freely(context) {
-        if !counted::is_on() && !inspector().is_inspecting.get() {
-            this().ticks_in_shim.fetch_add(1, Relaxed);
-            if counted::is_in_cache(context.registers.rip) && has_paused(&context.registers) {
-                let saved_steps = account().saved_steps + STEPS_A_TICK_AT_PAUSE;
-                space().watchdog.set(Account { saved_steps, ..account() });
-            }
+    if is_running_freely(context) {
+        meter::count_tick();
+        look(context, 1);
+    } else if !counted::is_on() && !inspector().is_inspecting.get() {
+        this().ticks_in_shim.fetch_add(1, Relaxed);
+        if counted::is_in_cache(context.registers.rip) {
+            meter::count_tick();
         }
-        return;
     }
-    look(context, 1);
+}
+
+/// For `--disturb`: has the guest metered without any reason to.
+pub fn suspect_now(context: &mut SignalContext) {
+    const TICKS: usize = 5;
+    if is_running_freely(context) && !host::kernel().is_metered() {
+        (0..TICKS).for_each(|_| meter::count_tick());
+        meter::report_ticks();
+        meter::go_on(context);
+    }
 }
 
 /// The guest in `context` has run for this many more `ticks`.
 fn look(context: &mut SignalContext, ticks: u32) {
+    meter::report_ticks();
     let (mut account, progress) = (account(), host::kernel().progress());
     let is_quiet = core::mem::replace(&mut account.progress, progress) == progress;
     account.quiet = if is_quiet { account.quiet + TICK * u64::from(ticks) } else { Span::ZERO };
@@ -171,12 +185,18 @@ fn look(context: &mut SignalContext, ticks: u32) {
     } else if is_quiet {
         inspector().remember(seen);
     }
+    meter::go_on(context);
 }
 
 /// Charges the host for `ticks`, and warns if that is due. Returns a reason to give up, if there is one.
 fn charge(ticks: u32, silence: Span) -> Option<Stall> {
     let mut debts = host().debts.get();
     debts.charge(TICK * u64::from(ticks), host::kernel().achievements());
+    // A metered stretch comes to an end, however slow the machine is.
+    let silence = if meter::is_on() { Span::ZERO } else { silence };
+    if meter::is_on() {
+        debts.forgive_stall();
+    }
     let judgement = debts.judge(silence, doorbell::control_block().setup.cpu_budget);
     host().debts.set(debts);
     match judgement? {
@@ -195,14 +215,19 @@ fn charge(ticks: u32, silence: Span) -> Option<Stall> {
 pub fn charge_for_shim() {
     #[cold]
     fn settle() {
+        meter::report_ticks();
         if let Some(stall) = charge(this().ticks_in_shim.swap(0, Relaxed), Span::ZERO) {
             // SAFETY: the gate has just filled the frame.
             give_up(stall, &unsafe { *gate::registers() });
         }
     }
-    if this().ticks_in_shim.load(Relaxed) > 0 {
+    if has_late_ticks() {
         settle();
     }
+}
+
+pub fn has_late_ticks() -> bool {
+    this().ticks_in_shim.load(Relaxed) > 0
 }
 
 /// A guest is about to enter the code cache. The ticks that came while it was last there are looked at now.
@@ -224,7 +249,7 @@ fn is_running_freely(context: &SignalContext) -> bool {
 pub fn inspect_now(context: &mut SignalContext, max_steps: usize) {
     if is_running_freely(context) && context.is_64_bit() {
         inspector().granted_steps.set(max_steps);
-        stepper::take_over(context, |stepper| _ = park(stepper, inspector().granted_steps.get()));
+        stepper::take_over(context, |stepper| _ = park(stepper, granted_effort()));
     }
 }
 
@@ -281,6 +306,16 @@ impl Account {
         lengths.find(|&steps| self.idle_ticks == 0 && self.saved_steps >= steps)
     }
 
+    /// The next inspection can afford a cycle of this many `steps`.
+    fn after_success(mut self, steps: usize) -> Self {
+        self.shortfalls =
+            self.shortfalls.max(steps.div_ceil(MIN_STEPS).next_power_of_two().ilog2());
+        if steps > MIN_STEPS {
+            self.saved_steps = self.saved_steps.max(self.max_steps());
+        }
+        Self { penalty_ticks: 0, ..self }
+    }
+
     fn after_failure(mut self, steps: usize) -> Self {
         if core::mem::take(&mut self.gift_steps) > 0 {
             return self;
@@ -294,15 +329,24 @@ impl Account {
 }
 
 fn inspect(stepper: &mut Stepper) {
-    let steps = park(stepper, inspector().granted_steps.get());
+    let steps = park(stepper, granted_effort());
     space().watchdog.set(account().after_failure(steps));
+}
+
+fn granted_effort() -> Effort {
+    Effort { steps: inspector().granted_steps.get(), returns: MAX_RETURNS }
+}
+
+/// Parks the guest if any inspection could, at whichever point of its cycle that began.
+pub fn inspect_fully(stepper: &mut Stepper) {
+    park(stepper, Effort { steps: MAX_STEPS, returns: MAX_STEPS });
 }
 
 /// If the guest is in a cycle, enters the kernel to park it and doesn't return. Otherwise returns
 /// the number of steps that were spent.
-fn park(stepper: &mut Stepper, max_steps: usize) -> usize {
+fn park(stepper: &mut Stepper, effort: Effort) -> usize {
     inspector().is_inspecting.set(true);
-    let caught = catch_cycle(stepper, max_steps);
+    let caught = catch_cycle(stepper, effort);
     inspector().is_inspecting.set(false);
     match caught {
         Ok(identity) => trap::enter(Trap::Cycle { identity }, stepper.context()),
@@ -313,11 +357,11 @@ fn park(stepper: &mut Stepper, max_steps: usize) -> usize {
 /// Steps the guest to the canonical point of its cycle, and returns the cycle's identity: its
 /// smallest sample, which doesn't depend on where stepping began. The error is the number of steps
 /// that were spent in vain.
-fn catch_cycle(stepper: &mut Stepper, max_steps: usize) -> Result<u64, usize> {
+fn catch_cycle(stepper: &mut Stepper, effort: Effort) -> Result<u64, usize> {
     let salt = host::kernel().times_parked();
     let writable = host::kernel().writable_memory();
     let mut states = Vec::new();
-    let written = cycle::find_period(stepper, writable, max_steps, |registers| {
+    let written = cycle::find_period(stepper, writable, effort, |registers| {
         states.push((*registers, frame_hash(registers)));
     });
     let spent = states.len();
@@ -335,7 +379,7 @@ fn catch_cycle(stepper: &mut Stepper, max_steps: usize) -> Result<u64, usize> {
     states
         .iter()
         .for_each(|(registers, frame)| inspector().remember(registers.fingerprint(*frame)));
-    space().watchdog.set(Account { penalty_ticks: 0, ..account() });
+    space().watchdog.set(account().after_success(spent));
     let is_there = (0..steps).all(|_| matches!(stepper.step(), Step::Done));
     stepper.context().registers.rip = places[steps].filter(|_| is_there).ok_or(spent)?;
     fingerprints(&|frame| frame).into_iter().flatten().min().ok_or(spent)

@@ -13,7 +13,7 @@ use tidelock_protocol::Instant;
 use tidelock_runner::{Finished, Options, is_about_input};
 use tidelock_trace::show::call_name;
 use tidelock_trace::summary::{End, Excuse};
-use tidelock_trace::{Detail, Durability, Failure, Outcome, Verdict};
+use tidelock_trace::{Counted, Detail, Durability, Failure, Outcome, Verdict};
 
 use crate::error::{Exit, Result};
 use crate::output::note;
@@ -147,6 +147,17 @@ pub fn summarise(finished: &Finished) -> Exit {
         .for_each(|&hosts| note(format_args!("note: {}", tidelock_runner::packing_advice(hosts))));
     profile.iter().for_each(|profile| crate::profile::show(finished, profile));
     let named = || manifest.hosts.iter().map(|host| &host.name).zip(hosts);
+    list(
+        "counted hosts",
+        named().filter_map(|(name, host)| {
+            let Counted { onset, who, backtrace } = host.counted.as_ref()?;
+            let frames: String = backtrace.lines().map(|frame| format!("\n  {frame}")).collect();
+            Some(format!(
+                "note: {name} is counted from {} on, because {who} kept computing in{frames}",
+                onset.at
+            ))
+        }),
+    );
     list(
         "spinners",
         named().flat_map(|(name, host)| {

@@ -27,7 +27,7 @@ pub use read::{
     AddressPattern, Connection, Cursor, Downlink, Entry, Filter, Journey, Run, Streams,
     stored_bytes,
 };
-pub use summary::HostSummary;
+pub use summary::{Counted, HostSummary};
 pub use tidelock_protocol::record::Counts;
 pub use verify::{Problem, Verification, verify};
 pub use write::{Detail, Draft, Durability, LeftOut, Publication, UnreadFile, Writer, commit};

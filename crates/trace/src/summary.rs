@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
+use tidelock_protocol::counted::Onset;
 use tidelock_protocol::notice::{EndReason, Notice};
 use tidelock_protocol::record::{Action, Arguments, Counts, Dropped, Event, Record, State, Status};
 use tidelock_protocol::world::HostFault;
@@ -36,15 +37,21 @@ pub struct HostSummary {
     /// Whether it has recorded lines that may be reports.
     pub has_reports: bool,
     pub spinners: Vec<Spinner>,
-    /// Since when naps may have made something late, and the label of a process that took them.
-    pub first_nap: Option<(Instant, String)>,
-    /// The `work` and the `rounds` of its [`Event::Jobs`].
-    pub jobs: Option<(u64, u64)>,
+    pub counted: Option<Counted>,
     pub stop: Option<Stop>,
     /// The places in the host's list of logs that nothing opened for writing.
     pub unopened_logs: BTreeSet<u32>,
     /// Whom it sent packets to.
     pub destinations: BTreeSet<HostId>,
+}
+
+/// Why a host with `execution: auto` came to be counted.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Counted {
+    pub onset: Onset,
+    /// The label of the process that had computed for too long, and its innermost frames.
+    pub who: String,
+    pub backtrace: String,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -240,8 +247,10 @@ impl HostSummary {
             Event::NoticeReceived { notice: Notice::EndRun { at, reason }, .. } => {
                 self.early_end = self.early_end.into_iter().chain([(at, reason)]).min();
             }
-            Event::Napping { process, .. } => self.first_nap = Some((at, self.label(process))),
-            Event::Jobs { work, rounds } => self.jobs = Some((work, rounds)),
+            Event::Counted { process, thread, work, backtrace } => {
+                let (onset, who) = (Onset { at, thread, work }, self.label(process));
+                self.counted = Some(Counted { onset, who, backtrace: backtrace.into() });
+            }
             Event::Struck { strike, .. } => self.note_strike(at, strike),
             Event::Passage { .. } => self.has_reports = true,
             Event::TriggerMissed => _ = self.missed_trigger.get_or_insert(at),

@@ -7,6 +7,7 @@ use xxhash_rust::xxh3::xxh3_64;
 use crate::Process;
 use crate::decode::{self, Decoded, code, page_of};
 use crate::emit::{Edge, Emitter, RESERVE_ITEMS};
+use crate::least;
 use crate::pages::Page;
 use crate::region::{Region, RegionAllocator, Table};
 use crate::rewrite::{self, Entries};
@@ -114,13 +115,9 @@ impl Cache {
         self.reset();
     }
 
-    pub fn is_large(&self) -> bool {
-        self.blocks.len() > MAX_KEPT_BLOCKS
-    }
-
     /// See [`crate::Translator::end_program`].
     pub fn end_program(&mut self, process: &mut impl Process) -> bool {
-        if self.is_large() {
+        if self.blocks.len() > MAX_KEPT_BLOCKS {
             return false;
         }
         self.suspect(0..u64::MAX, process);
@@ -180,7 +177,11 @@ impl Cache {
         }
         let id = found.map_or_else(|| self.translate(guest, edge, decoded, process), Ok)?;
         let entries = &mut self.blocks[id.index()].entries;
-        let entry = if edge == Edge::Plain { entries.plain } else { entries.counted };
+        let entry = match edge {
+            Edge::Plain => entries.plain,
+            Edge::Forward => entries.forward,
+            Edge::Counted | Edge::Indirect => entries.counted,
+        };
         if edge == Edge::Indirect {
             if entries.indirect == 0 {
                 entries.indirect = rewrite::indirect_entry(&mut self.out, guest, entry);
@@ -204,6 +205,9 @@ impl Cache {
         decode::decode_block(guest, usize::MAX, decoded, |address| {
             self.watch(address, process).map(|page| is_aliased |= page.is_aliased)
         })?;
+        if !self.out.is_counted {
+            least::cut(decoded, is_aliased);
+        }
         let bytes = (decode::end_of(decoded) - guest) as usize;
         let index = self.blocks.push(Block {
             guest,

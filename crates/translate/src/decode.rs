@@ -211,9 +211,9 @@ pub fn stores_implicitly(instruction: &Instruction) -> bool {
     matches!(instruction.mnemonic(), Clzero | Movdir64b | Enqcmd | Enter)
 }
 
-pub fn weight(block: &[Decoded]) -> u32 {
+pub fn weight(block: &[Decoded], hastens_pauses: bool) -> u32 {
     let weight_of = |Decoded { instruction, .. }: &Decoded| match instruction.mnemonic() {
-        Mnemonic::Pause => PAUSE_WEIGHT,
+        Mnemonic::Pause if !hastens_pauses => PAUSE_WEIGHT,
         Mnemonic::Xchg if instruction.op0_kind() == OpKind::Memory => LOCKED_WEIGHT,
         _ if instruction.has_lock_prefix() => LOCKED_WEIGHT,
         _ if repeated_bytes(instruction).is_some() => STRING_START_WEIGHT,

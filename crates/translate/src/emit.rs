@@ -1,6 +1,8 @@
 //! Writes machine code into the region, and keeps what explains that code afterwards: the exits by
 //! which it leaves, and the marks that lead from a fault back to the guest's instruction.
 
+use crate::decode::{self, Decoded};
+use crate::least;
 use crate::region::*;
 
 pub const RAX: u8 = 0;
@@ -17,8 +19,10 @@ pub const RESERVE_ITEMS: usize = 1 << 14;
 /// How control comes to an address. It depends on the guest's instructions alone.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Edge {
-    /// By a forward branch, from the instruction before, or from the kernel. Nothing is charged.
+    /// From the instruction before, from the kernel, or by a counted guest's forward branch. Nothing is charged.
     Plain,
+    /// By a native guest's forward branch, or past a branch that it hasn't taken. See [`crate::least`].
+    Forward,
     Counted,
     /// Counted too, and looked up in the jump table.
     Indirect,
@@ -86,6 +90,8 @@ pub struct Emitter {
     pub region: Region,
     /// See [`crate::Translator::new`].
     pub is_counted: bool,
+    /// See [`tidelock_protocol::counted::Slice::hastens_pauses`]. The cache is flushed when it changes.
+    pub hastens_pauses: bool,
     code_end: u32,
     stubs_end: u32,
     /// The first is where an indirect branch goes whose target isn't in the jump table.
@@ -114,6 +120,7 @@ impl Emitter {
         Self {
             region,
             is_counted,
+            hastens_pauses: false,
             code_end: CODE,
             stubs_end: STUBS,
             exits: allocator.table(1 << 23),
@@ -157,6 +164,19 @@ impl Emitter {
     /// Points the displacement at `site` to `target`.
     pub fn aim(&mut self, site: u32, target: u32) {
         self.region.write(site, &target.wrapping_sub(site + 4).to_le_bytes());
+    }
+
+    /// What is charged where a counted edge leads to `block`.
+    pub fn weight(&self, block: &[Decoded]) -> u32 {
+        match self.is_counted {
+            true => decode::weight(block, self.hastens_pauses),
+            false => least::work(block),
+        }
+    }
+
+    /// The edge of a forward branch.
+    pub fn forward(&self) -> Edge {
+        if self.is_counted { Edge::Plain } else { Edge::Forward }
     }
 
     pub fn here(&self) -> u32 {

@@ -7,7 +7,8 @@
 //!
 //! **The count is a function of the guest's instructions alone,** never of what the cache holds.
 //! Backward branches, calls, returns, indirect branches and running into the next page each charge
-//! the weight of the block that they lead to. Every loop has one of those.
+//! the weight of the block that they lead to. Every loop has one of those. A native guest's
+//! translations have weights of their own, in `least`.
 
 #![no_std]
 #![allow(unsafe_code)]
@@ -17,6 +18,7 @@ extern crate alloc;
 mod cache;
 mod decode;
 mod emit;
+mod least;
 mod pages;
 mod probe;
 mod region;

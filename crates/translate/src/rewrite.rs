@@ -10,6 +10,7 @@ use iced_x86::{Code, Decoder, DecoderOptions, FlowControl, Instruction, Mnemonic
 use crate::Process;
 use crate::decode::{self, Decoded, MAX_INSTRUCTION_BYTES, code, page_of};
 use crate::emit::*;
+use crate::least;
 use crate::region::*;
 use crate::undefined::Undefined;
 
@@ -22,6 +23,7 @@ const HLT: &[u8] = &[0xf4];
 #[derive(Clone, Copy)]
 pub struct Entries {
     pub plain: u32,
+    pub forward: u32,
     pub counted: u32,
     /// Zero until one is needed.
     pub indirect: u32,
@@ -35,21 +37,17 @@ pub fn block(
     is_aliased: bool,
     process: &mut impl Process,
 ) -> Entries {
-    let entries = head(out, block, edge, is_aliased);
+    let mut entries = head(out, block, edge, is_aliased);
     let (start, last) = (block[0].instruction.ip(), &block[block.len() - 1].instruction);
     let page = Some(page_of(start)).filter(|&page| page == page_of(last.next_ip() - 1));
-    let mut body = Body { out, page, is_aliased, is_step: false, runs_any_instruction: false };
-    // A store may change the very next instruction, so aliased code is compared after each.
-    let runs = block.split_inclusive(|it| is_aliased && decode::may_store(&it.instruction));
-    for run in runs {
-        if is_aliased {
-            compare(body.out, run, Edge::Plain);
-        }
-        if !(0..run.len()).all(|at| body.instruction(&run[at], &run[at + 1..], process)) {
-            return entries;
-        }
+    Body { out, page, is_aliased, is_step: false, runs_any_instruction: false }
+        .block(block, process);
+    if is_aliased && !out.is_counted {
+        // New bytes may have another weight, so they must be come to by the same kind of edge.
+        let onward = core::mem::replace(&mut entries.forward, out.here());
+        compare(out, block, Edge::Forward);
+        out.relative(JMP, onward, &[]);
     }
-    body.fall_through(last);
     entries
 }
 
@@ -87,7 +85,13 @@ fn head(out: &mut Emitter, block: &[Decoded], edge: Edge, is_aliased: bool) -> E
         }
     }
     count(out, block, exit, steps_to_new_flags.unwrap_or(0));
-    Entries { plain: out.here(), counted, indirect }
+    let is_heavy = !out.is_counted && least::is_heavy(block);
+    Entries {
+        plain: out.here(),
+        forward: if is_heavy { counted } else { out.here() },
+        counted,
+        indirect,
+    }
 }
 
 /// Translates one instruction, to be run once. All its ways out leave the cache. Unless it is to be
@@ -147,7 +151,7 @@ fn landing_pad(out: &mut Emitter, guest: u64) -> u32 {
 /// Charges the block's weight, and ends the slice when the counter is no longer negative. With a
 /// `near_exit`, it keeps the flags, and `rcx` is in its slot.
 fn count(out: &mut Emitter, block: &[Decoded], near_exit: Option<u32>, min_steps: u8) {
-    let (start, weight) = (block[0].instruction.ip(), decode::weight(block));
+    let (start, weight) = (block[0].instruction.ip(), out.weight(block));
     let index = (start.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 40) as usize % COUNTER_COUNT;
     let counter = COUNTERS + 4 * index as u32;
     let Some(near_exit) = near_exit else {
@@ -205,6 +209,20 @@ struct Body<'a> {
 }
 
 impl Body<'_> {
+    fn block(&mut self, block: &[Decoded], process: &mut impl Process) {
+        // A store may change the very next instruction, so aliased code is compared after each.
+        let is_aliased = self.is_aliased;
+        for run in block.split_inclusive(|one| is_aliased && decode::may_store(&one.instruction)) {
+            if is_aliased {
+                compare(self.out, run, Edge::Plain);
+            }
+            if !(0..run.len()).all(|at| self.instruction(&run[at], &run[at + 1..], process)) {
+                return;
+            }
+        }
+        self.fall_through(&block[block.len() - 1].instruction);
+    }
+
     fn goto(&mut self, opcode: &[u8], edge: Edge, target: u64) {
         match self.is_step {
             true => self.out.exit(opcode, Reason::Goto(edge), target),
@@ -216,7 +234,12 @@ impl Body<'_> {
 
     fn fall_through(&mut self, last: &Instruction) {
         let is_new_page = page_of(last.next_ip()) != page_of(last.ip());
-        self.goto(JMP, if is_new_page { Edge::Counted } else { Edge::Plain }, last.next_ip());
+        let edge = match last.flow_control() {
+            _ if is_new_page => Edge::Counted,
+            FlowControl::ConditionalBranch => self.out.forward(),
+            _ => Edge::Plain,
+        };
+        self.goto(JMP, edge, last.next_ip());
     }
 
     /// Returns whether control may go on to the next instruction.
@@ -266,7 +289,11 @@ impl Body<'_> {
         if !self.runs_any_instruction
             && let Some(element_bytes) = decode::repeated_bytes(instruction)
         {
-            self.count_string(ip, element_bytes);
+            self.step_long_string(ip);
+            // A comparison may end at once, and a native guest's work must not be overstated.
+            if self.out.is_counted || decode::repeat_condition(instruction).is_none() {
+                self.count_string(element_bytes);
+            }
         }
         if matches!(instruction.mnemonic(), Mnemonic::Shld | Mnemonic::Shrd)
             && instruction.op1_register().is_gpr16()
@@ -289,7 +316,7 @@ impl Body<'_> {
             // The manuals leave its result undefined, and both makes give 0.
             let number = instruction.op0_register().number() as u8;
             self.out.put(&[0x66, 0x40 | number >> 3, 0xb8 | number & 7, 0, 0]);
-        } else if instruction.code() != Code::Pause || !self.out.is_counted {
+        } else if instruction.code() != Code::Pause {
             let is_string = self.is_aliased && decode::repeated_bytes(instruction).is_some();
             self.out.mark(ip, if is_string { MarkKind::AliasedString } else { MarkKind::Copies });
             self.out.put(code(ip, instruction.len()));
@@ -312,9 +339,9 @@ impl Body<'_> {
         out.restore(RCX, SAVED_RCX);
     }
 
-    /// Charges for the elements that `rcx` asks for. A long string is run as a step instead, so that
-    /// it can end the slice, and so that one that stops early is charged only for what it did.
-    fn count_string(&mut self, ip: u64, element_bytes: u8) {
+    /// A long string is run as a step, so that it can end the slice, and so that one that stops early is
+    /// charged only for what it did.
+    fn step_long_string(&mut self, ip: u64) {
         let out = &mut *self.out;
         out.save(RCX, SAVED_RCX);
         out.put(&[0x66, 0xb9, 0, 0]); // mov cx, 0
@@ -323,6 +350,11 @@ impl Body<'_> {
             out.exit(JMP, Reason::Step, ip);
         });
         out.restore(RCX, SAVED_RCX);
+    }
+
+    /// Charges for the elements that `rcx` asks for.
+    fn count_string(&mut self, element_bytes: u8) {
+        let out = &mut *self.out;
         out.save(R11, SAVED_R11);
         out.restore(R11, STRING_BYTES);
         let scale = element_bytes.ilog2() as u8;
@@ -381,7 +413,8 @@ impl Body<'_> {
 
     fn direct_jump(&mut self, instruction: &Instruction) {
         let target = instruction.near_branch_target();
-        let edge = if decode::is_backward(instruction) { Edge::Counted } else { Edge::Plain };
+        let edge =
+            if decode::is_backward(instruction) { Edge::Counted } else { self.out.forward() };
         if instruction.is_jcc_short_or_near() {
             return self.goto(&[0x0f, 0x80 + instruction.condition_code() as u8 - 1], edge, target);
         }

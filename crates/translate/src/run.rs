@@ -118,6 +118,8 @@ impl Translator {
 
     /// A thread starts to run, at any instruction.
     pub fn start_slice(&mut self, slice: Slice) {
+        self.is_flush_wanted |= slice.hastens_pauses != self.cache.out.hastens_pauses;
+        self.cache.out.hastens_pauses = slice.hastens_pauses;
         let counter = slice.work.wrapping_neg().to_le_bytes();
         self.region.write(COUNTERS, [counter; COUNTER_COUNT].as_flattened());
         self.region.set_word(STRING_BYTES, 0);
@@ -166,11 +168,6 @@ impl Translator {
     /// Has all translations thrown away before the guest next runs. No guest can tell.
     pub fn flush(&mut self) {
         self.is_flush_wanted = true;
-    }
-
-    /// The same, if they are more than [`Self::end_program`] would keep.
-    pub fn flush_if_large(&mut self) {
-        self.is_flush_wanted |= self.cache.is_large();
     }
 
     /// The guest is to stop with [`Stop::Stepped`] after one instruction, unless its slice ends first.
@@ -369,7 +366,7 @@ impl Translator {
                 Finding::NoCycle => return Err(Stop::SliceOver { update: None }),
             },
         }
-        self.stepped_work += u64::from(decode::weight(&self.decoded));
+        self.stepped_work += u64::from(self.cache.out.weight(&self.decoded));
         self.step = Some(Step::of(&instruction, registers));
         Ok(())
     }

@@ -6,6 +6,8 @@ use std::fs;
 use std::path::Path;
 
 use rustix::process::{Resource, Rlimit, getrlimit, getuid, setrlimit};
+use rustix::time::{ClockId, clock_getres};
+use tidelock_protocol::Span;
 
 use crate::Error;
 
@@ -29,6 +31,11 @@ pub fn needs(hosts: usize, real_processes: usize) -> Vec<Need> {
         Need { what: "processes", problem: processes(hosts, real_processes as u64) },
         Need { what: "memory", problem: memory(hosts) },
     ]
+}
+
+/// How often the real kernel's timer interrupt comes, which is also the step of its coarse clock.
+pub(crate) fn jiffy() -> Span {
+    Span::from_nanos(clock_getres(ClockId::MonotonicCoarse).tv_nsec.cast_unsigned())
 }
 
 pub(crate) fn make_room_for(hosts: usize, real_processes: usize) -> Result<(), Error> {

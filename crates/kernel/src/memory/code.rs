@@ -117,12 +117,32 @@ pub fn drop_detours_of(kernel: &mut Kernel, files: &[u64]) {
     if files.is_empty() {
         return;
     }
+    let is_theirs =
+        |mapping: &Mapping| file_with_detours(mapping).is_some_and(|file| files.contains(&file));
+    change_variant(kernel, CodeVariant::Standalone, is_theirs);
+}
+
+/// Has the program that runs here counted from now on. Its code loses its patches, unless it may hold changes.
+/// The trampolines stay, since a thread may be in one.
+pub fn count_running_program(kernel: &mut Kernel) {
+    kernel.spaces.memory_here().is_counted = true;
+    kernel.platform.start_counting();
+    let is_unchanged = |mapping: &Mapping| !mapping.vm_flags.contains(VmFlags::WAS_WRITABLE);
+    change_variant(kernel, CodeVariant::Original, is_unchanged);
+}
+
+/// Gives a debugged program the very code that it has in a run.
+pub fn send_calls_direct(kernel: &mut Kernel) {
+    change_variant(kernel, CodeVariant::Direct, |mapping| file_with_detours(mapping).is_some());
+}
+
+fn change_variant(kernel: &mut Kernel, variant: CodeVariant, is_meant: impl Fn(&Mapping) -> bool) {
     let space = kernel.spaces.memory_here();
     for (pages, mut mapping) in space.pieces(0..USER_END) {
-        if file_with_detours(&mapping).is_some_and(|file| files.contains(&file))
-            && let Some(view) = &mut mapping.view
+        if is_meant(&mapping)
+            && let Some(view) = mapping.view.as_mut().filter(|view| view.code_variant != variant)
         {
-            view.code_variant = CodeVariant::Standalone;
+            view.code_variant = variant;
             mapping.realise(kernel.platform, pages.clone());
             space.set(pages, mapping);
         }

@@ -24,11 +24,9 @@ const INITIAL_FLAGS: u64 = 0x202;
 
 /// Loads `program` into the current thread's empty address space, and sets its registers.
 pub fn load(kernel: &mut Kernel, program: Program) {
-    let origin = kernel.process().origin as usize;
-    let is_metered = kernel.plan.allowance.is_some();
-    if kernel.plan.processes[origin].is_counted || is_metered {
+    if kernel.is_counted() {
         kernel.spaces.memory_here().is_counted = true;
-        kernel.platform.start_counting(is_metered);
+        kernel.platform.start_counting();
     }
     let stack_limit = page_down(kernel.process().limits.current(RLIMIT_STACK));
     let stack_room = stack_limit

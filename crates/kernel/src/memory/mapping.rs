@@ -93,6 +93,8 @@ pub(super) enum Source {
 pub(super) enum CodeVariant {
     Original,
     Fast,
+    /// The same as `Fast` in any run without a debugger.
+    Direct,
     Standalone,
 }
 
@@ -398,8 +400,12 @@ impl Mapping {
     /// copy is in the inputs.
     fn patched_code(&self) -> Option<(Range<u64>, u64)> {
         let view = self.view.as_ref().filter(|view| view.code_variant != CodeVariant::Original)?;
-        let (_, Patched { code, fast, standalone, .. }) = super::code::patches(self)?;
-        let copy = if view.code_variant == CodeVariant::Fast { fast } else { standalone };
+        let (_, Patched { code, fast, direct, standalone, .. }) = super::code::patches(self)?;
+        let copy = match view.code_variant {
+            CodeVariant::Fast => fast,
+            CodeVariant::Direct => direct,
+            _ => standalone,
+        };
         Some((code.offset..code.offset + code.length, copy))
     }
 

@@ -31,10 +31,10 @@ fn code(number: u32, is_counted: bool) -> Vec<u8> {
     let jump: [&[u8]; 4] = [
         &[0x49, 0xbb], // mov r11, SYSCALL_ENTRY
         &SYSCALL_ENTRY.to_le_bytes(),
-        &[0x48, 0x8d, 0x0d, 3, 0, 0, 0], // lea rcx, [the ret]
+        &[0x48, 0x8d, 0x0d, 5, 0, 0, 0], // lea rcx, [the ret]
         &[0x41, 0xff, 0xe3],             // jmp r11
     ];
-    let call = if is_counted { alloc::vec![0x0f, 0x05] } else { jump.concat() };
-    // mov eax, number; the call; ret
-    [0xb8].into_iter().chain(number.to_le_bytes()).chain(call).chain([0xc3]).collect()
+    let jump = if is_counted { Vec::new() } else { jump.concat() };
+    // mov eax, number; the jump; syscall; ret
+    [0xb8].into_iter().chain(number.to_le_bytes()).chain(jump).chain([0x0f, 0x05, 0xc3]).collect()
 }

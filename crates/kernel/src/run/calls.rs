@@ -32,6 +32,9 @@ impl Kernel {
             Some(_) => self.scheduler.charge_clock_read(Some(&call), self.now, &mut self.recorder),
             None => self.scheduler.charge(CALL_COST, Some(&call), self.now, &mut self.recorder),
         };
+        if clock_read.is_some() {
+            self.note_clock_read(registers.rsp);
+        }
         let is_next = started < self.quiet_until;
         if is_next {
             self.now = started;
@@ -59,9 +62,10 @@ impl Kernel {
     }
 
     /// Whether a call with no side effects can take the fast path: it can neither end the thread's
-    /// time slice nor be refused by a filter.
+    /// time slice nor be refused by a filter, and the thread isn't metered.
     fn can_take_fast_path(&self) -> bool {
         !self.scheduler.has_other_ready()
+            && !self.meter.is_metering()
             && self.plan.absent.is_empty()
             && !self.tasks.has_sandboxes()
     }
@@ -191,7 +195,12 @@ impl Kernel {
         let is_socket = |file| self.files[file].is::<Socket>();
         let number = syscall.map(|syscall| syscall.number);
         let hash = self.user.hash().of_all();
-        if self.scheduler.end_call(call, number, (result, hash), is_socket) {
+        let fresh_work = self.scheduler.fresh_work();
+        let may_be_idle = self.scheduler.end_call(call, number, (result, hash), is_socket);
+        if self.scheduler.fresh_work() != fresh_work {
+            self.meter.end_stretch(self.spaces.here());
+        }
+        if may_be_idle {
             match schedule::is_vain_poll(call, number, result) {
                 Some(true) => {
                     let data = xxh3_64_with_seed(self.user.text(), hash);

@@ -22,13 +22,12 @@ impl Kernel {
         }
         let affinity = self.thread().scheduling.affinity.clone();
         self.scheduler.resume(self.processors(), &affinity, self.platform);
-        let may_cut = !self.is_metered();
-        self.scheduler.slice(self.now, self.processors(), may_cut)
+        let slice = self.scheduler.slice(self.now, self.processors());
+        Slice { hastens_pauses: self.hastens_pauses(), ..slice }
     }
 
     /// The running thread has done this much since [`Self::start_slice`].
     pub fn add_work(&mut self, units: u64) {
-        let units = if self.is_metered() { self.meter_work(units) } else { units };
         let processors = self.processors();
         self.context().add_work(units, processors);
     }
@@ -41,7 +40,10 @@ impl Kernel {
         let (limit, processors) = (self.quiet_until, self.processors());
         let paid = self.scheduler.catch_up(self.now, limit, processors);
         self.now = paid.unwrap_or(self.now);
-        paid.is_some()
+        if paid.is_some() {
+            self.end_calibration();
+        }
+        paid.is_some() && !self.stop_if_endless()
     }
 
     fn pay(&mut self) {
@@ -58,9 +60,9 @@ impl Kernel {
     pub(super) fn preempt(&mut self, registers: &Registers, update: Option<Update>) {
         self.context().interrupt(registers);
         self.user.begin_call(Default::default());
-        let update = update.filter(|_| self.plan.cpus > 1 && !self.is_metered());
+        let update = update.filter(|_| self.plan.cpus > 1);
         self.scheduler.current().end_slice(registers, update, &self.user);
-        if !self.is_metered() || self.context().has_unpaid_work() {
+        if !self.stop_if_endless() {
             self.pay();
             self.scheduler.give_way();
         }

@@ -2,6 +2,7 @@
 
 use core::ops::Range;
 
+use tidelock_protocol::counted::Execution;
 use tidelock_protocol::record::{Status, Stream};
 use tidelock_protocol::world::DiskFault;
 use tidelock_protocol::world::lifecycle::Port;
@@ -15,6 +16,10 @@ use crate::{chaos, supervisor};
 impl Hooks for Kernel {
     fn place_in_plan(&self, pid: Pid) -> Option<u32> {
         self.supervisor.place_of(pid)
+    }
+
+    fn is_counted(&self) -> bool {
+        self.execution() == Execution::Counted
     }
 
     fn is_probe(&self) -> bool {

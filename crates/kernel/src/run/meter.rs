@@ -1,111 +1,359 @@
-//! Metered execution, in which no poller is slower than on a real machine (`runner/src/naps.rs`).
+//! `execution: auto`: a host is counted from the point at which one of its processes has done [`LIMIT`] units
+//! of work within one [`PERIOD`] of virtual time, without moving new data. That is a *stretch*. Work that
+//! can only be a computation is left out, and a [`Doubling`] is counted sooner.
 //!
-//! A metered host's native processes run from translations, as counted ones do. But their work takes
-//! no time, and no thread is preempted, so they do what they would do natively. The count only says
-//! how long a round of a poller takes, and no nap is longer than that.
+//! Native code counts nothing, so the work is known only while the process is *metered*: it then runs from
+//! translations, which no guest can tell. Real time decides when that begins, and never the result:
+//!
+//! - The watchdog's ticks give the most work that any processor could have done natively. Once that is
+//!   [`SUSPICIOUS`], the rest of the stretch is metered.
+//! - If the two together stay below the limit, so did the true work, and there is nothing to do.
+//! - Otherwise the attempt begins again, with the host metered from the start of that period. The count is then exact.
 
-use tidelock_protocol::record::{Event, Record};
+use syscalls::Sysno;
+use tidelock_protocol::counted::{Execution, MAX_WORK_A_NANOSECOND, Metering, Onset};
+use tidelock_protocol::record::{Event, Record, Status};
+use tidelock_protocol::world::ProcessPlan;
 
+use super::Next;
+use super::doubling::Doubling;
+use crate::memory;
+use crate::platform::Registers;
 use crate::prelude::*;
+use crate::process::backtrace;
 
-/// A thread that makes no call may be spinning. Natively its fences would let others run and the clock
-/// creep on, so after each so much work it gives way, and pays for one unit in [`CREEP`].
-const LONG_WORK: u64 = 1 << 29;
-const CREEP: u64 = 256;
-/// The translator has no watchdog. So where that would give up, all work is paid for: beyond a budget
-/// since the thread's last call, or a budget and this much a nanosecond since the host's last new data.
-const FREE_WORK_A_NANOSECOND: u64 = 40;
-/// The watchdog gives up on a host that does move new data too, only later.
-const WORKING_WORK_A_NANOSECOND: u64 = 400;
-const WORKING_BUDGETS: u64 = 5;
-/// Until a host's naps add up to this, they have cost a job no more than a busy machine might.
-const HARMLESS_NAPS: Span = Span::from_millis(100);
+/// About a second of native work. A host that stays just below it is some five times slower than real time.
+const LIMIT: u64 = 1 << 32;
+const PERIOD: Span = Span::from_millis(250);
+/// Five ticks of 4 ms, which the stretches of programs' starts hardly ever reach.
+const SUSPICIOUS: u64 = 1_200_000_000;
+/// A stretch whose count isn't exact is at its limit this much sooner. A cycle that is found there was
+/// certainly entered before the true limit.
+const MARGIN: u64 = 1 << 26;
+/// A `cpu_budget` may have been made small for the sake of real time.
+const MIN_BUDGET: Span = Span::from_millis(4_000);
+/// So many frames name the loop.
+const FRAMES: usize = 3;
 
 /// It outlasts a power cut.
-#[derive(Default)]
 pub struct Meter {
-    /// The host's count of new data, when that was last seen to change, and the free work since.
-    stall: (u64, Instant, u64),
-    /// All free work, less what the time until that instant has paid off. New data don't cancel it.
-    debt: (Instant, u64),
-    /// The naps that may have been longer than their rounds, until the trace is told of them.
-    guessed: Span,
-    /// The work of the rounds whose naps were shortened, and how many those were.
-    spent: u64,
-    rounds: u64,
-    /// What those two were when a job last ended.
-    jobs: Option<(u64, u64)>,
+    phase: Phase,
+    /// Only those that have had a tick or have been metered, so which are here depends on real time.
+    stretches: BTreeMap<SpaceId, Stretch>,
+    /// The latest time at which work was metered, and how much.
+    latest: (Instant, u64),
+    doubling: Option<Doubling>,
+    /// The thread that was timing its work when the host came to be counted, until its next call.
+    calibrating: Option<Tid>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Phase {
+    Native,
+    /// Some process may have to be metered.
+    Metering,
+    Counted,
+}
+
+#[derive(Clone, Copy, Default)]
+struct Stretch {
+    /// The start of its period.
+    since: Instant,
+    metered: u64,
+    /// The most that was done natively up to the last tick, and the most between two ticks.
+    native: u64,
+    after_tick: u64,
+}
+
+impl Stretch {
+    fn most_work(&self) -> u64 {
+        self.metered + self.native + self.after_tick
+    }
+}
+
+impl Meter {
+    pub fn new(metering: Metering) -> Self {
+        let phase = if is_planned(metering) { Phase::Metering } else { Phase::Native };
+        Self {
+            phase,
+            stretches: BTreeMap::new(),
+            latest: Default::default(),
+            doubling: None,
+            calibrating: None,
+        }
+    }
+
+    /// Threads' numbers may be given out again.
+    pub fn after_power_cut(self) -> Self {
+        Self { doubling: None, calibrating: None, ..self }
+    }
+
+    /// Whether a thread must pass [`Kernel::heed_meter`] before it runs.
+    #[inline]
+    pub(super) fn is_active(&self) -> bool {
+        self.phase != Phase::Native
+    }
+
+    /// The same for a thread that has already been running.
+    #[inline]
+    pub(super) fn is_metering(&self) -> bool {
+        self.phase == Phase::Metering
+    }
+
+    /// The process in `space` has moved new data, or has ended.
+    #[inline]
+    pub(super) fn end_stretch(&mut self, space: SpaceId) {
+        if !self.stretches.is_empty() {
+            self.stretches.remove(&space);
+        }
+    }
+}
+
+fn is_planned(metering: Metering) -> bool {
+    matches!(metering, Metering::From(_) | Metering::Known(Some(_)))
 }
 
 impl Kernel {
-    /// Whether the current thread is.
-    pub(super) fn is_metered(&mut self) -> bool {
-        self.plan.allowance.is_some() && {
-            let origin = self.process().origin as usize;
-            !self.plan.processes[origin].is_counted
+    /// The plan of the current process, or of its ancestor.
+    fn planned(&self) -> &ProcessPlan {
+        let process = self.tasks.process(self.pid()).expect("the current process is live");
+        &self.plan.processes[process.origin as usize]
+    }
+
+    pub(super) fn execution(&self) -> Execution {
+        match self.planned().execution {
+            Execution::Auto if self.meter.phase == Phase::Counted => Execution::Counted,
+            execution => execution,
         }
     }
 
-    /// The current thread, which is metered, has done `units` of work. Returns how many take time.
-    pub(super) fn meter_work(&mut self, units: u64) -> u64 {
-        let before = self.context().note_metered_work(units);
-        let (budget, fresh_work) = (self.plan.work_budget, self.scheduler.fresh_work());
-        if self.meter.stall.0 != fresh_work {
-            self.meter.stall = (fresh_work, self.now, 0);
-        }
-        let (_, since, used) = &mut self.meter.stall;
-        let earned = (self.now - *since).as_nanos().saturating_mul(FREE_WORK_A_NANOSECOND);
-        let left = earned.saturating_add(budget) - *used;
-        let (settled, debt) = &mut self.meter.debt;
-        let passed = (self.now - core::mem::replace(settled, self.now)).as_nanos();
-        *debt = debt.saturating_sub(passed.saturating_mul(WORKING_WORK_A_NANOSECOND));
-        let credit = budget.saturating_mul(WORKING_BUDGETS) - *debt;
-        let free = units.min(left).min(credit).min(budget.saturating_sub(before));
-        *used += free;
-        *debt += free;
-        if free < units {
-            self.platform.note_stall();
-        }
-        let crept = |work: u64| work / LONG_WORK * (LONG_WORK / CREEP);
-        units - free + crept(before + free) - crept(before)
+    fn period(&self) -> Instant {
+        Instant::ZERO + PERIOD * (self.now.as_nanos() / PERIOD.as_nanos())
     }
 
-    /// What is left of a `nap` that the current thread takes though it may be working.
-    pub(super) fn meter_nap(&mut self, nap: Span) -> Span {
-        if let Some(allowance) = self.plan.allowance {
-            self.note_end_of_job();
-            let work = core::mem::take(&mut self.context().idleness().work);
-            let round = self.processors().time_for(work);
-            if round >= nap {
-                return nap;
+    fn stretch(&mut self) -> &mut Stretch {
+        let since = self.period();
+        let stretch = self.meter.stretches.entry(self.spaces.here()).or_default();
+        if stretch.since != since {
+            *stretch = Stretch { since, ..Stretch::default() };
+        }
+        stretch
+    }
+
+    /// The onset that an earlier run has shown, if the clock has come to it.
+    fn known_onset(&self) -> Option<Onset> {
+        let Metering::Known(onset) = self.plan.metering else { return None };
+        onset.filter(|onset| onset.at == self.now)
+    }
+
+    /// Whether all the work that decides is being metered.
+    fn is_count_exact(&self) -> bool {
+        matches!(self.plan.metering, Metering::From(start) if start <= self.period())
+            || self.known_onset().is_some()
+    }
+
+    /// Whether what the running thread does up to its next call belongs to a stretch.
+    fn is_in_stretch(&mut self) -> bool {
+        self.execution() == Execution::Auto && !self.can_only_compute()
+    }
+
+    /// Whether the running thread is expected to end, watches neither the clock nor a poll, and has nobody on
+    /// its host to wait for.
+    fn can_only_compute(&mut self) -> bool {
+        let (tid, plan) = (self.tid(), self.planned());
+        let awaits_child = |call| call == Sysno::wait4 as u64 || call == Sysno::waitid as u64;
+        matches!(plan.expected, Status::Exited(_))
+            && plan.shutdown.is_none()
+            && self.scheduler.threads().all(|(other, context)| match other == tid {
+                true => !context.pace.is_timing_itself() && !context.pace.is_spinning(),
+                false => context.blocked_in().is_some_and(awaits_child),
+            })
+            && !self.tasks.processes().any(|(_, process)| process.timers.is_any_armed())
+            && !self.spaces.memory_here().iter().any(|(_, mapping)| mapping.is_shared_memory())
+    }
+
+    /// Whether the running thread is to be metered.
+    pub fn is_metered(&mut self) -> bool {
+        self.meter.is_metering()
+            && (self.is_count_exact()
+                || self.doubling().is_some()
+                || self.stretch().native >= SUSPICIOUS)
+            && self.is_in_stretch()
+    }
+
+    fn doubling(&mut self) -> Option<&mut Doubling> {
+        let tid = self.tid();
+        self.meter.doubling.as_mut().filter(|doubling| doubling.tid == tid)
+    }
+
+    /// The running thread reads the clock, with this stack pointer.
+    #[inline]
+    pub(super) fn note_clock_read(&mut self, rsp: u64) {
+        let reads = self.context().pace.count_read_in_row(rsp);
+        if let Some(doubling) = Doubling::begin(self.tid(), reads)
+            && self.doubling().is_none()
+            && self.execution() == Execution::Auto
+            && !matches!(self.plan.metering, Metering::Known(_))
+        {
+            (self.meter.doubling, self.meter.phase) = (Some(doubling), Phase::Metering);
+        }
+    }
+
+    /// The current thread is about to run. Returns whether it has been doubling its work.
+    fn follow_doubling(&mut self) -> bool {
+        let reads = self.context().pace.reads_in_row();
+        if self.doubling().is_some_and(|doubling| !doubling.go_on(reads)) {
+            self.meter.doubling = None;
+        }
+        self.doubling().is_some_and(|doubling| doubling.is_proved())
+    }
+
+    /// The running thread is to be parked, after as many turns of its cycle as it took to notice that.
+    pub(super) fn forget_metered_work(&mut self) {
+        let tid = self.tid();
+        self.meter.doubling.take_if(|doubling| doubling.tid == tid);
+        self.meter.end_stretch(self.spaces.here());
+    }
+
+    /// The running thread's process has had so many more `ticks` outside the shim, each of which stands
+    /// for this much real time. Returns whether the thread is to be metered for that reason.
+    pub fn suspect(&mut self, ticks: u32, tick: Span) -> bool {
+        if self.is_count_exact() || !self.is_in_stretch() {
+            return false;
+        }
+        let (stretch, most) = (self.stretch(), tick.as_nanos() * MAX_WORK_A_NANOSECOND);
+        stretch.native += u64::from(ticks) * most;
+        stretch.after_tick = most;
+        let is_suspicious = stretch.native >= SUSPICIOUS;
+        if is_suspicious {
+            self.meter.phase = Phase::Metering;
+            self.add_metered_work(0);
+        }
+        is_suspicious
+    }
+
+    /// The running thread has been metered for so many `units`.
+    pub fn add_metered_work(&mut self, units: u64) {
+        self.meter.latest = (self.now, self.latest_work() + units);
+        if self.doubling().is_some_and(|doubling| !doubling.add_work(units)) {
+            self.meter.doubling = None;
+        }
+        self.stretch().metered += units;
+        if self.stretch().most_work() >= LIMIT {
+            self.require_exact_count();
+        }
+    }
+
+    /// Doesn't return if the count may decide something, and isn't exact.
+    fn require_exact_count(&self) {
+        if !self.is_count_exact() && !matches!(self.plan.metering, Metering::Known(_)) {
+            self.platform.begin_again_metered(self.period());
+        }
+    }
+
+    /// Whether the running thread, which is metered, must be parked or else [pass the limit](Self::pass_limit).
+    pub fn is_at_limit(&mut self) -> bool {
+        match self.known_onset() {
+            Some(onset) => onset.thread == self.tid().0 && self.latest_work() >= onset.work,
+            None if self.is_count_exact() => self.stretch().metered >= LIMIT,
+            None => self.stretch().most_work() >= LIMIT - MARGIN,
+        }
+    }
+
+    /// Returns whether the host is to be counted. If not, the running thread goes on as it was.
+    pub fn pass_limit(&mut self) -> bool {
+        self.require_exact_count();
+        self.meter.end_stretch(self.spaces.here());
+        self.is_count_exact()
+    }
+
+    /// What has been metered since the clock last moved.
+    fn latest_work(&self) -> u64 {
+        let (at, work) = self.meter.latest;
+        if at == self.now { work } else { 0 }
+    }
+
+    /// The running thread has passed the limit between two calls.
+    pub(super) fn interrupt_at_limit(&mut self, registers: &Registers) {
+        self.context().interrupt(registers);
+        self.user.begin_call(Default::default());
+        self.scheduler.end_idleness();
+        self.begin_counting(self.latest_work());
+    }
+
+    /// `work` is that of the [`Onset`].
+    fn begin_counting(&mut self, work: u64) {
+        let (Pid(process), Tid(thread)) = (self.pid(), self.tid());
+        let is_calibrating = self.context().pace.is_timing_itself();
+        self.meter.calibrating = is_calibrating.then_some(self.tid());
+        (self.meter.phase, self.meter.doubling) = (Phase::Counted, None);
+        self.meter.stretches.clear();
+        let frames = backtrace::capture(self);
+        let backtrace = &String::from_iter(frames.split_inclusive('\n').take(FRAMES));
+        let event = Event::Counted { process, thread, work, backtrace };
+        self.recorder.record(self.now, &Record::Event(event));
+    }
+
+    /// The current thread is about to run its own code. Returns how, unless that is as usual.
+    #[cold]
+    pub(super) fn heed_meter(&mut self) -> Option<Next> {
+        if self.follow_doubling() {
+            self.begin_counting(0);
+        } else if self.is_metered() && self.is_at_limit() && self.pass_limit() {
+            self.begin_counting(self.latest_work());
+        }
+        if self.is_counted() && !self.spaces.memory_here().is_counted {
+            self.show_breakpoints(self.spaces.here(), false);
+            memory::count_running_program(self);
+        }
+        if self.is_metered() {
+            return self.run_metered();
+        }
+        if self.meter.is_metering() && !is_planned(self.plan.metering) {
+            let since = self.period();
+            let is_metered = |one: &Stretch| one.since == since && one.native >= SUSPICIOUS;
+            if self.meter.doubling.is_none() && !self.meter.stretches.values().any(is_metered) {
+                self.meter.phase = Phase::Native;
             }
-            if self.meter.spent < allowance {
-                self.meter.spent += work;
-                self.meter.rounds += 1;
-                self.context().idleness().is_hurried = true;
-                return round;
-            }
         }
-        if self.meter.guessed < HARMLESS_NAPS {
-            self.meter.guessed += nap;
-            if self.meter.guessed >= HARMLESS_NAPS {
-                let (process, thread) = (self.pid().0, self.tid().0);
-                self.record_event(Event::Napping { process, thread });
-            }
-        }
-        nap
+        None
     }
 
-    pub(crate) fn note_end_of_job(&mut self) {
-        if self.scheduler.take_end_of_job() {
-            self.meter.jobs = Some((self.meter.spent, self.meter.rounds));
+    /// `None` if a debugger comes first. It gives way where the count must be that of a run without it.
+    pub(super) fn run_metered(&mut self) -> Option<Next> {
+        if self.known_onset().is_some() {
+            self.show_breakpoints(self.spaces.here(), false);
+            memory::send_calls_direct(self);
+        } else if self.is_watched() {
+            return None;
         }
+        Some(Next::Meter)
     }
 
-    pub(super) fn record_jobs(&mut self) {
-        self.note_end_of_job();
-        if let Some((work, rounds)) = self.meter.jobs {
-            self.recorder.record(self.now, &Record::Event(Event::Jobs { work, rounds }));
+    /// A loop that times itself has seen its work take no time, and may have set itself billions of `pause`s to
+    /// make up for that. Those are got through quickly.
+    pub(super) fn hastens_pauses(&self) -> bool {
+        let calibrating = self.meter.calibrating.and_then(|tid| self.scheduler.get(tid));
+        calibrating.is_some_and(|context| context.space() == self.spaces.here())
+    }
+
+    /// Nobody has asked for the running thread to be counted, and it may take hours of real time to reach the stop
+    /// time. Returns whether the run has stopped, since the thread has used up its budget.
+    pub(super) fn stop_if_endless(&mut self) -> bool {
+        let budget = self.plan.cpu_budget.max(MIN_BUDGET);
+        let is_endless =
+            self.context().pace.computed > budget && self.planned().execution == Execution::Auto;
+        if is_endless {
+            let detail = "a thread has computed for all of `cpu_budget`, and has neither slept nor moved new data; \
+                          raise that, or give its host `execution: counted`";
+            self.stop("EndlessComputation", detail);
         }
+        is_endless
+    }
+
+    /// The running thread, which is counted, makes a call.
+    pub(super) fn end_calibration(&mut self) {
+        let tid = self.tid();
+        self.meter.calibrating.take_if(|calibrating| *calibrating == tid);
     }
 }

@@ -8,6 +8,7 @@
 mod calls;
 mod counted;
 mod debug;
+mod doubling;
 mod hooks;
 mod invariants;
 mod meter;
@@ -52,13 +53,17 @@ pub enum Trap {
     Working,
     /// It is counted, and has used this feature of the processor, which the translator lacks.
     Untranslatable(&'static str),
+    /// It is metered, and has done so much work that its host is to be counted.
+    Limit,
 }
 
-/// What the shim is to do. After all but `Run` and `Halt` it calls [`Kernel::proceed`] again.
+/// What the shim is to do. After all but `Run`, `Meter` and `Halt` it calls [`Kernel::proceed`] again.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Next {
     /// Return to the guest with the registers that were filled in.
     Run,
+    /// The same, and meter its work.
+    Meter,
     /// The same, once a debugger that watches the thread has seen it.
     Halt,
     /// Go on in another real process of this host.
@@ -93,9 +98,11 @@ impl Kernel {
             Trap::Cycle { identity } => {
                 self.context().interrupt(registers);
                 self.scheduler.end_idleness();
+                self.forget_metered_work();
                 self.park(identity);
             }
             Trap::SliceOver { update } => self.preempt(registers, update),
+            Trap::Limit => self.interrupt_at_limit(registers),
             Trap::Working => self.wait_for_work(registers),
             Trap::Untranslatable(feature) => self.stop("UnsupportedWhenCounted", feature),
             Trap::Exception(exception)
@@ -104,7 +111,11 @@ impl Kernel {
                 self.debugger.retrying = Some((self.tid(), registers.rip));
                 if !self.spaces.memory_here().is_counted && !self.scheduler.is_stopped() {
                     self.prepare_to_run();
-                    return if self.is_watched() { Next::Halt } else { self.run_unseen() };
+                    return match self.is_metered().then(|| self.run_metered()).flatten() {
+                        Some(next) => next,
+                        None if self.is_watched() => Next::Halt,
+                        None => self.run_unseen(),
+                    };
                 }
                 // A counted thread has ended its slice, and needs a new one.
                 self.context().interrupt(registers);
@@ -200,6 +211,11 @@ impl Kernel {
                 self.prepare_to_run();
                 self.spaces.load_cpu(&mut self.scheduler, self.platform);
                 *registers = self.context().registers;
+                if self.meter.is_active()
+                    && let Some(next) = self.heed_meter()
+                {
+                    return Some(next);
+                }
                 let is_watched = self.is_watched();
                 return Some(if is_watched { self.show_to_debugger() } else { self.run_unseen() });
             }
@@ -228,6 +244,7 @@ impl Kernel {
                 Ok(DeferredWork::Release) => {
                     // It would keep the space's files mapped.
                     self.user.set_admitter(None);
+                    self.meter.end_stretch(self.spaces.here());
                     let is_counted = self.spaces.memory_here().is_counted;
                     if let Some(successor) = self.spaces.release_here(is_counted) {
                         filesystem::release_unmapped(self);
@@ -259,7 +276,6 @@ impl Kernel {
         }
         self.record_waiting_threads();
         self.record_parked_threads();
-        self.record_jobs();
         supervisor::end_all_lines(self);
         process::finish(self);
         filesystem::export(self);

@@ -6,7 +6,6 @@
 use core::ops::Range;
 
 use tidelock_protocol::layout::PAGE_BYTES;
-use tidelock_protocol::record::Status;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use crate::platform::{Protection, Registers};
@@ -27,12 +26,7 @@ const MAX_UNWATCHED_PARKINGS: u64 = 32;
 const MAX_FAILED_PROOFS: u32 = 24;
 /// What an emulated instruction that only computes weighs when it is counted.
 const EMULATED_WORK: u64 = 128;
-/// A nap is this share of the wait so far, within these bounds.
-const SHARE_OF_WAIT: u64 = 64;
-const MIN_NAP: Span = Span::from_micros(100);
-const MAX_NAP: Span = Span::from_millis(100);
-/// A metered round that is shorter than this is covered by the price of its call.
-const SHORTEST_REST: Span = Span::from_micros(25);
+const NAP: Span = Span::from_millis(100);
 
 impl Kernel {
     /// The current thread is in the `cycle`, which only something outside it can end.
@@ -72,49 +66,23 @@ impl Kernel {
     pub(super) fn consider_rest(&mut self, vain: Vain) {
         if self.spaces.memory_here().is_counted {
             match vain {
-                Vain::Poll(_) if self.is_metered() => {}
                 Vain::Poll(_) => return self.scheduler.end_idleness(),
                 Vain::Instruction => self.add_work(EMULATED_WORK),
             }
         }
         let state =
             self.hash_innermost_state() ^ if let Vain::Poll(hash) = vain { hash } else { 0 };
-        if !self.scheduler.ends_idle_round(vain, state, self.now) {
+        if !self.scheduler.ends_idle_round(vain, state) {
             return;
         }
-        let (now, proof) = (self.now, self.prove_idle());
-        let has_polled = self.context().idleness().has_polled;
-        let nap = match has_polled {
-            false if proof.is_some() => {
-                self.context().overlook_fences();
-                return self.park(state);
-            }
-            true if proof.is_some_and(|it| self.scheduler.do_neighbours_agree(it)) => MAX_NAP,
-            // Its memory changes, as any interpreter's does, so it may be a job that polls between the
-            // parts of its work. Naps could keep that from ever ending.
-            true if self.is_daemon() => self.nap_without_proof(),
-            _ => return,
-        };
-        if nap >= SHORTEST_REST {
-            self.scheduler.nap(now, now + nap, &mut self.timers);
+        // A loop whose memory changes may be a job that polls between the parts of its work.
+        let Some(proof) = self.prove_idle() else { return };
+        if !self.context().idleness().has_polled {
+            self.context().overlook_fences();
+            self.park(state);
+        } else if self.scheduler.do_neighbours_agree(proof) {
+            self.scheduler.nap(self.now, self.now + NAP, &mut self.timers);
         }
-    }
-
-    /// How long the current thread naps, though it may be working.
-    fn nap_without_proof(&mut self) -> Span {
-        let now = self.now;
-        let waited = now - self.context().idleness().repeating_since.unwrap_or(now);
-        match MAX_NAP.min(waited / SHARE_OF_WAIT) {
-            nap if nap < MIN_NAP => Span::ZERO,
-            nap => self.meter_nap(nap),
-        }
-    }
-
-    /// Whether the scenario expects the current process to run until it is stopped.
-    fn is_daemon(&mut self) -> bool {
-        let origin = self.process().origin as usize;
-        let plan = self.plan.processes.get(origin);
-        plan.is_some_and(|plan| plan.expected == Status::Running || plan.shutdown.is_some())
     }
 
     fn hash_innermost_state(&mut self) -> u64 {

@@ -59,7 +59,7 @@ impl Kernel {
 
     fn describe_stall(&mut self, Stall { cpu_time, is_silent }: Stall) -> String {
         let (thread, spent_ms, now) = (self.describe_thread(), cpu_time.as_millis(), self.now);
-        let place = match self.context().is_watching_clock() {
+        let place = match self.context().pace.is_watching_clock() {
             _ if is_silent => {
                 return format!(
                     "{thread} has made no call since {now}, in {spent_ms} ms of real CPU time"

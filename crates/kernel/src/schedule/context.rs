@@ -38,7 +38,7 @@ pub struct ThreadContext {
     pub(super) is_interrupted: bool,
     pub(super) idleness: Option<Box<Idleness>>,
     pub(super) slowdown: Slowdown,
-    pub(super) pace: CallPricing,
+    pub pace: CallPricing,
     pub parking: Parking,
     /// Only a counted thread has one.
     pub(super) work: Option<Box<Work>>,
@@ -173,10 +173,6 @@ impl ThreadContext {
     /// The virtual time that the thread's calls and counted work have cost, which is its CPU time.
     pub fn cpu_time(&self, now: Instant) -> Span {
         self.pace.total() + self.counted_time() + self.parking.unpaid(now)
-    }
-
-    pub fn is_watching_clock(&self) -> bool {
-        self.pace.is_watching_clock()
     }
 
     pub(super) fn can_run(&self) -> bool {

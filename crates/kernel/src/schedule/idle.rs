@@ -2,8 +2,8 @@
 //! nothing, or passes fences, and its registers and innermost frames keep coming back.
 //!
 //! [`super::pace`] lets such a loop buy at most 25 µs with a call, so that it sees its event in time.
-//! If its rounds also compute, a simulated minute then takes hours. So a poller *naps* between two
-//! rounds. Any *disturbance* ends the nap at once: a timer, a packet, or a step of a thread that isn't
+//! If its rounds also compute, a simulated minute then takes hours. So a poller that provably
+//! only waits *naps* between two rounds. Any *disturbance* ends the nap at once: a timer, a packet, or a step of a thread that isn't
 //! idle itself. The poller is thus no later than if it had gone on polling.
 
 use syscalls::Sysno;
@@ -19,8 +19,6 @@ const MIN_QUIET_CALLS: u64 = 64;
 /// A fence's trap stands for 1,024 fences, which take as long as this many calls. Other
 /// instructions count the same.
 const CALLS_A_FENCE_TRAP: u64 = 256;
-/// What an entry to the kernel adds to the work of a metered round.
-const WORK_AN_ENTRY: u64 = 2_000;
 /// The most entries to the kernel that a round may have.
 const MAX_ROUND: u32 = 1 << 12;
 
@@ -41,12 +39,9 @@ pub struct Idleness {
     landmark: u64,
     patience: u32,
     entries_since_landmark: u32,
-    /// Since when the landmark has kept coming back.
-    pub repeating_since: Option<Instant>,
+    /// Whether the landmark keeps coming back.
+    is_repeating: bool,
     pub has_polled: bool,
-    /// If it is metered: its work since it could last have napped, and whether a nap was shortened.
-    pub work: u64,
-    pub is_hurried: bool,
     pub quiet: Quiet,
 }
 
@@ -72,17 +67,17 @@ pub struct Proof {
 
 impl Idleness {
     /// Returns whether `state` is the landmark.
-    fn visit(&mut self, state: u64, now: Instant) -> bool {
+    fn visit(&mut self, state: u64) -> bool {
         self.entries_since_landmark += 1;
         if state == self.landmark {
             self.patience = MAX_ROUND.min(2 * core::mem::take(&mut self.entries_since_landmark));
-            self.repeating_since.get_or_insert(now);
+            self.is_repeating = true;
             return true;
         }
         if self.entries_since_landmark > self.patience {
             let patience = MAX_ROUND.min(2 * self.entries_since_landmark);
             (self.landmark, self.patience, self.entries_since_landmark) = (state, patience, 0);
-            (self.repeating_since, self.quiet) = Default::default();
+            (self.is_repeating, self.quiet) = Default::default();
         }
         false
     }
@@ -94,19 +89,18 @@ impl ThreadContext {
     }
 
     pub(super) fn is_idle(&self) -> bool {
-        self.idleness.as_ref().is_some_and(|it| it.repeating_since.is_some())
+        self.idleness.as_ref().is_some_and(|idleness| idleness.is_repeating)
     }
 }
 
 impl Scheduler {
     /// The current thread has entered the kernel in vain, in this `state`. Returns whether that ends a
     /// round in which it could have seen all that has happened.
-    pub fn ends_idle_round(&mut self, vain: Vain, state: u64, now: Instant) -> bool {
+    pub fn ends_idle_round(&mut self, vain: Vain, state: u64) -> bool {
         let disturbances = self.disturbances;
         let idleness = self.current().idleness();
         idleness.has_polled |= vain != Vain::Instruction;
-        idleness.work += WORK_AN_ENTRY;
-        let is_landmark = idleness.visit(state, now);
+        let is_landmark = idleness.visit(state);
         let quiet = &mut idleness.quiet;
         if quiet.disturbances != disturbances {
             *quiet = Quiet { disturbances, ..Quiet::default() };
@@ -144,21 +138,9 @@ impl Scheduler {
     /// The current thread has done something else than wait.
     #[inline]
     pub fn end_idleness(&mut self) {
-        if let Some(idleness) = self.get_mut(self.tid()).and_then(|it| it.idleness.take()) {
-            self.note_end_of_loop(&idleness);
+        if self.get_mut(self.tid()).and_then(|context| context.idleness.take()).is_some() {
             self.disturb();
         }
-    }
-
-    /// A loop that ends though it had seen all that has happened was a job.
-    pub(super) fn note_end_of_loop(&mut self, Idleness { is_hurried, quiet, .. }: &Idleness) {
-        self.has_job_ended |=
-            *is_hurried && quiet.disturbances == self.disturbances && quiet.landmarks > 1;
-    }
-
-    /// Whether a metered job has ended since this was last asked.
-    pub fn take_end_of_job(&mut self) -> bool {
-        core::mem::take(&mut self.has_job_ended)
     }
 
     /// Something has happened that an idle thread may be waiting for.

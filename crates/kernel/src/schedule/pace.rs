@@ -43,6 +43,9 @@ const MAX_ROUND: Span = Span::from_micros(960);
 /// The most that one call may cost. If we can't tell a loop's length, one of up to forty calls
 /// still iterates once a millisecond.
 const COST_CAP: Span = Span::from_micros(25);
+/// The same after [`AGE_OF_SPIN`], so that a simulated hour takes a third of the calls.
+const AGED_COST_CAP: Span = Span::from_micros(100);
+const AGE_OF_SPIN: Span = Span::from_millis(300_000);
 const SHARE_OF_SPIN: u64 = 256;
 /// After this long a thread is reported as a spinner.
 const LONG_SPIN: Span = Span::from_millis(100);
@@ -62,6 +65,12 @@ pub struct CallPricing {
     repeated_work: u32,
     /// Since the last progress.
     clock_reads: u32,
+    /// Since it last moved new data.
+    clock_reads_without_data: u32,
+    /// The reads since any other call that had one stack pointer, and which.
+    reads_in_row: (u32, u64),
+    /// Its counted work since it last moved new data, slept or was parked.
+    pub computed: Span,
     /// How many of its [`CHEAP_JITTERED_READS`] the thread has used.
     cheap_reads: u32,
     total: Span,
@@ -76,6 +85,9 @@ impl CallPricing {
     /// hash of its number and of what it is about.
     pub fn charge(&mut self, least: Span, subject: u64) -> Span {
         self.round.count_call(least == CLOCK_READ_COST);
+        if least != CLOCK_READ_COST {
+            self.reads_in_row.0 = 0;
+        }
         if self.calls.insert(subject) {
             self.round.note_fresh(subject);
             if !self.round.is_closed() && self.searched < LONG_SEARCH {
@@ -84,9 +96,10 @@ impl CallPricing {
                 return least;
             }
         }
+        let cap = if self.spun < AGE_OF_SPIN { COST_CAP } else { AGED_COST_CAP };
         let cost = match self.spun / SHARE_OF_SPIN {
             share if share <= least => least,
-            share => share.min(COST_CAP).min(MAX_ROUND / self.round.length()).max(least),
+            share => share.min(cap).min(MAX_ROUND / self.round.length()).max(least),
         };
         self.spun += cost;
         self.total += cost;
@@ -95,6 +108,7 @@ impl CallPricing {
 
     pub fn charge_clock_read(&mut self, subject: u64, jitter: &mut Random) -> Span {
         self.clock_reads = self.clock_reads.saturating_add(1);
+        self.clock_reads_without_data = self.clock_reads_without_data.saturating_add(1);
         if self.clock_reads <= STEADY_CLOCK_READS {
             return self.charge(CLOCK_READ_COST, subject);
         }
@@ -128,6 +142,9 @@ impl CallPricing {
     pub fn note_work(&mut self, fingerprint: u64, is_traffic: impl FnOnce() -> bool) -> bool {
         let is_fresh = self.work.insert(fingerprint) || is_traffic();
         self.note_progress(is_fresh);
+        if is_fresh {
+            (self.clock_reads_without_data, self.computed) = Default::default();
+        }
         is_fresh
     }
 
@@ -143,6 +160,7 @@ impl CallPricing {
     /// A counted thread has computed for this long. If that is more than a call costs, its calls
     /// needn't get dearer for time to pass.
     pub fn note_computation(&mut self, time: Span) {
+        self.computed += time;
         if time >= CALL_COST {
             self.note_progress(true);
         }
@@ -151,7 +169,11 @@ impl CallPricing {
     /// The thread blocks in `call`, until `deadline` at the latest. A `connect` may be refused at
     /// once, and counts as work if it isn't.
     pub fn note_wait(&mut self, call: u64, now: Instant, deadline: Instant) {
-        self.note_progress(deadline >= now + MIN_SLEEP && call != Sysno::connect as u64);
+        let is_sleep = deadline >= now + MIN_SLEEP && call != Sysno::connect as u64;
+        self.note_progress(is_sleep);
+        if is_sleep {
+            self.computed = Span::ZERO;
+        }
     }
 
     fn note_progress(&mut self, is_fresh: bool) {
@@ -169,6 +191,22 @@ impl CallPricing {
     /// Whether it has read the clock many times since it last made progress.
     pub fn is_watching_clock(&self) -> bool {
         self.clock_reads > STEADY_CLOCK_READS
+    }
+
+    /// Whether it has just read the clock three times from one frame, or many times since it last moved new data.
+    pub fn is_timing_itself(&self) -> bool {
+        self.reads_in_row() > 2 || self.clock_reads_without_data > STEADY_CLOCK_READS
+    }
+
+    /// It reads the clock with this stack pointer. Returns [`Self::reads_in_row`].
+    pub fn count_read_in_row(&mut self, rsp: u64) -> u32 {
+        let (reads, frame) = self.reads_in_row;
+        self.reads_in_row = (if frame == rsp { reads.saturating_add(1) } else { 1 }, rsp);
+        self.reads_in_row.0
+    }
+
+    pub fn reads_in_row(&self) -> u32 {
+        self.reads_in_row.0
     }
 
     /// True once in a thread's life, when it has first spun for long.

@@ -82,6 +82,7 @@ impl ThreadContext {
     fn unpark(&mut self, now: Instant) {
         let Self { parking, pace, .. } = self;
         pace.add_to_total(parking.unpaid(now));
+        pace.computed = Span::ZERO;
         (parking.since, parking.cpu_time) = (None, pace.total());
     }
 }

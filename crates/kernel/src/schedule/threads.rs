@@ -49,7 +49,6 @@ pub struct Scheduler {
     pub(super) napping: Vec<(Tid, Instant)>,
     /// The timers that were armed for naps, some of which have been cut short.
     pub(super) nap_ends: BTreeMap<Instant, Tid>,
-    pub(super) has_job_ended: bool,
 
     pub(super) attempt: Attempt,
     /// Parked threads, none of which can make progress until another thread has run. Each has the
@@ -91,7 +90,6 @@ impl Scheduler {
             disturbances: 0,
             napping: Vec::new(),
             nap_ends: BTreeMap::new(),
-            has_job_ended: false,
             attempt: Attempt::default(),
             parked: Vec::new(),
             cpus: Vec::new(),
@@ -222,7 +220,6 @@ impl Scheduler {
         if context.can_run() {
             self.withdraw(tid);
         }
-        context.idleness.iter().for_each(|it| self.note_end_of_loop(it));
         self.disturb();
         context
     }

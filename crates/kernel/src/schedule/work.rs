@@ -51,10 +51,6 @@ pub struct Processors {
 }
 
 impl Processors {
-    pub fn time_for(self, units: u64) -> Span {
-        Span::from_nanos((u128::from(units) * NANOS_PER_SECOND / u128::from(self.speed)) as u64)
-    }
-
     /// Calls keep the whole host busy, and so does work that is shorter than one.
     fn do_in_parallel(self, work: Span) -> bool {
         self.count > 1 && work >= CALL_COST
@@ -79,8 +75,6 @@ pub struct Work {
     /// 10⁹.
     remainder: u64,
     paid: Span,
-    /// What it has done since its last call, if it is metered.
-    metered: u64,
     /// It lasts until a call or its own end, however often the thread is seen in between.
     slice: Option<Slice>,
     /// The address of the call that it has yet to make, because it had to pay first.
@@ -121,18 +115,6 @@ impl ThreadContext {
         let scaled = u128::from(units) * NANOS_PER_SECOND + u128::from(work.remainder);
         work.debt += Span::from_nanos((scaled / speed) as u64);
         work.remainder = (scaled % speed) as u64;
-    }
-
-    /// The same for a metered thread. Returns what it had done before, since its last call.
-    pub fn note_metered_work(&mut self, units: u64) -> u64 {
-        self.idleness.iter_mut().for_each(|it| it.work += units);
-        let before = self.work().metered;
-        self.work().metered += units;
-        before
-    }
-
-    pub fn has_unpaid_work(&mut self) -> bool {
-        self.work().debt > Span::ZERO
     }
 
     /// It will come to the call at these registers again, once it has paid.
@@ -213,7 +195,7 @@ impl Scheduler {
     }
 
     /// The current thread's slice, which begins now unless it has one.
-    pub fn slice(&mut self, now: Instant, processors: Processors, may_cut: bool) -> Slice {
+    pub fn slice(&mut self, now: Instant, processors: Processors) -> Slice {
         let work = self.current().work();
         if let Some(slice) = work.slice {
             return slice;
@@ -224,11 +206,11 @@ impl Scheduler {
         let usual = (usual as u64).clamp(MIN_SLICE_WORK, MAX_SLICE_WORK);
         let slice = if is_probed {
             let cut = self.preemption.below(MAX_CUT_BEFORE_PROBE) as u32;
-            Slice { work: usual as u32, cut, seek: 0, is_probed }
+            Slice { cut, is_probed, ..Slice::of(usual as u32) }
         } else {
             let has_other_ready =
                 self.has_other_ready() || self.cpus.iter().any(|cpu| cpu.busy_until > now);
-            let slice = draw_slice(usual, may_cut && has_other_ready, &mut self.preemption);
+            let slice = draw_slice(usual, has_other_ready, &mut self.preemption);
             let may_seek = slice.cut > 0 && processors.count > 1;
             let seeks = may_seek && self.preemption.below(cuts_per_seek) == 0;
             Slice { seek: if seeks { MAX_SEEK } else { 0 }, ..slice }
@@ -253,7 +235,7 @@ impl Scheduler {
             self.stay_busy_until(now + debt);
         }
         let work = self.current().work();
-        (work.slice, work.postponed_call, work.repeats, work.metered) = (None, None, 0, 0);
+        (work.slice, work.postponed_call, work.repeats) = (None, None, 0);
         Some(now + debt)
     }
 
@@ -302,5 +284,5 @@ fn draw_slice(usual_work: u64, has_other_ready: bool, random: &mut Random) -> Sl
     } else {
         (usual_work, 0)
     };
-    Slice { work: work as u32, cut: cut as u32, seek: 0, is_probed: false }
+    Slice { cut: cut as u32, ..Slice::of(work as u32) }
 }

@@ -131,6 +131,7 @@ mod tests {
             fast: 15,
             trampolines: extent(20),
             trampolines_address: u64::MAX,
+            direct: 99,
             standalone: 30,
             traps: extent(35),
         });

@@ -143,6 +143,8 @@ pub struct Patched {
     /// The fast copy. It works only where its segments lie as the file asks, and `trampolines`
     /// are mapped beside them.
     pub fast: u64,
+    /// The same, but under a debugger, whose fast copy leaves calls in place: this is then the one that runs have.
+    pub direct: u64,
     /// Whole pages, perhaps none, to be mapped readable and executable.
     pub trampolines: Extent,
     /// Where `trampolines` start, when added (wrapping) to the load bias. They end at the page
@@ -169,7 +171,7 @@ impl TrapSite {
 
 impl Answer {
     /// The length of [`Answer::to_words`].
-    pub const WORDS: usize = 14;
+    pub const WORDS: usize = 15;
 
     /// The form in which an answer crosses shared memory. Words that it doesn't need are zero.
     pub fn to_words(self) -> [u64; Self::WORDS] {
@@ -204,6 +206,7 @@ impl Answer {
                 patched.trampolines_address,
                 patched.traps.offset,
                 patched.traps.length,
+                patched.direct,
             ],
         }
     }
@@ -214,6 +217,7 @@ impl Answer {
             code: extent(5),
             trampolines: extent(7),
             fast: words[9],
+            direct: words[14],
             standalone: words[10],
             trampolines_address: words[11],
             traps: extent(12),

@@ -263,17 +263,6 @@ pub enum Event<'a> {
         source: HostId,
         sequence: u64,
     },
-    /// The host's pollers have napped for some time, though they may be working. This is the latest.
-    Napping {
-        process: u32,
-        thread: u32,
-    },
-    /// At the end of a metered host's run, if loops of polls have ended by themselves. Until the last did,
-    /// naps were shortened in this many `rounds`, which did this much `work`.
-    Jobs {
-        work: u64,
-        rounds: u64,
-    },
     /// A process of the scenario is about to exit with an error. The `hash` is of its innermost frames,
     /// and of the command that it has just run.
     ExitSite {
@@ -323,6 +312,14 @@ pub enum Event<'a> {
         since: Instant,
         #[serde(serialize_with = "in_bulk")]
         bytes: &'a [u8],
+    },
+    /// The host is counted from here on, since this thread has computed for too long at these innermost
+    /// frames. The `work` is that of its [`Onset`](crate::counted::Onset).
+    Counted {
+        process: u32,
+        thread: u32,
+        work: u64,
+        backtrace: &'a str,
     },
     /// No host records this. It stands for an event of an old format that has no counterpart here.
     Retired {

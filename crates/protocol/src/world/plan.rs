@@ -9,6 +9,7 @@ use super::chaos::ChaosPlan;
 use super::lifecycle::{Barrier, Collection, Lifecycle, LineWatch};
 use super::network::NetworkPlan;
 use super::strike::{Direction, Peers, TriggeredFault};
+use crate::counted::{Execution, Metering};
 use crate::home::Home;
 use crate::record::Status;
 use crate::{Instant, Span};
@@ -37,8 +38,8 @@ pub struct HostPlan {
     pub cpus: u32,
     /// The units of counted work that each of them does in a second. Not zero.
     pub cpu_speed: u64,
-    /// About how many of those units a real processor does in `cpu_budget`.
-    pub work_budget: u64,
+    /// For how long a thread that was not counted at first may compute, and neither sleep nor move new data.
+    pub cpu_budget: Span,
     /// Who owns the working directory.
     pub uid: u32,
     /// The supplementary groups of its processes, in order.
@@ -68,8 +69,8 @@ pub struct HostPlan {
     pub watches: Vec<LineWatch>,
     /// Whether a check reads the history that its processes print.
     pub has_history_check: bool,
-    /// Given if the host is metered: for how much work its pollers' naps are no longer than their rounds.
-    pub allowance: Option<u64>,
+    /// A stored table always has the default.
+    pub metering: Metering,
     /// Where to report a failure, if the first one is to end the run.
     pub when_failed: Option<Barrier>,
     /// Only in a control: from when faults of the disk have no effect.
@@ -139,7 +140,7 @@ impl HostPlan {
     }
 
     pub fn has_counted_process(&self) -> bool {
-        self.allowance.is_some() || self.processes.iter().any(|process| process.is_counted)
+        self.processes.iter().any(|process| process.execution == Execution::Counted)
     }
 
     /// Whether a fault may cut the host's power. If none may, it needn't track unsynced writes.
@@ -168,8 +169,8 @@ pub struct ProcessPlan {
     pub uid: u32,
     pub gid: u32,
     pub home: Home,
-    /// Whether it and its descendants run from translations that count their work.
-    pub is_counted: bool,
+    /// It goes for its descendants too.
+    pub execution: Execution,
     pub start: Instant,
     pub shutdown: Option<Shutdown>,
     /// The state in which the scenario expects the process to be at the end of the run.

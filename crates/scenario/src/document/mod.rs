@@ -21,6 +21,7 @@ use std::num::NonZeroU32;
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 use tidelock_protocol::Instant;
+use tidelock_protocol::counted;
 
 pub use self::allow::{After, Allow};
 use self::attachment::{CongestionControl, Nat, NatKind, OrType, Queue, QueueKind};
@@ -86,9 +87,9 @@ impl Document {
         self.layers(host).find_map(pick)
     }
 
-    pub fn is_counted(&self, host: &Host, process: &Process) -> bool {
+    pub fn execution(&self, host: &Host, process: &Process) -> Execution {
         let of_host = || self.setting(host, |given| given.execution.copied());
-        process.execution.or_else(of_host) == Some(Execution::Counted)
+        process.execution.or_else(of_host).unwrap_or(Execution::Auto)
     }
 
     /// Every set of settings that is written anywhere.
@@ -187,8 +188,10 @@ pub struct General {
     pub keep_times: Vec<Paths>,
     /// How much real CPU time a host may use while its clock hardly moves.
     pub cpu_budget: Option<Time>,
-    /// The work of polling daemons' jobs, by host. No others are then sought. Tidelock writes it.
-    pub jobs: Option<BTreeMap<String, Located<u64>>>,
+    /// Stored runs' scenarios may have it. It has no effect.
+    #[serde(default, rename = "jobs", skip_serializing)]
+    #[schemars(skip)]
+    _jobs: Option<BTreeMap<String, u64>>,
     /// How much real memory the whole run may take. By default, nearly all that the machine has.
     pub memory_budget: Option<Size>,
     // Gives the system time to recover before it is judged. Off because only you know how long that
@@ -467,10 +470,22 @@ pub struct Process {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 #[serde(rename_all = "snake_case")]
 pub enum Execution {
+    /// The default: native, until the host computes for so long that it must be counted.
+    Auto,
     /// Directly on the processor. Computation takes no virtual time, and threads switch only at calls.
     Native,
     /// From translations that count their work, which takes virtual time and can be preempted anywhere.
     Counted,
+}
+
+impl From<Execution> for counted::Execution {
+    fn from(execution: Execution) -> Self {
+        match execution {
+            Execution::Auto => Self::Auto,
+            Execution::Native => Self::Native,
+            Execution::Counted => Self::Counted,
+        }
+    }
 }
 
 impl Process {

@@ -18,7 +18,7 @@ pub use self::events::{HostEvents, host_events, kind_of, peer_ranges, usual_grac
 pub use self::listed::{ListedFault, listed};
 pub use self::timelines::Timelines;
 use crate::document::units::Time;
-use crate::document::{Direction, Document, Fault, FaultKind, Located, Process};
+use crate::document::{Direction, Document, Execution, Fault, FaultKind, Located, Process};
 use crate::error::{Mistake, Result};
 use crate::hosts::Hosts;
 
@@ -72,7 +72,9 @@ pub fn validate(document: &Document, hosts: &Hosts) -> Result<()> {
             return Err(fault.mistake("a latency can't be zero", "use at least `1us`"));
         }
         let is_counted = |host: &crate::document::Host| {
-            host.processes.iter().any(|process| document.is_counted(host, process))
+            host.processes
+                .iter()
+                .any(|process| document.execution(host, process) == Execution::Counted)
         };
         if fault.kind == FaultKind::Throttle && !document.hosts.0.iter().any(|it| is_counted(&it.1))
         {

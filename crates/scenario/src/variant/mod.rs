@@ -13,7 +13,7 @@ mod stand_ins;
 mod strikes;
 mod write;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::ops::RangeInclusive;
 
 use serde_json::{Map, Value, json};
@@ -41,8 +41,6 @@ pub struct Variant<'a> {
     /// Until it is [written out](Self::with_strikes) as faults.
     chaos: Option<Chaos>,
     pub stops_at_first_failure: bool,
-    /// As in [`Scenario::jobs`].
-    pub jobs: Option<BTreeMap<u32, u64>>,
     /// Whether arguments [follow](Self::scaled_to) the counts of groups.
     follows_counts: bool,
     /// Whether some placeholder may depend on hosts other than its own.
@@ -89,7 +87,6 @@ impl<'a> Variant<'a> {
             faults: drawn.into_iter().map(with_window).collect(),
             chaos: document.chaos.clone().map(|chaos| chaos::with_fixed_window(document, chaos)),
             stops_at_first_failure: document.general.stop_at_first_failure == Some(true),
-            jobs: scenario.jobs(),
             follows_counts: false,
             refers_to_others: spell::refers_to_others(scenario),
         })
@@ -149,10 +146,6 @@ impl<'a> Variant<'a> {
             general["bootstrap_end_time"] = Value::Null;
         }
         general["stop_at_first_failure"] = json!(self.stops_at_first_failure.then_some(true));
-        general["jobs"] = json!(self.jobs.as_ref().map(|jobs| {
-            let work = |&id: &HostId| Some((&self.host(id).name, jobs.get(&id.0)?));
-            BTreeMap::from_iter(self.hosts.iter().filter_map(work))
-        }));
         general["faults_after"] = self.references(document.general.faults_after.as_ref());
         general["stop_after"] = self.references(document.general.stop_after.as_ref());
         let faults = self.faults.iter().filter_map(|drawn| self.fault(&drawn.fault));

@@ -35,15 +35,6 @@ fn a_report_has_file_line_snippet_and_suggestion() {
 }
 
 #[test]
-fn mistakes_in_jobs() {
-    for (jobs, phrase) in [("pear: 5", "did you mean `peer`?"), ("peer: 5s", "a whole number")] {
-        let text =
-            format!("hosts: {{ peer: {{}} }}\ngeneral:\n  stop_time: 1s\n  jobs: {{ {jobs} }}");
-        assert_reported(&text, 4, &[phrase]);
-    }
-}
-
-#[test]
 fn mistakes_in_a_host() {
     for (line, phrase) in [
         ("latency: 5 parsecs", "is not a time"),

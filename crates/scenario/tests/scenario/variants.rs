@@ -179,7 +179,7 @@ hosts:
     }
 }
 
-/// Users are told to delete them when their programs change.
+/// Stored runs' scenarios may have them.
 #[test]
 fn jobs_make_no_other_test() {
     let [with, without] = [", jobs: { peer: 5 }", ""].map(|jobs| {

@@ -2,7 +2,6 @@ use std::fmt::Write;
 use std::time::Duration;
 
 use serde_json::json;
-use tidelock_runner::Jobs;
 use tidelock_shrink::{Conclusion, Explainer, Explanation, Odds, Place, Step};
 use tidelock_trace::Failure;
 use tidelock_untrusted::Escaped;
@@ -57,9 +56,7 @@ impl Explain {
 
     fn explain(&self, case: &Case) -> Result<Explanation> {
         let scratch = temporary_folder(&std::env::temp_dir(), ".tidelock-explain-")?;
-        let (mut whole, progress) = (case.whole()?, Progress::new());
-        // Or a future could change how the run begins.
-        whole.jobs = Some(Jobs::of(case.run.manifest()).0);
+        let (whole, progress) = (case.whole()?, Progress::new());
         let budget = |runs: u32| {
             let spent = core_time();
             progress.set(format!(

@@ -2,7 +2,7 @@ use std::fmt;
 use std::num::NonZeroUsize;
 use std::path::PathBuf;
 
-use tidelock_runner::{Jobs, MISSED_FAULT, Recipe, strikes_of};
+use tidelock_runner::{MISSED_FAULT, Recipe, strikes_of};
 use tidelock_scenario::Variant;
 use tidelock_shrink::{Launcher, Search, downsize};
 use tidelock_trace::Run;
@@ -91,7 +91,6 @@ impl Shrink {
             let strikes = strikes_of(run)?;
             if strikes.len() <= MAX_STRIKES {
                 whole = whole.with_strikes(strikes);
-                whole.jobs = Jobs::to_state(run.manifest());
             }
         }
         let found = case.launch(scratch.path(), whole.hosts.len(), |launcher| {

@@ -4,7 +4,7 @@ use std::path::{Path, PathBuf};
 use tidelock_consistency::{write_edn, write_json};
 use tidelock_kernel::syscall::signature;
 use tidelock_protocol::Instant;
-use tidelock_runner::{Jobs, MISSED_FAULT, Recipe, strikes_of};
+use tidelock_runner::{MISSED_FAULT, Recipe, strikes_of};
 use tidelock_scenario::Variant;
 use tidelock_trace::show::{self, Style};
 use tidelock_trace::{Connection, Filter, Run};
@@ -185,7 +185,6 @@ impl Trace {
                 variant = variant.begun_at(run.fault_origin());
                 if recipe.scenario.has_chaos() {
                     variant = variant.with_strikes(strikes_of(&run)?);
-                    variant.jobs = Jobs::to_state(run.manifest());
                 }
                 write_to(None, |out| Ok(out.write_all(variant.text().as_bytes())?))
             }

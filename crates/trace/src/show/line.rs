@@ -138,11 +138,10 @@ impl Line<'_> {
                 let quoted = bytes[..bytes.len().min(QUOTED_BYTES)].escape_ascii();
                 write!(f, "[{process}] --- it has just written \"{quoted}\" ---")
             }
-            Event::Napping { process, thread } => {
-                write!(f, "{} --- naps between its polls ---", ProcessAndThread(process, thread))
-            }
-            Event::Jobs { rounds, .. } => {
-                write!(f, "--- its jobs took {rounds} rounds of polls ---")
+            Event::Counted { process, thread, backtrace, .. } => {
+                let (who, place) = (ProcessAndThread(process, thread), backtrace.lines().next());
+                let place = place.unwrap_or_default().escape_debug();
+                write!(f, "{who} --- computes at {place}, so its host is counted from here on ---")
             }
             Event::ExitSite { process, hash } => {
                 write!(f, "[{process}] --- exits at #{hash:04x} ---")

@@ -135,7 +135,7 @@ pub(super) fn is_wanted(filter: &Filter, signatures: Signatures, record: &Record
             | Event::ProcessEnded { process, .. }
             | Event::Signal { process, .. }
             | Event::Spinning { process, .. }
-            | Event::Napping { process, .. }
+            | Event::Counted { process, .. }
             | Event::Supervised { process, .. }
             | Event::Stopped { process, .. },
         ) => shows_events && filter.has_process(process),
@@ -165,7 +165,6 @@ pub(super) fn is_wanted(filter: &Filter, signatures: Signatures, record: &Record
             | Event::Passage { .. }
             | Event::Said { .. }
             | Event::LogUnopened { .. }
-            | Event::Jobs { .. }
             | Event::ExitSite { .. }
             | Event::Accessed { .. },
         )

@@ -57,8 +57,13 @@ fn run_translated(program: &Program, seed: u64, is_disturbed: bool) -> (Outcome,
             cut: schedule.u32(..4),
             seek: schedule.u32(..4),
             is_probed: schedule.u8(..32) == 0,
+            hastens_pauses: schedule.u8(..32) == 0,
         });
-        let fault = run_slice(machine, translator, is_disturbed.then_some(&mut disturbance));
+        let fault = run_slice(machine, translator, |machine, translator, is_halted| {
+            if is_disturbed {
+                disturb(machine, translator, &mut disturbance, is_halted);
+            }
+        });
         slices.push((machine.registers.rip, translator.end_slice(&machine.registers)));
         if let Some(fault) = fault {
             return (Outcome::of(machine, fault), slices);
@@ -69,13 +74,11 @@ fn run_translated(program: &Program, seed: u64, is_disturbed: bool) -> (Outcome,
 fn run_slice(
     machine: &mut Machine,
     translator: &mut Translator,
-    mut disturbance: Option<&mut Rng>,
+    mut before_entry: impl FnMut(&mut Machine, &mut Translator, bool),
 ) -> Option<Fault> {
     let mut is_halted = true;
     let stop = loop {
-        if let Some(random) = &mut disturbance {
-            disturb(machine, translator, random, core::mem::take(&mut is_halted));
-        }
+        before_entry(machine, translator, core::mem::take(&mut is_halted));
         match translator.enter(&{ machine.registers }, machine) {
             Ok(entry) => machine.registers.rip = entry,
             Err(Stop::Stepped) => {
@@ -142,8 +145,8 @@ fn the_count_does_not_depend_on_the_program_before() {
         let mut work = 0;
         for program in programs {
             let machine = &mut Machine::load(program);
-            translator.start_slice(Slice { work: 1000, cut: 0, seek: 0, is_probed: false });
-            run_slice(machine, translator, None);
+            translator.start_slice(Slice::of(1000));
+            run_slice(machine, translator, |_, _, _| {});
             work = translator.end_slice(&machine.registers);
             assert!(translator.end_program(machine));
         }
@@ -151,6 +154,26 @@ fn the_count_does_not_depend_on_the_program_before() {
     };
     let (across, within) = (ending_in(&[0xb8, 1, 2, 3, 4]), ending_in(&[0x90]));
     assert_eq!(work_of_last(&[&across, &within]), work_of_last(&[&within]));
+}
+
+/// The work of a native guest's slices, which end only where blocks start. The cache is flushed at random.
+fn metered_slices(program: &Program, mut flushes: Option<&mut Rng>) -> Vec<(u64, u64)> {
+    let machine = &mut Machine::load(program);
+    // SAFETY: the machine has mapped the region for this.
+    let translator = &mut unsafe { Translator::new(machine::REGION, GATE, false) };
+    let mut slices = Vec::new();
+    loop {
+        translator.start_slice(Slice::of(200));
+        let fault = run_slice(machine, translator, |_, translator, _| {
+            if flushes.as_mut().is_some_and(|random| random.u8(..8) == 0) {
+                translator.flush();
+            }
+        });
+        slices.push((machine.registers.rip, translator.end_slice(&machine.registers)));
+        if fault.is_some() {
+            return slices;
+        }
+    }
 }
 
 proptest! {
@@ -171,6 +194,8 @@ proptest! {
             let (disturbed, disturbed_slices) = run_translated(&program, seed, true);
             assert_eq!(disturbed, expected, "seed {seed}, with flushes: {program}");
             assert_eq!(disturbed_slices, calm_slices, "seed {seed}: {program}");
+            let flushed = metered_slices(&program, Some(&mut Rng::with_seed(seed)));
+            assert_eq!(flushed, metered_slices(&program, None), "seed {seed}, metered: {program}");
         }
     }
 }

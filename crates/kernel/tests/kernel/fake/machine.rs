@@ -134,9 +134,11 @@ impl Platform for Machine {
         self.process().memory.discard(pages);
     }
 
-    fn start_counting(&self, _: bool) {}
+    fn start_counting(&self) {}
 
-    fn note_stall(&self) {}
+    fn begin_again_metered(&self, _: tidelock_protocol::Instant) -> ! {
+        unreachable!("no tick comes")
+    }
 
     /// The lower layer holds one file, the program. It is at the start of the inputs.
     fn ask(&self, question: Question, path: &[u8]) -> Answer {

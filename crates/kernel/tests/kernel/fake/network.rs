@@ -40,7 +40,7 @@ pub fn plan(name: &str) -> HostPlan {
         gid: 0,
         may_exit: false,
         home: Home::FIRST,
-        is_counted: false,
+        execution: tidelock_protocol::counted::Execution::Auto,
         start: Instant::ZERO,
         shutdown: None,
         expected: Status::Running,
@@ -76,7 +76,7 @@ impl<P: Program> Host<P> {
         self.next_event = loop {
             kernel.check_invariants();
             match next {
-                Next::Run | Next::Halt => {
+                Next::Run | Next::Meter | Next::Halt => {
                     let trap = guest::run(program, kernel.tid(), machine, &mut registers);
                     next = kernel.enter(trap, &mut registers);
                     continue;

@@ -1,0 +1,93 @@
+//! Which hosts are metered, to learn whether they must be counted (`kernel/src/run/meter.rs`).
+//!
+//! [`Hints`] only spare a run from beginning again, so a wrong one costs time and changes no result.
+//! [`Onsets`] are what a run has found, for replays of one host.
+
+use std::collections::BTreeMap;
+use std::hash::{BuildHasher, RandomState};
+
+use serde::Deserialize;
+use tidelock_engine::{HostKind, kind_of};
+use tidelock_protocol::Instant;
+use tidelock_protocol::counted::{Metering, Onset};
+use tidelock_protocol::world::World;
+use tidelock_trace::{HostSummary, Manifest};
+
+/// Metering slows a host, so a hint is dropped after so many runs in a row in which no such host was counted.
+const MAX_IDLE_RUNS: u32 = 16;
+/// Under `--disturb`, one host in so many is metered throughout.
+const HOSTS_A_DISTURBANCE: u64 = 4;
+/// Where a manifest's settings have the [`Onsets`].
+const ONSETS: &str = "counted";
+
+#[derive(Default)]
+pub struct Hints(BTreeMap<HostKind, Hint>);
+
+struct Hint {
+    from: Instant,
+    /// The one host that has needed it. Once a second has, it goes for all that run the same programs.
+    only: Option<String>,
+    idle_runs: u32,
+}
+
+impl Hints {
+    /// The table of `world` with these hints, unless there are none.
+    pub fn mark(&self, world: World<'_>, is_disturbed: bool) -> Option<Vec<u8>> {
+        let random = RandomState::new();
+        (is_disturbed || !self.0.is_empty()).then(|| {
+            world.with_plans(|host, plan| {
+                let is_for_host =
+                    |hint: &&Hint| hint.only.as_ref().is_none_or(|name| *name == plan.name);
+                if is_disturbed && random.hash_one(host.0).is_multiple_of(HOSTS_A_DISTURBANCE) {
+                    plan.metering = Metering::From(Instant::ZERO);
+                } else if let Some(hint) = self.0.get(&kind_of(world, host)).filter(is_for_host) {
+                    plan.metering = Metering::From(hint.from);
+                }
+            })
+        })
+    }
+
+    /// The host with this `name` should have been metered `from` that time. It is from now on.
+    pub fn learn(&mut self, world: World<'_>, name: &str, from: Instant) {
+        let kind = kind_of(world, world.resolve(name).expect("the engine has named a host"));
+        let hint =
+            self.0.entry(kind).or_insert(Hint { from, only: Some(name.into()), idle_runs: 0 });
+        hint.only.take_if(|only| only != name);
+        (hint.from, hint.idle_runs) = (hint.from.min(from), 0);
+    }
+
+    /// A run of `world` has ended with these `hosts`.
+    pub fn age(&mut self, world: World<'_>, hosts: &[HostSummary]) {
+        self.0.values_mut().for_each(|hint| hint.idle_runs += 1);
+        for host in world.hosts().filter(|host| hosts[host.index()].counted.is_some()) {
+            self.0.get_mut(&kind_of(world, host)).into_iter().for_each(|hint| hint.idle_runs = 0);
+        }
+        self.0.retain(|_, hint| hint.idle_runs <= MAX_IDLE_RUNS);
+    }
+}
+
+/// Where each host, by its number, began to be counted.
+pub struct Onsets(BTreeMap<u32, Onset>);
+
+impl Onsets {
+    pub fn among(hosts: &[HostSummary]) -> Self {
+        let onsets =
+            (0..).zip(hosts).filter_map(|(id, host)| Some((id, host.counted.as_ref()?.onset)));
+        Self(onsets.collect())
+    }
+
+    pub fn of(manifest: &Manifest) -> Self {
+        Self(BTreeMap::deserialize(&manifest.settings[ONSETS]).unwrap_or_default())
+    }
+
+    pub fn add_to(&self, settings: &mut serde_json::Value) {
+        if !self.0.is_empty() {
+            settings[ONSETS] = serde_json::json!(self.0);
+        }
+    }
+
+    /// The table of `world`, in which no host has to find its onset.
+    pub fn mark(&self, world: World<'_>) -> Vec<u8> {
+        world.with_plans(|host, plan| plan.metering = Metering::Known(self.0.get(&host.0).copied()))
+    }
+}

@@ -1,0 +1,96 @@
+//! Has the engine run a world into a draft of a trace. The engine may find that a host can't stay packed, or
+//! should have been metered. Neither changes the digest, so the world simply begins again.
+
+use std::ops::ControlFlow;
+use std::path::Path;
+
+use tidelock_engine::Error::{CannotPack, NeedsMetering};
+use tidelock_engine::{Echo, Observers, Summary};
+use tidelock_inputs::Inputs;
+use tidelock_protocol::Instant;
+use tidelock_protocol::world::World;
+use tidelock_trace::{Detail, Draft, Writer};
+
+use crate::metering::Hints;
+use crate::packing::Packer;
+use crate::profile::Profiler;
+use crate::{Profile, Result, controls};
+
+pub struct Simulator<'a> {
+    pub out: &'a Path,
+    pub inputs: &'a Inputs,
+    pub options: tidelock_engine::Options,
+    pub packer: Option<Packer>,
+    pub unpacks_on_error: bool,
+    pub hints: &'a mut Hints,
+    pub watch: &'a dyn Fn(Instant) -> ControlFlow<()>,
+    /// Why a world had to begin again, each time.
+    pub restarts: Vec<String>,
+}
+
+pub struct Simulated {
+    pub draft: Draft,
+    pub summary: Summary,
+    pub profile: Option<Profile>,
+}
+
+impl Simulator<'_> {
+    pub fn run(
+        &mut self,
+        table: &[u8],
+        detail: Detail,
+        echo: Option<&Echo<'_>>,
+    ) -> Result<Simulated> {
+        let simulated =
+            self.simulate(table, detail, Observers { tap: None, echo }, self.options)?;
+        self.hints.age(World::new(table).expect("the builder wrote it"), &simulated.draft.hosts);
+        Ok(simulated)
+    }
+
+    /// Keeps only the events, and shows the user nothing.
+    pub fn control(&mut self, table: &[u8]) -> Result<Draft> {
+        let options =
+            tidelock_engine::Options { follows_output: false, is_profiled: false, ..self.options };
+        let simulated = self.simulate(table, Detail::DigestOnly, Observers::default(), options);
+        Ok(simulated.map_err(controls::blame_control)?.draft)
+    }
+
+    fn simulate(
+        &mut self,
+        table: &[u8],
+        detail: Detail,
+        observers: Observers<'_>,
+        options: tidelock_engine::Options,
+    ) -> Result<Simulated> {
+        let world = World::new(table).expect("the builder wrote it");
+        loop {
+            let writer = Writer::with_detail(self.out, table, detail)?;
+            let profiler = options.is_profiled.then(Profiler::start);
+            let (asked_before, hinted) =
+                (self.inputs.listing(), self.hints.mark(world, options.is_disturbed));
+            let result = tidelock_engine::run(
+                hinted.as_deref().unwrap_or(table),
+                self.inputs,
+                &|host, records| Ok(writer.append(host, records)?),
+                observers,
+                options,
+                self.packer.as_ref().map(|packer| packer.packing(self.unpacks_on_error)),
+                &mut |at| (self.watch)(at),
+            );
+            match (&result, &mut self.packer) {
+                (Err(CannotPack(failure)), Some(packer)) => packer.learn(failure),
+                (Err(NeedsMetering { host, from }), _) => self.hints.learn(world, host, *from),
+                _ => {
+                    // A long run is profiled for a while, and then interrupted.
+                    self.inputs.write_symbols()?;
+                    let summary = result?;
+                    let profile =
+                        profiler.map(|profiler| profiler.finish(&summary, options.workers));
+                    return Ok(Simulated { draft: writer.finish()?, summary, profile });
+                }
+            }
+            self.restarts.extend(result.err().map(|reason| reason.to_string()));
+            self.inputs.go_back_to(asked_before);
+        }
+    }
+}

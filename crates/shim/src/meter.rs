@@ -1,0 +1,118 @@
+//! Meters a native guest: runs it from the code cache, as if all its code were [`generated`], and tells the
+//! kernel how much work it has done. `kernel/src/run/meter.rs` says when and why.
+//!
+//! Where a slice ends depends on the guest's instructions alone. The [`watchdog`] looks only between two
+//! slices, and leaves no trace unless it parks the thread.
+
+use core::cell::Cell;
+use core::sync::atomic::AtomicU32;
+use core::sync::atomic::Ordering::Relaxed;
+
+use tidelock_kernel::Trap;
+use tidelock_protocol::counted::Slice;
+
+use crate::process::this;
+use crate::stepper::{self, Stepper, TRAP_FLAG};
+use crate::trap::{self, SignalContext};
+use crate::{counted, disturb, doorbell, guard, host, watchdog};
+
+const SLICE: Slice = Slice::of(1 << 18);
+
+pub struct Meter {
+    /// The ticks that have come while a guest ran unmetered, of which the kernel has yet to be told.
+    ticks: AtomicU32,
+    /// Whether the running thread is metered. While the shim has interrupted it, whether it is to go on so.
+    is_on: Cell<bool>,
+    /// Where the guest is while it is sent to [`look_here`].
+    rip: Cell<u64>,
+}
+
+impl Meter {
+    pub const fn new() -> Self {
+        Self { ticks: AtomicU32::new(0), is_on: Cell::new(false), rip: Cell::new(0) }
+    }
+}
+
+pub fn is_on() -> bool {
+    this().meter.is_on.get()
+}
+
+/// The guest in the frame goes on metered.
+#[cold]
+pub extern "C" fn begin() {
+    guard::lift_all();
+    this().meter.is_on.set(true);
+    this().is_entry_stepped.set(false);
+    counted::start_translating();
+    counted::translator().start_slice(SLICE);
+}
+
+/// The running thread enters the kernel, which says anew how it is to go on.
+#[inline(always)]
+pub fn end() {
+    this().meter.is_on.set(false);
+}
+
+/// A tick has interrupted a guest, in its own code or in the cache.
+pub fn count_tick() {
+    this().meter.ticks.fetch_add(u32::from(!is_on()), Relaxed);
+}
+
+/// Tells the kernel of those ticks, before the thread's stretch can end. It may then want the thread metered.
+pub fn report_ticks() {
+    if let ticks @ 1.. = this().meter.ticks.swap(0, Relaxed) {
+        let tick = watchdog::TICK.max(doorbell::control_block().setup.jiffy);
+        let is_suspicious = host::kernel().suspect(ticks, tick);
+        this().meter.is_on.update(|is_on| is_on || is_suspicious);
+    }
+}
+
+/// A signal has interrupted the guest outside the cache. Doesn't return if it is to go on metered. The
+/// translator can't run a guest that has set its trap flag or has left 64-bit mode.
+pub fn go_on(context: &SignalContext) {
+    if is_on() && context.is_64_bit() && context.registers.flags & TRAP_FLAG == 0 {
+        trap::go_in(context, begin)
+    }
+    end();
+}
+
+/// The slice of the guest in the frame is over.
+pub fn end_slice() {
+    if !host::kernel().is_metered() {
+        return end();
+    }
+    if !host::kernel().is_at_limit() && !watchdog::has_late_ticks() && !disturb::has_late_tick() {
+        return begin();
+    }
+    let mut registers = counted::registers();
+    this().meter.rip.set(core::mem::replace(&mut registers.rip, look_here as *const () as u64));
+    counted::set_registers(registers);
+}
+
+/// The watchdog needs the context of a signal, which this raises with the guest's registers.
+#[unsafe(naked)]
+extern "C" fn look_here() {
+    core::arch::naked_asm!("ud2");
+}
+
+/// Doesn't return if the signal was that one.
+pub fn catch_look(context: &mut SignalContext) {
+    if context.registers.rip != look_here as *const () as u64 {
+        return;
+    }
+    context.registers.rip = this().meter.rip.get();
+    if host::kernel().is_at_limit() {
+        stepper::take_over(context, park_or_pass_limit);
+    }
+    watchdog::take_late_ticks(context);
+    disturb::take_late_tick(context);
+    go_on(context);
+}
+
+/// On another machine the watchdog may have parked the thread by now. If any inspection could, this one does.
+fn park_or_pass_limit(stepper: &mut Stepper) {
+    watchdog::inspect_fully(stepper);
+    if host::kernel().pass_limit() {
+        trap::enter(Trap::Limit, stepper.context());
+    }
+}

@@ -1,0 +1,30 @@
+# Counting a host from where it must be counted
+
+**Problem.** A MongoDB replica set froze at its first election, and a .NET server at its start, until somebody set `execution: counted`. Pollers whose memory changes were made to nap, and a control
+showed whether they had been working. So a run was simulated up to four times, every branch ran its trunk first, a run's start depended on its end, and [a long job could still pass unfinished](bugs/job-outlasts-budget.md).
+
+**The rule.** A host is counted from the point at which one of its processes has done 2³² units of work within a quarter of a simulated second, without moving new data. It is counted sooner if a thread keeps
+doubling its work between reads of the clock. Work that has nobody to wait for is left out.
+
+## Decisions
+
+- **The switch is in place.** The rule has a plain reference: count all the time, and switch at the limit. Native execution is an optimisation of that, as packing is. Switching at the *start* of the long stretch would need a
+  rerun for each host, and a hint that a rerun can't verify, since the counted run never shows the stretch.
+- **A hint only says whom to meter,** so it can't change a result, and needs no check. Metering runs the patched code from the cache that generated code already uses. The old metered hosts ran unpatched code, and were no replay of a native run.
+- **Real time gives only an upper bound.** Each tick stands for 60 units a nanosecond. After five the stretch is metered. If bound and count together reach the limit, the run begins again.
+  Within a stretch with no call every tick is seen. Between calls, and in a pack, the ticks are a sample: a fast stretch of the limit's length expects over 30, and would have to get at most six.
+- **The limit has its own weights.** Counted execution charges a whole block though a branch leaves it early, and a comparison that ends at once for 65,535 elements, so no speed bounds it. `translate/src/least.rs` never overstates.
+  It also leaves the weights of counted time free to change.
+- **A cycle races the limit.** The watchdog parks `while (!flag) {}` after however many turns it takes to notice. So at the limit there is one inspection that succeeds if any could, and a failed inspection is undone.
+- **gdb is told the point.** It runs calls in place and puts breakpoints into the code, and both change the count. The manifest has the instant, and the work since the clock came to it. For that instant the debugged host gets the run's own code.
+- **No poller naps without proof.** A job and a relay that counts its rounds [can't be told apart](bugs/job-outlasts-budget.md), so both make all their rounds. A simulated hour of a Python poller then took about 200 s, against 73 s for the old run and its control.
+  Letting a call cost 100 µs after five minutes cuts its calls from 144 million to 45. That slows a job of over 12 million parts, natively and counted alike.
+
+## What failed
+
+- **The limit alone made a plain computation three times as dear.** `sum(range(60_000_000))` does between 2.9 and 4.3 × 10⁹ units, so it ran in the translator, began again, and wasn't counted after all. Nothing can tell it from a spinner, but its
+  circumstances can: it is expected to exit, and has no thread, timer or shared memory that could end a wait. Such work stays native. The price is that an endless loop there still ends with exit status 4.
+- **A calibration has run away by the time that it is counted.** One that extrapolates has set itself 3 × 10⁸ `pause`s, which at 128 units each took 19 s at 2 GHz. They now weigh 1 until its next call.
+- **.NET passed, in 51 s of CPU time.** Its check of `sched_getcpu` doubles a count until 1 µs has passed, and then uses that count again, for a call that is twenty times dearer: 40 simulated seconds. Recognising the doubling made it 13 s, and needs no real time.
+  Counting from the process's start would be exact. But a branch would then need its trunk's future, and a hundred hosts that start in turn would begin the run again a hundred times.
+- **Two reads of the clock from one frame** were taken for a calibration. Python's start makes those, so it is three.

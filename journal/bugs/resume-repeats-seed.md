@@ -1,4 +1,4 @@
-# Open: a sweep that is resumed on a new machine repeats a finished seed
+# A limit: a sweep that is resumed on a new machine repeats a finished seed
 
 **How it shows.** With its scenario and no cache, it first runs one seed for each layer, or for each view that is [left in doubt](layer-names-seed.md). [P37](../../tests/promises/promises.md) says
 that it repeats none. Nothing of those runs is stored, and no result changes.
@@ -17,6 +17,8 @@ Nor can the run be kept for when F differs, which would spare the usual resumpti
 
 **Ways round it.** Leave out the scenario, and nothing is compared or repeated. Or keep the cache, as the machine that began the sweep does.
 
-**Test.** [The script](../../tests/known_bugs/hangs/resume-repeats-seed/run.sh).
+**Settled** as a limit, which [the manual](../../docs/sweeps.md#stopping-and-going-on) and the promises state. The ledger changes nothing here: whoever can write a store can write its facts.
+
+**Test.** `a_sweep_runs_the_seed_of_a_layer_once_on_each_machine` in `tests/tests/stores.rs` bounds it: once on a new machine, and never without the scenario.
 
 **Found by:** not recorded.

@@ -34,6 +34,11 @@ fn forgeries_do_no_harm_in_old_formats() {
     try_forgeries("1..60", Originals::attack_with_old_format);
 }
 
+#[test]
+fn forgeries_do_no_harm_in_old_stores() {
+    try_forgeries("1..40", Originals::attack_with_old_store);
+}
+
 /// `cargo xtask fuzz readers` tries far more. `FORGERIES=FIRST..LAST` chooses the seeds here.
 fn try_forgeries(seeds: &str, attack: fn(&Originals, u64) -> Result<Vec<i32>, String>) {
     let seeds = std::env::var("FORGERIES").unwrap_or(seeds.into());

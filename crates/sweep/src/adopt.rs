@@ -9,10 +9,10 @@ use std::io::ErrorKind;
 use std::sync::Arc;
 
 use tidelock_inputs::{Hash, Listing};
-use tidelock_ledger::{Attempt, BlobCopy, Body, Event, Fact, Ledger, MemoryLedger};
+use tidelock_ledger::{Attempt, BlobCopy, Body, Event, Fact, Held, Ledger, MemoryLedger, Standing};
 use tracing::warn;
 
-use crate::attempt::{self, Entry};
+use crate::attempt::{self, Entry, digest_of};
 use crate::blob::{self, Opened};
 use crate::error::cannot;
 use crate::layers::{Layer, Layers};
@@ -37,6 +37,21 @@ async fn open(store: &Store, copy: &BlobCopy) -> Result<Option<(Opened, std::fs:
     }
 }
 
+fn lacks_facts(copy: &BlobCopy, watch: &Watch) -> bool {
+    let has_result = |held: &Held| {
+        let (history, digest) =
+            (watch.survey().get(&held.run.clone().into()), digest_of(held.digest));
+        history.is_some_and(|history| {
+            history.results().any(|result| result.keeps_trace && result.digest == digest)
+        })
+    };
+    let is_known = watch.holdings().get(copy.blob).is_some_and(|holding| {
+        let has_copy = holding.copies.iter().any(|known| known.id == copy.id);
+        has_copy && holding.blob.as_ref().is_some_and(|blob| blob.runs.iter().all(has_result))
+    });
+    !is_known && watch.holdings().standing(copy.id) == Standing::Sound
+}
+
 impl Store {
     /// Makes a folder's or a bucket's journal whole, if it is damaged or lost. What can't be brought back is
     /// then as if it had never been run.
@@ -59,7 +74,7 @@ impl Store {
             sweep.adopt().await?;
             sweep.forgive_unfounded(&facts[..unbroken], &sweep.restore_layers().await?).await?;
         }
-        Ok(embedded.log.mend(draft.facts.facts().split_off(facts.len())).await?)
+        Ok(embedded.mend(draft.facts.facts().split_off(facts.len())).await?)
     }
 
     async fn name_after_a_blob(&self, copies: Vec<BlobCopy>) -> Result<()> {
@@ -75,14 +90,13 @@ impl Store {
 }
 
 impl Sweep {
-    /// Adopts the blobs that the ledger doesn't know.
+    /// Adopts the blobs of which the ledger lacks any fact.
     pub(crate) async fn adopt(&self) -> Result<()> {
         let Some(embedded) = self.store.embedded() else { return Ok(()) };
         let (mut strays, mut watch) =
             (embedded.shelved().await?, Watch::new(&self.store.ledger, self.id));
         watch.read().await?;
-        let known = BTreeSet::from_iter(watch.holdings().copies().map(|copy| copy.id));
-        strays.retain(|copy| !known.contains(&copy.id));
+        strays.retain(|copy| lacks_facts(copy, &watch));
         let mut layers = Layers::unread(self);
         for copy in strays {
             embedded.objects.sync(&key_of(&copy)).await?;

@@ -4,6 +4,7 @@
 //! status of ours is fine. A panic, a hang, much memory, a raw control character, and any use of
 //! `home` or write outside the output are not.
 
+mod ledger;
 mod members;
 mod mutate;
 
@@ -14,6 +15,7 @@ use std::process::Command;
 
 use fastrand::Rng;
 
+use self::ledger::StoreApart;
 use self::members::MAX_DOCUMENT_BYTES;
 pub use self::members::Members;
 pub use self::mutate::BOMB;
@@ -71,12 +73,15 @@ const STORE_READERS: &[&str] = &[
     "collect input",
 ];
 
+/// Those that don't write.
+const OLD_STORE_READERS: &[&str] = STORE_READERS.split_at(4).0;
+
 /// What forgeries are made from.
 pub struct Originals {
     tidelock: PathBuf,
     run: Members,
     bundle: Members,
-    store: Members,
+    store: StoreApart,
     busybox: Vec<u8>,
     /// The run's scenario is here.
     _bench: Bench,
@@ -93,6 +98,7 @@ impl Originals {
         execute(shell.args(["-c", script]).arg(&tidelock).current_dir(bench.path(""))).expect(0);
         let [run, bundle, store] =
             ["run", "bundle", "store"].map(|it| Members::of_folder(&bench.path(it)));
+        let store = StoreApart::new(&bench.store("store"), store);
         let busybox = fs::read("/bin/busybox").expect("busybox-static is installed");
         Self { tidelock, run, bundle, store, busybox, _bench: bench }
     }
@@ -105,6 +111,15 @@ impl Originals {
     /// The same, with a run or a bundle that an earlier release made.
     pub fn attack_with_old_format(&self, seed: u64) -> Result<Vec<i32>, String> {
         self.try_case(seed, forge_sample)
+    }
+
+    /// The same, with a store in the layout that had no ledger.
+    pub fn attack_with_old_store(&self, seed: u64) -> Result<Vec<i32>, String> {
+        self.try_case(seed, |random, bench| {
+            let mut store = Members::of_folder(&Bench::with_sample(4).path("stores/sweep"));
+            store.0.retain(|name, _| !name.starts_with("cache/"));
+            spoil(random, bench, &store, |store| store, OLD_STORE_READERS)
+        })
     }
 
     fn try_case(
@@ -139,7 +154,7 @@ impl Originals {
 
     /// Makes `input`, and returns the commands that read it.
     fn forge(&self, random: &mut Rng, bench: &Bench) -> &'static [&'static str] {
-        let (original, readers) = match random.u8(..10) {
+        match random.u8(..10) {
             8 | 9 => {
                 let (layout, compose) = mutate::project(random, &self.busybox);
                 bench.write("project/compose.yaml", compose.to_string());
@@ -150,26 +165,25 @@ impl Originals {
                 if bench.path("input").is_dir() && random.u8(..4) == 0 {
                     plant(random, bench);
                 }
-                return IMPORTERS;
+                IMPORTERS
             }
             0 => {
                 bench.write("input", mutate::image(random, &self.busybox));
-                return &["run image.yaml --out out/run"];
+                &["run image.yaml --out out/run"]
             }
             1 | 2 => {
                 bench.write("input", forged(random, &self.bundle).to_tar());
-                return BUNDLE_READERS;
+                BUNDLE_READERS
             }
-            3..6 => (&self.run, RUN_READERS),
-            _ => (&self.store, STORE_READERS),
-        };
-        if random.u8(..5) > 0 {
-            forged(random, original).write_folder(&bench.path("input"));
-        } else {
-            original.write_folder(&bench.path("input"));
-            plant(random, bench);
+            3..6 => spoil(random, bench, &self.run, |run| run, RUN_READERS),
+            _ => spoil(
+                random,
+                bench,
+                &self.store.members,
+                |members| self.store.joined(members),
+                STORE_READERS,
+            ),
         }
-        readers
     }
 
     fn read(&self, bench: &Bench, arguments: &str) -> Result<i32, String> {
@@ -260,4 +274,22 @@ fn plant(random: &mut Rng, bench: &Bench) {
         .ok(),
     };
     planted.expect("the folder is writable");
+}
+
+/// Makes `input` of what `join` makes of the members, either forged or with something planted in it.
+/// Returns `readers`.
+fn spoil(
+    random: &mut Rng,
+    bench: &Bench,
+    original: &Members,
+    join: impl Fn(Members) -> Members,
+    readers: &'static [&'static str],
+) -> &'static [&'static str] {
+    if random.u8(..5) > 0 {
+        join(forged(random, original)).write_folder(&bench.path("input"));
+    } else {
+        join(original.clone()).write_folder(&bench.path("input"));
+        plant(random, bench);
+    }
+    readers
 }

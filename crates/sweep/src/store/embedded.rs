@@ -9,7 +9,7 @@
 //! ```
 
 use std::ops::Range;
-use std::sync::Arc;
+use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
 use async_trait::async_trait;
@@ -57,11 +57,52 @@ pub(crate) struct Embedded {
     pub objects: Arc<dyn Objects>,
     pub log: Arc<dyn Log>,
     appended: Notify,
+    small_topics: Mutex<Excerpt>,
+}
+
+/// The facts of all topics but those of runs. They are few, and a command reads them several times, so
+/// the journal is searched for them only once.
+#[derive(Default)]
+struct Excerpt {
+    facts: Vec<Fact>,
+    /// How far the journal has been searched.
+    cursor: Cursor,
 }
 
 impl Embedded {
     pub fn new(objects: Arc<dyn Objects>, log: Arc<dyn Log>) -> Self {
-        Self { objects, log, appended: Notify::new() }
+        Self { objects, log, appended: Notify::new(), small_topics: Mutex::default() }
+    }
+
+    fn small_topics(&self) -> MutexGuard<'_, Excerpt> {
+        self.small_topics.lock().expect("no holder panics")
+    }
+
+    /// As [`Log::mend`], after which the facts have other places.
+    pub async fn mend(&self, additions: Vec<Fact>) -> Result<()> {
+        self.log.mend(additions).await.map(|()| *self.small_topics() = Excerpt::default())
+    }
+
+    /// A page that may also hold the facts of other topics.
+    async fn page(&self, topic: Topic, from: Cursor) -> Result<Page> {
+        if let Topic::Runs(_) = topic {
+            return self.log.read(from).await;
+        }
+        let searched = self.small_topics().cursor;
+        let Page { facts, next, is_last } = self.log.read(searched).await?;
+        let excerpt = &mut *self.small_topics();
+        // Another reader may have searched meanwhile, and perhaps not as far.
+        let is_ours = excerpt.cursor == searched;
+        if is_ours {
+            let is_small = |fact: &Fact| !matches!(fact.topic(), Topic::Runs(_));
+            excerpt.facts.extend(facts.into_iter().filter(is_small));
+            excerpt.cursor = next;
+        }
+        Ok(Page {
+            facts: excerpt.facts.get(from.position as usize..).unwrap_or_default().into(),
+            next: Cursor { position: excerpt.facts.len() as u64, check: 0 },
+            is_last: is_last && is_ours,
+        })
     }
 
     /// What the shelf has, whether or not the ledger knows of it.
@@ -92,7 +133,7 @@ impl Ledger for Embedded {
         let deadline = Instant::now() + wait;
         loop {
             let appended = self.appended.notified();
-            let mut page = self.log.read(from).await?;
+            let mut page = self.page(topic, from).await?;
             page.facts.retain(|fact| fact.topic() == topic);
             if !page.facts.is_empty() || !page.is_last || Instant::now() >= deadline {
                 return Ok(page);

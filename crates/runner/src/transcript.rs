@@ -14,6 +14,8 @@ use crate::passages::{self, Found};
 
 /// Of each of a service's streams, at least so much of the end may be among its last words.
 const TAIL_BYTES: usize = 256 << 10;
+/// So many of the latest reports are among the last words, however much has been written since.
+const MAX_LATEST_REPORTS: usize = 64;
 
 #[derive(Default)]
 pub struct Transcript {
@@ -70,6 +72,7 @@ struct Reader {
     tails: BTreeMap<(Option<u32>, Option<Stream>), Tail>,
     /// Each process's reports, and whether each lacks its exception.
     reports: BTreeMap<u32, Vec<(Report, bool)>>,
+    latest_reports: VecDeque<Report>,
     last_words: BTreeMap<(u32, Instant), Vec<Said>>,
 }
 
@@ -125,6 +128,7 @@ impl Reader {
                     self.add_report(process, since, found);
                 }
             }
+            Event::ProcessEnded { status: Status::Running, .. } => {}
             Event::ProcessEnded { process, status, .. } => self.end(process, at, status),
             _ => {}
         }
@@ -153,10 +157,10 @@ impl Reader {
             (last.kind.reading, last.kind.name) == (Reading::Heading, kind.name)
                 && kind.reading != Reading::Heading
         });
-        own.push((
-            Report { at, process, program, planned, kind, line, gist, place },
-            lacks_exception,
-        ));
+        let report = Report { at, process, program, planned, kind, line, gist, place };
+        own.push((report.clone(), lacks_exception));
+        self.latest_reports.truncate(MAX_LATEST_REPORTS - 1);
+        self.latest_reports.push_front(report);
     }
 
     fn end(&mut self, id: u32, at: Instant, status: Status) {
@@ -195,7 +199,7 @@ impl Reader {
         };
         let mut words = Vec::from_iter(lines.into_iter().map(said));
         // A long dump may have crowded out the report with which it began.
-        let reports = self.reports.values().flatten().map(|(report, _)| report);
+        let reports = self.latest_reports.iter().rev();
         for report in reports.filter(|report| report.planned == planned && is_recent(report.at)) {
             if !words.iter().any(|said| said.text.contains(&report.gist)) {
                 let Report { at, process, line: text, .. } = report.clone();

@@ -18,13 +18,18 @@ fn allowing(entry: &str) -> String {
     edited(SCENARIO, &[("processes:", &format!("allow: [{entry}], processes:"))])
 }
 
-/// Each case is a command, and the ends of the signatures that it must get.
-fn check(build: &str, cases: &[(&str, &[&str])]) {
+/// Has the failing programs, as this script has built them.
+fn built(build: &str) -> Bench {
     let bench = Bench::default();
     let sources = root().join("tests/programs/failures/.");
     execute(Command::new("cp").arg("-R").arg(sources).arg(bench.path(""))).expect(0);
     execute(Command::new("sh").args(["-ec", build]).current_dir(bench.path(""))).expect(0);
-    let mut wrong = Vec::new();
+    bench
+}
+
+/// Each case is a command, and parts of the signatures that it must get.
+fn check(build: &str, cases: &[(&str, &[&str])]) {
+    let (bench, mut wrong) = (built(build), Vec::new());
     for (command, expected) in cases {
         // Erlang's resolver ends its own helper by a signal.
         let scenario = allowing("{ program: inet_gethost, signal: SIGUSR1 }");
@@ -119,7 +124,7 @@ fn python() {
     let (stale, lookup) = ("ValueError: stale term (\"", "KeyError: 'colour'");
     let cases: [(&str, &[&str]); _] = [
         ("thread", &[stale]),
-        ("threads-refused", &[]),
+        ("thread-then-handled", &[]),
         ("thread-chain", &[stale]),
         ("thread-link", &[]),
         ("task", &[stale]),
@@ -138,6 +143,33 @@ fn python() {
         ":",
         &Vec::from_iter(commands.iter().zip(cases).map(|(command, case)| (&command[..], case.1))),
     );
+}
+
+#[test]
+fn threads_that_end_at_once_are_judged_alike_however_their_lines_mix() {
+    let bench = built("javac Fail.java");
+    let (python, java) = ("/usr/bin/python3 /scenario/fail.py threads", "java -cp /scenario Fail");
+    for (command, seeds, stale) in [
+        (format!("{python}-refused"), 6, false),
+        (format!("{python}-busy"), 6, false),
+        (format!("{python}-mixed"), 6, true),
+        (format!("{java} refused refused refused refused"), 2, false),
+        (format!("{java} refused refused state refused"), 2, true),
+    ] {
+        bench.write("script", format!("{command} 2>&1 | cat"));
+        for seed in 1..=seeds {
+            std::fs::remove_dir_all(bench.path(".tidelock-run")).ok();
+            let ended = bench
+                .run(SCENARIO, ".tidelock-run", &format!("--seed {seed}"))
+                .expect(stale.into());
+            let mut reports = ended.stderr.lines().filter(|line| line.contains(" reported: "));
+            assert!(
+                reports.all(|line| line.ends_with("stale term")),
+                "{command}: {}",
+                ended.stderr
+            );
+        }
+    }
 }
 
 #[test]
@@ -165,7 +197,7 @@ fn a_report_is_heard_in_any_text_and_on_descriptor_2_wherever_it_leads() {
         ("printf pan; /bin/echo 'ic: lost'", heard),
         ("printf '\\xe9t\\xe9\\0\\n\\e[31m panic: lost\\e[0m\\r\\n' > /tmp/any", heard),
         ("{ seq 9000; say; seq 9000; } | dd bs=1M iflag=fullblock of=/tmp/any", heard),
-        ("printf '%1048573s%s\\n' '' 'panic: lost' > /tmp/any", heard),
+        ("printf '%65533s%s\\n' '' 'panic: lost' > /tmp/any", heard),
         ("say | python3 -Sc 'import os; os.splice(0, 1, 99)' > /tmp/any", heard),
         ("for n in $(seq 600); do echo > /tmp/$n; done; say > /tmp/any", heard),
         (&format!("{on_2} 2> /dev/null"), heard),
@@ -204,7 +236,8 @@ fn a_flood_of_one_report_is_recorded_once_and_hides_no_other() {
     let with_other = flood.replace("sed ", "sed -e \"200000s/.*/KeyError: 'term'/;t\" -e ");
     run(&bench, &scenario, &format!("{with_other} > /tmp/log")).expect(1).says("KeyError: 'term'");
     let different = flood.replace("| sed", "| tr 0-9 g-p | sed");
-    run(&bench, &scenario, &format!("{different} > /tmp/log")).says("TooManyReports");
+    let ended = run(&bench, SCENARIO, &format!("{different} > /tmp/log")).says("TooManyReports");
+    assert!(ended.stderr.lines().count() < 100);
 }
 
 #[test]
@@ -213,5 +246,38 @@ fn a_report_outlasts_a_power_cut_and_the_end_of_the_run() {
     let script = "[ -e seen ] || printf 'KeyError: 1' > /tmp/log; touch seen; sync; sleep 999";
     for faults in ["", "\nfaults: [{ do: crash, at: 5s, for: 1s }]"] {
         run(&Bench::default(), &(running.clone() + faults), script).expect(1).says("KeyError: 1");
+    }
+}
+
+#[test]
+fn a_report_has_its_own_time_though_it_comes_among_the_lines_after_another() {
+    let script = "printf 'Exception in thread a:\\nOSError\\n'; sleep 5; echo 'panic: lost'";
+    run(&Bench::default(), SCENARIO, script).expect(1).says("failed: db at 5.0");
+}
+
+#[test]
+fn a_thread_that_never_names_its_exception_fails_the_run_unless_it_was_killed() {
+    let begin = "begin() { echo 'Exception in thread a:'; }";
+    run(&Bench::default(), SCENARIO, &format!("{begin}; begin"))
+        .expect(1)
+        .says("reported: Exception in thread a:");
+    run(&Bench::default(), SCENARIO, &format!("{begin}; (begin; kill -9 $BASHPID)")).expect(0);
+}
+
+#[test]
+fn last_words_are_the_whole_services_wherever_they_went_and_are_no_older_than_a_second() {
+    let scenario = allowing("{ exit: 3, says: the peer is away }");
+    let say = "/bin/echo the peer is away";
+    for (script, code) in [
+        (format!("{say} > /tmp/log; seq 99999 > /tmp/data"), 0),
+        (format!("{say} >&2; for n in $(seq 300); do echo > /tmp/$n; done"), 0),
+        ("ls '/the peer is away' 2> /dev/null".into(), 0),
+        (format!("(trap '' XFSZ; ulimit -f 0; {say} > /tmp/log 2>&-)"), 0),
+        (format!("{{ {say}; sleep 2; echo bye; }} > /tmp/log"), 1),
+        ("exec > /tmp/log; printf 'the peer is away\\nb'; sleep 2; echo ye".into(), 1),
+    ] {
+        let restarted = edited(&scenario, &[("script }", "script, restart: on_failure }")]);
+        let script = format!("[ -e seen ] && exit 0; : > seen; {script}; exit 3");
+        run(&Bench::default(), &restarted, &script).expect(code);
     }
 }

@@ -6,16 +6,19 @@ use std::path::Path;
 
 use anyhow::{Context, Result};
 use tidelock_kernel::syscall::{is_implemented, signature};
+use tidelock_scenario::reports::{self, Reading};
 use tidelock_tests::root;
 use xshell::Shell;
 
 const SYSCALLS: &str = "docs/syscalls.md";
+const REPORTS: &str = "docs/reports.md";
 const BUGS: &str = "journal/bugs/README.md";
 /// x86-64 keeps the numbers from here on for x32.
 const END_OF_NUMBERS: u16 = 512;
 
 pub fn write(shell: &Shell) -> Result<()> {
     shell.write_file(SYSCALLS, syscalls()?)?;
+    shell.write_file(REPORTS, reports()?)?;
     Ok(shell.write_file(BUGS, bugs()?)?)
 }
 
@@ -41,6 +44,38 @@ the program can do without, list it under [`absent`](scenario.md#hosts), and it 
         let status = if is_implemented(number) { "answered" } else { "**stops the run**" };
         writeln!(page, "| {number} | `{name}` | {status} |")?;
     }
+    Ok(page)
+}
+
+/// The page as it is up to its comment, and then the table.
+fn reports() -> Result<String> {
+    let written = fs::read_to_string(root().join(REPORTS))?;
+    let (prose, _) = written.split_once("-->\n").context("the page has lost its comment")?;
+    let mut page = format!(
+        "{prose}-->
+
+A line is a report if a match of one of these patterns begins in it.
+
+| report | of | pattern | unless |
+|---|---|---|---|
+"
+    );
+    for kind in reports::REPORTS {
+        let unless = match kind.reading {
+            Reading::UnlessChained => "it is an earlier link of a chain of exceptions",
+            Reading::Ending | Reading::Exit => "its exception is an error of the system",
+            Reading::Alone | Reading::WithMessage | Reading::Heading => "",
+        };
+        let pattern = kind.pattern.replace('|', "\\|");
+        writeln!(page, "| {} | {} | `` {pattern} `` | {unless} |", kind.name, kind.origin)?;
+    }
+    let [system, exempt] =
+        [reports::SYSTEM_ERRORS, reports::EXEMPT_LINES].map(|list| list.join("\n"));
+    let errors = "An exception is an error of the system if it matches one of these. In Python that is the last of \
+                  a chain, and in Java any of its causes will do.";
+    let lines = "A line that matches one of these is no report. They are a server that Node.js can't reach, \
+                 and source code that a traceback quotes.";
+    write!(page, "\n{errors}\n\n```text\n{system}\n```\n\n{lines}\n\n```text\n{exempt}\n```\n")?;
     Ok(page)
 }
 
@@ -74,7 +109,7 @@ fn link(entry: &Path) -> Result<String> {
 
 #[test]
 fn the_written_pages_are_current() -> Result<()> {
-    for (path, page) in [(SYSCALLS, syscalls()?), (BUGS, bugs()?)] {
+    for (path, page) in [(SYSCALLS, syscalls()?), (REPORTS, reports()?), (BUGS, bugs()?)] {
         let written = fs::read_to_string(root().join(path))?;
         anyhow::ensure!(written == page, "{path} is out of date: run `cargo xtask docs`");
     }

@@ -1,15 +1,18 @@
 //! Finds the reports in a passage that a host has recorded, by the [table](tidelock_scenario::reports).
 
-use std::sync::LazyLock;
+use std::collections::{BTreeSet, VecDeque};
+use std::sync::{LazyLock, OnceLock};
 
 use regex::{Regex, RegexBuilder};
+use tidelock_protocol::Instant;
 use tidelock_scenario::reports::{
-    CAUSE, CHAIN_LINKS, EXEMPT_LINES, REPORTS, Reading, ReportKind, SYSTEM_ERRORS,
+    CAUSE, CHAIN_LINKS, EXEMPT_LINES, REPORTS, Reading, ReportKind, SYSTEM_ERRORS, TRACEBACK,
 };
 
 /// What a passage says of one report.
 #[derive(Debug)]
 pub struct Found {
+    pub at: Instant,
     pub kind: &'static ReportKind,
     pub line: String,
     pub gist: String,
@@ -41,25 +44,34 @@ fn unescaped(text: &[u8]) -> String {
     escapes.iter().fold(plain(text), |text, (escape, meaning)| text.replace(escape, meaning))
 }
 
-pub fn reports_in(passage: &[u8]) -> Vec<Found> {
-    let text = unescaped(passage);
-    let (lines, mut start) = (Vec::from_iter(text.split('\n')), 0);
+/// Each of the passage's `pieces` is whole lines, and has its own time.
+pub fn reports_in(pieces: &[(Instant, Vec<u8>)]) -> Vec<Found> {
+    let (mut text, mut times) = (String::new(), Vec::new());
+    for (at, piece) in pieces {
+        let piece = unescaped(piece);
+        times.extend(piece.matches('\n').map(|_| *at));
+        text += &piece;
+    }
+    let (lines, mut start) = (Vec::from_iter(text.split('\n').take(times.len())), 0);
     let mut matches = Vec::new();
     for (number, line) in lines.iter().enumerate() {
         let with_next = start + line.len() + lines.get(number + 1).map_or(0, |next| next.len() + 1);
         matches.push(first_match(line, &text[start..with_next]));
         start += line.len() + 1;
     }
-    let passage = Passage { lines: &lines, matches: &matches };
-    (0..lines.len()).filter_map(|number| passage.report_at(number)).collect()
+    let passage =
+        Passage { lines: &lines, times: &times, matches: &matches, links: links_in(&lines) };
+    let mut reports = passage.endings();
+    reports.extend((0..lines.len()).filter_map(|number| passage.report_at(number)));
+    reports.sort_by_key(|found| found.at);
+    reports
 }
 
 /// The row that a line matches, and where in the line that match is.
 type Match = (&'static ReportKind, usize, usize);
 
 fn first_match(line: &str, with_next: &str) -> Option<Match> {
-    static PATTERNS: [std::sync::OnceLock<Regex>; REPORTS.len()] =
-        [const { std::sync::OnceLock::new() }; REPORTS.len()];
+    static PATTERNS: [OnceLock<Regex>; REPORTS.len()] = [const { OnceLock::new() }; REPORTS.len()];
     static EXEMPT: LazyLock<Regex> = LazyLock::new(|| compile(&EXEMPT_LINES.join("|")));
     let rows = REPORTS.iter().zip(&PATTERNS);
     let mut cued = rows.filter(|(kind, _)| kind.cues.iter().any(|cue| line.contains(cue)));
@@ -72,7 +84,10 @@ fn first_match(line: &str, with_next: &str) -> Option<Match> {
 
 struct Passage<'a> {
     lines: &'a [&'a str],
+    times: &'a [Instant],
     matches: &'a [Option<Match>],
+    /// The numbers of the lines with an exception that is an earlier link of a chain.
+    links: BTreeSet<usize>,
 }
 
 /// Leaves out the margin of a group of exceptions too.
@@ -84,59 +99,106 @@ fn is_indented(line: &str) -> bool {
     line.starts_with([' ', '\t'])
 }
 
+/// Whether `text` begins with the name of an exception. One in lower case must come `after_frame`.
+fn is_exception(text: &str, after_frame: bool) -> bool {
+    static NAME: LazyLock<Regex> = LazyLock::new(|| compile(r"^[[:alpha:]_][\w.<>$]*(: |$)"));
+    let name = text.split(':').next().unwrap_or_default();
+    NAME.is_match(text)
+        && name.contains(char::is_lowercase)
+        && (after_frame || name.starts_with(char::is_uppercase) || name.contains('.'))
+}
+
+/// The exception that the line of this `number` names, if it does.
+fn exception_at<'a>(lines: &[&'a str], number: usize) -> Option<&'a str> {
+    let line = lines[number];
+    let text = line.trim_start_matches(' ').strip_prefix("| ").unwrap_or(line);
+    is_exception(text, number > 0 && is_indented(lines[number - 1])).then_some(text)
+}
+
+/// Each line that links two exceptions takes the latest one. Other threads' lines may come between.
+fn links_in(lines: &[&str]) -> BTreeSet<usize> {
+    let (mut exceptions, mut links) = (Vec::new(), BTreeSet::new());
+    for (number, line) in lines.iter().enumerate() {
+        if CHAIN_LINKS.contains(&trimmed(line)) {
+            links.extend(exceptions.pop());
+        } else if exception_at(lines, number).is_some() {
+            exceptions.push(number);
+        }
+    }
+    links
+}
+
 impl Passage<'_> {
-    fn report_at(&self, number: usize) -> Option<Found> {
-        let ((kind, start, end), line) = (self.matches[number]?, self.lines[number]);
-        let from_match =
-            line[start..].trim_start_matches(|it: char| !it.is_alphabetic() && it != '*');
-        let mut found = Found {
+    /// What the line of this `number` says by itself, if it matches.
+    fn found_at(&self, number: usize) -> Option<Found> {
+        let ((kind, start, _), line) = (self.matches[number]?, self.lines[number]);
+        let gist = line[start..]
+            .trim_start_matches(|letter: char| !letter.is_alphabetic() && letter != '*');
+        let (line, gist) = (trimmed(line).into(), gist.trim_end().into());
+        Some(Found {
+            at: self.times[number],
             kind,
-            line: trimmed(line).into(),
-            gist: from_match.trim_end().into(),
+            line,
+            gist,
             place: self.place_near(number),
             lacks_exception: false,
-        };
+        })
+    }
+
+    fn report_at(&self, number: usize) -> Option<Found> {
+        let ((kind, _, end), line) = (self.matches[number]?, self.lines[number]);
+        let (mut found, next) = (self.found_at(number)?, self.lines.get(number + 1).unwrap_or(&""));
         match kind.reading {
-            Reading::WithMessage if line.ends_with(':') => {
-                found.complete_with(self.lines.get(number + 1).copied().unwrap_or_default());
+            Reading::WithMessage if line.ends_with(':') => found.complete_with(next),
+            Reading::UnlessChained if self.links.contains(&number) => return None,
+            Reading::Ending => return None,
+            Reading::Exit => {
+                found.complete_with(if end < line.len() { &line[end..] } else { next });
+                return Some(found).filter(|found| !self.is_of_the_system(number, &found.gist));
             }
-            Reading::UnlessChained if self.is_chained(number) => return None,
-            Reading::Ending => match self.exception_after(number, &line[end..]) {
-                // An exception that is a report by itself is not told twice.
-                Some((at, _)) if at > number && self.matches[at].is_some() => return None,
-                Some((at, exception)) if self.is_of_the_system(at, exception) => return None,
-                Some((at, exception)) if at == number => found.gist = exception.into(),
-                Some((at, exception)) => {
-                    found.complete_with(exception);
-                    found.place = self.place_near(at);
-                }
-                None => found.lacks_exception = true,
-            },
             _ => {}
         }
         Some(found)
     }
 
-    fn is_chained(&self, number: usize) -> bool {
-        let mut later = self.lines[number + 1..].iter().map(|line| trimmed(line));
-        later.find(|line| !line.is_empty()).is_some_and(|line| CHAIN_LINKS.contains(&line))
-    }
-
-    /// The exception that has ended something, and the number of its line. It is the `rest` of the line that
-    /// says so, a term on the next line, or else the last link of the chain that follows.
-    fn exception_after<'a>(&'a self, number: usize, rest: &'a str) -> Option<(usize, &'a str)> {
-        static NAMED: LazyLock<Regex> = LazyLock::new(|| compile(r"^[\w.<>]+(: |$)"));
-        if !rest.trim().is_empty() {
-            return Some((number, rest.trim()));
+    /// The reports of threads and tasks that have ended. Several may write at once, so which exception is
+    /// whose can't be told. Each counts that comes before all have named one, and all tracebacks have ended.
+    fn endings(&self) -> Vec<Found> {
+        let (mut reports, mut waiting, mut latest) = (Vec::new(), VecDeque::new(), None);
+        let mut open_tracebacks = 0_usize;
+        for (number, line) in self.lines.iter().enumerate() {
+            let mut exception = exception_at(self.lines, number);
+            if let Some((kind, start, end)) =
+                self.matches[number].filter(|row| row.0.reading == Reading::Ending)
+            {
+                let headings = kind.cues.iter().map(|cue| line[start..end].matches(cue).count());
+                waiting.extend(std::iter::repeat_n(number, headings.sum::<usize>().max(1)));
+                exception = Some(&line[end..]).filter(|rest| is_exception(rest, false));
+            }
+            open_tracebacks += usize::from(line.ends_with(TRACEBACK));
+            // Such a line is a report by itself, and may have other text before its exception.
+            let is_told = self.matches[number].is_some_and(|row| row.0.reading != Reading::Ending);
+            let Some(exception) = exception.or((is_told && !is_indented(line)).then_some(line))
+            else {
+                continue;
+            };
+            open_tracebacks = open_tracebacks.saturating_sub(1);
+            if self.links.contains(&number) {
+                continue;
+            }
+            let heading = waiting.pop_front().or(latest);
+            latest = heading.filter(|_| open_tracebacks > 0);
+            if !is_told
+                && !self.is_of_the_system(number, exception)
+                && let Some(mut found) = heading.and_then(|heading| self.found_at(heading))
+            {
+                found.complete_with(exception);
+                reports.push(Found { place: self.place_near(number), ..found });
+            }
         }
-        let mut later = self.lines.iter().copied().enumerate().skip(number + 1);
-        later.find(|&(at, line)| {
-            // Before a traceback come such lines as `future: …`.
-            let may_be_one =
-                is_indented(self.lines[at - 1]) || line.starts_with(char::is_uppercase);
-            at == number + 1 && line.starts_with('{')
-                || may_be_one && NAMED.is_match(line) && !self.is_chained(at)
-        })
+        let silent = waiting.front().and_then(|&heading| self.found_at(heading));
+        reports.extend(silent.map(|found| Found { lacks_exception: true, ..found }));
+        reports
     }
 
     /// Java wraps an error of the system in exceptions of any kind, so the causes of this one count too.
@@ -178,7 +240,9 @@ impl Found {
     fn complete_with(&mut self, message: &str) {
         if !message.trim().is_empty() {
             self.gist = message.trim().into();
-            self.line = format!("{} {}", self.line, self.gist);
+            if !self.line.ends_with(&self.gist) {
+                self.line = format!("{} {}", self.line, self.gist);
+            }
         }
     }
 }

@@ -72,6 +72,8 @@ struct Reader {
     tails: BTreeMap<(Option<u32>, Option<Stream>), Tail>,
     /// Each process's reports, and whether each lacks its exception.
     reports: BTreeMap<u32, Vec<(Report, bool)>>,
+    /// The pieces so far of one that goes on.
+    passage: Vec<(Instant, Vec<u8>)>,
     latest_reports: VecDeque<Report>,
     last_words: BTreeMap<(u32, Instant), Vec<Said>>,
 }
@@ -123,9 +125,11 @@ impl Reader {
                 let lines = bytes.strip_suffix(b"\n").unwrap_or(bytes);
                 self.keep(None, since, process, [lines, b"\n"].concat());
             }
-            Event::Passage { process, since, text } => {
-                for found in passages::reports_in(text) {
-                    self.add_report(process, since, found);
+            Event::Passage { process, since, goes_on, text } => {
+                self.passage.push((since, text.to_vec()));
+                if !goes_on {
+                    let found = passages::reports_in(&std::mem::take(&mut self.passage));
+                    found.into_iter().for_each(|found| self.add_report(process, found));
                 }
             }
             Event::ProcessEnded { status: Status::Running, .. } => {}
@@ -149,8 +153,8 @@ impl Reader {
         tail.writes.push_back((at, writer, bytes));
     }
 
-    fn add_report(&mut self, process: u32, at: Instant, found: Found) {
-        let Found { kind, line, gist, place, lacks_exception } = found;
+    fn add_report(&mut self, process: u32, found: Found) {
+        let Found { at, kind, line, gist, place, lacks_exception } = found;
         let Process { program, planned, .. } = self.process(process);
         let own = self.reports.entry(process).or_default();
         own.pop_if(|(last, _)| {

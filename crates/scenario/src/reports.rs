@@ -31,7 +31,10 @@ pub enum Reading {
     /// It doesn't count if a [`CHAIN_LINKS`] line follows it.
     UnlessChained,
     /// It says that an exception has ended something, and counts unless that is one of the [`SYSTEM_ERRORS`].
+    /// The exception comes later, perhaps among the lines of other threads.
     Ending,
+    /// The same, but the exception is the rest of the line, or else the next one.
+    Exit,
 }
 
 /// With these lines Python goes on from one exception of a chain to the next.
@@ -39,12 +42,14 @@ pub const CHAIN_LINKS: [&str; 2] = [
     "During handling of the above exception, another exception occurred:",
     "The above exception was the direct cause of the following exception:",
 ];
+/// With this Python begins the frames of each exception.
+pub const TRACEBACK: &str = "Traceback (most recent call last):";
 /// With this Java goes on from an exception to its cause.
 pub const CAUSE: &str = "Caused by: ";
 
 /// The exceptions by which a thread learns that the system or a peer has failed it.
 pub const SYSTEM_ERRORS: &[&str] = &[
-    r"^[\w.$]*(Connect\w*|Time(out|dOut)|BrokenPipe|EOF|IncompleteRead|RemoteDisconnected)(Error|Exception)?(:|$)",
+    r"^[\w.$]*(Connect(or|ion\w*)?|Time(out|dOut)|BrokenPipe|EOF|IncompleteRead|RemoteDisconnected)(Error|Exception)?(:|$)",
     r"^OSError\b|^[\w.]+: (<urlopen error )?\[Errno -?\d+\]",
     r"^java\.(io\.(Unchecked)?IO|net\.(Socket|UnknownHost|NoRouteToHost|PortUnreachable|Bind))Exception\b",
     r"^java\.(io\.SyncFailed|nio\.(channels\.\w*Close\w*|file\.FileSystem))Exception\b",
@@ -154,9 +159,9 @@ pub const REPORTS: &[ReportKind] = &[
     ),
     kind(
         ("end of a thread", "Java, Python"),
-        r#"\bException (in thread ("[^"\n]*" |.*:$)|(ignored in thread|occurred during processing).*\nTraceback)"#,
+        r#"(\bException in thread "[^"\n]*" )+|\bException (in thread .*:$|(ignored in thread|occurred during processing).*\nTraceback)"#,
         &["Exception in thread ", "Exception ignored in thread", "Exception occurred during"],
-        (2, Reading::Ending),
+        (24, Reading::Ending),
     ),
     kind(
         ("end of a task", "Python"),
@@ -167,24 +172,29 @@ pub const REPORTS: &[ReportKind] = &[
             "Unhandled exception in",
             "Fatal error: protocol",
         ],
-        (4, Reading::Ending),
+        (24, Reading::Ending),
     ),
     kind(
         ("end of a process", "Erlang"),
         r"\bError in process <.* with exit value: ?|^( +|escript: )exception error: ",
         &["with exit value:", "exception error: "],
-        (1, Reading::Ending),
+        (1, Reading::Exit),
     ),
 ];
 
 /// What hosts look for.
 pub fn cues() -> Vec<Cue<'static>> {
     let beginnings = REPORTS.iter().flat_map(|kind| {
-        kind.cues.iter().map(|&text| Cue { text, begins: true, takes: kind.takes })
+        kind.cues.iter().map(|&text| Cue {
+            text,
+            begins: true,
+            takes: kind.takes,
+            is_shared: kind.reading == Reading::Ending,
+        })
     });
     // A link has a heading and an exception to come. Go's stack begins with some frames of its runtime.
     let sequels = [(CHAIN_LINKS[0], 2), (CHAIN_LINKS[1], 2), (CAUSE, 0), ("goroutine ", 4)];
-    let sequels = sequels.map(|(text, takes)| Cue { text, begins: false, takes });
+    let sequels = sequels.map(|(text, takes)| Cue { text, begins: false, takes, is_shared: false });
     let mut cues = Vec::from_iter(beginnings.chain(sequels));
     cues.sort_by_key(|cue| cue.text);
     cues.dedup();

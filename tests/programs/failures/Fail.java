@@ -1,4 +1,4 @@
-// Fail MODE: a thread fails in that way, and the program goes on.
+// Fail MODE...: a thread fails in each of those ways, and the program goes on.
 import java.io.IOException;
 import java.net.Socket;
 
@@ -19,6 +19,6 @@ public class Fail {
     }
 
     public static void main(String[] arguments) {
-        new Thread(() -> work(arguments[0])).start();
+        for (String mode : arguments) new Thread(() -> work(mode)).start();
     }
 }

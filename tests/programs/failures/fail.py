@@ -5,6 +5,7 @@ import logging
 import socket
 import sys
 import threading
+import time
 import traceback
 
 
@@ -45,6 +46,12 @@ async def in_task(work):
     await asyncio.sleep(1)
 
 
+def chatter():
+    for turn in range(20):
+        sys.stderr.write(f"INFO: turn {turn}\n")
+        time.sleep(0.00002)
+
+
 def bare_assertion():
     assert False
 
@@ -60,6 +67,9 @@ def as_json(work):
 {
     "thread": lambda: in_threads(stale),
     "threads-refused": lambda: in_threads(*[connect] * 8),
+    "threads-mixed": lambda: in_threads(*[connect] * 4, lambda: then(connect, stale), *[connect] * 4),
+    "threads-busy": lambda: in_threads(chatter, *[lambda: then(lookup, connect)] * 2),
+    "thread-then-handled": lambda: [in_threads(connect), time.sleep(1), logged(stale)],
     "thread-chain": lambda: in_threads(lambda: then(connect, stale)),
     "thread-link": lambda: in_threads(lambda: then(lookup, connect)),
     "task": lambda: asyncio.run(in_task(stale)),

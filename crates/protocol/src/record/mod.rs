@@ -302,6 +302,8 @@ pub enum Event<'a> {
     Passage {
         process: u32,
         since: Instant,
+        /// The next record has more of it, from a cue that was written later.
+        goes_on: bool,
         #[serde(serialize_with = "in_bulk")]
         text: &'a [u8],
     },

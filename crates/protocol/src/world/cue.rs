@@ -12,4 +12,7 @@ pub struct Cue<'a> {
     pub begins: bool,
     /// How many of the next lines that are not indented belong to the passage.
     pub takes: u8,
+    /// Whether the passage takes the lines of all threads of its process, and not only its writer's. Threads
+    /// that share a buffer write each other's lines.
+    pub is_shared: bool,
 }

@@ -1,7 +1,7 @@
 //! Puts the ends and reports that break a host's contract into words: a text, a signature, and the
 //! entries of `allow` that would permit each.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt::Write;
 
 use tidelock_protocol::record::Status;
@@ -14,6 +14,9 @@ use crate::checks::excerpt;
 use crate::endings::wrong_state;
 use crate::findings::{Finding, Symptom};
 use crate::transcript::{Report, Said};
+
+/// Of the different reports of one kind, program and place, so many are listed. A flood would bury the others.
+const MAX_ALIKE_REPORTS: usize = 16;
 
 pub struct BadEnd<'a> {
     pub(super) ending: Ending<'a>,
@@ -53,6 +56,13 @@ pub fn describe(
         describe_end(contract, &end, &own)
     });
     let mut all = Vec::from_iter(of_ends);
+    let mut entries = BTreeMap::<_, BTreeSet<String>>::new();
+    reports.retain(|BadReport { report, entry }| {
+        let alike =
+            entries.entry((&report.program, report.kind.pattern, &report.place)).or_default();
+        alike.extend((alike.len() < MAX_ALIKE_REPORTS).then(|| entry.to_string()));
+        alike.contains(&entry.to_string())
+    });
     all.extend(reports.iter().map(|report| describe_report(contract, report)));
     all.iter_mut().for_each(|finding| finding.failure.host = Some(contract.plan.name.clone()));
     without_repeats(all)

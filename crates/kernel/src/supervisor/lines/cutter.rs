@@ -7,15 +7,15 @@ use tidelock_protocol::world::lifecycle::LAST_WORDS_SPAN;
 
 use crate::prelude::*;
 
-/// A line that reaches this length is given in parts, which overlap so that no cue is lost between them.
-pub const MAX_LINE_BYTES: usize = 1 << 20;
+/// The parts of a long line overlap, so that no cue is lost between them.
 const OVERLAP_BYTES: usize = 256;
 /// At least so much of what comes before a line is at hand.
 pub const CONTEXT_BYTES: usize = 1 << 10;
 const LAST_WORDS_BYTES: usize = 32 << 10;
 
-#[derive(Default)]
 pub struct Cutter {
+    /// A line that reaches this length is given in parts.
+    max_line_bytes: usize,
     /// The end of the stream.
     text: Vec<u8>,
     /// How much of the stream came before that.
@@ -36,6 +36,17 @@ pub fn last_line_start(text: &[u8]) -> usize {
 }
 
 impl Cutter {
+    pub fn new(max_line_bytes: usize) -> Self {
+        assert!(max_line_bytes > OVERLAP_BYTES);
+        Self {
+            max_line_bytes,
+            text: Vec::new(),
+            dropped_bytes: 0,
+            line_start: 0,
+            times: VecDeque::new(),
+        }
+    }
+
     /// Shows `look` the end of the stream, and where in that the lines are that `bytes` complete. Only
     /// bytes that come with a `time` can become last words.
     pub fn add(
@@ -67,7 +78,7 @@ impl Cutter {
     }
 
     fn room(&self) -> usize {
-        MAX_LINE_BYTES - (self.text.len() - self.line_start)
+        self.max_line_bytes - (self.text.len() - self.line_start)
     }
 
     fn trim(&mut self, kept_bytes: usize) {

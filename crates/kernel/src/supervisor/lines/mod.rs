@@ -176,6 +176,5 @@ fn record_passage(kernel: &mut Kernel, passage: &Passage, source: Source) {
     if matches!(source, Source::Untraced(..)) {
         lines.passages_bytes += passage.text.len().max(MIN_PASSAGE_BYTES);
     }
-    let &Passage { process: Pid(process), since, ref text, .. } = passage;
-    kernel.record_event(Event::Passage { process, since, text });
+    passage.events().for_each(|event| kernel.record_event(event));
 }

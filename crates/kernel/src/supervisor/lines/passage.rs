@@ -2,6 +2,7 @@
 
 use core::ops::Range;
 
+use tidelock_protocol::record::Event;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::cutter::{CONTEXT_BYTES, last_line_start};
@@ -22,11 +23,13 @@ pub struct Role {
     pub begins: bool,
     pub carries_on: bool,
     pub takes: u8,
+    pub is_shared: bool,
 }
 
 pub struct Passage {
     pub process: Pid,
-    pub since: Instant,
+    /// Where in the text each cue's line begins, and when it was written. The first begins with the text.
+    times: Vec<(usize, Instant)>,
     pub text: Vec<u8>,
     /// How many more lines that are not indented belong to it.
     owed_lines: u8,
@@ -38,6 +41,7 @@ impl Role {
         Self {
             begins: self.begins || other.begins,
             carries_on: self.carries_on || other.carries_on,
+            is_shared: self.is_shared || other.is_shared,
             takes: self.takes.max(other.takes),
         }
     }
@@ -84,7 +88,7 @@ impl Passage {
             }
             start = line_start;
         }
-        Self { process, since, text: before[start..].to_vec(), owed_lines: 0 }
+        Self { process, times: vec![(0, since)], text: before[start..].to_vec(), owed_lines: 0 }
     }
 
     /// Whether the next line of its writer is a part of it.
@@ -98,14 +102,31 @@ impl Passage {
         }
     }
 
-    pub fn add(&mut self, line: &[u8], role: Option<Role>) {
+    pub fn add(&mut self, line: &[u8], role: Option<Role>, at: Instant) {
+        if role.is_some_and(|role| role.begins)
+            && self.times.last().is_some_and(|(_, latest)| *latest < at)
+        {
+            self.times.push((self.text.len(), at));
+        }
         if !is_indented(line) {
             self.owed_lines = self.owed_lines.saturating_sub(1);
         } else if role.is_none() && self.text.len() >= FULL_BYTES {
             return;
         }
-        self.owed_lines = self.owed_lines.max(role.map_or(0, |role| role.takes));
+        self.owed_lines = match role {
+            Some(Role { is_shared: true, takes, .. }) => self.owed_lines.saturating_add(takes),
+            _ => self.owed_lines.max(role.map_or(0, |role| role.takes)),
+        };
         self.text.extend(line.iter().chain(b"\n"));
+    }
+
+    /// Its records, which give each cue its own time.
+    pub fn events(&self) -> impl Iterator<Item = Event<'_>> {
+        self.times.iter().enumerate().map(|(place, &(start, since))| {
+            let end = self.times.get(place + 1).map(|(next, _)| *next);
+            let text = &self.text[start..end.unwrap_or(self.text.len())];
+            Event::Passage { process: self.process.0, since, goes_on: end.is_some(), text }
+        })
     }
 
     /// The same for the passages of one process that differ only in their numbers, be they decimal or

@@ -1,5 +1,6 @@
 //! Reads all of a host's streams of text, and says what it has found. It knows nothing of the kernel.
 
+use alloc::collections::btree_map::Entry;
 use core::ops::Range;
 
 use tidelock_protocol::record::{HISTORY_PREFIX, Stream};
@@ -71,9 +72,16 @@ struct Matcher {
     sieve: Sieve<Needle>,
     /// The places of the watches that the sieve can't vouch for, so that each line is put to them.
     unsieved: Vec<u32>,
-    /// Those that may go on. Each thread has its own, or two that fail at once would spoil each other's.
-    passages: BTreeMap<(Tid, Source), Passage>,
+    /// Those that may go on.
+    passages: BTreeMap<(Author, Source), Passage>,
     findings: Vec<Finding>,
+}
+
+/// Whose lines a passage takes.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Author {
+    Process(Pid),
+    Thread(Tid),
 }
 
 /// The lines of one write.
@@ -87,6 +95,14 @@ struct Lines<'a> {
 }
 
 impl Source {
+    /// A host may have many files with no newline, but has few outputs.
+    pub fn max_line_bytes(self) -> usize {
+        match self {
+            Self::Traced(..) => 1 << 20,
+            Self::Untraced(..) => 64 << 10,
+        }
+    }
+
     /// What goes to a log was searched on its way to the file, or to syslog.
     fn may_have_reports(self) -> bool {
         !matches!(
@@ -125,8 +141,11 @@ impl Source {
 
 impl Reader {
     pub fn new(cues: &[Cue<'_>], watches: &[LineWatch], has_history: bool) -> Self {
-        let of_reports = cues.iter().map(|&Cue { text, begins, takes }| {
-            (text.as_bytes().into(), Needle::Report(Role { begins, carries_on: !begins, takes }))
+        let of_reports = cues.iter().map(|&Cue { text, begins, takes, is_shared }| {
+            (
+                text.as_bytes().into(),
+                Needle::Report(Role { begins, carries_on: !begins, takes, is_shared }),
+            )
         });
         let (mut needles, mut unsieved) = (Vec::from_iter(of_reports), Vec::new());
         needles.extend(has_history.then(|| (HISTORY_PREFIX.into(), Needle::History)));
@@ -147,7 +166,11 @@ impl Reader {
         if self.streams.len() >= MAX_STREAMS && !self.streams.contains_key(&source) {
             self.make_room(watches, writer.at);
         }
-        let fresh = || Flow { cutter: Cutter::default(), latest: writer, is_ended: false };
+        let fresh = || Flow {
+            cutter: Cutter::new(source.max_line_bytes()),
+            latest: writer,
+            is_ended: false,
+        };
         let flow = self.streams.entry(source).or_insert_with(fresh);
         (flow.latest, flow.is_ended) = (writer, false);
         flow.cutter.add(bytes, source.has_last_words().then_some(writer.at), |text, range| {
@@ -174,7 +197,7 @@ impl Reader {
     }
 
     pub fn end_thread(&mut self, thread: Tid) {
-        self.matcher.end_passages(|writer, _, _| writer == thread);
+        self.matcher.end_passages(|author, _, _| author == Author::Thread(thread));
     }
 
     /// The processes that are `over` write no more.
@@ -229,7 +252,7 @@ impl Matcher {
         }
     }
 
-    fn end_passages(&mut self, is_over: impl Fn(Tid, Source, &Passage) -> bool) {
+    fn end_passages(&mut self, is_over: impl Fn(Author, Source, &Passage) -> bool) {
         let over = self.passages.extract_if(.., |key, passage| is_over(key.0, key.1, passage));
         self.findings.extend(over.map(|((_, source), passage)| Finding::Passage(passage, source)));
     }
@@ -242,7 +265,7 @@ impl Matcher {
         let is_watched = unsieved.any(|watch| lines.source.finding_for(watch).is_some());
         let (mut start, mut hits) = (0, &hits[..]);
         while start < text.len() {
-            if !is_watched && !self.passages.contains_key(&(lines.writer.thread, lines.source)) {
+            if !is_watched && self.open_passage(lines).is_none() {
                 let Some(hit) = hits.first() else { return };
                 start += last_line_start(&text[start..hit.at]);
             }
@@ -283,7 +306,7 @@ impl Matcher {
     fn follow(&mut self, lines: &Lines<'_>, place: Range<usize>, hits: &[Hit<Needle>]) {
         let &Lines { source, writer, .. } = lines;
         let (before, rest) = lines.text.split_at(lines.range.start + place.start);
-        let (line, key) = (&rest[..place.len()], (writer.thread, source));
+        let line = &rest[..place.len()];
         if !source.may_have_reports() || source.is_file() && line.contains(&0) {
             return;
         }
@@ -295,15 +318,35 @@ impl Matcher {
         });
         let cues = Vec::from_iter(cues);
         for_each_part(line, &cues, |part, role| {
-            if self.passages.get(&key).is_some_and(|open| !open.is_continued_by(part, role)) {
-                let over = self.passages.remove(&key);
-                self.findings.extend(over.map(|passage| Finding::Passage(passage, source)));
+            let is_shared = role.is_some_and(|role| role.is_shared);
+            while let Some(key @ (author, _)) = self.open_passage(lines)
+                && let Entry::Occupied(mut open) = self.passages.entry(key)
+            {
+                let may_hold = !is_shared || matches!(author, Author::Process(_));
+                if may_hold && open.get().is_continued_by(part, role) {
+                    return open.get_mut().add(part, role, writer.at);
+                }
+                self.findings.push(Finding::Passage(open.remove(), source));
             }
             if role.is_some_and(|role| role.begins) {
-                let begun = || Passage::new(writer.process, writer.at, before);
-                self.passages.entry(key).or_insert_with(begun);
+                let mut passage = Passage::new(writer.process, writer.at, before);
+                passage.add(part, role, writer.at);
+                let author = if is_shared {
+                    Author::Process(writer.process)
+                } else {
+                    Author::Thread(writer.thread)
+                };
+                self.passages.insert((author, source), passage);
             }
-            self.passages.entry(key).and_modify(|passage| passage.add(part, role));
         });
+    }
+
+    /// The one that the next of these `lines` may belong to. A thread finishes its own first.
+    fn open_passage(&self, &Lines { source, writer, .. }: &Lines<'_>) -> Option<(Author, Source)> {
+        let authors = [Author::Thread(writer.thread), Author::Process(writer.process)];
+        authors
+            .map(|author| (author, source))
+            .into_iter()
+            .find(|key| self.passages.contains_key(key))
     }
 }

@@ -5,17 +5,19 @@ use tidelock_protocol::record::Stream;
 use tidelock_protocol::world::Cue;
 use tidelock_protocol::world::lifecycle::{LinePattern, LineWatch, Meaning};
 
-use super::cutter::MAX_LINE_BYTES;
 use super::reader::{Finding, Reader, Source, Writer};
 use crate::hooks::Destination;
 use crate::prelude::*;
 
 const CUES: [Cue<'_>; 3] = [
-    Cue { text: "Mistake", begins: true, takes: 0 },
-    Cue { text: "thread ends", begins: true, takes: 2 },
-    Cue { text: "Caused by", begins: false, takes: 1 },
+    Cue { text: "Mistake", begins: true, takes: 0, is_shared: false },
+    Cue { text: "thread ends", begins: true, takes: 2, is_shared: true },
+    Cue { text: "Caused by", begins: false, takes: 1, is_shared: false },
 ];
 const WRITER: Writer = Writer { process: Pid(7), thread: Tid(7), service: 0, at: Instant::ZERO };
+const OUTPUT: Source = Source::Traced(WRITER.process, Stream::Stdout);
+const FILE: Source =
+    Source::Untraced(WRITER.process, Destination::File { number: 1, is_log: false });
 
 /// Matches the lines that have a `!`, which only ever follows `cue`, if there is one.
 fn watch(cue: Option<&str>) -> LineWatch {
@@ -54,7 +56,8 @@ fn words() -> impl Strategy<Value = Vec<u8>> {
         400 => "\n|\n|\n  |x{1,9}|\0|Mistak|Mistake|thread ends|\nCaused by|ready now!|\nhistory:",
         20 => (0..9000_usize).prop_map(|length| "y".repeat(length)),
         4 => (0..4000_usize).prop_map(|count| "\n frame".repeat(count)),
-        1 => (0..20_usize).prop_map(|less| String::from("\n") + &"z".repeat(MAX_LINE_BYTES - less)),
+        3 => (0..20_usize).prop_map(|less| String::from("\n") + &"z".repeat(FILE.max_line_bytes() - less)),
+        1 => (0..20_usize).prop_map(|less| String::from("\n") + &"z".repeat(OUTPUT.max_line_bytes() - less)),
     ];
     proptest::collection::vec(word, 0..40).prop_map(|words| words.concat().into_bytes())
 }
@@ -67,10 +70,7 @@ proptest! {
         is_file: bool,
         cue in prop::sample::select(&[None, Some("w!"), Some("ready now!")][..]),
     ) {
-        let source = match is_file {
-            true => Source::Untraced(WRITER.process, Destination::File { number: 1, is_log: false }),
-            false => Source::Traced(WRITER.process, Stream::Stdout),
-        };
+        let source = if is_file { FILE } else { OUTPUT };
         let mut rest = &text[..];
         let writes = lengths.iter().cycle().map_while(|&length| {
             rest.split_off(..length.min(rest.len())).filter(|bytes| !bytes.is_empty())

@@ -9,7 +9,7 @@
 use std::collections::BTreeMap;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU64};
-use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError, Weak};
 use std::time::Duration;
 
 use tidelock_engine::machine::{spare_memory_bytes, spare_processes};
@@ -71,6 +71,8 @@ pub struct JobSlot {
     number: u64,
     has_unpacked_run: AtomicBool,
     peak_bytes: AtomicU64,
+    /// Ends with the slot.
+    life: Arc<()>,
 }
 
 /// Permission to make an unpacked run, such as a rerun, in a packed sweep.
@@ -162,8 +164,8 @@ impl Room {
                 false
             });
             if let Some(number) = number {
-                let (has_unpacked_run, peak_bytes) = Default::default();
-                return JobSlot { room: self.clone(), number, has_unpacked_run, peak_bytes };
+                let (has_unpacked_run, peak_bytes, life) = Default::default();
+                return JobSlot { room: self.clone(), number, has_unpacked_run, peak_bytes, life };
             }
             changes.changed().await.expect("the sender is here");
         }
@@ -236,6 +238,11 @@ impl JobSlot {
         let slots = self.room.slots.borrow();
         let older = slots.range(..=self.number).filter_map(|(_, slot)| slot.appetite.as_ref());
         self.room.holds(older.map(|appetite| appetite.per_run()))
+    }
+
+    /// It can be upgraded until the slot is given up.
+    pub(crate) fn life(&self) -> Weak<()> {
+        Arc::downgrade(&self.life)
     }
 
     /// The most memory that its runs were seen to use.

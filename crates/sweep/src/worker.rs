@@ -4,7 +4,7 @@
 //! for renewal. Whenever the worker's own state changes, it makes a new call in place of that one.
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use async_trait::async_trait;
@@ -51,9 +51,16 @@ pub struct Worker {
     /// For the next job.
     slot: Option<JobSlot>,
     tasks: JoinSet<Result<Report>>,
-    held: BTreeMap<JobId, (Assignment, AbortHandle)>,
+    held: BTreeMap<JobId, Held>,
     /// They are repeated until a call with them has been answered.
     ended: Vec<Report>,
+}
+
+struct Held {
+    assignment: Assignment,
+    task: AbortHandle,
+    /// A job that has given up its slot is only being stored.
+    slot: Weak<()>,
 }
 
 impl Worker {
@@ -110,11 +117,13 @@ impl Worker {
     fn call(&mut self, wish: Wish) -> BoxFuture<'static, Result<Answer>> {
         self.sequence += 1;
         gauge!("tidelock_jobs").set(self.held.len() as f64);
+        let storing = self.held.iter().filter(|(_, held)| held.slot.strong_count() == 0);
         let call = Call {
             worker: self.profile.clone(),
             sequence: self.sequence,
             wish,
-            held: self.held.values().map(|(assignment, _)| assignment.clone()).collect(),
+            held: self.held.values().map(|held| held.assignment.clone()).collect(),
+            storing: storing.map(|(&job, _)| job).collect(),
             ended: self.ended.clone(),
             spent: self.workplace.backpressure.take_spent(),
             has_idle_processor: has_idle_processor(),
@@ -129,14 +138,16 @@ impl Worker {
             let delay = began.elapsed().saturating_sub(answer.waited);
             self.workplace.backpressure.add(Activity::Queue, delay);
         }
-        for (assignment, task) in answer.overtaken.iter().filter_map(|job| self.held.remove(job)) {
+        for Held { assignment, task, .. } in
+            answer.overtaken.iter().filter_map(|job| self.held.remove(job))
+        {
             info!(seed = assignment.job.first_seed(), "another worker finished first");
             task.abort();
         }
         if let Some(assignment) = answer.job
             && let Some(slot) = self.slot.take()
         {
-            let (executor, job) = (self.executor.clone(), assignment.clone());
+            let (executor, job, life) = (self.executor.clone(), assignment.clone(), slot.life());
             let task = self.tasks.spawn(async move {
                 let report = executor.execute(&job, slot).await?;
                 if job.job.is_trial() {
@@ -144,7 +155,7 @@ impl Worker {
                 }
                 Ok(Report { job: job.id, ..report })
             });
-            self.held.insert(assignment.id, (assignment, task));
+            self.held.insert(assignment.id, Held { assignment, task, slot: life });
         }
     }
 
@@ -154,7 +165,9 @@ impl Worker {
     }
 
     async fn leave(&mut self) {
-        let held = Vec::from_iter(std::mem::take(&mut self.held).into_values().map(|(job, _)| job));
+        let held = Vec::from_iter(
+            std::mem::take(&mut self.held).into_values().map(|held| held.assignment),
+        );
         let trials = held.iter().filter(|assignment| assignment.job.is_trial());
         join_all(trials.map(|assignment| self.executor.acquit(assignment))).await;
         if self.call(Wish::Leave).await.is_ok() && !held.is_empty() {

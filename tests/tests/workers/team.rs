@@ -27,14 +27,15 @@ fn ten_seeds_behind_a_hundred_thousand_get_the_next_job() {
     eventually("the order is seen", || rig.fleet.status().stdout.contains("bob"));
     fs::remove_file(bench.path("gate")).unwrap();
 
-    // Ann's three sweeps have one share together, and so every other job is Bob's.
+    // Ann's three sweeps have one share together, and so at least every other job is Bob's.
     let stores = || {
         let log = log(&worker);
         let started = log.lines().filter(|line| line.contains(r#""started""#));
         Vec::from_iter(started.map(|line| line.contains(r#""small""#)))
     };
     eventually("six jobs", || stores().len() >= 6);
-    assert_eq!(stores()[..6], [false, true, false, true, false, true]);
+    let is_bobs = &stores()[..6];
+    assert!(is_bobs.windows(2).all(|pair| pair.contains(&true)), "{is_bobs:?}");
 }
 
 #[test]

@@ -28,6 +28,8 @@ pub struct Call {
     pub wish: Wish,
     /// Renews the leases of these jobs. Any other that the worker was given is handed back.
     pub held: Vec<Assignment>,
+    /// Those of them that are only being stored, and take no processor.
+    pub storing: Vec<JobId>,
     pub ended: Vec<Report>,
     /// Since the last call.
     pub spent: Spent,

@@ -41,6 +41,7 @@ pub use self::messages::{
 pub use self::office::Office;
 pub(crate) use self::roster::Member;
 use self::roster::Roster;
+use self::share::{Charge, Shares};
 pub(crate) use self::size::JOB_TIME;
 use self::window::Window;
 use crate::Activity;
@@ -71,9 +72,7 @@ pub(crate) struct Dispatcher {
     leases: BTreeMap<JobId, Lease>,
     /// The jobs that are slow, and may be raced.
     overdue: Vec<JobId>,
-    /// How many jobs workers have, by user and by order.
-    user_jobs: BTreeMap<String, UserJobs>,
-    order_jobs: BTreeMap<OrderId, usize>,
+    shares: Shares,
     /// Counts the jobs that have been handed out.
     turn: u64,
     /// Facts that it wants committed.
@@ -83,16 +82,10 @@ pub(crate) struct Dispatcher {
     last_tick: Instant,
 }
 
-#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
-struct UserJobs {
-    held: usize,
-    /// When the user last got one.
-    turn: u64,
-}
-
 struct Lease {
     worker: WorkerId,
-    user: String,
+    /// `None` once the job is only being stored.
+    charge: Option<Charge>,
     assignment: Assignment,
     taken: Instant,
     renewed: Instant,
@@ -107,8 +100,7 @@ impl Dispatcher {
             roster: Roster::new(now),
             leases: BTreeMap::new(),
             overdue: Vec::new(),
-            user_jobs: BTreeMap::new(),
-            order_jobs: BTreeMap::new(),
+            shares: Shares::default(),
             turn: 0,
             pardons: Vec::new(),
             window: Window::new(now),
@@ -205,9 +197,9 @@ impl Dispatcher {
                 None => self.adopt(worker, assignment, now),
             }
         }
+        call.storing.into_iter().for_each(|job| self.discharge(job, false));
         for job in let_go {
-            // It has been handed back, or never arrived, so its user is next again.
-            self.user_jobs.entry(self.leases[&job].user.clone()).or_default().turn = 0;
+            self.discharge(job, true);
             self.release(job, now);
         }
         true
@@ -247,22 +239,24 @@ impl Dispatcher {
             lane.turn = turn;
             lane.terms.user.clone()
         });
-        let jobs = self.user_jobs.entry(user.clone()).or_default();
-        *jobs = UserJobs { held: jobs.held + 1, turn };
-        *self.order_jobs.entry(assignment.order).or_default() += 1;
+        let time = agenda.costs.time_of(assignment.job.tasks.len());
+        let charge = Some(self.shares.charge(user, assignment.order, time));
         self.roster.add_job(worker, assignment.id);
         self.roster.member_mut(worker).obstacles.remove(&assignment.sweep);
         self.leases
-            .insert(assignment.id, Lease { worker, user, assignment, taken: now, renewed: now });
+            .insert(assignment.id, Lease { worker, charge, assignment, taken: now, renewed: now });
+    }
+
+    fn discharge(&mut self, job: JobId, is_free: bool) {
+        if let Some(charge) = self.leases.get_mut(&job).and_then(|lease| lease.charge.take()) {
+            self.shares.end(charge, is_free);
+        }
     }
 
     fn release(&mut self, job: JobId, now: Instant) {
-        let Lease { worker, user, assignment, .. } =
-            self.leases.remove(&job).expect("it is leased");
+        self.discharge(job, false);
+        let Lease { worker, assignment, .. } = self.leases.remove(&job).expect("it is leased");
         self.roster.remove_job(worker, job);
-        self.user_jobs.get_mut(&user).expect("it was counted").held -= 1;
-        let jobs = self.order_jobs.remove(&assignment.order).expect("it was counted");
-        self.order_jobs.extend((jobs > 1).then_some((assignment.order, jobs - 1)));
         self.agenda(assignment.sweep).release(&assignment.job, now);
     }
 

@@ -1,5 +1,6 @@
 //! Whose job a worker gets next: the users' fair shares, within the window, and else a slow job to race.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use tidelock_inputs::Hash;
@@ -14,6 +15,52 @@ use crate::job::{Job, OrderId, Purpose, WorkerId};
 /// A new dispatcher leaves standing orders alone for a lease, or at most this long, so that workers
 /// can tell it which jobs they have.
 const MAX_GRACE: Duration = Duration::from_secs(10);
+
+/// What users and their orders have of the workers.
+#[derive(Default)]
+pub(super) struct Shares {
+    pub users: BTreeMap<String, Usage>,
+    /// By order, how many of its jobs are being run.
+    orders: BTreeMap<OrderId, usize>,
+    /// The `time` that the user who was served last had had by then. Nobody is counted as having had
+    /// less, so a user saves nothing up by being away (start-time fair queueing).
+    clock: Duration,
+}
+
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) struct Usage {
+    /// Those that are being run.
+    pub jobs: usize,
+    /// The expected time of all the jobs so far. It decides between users with equally many.
+    time: Duration,
+}
+
+/// One job's part in that.
+pub(super) struct Charge {
+    user: String,
+    order: OrderId,
+    time: Duration,
+}
+
+impl Shares {
+    pub fn charge(&mut self, user: String, order: OrderId, time: Duration) -> Charge {
+        let (usage, time) =
+            (self.users.entry(user.clone()).or_default(), time.max(Duration::from_millis(1)));
+        self.clock = self.clock.max(usage.time);
+        *usage = Usage { jobs: usage.jobs + 1, time: self.clock + time };
+        *self.orders.entry(order).or_default() += 1;
+        Charge { user, order, time }
+    }
+
+    /// The job takes no processor any more. One that was handed back, or never arrived, `is_free`.
+    pub fn end(&mut self, Charge { user, order, time }: Charge, is_free: bool) {
+        let usage = self.users.get_mut(&user).expect("it was charged");
+        usage.jobs -= 1;
+        usage.time -= if is_free { time } else { Duration::ZERO };
+        let jobs = self.orders.remove(&order).expect("it was charged");
+        self.orders.extend((jobs > 1).then_some((order, jobs - 1)));
+    }
+}
 
 impl Dispatcher {
     /// Whether there may be a job for any worker. While there is none, no worker need be considered.
@@ -109,7 +156,7 @@ impl Dispatcher {
     }
 
     /// The orders that may have a job, and first those of the user who has the fewest. Among one
-    /// user's orders, the same holds. Between equals, the one that has waited longest is first.
+    /// user's orders the same holds, and between equals the one that has waited longest is first.
     fn lanes_by_share(&mut self, now: Instant) -> Vec<(Hash, OrderId)> {
         let mut lanes = Vec::new();
         self.active.retain(|sweep| {
@@ -131,8 +178,8 @@ impl Dispatcher {
                 }
                 let lane = &agenda.lanes[&order];
                 if lane.queued() > 0 || !agenda.postponed.is_empty() {
-                    let user = self.user_jobs.get(&lane.terms.user).copied().unwrap_or_default();
-                    let jobs = self.order_jobs.get(&order).copied().unwrap_or(0);
+                    let user = self.shares.users.get(&lane.terms.user).copied().unwrap_or_default();
+                    let jobs = self.shares.orders.get(&order).copied().unwrap_or(0);
                     lanes.push(((user, jobs, lane.turn), *sweep, order));
                     is_active = true;
                 }

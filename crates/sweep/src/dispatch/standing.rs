@@ -49,8 +49,8 @@ impl Dispatcher {
 
     pub fn overview(&self, now: Instant) -> Overview {
         let mut shares = BTreeMap::<&String, Share>::new();
-        for (user, jobs) in self.user_jobs.iter().filter(|(_, jobs)| jobs.held > 0) {
-            shares.entry(user).or_default().jobs = jobs.held;
+        for (user, usage) in self.shares.users.iter().filter(|(_, usage)| usage.jobs > 0) {
+            shares.entry(user).or_default().jobs = usage.jobs;
         }
         let lanes = self.active.iter().flat_map(|sweep| self.agendas[sweep].lanes.values());
         for lane in lanes.filter(|lane| lane.queued() > 0) {

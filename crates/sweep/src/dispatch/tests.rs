@@ -384,10 +384,24 @@ fn a_machines_extra_workers_get_jobs_only_while_a_processor_is_idle() {
     let profile = Profile { processors: 8, ..workplace.profile(Allowed::own_build(false), None) };
     let mut gets_a_job = |id, has_idle_processor| {
         let (worker, wish) = (Profile { id, ..profile.clone() }, Wish::Nothing);
-        let (sequence, held, ended, spent) = Default::default();
-        roster.hear(&Call { worker, sequence, wish, held, ended, spent, has_idle_processor }, now);
+        let (sequence, held, storing, ended, spent) = Default::default();
+        roster.hear(
+            &Call { worker, sequence, wish, held, storing, ended, spent, has_idle_processor },
+            now,
+        );
         roster.has_processor_for(roster.member(id)).then(|| roster.add_job(id, id)).is_some()
     };
     assert_eq!((0..20).filter(|&id| gets_a_job(id, false)).count(), 12);
     assert!(gets_a_job(20, true) && !gets_a_job(21, false));
+}
+
+#[tokio::test(start_paused = true)]
+async fn short_jobs_get_as_much_of_one_workers_time_as_long_ones() {
+    let run_time = |seed, _| if seed < 20 { SECOND / 10 } else { 4 * SECOND };
+    let fleet = Fleet::new(Model { run_time, ..PLAIN }, 1).await;
+    fleet.order("ann", 100_000, 4 * SECOND).await;
+    sleep(3600 * SECOND).await;
+    fleet.order("bob", 10, SECOND / 10).await;
+    sleep(7 * SECOND).await;
+    assert_eq!(fleet.outcome("bob").await.1, 11);
 }

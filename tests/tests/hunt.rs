@@ -4,8 +4,8 @@ use std::collections::BTreeSet;
 use std::fs;
 use std::process::{Command, Stdio};
 
-use serde_json::{Value, json};
-use tidelock_tests::forgery::Members;
+use serde_json::Value;
+use tidelock_ledger::{Attempt, Body, Event, Moment, Ran};
 use tidelock_tests::sweeps::hooked_bench;
 use tidelock_tests::{Bench, Ended, alone, binary, eventually, execute, root};
 
@@ -212,26 +212,29 @@ fn forged_results_neither_crash_it_nor_reach_the_terminal() {
     bench
         .tidelock("hunt s.yaml --store .tidelock-honest --runs 3 --jobs 3 --until never")
         .expect(0);
-    fs::remove_dir_all(bench.path(".tidelock-honest/cache")).unwrap();
-    let honest = Members::of_folder(&bench.path(".tidelock-honest"));
-    let note =
-        honest.0.keys().find(|it| it.starts_with("seeds/") && it.ends_with(".json")).unwrap();
-    let moment =
-        |kind: u64| json!({ "kind": kind, "at": u64::MAX >> (kind % 64), "host": u32::MAX });
-    let forgeries = [
-        ("cpu_us", json!(u64::MAX)),
-        ("finished_ms", json!(u64::MAX)),
-        ("moments", (0..10_000).map(|kind| moment(kind * 7)).collect()),
-        ("failures", json!(["\u{1b}[2J\nFORGED LINE"])),
-        ("sometimes", json!({ "\u{1b}[2J\nFORGED LINE": false })),
+    const LINE: &str = "\u{1b}[2J\nFORGED LINE";
+    fn moment(kind: u32) -> Moment {
+        Moment { kind, at_ns: u64::MAX >> (kind % 64), host: u32::MAX }
+    }
+    type Forgery = fn(&mut Ran);
+    let forgeries: [(_, Forgery); _] = [
+        ("cpu_us", |ran| ran.cpu_us = u64::MAX),
+        ("took_ms", |ran| ran.took_ms = u64::MAX),
+        ("moments", |ran| ran.moments = (0..10_000).map(|kind| moment(kind * 7)).collect()),
+        ("failures", |ran| ran.failures = vec![LINE.into()]),
+        ("sometimes", |ran| ran.sometimes = vec![(LINE.into(), false)]),
     ];
-    for (field, value) in forgeries {
-        let (mut store, mut text) =
-            (honest.clone(), serde_json::from_slice::<Value>(&honest.0[note]).unwrap());
-        text["event"]["ran"][field] = value;
-        store.replace(note, text.to_string().into());
-        store.write_folder(&bench.path(format!(".tidelock-{field}")));
+    for (field, forge) in forgeries {
         let store = format!(".tidelock-{field}");
+        bench.copy(".tidelock-honest", &store);
+        bench.store(&store).rewrite(|body| {
+            if let Body::Attempt(Attempt { run, event: Event::Ran(ran), .. }) = body
+                && run.seed == 1
+            {
+                forge(ran);
+            }
+            true
+        });
         let command = format!("hunt s.yaml --store {store} --runs 40 --branches");
         let ended = match field {
             "sometimes" => {

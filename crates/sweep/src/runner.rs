@@ -111,7 +111,7 @@ impl Runner {
     /// otherwise use up the tries of every seed.
     pub(crate) fn rest(&self) -> Option<Duration> {
         let failures = self.failures_in_a_row.load(Relaxed).saturating_sub(MAX_TRIES as u32);
-        (self.has_peers && failures > 0).then(|| Duration::from_millis(50 << failures.min(10)))
+        (self.has_peers && failures > 0).then(|| Duration::from_millis(50 << failures.min(8)))
     }
 
     /// Does as `job` says. Whatever its runs still lack afterwards, the dispatcher sees in the store.

@@ -1,10 +1,12 @@
 //! A store in an S3 bucket, with no fleet.
 
+use std::collections::BTreeMap;
 use std::fs;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use tidelock_tests::bucket::Bucket;
+use tidelock_tests::forgery::Members;
 use tidelock_tests::sweeps::by_seed;
 use tidelock_tests::{Bench, Ended, alone, execute};
 
@@ -175,5 +177,37 @@ fn any_object_of_the_journal_that_is_damaged_or_lost_costs_no_run() {
         rig.tidelock(&format!("{SWEEP} 1..2 --verify")).expect(0);
         assert_eq!(results().stdout, before, "{struck:?}");
         rig.tidelock(&format!("verify {STORE}")).expect(0).says("2 runs");
+    }
+}
+
+#[test]
+fn a_store_of_an_earlier_version_reads_the_same_in_a_bucket_and_is_never_written() {
+    for (format, name) in
+        [3, 4].into_iter().flat_map(|format| [(format, "sweep"), (format, "hunt")])
+    {
+        let (rig, folder) =
+            (Rig { bench: Bench::with_sample(format), ..Rig::new() }, format!("stores/{name}"));
+        let members = Members::of_folder(&rig.bench.path(&folder)).0;
+        let objects = BTreeMap::from_iter(
+            members.iter().map(|(key, bytes)| (format!("store/{key}"), bytes.clone())),
+        );
+        rig.bucket.state().objects = objects.clone();
+        rig.bench.write("s.yaml", alone("/bin/true", ""));
+        let [in_folder, in_bucket] = [&folder, STORE].map(|store| {
+            rig.tidelock(&format!("collect {store}"));
+            for command in ["sweep --seeds 99", "sweep s.yaml --seeds 1 --verify"] {
+                rig.tidelock(&format!("{command} --store {store}")).expect(2).says("version");
+            }
+            let out = format!("{}.run", store.len());
+            [
+                "results STORE --json --all",
+                "verify STORE",
+                &format!("fetch STORE --seed 1 --out {out}"),
+            ]
+            .map(|command| rig.tidelock(&command.replace("STORE", store)).expect(0).stdout)
+        });
+        assert_eq!(in_folder, in_bucket);
+        assert!(rig.bucket.state().objects == objects);
+        assert!(Members::of_folder(&rig.bench.path(&folder)).0 == members);
     }
 }

@@ -629,3 +629,25 @@ fn a_hunt_does_not_forget_a_failure_whose_layer_is_lost() {
     bench.tidelock(&format!("{hunt} --core-time 1us")).expect(1).says("tidelock fetch");
     bench.tidelock("verify store").expect(0);
 }
+
+#[test]
+fn damage_to_any_object_of_an_earlier_store_is_named() {
+    let whole = Bench::with_sample(4);
+    let holds_runs = |file: &&PathBuf| {
+        let path = file.to_string_lossy();
+        file.metadata().unwrap().len() > 0
+            && !path.contains("/cache/")
+            && !path.contains("/.tidelock")
+    };
+    let files = [whole.files("stores/sweep"), whole.files("stores/hunt/batches")].concat();
+    Vec::from_iter(files.iter().filter(holds_runs)).par_iter().for_each(|file| {
+        let (bench, name) = (Bench::default(), file.strip_prefix(whole.path("stores")).unwrap());
+        bench.copy(whole.path("stores").to_str().unwrap(), "stores");
+        let mut bytes = fs::read(file).unwrap();
+        let middle = bytes.len() / 2;
+        bytes[middle] ^= 1;
+        fs::write(bench.path("stores").join(name), bytes).unwrap();
+        let store = name.iter().next().unwrap().display();
+        assert_eq!(bench.tidelock(&format!("verify stores/{store}")).code, Some(1), "{name:?}");
+    });
+}

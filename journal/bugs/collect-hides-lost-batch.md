@@ -11,4 +11,6 @@ That first fix missed hunts, which request no seeds, as another tester found. Of
 
 **Test.** `a_damaged_batch_is_not_collected_for_its_first_seed_alone` in `tests/tests/stores.rs`, and `a_damaged_batch_of_seeds_that_nobody_requested_waits_for_all_of_them` in `sweep/src/tests/batches.rs`.
 
+**Since [the ledger](../ledger.md)** says what each blob holds, those tests are the ones of [the later bug](collect-takes-hunt-for-sweep.md).
+
 **Cost.** `collect` reads the runs of those seeds in full. The names of branches are lost with the index, so nothing waits for those.

@@ -364,6 +364,20 @@ fn results_are_kept_when_the_journal_is_mended_and_not_when_the_store_is_emptied
 }
 
 #[test]
+fn a_journal_that_has_gone_back_is_noticed_and_gets_its_results_again() {
+    let bench = swept();
+    let (journal, results) =
+        (bench.store("store").journal(), || bench.tidelock("results store --json").stdout);
+    let earlier = fs::read(&journal).unwrap();
+    bench.tidelock(&format!("{SWEEP} 3..5")).expect(0);
+    let before = results();
+    fs::write(journal, earlier).unwrap();
+    bench.tidelock("verify store").says("the ledger lacks");
+    bench.tidelock("collect store").expect(0);
+    assert_eq!(results(), before);
+}
+
+#[test]
 fn a_sweep_whose_store_is_replaced_stops_and_adds_nothing_to_the_new_one() {
     let (bench, sweep) =
         (hooked_bench("/bin/true", ""), "sweep s.yaml --store store --jobs 1 --seeds");

@@ -90,15 +90,19 @@ impl Store {
 }
 
 impl Sweep {
-    /// Adopts the blobs of which the ledger lacks any fact.
-    pub(crate) async fn adopt(&self) -> Result<()> {
-        let Some(embedded) = self.store.embedded() else { return Ok(()) };
-        let (mut strays, mut watch) =
+    /// The blobs on a folder's or a bucket's shelf of which the ledger lacks any fact.
+    pub(crate) async fn strays(&self) -> Result<Vec<BlobCopy>> {
+        let Some(embedded) = self.store.embedded() else { return Ok(Vec::new()) };
+        let (shelved, mut watch) =
             (embedded.shelved().await?, Watch::new(&self.store.ledger, self.id));
         watch.read().await?;
-        strays.retain(|copy| lacks_facts(copy, &watch));
+        Ok(shelved.into_iter().filter(|copy| lacks_facts(copy, &watch)).collect())
+    }
+
+    pub(crate) async fn adopt(&self) -> Result<()> {
+        let Some(embedded) = self.store.embedded() else { return Ok(()) };
         let mut layers = Layers::unread(self);
-        for copy in strays {
+        for copy in self.strays().await? {
             embedded.objects.sync(&key_of(&copy)).await?;
             if !self.adopt_one(&copy, &mut layers).await? {
                 warn!(

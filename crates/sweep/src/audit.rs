@@ -80,6 +80,12 @@ impl Sweep {
             }
         }
         let findings = audit.settle(&mut watch).await?;
+        if let count @ 1.. = self.strays().await?.len() {
+            let causes = "a command is running or was killed, or the journal has gone back";
+            warn!(
+                "the ledger lacks {count} of the store's blobs: {causes}; `tidelock collect` adopts them"
+            );
+        }
         match self.commit(findings).await {
             Ok(()) | Err(Error::Denied(_)) => {}
             Err(error) => warn!("what was found is not recorded: {error}"),

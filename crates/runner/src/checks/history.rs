@@ -10,19 +10,24 @@ use tidelock_consistency::{
 use tidelock_protocol::HostId;
 use tidelock_protocol::record::{Event, Stream};
 use tidelock_scenario::Consistency;
-use tidelock_trace::Cursor;
+use tidelock_trace::{Cursor, FORMAT};
 
 use super::lines::{self, Line, Source};
 use super::relays::Relays;
 use crate::Result;
 
+/// The first format whose build left a history undecided for a line that it couldn't follow.
+const FORMAT_WITH_STRAYS: u64 = 5;
+
+/// The history of a run in that `format`, as the run's own verdict had it.
 pub fn read<'a>(
     hosts: impl Iterator<Item = (HostId, Cursor<'a>)>,
+    format: u64,
 ) -> tidelock_trace::Result<std::result::Result<History, Anomaly>> {
     let mut printed = Vec::new();
     for (host, records) in hosts {
         let (mut lines, relays) = lines_of(host, records)?;
-        if let Some((at, how)) = relays.first_stray() {
+        if let Some((at, how)) = relays.first_stray().filter(|_| format >= FORMAT_WITH_STRAYS) {
             let text = format!(
                 "the time of a line of the history is unknown: {how}; have clients print to stdout, or list the file in `logs`"
             );
@@ -78,7 +83,7 @@ pub fn judge<'a>(
     consistency: Consistency,
     watch: &mut dyn FnMut() -> ControlFlow<()>,
 ) -> Result<Vec<Anomaly>> {
-    Ok(match (read(hosts)?, consistency) {
+    Ok(match (read(hosts, FORMAT)?, consistency) {
         (Ok(history), Consistency::Linearizable) => {
             check_linearizable_while(&history, watch).ok_or(tidelock_engine::Error::Interrupted)?
         }

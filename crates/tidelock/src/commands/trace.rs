@@ -191,8 +191,9 @@ impl Trace {
             View::History { run, hosts, json } => {
                 let (run, filter) = Part { run, hosts, from: None, to: None }.open()?;
                 allocator::limit_for(run.folder());
-                let history = tidelock_runner::read_history(run.cursors(&filter))?
-                    .map_err(|malformed| Error::new(Exit::BadInput, malformed.text))?;
+                let history =
+                    tidelock_runner::read_history(run.cursors(&filter), run.manifest().format)?
+                        .map_err(|malformed| Error::new(Exit::BadInput, malformed.text))?;
                 let write = if json { write_json } else { write_edn };
                 write_to(None, |out| Ok(write(&history, out)?))
             }

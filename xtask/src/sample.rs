@@ -78,6 +78,7 @@ fn types() -> Result<String> {
         HostPlan,
         tidelock_protocol::counted::Execution,
         tidelock_protocol::counted::Metering,
+        world::Cue,
         world::DiskFault,
         world::FileOwner,
         world::FileSource,

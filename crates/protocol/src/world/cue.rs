@@ -5,6 +5,8 @@ use serde::{Deserialize, Serialize};
 /// A host records each line that has a cue, with the lines that belong to it, as a *passage*. Those are
 /// the indented lines on either side, and as many others as its cues take.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+// A format describes its types by name, and a strike has a `Cue` too.
+#[serde(rename = "LineCue")]
 pub struct Cue<'a> {
     /// Not empty, and with no newline.
     pub text: &'a str,

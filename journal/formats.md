@@ -57,6 +57,8 @@ A program in C can't be made to leave every kind of event. So a test builds each
 Of some 160 commands for each sample, one gave another answer than its own build had: `b49ecbf`'s report said that a connection which had been reset still waited for an answer.
 I first put that down to the run being a replay of one host. It was a fix in the report.
 
+These tests have since caught one loss. A new rule for histories, which leaves a check undecided, also made `trace history` refuse an old run. An old history is now exported as its own verdict had it.
+
 ## Replaying an old run
 
 Two things stood in the way.

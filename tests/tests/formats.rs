@@ -7,6 +7,7 @@ use serde_json::{Value, json};
 use tidelock_inputs::Hash;
 use tidelock_tests::forgery::Members;
 use tidelock_tests::{Bench, alone, samples};
+use tidelock_trace::Manifest;
 
 /// What an old build got wrong: its format, the command, and the field that it should not have filled.
 const MISTAKES: [(u64, &str, &str); 1] = [
@@ -194,4 +195,19 @@ fn the_list_of_calls_in_json_has_those_that_never_returned() {
     let expected = json!({"name": "poll", "result": null, "blocked": true, "still_waiting": true});
     assert_eq!(loss(&expected, &last, None), None);
     assert!(last["started_ns"].as_u64() < last["time_ns"].as_u64());
+}
+
+/// Stores, bundles and the user's cache know a run by the hash of those bytes.
+#[test]
+fn an_old_manifest_gives_its_own_bytes_again() {
+    for format in samples::formats() {
+        let bench = Bench::with_sample(format);
+        let mut manifests = bench.files("runs");
+        manifests.retain(|path| path.ends_with("manifest.json"));
+        assert!(manifests.len() > 8);
+        for bytes in manifests.iter().map(|path| fs::read_to_string(path).unwrap()) {
+            let again = Manifest::from_bytes(bytes.as_bytes()).unwrap().to_bytes();
+            assert_eq!(String::from_utf8(again).unwrap(), bytes);
+        }
+    }
 }

@@ -9,13 +9,16 @@ use anyhow::{Result, anyhow, ensure};
 use serde_json::{Value, json};
 use serde_reflection::{Tracer, TracerConfig};
 use tidelock_inputs::{Bundle, Fact, Listing};
+use tidelock_protocol::counted::{Execution, Metering, Onset};
 use tidelock_protocol::record::{self, Encoder, Event, Record};
 use tidelock_protocol::world::{self, Conditions, HostEntry, HostPlan, Link, WorldBuilder};
 use tidelock_protocol::world::{chaos, lifecycle, network, strike, zone};
 use tidelock_protocol::{Instant, Span, lower, notice};
 use tidelock_tests::{Bench, binary, root, samples};
 use tidelock_trace::show::Line;
-use tidelock_trace::{Digest, FORMAT, HostDigest, HostHasher, Manifest, Run, Stored, Verdict};
+use tidelock_trace::{
+    Digest, FORMAT, HostDigest, HostHasher, Manifest, Run, Settings, Stored, Verdict,
+};
 use xshell::{Shell, cmd};
 
 /// The format of the sample that each build encodes again.
@@ -76,8 +79,8 @@ fn types() -> Result<String> {
         notice::EndReason,
         notice::Notice,
         HostPlan,
-        tidelock_protocol::counted::Execution,
-        tidelock_protocol::counted::Metering,
+        Execution,
+        Metering,
         world::Cue,
         world::DiskFault,
         world::FileOwner,
@@ -189,7 +192,16 @@ fn manifest() -> Manifest {
         caveats: vec!["caveat".into()],
         ended_ns: Instant::ZERO,
         payloads: true,
-        settings: Value::Null,
+        settings: Settings {
+            scenario: "scenario".into(),
+            side_files: vec!["side file".into()],
+            chaos: true,
+            branches: vec!["branch".into()],
+            counted: [(1, Onset { at: Instant::ZERO, thread: 2, work: 3 })].into(),
+            whole_files: true,
+            only_host: Some("host".into()),
+            retired: BTreeMap::new(),
+        },
         inputs: Value::Null,
         hosts: vec![HostDigest { name: "host".into(), digest }],
         files: ["file", "link", "folder"].map(String::from).into_iter().zip(files).collect(),

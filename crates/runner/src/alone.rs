@@ -5,16 +5,15 @@ use std::ops::ControlFlow;
 use std::path::Path;
 use std::sync::{Mutex, PoisonError};
 
-use serde_json::json;
 use tidelock_engine::{Listener, Observers, SingleHost, Tap, TurnEnd};
 use tidelock_inputs::{Calls, Inputs, Source};
 use tidelock_protocol::world::World;
 use tidelock_protocol::{HostId, Instant, Span};
-use tidelock_trace::{Digest, HostHasher, Manifest, Publication, Run, Writer};
+use tidelock_trace::{Digest, HostHasher, Manifest, Publication, Run, Settings, Writer};
 
 use crate::arrivals::{Arrivals, Capture};
-use crate::checks::unread::{WHOLE_FILES, has_whole_files, make_whole};
-use crate::metering::Onsets;
+use crate::checks::unread::make_whole;
+use crate::metering::with_onsets;
 use crate::{
     Attempt, Error, Options, Recipe, Result, VERSION, WarmState, check_processor, recipe, stats_of,
 };
@@ -70,7 +69,7 @@ impl<'a> Alone<'a> {
         let Original { recipe, source, .. } = original;
         // The kernel trusts its table, so it never gets the one that a stranger's run holds.
         let resolved = Attempt::new(&recipe.scenario, recipe.seed, source.clone())?.resolved;
-        let table = Onsets::of(original.manifest()).mark(resolved.world());
+        let table = with_onsets(resolved.world(), &original.manifest().settings.counted);
         let host = World::new(&table).and_then(|world| world.resolve(name));
         let host = host.filter(|host| host.index() < original.manifest().hosts.len());
         let host =
@@ -222,14 +221,16 @@ impl<'a> Alone<'a> {
         };
         let digest = self.run(&mut store, watch)?;
         let (mut draft, manifest) = (writer.finish()?, self.original.manifest());
-        let mut settings = recipe::attach(&self.original.recipe.scenario, &draft)?;
-        Onsets::of(manifest).add_to(&mut settings);
-        if has_whole_files(manifest) {
+        let settings = Settings {
+            counted: manifest.settings.counted.clone(),
+            whole_files: manifest.settings.whole_files,
+            only_host: Some(self.name().into()),
+            ..recipe::attach(&self.original.recipe.scenario, &draft)?
+        };
+        if settings.whole_files {
             let world = World::new(&self.table).expect("the builder wrote it");
             make_whole(&mut draft, world, &self.inputs(Calls::Direct)?)?;
-            settings[WHOLE_FILES] = json!(true);
         }
-        settings[Manifest::ONLY_HOST] = json!(self.name());
         draft.publish(Publication {
             version: VERSION.into(),
             verdict: manifest.verdict.clone(),

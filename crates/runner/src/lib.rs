@@ -40,20 +40,19 @@ use tidelock_inputs::{Calls, Listing, Source};
 use tidelock_protocol::Instant;
 use tidelock_protocol::world::World;
 use tidelock_scenario::{Requirement, Resolved, Scenario};
-use tidelock_trace::{Detail, Draft, Durability, HostSummary, Manifest, Publication};
+use tidelock_trace::{Detail, Draft, Durability, HostSummary, Manifest, Publication, Settings};
 
 pub use crate::alone::{Alone, Kept, Original};
 pub use crate::bundle::Bundled;
 pub use crate::cache::{user_cache, work_cache};
 pub use crate::checks::history::read as read_history;
 pub use crate::checks::is_about_input;
-pub use crate::checks::unread::has_whole_files;
-use crate::checks::unread::{WHOLE_FILES, make_whole};
+use crate::checks::unread::make_whole;
 pub use crate::claims::false_claim;
 use crate::controls::SoundDisk;
 pub use crate::files::{source_in, source_of};
 pub use crate::listed_faults::fault_of_claim;
-use crate::metering::Onsets;
+
 pub use crate::moments::{MAX_MOMENTS, Moment, moments_of};
 use crate::packing::Packer;
 pub use crate::packing::packing_advice;
@@ -292,11 +291,11 @@ impl<'a> Attempt<'a> {
 
         let mut listing = inputs.listing();
         listing.merge(&self.looked_at)?;
-        let mut settings = recipe::attach(scenario, &draft)?;
-        Onsets::among(&draft.hosts).add_to(&mut settings);
-        if is_made_whole {
-            settings[WHOLE_FILES] = json!(true);
-        }
+        let settings = Settings {
+            counted: metering::onsets_among(&draft.hosts),
+            whole_files: is_made_whole,
+            ..recipe::attach(scenario, &draft)?
+        };
         if watch(summary.end).is_break() {
             return Err(tidelock_engine::Error::Interrupted.into());
         }

@@ -1,24 +1,21 @@
 //! Which hosts are metered, to learn whether they must be counted (`kernel/src/run/meter.rs`).
 //!
 //! [`Hints`] only spare a run from beginning again, so a wrong one costs time and changes no result.
-//! [`Onsets`] are what a run has found, for replays of one host.
+//! Onsets are what a run has found, for replays of one host.
 
 use std::collections::BTreeMap;
 use std::hash::{BuildHasher, RandomState};
 
-use serde::Deserialize;
 use tidelock_engine::{HostKind, kind_of};
 use tidelock_protocol::Instant;
 use tidelock_protocol::counted::{Metering, Onset};
 use tidelock_protocol::world::World;
-use tidelock_trace::{HostSummary, Manifest};
+use tidelock_trace::HostSummary;
 
 /// Metering slows a host, so a hint is dropped after so many runs in a row in which no such host was counted.
 const MAX_IDLE_RUNS: u32 = 16;
 /// Under `--disturb`, one host in so many is metered throughout.
 const HOSTS_A_DISTURBANCE: u64 = 4;
-/// Where a manifest's settings have the [`Onsets`].
-const ONSETS: &str = "counted";
 
 #[derive(Default)]
 pub struct Hints(BTreeMap<HostKind, Hint>);
@@ -67,27 +64,11 @@ impl Hints {
 }
 
 /// Where each host, by its number, began to be counted.
-pub struct Onsets(BTreeMap<u32, Onset>);
+pub fn onsets_among(hosts: &[HostSummary]) -> BTreeMap<u32, Onset> {
+    (0..).zip(hosts).filter_map(|(id, host)| Some((id, host.counted.as_ref()?.onset))).collect()
+}
 
-impl Onsets {
-    pub fn among(hosts: &[HostSummary]) -> Self {
-        let onsets =
-            (0..).zip(hosts).filter_map(|(id, host)| Some((id, host.counted.as_ref()?.onset)));
-        Self(onsets.collect())
-    }
-
-    pub fn of(manifest: &Manifest) -> Self {
-        Self(BTreeMap::deserialize(&manifest.settings[ONSETS]).unwrap_or_default())
-    }
-
-    pub fn add_to(&self, settings: &mut serde_json::Value) {
-        if !self.0.is_empty() {
-            settings[ONSETS] = serde_json::json!(self.0);
-        }
-    }
-
-    /// The table of `world`, in which no host has to find its onset.
-    pub fn mark(&self, world: World<'_>) -> Vec<u8> {
-        world.with_plans(|host, plan| plan.metering = Metering::Known(self.0.get(&host.0).copied()))
-    }
+/// The table of `world`, in which no host has to find its onset.
+pub fn with_onsets(world: World<'_>, onsets: &BTreeMap<u32, Onset>) -> Vec<u8> {
+    world.with_plans(|host, plan| plan.metering = Metering::Known(onsets.get(&host.0).copied()))
 }

@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 use indicatif::ProgressBar;
 use tidelock_inputs::Error::Unrecorded;
 use tidelock_inputs::Source;
-use tidelock_runner::{Attempt, Finished, Options, Recipe, has_whole_files, source_of};
+use tidelock_runner::{Attempt, Finished, Options, Recipe, source_of};
 use tidelock_scenario::{Scenario, Variant};
 use tidelock_shrink::Launcher;
 use tidelock_trace::{Durability, FORMAT, Failure, Manifest, Run};
@@ -211,7 +211,8 @@ fn run_variant(
     let others = source_of(&recipe.scenario)
         .map(|all| if checkers.allow_checkers { all } else { all.only_installed(installed) });
     let source = others.into_iter().fold(pinned, Source::or);
-    let options = Options { stores_whole_files: has_whole_files(original.manifest()), ..options };
+    let options =
+        Options { stores_whole_files: original.manifest().settings.whole_files, ..options };
     let ended = Attempt::new(&scenario, scenario.seed(), source).map(|attempt| {
         let end = attempt.resolved().world().stop_time();
         attempt::watched(end, |watch| Ok(attempt.run(out, options, watch)))

@@ -11,6 +11,7 @@ pub mod layout;
 mod lines;
 mod manifest;
 mod read;
+mod settings;
 pub mod show;
 pub mod summary;
 mod verify;
@@ -27,6 +28,7 @@ pub use read::{
     AddressPattern, Connection, Cursor, Downlink, Entry, Filter, Journey, Run, Streams,
     stored_bytes,
 };
+pub use settings::Settings;
 pub use summary::{Counted, HostSummary};
 pub use tidelock_protocol::record::Counts;
 pub use verify::{Problem, Verification, verify};

@@ -17,7 +17,7 @@ use walkdir::{DirEntry, WalkDir};
 use crate::error::IoContext;
 use crate::formats::{PLAIN_FORMAT, is_known};
 use crate::layout::{self, MANIFEST};
-use crate::{Digest, Error, FileHasher, Result};
+use crate::{Digest, Error, FileHasher, Result, Settings};
 
 /// How much of a folder is hashed byte by byte, however little room it takes.
 const HASHED_FLOOR_BYTES: u64 = 16 << 30;
@@ -44,8 +44,8 @@ pub struct Manifest {
     /// When the run ended, in virtual time.
     pub ended_ns: Instant,
     pub payloads: bool,
-    /// Whatever else its maker needs to run it again.
-    pub settings: serde_json::Value,
+    #[serde(serialize_with = "Settings::in_order")]
+    pub settings: Settings,
     /// What the guests read from outside.
     pub inputs: serde_json::Value,
     pub hosts: Vec<HostDigest>,
@@ -183,11 +183,8 @@ fn seal(body: &[u8]) -> String {
 }
 
 impl Manifest {
-    /// The setting that marks a replay of one host. The others have no records in it.
-    pub const ONLY_HOST: &str = "only_host";
-
     pub fn only_host(&self) -> Option<&str> {
-        self.settings.get(Self::ONLY_HOST)?.as_str()
+        self.settings.only_host.as_deref()
     }
 
     pub(crate) fn file_name(&self) -> &'static str {

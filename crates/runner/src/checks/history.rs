@@ -26,8 +26,11 @@ pub fn read<'a>(
 ) -> tidelock_trace::Result<std::result::Result<History, Anomaly>> {
     let mut printed = Vec::new();
     for (host, records) in hosts {
-        let (mut lines, relays) = lines_of(host, records)?;
-        if let Some((at, how)) = relays.first_stray().filter(|_| format >= FORMAT_WITH_STRAYS) {
+        let (mut lines, mut relays) = lines_of(host, records)?;
+        if format < FORMAT_WITH_STRAYS {
+            relays.forget_strays();
+        }
+        if let Some((at, how)) = relays.first_stray() {
             let text = format!(
                 "the time of a line of the history is unknown: {how}; have clients print to stdout, or list the file in `logs`"
             );

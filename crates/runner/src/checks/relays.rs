@@ -117,6 +117,12 @@ impl Relays {
         self.first_stray.clone().into_iter().chain(spill).min()
     }
 
+    /// Leaves only the lines that a relay has printed.
+    pub fn forget_strays(&mut self) {
+        (self.first_stray, self.spills) = Default::default();
+        self.pipes.retain(|_, pipe| pipe.outlets != [None; 2]);
+    }
+
     /// Where a `line` began, if its `writer` has only copied it to that `place`.
     fn origins(&mut self, writer: u32, place: Place, line: &[u8]) -> BTreeSet<PipeId> {
         let Some(reader) = self.readers.get_mut(&writer) else { return BTreeSet::new() };

@@ -18,19 +18,12 @@ use rustix::fs::inotify::{self, CreateFlags, ReadFlags, WatchFlags};
 use rustix::io::Errno;
 use tidelock_inputs::{Fact, Inputs, Name};
 use tidelock_protocol::world::World;
-use tidelock_trace::{Draft, Manifest, UnreadFile, layout};
+use tidelock_trace::{Draft, UnreadFile, layout};
 
 use crate::{Error, Result};
 
-/// The setting of a run that had such files, and whose `hosts/` has them whole. A replay must do likewise.
-pub const WHOLE_FILES: &str = "whole_files";
-
 /// A piece of zeros of this size stays a hole.
 const PIECE_BYTES: usize = 64 << 10;
-
-pub fn has_whole_files(manifest: &Manifest) -> bool {
-    manifest.settings.get(WHOLE_FILES).is_some()
-}
 
 /// Completes the files in the draft's `hosts/`, and adds what that takes to the run's inputs. One stays
 /// as it is if its input can't be had. Returns whether any was unread.

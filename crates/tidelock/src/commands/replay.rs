@@ -4,7 +4,7 @@ use std::path::PathBuf;
 use tidelock_inputs::Error::Unrecorded;
 use tidelock_inputs::Listing;
 use tidelock_kernel::syscall::signature;
-use tidelock_runner::{Attempt, Error, Options, Original, Recipe, false_claim, has_whole_files};
+use tidelock_runner::{Attempt, Error, Options, Original, Recipe, false_claim};
 use tidelock_trace::{Detail, Durability, Manifest, Run, layout};
 use tidelock_untrusted::Escaped;
 
@@ -122,7 +122,7 @@ impl Replay {
         // What was too large to store the first time is stored now only if the user asks.
         let is_digest_only = original.manifest().digest_only && self.out.is_none();
         let detail = if is_digest_only { Detail::DigestOnly } else { Detail::Full };
-        let stores_whole_files = has_whole_files(original.manifest());
+        let stores_whole_files = original.manifest().settings.whole_files;
         let options =
             Options { detail, stores_whole_files, ..self.run_options.options(durability) };
         let ended = attempt::watched(attempt.resolved().world().stop_time(), |watch| {

@@ -37,7 +37,7 @@ pub struct Publication {
     pub caveats: Vec<String>,
     pub ended: Instant,
     pub payloads: bool,
-    pub settings: serde_json::Value,
+    pub settings: crate::Settings,
     pub inputs: serde_json::Value,
     /// For `stats.json`, which gets the [`Counts`] too.
     pub stats: serde_json::Map<String, serde_json::Value>,

@@ -1,0 +1,41 @@
+//! How a run was made, beyond its seed, its attachments and its inputs.
+
+use std::collections::BTreeMap;
+use std::ops::Not;
+use std::path::PathBuf;
+
+use serde::{Deserialize, Serialize, Serializer};
+use tidelock_protocol::counted::Onset;
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Settings {
+    /// Where the scenario was. Its programs are looked for relative to that.
+    pub scenario: PathBuf,
+    /// By the names that the scenario gives them. Each is attached under its place in this list.
+    pub side_files: Vec<String>,
+    /// There was chaos from the start, even if the scenario asks for none.
+    #[serde(default, skip_serializing_if = "Not::not")]
+    pub chaos: bool,
+    /// Each is `TIME:SEED` or `TIME:calm`.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub branches: Vec<String>,
+    /// Where each host, by its number, began to be counted.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub counted: BTreeMap<u32, Onset>,
+    /// `hosts/` has the old bytes that no guest read. A replay must store them too.
+    #[serde(default, skip_serializing_if = "Not::not")]
+    pub whole_files: bool,
+    /// Given in a replay of one host. The others have no records in it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub only_host: Option<String>,
+    /// What only an earlier release acts on. It is kept so that the manifest gives its own bytes again.
+    #[serde(flatten)]
+    pub retired: BTreeMap<String, serde_json::Value>,
+}
+
+impl Settings {
+    /// Writes the keys in alphabetical order, the retired ones among them, as every format has them.
+    pub(crate) fn in_order<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        serde_json::to_value(self).map_err(serde::ser::Error::custom)?.serialize(serializer)
+    }
+}

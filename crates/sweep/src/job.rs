@@ -29,7 +29,8 @@ pub struct Order {
     pub terms: Terms,
 }
 
-/// How an order is to be carried out, and what that asks of a worker.
+/// How an order is to be carried out, and what that asks of a worker. Ledgers hold this as JSON, so a
+/// new field needs a default.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Terms {
     /// Whose share of a fleet it takes.
@@ -183,4 +184,20 @@ fn the_sample_has_its_size_in_every_range() {
         assert!((8..=12).contains(&sampled(1.0, first)));
         assert_eq!((sampled(0.0, first), sampled(100.0, first)), (0, 1000));
     }
+}
+
+#[test]
+fn the_terms_of_a_stored_order_are_still_read() {
+    let stored = r#"{"user":"ann","policy":{"keeps_passing":true,"rerun_percent":1.0,
+        "lease":{"secs":10,"nanos":0},"notes_moments":false},"build":{"version":"1","binary":null},
+        "has_checkers":false,"memory_bytes":0,"job_runs":null}"#;
+    let terms = serde_json::from_str(stored).unwrap();
+    let mut order = Order { id: OrderId::random(), seeds: vec![(1, 9)], runs: Vec::new(), terms };
+    let read_back = |order: &Order| match order.to_body() {
+        Body::Order(fact) => Order::of_fact(&fact),
+        _ => unreachable!(),
+    };
+    assert_eq!(read_back(&order).as_ref(), Some(&order));
+    order.seeds = vec![(0, u64::MAX)];
+    assert_eq!(read_back(&order), None);
 }

@@ -2,6 +2,8 @@
 //!
 //! A worker's [`Call`] tells its whole state. So a call may be lost or repeated, and a dispatcher
 //! that has just been elected knows after one call all that it needs of that worker.
+//!
+//! Keepers, workers and deputies may be of different versions, so a new field needs a default.
 
 use std::collections::BTreeSet;
 use std::time::Duration;

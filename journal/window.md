@@ -1,5 +1,7 @@
 # The window
 
+The window is now sized by the [dispatcher](jobs.md), for all sweeps at once. The controller is the one below; standby, permits and NATS are gone.
+
 **The problem.** With [patient clients that rest](store.md#on-real-machines), 1,012 workers still got only 66% of a store's best rate in their first half
 minute, and the slowest 1% of waits were 55 s when a server failed. On one machine, 600 workers made 611 seeds in a minute and 12 made 1,345.
 

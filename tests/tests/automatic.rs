@@ -133,6 +133,14 @@ fn a_computation_with_nobody_to_wait_for_stays_native() {
     let said = bench.run(&alone("sh", &format!("-c '{script}'")), "run", "").expect(0).stderr;
     assert!(!said.contains(COUNTED) && !said.contains(BEGAN_AGAIN), "{said}");
     assert_eq!(bench.output("run", "host", "stdout"), "done at 0 ms\n");
+    let timed =
+        "import time; start = time.time(); sum(range(150_000_000)); print(time.time() - start)";
+    for (name, program) in
+        [("bare", "-BSc 'sum(range(150_000_000))'".into()), ("timed", format!("-c '{timed}'"))]
+    {
+        let said = bench.run(&alone("python3", &program), name, "").expect(0).stderr;
+        assert!(!said.contains(COUNTED) && !said.contains(BEGAN_AGAIN), "{name}: {said}");
+    }
 }
 
 #[test]

@@ -35,6 +35,9 @@ pub const CLOCK_READ_COST: Span = Span::from_nanos(50);
 /// This many reads of the clock after any progress have no jitter. jitterentropy gives up after 30
 /// equal intervals.
 const STEADY_CLOCK_READS: u32 = 16;
+/// A thread that reads the clock more often than this, and moves no new data, is watching it. Python's start reads
+/// it some dozens of times, for locks.
+const MAX_STRAY_READS: u32 = 256;
 const MAX_JITTER_NS: u64 = 31;
 /// So many of a thread's reads with jitter are never taken for spinning. AWS-LC starts with 67,000.
 const CHEAP_JITTERED_READS: u32 = 1 << 17;
@@ -195,7 +198,7 @@ impl CallPricing {
 
     /// Whether it has just read the clock three times from one frame, or many times since it last moved new data.
     pub fn is_timing_itself(&self) -> bool {
-        self.reads_in_row() > 2 || self.clock_reads_without_data > STEADY_CLOCK_READS
+        self.reads_in_row() > 2 || self.clock_reads_without_data > MAX_STRAY_READS
     }
 
     /// It reads the clock with this stack pointer. Returns [`Self::reads_in_row`].

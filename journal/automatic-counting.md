@@ -27,4 +27,28 @@ doubling its work between reads of the clock. Work that has nobody to wait for i
 - **A calibration has run away by the time that it is counted.** One that extrapolates has set itself 3 × 10⁸ `pause`s, which at 128 units each took 19 s at 2 GHz. They now weigh 1 until its next call.
 - **.NET passed, in 51 s of CPU time.** Its check of `sched_getcpu` doubles a count until 1 µs has passed, and then uses that count again, for a call that is twenty times dearer: 40 simulated seconds. Recognising the doubling made it 13 s, and needs no real time.
   Counting from the process's start would be exact. But a branch would then need its trunk's future, and a hundred hosts that start in turn would begin the run again a hundred times.
-- **Two reads of the clock from one frame** were taken for a calibration. Python's start makes those, so it is three.
+- **Python's start looked like watching the clock,** which it reads for its locks. I first blamed the test for reads in a row. It was the limit of 16 reads without new data, which is now 256.
+
+## Cost
+
+CPU seconds on an AMD EPYC with a load average of about 50, each from one run unless a range is given.
+
+| with no setting | now | before |
+|---|---|---|
+| a spinner in Python, Go, Node.js and Java, start included | 2.2, 2.5, 2.8, 2.7 | no result |
+| MongoDB 8.3, three members, 22 simulated seconds | 10.5 | no result |
+| .NET 10, three hosts, all of which come to be counted | 11.2, and 5.2 with `execution: counted` | no result |
+| a Python poller, for a simulated hour | 52 | 73 |
+
+A spinner whose instructions are slow takes longer to reach the limit. One in Node.js that multiplies took 8.5 s in all, in a less optimised build.
+
+Against `77cac5d`, with both builds on one core at once:
+
+| example | `auto` | `execution: native` |
+|---|---|---|
+| etcd | 1.03 to 1.05 | |
+| Node.js | 1.04 to 1.06 | |
+| Java | 1.17 to 1.20 | 1.02 to 1.03 |
+
+**Java pays for being suspected.** Its compiler threads work for 20 to 550 ms between two reads of new data, so the example's four JVMs are metered 131 times, for a third of their time. None comes near the limit.
+Suspecting after ten ticks would spare about a third of that, by the lengths of those stretches. But the limit would have to rise by 40% for as few runs to begin again, and every decision would cost 30% more. That wasn't built.

@@ -105,6 +105,7 @@ fn a_daemon_fails_the_run_by_any_failure_of_its_own() {
         ("sh -c 'sleep 2; kill -KILL $$' &", "", End),
         ("sleep 99 & sleep 1; kill $!", "", Passed),
         ("(trap 'exit 143' TERM; while sleep 0.5; do :; done) & sleep 1; kill $!", "", Passed),
+        ("sleep 99 & sleep 1; kill -USR1 $!", "", Passed),
         ("sleep 99 &", "shutdown_time: 5s", Passed),
         ("(trap 'exit 3' TERM; while sleep 1; do :; done) &", "shutdown_time: 5s", End),
     ];

@@ -48,6 +48,25 @@ fn an_exit_is_excused_only_if_its_last_second_names_the_error() {
 }
 
 #[test]
+fn a_fault_that_holds_a_process_up_between_its_last_words_and_its_exit_does_not_silence_it() {
+    let holds = [
+        "do: pause, at: 300ms, for: 5s",
+        "do: kill, signal: SIGSTOP, at: 300ms, for: 5s",
+        "do: stall, before_call: exit_group, for: 5s",
+    ];
+    let places = ["sys.stdout", "open('/dev/shm/log', 'w')"];
+    check(holds.into_iter().flat_map(|hold| places.map(|place| (hold, place))).flat_map(|(hold, place)| {
+        [("0.5", Passed), ("1.5", End)].map(|(seconds, expected)| {
+            let answer = format!(
+                "print(error, file={place}, flush=True); [time.sleep({seconds} / 50) for _ in range(50)]; os._exit(1)"
+            );
+            let faults = FULL_DISK.replace(']', &format!(", {{ {hold} }}]"));
+            (format!("{hold}: {answer}"), python(&answering(&answer), RUNS_ON, &faults), expected)
+        })
+    }));
+}
+
+#[test]
 fn a_line_that_the_full_disk_refuses_names_the_error_all_the_same() {
     let script = "log = open('log', 'wb', 0); time.sleep(2)\ntry: open('journal', 'w')\n\
                   except OSError as error:\n try: log.write(f'{error}\\n'.encode())\n finally: os._exit(1)";

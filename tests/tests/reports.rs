@@ -31,9 +31,7 @@ fn built(build: &str) -> Bench {
 fn check(build: &str, cases: &[(&str, &[&str])]) {
     let (bench, mut wrong) = (built(build), Vec::new());
     for (command, expected) in cases {
-        // Erlang's resolver ends its own helper by a signal.
-        let scenario = allowing("{ program: inet_gethost, signal: SIGUSR1 }");
-        let ended = run(&bench, &scenario, &format!("cd /scenario; {command}"));
+        let ended = run(&bench, SCENARIO, &format!("cd /scenario; {command}"));
         let manifest = bench.json(".tidelock-run/manifest.json");
         let failures = manifest["failures"].as_array().cloned().unwrap_or_default();
         let found =

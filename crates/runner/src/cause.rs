@@ -6,6 +6,7 @@ use std::sync::LazyLock;
 use regex::{Regex, RegexSet};
 use tidelock_protocol::Span;
 use tidelock_protocol::record::{FAULTED_HERE, HISTORY_PREFIX, Status};
+use tidelock_protocol::world::lifecycle::LAST_WORDS_SPAN;
 use tidelock_scenario::without_numbers;
 use tidelock_trace::summary::End;
 
@@ -47,8 +48,9 @@ pub fn fatal_line<'a>(last_words: &'a [Said], process: u32, end: &End) -> Option
     // The others of a service go on when one of them aborts.
     let lines = last_words.iter().rev().filter(|said| !is_abort || said.process == process);
     let lines = Vec::from_iter(lines.filter(|said| is_prose(&said.text)).take(LAST_LINES));
+    let unheld_end = end.at.min(end.last_second + LAST_WORDS_SPAN);
     let (recent, older) =
-        lines.split_at(lines.partition_point(|said| end.at <= said.at + LAST_MOMENT));
+        lines.split_at(lines.partition_point(|said| unheld_end <= said.at + LAST_MOMENT));
     let alarming = |lines: &[&'a Said]| {
         ALARM.iter().find_map(|words| lines.iter().copied().find(|said| words.is_match(&said.text)))
     };
@@ -66,7 +68,7 @@ fn is_prose(line: &str) -> bool {
 pub fn without_stamp(line: &str) -> &str {
     static STAMP: LazyLock<Regex> = LazyLock::new(|| {
         let names =
-            "Jan|Feb|Mar|Apr|May|Jun|Jul|Aug|Sep|Oct|Nov|Dec|Mon|Tue|Wed|Thu|Fri|Sat|Sun|UTC";
+            "Jan|Feb|Mar|Apr|May|Jun|Jul|Aug|Sep|Oct|Nov|Dec|Mon|Tue|Wed|Thu|Fri|Sat|Sun|UTC|GMT";
         let stamp = format!(r"^\s*(?:(?:[\[<(]?[A-Z]?\d[!-~]{{0,32}}|\[?(?:{names})|[-#*|])\s+)*");
         Regex::new(&stamp).expect("valid")
     });

@@ -3,10 +3,9 @@
 
 use std::collections::BTreeMap;
 
+use tidelock_protocol::world::lifecycle::LAST_WORDS_SPAN;
 use tidelock_protocol::{HostId, Instant};
 use tidelock_trace::{Failure, HostSummary};
-
-use crate::contract::LAST_SECOND;
 
 pub struct Finding {
     pub failure: Failure,
@@ -61,7 +60,7 @@ pub fn fold(mut findings: Vec<Finding>, hosts: &[HostSummary]) -> Vec<Failure> {
         let own = finding.service.and_then(|service| latest_of_service.insert(service, place));
         let own = own.filter(|&earlier| {
             finding.symptom == Symptom::Wait
-                || finding.time() <= findings[earlier].time() + LAST_SECOND
+                || finding.time() <= findings[earlier].time() + LAST_WORDS_SPAN
         });
         let missed = || outages.iter().copied().find(|&at| finding.misses(&findings[at], hosts));
         let first = own.or_else(missed).map(|cause| {

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use tidelock_protocol::Instant;
-use tidelock_protocol::record::{Event, Record, Status, Stream};
+use tidelock_protocol::record::{Action, Event, Record, Status, Stream};
 use tidelock_protocol::world::lifecycle::LAST_WORDS_SPAN;
 use tidelock_scenario::reports::{Reading, ReportKind};
 use tidelock_trace::{Cursor, Lines};
@@ -75,6 +75,8 @@ struct Reader {
     /// The pieces so far of one that goes on.
     passage: Vec<(Instant, Vec<u8>)>,
     latest_reports: VecDeque<Report>,
+    /// When the last second of the next end began, if faults have stretched it.
+    held_second: Option<Instant>,
     last_words: BTreeMap<(u32, Instant), Vec<Said>>,
 }
 
@@ -133,6 +135,9 @@ impl Reader {
                 }
             }
             Event::ProcessEnded { status: Status::Running, .. } => {}
+            Event::Supervised { action: Action::LastSecondBegan(began), .. } => {
+                self.held_second = Some(began)
+            }
             Event::ProcessEnded { process, status, .. } => self.end(process, at, status),
             _ => {}
         }
@@ -143,11 +148,10 @@ impl Reader {
         let tail = self.tails.entry((planned, stream)).or_default();
         // A host has set its own limits to what it tells of.
         let is_full = |tail: &Tail| stream.is_some() && tail.bytes > TAIL_BYTES;
-        while let Some((written, _, old)) = tail.writes.front()
-            && (*written + LAST_WORDS_SPAN < at || is_full(tail))
+        while is_full(tail)
+            && let Some((.., old)) = tail.writes.pop_front()
         {
             tail.bytes -= old.len();
-            tail.writes.pop_front();
         }
         tail.bytes += bytes.len();
         tail.writes.push_back((at, writer, bytes));
@@ -177,14 +181,21 @@ impl Reader {
             });
         }
         let Process { planned, parent, .. } = self.process(id);
+        let usual = Instant::from_nanos(at.as_nanos().saturating_sub(LAST_WORDS_SPAN.as_nanos()));
+        let since = self.held_second.take().unwrap_or(usual);
         if status.is_crash() || !self.process(parent).is_alive {
-            self.last_words.insert((id, at), self.last_words_of(planned, at));
+            for (_, tail) in self.tails.iter_mut().filter(|((service, _), _)| *service == planned) {
+                while let Some((.., old)) = tail.writes.pop_front_if(|write| write.0 < since) {
+                    tail.bytes -= old.len();
+                }
+            }
+            self.last_words.insert((id, at), self.last_words_of(planned, since));
         }
         self.processes.entry(id).and_modify(|process| process.is_alive = false);
     }
 
-    fn last_words_of(&self, planned: Option<u32>, end: Instant) -> Vec<Said> {
-        let is_recent = |at: Instant| end <= at + LAST_WORDS_SPAN;
+    fn last_words_of(&self, planned: Option<u32>, since: Instant) -> Vec<Said> {
+        let is_recent = |at: Instant| since <= at;
         let (mut cutter, mut lines) = (Lines::default(), Vec::new());
         for ((_, stream), tail) in self.tails.iter().filter(|((service, _), _)| *service == planned)
         {

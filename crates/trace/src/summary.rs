@@ -7,6 +7,7 @@ use tidelock_protocol::counted::Onset;
 use tidelock_protocol::notice::{EndReason, Notice};
 use tidelock_protocol::record::{Action, Arguments, Counts, Dropped, Event, Record, State, Status};
 use tidelock_protocol::world::HostFault;
+use tidelock_protocol::world::lifecycle::LAST_WORDS_SPAN;
 use tidelock_protocol::world::strike::Strike;
 use tidelock_protocol::{HostId, Instant};
 
@@ -74,6 +75,8 @@ pub struct Process {
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct End {
     pub at: Instant,
+    /// When its last second began. Time in which a fault held its service up doesn't count towards that.
+    pub last_second: Instant,
     pub status: Status,
     /// The file name of the program that the process ran last.
     pub program: String,
@@ -173,7 +176,11 @@ impl HostSummary {
             }
             Action::MayRepeatSign => latest.into_iter().for_each(|it| it.may_repeat_sign = true),
             Action::TakesOver => latest.into_iter().for_each(|it| it.leader = id),
-            Action::EndedByFault | Action::GaveUp | Action::FailsUnseen | Action::WillRestart => {
+            Action::EndedByFault
+            | Action::GaveUp
+            | Action::FailsUnseen
+            | Action::WillRestart
+            | Action::LastSecondBegan(_) => {
                 self.remarks.push((id, action));
             }
             Action::LeavesDaemons(_) => {}
@@ -210,7 +217,20 @@ impl HostSummary {
         let excuse = has(Action::EndedByFault).then_some(Excuse::Fault);
         let excuse = excuse.or(has(Action::GaveUp).then_some(Excuse::GaveUp));
         let (is_restarted, is_daemon) = (has(Action::WillRestart), has(Action::FailsUnseen));
-        let end = End { at, status, program, backtrace: backtrace.into(), excuse, is_restarted };
+        let usual = Instant::from_nanos(at.as_nanos().saturating_sub(LAST_WORDS_SPAN.as_nanos()));
+        let last_second = remarks.iter().fold(usual, |began, remark| match *remark {
+            (process, Action::LastSecondBegan(earlier)) if process == id => earlier.min(began),
+            _ => began,
+        });
+        let end = End {
+            at,
+            last_second,
+            status,
+            program,
+            backtrace: backtrace.into(),
+            excuse,
+            is_restarted,
+        };
         if let Some(process) = self.living(id) {
             process.end = Some(end);
         } else if status.is_crash() || is_daemon || excuse == Some(Excuse::GaveUp) {

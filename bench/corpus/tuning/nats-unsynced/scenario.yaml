@@ -3,6 +3,7 @@ hosts:
   node:
     count: 3
     latency: 1ms..10ms
+    allow: [{ exit: 1, says: not writable, after: disk_error }]
     processes:
       - path: ./nats-server
         args: -c /scenario/nats.conf

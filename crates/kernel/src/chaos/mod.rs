@@ -77,6 +77,7 @@ fn strike(kernel: &mut Kernel, at: Instant, strike: Strike) {
     match strike.fault {
         HostFault::Stall => {
             record(kernel, strike);
+            supervisor::note_stall(kernel, until);
             stall(kernel, until);
         }
         HostFault::Starve => {

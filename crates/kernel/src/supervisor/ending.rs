@@ -9,9 +9,20 @@ use crate::filesystem::disk;
 use crate::prelude::*;
 use crate::signal::Signal;
 
-/// A process that `SIGTERM` or the like ends this soon after its parent has gone with that, as after a
+/// A process that one of the [`ORDERS`] ends this soon after its parent has gone with that, as after a
 /// script's `kill $!` or by `PR_SET_PDEATHSIG`. It has never been a daemon.
 const GOES_WITH_PARENT: Span = Span::from_secs(1);
+
+/// The signals with which one process ends another.
+const ORDERS: [Signal; 7] = [
+    Signal::SIGHUP,
+    Signal::SIGINT,
+    Signal::SIGQUIT,
+    Signal::SIGKILL,
+    Signal::SIGUSR1,
+    Signal::SIGUSR2,
+    Signal::SIGTERM,
+];
 
 /// An error that a fault of the disk has given to a call.
 #[derive(Clone, Copy)]
@@ -120,9 +131,7 @@ fn fails_unseen(kernel: &Kernel, place: u32, pid: Pid, status: Status) -> bool {
     let is_orphan = kernel.tasks.process(pid).is_some_and(|process| process.parent == Pid::INIT);
     let dies_of =
         |signal: u8| [Status::Signalled(signal), Status::Exited(128 + signal)].contains(&status);
-    let is_told_to = [Signal::SIGHUP, Signal::SIGINT, Signal::SIGKILL, Signal::SIGTERM]
-        .into_iter()
-        .any(|signal| dies_of(signal.number()));
+    let is_told_to = ORDERS.into_iter().any(|signal| dies_of(signal.number()));
     // What is left of a service that is down may well fail for want of the rest.
     let is_left_over = match plan.shutdown.filter(|_| service.is_shut_down) {
         Some(shutdown) => !service.start.stopping.contains(&pid) || dies_of(shutdown.signal),

@@ -12,6 +12,7 @@
 mod barrier;
 mod ending;
 mod faults;
+mod holds;
 pub mod installation;
 mod lines;
 mod notice;
@@ -138,6 +139,12 @@ pub fn note_disk_error(kernel: &mut Kernel, fault: DiskFault) {
         [HostFault::Disk(fault), HostFault::Repair].map(|it| kernel.supervisor.faults.until(it));
     let fault_ends = ends.into_iter().flatten().fold(at, Instant::max);
     service::service(kernel, place).start.disk_error = Some(ending::DiskError { at, fault_ends });
+}
+
+/// A fault keeps the calling thread from running `until` then.
+pub fn note_stall(kernel: &mut Kernel, until: Instant) {
+    let (now, place) = (kernel.now, kernel.process().origin);
+    service::service(kernel, place).start.holds.add(now..until, now);
 }
 
 /// The places in the plan of the processes whose code can run.

@@ -9,6 +9,7 @@ use tidelock_protocol::world::lifecycle::Runs;
 use tidelock_protocol::world::{HostFault, ProcessPlan};
 
 use super::ending::{self, DiskError};
+use super::holds::Holds;
 use super::readiness::{self, Progress};
 use super::state;
 use crate::prelude::*;
@@ -38,6 +39,8 @@ pub struct Start {
     stopped_until: Instant,
     /// Since when a pause or such a kill has kept it from running.
     pub frozen_since: Option<Instant>,
+    /// When it was frozen before, or had a thread stalled.
+    pub holds: Holds,
     /// The signals that faults have sent to it.
     pub strikes: Vec<Strike>,
     /// The processes that were sent them. There are several if it has left several daemons.
@@ -332,6 +335,7 @@ fn follow_freezes(kernel: &mut Kernel, place: u32) {
     if start.frozen_since.is_some() != is_frozen
         && let Some(since) = core::mem::replace(&mut start.frozen_since, is_frozen.then_some(now))
     {
+        start.holds.add(since..now, now);
         let open = start.strikes.iter_mut().filter(|strike| strike.deadline >= since);
         open.for_each(|strike| strike.deadline += now - since.max(strike.sent));
     }

@@ -5,6 +5,8 @@ use core::fmt;
 
 use serde::{Deserialize, Serialize};
 
+use crate::Instant;
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Action {
     /// The service is in this state until it enters another.
@@ -25,6 +27,8 @@ pub enum Action {
     MayRepeatSign,
     /// The process that the scenario started ends as expected, or a daemon ends, and so many run on.
     LeavesDaemons(u32),
+    /// The process ends next. Faults have held its service up, so its last second began as early as this.
+    LastSecondBegan(Instant),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -105,6 +109,9 @@ impl fmt::Display for Action {
             Self::LeavesDaemons(0) => "leaves no daemon",
             Self::LeavesDaemons(1) => "leaves a daemon",
             Self::LeavesDaemons(count) => return write!(f, "leaves {count} daemons"),
+            Self::LastSecondBegan(at) => {
+                return write!(f, "was held up, so its last second began at {at}");
+            }
             Self::WillRestart => "will be restarted",
         })
     }

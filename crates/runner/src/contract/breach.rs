@@ -8,7 +8,7 @@ use tidelock_protocol::record::Status;
 use tidelock_scenario::{Allow, EndFacts, FinalState, ReportFacts};
 use tidelock_trace::Failure;
 
-use super::{Contract, Ending, LAST_SECOND, Role};
+use super::{Contract, Ending, Role};
 use crate::cause::{self, LAST_MOMENT};
 use crate::checks::excerpt;
 use crate::endings::wrong_state;
@@ -77,7 +77,7 @@ fn take_dying_reports<'a>(
     let end = ending.end;
     let is_last_word = |report: &Report| {
         report.planned == ending.place
-            && (report.at..=report.at + LAST_SECOND).contains(&end.at)
+            && (end.last_second..=end.at).contains(&report.at)
             && (report.process == ending.id || matches!(end.status, Status::Exited(_)))
     };
     let Some(last) = reports.iter().map(|bad| bad.report).rfind(|report| is_last_word(report))

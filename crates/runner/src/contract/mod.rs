@@ -8,10 +8,10 @@ use std::collections::BTreeMap;
 use std::sync::LazyLock;
 
 use regex::Regex;
+use tidelock_protocol::HostId;
 use tidelock_protocol::record::Status;
 use tidelock_protocol::world::lifecycle::GRACE_AFTER_DISK_ERROR;
 use tidelock_protocol::world::{HostPlan, ProcessPlan};
-use tidelock_protocol::{HostId, Span};
 use tidelock_scenario::{Allowance, EndFacts, ReportFacts};
 use tidelock_trace::summary::{End, Excuse};
 use tidelock_trace::{Draft, HostSummary};
@@ -22,9 +22,6 @@ use crate::controls::SoundDisk;
 use crate::findings::Finding;
 use crate::service::Service;
 use crate::transcript::{Report, Transcript};
-
-/// What a service writes for this long before a process ends counts as that one's last words.
-pub const LAST_SECOND: Span = Span::from_secs(1);
 
 /// How C libraries, runtimes and databases name `ENOSPC`, `EIO` and the short write of a full disk.
 const DISK_ERRORS: &str = concat!(
@@ -261,8 +258,8 @@ impl<'a> Conduct<'a> {
     fn ends_soon_after(&self, report: &Report) -> impl Iterator<Item = &Ending<'a>> + Clone {
         let later =
             &self.endings[self.endings.partition_point(|ending| ending.end.at < report.at)..];
-        let soon = later.iter().take_while(|ending| ending.end.at <= report.at + LAST_SECOND);
-        soon.filter(|ending| ending.place == report.planned)
+        let own = later.iter().filter(|ending| ending.place == report.planned);
+        own.filter(|ending| ending.end.last_second <= report.at)
     }
 }
 

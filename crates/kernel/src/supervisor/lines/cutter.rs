@@ -3,7 +3,6 @@
 use core::ops::Range;
 
 use memchr::arch::all::memchr::One;
-use tidelock_protocol::world::lifecycle::LAST_WORDS_SPAN;
 
 use crate::prelude::*;
 
@@ -48,19 +47,19 @@ impl Cutter {
     }
 
     /// Shows `look` the end of the stream, and where in that the lines are that `bytes` complete. Only
-    /// bytes that come with a `time` can become last words.
+    /// bytes that come with a `time` can become last words. Beside that is the time before which none can now.
     pub fn add(
         &mut self,
         mut bytes: &[u8],
-        time: Option<Instant>,
+        time: Option<(Instant, Instant)>,
         mut look: impl FnMut(&[u8], Range<usize>),
     ) {
         self.trim(if time.is_some() { LAST_WORDS_BYTES } else { CONTEXT_BYTES });
-        if let Some(now) = time {
+        if let Some((now, since)) = time {
             let offset = self.dropped_bytes + self.line_start;
             self.times.pop_back_if(|(latest, _)| *latest == offset);
             self.times.push_back((offset, now));
-            while self.times.pop_front_if(|(_, at)| *at + LAST_WORDS_SPAN < now).is_some() {}
+            while self.times.pop_front_if(|(_, at)| *at < since).is_some() {}
         }
         while let Some(piece) = bytes.split_off(..self.room().min(bytes.len()))
             && !piece.is_empty()
@@ -96,13 +95,13 @@ impl Cutter {
         (&self.text, self.line_start..self.text.len())
     }
 
-    /// The lines of the last second that have not been taken before, each run of them with its time.
-    pub fn take_last_words(&mut self, now: Instant) -> Vec<(Instant, Vec<u8>)> {
+    /// The lines `since` then that have not been taken before, each run of them with its time.
+    pub fn take_last_words(&mut self, since: Instant) -> Vec<(Instant, Vec<u8>)> {
         let (times, mut end) = (core::mem::take(&mut self.times), self.text.len());
         let (earliest, mut runs) = (end.saturating_sub(LAST_WORDS_BYTES), Vec::new());
         for (offset, at) in times.into_iter().rev() {
             let start = offset.saturating_sub(self.dropped_bytes).max(earliest);
-            if start < end && now <= at + LAST_WORDS_SPAN {
+            if start < end && since <= at {
                 runs.push((at, self.text[start..end].to_vec()));
             }
             end = start;

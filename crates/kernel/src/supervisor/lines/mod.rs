@@ -12,8 +12,8 @@ mod sieve;
 #[cfg(test)]
 mod tests;
 
-use tidelock_protocol::record::{Event, Status, Stream};
-use tidelock_protocol::world::lifecycle::{LineWatch, Meaning};
+use tidelock_protocol::record::{Action, Event, Status, Stream};
+use tidelock_protocol::world::lifecycle::{LAST_WORDS_SPAN, LineWatch, Meaning};
 
 use self::passage::Passage;
 use self::reader::{Finding, Reader, Source, Writer};
@@ -53,7 +53,14 @@ pub fn on_text(kernel: &mut Kernel, destination: Destination, bytes: &[u8]) -> b
 
 fn read(kernel: &mut Kernel, source: Source, bytes: &[u8]) -> bool {
     let service = kernel.process().origin;
-    let writer = Writer { process: kernel.pid(), thread: kernel.tid(), service, at: kernel.now };
+    let second_began = service::view(kernel, service).0.start.holds.last_second_began(kernel.now);
+    let writer = Writer {
+        process: kernel.pid(),
+        thread: kernel.tid(),
+        service,
+        at: kernel.now,
+        second_began,
+    };
     let Kernel { supervisor, world, plan, .. } = kernel;
     let fresh = || Box::new(Reader::new(&world.cues(), &plan.watches, plan.has_history_check));
     let reader = supervisor.lines.reader.get_or_insert_with(fresh);
@@ -100,15 +107,16 @@ pub fn on_thread_end(kernel: &mut Kernel, thread: Tid) {
 /// The caller's process is ending. The verdict may ask what its service has just said, unless this is only
 /// a child's exit, or the success that the scenario expects.
 pub fn on_last_line(kernel: &mut Kernel, status: Status) {
-    let (process, now) = (kernel.pid(), kernel.now);
-    tell(kernel, |reader, watches| reader.end_processes(watches, now, |other| other == process));
+    let (process, place) = (kernel.pid(), kernel.process().origin);
+    let began = service::view(kernel, place).0.start.holds.last_second_began(kernel.now);
+    tell(kernel, |reader, watches| reader.end_processes(watches, began, |other| other == process));
     kernel.supervisor.lines.strays.remove(&process);
-    let (place, is_child) = (kernel.process().origin, kernel.process().parent != Pid::INIT);
+    let is_child = kernel.process().parent != Pid::INIT;
     let (service, plan) = service::view(kernel, place);
     let is_plain =
         status == Status::Exited(0) && plan.expects(status) && service.start.disk_error.is_none();
     if status.is_crash() || !is_child && !is_plain && !super::is_probe(kernel) {
-        record_last_words(kernel, place);
+        record_last_words(kernel, place, began);
     }
 }
 
@@ -117,9 +125,12 @@ pub fn end_all_lines(kernel: &mut Kernel) {
     tell(kernel, |reader, watches| reader.end_processes(watches, Instant::NEVER, |_| true));
 }
 
-fn record_last_words(kernel: &mut Kernel, place: u32) {
+fn record_last_words(kernel: &mut Kernel, place: u32, began: Instant) {
+    if began + LAST_WORDS_SPAN < kernel.now {
+        service::record(kernel, place, Some(kernel.pid()), Action::LastSecondBegan(began));
+    }
     let Some(reader) = &mut kernel.supervisor.lines.reader else { return };
-    for (since, Pid(process), bytes) in reader.take_last_words(place, kernel.now) {
+    for (since, Pid(process), bytes) in reader.take_last_words(place, began) {
         kernel.record_event(Event::Said { process, since, bytes: &bytes });
     }
 }

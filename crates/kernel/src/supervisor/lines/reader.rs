@@ -33,6 +33,8 @@ pub struct Writer {
     /// The place of its service in the plan.
     pub service: u32,
     pub at: Instant,
+    /// What the service has written before this time can no longer be among its last words.
+    pub second_began: Instant,
 }
 
 pub enum Finding {
@@ -173,9 +175,13 @@ impl Reader {
         };
         let flow = self.streams.entry(source).or_insert_with(fresh);
         (flow.latest, flow.is_ended) = (writer, false);
-        flow.cutter.add(bytes, source.has_last_words().then_some(writer.at), |text, range| {
-            self.matcher.read(&Lines { text, range, source, writer, watches });
-        });
+        flow.cutter.add(
+            bytes,
+            source.has_last_words().then_some((writer.at, writer.second_began)),
+            |text, range| {
+                self.matcher.read(&Lines { text, range, source, writer, watches });
+            },
+        );
     }
 
     fn make_room(&mut self, watches: &[LineWatch], now: Instant) {
@@ -200,11 +206,11 @@ impl Reader {
         self.matcher.end_passages(|author, _, _| author == Author::Thread(thread));
     }
 
-    /// The processes that are `over` write no more.
+    /// The processes that are `over` write no more. What they have written `since` that time is kept.
     pub fn end_processes(
         &mut self,
         watches: &[LineWatch],
-        now: Instant,
+        since: Instant,
         is_over: impl Fn(Pid) -> bool,
     ) {
         self.streams.retain(|&source, flow| {
@@ -214,27 +220,29 @@ impl Reader {
             match source {
                 _ if !flow.is_ended => true,
                 Source::Traced(..) => !flow.cutter.unfinished().1.is_empty(),
-                Source::Untraced(..) => now <= flow.latest.at + LAST_WORDS_SPAN,
+                Source::Untraced(..) => since <= flow.latest.at,
             }
         });
         self.matcher.end_passages(|_, _, passage| is_over(passage.process));
     }
 
-    /// What the processes of `service` have written in the last second and the trace lacks, in order of time.
-    pub fn take_last_words(&mut self, service: u32, now: Instant) -> Vec<(Instant, Pid, Vec<u8>)> {
+    /// What the processes of `service` have written `since` then and the trace lacks, in order of time.
+    pub fn take_last_words(
+        &mut self,
+        service: u32,
+        since: Instant,
+    ) -> Vec<(Instant, Pid, Vec<u8>)> {
         let own = self.streams.iter_mut().filter(|(source, flow)| {
-            source.has_last_words()
-                && flow.latest.service == service
-                && now <= flow.latest.at + LAST_WORDS_SPAN
+            source.has_last_words() && flow.latest.service == service && since <= flow.latest.at
         });
         let (mut own, mut words) = (Vec::from_iter(own), Vec::new());
-        own.sort_by_key(|(source, flow)| (source.is_file(), now - flow.latest.at));
+        own.sort_by_key(|(source, flow)| (source.is_file(), core::cmp::Reverse(flow.latest.at)));
         // Neither files nor the standard errors of many processes may crowd out the others.
         let (others, files) = own.into_iter().partition::<Vec<_>, _>(|it| !it.0.is_file());
         for (_, flow) in
             [others, files].into_iter().flat_map(|it| it.into_iter().take(MAX_LAST_STREAMS))
         {
-            let runs = flow.cutter.take_last_words(now).into_iter();
+            let runs = flow.cutter.take_last_words(since).into_iter();
             words.extend(runs.map(|(at, text)| (at, flow.latest.process, text)));
         }
         words.sort_by_key(|(at, ..)| *at);

@@ -14,10 +14,16 @@ const CUES: [Cue<'_>; 3] = [
     Cue { text: "thread ends", begins: true, takes: 2, is_shared: true },
     Cue { text: "Caused by", begins: false, takes: 1, is_shared: false },
 ];
-const WRITER: Writer = Writer { process: Pid(7), thread: Tid(7), service: 0, at: Instant::ZERO };
 const OUTPUT: Source = Source::Traced(WRITER.process, Stream::Stdout);
 const FILE: Source =
     Source::Untraced(WRITER.process, Destination::File { number: 1, is_log: false });
+const WRITER: Writer = Writer {
+    process: Pid(7),
+    thread: Tid(7),
+    service: 0,
+    at: Instant::ZERO,
+    second_began: Instant::ZERO,
+};
 
 /// Matches the lines that have a `!`, which only ever follows `cue`, if there is one.
 fn watch(cue: Option<&str>) -> LineWatch {

@@ -93,9 +93,17 @@ fn take_dying_reports<'a>(
 
 fn describe_end(contract: &Contract<'_>, bad: &BadEnd<'_>, reports: &[BadReport<'_>]) -> Finding {
     let Ending { id, place, role, end } = bad.ending;
-    let fatal_line = cause::fatal_line(bad.last_words, id, end);
     let mut lines = reports.iter().map(|bad| bad.report);
     let reason = lines.clone().find(|report| report.place.is_some()).or(lines.next_back());
+    // A report is followed by a stack, whose lines say less.
+    let quotes_reason = |said: &&Said| {
+        reason.is_some_and(|report| {
+            said.process == report.process && said.text.contains(&report.gist)
+        })
+    };
+    let fatal_line =
+        bad.last_words.iter().find(quotes_reason).map(|said| cause::without_stamp(&said.text));
+    let fatal_line = fatal_line.or_else(|| cause::fatal_line(bad.last_words, id, end));
     let reason = reason.map(cause::describe_report).or(fatal_line.map(cause::describe_line));
 
     let service = cause::service_name(&contract.plan.name, &end.program);

@@ -2,10 +2,8 @@ general: { stop_time: 30s, stop_at_first_failure: true }
 hosts:
   bank:
     cpus: 2
-    # SQLite says the first of a read that fails, and the second if there is no room for a file.
-    allow:
-      - { exit: 2, says: database disk image is malformed, after: disk_error }
-      - { exit: 2, says: unable to open database file, after: disk_error }
+    # SQLite says that of a read that fails, too.
+    allow: [{ exit: 2, says: database disk image is malformed, after: disk_error }]
     processes:
       - { path: ./bank, args: create, runs: once }
       - { path: ./bank, args: teller, after: ./0, restart: on_failure, expected_final_state: running }

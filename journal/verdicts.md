@@ -1,5 +1,7 @@
 # Verdicts that fail closed
 
+What this says of restart policies, reports and controls has been replaced by [a contract](contract.md).
+
 **The problem.** A review wrote fifteen small scenarios in which Tidelock said something false: a false assertion passed, a
 pattern could never match, an emptied trace was "identical", a sweep mixed the verdicts of two checkers, and three shrunk
 scenarios failed with the bug fixed. All of them repeated perfectly. They had one cause in common: where the judge couldn't

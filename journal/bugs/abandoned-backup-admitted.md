@@ -21,4 +21,4 @@ To check once its own monitor has joined would need a note on disk that the chec
 
 **Fix.** All of the above is as of `77cac5d`, which also has the script that showed it. [Shelves](../shelves.md) have replaced Ceph. A shelf has no history. Any backup holds only copies with names of their own, which count if the ledger names them and they match its hashes.
 
-**Test.** `tests/tests/shelves`: `a_disk_that_comes_late_only_adds_copies`.
+**Test.** `tests/tests/shelves`: `a_disk_that_comes_late_only_adds_copies`. `tests/tests/keepers`: `a_backup_of_a_history_that_was_given_up_replaces_nothing`.

@@ -20,4 +20,4 @@ But the monitor's store is also the only proof of [which store a folder belongs 
 
 **Fix.** All of the above is as of `77cac5d`, which also has the script that showed it. [Shelves](../shelves.md) have replaced Ceph. A shelf has no monitor, and a keeper starts etcd on a new folder each time.
 
-**Test.** `tests/tests/shelves`: `a_shelf_with_a_damaged_disk_starts_and_is_mended`.
+**Test.** `tests/tests/shelves`: `a_shelf_with_a_damaged_disk_starts_and_is_mended`. `tests/tests/keepers`: `whatever_is_in_etcds_folder_keeps_no_keeper_out`.

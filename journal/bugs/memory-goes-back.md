@@ -26,4 +26,6 @@ A node now follows `/dev/kmsg`. At that line it kills its daemons, forgets what 
 
 **Fix.** All of the above is as of `77cac5d`, which also has the script that showed it. [Shelves](../shelves.md) have replaced Ceph. A shelf vouches for nothing. The audit checks sizes in rotation and before each status, and copies what is missing.
 
-**Test.** `tests/tests/shelves`: `a_disk_that_goes_back_beneath_a_running_shelf_is_found_out_unasked`.
+**Test.** `tests/tests/shelves`: `a_disk_that_goes_back_beneath_a_running_shelf_is_found_out_unasked`. `tests/tests/keepers`: `a_keeper_that_goes_back_with_its_memory_denies_nothing`.
+
+**What is left.** The argument above holds for [keepers](../keepers.md) too, and the manual lists it as a limit. The test's later machine joins as a new member of etcd, which a true snapshot's doesn't, so it can't show that case.

@@ -12,4 +12,4 @@
 
 **Fix.** All of the above is as of `77cac5d`, which also has the script that showed it. [Shelves](../shelves.md) have replaced Ceph. A shelf has no history and no monitor, so none is kept out, whatever its folder holds.
 
-**Test.** `tests/tests/shelves`: `a_shelf_that_comes_back_with_an_old_or_an_empty_disk_is_filled_again`.
+**Test.** `tests/tests/shelves`: `a_shelf_that_comes_back_with_an_old_or_an_empty_disk_is_filled_again`. `tests/tests/keepers`: `whatever_is_in_etcds_folder_keeps_no_keeper_out`.

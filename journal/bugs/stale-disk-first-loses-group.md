@@ -22,4 +22,4 @@ So a fix is not shown to be impossible. The second is the one to try.
 
 **Fix.** All of the above is as of `77cac5d`, which also has the script that showed it. [Shelves](../shelves.md) have replaced Ceph. No disk wins. Runs with no copy are shown as lost, and a disk that comes late has its copies found again by their hashes.
 
-**Test.** `tests/tests/shelves`: `a_disk_that_comes_late_only_adds_copies`.
+**Test.** `tests/tests/shelves`: `a_disk_that_comes_late_only_adds_copies`. `tests/tests/keepers`: `disks_that_come_back_late_add_their_facts`.

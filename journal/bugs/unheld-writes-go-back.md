@@ -12,4 +12,4 @@ at each signal too, and is refused in most of the same places. To refuse to serv
 
 **Fix.** All of the above is as of `77cac5d`, which also has the script that showed it. [Shelves](../shelves.md) have replaced Ceph. A shelf vouches for nothing, and so needs no stamp. The audit checks sizes in rotation and before each status, and copies what is missing.
 
-**Test.** `tests/tests/shelves`: `a_disk_that_goes_back_beneath_a_running_shelf_is_found_out_unasked`.
+**Test.** `tests/tests/shelves`: `a_disk_that_goes_back_beneath_a_running_shelf_is_found_out_unasked`. `tests/tests/keepers`: `a_running_keeper_notices_a_journal_that_rots_goes_back_or_vanishes`.

@@ -68,10 +68,10 @@ fn two_that_restart_found_a_new_cluster_with_the_third() {
 }
 
 #[test]
-fn a_keeper_that_was_paused_while_etcd_forgot_catches_up_without_a_restart() {
+fn a_keeper_that_was_paused_makes_a_majority_again_without_a_restart() {
     let mut fleet = started(3);
     fleet.pause(C);
-    // More than the sockets to the paused keeper hold, and for longer than etcd remembers.
+    // More than the sockets to the paused keeper hold, and for longer than a lease.
     let mut seeds = 0;
     for _ in 0..10 {
         fleet.commit(seeds..seeds + 20_000);
@@ -81,6 +81,24 @@ fn a_keeper_that_was_paused_while_etcd_forgot_catches_up_without_a_restart() {
     fleet.kill(A);
     fleet.resume(C);
     fleet.expect(&[C], 0..seeds);
+}
+
+/// etcd keeps 6,000 entries of its log at most. A member that lacks older ones gets a snapshot, which
+/// has no block that was sealed.
+#[test]
+fn a_keeper_that_is_too_far_behind_for_etcd_catches_up_from_a_journal() {
+    let mut fleet = started(3);
+    fleet.pause(C);
+    std::thread::scope(|scope| {
+        for (keeper, seeds) in [(A, 0..3500), (B, 3500..7000)] {
+            let client = fleet.client_of(keeper);
+            scope.spawn(move || seeds.for_each(|seed| commit(&client, seed..seed + 1).unwrap()));
+        }
+    });
+    fleet.kill(A);
+    fleet.resume(C);
+    fleet.expect(&[C], 0..7000);
+    assert!(fleet.count(C, "caught up") > 0);
 }
 
 /// stale-disk-first-loses-group
@@ -123,7 +141,7 @@ fn whatever_is_in_etcds_folder_keeps_no_keeper_out() {
     fleet.expect(&[C, B, A], 0..20);
 }
 
-/// restart-waits-for-dead
+/// dead-node-not-replaced, restart-waits-for-dead
 #[test]
 fn of_five_keepers_none_that_restarts_waits_for_a_dead_or_paused_one() {
     let mut fleet = started(5);
@@ -142,7 +160,7 @@ fn of_five_keepers_none_that_restarts_waits_for_a_dead_or_paused_one() {
     fleet.expect(&[A, B, C, D, E], 0..10);
 }
 
-/// restart-waits-for-dead
+/// dead-node-not-replaced, restart-waits-for-dead
 #[test]
 fn of_three_keepers_one_that_restarts_waits_for_a_dead_one_unless_told_not_to() {
     let mut fleet = with_c_dead_and_behind();

@@ -57,6 +57,8 @@ struct Shared {
     favourite: AtomicUsize,
     /// Until when keepers are asked to relay calls.
     relay_until: std::sync::Mutex<Instant>,
+    /// For each keeper, when its last probe ended, and why it then didn't serve.
+    probes: Vec<Mutex<(Instant, Option<String>)>>,
     /// Held while receipts are offered.
     offering: Mutex<()>,
     restored_facts: AtomicU64,
@@ -90,6 +92,7 @@ impl Client {
             keepers: plan.keepers.clone(),
             favourite: AtomicUsize::new(0),
             relay_until: Instant::now().into(),
+            probes: plan.keepers.iter().map(|_| Mutex::new((Instant::now(), None))).collect(),
             offering: Mutex::new(()),
             restored_facts: AtomicU64::new(0),
         };
@@ -172,7 +175,7 @@ impl Client {
             for index in (first..keepers.len()).chain(0..first) {
                 let outcome = tokio::select! {
                     outcome = attempt(&keepers[index]) => outcome,
-                    error = self.stops_serving(&keepers[index]) => Err(Miss::Outage(error)),
+                    error = self.stops_serving(index) => Err(Miss::Outage(error)),
                 };
                 strangers += usize::from(matches!(outcome, Err(Miss::Stranger(_))));
                 match outcome {
@@ -217,13 +220,22 @@ impl Client {
 
     /// Returns when `keeper` is silent or has lost its majority. So a call may take long, and yet
     /// not wait long for a keeper that has been paused.
-    async fn stops_serving(&self, keeper: &Server) -> Error {
+    /// All calls share their probes, or else a slow keeper would get a new connection for each.
+    async fn stops_serving(&self, keeper: usize) -> Error {
         loop {
+            let since = Instant::now();
             sleep(PROBE_INTERVAL).await;
-            match self.status(keeper).await {
-                Ok(status) if status.standing.is_serving() => {}
-                Ok(status) => return unavailable(format_args!("it is {}", status.standing)),
-                Err(error) => return error,
+            let mut probe = self.shared.probes[keeper].lock().await;
+            if probe.0 <= since {
+                let problem = match self.status(&self.shared.keepers[keeper]).await {
+                    Ok(status) if status.standing.is_serving() => None,
+                    Ok(status) => Some(format!("it is {}", status.standing)),
+                    Err(error) => Some(error.to_string()),
+                };
+                *probe = (Instant::now(), problem);
+            }
+            if let Some(problem) = &probe.1 {
+                return unavailable(problem);
             }
         }
     }

@@ -24,13 +24,24 @@ pub async fn pass_on(
     request: Request,
     limit_bytes: usize,
 ) -> Result<Response> {
-    let url = peers.all[elected(peers).await?].address.url(request.uri().path());
+    let keeper = elected(peers).await?;
+    let url = peers.all[keeper].address.url(request.uri().path());
     let body = axum::body::to_bytes(request.into_body(), limit_bytes).await.map_err(unavailable)?;
     let caller = serde_json::to_vec(caller).expect("it is plain data");
     let caller = String::from_iter(url::form_urlencoded::byte_serialize(&caller));
     let request =
         peers.http.post(url).header(CONTENT_TYPE, "application/json").header(CALLER, caller);
-    let response = request.body(body).send().await.map_err(unavailable)?;
+    // The client watches only this keeper, and would wait out its whole timeout for a paused one.
+    let replaced = async {
+        tokio::time::sleep(REPORT_TIMEOUT).await;
+        while elected(peers).await.is_ok_and(|now| now == keeper) {
+            tokio::time::sleep(REPORT_TIMEOUT).await;
+        }
+    };
+    let response = tokio::select! {
+        response = request.body(body).send() => response.map_err(unavailable)?,
+        () = replaced => return Err(unavailable("the elected keeper is silent, or another by now")),
+    };
     Ok((response.status(), wire::bytes(response).await?).into_response())
 }
 

@@ -1,0 +1,63 @@
+# Keepers: journals that are believed, and an etcd that isn't
+
+**The problem.** The ledger can't be replaced, and any server may come back with an old or an empty disk. Raft assumes that none does. In a prototype,
+stock etcd lost 100 of 100 confirmed writes when a member with an old disk met one that lagged. With a new folder and a learner at each start it lost none.
+That left open how a whole fleet starts again, how etcd stays small, and who notices when everything goes back.
+
+## What holds a fact
+
+| option | outcome |
+|---|---|
+| etcd's database, with finished blocks sealed into files | Weighed on paper. Facts would have three homes (etcd, blocks, journals), and a reader would have to join them. A learner would take the whole database, which took 0.6 to 7 s for 100 MB in the prototype |
+| journals alone, written to a majority | A set needs no order. But an election and a safe return of a stale member are consensus, which we don't write |
+| **journals, with etcd as a pipe** | chosen |
+
+Each block of facts is a new value of one key, which every keeper watches. A block is *sealed* once a majority of the journals has it, and the elected keeper then
+compacts it away, after 2 to 4 s. So the journal is the file of sealed blocks, and a keeper that has missed some takes them from another's journal.
+
+Since no start reads etcd's folder, etcd runs with `--unsafe-no-fsync`, and the old folder is deleted and not kept: whatever only it held was never confirmed.
+What that flag gains by itself was not measured. `--strict-reconfig-check` is off, because it adds no learner while any member is dead, so one dead keeper of five would block every restart.
+
+**etcd's quorum is not enough.** Each join removes a member first, so five keepers can shrink to two voters, and the other three can then be told to go on without those.
+Every answer therefore needs a *round*, in which a majority of the plan's keepers confirm that they are in this cluster and hold exactly these facts. Requests share rounds, which is the group commit.
+An answer of a duty waits for a renewal of the lease too. The first version trusted its clock there, which stands still when a whole machine is paused.
+
+## Naming a set of facts
+
+A *position* is a count and the sum of the facts' keyed hashes, and a keeper knows it for each prefix of its journal. That one idea serves as a cursor that is valid at every keeper and
+in every cluster, as the test that two journals are equal, as the point from which to merge, and as a client's question "do you still have all that I was told?". A hash chain would have
+needed one order in all journals, and so a rewrite at each merge. Sending each receipt's id would cost a reader 16 MB for a million facts, each time that it connects.
+
+## The start
+
+Keepers that wait pull each other's journals until their positions are equal. The cluster is then named by each founder's *ticket*, a nonce with that position, so there is no coordinator,
+and no ticket votes in two clusters. A voter leaves only on evidence that its majority is gone. Leaving after a timeout was rejected: with one keeper dead, a pause of a second would have stopped the fleet for good.
+
+`keeper/model.rs` searches all states of those two decisions, with no limit on the number of faults. From each it checks that no confirmed fact is denied unless a skip is named, and that the keepers serve again
+with every journal merged. It reads all reports at one instant, and follows one fact.
+
+| keepers | named by `--without` | clusters at once | states |
+|---|---|---|---|
+| 3 | 0, 1, 2, 3 | any | 957; 9,177; 22,331; 15,105 |
+| 5 | 0 | any (once, 80 s); 3 in the tests | 1,584,786 |
+| 5 | 2 | 2 (once, 90 s); 1 in the tests | 1,235,907 |
+
+It found no flaw in the decisions. It does find the loss when a majority may found by itself.
+
+On real etcd, writers and readers ran through 150 rounds of pauses, kills and old or empty disks on three and five keepers, and no read lacked a fact that anybody had been told.
+Three keepers also run as guests of Tidelock, where 31 seeds of chaos lost nothing. A seed takes one to two minutes.
+
+**What the first tests missed.** A test of a paused keeper passed without ever taking blocks from a journal, since etcd replays up to 6,000 entries whatever is compacted. Another now goes beyond that.
+And an elected keeper that its peers reached and its clients didn't stopped all jobs, which the fleet's tests of partitions found. The others now relay calls to it.
+
+## Speed
+
+The figures are in [the manual](../docs/keepers.md#speed). The machine had a load of 25 to 85, so single runs differ by half. At a load of 30 one writer waited 3.3 ms, and 32 made 3,900 commits a second.
+
+- With 1,000 writers in one client, the first version made 2,000 to 2,700 commits a second. My guess was that the client listed its folder of positions too often. Keeping them in memory
+  gave 290 to 2,100, which is no gain. The profile showed ext4 looking for an inode that wasn't recently deleted, as each answer made one file and deleted another. With a rename it is 3,300 to 3,800, though those runs also leave out the time to connect.
+- One of four runs then still fell to 300. Each slow call probed its keeper on a connection of its own, which made all slower. A client's calls now share their probes, and none of three runs fell. So few runs don't prove the cause.
+- A join after heavy writing often takes 7 s longer. That is the length of etcd's timeout for publishing a new member, so my guess is that the snapshot overtakes that request. I didn't confirm it.
+- Of a read, a fifth goes to BLAKE3, as each fact is checked against the index. That is what notices a disk that changes beneath a running keeper.
+
+**Dependencies.** etcd's JSON gateway on a Unix socket needs no gRPC and no `protoc`. `axum` adds six packages, and 0.3 MB of code by its symbols; the keeper and its client add 0.5 MB. `hyper`, `reqwest` and `rustls` were there for S3.

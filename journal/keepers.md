@@ -45,7 +45,8 @@ with every journal merged. It reads all reports at one instant, and follows one 
 It found no flaw in the decisions. It does find the loss when a majority may found by itself.
 
 On real etcd, writers and readers ran through 150 rounds of pauses, kills and old or empty disks on three and five keepers, and no read lacked a fact that anybody had been told.
-Three keepers also run as guests of Tidelock, where 31 seeds of chaos lost nothing. A seed takes one to two minutes.
+Three keepers also run as guests of Tidelock, where 31 seeds of chaos lost nothing. A seed takes one to two minutes. With a later build seed 1 failed, as stock etcd panicked 2 ms into an injected I/O error, though its keeper
+recovered and every fact was there. The scenario now allows etcd a panic after a disk error, and nothing else.
 
 **What the first tests missed.** A test of a paused keeper passed without ever taking blocks from a journal, since etcd replays up to 6,000 entries whatever is compacted. Another now goes beyond that.
 And an elected keeper that its peers reached and its clients didn't stopped all jobs, which the fleet's tests of partitions found. The others now relay calls to it.

@@ -16,6 +16,8 @@ To understand the design, begin with [catching calls](interception.md), [when ho
 - [Parking loops that make no call](spins.md): proving that a spinning thread changes nothing.
 - [A loop that counts, in the JVM](preemption-points.md): preemption points, and the counting of fences that made them needless for Java.
 - [Counting work in software](counted-execution.md): the translator that gives computation a cost and lets threads race.
+- [Counting a host from where it must be counted](automatic-counting.md): one rule in place of naps, controls and trunk runs.
+- [How fast a counted processor is](counted-time.md): the default speed, against a real core.
 - [Jitter in the clock](clock-jitter.md): why entropy sources need a clock that doesn't tick in equal steps.
 - [Keys of random streams](random-streams.md): how neighbouring seeds came to share their hosts' random numbers.
 
@@ -49,6 +51,7 @@ To understand the design, begin with [catching calls](interception.md), [when ho
 - [Starting processes](starting.md): what a start costs, and what real programs pay.
 - [Staying warm between seeds](staying-warm.md): what a sweep keeps from one run to the next.
 - [What the fixes cost](cost-of-fixes.md): speed, availability and formats, against `b49ecbf`.
+- [What changed in `77cac5d`](changes-of-77cac5d.md): its changelog, with every cost.
 - [Measuring, and what didn't help](performance.md): timing the steady state, the profiler, and the figures before packing.
 
 ## Finding a bug and its cause
@@ -58,8 +61,11 @@ To understand the design, begin with [catching calls](interception.md), [when ho
 - [The search, and the check of a fix](search.md): why a hunt tries fresh seeds.
 - [A corpus of bugs](corpus.md): measuring chaos on bugs that it wasn't tuned on.
 - [Verdicts that fail closed](verdicts.md): the ways in which Tidelock once gave a false verdict.
+- [A contract, and no guesses](contract.md): judging ends by what the scenario allows.
+- [Text: one sieve](reports.md): how a host finds reports, signs and triggers without knowing a language.
 - [Checking histories](history-check.md): the built-in check of linearizability.
 - [The trace's format](trace-format.md): recording every event in a few bytes.
+- [Keeping stored runs readable](formats.md): numbered formats, and old events that are read by name.
 - [Shrinking](shrinking.md): making a failure small without turning it into another.
 - [Finding the moment at which a run went wrong](explaining.md): how `explain` spends its few runs.
 - [A debugger that can't disturb](debugging.md): gdb on a replay, forwards and backwards.
@@ -68,6 +74,10 @@ To understand the design, begin with [catching calls](interception.md), [when ho
 
 - [Sweeps](sweeps.md): one result for each seed, as that was first built.
 - [The store](store.md): why Ceph replaced Garage, and the gate that a returning node must pass.
+- [Stores on a ledger](ledger.md): facts that only grow, and blobs that are believed by their hash.
+- [Keepers](keepers.md): journals around stock etcd, and how a keeper starts.
+- [Shelves in place of Ceph](shelves.md): two copies behind nginx, and their audit.
+- [Jobs without a queue](jobs.md): the dispatcher, leases that a new keeper relearns, and shares.
 - [The window](window.md): giving a store no more work than it can take.
 - [The history check, and the real hunt](hunt.md): the first sweeps on real machines under faults.
 - [Results of the history check](history-check-results.md): the tables of those runs, and of later ones.

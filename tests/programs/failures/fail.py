@@ -24,7 +24,7 @@ def lookup():
 def then(first, second):
     try:
         first()
-    except Exception:
+    except Exception:  # noqa: BLE001
         second()
 
 
@@ -35,7 +35,7 @@ def in_threads(*works):
 
 def logged(work, **settings):
     logging.basicConfig(**settings)
-    then(work, lambda: logging.exception("failed"))
+    then(work, lambda: logging.getLogger("app").exception("failed"))
 
 
 async def in_task(work):

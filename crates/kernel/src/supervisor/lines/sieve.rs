@@ -48,7 +48,11 @@ impl<T: Copy> Sieve<T> {
         let multiplier = 0x9e37_79b1 << (8 * WORD_BYTES.saturating_sub(shortest));
         let (mut anchors, mut filter) = (Vec::new(), Box::new([0; FILTER_ROWS]));
         for (needle, (text, _)) in (0..).zip(&needles) {
-            for offset in 0..stride {
+            for phase in 0..stride {
+                let offsets = (phase..=text.len().saturating_sub(WORD_BYTES).min(u8::MAX.into()))
+                    .step_by(stride);
+                let offset =
+                    offsets.min_by_key(|&offset| frequency(word_at(text, offset))).unwrap_or(phase);
                 let hash = word_at(text, offset).wrapping_mul(multiplier);
                 filter[row_of(hash)] |= 1 << bit_of(hash);
                 anchors.push(Anchor { hash, needle, offset: offset as u8 });
@@ -122,6 +126,20 @@ impl<T: Copy> Sieve<T> {
     }
 }
 
+/// Roughly how often text has `word`. One that spans a gap or has a capital is rarer than a syllable.
+fn frequency(word: u32) -> u32 {
+    let of_byte = |byte| match byte {
+        b'e' | b't' | b'a' | b'o' | b'i' | b'n' | b's' | b'r' => 3,
+        b'a'..=b'z' | b'0'..=b'9' => 2,
+        b' ' => 1,
+        _ => 0,
+    };
+    let bytes = word.to_le_bytes();
+    // A gap at either end is as common as the word beside it.
+    let gaps = [bytes[0], bytes[3]].into_iter().filter(|byte| !byte.is_ascii_alphanumeric());
+    bytes.into_iter().map(of_byte).sum::<u32>() + 2 * gaps.count() as u32
+}
+
 /// Zeros stand for what lies beyond the end.
 #[inline(always)]
 fn word_at(text: &[u8], at: usize) -> u32 {
@@ -145,9 +163,10 @@ fn bit_of(hash: u32) -> u32 {
 proptest::proptest! {
     #[test]
     fn it_finds_what_a_search_for_each_needle_finds(
-        needles in proptest::collection::vec("[ab]{1,9}", 0..4),
-        text in "[ab]{0,20}c{0,70}[ab]{0,50}",
+        needles in proptest::collection::vec("[aB]{1,13}", 0..4),
+        text in "[aB]{0,20}c{0,70}[aB]{0,50}",
     ) {
+        let text = text + &needles.concat();
         let numbered = needles.iter().enumerate().map(|(place, text)| (text.as_bytes().into(), place));
         let hits = Sieve::new(numbered.collect()).find(text.as_bytes());
         for (place, needle) in needles.iter().enumerate() {

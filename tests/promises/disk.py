@@ -1,5 +1,6 @@
-"""A disk whose power can be cut: ext4 in a file, on a loop device. Only root can have one."""
+"""A disk that can lose its power, hang or fill up: ext4 in a file, on a loop device. Only root can have one."""
 
+import contextlib
 import fcntl
 import os
 import struct
@@ -7,13 +8,16 @@ import subprocess
 import time
 
 EXT4_IOC_SHUTDOWN, NO_LOG_FLUSH = 0x8004587D, 2
+FIFREEZE, FITHAW = 0xC0045877, 0xC0045878
 LOOP_MAJOR = 7
+# Nothing can end a process that waits for one of these, so they are thawed even if the check fails.
+HUNG = set()
 
 
 class Disk:
-    def __init__(self, folder):
+    def __init__(self, folder, images):
         """If it can't be mounted, `folder` is an ordinary one."""
-        self.folder, self.image = folder, folder.with_suffix(".image")
+        self.folder, self.image = folder, images / f"{folder.stem}.image"
         folder.mkdir()
         self.is_mounted = os.access("/dev/loop-control", os.W_OK) and self.format() and self.mount()
 
@@ -24,15 +28,46 @@ class Disk:
     def mount(self):
         return subprocess.run(["mount", "-o", "loop,noinit_itable,discard", self.image, self.folder]).returncode == 0
 
-    def cut_power(self):
-        """From now on nothing reaches the disk: neither the page cache, nor ext4's journal."""
-        (self.folder / "unsynced").write_text("lost")
+    def control(self, request, argument=0):
         handle = os.open(self.folder, os.O_RDONLY)
         try:
             assert os.path.ismount(self.folder) and os.major(os.fstat(handle).st_dev) == LOOP_MAJOR
-            fcntl.ioctl(handle, EXT4_IOC_SHUTDOWN, struct.pack("I", NO_LOG_FLUSH))
+            fcntl.ioctl(handle, request, struct.pack("I", argument))
         finally:
             os.close(handle)
+
+    @contextlib.contextmanager
+    def hung(self):
+        """Meanwhile, every write waits."""
+        self.control(FIFREEZE)
+        HUNG.add(self)
+        try:
+            yield
+        finally:
+            self.thaw()
+
+    def thaw(self):
+        HUNG.discard(self)
+        self.control(FITHAW)
+
+    @contextlib.contextmanager
+    def full(self):
+        """The filler's blocks are never written, so they take no real room."""
+        assert os.path.ismount(self.folder)
+        with open(self.folder / "filler", "wb") as filler:
+            for size in 1 << 30, 1 << 20, 1 << 12:
+                with contextlib.suppress(OSError):
+                    while True:
+                        os.posix_fallocate(filler.fileno(), os.fstat(filler.fileno()).st_size, size)
+        try:
+            yield
+        finally:
+            (self.folder / "filler").unlink()
+
+    def cut_power(self):
+        """From now on nothing reaches the disk: neither the page cache, nor ext4's journal."""
+        (self.folder / "unsynced").write_text("lost")
+        self.control(EXT4_IOC_SHUTDOWN, NO_LOG_FLUSH)
 
     def restore_power(self):
         """Its users must be dead. Returns whether what was written just before the cut is gone."""

@@ -2,10 +2,11 @@
 
 import itertools
 import json
+import shutil
 import time
+from concurrent.futures import ThreadPoolExecutor
 
-import s3
-from clients import url
+import record
 from faults import Faults
 from fleet import Node, spawn
 
@@ -18,16 +19,14 @@ class GivenUp(Exception):
 
 
 class ContentFaults(Faults):
-    """One store is emptied and used again for another edition of a file, is copied, and is damaged. Its worker runs on."""
+    """Editions of a file are swept under one name after another, and into a folder. Stores are reused, raced for, copied and damaged."""
 
-    KINDS = ["content_reused", "content_copied", "content_damaged"]
+    KINDS = ["content_reused", "content_raced", "content_copied", "content_damaged"]
 
     def __init__(self, *arguments):
         super().__init__(*arguments)
-        self.scenario, self.editions, self.plain = self.fleet.folder / "reused" / "scenario.yaml", itertools.count(), None
-        self.scenario.parent.mkdir()
-        self.scenario.write_text(SCENARIO)
-        self.queue = ["--queue", self.fleet.queue]
+        self.editions, self.folder = itertools.count(), self.fleet.folder / "reused.store"
+        self.scenario, self.plain, self.store = None, None, None
 
     def run(self, kinds):
         try:
@@ -38,10 +37,10 @@ class ContentFaults(Faults):
             pass
 
     def insist(self, what, attempt):
-        """Until it gives something. Once faults have stopped and the store is whole, it has three tries."""
+        """Until it gives something. Once faults have stopped and the fleet is whole, it has three tries."""
         tries = 3
         while tries and not self.fleet.is_stuck:
-            tries -= self.calm.is_set() and self.fleet.status()[0]
+            tries -= self.calm.is_set() and self.fleet.harms == self.fleet.mended_harms and self.fleet.status()[0]
             if (answer := attempt()) is not None:
                 return answer
             time.sleep(1)
@@ -49,73 +48,90 @@ class ContentFaults(Faults):
             self.record.add("stuck", what=what, said="it got no answer in three tries")
         raise GivenUp
 
-    def step(self, step, *words, read=lambda event: {}):
+    def step(self, step, *words, read=lambda event: {}, is_sound=lambda event: True):
+        """An answer that isn't sound is asked for again if other faults have destroyed copies, and the fleet isn't whole yet."""
         def attempt():
-            event = self.users.command(*words, kill_after=60)
-            is_answer = not event["killed"] and not (event["exit"] == 4 and "error: can't use the" in event["err"])
+            mended, event = self.fleet.mended_harms, self.users.command(*words, kill_after=60)
+            is_harmed = "--fleet" in words and (mended != self.fleet.harms or "skipped" in event["out"] + event["err"])
+            is_answer = not event["killed"] and not record.is_outage(event) and (not is_harmed or is_sound(event))
             self.record.add("step", step=step, is_answer=is_answer, **(read(event) if is_answer else {}), **event)
             return event if is_answer else None
 
         return self.insist(step, attempt)
 
-    def through_a_gateway(self, ask):
-        """It waits for the answer, since a request that was given up might take effect at any later time."""
-        def attempt():
-            for gateway in self.fleet.gateways:
-                if gateway.request("GET", "reused/head.json")[0] in (200, 404):
-                    return ask(s3.Gateway(gateway.address, gateway.variables, timeout=400))
+    def edition(self, place="reused"):
+        """A scenario with a new edition of its file, and the digests of its plain runs."""
+        scenario, plain = self.fleet.folder / place / "scenario.yaml", {}
+        scenario.parent.mkdir(exist_ok=True)
+        scenario.write_text(SCENARIO)
+        scenario.with_name("edition").write_text(f"edition {next(self.editions)}\n")
+        for seed in SEEDS:
+            self.users.command("run", scenario, "--seed", seed, "--workers", 1, "--out", scenario.parent.with_suffix(".run"))
+            plain[str(seed)] = self.users.describe(scenario.parent.with_suffix(".run"))["digest"]
+        return scenario, plain
 
-        return self.insist("a request", attempt)
+    def submit(self, step, scenario, store, *words):
+        return self.step(step, "sweep", scenario, "--seeds", f"1..{SEEDS[-1]}", "--jobs", 1, "--store", *store, *words)
 
-    def request(self, method, key, body=b""):
-        answer = lambda status, body: (status, body) if status in (200, 204, 404) else None
-        return self.through_a_gateway(lambda it: answer(*it.request(method, key, body=body)))
-
-    def keys(self, store):
-        return self.through_a_gateway(lambda it: it.list(f"{store}/"))
-
-    def damage(self, store):
-        """Every trace, so that it doesn't matter which copy of a run a reader takes."""
-        for key in self.keys(store):
-            if "/batches/" in key or "/seeds/" in key and not key.endswith(".json"):
-                status, body = self.request("GET", key)
-                if status == 200 and body:
-                    body, place = bytearray(body), self.random.randrange(len(body))
-                    body[place] ^= 1
-                    self.request("PUT", key, bytes(body[:self.random.choice([place, len(body), len(body)])]))
-
-    def sweep(self, step, *words):
-        self.step(step, "sweep", self.scenario, "--seeds", f"1..{SEEDS[-1]}", "--store", url("reused"), *self.queue, *words)
+    def list(self, store, plain):
         digests = lambda event: {str(it["seed"]): it["digest"] for it in map(json.loads, event["out"].splitlines())}
-        self.step("list", "results", url("reused"), "--json", read=lambda event: {"digests": digests(event), "plain": self.plain})
+        self.step("list", "results", *store, "--json", read=lambda event: {"digests": digests(event), "plain": plain},
+                  is_sound=lambda event: "is lost" not in event["err"])
+
+    def verify_sound(self, store):
+        self.step("verify a sound store", "verify", *store, is_sound=lambda event: event["exit"] == 0)
+
+    def new_store(self):
+        return self.users.address(f"edition{next(self.editions)}")
 
     def content_reused(self):
-        for key in self.keys("reused"):
-            self.request("DELETE", key)
-        self.scenario.with_name("edition").write_text(f"edition {next(self.editions)}\n")
-        self.plain, folder = {}, self.scenario.parent.with_suffix(".run")
-        for seed in SEEDS:
-            self.users.command("run", self.scenario, "--seed", seed, "--workers", 1, "--out", folder)
-            self.plain[str(seed)] = self.users.describe(folder)["digest"]
-        self.sweep("sweep anew")
+        """A fleet's store can't be emptied, so it must refuse the new edition, and a new name must get it. A folder is emptied."""
+        (self.scenario, plain), store = self.edition(), self.new_store()
+        if self.store:
+            self.submit("sweep other files", self.scenario, self.store)
+            self.list(self.store, self.plain)
+        self.store, self.plain = store, plain
+        shutil.rmtree(self.folder, ignore_errors=True)
+        for store in self.store, [self.folder]:
+            self.submit("sweep anew", self.scenario, store)
+            self.list(store, self.plain)
+
+    def content_raced(self):
+        """Two submitters with different files want one name."""
+        rivals, store = [self.edition(place) for place in ("one", "other")], self.new_store()
+        with ThreadPoolExecutor(2) as pool:
+            events = list(pool.map(lambda rival: self.submit("race", rival[0], store), rivals))
+        self.record.add("race", exits=[event["exit"] for event in events], said=[event["err"][-300:] for event in events])
+        for (_, plain), event in zip(rivals, events):
+            if event["exit"] == 0:
+                self.list(store, plain)
+
+    def damage(self, path):
+        self.random.choice([self.flip, self.flip, self.tear])(path)
 
     def content_copied(self):
-        copy = f"copy{next(self.editions)}"
-        for key in self.keys("reused"):
-            status, body = self.request("GET", key)
-            if status == 200:
-                self.request("PUT", key.replace("reused", copy, 1), body)
-        self.step("verify a sound store", "verify", url(copy))
-        self.damage(copy)
-        self.step("verify a damaged store", "verify", url(copy), *self.queue)
-        self.step("verify a sound store", "verify", url("reused"), *self.queue)
+        copy = shutil.copytree(self.folder, self.folder.with_name("copy.store"), symlinks=True)
+        self.verify_sound([copy])
+        for path in copy.glob("blobs/*/*"):
+            self.damage(path)
+        self.step("verify a damaged store", "verify", copy)
+        self.verify_sound([self.folder])
+        shutil.rmtree(copy)
 
     def content_damaged(self):
-        self.damage("reused")
-        self.step("verify a damaged store", "verify", url("reused"), *self.random.choice([[], self.queue]))
-        self.sweep("repair", "--verify")
-        self.step("collect", "collect", url("reused"))
-        self.step("verify a sound store", "verify", url("reused"))
+        """Every copy of every trace, so that it doesn't matter which a reader takes. Only the audit may be quicker than `verify`."""
+        runs = lambda: self.insist("the ledger", lambda: self.users.witness.blobs_of(self.store[0]))
+        with self.fleet.round:
+            blobs = set().union(*runs().values())
+            for shelf in self.fleet.shelves:
+                shelf.damage([name for name in shelf.blobs() if name[:64] in blobs], self.damage, may_lose_runs=True)
+            self.fleet.mended_harms = self.fleet.harms
+        was_mended = lambda event: {"was_mended": event["exit"] == 0 and all(others - blobs for others in runs().values())}
+        self.step("verify a damaged store", "verify", *self.store, read=was_mended)
+        self.submit("repair", self.scenario, self.store, "--verify")
+        self.list(self.store, self.plain)
+        self.step("collect", "collect", *self.store)
+        self.verify_sound(self.store)
 
 
 class FolderFaults(Faults):
@@ -126,20 +142,20 @@ class FolderFaults(Faults):
     def __init__(self, *arguments):
         super().__init__(*arguments)
         self.node = Node(self.fleet, "alone", has_disk=True)
-        self.users.urls["folder"] = self.node.disk.folder / "store"
+        self.users.folder_store = self.node.disk.folder / "store"
 
     def between(self):
         self.wait(5, 20)
 
     def folder_power_cut(self):
-        words = ["sweep", self.users.scenario, "--seeds", "1..100000", "--jobs", 1, "--store", self.users.urls["folder"]]
+        words = ["sweep", self.users.scenario, "--seeds", "1..100000", "--jobs", 1, "--store", self.users.folder_store]
         sweep = spawn(lambda: self.record.add("submit", store="folder", seeds=[1, 100000], **self.users.command(*words, node=self.node)))
         time.sleep(self.random.uniform(1, 12))
         self.users.list_results("folder")
         self.cut_power(self.node)
         sweep.join()
         if self.users.list_results("folder"):
-            self.users.verify("folder", uses_workers=False)
+            self.users.verify("folder")
 
 
 ALL = [ContentFaults, FolderFaults]

@@ -1,80 +1,173 @@
-"""Writes down Ceph's own view of the store, which it gets from Ceph's tool and its daemons' sockets."""
+"""Writes down what the servers really hold: the ledger's facts, the files on the shelves' disks, and what probes are told."""
 
-import json
-import re
-import shutil
-import socket
-import subprocess
+import hashlib
+import itertools
+import threading
 import time
+from collections import defaultdict
+
+import wire
+
+TOPIC_S = 15
 
 
-def ask(node, daemon, **request):
-    try:
-        with socket.socket(socket.AF_UNIX) as link:
-            link.settimeout(0.5)
-            link.connect(str(node.folder / f"{daemon}.asok"))
-            link.sendall(json.dumps(request | {"format": "json"}).encode() + b"\0")
-            with link.makefile("rb") as stream:
-                answer = stream.read(int.from_bytes(stream.read(4), "big"))
-    except OSError:
-        return None
-    try:
-        return json.loads(answer)
-    except ValueError:
-        return {}
+def digest_of(data):
+    return hashlib.sha256(data).hexdigest()[:16]
 
 
 class Witness:
+    """Follows the ledger, and compares it with the disks and with `fleet status`."""
+
     def __init__(self, fleet, done):
-        self.fleet, self.record, self.done = fleet, fleet.record, done
-        self.folder, self.epochs, self.elections = fleet.folder / "witness", set(), {}
-        self.folder.mkdir()
-        for name in "ceph.conf", "keyring":
-            shutil.copy(fleet.stores[0].folder / name, self.folder)
-        self.groups = sorted({it["pg"] for node in fleet.stores for it in (ask(node, "osd", prefix="dump_pgstate_history") or {}).get("pgs", [])})
+        self.fleet, self.record, self.done, self.lock = fleet, fleet.record, done, threading.RLock()
+        self.keeper, self.before = 0, []
+        self.forget()
 
-    def loops(self):
-        return [self.compare_status, *(lambda rng, it=it: self.watch_monitor(it) for it in self.fleet.stores)]
+    def forget(self):
+        """Begins anew, as is right after a rollback."""
+        with self.lock:
+            self.facts, self.cursors, self.stores = defaultdict(set), {}, {}
+            self.finished, self.holders, self.failed = set(), defaultdict(set), set()
 
-    def lacking_copies(self, groups):
-        """Those of `groups` that their primary calls unclean, each with the last map by which it was clean."""
-        lacking = []
-        for node in self.fleet.stores:
-            for group in groups:
-                if (answer := ask(node, "osd", prefix="query", pgid=group)) is None:
-                    break
-                if "state" in answer and "clean" not in answer["state"].split("+"):
-                    lacking.append(f"{group} on {node.name}, last clean by map {answer['info']['history']['last_epoch_clean']}")
-        return lacking
+    def catch_up(self):
+        """Returns whether some keeper has answered for every sweep."""
+        with self.lock:
+            for _ in self.fleet.keepers:
+                if self.follow(None) and all(map(self.follow, list(self.stores))):
+                    return True
+                self.keeper = (self.keeper + 1) % len(self.fleet.keepers)
+            return False
+
+    def follow(self, sweep):
+        keeper, topic = self.fleet.keepers[self.keeper], sweep and bytes.fromhex(sweep)
+        facts, cursor = self.fleet.owner.read(keeper, topic, self.cursors.get(sweep, wire.START), timeout=2)
+        if facts is None:
+            return False
+        news = [wire.decode(fact) for fact in dict.fromkeys(facts) if fact not in self.facts[sweep]]
+        self.cursors[sweep] = cursor
+        self.facts[sweep].update(facts)
+        for its_sweep, fact in news:
+            if fact:
+                self.learn(its_sweep, fact)
+        if sweep and news:
+            self.record.add("facts", store=self.stores[sweep], facts=[fact for _, fact in news if fact])
+        return True
+
+    def learn(self, sweep, fact):
+        if fact["fact"] == "named":
+            self.stores[sweep] = fact["name"]
+        elif fact["fact"] == "result":
+            self.finished.add((self.stores[sweep], fact["seed"], fact["digest"]))
+        for held in fact.get("runs", []):
+            run = self.stores[sweep], held["seed"], held["digest"]
+            self.holders[run].add(fact["blob"])
+            if held["has_failed"]:
+                self.failed.add(run)
+
+    def blobs_of(self, store):
+        """Returns the blobs of each of a store's runs, or None if no keeper answers."""
+        with self.lock:
+            return {run: set(blobs) for run, blobs in self.holders.items() if run[0] == store} if self.catch_up() else None
+
+    def short_runs(self, copies_of_a_failure=2):
+        """Names the finished runs that too few disks have. A name changes when any disk is harmed."""
+        has_ledger, harms, places = self.catch_up(), self.fleet.harms, defaultdict(set)
+        for shelf in list(self.fleet.shelves):
+            with shelf.lock:
+                began, files = time.time(), shelf.blobs()
+                self.record.add_listing("disk", f"disk of {shelf.name}", files, node=shelf.name, began=began, ended=time.time())
+            for name in files:
+                places[name[:64]].add(shelf.name)
+
+        def is_short(run):
+            shelves = {shelf for blob in self.holders[run] for shelf in places[blob]}
+            return len(shelves) < (copies_of_a_failure if run in self.failed else 2)
+
+        with self.lock:
+            short = sorted(filter(is_short, self.finished)) if has_ledger and harms == self.fleet.harms else []
+        return [f"{store} {seed} {digest:.8} after harm {harms}" for store, seed, digest in short]
 
     def compare_status(self, rng):
-        groups = rng.sample(self.groups, 5)
-        before, began = self.lacking_copies(groups), time.time()
+        began = time.time()
         (is_whole, said), ended = self.fleet.status(), time.time()
-        self.record.add("status", is_whole=is_whole, said=said, before=before, after=self.lacking_copies(groups), began=began, ended=ended)
+        after = self.short_runs()
+        short = sorted(set(self.before) & set(after))[:5]
+        self.record.add("status", is_whole=is_whole, said=said, short=short, began=began, ended=ended)
+        self.before = after
         self.done.wait(rng.uniform(0, 0.6))
 
-    def read_maps(self, node, epochs, limit):
-        """Asks for maps that some monitor has shown before, and for the newest."""
-        began, commands = time.time(), "".join(f"osd dump {it}\n" for it in [*epochs, ""])
-        line = ["timeout", "-sKILL", str(limit), "ceph", "-c", "ceph.conf", "-m", f"v2:{node.machine.address}:3300"]
-        said = subprocess.run(line, cwd=self.folder, input=commands, capture_output=True, text=True)
-        maps = dict(re.findall(r"\bepoch (\d+)\nfsid .*\ncreated .*\nmodified (.*)\n", said.stdout))
-        denied = re.findall(r"no map for epoch (\d+)", said.stdout + said.stderr)
-        if maps or denied:
-            self.record.add("maps", node=node.name, maps=maps, denied=denied, began=began)
-            self.epochs = self.epochs | set(map(int, maps))
+    def last_round(self):
+        self.record.add("short", runs=self.short_runs(copies_of_a_failure=3)[:20])
+        for keeper, sweep in itertools.product(self.fleet.keepers, list(self.facts)):
+            facts, _ = self.fleet.owner.read(keeper, sweep and bytes.fromhex(sweep), timeout=60)
+            lacking = [str(wire.decode(fact)[1]) for fact in self.facts[sweep] - set(facts or [])]
+            self.record.add("ledger", node=keeper.name, store=self.stores.get(sweep), has_answered=facts is not None, lacking=lacking[:20])
 
-    def watch_monitor(self, node):
-        """After each election that it has voted in, and now and then."""
-        counters = (ask(node, "mon", prefix="perf dump", logger="mon") or {}).get("mon", {})
-        votes = counters.get("election_win", 0) + counters.get("election_lose", 0)
-        known, when = self.elections.get(node, (0, 0))
-        if votes and (votes != known or time.time() > when + 10):
-            self.elections[node] = votes, time.time()
-            self.read_maps(node, sorted(self.epochs)[-2:], limit=15)
-        self.done.wait(0.5)
+
+class Probe:
+    """Writes through one server, and reads what was written. Nobody has a receipt for its facts, so no loss of those is mended."""
+
+    def __init__(self, fleet, done):
+        self.fleet, self.record, self.done = fleet, fleet.record, done
+        self.numbers, self.topics, self.written = itertools.count(), [], defaultdict(list)
+
+    def append(self, keeper):
+        began, name = time.time(), str(next(self.numbers))
+        topic = int(began / TOPIC_S)
+        if topic not in self.topics:
+            self.topics.append(topic)
+        status = self.fleet.owner.append(keeper, wire.note(topic.to_bytes(32), name))
+        self.record.add("append", node=keeper.name, topic=topic, name=name, status=status, began=began)
+        return status == 200
+
+    def read(self, keeper, topic):
+        began, (facts, _) = time.time(), self.fleet.owner.read(keeper, topic.to_bytes(32))
+        if facts is None:
+            return self.record.add("read", node=keeper.name, topic=topic, began=began)
+        rows = {wire.decode(fact)[1]["problem"]: True for fact in facts}
+        return self.record.add_listing("read", f"{topic} at {keeper.name}", rows, node=keeper.name, topic=topic, began=began, ended=time.time())
+
+    def ask_keeper(self, rng, keeper):
+        """Reads first, so that a keeper which has just returned is asked before any write has made it catch up."""
+        for count in (2, 5, len(self.topics)) if self.topics else []:
+            self.read(keeper, rng.choice(self.topics[-count:]))
+        self.append(keeper)
+        self.done.wait(0.15)
+
+    def request(self, shelf, method, name, body=b"", caller=None):
+        began = time.time()
+        status, answer = (caller or self.fleet.owner).request(shelf, method, f"/blobs/{name[:2]}/{name}", body)
+        value = digest_of(body if method == "PUT" else answer)
+        self.record.add("blob", node=shelf.name, method=method, name=name, status=status, value=value, began=began)
+        return status
+
+    def name(self, text):
+        hashed = hashlib.sha256(text.encode()).hexdigest()
+        return f"{hashed}.{hashed[:32]}"
+
+    def ask_shelf(self, rng):
+        shelf, count = rng.choice(self.fleet.shelves), next(self.numbers)
+        name, written = self.name(f"once {count}"), self.written[shelf]
+        if self.request(shelf, "PUT", name, rng.randbytes(5 << 20 if count % 1000 == 777 else rng.randrange(200, 9000))) == 201:
+            written.append(name)
+        for name in rng.choices(written[-rng.choice([20, 200, 100000]) :], k=3) if written else []:
+            if self.request(shelf, "GET", name) is None:
+                break
+        draw, slot = rng.random(), self.name(f"race {int(time.time())} {shelf.name}")
+        if draw < 0.5:
+            self.request(shelf, "PUT", slot, rng.randbytes(50))
+            self.request(shelf, "GET", slot)
+        elif draw < 0.6 and written:
+            self.request(shelf, rng.choice(["PUT", "DELETE"]), rng.choice(written), caller=self.fleet.worker)
+        self.done.wait(0.15)
+
+    def loops(self):
+        keepers = [lambda rng, keeper=keeper: self.ask_keeper(rng, keeper) for keeper in self.fleet.keepers]
+        return keepers + [self.ask_shelf] * len(self.fleet.shelves)
 
     def last_round(self):
-        for node in self.fleet.stores:
-            self.read_maps(node, sorted(self.epochs), limit=120)
+        for keeper, topic in itertools.product(self.fleet.keepers, self.topics):
+            self.read(keeper, topic)
+        for shelf in self.fleet.shelves:
+            for name in self.written[shelf]:
+                self.request(shelf, "GET", name)

@@ -1,0 +1,69 @@
+"""What a record shows of each copy of each run: when the ledger had it, and what the check itself did to it."""
+
+from collections import defaultdict
+
+FOREVER = float("inf")
+# A shelf that is silent for so long is taken for dead.
+DEAD_S = 30
+
+
+class Holdings:
+    """A run is its store, seed and digest. A copy is named by its file, and is `seen` when the witness first read of it."""
+
+    def __init__(self, of):
+        self.of, self.copies, self.runs_in, self.results = of, {}, {}, {}
+        self.deletions, self.losses, self.harms, self.copies_of = {}, defaultdict(list), defaultdict(list), defaultdict(list)
+        for event in of["facts"]:
+            for fact in event["facts"]:
+                self.learn({**fact, "store": event["store"], "seen": event["began"], "began": event["began"]})
+        for copy in self.copies.values():
+            for run in self.runs_in.get(copy["blob"], []):
+                self.copies_of[run].append(copy)
+        for event in of["harm"]:
+            for name in event["names"]:
+                self.harms[name].append(event)
+
+    def learn(self, fact):
+        if fact["fact"] == "copy":
+            self.copies.setdefault(fact["copy"], {**fact, "name": f"{fact['blob']}.{fact['copy']}"})
+        elif fact["fact"] == "blob":
+            self.runs_in[fact["blob"]] = [(fact["store"], held["seed"], held["digest"]) for held in fact["runs"]]
+        elif fact["fact"] == "result":
+            self.results.setdefault((fact["store"], fact["seed"], fact["digest"]), fact)
+        elif fact["fact"] == "delete":
+            self.deletions.setdefault(fact["copy"], fact)
+        elif fact["fact"] == "lost":
+            self.losses[fact["copy"]].append(fact)
+
+    def was_harmed(self, name, before=FOREVER):
+        return any(harm["began"] < before for harm in self.harms.get(name, []))
+
+    def mended(self, after):
+        """Returns when the fleet was first found whole by a command that began after that time."""
+        return min((event["ended"] for event in self.of["whole"] if event["began"] > after), default=FOREVER)
+
+    def open_harms(self, copy, event):
+        """Returns what the check had done to the copy, and the fleet may not have mended, while `event` lasted."""
+        harms = [harm for harm in self.harms.get(copy["name"], []) if harm["began"] < event["ended"]]
+        return [harm for harm in harms if event["began"] < self.mended(max(harm["ended"], copy["seen"]))]
+
+    def is_dead(self, shelf, event):
+        absences = [away for away in self.of["away"] if away["node"] == shelf and away["ended"] - away["began"] > DEAD_S]
+        return any(away["began"] + DEAD_S < event["ended"] and event["began"] < self.mended(away["ended"]) for away in absences)
+
+    def may_be_lost(self, run, event):
+        """Whether the check had destroyed every copy of the run: on purpose, or before `fleet status` could know of it."""
+        copies = self.copies_of.get(run, [])
+        harms = [harm for copy in copies for harm in self.open_harms(copy, event)]
+        last = max((harm["began"] for harm in harms), default=event["began"])
+        copies = copies[:2] + [copy for copy in copies[2:] if copy["seen"] < last]
+        dead = [copy for copy in copies if self.is_dead(copy["shelf"], event)]
+        is_allowed = len(dead) > 1 or any(harm["may_lose_runs"] or copies[0]["seen"] > harm["last_whole"] for harm in harms)
+        return is_allowed and all(copy in dead or copy["copy"] in self.deletions or self.was_harmed(copy["name"], event["ended"]) for copy in copies)
+
+    def may_be_damaged(self, store, event):
+        return any(copy["store"] == store and self.open_harms(copy, event) for copy in self.copies.values())
+
+    def may_have_lost_runs(self, store, event):
+        harmed = (copy for copy in self.copies.values() if copy["store"] == store and copy["name"] in self.harms)
+        return any(self.may_be_lost(run, event) for copy in harmed for run in self.runs_in.get(copy["blob"], []))

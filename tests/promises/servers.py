@@ -567,3 +567,4 @@ class ServerFaults(Faults):
                         self.calm.set()
                 self.wait(0.1, 0.1)
             self.has_met_every_kind = True
+            self.wait(1, 1)

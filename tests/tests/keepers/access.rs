@@ -4,11 +4,12 @@ use std::process::Command;
 use std::time::Duration;
 
 use tidelock_fleet::Credentials;
+use tidelock_fleet::keeper::Standing;
 use tidelock_ledger::{
     Body, Content, Error, Event, Fact, Id, Reason, Result, SkippedJournal, Topic,
 };
 use tidelock_tests::fleet::{Fleet, Role};
-use tidelock_tests::{Ended, execute};
+use tidelock_tests::{Ended, eventually, execute};
 
 use crate::rig::*;
 
@@ -132,6 +133,28 @@ fn nothing_answers_without_a_certificate_and_only_keepers_reach_etcd_or_a_peers_
     {
         let refused = curl(&fleet, credentials, port, path, &[]);
         assert!(refused.code != Some(0) && refused.stdout.is_empty(), "{refused:?}");
+    }
+}
+
+/// A relaying keeper's URL parser takes out the dots, so such a call reaches any of the elected one's routes.
+#[test]
+fn a_relayed_call_has_its_callers_rights_on_every_route() {
+    let mut fleet = started(3);
+    eventually("another than A is elected", || {
+        if fleet.standing(A) == Some(Standing::Elected) {
+            fleet.restart(&[A]);
+        }
+        [B, C].iter().any(|&keeper| fleet.standing(keeper) == Some(Standing::Elected))
+    });
+    fleet.wait_for(&[A]);
+    for (role, route, refusal) in [
+        (Role::Reader, "/peer/report", "may not act as a keeper"),
+        (Role::Owner, "/peer/report", "may not act as a keeper"),
+        (Role::Shelf, "/ledger/append", "may not use the ledger"),
+    ] {
+        let (caller, path) = (fleet.plan_of(role).credentials, format!("/x/..{route}"));
+        let options = ["-XPOST", "--path-as-is", "-Htidelock-relay: yes", "--retry", "8"];
+        curl(&fleet, Some(&caller), 0, &path, &options).expect(22).says(refusal);
     }
 }
 

@@ -46,15 +46,17 @@ pub async fn pass_on(
 }
 
 /// Puts the caller that a keeper names in the place of that keeper. Nobody else may name one.
-pub fn unwrap_caller(request: &mut Request, sender: Role) -> Result<()> {
+///
+/// It must come before every route: the caller chooses the path, and so any route may be reached.
+pub fn unwrap_caller(mut request: Request, sender: Role) -> Result<Request> {
     let Some(header) = request.headers().get(CALLER).filter(|_| sender == Role::Keeper) else {
-        return Ok(());
+        return Ok(request);
     };
     let (json, _) = url::form_urlencoded::parse(header.as_bytes()).next().unwrap_or_default();
     let caller: Member = serde_json::from_str(&json).map_err(refused)?;
     request.extensions_mut().insert(caller.role);
     request.extensions_mut().insert(caller);
-    Ok(())
+    Ok(request)
 }
 
 async fn elected(peers: &Peers) -> Result<KeeperIndex> {

@@ -65,12 +65,16 @@ pub fn all(keeper: &Arc<Keeper>) -> Router {
         )
         .route_layer(middleware::from_fn_with_state(keeper.clone(), with_ledger));
     let status = async |State(keeper): State<Arc<Keeper>>| Json(keeper.status());
+    let as_caller = async |Extension(sender): Extension<Role>, request: Request| {
+        Answer::Ok(relay::unwrap_caller(request, sender)?)
+    };
     Router::new()
         .route(wire::STATUS, get(status))
         .merge(ledger)
         .merge(peer_routes().route_layer(middleware::from_fn(only_keepers)))
         .fallback(duty)
         .layer(DefaultBodyLimit::max(MAX_MESSAGE_BYTES))
+        .layer(middleware::map_request(as_caller))
         .with_state(keeper.clone())
 }
 
@@ -229,8 +233,8 @@ fn peer_routes() -> Router<Arc<Keeper>> {
 /// Passes a call on to the duties, and gives their answer only if the term outlasted it.
 async fn duty(
     State(keeper): State<Arc<Keeper>>,
-    Extension(sender): Extension<Member>,
-    mut request: Request,
+    Extension(caller): Extension<Member>,
+    request: Request,
 ) -> Answer<Response> {
     let not_elected = || Failure::from(unavailable("it is not the elected keeper"));
     ledger_for(&keeper, request.headers()).await?;
@@ -240,9 +244,8 @@ async fn duty(
         if !request.headers().contains_key(wire::RELAY) {
             return Err(not_elected());
         }
-        return Ok(relay::pass_on(&keeper.peers, &sender, request, MAX_MESSAGE_BYTES).await?);
+        return Ok(relay::pass_on(&keeper.peers, &caller, request, MAX_MESSAGE_BYTES).await?);
     };
-    relay::unwrap_caller(&mut request, sender.role)?;
     let answer = async {
         let Ok(response) = office.routes.clone().oneshot(request).await;
         office.confirm().await;

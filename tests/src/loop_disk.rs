@@ -45,6 +45,11 @@ impl LoopDisk {
     pub fn restore_power(&self) {
         let unmount = || execute(Command::new("umount").arg(&self.folder)).code == Some(0);
         eventually("the disk is unmounted", unmount);
+        // Any mount namespace that was made meanwhile still holds the dead file system, and `mount`
+        // would give us that again for the same file.
+        let copy = self.image.with_extension("copy");
+        execute(Command::new("cp").arg("--sparse=always").args([&self.image, &copy])).expect(0);
+        fs::rename(copy, &self.image).expect("the folder is ours");
         self.mount();
     }
 }
@@ -53,4 +58,20 @@ impl Drop for LoopDisk {
     fn drop(&mut self) {
         execute(Command::new("umount").arg("--lazy").arg(&self.folder));
     }
+}
+
+#[test]
+fn a_disk_comes_back_while_another_mount_namespace_holds_it() {
+    let bench = crate::Bench::default();
+    let disk = LoopDisk::new(&bench.path("disk"), "32M");
+    bench.write("disk/synced", "synced");
+    execute(Command::new("sync").arg("-f").arg(bench.path("disk"))).expect(0);
+    let _holder = tidelock_fleet::Process::start("unshare", None, |command| {
+        command.args(["--mount", "sh", "-c", "touch holds; exec sleep 600"]);
+        command.current_dir(bench.path(""))
+    });
+    eventually("the namespace is there", || bench.path("holds").exists());
+    disk.cut_power();
+    disk.restore_power();
+    assert_eq!(fs::read(bench.path("disk/synced")).unwrap(), b"synced");
 }

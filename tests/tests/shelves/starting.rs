@@ -35,16 +35,21 @@ fn a_shelf_needs_no_root_and_leaves_no_key_in_its_folder() {
     let fleet = Fleet::plan(Bench::default(), 1, 2);
     let home = fleet.bench.path("home");
     fleet.bench.write("home/plan.json", fs::read(fleet.local.plan(SHELF)).unwrap());
-    fs::copy(binary("tidelock"), home.join("tidelock")).unwrap();
+    // A file that we wrote ourselves could be open in another test's new child, and so too busy to run.
+    execute(Command::new("cp").arg(binary("tidelock")).arg(&home)).expect(0);
     fs::set_permissions(fleet.bench.path(""), PermissionsExt::from_mode(0o755)).unwrap();
     fs::set_permissions(home.join("plan.json"), PermissionsExt::from_mode(0o600)).unwrap();
     execute(Command::new("chown").args(["-R", "nobody"]).arg(&home)).expect(0);
-    let _shelf = tidelock_fleet::Process::start_group("setpriv", &home.join("log"), |command| {
+    let shelf = tidelock_fleet::Process::start_group("setpriv", &home.join("log"), |command| {
         command.args(["--reuid=nobody", "--regid=nogroup", "--clear-groups", "--pdeathsig=KILL"]);
         command.args(["./tidelock", "fleet", "shelf", "plan.json", "a folder; with \"odd\" $name"]);
         command.current_dir(&home)
     });
-    wait_for_shelf(&fleet);
+    let (mut shelf, log) = (shelf.unwrap(), || fs::read_to_string(home.join("log")).unwrap());
+    eventually("the shelf answers", || {
+        assert!(shelf.check().is_ok(), "{}", log());
+        ask(&fleet, READER, "/state", "") == "200"
+    });
     fleet.bench.write("first", "first");
     assert_eq!(ask(&fleet, WORKER, &new_name(), "-T first"), "201");
     let files = fleet.bench.files("home/a folder; with \"odd\" $name");

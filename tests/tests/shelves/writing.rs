@@ -5,7 +5,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use futures_util::TryStreamExt;
 use tidelock_ledger::Error;
 use tidelock_tests::eventually;
-use tidelock_tests::fleet::{Node, Plan, READER};
+use tidelock_tests::fleet::{Node, Plan, READER, WORKER};
 
 use crate::access::{ask, begin_write, lone_shelf, new_name, uploads, wait_for_shelf};
 use crate::{Rig, audit, report, retire};
@@ -94,6 +94,9 @@ fn a_write_whose_shelf_or_client_died_leaves_nothing() {
     let mut client = begin_write(&fleet, &name);
     client.kill().and_then(|()| client.wait()).unwrap();
     eventually("the upload is gone", || uploads(&fleet).is_empty());
+    // nginx frees the name after the file. It refuses a PUT with a range by 501, unless the name is held.
+    let ranged_write = || ask(&fleet, WORKER, &name, "-T first -H Content-Range:bytes");
+    eventually("the name is free", || ranged_write() == "501");
 
     let client = begin_write(&fleet, &name);
     fleet.start(Node::Shelf(0));

@@ -8,6 +8,6 @@
 
 **Test.** `fair_faults::chaos_cuts_a_read_between_segments_and_never_inside_one`.
 
-**Cost.** Chaos no longer finds a parser that needs a small message in one piece. Linux doesn't show that bug either.
+**Cost.** Chaos no longer finds a parser that needs a small message in one piece. The corpus's `split-header` is one: it took 0.18 core-seconds, and is now not found in 1,252 runs. Linux shows it only when a backlog moves the ends of segments or fills the reader's buffer, which needs more traffic than that program has. Cutting anywhere in a backlog would find it, but is the very guess that blamed Erlang.
 
 **Found by** a trial of real set-ups before this fix was planned.

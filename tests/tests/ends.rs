@@ -290,3 +290,26 @@ fn a_failure_that_cannot_be_decided_says_so_in_a_field() {
     flags.sort();
     assert_eq!(flags, [None, Some(true)], "{all:?}");
 }
+
+#[test]
+fn an_end_is_excused_only_by_what_its_own_start_said_just_before() {
+    let keys = format!("restart: on_failure, {RUNS_ON}");
+    let starts = |second: &str| {
+        format!(
+            "mkdir 1 && {{ echo connection refused; exit 1; }}; mkdir 2 && {{ echo {second}; exit 1; }}; sleep 99"
+        )
+    };
+    let allow = "allow: [{ exit: 1, says: connection refused }]";
+    run(&format!("db: {}", shell(&starts("connection refused"), &keys, allow))).expect(0);
+    run(&format!("db: {}", shell(&starts("log is corrupt"), &keys, allow)))
+        .expect(1)
+        .says("log is corrupt");
+
+    let exits_after = |seconds| {
+        format!("mkdir 1 && {{ echo 'KeyError: 1'; sleep {seconds}; exit 7; }}; sleep 99")
+    };
+    run(&format!("db: {}", shell(&exits_after(0), &keys, "may_crash: [sh]"))).expect(0);
+    run(&format!("db: {}", shell(&exits_after(10), &keys, "may_crash: [sh]")))
+        .expect(1)
+        .says("exited with 7");
+}

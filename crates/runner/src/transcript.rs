@@ -6,6 +6,7 @@ use tidelock_protocol::Instant;
 use tidelock_protocol::record::{Action, Event, Record, Status, Stream};
 use tidelock_protocol::world::lifecycle::LAST_WORDS_SPAN;
 use tidelock_scenario::reports::{Reading, ReportKind};
+use tidelock_trace::summary::End;
 use tidelock_trace::{Cursor, Lines};
 
 use crate::Result;
@@ -95,8 +96,9 @@ impl Transcript {
 
     /// The lines that the whole service of `process` wrote in the second before that ended `at` this time,
     /// oldest first. There are none for a process that exits while its parent lives.
-    pub fn last_words(&self, process: u32, at: Instant) -> &[Said] {
-        self.last_words.get(&(process, at)).map_or(&[], Vec::as_slice)
+    pub fn last_words(&self, process: u32, end: &End) -> &[Said] {
+        let words = self.last_words.get(&(process, end.at)).map_or(&[][..], Vec::as_slice);
+        &words[words.partition_point(|said| said.at < end.last_second)..]
     }
 }
 

@@ -222,9 +222,14 @@ impl HostSummary {
             (process, Action::LastSecondBegan(earlier)) if process == id => earlier.min(began),
             _ => began,
         });
+        // What an earlier start of its service said is no reason for this end.
+        let start = self
+            .processes
+            .iter()
+            .rfind(|start| Some(start.planned) == planned || start.leader == id);
         let end = End {
             at,
-            last_second,
+            last_second: start.map_or(last_second, |start| last_second.max(start.started)),
             status,
             program,
             backtrace: backtrace.into(),

@@ -103,7 +103,7 @@ impl Contract<'_> {
                 _ if is_permitted(&|entry| entry.permits_end(&facts)) => continue,
                 _ => Objection::ErrorUnnamed,
             };
-            let last_words = conduct.transcript.last_words(ending.id, ending.end.at);
+            let last_words = conduct.transcript.last_words(ending.id, ending.end);
             bad_ends.push(BadEnd { ending, facts, last_words, objection });
         }
 
@@ -237,13 +237,15 @@ impl<'a> Conduct<'a> {
         let &Ending { id, role, end, .. } = ending;
         let started_as =
             if let Role::Leader { started_as, .. } = role { Some(started_as) } else { None };
-        let last_words = self.transcript.last_words(id, end.at);
+        let last_words = self.transcript.last_words(id, end);
         let mut reports = self.transcript.reports.iter();
         EndFacts {
             programs: [end.program.as_str()].into_iter().chain(started_as).collect(),
             status: end.status,
             last_lines: last_words.iter().map(|said| said.text.as_str()).collect(),
-            has_reported: reports.any(|report| report.process == id && report.at <= end.at),
+            has_reported: reports.any(|report| {
+                report.process == id && (end.last_second..=end.at).contains(&report.at)
+            }),
             is_final_state: matches!(role, Role::Leader { comes_back: false, .. }),
             follows_disk_error,
         }

@@ -2,6 +2,7 @@
 // to the polling thread of its parent's ring instead. With `chain`, it closes a long chain of rings.
 #include "../guests/io_uring.h"
 #include <netinet/in.h>
+#include <netinet/tcp.h>
 
 // Each ring polls the one before it, and so keeps it open. The first keeps a pipe open.
 static int close_a_chain(void) {
@@ -57,6 +58,9 @@ int main(int count, char **arguments) {
     int listener = socket(AF_INET, SOCK_STREAM, 0), sender = socket(AF_INET, SOCK_STREAM, 0);
     MUST(bind(listener, (void *)&address, sizeof address));
     MUST(listen(listener, 1));
+    // A read can be cut only between segments, so each write makes two.
+    MUST(setsockopt(sender, IPPROTO_TCP, TCP_MAXSEG, &(int){88}, sizeof(int)));
+    MUST(setsockopt(sender, IPPROTO_TCP, TCP_NODELAY, &(int){1}, sizeof(int)));
     MUST(connect(sender, (void *)&address, sizeof address));
     int receiver = MUST(accept(listener, NULL, NULL));
     static char bytes[100];

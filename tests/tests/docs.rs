@@ -164,7 +164,7 @@ fn every_command_on_every_page_has_the_options_that_it_is_given() {
             };
             let words = line.split_whitespace().take_while(|word| !["--", "#"].contains(word));
             let words: Vec<&str> = words.collect();
-            let depth = if ["trace", "store"].contains(&words[0]) { 2 } else { 1 };
+            let depth = if ["trace", "fleet"].contains(&words[0]) { 2 } else { 1 };
             let is_name = |word: &&&str| word.bytes().all(|it| it.is_ascii_lowercase());
             let command = Vec::from_iter(words.iter().take(depth).take_while(is_name).copied());
             let help = helps

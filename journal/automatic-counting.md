@@ -23,7 +23,7 @@ doubling its work between reads of the clock. Work that has nobody to wait for i
 ## What failed
 
 - **The limit alone made a plain computation three times as dear.** `sum(range(60_000_000))` does between 2.9 and 4.3 × 10⁹ units, so it ran in the translator, began again, and wasn't counted after all. Nothing can tell it from a spinner, but its
-  circumstances can: it is expected to exit, and has no thread, timer or shared memory that could end a wait. Such work stays native. The price is that an endless loop there still ends with exit status 4.
+  circumstances can: it is expected to exit, and has no thread, timer, shared memory or [signal to come](bugs/spinner-awaits-signal.md) that could end a wait. Such work stays native. The price is that an endless loop there still ends with exit status 4.
 - **A calibration has run away by the time that it is counted.** One that extrapolates has set itself 3 × 10⁸ `pause`s, which at 128 units each took 19 s at 2 GHz. They now weigh 1 until its next call.
 - **.NET passed, in 51 s of CPU time.** Its check of `sched_getcpu` doubles a count until 1 µs has passed, and then uses that count again, for a call that is twenty times dearer: 40 simulated seconds. Recognising the doubling made it 13 s, and needs no real time.
   Counting from the process's start would be exact. But a branch would then need its trunk's future, and a hundred hosts that start in turn would begin the run again a hundred times.

@@ -13,6 +13,6 @@ Sparing the relays whose memory comes back to an earlier state: Python 3.11 numb
 
 **Test.** `what_fails_at_the_end_of_a_daemons_job_is_reached` in `polling.rs`, and `a_job_that_outlasts_the_budget_stops_the_run_by_name` in `automatic.rs`.
 
-**Cost.** All the rounds of a relay that changes memory are in the trace. One that also computes for over 0.1 ms a round costs up to four real seconds for each simulated one, and needs a setting to go on beyond two minutes.
+**Cost.** All the rounds of a relay that changes memory are in the trace. One that also computes for over 50 µs a round costs up to four real seconds for each simulated one, and [needs a setting to pass](computing-job-passes.md).
 
 **Found by:** not recorded.

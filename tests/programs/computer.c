@@ -76,6 +76,7 @@ int main(int count, char **arguments) {
     if (!strcmp(way, "counting")) pthread_create(&thread, 0, raise_flag, 0), turns = count_until_flag();
     if (!strcmp(way, "past-a-call")) pthread_create(&thread, 0, raise_flag, 0), turns = count_past_a_call();
     if (!strcmp(way, "alarm")) signal(SIGALRM, on_signal), ualarm(50000, 0), turns = count_until_flag();
+    if (!strcmp(way, "signalled")) signal(SIGUSR1, on_signal), turns = count_until_flag();
     if (!strcmp(way, "child")) {
         signal(SIGUSR1, on_signal);
         int child = fork();

@@ -144,10 +144,45 @@ fn a_computation_with_nobody_to_wait_for_stays_native() {
 }
 
 #[test]
-fn a_daemon_that_computes_for_ever_lets_the_run_end() {
+fn a_run_does_not_pass_in_the_middle_of_a_computation() {
     let scenario = "general: { stop_time: 50ms }
 hosts: { host: { processes: [{ path: sh, args: [-c, 'while :; do i=$((i + 1)); done'], expected_final_state: running }] } }";
-    assert_is_counted_alike(&Bench::default(), scenario);
+    let bench = Bench::default();
+    bench.run(scenario, "run", "").expect(3).says("UnfinishedComputation").says("sh.1000");
+    for options in ["--disturb --no-fast-path --pack", "--host host"] {
+        bench.tidelock(&format!("replay run {options}")).says("identical");
+    }
+    bench.run(&counted(scenario), "counted", "").expect(0);
+    let failing = format!("{scenario}\nchecks: [{{ must_print: done }}]");
+    assert!(!bench.run(&failing, "failing", "").expect(1).stderr.contains("Unfinished"));
+}
+
+/// The first process has the host counted. The second then works for far longer than the budget, in short rounds.
+#[test]
+fn a_poller_only_waits_on_a_counted_host_too() {
+    let scenario = "general: { stop_time: 20s, cpu_budget: 4s }
+hosts:
+  host:
+    cpu_speed: 100 MHz
+    processes:
+      - { path: ./computer, args: counting }
+      - { path: ./relay, args: parts 100000000 1000 abort, start_time: 1s, expected_final_state: running }";
+    let bench = Bench::with_program("computer");
+    bench.compile("programs/relay.c", &[]);
+    bench.run(scenario, "run", "").expect(0).says(COUNTED);
+}
+
+#[test]
+fn a_loop_that_is_alone_sees_a_signal_that_the_scenario_sends_later() {
+    let bench = Bench::with_program("computer");
+    let by_fault =
+        computer("signalled") + "faults: [{ do: kill, hosts: host, signal: SIGUSR1, at: 50500us }]";
+    let sender = " }, { path: sh, args: [-c, 'kill -USR1 1000'], start_time: 50ms }] }";
+    let by_process = edited(&computer("signalled"), &[(" }] }", sender)]);
+    for scenario in [by_fault, by_process] {
+        let scenario = edited(&scenario, &[("10 min", "2s, cpu_budget: 30s")]);
+        assert!(assert_is_counted_alike(&bench, &scenario).starts_with("done at 5"));
+    }
 }
 
 /// Nobody can tell whether such a job would end.
@@ -158,7 +193,7 @@ fn a_job_that_outlasts_the_budget_stops_the_run_by_name() {
 hosts: { host: { cpu_speed: 100 MHz, processes: [{ path: ./relay, args: parts 1000000 1000000 abort, expected_final_state: running }] } }";
     bench.run(scenario, "run", "").expect(3).says("EndlessComputation").says("`cpu_budget`");
     bench.tidelock("replay run --disturb").says("identical");
-    bench.run(&edited(scenario, &[("4s", "11s")]), "longer", "").expect(0);
+    bench.run(&edited(scenario, &[("4s", "11s")]), "longer", "").expect(3).says("Unfinished");
     bench.run(&counted(scenario), "counted", "").expect(0);
 }
 

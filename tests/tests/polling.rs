@@ -180,8 +180,8 @@ fn a_long_job_meets_its_deadline() {
 fn a_poller_whose_rounds_are_long_is_counted() {
     let bench = Bench::with_program("relay");
     let scenario = daemon("parts 1000000 1000000 abort", "100ms", "");
-    bench.run(&scenario, "run", "").expect(0).says("host is counted from");
-    bench.tidelock("replay run --disturb").expect(0);
+    bench.run(&scenario, "run", "").expect(3).says("host is counted from").says("Unfinished");
+    bench.tidelock("replay run --disturb").says("identical");
 }
 
 #[test]

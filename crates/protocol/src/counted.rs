@@ -37,6 +37,8 @@ impl Slice {
 
 /// No processor does more of the work that a native guest's translations count: 12 units in a cycle, at 5 GHz.
 pub const MAX_WORK_A_NANOSECOND: u64 = 60;
+/// The named error that a host records at the end of the run, if one of its threads is still computing.
+pub const UNFINISHED_COMPUTATION: &str = "UnfinishedComputation";
 
 /// When a host's native processes are *metered*, which means that they run from translations to learn
 /// whether the host must be counted. Unless it is a wrong [`Self::Known`], this changes nothing that the host does.

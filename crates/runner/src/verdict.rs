@@ -36,13 +36,9 @@ pub fn judge(
     verdict.failures.extend(evidence.resolved.with_test_commands.iter().map(|host| untested(host)));
     verdict.failures.extend(checks::readiness::doubts(world, hosts));
 
-    let stops =
-        world.hosts().zip(hosts).filter_map(|(id, host)| Some((id, host, host.stop.as_ref()?)));
-    if let Some((host, summary, stop)) = stops.min_by_key(|(.., stop)| stop.at) {
+    if let Some(error) = first_error(world, hosts, |host| &host.stop) {
         // What was still to come, such as an exit or a line that must be printed, is unknown.
-        verdict.failures.retain(|failure| failure.at_ns.is_some_and(|at| at < stop.at));
-        let mut error = named_error(world.name(host), summary, stop);
-        make_portable(&mut error, world);
+        verdict.failures.retain(|failure| failure.at_ns.is_some() && failure.at_ns < error.at_ns);
         verdict.failures.push(error);
         return Ok(conclude(Outcome::Stopped, verdict));
     }
@@ -56,6 +52,12 @@ pub fn judge(
     } else {
         verdict.failures.extend(faults_that_could_not_strike(evidence.scenario, world, hosts));
         crate::listed_faults::judge(evidence.resolved, evidence.draft, run_end.at, &mut verdict)?;
+    }
+    if verdict.failures.is_empty()
+        && let Some(error) = first_error(world, hosts, |host| &host.unfinished)
+    {
+        verdict.failures.push(error);
+        return Ok(conclude(Outcome::Stopped, verdict));
     }
     let outcome = match (verdict.failures.is_empty(), verdict.skipped.is_empty()) {
         (false, _) => Outcome::Failed,
@@ -169,6 +171,20 @@ fn conclude(outcome: Outcome, mut verdict: Verdict) -> Verdict {
     verdict.failures.sort_by_key(|failure| failure.at_ns.unwrap_or(Instant::NEVER));
     let signature = verdict.failures.first().map(|first| first.signature.clone());
     Verdict { outcome, signature, ..verdict }
+}
+
+/// The named error for the earliest of the hosts' stops of one kind.
+fn first_error(
+    world: World<'_>,
+    hosts: &[HostSummary],
+    stop_of: fn(&HostSummary) -> &Option<Stop>,
+) -> Option<Failure> {
+    let stops =
+        world.hosts().zip(hosts).filter_map(|(id, host)| Some((id, host, stop_of(host).as_ref()?)));
+    let (host, summary, stop) = stops.min_by_key(|(.., stop)| stop.at)?;
+    let mut error = named_error(world.name(host), summary, stop);
+    make_portable(&mut error, world);
+    Some(error)
 }
 
 fn named_error(host: &str, summary: &HostSummary, stop: &Stop) -> Failure {

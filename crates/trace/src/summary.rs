@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
-use tidelock_protocol::counted::Onset;
+use tidelock_protocol::counted::{Onset, UNFINISHED_COMPUTATION};
 use tidelock_protocol::notice::{EndReason, Notice};
 use tidelock_protocol::record::{Action, Arguments, Counts, Dropped, Event, Record, State, Status};
 use tidelock_protocol::world::HostFault;
@@ -40,6 +40,8 @@ pub struct HostSummary {
     pub spinners: Vec<Spinner>,
     pub counted: Option<Counted>,
     pub stop: Option<Stop>,
+    /// A thread that was still computing at the end. That has cut nothing short.
+    pub unfinished: Option<Stop>,
     /// The places in the host's list of logs that nothing opened for writing.
     pub unopened_logs: BTreeSet<u32>,
     /// Whom it sent packets to.
@@ -209,7 +211,9 @@ impl HostSummary {
     fn note_end(&mut self, at: Instant, id: u32, status: Status, backtrace: &str) {
         let remarks = std::mem::take(&mut self.remarks);
         let has = |action| remarks.contains(&(id, action));
-        let is_noted = self.stop.is_some() || self.spinners.iter().any(|known| known.process == id);
+        let is_noted = self.stop.is_some()
+            || self.unfinished.is_some()
+            || self.spinners.iter().any(|known| known.process == id);
         let member =
             if is_noted { self.members.get(&id).cloned() } else { self.members.remove(&id) };
         let Member { program, planned } =
@@ -286,11 +290,14 @@ impl HostSummary {
                     self.spinners.push(Spinner { since: at, process, thread, number });
                 }
             }
-            Event::Stopped { name, feature, process, thread, number, arguments }
-                if self.stop.is_none() =>
-            {
+            Event::Stopped { name, feature, process, thread, number, arguments } => {
+                let first = if name == UNFINISHED_COMPUTATION {
+                    &mut self.unfinished
+                } else {
+                    &mut self.stop
+                };
                 let (name, feature) = (name.into(), feature.into());
-                self.stop = Some(Stop { at, name, feature, process, thread, number, arguments });
+                first.get_or_insert(Stop { at, name, feature, process, thread, number, arguments });
             }
             _ => {}
         }

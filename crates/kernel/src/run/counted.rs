@@ -42,6 +42,7 @@ impl Kernel {
         self.now = paid.unwrap_or(self.now);
         if paid.is_some() {
             self.end_calibration();
+            self.allow_for_polling(processors.speed);
         }
         paid.is_some() && !self.stop_if_endless()
     }

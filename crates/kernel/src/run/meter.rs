@@ -13,14 +13,16 @@
 use syscalls::Sysno;
 use tidelock_protocol::counted::{Execution, MAX_WORK_A_NANOSECOND, Metering, Onset};
 use tidelock_protocol::record::{Event, Record, Status};
-use tidelock_protocol::world::ProcessPlan;
+use tidelock_protocol::world::{HostFault, ProcessPlan};
 
 use super::Next;
 use super::doubling::Doubling;
+use super::unfinished::LONG_COMPUTATION;
 use crate::memory;
 use crate::platform::Registers;
 use crate::prelude::*;
 use crate::process::backtrace;
+use crate::signal::Signal;
 
 /// About a second of native work. A host that stays just below it is some five times slower than real time.
 const LIMIT: u64 = 1 << 32;
@@ -30,8 +32,6 @@ const SUSPICIOUS: u64 = 1_200_000_000;
 /// A stretch whose count isn't exact is at its limit this much sooner. A cycle that is found there was
 /// certainly entered before the true limit.
 const MARGIN: u64 = 1 << 26;
-/// A `cpu_budget` may have been made small for the sake of real time.
-const MIN_BUDGET: Span = Span::from_millis(4_000);
 /// So many frames name the loop.
 const FRAMES: usize = 3;
 
@@ -115,8 +115,12 @@ fn is_planned(metering: Metering) -> bool {
 
 impl Kernel {
     /// The plan of the current process, or of its ancestor.
-    fn planned(&self) -> &ProcessPlan {
-        let process = self.tasks.process(self.pid()).expect("the current process is live");
+    pub(super) fn planned(&self) -> &ProcessPlan {
+        self.plan_of(self.pid())
+    }
+
+    pub(super) fn plan_of(&self, pid: Pid) -> &ProcessPlan {
+        let process = self.tasks.process(pid).expect("a process with a thread is live");
         &self.plan.processes[process.origin as usize]
     }
 
@@ -170,6 +174,19 @@ impl Kernel {
             })
             && !self.tasks.processes().any(|(_, process)| process.timers.is_any_armed())
             && !self.spaces.memory_here().iter().any(|(_, mapping)| mapping.is_shared_memory())
+            && !self.may_be_signalled()
+    }
+
+    /// Whether the scenario has a process start later, or a fault send a signal that the current process catches.
+    /// Only faults with a time count, since they alone stay as they are when a run's strikes are written out.
+    fn may_be_signalled(&self) -> bool {
+        let signals = &self.tasks.process(self.pid()).expect("the current process is live").signals;
+        let is_caught =
+            |number: u8| Signal::new(number.into()).is_ok_and(|one| signals.fate(one).is_none());
+        self.plan.processes.iter().any(|process| process.start > self.now)
+            || self.plan.faults.iter().any(
+                |timed| matches!(timed.fault, HostFault::Kill { signal, .. } if is_caught(signal)),
+            )
     }
 
     /// Whether the running thread is to be metered.
@@ -288,6 +305,7 @@ impl Kernel {
         self.meter.calibrating = is_calibrating.then_some(self.tid());
         (self.meter.phase, self.meter.doubling) = (Phase::Counted, None);
         self.meter.stretches.clear();
+        self.context().pace.computed = LONG_COMPUTATION;
         let frames = backtrace::capture(self);
         let backtrace = &String::from_iter(frames.split_inclusive('\n').take(FRAMES));
         let event = Event::Counted { process, thread, work, backtrace };
@@ -335,20 +353,6 @@ impl Kernel {
     pub(super) fn hastens_pauses(&self) -> bool {
         let calibrating = self.meter.calibrating.and_then(|tid| self.scheduler.get(tid));
         calibrating.is_some_and(|context| context.space() == self.spaces.here())
-    }
-
-    /// Nobody has asked for the running thread to be counted, and it may take hours of real time to reach the stop
-    /// time. Returns whether the run has stopped, since the thread has used up its budget.
-    pub(super) fn stop_if_endless(&mut self) -> bool {
-        let budget = self.plan.cpu_budget.max(MIN_BUDGET);
-        let is_endless =
-            self.context().pace.computed > budget && self.planned().execution == Execution::Auto;
-        if is_endless {
-            let detail = "a thread has computed for all of `cpu_budget`, and has neither slept nor moved new data; \
-                          raise that, or give its host `execution: counted`";
-            self.stop("EndlessComputation", detail);
-        }
-        is_endless
     }
 
     /// The running thread, which is counted, makes a call.

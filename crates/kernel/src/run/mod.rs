@@ -15,6 +15,7 @@ mod meter;
 mod prefetch;
 mod seccomp;
 mod spin;
+mod unfinished;
 mod watchdog;
 
 use tidelock_protocol::counted::Update;
@@ -276,6 +277,7 @@ impl Kernel {
         }
         self.record_waiting_threads();
         self.record_parked_threads();
+        self.record_unfinished_computation();
         supervisor::end_all_lines(self);
         process::finish(self);
         filesystem::export(self);

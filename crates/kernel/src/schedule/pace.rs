@@ -72,7 +72,7 @@ pub struct CallPricing {
     clock_reads_without_data: u32,
     /// The reads since any other call that had one stack pointer, and which.
     reads_in_row: (u32, u64),
-    /// Its counted work since it last moved new data, slept or was parked.
+    /// Its counted work since it last moved new data, slept or was parked, less an allowance for each call.
     pub computed: Span,
     /// How many of its [`CHEAP_JITTERED_READS`] the thread has used.
     cheap_reads: u32,

@@ -1,0 +1,25 @@
+#!/bin/bash
+# A daemon polls between a million parts of a job, and then aborts. On Linux that takes under a second, so the run must not pass.
+tidelock=$(realpath "$1")
+folder=$(mktemp -d) || exit 2
+trap 'rm -rf "$folder"' EXIT
+mkdir "$folder/scenario" && cd "$folder/scenario" || exit 2
+cat > job.c <<'END'
+#include <poll.h>
+#include <stdlib.h>
+int main(void) {
+    for (volatile long part = 0; part < 1000000; part++) poll(0, 0, 0);
+    abort();
+}
+END
+cat > scenario.yaml <<'END'
+general: { stop_time: 20s }
+hosts: { host: { processes: [{ path: ./job, expected_final_state: running }] } }
+END
+gcc -O2 -o job job.c || exit 2
+"$tidelock" run scenario.yaml --workers 1 --out ../run
+case $? in
+    0) exit 1 ;;
+    1 | 3) exit 0 ;;
+    *) exit 2 ;;
+esac

@@ -12,7 +12,7 @@ doubling its work between reads of the clock. Work that has nobody to wait for i
   rerun for each host, and a hint that a rerun can't verify, since the counted run never shows the stretch.
 - **A hint only says whom to meter,** so it can't change a result, and needs no check. Metering runs the patched code from the cache that generated code already uses. The old metered hosts ran unpatched code, and were no replay of a native run.
 - **Real time gives only an upper bound.** Each tick stands for 60 units a nanosecond. After five the stretch is metered. If bound and count together reach the limit, the run begins again.
-  Within a stretch with no call every tick is seen. Between calls, and in a pack, the ticks are a sample: a fast stretch of the limit's length expects over 30, and would have to get at most six.
+  That holds only where the process gets its share of ticks, which [a neighbour can deny it](bugs/periodic-neighbour.md). Within a stretch with no call every tick is seen. Between calls, and in a pack, the ticks are a sample: a fast stretch of the limit's length expects over 30, and would have to get at most six.
 - **The limit has its own weights.** Counted execution charges a whole block though a branch leaves it early, and a comparison that ends at once for 65,535 elements, so no speed bounds it. `translate/src/least.rs` never overstates.
   It also leaves the weights of counted time free to change.
 - **A cycle races the limit.** The watchdog parks `while (!flag) {}` after however many turns it takes to notice. So at the limit there is one inspection that succeeds if any could, and a failed inspection is undone.
@@ -52,3 +52,8 @@ Against `77cac5d`, with both builds on one core at once:
 
 **Java pays for being suspected.** Its compiler threads work for 20 to 550 ms between two reads of new data, so the example's four JVMs are metered 131 times, for a third of their time. None comes near the limit.
 Suspecting after ten ticks would spare about a third of that, by the lengths of those stretches. But the limit would have to rise by 40% for as few runs to begin again, and every decision would cost 30% more. That wasn't built.
+
+A second look, on paper only, found no cheaper way that keeps the bound. A lower rate for a tick is no bound for every processor, and sparing threads by name or by runtime would make the result depend on real time for those threads.
+
+**Slow spinners pay most.** One that misses the cache in every round was still short of the limit after 100 s of CPU time, and with `cpu_budget: 20s` ended with exit status 4. `execution: counted` passes it in 1.1 s.
+A Go sort that is metered and never counted takes 3.3 s in place of 1.3, in a less optimised build.

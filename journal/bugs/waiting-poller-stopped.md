@@ -6,6 +6,8 @@
 
 **Fix.** Each call takes 400,000 units off. That is about what a native poller, at 25 µs a call, may do in a round and stay below the limit.
 
+**Cost.** The host stays counted, so that poller still takes some 2 s of CPU time for a simulated second, against 0.08 natively.
+
 **Test.** `a_poller_only_waits_on_a_counted_host_too` in `automatic.rs`.
 
 **Found by:** an independent test of `execution: auto`.

@@ -1,5 +1,6 @@
 """What a host says of its sockets, addresses and routes when it is asked narrowly."""
 import struct
+import time
 from socket import *
 
 
@@ -8,6 +9,9 @@ def used():
     return int(words[2])
 
 
+# Linux frees the sockets of the command that has set the namespace up a little later.
+while used():
+    time.sleep(0.01)
 before, kept = used(), [socket() for _ in range(50)]
 print("sockets without an address:", used() - before)
 

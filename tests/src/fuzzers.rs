@@ -15,6 +15,12 @@ pub fn conformance_guests() -> Vec<String> {
     names
 }
 
+/// The setting that lets a fuzzer's orphans exit with whatever status they have drawn.
+pub fn allow_any_exit() -> String {
+    let entries = Vec::from_iter((1..=255).map(|status| format!("{{ exit: {status} }}")));
+    format!("allow: [{}]", entries.join(", "))
+}
+
 /// `programs/random_calls.c` or `programs/random_programs.c`.
 pub fn random(program: &str, seed: u32, cases: u64) -> Bench {
     with_scenario(Bench::with_program(program), &format!("path: ./{program}, args: {seed} {cases}"))
@@ -35,7 +41,9 @@ pub fn with_mutated_calls(guest: &str, seed: u32, cases: u64) -> Bench {
 fn with_scenario(bench: Bench, process: &str) -> Bench {
     let general = "general: { stop_time: 100000h, memory_budget: 4 GiB }";
     let settings = "absent: ['*', ia32], may_crash: ['*'], user: root, dirty_expire: 100000h";
-    let hosts = format!("hosts: {{ host: {{ {settings}, processes: [{{ {process} }}] }} }}");
+    let allow = allow_any_exit();
+    let hosts =
+        format!("hosts: {{ host: {{ {settings}, {allow}, processes: [{{ {process} }}] }} }}");
     let faults = "faults: [{ do: crash, at: 99999h }]";
     bench.write("scenario.yaml", format!("{general}\n{hosts}\n{faults}\n"));
     bench

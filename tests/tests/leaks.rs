@@ -111,7 +111,9 @@ general: { stop_time: 100h }
 hosts:
   host: { count: 2, latency: 20us, processes: [{ path: ./random_calls, args: '{index} 50000' }] }
 ";
-    let bench = bench_for("random_calls", &[], &(scenario.to_owned() + LENIENT));
+    let scenario =
+        scenario.replace("count: 2,", &format!("count: 2, {},", fuzzers::allow_any_exit()));
+    let bench = bench_for("random_calls", &[], &(scenario + LENIENT));
     bench.tidelock("run scenario.yaml --workers 1 --out run").expect(0);
     bench.tidelock("verify run").expect(0);
     bench.tidelock("replay run --workers 2 --strict-lockstep --no-fast-path").expect(0);

@@ -23,7 +23,7 @@ class Disk:
 
     def format(self):
         options = "lazy_itable_init=1,lazy_journal_init=1,nodiscard"
-        return subprocess.run(["mkfs.ext4", "-q", "-E", options, self.image, "32G"], capture_output=True).returncode == 0
+        return subprocess.run(["mkfs.ext4", "-q", "-J", "size=16", "-E", options, self.image, "32G"], capture_output=True).returncode == 0
 
     def mount(self):
         return subprocess.run(["mount", "-o", "loop,noinit_itable,discard", self.image, self.folder]).returncode == 0

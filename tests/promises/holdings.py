@@ -5,6 +5,8 @@ from collections import defaultdict
 FOREVER = float("inf")
 # A shelf that is silent for so long is taken for dead.
 DEAD_S = 30
+# How long a shelf may take from its start until it listens.
+START_S = 3
 
 
 class Holdings:
@@ -61,9 +63,12 @@ class Holdings:
         is_allowed = len(dead) > 1 or any(harm["may_lose_runs"] or copies[0]["seen"] > harm["last_whole"] for harm in harms)
         return is_allowed and all(copy in dead or copy["copy"] in self.deletions or self.was_harmed(copy["name"], event["ended"]) for copy in copies)
 
+    def may_be_out_of_reach(self, run, event):
+        """Whether each copy of the run that the check had left was on a shelf that was away."""
+        away = {absence["node"] for absence in self.of["away"] if absence["began"] < event["ended"] and event["began"] < absence["ended"] + START_S}
+        copies = [copy for index, copy in enumerate(self.copies_of.get(run, [])) if index < 2 or copy["seen"] < event["began"]]
+        left = [copy for copy in copies if copy["copy"] not in self.deletions and not self.was_harmed(copy["name"], event["ended"])]
+        return bool(left) and all(copy["shelf"] in away for copy in left)
+
     def may_be_damaged(self, store, event):
         return any(copy["store"] == store and self.open_harms(copy, event) for copy in self.copies.values())
-
-    def may_have_lost_runs(self, store, event):
-        harmed = (copy for copy in self.copies.values() if copy["store"] == store and copy["name"] in self.harms)
-        return any(self.may_be_lost(run, event) for copy in harmed for run in self.runs_in.get(copy["blob"], []))

@@ -1,5 +1,6 @@
 """What a record shows of each copy of each run: when the ledger had it, and what the check itself did to it."""
 
+import re
 from collections import defaultdict
 
 FOREVER = float("inf")
@@ -24,6 +25,7 @@ class Holdings:
         for event in of["harm"]:
             for name in event["names"]:
                 self.harms[name].append(event)
+        self.struck = [run for run, copies in self.copies_of.items() if all(copy["name"] in self.harms for copy in copies[:2])]
 
     def learn(self, fact):
         if fact["fact"] == "copy":
@@ -58,7 +60,7 @@ class Holdings:
         copies = self.copies_of.get(run, [])
         harms = [harm for copy in copies for harm in self.open_harms(copy, event)]
         last = max((harm["began"] for harm in harms), default=event["began"])
-        copies = copies[:2] + [copy for copy in copies[2:] if copy["seen"] < last]
+        copies = self.known(run, last)
         dead = [copy for copy in copies if self.is_dead(copy["shelf"], event)]
         is_allowed = len(dead) > 1 or any(harm["may_lose_runs"] or copies[0]["seen"] > harm["last_whole"] for harm in harms)
         return is_allowed and all(copy in dead or copy["copy"] in self.deletions or self.was_harmed(copy["name"], event["ended"]) for copy in copies)
@@ -66,9 +68,27 @@ class Holdings:
     def may_be_out_of_reach(self, run, event):
         """Whether each copy of the run that the check had left was on a shelf that was away."""
         away = {absence["node"] for absence in self.of["away"] if absence["began"] < event["ended"] and event["began"] < absence["ended"] + START_S}
-        copies = [copy for index, copy in enumerate(self.copies_of.get(run, [])) if index < 2 or copy["seen"] < event["began"]]
+        copies = self.known(run, event["began"])
         left = [copy for copy in copies if copy["copy"] not in self.deletions and not self.was_harmed(copy["name"], event["ended"])]
         return bool(left) and all(copy["shelf"] in away for copy in left)
 
-    def may_be_damaged(self, store, event):
-        return any(copy["store"] == store and self.open_harms(copy, event) for copy in self.copies.values())
+    def explains(self, problem, event):
+        """Whether a line of `verify` is about what the check did to a copy, and the fleet may not have mended."""
+        if lost := re.match(r"seed (\d+)\S* is lost", problem):
+            return any(self.may_be_lost(run, event) for run in self.copies_of if run[:2] == (event["store"], int(lost[1])))
+        named = re.match(r"the (?:copy |blob \S+\.)([0-9a-f]{32}) ", problem)
+        return bool(named and named[1] in self.copies and self.open_harms(self.copies[named[1]], event))
+
+    def without_a_copy(self, event):
+        """Returns the runs whose disks had all been replaced when `event` began, and of which no new copy came before its end."""
+        # A fact that was committed by then is among those that the witness asked for next.
+        seen = min((news["began"] for news in self.of["facts"] if news["store"] == event["store"] and news["began"] > event["ended"] + 2), default=FOREVER)
+
+        def is_gone(copy):
+            return any(harm["may_lose_runs"] and harm["ended"] + START_S < event["began"] for harm in self.harms.get(copy["name"], []))
+
+        return [run for run in self.struck if run[0] == event["store"] and all(is_gone(copy) for copy in self.known(run, seen))]
+
+    def known(self, run, when):
+        """Returns the run's first two copies, which come with its result, and those that were seen by then."""
+        return [copy for index, copy in enumerate(self.copies_of.get(run, [])) if index < 2 or copy["seen"] <= when]

@@ -11,8 +11,8 @@ import signal
 import time
 from types import SimpleNamespace
 
-from faults import Faults
-from fleet import HERE, RECOVERY_S, Node, send, spawn
+from faults import Faults, SubmitterFaults, WorkerFaults
+from fleet import HERE, RECOVERY_S, send, spawn
 from wire import ETCD_PORT, KEEPER_PORT
 
 # "A stall of some seconds", on a machine that may be very busy.
@@ -133,21 +133,19 @@ class RoleFaults(Faults):
         with self.pausing(self.pick(self.random.choice([2, len(self.nodes())]))):
             self.wait(200, 220)
 
-    def sleep_through_writes(self, sleeper):
-        """Returns True the moment that `fleet status` says that a node which has missed writes has all that it should."""
-        with self.pausing([sleeper]):
-            self.demand_progress(f"{sleeper.name} is paused", self.another_keeper(sleeper))
-            self.wait(3, 5)
-        return self.fleet.wait_until_whole(RECOVERY_S, steady=0)
+    def keeping_clients_out(self):
+        """Meanwhile, no client reaches a keeper but from the operator's machine."""
+        others = [client.machine for client in self.clients()] + [SimpleNamespace(address=HERE)]
+        return self.fleet.network.filtering(list(itertools.product(others, [keeper.machine for keeper in self.fleet.keepers])), "-j DROP")
 
 
 class KeeperFaults(RoleFaults):
     DAEMON = "etcd"
     KINDS = (
-        "restart old_disk empty_disk torn_disk rot stall cut_off bridge daemon two_down two_disks all_down all_etcd_lost lost_while_detached "
+        "restart old_disk empty_disk torn_disk rot stall cut_off bridge daemon two_down all_down all_etcd_lost lost_while_detached "
         "cut_during_return stall_at_gate wake_at_gate fail_after_return power_cut power_cut_of_all"
     )
-    ALONE = "replace_on_status one_link one_link_for_etcd one_link_for_peers cut_from_clients hung_disk full_disk skipped"
+    ALONE = "two_disks replace_on_status one_link one_link_for_etcd one_link_for_peers cut_from_clients hung_disk full_disk skipped"
 
     def nodes(self):
         return self.fleet.keepers
@@ -198,26 +196,32 @@ class KeeperFaults(RoleFaults):
         with self.damaged(node, self.flip):
             self.wait(5, 10)
 
-    def lose_two_disks(self, nodes, disks):
-        """A fact may be on just those two. So the second dies only after a later fact was confirmed without the first."""
-        self.kill(nodes[0])
-        survivor, give_up = self.another_keeper(*nodes), time.time() + WRITES_RESUME_S
-        while not self.users.probe.append(survivor):
-            if time.time() > give_up:
-                self.record.add("stuck", what=f"the ledger without {nodes[0].name}", said=self.fleet.status()[1])
-                return self.start(nodes[0])
-            time.sleep(0.05)
-        self.kill(nodes[1])
-        for node, disk in zip(nodes, disks, strict=True):
-            self.start(node, disk)
+    def lose_two_disks(self, nodes, disks, wake=lambda: None):
+        """Both go at once, the moment that `fleet status` says that all is whole. That covers only the facts that were confirmed
+        before, so no other client is told any meanwhile."""
+        give_up = time.time() + RECOVERY_S
+        while time.time() < give_up:
+            with self.keeping_clients_out():
+                wake()
+                retry = time.time() + 40
+                while time.time() < retry:
+                    if self.users.command("fleet", "status", self.fleet.plan, node=self.fleet.operator)["exit"] == 0:
+                        self.kill(*nodes)
+                        for node, disk in zip(nodes, disks, strict=True):
+                            self.start(node, disk)
+                        return
+            time.sleep(10)
+        self.record.add("stuck", what="the fleet", said=self.fleet.status()[1])
 
     def two_disks(self):
         self.lose_two_disks(nodes := self.pick(2), self.stale_disks(nodes))
 
     def replace_on_status(self):
         sleeper, *others = self.pick(3)
-        if self.sleep_through_writes(sleeper):
-            self.lose_two_disks(others, ["empty", "empty"])
+        with self.pausing([sleeper]) as sleep:
+            self.demand_progress(f"{sleeper.name} is paused", others[0])
+            self.wait(3, 5)
+            self.lose_two_disks(others, ["empty", "empty"], wake=sleep.close)
 
     def all_etcd_lost(self, disk=None):
         """Every keeper keeps its journal, and has an old folder of etcd's, or none."""
@@ -339,7 +343,10 @@ class KeeperFaults(RoleFaults):
             self.note("fill", *others)
             for other in others:
                 fillers.enter_context(other.disk.full())
-            self.wait(10, 15)
+            time.sleep(self.random.uniform(10, 15))
+            (is_whole, said), rows = self.fleet.status(), self.users.list_results("whole", kill_after=90)
+            said_so = "full" in said.replace("in full", "") or "No space" in said
+            self.record.add("full", role="keepers", is_whole=is_whole, said=said, said_so=said_so, can_read=rows is not None)
 
     def skipped(self):
         """All stop, and one stays dead. The others go on without it, as the documents say, until it returns."""
@@ -414,7 +421,10 @@ class ShelfFaults(RoleFaults):
     def replace_on_status(self):
         """Each disk is emptied the moment that `fleet status` says that the one before has been restored."""
         sleeper, *others = self.pick(3)
-        is_whole = self.sleep_through_writes(sleeper)
+        with self.pausing([sleeper]):
+            self.demand_progress(f"{sleeper.name} is paused", self.another_keeper())
+            self.wait(3, 5)
+        is_whole = self.fleet.wait_until_whole(RECOVERY_S, steady=0)
         for node in others:
             if is_whole:
                 self.kill(node)
@@ -448,7 +458,7 @@ class ShelfFaults(RoleFaults):
         finished = [name for name, row in (rows or {}).items() if row["state"] == "finished"]
         can_read = rows is not None and all(self.users.fetch("whole", name, "", kill_after=90) for name in finished[-5:])
         said_so = said.count("full, so") == len(self.nodes())
-        self.record.add("full", is_whole=is_whole, said=said, said_so=said_so, can_read=can_read)
+        self.record.add("full", role="shelves", is_whole=is_whole, said=said, said_so=said_so, can_read=can_read)
 
     def replace(self, node):
         """Adds a shelf, and retires `node`."""
@@ -480,6 +490,11 @@ class ShelfFaults(RoleFaults):
 
 class FleetFaults(RoleFaults):
     KINDS, ALONE = "", "power_cut_of_all"
+    # The faults that strike during a rollback. None destroys a receipt.
+    DISTURBANCES = (
+        (WorkerFaults, ("worker_kill", "worker_pause", "worker_cut")),
+        (SubmitterFaults, ("submitter_kill", "submitter_pause", "submitter_cut")),
+    )
 
     def nodes(self):
         return self.fleet.keepers + self.fleet.shelves
@@ -502,15 +517,19 @@ class FleetFaults(RoleFaults):
     def ledger_emptied(self):
         self.go_back(self.fleet.keepers, "empty", 0)
 
+    def disturb(self, group, kinds):
+        breaker = group(self.users, self.random.random(), self.calm)
+        for kind in breaker.random.sample(kinds, 2):
+            getattr(breaker, kind)()
+
     def go_back(self, nodes, disk, lost_since):
         """One client was told more. It is the first to reach the keepers again, so it must name the rollback, and mend it."""
-        teller, runs = Node(self.fleet, f"teller-{disk}"), self.fleet.finished_runs()
+        teller, runs = self.fleet.operator, self.fleet.finished_runs()
         while self.fleet.finished_runs() < runs + 100 and not self.calm.wait(0.5):
             pass
         told = self.users.ask_results("whole", node=teller, kill_after=90)[1] or {}
-        others = [client.machine for client in self.clients()] + [SimpleNamespace(address=HERE)]
-        began = time.time()
-        with self.fleet.network.filtering(list(itertools.product(others, [keeper.machine for keeper in self.fleet.keepers])), "-j DROP"):
+        began, others = time.time(), [spawn(self.disturb, group, kinds) for group, kinds in self.DISTURBANCES]
+        with self.keeping_clients_out():
             self.kill(*nodes)
             for node in nodes:
                 self.start(node, disk, may_lose_runs=True)
@@ -518,6 +537,8 @@ class FleetFaults(RoleFaults):
             self.users.witness.forget()
         kept = {name: row["digest"] for name, row in (rows or {}).items()}
         lacking = [name for name, row in told.items() if row["state"] == "finished" and kept.get(name) != row["digest"]]
+        for thread in others:
+            thread.join()
         # Workers offer their receipts as soon as they reach a keeper again.
         time.sleep(15)
         self.users.restore_inputs()

@@ -2,6 +2,7 @@
 
 import itertools
 import json
+import re
 import shutil
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -21,14 +22,20 @@ class GivenUp(Exception):
 class ContentFaults(Faults):
     """Editions of a file are swept under one name after another, and into a folder. Stores are reused, raced for, copied and damaged."""
 
-    KINDS = ["content_reused", "content_raced", "content_copied", "content_damaged"]
+    KINDS = ["content_reused", "content_raced", "content_copied", "content_damaged", "content_wiped"]
 
     def __init__(self, *arguments):
         super().__init__(*arguments)
         self.editions, self.folder = itertools.count(), self.fleet.folder / "reused.store"
         self.scenario, self.plain, self.store = None, None, None
 
+    def prepare(self, kinds):
+        if "content_wiped" in kinds:
+            self.record.add("episode", name="content_wiped")
+            self.content_wiped()
+
     def run(self, kinds):
+        kinds = [kind for kind in kinds if kind != "content_wiped"]
         try:
             if kinds:
                 self.content_reused()
@@ -48,30 +55,30 @@ class ContentFaults(Faults):
             self.record.add("stuck", what=what, said="it got no answer in three tries")
         raise GivenUp
 
-    def step(self, step, *words, read=lambda event: {}, is_sound=lambda event: True):
+    def step(self, step, *words, read=lambda event: {}, is_sound=lambda event: True, **how):
         """An answer that isn't sound is asked for again if other faults have destroyed copies, and the fleet isn't whole yet."""
         def attempt():
-            mended, event = self.fleet.mended_harms, self.users.command(*words, kill_after=60)
-            is_harmed = "--fleet" in words and (mended != self.fleet.harms or "skipped" in event["out"] + event["err"])
+            mended, event = self.fleet.mended_harms, self.users.command(*words, kill_after=60, **how)
+            is_harmed = "--fleet" in words and (mended != self.fleet.harms or "has not been merged" in event["out"] + event["err"])
             is_answer = not event["killed"] and not record.is_outage(event) and (not is_harmed or is_sound(event))
             self.record.add("step", step=step, is_answer=is_answer, **(read(event) if is_answer else {}), **event)
             return event if is_answer else None
 
         return self.insist(step, attempt)
 
-    def edition(self, place="reused"):
+    def edition(self, place="reused", text=SCENARIO):
         """A scenario with a new edition of its file, and the digests of its plain runs."""
         scenario, plain = self.fleet.folder / place / "scenario.yaml", {}
         scenario.parent.mkdir(exist_ok=True)
-        scenario.write_text(SCENARIO)
+        scenario.write_text(text)
         scenario.with_name("edition").write_text(f"edition {next(self.editions)}\n")
         for seed in SEEDS:
             self.users.command("run", scenario, "--seed", seed, "--workers", 1, "--out", scenario.parent.with_suffix(".run"))
             plain[str(seed)] = self.users.describe(scenario.parent.with_suffix(".run"))["digest"]
         return scenario, plain
 
-    def submit(self, step, scenario, store, *words):
-        return self.step(step, "sweep", scenario, "--seeds", f"1..{SEEDS[-1]}", "--jobs", 1, "--store", *store, *words)
+    def submit(self, step, scenario, store, *words, **how):
+        return self.step(step, "sweep", scenario, "--seeds", f"1..{SEEDS[-1]}", "--jobs", 1, "--store", *store, *words, **how)
 
     def list(self, store, plain):
         digests = lambda event: {str(it["seed"]): it["digest"] for it in map(json.loads, event["out"].splitlines())}
@@ -79,7 +86,9 @@ class ContentFaults(Faults):
                   is_sound=lambda event: "is lost" not in event["err"])
 
     def verify_sound(self, store):
-        self.step("verify a sound store", "verify", *store, is_sound=lambda event: event["exit"] == 0)
+        is_harm = lambda line: re.search("is lost|the (copy|blob) .*(is missing|checksum)|has not been merged|and \\d+ more", line)
+        is_sound = lambda event: event["exit"] != 1 or not all(map(is_harm, event["out"].splitlines()[1:]))
+        self.step("verify a sound store", "verify", *store, is_sound=is_sound)
 
     def new_store(self):
         return self.users.address(f"edition{next(self.editions)}")
@@ -95,6 +104,32 @@ class ContentFaults(Faults):
         for store in self.store, [self.folder]:
             self.submit("sweep anew", self.scenario, store)
             self.list(store, self.plain)
+
+    def wipe(self):
+        """The workers run on, and have no receipts."""
+        self.kill(*self.fleet.keepers)
+        self.fleet.delete_receipts()
+        for node in self.fleet.keepers:
+            self.start(node, "empty")
+        self.fleet.demand_recovery()
+
+    def content_wiped(self):
+        """The ledger is emptied, and two names are used again: one for another file, and one for another scenario too.
+        Then their first user returns with her receipts, and must not be shown just one of the two."""
+        began, users = time.time(), [Node(self.fleet, name) for name in ("first", "second")]
+        stores = [self.new_store(), self.new_store()]
+        for user, texts in zip(users, [[SCENARIO, SCENARIO], [SCENARIO, SCENARIO.replace("1 s", "2 s")]]):
+            if user is users[1]:
+                self.wipe()
+            for store, text in zip(stores, texts):
+                scenario, plain = self.edition(text=text)
+                self.submit("sweep anew", scenario, store, node=user)
+                self.list(store, plain)
+        for store in stores:
+            self.step("ask a divided store", "results", *store, node=users[0])
+            self.step("ask a divided store", "sweep", "--store", *store, node=users[0])
+        self.wipe()
+        self.record.add("wipe", began=began)
 
     def content_raced(self):
         """Two submitters with different files want one name."""

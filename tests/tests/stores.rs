@@ -470,6 +470,23 @@ fn nor_does_a_screened_one_after_a_repair_has_forgotten_its_files() {
     assert_eq!(counted(&bench), [1]);
 }
 
+#[test]
+fn a_run_that_is_lost_with_its_list_of_files_is_not_called_nondeterministic() {
+    for conf in ["one", "other"] {
+        let bench = swept();
+        let digest = || by_seed(&bench.tidelock("results store --json"))[&1]["digest"].clone();
+        let before = digest();
+        bench.store("store").blobs().iter().for_each(|(path, _)| fs::remove_file(path).unwrap());
+        bench.store("store").damage(is_layer);
+        let resumed = bench.tidelock("sweep --store store --rerun-percent 0 --seeds 1 --verify");
+        assert!(!resumed.expect(4).says("waiting").stdout.contains("NONDETERMINISTIC"));
+        bench.write("a/conf", conf);
+        bench.tidelock(&format!("{SWEEP} 1..2")).expect(0).says("2 passed");
+        assert_eq!(digest() == before, conf == "one");
+        bench.tidelock("verify store").expect(0).says("2 runs");
+    }
+}
+
 /// The scenario `a/s.yaml`, each of whose seeds prints one of four files.
 fn choosy() -> Bench {
     let bench = Bench::default();

@@ -19,6 +19,7 @@ pub const READ: &str = "/ledger/read";
 pub const RECEIPTS: &str = "/ledger/receipts";
 /// Followed by a hash. GET reads the input, PUT brings it, and POST spreads one that a keeper has.
 pub const INPUTS: &str = "/ledger/inputs";
+pub const LACKING_INPUTS: &str = "/ledger/lacking";
 
 /// A header with the [`Position`]s that a client has been told of, with commas between them.
 pub const TOLD: &str = "tidelock-told";

@@ -40,12 +40,16 @@ impl Catalog {
         self.namings.iter().map(|(sweep, _)| *sweep).collect()
     }
 
-    /// The sweep that has `name`. Submitters that race for a name all commit it, and read it back. Only
+    /// The sweeps that have `name`. Submitters that race for a name all commit it, and read it back. Only
     /// the first goes on to place an order, so it keeps the name even if ledgers merge in another order.
-    pub fn named(&self, name: &str) -> Option<(Hash, &Naming)> {
+    /// There are several only if ledgers that were apart have each given it away.
+    pub fn named(&self, name: &str) -> Vec<(Hash, &Naming)> {
         let rivals = self.namings.iter().filter(|(_, naming)| naming.name == name);
-        let first = rivals.min_by_key(|(sweep, _)| self.orders_of(*sweep).next().is_none());
-        first.map(|(sweep, naming)| (*sweep, naming))
+        let rivals = rivals.map(|(sweep, naming)| (*sweep, naming));
+        let ordered = rivals.clone().filter(|(sweep, _)| self.orders_of(*sweep).next().is_some());
+        // Of one sweep's namings, the first is left.
+        let ordered = BTreeMap::from_iter(ordered.rev());
+        if ordered.is_empty() { rivals.take(1).collect() } else { ordered.into_iter().collect() }
     }
 
     /// A name that the sweep has asked for.

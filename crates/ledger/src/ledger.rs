@@ -48,6 +48,18 @@ pub trait Ledger: Send + Sync {
 
     /// The bytes that are kept under `hash`, unchecked, or [`Error::Missing`].
     async fn get_input(&self, hash: Hash) -> Result<ByteStream>;
+
+    /// Those of `hashes` under which nothing is kept. It need not read the others.
+    async fn lacking_inputs(&self, hashes: Vec<Hash>) -> Result<Vec<Hash>> {
+        let mut lacking = Vec::new();
+        for hash in hashes {
+            match self.get_input(hash).await {
+                Err(Error::Missing(_)) => lacking.push(hash),
+                kept => drop(kept?),
+            }
+        }
+        Ok(lacking)
+    }
 }
 
 impl dyn Ledger {

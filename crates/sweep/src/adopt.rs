@@ -65,7 +65,7 @@ impl Store {
         let draft = Arc::new(Draft { facts: MemoryLedger::default(), inputs: self.ledger.clone() });
         draft.append(&facts).await?;
         let store = self.with_ledger(draft.clone());
-        if store.ledger.catalog().await?.named("").is_none() {
+        if store.ledger.catalog().await?.named("").is_empty() {
             store.name_after_a_blob(embedded.shelved().await?).await?;
         }
         if let Some(sweep) = Sweep::find(&store).await? {
@@ -168,17 +168,18 @@ impl Sweep {
         Ok(views)
     }
 
-    /// A layer may have been lost with the damage, and other files could then take its place. So a screened
-    /// result that came after the `unbroken` facts no longer counts, unless it has one of those `views`.
+    /// A layer may have been lost with the damage, and other files could then take its place. So a result that
+    /// came after the `unbroken` facts is forgiven, unless it has one of those `views`.
     async fn forgive_unfounded(&self, unbroken: &[Fact], views: &BTreeSet<Hash>) -> Result<()> {
         let earlier = BTreeSet::from_iter(unbroken.iter().filter_map(|fact| match &fact.body {
             Body::Attempt(attempt) => Some(attempt.id),
             _ => None,
         }));
-        let is_screened_apart =
-            |result: &RunResult| !result.keeps_trace && !result.is_rerun && !result.is_among(views);
+        let is_apart = |result: &RunResult| {
+            (result.keeps_trace || !result.is_rerun) && !result.is_among(views)
+        };
         let is_unfounded = |entry: &&Entry| {
-            !earlier.contains(&entry.attempt) && entry.result().is_some_and(is_screened_apart)
+            !earlier.contains(&entry.attempt) && entry.result().is_some_and(is_apart)
         };
         let survey = self.watch().await?.into_survey();
         let pardons = survey.values().filter_map(|history| {

@@ -100,6 +100,10 @@ impl Bundle {
         Ok(listing)
     }
 
+    pub async fn refresh(&self) -> Result<()> {
+        self.state.lock().await.layers.refresh().await
+    }
+
     /// As the store has them now.
     pub async fn layers(&self) -> Result<Layers> {
         let layers = &mut self.state.lock().await.layers;

@@ -37,8 +37,6 @@ pub struct Definition {
 pub struct Proposal {
     pub(crate) definition: Definition,
     pub(crate) origin: Origin,
-    /// The side files.
-    pub(crate) files: Vec<Vec<u8>>,
 }
 
 impl Proposal {
@@ -75,9 +73,8 @@ impl Proposal {
             processes,
             inputs,
         };
-        let origin =
-            Origin::new(definition.path.clone(), source, definition.inputs.clone(), choice);
-        Ok(Self { definition, origin, files })
+        let (path, named) = (definition.path.clone(), definition.inputs.clone());
+        Ok(Self { definition, origin: Origin::new(path, source, named, files, choice) })
     }
 }
 

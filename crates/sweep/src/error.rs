@@ -21,6 +21,9 @@ pub enum Error {
     Denied(String),
     #[error("the sweep is SPLIT, since its inputs have two answers for one path: {0}")]
     Split(Box<tidelock_inputs::Change>),
+    /// With the words that name each of them.
+    #[error("the name is SPLIT, since ledgers that were apart gave it to several sweeps: {}", .0.join(", "))]
+    SplitName(Vec<String>),
     /// It may come back, so this is never a reason to delete anything.
     #[error("{0} is missing from the store")]
     Missing(String),

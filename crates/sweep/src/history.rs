@@ -201,11 +201,14 @@ impl History {
 
     /// A trace that was lost is kept again, whatever is `asked`.
     pub(crate) fn policy(&self, asked: Policy) -> Policy {
-        Policy { keeps_passing: asked.keeps_passing || self.is_lost(), ..asked }
+        let was_lost = self.is_lost() || self.entries.iter().any(|entry| self.is_unfounded(entry));
+        Policy { keeps_passing: asked.keeps_passing || was_lost, ..asked }
     }
 
     pub(crate) fn task(&self) -> Task {
-        Task { run: self.name.clone(), digest: self.results().next().map(|it| it.digest) }
+        let mut founded = self.entries.iter().filter(|entry| !self.is_unfounded(entry));
+        let digest = founded.find_map(Entry::result).map(|result| result.digest);
+        Task { run: self.name.clone(), digest }
     }
 
     pub(crate) fn has_failed_attempts(&self) -> bool {
@@ -256,7 +259,26 @@ impl History {
     }
 
     pub(crate) fn results(&self) -> impl Iterator<Item = &RunResult> {
-        self.entries.iter().filter_map(|entry| entry.result())
+        self.entries.iter().filter(|entry| !self.is_superseded(entry)).filter_map(Entry::result)
+    }
+
+    /// A result whose trace is gone is *unfounded* if a repair has forgiven it, since the list of the
+    /// files that it saw may be lost too. Another run can't be held to its digest.
+    fn is_unfounded(&self, entry: &Entry) -> bool {
+        let is_lost =
+            |result: &RunResult| matches!(self.keeping(result), Keeping::Lost(_) | Keeping::Gone);
+        self.forgiven.contains(&entry.attempt) && entry.result().is_some_and(is_lost)
+    }
+
+    /// An unfounded result counts until a later run has lacked a file, or seen other files.
+    fn is_superseded(&self, entry: &Entry) -> bool {
+        let view = entry.result().map(|result| result.view);
+        let differs = |later: &Entry| match &later.event {
+            Event::Ran(result) => Some(result.view) != view,
+            event => matches!(event, Event::Waiting(_)),
+        };
+        let mut later = self.entries.iter().filter(|other| other.attempt > entry.attempt);
+        self.is_unfounded(entry) && later.any(differs)
     }
 
     pub(crate) fn waits(&self) -> impl Iterator<Item = &InputRequest> {

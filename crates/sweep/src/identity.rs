@@ -3,7 +3,8 @@
 //!
 //! Each submitter stores its definition as an input, commits a fact that gives it the name, and reads the
 //! ledger back. Of any number that start at once, the first in the ledger has the name. The others join its
-//! sweep if they have the same definition, and are refused otherwise.
+//! sweep if they have the same definition, and are refused otherwise. If ledgers that were apart have each given
+//! the name away, it is *split*, and each sweep is known as `NAME@ID`.
 
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -14,6 +15,7 @@ use tidelock_ledger::{Body, Content, Fact, Naming};
 use crate::{Definition, Error, Proposal, Result, Store, Sweep, contents};
 
 pub(crate) const USE_ANOTHER: &str = "sweep into another store";
+const ID_DIGITS: usize = 12;
 
 impl Sweep {
     /// The sweep in `store`, if one has been started.
@@ -93,7 +95,7 @@ fn naming(store: &Store, definition: &Definition, start: u64) -> Body {
 pub(crate) async fn named(store: &Store) -> Result<Option<(Hash, Naming)>> {
     let look = async || {
         let catalog = store.ledger.catalog().await?;
-        Result::Ok(catalog.named(store.name()).map(|(id, naming)| (id, naming.clone())))
+        pick(catalog.named(store.name()), store)
     };
     match (look().await?, store.embedded()) {
         // A blob is stored only once there is a sweep, so that is either new or lost.
@@ -104,9 +106,24 @@ pub(crate) async fn named(store: &Store) -> Result<Option<(Hash, Naming)>> {
     }
 }
 
+/// The one of `holders` that `store` stands for. Nobody chooses among several.
+fn pick(mut holders: Vec<(Hash, &Naming)>, store: &Store) -> Result<Option<(Hash, Naming)>> {
+    let (name, digits) = store.name_and_id();
+    holders.retain(|(id, _)| id.to_string().starts_with(digits));
+    let words = |(id, _): &(Hash, _)| format!("{name}@{:.ID_DIGITS$}", id.to_string());
+    match holders[..] {
+        [] if digits.is_empty() => Ok(None),
+        [] => {
+            Err(Error::refused(format!("the fleet has no sweep {store}"), "leave out @ and the id"))
+        }
+        [(id, naming)] => Ok(Some((id, naming.clone()))),
+        _ => Err(Error::SplitName(holders.iter().map(words).collect())),
+    }
+}
+
 /// Returns the sweep that has got the name, which may be another's.
 async fn start(store: &Store, proposal: &Proposal, document: Content) -> Result<(Hash, Naming)> {
-    for file in &proposal.files {
+    for file in proposal.origin.side_files.iter() {
         contents::put(store, file).await?;
     }
     contents::put_all(store, &proposal.definition.inputs, &proposal.origin.source).await?;

@@ -33,6 +33,7 @@ use crate::{
 pub(crate) struct Origin {
     pub scenario: PathBuf,
     pub source: Source,
+    pub side_files: Arc<[Vec<u8>]>,
     pub choice: Choice,
     memory: Arc<Mutex<Memory>>,
 }
@@ -55,9 +56,21 @@ pub(crate) fn view_of(seen: &Listing) -> Hash {
 
 impl Origin {
     /// `named` is what the scenario itself names, which counts as seen.
-    pub fn new(scenario: PathBuf, source: Source, named: Listing, choice: Choice) -> Self {
+    pub fn new(
+        scenario: PathBuf,
+        source: Source,
+        named: Listing,
+        side_files: Vec<Vec<u8>>,
+        choice: Choice,
+    ) -> Self {
         let memory = Memory { seen: named.into(), ..Memory::default() };
-        Self { scenario, source, choice, memory: Arc::new(memory.into()) }
+        Self {
+            scenario,
+            source,
+            side_files: side_files.into(),
+            choice,
+            memory: Arc::new(memory.into()),
+        }
     }
 
     fn memory(&self) -> MutexGuard<'_, Memory> {

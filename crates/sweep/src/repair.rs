@@ -3,12 +3,13 @@
 
 use std::collections::BTreeSet;
 
-use tidelock_inputs::{ContentFolder, Contents, Hash, Listing};
+use tidelock_inputs::{ContentFolder, Contents, Hash};
 use tracing::warn;
 
 use crate::choice::ALLOW_FILES;
 use crate::layers::Layers;
-use crate::{Error, Proposal, Result, Runner, Setup, Sweep, contents};
+use crate::origin::Origin;
+use crate::{Error, Result, Runner, Setup, Sweep, contents};
 
 impl Sweep {
     /// Reads all that is stored. Adopts the blobs that the ledger lacks, tells it which copies are lost, and
@@ -18,7 +19,7 @@ impl Sweep {
         self.check_copies().await?;
         self.restore_layers().await?;
         self.adopt().await?;
-        let (proposal, cache) = (setup.proposal, setup.cache);
+        let cache = setup.cache;
         let runner = Runner::new(self, setup).await?;
         let mut lost = BTreeSet::new();
         for hash in Layers::read(self).await?.contents(self) {
@@ -27,8 +28,8 @@ impl Sweep {
             }
         }
         self.repair_from_cache(&mut lost, &runner.bundle.cache).await?;
-        if let Some(proposal) = proposal {
-            self.repair_from_origin(&mut lost, proposal, &runner).await?;
+        if let Some(origin) = &runner.origin {
+            runner.repair_from_origin(&mut lost, origin).await?;
         }
         let Some(hash) = lost.first() else { return Ok(()) };
         Err(Error::refused(
@@ -65,45 +66,52 @@ impl Sweep {
         Ok(())
     }
 
-    /// Restores files from the submitter's machine. A forged store could name any path, so its
-    /// listing is never a reason to upload a file. We upload only what the scenario itself names,
-    /// and what guests read when a seed that the user has chosen is run here.
-    async fn repair_from_origin(
-        &self,
-        lost: &mut BTreeSet<Hash>,
-        proposal: &Proposal,
-        runner: &Runner,
-    ) -> Result<()> {
-        for file in &proposal.files {
-            runner.bundle.cache.insert(file)?;
-            self.restore(lost, file).await?;
-        }
-        self.restore_listed(lost, &proposal.definition.inputs, proposal).await?;
-        if !lost.is_empty() {
-            runner.confirm_layers_showing(async || Ok(Default::default())).await?;
-        }
-        self.restore_listed(lost, &proposal.origin.seen(), proposal).await
-    }
-
-    async fn restore_listed(
-        &self,
-        lost: &mut BTreeSet<Hash>,
-        listing: &Listing,
-        proposal: &Proposal,
-    ) -> Result<()> {
-        for (hash, path) in listing.contents() {
-            if lost.contains(&hash) {
-                self.restore(lost, &proposal.origin.source.read(path, hash)?).await?;
-            }
-        }
-        Ok(())
-    }
-
     async fn restore(&self, lost: &mut BTreeSet<Hash>, bytes: &[u8]) -> Result<()> {
         let hash = Hash::of(bytes);
         if lost.remove(&hash) {
             warn!("repairing the input {hash}");
             contents::put(&self.store, bytes).await?;
+        }
+        Ok(())
+    }
+}
+
+impl Runner {
+    /// Gives a fleet's keepers those inputs that they lack, as after a rollback, and that the submitter has.
+    pub(crate) async fn restore_lacking_inputs(&self) -> Result<()> {
+        let Some(origin) = &self.origin else { return Ok(()) };
+        let needed = self.bundle.layers().await?.contents(&self.sweep).into_iter().collect();
+        let mut lost = BTreeSet::from_iter(self.sweep.store.ledger.lacking_inputs(needed).await?);
+        self.repair_from_origin(&mut lost, origin).await?;
+        if !lost.is_empty() {
+            warn!("the keepers still lack {} of the sweep's inputs; {ALLOW_FILES}", lost.len());
+        }
+        Ok(())
+    }
+
+    /// Restores files from the submitter's machine. A forged store could name any path, so its
+    /// listing is never a reason to upload a file. We upload only what the scenario itself names,
+    /// and what guests read when a seed that the user has chosen is run here.
+    async fn repair_from_origin(&self, lost: &mut BTreeSet<Hash>, origin: &Origin) -> Result<()> {
+        if lost.is_empty() {
+            return Ok(());
+        }
+        for file in origin.side_files.iter() {
+            self.bundle.cache.insert(file)?;
+            self.sweep.restore(lost, file).await?;
+        }
+        self.restore_seen(lost, origin).await?;
+        if !lost.is_empty() {
+            self.confirm_layers_showing(async || Ok(Default::default())).await?;
+        }
+        self.restore_seen(lost, origin).await
+    }
+
+    async fn restore_seen(&self, lost: &mut BTreeSet<Hash>, origin: &Origin) -> Result<()> {
+        for (hash, path) in origin.seen().contents() {
+            if lost.contains(&hash) {
+                self.sweep.restore(lost, &origin.source.read(path, hash)?).await?;
+            }
         }
         Ok(())
     }

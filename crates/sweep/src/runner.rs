@@ -132,6 +132,10 @@ impl Runner {
         let can_run = |run: &&RunName| self.origin.is_none() || self.sees_origin(run);
         job.control.iter().filter(can_run).for_each(|run| _ = self.control.set(run.clone()));
         let waiting = self.workplace.backpressure.doing(Activity::Store);
+        if self.has_peers {
+            // This fails if a fleet's ledgers have merged since the last job, and split the sweep.
+            self.bundle.refresh().await?;
+        }
         self.bundle.listing().await?;
         drop(waiting);
         let fetching = started.elapsed();

@@ -2,6 +2,7 @@
 
 mod blame;
 mod rig;
+mod rollbacks;
 mod team;
 
 use std::fs;

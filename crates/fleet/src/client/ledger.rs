@@ -17,6 +17,8 @@ use crate::wire::{self, Appended, BATCH_BYTES, Read, Receipt, SignedPage};
 
 /// How often a download may break off without having got further.
 const FRUITLESS_DOWNLOADS: u32 = 3;
+/// A keeper may have to ask the others for each.
+const HASHES_AT_ONCE: usize = 1000;
 
 #[async_trait]
 impl Ledger for Client {
@@ -81,6 +83,17 @@ impl Ledger for Client {
             Ok(download.next().await?.map(|piece| (piece, download)))
         };
         Ok(stream::try_unfold(download, next).boxed())
+    }
+
+    async fn lacking_inputs(&self, hashes: Vec<Hash>) -> Result<Vec<Hash>> {
+        let mut lacking = Vec::new();
+        for batch in hashes.chunks(HASHES_AT_ONCE) {
+            let body = wire::encode(&batch);
+            let fill = |request: RequestBuilder| request.body(body.clone());
+            let (answer, _) = self.post(wire::LACKING_INPUTS, CALL_TIMEOUT, &fill).await?;
+            lacking.extend(wire::decode::<Vec<Hash>>(&answer)?);
+        }
+        Ok(lacking)
     }
 }
 

@@ -1,5 +1,6 @@
 //! The dispatcher of the elected keeper, behind its routes.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use axum::extract::State;
@@ -8,18 +9,22 @@ use axum::routing::post;
 use axum::{Extension, Json, Router};
 use tidelock_ledger::Hash;
 use tidelock_sweep::dispatch::{Answer, Call, Office, Overview, Standing};
-use tidelock_sweep::{OrderId, Terms};
+use tidelock_sweep::{InputCensus, OrderId, Terms};
 
-use super::{CALL, OVERVIEW, STANDING};
+use super::{CALL, INCOMPLETE, OVERVIEW, STANDING};
 use crate::Role;
 use crate::keeper::{Duty, Term};
+
+const CLIENTS: [Role; 4] = [Role::Owner, Role::Worker, Role::Reader, Role::Keeper];
 
 type Reply<T> = Result<Json<T>, (StatusCode, String)>;
 
 pub fn duty(term: Term) -> Duty {
+    let census = Arc::new(InputCensus::new(term.ledger.clone()));
     let office = Office::new(term.ledger);
     let routes = Router::new().route(CALL, post(call)).route(STANDING, post(standing));
     let routes = routes.route(OVERVIEW, post(overview)).with_state(office.clone());
+    let routes = routes.route(INCOMPLETE, post(incomplete_sweeps).with_state(census));
     Duty { routes, task: Box::pin(async move { match office.run().await {} }) }
 }
 
@@ -29,8 +34,7 @@ async fn call(
     Json(call): Json<Call>,
 ) -> Reply<Answer> {
     require(role, &[Role::Worker, Role::Owner])?;
-    let answer = office.call(call).await;
-    answer.map(Json).map_err(|error| (StatusCode::SERVICE_UNAVAILABLE, error.to_string()))
+    office.call(call).await.map(Json).map_err(try_again)
 }
 
 async fn standing(
@@ -46,8 +50,20 @@ async fn overview(
     State(office): State<Arc<Office>>,
     Extension(role): Extension<Role>,
 ) -> Reply<Overview> {
-    require(role, &[Role::Owner, Role::Worker, Role::Reader, Role::Keeper])?;
+    require(role, &CLIENTS)?;
     Ok(Json(office.overview()))
+}
+
+async fn incomplete_sweeps(
+    State(census): State<Arc<InputCensus>>,
+    Extension(role): Extension<Role>,
+) -> Reply<BTreeSet<String>> {
+    require(role, &CLIENTS)?;
+    census.incomplete_sweeps().await.map(Json).map_err(try_again)
+}
+
+fn try_again(error: impl ToString) -> (StatusCode, String) {
+    (StatusCode::SERVICE_UNAVAILABLE, error.to_string())
 }
 
 fn require(role: Role, allowed: &[Role]) -> Result<(), (StatusCode, String)> {

@@ -9,7 +9,7 @@ use tidelock_sweep::dispatch::{Answer, Call, Overview, Standing};
 use tidelock_sweep::{Inquiry, Line, OrderId, Result, Terms};
 use tracing::warn;
 
-use super::{CALL, OVERVIEW, STANDING};
+use super::{CALL, INCOMPLETE, OVERVIEW, STANDING};
 use crate::Client;
 
 /// A keeper whose answer is this late is taken to be gone, and the others are asked.
@@ -21,6 +21,11 @@ pub struct Keepers(pub Client);
 impl Keepers {
     pub async fn overview(&self) -> tidelock_ledger::Result<Overview> {
         self.0.call(OVERVIEW, &(), PATIENCE).await
+    }
+
+    /// The names of the sweeps of which the keepers lack an input.
+    pub async fn incomplete_sweeps(&self) -> tidelock_ledger::Result<Vec<String>> {
+        self.0.call(INCOMPLETE, &(), 2 * PATIENCE).await
     }
 }
 

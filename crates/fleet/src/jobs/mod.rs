@@ -13,4 +13,5 @@ pub use self::worker::{WorkerOptions, serve};
 
 const CALL: &str = "/jobs/call";
 const STANDING: &str = "/jobs/standing";
+const INCOMPLETE: &str = "/jobs/incomplete";
 const OVERVIEW: &str = "/jobs/overview";

@@ -104,6 +104,20 @@ impl Inputs {
         })
     }
 
+    /// Those of `hashes` of which this keeper has no file, and can get none.
+    pub async fn lacking(&self, hashes: &[Hash]) -> Result<Vec<Hash>> {
+        let own = BTreeSet::from_iter(self.list().await?);
+        let absent = Vec::from_iter(hashes.iter().copied().filter(|hash| !own.contains(hash)));
+        let look = |hash| async move {
+            match self.obtain(hash).await {
+                Err(Error::Missing(_)) => Ok(Some(hash)),
+                obtained => obtained.map(|_| None),
+            }
+        };
+        let looks = stream::iter(absent).map(look).buffered(FETCHES_AT_ONCE);
+        Ok(looks.try_collect::<Vec<_>>().await?.into_iter().flatten().collect())
+    }
+
     /// Returns once this keeper has the input, and a power cut can't take it.
     pub async fn keep(&self, hash: Hash) -> Result<()> {
         self.obtain(hash).await?;

@@ -108,4 +108,8 @@ impl Ledger for OwnLedger {
     async fn get_input(&self, hash: Hash) -> Result<ByteStream> {
         Ok(patiently(|| self.keeper.inputs.obtain(hash)).await?.stream())
     }
+
+    async fn lacking_inputs(&self, hashes: Vec<Hash>) -> Result<Vec<Hash>> {
+        patiently(|| self.keeper.inputs.lacking(&hashes)).await
+    }
 }

@@ -59,6 +59,7 @@ pub fn all(keeper: &Arc<Keeper>) -> Router {
         .route(wire::APPEND, post(append))
         .route(wire::READ, post(read))
         .route(wire::RECEIPTS, post(restore))
+        .route(wire::LACKING_INPUTS, post(lacking_inputs))
         .route(
             &format!("{}/{{hash}}", wire::INPUTS),
             get(get_input).put(put_input).post(spread_input),
@@ -142,6 +143,11 @@ async fn get_input(
     Path(hash): Path<Hash>,
 ) -> Answer<Body> {
     Ok(Body::from_stream(ledger.keeper.inputs.obtain(hash).await?.stream()))
+}
+
+async fn lacking_inputs(Extension(ledger): Extension<OwnLedger>, body: Bytes) -> Answer<Bytes> {
+    let hashes: Vec<Hash> = wire::decode(&body)?;
+    Ok(wire::encode(&ledger.keeper.inputs.lacking(&hashes).await?))
 }
 
 fn may_store(ledger: &OwnLedger, role: Role, hash: Hash) -> Result<()> {

@@ -53,7 +53,7 @@ fn a_name_stays_with_the_sweep_that_used_it() {
     for facts in permutations(&facts) {
         let mut catalog = Catalog::default();
         facts.iter().for_each(|fact| catalog.apply(fact));
-        assert_eq!(catalog.named("nightly").unwrap().0, winner);
+        assert!(catalog.named("nightly").iter().map(|named| named.0).eq([winner]));
         assert_eq!((catalog.orders_of(winner).count(), catalog.standing().count()), (1, 0));
     }
 }

@@ -110,7 +110,13 @@ impl Store {
 
     /// What the ledger calls its sweep.
     pub fn name(&self) -> &str {
-        if self.fleet().is_some() { &self.location } else { "" }
+        self.name_and_id().0
+    }
+
+    /// `NAME@ID` picks one of the sweeps that have a name, by the first digits of its id.
+    pub(crate) fn name_and_id(&self) -> (&str, &str) {
+        let words = if self.fleet().is_some() { &self.location } else { "" };
+        words.split_once('@').unwrap_or((words, ""))
     }
 
     /// The file that leads to its fleet, if it is on one.

@@ -118,6 +118,10 @@ impl Submitter {
         policy: Policy,
     ) -> Result<Self> {
         local_runner.is_alone = true;
+        local_runner.bundle.refresh().await?;
+        if matches!(workers, Workers::Fleet { .. }) {
+            local_runner.restore_lacking_inputs().await?;
+        }
         local_runner.confirm_layers().await?;
         let (follower, fold) = sweep.watch_noting_losses().await?.into_parts();
         let ((sender, news), id) = (mpsc::unbounded_channel(), sweep.id);
@@ -210,6 +214,7 @@ impl Submitter {
     pub async fn settle(self) -> Result<Settled> {
         self.feed.catch_up().await?;
         self.sweep.require_current().await?;
+        self.local_runner.bundle.refresh().await?;
         let mut survey = std::mem::take(&mut *self.feed.fold.lock()).survey;
         survey.retain(|run, _| self.follows(run));
         for run in self.asked.iter().flat_map(Asked::runs) {

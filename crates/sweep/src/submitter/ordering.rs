@@ -203,6 +203,8 @@ impl Submitter {
         let standing = standing.unwrap_or_default();
         if fleet.last_hope.elapsed() > SETTLING_TIME {
             if let Some(refusal) = &standing.refusal {
+                // Workers also refuse a sweep that is split, which is no fault of theirs.
+                tolerate(self.local_runner.bundle.refresh().await, true)?;
                 let cause =
                     io::Error::other(format!("{refusal}. The order stands until one is fit"));
                 return Err(Error::Machine {
@@ -219,6 +221,7 @@ impl Submitter {
             && fleet.inputs_checked.is_none_or(|time| time.elapsed() > INPUT_CHECK_PERIOD)
         {
             fleet.inputs_checked = Some(Instant::now());
+            tolerate(self.local_runner.restore_lacking_inputs().await, true)?;
             tolerate(self.sweep.check_inputs().await, true)?;
         }
         // Another command has withdrawn it, and this one still wants it.

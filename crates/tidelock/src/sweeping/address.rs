@@ -61,7 +61,8 @@ fn on_fleet(name: &str, path: &Path) -> Result<Store> {
     use crate::commands::fleet::{bad_input, shelves_of};
 
     let is_plain = |character: char| character.is_alphanumeric() || "._-/".contains(character);
-    if !(1..=200).contains(&name.len()) || !name.chars().all(is_plain) {
+    let is_word = |word: &str| (1..=200).contains(&word.len()) && word.chars().all(is_plain);
+    if !name.splitn(2, '@').all(is_word) {
         let help = "on a fleet it has up to 200 letters, digits and any of . _ - /";
         return Err(bad_input(format_args!("{name:?} is no name for a sweep")).help(help));
     }

@@ -22,9 +22,9 @@ const PATIENCE: Duration = Duration::from_secs(6);
 /// Print how keepers, shelves and copies are doing. Exits with 1 unless all is whole
 #[derive(clap::Args)]
 #[command(after_help = "\
-A fleet is whole if every keeper serves, every shelf answers and has room, and every run has all its
-copies. A copy counts once its size has been checked since its shelf's start. Its bytes are read in
-rotation, or by `tidelock fleet audit`.")]
+A fleet is whole if every keeper serves, every shelf answers and has room, every sweep has its inputs,
+and every run has all its copies. A copy counts once its size has been checked since its shelf's
+start. Its bytes are read in rotation, or by `tidelock fleet audit`.")]
 pub struct Status {
     /// The owner's, a reader's or a worker's file from `fleet plan`
     plan: PathBuf,
@@ -40,6 +40,8 @@ pub struct Overview {
     keepers: Vec<KeeperLine>,
     /// The keepers that a cluster was founded without, and whose journals have not been merged since.
     skipped_journals: Vec<String>,
+    /// The sweeps of which the keepers lack an input.
+    incomplete_sweeps: Vec<String>,
     audit: Option<Report>,
     work: Option<dispatch::Overview>,
     /// Why there is no audit.
@@ -73,15 +75,21 @@ impl Overview {
     pub async fn of(plan: &Plan) -> Result<Self> {
         let client = Client::new(plan).map_err(bad_input)?.with_patience(PATIENCE);
         let ledger: Arc<dyn Ledger> = Arc::new(client.clone());
-        let (skipped_journals, audit, problem) =
-            match tokio::try_join!(ledger.catalog(), audit::report(&client)) {
-                Ok((catalog, report)) => {
-                    let skipped = catalog.skipped_journals().map(|journal| journal.keeper.clone());
-                    (skipped.collect(), Some(report), None)
-                }
-                Err(tidelock_ledger::Error::Unavailable(problem)) => (vec![], None, Some(problem)),
-                Err(error) => return Err(unanswered(error)),
-            };
+        let duties = Keepers(client.clone());
+        let (skipped_journals, incomplete_sweeps, audit, problem) = match tokio::try_join!(
+            ledger.catalog(),
+            duties.incomplete_sweeps(),
+            audit::report(&client)
+        ) {
+            Ok((catalog, incomplete, report)) => {
+                let skipped = catalog.skipped_journals().map(|journal| journal.keeper.clone());
+                (skipped.collect(), incomplete, Some(report), None)
+            }
+            Err(tidelock_ledger::Error::Unavailable(problem)) => {
+                (vec![], vec![], None, Some(problem))
+            }
+            Err(error) => return Err(unanswered(error)),
+        };
         let line = |(server, (name, status)): (
             &tidelock_fleet::Server,
             (_, tidelock_ledger::Result<_>),
@@ -91,7 +99,7 @@ impl Overview {
         };
         let keepers = Vec::from_iter(plan.keepers.iter().zip(client.keepers().await).map(line));
         let work = match audit {
-            Some(_) => Keepers(client).overview().await.ok(),
+            Some(_) => duties.overview().await.ok(),
             None => None,
         };
         let serves = |line: &KeeperLine| {
@@ -99,8 +107,9 @@ impl Overview {
         };
         let is_whole = keepers.iter().all(serves)
             && skipped_journals.is_empty()
+            && incomplete_sweeps.is_empty()
             && audit.as_ref().is_some_and(Report::is_whole);
-        Ok(Self { is_whole, keepers, skipped_journals, audit, work, problem })
+        Ok(Self { is_whole, keepers, skipped_journals, incomplete_sweeps, audit, work, problem })
     }
 
     pub fn exit(&self) -> Exit {
@@ -124,6 +133,10 @@ impl Display for Overview {
                 out,
                 "the journal of keeper {keeper} was skipped, so the ledger may lack facts"
             )?;
+        }
+        for sweep in &self.incomplete_sweeps {
+            let sweep = tidelock_untrusted::Escaped::field(sweep);
+            writeln!(out, "sweep  {sweep} lacks inputs; submit it again with its scenario")?;
         }
         match &self.audit {
             Some(report) => {

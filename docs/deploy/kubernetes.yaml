@@ -23,6 +23,7 @@ spec:
           image: YOUR_REGISTRY/tidelock
           command: [tidelock, worker, --fleet=/plan/worker.json]
           args: [--jobs=1, --cache=/cache, "--metrics=0.0.0.0:9464"]
+          env: [{ name: XDG_STATE_HOME, value: /cache }] # for its receipts
           ports: [{ name: metrics, containerPort: 9464 }]
           resources:
             requests: { cpu: "1", memory: 4Gi }

@@ -100,3 +100,16 @@ fn inputs_that_went_back_are_missed_by_the_status_and_restored_by_a_plain_sweep(
         by(&fleet, user, "verify n").expect(0);
     }
 }
+
+#[test]
+fn a_worker_that_outlives_a_rollback_uses_none_of_the_old_files() {
+    let mut fleet = backed_up();
+    fleet.bench.write("script", "exit 0");
+    by(&fleet, "ann", &format!("{SWEEP} 1..4 s.yaml")).expect(0);
+    fleet.restore(KEEPER, "old");
+    fs::remove_dir_all(fleet.local.disk(WORKER).with_extension("state")).unwrap();
+    fleet.start(KEEPER);
+    fleet.bench.write("script", "exit 1");
+    by(&fleet, "bob", &format!("{SWEEP} 1..4 s.yaml")).expect(1).says("4 failed");
+    by(&fleet, "bob", "verify n").expect(0);
+}

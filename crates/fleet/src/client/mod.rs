@@ -48,6 +48,8 @@ pub struct Client {
     shared: Arc<Shared>,
     receipts: Arc<Receipts>,
     patience: Duration,
+    /// If set, it fails once the count of rollbacks is another.
+    era: Option<u64>,
 }
 
 struct Shared {
@@ -62,6 +64,8 @@ struct Shared {
     /// Held while receipts are offered.
     offering: Mutex<()>,
     restored_facts: AtomicU64,
+    /// How often the ledger was found to have gone back.
+    rollbacks: AtomicU64,
 }
 
 /// Why one keeper gave no answer.
@@ -95,11 +99,17 @@ impl Client {
             probes: plan.keepers.iter().map(|_| Mutex::new((Instant::now(), None))).collect(),
             offering: Mutex::new(()),
             restored_facts: AtomicU64::new(0),
+            rollbacks: AtomicU64::new(0),
         };
         // A shelf is told no facts, and may offer none.
         let folder =
             receipts::default_folder(&plan.fleet).filter(|_| plan.member.role != Role::Shelf);
-        Ok(Self { shared: Arc::new(shared), receipts: Receipts::new(folder), patience: PATIENCE })
+        Ok(Self {
+            shared: Arc::new(shared),
+            receipts: Receipts::new(folder),
+            patience: PATIENCE,
+            era: None,
+        })
     }
 
     /// A call then fails once no keeper has served it for `patience`, and each has been tried.
@@ -110,6 +120,17 @@ impl Client {
     /// Keeps receipts in `folder`, and not in the user's own.
     pub fn with_receipts_in(self, folder: PathBuf) -> Self {
         Self { receipts: Receipts::new(Some(folder)), ..self }
+    }
+
+    /// A client for whoever remembers what it reads. If the ledger goes back, receipts may not restore
+    /// all of that, so this client then commits and reads no more.
+    pub fn until_rollback(&self) -> Self {
+        Self { era: Some(self.shared.rollbacks.load(Ordering::SeqCst)), ..self.clone() }
+    }
+
+    /// Whether this came from [`until_rollback`](Self::until_rollback), and there has been one.
+    pub fn is_outdated(&self) -> bool {
+        self.era.is_some_and(|era| era != self.shared.rollbacks.load(Ordering::SeqCst))
     }
 
     /// How many confirmed facts the ledger had lost, and this client has given back to it.
@@ -250,6 +271,10 @@ impl Client {
     ) -> Attempt<(Response, Vec<Position>)> {
         loop {
             let told = self.receipts.told();
+            // A rollback is counted before the positions move on, so either this or the keeper sees it.
+            if self.is_outdated() {
+                return Err(Miss::Final(unavailable("the fleet's ledger has gone back meanwhile")));
+            }
             match self.send_once(keeper, method.clone(), path, &told, fill).await? {
                 Some(response) => return Ok((response, told)),
                 None => self.offer_receipts(keeper, told).await?,
@@ -307,6 +332,7 @@ impl Client {
                 brought => brought?,
             }
         }
+        self.shared.rollbacks.fetch_add(1, Ordering::SeqCst);
         self.receipts.note(told, now.expect("there was an offer"), None).await;
         Ok(())
     }

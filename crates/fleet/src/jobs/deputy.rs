@@ -20,6 +20,7 @@ use tracing::info;
 
 use super::WorkerOptions;
 use super::worker::Generalist;
+use crate::Client;
 
 /// A deputy that has had no job for this long is ended.
 const MAX_IDLE_TIME: Duration = Duration::from_secs(60);
@@ -127,13 +128,13 @@ impl Deputy {
 
 /// The deputy's side. It ends when its worker does, even in the middle of a job.
 pub async fn serve_as_deputy(
-    ledger: Arc<dyn Ledger>,
+    client: Client,
     shelves: Arc<dyn Shelves>,
     options: WorkerOptions,
 ) -> Result<()> {
     let failure = |cause| Error::Machine { action: "talk to the worker".into(), cause };
     let workplace = options.workplace.clone();
-    let executor = Generalist::new(ledger, shelves, options);
+    let executor = Generalist::new(client, shelves, options);
     let (mut jobs, mut reports) = (BufReader::new(tokio::io::stdin()).lines(), tokio::io::stdout());
     while let Some(job) = jobs.next_line().await.map_err(failure)? {
         let assignment = serde_json::from_str(&job).map_err(|error| failure(error.into()))?;

@@ -38,13 +38,16 @@ pub struct WorkerOptions {
 /// Does the jobs of any sweep.
 pub(super) struct Generalist {
     options: WorkerOptions,
-    ledger: Arc<dyn Ledger>,
+    client: Client,
     shelves: Arc<dyn Shelves>,
     runners: Mutex<BTreeMap<Hash, Known>>,
     deputies: Deputies,
 }
 
+/// A runner remembers a sweep's files, which may be others once the ledger has gone back.
+#[derive(Clone)]
 struct Known {
+    client: Client,
     runner: Arc<OnceCell<Runner>>,
     last_used: Instant,
 }
@@ -61,21 +64,21 @@ pub async fn serve(
     let memory_bytes = (!options.packs).then(|| workplace.memory_bytes());
     let profile = workplace.profile(options.allowed.clone(), memory_bytes);
     info!(version = profile.allowed.version, jobs = profile.jobs, "waiting for a sweep");
-    let executor = Arc::new(Generalist::new(Arc::new(client.clone()), shelves, options));
+    let executor = Arc::new(Generalist::new(client.clone(), shelves, options));
     Worker::new(workplace, profile, Arc::new(Keepers(client)), executor).serve(stop).await
 }
 
 impl Generalist {
-    pub fn new(ledger: Arc<dyn Ledger>, shelves: Arc<dyn Shelves>, options: WorkerOptions) -> Self {
-        Self { options, ledger, shelves, runners: Mutex::default(), deputies: Deputies::default() }
+    pub fn new(client: Client, shelves: Arc<dyn Shelves>, options: WorkerOptions) -> Self {
+        Self { options, client, shelves, runners: Mutex::default(), deputies: Deputies::default() }
     }
 
     /// The dispatcher sends no job that is not allowed here, but its word is not enough.
     async fn try_to_execute(&self, assignment: &Assignment, slot: JobSlot) -> Result<Report> {
         let (build, allowed) = (&assignment.build, &self.options.allowed);
         if build.version == allowed.version {
-            let runner = self.runner_of(assignment.sweep);
-            let runner = runner.get_or_try_init(|| self.join(assignment)).await?;
+            let Known { client, runner, .. } = self.known(assignment.sweep);
+            let runner = runner.get_or_try_init(|| self.join(assignment, client)).await?;
             return runner.execute(assignment, slot).await;
         }
         let Some(binary) = build.binary.filter(|_| allowed.admits(build)) else {
@@ -84,24 +87,32 @@ impl Generalist {
         let workplace = &self.options.workplace;
         let _slot = workplace.admit(slot, assignment.memory_bytes).await;
         workplace
-            .simulating(self.deputies.execute(binary, assignment, &self.ledger, &self.options))
+            .simulating(self.deputies.execute(binary, assignment, &self.ledger(), &self.options))
             .await
     }
 
-    fn runner_of(&self, sweep: Hash) -> Arc<OnceCell<Runner>> {
+    fn ledger(&self) -> Arc<dyn Ledger> {
+        Arc::new(self.client.clone())
+    }
+
+    fn known(&self, sweep: Hash) -> Known {
         let mut runners = self.runners.lock().unwrap_or_else(PoisonError::into_inner);
-        let runner = runners.remove(&sweep).map(|known| known.runner).unwrap_or_default();
+        let (client, runner) = match runners.remove(&sweep) {
+            Some(Known { client, runner, .. }) if !client.is_outdated() => (client, runner),
+            _ => (self.client.until_rollback(), Arc::default()),
+        };
         runners.retain(|_, known| {
             known.last_used.elapsed() < MEMORY || Arc::strong_count(&known.runner) > 1
         });
-        runners.insert(sweep, Known { runner: runner.clone(), last_used: Instant::now() });
-        runner
+        let known = Known { client, runner, last_used: Instant::now() };
+        runners.insert(sweep, known.clone());
+        known
     }
 
-    async fn join(&self, assignment: &Assignment) -> Result<Runner> {
+    async fn join(&self, assignment: &Assignment, client: Client) -> Result<Runner> {
         let WorkerOptions { plan, cache, packs, allowed, workplace } = &self.options;
         let store =
-            Store::on_fleet(&assignment.store, plan, self.ledger.clone(), self.shelves.clone());
+            Store::on_fleet(&assignment.store, plan, Arc::new(client), self.shelves.clone());
         let sweep = Sweep::with_id(&store, assignment.sweep).await?;
         if sweep.definition.has_checkers() && !allowed.checkers {
             return Err(refusal("the sweep's checkers are not allowed here".into()));
@@ -143,7 +154,7 @@ impl Executor for Generalist {
 
     async fn acquit(&self, assignment: &Assignment) {
         let facts = assignment.acquittals(self.options.workplace.id);
-        if let Err(error) = self.ledger.commit(facts).await {
+        if let Err(error) = self.ledger().commit(facts).await {
             warn!(%error, "can't record that this worker has outlived the seed");
         }
     }

@@ -1,6 +1,5 @@
 use std::net::SocketAddr;
 use std::path::PathBuf;
-use std::sync::Arc;
 
 use tidelock_fleet::{Client, Plan, Role, jobs};
 use tidelock_inputs::Hash;
@@ -69,7 +68,7 @@ impl Worker {
         let client = Client::new(plan).map_err(bad_input)?;
         let shelves = shelves_of(plan, &client)?;
         if self.deputy_of.is_some() {
-            return Ok(jobs::serve_as_deputy(Arc::new(client), shelves, self.options()?).await?);
+            return Ok(jobs::serve_as_deputy(client, shelves, self.options()?).await?);
         }
         let stop = signals()?;
         if let Some(address) = self.metrics {

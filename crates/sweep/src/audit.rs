@@ -160,17 +160,22 @@ impl Pass<'_> {
     /// Reads all of `copy`. The first that is whole is left in `file`, if its runs are to be opened.
     async fn read(&self, hash: Hash, copy: &BlobCopy, file: &mut Option<File>) -> Result<()> {
         let shelves = &self.sweep.store.shelves;
-        let read = async {
-            if self.silent().contains(&copy.shelf) {
-                return Err(Error::Store(format!("the shelf {} doesn't answer", copy.shelf)));
-            } else if file.is_some() || !self.opens_runs {
+        if self.silent().contains(&copy.shelf) {
+            return Err(Error::Store(format!("the shelf {} doesn't answer", copy.shelf)));
+        }
+        let mut read = async || {
+            if file.is_some() || !self.opens_runs {
                 return Ok(shelves.check(copy).await?);
             }
             let stream = shelves.read_checked(copy, None, hash).await?;
             *file = Some(traces::spool(stream, &std::env::temp_dir()).await?);
             Ok(())
         };
-        read.await.inspect_err(|error| {
+        let read = match self.holdings.standing(copy.id) {
+            Standing::Sound => self.sweep.store.patiently(read).await,
+            _ => read().await,
+        };
+        read.inspect_err(|error| {
             self.silent().extend(error.is_outage().then(|| copy.shelf.clone()))
         })
     }

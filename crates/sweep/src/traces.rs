@@ -121,10 +121,11 @@ impl Sweep {
         }
         let mut watch = Watch::new(&self.store.ledger, self.id);
         // A copy may be collected while it is read, in favour of another.
-        match self.fetch_known(seed, digest, out, &mut watch).await {
+        let fetch = async || match self.fetch_known(seed, digest, out, &mut watch).await {
             Err(Error::Missing(_)) => self.fetch_known(seed, digest, out, &mut watch).await,
             fetched => fetched,
-        }
+        };
+        self.store.patiently(fetch).await
     }
 
     async fn fetch_known(
@@ -158,6 +159,8 @@ impl Sweep {
         for (copy, held) in wanted.flat_map(|(_, history)| watch.copies_of(history)) {
             if held.digest.to_string().starts_with(digest.unwrap_or_default()) {
                 match self.fetch_copy(&copy, &held, out).await {
+                    // The copy that couldn't be read may be whole.
+                    Err(error) if error.may_pass() && failure.is_outage() => {}
                     Err(error) if error.may_pass() => failure = error,
                     fetched => return fetched.map(|()| digest_of(held.digest)),
                 }

@@ -58,11 +58,22 @@ fn a_shelf_needs_no_root_and_leaves_no_key_in_its_folder() {
 }
 
 #[test]
-fn a_shelf_ends_with_its_nginx_and_leaves_its_port_free() {
+fn a_shelf_revives_a_killed_nginx_and_ends_with_one_that_exits() {
     let mut fleet = lone_shelf();
     let ours = fleet.process(SHELF).child.id();
-    let master = fs::read_to_string(format!("/proc/{ours}/task/{ours}/children")).unwrap();
-    execute(Command::new("kill").args(["-KILL", master.trim()])).expect(0);
+    let signal_master = |signal| {
+        let master = fs::read_to_string(format!("/proc/{ours}/task/{ours}/children")).unwrap();
+        execute(Command::new("kill").args([signal, master.trim()])).expect(0);
+    };
+    let start = |fleet: &Fleet| {
+        wait_for_shelf(fleet);
+        let state = fs::read(fleet.bench.path("answer")).unwrap();
+        serde_json::from_slice::<serde_json::Value>(&state).unwrap()["start"].take()
+    };
+    let first = start(&fleet);
+    signal_master("-KILL");
+    eventually("another nginx serves", || start(&fleet) != first);
+    signal_master("-TERM");
     assert_eq!(fleet.process(SHELF).child.wait().unwrap().code(), Some(4));
     fleet.start(SHELF);
     wait_for_shelf(&fleet);

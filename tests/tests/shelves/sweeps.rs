@@ -1,8 +1,10 @@
 //! Real sweeps, whose traces the shelves then lose.
 
 use std::fs;
+use std::path::PathBuf;
 
-use tidelock_tests::fleet::{Fleet, Node, Process};
+use tidelock_ledger::Content;
+use tidelock_tests::fleet::{Fleet, Node, Process, READER};
 use tidelock_tests::loop_disk::LoopDisk;
 use tidelock_tests::sweeps::{by_seed, compare_with_plain_runs};
 use tidelock_tests::{Bench, alone, binary, eventually};
@@ -91,6 +93,57 @@ fn a_power_cut_of_every_shelf_loses_no_copy_that_was_confirmed() {
     rig.assert_all_are_there(30);
     shelves.iter().for_each(|shelf| rig.kill(*shelf));
     drop(disks);
+}
+
+#[test]
+fn nor_one_that_counts_after_its_server_was_restored_from_a_backup() {
+    let fleet = Fleet::plan(bench(), 1, 2);
+    let servers = [Node::Keeper(0), Node::Shelf(0)];
+    let disks = servers.map(|server| LoopDisk::new(&fleet.local.disk(server), "2G"));
+    fs::remove_dir(fleet.local.disk(servers[0]).join("lost+found")).unwrap();
+    let mut rig = Rig::around(fleet.started());
+    rig.store_seeds(0..10);
+    let input = Content::of_bytes("an input");
+    rig.runtime.block_on(rig.ledger.put_input(input.clone())).unwrap();
+    let [keeper, shelf] = servers.map(|server| format!("{}/", rig.local.disk(server).display()));
+    let files = [keeper.clone() + "journal", format!("{keeper}inputs/{}", input.hash)];
+    for server in servers {
+        rig.back_up(server, "old");
+        rig.kill(server);
+        let mut restore = std::process::Command::new("sh");
+        restore.args(["-c", r#"rm -r "$0"/* && sync -f "$0" && cp -a "$0.old"/. "$0""#]);
+        tidelock_tests::execute(restore.arg(rig.local.disk(server))).expect(0);
+    }
+    let files = [files.map(PathBuf::from).to_vec(), rig.bench.files(&(shelf + "blobs"))].concat();
+    let restored = Vec::from_iter(files.iter().map(|file| fs::read(file).unwrap()));
+    servers.iter().for_each(|server| rig.start(*server));
+    rig.wait_until_whole();
+    disks.iter().for_each(LoopDisk::cut_power);
+    servers.iter().for_each(|server| rig.kill(*server));
+    disks.iter().for_each(LoopDisk::restore_power);
+    for (file, bytes) in files.iter().zip(restored) {
+        assert!(fs::read(file).unwrap().starts_with(&bytes), "{file:?}");
+    }
+}
+
+#[test]
+fn fetch_and_verify_wait_for_shelves_that_restart() {
+    let mut fleet = Fleet::plan(bench(), 1, 2).started();
+    sweep(&fleet, "1");
+    for command in ["fetch test --seed 1 --out run", "verify test"] {
+        (0..2).for_each(|shelf| fleet.kill(Node::Shelf(shelf)));
+        let mut command = fleet.bench.command(command.split(' '));
+        command
+            .args(["--fleet", READER])
+            .stderr(fs::File::create(fleet.bench.path("log")).unwrap());
+        let mut reader = command.stdout(std::process::Stdio::null()).spawn().unwrap();
+        eventually("it waits or ends", || {
+            let log = fs::read_to_string(fleet.bench.path("log")).unwrap();
+            log.contains("trying again") || reader.try_wait().unwrap().is_some()
+        });
+        (0..2).for_each(|shelf| fleet.start(Node::Shelf(shelf)));
+        assert!(reader.wait().unwrap().success());
+    }
 }
 
 #[test]

@@ -166,6 +166,8 @@ impl Facts {
             writer: Arc::default(),
             failure: watch::Sender::new(None),
         };
+        // Whatever restored it from a backup need not have synced it.
+        facts.journal.file().sync_all().map_err(Error::io("sync the journal"))?;
         // After a failed sync, Linux's cache shows bytes that the disk lacks.
         fadvise(facts.journal.file(), 0, None, Advice::DontNeed).ok();
         let mut index = Index::default();

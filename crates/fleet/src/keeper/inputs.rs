@@ -35,9 +35,18 @@ impl Inputs {
         Self { folder: top.join("inputs"), drafts: top.join("drafts"), peers }
     }
 
-    /// Makes the folders, and deletes what uploads left when they were cut short.
+    /// Makes the folders, and deletes what uploads left when they were cut short. Syncs the inputs,
+    /// which may just have been restored from a backup.
     pub fn prepare(&self) -> io::Result<()> {
         tidelock_untrusted::create_directories(&self.folder)?;
+        for input in fs::read_dir(&self.folder)? {
+            let path = input?.path();
+            // One bad file is no reason for a keeper to stay away.
+            if let Err(error) = File::open(&path).and_then(|file| file.sync_all()) {
+                warn!("can't sync {}: {error}", path.display());
+            }
+        }
+        File::open(&self.folder)?.sync_all()?;
         fs::create_dir_all(&self.drafts)?;
         fs::read_dir(&self.drafts)?.try_for_each(|draft| fs::remove_file(draft?.path()))
     }

@@ -6,7 +6,7 @@ use std::io::{self, ErrorKind};
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
-use rustix::fs::{IFlags, StatVfsMountFlags, fstatvfs, ioctl_getflags, ioctl_setflags};
+use rustix::fs::{IFlags, StatVfsMountFlags, fstatvfs, ioctl_getflags, ioctl_setflags, syncfs};
 use serde::{Deserialize, Serialize};
 use tidelock_untrusted::{Directory, invalid, private};
 
@@ -50,8 +50,13 @@ impl Folder {
         let synchronous = [(BLOBS, make(BLOBS)?), (UPLOADS, make(UPLOADS)?)];
         // A folder that was restored from a backup has lost its attributes.
         let blobs = &synchronous[0].1;
-        for entry in blobs.entries()?.iter().filter(|entry| entry.is_directory) {
+        let entries = blobs.entries()?;
+        for entry in entries.iter().filter(|entry| entry.is_directory) {
             made_synchronous(blobs.directory(&entry.name)?)?;
+        }
+        // Its copies are about to count, and whatever restored them need not have synced them.
+        if !entries.is_empty() {
+            syncfs(top.as_file())?;
         }
         top.as_file().sync_all()?;
         Ok(Self { path, top, synchronous })

@@ -7,6 +7,7 @@ mod nginx;
 use std::convert::Infallible;
 use std::io;
 use std::net::{SocketAddr, TcpListener, ToSocketAddrs};
+use std::os::unix::process::ExitStatusExt;
 use std::path::Path;
 use std::time::Duration;
 
@@ -15,7 +16,7 @@ use tracing::{info, warn};
 
 use self::folder::Folder;
 use self::nginx::Nginx;
-use crate::{Address, Client, Plan, Role, audit, random_hex};
+use crate::{Address, Client, Credentials, Plan, Role, audit, random_hex};
 
 const WATCH_INTERVAL: Duration = Duration::from_millis(200);
 const ANNOUNCE_INTERVAL: Duration = Duration::from_secs(20);
@@ -39,7 +40,9 @@ pub(crate) struct State {
 
 pub struct Shelf {
     // Declared first, so that it has ended when the folder is unlocked.
-    nginx: Nginx,
+    nginx: Option<Nginx>,
+    listen: SocketAddr,
+    credentials: Credentials,
     folder: Folder,
     state: State,
     keep_free_bytes: u64,
@@ -64,13 +67,14 @@ impl Shelf {
         let (name, start) = (server.name.clone(), random_hex::<8>()?);
         let mut state = State { name, start, free_bytes: 0, has_room: false };
         state.measure(&folder, options.keep_free_bytes)?;
-        let nginx = Nginx::start(&folder.path, listen, &plan.credentials, &state)?;
+        let credentials = plan.credentials.clone();
+        let nginx = Some(Nginx::start(&folder.path, listen, &credentials, &state)?);
         info!(shelf = state.name, %listen, has_room = state.has_room, "started");
         let (keep_free_bytes, address) = (options.keep_free_bytes, server.address.clone());
-        Ok(Self { nginx, folder, state, keep_free_bytes, keepers, address })
+        Ok(Self { nginx, listen, credentials, folder, state, keep_free_bytes, keepers, address })
     }
 
-    /// Returns only if nginx has ended, or the folder has been changed.
+    /// Returns only if nginx has ended by itself, or the folder has been changed.
     pub async fn serve(mut self) -> io::Error {
         let announcing = announce(self.keepers.clone(), self.address.clone());
         let watching = async {
@@ -88,15 +92,27 @@ impl Shelf {
     }
 
     fn watch(&mut self) -> io::Result<()> {
-        self.nginx.master.check()?;
         self.folder.check()?;
+        let nginx = self.revived_nginx()?;
         let had_room = self.state.has_room;
         self.state.measure(&self.folder, self.keep_free_bytes)?;
         if self.state.has_room != had_room {
             let news = if had_room { "full, so writes are refused" } else { "there is room again" };
             info!(free_bytes = self.state.free_bytes, "{news}");
         }
-        self.nginx.publish(&self.state)
+        self.nginx.insert(nginx).publish(&self.state)
+    }
+
+    /// Takes nginx, or starts another if a signal has ended it.
+    fn revived_nginx(&mut self) -> io::Result<Nginx> {
+        let mut nginx = self.nginx.take().expect("an error ends the shelf");
+        let Some(signal) = nginx.master.child.try_wait()?.and_then(|status| status.signal()) else {
+            return nginx.master.check().map(|()| nginx);
+        };
+        warn!(signal, "nginx was killed, and is started again");
+        drop(nginx);
+        self.state.start = random_hex::<8>()?;
+        Nginx::start(&self.folder.path, self.listen, &self.credentials, &self.state)
     }
 }
 

@@ -103,8 +103,12 @@ impl ShelfClient {
             list.iter().map(|shelf| &shelf.server).find(|server| server.name == name).cloned()
         };
         let known = search(&self.known().list);
-        let found = if known.is_some() { known } else { search(&self.list().await) };
-        found.ok_or_else(|| Error::Unavailable(format!("the keepers name no shelf {name}")))
+        if let Some(server) = known {
+            return Ok(server);
+        }
+        let list: Arc<[Listed]> = audit::list(&self.keepers).await?.into();
+        self.known().list = list.clone();
+        search(&list).ok_or_else(|| Error::Unavailable(format!("the keepers name no shelf {name}")))
     }
 
     /// Fails at once for a shelf that has kept a reader waiting, so that the next copy is tried. Now

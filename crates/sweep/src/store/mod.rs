@@ -14,9 +14,12 @@ mod objects;
 
 use std::fmt;
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
+use std::sync::{Arc, Once};
+use std::time::Duration;
 
 use tidelock_ledger::{Ledger, Shelves};
+use tokio::time::{Instant, sleep};
+use tracing::warn;
 
 pub(crate) use self::draft::Draft;
 use self::earlier::Earlier;
@@ -29,6 +32,10 @@ use self::folder::Folder;
 use self::objects::Objects;
 use crate::Result;
 use crate::error::cannot;
+
+/// Long enough for a shelf to restart.
+const SHELF_PATIENCE: Duration = Duration::from_secs(20);
+const RETRY_PAUSE: Duration = Duration::from_millis(500);
 
 #[derive(Clone)]
 pub struct Store {
@@ -154,6 +161,23 @@ impl Store {
             (Some(path), _) => path.display().to_string(),
             (_, Some(plan)) => format!("{} {}", absolute(plan).display(), self.location),
             _ => self.location.trim_end_matches('/').into(),
+        }
+    }
+
+    /// Repeats `read` for a while, if a fleet's shelf is away. Each request to a shelf is tried only once,
+    /// so that another copy can be read at once. A bucket has its own patience.
+    pub(crate) async fn patiently<T>(&self, mut read: impl AsyncFnMut() -> Result<T>) -> Result<T> {
+        let (give_up, mention) = (Instant::now() + SHELF_PATIENCE, Once::new());
+        loop {
+            match read().await {
+                Err(error)
+                    if error.is_outage() && self.fleet().is_some() && Instant::now() < give_up =>
+                {
+                    mention.call_once(|| warn!("{error}; trying again"));
+                    sleep(RETRY_PAUSE).await;
+                }
+                outcome => return outcome,
+            }
         }
     }
 

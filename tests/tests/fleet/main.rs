@@ -189,7 +189,10 @@ fn a_machine_is_cut_off_from_its_peers_alone() {
 fn one_link_between_two_machines_breaks_or_loses_only_large_packets() {
     let Some(mut rig) = Rig::start_on_machines().map(Rig::with_workers) else { return };
     rig.round(|rig| rig.network().cut_link(1, 2));
+    // The link's other end must then serve, though it may have stood aside.
+    rig.round(|rig| [Keeper(1), Shelf(1)].into_iter().for_each(|node| rig.fleet.kill(node)));
     rig.network().mend();
+    [Keeper(1), Shelf(1)].into_iter().for_each(|node| rig.restart(node));
     rig.fleet.wait_until_whole();
     rig.round(|rig| rig.network().filter_link(0, 1, "-m length --length 1400:65535"));
     rig.network().mend();

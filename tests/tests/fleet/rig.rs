@@ -84,6 +84,7 @@ impl Rig {
         let prepare = |command: &mut Command| {
             command.args(&wrapper[1..]).arg(binary("tidelock")).args(arguments.split(' '));
             command.args(["--store", STORE, "--fleet", OWNER]).current_dir(bench.path(""));
+            command.env("XDG_STATE_HOME", bench.path(".tidelock-submitter.state"));
             command.env("XDG_CACHE_HOME", bench.path(Bench::CACHE)).envs(self.variables.clone());
         };
         let process = Process::start_group(&wrapper[0], &self.log_file(SUBMITTER), |command| {
@@ -137,10 +138,19 @@ impl Rig {
 
     /// Each seed has one result, which is whole, and has the digest of a plain run.
     pub fn check(&mut self) {
+        self.collect();
         let results = self.results();
         assert!(results.keys().copied().eq(1..=self.last_seed), "{:?}", results.keys());
         compare_with_plain_runs(&self.fleet.bench, "tiny/scenario.yaml", &results);
         self.fleet.as_reader(&format!("verify {STORE}")).expect(0);
+    }
+
+    /// Returns once the keepers have deleted what duplicate attempts have left.
+    fn collect(&self) {
+        eventually("no copy is spare", || {
+            let collected = self.fleet.as_owner(&format!("collect {STORE}")).expect(0);
+            collected.stdout.contains("delete 0 objects")
+        });
     }
 
     pub fn results(&self) -> BTreeMap<u64, serde_json::Value> {

@@ -3,6 +3,7 @@
 mod blame;
 mod rig;
 mod rollbacks;
+mod stale;
 mod team;
 
 use std::fs;
@@ -10,11 +11,11 @@ use std::net::TcpStream;
 use std::process::Command;
 
 use tidelock_inputs::Hash;
-use tidelock_tests::fleet::Node;
+use tidelock_tests::fleet::{Node, READER};
 use tidelock_tests::sweeps::{by_seed, hooked_bench};
 use tidelock_tests::{Bench, eventually, execute};
 
-use crate::rig::{HOLD, Rig, end, hear, log};
+use crate::rig::{HOLD, Rig, SWEEP, end, hear, log};
 
 const METRICS_PORT: u16 = 14334;
 
@@ -81,9 +82,26 @@ fn a_damaged_input_that_workers_need_ends_the_sweep_by_its_name() {
     let files = rig.fleet.bench.files(&rig.fleet.local.disk(Node::Keeper(0)).to_string_lossy());
     flip_a_bit(files.iter().find(|path| path.to_string_lossy().contains(&hash[2..])).unwrap());
     let _worker = rig.worker("one", "");
-    let ended = end(rig.sweep("1..2")).says(&hash).says("--verify");
-    assert!(matches!(ended.code, Some(1 | 4)), "{ended:?}");
+    // A keeper takes a damaged copy for a missing one.
+    end(rig.sweep("1..2")).expect(4).says(&hash).says("--verify");
     end(rig.sweep("1..2 --verify")).expect(0);
+}
+
+#[test]
+fn a_worker_gives_a_store_no_file_that_it_has_from_another() {
+    let rig = Rig::with(hooked_bench("/bin/cat", "/scenario/key"));
+    rig.fleet.bench.write("key", "secret");
+    let worker = rig.worker("one", "");
+    end(rig.sweep("1..4")).expect(0);
+    drop(worker);
+    // Now it is like somebody else's store, which knows only the hash.
+    let hash = Hash::of(b"secret").to_string();
+    let input = rig.fleet.local.disk(Node::Keeper(0)).join("inputs").join(&hash);
+    fs::remove_file(&input).unwrap();
+    let _worker = rig.worker("one", "");
+    let without_scenario = SWEEP.replace(" s.yaml", "");
+    end(rig.submit("sweep", &format!("{without_scenario} 1..8"))).expect(4).says(&hash);
+    assert_eq!((rig.finished(), input.exists()), (4, false));
 }
 
 #[test]
@@ -103,7 +121,12 @@ fn a_new_keeper_goes_on_with_a_detached_sweep_but_not_with_one_that_was_stopped_
     let before = rig.finished();
     let _worker = rig.worker("one", "");
     // Any order that stood would have had its share of the worker by then.
-    eventually("the order is carried out", || rig.finished() >= before + 20);
+    eventually("the order is carried out, and nothing is queued", || {
+        rig.fleet.as_owner("collect store").expect(0);
+        let status = rig.fleet.bench.tidelock(&format!("fleet status {READER} --json")).stdout;
+        let status: serde_json::Value = serde_json::from_str(&status).unwrap();
+        rig.finished() >= before + 20 && status["work"]["shares"] == serde_json::json!([])
+    });
     let results = by_seed(&rig.fleet.as_reader("results store --json"));
     assert_eq!((results.len(), results.range(2..=21).count()), (before + 20, 20));
 }

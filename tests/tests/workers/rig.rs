@@ -1,6 +1,7 @@
 //! One keeper and two shelves, with workers and submitters that have names.
 
 use std::fs;
+use std::path::PathBuf;
 use std::process::Command;
 
 use tidelock_tests::fleet::{Fleet, Node, OWNER, Process, WORKER};
@@ -21,7 +22,7 @@ pub struct Rig {
 /// A client of the fleet, which is killed when this is dropped.
 pub struct Client {
     pub process: Process,
-    log: std::path::PathBuf,
+    log: PathBuf,
 }
 
 impl Rig {
@@ -38,6 +39,11 @@ impl Rig {
         self.fleet.start(Node::Keeper(0));
     }
 
+    /// Each client has receipts of its own, as on its own machine.
+    pub fn receipts(&self, name: &str) -> PathBuf {
+        self.fleet.bench.path(format!(".tidelock-{name}.state"))
+    }
+
     /// Starts `words`, which begin with a program.
     pub fn spawn_as(&self, name: &str, words: &str, hook: &str) -> Client {
         let bench = &self.fleet.bench;
@@ -47,6 +53,7 @@ impl Rig {
             command.args(["-c", &format!("exec {words}")]).current_dir(bench.path(""));
             command.env("BENCH", bench.path("")).env("HOOK", hook);
             command.env("XDG_CACHE_HOME", bench.path(Bench::CACHE));
+            command.env("XDG_STATE_HOME", self.receipts(name));
         };
         let process = Process::start_group("sh", &log, |command| {
             prepare(command);

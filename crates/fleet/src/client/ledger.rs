@@ -1,5 +1,6 @@
 //! The ledger, through whichever keeper serves.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use async_trait::async_trait;
@@ -7,13 +8,13 @@ use bytes::Bytes;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use reqwest::{Body, Method, RequestBuilder};
 use tidelock_ledger::{
-    ByteStream, Content, Cursor, Error, Fact, Hash, Ledger, Page, Result, Topic,
+    ByteStream, Content, Cursor, Error, Event, Fact, Hash, Ledger, Page, Result, Topic,
 };
 
 use super::receipts::Proof;
 use super::{Attempt, CALL_TIMEOUT, Client, Miss};
 use crate::Server;
-use crate::wire::{self, Appended, BATCH_BYTES, Read, Receipt, SignedPage};
+use crate::wire::{self, Appended, BATCH_BYTES, Position, Read, Receipt, SignedPage};
 
 /// How often a download may break off without having got further.
 const FRUITLESS_DOWNLOADS: u32 = 3;
@@ -23,6 +24,7 @@ const HASHES_AT_ONCE: usize = 1000;
 #[async_trait]
 impl Ledger for Client {
     async fn append(&self, facts: &[Fact]) -> Result<()> {
+        self.keep_layers_of(facts).await?;
         let encoded: Vec<Bytes> = facts.iter().map(|fact| fact.encode().into()).collect();
         let mut rest = facts;
         for batch in Vec::from_iter(wire::batches(&encoded, BATCH_BYTES)) {
@@ -45,25 +47,11 @@ impl Ledger for Client {
     }
 
     async fn read(&self, topic: Topic, from: Cursor, wait: Duration) -> Result<Page> {
-        let body = wire::encode(&Read { topic, from, kept: self.receipts.kept(topic), wait });
-        let timeout = wait.saturating_add(CALL_TIMEOUT);
-        let (answer, told) =
-            self.post(wire::READ, timeout, &|request| request.body(body.clone())).await?;
-        let signed: SignedPage = wire::decode(&answer)?;
-        let page = signed.decode()?;
-        let SignedPage { facts, signature, next, ledger, .. } = signed;
-        let mut proof = None;
-        if let Some(signature) = signature {
-            let inputs = self
-                .inputs_to_keep(page.facts.iter().filter_map(wire::needed_input).collect())
-                .await;
-            proof = Some(Proof {
-                receipt: Receipt { facts, signature },
-                page_end: Some((topic, next)),
-                inputs,
-            });
+        let (page, told) = self.ask_for_page(topic, from, wait).await?;
+        if told.proof.is_some() {
+            self.keep_layers_of(&page.facts).await?;
         }
-        self.receipts.note(told, ledger, proof).await;
+        self.receipts.note(told.before, told.now, told.proof).await;
         Ok(page)
     }
 
@@ -97,7 +85,59 @@ impl Ledger for Client {
     }
 }
 
+/// What an answer adds to the receipts.
+struct Told {
+    before: Vec<Position>,
+    now: Position,
+    proof: Option<Proof>,
+}
+
 impl Client {
+    async fn ask_for_page(
+        &self,
+        topic: Topic,
+        from: Cursor,
+        wait: Duration,
+    ) -> Result<(Page, Told)> {
+        let kept = self.receipts.kept(topic);
+        let body = wire::encode(&Read { topic, from, kept, wait });
+        let timeout = wait.saturating_add(CALL_TIMEOUT);
+        let (answer, before) =
+            self.post(wire::READ, timeout, &|request| request.body(body.clone())).await?;
+        let signed: SignedPage = wire::decode(&answer)?;
+        let page = signed.decode()?;
+        let SignedPage { facts, signature, next, ledger: now, .. } = signed;
+        let mut proof = None;
+        if let Some(signature) = signature {
+            let inputs = self
+                .inputs_to_keep(page.facts.iter().filter_map(wire::needed_input).collect())
+                .await;
+            // The receipts for earlier pages may have been deleted meanwhile.
+            let leaves_no_gap = from == kept || from == Cursor::default();
+            let page_end = leaves_no_gap.then_some((topic, next));
+            proof = Some(Proof { receipt: Receipt { facts, signature }, page_end, inputs });
+        }
+        Ok((page, Told { before, now, proof }))
+    }
+
+    /// Gets receipts for all the layers of each sweep that has a result among `facts`. If a result came back
+    /// without them, it would count for whatever files the sweep has by then.
+    async fn keep_layers_of(&self, facts: &[Fact]) -> Result<()> {
+        if !self.receipts.has_folder() {
+            return Ok(());
+        }
+        for sweep in BTreeSet::from_iter(facts.iter().filter_map(sweep_of_result)) {
+            let topic = Topic::Inputs(sweep);
+            let mut from = Some(self.receipts.kept(topic));
+            while let Some(cursor) = from {
+                let (page, told) = self.ask_for_page(topic, cursor, Duration::ZERO).await?;
+                self.receipts.note(told.before, told.now, told.proof).await;
+                from = (!page.is_last).then_some(page.next);
+            }
+        }
+        Ok(())
+    }
+
     /// Uploads `content` unless `keeper` has it. No rollback bears on that, so no position is sent.
     pub(super) async fn bring_input(&self, keeper: &Server, content: &Content) -> Attempt<()> {
         let path = &input_path(content.hash);
@@ -124,6 +164,17 @@ impl Client {
         let open =
             |keeper| async move { self.send(keeper, Method::GET, path, &|request| request).await };
         Ok(wire::byte_stream(self.on_any_keeper(open).await?.0))
+    }
+}
+
+/// The sweep of a fact that may be a result.
+fn sweep_of_result(fact: &Fact) -> Option<Hash> {
+    match &fact.body {
+        tidelock_ledger::Body::Attempt(attempt) if matches!(attempt.event, Event::Ran(_)) => {
+            fact.sweep
+        }
+        tidelock_ledger::Body::Large { topic: Topic::Runs(sweep), .. } => Some(*sweep),
+        _ => None,
     }
 }
 

@@ -71,6 +71,10 @@ impl Receipts {
             .flatten()
     }
 
+    pub fn has_folder(&self) -> bool {
+        self.folder.is_some()
+    }
+
     pub fn told(&self) -> Vec<Position> {
         locked(&self.told).iter().rev().take(MAX_TOLD).copied().collect()
     }

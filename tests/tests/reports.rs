@@ -82,6 +82,7 @@ fn go() {
         "go build -o fail fail.go",
         &[
             ("./fail dump 2>&1 | sleep 5", &["panic: two leaders"]),
+            ("printf starting... >&2; ./fail dump", &["panic: two leaders"]),
             ("./fail unlock", &["fatal error: sync: unlock of unlocked mutex"]),
             ("./fail recover", &["runtime error: index out of range [N]"]),
             ("./fail serve", &["stale term (/"]),
@@ -111,6 +112,7 @@ fn node() {
             ("node fail.js assert", &["AssertionError [ERR_ASSERTION]: two leaders ("]),
             ("node fail.js uncaught", &["ReferenceError: leader is not defined ("]),
             ("node fail.js logged", &["TypeError: Cannot read properties of null"]),
+            ("FORCE_COLOR=1 node -e 'path.join(5)'", &["TypeError [ERR_INVALID_ARG_TYPE]"]),
             ("node fail.js json", &["RangeError"]),
             ("node fail.js refused; node fail.js fetch", &[]),
         ],
@@ -212,6 +214,43 @@ fn a_report_is_heard_in_any_text_and_on_descriptor_2_wherever_it_leads() {
         ":",
         &Vec::from_iter(commands.iter().zip(cases).map(|(command, case)| (&command[..], case.1))),
     );
+}
+
+#[test]
+fn a_report_is_heard_however_a_logger_or_a_terminal_wraps_it() {
+    let (stack, lookup): (_, &[&str]) =
+        (r#"printf '  File "a.py", line 1\nKeyError: 1\n'"#, &["KeyError: N (\"a.py\""]);
+    check(
+        ":",
+        &[
+            (r"printf '50%%\rpanic: lost\n'", &["panic: lost"]),
+            (r"printf '\e(B\e[mKeyError: 1\n'", &["KeyError: N"]),
+            (&format!("{stack} | logger"), lookup),
+            (&format!("{stack} | logger --rfc5424"), lookup),
+            ("echo '<message>java.lang.AssertionError</message>'", &["AssertionError"]),
+            (r#"echo '{"log": "{\"stack\": \"a\\nAssertionError\\n\"}"}'"#, &["AssertionError"]),
+        ],
+    );
+}
+
+#[test]
+fn an_exception_is_not_the_systems_for_beginning_like_one() {
+    let end = |name| format!(r"printf 'Exception in thread a:\n{name}: twice\n'");
+    let (own, systems) = (end("ConnectionPoolCorrupted"), end("ConnectionResetError"));
+    check(":", &[(&own, &["ConnectionPoolCorrupted"]), (&systems, &[])]);
+}
+
+#[test]
+fn an_entry_that_quotes_a_number_allows_no_other() {
+    let scenario = allowing(r#"{ report: "KeyError: 404" }, { report: "app.rs:2:" }"#);
+    for (format, numbers, code) in [
+        ("KeyError: %s", "404 404", 0),
+        ("KeyError: %s", "404 500", 1),
+        ("panicked at app.rs:%s:1", "2 24", 1),
+    ] {
+        let script = format!(r"printf '{format}\nnext\n' {numbers}");
+        run(&Bench::default(), &scenario, &script).expect(code);
+    }
 }
 
 #[test]

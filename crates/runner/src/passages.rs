@@ -30,7 +30,7 @@ fn compile(pattern: &str) -> Regex {
 
 /// `text` with no colours and no carriage returns.
 pub fn plain(text: &[u8]) -> String {
-    static DECORATION: LazyLock<Regex> = LazyLock::new(|| compile(r"\x1b\[[0-9;]*[mK]|\r"));
+    static DECORATION: LazyLock<Regex> = LazyLock::new(|| compile(r"\x1b\[[0-9;]*[mK]|\x1b\(B|\r"));
     let text = String::from_utf8_lossy(text);
     match text.contains(['\x1b', '\r']) {
         true => DECORATION.replace_all(&text, "").into_owned(),
@@ -38,10 +38,19 @@ pub fn plain(text: &[u8]) -> String {
     }
 }
 
-/// JSON and syslog each keep a whole stack on one line.
+/// JSON, however deeply nested, and syslog each keep a whole stack on one line. After a carriage return a
+/// line begins anew.
 fn unescaped(text: &[u8]) -> String {
-    let escapes = [("\\n", "\n"), ("\\t", "\t"), ("\\\"", "\""), ("#012", "\n"), ("#011", "\t")];
-    escapes.iter().fold(plain(text), |text, (escape, meaning)| text.replace(escape, meaning))
+    static ESCAPES: LazyLock<[(Regex, &str); 3]> = LazyLock::new(|| {
+        [(r"\r+\n?|(\\+r)?\\+n|#012", "\n"), (r"\\+t|#011", "\t"), (r#"\\+""#, "\"")]
+            .map(|(escape, meaning)| (compile(escape), meaning))
+    });
+    let text = ESCAPES
+        .iter()
+        .fold(String::from_utf8_lossy(text).into_owned(), |text, (escape, meaning)| {
+            escape.replace_all(&text, *meaning).into_owned()
+        });
+    plain(text.as_bytes())
 }
 
 /// Each of the passage's `pieces` is whole lines, and has its own time.

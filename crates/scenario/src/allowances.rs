@@ -2,6 +2,7 @@
 //! `may_crash` and `harmless_reports`. Each can be asked whether it permits an end or a report, and
 //! the narrowest entry that does is made here too, so that the two agree.
 
+use std::collections::BTreeSet;
 use std::sync::LazyLock;
 
 use regex::Regex;
@@ -159,6 +160,16 @@ impl Scenario {
     /// Those of `host`, its own first.
     pub fn allowances(&self, host: HostId) -> Vec<Allowance> {
         self.allowances_of(&self.hosts.all[host.index()])
+    }
+
+    /// The texts by which any host's allowances name reports.
+    pub(crate) fn quoted_reports(&self) -> BTreeSet<String> {
+        let allowances = self.hosts.all.iter().flat_map(|host| self.allowances_of(host));
+        let quotes = allowances.filter_map(|allowance| match allowance.terms {
+            Terms::Entry(entry) => Some(entry.report?.0),
+            Terms::MayCrash(_) => None,
+        });
+        quotes.collect()
     }
 
     pub(crate) fn allowances_of(&self, host: &HostInstance) -> Vec<Allowance> {

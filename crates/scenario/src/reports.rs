@@ -49,7 +49,7 @@ pub const CAUSE: &str = "Caused by: ";
 
 /// The exceptions by which a thread learns that the system or a peer has failed it.
 pub const SYSTEM_ERRORS: &[&str] = &[
-    r"^[\w.$]*(Connect(or|ion\w*)?|Time(out|dOut)|BrokenPipe|EOF|IncompleteRead|RemoteDisconnected)(Error|Exception)?(:|$)",
+    r"^[\w.$]*(Connect(or|ion(Refused|Reset|Aborted|Closed(OK)?|Dropped|Los[st]|Fail(ed|ure))?)?|Time(out|dOut)|BrokenPipe|EOF|IncompleteRead|RemoteDisconnected)(Error|Exception)?(:|$)",
     r"^OSError\b|^[\w.]+: (<urlopen error )?\[Errno -?\d+\]",
     r"^java\.(io\.(Unchecked)?IO|net\.(Socket|UnknownHost|NoRouteToHost|PortUnreachable|Bind))Exception\b",
     r"^java\.(io\.SyncFailed|nio\.(channels\.\w*Close\w*|file\.FileSystem))Exception\b",
@@ -97,7 +97,7 @@ pub const REPORTS: &[ReportKind] = &[
     ),
     kind(
         ("assertion", "Java, Node.js, Python"),
-        r#"\bAssertionError(: | \[)|(^( *\| )?|\.)AssertionError("|$)"#,
+        r#"\bAssertionError(: | \[)|(^( *\| )?|\.)AssertionError("|</|$)"#,
         &["Assertion"],
         ALONE,
     ),
@@ -139,13 +139,13 @@ pub const REPORTS: &[ReportKind] = &[
     ),
     kind(
         ("mistake", "Python"),
-        r#"^( *\| )?(Key|Index|Type)Error(: |"|$)"#,
+        r#"^( *\| )?(Key|Index|Type)Error(: |"|</|$)"#,
         &["KeyError", "IndexError", "TypeError"],
         (0, Reading::UnlessChained),
     ),
     kind(
         ("mistake", "Node.js, Python"),
-        r#"^( *\| )?(Name|Attribute|UnboundLocal|ZeroDivision|Recursion|Range|Reference)Error(: |"|$)"#,
+        r#"^( *\| )?(Name|Attribute|UnboundLocal|ZeroDivision|Recursion|Range|Reference)Error(: |"|</|$)"#,
         &[
             "NameError",
             "AttributeError",
@@ -182,8 +182,8 @@ pub const REPORTS: &[ReportKind] = &[
     ),
 ];
 
-/// What hosts look for.
-pub fn cues() -> Vec<Cue<'static>> {
+/// What hosts look for, and the words with digits in the `quotes` by which `allow` names reports.
+pub fn cues<'a>(quotes: impl IntoIterator<Item = &'a str>) -> Vec<Cue<'a>> {
     let beginnings = REPORTS.iter().flat_map(|kind| {
         kind.cues.iter().map(|&text| Cue {
             text,
@@ -195,7 +195,12 @@ pub fn cues() -> Vec<Cue<'static>> {
     // A link has a heading and an exception to come. Go's stack begins with some frames of its runtime.
     let sequels = [(CHAIN_LINKS[0], 2), (CHAIN_LINKS[1], 2), (CAUSE, 0), ("goroutine ", 4)];
     let sequels = sequels.map(|(text, takes)| Cue { text, begins: false, takes, is_shared: false });
-    let mut cues = Vec::from_iter(beginnings.chain(sequels));
+    let words = quotes.into_iter().flat_map(|quote| {
+        quote.split(|letter: char| !letter.is_ascii_alphanumeric() && letter != '_')
+    });
+    let words = words.map(|text| Cue { text, begins: false, takes: 0, is_shared: false });
+    let mut cues = Vec::from_iter(words.filter(Cue::is_quotation));
+    cues.extend(beginnings.chain(sequels));
     cues.sort_by_key(|cue| cue.text);
     cues.dedup();
     cues

@@ -69,7 +69,9 @@ pub fn resolve(
     let mut builder = WorldBuilder::new(seed, document.stop_time());
     builder.set_routes(&network.routes);
     let entries = dns::entries(document, hosts)?;
-    builder.set_zone_and_cues(dns::zone(document, hosts, &entries)?, &crate::reports::cues());
+    let quotes = scenario.quoted_reports();
+    let cues = crate::reports::cues(quotes.iter().map(String::as_str));
+    builder.set_zone_and_cues(dns::zone(document, hosts, &entries)?, &cues);
     builder.set_lossless_until(document.general.bootstrap_end_time.instant());
     if document.general.faults_after.is_some() {
         let has_quiet_period = document.general.quiet_period.0 > 0;

@@ -18,3 +18,11 @@ pub struct Cue<'a> {
     /// that share a buffer write each other's lines.
     pub is_shared: bool,
 }
+
+impl Cue<'_> {
+    /// Whether the text has a digit. Such a cue is a word that `allow` quotes, and is not searched for: it only
+    /// keeps passages apart that differ in nothing but their numbers.
+    pub fn is_quotation(&self) -> bool {
+        self.text.bytes().any(|byte| byte.is_ascii_digit())
+    }
+}

@@ -9,6 +9,7 @@ mod cutter;
 mod passage;
 mod reader;
 mod sieve;
+mod syslog;
 #[cfg(test)]
 mod tests;
 
@@ -48,6 +49,7 @@ pub fn on_output(kernel: &mut Kernel, process: Pid, stream: Stream, bytes: &[u8]
 
 /// The same for any other `destination`. Returns whether they have a sign of readiness.
 pub fn on_text(kernel: &mut Kernel, destination: Destination, bytes: &[u8]) -> bool {
+    let bytes = if destination == Destination::Syslog { syslog::message(bytes) } else { bytes };
     !super::is_probe(kernel) && read(kernel, Source::Untraced(kernel.pid(), destination), bytes)
 }
 
@@ -175,7 +177,9 @@ fn set_off(kernel: &mut Kernel, meaning: Meaning) {
 
 /// A flood of one passage costs one record, and hides no other.
 fn record_passage(kernel: &mut Kernel, passage: &Passage, source: Source) {
-    let (lines, fingerprint) = (&mut kernel.supervisor.lines, passage.fingerprint());
+    let lines = &mut kernel.supervisor.lines;
+    let fingerprint =
+        passage.fingerprint(lines.reader.as_ref().map_or(&[], |reader| &reader.quoted));
     if lines.fingerprints.len() >= MAX_FINGERPRINTS {
         lines.fingerprints.clear();
     }

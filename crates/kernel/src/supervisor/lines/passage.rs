@@ -71,9 +71,23 @@ pub fn for_each_part(
     }
 }
 
-/// Blank lines count as indented.
-fn is_indented(line: &[u8]) -> bool {
+/// Blank lines count as indented. Colours at the start of a line don't count.
+fn is_indented(mut line: &[u8]) -> bool {
+    while let [b'\x1b', b'[' | b'(', rest @ ..] = line
+        && let Some(last) = rest.iter().position(u8::is_ascii_alphabetic)
+    {
+        line = &rest[last + 1..];
+    }
     line.first().is_none_or(u8::is_ascii_whitespace)
+}
+
+/// Where a `word` with a digit has `quote`: nowhere, inside, at its start, at its end, or as a whole.
+fn likeness(word: &[u8], quote: &[u8]) -> Option<u8> {
+    word.iter().any(u8::is_ascii_digit).then(|| {
+        let has_it = word.windows(quote.len()).any(|part| part == quote);
+        let facts = [has_it, word.starts_with(quote), word.ends_with(quote), word == quote];
+        facts.into_iter().fold(0, |bits, fact| bits << 1 | u8::from(fact))
+    })
 }
 
 impl Passage {
@@ -130,11 +144,12 @@ impl Passage {
     }
 
     /// The same for the passages of one process that differ only in their numbers, be they decimal or
-    /// hexadecimal. Signatures and `allow` can't tell those apart either.
-    pub fn fingerprint(&self) -> u64 {
+    /// hexadecimal, unless `allow` may tell those apart by one of the words that it has `quoted`.
+    pub fn fingerprint(&self, quoted: &[Box<[u8]>]) -> u64 {
         let is_letter = |byte: &u8| byte.is_ascii_alphanumeric() || *byte == b'_';
         let mut shape = Vec::with_capacity(self.text.len());
         for word in self.text.chunk_by(|first, second| is_letter(first) == is_letter(second)) {
+            shape.extend(quoted.iter().filter_map(|quote| likeness(word, quote)));
             let digits = word.strip_prefix(b"0x").unwrap_or(word);
             let is_number = digits.iter().any(u8::is_ascii_digit)
                 && digits.iter().all(|byte| matches!(byte, b'0'..=b'9' | b'a'..=b'f'));

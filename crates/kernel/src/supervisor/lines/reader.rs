@@ -61,6 +61,8 @@ enum Needle {
 pub struct Reader {
     streams: BTreeMap<Source, Flow>,
     matcher: Matcher,
+    /// The [quotations](Cue::is_quotation) among the cues.
+    pub quoted: Vec<Box<[u8]>>,
 }
 
 struct Flow {
@@ -68,6 +70,8 @@ struct Flow {
     latest: Writer,
     /// That writer has ended, and the flow is kept only for its last words or its unfinished line.
     is_ended: bool,
+    /// How much of the unfinished line was there when another process went on with it.
+    seam: usize,
 }
 
 struct Matcher {
@@ -91,6 +95,8 @@ struct Lines<'a> {
     /// The end of the stream, and where in that they are.
     text: &'a [u8],
     range: Range<usize>,
+    /// The [seam](Flow::seam) of the first.
+    seam: usize,
     source: Source,
     writer: Writer,
     watches: &'a [LineWatch],
@@ -143,7 +149,9 @@ impl Source {
 
 impl Reader {
     pub fn new(cues: &[Cue<'_>], watches: &[LineWatch], has_history: bool) -> Self {
-        let of_reports = cues.iter().map(|&Cue { text, begins, takes, is_shared }| {
+        let (quoted, cues) = cues.iter().partition::<Vec<&Cue<'_>>, _>(|cue| cue.is_quotation());
+        let quoted = quoted.iter().map(|cue| cue.text.as_bytes().into()).collect();
+        let of_reports = cues.into_iter().map(|&Cue { text, begins, takes, is_shared }| {
             (
                 text.as_bytes().into(),
                 Needle::Report(Role { begins, carries_on: !begins, takes, is_shared }),
@@ -157,7 +165,11 @@ impl Reader {
             unsieved.extend(cues.is_empty().then_some(place));
         }
         let (sieve, passages, findings) = (Sieve::new(needles), BTreeMap::new(), Vec::new());
-        Self { streams: BTreeMap::new(), matcher: Matcher { sieve, unsieved, passages, findings } }
+        Self {
+            streams: BTreeMap::new(),
+            matcher: Matcher { sieve, unsieved, passages, findings },
+            quoted,
+        }
     }
 
     pub fn take_findings(&mut self) -> Vec<Finding> {
@@ -172,14 +184,19 @@ impl Reader {
             cutter: Cutter::new(source.max_line_bytes()),
             latest: writer,
             is_ended: false,
+            seam: 0,
         };
         let flow = self.streams.entry(source).or_insert_with(fresh);
+        if flow.latest.process != writer.process {
+            flow.seam = flow.cutter.unfinished().1.len();
+        }
         (flow.latest, flow.is_ended) = (writer, false);
         flow.cutter.add(
             bytes,
             source.has_last_words().then_some((writer.at, writer.second_began)),
             |text, range| {
-                self.matcher.read(&Lines { text, range, source, writer, watches });
+                let seam = core::mem::take(&mut flow.seam);
+                self.matcher.read(&Lines { text, range, seam, source, writer, watches });
             },
         );
     }
@@ -256,7 +273,14 @@ impl Matcher {
         if !core::mem::replace(&mut flow.is_ended, true) {
             let (text, range) = flow.cutter.unfinished();
             let watches = if source.is_file() { watches } else { &[] };
-            self.read(&Lines { text, range, source, writer: flow.latest, watches });
+            self.read(&Lines {
+                text,
+                range,
+                seam: flow.seam,
+                source,
+                writer: flow.latest,
+                watches,
+            });
         }
     }
 
@@ -281,7 +305,17 @@ impl Matcher {
             let own;
             (own, hits) = hits.split_at(hits.partition_point(|hit| hit.at < end));
             self.watch(lines, &text[start..end], own);
-            self.follow(lines, start..end, own);
+            // A report begins a line of its own, though another process has left one unfinished.
+            let is_at_seam = |hit: &Hit<Needle>| {
+                hit.at == lines.seam && matches!(hit.meaning, Needle::Report(_))
+            };
+            if start < lines.seam && own.iter().any(is_at_seam) {
+                let (before, after) = own.split_at(own.partition_point(|hit| hit.at < lines.seam));
+                self.follow(lines, start..lines.seam, before);
+                self.follow(lines, lines.seam..end, after);
+            } else {
+                self.follow(lines, start..end, own);
+            }
             start = end + 1;
         }
     }

@@ -77,3 +77,15 @@ fn a_host_with_test_commands_passes_only_if_the_scenario_says_so() {
             .expect(0);
     }
 }
+
+#[test]
+fn what_the_go_sdk_asserts_of_its_own_build_fails_nothing() {
+    let own = BROKEN.replace("one leader", "Go application under test compiled with CGO enabled");
+    let process = "{ path: sh, args: [-c, 'cat /scenario/said >> $ANTITHESIS_SDK_LOCAL_OUTPUT'] }";
+    for (said, code) in [(format!("{own}\n"), 0), (format!("{own}\n{BROKEN}\n"), 1)] {
+        let bench = Bench::default();
+        bench.write("said", said);
+        let stderr = bench.run(&scenario("", process), "run", "").expect(code).stderr;
+        assert!(!stderr.contains("CGO"), "{stderr}");
+    }
+}

@@ -119,6 +119,58 @@ fn a_daemon_fails_the_run_by_any_failure_of_its_own() {
 }
 
 #[test]
+fn a_child_that_fails_is_a_daemon_if_its_parent_exits_without_waiting() {
+    let ignore = "signal.signal(signal.SIGCHLD, signal.SIG_IGN)";
+    let (fails, nap) = ("os.fork() or os._exit(3)", "time.sleep(0.1)");
+    let adopt = "import ctypes; ctypes.CDLL(None).prctl(36, 1, 0, 0, 0)";
+    let grandchild = format!("if not os.fork(): {fails}; {nap}; os._exit(0)\ntime.sleep(1)");
+    let cases = [
+        (format!("{fails}; {nap}"), End),
+        (format!("{fails}; time.sleep(3)"), End),
+        (format!("{fails}; {nap}; os.wait()"), Passed),
+        (format!("{ignore}; {fails}; {nap}"), End),
+        (format!("{ignore}; {fails}; time.sleep(3)"), Passed),
+        (format!("os.fork() or os._exit(0); {nap}"), Passed),
+        ("os.kill(os.fork() or time.sleep(9), signal.SIGTERM); time.sleep(3)".into(), Passed),
+        (format!("{adopt}\n{grandchild}; os.wait(); os.wait()"), Passed),
+        (format!("{adopt}\n{grandchild}"), End),
+    ];
+    check(cases.map(|(script, expected)| (script.clone(), python(&script, "", ""), expected)));
+    let serves = format!("{fails}; time.sleep(99)");
+    assert_eq!(python(&serves, RUNS_ON, "faults: [{ do: kill, at: 5s, for: 1s }]"), Passed);
+}
+
+#[test]
+fn the_commands_of_a_shell_are_no_daemons() {
+    let scripts = [
+        "false; true",
+        "yes | head -1",
+        "false | cat",
+        "echo $(false)",
+        "cat <(false)",
+        "while read line; do :; done < <(false); sleep 1",
+        "false & wait",
+    ];
+    check(scripts.map(|script| {
+        let host = shell(script, "", "").replace("path: sh", "path: bash");
+        (script.into(), judge(&Bench::default(), &scenario(&format!("db: {host}"))), Passed)
+    }));
+}
+
+#[test]
+fn a_daemon_that_fails_before_its_launcher_exits_has_last_words() {
+    for (output, seconds) in [("", 3.0), ("> /tmp/log", 0.5)] {
+        let script = format!("(echo bad file {output}; exit 3) & exec sleep {seconds}");
+        for (says, code) in [("bad file", 0), ("no peer", 1)] {
+            let host = shell(&script, "", "");
+            let allow = format!("host_option_defaults: {{ allow: [{{ exit: 3, says: {says} }}] }}");
+            let text = scenario(&format!("db: {host}")) + &allow;
+            Bench::default().run(&text, "run", "").expect(code);
+        }
+    }
+}
+
+#[test]
 fn a_fault_that_ends_a_daemon_is_not_held_against_it() {
     for fault in ["restart", "kill, for: 1s", "kill, signal: SIGTERM, for: 1s", "crash, for: 1s"] {
         for (script, keys) in [("sleep 99 & sleep 99 &", ""), ("(sleep 99 &); sleep 99", RUNS_ON)] {

@@ -95,3 +95,34 @@ faults:
     bench.write("rare.yaml", scenario("  - { do: pause, hosts: db, at: 1s..15s, for: 1s }"));
     bench.tidelock("sweep rare.yaml --seeds 1..20 --store rare").expect(0);
 }
+
+#[test]
+fn a_fault_that_finds_no_process_has_not_struck() {
+    let cases = [
+        ("kill, process: sleep, at: 1s, for: 9s", false),
+        ("kill, process: sleep, at: 5s, for: 1s", true),
+        ("kill, process: sleep, at: 6s, for: 1s", true),
+        ("kill, process: sleep, on_output: now, for: 1s", false),
+        ("kill, process: sh, at: 6s, for: 1s", false),
+        ("kill, at: 6s, for: 1s", true),
+        ("restart, process: sleep, at: 1s", false),
+        ("restart, process: sleep, at: 6s", true),
+        ("restart, process: sh, at: 6s", false),
+        ("pause, process: sleep, at: 1s, for: 1s", false),
+        ("pause, process: sleep, at: 1s, for: 9s", true),
+        ("pause, process: sh, at: 6s, for: 1s", false),
+    ];
+    for (fault, strikes) in cases {
+        let scenario = format!(
+            "general: {{ stop_time: 20s }}
+hosts:
+  db:
+    processes:
+      - {{ path: sleep, args: '99', start_time: 5s, expected_final_state: running }}
+      - {{ path: sh, args: [-c, 'echo now'] }}
+faults: [{{ do: {fault} }}]"
+        );
+        let said = Bench::default().run(&scenario, "run", "").expect(0).stderr;
+        assert_eq!(!said.contains("never struck"), strikes, "{fault}: {said}");
+    }
+}

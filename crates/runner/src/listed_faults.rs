@@ -2,16 +2,16 @@
 //! tested nothing, so each is a claim that some run of a sweep must meet.
 //!
 //! A strike's record doesn't name its entry, since chaos makes the same records with no list. So an
-//! entry has struck if a strike has its effect and its cue.
+//! entry has struck if a strike has its effect and its cue, and finds the process that it is aimed at.
 
 use std::collections::BTreeMap;
 
-use tidelock_protocol::record::{Event, Record};
-use tidelock_protocol::world::HostFault;
+use tidelock_protocol::record::{Event, Hold, Record, State, Wait};
 use tidelock_protocol::world::strike::{Cue, Strike, Trigger, TriggeredFault};
+use tidelock_protocol::world::{HostFault, TimedFault};
 use tidelock_protocol::{HostId, Instant};
 use tidelock_scenario::{ListedFault, Resolved};
-use tidelock_trace::{Draft, Verdict};
+use tidelock_trace::{Draft, HostSummary, Verdict};
 
 use crate::Result;
 use crate::checks::lines;
@@ -32,10 +32,17 @@ pub fn judge(
 ) -> Result<()> {
     let world = resolved.world();
     let origin = world.fault_origin().or(draft.hosts.iter().find_map(|host| host.fault_origin));
+    let in_run = |at: Instant| Some(origin? + (at - Instant::ZERO)).filter(|&at| at < end);
     let mut hosts = BTreeMap::<HostId, Strikes>::new();
     for fault in &resolved.listed_faults {
-        let begins = origin.zip(fault.first_at).map(|(origin, at)| origin + (at - Instant::ZERO));
-        let mut has_struck = begins.is_some_and(|at| at < end);
+        let hits = |&(host, TimedFault { at, lasts, fault }): &(HostId, _)| {
+            let strike = Strike { cue: Cue::Time, fault, lasts };
+            in_run(at).is_some_and(|at| finds_target(&draft.hosts[host.index()], at, strike))
+        };
+        let mut has_struck = match fault.timed.is_empty() {
+            true => fault.first_at.and_then(in_run).is_some(),
+            false => fault.timed.iter().any(hits),
+        };
         for (host, trigger) in &fault.triggers {
             if !has_struck && !hosts.contains_key(host) {
                 hosts.insert(*host, Strikes::read(resolved, draft, *host)?);
@@ -45,6 +52,30 @@ pub fn judge(
         verdict.sometimes.insert(format!("{}{CLAIM}", fault.name), has_struck);
     }
     Ok(())
+}
+
+/// A kill, a restart or a pause needs a service that has started and is not over, or one whose start it delays.
+fn finds_target(summary: &HostSummary, at: Instant, Strike { cue, fault, lasts }: Strike) -> bool {
+    let (HostFault::Kill { process, .. }
+    | HostFault::Restart { process }
+    | HostFault::Pause { process }) = fault
+    else {
+        return true;
+    };
+    let states = summary.states.get(&process).map_or(&[][..], Vec::as_slice);
+    let (before, after) = states.split_at(states.partition_point(|&(entered, _)| entered < at));
+    let is_in_service = |state| {
+        use State::{Failed, Finished, ShutDown, Waiting};
+        !matches!(state, Waiting(Wait::StartTime | Wait::Others) | Finished | Failed | ShutDown)
+    };
+    let until = lasts.map_or(Instant::NEVER, |lasts| at + lasts);
+    let is_met = |&(entered, state): &(Instant, State)| match state {
+        State::HeldDown(Hold::Pause) if fault == (HostFault::Pause { process }) => entered < until,
+        State::HeldDown(_) => entered == at,
+        // A timed fault comes before the starts of its instant, and any other after them.
+        _ => entered == at && cue != Cue::Time && is_in_service(state),
+    };
+    before.last().is_some_and(|&(_, state)| is_in_service(state)) || after.iter().any(is_met)
 }
 
 /// The strikes on one host that a call or a line has set off.
@@ -65,7 +96,10 @@ impl Strikes {
                 if let Cue::Output { delay } = strike.cue {
                     strikes.lines.insert(entry.at - delay, Vec::new());
                 }
-                strikes.all.extend((strike.cue != Cue::Time).then_some((entry.at, strike)));
+                let summary = &draft.hosts[host.index()];
+                if strike.cue != Cue::Time && finds_target(summary, entry.at, strike) {
+                    strikes.all.push((entry.at, strike));
+                }
             }
         }
         if !strikes.lines.is_empty() {

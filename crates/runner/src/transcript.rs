@@ -1,6 +1,7 @@
 //! What a host's processes have said, as far as the verdict asks: their reports, and their last words.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::ops::RangeInclusive;
 
 use tidelock_protocol::Instant;
 use tidelock_protocol::record::{Action, Event, Record, Status, Stream};
@@ -56,7 +57,8 @@ struct Process {
     program: String,
     planned: Option<u32>,
     parent: u32,
-    is_alive: bool,
+    /// Its last second, once it has ended.
+    last_second: Option<RangeInclusive<Instant>>,
 }
 
 /// The latest writes to one of a service's streams, each with its time and its writer.
@@ -95,10 +97,16 @@ impl Transcript {
     }
 
     /// The lines that the whole service of `process` wrote in the second before that ended `at` this time,
-    /// oldest first. There are none for a process that exits while its parent lives.
+    /// oldest first. There are none for a child whose exit is its parent's business.
     pub fn last_words(&self, process: u32, end: &End) -> &[Said] {
         let words = self.last_words.get(&(process, end.at)).map_or(&[][..], Vec::as_slice);
         &words[words.partition_point(|said| said.at < end.last_second)..]
+    }
+}
+
+impl Process {
+    fn is_alive(&self) -> bool {
+        self.last_second.is_none()
     }
 }
 
@@ -110,12 +118,12 @@ impl Reader {
     fn follow(&mut self, at: Instant, event: Event<'_>) {
         match event {
             Event::ProcessStarted { process, parent, planned, program } => {
-                let before_exec = self.processes.get(&process).filter(|known| known.is_alive);
+                let before_exec = self.processes.get(&process).filter(|known| known.is_alive());
                 let elder = before_exec.or(self.processes.get(&parent));
                 let planned = planned.or_else(|| elder?.planned);
                 let program = excerpt(program.rsplit('/').next().unwrap_or(program));
                 self.processes
-                    .insert(process, Process { program, planned, parent, is_alive: true });
+                    .insert(process, Process { program, planned, parent, last_second: None });
             }
             Event::Output {
                 writer,
@@ -140,6 +148,7 @@ impl Reader {
             Event::Supervised { action: Action::LastSecondBegan(began), .. } => {
                 self.held_second = Some(began)
             }
+            Event::Supervised { process, action: Action::FailsUnseen, .. } => self.recall(process),
             Event::ProcessEnded { process, status, .. } => self.end(process, at, status),
             _ => {}
         }
@@ -185,7 +194,7 @@ impl Reader {
         let Process { planned, parent, .. } = self.process(id);
         let usual = Instant::from_nanos(at.as_nanos().saturating_sub(LAST_WORDS_SPAN.as_nanos()));
         let since = self.held_second.take().unwrap_or(usual);
-        if status.is_crash() || !self.process(parent).is_alive {
+        if status.is_crash() || !self.processes.get(&parent).is_some_and(Process::is_alive) {
             for (_, tail) in self.tails.iter_mut().filter(|((service, _), _)| *service == planned) {
                 while let Some((.., old)) = tail.writes.pop_front_if(|write| write.0 < since) {
                     tail.bytes -= old.len();
@@ -193,7 +202,16 @@ impl Reader {
             }
             self.last_words.insert((id, at), self.last_words_of(planned, since));
         }
-        self.processes.entry(id).and_modify(|process| process.is_alive = false);
+        self.processes.entry(id).and_modify(|process| process.last_second = Some(since..=at));
+    }
+
+    /// If the daemon `id` has ended already, as a child, its last words are needed after all.
+    fn recall(&mut self, id: u32) {
+        if let Process { planned, last_second: Some(second), .. } = self.process(id) {
+            let mut words = self.last_words_of(planned, *second.start());
+            words.retain(|said| second.contains(&said.at));
+            self.last_words.insert((id, *second.end()), words);
+        }
     }
 
     fn last_words_of(&self, planned: Option<u32>, since: Instant) -> Vec<Said> {

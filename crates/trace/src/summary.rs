@@ -33,6 +33,8 @@ pub struct HostSummary {
     pub early_end: Option<(Instant, EndReason)>,
     /// What the supervisor has said of the end that is recorded next.
     remarks: Vec<(u32, Action)>,
+    /// The children that have exited with a failure, and may yet turn out to have been daemons.
+    failed_children: BTreeMap<u32, Descendant>,
     /// The processes that live, or that a note here is about.
     members: BTreeMap<u32, Member>,
     /// Whether it has recorded lines that may be reports.
@@ -178,6 +180,7 @@ impl HostSummary {
             }
             Action::MayRepeatSign => latest.into_iter().for_each(|it| it.may_repeat_sign = true),
             Action::TakesOver => latest.into_iter().for_each(|it| it.leader = id),
+            Action::FailsUnseen if self.failed_children.contains_key(&id) => self.note_daemon(id),
             Action::EndedByFault
             | Action::GaveUp
             | Action::FailsUnseen
@@ -189,7 +192,16 @@ impl HostSummary {
         }
     }
 
+    /// The parent of the failed child `id` exits, and has not waited for it.
+    fn note_daemon(&mut self, id: u32) {
+        let Some(child) = self.failed_children.remove(&id) else { return };
+        self.descendants.retain(|known| *known != child);
+        let place = self.descendants.partition_point(|known| known.end.at <= child.end.at);
+        self.descendants.insert(place, Descendant { is_daemon: true, ..child });
+    }
+
     fn note_start(&mut self, at: Instant, id: u32, parent: u32, planned: Option<u32>, path: &str) {
+        self.failed_children.remove(&id);
         let program = file_name(path);
         if let Some(planned) = planned.filter(|_| self.living(id).is_none()) {
             self.processes.push(Process {
@@ -242,8 +254,14 @@ impl HostSummary {
         };
         if let Some(process) = self.living(id) {
             process.end = Some(end);
-        } else if status.is_crash() || is_daemon || excuse == Some(Excuse::GaveUp) {
-            self.descendants.push(Descendant { id, planned, is_daemon, end });
+            return;
+        }
+        let descendant = Descendant { id, planned, is_daemon, end };
+        if !is_daemon && matches!(status, Status::Exited(1..)) {
+            self.failed_children.insert(id, descendant.clone());
+        }
+        if status.is_crash() || is_daemon || excuse == Some(Excuse::GaveUp) {
+            self.descendants.push(descendant);
         }
     }
 

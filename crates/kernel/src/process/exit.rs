@@ -129,13 +129,19 @@ fn anchored_groups(tasks: &Tasks, pid: Pid) -> BTreeSet<Pid> {
     family.filter(|(_, it)| job::anchors_group(tasks, it)).map(|(_, it)| it.group).collect()
 }
 
-fn pass_on_children(kernel: &mut Kernel, pid: Pid) {
-    let mut heir = pid;
-    while let Some(ancestor) = kernel.tasks.process(heir)
+/// Who inherits the children of `pid` when that ends.
+pub fn heir_of(tasks: &Tasks, pid: Pid) -> Pid {
+    let mut heir = tasks.process(pid).map_or(Pid::INIT, |process| process.parent);
+    while let Some(ancestor) = tasks.process(heir)
         && !(ancestor.is_subreaper && ancestor.is_alive())
     {
         heir = ancestor.parent;
     }
+    heir
+}
+
+fn pass_on_children(kernel: &mut Kernel, pid: Pid) {
+    let heir = heir_of(&kernel.tasks, pid);
     for child in kernel.tasks.select(|child| child.parent == pid) {
         let Some(process) = kernel.tasks.process_mut(child) else { continue };
         (process.parent, process.parent_thread) = (heir, Tid(heir.0));

@@ -11,5 +11,5 @@ pub mod inspect;
 mod launch;
 mod site;
 
-pub use exit::{end_process, end_thread, peak_bytes, reap};
+pub use exit::{end_process, end_thread, heir_of, peak_bytes, reap};
 pub use launch::{finish, launch, launch_beside};

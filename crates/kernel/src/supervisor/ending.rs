@@ -4,9 +4,10 @@ use tidelock_protocol::record::{Action, Hold, State, Status, Wait};
 use tidelock_protocol::world::lifecycle::{GRACE_AFTER_DISK_ERROR, Readiness, Runs};
 
 use super::service::{self, Phase, Service, Strike, record, service, view};
-use super::{barrier, readiness, state};
+use super::{barrier, lines, readiness, state};
 use crate::filesystem::disk;
 use crate::prelude::*;
+use crate::process::heir_of;
 use crate::signal::Signal;
 
 /// A process that one of the [`ORDERS`] ends this soon after its parent has gone with that, as after a
@@ -32,6 +33,27 @@ pub struct DiskError {
     pub fault_ends: Instant,
 }
 
+/// A child that has exited with a failure. It was a daemon if its parent exits and has not waited for it.
+pub struct FailedChild {
+    parent: Pid,
+    status: Status,
+    at: Instant,
+    last_second: Instant,
+    /// Its parent ignores `SIGCHLD`, so it leaves no zombie.
+    is_discarded: bool,
+    may_end_run: bool,
+}
+
+impl FailedChild {
+    /// A parent that ignores its children, and lives on for more than a second, has put up with the failure.
+    fn is_unseen(&self, kernel: &Kernel, pid: Pid) -> bool {
+        match kernel.tasks.process(pid) {
+            Some(process) => process.is_zombie(),
+            None => self.is_discarded && kernel.now <= self.at + GOES_WITH_PARENT,
+        }
+    }
+}
+
 /// The power fails while `pid` lives.
 pub fn on_power_cut(kernel: &mut Kernel, pid: Pid) {
     if let Some(place) = kernel.supervisor.place_of(pid) {
@@ -53,13 +75,17 @@ pub fn on_exit(kernel: &mut Kernel, pid: Pid, status: Status) {
     let place = kernel.process_of(pid).origin;
     let is_leader = service::leaders(kernel, place).contains(&pid);
     let cause = cause_of(kernel, place, pid, is_leader, status);
-    if !matches!(cause, Cause::Strikes(_)) && fails_unseen(kernel, place, pid, status) {
+    let is_struck = matches!(cause, Cause::Strikes(_));
+    if !is_struck && fails_unseen(kernel, place, pid, status) {
         record(kernel, place, Some(pid), Action::FailsUnseen);
         if recent_disk_error(kernel, place, status).is_none() {
             report_failure(kernel, pid, status);
         }
     }
     leave_family(kernel, place, pid);
+    if !is_struck && matches!(status, Status::Exited(1..)) {
+        note_failed_child(kernel, place, pid, status);
+    }
     // A daemon may give up before its launcher has exited.
     if let Some(error) = recent_disk_error(kernel, place, status)
         && !is_leader
@@ -85,6 +111,10 @@ pub fn on_exit(kernel: &mut Kernel, pid: Pid, status: Status) {
         }
         Cause::Itself => end_by_itself(kernel, place, pid, status),
     }
+    // A parent that is killed might still have waited.
+    if !is_struck && matches!(status, Status::Exited(_)) {
+        leave_failed_children(kernel, place, pid);
+    }
     state::settle(kernel, place);
     let service = service(kernel, place);
     if service.is_pending() {
@@ -100,7 +130,48 @@ fn leave_family(kernel: &mut Kernel, place: u32, pid: Pid) {
     start.struck.remove(&pid);
     start.stopping.remove(&pid);
     start.orphaned.remove(&pid);
+    start.failed_children.remove(&pid);
     start.orphaned.extend(children.into_iter().map(|child| (child, now)));
+}
+
+fn note_failed_child(kernel: &mut Kernel, place: u32, pid: Pid, status: Status) {
+    let (at, parent) = (kernel.now, kernel.process_of(pid).parent);
+    if parent == Pid::INIT || readiness::is_probing(kernel, place, pid) {
+        return;
+    }
+    let child = FailedChild {
+        parent,
+        status,
+        at,
+        last_second: view(kernel, place).0.start.holds.last_second_began(at),
+        is_discarded: kernel.process_of(parent).signals.wants_no_zombies(),
+        may_end_run: recent_disk_error(kernel, place, status).is_none()
+            && !may_be_allowed(kernel, pid, status),
+    };
+    let mut children = core::mem::take(&mut service(kernel, place).start.failed_children);
+    children.retain(|&other, child| child.is_unseen(kernel, other));
+    children.insert(pid, child);
+    service(kernel, place).start.failed_children = children;
+}
+
+/// Judges each failed child that `parent` has not waited for as if it had failed just after that.
+fn leave_failed_children(kernel: &mut Kernel, place: u32, parent: Pid) {
+    let children = &mut service(kernel, place).start.failed_children;
+    let mut left = Vec::from_iter(children.extract_if(.., |_, child| child.parent == parent));
+    left.retain(|(pid, child)| child.is_unseen(kernel, *pid));
+    let heir = heir_of(&kernel.tasks, parent);
+    for (pid, child) in left {
+        if heir != Pid::INIT {
+            let child = FailedChild { parent: heir, ..child };
+            service(kernel, place).start.failed_children.insert(pid, child);
+        } else if is_daemons_failure(kernel, place, pid, child.status, kernel.now) {
+            lines::record_words_since(kernel, place, child.last_second);
+            record(kernel, place, Some(pid), Action::FailsUnseen);
+            if child.may_end_run {
+                barrier::report_failure(kernel);
+            }
+        }
+    }
 }
 
 /// The service has ended for good.
@@ -126,9 +197,23 @@ fn cause_of(kernel: &Kernel, place: u32, pid: Pid, is_leader: bool, status: Stat
 
 /// Whether `pid` is a daemon, which no parent waits for, and this end is a failure of its own.
 fn fails_unseen(kernel: &Kernel, place: u32, pid: Pid, status: Status) -> bool {
-    let (service, plan) = view(kernel, place);
+    let service = view(kernel, place).0;
     let Some(&orphaned) = service.start.orphaned.get(&pid) else { return false };
-    let is_orphan = kernel.tasks.process(pid).is_some_and(|process| process.parent == Pid::INIT);
+    kernel.tasks.process(pid).is_some_and(|process| process.parent == Pid::INIT)
+        && service.pid() != Some(pid)
+        && !readiness::is_probing(kernel, place, pid)
+        && is_daemons_failure(kernel, place, pid, status, orphaned)
+}
+
+/// Whether it is a failure of its own if a daemon that was `orphaned` then ends like this now.
+fn is_daemons_failure(
+    kernel: &Kernel,
+    place: u32,
+    pid: Pid,
+    status: Status,
+    orphaned: Instant,
+) -> bool {
+    let (service, plan) = view(kernel, place);
     let dies_of =
         |signal: u8| [Status::Signalled(signal), Status::Exited(128 + signal)].contains(&status);
     let is_told_to = ORDERS.into_iter().any(|signal| dies_of(signal.number()));
@@ -141,10 +226,7 @@ fn fails_unseen(kernel: &Kernel, place: u32, pid: Pid, status: Status) -> bool {
     let is_ordinary = status == Status::Exited(0)
         || status == Status::Running
         || is_told_to && (is_struck || kernel.now <= orphaned + GOES_WITH_PARENT);
-    is_orphan
-        && service.pid() != Some(pid)
-        && !readiness::is_probing(kernel, place, pid)
-        && !(is_ordinary || is_left_over || plan.expects(status))
+    !(is_ordinary || is_left_over || plan.expects(status))
 }
 
 fn is_daemon(service: &Service, pid: Pid) -> bool {
@@ -239,13 +321,17 @@ fn end_by_itself(kernel: &mut Kernel, place: u32, pid: Pid, status: Status) {
 
 /// Lets the run end at this failure, unless the scenario may allow it. Only the verdict can tell that.
 fn report_failure(kernel: &mut Kernel, pid: Pid, status: Status) {
+    if !may_be_allowed(kernel, pid, status) {
+        barrier::report_failure(kernel);
+    }
+}
+
+fn may_be_allowed(kernel: &mut Kernel, pid: Pid, status: Status) -> bool {
     let process = kernel.process_of(pid);
     let (program, place) = (process.program.clone(), process.origin);
     let names = [&*program, &view(kernel, place).1.path].map(service::file_name);
     let mut allowed = kernel.plan.allowed_ends.iter();
-    if !allowed.any(|end| names.iter().any(|name| end.covers(name, status))) {
-        barrier::report_failure(kernel);
-    }
+    allowed.any(|end| names.iter().any(|name| end.covers(name, status)))
 }
 
 /// The service has ended as expected, and `pid`, its leader or a daemon, is ending now.

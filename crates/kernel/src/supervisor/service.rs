@@ -8,7 +8,7 @@ use tidelock_protocol::record::{Action, Event, Hold, State, Status};
 use tidelock_protocol::world::lifecycle::Runs;
 use tidelock_protocol::world::{HostFault, ProcessPlan};
 
-use super::ending::{self, DiskError};
+use super::ending::{self, DiskError, FailedChild};
 use super::holds::Holds;
 use super::readiness::{self, Progress};
 use super::state;
@@ -51,6 +51,8 @@ pub struct Start {
     pub stopping: BTreeSet<Pid>,
     /// Those of the family whose parent has ended, and when it did.
     pub orphaned: BTreeMap<Pid, Instant>,
+    /// Those that have exited with a failure while their parent lived. Some have been waited for since.
+    pub failed_children: BTreeMap<Pid, FailedChild>,
     /// The latest injected disk error that any of the family has had.
     pub disk_error: Option<DiskError>,
     /// The same, if a descendant has ended soon after it.

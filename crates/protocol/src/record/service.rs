@@ -21,7 +21,7 @@ pub enum Action {
     GaveUp,
     /// The process, whose end is recorded next, is to be started again by its restart policy.
     WillRestart,
-    /// The daemon, whose end is recorded next, fails, and no parent will see that.
+    /// The daemon fails, and no parent will see that. Its end is recorded next, unless it came before its parent's.
     FailsUnseen,
     /// The sign that is recorded next may be the copy of an old one, which somebody has read from a file.
     MayRepeatSign,

@@ -19,6 +19,9 @@ use tidelock_trace::{Cursor, Failure, Lines, Verdict};
 use super::excerpt;
 use crate::Result;
 
+/// What the Go SDK asserts of its own build, which matters only to Antithesis's fuzzer.
+const ABOUT_THE_SDK: &str = "Go application under test compiled with CGO enabled";
+
 #[derive(Deserialize)]
 struct Entry {
     /// Entries of other kinds, such as events and guidance, lack this.
@@ -147,6 +150,9 @@ fn unreadable(line: &str, error: &serde_json::Error, host: &str, at: Instant) ->
 
 impl Assertion {
     fn judge(&self, host: &str, at: Instant, verdict: &mut Verdict) -> Option<Failure> {
+        if self.message == ABOUT_THE_SDK {
+            return None;
+        }
         if self.must_hit {
             *verdict.sometimes.entry(excerpt(&self.message)).or_default() |= self.is_met();
         }

@@ -57,7 +57,7 @@ enum Role<'a> {
         /// Its policy starts it again, or would but for a fault or an early end of the run.
         comes_back: bool,
     },
-    /// It has outlived its parent.
+    /// It has outlived its parent, or that has exited without waiting for it.
     Daemon,
     /// Its exit status is its parent's business.
     Child,

@@ -26,6 +26,8 @@ pub fn usual_grace(signal: Signal) -> Span {
 pub struct HostEvents {
     /// In order of time.
     pub timed: Vec<TimedFault>,
+    /// For each of those, where its entry begins in the scenario's text.
+    pub timed_written_at: Vec<usize>,
     pub triggered: Vec<TriggeredFault>,
     /// For each of those, where its entry begins in the scenario's text.
     pub written_at: Vec<usize>,
@@ -56,6 +58,7 @@ pub fn host_events(
             for fault in parts(fault, processes, &peers) {
                 let Some(trigger) = trigger else {
                     own.timed.push(TimedFault { at, lasts, fault });
+                    own.timed_written_at.push(written_at);
                     continue;
                 };
                 own.watches.extend(pattern.clone().map(|pattern| LineWatch {

@@ -3,6 +3,7 @@
 use std::collections::HashMap;
 use std::sync::OnceLock;
 
+use tidelock_protocol::world::TimedFault;
 use tidelock_protocol::world::strike::TriggeredFault;
 use tidelock_protocol::{HostId, Instant};
 
@@ -16,6 +17,8 @@ pub struct ListedFault {
     pub name: String,
     /// The first of the times that were drawn for it, counted from the origin of faults.
     pub first_at: Option<Instant>,
+    /// What hosts carry out at a time. The network's faults have no such parts.
+    pub timed: Vec<(HostId, TimedFault)>,
     /// What waits for its call or its line.
     pub triggers: Vec<(HostId, TriggeredFault)>,
     on_output: Option<Located<String>>,
@@ -44,6 +47,7 @@ pub fn listed(
             listed.push(ListedFault {
                 name: format!("fault {number} (`do: {}`)", kind.as_str().unwrap_or_default()),
                 first_at: None,
+                timed: Vec::new(),
                 triggers: Vec::new(),
                 on_output: fault.on_output.clone(),
                 pattern: OnceLock::new(),
@@ -55,6 +59,9 @@ pub fn listed(
         listed[places[&fault.bytes.start]].first_at.get_or_insert(fault.start());
     }
     for (host, events) in (0..).map(HostId).zip(events) {
+        for (&timed, written_at) in events.timed.iter().zip(&events.timed_written_at) {
+            listed[places[written_at]].timed.push((host, timed));
+        }
         for (&trigger, written_at) in events.triggered.iter().zip(&events.written_at) {
             listed[places[written_at]].triggers.push((host, trigger));
         }

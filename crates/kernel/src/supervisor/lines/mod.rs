@@ -131,6 +131,11 @@ fn record_last_words(kernel: &mut Kernel, place: u32, began: Instant) {
     if began + LAST_WORDS_SPAN < kernel.now {
         service::record(kernel, place, Some(kernel.pid()), Action::LastSecondBegan(began));
     }
+    record_words_since(kernel, place, began);
+}
+
+/// Records what the service has written, other than to its output, from `began` on.
+pub fn record_words_since(kernel: &mut Kernel, place: u32, began: Instant) {
     let Some(reader) = &mut kernel.supervisor.lines.reader else { return };
     for (since, Pid(process), bytes) in reader.take_last_words(place, began) {
         kernel.record_event(Event::Said { process, since, bytes: &bytes });

@@ -12,7 +12,7 @@ doubling its work between reads of the clock. Work that has nobody to wait for i
   rerun for each host, and a hint that a rerun can't verify, since the counted run never shows the stretch.
 - **A hint only says whom to meter,** so it can't change a result, and needs no check. Metering runs the patched code from the cache that generated code already uses. The old metered hosts ran unpatched code, and were no replay of a native run.
 - **Real time gives only an upper bound.** Each tick stands for 60 units a nanosecond. After five the stretch is metered. If bound and count together reach the limit, the run begins again.
-  That holds only where the process gets its share of ticks, which [a neighbour can deny it](bugs/periodic-neighbour.md). Within a stretch with no call every tick is seen. Between calls, and in a pack, the ticks are a sample: a fast stretch of the limit's length expects over 30, and would have to get at most six.
+  Ticks that [a neighbour denies the process](bugs/periodic-neighbour.md) are made up for. Within a stretch with no call every tick is seen. Between calls, and in a pack, the ticks are a sample: a fast stretch of the limit's length expects over 30, and would have to get at most six.
 - **The limit has its own weights.** Counted execution charges a whole block though a branch leaves it early, and a comparison that ends at once for 65,535 elements, so no speed bounds it. `translate/src/least.rs` never overstates.
   It also leaves the weights of counted time free to change.
 - **A cycle races the limit.** The watchdog parks `while (!flag) {}` after however many turns it takes to notice. So at the limit there is one inspection that succeeds if any could, and a failed inspection is undone.

@@ -16,17 +16,22 @@ fn computer(arguments: &str) -> String {
     alone("./computer", arguments)
 }
 
-/// Replays `run` on one processor, which it shares with two loops.
-fn replay_starved(bench: &Bench) {
+/// Returns what makes `taskset` commands, which all have the same one processor.
+fn on_one_processor(bench: &Bench) -> impl Fn() -> Command {
     let allowed = sched_getaffinity(None).unwrap();
     let cpus = (0..CpuSet::MAX_CPU).filter(|&cpu| allowed.is_set(cpu));
     let cpu = fastrand::choice(Vec::from_iter(cpus)).unwrap().to_string();
-    let pinned = || {
+    move || {
         let mut taskset = Command::new("taskset");
         taskset.args(["-c", &cpu]).current_dir(bench.path(""));
         taskset.env("XDG_CACHE_HOME", bench.path(Bench::CACHE));
         taskset
-    };
+    }
+}
+
+/// Replays `run` on one processor, which it shares with two loops.
+fn replay_starved(bench: &Bench) {
+    let pinned = on_one_processor(bench);
     // Each loop ends when its pipe is closed.
     let script = "while ! read -t 0; do :; done";
     let hog = || pinned().args(["bash", "-c", script]).stdin(Stdio::piped()).spawn().unwrap();
@@ -77,6 +82,21 @@ fn so_does_one_in_java() {
 #[test]
 fn so_does_one_in_go() {
     spinner_gives_one_digest("./spin", "20");
+}
+
+/// Linux charges all the ticks to that neighbour.
+#[test]
+fn a_job_is_counted_beside_a_neighbour_that_keeps_step_with_the_tick() {
+    let bench = Bench::with_program("quick_job");
+    bench.compile("programs/periodic_neighbour.c", &[]);
+    bench.run(&alone("./quick_job", ""), "run", "").expect(0).says(COUNTED);
+    let pinned = on_one_processor(&bench);
+    let mut neighbour = pinned().arg("./periodic_neighbour").spawn().unwrap();
+    let replays =
+        [(); 4].map(|()| execute(pinned().arg(binary("tidelock")).args(["replay", "run"])));
+    neighbour.kill().unwrap();
+    neighbour.wait().unwrap();
+    replays.into_iter().for_each(|ended| _ = ended.expect(0).says("identical"));
 }
 
 #[test]

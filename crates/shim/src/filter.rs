@@ -70,6 +70,10 @@ const RULES: &[(Sysno, &[Condition])] = {
         (lseek, &[STORE]),
         (timer_create, &[(0, OneOf(&[CLOCK_THREAD_CPUTIME_ID, CLOCK_MONOTONIC]))]),
         (timer_settime, &[]),
+        (
+            clock_gettime,
+            &[(0, OneOf(&[CLOCK_THREAD_CPUTIME_ID, crate::missed_ticks::CHARGED_CLOCK as u32]))],
+        ),
     ]
 };
 

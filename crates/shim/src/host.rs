@@ -21,7 +21,7 @@ use crate::process::{host, space, this};
 use crate::space::{Space, Spaces};
 use crate::{
     counted, debug, disturb, doorbell, extended_state, gate, guard, heap, linux, mailbox, meter,
-    pack, profiler, saved_registers, watchdog,
+    missed_ticks, pack, profiler, saved_registers, watchdog,
 };
 
 /// What all of a host's processes share. It is on the kernel's heap, and is never freed.
@@ -93,6 +93,7 @@ pub fn begin() {
 
 fn start_timers() {
     watchdog::start();
+    missed_ticks::start();
     profiler::start();
     disturb::start();
 }
@@ -147,6 +148,7 @@ fn run(mut next: Next) {
                 if next == Next::Meter {
                     meter::begin();
                 }
+                missed_ticks::keep_watching();
                 return disturb::keep_ticking();
             }
             Next::Halt => return debug::halt(Cause::Watched),

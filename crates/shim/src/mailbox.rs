@@ -15,7 +15,7 @@ use tidelock_protocol::{Envelope, HostId, Instant};
 use zerocopy::IntoBytes;
 
 use crate::process::{host, this};
-use crate::{doorbell, linux, prefetch};
+use crate::{doorbell, linux, missed_ticks, prefetch};
 
 /// Room for the next short message.
 const OUTBOX_AHEAD_BYTES: usize = 640;
@@ -100,6 +100,7 @@ fn pass_turn(to: Doorbell, status: u32) {
     mail!(report).status = status;
     doorbell::ring(doorbell::shared(to), ring());
     wait_for_turn();
+    missed_ticks::keep_watching();
 }
 
 /// Returns when there is a new command, which in a pack may be for another host.

@@ -32,6 +32,7 @@ mod launch;
 mod linux;
 mod mailbox;
 mod meter;
+mod missed_ticks;
 mod pack;
 mod place;
 mod platform;

@@ -53,9 +53,9 @@ pub fn end() {
     this().meter.is_on.set(false);
 }
 
-/// A tick has interrupted a guest, in its own code or in the cache.
-pub fn count_tick() {
-    this().meter.ticks.fetch_add(u32::from(!is_on()), Relaxed);
+/// A guest has had so many more `ticks`, in its own code or in the cache.
+pub fn count_ticks(ticks: u32) {
+    this().meter.ticks.fetch_add(if is_on() { 0 } else { ticks }, Relaxed);
 }
 
 /// Tells the kernel of those ticks, before the thread's stretch can end. It may then want the thread metered.

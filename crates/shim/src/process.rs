@@ -18,6 +18,7 @@ use tidelock_protocol::layout::PROCESS;
 
 use crate::host::HostState;
 use crate::linux::{self, attempt};
+use crate::missed_ticks::MissedTicks;
 use crate::pack::Pack;
 use crate::space::Space;
 use crate::{debug, disturb, generated, guard, mailbox, meter, place, watchdog};
@@ -45,6 +46,7 @@ pub struct Process {
     /// See [`watchdog::charge_for_shim`].
     pub ticks_in_shim: AtomicU32,
     pub meter: meter::Meter,
+    pub missed_ticks: MissedTicks,
     pub mailbox: mailbox::MailboxCursor,
     pub disturbance: disturb::Disturbance,
     /// Set from a save that found the x87 unit unused, as it nearly always is, until the next load.
@@ -91,6 +93,7 @@ static INITIAL: Process = Process {
     needs_dispatch: Cell::new(false),
     ticks_in_shim: AtomicU32::new(0),
     meter: meter::Meter::new(),
+    missed_ticks: MissedTicks::new(),
     mailbox: mailbox::MailboxCursor::new(),
     disturbance: disturb::Disturbance::new(),
     x87_is_initial: Cell::new(false),

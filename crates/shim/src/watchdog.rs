@@ -26,7 +26,7 @@ use alloc::vec::Vec;
 use core::cell::Cell;
 use core::sync::atomic::Ordering::Relaxed;
 
-use linux_raw_sys::general::{ITIMER_VIRTUAL, itimerval, timeval};
+use linux_raw_sys::general::{ITIMER_VIRTUAL, SI_TIMER, itimerval, timeval};
 use tidelock_kernel::platform::Registers;
 use tidelock_kernel::{Platform, Stall, Trap};
 use tidelock_protocol::layout::SHIM;
@@ -40,7 +40,7 @@ use crate::platform::RealPlatform;
 use crate::process::{host, space, this};
 use crate::stepper::{self, Step, Stepper};
 use crate::trap::{self, SignalContext, SignalInfo};
-use crate::{counted, cycle, doorbell, gate, host, meter};
+use crate::{counted, cycle, doorbell, gate, host, meter, missed_ticks};
 
 pub const TICK: Span = Span::from_millis(4);
 /// The single steps that each tick earns. At 18 µs a step in a virtual machine, these and the tick
@@ -131,24 +131,29 @@ pub fn start() {
     unsafe { real!(setitimer, ITIMER_VIRTUAL, &raw const setting) };
 }
 
-pub extern "C" fn on_tick(_: i32, _: &SignalInfo, context: &mut SignalContext) {
+pub extern "C" fn on_tick(_: i32, info: &SignalInfo, context: &mut SignalContext) {
     gate::allow_unaligned_access();
+    let is_real_time = info.code == SI_TIMER;
+    if is_real_time && !missed_ticks::on_timer(context) {
+        return;
+    }
+    let ticks @ 1.. = u32::from(!is_real_time) + missed_ticks::take() else { return };
     if is_running_freely(context) {
-        meter::count_tick();
-        look(context, 1);
+        meter::count_ticks(ticks);
+        look(context, ticks);
     } else if !counted::is_on() && !inspector().is_inspecting.get() {
-        this().ticks_in_shim.fetch_add(1, Relaxed);
+        this().ticks_in_shim.fetch_add(ticks, Relaxed);
         if counted::is_in_cache(context.registers.rip) {
-            meter::count_tick();
+            meter::count_ticks(ticks);
         }
     }
 }
 
 /// For `--disturb`: has the guest metered without any reason to.
 pub fn suspect_now(context: &mut SignalContext) {
-    const TICKS: usize = 5;
+    const TICKS: u32 = 5;
     if is_running_freely(context) && !host::kernel().is_metered() {
-        (0..TICKS).for_each(|_| meter::count_tick());
+        meter::count_ticks(TICKS);
         meter::report_ticks();
         meter::go_on(context);
     }

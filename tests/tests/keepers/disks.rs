@@ -73,6 +73,9 @@ fn a_keeper_with_a_full_disk_confirms_nothing_and_comes_back_when_there_is_room(
     fleet.resume(C);
     block_on(ledger(&fleet.client(Role::Worker)).commit((0..50).map(large).collect())).unwrap();
     assert!(fleet.count(B, "starting again") > 0);
+    tidelock_tests::eventually("the status says why", || {
+        fleet.status().stdout.contains("its disk is full")
+    });
     fs::remove_file(ballast).unwrap();
     fleet.expect(&[B], 0..50);
     fleet.kill(B);

@@ -17,6 +17,8 @@ use tracing::warn;
 use super::peers::{Call, KeepInput, ListInputs, Peers};
 use crate::wire;
 
+/// etcd sets aside two files of 64 MB for its log.
+const MIN_FREE_BYTES: u64 = 128_000_000;
 const FETCHES_AT_ONCE: usize = 8;
 /// How long a list of inputs is waited for, if enough others have come.
 const LIST_GRACE: Duration = Duration::from_millis(500);
@@ -49,6 +51,11 @@ impl Inputs {
         File::open(&self.folder)?.sync_all()?;
         fs::create_dir_all(&self.drafts)?;
         fs::read_dir(&self.drafts)?.try_for_each(|draft| fs::remove_file(draft?.path()))
+    }
+
+    pub fn is_disk_full(&self) -> bool {
+        let disk = rustix::fs::statvfs(&self.folder);
+        disk.is_ok_and(|disk| disk.f_bavail * disk.f_frsize < MIN_FREE_BYTES)
     }
 
     pub async fn list(&self) -> Result<Vec<Hash>> {

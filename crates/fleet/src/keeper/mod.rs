@@ -63,6 +63,9 @@ pub struct Status {
     pub standing: Standing,
     /// In its own journal.
     pub facts: u64,
+    /// Whether it doesn't serve, and its disk has too little room to start etcd.
+    #[serde(default)]
+    pub is_full: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -279,6 +282,7 @@ impl Keeper {
             State::Voting(_) if is_elected => Standing::Elected,
             State::Voting(_) => Standing::Serving,
         };
-        Status { standing, facts: state.facts().map_or(0, |facts| facts.position().count) }
+        let is_full = !standing.is_serving() && self.inputs.is_disk_full();
+        Status { standing, facts: state.facts().map_or(0, |facts| facts.position().count), is_full }
     }
 }

@@ -122,8 +122,9 @@ impl Display for Overview {
         for KeeperLine { name, address, status, problem } in &self.keepers {
             write!(out, "keeper {name:<4} {address:<21} ")?;
             match status {
-                Some(keeper::Status { standing, facts, .. }) => {
-                    writeln!(out, "{standing}; {facts} facts")?
+                Some(keeper::Status { standing, facts, is_full }) => {
+                    let full = if *is_full { "; its disk is full" } else { "" };
+                    writeln!(out, "{standing}; {facts} facts{full}")?
                 }
                 None => writeln!(out, "silent: {}", problem.as_deref().unwrap_or_default())?,
             }

@@ -457,3 +457,74 @@ A hunt found the full Driftnet's stall in its first run. It verified, and replay
 Its digest, `286fecff…`, isn't the README's, since its relay and client were other binaries: they were built alone, with `-p driftnet`, in another folder. With those of CI's build, a plain run of that seed gave the README's `69ff5a30…`.
 
 **Not run:** `store_long_outage`, clock jumps and TLS; each kind on the other number of nodes, or beside the kinds of another run; the last section's 19 new kinds, its waiting clients, its second judge and its tries by hand; and the examples under chaos.
+
+## Keepers and shelves
+
+The check was ported by somebody who wrote none of the fleet. [Its README](../tests/promises/README.md) says which rule and fault became which. The runs were as root, on quick builds, two or three at a time, under a load of 60 to 420.
+All seeds were chosen beforehand, and no run is left out. Each result is that of the last judge. *Runs* counts results, screened ones too.
+
+| commit | seed, seconds, nodes | faults | runs | took | planted answers caught | result |
+|---|---|---|---|---|---|---|
+| `7538c43d` | 40, 30, 3 | M | | 1 min | | can't tell: the check itself crashed |
+| `7538c43d` | 41, 30, 3 | M | 4,200 | 9 min | 36 of 36 | **P43, P133** (7), by the first judge. The check then still followed `keepers.md` |
+| `7538c43d` | 50, 30, 3 | N | 6,200 | 12 min | 39 of 39 | **P43** (3, 4) |
+| `7538c43d` | 42, 120, 3 | O, until 289 s | 7,400 | 14 min | 31 of 31 | **P47, P50, P51** (1), **P44** (2), **P43** (3) |
+| `422b7056` | 43, 120, 3 | Q, until 377 s | 11,600 | 21 min | 39 of 39 | **P43** (3), **P47** (4) |
+| `422b7056` | 44, 120, 3 | R, until 328 s | 9,800 | 19 min | 34 of 34 | **P43** (3) |
+| `422b7056` | 45, 30, 3 | S, until 229 s | 5,200 | 11 min | 34 of 34 | **P41, P140** (5), **P55** (6) |
+| `422b7056` | 46, 30, 5 | T, until 169 s | 6,000 | 8 min | 29 of 29 | **P31, P43, P47, P50, P51** (1), **P43** (3) |
+| `422b7056` | 39, 5, 3 | `--plant --only worker_kill` | 2,400 | 4 min | 29 of 29 | **the check was wrong:** it said "all held". The mended judge finds P47 and P50 broken, as it must |
+
+O, Q and R share out all 72 kinds that there were then. S has `content_wiped`, and the kinds that were made stricter afterwards.
+
+- M: `fleet_rollback`, `fleet_ledger_emptied`, `keeper_restart`, `shelf_rot`, `content`, `folder`, `worker_terminated`, `submitter_kill`.
+- N: both rollbacks, `content`; for keepers `torn_disk`, `skipped`, `all_etcd_lost`, `hung_disk`; for shelves `two_disks`, `full_disk`, `retired`; for workers `full_disk`, `hung_disk`.
+- O: `worker`, `submitter`, `fleet_power_cut_of_all`, `shelf_daemon`; for both roles `restart`, `old_disk`, `empty_disk`, `stall`, `two_disks`, `all_down`, `power_cut`, `replace_on_status`.
+- Q: `fleet_rollback`, `content`, `folder`; for keepers `cut_during_return`, `wake_at_gate`, `fail_after_return`, `lost_while_detached`, `rot`, `torn_disk`, `daemon`; for shelves `rot`, `torn_disk`, `cut_off`, `bridge`, `two_down`, `retired`, `lost`, `fail_after_return`.
+- R: `fleet_ledger_emptied`; for both roles `one_link`, `hung_disk`, `full_disk`; for keepers `cut_off`, `bridge`, `two_down`, `all_etcd_lost`, `cut_from_clients`, `skipped`.
+- S: `content_wiped`, `fleet_rollback`, `shelf_two_disks`; for keepers `two_disks`, `replace_on_status`, `full_disk`.
+- T: for both roles `two_disks`, `power_cut_of_all`; for keepers `wake_at_gate`, `cut_during_return`, `all_down`; for shelves `old_disk`, `empty_disk`.
+
+### What was broken
+
+Load explains none of these.
+
+1. **Confirmed runs were lost.** A shelf counted the files of a restored backup without syncing them. In seed 46 two shelves were restored at 16 s, the fleet was whole, and a power cut at 34 s left 31 copies empty.
+   Four runs had no other, and were made again. In seed 42 one shelf lost 411 copies that way.
+2. A shelf ended with 4 when its nginx was killed. A store node used to restart its daemons.
+3. `fetch`, `verify` and `sweep --verify` didn't wait for a shelf that was restarting: they exited with 4 after as little as 0.1 s.
+4. While a keeper restarted or hung, `verify` and `sweep --verify` said "the keepers name no shelf" of one that had been added later, and exited with 4.
+5. **Wrong results.** After the ledger was emptied, workers ran a new sweep with the files of the old one of that name. And when receipts brought a second sweep of one name back, `results` and `sweep` showed only one, and exited with 0. A reader of the code had found both first.
+6. With every keeper's disk full, `results` got no answer, and `fleet status` didn't say why. The old store could be read when it was full.
+7. `keepers.md` said to restore inputs after a rollback by submitting again. That exited with 4 each time; it took `sweep --verify`, which the check now uses.
+
+`1e85a581`, `9b7301d4` and `9916c048` came after these builds, and are meant to fix 1, 2, 3 and 5. **The check has not run on them.**
+
+**What held.** No keeper ever lacked a confirmed fact, and receipts had nothing to mend except after a rollback. Apart from 5, every digest, verdict and fetched file equalled a plain run's. No seed was set aside, and `fleet status` was never caught in a lie about which disks had a file.
+With one node or link away, twenty facts and twenty runs took 2 to 30 s, where the limit is 80.
+
+### What was wrong with the check
+
+- A second reader found six rules weaker than the old ones. No store was emptied under running workers. Nothing forbade calling a run with no copy finished. Two keepers' disks were emptied only after a further write, and not on the word of `fleet status`.
+  Full keepers weren't read. A rollback excused every other client, and any damage excused any complaint of `verify`. All six were changed before seed 45. The rollbacks still come before the faults that destroy receipts, and one chosen client reaches the keepers first.
+- **`--plant` wasn't caught.** The lost run was made again within a second, and `collect` then ordered the missing copies' deletion. The judge let any order excuse a loss; now only an earlier one does. That also turned up the 411 copies of seed 42.
+- The first judge didn't know one wording of an outage. It also blamed a `fetch` for exit 4 when one copy was destroyed and the other's shelf was down; that is an outage, though the message names only the missing copy.
+
+Nobody else has checked those last two changes. P135's rule allows a shelf 3 s from its start, and says nothing while it is down, so it didn't see [the loss that shows late](bugs/passed-before-the-audit.md).
+
+### Promises that a new design has replaced
+
+No line of the list was changed; its remarks name each successor. These now promise less:
+
+| was | is | what is less |
+|---|---|---|
+| P3, P31, P78: three copies of each object | P134, P135 | A passing run's trace has two. If two shelves' disks go at once, it is shown as lost and made again. |
+| P38, P39: the queue may be lost whole | P130, P133 | That holds for etcd's folders. The journals beside them are data: if a majority go at once, only receipts restore the newest facts, and no receipt has an input. |
+| P52, P53: a returning node stalls nobody | P130, P131 | Of three keepers, one that restarts waits for a dead one, as a store node did. |
+| P79: a store may be emptied or copied | P79 | Only a folder or a bucket can be. |
+| P107: equal shares | | Copies are spread at random. |
+| P98, P110, P121: a report counts wherever it is written | P142 | Sockets, mappings and packed data aren't searched, and a copy of an old report fails until it is allowed. |
+| P100: an old line doesn't make a service ready | P144 | The run is undecided, with no masked run to settle it. |
+| P102, P115, P118: a poller's job is judged by a metered control | P146, P147 | There is no such control. |
+
+**Not run:** the two long outages; most kinds on five nodes, or beside those of another run; a release build; buckets, second builds, shares and clock jumps; and P139 to P147, but for P140's divided store.

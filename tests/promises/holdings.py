@@ -8,6 +8,8 @@ FOREVER = float("inf")
 DEAD_S = 30
 # How long a shelf may take from its start until it listens.
 START_S = 3
+# How long the witness waits for a keeper's answer.
+READ_S = 2
 
 
 class Holdings:
@@ -16,9 +18,9 @@ class Holdings:
     def __init__(self, of):
         self.of, self.copies, self.runs_in, self.results = of, {}, {}, {}
         self.deletions, self.losses, self.harms, self.copies_of = {}, defaultdict(list), defaultdict(list), defaultdict(list)
-        for event in of["facts"]:
-            for fact in event["facts"]:
-                self.learn({**fact, "store": event["store"], "seen": event["began"], "began": event["began"]})
+        facts = [(event, fact) for event in of["facts"] for fact in event["facts"]]
+        for place, (event, fact) in enumerate(facts):
+            self.learn({**fact, "store": event["store"], "seen": event["began"], "began": event["began"], "place": place})
         for copy in self.copies.values():
             for run in self.runs_in.get(copy["blob"], []):
                 self.copies_of[run].append(copy)
@@ -42,6 +44,15 @@ class Holdings:
     def was_harmed(self, name, before=FOREVER):
         return any(harm["began"] < before for harm in self.harms.get(name, []))
 
+    def seen_by(self, store, event):
+        """Returns when the witness had every fact of the store that was committed before `event` ended."""
+        later = (news["began"] for news in self.of["facts"] if news["store"] == store and news["began"] > event["ended"] + READ_S)
+        return min(later, default=FOREVER)
+
+    def was_deleted(self, copy, event):
+        """Whether the ledger may have ordered that before `event` ended. A later order excuses nothing."""
+        return copy["copy"] in self.deletions and self.deletions[copy["copy"]]["seen"] <= self.seen_by(copy["store"], event)
+
     def mended(self, after):
         """Returns when the fleet was first found whole by a command that began after that time."""
         return min((event["ended"] for event in self.of["whole"] if event["began"] > after), default=FOREVER)
@@ -63,13 +74,13 @@ class Holdings:
         copies = self.known(run, last)
         dead = [copy for copy in copies if self.is_dead(copy["shelf"], event)]
         is_allowed = len(dead) > 1 or any(harm["may_lose_runs"] or copies[0]["seen"] > harm["last_whole"] for harm in harms)
-        return is_allowed and all(copy in dead or copy["copy"] in self.deletions or self.was_harmed(copy["name"], event["ended"]) for copy in copies)
+        return is_allowed and all(copy in dead or self.was_deleted(copy, event) or self.was_harmed(copy["name"], event["ended"]) for copy in copies)
 
     def may_be_out_of_reach(self, run, event):
         """Whether each copy of the run that the check had left was on a shelf that was away."""
         away = {absence["node"] for absence in self.of["away"] if absence["began"] < event["ended"] and event["began"] < absence["ended"] + START_S}
         copies = self.known(run, event["began"])
-        left = [copy for copy in copies if copy["copy"] not in self.deletions and not self.was_harmed(copy["name"], event["ended"])]
+        left = [copy for copy in copies if not self.was_deleted(copy, event) and not self.was_harmed(copy["name"], event["ended"])]
         return bool(left) and all(copy["shelf"] in away for copy in left)
 
     def explains(self, problem, event):
@@ -81,8 +92,7 @@ class Holdings:
 
     def without_a_copy(self, event):
         """Returns the runs whose disks had all been replaced when `event` began, and of which no new copy came before its end."""
-        # A fact that was committed by then is among those that the witness asked for next.
-        seen = min((news["began"] for news in self.of["facts"] if news["store"] == event["store"] and news["began"] > event["ended"] + 2), default=FOREVER)
+        seen = self.seen_by(event["store"], event)
 
         def is_gone(copy):
             return any(harm["may_lose_runs"] and harm["ended"] + START_S < event["began"] for harm in self.harms.get(copy["name"], []))

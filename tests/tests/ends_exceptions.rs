@@ -180,7 +180,7 @@ fn a_report_that_the_scenario_calls_harmless_hides_no_other() {
     let harmless = "harmless_reports: [\"KeyError: 'colour'\"]";
     assert_eq!(with("exit('the peer is away')", ""), Report);
     assert_eq!(with("exit('the peer is away')", harmless), End);
-    assert_eq!(with("exit('the peer is away')", "may_crash: [sh]"), Passed);
+    assert_eq!(with("exit('the peer is away')", "may_crash: [sh]"), End);
     assert_eq!(with("exit(repr(KeyError('b')))", harmless), End);
     assert_eq!(with("{}['size']", harmless), Report);
     assert_eq!(with("exit(str([TypeError('a'), \"KeyError: 'colour'\"]))", harmless), End);

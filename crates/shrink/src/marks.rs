@@ -1,16 +1,12 @@
-//! What tells apart two failures that have one signature: where the process was when it ended, and what
-//! it said last. A variant whose failure has other *marks* than the original's may show another bug.
+//! What tells apart two failures that have one signature: where the process was when it ended, or the line
+//! that a check has met. A variant whose failure has other *marks* than the original's may show another bug.
 
-use std::collections::BTreeMap;
-
+use tidelock_protocol::Span;
 use tidelock_protocol::record::{Event, Record, Status, innermost_frames};
-use tidelock_protocol::{Instant, Span};
 use tidelock_trace::{Failure, Run};
 
 use crate::Result;
 
-/// What a process said longer than this before it exited is not about its exit.
-const LAST_MOMENT: Span = Span::from_millis(10);
 /// In the text of a failure of `must_not_print`, the line follows this.
 const PRINTED: &str = ": printed \"";
 
@@ -29,25 +25,15 @@ impl Marks {
         let (Some(host), Some(at)) = (&failure.host, failure.at_ns) else {
             return Ok(Self::default());
         };
-        let from = Instant::from_nanos(at.as_nanos().saturating_sub(LAST_MOMENT.as_nanos()));
-        let mut records = run.records_between(run.host(host)?, from, at + Span::from_nanos(1));
-        let mut said = BTreeMap::<u32, Vec<u8>>::new();
+        // What it said last is in the signature.
+        let mut records = run.records_between(run.host(host)?, at, at + Span::from_nanos(1));
         let mut site = None;
         while let Some(entry) = records.read()?.filter(|entry| entry.at <= at) {
             let Record::Event(event) = entry.record else { continue };
             match event {
-                Event::Output { writer: process, bytes, .. }
-                | Event::Said { process, bytes, .. }
-                    if entry.at >= from =>
-                {
-                    said.entry(process).or_default().extend(bytes);
-                }
-                Event::ExitSite { process, hash } if entry.at == at => site = Some((process, hash)),
-                Event::ProcessEnded { .. } if let Some((process, hash)) = site => {
-                    let said = said.remove(&process).unwrap_or_default();
-                    let line = said.trim_ascii_end().rsplit(|&byte| byte == b'\n').next();
-                    let words = words_of(line.unwrap_or_default());
-                    return Ok(Self { site: Some(hash), words, ..Self::default() });
+                Event::ExitSite { hash, .. } if entry.at == at => site = Some(hash),
+                Event::ProcessEnded { .. } if site.is_some() => {
+                    return Ok(Self { site, ..Self::default() });
                 }
                 Event::ProcessEnded { status: Status::Signalled(_), backtrace, .. }
                     if entry.at == at =>

@@ -3,9 +3,9 @@
 <!-- Written by `cargo xtask docs` from the entries' titles. -->
 
 Each entry says how a bug showed, what caused it, how it was fixed, which test shows it, and what the fix cost.
-Those that are still open are under [Known issues](../../README.md#known-issues).
+Those that are still open are under [Known issues](../../docs/known-issues.md).
 
-- [abandoned-backup-admitted](abandoned-backup-admitted.md): Open: a backup of a history that was given up is let in if nothing proves it
+- [abandoned-backup-admitted](abandoned-backup-admitted.md): A backup of a history that was given up is let in if nothing proves it
 - [abandoned-backup-beside-running-node](abandoned-backup-beside-running-node.md): A backup of a history that was given up wrecked a node that had kept running
 - [abandoned-backup-wrecks-store](abandoned-backup-wrecks-store.md): After a rollback, one node's later backup wrecked the two sound nodes
 - [abandoned-osd-replaces-writes](abandoned-osd-replaces-writes.md): A backup of a history that was given up replaced confirmed writes, if it had no `mon`
@@ -15,10 +15,12 @@ Those that are still open are under [Known issues](../../README.md#known-issues)
 - [admitted-corners](admitted-corners.md): Fourteen wrong answers that the limits only admitted
 - [allocated-pages-forgotten](allocated-pages-forgotten.md): A full disk refused to overwrite pages that had blocks
 - [allocating-spin-silent](allocating-spin-silent.md): A loop that caused calls now and then escaped `cpu_budget`
+- [allowed-number-hides-others](allowed-number-hides-others.md): An allowed report hid those with other numbers
 - [any-disk-error-excuses](any-disk-error-excuses.md): An error of the disk excused a failure that had nothing to do with it
 - [any-text-excuses-traceback](any-text-excuses-traceback.md): Any text at a Python program's end excused its traceback
 - [append-uploads-file](append-uploads-file.md): A sweep uploaded a file that a guest had only appended to
 - [argument-test-flaky](argument-test-flaky.md): A property test failed 4 runs in 2,000
+- [assertion-unheard](assertion-unheard.md): A broken Antithesis assertion could pass unheard
 - [bad-buffer-searched-whole](bad-buffer-searched-whole.md): A huge write from a bad address nearly hung the run
 - [bad-page-loses-all](bad-page-loses-all.md): A transfer that met a bad page gave up the bytes before it
 - [batch-half-repaired](batch-half-repaired.md): `sweep --verify` made again only the first seed of a batch whose index was damaged
@@ -61,10 +63,12 @@ Those that are still open are under [Known issues](../../README.md#known-issues)
 - [closed-sockets-queue](closed-sockets-queue.md): Closed sockets queued datagrams without bound
 - [cluster-overwrites](cluster-overwrites.md): `tidelock cluster` deleted and replaced files in any folder
 - [collect-hides-lost-batch](collect-hides-lost-batch.md): `collect` deleted a damaged batch for its first seed's sake, and so hid the loss of the others
-- [collect-takes-hunt-for-sweep](collect-takes-hunt-for-sweep.md): Open: `collect` can take a hunt's damaged batch for a sweep's
+- [collect-takes-hunt-for-sweep](collect-takes-hunt-for-sweep.md): `collect` could take a hunt's damaged batch for a sweep's
 - [collected-report-passes](collected-report-passes.md): A defect passed under a restart policy if it was only sent to a collector, or written through a ring
 - [commit-overtakes-writeback](commit-overtakes-writeback.md): A commit may overtake the writeback of a rewritten file
+- [compose-network-names](compose-network-names.md): Docker's names with a network's name appended didn't resolve
 - [compressed-report-passes](compressed-report-passes.md): A defect passed under a restart policy if it was only sent compressed, or to Sentry
+- [computing-job-passes](computing-job-passes.md): A run passed while a daemon was still computing
 - [control-error-unnamed](control-error-unnamed.md): An error in the control of naps looked like the run's own
 - [control-for-each-instant](control-for-each-instant.md): Processes that gave up one after another still had a control each
 - [control-for-each-quitter](control-for-each-quitter.md): Each process that gave up had the same control again
@@ -82,20 +86,21 @@ Those that are still open are under [Known issues](../../README.md#known-issues)
 - [counted-undefined-results](counted-undefined-results.md): A counted program saw the real processor's undefined results
 - [counters-test-races-igmp](counters-test-races-igmp.md): The test of the network's counters failed on a busy machine
 - [cut-at-a-call-loses-answer](cut-at-a-call-loses-answer.md): No power cut could fall between an answer and the sync after it
-- [cut-destroys-large-object](cut-destroys-large-object.md): Open: a store's node that was cut off can destroy another client's object of over 64 MiB
+- [cut-destroys-large-object](cut-destroys-large-object.md): A store's node that was cut off can destroy another client's object of over 64 MiB
 - [cut-gateway-destroys-run](cut-gateway-destroys-run.md): A store's node that had been cut off came back, and destroyed a finished run
 - [daemon-defect-unseen](daemon-defect-unseen.md): A daemon's failed assertion passed
+- [daemon-fails-before-launcher](daemon-fails-before-launcher.md): A daemon that failed just before its launcher exited passed
 - [daemon-job-slowed](daemon-job-slowed.md): A daemon's job was taken for a wait
 - [daemon-stays-down](daemon-stays-down.md): A daemon that gave up was never started again
-- [damage-counts-as-copy](damage-counts-as-copy.md): Open: `store status` counts a copy that its device has silently damaged
-- [damaged-monitor-loops](damaged-monitor-loops.md): Open: a monitor whose store is damaged fails for ever
+- [damage-counts-as-copy](damage-counts-as-copy.md): `store status` counts a copy that its device has silently damaged
+- [damaged-monitor-loops](damaged-monitor-loops.md): A monitor whose store is damaged fails for ever
 - [damaged-order-ignored](damaged-order-ignored.md): A damaged order was passed over in silence
-- [damaged-osd-loops](damaged-osd-loops.md): Open: an OSD whose disk is damaged fails for ever
+- [damaged-osd-loops](damaged-osd-loops.md): An OSD whose disk is damaged fails for ever
 - [database-tests-lenient](database-tests-lenient.md): Two tests of databases excused too much
 - [datagram-hashes-differ](datagram-hashes-differ.md): One datagram had three hashes in the trace
 - [dead-nat-receives](dead-nat-receives.md): Fragments were shown as delivered to a NAT that had lost its power
-- [dead-node-not-replaced](dead-node-not-replaced.md): A dead store node's copies are not made again, and a node that restarts waits for it (K15, open)
-- [dead-write-lists-folder](dead-write-lists-folder.md): Open: a write whose gateway died leaves its folder in listings
+- [dead-node-not-replaced](dead-node-not-replaced.md): A dead store node's copies are not made again, and a node that restarts waits for it (K15)
+- [dead-write-lists-folder](dead-write-lists-folder.md): A write whose gateway died leaves its folder in listings
 - [debug-parks-elsewhere](debug-parks-elsewhere.md): `debug` parked a spin at another place than the run had
 - [debugger-sees-stack-grow](debugger-sees-stack-grow.md): `debug` stopped twice at an instruction that made the stack grow
 - [defect-quotes-error](defect-quotes-error.md): A defect passed if its message quoted an error of the system
@@ -108,13 +113,14 @@ Those that are still open are under [Known issues](../../README.md#known-issues)
 - [direct-writes-atomic](direct-writes-atomic.md): No power cut landed inside a synchronous write
 - [disconnect-owes-nothing](disconnect-owes-nothing.md): `SIOCOUTQ` was 0 after a disconnect
 - [disguised-instruction](disguised-instruction.md): A disguised instruction in generated code reached the real processor
-- [disguised-line-makes-ready](disguised-line-makes-ready.md): Open: a process that repeats its old line, and would have said the same anew, is taken to be ready
+- [disguised-line-makes-ready](disguised-line-makes-ready.md): A process that repeated its old line, and would have said the same anew, was taken to be ready
 - [disk-warning-excuses](disk-warning-excuses.md): A warning about the disk excused an unrelated end
 - [dlopen-wrong-origin](dlopen-wrong-origin.md): A library that was opened by its name was told a false path
 - [dns-same-order](dns-same-order.md): Every host was given the same server first
 - [doctor-dies-silently](doctor-dies-silently.md): `doctor` died of SIGXFSZ
 - [double-free-excused](double-free-excused.md): A double free after a disk error passed
 - [earlier-command-blamed](earlier-command-blamed.md): A script was blamed for the assertion of an earlier command
+- [early-daemon-loses-words](early-daemon-loses-words.md): A daemon that fails long before its launcher exits loses its last words in files
 - [echo-made-too-early](echo-made-too-early.md): A terminal's echo was made too early, and lost its column
 - [empty-cache-variable](empty-cache-variable.md): An empty `XDG_CACHE_HOME` made `./tidelock` the trusted cache
 - [emulated-timer-check](emulated-timer-check.md): The emulated Linux didn't boot on a busy machine
@@ -123,7 +129,8 @@ Those that are still open are under [Known issues](../../README.md#known-issues)
 - [erlang-stepped](erlang-stepped.md): Most of Erlang's code was stepped
 - [errno-of-zero](errno-of-zero.md): A filter's errno of zero was traced as a failure
 - [errors-beside-two-mistakes](errors-beside-two-mistakes.md): Three more calls gave another error than Linux
-- [escaped-quote-passes](escaped-quote-passes.md): Open: a worker's defect passes if its traceback is quoted with escaped newlines
+- [escaped-quote-passes](escaped-quote-passes.md): A worker's assertion passed inside another exception's message
+- [excused-by-earlier-words](excused-by-earlier-words.md): An end was excused by words that were not its own
 - [exec-forgets-defect](exec-forgets-defect.md): A wrapper that execed after a defect hid it
 - [explain-blames-its-own-hold](explain-blames-its-own-hold.md): `explain` starred an innocent packet, when its own trials set off the bug
 - [explain-denies-failure](explain-denies-failure.md): `explain` said that a run no longer fails, though it replays
@@ -139,6 +146,7 @@ Those that are still open are under [Known issues](../../README.md#known-issues)
 - [far-neighbour-stops](far-neighbour-stops.md): A constructor that opened its neighbour in a directory with a long name stopped the run
 - [fault-in-fence](fault-in-fence.md): A fault in a fence was reported in the trampolines
 - [fault-in-trampoline](fault-in-trampoline.md): A fault just before a call had another address under gdb
+- [fault-never-struck](fault-never-struck.md): A listed fault that never struck passed in silence
 - [faults-never-strike](faults-never-strike.md): An unrelated slow queue put all faults off past the end
 - [fence-stops-unwinding](fence-stops-unwinding.md): A signal found a fenced loop in a trampoline
 - [fenced-spin-freezes](fenced-spin-freezes.md): A spin with a fence was never parked
@@ -161,6 +169,7 @@ Those that are still open are under [Known issues](../../README.md#known-issues)
 - [full-disk-blamed](full-disk-blamed.md): A server that saw no room and stopped was blamed
 - [full-disk-overwrite](full-disk-overwrite.md): A full disk refused to overwrite an installed file
 - [full-file-system-loses-writes](full-file-system-loses-writes.md): A store on full file systems confirmed writes, and then lacked them
+- [full-keepers-block-reads](full-keepers-block-reads.md): Open: full keepers answer no read
 - [full-restart-stuck](full-restart-stuck.md): A full store that was restarted never served again
 - [futex-wake-lost](futex-wake-lost.md): A futex in an installed file lost its wake-up
 - [future-stream-wins](future-stream-wins.md): A queue from a clock that was ahead could always win
@@ -174,12 +183,13 @@ Those that are still open are under [Known issues](../../README.md#known-issues)
 - [given-up-costs-nothing](given-up-costs-nothing.md): `cpu_s` left out a packed attempt that was given up
 - [go-copier-blamed](go-copier-blamed.md): A program with Go's race detector was blamed for a sanitizer's lines that it copied
 - [go-race-passes](go-race-passes.md): A finding of Go's race detector passed
+- [graph-attribute-ignored](graph-attribute-ignored.md): A graph's unknown attributes were skipped
 - [guests-need-newer-linux](guests-need-newer-linux.md): Two conformance guests failed in a container, and on Linux before 6.7
 - [guide-test-misses-other-failure](guide-test-misses-other-failure.md): The test of the guide failed if the hunt met the guide's second problem
 - [half-met-monitor](half-met-monitor.md): An OSD waited for a monitor that was paused in their handshake
 - [halted-daemon-blamed](halted-daemon-blamed.md): A daemon was blamed for time in which a disk fault kept it down
 - [handled-stack-elsewhere-blamed](handled-stack-elsewhere-blamed.md): A stack in a reply, or bad input in a log file, kept a later exit from passing
-- [handled-traceback-blamed](handled-traceback-blamed.md): Open: a handled exception keeps a later exit from passing
+- [handled-traceback-blamed](handled-traceback-blamed.md): A handled exception was taken for the reason of a later exit
 - [handler-logs-elsewhere](handler-logs-elsewhere.md): A defect passed if a handler in Java logged it only to a file
 - [handler-raises-another](handler-raises-another.md): A handler's own exception or status hid the defect that it printed
 - [hang-up-spares-job](hang-up-spares-job.md): A job outlived the terminal that had hung up
@@ -213,22 +223,24 @@ Those that are still open are under [Known issues](../../README.md#known-issues)
 - [import-takes-other-tag](import-takes-other-tag.md): `import` took an image with another tag, and said nothing
 - [impossible-pattern-accepted](impossible-pattern-accepted.md): A pattern with `$` before a class or a group was accepted
 - [init-open-to-all](init-open-to-all.md): Any user could look inside process 1
-- [installed-private-map-stale](installed-private-map-stale.md): Open: a writable private mapping of an installed file can miss a later write
+- [installation-lost](installation-lost.md): A power cut took back a server's installation
+- [installed-private-map-stale](installed-private-map-stale.md): A limit: a writable private mapping of an installed file can miss a later write
 - [instant-daemon-stays-down](instant-daemon-stays-down.md): A server that gave up while bash ran only builtins stayed down
 - [javas-redirected-report-passes](javas-redirected-report-passes.md): Java's uncaught assertion passed after `System.setErr`
-- [job-outlasts-budget](job-outlasts-budget.md): Open: a daemon's job that works for longer than `cpu_budget` is taken for a wait
+- [job-outlasts-budget](job-outlasts-budget.md): A daemon's job that worked for longer than `cpu_budget` was taken for a wait
 - [keepalive-acknowledges](keepalive-acknowledges.md): A keepalive acknowledged data, and so slowed a stream for hours
 - [kept-head-keeps-old-files](kept-head-keeps-old-files.md): A worker stored runs of an old file in a store that had kept only its head
 - [kernel-buffer-ring](kernel-buffer-ring.md): A ring of buffers in the kernel's memory could not be mapped
+- [kill-hits-nothing](kill-hits-nothing.md): A kill that found no process counted as struck
 - [killed-assertion-blamed](killed-assertion-blamed.md): A true assertion that a kill cut in two failed the run
 - [killed-call-not-traced](killed-call-not-traced.md): A call that waited when its thread was ended was missing from the trace
-- [killed-command-no-excuse](killed-command-no-excuse.md): Open: a harmless assertion keeps its wrapper from passing
+- [killed-command-no-excuse](killed-command-no-excuse.md): A harmless assertion left its wrapper's run undecided
 - [known-hash-read](known-hash-read.md): Whoever knew the hash of a file could have it sent (K21)
 - [landing-pad-in-doubt](landing-pad-in-doubt.md): Rust's landing pads put pages of ordinary programs in doubt
 - [large-sectors-cover-snapshot](large-sectors-cover-snapshot.md): A device with sectors of 4 KiB went back to a snapshot unnoticed
 - [large-seed-rounded](large-seed-rounded.md): The recipes for CI lost the failing run if the build's number was large
 - [late-close-fails-trial](late-close-fails-trial.md): A node now and then took its file system for one that can't be watched
-- [late-history-blamed](late-history-blamed.md): Open: a history that reaches the output late, and not through `tee` or `cat`, can blame a correct store
+- [late-history-blamed](late-history-blamed.md): A history that reached the output late, and not through `tee` or `cat`, could blame a correct store
 - [late-image-times](late-image-times.md): An image's times after 2242 became zero
 - [late-link-followed](late-link-followed.md): A link that was put in a store during a sweep was followed
 - [late-quitter-stays-down](late-quitter-stays-down.md): A background server that gave up with 0 after the fault stayed down
@@ -237,7 +249,7 @@ Those that are still open are under [Known issues](../../README.md#known-issues)
 - [layer-asks-any-work](layer-asks-any-work.md): A forged layer could ask for any number of runs
 - [layer-names-seed](layer-names-seed.md): A store's writer could choose a seed that your machine ran
 - [layout-link-escapes](layout-link-escapes.md): A link in an OCI layout showed an image the machine's root
-- [lent-page-after-fork](lent-page-after-fork.md): Open: the reader of a pipe sees the first store after a `fork` into a lent page
+- [lent-page-after-fork](lent-page-after-fork.md): A limit: the reader of a pipe sees the first store after a `fork` into a lent page
 - [lent-page-corners](lent-page-corners.md): Two corners of the pages that `vmsplice` lends
 - [lent-page-stop-moves](lent-page-stop-moves.md): The stop for a changed lent page depended on the horizon
 - [lent-page-unmasks-line](lent-page-unmasks-line.md): A line that `sendfile` had read was not masked
@@ -267,6 +279,7 @@ Those that are still open are under [Known issues](../../README.md#known-issues)
 - [long-write-searched-again](long-write-searched-again.md): A long text was searched again at every partial write
 - [loosened-examples](loosened-examples.md): Examples and the corpus were loosened after they had failed (K31, K56, K57)
 - [lost-input-hangs](lost-input-hangs.md): A damaged input made a sweep with workers hang
+- [lost-layer-blames-rerun](lost-layer-blames-rerun.md): A run that was lost with its list of files was called nondeterministic
 - [lost-pages-saved](lost-pages-saved.md): A large mapped file lost nothing in a failed sync
 - [lost-server-called-defect](lost-server-called-defect.md): A client that lost its server was taken to have a defect
 - [mapped-holes-vanish](mapped-holes-vanish.md): A file that had been mapped reported no holes
@@ -276,18 +289,20 @@ Those that are still open are under [Known issues](../../README.md#known-issues)
 - [mapping-right-below-stack](mapping-right-below-stack.md): A mapping was put right below a stack
 - [masked-data-hides-defect](masked-data-hides-defect.md): A defect that needed data like a frame was taken for a copy
 - [medley-detours](medley-detours.md): A random series hid the errnos of `splice`
-- [memory-goes-back](memory-goes-back.md): Open: a store's node can't tell that its machine has gone back to a snapshot with its memory
+- [memory-goes-back](memory-goes-back.md): A store's node can't tell that its machine has gone back to a snapshot with its memory
 - [message-from-beyond-user-space](message-from-beyond-user-space.md): Sockets, `vmsplice`, AIO and `getrandom` took a range beyond user space
 - [metered-pack-loops](metered-pack-loops.md): A wild pointer could keep a pack of metered hosts from ending
 - [metered-worker-never-charged](metered-worker-never-charged.md): A metered loop that moved new data was never charged
 - [metrics-port-stalls](metrics-port-stalls.md): Idle connections to the metrics port stopped a worker
-- [mishandled-error-excused](mishandled-error-excused.md): Open: an assertion that a mishandled error of the disk causes is excused
+- [mishandled-error-excused](mishandled-error-excused.md): An assertion that a mishandled error of the disk causes was excused
 - [missed-instruction-before-generated-page](missed-instruction-before-generated-page.md): An instruction that the patcher had missed was emulated only in the cache
 - [missed-instruction-in-file](missed-instruction-in-file.md): An instruction that was hidden in a file reached the real processor
+- [mixed-lines-blamed](mixed-lines-blamed.md): An exception that is no report is blamed among other threads' text
 - [more-mappings-than-the-machine](more-mappings-than-the-machine.md): Guests may have more mappings than the machine allows
 - [mount-hides-working-directory](mount-hides-working-directory.md): A bind could hide the working directory, and processes still started in it
 - [mount-points-move](mount-points-move.md): Volumes and bound files could be renamed over, moved and removed
 - [mutator-wrecks-itself](mutator-wrecks-itself.md): The fuzzer `call_mutator` could wreck its own C library
+- [name-taken-twice-hides-failures](name-taken-twice-hides-failures.md): A failing sweep vanished behind another of the same name
 - [named-exception-passes](named-exception-passes.md): A handler in Python hid a defect by naming it, and a server was blamed for the words "Unhandled exception in"
 - [nap-misses-neighbour](nap-misses-neighbour.md): A poller napped through another poller's store
 - [native-xbegin](native-xbegin.md): `xbegin` ran on the real processor
@@ -303,6 +318,7 @@ Those that are still open are under [Known issues](../../README.md#known-issues)
 - [odd-folder-unreplayable](odd-folder-unreplayable.md): A run in a folder whose name isn't UTF-8 could not be replayed
 - [old-disk-votes](old-disk-votes.md): A store node with an old disk voted
 - [old-log-blamed](old-log-blamed.md): A bound file's old lines counted as output once it became a log
+- [old-run-unreadable](old-run-unreadable.md): A run of an earlier build could be neither read, replayed nor bundled
 - [older-store-hides-damage](older-store-hides-damage.md): `verify` of an older build's store hid real damage
 - [older-trace-called-damaged](older-trace-called-damaged.md): An older build's intact trace was called damaged, or could be misread
 - [once-writable-code-stale](once-writable-code-stale.md): Code that had been writable missed a later write to its file
@@ -317,22 +333,24 @@ Those that are still open are under [Known issues](../../README.md#known-issues)
 - [own-byte-taken-for-trap](own-byte-taken-for-trap.md): A program's own privileged or invalid byte was taken for a patch
 - [own-report-copied-blamed](own-report-copied-blamed.md): A program that copied a report of its very own code was blamed for it
 - [own-traffic-has-no-interface](own-traffic-has-no-interface.md): What a host sent to itself always came by its destination's interface (K82)
-- [own-words-quote-error](own-words-quote-error.md): Open: a panic passes if its own words quote an error of the system
+- [own-words-quote-error](own-words-quote-error.md): A panic passed if its message quoted an error of the system
 - [pack-error-unconfirmed](pack-error-unconfirmed.md): A packed run ended with an error that the unpacked run doesn't have
 - [pack-far-pointer](pack-far-pointer.md): A pointer that was a whole home out passed in a pack
 - [pack-index-wraps](pack-index-wraps.md): A wrapped index wrote into the next host of a pack
-- [packed-copy-blamed](packed-copy-blamed.md): Open: a program is blamed for a report of its own code that it unpacks, maps or gets from a peer
+- [packed-copy-blamed](packed-copy-blamed.md): A program was blamed, by a guess, for a report that it had only unpacked
 - [packed-line-makes-ready](packed-line-makes-ready.md): An old line that was mapped, or packed away before the restart, made a hung server ready
-- [packed-report-passes](packed-report-passes.md): Open: a defect passes under a restart policy if its only report is encrypted, or is followed by more work
+- [packed-report-passes](packed-report-passes.md): A defect passed if its report was only sent encrypted or packed
 - [packets-outlive-power](packets-outlive-power.md): Packets left a host that had no power
 - [panic-hook-hides-defect](panic-hook-hides-defect.md): A report of a defect passed if it went to another descriptor than stderr
 - [parked-rseq-continues](parked-rseq-continues.md): A parked thread went on inside a restartable sequence
 - [parting-words-blamed](parting-words-blamed.md): A server was blamed for bad input that it had logged just before it failed for a peer
 - [partition-leaks](partition-leaks.md): Queued packets crossed a partition
-- [patches-can-be-read](patches-can-be-read.md): Open: a program can read its patches
+- [passed-before-the-audit](passed-before-the-audit.md): Open: a run is shown as finished while no copy of it counts
+- [patches-can-be-read](patches-can-be-read.md): A limit: a program can read its patches
 - [path-placeholder-literal](path-placeholder-literal.md): Placeholders in paths were neither filled in nor refused
 - [paused-stamper-stalls-store](paused-stamper-stalls-store.md): One paused node stopped all writes of the store
 - [pcap-phantom-packets](pcap-phantom-packets.md): A capture showed packets that never arrived
+- [periodic-neighbour](periodic-neighbour.md): A neighbour that keeps step with the kernel's tick gives a second digest
 - [picked-line-makes-ready](picked-line-makes-ready.md): One old line, picked out by a filter, made a hung server ready
 - [pinned-page-grows-stack](pinned-page-grows-stack.md): Calls that look up pages grew a stack
 - [piped-history-blamed](piped-history-blamed.md): A correct store was called not linearizable if its clients' history went through a pipe
@@ -343,6 +361,7 @@ Those that are still open are under [Known issues](../../README.md#known-issues)
 - [planted-store-attribute](planted-store-attribute.md): A run's extended attribute could name the user's store
 - [poller-unpacks-world](poller-unpacks-world.md): One polling daemon kept a whole world from being packed
 - [pollers-cannot-be-packed](pollers-cannot-be-packed.md): A world of pollers that fits only packed had no result
+- [polling-job-passes](polling-job-passes.md): A run can pass before a daemon's job of many small parts is done
 - [possible-defect-lost](possible-defect-lost.md): A wrapper, a thread or an exit handler hid a Python program's defect
 - [prefixed-loop](prefixed-loop.md): A `loop` with a prefix showed the address of the code cache
 - [prefixed-xgetbv](prefixed-xgetbv.md): An invalid form of `xgetbv` was carried out
@@ -356,7 +375,7 @@ Those that are still open are under [Known issues](../../README.md#known-issues)
 - [proc-of-the-dead](proc-of-the-dead.md): The directory of a reaped process still had its entries, and other corners of `/proc`
 - [process-corners](process-corners.md): Rare requests got another answer than on Linux
 - [proxy-404-drops-result](proxy-404-drops-result.md): A proxy's 404 made `results` and `verify` leave out finished seeds
-- [question-crashes-osd](question-crashes-osd.md): Open: asking an OSD for its groups' states can crash it
+- [question-crashes-osd](question-crashes-osd.md): Asking an OSD for its groups' states can crash it
 - [queue-without-leader](queue-without-leader.md): Why two of three NATS servers elected no leader (K10)
 - [quick-retry-reruns-step](quick-retry-reruns-step.md): A step was run again for a job that retried quickly
 - [quiet-job-stays-down](quiet-job-stays-down.md): A background server that gave up with 0 stayed down
@@ -367,16 +386,19 @@ Those that are still open are under [Known issues](../../README.md#known-issues)
 - [raw-clock-steered](raw-clock-steered.md): `adjtimex` steered `CLOCK_MONOTONIC_RAW` (K27)
 - [raw-mapped-bind](raw-mapped-bind.md): A raw socket bound to a mapped address crashed the simulator
 - [rdrand-beside-data](rdrand-beside-data.md): `rdrand` with a table after it was left unpatched
+- [read-cut-inside-segment](read-cut-inside-segment.md): Chaos cut a read inside a segment
 - [read-error-fails](read-error-fails.md): A real disk's error was reported as a failed run
 - [read-sends-no-ack](read-sends-no-ack.md): A read sent no acknowledgment
 - [reader-holds-layers-lock](reader-holds-layers-lock.md): A submitter could wait for ever for its own read of the layers
 - [reader-key-writes](reader-key-writes.md): The store's read-only key could write
+- [readers-wait-for-no-shelf](readers-wait-for-no-shelf.md): `fetch` and `verify` gave up on a shelf that was restarting
 - [reasons-not-recognised](reasons-not-recognised.md): ThreadSanitizer's reports and common Python tracebacks gave no reason
 - [reboot-skips-after](reboot-skips-after.md): A group's own step was not awaited after a reboot
 - [redial-from-fixed-port](redial-from-fixed-port.md): A fixed port could not dial the same peer again
 - [redirected-report-passes](redirected-report-passes.md): Python's assertion passed if `sys.stderr` was not descriptor 2
 - [refusal-hides-summary](refusal-hides-summary.md): A hunt that was refused at its end didn't say what it had found
 - [refused-maps-exhaust](refused-maps-exhaust.md): Refused mappings used up the host's memory file
+- [relay-makes-reader-keeper](relay-makes-reader-keeper.md): A relayed call had a keeper's rights
 - [reload-taken-for-death](reload-taken-for-death.md): A reload by a successor was taken for a death
 - [relocated-otherwise-by-gdb](relocated-otherwise-by-gdb.md): gdb relocated an object in another way than the cleaning did
 - [repair-drops-trace](repair-drops-trace.md): A repair that keeps only failures didn't bring back a run whose record was damaged
@@ -393,13 +415,16 @@ Those that are still open are under [Known issues](../../README.md#known-issues)
 - [restart-opens-backup](restart-opens-backup.md): An OSD that was started again took a backup past the gate
 - [restart-waits-for-dead](restart-waits-for-dead.md): Letting a restarted node do without a dead one lost writes (K15, taken out again)
 - [restarted-launcher-blamed](restarted-launcher-blamed.md): A launcher was blamed for a start that the run cut short
-- [resume-repeats-seed](resume-repeats-seed.md): Open: a sweep that is resumed on a new machine repeats a finished seed
+- [restored-folder-is-not-synced](restored-folder-is-not-synced.md): Copies counted that a restore had not synced
+- [result-returns-without-its-files](result-returns-without-its-files.md): Receipts brought a result back without the list of its files
+- [resume-repeats-seed](resume-repeats-seed.md): A limit: a sweep that is resumed on a new machine repeats a finished seed
 - [reverse-after-exec](reverse-after-exec.md): `reverse-continue` set its traps in the program before the `execve`
 - [reverse-skips-write](reverse-skips-write.md): `reverse-continue` passed over the last write
 - [rewritten-shared-code](rewritten-shared-code.md): Shared code was swept only once
 - [ring-keeps-reset](ring-keeps-reset.md): A ring's `MSG_WAITALL` left a reset for the next call, which Linux forgets
 - [ring-known-answers](ring-known-answers.md): A fixed buffer followed `mmap`, and requests completed during `vfork`
 - [ring-reads-quadratic](ring-reads-quadratic.md): Thousands of io_uring reads on one pipe looked like a hang
+- [rollback-loses-inputs](rollback-loses-inputs.md): After a rollback, inputs were neither missed nor restored
 - [rotation-makes-ready](rotation-makes-ready.md): A copy of an old log made a hung server ready
 - [rotten-duplicate-stays](rotten-duplicate-stays.md): `collect` never removed a rotten batch that was the later duplicate
 - [rotten-trace-finished](rotten-trace-finished.md): A seed whose trace had rotted was called finished (K14)
@@ -408,6 +433,7 @@ Those that are still open are under [Known issues](../../README.md#known-issues)
 - [running-program-mode-3](running-program-mode-3.md): A running program could not be opened with access mode 3
 - [running-program-written](running-program-written.md): A running program could be written once it was no longer executable
 - [runs-crowd-out-mappings](runs-crowd-out-mappings.md): Scattered stores left too little room for a process's own mappings
+- [s3-mismatches](s3-mismatches.md): The S3 client misread three of Amazon's answers
 - [same-length-hides-defect](same-length-hides-defect.md): A defect passed if its program logged as many bytes without it
 - [same-lines-taken-for-copy](same-lines-taken-for-copy.md): A server that began a new log with the same lines was never ready again
 - [screened-hides-aside](screened-hides-aside.md): A seed that had a result hid that it was set aside
@@ -425,9 +451,11 @@ Those that are still open are under [Known issues](../../README.md#known-issues)
 - [setuid-ignored](setuid-ignored.md): A set-user-id program ran as its caller
 - [shared-control-costs-verdict](shared-control-costs-verdict.md): A failing run lost its verdict to a control that it shared
 - [shared-control-too-long](shared-control-too-long.md): A shared control went on for too long, and cost the run its result
+- [shelf-ends-with-killed-nginx](shelf-ends-with-killed-nginx.md): A shelf ended when its nginx was killed
+- [shelves-tests-under-load](shelves-tests-under-load.md): Three tests of shelves failed on a loaded machine
 - [shift-charges-spare-blocks](shift-charges-spare-blocks.md): A collapse or an insert could fill the disk
 - [shift-loses-blocks](shift-loses-blocks.md): Collapsing or inserting a range gave and took blocks by what the pages held
-- [short-instruction-in-operand](short-instruction-in-operand.md): Open: a short instruction inside another reaches the real processor
+- [short-instruction-in-operand](short-instruction-in-operand.md): A limit: a short instruction inside another reaches the real processor
 - [shrink-drops-remedy](shrink-drops-remedy.md): `shrink` left a scenario that fails with the bug fixed
 - [shrink-result-unconfined](shrink-result-unconfined.md): `shrink` didn't check what its final run read
 - [shutdown-spares-daemon](shutdown-spares-daemon.md): `shutdown_time` did nothing to a daemon
@@ -440,11 +468,12 @@ Those that are still open are under [Known issues](../../README.md#known-issues)
 - [slowed-job-passes](slowed-job-passes.md): A daemon's job was slowed, and what failed at its end was never reached
 - [small-node-lacks-copies](small-node-lacks-copies.md): Nodes of very different sizes kept only two copies of some objects
 - [snapshot-beneath-stalled-node](snapshot-beneath-stalled-node.md): A store's node missed that its disk had gone back to a snapshot
+- [snmp6-short](snmp6-short.md): `/proc/net/snmp6` lacked most of its keys
 - [socket-changes-role](socket-changes-role.md): A TCP socket could listen after it had connected
 - [socket-corners](socket-corners.md): Some thirty small answers of sockets were not Linux's
 - [sockets-copied-pages](sockets-copied-pages.md): Sockets got copies of the pages that `sendfile` and `splice` lend
-- [sought-store-in-trace](sought-store-in-trace.md): Open: a program that looks for the shim's state can overwrite it
-- [sound-osd-called-forked](sound-osd-called-forked.md): Open: a sound node without its monitor can be kept out as if it had another history
+- [sought-store-in-trace](sought-store-in-trace.md): A limit: a program that looks for the shim's state can overwrite it
+- [sound-osd-called-forked](sound-osd-called-forked.md): A sound node without its monitor can be kept out as if it had another history
 - [source-taken-for-object](source-taken-for-object.md): gdb could not search a source that began with `%`
 - [sourceless-report-passes](sourceless-report-passes.md): A defect passed if its class or its program had no source
 - [sparse-copy-called-damaged](sparse-copy-called-damaged.md): An exact copy of a store was called damaged, if it had holes for its zeros
@@ -452,7 +481,9 @@ Those that are still open are under [Known issues](../../README.md#known-issues)
 - [spin-handover-slows](spin-handover-slows.md): Threads that handed over by spinning got ever slower
 - [spin-not-parked](spin-not-parked.md): A plain spin was not parked after an earlier back-off
 - [spin-through-many-pages](spin-through-many-pages.md): A spin through many pages of writable code was never parked
+- [spinner-awaits-signal](spinner-awaits-signal.md): A lone spinner never got its signal
 - [splice-hides-reset](splice-hides-reset.md): `splice` took a reset for the end of the stream
+- [split-sweep-passes](split-sweep-passes.md): A split sweep passed, and went on
 - [split-symbols-forge-line](split-symbols-forge-line.md): A newline in a file that gdb opened itself forged a line
 - [spool-outlives-power-cut](spool-outlives-power-cut.md): A spooled report was taken for an old copy after a power cut
 - [spooled-report-passes](spooled-report-passes.md): The control that masks old frames excused new reports
@@ -460,17 +491,20 @@ Those that are still open are under [Known issues](../../README.md#known-issues)
 - [stack-grows-ahead](stack-grows-ahead.md): A stack grew 1 MiB further than on Linux
 - [stack-mapped-whole](stack-mapped-whole.md): A lowered limit on the stack took back pages that had been touched
 - [stack-not-grown](stack-not-grown.md): A `read` below a stack stopped the run
-- [stale-disk-first-loses-group](stale-disk-first-loses-group.md): Open: an old disk that meets two empty ones wins for good
+- [stale-disk-first-loses-group](stale-disk-first-loses-group.md): An old disk that meets two empty ones wins for good
+- [stale-worker-mixes-files](stale-worker-mixes-files.md): A worker ran a new sweep with an old sweep's files
+- [stall-hides-last-words](stall-hides-last-words.md): A stall in a process's last line misled `explain`
 - [stalled-control-two-digests](stalled-control-two-digests.md): A control that ran out of real time gave a slow machine another digest
 - [stalled-keep-permits](stalled-keep-permits.md): Stalled workers kept a machine's permits
 - [stalled-write-of-old-files](stalled-write-of-old-files.md): A stalled worker stored one job of old files in a store that had kept only its head
 - [stat-error-holes-stored-file](stat-error-holes-stored-file.md): One failed `stat` of the real disk left a gap in a stored file
+- [static-go-sdk-blamed](static-go-sdk-blamed.md): The Go SDK failed every program that was built without cgo
 - [status-hides-outlived-defect](status-hides-outlived-defect.md): A thread's defect passed if its process later left with 143
 - [status-misses-lost-group](status-misses-lost-group.md): `store status` exited with 0 while some data was on no disk
 - [status-too-early](status-too-early.md): `store status` said that all copies were there before they were
 - [stdout-false-pipe](stdout-false-pipe.md): Standard output was a pipe only to `fstat`
 - [step-after-ss](step-after-ss.md): A load of `ss` hid the next instruction from a step
-- [step-into-patch](step-into-patch.md): Open: a debugger's replay doesn't stop at a step into a patch
+- [step-into-patch](step-into-patch.md): A limit: a debugger's replay doesn't stop at a step into a patch
 - [step-unlike-translation](step-unlike-translation.md): The watchdog's step did something else than the translation
 - [stepped-for-ever](stepped-for-ever.md): A hot page of generated code was stepped for ever
 - [stepped-trap-flag](stepped-trap-flag.md): Stepped code lost its own trap flag, and could see ours
@@ -504,9 +538,9 @@ Those that are still open are under [Known issues](../../README.md#known-issues)
 - [timer-overruns-short](timer-overruns-short.md): A fast timer lost overruns, and its next signal was late
 - [timer-signal-merged](timer-signal-merged.md): Of two timers with one signal, the second was lost
 - [tmpfs-hides-secrets](tmpfs-hides-secrets.md): A tmpfs at `/var/run` hid the secrets in `/run/secrets`
-- [tmpfs-load-unseen](tmpfs-load-unseen.md): Open: a load on tmpfs is unseen if its mapping is executable
+- [tmpfs-load-unseen](tmpfs-load-unseen.md): A limit: a load on tmpfs is unseen if its mapping is executable
 - [tmpfs-store-dated](tmpfs-store-dated.md): A store on tmpfs dated its file where Linux's doesn't
-- [tmpfs-zeros-unseen](tmpfs-zeros-unseen.md): Open: on tmpfs a hole can stay a hole in a very scattered loop
+- [tmpfs-zeros-unseen](tmpfs-zeros-unseen.md): A limit: on tmpfs a hole can stay a hole in a very scattered loop
 - [tolerated-error-reruns-step](tolerated-error-reruns-step.md): A step was run again for a job that tolerated an error
 - [torn-backup-counts](torn-backup-counts.md): `store status` counted the copies on a torn backup
 - [trace-false-values](trace-false-values.md): `trace` showed half lines, wrong signs, and no change of partition
@@ -517,11 +551,12 @@ Those that are still open are under [Known issues](../../README.md#known-issues)
 - [trap-flag-dropped](trap-flag-dropped.md): The trap flag gave one `SIGTRAP`, and was then silently off (K27)
 - [trap-flag-lost-in-kernel](trap-flag-lost-in-kernel.md): A program's trap flag was lost if its next instruction entered the kernel
 - [trap-flag-steps-trampoline](trap-flag-steps-trampoline.md): A program's trap flag stepped the way to a trampoline
-- [two-bugs-one-ending](two-bugs-one-ending.md): Open: two bugs that leave the very same trace can stand in for each other
+- [two-bugs-one-ending](two-bugs-one-ending.md): A limit: two bugs that leave the very same trace can stand in for each other
 - [two-mistakes-one-errno](two-mistakes-one-errno.md): Four calls gave another error than Linux
-- [undefined-flags](undefined-flags.md): Open: in native code, undefined flags are the vendor's
+- [undefined-flags](undefined-flags.md): A limit: in native code, undefined flags are the vendor's
 - [unheard-log-passes](unheard-log-passes.md): A defect passed under a restart policy if it was only logged in a way that was not searched
-- [unheld-writes-go-back](unheld-writes-go-back.md): Open: without seccomp, a store's node can miss that its disk has gone back
+- [unheard-reports](unheard-reports.md): Reports in UTF-16, and the end of Python's main thread, are not heard
+- [unheld-writes-go-back](unheld-writes-go-back.md): Without seccomp, a store's node can miss that its disk has gone back
 - [unknown-class-passes](unknown-class-passes.md): A defect that Java logged only to a file passed if its class came from no file that we know
 - [unknown-sickness-blames-seeds](unknown-sickness-blames-seeds.md): A machine that was sick in an unknown way set healthy seeds aside for good
 - [unlisted-corners](unlisted-corners.md): Sixteen flags, limits and entries were refused or ignored in silence
@@ -529,12 +564,12 @@ Those that are still open are under [Known issues](../../README.md#known-issues)
 - [unmet-without-results](unmet-without-results.md): An assertion failed as never met, though a run without a result may have met it
 - [unopened-source-passes](unopened-source-passes.md): A defect that Python logged to a file passed if it had not opened the source of some frame
 - [unread-netlink-answers](unread-netlink-answers.md): Netlink kept every answer that nobody read
-- [unrecognised-report-passes](unrecognised-report-passes.md): Open: a defect passes if we can't tell that a library has caught it
-- [unreported-defect-passes](unreported-defect-passes.md): Open: a defect that a program keeps to itself passes
+- [unrecognised-report-passes](unrecognised-report-passes.md): A defect passed if a library caught it, printed it and went on
+- [unreported-defect-passes](unreported-defect-passes.md): A defect that a program kept to itself passed under a restart policy
 - [unseen-loss-untold](unseen-loss-untold.md): A sync succeeded after a loss that nobody had been told of
 - [unsupported-start-is-verdict](unsupported-start-is-verdict.md): An unsupported program that the scenario started gave a verdict, and no named error
 - [unswept-code](unswept-code.md): Generated code reached the real processor by a second entry to its page
-- [unused-archive-blamed](unused-archive-blamed.md): Open: a Python program is blamed for the traceback of a zipapp that another process of its host runs
+- [unused-archive-blamed](unused-archive-blamed.md): A client was blamed, by a guess, for a zipapp's traceback that it had logged
 - [unused-state-accessible](unused-state-accessible.md): A wild pointer into the shim's range crashed in most runs of a seed, but not in all
 - [unwatched-log-passes](unwatched-log-passes.md): A log that nothing opened, or a silent SDK, let its check pass
 - [uplink-drops-when-slowed](uplink-drops-when-slowed.md): A host dropped its own packets when its link slowed down
@@ -551,7 +586,9 @@ Those that are still open are under [Known issues](../../README.md#known-issues)
 - [waitall-cut-short](waitall-cut-short.md): `MSG_WAITALL` gave up on data that had arrived
 - [waiter-blamed](waiter-blamed.md): A process was blamed for waiting on a step that a fault had halted
 - [waiter-never-returns](waiter-never-returns.md): A server waited for ever for a sidecar that was shut down
+- [waiting-call-not-in-json](waiting-call-not-in-json.md): `trace syscalls --json` left out the calls that never returned
 - [waiting-corners](waiting-corners.md): Four more small answers of sockets were not Linux's
+- [waiting-poller-stopped](waiting-poller-stopped.md): A poller that only waited stopped the run, once its host was counted
 - [wal-reset-unproven](wal-reset-unproven.md): The README claimed a find that might have had another cause (K71)
 - [watch-freed-memory](watch-freed-memory.md): A watchpoint on memory that was unmapped ended the session
 - [watchdog-steps-odd-branches](watchdog-steps-odd-branches.md): The watchdog stepped far branches, and instructions that the translator refuses
@@ -559,12 +596,13 @@ Those that are still open are under [Known issues](../../README.md#known-issues)
 - [worker-assertion-lost](worker-assertion-lost.md): A worker under another account couldn't open the SDK's file
 - [worker-cache-shared](worker-cache-shared.md): A worker gave one store the files of another
 - [worker-keeps-old-files](worker-keeps-old-files.md): A worker stored runs of an old file in a store that had been emptied
+- [wrapped-reports-unheard](wrapped-reports-unheard.md): Reports went unheard for what was around them
 - [wrapper-goes-past-defect](wrapper-goes-past-defect.md): A wrapper that went past its server's assertion hid it
 - [write-from-beyond-user-space](write-from-beyond-user-space.md): A write to `/dev/null` from beyond user space succeeded
 - [written-chaos-differs](written-chaos-differs.md): Chaos that was written out as faults gave another run
 - [written-chaos-other-control](written-chaos-other-control.md): Chaos that was written out could have the same digest and another verdict
 - [written-chaos-other-jobs](written-chaos-other-jobs.md): Chaos that was written out as faults could give another digest
-- [written-chaos-other-program](written-chaos-other-program.md): Open: a written scenario can give no result once its program has changed
+- [written-chaos-other-program](written-chaos-other-program.md): A written scenario could give no result once its program had changed
 - [written-chaos-other-seed](written-chaos-other-seed.md): Other seeds of a written scenario were lost to chaos that it doesn't have
 - [written-scenario-drops-unstruck](written-scenario-drops-unstruck.md): `trace scenario` wrote a failed run as one that passes
 - [wrong-library-loaded](wrong-library-loaded.md): The linker was handed another library than it had asked for

@@ -49,8 +49,10 @@ fn state() -> &'static MissedTicks {
 pub fn start() {
     state().lead_ns.store(lead_ns(), Relaxed);
     state().is_due.store(false, Relaxed);
-    if host::kernel().host_count() <= MAX_HOSTS {
-        state().timer.store(linux::create_timer(CLOCK_MONOTONIC, SIGVTALRM), Relaxed);
+    if host::kernel().host_count() <= MAX_HOSTS
+        && let Ok(timer) = linux::try_create_timer(CLOCK_MONOTONIC, SIGVTALRM)
+    {
+        state().timer.store(timer as i32, Relaxed);
         set_timer();
     }
 }

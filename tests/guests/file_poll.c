@@ -19,7 +19,7 @@ static void polling(void) {
     SHOW(ppoll(set, 1, &(struct timespec){0, 1000000000}, NULL));
     struct timespec left = {0, 2000000};
     SHOW(syscall(SYS_ppoll, set, 1, &left, NULL, 0L) ?: left.tv_nsec);
-    if (fork() == 0) usleep(2000), _exit(write(ends[1], "a", 1));
+    if (fork() == 0) usleep(2000), _exit(write(ends[1], "a", 1) != 1);
     SHOW(poll(set, 1, -1));
     SHOW(read(ends[0], set, 1));
 }

@@ -460,7 +460,7 @@ Its digest, `286fecff…`, isn't the README's, since its relay and client were o
 
 ## Keepers and shelves
 
-The check was ported by somebody who wrote none of the fleet. [Its README](../tests/promises/README.md) says which rule and fault became which. The runs were as root, on quick builds, two or three at a time, under a load of 60 to 420.
+The check was ported by somebody who wrote none of the fleet. [Its README](../tests/promises/README.md) says which rule and fault became which. The runs were as root, on quick builds, most two or three at a time, under a load of 60 to 420.
 All seeds were chosen beforehand, and no run is left out. Each result is that of the last judge. *Runs* counts results, screened ones too.
 
 | commit | seed, seconds, nodes | faults | runs | took | planted answers caught | result |
@@ -474,6 +474,7 @@ All seeds were chosen beforehand, and no run is left out. Each result is that of
 | `422b7056` | 45, 30, 3 | S, until 229 s | 5,200 | 11 min | 34 of 34 | **P41, P140** (5), **P55** (6) |
 | `422b7056` | 46, 30, 5 | T, until 169 s | 6,000 | 8 min | 29 of 29 | **P31, P43, P47, P50, P51** (1), **P43** (3) |
 | `422b7056` | 39, 5, 3 | `--plant --only worker_kill` | 2,400 | 4 min | 29 of 29 | **the check was wrong:** it said "all held". The mended judge finds P47 and P50 broken, as it must |
+| `86a74aeb` | 47, 30, 3 | U, until 352 s | 10,600 | 13 min | 38 of 38 | **P55** (6); all else held |
 
 O, Q and R share out all 72 kinds that there were then. S has `content_wiped`, and the kinds that were made stricter afterwards.
 
@@ -484,6 +485,7 @@ O, Q and R share out all 72 kinds that there were then. S has `content_wiped`, a
 - R: `fleet_ledger_emptied`; for both roles `one_link`, `hung_disk`, `full_disk`; for keepers `cut_off`, `bridge`, `two_down`, `all_etcd_lost`, `cut_from_clients`, `skipped`.
 - S: `content_wiped`, `fleet_rollback`, `shelf_two_disks`; for keepers `two_disks`, `replace_on_status`, `full_disk`.
 - T: for both roles `two_disks`, `power_cut_of_all`; for keepers `wake_at_gate`, `cut_during_return`, `all_down`; for shelves `old_disk`, `empty_disk`.
+- U: `content`, both rollbacks, `worker_kill`, `submitter_kill`; for both roles `restart`, `all_down`, `daemon`; for keepers `full_disk`, `hung_disk`; for shelves `two_disks`, `retired`, `power_cut`, `power_cut_of_all`, and the new `power_cut_after_restore`, which aims at 1.
 
 ### What was broken
 
@@ -496,9 +498,11 @@ Load explains none of these.
 4. While a keeper restarted or hung, `verify` and `sweep --verify` said "the keepers name no shelf" of one that had been added later, and exited with 4.
 5. **Wrong results.** After the ledger was emptied, workers ran a new sweep with the files of the old one of that name. And when receipts brought a second sweep of one name back, `results` and `sweep` showed only one, and exited with 0. A reader of the code had found both first.
 6. With every keeper's disk full, `results` got no answer, and `fleet status` didn't say why. The old store could be read when it was full.
-7. `keepers.md` said to restore inputs after a rollback by submitting again. That exited with 4 each time; it took `sweep --verify`, which the check now uses.
+7. `keepers.md` said to restore inputs after a rollback by submitting again. That exited with 4 each time; it took `sweep --verify`, which the check used until that was fixed.
 
-`1e85a581`, `9b7301d4` and `9916c048` came after these builds, and are meant to fix 1, 2, 3 and 5. **The check has not run on them.**
+**After the fixes** (`1e85a581`, `9b7301d4`, `9916c048` and others), seed 47 ran alone, with the kinds that had broken something. None of 1 to 5 and 7 came back. Of 6, `fleet status` now says that the disks are full, but **`results` still gets no answer.**
+It showed one more thing. If the receipts are deleted beside running clients, a folder can be left with `told/` and no `inputs/`. Later commands then warn that they can't keep receipts, and none mends the folder.
+That befell the check's own readers after the rollbacks, so in that run their receipts were less of a witness for P3. The check now moves the folder away first; no whole run has used that.
 
 **What held.** No keeper ever lacked a confirmed fact, and receipts had nothing to mend except after a rollback. Apart from 5, every digest, verdict and fetched file equalled a plain run's. No seed was set aside, and `fleet status` was never caught in a lie about which disks had a file.
 With one node or link away, twenty facts and twenty runs took 2 to 30 s, where the limit is 80.
@@ -510,7 +514,7 @@ With one node or link away, twenty facts and twenty runs took 2 to 30 s, where t
 - **`--plant` wasn't caught.** The lost run was made again within a second, and `collect` then ordered the missing copies' deletion. The judge let any order excuse a loss; now only an earlier one does. That also turned up the 411 copies of seed 42.
 - The first judge didn't know one wording of an outage. It also blamed a `fetch` for exit 4 when one copy was destroyed and the other's shelf was down; that is an outage, though the message names only the missing copy.
 
-Nobody else has checked those last two changes. P135's rule allows a shelf 3 s from its start, and says nothing while it is down, so it didn't see [the loss that shows late](bugs/passed-before-the-audit.md).
+Nobody else has checked any of these changes. P135's rule allows a shelf 3 s from its start, and says nothing while it is down, so it didn't see [the loss that shows late](bugs/passed-before-the-audit.md).
 
 ### Promises that a new design has replaced
 

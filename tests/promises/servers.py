@@ -369,7 +369,7 @@ class KeeperFaults(RoleFaults):
 class ShelfFaults(RoleFaults):
     DAEMON = "nginx"
     KINDS = "restart old_disk empty_disk torn_disk rot stall cut_off bridge daemon two_down two_disks all_down power_cut power_cut_of_all retired"
-    ALONE = "fail_after_return replace_on_status one_link hung_disk full_disk lost"
+    ALONE = "power_cut_after_restore fail_after_return replace_on_status one_link hung_disk full_disk lost"
 
     def nodes(self):
         return self.fleet.shelves
@@ -409,6 +409,16 @@ class ShelfFaults(RoleFaults):
             for node in self.nodes():
                 self.start(node)
             self.wait(0, 3)
+
+    def power_cut_after_restore(self):
+        """Nobody has synced the backup's files, and `fleet status` has counted them."""
+        (node,) = self.pick(1)
+        node.take_snapshot()
+        self.kill(node)
+        self.start(node, "old")
+        self.fleet.wait_until_whole(RECOVERY_S, steady=0)
+        self.cut_power(node)
+        self.start(node)
 
     def fail_after_return(self):
         """The keeper that audits dies while it restores an empty shelf."""
@@ -541,7 +551,8 @@ class FleetFaults(RoleFaults):
             thread.join()
         # Workers offer their receipts as soon as they reach a keeper again.
         time.sleep(15)
-        self.users.restore_inputs()
+        # Receipts don't hold the files that guests read. A submitter that starts with the scenario restores those.
+        self.kill(*self.users.main_submitters.values())
         self.fleet.demand_recovery()
         self.record.add("rollback", lost_since=lost_since, is_named=event["has_gone_back"], lacking=lacking, said=event["err"], began=began)
 

@@ -1,14 +1,24 @@
 //! The audit, against disks that go back, rot and die.
 
+use std::collections::BTreeMap;
 use std::fs;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
+use tidelock_ledger::BlobCopy;
 use tidelock_tests::fleet::{Fleet, Node};
 use tidelock_tests::{Bench, eventually};
 
 use crate::{Rig, audit, report, retire, rot, store};
+
+/// Those of `copies` that are on the shelf with the most. On a busy machine any one shelf may be
+/// passed over, and then have no copies, but files of late writes that the ledger never heard of.
+fn on_fullest_shelf(copies: impl Iterator<Item = BlobCopy>) -> Vec<BlobCopy> {
+    let mut by_shelf = BTreeMap::<String, Vec<BlobCopy>>::new();
+    copies.for_each(|copy| by_shelf.entry(copy.shelf.clone()).or_default().push(copy));
+    by_shelf.into_values().max_by_key(Vec::len).expect("something was stored")
+}
 
 #[test]
 fn a_shelf_that_comes_back_with_an_old_or_an_empty_disk_is_filled_again() {
@@ -33,11 +43,9 @@ fn a_shelf_that_comes_back_with_an_old_or_an_empty_disk_is_filled_again() {
 fn a_disk_that_goes_back_beneath_a_running_shelf_is_found_out_unasked() {
     let rig = Rig::with_shelves(3);
     rig.store_seeds(0..10);
-    let snapshot = rig.copies(0);
-    rig.store_seeds(10..40);
+    let later = on_fullest_shelf((10..40).flat_map(|seed| rig.store(seed, 10_000, false)));
     audit(&rig).expect(0);
-    let later = Vec::from_iter(rig.copies(0).into_iter().filter(|file| !snapshot.contains(file)));
-    later.iter().for_each(|file| fs::remove_file(file).unwrap());
+    later.iter().for_each(|copy| fs::remove_file(rig.file(copy)).unwrap());
     eventually("every blob has two copies that are there", || {
         let is_whole =
             |copies: &Vec<_>| copies.len() == 2 && copies.iter().all(|copy| rig.is_intact(copy));
@@ -85,13 +93,15 @@ fn a_shelf_is_not_retired_on_the_word_of_a_rotten_copy() {
     audit(&rig).expect(0);
     let read = report(&rig);
     assert!(read["unread_copies"] == 0 && read["oldest_read_s"].is_u64(), "{read}");
+    let leaving = on_fullest_shelf(rig.sound_copies().into_iter().flatten());
+    let shelf = &leaving[0].shelf;
     for copies in rig.sound_copies() {
-        if copies.iter().any(|copy| copy.shelf == "s1") {
-            copies.iter().filter(|copy| copy.shelf != "s1").for_each(|copy| rot(&rig.file(copy)));
+        if copies.iter().any(|copy| copy.shelf == *shelf) {
+            copies.iter().filter(|copy| copy.shelf != *shelf).for_each(|copy| rot(&rig.file(copy)));
         }
     }
-    retire(&rig, "s1").expect(0);
-    assert!(rig.copies(0).is_empty());
+    retire(&rig, shelf).expect(0);
+    assert!(leaving.iter().all(|copy| !rig.file(copy).exists()));
     rig.assert_all_are_there(20);
 }
 

@@ -152,7 +152,7 @@ fn a_shelf_joins_a_running_fleet_and_another_leaves_it() {
     });
 
     retire(&rig, "s1").expect(0);
-    assert!(rig.copies(0).is_empty());
+    assert!(rig.holdings().copies().all(|copy| copy.shelf != "s1" || !rig.file(copy).exists()));
     rig.wipe(Node::Shelf(0));
     rig.start(Node::Keeper(0));
     rig.wait_until_whole();

@@ -186,6 +186,7 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [graph-attribute-ignored](graph-attribute-ignored.md): A graph's unknown attributes were skipped
 - [guests-need-newer-linux](guests-need-newer-linux.md): Two conformance guests failed in a container, and on Linux before 6.7
 - [guide-test-misses-other-failure](guide-test-misses-other-failure.md): The test of the guide failed if the hunt met the guide's second problem
+- [half-deleted-receipts](half-deleted-receipts.md): A client kept no receipts after its folder was half deleted
 - [half-met-monitor](half-met-monitor.md): An OSD waited for a monitor that was paused in their handshake
 - [halted-daemon-blamed](halted-daemon-blamed.md): A daemon was blamed for time in which a disk fault kept it down
 - [handled-stack-elsewhere-blamed](handled-stack-elsewhere-blamed.md): A stack in a reply, or bad input in a log file, kept a later exit from passing

@@ -104,6 +104,15 @@ fn a_receipt_that_was_altered_or_is_of_another_fleet_plants_nothing() {
 }
 
 #[test]
+fn receipts_are_kept_again_after_a_part_of_their_folder_was_deleted() {
+    let fleet = started(1);
+    commit(&with_receipts(&fleet, Role::Worker, "kept"), 0..3).unwrap();
+    fs::remove_dir_all(fleet.bench.path("kept/receipts")).unwrap();
+    commit(&with_receipts(&fleet, Role::Worker, "kept"), 3..6).unwrap();
+    assert!(receipt_bytes(&fleet, "kept") > 0);
+}
+
+#[test]
 fn a_client_that_can_keep_no_receipts_still_works() {
     let fleet = started(1);
     fleet.bench.write("file", "");

@@ -27,6 +27,8 @@ use crate::wire::{self, BATCH_BYTES, Position, Receipt};
 
 /// A request names no more positions than this. Later ones take care of the rest.
 const MAX_TOLD: usize = 256;
+/// The folders in a folder of receipts.
+const PARTS: [&str; 4] = ["receipts", "inputs", "read", "told"];
 
 pub struct Receipts {
     folder: Option<PathBuf>,
@@ -122,13 +124,13 @@ impl Receipts {
         }
     }
 
-    /// Returns the folder, which is made again if somebody has deleted it.
+    /// Returns the folder, which is made again if somebody has deleted it, or a part of it.
     fn prepared(&self) -> io::Result<&Path> {
         let folder = self
             .folder
             .as_ref()
             .ok_or_else(|| invalid("neither XDG_STATE_HOME nor HOME is set"))?;
-        if !folder.join("told").exists() {
+        if !PARTS.iter().all(|part| folder.join(part).exists()) {
             *locked(&self.own) = None;
             make_folders(folder)
                 .map_err(|error| invalid(format_args!("{}: {error}", folder.display())))?;
@@ -221,7 +223,7 @@ fn locked<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
 
 fn make_folders(folder: &Path) -> io::Result<()> {
     private::folder(folder, |_| true)?;
-    ["receipts", "inputs", "read", "told"]
+    PARTS
         .into_iter()
         .try_for_each(|part| tidelock_untrusted::create_directories(&folder.join(part)))
 }

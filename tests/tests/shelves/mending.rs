@@ -101,7 +101,7 @@ fn a_shelf_is_not_retired_on_the_word_of_a_rotten_copy() {
         }
     }
     retire(&rig, shelf).expect(0);
-    assert!(leaving.iter().all(|copy| !rig.file(copy).exists()));
+    assert!(rig.holdings().copies().all(|copy| copy.shelf != *shelf || !rig.file(copy).exists()));
     rig.assert_all_are_there(20);
 }
 

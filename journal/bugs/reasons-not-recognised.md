@@ -12,3 +12,6 @@ the outermost frame: one that begins further in was caught.
 **Cost.** Those signatures change.
 
 **Found by** the review that began this round of fixes.
+
+**Open again.** An exception group gives no reason once more, if the table of reports lacks its exception: `tests/known_bugs/verdicts/task-group-has-no-reason`.
+The first reproduction showed it after the reports were rebuilt. Its other three cases still hold. No fix has been tried.

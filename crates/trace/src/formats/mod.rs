@@ -16,7 +16,7 @@ use self::value::Value;
 use crate::{Error, Manifest, Result};
 
 /// The format that this build writes.
-pub const FORMAT: u64 = 5;
+pub const FORMAT: u64 = 6;
 /// The checksums of this format hash zeros like any other bytes.
 pub(crate) const PLAIN_FORMAT: u64 = 3;
 
@@ -32,7 +32,7 @@ pub(crate) struct OldFormat {
     upgrade: fn(&mut Value<'_>),
 }
 
-static OLD_FORMATS: [OldFormat; 2] = [
+static OLD_FORMATS: [OldFormat; 3] = [
     OldFormat {
         number: 3,
         release: ("0.1.0+7f01fb6bf3b8", "b49ecbf"),
@@ -45,6 +45,13 @@ static OLD_FORMATS: [OldFormat; 2] = [
         release: ("0.1.0+9dcff261981d", "77cac5d"),
         protocol: "e6f56fa2da8c",
         types: LazyLock::new(|| types(include_str!("4.json"))),
+        upgrade: |_| {},
+    },
+    OldFormat {
+        number: 5,
+        release: ("0.1.0+ce6a85bc1224", "45a71fc"),
+        protocol: "",
+        types: LazyLock::new(|| types(include_str!("5.json"))),
         upgrade: |_| {},
     },
 ];

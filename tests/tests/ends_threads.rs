@@ -199,3 +199,69 @@ fn a_threads_defect_is_not_buried_under_later_words() {
     );
     assert_eq!(verdict("python3 /scenario/app.py 2> log", &script, ""), Report);
 }
+
+#[test]
+fn an_exception_that_ends_the_main_thread_does_not_pass_while_others_run_on() {
+    let head = "import concurrent.futures, logging, os, signal, threading, time, traceback\n\
+                def later(work): threading.Timer(3, work).start()\n\
+                def fail(): raise ValueError('stale term')\n\
+                threading.Thread(target=time.sleep, args=[99]).start()\n";
+    let handled = "try: fail()\nexcept ValueError: traceback.print_exc()\n";
+    let cases = [
+        ("fail()".into(), Report),
+        ("try: {}[1]\nexcept KeyError: fail()".into(), Report),
+        ("raise ExceptionGroup('all', [ValueError('stale term')])".into(), Report),
+        ("concurrent.futures.ThreadPoolExecutor().submit(time.sleep, 99); fail()".into(), Report),
+        (
+            "later(lambda: [logging.error('tick') for _ in range(300)]); time.sleep(3); fail()"
+                .into(),
+            Report,
+        ),
+        ("later(lambda: os._exit(0)); fail()".into(), Report),
+        ("later(lambda: os.execlp('sleep', 'sleep', '99')); fail()".into(), Report),
+        ("signal.signal(14, lambda *_: os._exit(0)); signal.alarm(3); fail()".into(), Report),
+        ("try: fail()\nexcept ValueError: raise ConnectionError".into(), Passed),
+        ("traceback.print_stack(); os.write(2, b'Status: up\\n')".into(), Passed),
+        (format!("{handled}time.sleep(99)"), Passed),
+        (
+            format!("{handled}up = threading.Event(); later(up.set); up.wait(); time.sleep(99)"),
+            Passed,
+        ),
+    ];
+    let commands = ["python3 -u /scenario/app.py", "python3 -m app 2> /dev/null"];
+    check(commands.into_iter().flat_map(|command| {
+        cases.iter().map(move |(script, expected)| {
+            let found = verdict(command, &format!("{head}{script}"), "");
+            (format!("{command}: {script}"), found, *expected)
+        })
+    }));
+    check(["crash", "kill"].map(|fault| {
+        let faults = format!("faults: [{{ do: {fault}, at: 5s, for: 1s }}]");
+        (fault.into(), python(&format!("{head}fail()"), RUNS_ON, &faults), Report)
+    }));
+}
+
+#[test]
+fn a_group_of_exceptions_has_its_member_in_the_signature_whatever_it_ends() {
+    let head = "import asyncio, threading\nclass Stale(Exception): pass\n\
+                async def fail(error): raise error\n\
+                async def group(*works):\n async with asyncio.TaskGroup() as tasks:\n  \
+                for work in works: tasks.create_task(work)\n";
+    let scenario = "general: { stop_time: 5s }\n\
+                    hosts: { db: { processes: [{ path: /usr/bin/python3, args: /scenario/app.py }] } }";
+    for (members, reason) in [
+        ("fail(ValueError('term'))", "ValueError: term"),
+        ("fail(ConnectionError()), group(fail(Stale('vote')))", "Stale: vote"),
+    ] {
+        for start in ["main()", "threading.Thread(target=main).start()"] {
+            let bench = Bench::default();
+            bench.write(
+                "app.py",
+                format!("{head}def main(): asyncio.run(group({members}))\n{start}"),
+            );
+            bench.run(scenario, "run", "").expect(1);
+            let signature = bench.json("run/manifest.json")["failures"][0]["signature"].to_string();
+            assert!(signature.contains(&format!(": {reason}")), "{start}: {signature}");
+        }
+    }
+}

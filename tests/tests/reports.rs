@@ -173,6 +173,70 @@ fn threads_that_end_at_once_are_judged_alike_however_their_lines_mix() {
 }
 
 #[test]
+fn a_traceback_is_judged_alike_however_another_thread_cuts_up_its_lines() {
+    let bench = built(":");
+    for (mode, reason) in [
+        ("ticks-refused", None),
+        ("ticks-link", None),
+        ("lookalikes-refused", None),
+        ("ticks-stale", Some("ValueError: stale term")),
+        ("ticks-lookup", Some("KeyError: 'colour'")),
+        ("lookalikes-stale", Some("ValueError: stale term")),
+    ] {
+        for (seed, option) in (1..=16).flat_map(|seed| [(seed, "-u"), (seed, "")]) {
+            bench.write("script", format!("/usr/bin/python3 {option} /scenario/fail.py {mode}"));
+            std::fs::remove_dir_all(bench.path(".tidelock-run")).ok();
+            let ended = bench.run(SCENARIO, ".tidelock-run", &format!("--seed {seed}"));
+            let mut reports = ended.stderr.lines().filter(|line| line.contains(" reported: "));
+            let is_right = ended.code == Some(reason.is_some().into())
+                && reports.all(|line| reason.is_some_and(|reason| line.ends_with(reason)));
+            assert!(is_right, "{mode} {option}, seed {seed}: {}", ended.stderr);
+        }
+    }
+}
+
+/// Returns a command in which two threads take turns to write these parts, as they may flush a shared buffer.
+fn in_turns(parts: &[&str]) -> String {
+    let script = "import concurrent.futures as futures, os, sys\n\
+                  pools = [futures.ThreadPoolExecutor(1) for _ in range(2)]\n\
+                  for turn, part in enumerate(sys.argv[1:]):\n \
+                  pools[turn % 2].submit(os.write, 1, part.encode()).result()";
+    format!("/usr/bin/python3 -Sc '{script}' '{}'", parts.join("' '"))
+}
+
+#[test]
+fn a_report_is_heard_though_another_thread_finishes_its_line() {
+    let report = "KeyError: 17\n";
+    let commands = Vec::from_iter((1..report.len()).map(|cut| {
+        let (start, rest) = report.split_at(cut);
+        in_turns(&[start, rest, "tick\n"])
+    }));
+    check(":", &Vec::from_iter(commands.iter().map(|command| (&command[..], &["KeyError"][..]))));
+}
+
+#[test]
+fn a_link_belongs_to_its_own_chain_whatever_comes_between() {
+    let traceback = |last| format!("Traceback (most recent call last):\n  frame\n{last}\n");
+    let [lookup, other] = ["KeyError: 17", "OSError"].map(traceback);
+    let link = "\nDuring handling of the above exception, another exception occurred:\n\n";
+    let rest = format!("{link}{other}");
+    let relayed = |parts: &[&str]| in_turns(parts) + " | cat";
+    check(
+        ":",
+        &[
+            (&relayed(&[&lookup, &"INFO: tick\n".repeat(20), &rest]), &[]),
+            (&relayed(&[&lookup, "INFO: tick\n", &other, &rest]), &["KeyError"]),
+            (&relayed(&[&lookup, "INFO: tick\n", "OSError\n", &rest]), &["KeyError"]),
+            (&in_turns(&[&other, &lookup, &rest]), &["KeyError"]),
+            (
+                &in_turns(&[&format!("Exception in thread a:\n{other}"), &lookup, &rest]),
+                &["KeyError"],
+            ),
+        ],
+    );
+}
+
+#[test]
 fn erlang() {
     check(
         ":",

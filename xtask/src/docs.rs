@@ -64,6 +64,9 @@ A line is a report if a match of one of these patterns begins in it.
         let unless = match kind.reading {
             Reading::UnlessChained => "it is an earlier link of a chain of exceptions",
             Reading::Ending | Reading::Exit => "its exception is an error of the system",
+            Reading::Outermost => {
+                "its exception is an error of the system, or [the thread goes on](#threads)"
+            }
             Reading::Alone | Reading::WithMessage | Reading::Heading => "",
         };
         let pattern = kind.pattern.replace('|', "\\|");

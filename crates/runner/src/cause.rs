@@ -11,6 +11,7 @@ use tidelock_scenario::without_numbers;
 use tidelock_trace::summary::End;
 
 use crate::checks::excerpt;
+use crate::passages::reasons_of_groups;
 use crate::transcript::{Report, Said};
 
 const ABORTED: Status = Status::Signalled(6);
@@ -46,8 +47,12 @@ pub fn fatal_line<'a>(last_words: &'a [Said], process: u32, end: &End) -> Option
         _ => return None,
     };
     // The others of a service go on when one of them aborts.
-    let lines = last_words.iter().rev().filter(|said| !is_abort || said.process == process);
-    let lines = Vec::from_iter(lines.filter(|said| is_prose(&said.text)).take(LAST_LINES));
+    let own = Vec::from_iter(last_words.iter().filter(|said| !is_abort || said.process == process));
+    let reasons = reasons_of_groups(&Vec::from_iter(own.iter().map(|said| said.text.as_str())));
+    let lines = own.into_iter().enumerate().rev().filter_map(|(number, said)| {
+        (is_prose(&said.text) || reasons.values().any(|&reason| reason == number)).then_some(said)
+    });
+    let lines = Vec::from_iter(lines.take(LAST_LINES));
     let unheld_end = end.at.min(end.last_second + LAST_WORDS_SPAN);
     let (recent, older) =
         lines.split_at(lines.partition_point(|said| unheld_end <= said.at + LAST_MOMENT));

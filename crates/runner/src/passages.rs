@@ -1,6 +1,6 @@
 //! Finds the reports in a passage that a host has recorded, by the [table](tidelock_scenario::reports).
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::{LazyLock, OnceLock};
 
 use regex::{Regex, RegexBuilder};
@@ -8,6 +8,13 @@ use tidelock_protocol::Instant;
 use tidelock_scenario::reports::{
     CAUSE, CHAIN_LINKS, EXEMPT_LINES, REPORTS, Reading, ReportKind, SYSTEM_ERRORS, TRACEBACK,
 };
+
+/// Text that one thread wrote, with the time of the latest cue.
+pub struct Piece {
+    pub at: Instant,
+    pub thread: u32,
+    pub text: Vec<u8>,
+}
 
 /// What a passage says of one report.
 #[derive(Debug)]
@@ -53,13 +60,68 @@ fn unescaped(text: &[u8]) -> String {
     plain(text.as_bytes())
 }
 
-/// Each of the passage's `pieces` is whole lines, and has its own time.
-pub fn reports_in(pieces: &[(Instant, Vec<u8>)]) -> Vec<Found> {
-    let (mut text, mut times) = (String::new(), Vec::new());
-    for (at, piece) in pieces {
-        let piece = unescaped(piece);
-        times.extend(piece.matches('\n').map(|_| *at));
-        text += &piece;
+/// Each thread's text is read by itself. But threads that share a buffer write each other's lines, and even
+/// parts of them. So their lines are read together if a traceback would else be torn, and as the stream has
+/// them if a match would else be lost.
+pub fn reports_in(pieces: &[Piece], main_thread: u32) -> Vec<Found> {
+    let as_written = read(lines_of(pieces, |_| 0).iter(), main_thread);
+    let threads = BTreeSet::from_iter(pieces.iter().map(|piece| piece.thread));
+    if threads.len() == 1 {
+        return as_written.reports;
+    }
+    let lines = lines_of(pieces, |piece| piece.thread);
+    let of_thread = |&thread| read(lines.iter().filter(|line| line.thread == thread), main_thread);
+    let loses_nothing = |readings: &[Findings]| {
+        let count =
+            |findings: &Findings, row| findings.rows.iter().filter(|&own| own == row).count();
+        as_written.rows.iter().all(|row| {
+            count(&as_written, row) <= readings.iter().map(|findings| count(findings, row)).sum()
+        })
+    };
+    let mut readings = Vec::from_iter(threads.iter().map(of_thread));
+    if readings.iter().any(|findings| findings.is_torn) || !loses_nothing(&readings) {
+        readings = vec![read(lines.iter(), main_thread)];
+    }
+    if !loses_nothing(&readings) {
+        return as_written.reports;
+    }
+    let mut reports = Vec::from_iter(readings.into_iter().flat_map(|findings| findings.reports));
+    reports.sort_by_key(|found| found.at);
+    reports
+}
+
+/// Joins the `pieces` that have one `owner` into lines, in the order in which those were finished.
+fn lines_of(pieces: &[Piece], owner: impl Fn(&Piece) -> u32) -> Vec<Piece> {
+    let (mut lines, mut begun) = (Vec::new(), BTreeMap::new());
+    for piece in pieces {
+        for part in piece.text.split_inclusive(|&byte| byte == b'\n') {
+            let line = begun.entry(owner(piece)).or_insert(Piece { text: Vec::new(), ..*piece });
+            line.text.extend(part);
+            if part.ends_with(b"\n") {
+                lines.extend(begun.remove(&owner(piece)));
+            }
+        }
+    }
+    begun.values_mut().for_each(|line| line.text.push(b'\n'));
+    lines.extend(begun.into_values());
+    lines
+}
+
+/// What some lines of a passage say if they are read by themselves.
+struct Findings {
+    reports: Vec<Found>,
+    /// The row of each match, be it a report or not.
+    rows: Vec<&'static ReportKind>,
+    is_torn: bool,
+}
+
+fn read<'a>(written: impl Iterator<Item = &'a Piece>, main_thread: u32) -> Findings {
+    let (mut text, mut times, mut has_main_thread) = (String::new(), Vec::new(), false);
+    for line in written {
+        let lines = unescaped(&line.text);
+        times.extend(lines.matches('\n').map(|_| line.at));
+        text += &lines;
+        has_main_thread |= line.thread == main_thread;
     }
     let (lines, mut start) = (Vec::from_iter(text.split('\n').take(times.len())), 0);
     let mut matches = Vec::new();
@@ -71,9 +133,11 @@ pub fn reports_in(pieces: &[(Instant, Vec<u8>)]) -> Vec<Found> {
     let passage =
         Passage { lines: &lines, times: &times, matches: &matches, links: links_in(&lines) };
     let mut reports = passage.endings();
+    reports.retain(|found| has_main_thread || found.kind.reading != Reading::Outermost);
     reports.extend((0..lines.len()).filter_map(|number| passage.report_at(number)));
     reports.sort_by_key(|found| found.at);
-    reports
+    let rows = matches.iter().flatten().map(|(kind, ..)| *kind).collect();
+    Findings { reports, rows, is_torn: passage.is_torn() }
 }
 
 /// The row that a line matches, and where in the line that match is.
@@ -137,7 +201,89 @@ fn links_in(lines: &[&str]) -> BTreeSet<usize> {
     links
 }
 
+fn is_system_error(exception: &str) -> bool {
+    static SYSTEM: LazyLock<Regex> = LazyLock::new(|| compile(&SYSTEM_ERRORS.join("|")));
+    SYSTEM.is_match(exception)
+}
+
+/// For the line of each group of exceptions, that of the member which says most: the first that is no error
+/// of the system, or else the first.
+pub fn reasons_of_groups(lines: &[&str]) -> BTreeMap<usize, usize> {
+    let is_group =
+        |line: &str| [" sub-exception)", " sub-exceptions)"].iter().any(|end| line.ends_with(end));
+    let (links, mut reasons, mut outermost) = (links_in(lines), BTreeMap::new(), None);
+    for (number, line) in lines.iter().enumerate() {
+        let Some(exception) = exception_at(lines, number).filter(|_| is_indented(line)) else {
+            continue;
+        };
+        let margin = line.len() - exception.len();
+        match outermost.filter(|&(_, outer_margin)| outer_margin < margin) {
+            None => outermost = is_group(line).then_some((number, margin)),
+            Some(_) if is_group(line) || links.contains(&number) => {}
+            Some((group, _)) => {
+                let reason = reasons.entry(group).or_insert(number);
+                if is_system_error(trimmed(lines[*reason])) && !is_system_error(exception) {
+                    *reason = number;
+                }
+            }
+        }
+    }
+    reasons
+}
+
+/// What a line is to a traceback.
+#[derive(Clone, Copy, PartialEq)]
+enum Step {
+    Heading,
+    Frames,
+    Exception,
+    Link,
+    /// The start or the end of the passage.
+    Edge,
+}
+
 impl Passage<'_> {
+    /// Whether a thread's end or a chain lacks one of its steps, which another thread may have written.
+    fn is_torn(&self) -> bool {
+        let mut steps = vec![Step::Edge];
+        for (number, line) in self.lines.iter().enumerate() {
+            let (headings, exception) = self.headings_and_exception(number);
+            let facts = [
+                (headings > 0, Step::Heading),
+                (line.ends_with(TRACEBACK), Step::Frames),
+                (exception.is_some(), Step::Exception),
+                (CHAIN_LINKS.contains(&trimmed(line)), Step::Link),
+            ];
+            steps.extend(facts.into_iter().filter_map(|(holds, step)| holds.then_some(step)));
+        }
+        steps.push(Step::Edge);
+        let has_heading = steps.contains(&Step::Heading);
+        steps.windows(2).any(|pair| match (pair[0], pair[1]) {
+            (Step::Heading | Step::Link, next) => !matches!(next, Step::Frames | Step::Exception),
+            (earlier, Step::Link) => earlier != Step::Exception,
+            (Step::Frames, next) => has_heading && next != Step::Exception,
+            _ => false,
+        })
+    }
+
+    /// How many ends of threads or tasks the line of this `number` announces, and the exception that it names.
+    fn headings_and_exception(&self, number: usize) -> (usize, Option<&str>) {
+        let line = self.lines[number];
+        match self.matches[number] {
+            Some((kind, start, end)) if kind.reading == Reading::Ending => {
+                let headings = kind.cues.iter().map(|cue| line[start..end].matches(cue).count());
+                let exception = Some(&line[end..]).filter(|rest| is_exception(rest, false));
+                (headings.sum::<usize>().max(1), exception)
+            }
+            _ => (0, exception_at(self.lines, number)),
+        }
+    }
+
+    fn is_first_frame(&self, number: usize) -> bool {
+        let earlier = self.lines[..number].iter().rev();
+        earlier.take_while(|line| !line.contains("File \"")).any(|line| line.ends_with(TRACEBACK))
+    }
+
     /// What the line of this `number` says by itself, if it matches.
     fn found_at(&self, number: usize) -> Option<Found> {
         let ((kind, start, _), line) = (self.matches[number]?, self.lines[number]);
@@ -160,7 +306,7 @@ impl Passage<'_> {
         match kind.reading {
             Reading::WithMessage if line.ends_with(':') => found.complete_with(next),
             Reading::UnlessChained if self.links.contains(&number) => return None,
-            Reading::Ending => return None,
+            Reading::Ending | Reading::Outermost => return None,
             Reading::Exit => {
                 found.complete_with(if end < line.len() { &line[end..] } else { next });
                 return Some(found).filter(|found| !self.is_of_the_system(number, &found.gist));
@@ -174,24 +320,25 @@ impl Passage<'_> {
     /// whose can't be told. Each counts that comes before all have named one, and all tracebacks have ended.
     fn endings(&self) -> Vec<Found> {
         let (mut reports, mut waiting, mut latest) = (Vec::new(), VecDeque::new(), None);
-        let mut open_tracebacks = 0_usize;
+        let (mut open_tracebacks, mut outermost) = (0_usize, None);
+        let reasons = reasons_of_groups(self.lines);
         for (number, line) in self.lines.iter().enumerate() {
-            let mut exception = exception_at(self.lines, number);
-            if let Some((kind, start, end)) =
-                self.matches[number].filter(|row| row.0.reading == Reading::Ending)
-            {
-                let headings = kind.cues.iter().map(|cue| line[start..end].matches(cue).count());
-                waiting.extend(std::iter::repeat_n(number, headings.sum::<usize>().max(1)));
-                exception = Some(&line[end..]).filter(|rest| is_exception(rest, false));
+            let (headings, exception) = self.headings_and_exception(number);
+            waiting.extend(std::iter::repeat_n(number, headings));
+            let reading = self.matches[number].map(|(kind, ..)| kind.reading);
+            if reading == Some(Reading::Outermost) && self.is_first_frame(number) {
+                outermost = Some(number);
             }
             open_tracebacks += usize::from(line.ends_with(TRACEBACK));
             // Such a line is a report by itself, and may have other text before its exception.
-            let is_told = self.matches[number].is_some_and(|row| row.0.reading != Reading::Ending);
+            let is_told = !matches!(reading, None | Some(Reading::Ending | Reading::Outermost));
             let Some(exception) = exception.or((is_told && !is_indented(line)).then_some(line))
             else {
                 continue;
             };
             open_tracebacks = open_tracebacks.saturating_sub(1);
+            let top_frame = outermost;
+            outermost = outermost.filter(|_| open_tracebacks > 0);
             if self.links.contains(&number) {
                 continue;
             }
@@ -199,24 +346,25 @@ impl Passage<'_> {
             latest = heading.filter(|_| open_tracebacks > 0);
             if !is_told
                 && !self.is_of_the_system(number, exception)
-                && let Some(mut found) = heading.and_then(|heading| self.found_at(heading))
+                && let Some(mut found) =
+                    heading.or(top_frame).and_then(|heading| self.found_at(heading))
             {
-                found.complete_with(exception);
-                reports.push(Found { place: self.place_near(number), ..found });
+                let reason = reasons.get(&number).copied();
+                found.complete_with(reason.map_or(exception, |reason| trimmed(self.lines[reason])));
+                reports.push(Found { place: self.place_near(reason.unwrap_or(number)), ..found });
             }
         }
-        let silent = waiting.front().and_then(|&heading| self.found_at(heading));
+        let silent = waiting.pop_front().or(outermost).and_then(|heading| self.found_at(heading));
         reports.extend(silent.map(|found| Found { lacks_exception: true, ..found }));
         reports
     }
 
     /// Java wraps an error of the system in exceptions of any kind, so the causes of this one count too.
     fn is_of_the_system(&self, number: usize, exception: &str) -> bool {
-        static SYSTEM: LazyLock<Regex> = LazyLock::new(|| compile(&SYSTEM_ERRORS.join("|")));
         let stack = self.lines[number + 1..].iter();
         let stack = stack.take_while(|line| is_indented(line) || line.starts_with(CAUSE));
         let causes = stack.filter_map(|line| line.strip_prefix(CAUSE));
-        causes.chain([exception]).any(|exception| SYSTEM.is_match(exception))
+        causes.chain([exception]).any(is_system_error)
     }
 
     /// Where in the source the report on this line arose: as the line says, or the frames before or after it.

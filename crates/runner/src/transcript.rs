@@ -1,6 +1,6 @@
 //! What a host's processes have said, as far as the verdict asks: their reports, and their last words.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::RangeInclusive;
 
 use tidelock_protocol::Instant;
@@ -12,7 +12,7 @@ use tidelock_trace::{Cursor, Lines};
 
 use crate::Result;
 use crate::checks::excerpt;
-use crate::passages::{self, Found};
+use crate::passages::{self, Found, Piece};
 
 /// Of each of a service's streams, at least so much of the end may be among its last words.
 const TAIL_BYTES: usize = 256 << 10;
@@ -76,7 +76,9 @@ struct Reader {
     /// Each process's reports, and whether each lacks its exception.
     reports: BTreeMap<u32, Vec<(Report, bool)>>,
     /// The pieces so far of one that goes on.
-    passage: Vec<(Instant, Vec<u8>)>,
+    passage: Vec<Piece>,
+    /// The processes whose main thread was left waiting for the others.
+    never_woken: BTreeSet<u32>,
     latest_reports: VecDeque<Report>,
     /// When the last second of the next end began, if faults have stretched it.
     held_second: Option<Instant>,
@@ -92,6 +94,10 @@ impl Transcript {
             }
         }
         let mut reports = Vec::from_iter(reader.reports.into_values().flatten().map(|it| it.0));
+        reports.retain(|report| {
+            report.kind.reading != Reading::Outermost
+                || reader.never_woken.contains(&report.process)
+        });
         reports.sort_by_key(|report| report.at);
         Ok(Self { reports, last_words: reader.last_words })
     }
@@ -137,13 +143,14 @@ impl Reader {
                 let lines = bytes.strip_suffix(b"\n").unwrap_or(bytes);
                 self.keep(None, since, process, [lines, b"\n"].concat());
             }
-            Event::Passage { process, since, goes_on, text } => {
-                self.passage.push((since, text.to_vec()));
+            Event::Passage { process, thread, since, goes_on, text } => {
+                self.passage.push(Piece { at: since, thread, text: text.to_vec() });
                 if !goes_on {
-                    let found = passages::reports_in(&std::mem::take(&mut self.passage));
+                    let found = passages::reports_in(&std::mem::take(&mut self.passage), process);
                     found.into_iter().for_each(|found| self.add_report(process, found));
                 }
             }
+            Event::NeverWoken { process } => self.never_woken.extend([process]),
             Event::ProcessEnded { status: Status::Running, .. } => {}
             Event::Supervised { action: Action::LastSecondBegan(began), .. } => {
                 self.held_second = Some(began)
@@ -178,8 +185,10 @@ impl Reader {
         });
         let report = Report { at, process, program, planned, kind, line, gist, place };
         own.push((report.clone(), lacks_exception));
-        self.latest_reports.truncate(MAX_LATEST_REPORTS - 1);
-        self.latest_reports.push_front(report);
+        if kind.reading != Reading::Outermost {
+            self.latest_reports.truncate(MAX_LATEST_REPORTS - 1);
+            self.latest_reports.push_front(report);
+        }
     }
 
     fn end(&mut self, id: u32, at: Instant, status: Status) {

@@ -35,6 +35,9 @@ pub enum Reading {
     Ending,
     /// The same, but the exception is the rest of the line, or else the next one.
     Exit,
+    /// If it is the first frame of a [`TRACEBACK`], an exception has reached the top of the program. That counts
+    /// as an [`Ending`](Self::Ending) if the main thread wrote it, and is left waiting for the others.
+    Outermost,
 }
 
 /// With these lines Python goes on from one exception of a chain to the next.
@@ -50,7 +53,7 @@ pub const CAUSE: &str = "Caused by: ";
 /// The exceptions by which a thread learns that the system or a peer has failed it.
 pub const SYSTEM_ERRORS: &[&str] = &[
     r"^[\w.$]*(Connect(or|ion(Refused|Reset|Aborted|Closed(OK)?|Dropped|Los[st]|Fail(ed|ure))?)?|Time(out|dOut)|BrokenPipe|EOF|IncompleteRead|RemoteDisconnected)(Error|Exception)?(:|$)",
-    r"^OSError\b|^[\w.]+: (<urlopen error )?\[Errno -?\d+\]",
+    r"^OSError\b|^KeyboardInterrupt$|^[\w.]+: (<urlopen error )?\[Errno -?\d+\]",
     r"^java\.(io\.(Unchecked)?IO|net\.(Socket|UnknownHost|NoRouteToHost|PortUnreachable|Bind))Exception\b",
     r"^java\.(io\.SyncFailed|nio\.(channels\.\w*Close\w*|file\.FileSystem))Exception\b",
     r"\{error, ?(closed|timeout|nxdomain|econn\w+|e(host|net)unreach|etimedout|epipe|enospc|eio)\}",
@@ -175,6 +178,12 @@ pub const REPORTS: &[ReportKind] = &[
         (24, Reading::Ending),
     ),
     kind(
+        ("end of the main thread", "Python"),
+        r#"\bFile ".*", line \d+, in (<module>|_run_module_as_main)$"#,
+        &[", in <module>", "_run_module_as_main"],
+        (1, Reading::Outermost),
+    ),
+    kind(
         ("end of a process", "Erlang"),
         r"\bError in process <.* with exit value: ?|^( +|escript: )exception error: ",
         &["with exit value:", "exception error: "],
@@ -189,7 +198,7 @@ pub fn cues<'a>(quotes: impl IntoIterator<Item = &'a str>) -> Vec<Cue<'a>> {
             text,
             begins: true,
             takes: kind.takes,
-            is_shared: kind.reading == Reading::Ending,
+            is_shared: matches!(kind.reading, Reading::Ending | Reading::Outermost),
         })
     });
     // A link has a heading and an exception to come. Go's stack begins with some frames of its runtime.
@@ -201,6 +210,7 @@ pub fn cues<'a>(quotes: impl IntoIterator<Item = &'a str>) -> Vec<Cue<'a>> {
     let words = words.map(|text| Cue { text, begins: false, takes: 0, is_shared: false });
     let mut cues = Vec::from_iter(words.filter(Cue::is_quotation));
     cues.extend(beginnings.chain(sequels));
+    cues.push(Cue { text: TRACEBACK, begins: true, takes: 0, is_shared: true });
     cues.sort_by_key(|cue| cue.text);
     cues.dedup();
     cues

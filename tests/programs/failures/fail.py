@@ -52,12 +52,26 @@ def chatter():
         time.sleep(0.00002)
 
 
+def ticks():
+    for _ in range(300):
+        logging.getLogger("app").warning("tick")
+
+
+def lookalikes():
+    for _ in range(150):
+        sys.stderr.write("Status: up\nTimeoutError: trying again\n")
+
+
 def bare_assertion():
     assert False
 
 
 def group():
     raise ExceptionGroup("several", [OSError(), IndexError("no reply")])
+
+
+def print_in_pieces():
+    sys.excepthook(*sys.exc_info())
 
 
 def as_json(work):
@@ -69,6 +83,12 @@ def as_json(work):
     "threads-refused": lambda: in_threads(*[connect] * 8),
     "threads-mixed": lambda: in_threads(*[connect] * 4, lambda: then(connect, stale), *[connect] * 4),
     "threads-busy": lambda: in_threads(chatter, *[lambda: then(lookup, connect)] * 2),
+    "ticks-refused": lambda: in_threads(ticks, connect),
+    "ticks-link": lambda: in_threads(ticks, lambda: then(lambda: then(lookup, connect), print_in_pieces)),
+    "ticks-stale": lambda: in_threads(ticks, stale),
+    "ticks-lookup": lambda: in_threads(ticks, lambda: then(lookup, print_in_pieces)),
+    "lookalikes-refused": lambda: in_threads(lookalikes, connect),
+    "lookalikes-stale": lambda: in_threads(lookalikes, stale),
     "thread-then-handled": lambda: [in_threads(connect), time.sleep(1), logged(stale)],
     "thread-chain": lambda: in_threads(lambda: then(connect, stale)),
     "thread-link": lambda: in_threads(lambda: then(lookup, connect)),

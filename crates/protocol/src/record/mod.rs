@@ -301,11 +301,18 @@ pub enum Event<'a> {
     /// neighbours. A process's later ones are left out if they differ only in their numbers.
     Passage {
         process: u32,
+        /// Who wrote this piece, which may be a part of a line. Old formats have 0.
+        #[serde(default)]
+        thread: u32,
         since: Instant,
-        /// The next record has more of it, from a cue that was written later.
+        /// The next record has more of it, from another thread or from a cue that was written later.
         goes_on: bool,
         #[serde(serialize_with = "in_bulk")]
         text: &'a [u8],
+    },
+    /// A process with a passage is over, and its main thread was never woken from a futex with no timeout.
+    NeverWoken {
+        process: u32,
     },
     /// Comes before an end, and has lines that a process of that service wrote `since` then, in its last second.
     /// They went to a file, to syslog, or to a standard error that is no output.

@@ -134,6 +134,9 @@ impl Line<'_> {
                 let quoted = text[..text.len().min(QUOTED_BYTES)].escape_ascii();
                 write!(f, "[{process}] --- it may have reported \"{quoted}\" ---")
             }
+            Event::NeverWoken { process } => {
+                write!(f, "[{process}] --- its main thread has waited for another in vain ---")
+            }
             Event::Said { process, bytes, .. } => {
                 let quoted = bytes[..bytes.len().min(QUOTED_BYTES)].escape_ascii();
                 write!(f, "[{process}] --- it has just written \"{quoted}\" ---")

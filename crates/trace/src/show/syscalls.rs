@@ -163,6 +163,7 @@ pub(super) fn is_wanted(filter: &Filter, signatures: Signatures, record: &Record
             | Event::HistoryRead { .. }
             | Event::StrayHistory { .. }
             | Event::Passage { .. }
+            | Event::NeverWoken { .. }
             | Event::Said { .. }
             | Event::LogUnopened { .. }
             | Event::ExitSite { .. }

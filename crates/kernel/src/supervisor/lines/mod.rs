@@ -36,6 +36,8 @@ pub struct Lines {
     /// Those of the passages that have been recorded.
     fingerprints: BTreeSet<u64>,
     passages_bytes: usize,
+    /// The processes that have had a passage recorded, and still have their main thread.
+    authors: BTreeSet<Pid>,
     /// The processes of which the trace says that they have written a stray line of a history.
     strays: BTreeSet<Pid>,
 }
@@ -104,6 +106,16 @@ pub fn on_abandoned_line(kernel: &mut Kernel, process: Pid) {
 
 pub fn on_thread_end(kernel: &mut Kernel, thread: Tid) {
     tell(kernel, |reader, _| reader.end_thread(thread));
+    if kernel.supervisor.lines.authors.remove(&Pid(thread.0)) {
+        record_vain_wait(kernel, Pid(thread.0));
+    }
+}
+
+/// A runtime whose main thread has failed may wait for the other threads, and so never exit.
+fn record_vain_wait(kernel: &mut Kernel, Pid(process): Pid) {
+    if kernel.tasks.thread_or_zombie(Tid(process)).is_some_and(|main| main.futex.is_unanswered) {
+        kernel.record_event(Event::NeverWoken { process });
+    }
 }
 
 /// The caller's process is ending. The verdict may ask what its service has just said, unless this is only
@@ -125,6 +137,9 @@ pub fn on_last_line(kernel: &mut Kernel, status: Status) {
 /// No process will write any more: the power is failing, or the run is over.
 pub fn end_all_lines(kernel: &mut Kernel) {
     tell(kernel, |reader, watches| reader.end_processes(watches, Instant::NEVER, |_| true));
+    for process in core::mem::take(&mut kernel.supervisor.lines.authors) {
+        record_vain_wait(kernel, process);
+    }
 }
 
 fn record_last_words(kernel: &mut Kernel, place: u32, began: Instant) {
@@ -196,5 +211,6 @@ fn record_passage(kernel: &mut Kernel, passage: &Passage, source: Source) {
     if matches!(source, Source::Untraced(..)) {
         lines.passages_bytes += passage.text.len().max(MIN_PASSAGE_BYTES);
     }
+    lines.authors.insert(passage.process);
     passage.events().for_each(|event| kernel.record_event(event));
 }

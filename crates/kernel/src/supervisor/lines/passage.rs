@@ -16,6 +16,8 @@ const BYTES_BEFORE_CUE: usize = 256;
 const BYTES_AFTER_CUE: usize = 1024;
 /// Stands for what is left out of such a line, so that no part looks like the start of one.
 const GAP: &[u8] = b"...";
+/// A passage can be carried on after so many lines that are not indented. A relay mixes those of others in.
+const MAX_LINES_BETWEEN: u8 = 24;
 
 /// What the cues of a line ask for.
 #[derive(Clone, Copy)]
@@ -26,13 +28,39 @@ pub struct Role {
     pub is_shared: bool,
 }
 
+/// A line, or a part of a long one.
+pub struct Line<'a> {
+    pub text: &'a [u8],
+    pub role: Option<Role>,
+    pub at: Instant,
+    /// The thread that has finished it.
+    pub writer: Tid,
+    /// If several threads wrote it: where each earlier piece ends, and whose it is.
+    pub pieces: &'a [(usize, Tid)],
+}
+
 pub struct Passage {
     pub process: Pid,
-    /// Where in the text each cue's line begins, and when it was written. The first begins with the text.
-    times: Vec<(usize, Instant)>,
+    /// Where each piece of the text begins, the time of the latest cue, and who wrote it.
+    pieces: Vec<(usize, Instant, Tid)>,
     pub text: Vec<u8>,
+    /// The text beyond this length is kept only if a line that belongs to the passage follows.
+    sure_bytes: usize,
+    lines_between: u8,
     /// How many more lines that are not indented belong to it.
     owed_lines: u8,
+    /// The same for the lines of certain threads, however much others write. With 0 it is any one line.
+    awaited: BTreeMap<Tid, u8>,
+}
+
+impl Line<'_> {
+    pub fn is_mixed(&self) -> bool {
+        !self.pieces.is_empty()
+    }
+
+    fn writers(&self) -> impl Iterator<Item = Tid> {
+        self.pieces.iter().map(|&(_, thread)| thread).chain([self.writer])
+    }
 }
 
 impl Role {
@@ -91,8 +119,8 @@ fn likeness(word: &[u8], quote: &[u8]) -> Option<u8> {
 }
 
 impl Passage {
-    /// Begins with the last indented lines of the stream `before` it.
-    pub fn new(process: Pid, since: Instant, before: &[u8]) -> Self {
+    /// Begins with the last indented lines of the stream `before` its `first` line.
+    pub fn new(process: Pid, first: &Line<'_>, before: &[u8]) -> Self {
         let mut start = before.len();
         while let Some(earlier) = before[..start].strip_suffix(b"\n") {
             let near = before.len().saturating_sub(CONTEXT_BYTES)..earlier.len();
@@ -102,44 +130,113 @@ impl Passage {
             }
             start = line_start;
         }
-        Self { process, times: vec![(0, since)], text: before[start..].to_vec(), owed_lines: 0 }
+        let mut passage = Self {
+            process,
+            pieces: vec![(0, first.at, first.writers().next().unwrap_or(first.writer))],
+            text: before[start..].to_vec(),
+            sure_bytes: 0,
+            lines_between: 0,
+            owed_lines: 0,
+            awaited: BTreeMap::new(),
+        };
+        passage.add(first);
+        passage
     }
 
-    /// Whether the next line of its writer is a part of it.
-    pub fn is_continued_by(&self, line: &[u8], role: Option<Role>) -> bool {
-        match role {
+    /// Whether the next `line` of its author is a part of it.
+    pub fn is_continued_by(&self, line: &Line<'_>) -> bool {
+        let (is_adjacent, is_full) =
+            (self.sure_bytes == self.text.len(), self.text.len() >= FULL_BYTES);
+        match line.role {
             _ if self.text.len() >= 2 * FULL_BYTES => false,
             _ if self.owed_lines > 0 => true,
+            _ if line.writers().any(|thread| self.awaited.contains_key(&thread)) => true,
             Some(Role { carries_on: true, .. }) => true,
-            Some(_) => is_indented(line) && self.text.len() < FULL_BYTES,
-            None => is_indented(line),
+            Some(_) if is_full => false,
+            Some(_) if line.is_mixed() || !self.awaited.is_empty() => true,
+            Some(role) => {
+                is_indented(line.text) && (is_adjacent || role.is_shared && role.takes > 0)
+            }
+            None => is_indented(line.text) && is_adjacent,
         }
     }
 
-    pub fn add(&mut self, line: &[u8], role: Option<Role>, at: Instant) {
-        if role.is_some_and(|role| role.begins)
-            && self.times.last().is_some_and(|(_, latest)| *latest < at)
-        {
-            self.times.push((self.text.len(), at));
+    /// Keeps a `line` that is no part of it, in case it is carried on. Returns false if it can't be.
+    pub fn hold(&mut self, line: &Line<'_>) -> bool {
+        self.lines_between += u8::from(self.awaited.is_empty() && !is_indented(line.text));
+        let may_go_on = line.role.is_none()
+            && self.lines_between <= MAX_LINES_BETWEEN
+            && self.text.len() < 2 * FULL_BYTES;
+        if may_go_on {
+            self.append(line);
         }
-        if !is_indented(line) {
-            self.owed_lines = self.owed_lines.saturating_sub(1);
-        } else if role.is_none() && self.text.len() >= FULL_BYTES {
+        may_go_on
+    }
+
+    pub fn add(&mut self, line: &Line<'_>) {
+        let counts = !is_indented(line.text);
+        self.await_writers(line, counts);
+        if !counts && line.role.is_none() && !line.is_mixed() && self.text.len() >= FULL_BYTES {
             return;
         }
-        self.owed_lines = match role {
+        self.owed_lines = self.owed_lines.saturating_sub(counts.into());
+        self.owed_lines = match line.role {
             Some(Role { is_shared: true, takes, .. }) => self.owed_lines.saturating_add(takes),
-            _ => self.owed_lines.max(role.map_or(0, |role| role.takes)),
+            role => self.owed_lines.max(role.map_or(0, |role| role.takes)),
         };
-        self.text.extend(line.iter().chain(b"\n"));
+        self.append(line);
+        (self.sure_bytes, self.lines_between) = (self.text.len(), 0);
     }
 
-    /// Its records, which give each cue its own time.
+    /// A thread owes the lines that its cue takes, and the rest of one that another has cut short.
+    fn await_writers(&mut self, line: &Line<'_>, counts: bool) {
+        if !line.is_mixed()
+            && let Some(owed) = self.awaited.remove(&line.writer)
+            && owed > counts.into()
+        {
+            self.awaited.insert(line.writer, owed - u8::from(counts));
+        }
+        if let Some(role) = line.role.filter(|role| role.is_shared || line.is_mixed()) {
+            for thread in line.writers() {
+                let owed = self.awaited.entry(thread).or_default();
+                *owed = role.takes.max(*owed);
+            }
+        }
+        for &(_, thread) in line.pieces {
+            self.awaited.entry(thread).and_modify(|owed| *owed = owed.saturating_add(1));
+        }
+    }
+
+    fn append(&mut self, line: &Line<'_>) {
+        let begins = line.role.is_some_and(|role| role.begins);
+        let starts = [0].into_iter().chain(line.pieces.iter().map(|&(end, _)| end));
+        for (start, thread) in starts.zip(line.writers()) {
+            let &(_, since, latest) = self.pieces.last().expect("a passage begins with a piece");
+            let at = if begins { line.at.max(since) } else { since };
+            if (at, thread) != (since, latest) {
+                self.pieces.push((self.text.len() + start, at, thread));
+            }
+        }
+        self.text.extend(line.text.iter().chain(b"\n"));
+    }
+
+    pub fn on_thread_end(&mut self, thread: Tid) {
+        self.awaited.remove(&thread);
+    }
+
+    /// The passage without the lines that it has held in vain.
+    pub fn finished(mut self) -> Self {
+        self.text.truncate(self.sure_bytes);
+        self.pieces.retain(|(start, ..)| *start < self.sure_bytes);
+        self
+    }
+
+    /// Its records, which give each cue its own time, and each piece its writer.
     pub fn events(&self) -> impl Iterator<Item = Event<'_>> {
-        self.times.iter().enumerate().map(|(place, &(start, since))| {
-            let end = self.times.get(place + 1).map(|(next, _)| *next);
+        self.pieces.iter().enumerate().map(|(place, &(start, since, Tid(thread)))| {
+            let end = self.pieces.get(place + 1).map(|(next, ..)| *next);
             let text = &self.text[start..end.unwrap_or(self.text.len())];
-            Event::Passage { process: self.process.0, since, goes_on: end.is_some(), text }
+            Event::Passage { process: self.process.0, thread, since, goes_on: end.is_some(), text }
         })
     }
 
@@ -161,6 +258,9 @@ impl Passage {
                 }
             }
         }
+        // The verdict asks whether the main thread, or several threads, wrote it.
+        let turns = self.pieces.chunk_by(|(.., first), (.., second)| first == second);
+        shape.extend(turns.map(|turn| u8::from(turn[0].2 == Tid(self.process.0))));
         xxh3_64_with_seed(&shape, self.process.0.into())
     }
 }

@@ -8,7 +8,7 @@ use tidelock_protocol::world::Cue;
 use tidelock_protocol::world::lifecycle::{LAST_WORDS_SPAN, LineWatch, Meaning};
 
 use super::cutter::{Cutter, first_newline, last_line_start};
-use super::passage::{Passage, Role, for_each_part};
+use super::passage::{Line, Passage, Role, for_each_part};
 use super::sieve::{Hit, Sieve};
 use crate::hooks::Destination;
 use crate::prelude::*;
@@ -72,6 +72,8 @@ struct Flow {
     is_ended: bool,
     /// How much of the unfinished line was there when another process went on with it.
     seam: usize,
+    /// The same for each time that another thread of one process did, and who had written until then.
+    pieces: Vec<(usize, Tid)>,
 }
 
 struct Matcher {
@@ -97,6 +99,8 @@ struct Lines<'a> {
     range: Range<usize>,
     /// The [seam](Flow::seam) of the first.
     seam: usize,
+    /// Its [pieces](Flow::pieces).
+    pieces: &'a [(usize, Tid)],
     source: Source,
     writer: Writer,
     watches: &'a [LineWatch],
@@ -185,10 +189,17 @@ impl Reader {
             latest: writer,
             is_ended: false,
             seam: 0,
+            pieces: Vec::new(),
         };
         let flow = self.streams.entry(source).or_insert_with(fresh);
+        let begun_bytes = flow.cutter.unfinished().1.len();
         if flow.latest.process != writer.process {
-            flow.seam = flow.cutter.unfinished().1.len();
+            flow.seam = begun_bytes;
+            flow.pieces.clear();
+        } else if flow.latest.thread != writer.thread
+            && flow.pieces.last().map_or(0, |&(end, _)| end) < begun_bytes
+        {
+            flow.pieces.push((begun_bytes, flow.latest.thread));
         }
         (flow.latest, flow.is_ended) = (writer, false);
         flow.cutter.add(
@@ -196,7 +207,8 @@ impl Reader {
             source.has_last_words().then_some((writer.at, writer.second_began)),
             |text, range| {
                 let seam = core::mem::take(&mut flow.seam);
-                self.matcher.read(&Lines { text, range, seam, source, writer, watches });
+                let pieces = &core::mem::take(&mut flow.pieces);
+                self.matcher.read(&Lines { text, range, seam, pieces, source, writer, watches });
             },
         );
     }
@@ -220,7 +232,9 @@ impl Reader {
     }
 
     pub fn end_thread(&mut self, thread: Tid) {
-        self.matcher.end_passages(|author, _, _| author == Author::Thread(thread));
+        let ended = [Author::Thread(thread), Author::Process(Pid(thread.0))];
+        self.matcher.passages.values_mut().for_each(|passage| passage.on_thread_end(thread));
+        self.matcher.end_passages(|author, _, _| ended.contains(&author));
     }
 
     /// The processes that are `over` write no more. What they have written `since` that time is kept.
@@ -277,6 +291,7 @@ impl Matcher {
                 text,
                 range,
                 seam: flow.seam,
+                pieces: &flow.pieces,
                 source,
                 writer: flow.latest,
                 watches,
@@ -286,7 +301,9 @@ impl Matcher {
 
     fn end_passages(&mut self, is_over: impl Fn(Author, Source, &Passage) -> bool) {
         let over = self.passages.extract_if(.., |key, passage| is_over(key.0, key.1, passage));
-        self.findings.extend(over.map(|((_, source), passage)| Finding::Passage(passage, source)));
+        self.findings.extend(
+            over.map(|((_, source), passage)| Finding::Passage(passage.finished(), source)),
+        );
     }
 
     /// Skips to the lines that have a needle, unless a watch or a passage wants them all.
@@ -352,35 +369,49 @@ impl Matcher {
         if !source.may_have_reports() || source.is_file() && line.contains(&0) {
             return;
         }
+        let own = lines.pieces.iter().filter(|(end, _)| place.start < *end && *end <= place.end);
+        let pieces = Vec::from_iter(own.map(|&(end, thread)| (end - place.start, thread)));
+        let is_mixed = pieces.iter().any(|&(_, thread)| thread != writer.thread);
+        let begins_piece = |at| at == 0 || pieces.iter().any(|&(end, _)| end == at);
         let cues = hits.iter().filter_map(|hit| match hit.meaning {
-            Needle::Report(role) if role.begins || hit.at == place.start => {
+            Needle::Report(role) if role.begins || begins_piece(hit.at - place.start) => {
                 Some((hit.at - place.start, role))
             }
             _ => None,
         });
         let cues = Vec::from_iter(cues);
         for_each_part(line, &cues, |part, role| {
-            let is_shared = role.is_some_and(|role| role.is_shared);
-            while let Some(key @ (author, _)) = self.open_passage(lines)
-                && let Entry::Occupied(mut open) = self.passages.entry(key)
-            {
-                let may_hold = !is_shared || matches!(author, Author::Process(_));
-                if may_hold && open.get().is_continued_by(part, role) {
-                    return open.get_mut().add(part, role, writer.at);
-                }
-                self.findings.push(Finding::Passage(open.remove(), source));
-            }
-            if role.is_some_and(|role| role.begins) {
-                let mut passage = Passage::new(writer.process, writer.at, before);
-                passage.add(part, role, writer.at);
-                let author = if is_shared {
-                    Author::Process(writer.process)
-                } else {
-                    Author::Thread(writer.thread)
-                };
-                self.passages.insert((author, source), passage);
-            }
+            let pieces = if is_mixed && part.len() == line.len() { &pieces[..] } else { &[] };
+            let line = Line { text: part, role, at: writer.at, writer: writer.thread, pieces };
+            self.place(lines, &line, before);
         });
+    }
+
+    /// A line that several threads wrote goes to a passage that they share, so that each can finish its own.
+    fn place(&mut self, lines: &Lines<'_>, line: &Line<'_>, before: &[u8]) {
+        let &Lines { source, writer, .. } = lines;
+        let shared = (Author::Process(writer.process), source);
+        let has_shared = self.passages.contains_key(&shared);
+        let is_shared = match line.role {
+            Some(role) if role.begins => role.is_shared || line.is_mixed(),
+            Some(_) => false,
+            None => has_shared && line.is_mixed(),
+        };
+        while let Some(key) = self.open_passage(lines)
+            && let Entry::Occupied(mut open) = self.passages.entry(key)
+        {
+            if (key == shared || !is_shared) && open.get().is_continued_by(line) {
+                return open.get_mut().add(line);
+            }
+            if (key == shared || !has_shared) && open.get_mut().hold(line) {
+                return;
+            }
+            self.findings.push(Finding::Passage(open.remove().finished(), source));
+        }
+        if line.role.is_some_and(|role| role.begins) {
+            let key = if is_shared { shared } else { (Author::Thread(writer.thread), source) };
+            self.passages.insert(key, Passage::new(writer.process, line, before));
+        }
     }
 
     /// The one that the next of these `lines` may belong to. A thread finishes its own first.

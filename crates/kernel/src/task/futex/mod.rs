@@ -108,6 +108,8 @@ pub struct Waiting {
     result: Option<u8>,
     /// Until when it sleeps, unless it waits for a lock and so has an owner to look at.
     sleep: Option<(Deadline, Interruption)>,
+    /// Nobody has woken it from its latest wait with no timeout, though a signal may have ended that.
+    pub is_unanswered: bool,
 }
 
 /// Waits on all of `words`, if each has its value. Returns the index of the one that was woken.
@@ -118,7 +120,11 @@ pub fn wait(
     deadline: Deadline,
     interruption: Interruption,
 ) -> SyscallResult {
-    words.iter().try_for_each(|(word, value)| word.expect(&kernel.user, *value))?;
+    let unchanged = words.iter().try_for_each(|(word, value)| word.expect(&kernel.user, *value));
+    if deadline == Deadline::NEVER {
+        kernel.thread().futex.is_unanswered = unchanged.is_ok();
+    }
+    unchanged?;
     for (index, (word, _)) in (0..).zip(words) {
         enqueue(kernel, kernel.tid(), word.key, WaitKind::Wake { bits, index });
     }
@@ -216,6 +222,8 @@ pub fn dequeue(kernel: &mut Kernel, tid: Tid) -> &mut Waiting {
 }
 
 fn grant(kernel: &mut Kernel, tid: Tid, result: u8) {
+    let waiting = &mut kernel.thread_of(tid).futex;
+    waiting.is_unanswered &= waiting.sleep.is_none_or(|(deadline, _)| deadline != Deadline::NEVER);
     dequeue(kernel, tid).result = Some(result);
     kernel.wake(tid);
 }

@@ -57,6 +57,25 @@ A table of bytes would halve the loop, but takes 32 KiB for each host that print
 - **Phrases alone.** "Exception in callback" is also in `asyncio`'s source, so copying that was a report. Those rows now ask for the line that follows.
 - **A flood** of 250,000 different reports took 290 s, since each was sought among all last words, and made a manifest of 81 MB. It takes about a second, and lists 16 of a kind.
 
+## Threads
+
+Unbuffered, Python writes an exception's line in four pieces, and other threads' text lands between them. Buffered, one thread may write another's line. A host can't tell which it has before it.
+
+| option | |
+|---|---|
+| cut lines for each thread, in the host | loses a report in a buffer that two threads flush in turn |
+| the same, but only after short writes | a guess, and an explicit flush defeats it |
+| record both cuttings, and count both | keeps every false blame, and counts exceptions twice |
+| record who wrote each piece, and let the verdict choose (chosen) | the sieve still makes one pass. The verdict has the patterns, so it can refuse a reading that loses a match |
+
+None of the first three was built. Giving a `KeyError` 24 more lines, for a relay's sake, would have made each repeat of it a different passage. So those lines are only held, and dropped unless a link follows.
+
+**The main thread.** Take `raise ValueError` as a program's last statement, and the same inside `try`, with `traceback.print_exc()`. Both write the same bytes from the same thread, and then wait on the same futex for the other threads.
+They differ in an exit status that never leaves the interpreter. So both fail (`tests/limits/handled-at-top-blamed`). To blame every traceback that begins at `<module>` would be simpler, but would hit each client that logs and retries in a loop at its top level.
+The host therefore adds one fact, in Linux's terms: the main thread was never woken from its last futex with no timeout.
+
+**A relay** writes all pieces as one thread. `ConnectionRefusedErrorWARNING:root:tick` in its copy could be the name of any class, so that fails too (`tests/limits/relayed-pieces-blamed`).
+
 ## Readiness and histories
 
 Masked runs and the following of who may have kept an old line are gone. A host notes the files that have got a service's sign, and in which start. Once one is read or mapped, a later start
@@ -69,5 +88,4 @@ second copy, since `client | tee file` is how people keep a history. A line that
 ## What it doesn't do
 
 - A check with no literal text of two bytes has no cue, and with `stop_at_first_failure` each such check is stepped over each line. A hundred of those cost 26 times one.
-- A `ValueError` that ends Python's main thread while another runs on prints what a handled one prints, and passes.
-- A relay's copy of a chain is judged by itself. If another thread's line comes between a `KeyError` and the line that makes it a link, it is blamed.
+- In a relay's copy a link takes the latest exception, whichever thread's that was. The original on descriptor 2 is judged too, but one on a piped stdout is not.

@@ -1,11 +1,14 @@
 # An exception that is no report is blamed among other threads' text
 
-**Open.** `tests/known_bugs/verdicts/refused-thread-blamed` and `relayed-link-blamed`.
-
 **How it showed.** A Python thread that ended of a refused connection failed 3 seeds of 8 while another logged. A `KeyError` that is an earlier link of a chain fails the run in a relay's copy, if another thread's line follows it there.
 
 **Cause.** Unbuffered, Python writes an exception's line in four pieces, and other text lands between them. A relay writes all lines as one thread, so a foreign line ends the passage before the chain goes on.
 
-**What was considered.** To cut lines for each thread would lose reports in a buffer that threads share and flush in turn. To read both cuttings would count exceptions twice, and so could hide a real one. A false blame is the lesser harm.
+**Fix.** A passage says which thread wrote each piece, and the verdict [chooses one reading](../reports.md#threads). A passage that seems over holds the next 24 lines, and keeps them if the chain goes on.
+A relay's copy of lines that were already cut up has no threads, and still fails: `tests/limits/relayed-pieces-blamed`.
+
+**Test.** `a_traceback_is_judged_alike_however_another_thread_cuts_up_its_lines` and `a_link_belongs_to_its_own_chain_whatever_comes_between`.
+
+**Cost.** The frames of each different traceback are recorded, handled or not.
 
 **Found by** an independent tester of the contract, and by review.

@@ -13,5 +13,5 @@ the outermost frame: one that begins further in was caught.
 
 **Found by** the review that began this round of fixes.
 
-**Open again.** An exception group gives no reason once more, if the table of reports lacks its exception: `tests/known_bugs/verdicts/task-group-has-no-reason`.
-The first reproduction showed it after the reports were rebuilt. Its other three cases still hold. No fix has been tried.
+**It came back** for exception groups when the reports were rebuilt, since all their lines are indented, as frames are. A group is now named by its first member that is no error of the system,
+whether it ends a process, a thread or a task. The test is `a_group_of_exceptions_has_its_member_in_the_signature_whatever_it_ends`.

@@ -35,6 +35,8 @@ pub struct Line<'a> {
     pub at: Instant,
     /// The thread that has finished it.
     pub writer: Tid,
+    /// No earlier line came in the same write, so other threads may get in before the next.
+    pub is_alone: bool,
     /// If several threads wrote it: where each earlier piece ends, and whose it is.
     pub pieces: &'a [(usize, Tid)],
 }
@@ -49,7 +51,8 @@ pub struct Passage {
     lines_between: u8,
     /// How many more lines that are not indented belong to it.
     owed_lines: u8,
-    /// The same for the lines of certain threads, however much others write. With 0 it is any one line.
+    /// The same for the lines of certain threads, however much others write. With 0, that thread's next line
+    /// that isn't blank may belong to it.
     awaited: BTreeMap<Tid, u8>,
 }
 
@@ -147,13 +150,16 @@ impl Passage {
     pub fn is_continued_by(&self, line: &Line<'_>) -> bool {
         let (is_adjacent, is_full) =
             (self.sure_bytes == self.text.len(), self.text.len() >= FULL_BYTES);
+        let owes =
+            |thread| self.awaited.get(&thread).is_some_and(|&owed| owed > 0 || line.is_mixed());
+        let awaits_others = self.awaited.keys().any(|&thread| thread != line.writer);
         match line.role {
             _ if self.text.len() >= 2 * FULL_BYTES => false,
             _ if self.owed_lines > 0 => true,
-            _ if line.writers().any(|thread| self.awaited.contains_key(&thread)) => true,
+            _ if line.writers().any(owes) => true,
             Some(Role { carries_on: true, .. }) => true,
             Some(_) if is_full => false,
-            Some(_) if line.is_mixed() || !self.awaited.is_empty() => true,
+            Some(_) if line.is_mixed() || awaits_others => true,
             Some(role) => {
                 is_indented(line.text) && (is_adjacent || role.is_shared && role.takes > 0)
             }
@@ -163,10 +169,12 @@ impl Passage {
 
     /// Keeps a `line` that is no part of it, in case it is carried on. Returns false if it can't be.
     pub fn hold(&mut self, line: &Line<'_>) -> bool {
+        if line.role.is_some() {
+            return false;
+        }
+        self.await_writers(line);
         self.lines_between += u8::from(self.awaited.is_empty() && !is_indented(line.text));
-        let may_go_on = line.role.is_none()
-            && self.lines_between <= MAX_LINES_BETWEEN
-            && self.text.len() < 2 * FULL_BYTES;
+        let may_go_on = self.lines_between <= MAX_LINES_BETWEEN && self.text.len() < 2 * FULL_BYTES;
         if may_go_on {
             self.append(line);
         }
@@ -175,7 +183,7 @@ impl Passage {
 
     pub fn add(&mut self, line: &Line<'_>) {
         let counts = !is_indented(line.text);
-        self.await_writers(line, counts);
+        self.await_writers(line);
         if !counts && line.role.is_none() && !line.is_mixed() && self.text.len() >= FULL_BYTES {
             return;
         }
@@ -189,14 +197,16 @@ impl Passage {
     }
 
     /// A thread owes the lines that its cue takes, and the rest of one that another has cut short.
-    fn await_writers(&mut self, line: &Line<'_>, counts: bool) {
+    fn await_writers(&mut self, line: &Line<'_>) {
+        let counts = !is_indented(line.text);
         if !line.is_mixed()
+            && !line.text.trim_ascii().is_empty()
             && let Some(owed) = self.awaited.remove(&line.writer)
             && owed > counts.into()
         {
             self.awaited.insert(line.writer, owed - u8::from(counts));
         }
-        if let Some(role) = line.role.filter(|role| role.is_shared || line.is_mixed()) {
+        if let Some(role) = line.role.filter(|role| role.is_shared || line.is_alone) {
             for thread in line.writers() {
                 let owed = self.awaited.entry(thread).or_default();
                 *owed = role.takes.max(*owed);

@@ -382,7 +382,14 @@ impl Matcher {
         let cues = Vec::from_iter(cues);
         for_each_part(line, &cues, |part, role| {
             let pieces = if is_mixed && part.len() == line.len() { &pieces[..] } else { &[] };
-            let line = Line { text: part, role, at: writer.at, writer: writer.thread, pieces };
+            let line = Line {
+                text: part,
+                role,
+                at: writer.at,
+                writer: writer.thread,
+                is_alone: place.start == 0,
+                pieces,
+            };
             self.place(lines, &line, before);
         });
     }

@@ -70,6 +70,9 @@ Unbuffered, Python writes an exception's line in four pieces, and other threads'
 
 None of the first three was built. Giving a `KeyError` 24 more lines, for a relay's sake, would have made each repeat of it a different passage. So those lines are only held, and dropped unless a link follows.
 
+We guessed that a thread would seldom write another's line. Beside a busy logger it did so in seven of eight seeds, headings included, with up to 104 lines between two frames.
+So among several threads a passage takes all lines for 100 ms after a heading. A logged line that looks like an exception can then come from the failing thread itself, and is blamed.
+
 **The main thread.** Take `raise ValueError` as a program's last statement, and the same inside `try`, with `traceback.print_exc()`. Both write the same bytes from the same thread, and then wait on the same futex for the other threads.
 They differ in an exit status that never leaves the interpreter. So both fail (`tests/limits/handled-at-top-blamed`). To blame every traceback that begins at `<module>` would be simpler, but would hit each client that logs and retries in a loop at its top level.
 The host therefore adds one fact, in Linux's terms: the main thread was never woken from its last futex with no timeout.

@@ -64,13 +64,14 @@ fn unescaped(text: &[u8]) -> String {
 /// parts of them. So their lines are read together if a traceback would else be torn, and as the stream has
 /// them if a match would else be lost.
 pub fn reports_in(pieces: &[Piece], main_thread: u32) -> Vec<Found> {
-    let as_written = read(lines_of(pieces, |_| 0).iter(), main_thread);
     let threads = BTreeSet::from_iter(pieces.iter().map(|piece| piece.thread));
+    let writers = Writers { main_thread, are_several: threads.len() > 1 };
+    let as_written = read(lines_of(pieces, |_| 0).iter(), writers);
     if threads.len() == 1 {
         return as_written.reports;
     }
     let lines = lines_of(pieces, |piece| piece.thread);
-    let of_thread = |&thread| read(lines.iter().filter(|line| line.thread == thread), main_thread);
+    let of_thread = |&thread| read(lines.iter().filter(|line| line.thread == thread), writers);
     let loses_nothing = |readings: &[Findings]| {
         let count =
             |findings: &Findings, row| findings.rows.iter().filter(|&own| own == row).count();
@@ -80,7 +81,7 @@ pub fn reports_in(pieces: &[Piece], main_thread: u32) -> Vec<Found> {
     };
     let mut readings = Vec::from_iter(threads.iter().map(of_thread));
     if readings.iter().any(|findings| findings.is_torn) || !loses_nothing(&readings) {
-        readings = vec![read(lines.iter(), main_thread)];
+        readings = vec![read(lines.iter(), writers)];
     }
     if !loses_nothing(&readings) {
         return as_written.reports;
@@ -104,7 +105,27 @@ fn lines_of(pieces: &[Piece], owner: impl Fn(&Piece) -> u32) -> Vec<Piece> {
     }
     begun.values_mut().for_each(|line| line.text.push(b'\n'));
     lines.extend(begun.into_values());
+    without_chatter(lines)
+}
+
+/// A word in lower case is taken for an exception after a frame. It is none if another line is the same, and follows no frame.
+fn without_chatter(mut lines: Vec<Piece>) -> Vec<Piece> {
+    let chatter = lines.windows(2).filter(|pair| {
+        let word = pair[1].text.trim_ascii_end();
+        !pair[0].text.starts_with(b" ")
+            && !word.is_empty()
+            && word.iter().all(u8::is_ascii_lowercase)
+    });
+    let chatter = BTreeSet::from_iter(chatter.map(|pair| pair[1].text.clone()));
+    lines.dedup_by(|line, earlier| earlier.text.starts_with(b" ") && chatter.contains(&line.text));
     lines
+}
+
+/// The threads that wrote a passage.
+#[derive(Clone, Copy)]
+struct Writers {
+    main_thread: u32,
+    are_several: bool,
 }
 
 /// What some lines of a passage say if they are read by themselves.
@@ -115,13 +136,13 @@ struct Findings {
     is_torn: bool,
 }
 
-fn read<'a>(written: impl Iterator<Item = &'a Piece>, main_thread: u32) -> Findings {
+fn read<'a>(written: impl Iterator<Item = &'a Piece>, writers: Writers) -> Findings {
     let (mut text, mut times, mut has_main_thread) = (String::new(), Vec::new(), false);
     for line in written {
         let lines = unescaped(&line.text);
         times.extend(lines.matches('\n').map(|_| line.at));
         text += &lines;
-        has_main_thread |= line.thread == main_thread;
+        has_main_thread |= line.thread == writers.main_thread;
     }
     let (lines, mut start) = (Vec::from_iter(text.split('\n').take(times.len())), 0);
     let mut matches = Vec::new();
@@ -132,11 +153,15 @@ fn read<'a>(written: impl Iterator<Item = &'a Piece>, main_thread: u32) -> Findi
     }
     let passage =
         Passage { lines: &lines, times: &times, matches: &matches, links: links_in(&lines) };
-    let mut reports = passage.endings();
+    let mut reports = passage.endings(writers.are_several);
     reports.retain(|found| has_main_thread || found.kind.reading != Reading::Outermost);
     reports.extend((0..lines.len()).filter_map(|number| passage.report_at(number)));
     reports.sort_by_key(|found| found.at);
-    let rows = matches.iter().flatten().map(|(kind, ..)| *kind).collect();
+    let row_at = |number: usize| {
+        let (kind, ..) = matches[number]?;
+        (kind.reading != Reading::Outermost || passage.is_top_frame(number)).then_some(kind)
+    };
+    let rows = (0..lines.len()).filter_map(row_at).collect();
     Findings { reports, rows, is_torn: passage.is_torn() }
 }
 
@@ -257,7 +282,8 @@ impl Passage<'_> {
             steps.extend(facts.into_iter().filter_map(|(holds, step)| holds.then_some(step)));
         }
         steps.push(Step::Edge);
-        let has_heading = steps.contains(&Step::Heading);
+        let has_heading = steps.contains(&Step::Heading)
+            || (0..self.lines.len()).any(|number| self.is_top_frame(number));
         steps.windows(2).any(|pair| match (pair[0], pair[1]) {
             (Step::Heading | Step::Link, next) => !matches!(next, Step::Frames | Step::Exception),
             (earlier, Step::Link) => earlier != Step::Exception,
@@ -279,9 +305,17 @@ impl Passage<'_> {
         }
     }
 
-    fn is_first_frame(&self, number: usize) -> bool {
+    fn is_likely_exception(&self, number: usize) -> bool {
+        let name = self.lines[number].split(':').next().unwrap_or_default();
+        name.ends_with("Error") || self.lines[..number].last().is_some_and(|line| is_indented(line))
+    }
+
+    fn is_top_frame(&self, number: usize) -> bool {
         let earlier = self.lines[..number].iter().rev();
-        earlier.take_while(|line| !line.contains("File \"")).any(|line| line.ends_with(TRACEBACK))
+        self.matches[number].is_some_and(|(kind, ..)| kind.reading == Reading::Outermost)
+            && earlier
+                .take_while(|line| !line.contains("File \""))
+                .any(|line| line.ends_with(TRACEBACK))
     }
 
     /// What the line of this `number` says by itself, if it matches.
@@ -318,24 +352,27 @@ impl Passage<'_> {
 
     /// The reports of threads and tasks that have ended. Several may write at once, so which exception is
     /// whose can't be told. Each counts that comes before all have named one, and all tracebacks have ended.
-    fn endings(&self) -> Vec<Found> {
+    /// If it `may_be_mixed`, what seems to end a traceback may be another's line, so a likely rival counts too.
+    fn endings(&self, may_be_mixed: bool) -> Vec<Found> {
         let (mut reports, mut waiting, mut latest) = (Vec::new(), VecDeque::new(), None);
-        let (mut open_tracebacks, mut outermost) = (0_usize, None);
+        let (mut open_tracebacks, mut outermost, mut excused) = (0_usize, None, None);
         let reasons = reasons_of_groups(self.lines);
         for (number, line) in self.lines.iter().enumerate() {
             let (headings, exception) = self.headings_and_exception(number);
             waiting.extend(std::iter::repeat_n(number, headings));
             let reading = self.matches[number].map(|(kind, ..)| kind.reading);
-            if reading == Some(Reading::Outermost) && self.is_first_frame(number) {
+            if self.is_top_frame(number) {
                 outermost = Some(number);
             }
             open_tracebacks += usize::from(line.ends_with(TRACEBACK));
+            excused = excused.filter(|_| open_tracebacks == 0);
             // Such a line is a report by itself, and may have other text before its exception.
             let is_told = !matches!(reading, None | Some(Reading::Ending | Reading::Outermost));
             let Some(exception) = exception.or((is_told && !is_indented(line)).then_some(line))
             else {
                 continue;
             };
+            let ends_traceback = open_tracebacks > 0;
             open_tracebacks = open_tracebacks.saturating_sub(1);
             let top_frame = outermost;
             outermost = outermost.filter(|_| open_tracebacks > 0);
@@ -344,10 +381,12 @@ impl Passage<'_> {
             }
             let heading = waiting.pop_front().or(latest);
             latest = heading.filter(|_| open_tracebacks > 0);
-            if !is_told
-                && !self.is_of_the_system(number, exception)
-                && let Some(mut found) =
-                    heading.or(top_frame).and_then(|heading| self.found_at(heading))
+            let rival = excused.filter(|_| self.is_likely_exception(number));
+            let heading = heading.or(top_frame).or(rival);
+            if self.is_of_the_system(number, exception) {
+                excused = excused.or(heading.filter(|_| may_be_mixed && ends_traceback));
+            } else if !is_told
+                && let Some(mut found) = heading.and_then(|heading| self.found_at(heading))
             {
                 let reason = reasons.get(&number).copied();
                 found.complete_with(reason.map_or(exception, |reason| trimmed(self.lines[reason])));

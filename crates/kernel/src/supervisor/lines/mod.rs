@@ -61,6 +61,7 @@ fn read(kernel: &mut Kernel, source: Source, bytes: &[u8]) -> bool {
     let writer = Writer {
         process: kernel.pid(),
         thread: kernel.tid(),
+        has_siblings: kernel.process().threads.len() > 1,
         service,
         at: kernel.now,
         second_began,

@@ -18,6 +18,9 @@ const BYTES_AFTER_CUE: usize = 1024;
 const GAP: &[u8] = b"...";
 /// A passage can be carried on after so many lines that are not indented. A relay mixes those of others in.
 const MAX_LINES_BETWEEN: u8 = 24;
+/// Threads that share a buffer write each other's lines, so for this long after a cue no count says whose are owed.
+/// A stack is printed within a few turns of the scheduler.
+const CROWDED_SPAN: Span = Span::from_millis(100);
 
 /// What the cues of a line ask for.
 #[derive(Clone, Copy)]
@@ -35,6 +38,7 @@ pub struct Line<'a> {
     pub at: Instant,
     /// The thread that has finished it.
     pub writer: Tid,
+    pub has_siblings: bool,
     /// No earlier line came in the same write, so other threads may get in before the next.
     pub is_alone: bool,
     /// If several threads wrote it: where each earlier piece ends, and whose it is.
@@ -54,6 +58,9 @@ pub struct Passage {
     /// The same for the lines of certain threads, however much others write. With 0, that thread's next line
     /// that isn't blank may belong to it.
     awaited: BTreeMap<Tid, u8>,
+    /// Before these times it takes every line, and holds any number. See [`CROWDED_SPAN`].
+    takes_until: Instant,
+    holds_until: Instant,
 }
 
 impl Line<'_> {
@@ -141,6 +148,8 @@ impl Passage {
             lines_between: 0,
             owed_lines: 0,
             awaited: BTreeMap::new(),
+            takes_until: Instant::ZERO,
+            holds_until: Instant::ZERO,
         };
         passage.add(first);
         passage
@@ -158,7 +167,9 @@ impl Passage {
             _ if self.owed_lines > 0 => true,
             _ if line.writers().any(owes) => true,
             Some(Role { carries_on: true, .. }) => true,
-            Some(_) if is_full => false,
+            Some(role) if is_full && role.is_shared && !is_indented(line.text) => false,
+            _ if line.at < self.takes_until => true,
+            Some(role) if is_full && !role.is_shared => false,
             Some(_) if line.is_mixed() || awaits_others => true,
             Some(role) => {
                 is_indented(line.text) && (is_adjacent || role.is_shared && role.takes > 0)
@@ -173,7 +184,9 @@ impl Passage {
             return false;
         }
         self.await_writers(line);
-        self.lines_between += u8::from(self.awaited.is_empty() && !is_indented(line.text));
+        self.lines_between += u8::from(
+            self.awaited.is_empty() && self.holds_until <= line.at && !is_indented(line.text),
+        );
         let may_go_on = self.lines_between <= MAX_LINES_BETWEEN && self.text.len() < 2 * FULL_BYTES;
         if may_go_on {
             self.append(line);
@@ -192,6 +205,12 @@ impl Passage {
             Some(Role { is_shared: true, takes, .. }) => self.owed_lines.saturating_add(takes),
             role => self.owed_lines.max(role.map_or(0, |role| role.takes)),
         };
+        if let Some(role) = line.role.filter(|role| role.is_shared && line.has_siblings) {
+            self.holds_until = line.at + CROWDED_SPAN;
+            if role.takes > 0 {
+                self.takes_until = self.holds_until;
+            }
+        }
         self.append(line);
         (self.sure_bytes, self.lines_between) = (self.text.len(), 0);
     }

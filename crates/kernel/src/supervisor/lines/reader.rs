@@ -30,6 +30,8 @@ pub enum Source {
 pub struct Writer {
     pub process: Pid,
     pub thread: Tid,
+    /// Its process has other threads.
+    pub has_siblings: bool,
     /// The place of its service in the plan.
     pub service: u32,
     pub at: Instant,
@@ -387,6 +389,7 @@ impl Matcher {
                 role,
                 at: writer.at,
                 writer: writer.thread,
+                has_siblings: writer.has_siblings,
                 is_alone: place.start == 0,
                 pieces,
             };

@@ -20,6 +20,7 @@ const FILE: Source =
 const WRITER: Writer = Writer {
     process: Pid(7),
     thread: Tid(7),
+    has_siblings: false,
     service: 0,
     at: Instant::ZERO,
     second_began: Instant::ZERO,

@@ -1,25 +1,28 @@
 # A neighbour that keeps step with the kernel's tick gives a second digest
 
-**Fixed for up to 64 hosts, and open for more.** [Its script](../../tests/known_bugs/second-digest/periodic-neighbour/run.sh) shows it.
-
 **How it shows.** A job of 1.04 times the limit of `execution: auto` has its host counted. On a core that it shares with a process that is busy for 0.8 ms around each tick, it stayed native in five runs of six.
 A job of 1.8 times the limit, with calls between its parts, parted too. A neighbour that drifts (25 runs) and a loaded machine (90 runs) gave one digest.
 
 **Cause.** The watchdog's ticks are taken for [an upper bound of the work](../automatic-counting.md). With `CONFIG_TICK_CPU_ACCOUNTING`, which is common, `ITIMER_VIRTUAL` charges only the process that has the core at the kernel's tick.
 So a process can run for any time with no tick at all.
 
-**Fix.** Each tick compares the exact CPU clock with the charged one, and counts the ticks that were missed. A timer of 32 ms of real time makes sure that a tick comes, and stops when it finds its process asleep (`shim/src/missed_ticks.rs`).
+**Fix.** Each tick compares the exact CPU clock with the charged one, and counts the ticks that were missed (`shim/src/missed_ticks.rs`). So does each *beat*: a host gets one for every 12 ms of real time in which it may have had the turn (`engine/src/beats.rs`).
+The worker adds up the times of the chains that the host was in, and waits for each chain with a deadline. At the deadline it signals the process that is running. The others see the new count when they go on.
+So no process works unseen for more than 24 ms and the time that Linux takes to wake the worker, however short its turns are.
 
-**Why not for all.** That timer wakes a host once more for each sleep. With it a Driftnet of 650 hosts on one worker took 3.8 s of CPU time in place of 2.5, in one run of each at once on an overloaded machine. So larger worlds go without the timer.
+A pack has one CPU clock, so there the missed ticks of short turns may go to the wrong host. But each packed host is run again alone, with beats of its own.
 
-**Test.** `a_job_is_counted_beside_a_neighbour_that_keeps_step_with_the_tick` in `automatic.rs`.
+The bound needs a worker that gets its core within 23 ms of its guest's CPU time. An engine that is stopped while its guest runs on beside such a neighbour is outside it.
+
+**Tests.** The four in `automatic.rs` that name the neighbour: one host, 65 hosts, a pack, and a job in 200 turns, all under `ulimit -i 0`.
+
+**What failed.** The first fix gave each process a timer of 32 ms of real time. It woke a host once more for each sleep: a Driftnet of 650 hosts took 3.8 s of CPU time in place of 2.5. So it was left out above 64 hosts, and where `ulimit -i` refused it.
 
 **Considered, and not built.**
 
 - *Only reading the exact CPU clock at each tick.* That misses what follows the last tick, which here is the whole job. Timers on that clock also fire only at ticks.
-- *Reading a clock where a stretch ends.* The shim has neither `rdtsc` nor a vDSO, so each call that moves data would cost a real call.
-- *Comparing the exact CPU clock with the ticked one afterwards,* and beginning again metered if 50 ms went unseen. Every process would need that at its exit and at the run's end, and a pack doesn't know whose time it was.
-
-The likely fix for large worlds is one timer for each worker, which signals only the process whose turn it is. Hosts hand the turn on by themselves, so the worker would first have to be told which that is.
+- *Reading a clock where a stretch or a turn ends.* The shim has neither `rdtsc` nor a vDSO, so each would cost a real call.
+- *Only the worker's deadline.* A job whose turns are all shorter never meets it. Deadlines on a fixed grid would be a sample, and no bound.
+- *Comparing the exact CPU clock with the ticked one afterwards,* and beginning again metered if 50 ms went unseen. Every process would need that at its exit and at the run's end.
 
 **Found by:** an independent test of `execution: auto`, which ran one seed beside different neighbours.

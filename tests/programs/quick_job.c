@@ -1,12 +1,13 @@
-// A job with no call, of a little over 2^32 units.
+// A job with no call, of a little over 2^32 units. With an argument it is half as long again, and has short sleeps between its parts.
 #include <pthread.h>
 #include <stdio.h>
 #include <time.h>
 #include <unistd.h>
 void *idle(void *a) { pause(); return 0; }
-int main() {
+void work(unsigned long k) { asm volatile("1: .rept 126\nnop\n.endr\n dec %0\n jnz 1b" : "+r"(k)); }
+int main(int argc, char **argv) {
   pthread_t t; pthread_create(&t, 0, idle, 0);
-  unsigned long k = 35000000;
-  asm volatile("1: .rept 126\nnop\n.endr\n dec %0\n jnz 1b" : "+r"(k));
+  if (argc == 1) work(35000000);
+  else for (int part = 0; part < 200; part++) { work(260000); usleep(1000); }
   struct timespec s; clock_gettime(CLOCK_MONOTONIC, &s); printf("%ld\n", s.tv_nsec);
 }

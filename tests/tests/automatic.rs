@@ -84,19 +84,50 @@ fn so_does_one_in_go() {
     spinner_gives_one_digest("./spin", "20");
 }
 
-/// Linux charges all the ticks to that neighbour.
-#[test]
-fn a_job_is_counted_beside_a_neighbour_that_keeps_step_with_the_tick() {
+/// Linux charges all the ticks to that neighbour. The replays have no room for a timer of their own.
+fn assert_is_counted_beside_a_periodic_neighbour(scenario: &str, options: &str) {
     let bench = Bench::with_program("quick_job");
     bench.compile("programs/periodic_neighbour.c", &[]);
-    bench.run(&alone("./quick_job", ""), "run", "").expect(0).says(COUNTED);
+    bench.run(scenario, "run", "--workers 1").expect(0).says(COUNTED);
     let pinned = on_one_processor(&bench);
     let mut neighbour = pinned().arg("./periodic_neighbour").spawn().unwrap();
-    let replays =
-        [(); 4].map(|()| execute(pinned().arg(binary("tidelock")).args(["replay", "run"])));
+    let replays = [(); 4].map(|()| {
+        let mut replay = pinned();
+        replay.args(["prlimit", "--sigpending=0"]).arg(binary("tidelock"));
+        execute(replay.args(["replay", "run"]).args(options.split_whitespace()))
+    });
     neighbour.kill().unwrap();
     neighbour.wait().unwrap();
     replays.into_iter().for_each(|ended| _ = ended.expect(0).says("identical"));
+}
+
+const JOB_AMONG_MANY: &str = "{ general: { stop_time: 2s }, hosts: {
+    host: { processes: [{ path: ./quick_job }] },
+    idle: { count: 64, processes: [{ path: 'true' }] } } }";
+
+#[test]
+fn a_job_is_counted_beside_a_neighbour_that_keeps_step_with_the_tick() {
+    assert_is_counted_beside_a_periodic_neighbour(&alone("./quick_job", ""), "");
+}
+
+#[test]
+fn a_job_among_many_hosts_is_counted_beside_that_neighbour() {
+    assert_is_counted_beside_a_periodic_neighbour(JOB_AMONG_MANY, "");
+}
+
+#[test]
+fn a_job_in_a_pack_is_counted_beside_that_neighbour() {
+    assert_is_counted_beside_a_periodic_neighbour(JOB_AMONG_MANY, "--pack");
+}
+
+/// No turn lasts as long as a beat.
+#[test]
+fn a_job_in_many_turns_is_counted_beside_that_neighbour() {
+    let scenario =
+        "{ general: { stop_time: 5s }, host_option_defaults: { latency: 200us }, hosts: {
+        host: { processes: [{ path: ./quick_job, args: [parts] }] },
+        idle: { processes: [{ path: 'true' }] } } }";
+    assert_is_counted_beside_a_periodic_neighbour(scenario, "--strict-lockstep");
 }
 
 #[test]

@@ -7,10 +7,10 @@
 use std::os::linux::net::SocketAddrExt;
 use std::os::unix::net::{SocketAddr, UnixDatagram};
 
-use rustix::process::{Pid, WaitId, WaitIdOptions, waitid};
+use rustix::process::Pid;
 use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
 
-use crate::{Error, cannot};
+use crate::{Error, cannot, guests};
 
 /// When all processors are claimed, they are claimed a second time, and so on up to this.
 const MAX_SHARING: usize = 16;
@@ -65,12 +65,8 @@ impl Cores {
     }
 }
 
-/// A wild write can put any id in a mailbox, so this moves only a child of the engine.
 pub fn pin_guest(pid: u32, cpu: usize) {
-    let only_ask = WaitIdOptions::EXITED | WaitIdOptions::NOHANG | WaitIdOptions::NOWAIT;
-    if let Some(pid) = i32::try_from(pid).ok().and_then(Pid::from_raw)
-        && waitid(WaitId::Pid(pid), only_ask).is_ok()
-    {
+    if let Some(pid) = guests::child(pid) {
         pin(Some(pid), &[cpu]);
     }
 }

@@ -14,7 +14,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use rustix::fs::{MemfdFlags, memfd_create};
-use rustix::process::{Pid, Signal, kill_process_group};
+use rustix::process::{Pid, Signal, WaitId, WaitIdOptions, kill_process_group, waitid};
 use tidelock_inputs::Inputs;
 use tidelock_protocol::layout::{INPUTS_FD, RUN_FD};
 
@@ -146,6 +146,12 @@ fn spawn(shared: &SharedMemory, inputs: &Inputs, cpus: &[usize]) -> io::Result<(
     };
     cores::pin(Some(first), cpus);
     Ok((first, messages))
+}
+
+/// Returns the process that a mailbox names, if it is a child of the engine. A wild write can put any id there.
+pub fn child(pid: u32) -> Option<Pid> {
+    let only_ask = WaitIdOptions::EXITED | WaitIdOptions::NOHANG | WaitIdOptions::NOWAIT;
+    Pid::from_raw(pid.try_into().ok()?).filter(|&pid| waitid(WaitId::Pid(pid), only_ask).is_ok())
 }
 
 /// The processor time that the guests which are alive now have used.

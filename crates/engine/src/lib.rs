@@ -2,6 +2,7 @@
 //! workers, and carries packets between them. It never looks inside a packet or a call, and
 //! nothing that it decides can change what a host does.
 
+mod beats;
 mod buffer_pool;
 mod confirmation;
 mod cores;

@@ -10,6 +10,7 @@ use tidelock_protocol::profile::Activity;
 use tidelock_protocol::world::World;
 use tidelock_protocol::{HostId, Instant};
 
+use crate::beats::Beats;
 use crate::buffer_pool::BufferPool;
 use crate::confirmation::Transcripts;
 use crate::cores::Cores;
@@ -60,6 +61,7 @@ pub struct MailboxAccess {
     pub key: MailboxKey,
     /// The processor to which the host's real process was last pinned.
     pub cpu: Option<u32>,
+    pub beats: Beats,
 }
 
 /// What the workers have learnt of the hosts, besides their records.
@@ -95,6 +97,7 @@ impl<'a> RunState<'a> {
             access: Mutex::new(MailboxAccess {
                 key: MailboxKey::new(placement.doorbell_of(host)),
                 cpu: None,
+                beats: Beats::default(),
             }),
             inbound: Mutex::default(),
         };

@@ -5,18 +5,21 @@
 #![allow(unsafe_code)]
 
 use std::mem::offset_of;
+use std::num::NonZeroU32;
 use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
 use std::ptr::NonNull;
 use std::sync::atomic::Ordering::{AcqRel, Acquire, Relaxed};
 use std::sync::atomic::{AtomicU32, AtomicU64};
+use std::time::Duration;
 
 use parking_lot::Mutex;
 use rustix::fs::{MemfdFlags, ftruncate, memfd_create};
+use rustix::io::Errno;
 use rustix::mm::{MapFlags, ProtFlags, mmap, munmap};
 use rustix::thread::futex;
 use tidelock_protocol::layout::{CATALOG, CONTROL_BLOCK, MAILBOX, WORLD};
 use tidelock_protocol::lower::{Answer, Catalog, Question};
-use tidelock_protocol::mailbox::{ControlBlock, Doorbell, Mailbox, Processes, Setup};
+use tidelock_protocol::mailbox::{ControlBlock, Doorbell, Mailbox, Processes, Setup, TurnReport};
 use tidelock_protocol::profile::{Activity, TICKS_AT, Ticks};
 use tidelock_protocol::{Span, prefetch};
 
@@ -172,14 +175,40 @@ impl SharedMemory {
         futex::wake(self.word(doorbell), futex::Flags::empty(), 1).expect("the doorbell is mapped");
     }
 
-    /// Sleeps until `doorbell` is rung, and returns the doorbell of whoever rang it.
-    pub fn wait(&self, doorbell: Doorbell) -> Doorbell {
+    /// Sleeps until `doorbell` is rung, and returns the doorbell of whoever rang it. Returns `None` when the
+    /// [wall clock](crate::traps::wall_clock) comes to `deadline` first.
+    pub fn wait_until(&self, doorbell: Doorbell, deadline: Duration) -> Option<Doorbell> {
+        let (word, deadline) = (self.word(doorbell), deadline.try_into().ok());
         loop {
-            if let Some(ringer) = self.word(doorbell).swap(0, Acquire).checked_sub(1) {
-                return Doorbell(ringer);
+            if let Some(ringer) = word.swap(0, Acquire).checked_sub(1) {
+                return Some(Doorbell(ringer));
             }
-            let _look_again = futex::wait(self.word(doorbell), futex::Flags::empty(), 0, None);
+            let (flags, anybody) = (futex::Flags::empty(), NonZeroU32::MAX);
+            if futex::wait_bitset(word, flags, 0, deadline.as_ref(), anybody)
+                == Err(Errno::TIMEDOUT)
+            {
+                return None;
+            }
         }
+    }
+
+    /// A word of a mailbox that may be used during the host's turn.
+    fn live_word(&self, mailbox: Doorbell, offset: usize) -> &AtomicU32 {
+        // SAFETY: it is in the mapping and aligned, and the host writes it with one store.
+        unsafe { &*self.in_mailbox(mailbox, offset as u64) }
+    }
+
+    pub fn beats(&self, mailbox: Doorbell) -> &AtomicU32 {
+        self.live_word(mailbox, offset_of!(Mailbox, beats))
+    }
+
+    pub fn running_process(&self, mailbox: Doorbell) -> u32 {
+        self.live_word(mailbox, offset_of!(Mailbox, report.pid)).load(Relaxed)
+    }
+
+    pub fn is_turn_over(&self, mailbox: Doorbell) -> bool {
+        let status = self.live_word(mailbox, offset_of!(Mailbox, report.status)).load(Relaxed);
+        matches!(status, TurnReport::PAUSED | TurnReport::STOPPED)
     }
 }
 

@@ -17,6 +17,7 @@ use tidelock_protocol::mailbox::{
 };
 use tidelock_protocol::{HostId, Instant, Span};
 
+use crate::beats::{Beats, Holder, Metronome};
 use crate::cores::{self, Cores};
 use crate::guests::Guests;
 use crate::shared_memory::{MailboxKey, SharedMemory};
@@ -28,6 +29,7 @@ const OWN_DOORBELL: Doorbell = Doorbell(0);
 pub struct SingleHost<I = Inputs> {
     name: String,
     key: MailboxKey,
+    beats: Beats,
     /// What gives the host its next turn.
     doorbell: Doorbell,
     shared: Arc<SharedMemory>,
@@ -98,6 +100,7 @@ impl<I: Borrow<Inputs>> SingleHost<I> {
         let mut this = Self {
             name: String::new(),
             key: MailboxKey::new(OWN_DOORBELL),
+            beats: Beats::default(),
             doorbell: OWN_DOORBELL,
             shared,
             guests,
@@ -187,10 +190,12 @@ impl<I: Borrow<Inputs>> SingleHost<I> {
 
     fn take_turn(&mut self, listener: &mut Listener) -> Result<TurnReport, Error> {
         let doorbell = self.shared.doorbell_of_worker(0);
-        let mut program = Vec::new();
+        let (mut program, mut metronome) = (Vec::new(), Metronome::start());
+        let holder = || Some(Holder { mailbox: OWN_DOORBELL, process: OWN_DOORBELL });
+        *self.mailbox().beats.get_mut() = self.beats.count();
         loop {
             self.shared.ring(std::mem::replace(&mut self.doorbell, OWN_DOORBELL), doorbell);
-            self.shared.wait(doorbell);
+            metronome.wait(&self.shared, doorbell, holder);
             self.failure.lock().take().map_or(Ok(()), Err)?;
             let mailbox = self.shared.mailbox(&mut self.key);
             mailbox.outbox.clear();
@@ -205,6 +210,7 @@ impl<I: Borrow<Inputs>> SingleHost<I> {
                 mailbox,
                 &mut program,
             )? {
+                self.beats.add(metronome.elapsed());
                 return Ok(mailbox.report);
             }
         }

@@ -12,6 +12,7 @@ use rustix::thread::futex;
 use tidelock_protocol::mailbox::{Doorbell, Mailbox, Processes, TurnCommand, TurnReport};
 use tidelock_protocol::{HostId, Instant, Span, prefetch};
 
+use crate::beats::{Holder, Metronome};
 use crate::buffer_pool::BufferPool;
 use crate::cores;
 use crate::inbound::PacketBatch;
@@ -164,7 +165,7 @@ impl<'a> Worker<'a> {
     }
 
     fn take_turns(&mut self, is_last: bool) -> Result<(), Error> {
-        let started = traps::wall_clock();
+        let mut metronome = Metronome::start();
         self.assign_mailboxes();
         let (turns, mailboxes) = (take(&mut self.turns), take(&mut self.mailboxes));
         let state = self.state;
@@ -190,7 +191,11 @@ impl<'a> Worker<'a> {
         loop {
             traps::arm(state.shared.control_block().setup.uses_cpuid_faulting);
             self.state.shared.ring(doorbell_of(&turns[holder]), self.doorbell);
-            let ringer = self.state.shared.wait(self.doorbell);
+            let ringer = metronome.wait(state.shared, self.doorbell, || {
+                let at =
+                    mailboxes.iter().position(|&mailbox| !state.shared.is_turn_over(mailbox))?;
+                Some(Holder { mailbox: mailboxes[at], process: doorbell_of(&turns[at]) })
+            });
             self.state.check()?;
             let passed = mailboxes[holder..].iter().position(|&mailbox| mailbox == ringer);
             holder += passed.ok_or_else(|| self.state.damaged(turns[holder].host))?;
@@ -199,9 +204,9 @@ impl<'a> Worker<'a> {
             }
         }
         mailboxes.iter().for_each(|&mailbox| state.shared.prefetch_mailbox(mailbox));
-        turns.iter().try_for_each(|turn| self.read_report(turn.host))?;
+        turns.iter().try_for_each(|turn| self.read_report(turn.host, metronome.elapsed()))?;
         self.route();
-        self.scale_costs_to(traps::wall_clock() - started);
+        self.scale_costs_to(metronome.elapsed());
         if state.shared.control_block().setup.is_profiled {
             turns.iter().zip(&mailboxes).for_each(|(turn, &it)| self.count_ticks(turn.host, it));
         }
@@ -238,7 +243,8 @@ impl<'a> Worker<'a> {
     ) {
         let state = self.state;
         let cpu = state.cores.of(self.index);
-        let MailboxAccess { key, cpu: host_cpu } = &mut *state.hosts[host.index()].access.lock();
+        let MailboxAccess { key, cpu: host_cpu, beats } =
+            &mut *state.hosts[host.index()].access.lock();
         let is_packed = state.placement.processes.pack_at(mailbox).is_some();
         *key = MailboxKey::new(mailbox);
         let mailbox = state.shared.mailbox(key);
@@ -246,6 +252,8 @@ impl<'a> Worker<'a> {
             cores::pin_guest(mailbox.report.pid, cpu);
         }
         let (is_last, worker, cpu) = (is_last.into(), self.doorbell, cpu as u32);
+        mailbox.report.status = TurnReport::NOT_YET;
+        *mailbox.beats.get_mut() = beats.count();
         mailbox.command = TurnCommand {
             horizon,
             min_reply_delay,
@@ -290,9 +298,10 @@ impl<'a> Worker<'a> {
         Ok(true)
     }
 
-    fn read_report(&mut self, host: HostId) -> Result<(), Error> {
+    fn read_report(&mut self, host: HostId, chain: Duration) -> Result<(), Error> {
         let state = self.state;
         let mut access = state.hosts[host.index()].access.lock();
+        access.beats.add(chain);
         let mailbox = state.shared.mailbox(&mut access.key);
         self.costs.push((host, COST_OF_A_TURN + COST_OF_A_RECORD * mailbox.report.records));
         self.collect(host, mailbox)?;

@@ -202,6 +202,8 @@ pub const PART_BYTES: usize = 64 << 10;
 pub struct Mailbox {
     pub command: TurnCommand,
     pub report: TurnReport,
+    /// Grows with the real time of the host's turns, also during one (`engine/src/beats.rs`).
+    pub beats: AtomicU32,
     /// The packets that arrive before the horizon, in order.
     pub inbox: Queue<INBOX_BYTES>,
     pub outbox: Queue<{ 256 << 10 }>,
@@ -262,6 +264,8 @@ pub struct TurnReport {
 }
 
 impl TurnReport {
+    /// The worker writes this with each command.
+    pub const NOT_YET: u32 = 0;
     /// The host has reached its horizon, and its next event is at `time`.
     pub const PAUSED: u32 = 1;
     /// The host met a named error at `time`.

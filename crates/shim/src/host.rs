@@ -148,7 +148,7 @@ fn run(mut next: Next) {
                 if next == Next::Meter {
                     meter::begin();
                 }
-                missed_ticks::keep_watching();
+                missed_ticks::heed_beats();
                 return disturb::keep_ticking();
             }
             Next::Halt => return debug::halt(Cause::Watched),
@@ -272,8 +272,8 @@ fn fork(child: SpaceId, is_empty: bool) {
                 counted::discard_cache();
             }
             sleep();
-            mailbox::listen_as(child.pid.get());
             start_timers();
+            mailbox::listen_as(child.pid.get());
         }
     }
 }

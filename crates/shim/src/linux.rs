@@ -174,18 +174,13 @@ pub fn own_pid() -> u32 {
 
 /// A timer that sends `signal`, and is not yet set. Returns its id.
 pub fn create_timer(clock: u32, signal: u32) -> i32 {
-    must(Sysno::timer_create, try_create_timer(clock, signal)) as i32
-}
-
-/// The same. Linux refuses it at the limit on pending signals.
-pub fn try_create_timer(clock: u32, signal: u32) -> Result<usize, Errno> {
     // SAFETY: it is all integers.
     let zeros: sigevent = unsafe { core::mem::zeroed() };
     let event = sigevent { sigev_signo: signal as i32, sigev_notify: SIGEV_SIGNAL as i32, ..zeros };
     let mut timer = 0_i32;
     // SAFETY: it reads only the event, and writes only the id.
-    unsafe { attempt!(timer_create, clock, &raw const event, &raw mut timer) }?;
-    Ok(timer as usize)
+    unsafe { real!(timer_create, clock, &raw const event, &raw mut timer) };
+    timer
 }
 
 /// Both times are less than a second. With no period, the timer fires once.

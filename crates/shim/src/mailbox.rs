@@ -2,6 +2,7 @@
 
 use core::cell::Cell;
 use core::ptr::null_mut;
+use core::sync::atomic::Ordering::Relaxed;
 
 use tidelock_protocol::debug::{self, Request};
 use tidelock_protocol::echo::{self, MAX_PIECE_BYTES};
@@ -15,7 +16,7 @@ use tidelock_protocol::{Envelope, HostId, Instant};
 use zerocopy::IntoBytes;
 
 use crate::process::{host, this};
-use crate::{doorbell, linux, missed_ticks, prefetch};
+use crate::{doorbell, linux, prefetch};
 
 /// Room for the next short message.
 const OUTBOX_AHEAD_BYTES: usize = 640;
@@ -87,6 +88,11 @@ pub fn command() -> TurnCommand {
     *mail!(command)
 }
 
+pub fn beats() -> u32 {
+    // SAFETY: the mailbox is mapped, and the count is atomic.
+    unsafe { &(*current()).beats }.load(Relaxed)
+}
+
 /// The command's horizon, unless `--disturb` has cut it short.
 pub fn horizon() -> Instant {
     command().horizon.min(host().cut.get())
@@ -100,7 +106,6 @@ fn pass_turn(to: Doorbell, status: u32) {
     mail!(report).status = status;
     doorbell::ring(doorbell::shared(to), ring());
     wait_for_turn();
-    missed_ticks::keep_watching();
 }
 
 /// Returns when there is a new command, which in a pack may be for another host.

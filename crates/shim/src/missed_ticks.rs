@@ -2,42 +2,28 @@
 //!
 //! Linux may charge CPU time only to the process that has the core at its own tick. Beside a neighbour that
 //! keeps step with that, a process would get no ticks, and they would be no bound of its work. So each tick
-//! compares that account with the exact one, and a timer of real time makes sure that a tick comes.
+//! compares that account with the exact one, and so does each of the engine's beats (`engine/src/beats.rs`).
 
+use core::sync::atomic::AtomicI64;
 use core::sync::atomic::Ordering::Relaxed;
-use core::sync::atomic::{AtomicBool, AtomicI32, AtomicI64};
 
-use linux_raw_sys::general::{CLOCK_MONOTONIC, CLOCK_THREAD_CPUTIME_ID, SIGVTALRM, timespec};
-use tidelock_protocol::profile::Activity;
+use linux_raw_sys::general::{CLOCK_THREAD_CPUTIME_ID, timespec};
 
-use crate::linux::{self, real};
-use crate::process::this;
-use crate::trap::SignalContext;
-use crate::{host, profiler, watchdog};
+use crate::linux::real;
+use crate::process::{space, this};
+use crate::{mailbox, watchdog};
 
-/// A stretch that isn't suspected has had under 24 ms up to its last tick, and this much after it. No processor
-/// reaches the limit in under 71 ms. A process that sleeps is woken once by the timer, so shorter is dearer.
-const PERIOD_NS: i64 = 32_000_000;
-/// A larger world goes without the timer, which made 650 hosts 55% dearer. See `journal/bugs/periodic-neighbour.md`.
-const MAX_HOSTS: usize = 64;
 /// The calling thread's `CPUCLOCK_PROF`: its user and system time, as Linux has charged them.
 pub const CHARGED_CLOCK: i32 = -4;
 
 pub struct MissedTicks {
-    timer: AtomicI32,
-    /// Whether the timer has stopped, and is to be set again.
-    is_due: AtomicBool,
     /// The lead of the exact clock over the charged one that has been made up for.
     lead_ns: AtomicI64,
 }
 
 impl MissedTicks {
     pub const fn new() -> Self {
-        Self {
-            timer: AtomicI32::new(0),
-            is_due: AtomicBool::new(false),
-            lead_ns: AtomicI64::new(0),
-        }
+        Self { lead_ns: AtomicI64::new(0) }
     }
 }
 
@@ -45,40 +31,23 @@ fn state() -> &'static MissedTicks {
     &this().missed_ticks
 }
 
-/// Every new process calls this: timers are not inherited.
+/// Every new process calls this, before the engine can signal it.
 pub fn start() {
     state().lead_ns.store(lead_ns(), Relaxed);
-    state().is_due.store(false, Relaxed);
-    if host::kernel().host_count() <= MAX_HOSTS
-        && let Ok(timer) = linux::try_create_timer(CLOCK_MONOTONIC, SIGVTALRM)
-    {
-        state().timer.store(timer as i32, Relaxed);
-        set_timer();
-    }
 }
 
-/// The timer stops when it finds its process asleep. This starts it again.
+/// A guest is about to go on after others have run. A beat may have come meanwhile.
 #[inline(always)]
-pub fn keep_watching() {
-    if state().is_due.load(Relaxed) {
-        set_timer();
+pub fn heed_beats() {
+    #[cold]
+    fn catch_up() {
+        watchdog::postpone(0, take());
     }
-}
-
-#[cold]
-fn set_timer() {
-    state().is_due.store(false, Relaxed);
-    linux::set_timer(state().timer.load(Relaxed), PERIOD_NS, 0);
-}
-
-/// The timer has interrupted `context`. Returns whether the process is awake.
-pub fn on_timer(context: &SignalContext) -> bool {
-    let is_awake = !matches!(profiler::activity(&context.registers), Activity::Switching);
-    match is_awake {
-        true => set_timer(),
-        false => state().is_due.store(true, Relaxed),
+    let beats = mailbox::beats();
+    if space().beats.get() != beats {
+        space().beats.set(beats);
+        catch_up();
     }
-    is_awake
 }
 
 /// Returns the whole ticks of CPU time that have gone uncharged since the last call.

@@ -18,6 +18,8 @@ pub struct Space {
     pub id: Cell<SpaceId>,
     /// `None` while it is empty, and for a program that has none.
     pub home: Cell<Option<Home>>,
+    /// The count of beats that it has [heeded](crate::missed_ticks::heed_beats).
+    pub beats: Cell<u32>,
     pub footprint: Footprint,
     pub saved_registers: SavedRegisters,
     /// The real process that stands for it sleeps on this while another of the host's runs.
@@ -55,6 +57,7 @@ impl Spaces {
             Box::leak(Box::new(Space {
                 id: Cell::new(id),
                 home,
+                beats: Cell::new(0),
                 footprint,
                 saved_registers,
                 doorbell,

@@ -26,7 +26,7 @@ use alloc::vec::Vec;
 use core::cell::Cell;
 use core::sync::atomic::Ordering::Relaxed;
 
-use linux_raw_sys::general::{ITIMER_VIRTUAL, SI_TIMER, itimerval, timeval};
+use linux_raw_sys::general::{ITIMER_VIRTUAL, SI_USER, itimerval, timeval};
 use tidelock_kernel::platform::Registers;
 use tidelock_kernel::{Platform, Stall, Trap};
 use tidelock_protocol::layout::SHIM;
@@ -133,19 +133,24 @@ pub fn start() {
 
 pub extern "C" fn on_tick(_: i32, info: &SignalInfo, context: &mut SignalContext) {
     gate::allow_unaligned_access();
-    let is_real_time = info.code == SI_TIMER;
-    if is_real_time && !missed_ticks::on_timer(context) {
-        return;
-    }
-    let ticks @ 1.. = u32::from(!is_real_time) + missed_ticks::take() else { return };
+    // A beat comes from the engine, and stands for no time of its own.
+    let (charged, missed) = (u32::from(info.code != SI_USER as i32), missed_ticks::take());
+    let ticks @ 1.. = charged + missed else { return };
     if is_running_freely(context) {
         meter::count_ticks(ticks);
         look(context, ticks);
-    } else if !counted::is_on() && !inspector().is_inspecting.get() {
-        this().ticks_in_shim.fetch_add(ticks, Relaxed);
-        if counted::is_in_cache(context.registers.rip) {
-            meter::count_ticks(ticks);
-        }
+    } else if counted::is_in_cache(context.registers.rip) {
+        postpone(0, ticks);
+    } else {
+        postpone(charged, missed);
+    }
+}
+
+/// Keeps ticks for when the kernel can be looked at: those that the shim has had, and those that the guest may have.
+pub fn postpone(shims: u32, guests: u32) {
+    if !counted::is_on() && !inspector().is_inspecting.get() {
+        this().ticks_in_shim.fetch_add(shims + guests, Relaxed);
+        meter::count_ticks(guests);
     }
 }
 

@@ -33,10 +33,6 @@ impl Kernel {
         self.scheduler.busy_until()
     }
 
-    pub fn host_count(&self) -> usize {
-        self.world.hosts().len()
-    }
-
     /// Moves the running thread's point of parking, so that a loop that takes and drops a lock
     /// isn't always caught holding it.
     pub fn times_parked(&mut self) -> u64 {

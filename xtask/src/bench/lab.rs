@@ -26,8 +26,6 @@ pub struct Lab {
     /// As deep as an example's folder, so that relative paths mean the same in both.
     folder: TempDir,
     tidelock: PathBuf,
-    /// Where what is to run on one core runs. The first tends to get the interrupts.
-    last_cpu: usize,
     round_trip_s: Option<f64>,
     /// By scenario, workers and option.
     steady_costs: BTreeMap<(String, usize, Option<&'static str>), Cost>,
@@ -63,13 +61,12 @@ impl Sub for Cost {
 }
 
 impl Lab {
-    pub fn prepare(shell: &Shell, tidelock: Option<&Path>) -> Result<Self> {
+    pub fn prepare(shell: &Shell, tidelock: &Path) -> Result<Self> {
         let folder = TempDir::with_prefix_in("bench-", shell.create_dir("target")?)?;
         let out = folder.path();
         shell.copy_file("bench/regions.gml", out)?;
         shell.copy_file("examples/python-asyncio/digests.py", out)?;
         for mut build in [
-            cmd!(shell, "cargo build --quiet --locked --release"),
             cmd!(shell, "cc -O2 -o {out}/handoff_model bench/handoff_model.c"),
             cmd!(shell, "cc -O2 -o {out}/bulk bench/bulk.c"),
             cmd!(shell, "cc -O2 -o {out}/gossip bench/gossip.c"),
@@ -81,13 +78,10 @@ impl Lab {
             build.set_quiet(true);
             build.run()?;
         }
-        let own = shell.current_dir().join("target/release/tidelock");
-        let allowed = sched_getaffinity(None)?;
         Ok(Self {
             shell: shell.clone(),
             folder,
-            tidelock: tidelock.map_or(Ok(own), std::path::absolute)?,
-            last_cpu: (0..CpuSet::MAX_CPU).rfind(|&cpu| allowed.is_set(cpu)).context("no CPU")?,
+            tidelock: std::path::absolute(tidelock)?,
             round_trip_s: None,
             steady_costs: BTreeMap::new(),
             warm_ups: BTreeMap::new(),
@@ -104,7 +98,7 @@ impl Lab {
         if let Some(known) = self.round_trip_s {
             return Ok(known);
         }
-        let output = self.on_one_core("./handoff_model").args(["3900", "5", "none"]).output()?;
+        let output = self.on_one_core("./handoff_model")?.args(["3900", "5", "none"]).output()?;
         let line = String::from_utf8(output.stdout)?;
         let figure = line.split_whitespace().skip_while(|&word| word != "central").nth(1);
         let round_trip_ns: f64 = figure.context("handoff_model has failed")?.parse()?;
@@ -112,7 +106,7 @@ impl Lab {
     }
 
     pub fn native_wall_s(&self, program: &str, arguments: &str) -> Result<f64> {
-        time(self.on_one_core(program).args(arguments.split(' ')))
+        time(self.on_one_core(program)?.args(arguments.split(' ')))
     }
 
     /// The counts are those of the whole run, less those of one that stops where the stretch begins.
@@ -202,7 +196,7 @@ impl Lab {
         // Or the run would wait, when it syncs, for the last one's removal too.
         rustix::fs::syncfs(File::open(self.folder())?)?;
         let mut command = match workers {
-            1 => self.on_one_core(&self.tidelock),
+            1 => self.on_one_core(&self.tidelock)?,
             _ => Command::new(&self.tidelock),
         };
         command.arg("run").arg(scenario).arg(format!("--workers={workers}")).arg("--out").arg(out);
@@ -210,12 +204,20 @@ impl Lab {
         Ok(command)
     }
 
-    fn on_one_core(&self, program: impl AsRef<Path>) -> Command {
-        let mut command = Command::new("taskset");
-        command.arg("-c").arg(self.last_cpu.to_string()).arg(program.as_ref());
-        command.current_dir(self.folder());
-        command
+    fn on_one_core(&self, program: impl AsRef<Path>) -> Result<Command> {
+        let mut command = on_one_core()?;
+        command.arg(program.as_ref()).current_dir(self.folder());
+        Ok(command)
     }
+}
+
+/// Runs its arguments on the last processor, since the first tends to get the interrupts.
+pub fn on_one_core() -> Result<Command> {
+    let allowed = sched_getaffinity(None)?;
+    let last = (0..CpuSet::MAX_CPU).rfind(|&cpu| allowed.is_set(cpu)).context("no CPU")?;
+    let mut command = Command::new("taskset");
+    command.arg("-c").arg(last.to_string());
+    Ok(command)
 }
 
 /// Programs and scenarios check their own answers, so only a success counts.

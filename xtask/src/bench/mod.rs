@@ -2,6 +2,7 @@
 //! file. The table and the plot are made from such files, so that two commits can be measured at
 //! different times and then compared. One thing is measured at a time, on the whole machine.
 
+mod against;
 mod lab;
 mod marks;
 mod memory;
@@ -16,8 +17,7 @@ use std::path::PathBuf;
 use std::time::Instant;
 
 use anyhow::{Result, ensure};
-use clap::builder::PossibleValuesParser;
-use xshell::Shell;
+use xshell::{Shell, cmd};
 
 use self::lab::Lab;
 use self::rows::ROWS;
@@ -25,9 +25,12 @@ use self::samples::Samples;
 
 #[derive(clap::Args)]
 pub struct Bench {
-    /// [default: all]
-    #[arg(value_name = "ROW", value_parser = PossibleValuesParser::new(ROWS.iter().map(|row| row.name)))]
+    /// Rows of the table [default: all], or with `--against` the beginnings of cases' names
+    #[arg(value_name = "ROW")]
     rows: Vec<String>,
+    /// Instead of the table, time real servers and each command in turn with this older binary
+    #[arg(long, value_name = "FILE", conflicts_with_all = ["samples", "baseline", "plot"])]
+    against: Option<PathBuf>,
     /// How often to measure each row. With 0, only show the saved samples
     #[arg(long, default_value_t = 3, value_name = "N")]
     rounds: usize,
@@ -47,6 +50,18 @@ pub struct Bench {
 
 impl Bench {
     pub fn run(self, shell: &Shell) -> Result<()> {
+        if let Some(old) = &self.against {
+            let _alone = wait_for_other_benchmarks()?;
+            return against::compare(shell, [old, &self.build(shell)?], &self.rows, self.rounds);
+        }
+        let known = Vec::from_iter(ROWS.iter().map(|row| row.name));
+        for row in &self.rows {
+            ensure!(
+                known.contains(&row.as_str()),
+                "no row `{row}`. There are: {}",
+                known.join(" ")
+            );
+        }
         let saved = self.samples.as_deref().filter(|path| path.exists());
         let mut samples = saved.map_or(Ok(Samples::default()), Samples::read)?;
         let baseline = self.baseline.as_deref().map_or(Ok(Samples::default()), Samples::read)?;
@@ -61,8 +76,7 @@ impl Bench {
     /// A row that fails costs no other row its samples.
     fn measure(&self, shell: &Shell, samples: &mut Samples) -> Result<()> {
         let _alone = wait_for_other_benchmarks()?;
-        crate::setup::install_packages(shell)?;
-        let mut lab = Lab::prepare(shell, self.tidelock.as_deref())?;
+        let mut lab = Lab::prepare(shell, &self.build(shell)?)?;
         let mut failed = Vec::new();
         for round in 1..=self.rounds {
             lab.begin_round();
@@ -83,6 +97,14 @@ impl Bench {
         }
         ensure!(failed.is_empty(), "the table lacks samples of: {}", failed.join(", "));
         Ok(())
+    }
+
+    /// Returns the binary to measure.
+    fn build(&self, shell: &Shell) -> Result<PathBuf> {
+        crate::setup::install_packages(shell)?;
+        let only_guests = self.tidelock.is_some().then_some("--package=driftnet");
+        cmd!(shell, "cargo build --quiet --locked --release {only_guests...}").quiet().run()?;
+        Ok(self.tidelock.clone().unwrap_or(shell.current_dir().join("target/release/tidelock")))
     }
 
     fn wants(&self, row: &str) -> bool {

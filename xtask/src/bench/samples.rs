@@ -18,6 +18,15 @@ pub struct Spread {
     pub most: f64,
 }
 
+impl Spread {
+    pub fn of(mut values: Vec<f64>) -> Option<Self> {
+        values.sort_by(f64::total_cmp);
+        let last = values.len().checked_sub(1)?;
+        let median = values[last / 2].midpoint(values[last.div_ceil(2)]);
+        Some(Self { least: values[0], median, most: values[last] })
+    }
+}
+
 impl Samples {
     pub fn read(path: &Path) -> Result<Self> {
         let text = std::fs::read_to_string(path).with_context(|| path.display().to_string())?;
@@ -43,11 +52,7 @@ impl Samples {
     }
 
     pub fn spread(&self, figure: &Figure) -> Option<Spread> {
-        let mut values = self.0.get(figure.key)?.clone();
-        values.sort_by(f64::total_cmp);
-        let last = values.len() - 1;
-        let median = values[last / 2].midpoint(values[last.div_ceil(2)]);
-        Some(Spread { least: values[0], median, most: values[last] })
+        Spread::of(self.0.get(figure.key)?.clone())
     }
 
     /// The figures that have samples, in the table's order.

@@ -4,8 +4,8 @@ use std::time::Duration;
 
 use super::marks;
 
-const FULL: &str = include_str!("../../../examples/driftnet/full.yaml");
-const SMALL: &str = include_str!("../../../examples/driftnet/small.yaml");
+pub const FULL: &str = include_str!("../../../examples/driftnet/full.yaml");
+pub const SMALL: &str = include_str!("../../../examples/driftnet/small.yaml");
 const GOSSIP: &str = include_str!("../../../bench/gossip.yaml");
 const PYTHON: &str = include_str!("../../../examples/python-asyncio/scenario.yaml");
 
@@ -17,7 +17,7 @@ pub const SPINS: usize = 20;
 
 /// A scenario, and a stretch of it in which the load is whole.
 pub struct Steady {
-    text: String,
+    pub text: String,
     from_s: u64,
     until_s: u64,
     /// For `tidelock run`.
@@ -88,10 +88,13 @@ pub fn driftnet_with_spinner_on_and_off() -> String {
 }
 
 /// A host may be left behind for as long as it can't be heard, so every latency is 5 ms here. By
-/// the mark each process has run until it first waits.
+/// 12 ms each process has run until it first waits.
+pub fn driftnet_at_once() -> String {
+    stop_at(&edit(FULL, &[("0..500ms", "0"), ("5ms..300ms", "5ms")]), Duration::from_millis(13))
+}
+
 pub fn driftnet_starting() -> String {
-    let at_once = edit(FULL, &[("0..500ms", "0"), ("5ms..300ms", "5ms")]);
-    stop_at(&with_marks(&at_once, &[12]), Duration::from_millis(13))
+    with_marks(&driftnet_at_once(), &[12])
 }
 
 /// With no bug to end it, and at the full one's pace.
@@ -133,13 +136,13 @@ fn with_host(scenario: &str, name: &str, settings: &str) -> String {
     edit(scenario, &[("\nhosts:\n", &format!("\nhosts:\n  {name}: {{ {settings} }}\n"))])
 }
 
-fn stop_at(scenario: &str, time: Duration) -> String {
+pub fn stop_at(scenario: &str, time: Duration) -> String {
     let old = scenario.lines().find(|line| line.starts_with("  stop_time:"));
     let new = format!("  stop_time: {} ms", time.as_millis());
     edit(scenario, &[(old.expect("the scenario has a stop time"), &new)])
 }
 
-fn edit(scenario: &str, changes: &[(&str, &str)]) -> String {
+pub fn edit(scenario: &str, changes: &[(&str, &str)]) -> String {
     changes.iter().fold(scenario.into(), |text: String, (old, new)| {
         assert!(text.contains(old), "the scenario no longer has `{old}`");
         text.replace(old, new)

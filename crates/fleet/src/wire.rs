@@ -47,15 +47,30 @@ pub struct Position {
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Receipt {
     pub facts: Vec<Bytes>,
-    pub signature: Signature,
+    pub voucher: Voucher,
 }
 
-pub type Signature = [u8; 32];
+/// A keeper's signature over some facts and their ties.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Voucher {
+    pub signature: [u8; 32],
+    pub ties: Ties,
+}
+
+/// What keeps a result from coming back without the *layers* that list its sweep's files. A cursor in
+/// a sweep's [`Topic::Inputs`] names a set of layers.
+#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
+pub struct Ties {
+    /// For each sweep whose runs the facts are about, the layers that it had.
+    pub needs: Vec<(Topic, Cursor)>,
+    /// If the facts are a page of layers, those that precede it.
+    pub follows: Option<(Topic, Cursor)>,
+}
 
 /// The answer to [`APPEND`], whose question is a list of facts.
 #[derive(Serialize, Deserialize)]
 pub struct Appended {
-    pub signature: Signature,
+    pub voucher: Voucher,
     pub ledger: Position,
 }
 
@@ -72,7 +87,7 @@ pub struct Read {
 pub struct SignedPage {
     pub facts: Vec<Bytes>,
     /// `None` if the client has a receipt for these facts already.
-    pub signature: Option<Signature>,
+    pub voucher: Option<Voucher>,
     pub next: Cursor,
     pub is_last: bool,
     pub ledger: Position,
@@ -85,6 +100,8 @@ pub struct Restored {
     pub facts: u64,
     /// How many of the receipts no keeper has signed.
     pub forged: u64,
+    /// How many facts about runs it still lacks, as it lacks layers that they need.
+    pub withheld: u64,
     pub ledger: Position,
 }
 

@@ -9,4 +9,5 @@ mod receipts;
 mod rig;
 mod serving;
 mod simulated;
+mod snapshots;
 mod starts;

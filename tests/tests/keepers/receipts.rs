@@ -4,7 +4,7 @@ use std::fs;
 use std::time::Duration;
 
 use tidelock_fleet::Client;
-use tidelock_ledger::{Event, Journal};
+use tidelock_ledger::{Body, Cursor, Event, Fact, Journal, Ledger, Topic};
 use tidelock_tests::fleet::{Fleet, Node, Role};
 use tidelock_tests::sweeps::by_seed;
 
@@ -101,6 +101,68 @@ fn a_receipt_that_was_altered_or_is_of_another_fleet_plants_nothing() {
     go_back(&mut fleet);
     let reader = with_receipts(&fleet, Role::Reader, "kept");
     assert_eq!((read(&reader).unwrap(), reader.restored_facts()), ([0, 1].into(), 1));
+}
+
+fn add_layer(fleet: &Fleet, listing: &str) {
+    let layer = Fact::of_sweep(sweep(), Body::Inputs { runs: Vec::new(), listing: listing.into() });
+    block_on(ledger(&fleet.client(Role::Owner)).commit(vec![layer])).unwrap();
+}
+
+fn count_layers(client: &Client) -> usize {
+    block_on(client.read(Topic::Inputs(sweep()), Cursor::default(), Duration::ZERO))
+        .unwrap()
+        .facts
+        .len()
+}
+
+/// The folder `kept` has receipts for a layer, seed 1, a second layer and seed 2. The ledger has lost them.
+fn gone_back_behind_two_layers() -> Fleet {
+    let mut fleet = backed_up_at(1);
+    let worker = with_receipts(&fleet, Role::Worker, "kept");
+    for (seed, layer) in [(1, "first layer"), (2, "second layer")] {
+        add_layer(&fleet, layer);
+        commit(&worker, seed..seed + 1).unwrap();
+        block_on(ledger(&worker).follow(Topic::Inputs(sweep())).catch_up(drop)).unwrap();
+    }
+    go_back(&mut fleet);
+    fleet
+}
+
+#[test]
+fn a_run_is_not_restored_if_the_receipt_for_one_of_its_layers_is_damaged() {
+    let fleet = gone_back_behind_two_layers();
+    let file = fleet.bench.files("kept/receipts").remove(0);
+    let mut bytes = fs::read(&file).unwrap();
+    let at = bytes.windows(12).position(|window| window == b"second layer").unwrap();
+    bytes[at] ^= 1;
+    fs::write(file, bytes).unwrap();
+    let reader = with_receipts(&fleet, Role::Reader, "kept");
+    assert_eq!((read(&reader).unwrap(), count_layers(&reader)), ([0, 1].into(), 1));
+}
+
+#[test]
+fn runs_are_restored_though_their_layers_return_in_another_order() {
+    let fleet = gone_back_behind_two_layers();
+    ["third layer", "second layer"].into_iter().for_each(|layer| add_layer(&fleet, layer));
+    let reader = with_receipts(&fleet, Role::Reader, "kept");
+    assert_eq!((read(&reader).unwrap(), count_layers(&reader)), ([0, 1, 2].into(), 3));
+}
+
+#[test]
+fn a_rollback_between_a_readers_two_calls_restores_no_run_without_its_layer() {
+    let mut fleet = backed_up_at(0);
+    add_layer(&fleet, "a layer");
+    let reader = fleet.client(Role::Reader);
+    let mut reading = reader.read(Topic::Runs(sweep()), Cursor::default(), Duration::from_secs(60));
+    block_on(async {
+        tokio::time::timeout(Duration::from_secs(1), &mut reading).await.unwrap_err();
+        // The reader isn't polled meanwhile, so its answer lies unread.
+        ledger(&fleet.client(Role::Worker)).commit(vec![fact(0)]).await.unwrap();
+    });
+    (0..10).for_each(|_| fleet.expect(&[A, B, C], 0..1));
+    go_back(&mut fleet);
+    block_on(reading).unwrap();
+    assert_eq!((read(&reader).unwrap().len(), count_layers(&reader)), (0, 0));
 }
 
 #[test]

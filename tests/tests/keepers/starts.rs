@@ -2,14 +2,11 @@
 //! keepers have replaced; those name their entry in `journal/bugs`.
 
 use std::fs;
-use std::net::SocketAddr;
-use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use tidelock_fleet::keeper::Standing;
-use tidelock_tests::fleet::{Fleet, Node, Process};
-use tidelock_tests::{binary, eventually};
-use tokio::net::{TcpListener, TcpStream};
+use tidelock_tests::eventually;
+use tidelock_tests::fleet::{Fleet, Node};
 
 use crate::rig::*;
 
@@ -231,57 +228,4 @@ fn no_majority_can_be_skipped() {
         .says("none of the other keepers (b, c)");
     fleet.start_with(A, |command| command.args(["--without", "b"]));
     wait_until_awaited(&fleet, A, &["b", "c"]);
-}
-
-/// memory-goes-back. A paused keeper stands for the snapshot of a machine, and another on a copy of
-/// its disk for the machine that went on. A relay gives the plan's address to one or the other.
-#[test]
-fn a_keeper_that_goes_back_with_its_memory_denies_nothing() {
-    let mut fleet = planned(3);
-    let public: SocketAddr = fleet.local.keepers[1].address.to_string().parse().unwrap();
-    let behind = |offset: u16| SocketAddr::new(public.ip(), public.port() + offset);
-    let offset = Arc::new(Mutex::new(100));
-    for port in [behind(0), behind(1)] {
-        let offset = offset.clone();
-        block_on(async move {
-            let listener = TcpListener::bind(port).await.unwrap();
-            tokio::spawn(async move {
-                while let Ok((mut from, _)) = listener.accept().await {
-                    let to = SocketAddr::new(port.ip(), port.port() + *offset.lock().unwrap());
-                    tokio::spawn(async move {
-                        tokio::io::copy_bidirectional(&mut from, &mut TcpStream::connect(to).await?)
-                            .await
-                    });
-                }
-            });
-        });
-    }
-    fleet.restart(&[A, C]);
-    fleet.start_with(B, |command| command.arg(format!("--listen={}", behind(100))));
-    fleet.wait_for(&[A, B, C]);
-
-    fleet.back_up(B, "later");
-    fleet.pause(B);
-    *offset.lock().unwrap() = 200;
-    let later =
-        Process::start_group(binary("tidelock"), &fleet.bench.path("later.log"), |command| {
-            command
-                .args(["fleet", "keeper"])
-                .args([fleet.local.plan(B), fleet.local.disk(B).with_extension("later")]);
-            command.arg(format!("--listen={}", behind(200)))
-        });
-    fleet.wait_for(&[B]);
-    fleet.pause(C);
-    fleet.commit(0..10);
-
-    fleet.pause(A);
-    drop(later);
-    *offset.lock().unwrap() = 100;
-    [B, C].into_iter().for_each(|keeper| fleet.resume(keeper));
-    let answer = read(
-        &fleet.client(tidelock_tests::fleet::Role::Reader).with_patience(Duration::from_secs(10)),
-    );
-    assert!(answer.as_ref().ok().is_none_or(|seeds| seeds.len() == 10), "{answer:?}");
-    fleet.resume(A);
-    fleet.expect(&[B, C, A], 0..10);
 }

@@ -24,7 +24,10 @@ const HASHES_AT_ONCE: usize = 1000;
 #[async_trait]
 impl Ledger for Client {
     async fn append(&self, facts: &[Fact]) -> Result<()> {
-        self.keep_layers_of(facts).await?;
+        // The layers come first, so that a rollback just after the commit finds receipts for them.
+        for sweep in BTreeSet::from_iter(facts.iter().filter_map(sweep_of_result)) {
+            self.keep_layers(Topic::Inputs(sweep)).await?;
+        }
         let encoded: Vec<Bytes> = facts.iter().map(|fact| fact.encode().into()).collect();
         let mut rest = facts;
         for batch in Vec::from_iter(wire::batches(&encoded, BATCH_BYTES)) {
@@ -32,26 +35,23 @@ impl Ledger for Client {
             let (answer, told) = self
                 .post(wire::APPEND, CALL_TIMEOUT, &|request| request.body(body.clone()))
                 .await?;
-            let Appended { signature, ledger } = wire::decode(&answer)?;
+            let Appended { voucher, ledger } = wire::decode(&answer)?;
             let facts = rest.split_off(..batch.len()).expect("a batch is a part of them");
             let inputs =
                 self.inputs_to_keep(facts.iter().filter_map(wire::needed_input).collect()).await;
             let proof = Proof {
-                receipt: Receipt { facts: batch.to_vec(), signature },
+                receipt: Receipt { facts: batch.to_vec(), voucher },
                 page_end: None,
                 inputs,
             };
-            self.receipts.note(told, ledger, Some(proof)).await;
+            self.keep(Told { before: told, now: ledger, proof: Some(proof) }).await?;
         }
         Ok(())
     }
 
     async fn read(&self, topic: Topic, from: Cursor, wait: Duration) -> Result<Page> {
         let (page, told) = self.ask_for_page(topic, from, wait).await?;
-        if told.proof.is_some() {
-            self.keep_layers_of(&page.facts).await?;
-        }
-        self.receipts.note(told.before, told.now, told.proof).await;
+        self.keep(told).await?;
         Ok(page)
     }
 
@@ -106,34 +106,38 @@ impl Client {
             self.post(wire::READ, timeout, &|request| request.body(body.clone())).await?;
         let signed: SignedPage = wire::decode(&answer)?;
         let page = signed.decode()?;
-        let SignedPage { facts, signature, next, ledger: now, .. } = signed;
+        let SignedPage { facts, voucher, next, ledger: now, .. } = signed;
         let mut proof = None;
-        if let Some(signature) = signature {
+        if let Some(voucher) = voucher {
             let inputs = self
                 .inputs_to_keep(page.facts.iter().filter_map(wire::needed_input).collect())
                 .await;
             // The receipts for earlier pages may have been deleted meanwhile.
             let leaves_no_gap = from == kept || from == Cursor::default();
             let page_end = leaves_no_gap.then_some((topic, next));
-            proof = Some(Proof { receipt: Receipt { facts, signature }, page_end, inputs });
+            proof = Some(Proof { receipt: Receipt { facts, voucher }, page_end, inputs });
         }
         Ok((page, Told { before, now, proof }))
     }
 
-    /// Gets receipts for all the layers of each sweep that has a result among `facts`. If a result came back
-    /// without them, it would count for whatever files the sweep has by then.
-    async fn keep_layers_of(&self, facts: &[Fact]) -> Result<()> {
-        if !self.receipts.has_folder() {
-            return Ok(());
-        }
-        for sweep in BTreeSet::from_iter(facts.iter().filter_map(sweep_of_result)) {
-            let topic = Topic::Inputs(sweep);
-            let mut from = Some(self.receipts.kept(topic));
-            while let Some(cursor) = from {
-                let (page, told) = self.ask_for_page(topic, cursor, Duration::ZERO).await?;
-                self.receipts.note(told.before, told.now, told.proof).await;
-                from = (!page.is_last).then_some(page.next);
+    /// Keeps what an answer has told, and gets receipts for the layers without which it can't be restored.
+    async fn keep(&self, Told { before, now, proof }: Told) -> Result<()> {
+        let needs = proof.as_ref().map(|proof| proof.receipt.voucher.ties.needs.clone());
+        self.receipts.note(before, now, proof).await;
+        for (topic, end) in needs.unwrap_or_default() {
+            if self.receipts.kept(topic) != end {
+                self.keep_layers(topic).await?;
             }
+        }
+        Ok(())
+    }
+
+    async fn keep_layers(&self, topic: Topic) -> Result<()> {
+        let mut from = self.receipts.has_folder().then(|| self.receipts.kept(topic));
+        while let Some(cursor) = from {
+            let (page, told) = self.ask_for_page(topic, cursor, Duration::ZERO).await?;
+            self.receipts.note(told.before, told.now, told.proof).await;
+            from = (!page.is_last).then_some(page.next);
         }
         Ok(())
     }

@@ -309,10 +309,14 @@ impl Client {
             drop(self.shared.offering.lock().await);
             return Ok(());
         };
-        let mut tally = Tally { client: self, facts: 0, forged: 0 };
-        // The first offer is empty, so that there is a position even with no receipt.
-        let mut batches = pin!(off_thread(std::iter::once(Vec::new()).chain(self.receipts.all())));
+        let mut tally = Tally { client: self, facts: 0, forged: 0, withheld: 0 };
         let mut now = None;
+        // Layers come first, each page after those before it, since facts about runs need them.
+        let receipts = self.receipts.clone();
+        let layers = blocking(move || receipts.of_layers()).await;
+        // The first offer is empty, so that there is a position even with no receipt.
+        let batches = std::iter::once(Vec::new()).chain(layers).chain(self.receipts.of_the_rest());
+        let mut batches = pin!(off_thread(batches));
         while let Some(batch) = batches.next().await {
             let body = wire::encode(&batch);
             let fill = |request: RequestBuilder| request.body(body.clone()).timeout(CALL_TIMEOUT);
@@ -322,6 +326,7 @@ impl Client {
             let restored: Restored = wire::decode(&wire::bytes(response).await?)?;
             tally.facts += restored.facts;
             tally.forged += restored.forged;
+            tally.withheld += restored.withheld;
             now = Some(restored.ledger);
         }
         let mut inputs = pin!(off_thread(self.receipts.inputs()));
@@ -353,15 +358,21 @@ struct Tally<'a> {
     client: &'a Client,
     facts: u64,
     forged: u64,
+    withheld: u64,
 }
 
 impl Drop for Tally<'_> {
     fn drop(&mut self) {
-        let Self { client, facts, forged } = *self;
+        let Self { client, facts, forged, withheld } = *self;
         client.shared.restored_facts.fetch_add(facts, Ordering::Relaxed);
         if facts > 0 {
             warn!(
                 "the fleet's ledger had gone back: it lacked {facts} facts that it had confirmed, which this machine's receipts have restored"
+            );
+        }
+        if withheld > 0 {
+            warn!(
+                "the fleet's ledger had gone back: {withheld} facts about runs can't be restored, as this machine lacks the receipts for their sweep's files; sweep again to make those runs"
             );
         }
         if forged > 0 {

@@ -7,7 +7,7 @@
 //! | `receipts/ID` | a journal of one process's receipts |
 //! | `inputs/HASH` | an input that one of their facts needs |
 //! | `told/POSITION` | nothing. Each receipt's facts lie within one of these positions |
-//! | `read/TOPIC` | the cursor up to which there are receipts for that topic |
+//! | `kept/TOPIC` | the cursor up to which there are receipts for that topic |
 //!
 //! A client whose folder fails goes on without it, and says so once.
 
@@ -23,12 +23,12 @@ use tidelock_ledger::{Content, Cursor, Hash, Id, Journal, Result, Topic, blockin
 use tidelock_untrusted::{invalid, private};
 use tracing::warn;
 
-use crate::wire::{self, BATCH_BYTES, Position, Receipt};
+use crate::wire::{self, BATCH_BYTES, Position, Receipt, Ties};
 
 /// A request names no more positions than this. Later ones take care of the rest.
 const MAX_TOLD: usize = 256;
 /// The folders in a folder of receipts.
-const PARTS: [&str; 4] = ["receipts", "inputs", "read", "told"];
+const PARTS: [&str; 4] = ["receipts", "inputs", "kept", "told"];
 
 pub struct Receipts {
     folder: Option<PathBuf>,
@@ -181,23 +181,42 @@ impl Receipts {
         Ok(own.clone().expect("it has just been opened"))
     }
 
-    /// Returns every receipt, about a message's worth at a time. Each step blocks.
-    pub fn all(&self) -> impl Iterator<Item = Vec<Receipt>> + Send + use<> {
+    /// Returns the receipts for pages of layers, each after those that it follows, in batches. It blocks.
+    pub fn of_layers(&self) -> Vec<Vec<Receipt>> {
+        let start =
+            |receipt: &Receipt| receipt.voucher.ties.follows.map(|(_, start)| start.position);
+        let mut pages = Vec::from_iter(self.all().filter(|receipt| start(receipt).is_some()));
+        pages.sort_by_key(start);
+        batches(pages.into_iter()).collect()
+    }
+
+    /// Returns all other receipts, in batches. Each step blocks.
+    pub fn of_the_rest(&self) -> impl Iterator<Item = Vec<Receipt>> + Send + use<> {
+        batches(self.all().filter(|receipt| receipt.voucher.ties.follows.is_none()))
+    }
+
+    fn all(&self) -> impl Iterator<Item = Receipt> + Send + use<> {
         let mut files: Vec<_> = self.files("receipts").collect();
         // Older receipts come first, so that facts return in about the order that they had.
         files.sort_by_cached_key(|file| {
             file.metadata().and_then(|metadata| metadata.modified()).ok()
         });
-        let mut records = files.into_iter().flat_map(|file| records(&file.path()));
-        std::iter::from_fn(move || {
-            let (mut batch, mut bytes) = (Vec::new(), 0);
-            while let Some(record) = (bytes < BATCH_BYTES).then(|| records.next()).flatten() {
-                bytes += record.len();
-                batch.extend(wire::decode::<Receipt>(&record).ok());
-            }
-            (bytes > 0).then_some(batch)
-        })
+        // A stored receipt may end before its ties. Bytes after a whole one are ignored.
+        let decode = |record| wire::decode(&[record, wire::encode(&Ties::default())].concat()).ok();
+        files.into_iter().flat_map(|file| records(&file.path())).filter_map(decode)
     }
+}
+
+/// Groups `receipts` into about a message's worth at a time.
+fn batches(mut receipts: impl Iterator<Item = Receipt>) -> impl Iterator<Item = Vec<Receipt>> {
+    std::iter::from_fn(move || {
+        let (mut batch, mut bytes) = (Vec::new(), 0);
+        while let Some(receipt) = (bytes < BATCH_BYTES).then(|| receipts.next()).flatten() {
+            bytes += wire::encode(&receipt).len();
+            batch.push(receipt);
+        }
+        (bytes > 0).then_some(batch)
+    })
 }
 
 /// All that can be read of a file of receipts. Some may come twice if it is damaged.
@@ -229,5 +248,5 @@ fn make_folders(folder: &Path) -> io::Result<()> {
 }
 
 fn cursor_file(folder: &Path, topic: Topic) -> PathBuf {
-    folder.join("read").join(Hash::of(&wire::encode(&topic)).to_string())
+    folder.join("kept").join(Hash::of(&wire::encode(&topic)).to_string())
 }

@@ -55,6 +55,8 @@ struct Sums(Vec<u128>);
 struct TopicIndex {
     sums: Sums,
     ordinals: Vec<Ordinal>,
+    /// The sums of sets of these facts that receipts have shown to be here, in whatever order.
+    subsets: HashSet<u128>,
 }
 
 /// What the index needs to know of a fact.
@@ -80,6 +82,7 @@ struct Extent {
 
 pub struct TopicPage {
     pub facts: Vec<Bytes>,
+    pub start: Cursor,
     pub next: Cursor,
     pub is_last: bool,
     /// Whether the page lies before the cursor `kept`.
@@ -109,6 +112,20 @@ impl TopicIndex {
     fn place(&self, cursor: Cursor) -> usize {
         let is_known = self.sums.of_first(cursor.position) == Some(cursor.check);
         if is_known { cursor.position as usize } else { 0 }
+    }
+
+    fn cursor(&self, place: usize) -> Cursor {
+        let Position { count, digest } = self.sums.position(place as u64);
+        Cursor { position: count, check: digest }
+    }
+
+    fn count_within(&self, limit: Position) -> usize {
+        self.ordinals.partition_point(|&ordinal| ordinal < limit.count)
+    }
+
+    fn holds(&self, cursor: Cursor) -> bool {
+        self.sums.of_first(cursor.position) == Some(cursor.check)
+            || self.subsets.contains(&cursor.check)
     }
 }
 
@@ -300,16 +317,46 @@ impl Facts {
             let index = self.index();
             let topic = index.topics.get(&topic).unwrap_or(&none);
             let (start, kept) = (topic.place(from), topic.place(kept));
-            let end = topic.ordinals.partition_point(|&ordinal| ordinal < limit.count).max(start);
+            let end = topic.count_within(limit).max(start);
             let page_end =
                 end.min(start + MAX_PAGE_FACTS).min(if start < kept { kept } else { end });
             (start, kept, end, topic.ordinals[start..page_end].to_vec())
         };
         let facts = self.on_disk(move |this| this.fetch(wanted)).await?;
         let after = start + facts.len();
-        let next = self.index().topics.get(&topic).unwrap_or(&none).sums.position(after as u64);
-        let next = Cursor { position: next.count, check: next.digest };
-        Ok(TopicPage { facts, next, is_last: after == end, is_kept: start < kept })
+        let index = self.index();
+        let topic = index.topics.get(&topic).unwrap_or(&none);
+        let (is_last, is_kept) = (after == end, start < kept);
+        Ok(TopicPage {
+            facts,
+            start: topic.cursor(start),
+            next: topic.cursor(after),
+            is_last,
+            is_kept,
+        })
+    }
+
+    /// The cursor after the facts of `topic` that lie within `limit`, unless the topic is unknown.
+    pub fn end_of(&self, topic: Topic, limit: Position) -> Option<Cursor> {
+        self.index().topics.get(&topic).map(|topic| topic.cursor(topic.count_within(limit)))
+    }
+
+    /// Whether the journal is known to have all that preceded `cursor` in the journal that gave it.
+    pub fn holds(&self, topic: Topic, cursor: Cursor) -> bool {
+        self.index().topics.get(&topic).unwrap_or(&TopicIndex::default()).holds(cursor)
+    }
+
+    /// Learns the cursors that another journal had in a `page` from `start`, as far as this one holds them.
+    pub fn retrace(&self, topic: Topic, start: Cursor, page: &[Bytes]) {
+        let page = Vec::from_iter(page.iter().map(|fact| self.id(fact)));
+        let Index { ids, topics, .. } =
+            &mut *self.index.write().expect("nothing panics while it writes the index");
+        let Some(topic) = topics.get_mut(&topic).filter(|topic| topic.holds(start)) else { return };
+        let mut sum = start.check;
+        for id in page.into_iter().take_while(|id| ids.contains(id)) {
+            sum = sum.wrapping_add(id);
+            topic.subsets.insert(sum);
+        }
     }
 
     /// Reads the first of the `wanted` facts, which ascend, and checks each against the index.

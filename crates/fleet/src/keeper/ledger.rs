@@ -1,5 +1,6 @@
 //! The ledger as one voter serves it, to clients and to its own duties.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -12,7 +13,9 @@ use tokio::time::{Instant, sleep, timeout};
 
 use super::Keeper;
 use super::voter::Voter;
-use crate::wire::{self, BATCH_BYTES, Read, Receipt, Restored, Signature, SignedPage};
+use crate::wire::{
+    self, BATCH_BYTES, Position, Read, Receipt, Restored, SignedPage, Ties, Voucher,
+};
 
 const MAX_WAIT: Duration = Duration::from_secs(60);
 /// A duty's call is repeated for so long. Its term ends sooner if the keeper can't serve.
@@ -30,10 +33,26 @@ impl OwnLedger {
         Arc::new(Self { keeper: keeper.clone(), voter: voter.clone() })
     }
 
-    /// Only facts that have been confirmed may be signed.
-    pub fn sign(&self, facts: &[Bytes]) -> Signature {
+    /// Signs `facts`, which must lie within the confirmed position `ledger`.
+    pub fn vouch(
+        &self,
+        facts: &[Bytes],
+        follows: Option<(Topic, Cursor)>,
+        ledger: Position,
+    ) -> Result<Voucher> {
+        let topics: BTreeSet<_> = facts.iter().map(layers_of).collect::<Result<_>>()?;
+        let need = |topic| Some((topic, self.voter.facts.end_of(topic, ledger)?));
+        let ties = Ties { needs: topics.into_iter().flatten().filter_map(need).collect(), follows };
+        Ok(Voucher { signature: self.signature(facts, &ties).into(), ties })
+    }
+
+    fn signature(&self, facts: &[Bytes], ties: &Ties) -> blake3::Hash {
         let key = self.keeper.derive_key("Tidelock 2027 signatures of receipts");
-        *blake3::keyed_hash(&key, &wire::encode(&facts)).as_bytes()
+        let is_untied = *ties == Ties::default();
+        blake3::keyed_hash(
+            &key,
+            &if is_untied { wire::encode(&facts) } else { wire::encode(&(facts, ties)) },
+        )
     }
 
     pub async fn page(&self, Read { topic, from, kept, wait }: Read) -> Result<SignedPage> {
@@ -45,34 +64,57 @@ impl OwnLedger {
         }
         let ledger = self.voter.barrier().await?;
         let page = facts.read_topic(topic, from, kept, ledger).await?;
-        let signature = (!page.is_kept && !page.facts.is_empty()).then(|| self.sign(&page.facts));
+        let follows = matches!(topic, Topic::Inputs(_)).then_some((topic, page.start));
+        let is_news = !page.is_kept && !page.facts.is_empty();
+        let voucher = is_news.then(|| self.vouch(&page.facts, follows, ledger)).transpose()?;
         Ok(SignedPage {
             facts: page.facts,
-            signature,
+            voucher,
             next: page.next,
             is_last: page.is_last,
             ledger,
         })
     }
 
-    /// Commits the facts of those `receipts` that a keeper has signed, whoever offers them.
+    /// Commits the facts of those `receipts` that a keeper has signed, whoever offers them. A fact
+    /// about a run is withheld unless the ledger had the layers that it needs before this call.
     pub async fn restore(&self, receipts: Vec<Receipt>) -> Result<Restored> {
         // `blake3::Hash` compares in constant time.
-        let is_genuine =
-            |receipt: &Receipt| blake3::Hash::from(self.sign(&receipt.facts)) == receipt.signature;
+        let is_genuine = |Receipt { facts, voucher }: &Receipt| {
+            self.signature(facts, &voucher.ties) == voucher.signature
+        };
         let (genuine, forged): (Vec<_>, Vec<_>) = receipts.into_iter().partition(is_genuine);
         self.voter.barrier().await?;
-        let lacking = self
-            .voter
-            .facts
-            .lacking(genuine.into_iter().flat_map(|receipt| receipt.facts).collect());
-        let facts = lacking.len() as u64;
-        Ok(Restored {
-            facts,
-            forged: forged.len() as u64,
-            ledger: self.voter.commit(lacking).await?,
-        })
+        let (journal, mut taken, mut withheld) = (&self.voter.facts, Vec::new(), 0);
+        for Receipt { facts, voucher } in &genuine {
+            let unmet =
+                voucher.ties.needs.iter().filter(|&&(topic, end)| !journal.holds(topic, end));
+            let unmet = Vec::from_iter(unmet.map(|&(topic, _)| Some(topic)));
+            for fact in journal.lacking(facts.clone()) {
+                if unmet.contains(&layers_of(&fact)?) {
+                    withheld += 1;
+                } else {
+                    taken.push(fact);
+                }
+            }
+        }
+        let taken = journal.lacking(taken);
+        let (facts, ledger) = (taken.len() as u64, self.voter.commit(taken).await?);
+        for receipt in &genuine {
+            if let Some((topic, start)) = receipt.voucher.ties.follows {
+                journal.retrace(topic, start, &receipt.facts);
+            }
+        }
+        Ok(Restored { facts, forged: forged.len() as u64, withheld, ledger })
     }
+}
+
+/// If `fact` is about a sweep's runs, returns the topic of that sweep's layers.
+fn layers_of(fact: &Bytes) -> Result<Option<Topic>> {
+    Ok(match Fact::decode_checksummed(fact)?.topic() {
+        Topic::Runs(sweep) => Some(Topic::Inputs(sweep)),
+        Topic::Catalog | Topic::Inputs(_) => None,
+    })
 }
 
 async fn patiently<T, F: Future<Output = Result<T>>>(attempt: impl Fn() -> F) -> Result<T> {

@@ -156,7 +156,12 @@ impl Life {
         facts.append(vec![skipped.iter().map(note).collect()]).await?;
         info!(cluster = name_of(&cluster), without = peers.names(&skipped), "founding a cluster");
         let (process, etcd) = self.start_etcd(&cluster, &founders, true)?;
-        Ok(Seat { cluster, process, etcd, mark: Mark { revision: 0, ledger: facts.position() } })
+        Ok(Seat {
+            cluster,
+            process,
+            etcd,
+            mark: Mark { ledger: facts.position(), ..Mark::default() },
+        })
     }
 
     async fn join(

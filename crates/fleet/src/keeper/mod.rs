@@ -5,6 +5,7 @@
 //! that starts catches up with a cluster that runs, or else founds one with all the others on the
 //! union of their journals (`decision`, `membership`).
 
+mod clocks;
 mod decision;
 mod election;
 mod etcd;

@@ -1,6 +1,7 @@
 //! What keepers ask of each other. Only a keeper's certificate opens these routes.
 
 use std::io;
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -9,6 +10,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tidelock_ledger::{ByteStream, Hash, Result};
 
+use super::clocks::{self, Clocks};
 use super::decision::{Founding, KeeperIndex, Report, majority};
 use super::etcd::Revision;
 use crate::wire::{self, Position};
@@ -24,6 +26,8 @@ pub const OWN_INPUTS: &str = "/peer/inputs";
 pub trait Call: Serialize + DeserializeOwned {
     const PATH: &str;
     const TIMEOUT: Duration = Duration::from_secs(10);
+    /// Whether an answer counts only with a reading of the keeper's clock.
+    const NEEDS_CLOCK: bool = false;
     type Answer: Serialize + DeserializeOwned;
 }
 
@@ -32,6 +36,8 @@ pub trait Call: Serialize + DeserializeOwned {
 pub struct Mark {
     pub revision: Revision,
     pub ledger: Position,
+    /// Drawn for the block at that revision. An etcd whose member has gone back may use a revision twice.
+    pub nonce: u64,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -43,7 +49,7 @@ impl Call for WhatAreYouDoing {
     type Answer = Report;
 }
 
-/// Succeeds once the keeper, as a voter of `cluster`, has synced the facts of `mark`.
+/// Succeeds once the keeper, as a voter of `cluster`, has synced the facts of `mark`. Returns its own mark.
 #[derive(Serialize, Deserialize)]
 pub struct Confirm {
     pub cluster: Founding,
@@ -53,7 +59,8 @@ pub struct Confirm {
 impl Call for Confirm {
     const PATH: &str = "/peer/confirm";
     const TIMEOUT: Duration = Duration::from_secs(3);
-    type Answer = ();
+    const NEEDS_CLOCK: bool = true;
+    type Answer = Mark;
 }
 
 /// Asks for the journal's facts after the first of these positions that it has been at.
@@ -135,6 +142,7 @@ pub struct Peers {
     pub http: reqwest::Client,
     pub all: Vec<Server>,
     pub me: KeeperIndex,
+    pub clocks: Arc<Clocks>,
 }
 
 impl Peers {
@@ -142,7 +150,8 @@ impl Peers {
         let own = plan.own_server(Role::Keeper)?;
         let me = plan.keepers.iter().position(|keeper| keeper == own).expect("it is one of them");
         let http = plan.credentials.http_client()?.build().map_err(io::Error::other)?;
-        Ok(Self { http, all: plan.keepers.clone(), me })
+        let clocks = Arc::new(Clocks::new(me, plan.keepers.len()));
+        Ok(Self { http, all: plan.keepers.clone(), me, clocks })
     }
 
     pub fn majority(&self) -> usize {
@@ -170,10 +179,17 @@ impl Peers {
 
     pub async fn ask<C: Call>(&self, keeper: KeeperIndex, question: &C) -> Result<C::Answer> {
         let request = self.http.post(self.all[keeper].address.url(C::PATH)).timeout(C::TIMEOUT);
+        let request = request.header(clocks::HEADER, self.clocks.id).body(wire::encode(question));
         let answer = async {
-            wire::decode(
-                &wire::bytes(wire::send(request.body(wire::encode(question))).await?).await?,
-            )
+            let sent_ms = self.clocks.now_ms();
+            let response = request.send().await.map_err(wire::transport)?;
+            let stamp = response.headers().get(clocks::HEADER);
+            let stamp = stamp.and_then(|stamp| serde_json::from_slice(stamp.as_bytes()).ok());
+            let has_clock = stamp.is_some_and(|stamp| self.clocks.note(keeper, sent_ms, stamp));
+            if C::NEEDS_CLOCK && !has_clock {
+                return Err(wire::unavailable("its clock couldn't be read in time"));
+            }
+            wire::decode(&wire::bytes(wire::successful(response).await?).await?)
         };
         answer.await.map_err(|error| {
             wire::unavailable(format_args!("keeper {}: {error}", self.name(keeper)))

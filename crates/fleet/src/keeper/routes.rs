@@ -21,7 +21,7 @@ use super::peers::{
     WhatAreYouDoing,
 };
 use super::rights::{self, forbidden};
-use super::{Keeper, merge, relay, sponsor};
+use super::{Keeper, clocks, merge, relay, sponsor};
 use crate::wire::{self, Appended, Position, refused, unavailable};
 use crate::{Member, Role};
 
@@ -72,7 +72,10 @@ pub fn all(keeper: &Arc<Keeper>) -> Router {
     Router::new()
         .route(wire::STATUS, get(status))
         .merge(ledger)
-        .merge(peer_routes().route_layer(middleware::from_fn(only_keepers)))
+        .merge(
+            peer_routes()
+                .route_layer(middleware::from_fn_with_state(keeper.clone(), between_keepers)),
+        )
         .fallback(duty)
         .layer(DefaultBodyLimit::max(MAX_MESSAGE_BYTES))
         .layer(middleware::map_request(as_caller))
@@ -119,7 +122,8 @@ async fn append(
         rights::check(role, fact, &ledger.keeper.inputs).await?;
     }
     let position = ledger.voter.commit(facts.clone()).await?;
-    Ok(wire::encode(&Appended { signature: ledger.sign(&facts), ledger: position }))
+    let voucher = ledger.vouch(&facts, None, position)?;
+    Ok(wire::encode(&Appended { voucher, ledger: position }))
 }
 
 async fn read(Extension(ledger): Extension<OwnLedger>, body: Bytes) -> Answer<Bytes> {
@@ -180,7 +184,9 @@ async fn spread_input(
     Ok(ledger.keeper.inputs.spread(hash).await?)
 }
 
-async fn only_keepers(
+/// Refuses any caller but a keeper, and stamps the answer with this keeper's clock.
+async fn between_keepers(
+    State(keeper): State<Arc<Keeper>>,
     Extension(role): Extension<Role>,
     request: Request,
     next: Next,
@@ -188,7 +194,11 @@ async fn only_keepers(
     if role != Role::Keeper {
         return Err(forbidden(role, "act as a keeper").into());
     }
-    Ok(next.run(request).await)
+    let asker = request.headers().get(clocks::HEADER).and_then(|id| id.to_str().ok()?.parse().ok());
+    let asked_ms = keeper.peers.clocks.now_ms();
+    let response = next.run(request).await;
+    let stamp = serde_json::json!(keeper.peers.clocks.stamp(asker, asked_ms));
+    Ok(([(clocks::HEADER, stamp.to_string())], response).into_response())
 }
 
 /// The route that answers one kind of [`Call`].

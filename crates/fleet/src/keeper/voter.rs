@@ -4,7 +4,8 @@
 //! follows that key, and syncs what it reads in its journal. Before a keeper tells anybody anything
 //! it makes a *round*: it has etcd take the blocks that wait, or else name the latest, and has a
 //! majority of all keepers confirm that their journals hold exactly the facts up to there. All
-//! requests that arrive during one round share the next.
+//! requests that arrive during one round share the next. Which keepers make a majority also depends on
+//! their clocks (`clocks`).
 
 use std::collections::VecDeque;
 use std::pin::pin;
@@ -14,7 +15,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures_util::StreamExt;
 use futures_util::future::join_all;
-use tidelock_ledger::{Error, Result};
+use tidelock_ledger::{Error, Id, Result};
 use tokio::sync::{mpsc, oneshot, watch};
 use tokio::time::{sleep, timeout};
 use tracing::{debug, info, warn};
@@ -133,13 +134,13 @@ impl Voter {
     }
 
     /// Answers another keeper's round.
-    pub async fn confirm(&self, Confirm { cluster, mark }: Confirm) -> Result<()> {
+    pub async fn confirm(&self, Confirm { cluster, mark }: Confirm) -> Result<Mark> {
         if cluster != self.cluster {
             return Err(wire::unavailable("it is in another cluster"));
         }
         self.reach(mark.revision).await?;
         let holds = self.facts.has_been_at(mark.ledger) && !self.facts.has_failed();
-        holds.then_some(()).ok_or_else(|| wire::unavailable("its journal differs"))
+        holds.then(|| self.mark()).ok_or_else(|| wire::unavailable("its journal differs"))
     }
 
     async fn make_rounds(&self, mut requests: mpsc::Receiver<Request>) {
@@ -174,10 +175,13 @@ impl Voter {
     }
 
     async fn round(&self, facts: &[Bytes]) -> Result<Mark> {
+        let clocks = &self.peers.clocks;
+        let readings = clocks.readings();
         let mut revision =
             if facts.is_empty() { self.etcd.last_change(BLOCKS_KEY).await? } else { 0 };
         for block in wire::batches(facts, BLOCK_BYTES) {
-            revision = self.etcd.put(BLOCKS_KEY, &wire::encode(&block)).await?;
+            let nonce = u128::from_le_bytes(Id::random().0) as u64;
+            revision = self.etcd.put(BLOCKS_KEY, &wire::encode(&(block, nonce))).await?;
         }
         self.reach(revision).await?;
         let mark = self.marks.borrow().iter().rfind(|mark| mark.revision == revision).copied();
@@ -185,13 +189,37 @@ impl Voter {
 
         let number = self.asked.borrow().0 + 1;
         self.asked.send_replace((number, mark));
+        self.answered.send_modify(|answers| answers[self.peers.me] = number);
         let mut answered = self.answered.subscribe();
-        let others = |answers: &[u64]| answers.iter().filter(|&&answer| answer >= number).count();
-        let majority = answered.wait_for(|answers| 1 + others(answers) >= self.peers.majority());
-        timeout(SYNC_TIMEOUT, majority)
-            .await
-            .map(|_| mark)
-            .map_err(|_| wire::unavailable("no majority of the keepers answers"))
+        let quorum =
+            answered.wait_for(|answers| clocks.is_quorum(|keeper| answers[keeper] >= number));
+        let has_quorum = timeout(SYNC_TIMEOUT, quorum).await.is_ok();
+        let answers = self.answered.borrow().clone();
+        if has_quorum {
+            clocks.settle(number, readings, &answers);
+            Ok(mark)
+        } else if answers.iter().filter(|&&answer| answer >= number).count() < self.peers.majority()
+        {
+            Err(wire::unavailable("no majority of the keepers answers"))
+        } else {
+            let problem =
+                "a keeper's machine was frozen or has gone back, so more keepers must answer";
+            warn!("{problem}");
+            Err(wire::unavailable(problem))
+        }
+    }
+
+    /// Succeeds once `keeper` has the facts of `mark`, and no others but those of later blocks. It may have
+    /// others if etcd has forgotten a block, by the vote of a member that has gone back.
+    async fn ask(&self, keeper: KeeperIndex, mark: Mark) -> Result<()> {
+        let theirs =
+            self.peers.ask(keeper, &Confirm { cluster: self.cluster.clone(), mark }).await?;
+        if theirs.ledger == mark.ledger {
+            return Ok(());
+        }
+        self.reach(theirs.revision).await?;
+        let is_later = self.marks.borrow().iter().rev().any(|ours| *ours == theirs);
+        is_later.then_some(()).ok_or_else(|| wire::unavailable("its journal differs"))
     }
 
     /// Asks `keeper` about the latest round, one question at a time, so a silent one holds up nothing.
@@ -200,7 +228,7 @@ impl Voter {
         loop {
             let is_new = |&(number, _): &(u64, Mark)| number > self.answered.borrow()[keeper];
             let (number, mark) = *asked.wait_for(is_new).await.expect("the sender is in `self`");
-            match self.peers.ask(keeper, &Confirm { cluster: self.cluster.clone(), mark }).await {
+            match self.ask(keeper, mark).await {
                 Ok(()) => self.answered.send_modify(|answers| answers[keeper] = number),
                 Err(_) => sleep(RETRY_PAUSE).await,
             }
@@ -235,10 +263,14 @@ impl Voter {
     }
 
     async fn apply(&self, changes: Vec<Change>) -> Result<()> {
-        let blocks = changes.iter().map(|change| wire::decode(&change.value));
-        let positions = self.facts.append(blocks.collect::<Result<_>>()?).await?;
-        let marks = changes.iter().zip(positions);
-        self.note(marks.map(|(change, ledger)| Mark { revision: change.revision, ledger }));
+        let blocks = changes.iter().map(|change| wire::decode::<(Vec<Bytes>, u64)>(&change.value));
+        let (blocks, nonces): (_, Vec<_>) = blocks.collect::<Result<_>>()?;
+        let marks = changes.iter().zip(self.facts.append(blocks).await?).zip(nonces);
+        self.note(marks.map(|((change, ledger), nonce)| Mark {
+            revision: change.revision,
+            ledger,
+            nonce,
+        }));
         Ok(())
     }
 

@@ -51,6 +51,32 @@ recovered and every fact was there. The scenario now allows etcd a panic after a
 **What the first tests missed.** A test of a paused keeper passed without ever taking blocks from a journal, since etcd replays up to 6,000 entries whatever is compacted. Another now goes beyond that.
 And an elected keeper that its peers reached and its clients didn't stopped all jobs, which the fleet's tests of partitions found. The others now relay calls to it.
 
+## A machine that goes back with its memory
+
+A and B confirm a fact while C lags. Then A is away, and B is restored from an earlier snapshot. B has not started again, so it votes, and B and C deny the fact.
+
+| option | outcome |
+|---|---|
+| The hypervisor's generation ID | [Tried before](bugs/memory-goes-back.md). The notice comes late, and on many machines never |
+| Every answer needs all three | Safe, but no keeper may fail |
+| A keeper that was paused or silent counts as restarted | Weighed on paper. A stall of one process would stop a fleet that has a dead keeper, and `a_keeper_that_was_paused_makes_a_majority_again_without_a_restart` forbids that |
+| A majority first expels the keeper that lags | Weighed on paper. B forgets the expulsion as it forgets the fact |
+| **Compare monotonic clocks** (`keeper/clocks.rs`) | Chosen. It adds a header to each answer between keepers, and no message |
+
+A restored machine's monotonic clock goes on from the snapshot, while that of a process which was paused, starved or cut off has lost nothing. Each exchange bounds the offset of two clocks, as in NTP.
+A round needs a majority whose offsets are unchanged, or else all keepers. Of two that have parted, neither is believed: the one that lost less may have gone back while the other was frozen. A date that leaps forward counts as lost time too,
+which shows two machines that went back together, once either's date is put right. A new offset is trusted when its keeper has confirmed a successful round that began after it was seen.
+The price is that of three keepers, one whose whole machine was frozen waits for a dead one, as after a restart.
+
+Reading the code for this showed a second hole. B's vote can make etcd forget the block, and A then confirmed C's round, because its journal *had been* at that position. A confirmation now names the
+journal's own end, which the asker must find among etcd's later blocks. Each block has a nonce, as such an etcd uses a revision twice. No test makes etcd forget, since that takes a true snapshot:
+the tests use a paused process with a preloaded clock, and no hypervisor. Neither change was timed.
+
+**What no protocol can observe.** Suppose that the restore leaves B's clocks where they would have been: the hypervisor puts them forward, or C was frozen for just as long, or less time was lost than a network's delay can hide.
+Take a second history, in which B's process was only paused at the snapshot, and A died with nothing written. B and C hold the same bytes in both, read the same clocks, and hear the same from A and from a client without receipts: nothing.
+So they act alike. To survive one dead keeper they must answer in the second, and so they deny the fact in the first. The manual states this as a term. The fact is still in A's journal and in its receipts, and either brings it back.
+Our slack of 0.1 s widens that residue a little, so that clocks which drift apart during a partition cause no wait.
+
 ## Speed
 
 The figures are in [the manual](../docs/keepers.md#speed). The machine had a load of 25 to 85, so single runs differ by half. At a load of 30 one writer waited 3.3 ms, and 32 made 3,900 commits a second.

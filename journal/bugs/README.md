@@ -169,7 +169,7 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [full-disk-blamed](full-disk-blamed.md): A server that saw no room and stopped was blamed
 - [full-disk-overwrite](full-disk-overwrite.md): A full disk refused to overwrite an installed file
 - [full-file-system-loses-writes](full-file-system-loses-writes.md): A store on full file systems confirmed writes, and then lacked them
-- [full-keepers-block-reads](full-keepers-block-reads.md): Open: full keepers answer no read
+- [full-keepers-block-reads](full-keepers-block-reads.md): Full keepers answered no read
 - [full-restart-stuck](full-restart-stuck.md): A full store that was restarted never served again
 - [futex-wake-lost](futex-wake-lost.md): A futex in an installed file lost its wake-up
 - [future-stream-wins](future-stream-wins.md): A queue from a clock that was ahead could always win

@@ -28,4 +28,5 @@ A node now follows `/dev/kmsg`. At that line it kills its daemons, forgets what 
 
 **Test.** `tests/tests/shelves`: `a_disk_that_goes_back_beneath_a_running_shelf_is_found_out_unasked`. `tests/tests/keepers`: `a_keeper_that_goes_back_with_its_memory_denies_nothing`.
 
-**What is left.** The argument above holds for [keepers](../keepers.md) too, and the manual lists it as a limit. The test's later machine joins as a new member of etcd, which a true snapshot's doesn't, so it can't show that case.
+**Keepers** had the same flaw. The argument above is wrong about clocks: a restored machine loses time, and a paused process doesn't. Keepers now [compare their clocks](../keepers.md#a-machine-that-goes-back-with-its-memory), which leaves
+only a restore that no clock shows. The test is `nor_does_it_with_a_keeper_that_has_lagged_since_the_snapshot`.

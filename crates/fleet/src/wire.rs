@@ -53,9 +53,11 @@ pub struct Receipt {
 /// A keeper's signature over some facts and their ties.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Voucher {
-    pub signature: [u8; 32],
+    pub signature: Signature,
     pub ties: Ties,
 }
+
+pub type Signature = [u8; 32];
 
 /// What keeps a result from coming back without the *layers* that list its sweep's files. A cursor in
 /// a sweep's [`Topic::Inputs`] names a set of layers.
@@ -70,8 +72,9 @@ pub struct Ties {
 /// The answer to [`APPEND`], whose question is a list of facts.
 #[derive(Serialize, Deserialize)]
 pub struct Appended {
-    pub voucher: Voucher,
+    pub signature: Signature,
     pub ledger: Position,
+    pub ties: Ties,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -87,10 +90,11 @@ pub struct Read {
 pub struct SignedPage {
     pub facts: Vec<Bytes>,
     /// `None` if the client has a receipt for these facts already.
-    pub voucher: Option<Voucher>,
+    pub signature: Option<Signature>,
     pub next: Cursor,
     pub is_last: bool,
     pub ledger: Position,
+    pub ties: Ties,
 }
 
 /// The answer to [`RECEIPTS`], whose question is a list of receipts.

@@ -2,8 +2,10 @@
 
 use std::fs::{self, File};
 use std::os::unix::fs::FileExt;
+use std::time::Duration;
 
 use rustix::process::{Pid, Signal, kill_process};
+use tidelock_fleet::keeper::Standing;
 use tidelock_ledger::{Content, Error, Journal};
 use tidelock_tests::eventually;
 use tidelock_tests::fleet::{Fleet, Node, Role};
@@ -79,6 +81,79 @@ fn a_keeper_with_a_full_disk_confirms_nothing_and_comes_back_when_there_is_room(
     fs::remove_file(ballast).unwrap();
     fleet.expect(&[B], 0..50);
     fleet.kill(B);
+}
+
+/// Takes all the room that is left, even what etcd has given back.
+fn fill(fleet: &Fleet, keeper: Node) {
+    let ballast =
+        File::options().create(true).append(true).open(fleet.local.disk(keeper).join("ballast"));
+    std::io::copy(&mut std::io::repeat(1), &mut ballast.unwrap()).unwrap_err();
+}
+
+/// full-keepers-block-reads, in `journal/bugs`.
+#[test]
+fn while_most_disks_are_full_reads_go_on_and_stay_right() {
+    let mut fleet = planned(3);
+    let _disks = [B, C].map(|keeper| LoopDisk::new(&fleet.local.disk(keeper), "256M"));
+    fleet.restart(&[A, B, C]);
+    fleet.wait_for(&[A, B, C]);
+    let commit_large = |client, seeds: std::ops::Range<u64>| {
+        let large = |seed| fact_with(seed, tidelock_ledger::Event::SetAside("x".repeat(100_000)));
+        block_on(ledger(&client).commit(seeds.map(large).collect()))
+    };
+    // C misses more than it will ever have room for.
+    fill(&fleet, C);
+    commit_large(fleet.client(Role::Worker), 0..150).unwrap();
+    fill(&fleet, B);
+    let outcome = commit_large(fleet.client_of(A).with_patience(Duration::from_secs(5)), 150..160);
+    assert!(matches!(outcome, Err(Error::Unavailable(_))), "{outcome:?}");
+
+    // Facts of the commit that failed may be told, but only once a majority has them.
+    let told = read(&fleet.client(Role::Reader)).unwrap().len();
+    assert!(told >= 150 && facts_on_disk(&fleet, C) < Some(150));
+    assert_eq!([A, B].map(|keeper| facts_on_disk(&fleet, keeper)), [Some(told); 2]);
+    [B, C].into_iter().for_each(|keeper| fill(&fleet, keeper));
+    fleet.restart(&[A, B, C]);
+    fleet.expect(&[A, B], 0..told as u64);
+    assert_eq!(fleet.standing(A), Some(Standing::ReadOnly));
+    assert!(read(&fleet.client_of(C).with_patience(Duration::ZERO)).is_err());
+
+    // Two full keepers that agree on an old journal are not believed without the third.
+    fleet.pause(A);
+    fleet.kill(B);
+    fs::copy(fleet.journal(C), fleet.journal(B)).unwrap();
+    fleet.start(B);
+    fleet.expect_no_answer();
+    fleet.resume(A);
+    fleet.expect(&[A, B], 0..told as u64);
+
+    for keeper in [B, C] {
+        fs::remove_file(fleet.local.disk(keeper).join("ballast")).unwrap();
+    }
+    commit_large(fleet.client(Role::Worker), 150..170).unwrap();
+    fleet.expect(&[A, B, C], 0..170);
+    [B, C].into_iter().for_each(|keeper| fleet.kill(keeper));
+}
+
+#[test]
+fn results_are_listed_by_a_lone_keeper_that_starts_on_a_full_disk() {
+    let fleet = planned(1);
+    let _disk = LoopDisk::new(&fleet.local.disk(A), "256M");
+    let mut fleet = fleet.started();
+    fleet.bench.write("tiny.yaml", tidelock_tests::alone("od", "-N8 /dev/urandom"));
+    fleet.start_with(Node::Worker(0), |command| command.arg("--jobs=2"));
+    fleet.as_owner("sweep tiny.yaml --seeds 1..5 --store s").expect(0);
+    let results = fleet.as_reader("results s").expect(0).stdout;
+    [Node::Worker(0), A].into_iter().for_each(|node| fleet.kill(node));
+    fs::remove_dir_all(fleet.local.disk(A).join("etcd")).unwrap();
+    fill(&fleet, A);
+    fleet.start(A);
+    assert_eq!(
+        (results.lines().count(), &fleet.as_reader("results s").expect(0).stdout),
+        (5, &results)
+    );
+    fleet.status().expect(1).says("answering only reads").says("its disk is full");
+    fleet.kill(A);
 }
 
 #[test]

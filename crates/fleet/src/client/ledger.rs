@@ -14,7 +14,7 @@ use tidelock_ledger::{
 use super::receipts::Proof;
 use super::{Attempt, CALL_TIMEOUT, Client, Miss};
 use crate::Server;
-use crate::wire::{self, Appended, BATCH_BYTES, Position, Read, Receipt, SignedPage};
+use crate::wire::{self, Appended, BATCH_BYTES, Position, Read, Receipt, SignedPage, Voucher};
 
 /// How often a download may break off without having got further.
 const FRUITLESS_DOWNLOADS: u32 = 3;
@@ -35,12 +35,12 @@ impl Ledger for Client {
             let (answer, told) = self
                 .post(wire::APPEND, CALL_TIMEOUT, &|request| request.body(body.clone()))
                 .await?;
-            let Appended { voucher, ledger } = wire::decode(&answer)?;
+            let Appended { signature, ledger, ties } = wire::decode(&answer)?;
             let facts = rest.split_off(..batch.len()).expect("a batch is a part of them");
             let inputs =
                 self.inputs_to_keep(facts.iter().filter_map(wire::needed_input).collect()).await;
             let proof = Proof {
-                receipt: Receipt { facts: batch.to_vec(), voucher },
+                receipt: Receipt { facts: batch.to_vec(), voucher: Voucher { signature, ties } },
                 page_end: None,
                 inputs,
             };
@@ -106,16 +106,20 @@ impl Client {
             self.post(wire::READ, timeout, &|request| request.body(body.clone())).await?;
         let signed: SignedPage = wire::decode(&answer)?;
         let page = signed.decode()?;
-        let SignedPage { facts, voucher, next, ledger: now, .. } = signed;
+        let SignedPage { facts, signature, ties, next, ledger: now, .. } = signed;
         let mut proof = None;
-        if let Some(voucher) = voucher {
+        if let Some(signature) = signature {
             let inputs = self
                 .inputs_to_keep(page.facts.iter().filter_map(wire::needed_input).collect())
                 .await;
             // The receipts for earlier pages may have been deleted meanwhile.
             let leaves_no_gap = from == kept || from == Cursor::default();
             let page_end = leaves_no_gap.then_some((topic, next));
-            proof = Some(Proof { receipt: Receipt { facts, voucher }, page_end, inputs });
+            proof = Some(Proof {
+                receipt: Receipt { facts, voucher: Voucher { signature, ties } },
+                page_end,
+                inputs,
+            });
         }
         Ok((page, Told { before, now, proof }))
     }

@@ -46,6 +46,8 @@ pub struct Report {
     pub phase: Phase,
     /// The keepers that its owner has told it not to wait for.
     pub without: Vec<KeeperIndex>,
+    /// Whether it waits, and its disk has too little room for it to vote.
+    pub is_full: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -101,6 +103,40 @@ pub fn decide_start(me: KeeperIndex, reports: &[Option<Report>]) -> Start {
     }
 }
 
+/// Whether the keeper `me` has room for the step `start`, and with it a majority of any cluster that it founds.
+pub fn has_room_for(start: &Start, me: KeeperIndex, reports: &[Option<Report>]) -> bool {
+    match start {
+        Start::Found(Founding(tickets)) => {
+            let can_vote = |&keeper: &usize| tickets[keeper].is_some() && !is_full(keeper, reports);
+            can_vote(&me) && (0..tickets.len()).filter(can_vote).count() >= majority(tickets.len())
+        }
+        Start::Join(_) => !is_full(me, reports),
+        Start::Merge(_) | Start::WaitFor(_) => true,
+    }
+}
+
+/// Returns the position up to which the keeper `me` may be read with no cluster. All keepers must be waiting,
+/// its journal must include each of theirs, and a majority must have all of it.
+pub fn readable(
+    me: KeeperIndex,
+    reports: &[Option<Report>],
+    has_been_at: impl Fn(Position) -> bool,
+) -> Option<Position> {
+    let journal = |report: &Option<Report>| match report.as_ref()?.phase {
+        Phase::Waiting(ticket) => Some(ticket.journal),
+        _ => None,
+    };
+    let journals: Vec<_> = reports.iter().map(journal).collect::<Option<_>>()?;
+    let mine = journals[me];
+    let has_all = journals.iter().all(|&other| other.count <= mine.count && has_been_at(other));
+    let holders = journals.iter().filter(|&&other| other == mine).count();
+    (has_all && holders >= majority(journals.len())).then_some(mine)
+}
+
+pub fn is_full(keeper: KeeperIndex, reports: &[Option<Report>]) -> bool {
+    reports[keeper].as_ref().is_some_and(|report| report.is_full)
+}
+
 /// Whether a voter of `cluster` gives up its etcd and waits again. Silence alone never makes it do
 /// so, because the silent may come back with their votes. `is_stalled` says that it has long tried
 /// in vain to reach a majority.
@@ -112,7 +148,9 @@ pub fn must_leave(cluster: &Founding, is_stalled: bool, reports: &[Option<Report
     let possible_voters = count(&|keeper, phase| match phase {
         None => !is_skipped(keeper, reports),
         Some(Phase::Voting { cluster: other, .. }) => other == cluster,
-        Some(Phase::Waiting(ticket)) => cluster.0[keeper] == Some(*ticket),
+        Some(Phase::Waiting(ticket)) => {
+            cluster.0[keeper] == Some(*ticket) && !is_full(keeper, reports)
+        }
         Some(Phase::Opening | Phase::Joining) => false,
     });
     let serving = count(&|_, phase| matches!(phase, Some(Phase::Voting { is_serving: true, .. })));

@@ -66,6 +66,11 @@ impl EtcdProcess {
         Ok((Self { process, log }, Etcd::connect(folder, tls)?))
     }
 
+    /// Gives back the room that an etcd which has ended took in `folder`. Its log stays.
+    pub fn clear(folder: &Path) {
+        fs::remove_dir_all(folder.join("data")).ok();
+    }
+
     /// Returns when etcd has ended, with its last words.
     pub async fn ended(&mut self) -> Error {
         let ending = self.process.ended().await;

@@ -11,7 +11,8 @@ use std::path::{Path, PathBuf};
 use std::sync::{Arc, RwLock, RwLockReadGuard};
 
 use bytes::Bytes;
-use rustix::fs::{Advice, fadvise};
+use rustix::fs::{Advice, FallocateFlags, fadvise, fallocate};
+use rustix::io::Errno;
 use tidelock_ledger::{Cursor, Error, Fact, Hash, Id, Journal, Result, Topic, blocking};
 use tokio::sync::{Mutex, watch};
 use tracing::warn;
@@ -20,6 +21,12 @@ use crate::wire::{self, BATCH_BYTES, Position};
 
 /// To read one fact, so much of the journal may have to be read, or else its whole frame.
 const EXTENT_BYTES: u64 = 64 << 10;
+/// A voter keeps so much room set aside beyond its journal's end, so that full keepers can still merge.
+pub const RESERVE_BYTES: u64 = 8 << 20;
+/// Room is set aside in such steps.
+const ROOM_STEP_BYTES: u64 = 256 << 10;
+/// No fact needs more than this in the journal, beyond its own bytes.
+const FRAMING_BYTES: u64 = 64;
 const MAX_PAGE_FACTS: usize = 20_000;
 
 /// A fact's place in the journal, counted in facts.
@@ -252,6 +259,31 @@ impl Facts {
         let index = self.index();
         facts.retain(|(id, _)| !index.ids.contains(id) && seen.insert(*id));
         facts
+    }
+
+    /// Sets aside room for `groups` of facts and `spare_bytes` more. Fails if the disk is full, which does the journal no harm.
+    pub async fn make_room(
+        self: &Arc<Self>,
+        groups: &[Vec<Bytes>],
+        spare_bytes: u64,
+    ) -> Result<()> {
+        let bytes: u64 =
+            groups.iter().flatten().map(|fact| fact.len() as u64 + FRAMING_BYTES).sum();
+        let (start, failed) = (self.index().end(), Error::io("make room in the journal"));
+        let end = start + bytes + spare_bytes;
+        if self.journal.file().metadata().map_err(&failed)?.blocks() * 512 >= end {
+            return Ok(());
+        }
+        let (this, length) = (self.clone(), end + ROOM_STEP_BYTES - start);
+        match blocking(move || {
+            fallocate(this.journal.file(), FallocateFlags::KEEP_SIZE, start, length)
+        })
+        .await
+        {
+            Err(full @ (Errno::NOSPC | Errno::DQUOT)) => Err(failed(full.into())),
+            // The write will meet any other error that matters.
+            _ => Ok(()),
+        }
     }
 
     /// Adds the facts that are new with one sync. Returns the position after each of the `groups`.

@@ -17,8 +17,8 @@ use tracing::warn;
 use super::peers::{Call, KeepInput, ListInputs, Peers};
 use crate::wire;
 
-/// etcd sets aside two files of 64 MB for its log.
-const MIN_FREE_BYTES: u64 = 128_000_000;
+/// etcd sets aside two files of 64 MB for its log. Its database and the journal must be able to grow too.
+const MIN_FREE_BYTES: u64 = 160_000_000;
 const FETCHES_AT_ONCE: usize = 8;
 /// How long a list of inputs is waited for, if enough others have come.
 const LIST_GRACE: Duration = Duration::from_millis(500);

@@ -1,4 +1,4 @@
-//! The ledger as one voter serves it, to clients and to its own duties.
+//! The ledger as one keeper serves it, to clients and to its own duties.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -11,13 +11,17 @@ use tidelock_ledger::{
 };
 use tokio::time::{Instant, sleep, timeout};
 
-use super::Keeper;
+use super::decision::readable;
+use super::facts::Facts;
 use super::voter::Voter;
+use super::{Keeper, State};
 use crate::wire::{
     self, BATCH_BYTES, Position, Read, Receipt, Restored, SignedPage, Ties, Voucher,
 };
 
 const MAX_WAIT: Duration = Duration::from_secs(60);
+/// With no cluster no fact can come, so a reader soon asks again.
+const READ_ONLY_WAIT: Duration = Duration::from_secs(2);
 /// A duty's call is repeated for so long. Its term ends sooner if the keeper can't serve.
 const PATIENCE: Duration = Duration::from_secs(30);
 const RETRY_PAUSE: Duration = Duration::from_millis(100);
@@ -25,12 +29,50 @@ const RETRY_PAUSE: Duration = Duration::from_millis(100);
 #[derive(Clone)]
 pub struct OwnLedger {
     pub keeper: Arc<Keeper>,
-    pub voter: Arc<Voter>,
+    pub facts: Arc<Facts>,
+    /// `None` while full disks keep the keepers from founding a cluster.
+    voter: Option<Arc<Voter>>,
 }
 
 impl OwnLedger {
     pub fn of(keeper: &Arc<Keeper>, voter: &Arc<Voter>) -> Arc<dyn Ledger> {
-        Arc::new(Self { keeper: keeper.clone(), voter: voter.clone() })
+        Arc::new(Self {
+            keeper: keeper.clone(),
+            facts: voter.facts.clone(),
+            voter: Some(voter.clone()),
+        })
+    }
+
+    /// Fails unless the keeper has lately been able to answer.
+    pub fn for_client(keeper: &Arc<Keeper>) -> Result<Self> {
+        let state = keeper.state.borrow().clone();
+        if let State::Waiting { facts, is_read_only: true, .. } = state {
+            return Ok(Self { keeper: keeper.clone(), facts, voter: None });
+        }
+        let voter = keeper.voter()?;
+        if !voter.is_serving() {
+            return Err(wire::unavailable("it can't reach a majority of the keepers"));
+        }
+        Ok(Self { keeper: keeper.clone(), facts: voter.facts.clone(), voter: Some(voter) })
+    }
+
+    /// As [`Voter::commit`]. With no cluster, it succeeds only for no facts.
+    pub async fn commit(&self, facts: Vec<Bytes>) -> Result<Position> {
+        if let Some(voter) = &self.voter {
+            return voter.commit(facts).await;
+        }
+        if !facts.is_empty() {
+            return Err(wire::unavailable("it answers only reads, as keepers' disks are full"));
+        }
+        let peers = &self.keeper.peers;
+        let reports = peers.reports(self.keeper.report()).await;
+        readable(peers.me, &reports, |position| self.facts.has_been_at(position))
+            .ok_or_else(|| wire::unavailable("another keeper may have facts that it lacks"))
+    }
+
+    /// As [`Voter::barrier`].
+    pub async fn barrier(&self) -> Result<Position> {
+        self.commit(Vec::new()).await
     }
 
     /// Signs `facts`, which must lie within the confirmed position `ledger`.
@@ -41,7 +83,7 @@ impl OwnLedger {
         ledger: Position,
     ) -> Result<Voucher> {
         let topics: BTreeSet<_> = facts.iter().map(layers_of).collect::<Result<_>>()?;
-        let need = |topic| Some((topic, self.voter.facts.end_of(topic, ledger)?));
+        let need = |topic| Some((topic, self.facts.end_of(topic, ledger)?));
         let ties = Ties { needs: topics.into_iter().flatten().filter_map(need).collect(), follows };
         Ok(Voucher { signature: self.signature(facts, &ties).into(), ties })
     }
@@ -56,20 +98,22 @@ impl OwnLedger {
     }
 
     pub async fn page(&self, Read { topic, from, kept, wait }: Read) -> Result<SignedPage> {
-        let facts = &self.voter.facts;
-        if !wait.is_zero() {
-            timeout(wait.min(MAX_WAIT), self.voter.until(|| facts.has_more(topic, from)))
-                .await
-                .ok();
+        let facts = &self.facts;
+        let has_more = || facts.has_more(topic, from);
+        match &self.voter {
+            _ if wait.is_zero() || has_more() => {}
+            Some(voter) => _ = timeout(wait.min(MAX_WAIT), voter.until(has_more)).await,
+            None => sleep(wait.min(READ_ONLY_WAIT)).await,
         }
-        let ledger = self.voter.barrier().await?;
+        let ledger = self.barrier().await?;
         let page = facts.read_topic(topic, from, kept, ledger).await?;
         let follows = matches!(topic, Topic::Inputs(_)).then_some((topic, page.start));
         let is_news = !page.is_kept && !page.facts.is_empty();
         let voucher = is_news.then(|| self.vouch(&page.facts, follows, ledger)).transpose()?;
         Ok(SignedPage {
             facts: page.facts,
-            voucher,
+            signature: voucher.as_ref().map(|voucher| voucher.signature),
+            ties: voucher.map(|voucher| voucher.ties).unwrap_or_default(),
             next: page.next,
             is_last: page.is_last,
             ledger,
@@ -84,8 +128,8 @@ impl OwnLedger {
             self.signature(facts, &voucher.ties) == voucher.signature
         };
         let (genuine, forged): (Vec<_>, Vec<_>) = receipts.into_iter().partition(is_genuine);
-        self.voter.barrier().await?;
-        let (journal, mut taken, mut withheld) = (&self.voter.facts, Vec::new(), 0);
+        self.barrier().await?;
+        let (journal, mut taken, mut withheld) = (&self.facts, Vec::new(), 0);
         for Receipt { facts, voucher } in &genuine {
             let unmet =
                 voucher.ties.needs.iter().filter(|&&(topic, end)| !journal.holds(topic, end));
@@ -99,7 +143,7 @@ impl OwnLedger {
             }
         }
         let taken = journal.lacking(taken);
-        let (facts, ledger) = (taken.len() as u64, self.voter.commit(taken).await?);
+        let (facts, ledger) = (taken.len() as u64, self.commit(taken).await?);
         for receipt in &genuine {
             if let Some((topic, start)) = receipt.voucher.ties.follows {
                 journal.retrace(topic, start, &receipt.facts);
@@ -132,7 +176,7 @@ impl Ledger for OwnLedger {
     async fn append(&self, facts: &[Fact]) -> Result<()> {
         let facts: Vec<Bytes> = facts.iter().map(|fact| fact.encode().into()).collect();
         for batch in Vec::from_iter(wire::batches(&facts, BATCH_BYTES)) {
-            patiently(|| self.voter.commit(batch.to_vec())).await?;
+            patiently(|| self.commit(batch.to_vec())).await?;
         }
         Ok(())
     }

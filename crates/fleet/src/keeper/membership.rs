@@ -10,9 +10,12 @@ use tidelock_ledger::{Body, Error, Fact, Hash, Id, Result, SkippedJournal, block
 use tokio::time::{Instant, sleep};
 use tracing::{info, warn};
 
-use super::decision::{Founding, KeeperIndex, Phase, Start, Ticket, decide_start, must_leave};
+use super::decision::{
+    Founding, KeeperIndex, Phase, Start, Ticket, decide_start, has_room_for, is_full, must_leave,
+    readable,
+};
 use super::etcd::{Etcd, EtcdProcess, Membership};
-use super::facts::Facts;
+use super::facts::{Facts, RESERVE_BYTES};
 use super::ledger::OwnLedger;
 use super::merge::Merge;
 use super::peers::{Admission, Admit, Mark, Promote, WhatAreYouDoing};
@@ -87,6 +90,7 @@ impl Life {
 
     async fn take_part(&mut self, facts: &Arc<Facts>) -> Result<Infallible> {
         let Seat { cluster, mut process, etcd, mark } = self.find_seat(facts).await?;
+        facts.make_room(&[], RESERVE_BYTES).await?;
         let keeper = self.keeper.clone();
         let (voter, requests) =
             Voter::new(cluster, etcd, facts.clone(), keeper.peers.clone(), mark);
@@ -105,16 +109,21 @@ impl Life {
     async fn find_seat(&self, facts: &Arc<Facts>) -> Result<Seat> {
         let (keeper, peers) = (&self.keeper, &self.keeper.peers);
         let nonce = u128::from_le_bytes(Id::random().0) as u64;
-        let mut awaited = Vec::new();
+        let (mut awaited, mut is_read_only) = (Vec::new(), false);
+        EtcdProcess::clear(&self.folder.path.join("etcd"));
         loop {
             let ticket = Ticket { nonce, journal: facts.settled_position().await };
             keeper.state.send_replace(State::Waiting {
                 facts: facts.clone(),
                 ticket,
                 awaited: awaited.clone(),
+                is_read_only,
             });
             let reports = peers.reports(keeper.report()).await;
+            is_read_only = (0..reports.len()).any(|keeper| is_full(keeper, &reports))
+                && readable(peers.me, &reports, |position| facts.has_been_at(position)).is_some();
             match decide_start(peers.me, &reports) {
+                start if !has_room_for(&start, peers.me, &reports) => awaited.clear(),
                 Start::Found(cluster) => return self.found(cluster, facts).await,
                 Start::Join(sponsor) => {
                     let Some(Phase::Voting { cluster, .. }) =
@@ -126,10 +135,13 @@ impl Life {
                 }
                 Start::Merge(others) => {
                     for other in others {
-                        Merge::new(peers, other, facts)
-                            .with_witness(self.is_witness)
-                            .pull()
-                            .await?;
+                        let mut merge =
+                            Merge::new(peers, other, facts).with_witness(self.is_witness);
+                        match merge.pull().await {
+                            // The others can be read only while this keeper waits with them.
+                            Err(Error::Io { .. }) if is_full(peers.me, &reports) => {}
+                            merged => merged?,
+                        }
                     }
                 }
                 Start::WaitFor(absent) if absent != awaited => {

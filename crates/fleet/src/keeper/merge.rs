@@ -84,7 +84,9 @@ impl<'a> Merge<'a> {
     /// Returns whether the page was the last.
     async fn add(&mut self, page: JournalPage) -> Result<bool> {
         let notes = if self.is_witness { self.notes_of_merging(&page.facts) } else { Vec::new() };
-        self.facts.append(vec![page.facts, notes]).await?;
+        let groups = vec![page.facts, notes];
+        self.facts.make_room(&groups, 0).await?;
+        self.facts.append(groups).await?;
         self.shared.get_or_insert(page.start);
         self.resume = vec![page.next];
         Ok(page.is_last)

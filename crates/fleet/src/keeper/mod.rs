@@ -76,6 +76,10 @@ pub enum Standing {
     Opening,
     /// No majority runs, and these keepers are needed to found a cluster.
     WaitingFor(Vec<String>),
+    /// It can neither join nor found a cluster until its disk has room.
+    OutOfRoom,
+    /// Full disks keep the keepers from founding a cluster, and it answers reads meanwhile.
+    ReadOnly,
     Joining,
     /// It is in a cluster, of which no majority answers.
     CutOff,
@@ -95,6 +99,8 @@ impl std::fmt::Display for Standing {
             Self::Opening => out.pad("opening its journal"),
             Self::WaitingFor(names) if names.is_empty() => out.pad("founding a cluster"),
             Self::WaitingFor(names) => out.pad(&format!("waiting for {}", names.join(", "))),
+            Self::OutOfRoom => out.pad("waiting for room"),
+            Self::ReadOnly => out.pad("answering only reads"),
             Self::Joining => out.pad("catching up"),
             Self::CutOff => out.pad("without a majority"),
             Self::Serving => out.pad("serving"),
@@ -229,7 +235,7 @@ struct Keeper {
 #[derive(Clone)]
 enum State {
     Opening,
-    Waiting { facts: Arc<Facts>, ticket: Ticket, awaited: Vec<KeeperIndex> },
+    Waiting { facts: Arc<Facts>, ticket: Ticket, awaited: Vec<KeeperIndex>, is_read_only: bool },
     Joining(Arc<Facts>),
     Voting(Arc<Voter>),
 }
@@ -267,7 +273,8 @@ impl Keeper {
                 Phase::Voting { cluster: voter.cluster.clone(), is_serving: voter.is_serving() }
             }
         };
-        Report { phase, without: self.without.clone() }
+        let is_full = matches!(phase, Phase::Waiting(_)) && self.inputs.is_disk_full();
+        Report { phase, without: self.without.clone(), is_full }
     }
 
     fn status(&self) -> Status {
@@ -275,6 +282,10 @@ impl Keeper {
         let is_elected = self.office.borrow().as_ref().is_some_and(|office| office.is_held());
         let standing = match &state {
             State::Opening => Standing::Opening,
+            State::Waiting { is_read_only: true, .. } => Standing::ReadOnly,
+            State::Waiting { awaited, .. } if awaited.is_empty() && self.inputs.is_disk_full() => {
+                Standing::OutOfRoom
+            }
             State::Waiting { awaited, .. } => Standing::WaitingFor(
                 awaited.iter().map(|&keeper| self.peers.name(keeper).into()).collect(),
             ),

@@ -97,6 +97,7 @@ impl World {
     fn reports(&self, silent: u32) -> Vec<Option<Report>> {
         let indexes = || 0..self.keepers.len();
         let report = |keeper: &Keeper| Report {
+            is_full: false,
             without: indexes().filter(|&other| self.keepers[other].is_dispensable).collect(),
             phase: match keeper.state {
                 State::Waiting | State::Founding(_) => {

@@ -22,7 +22,7 @@ use super::peers::{
 };
 use super::rights::{self, forbidden};
 use super::{Keeper, clocks, merge, relay, sponsor};
-use crate::wire::{self, Appended, Position, refused, unavailable};
+use crate::wire::{self, Appended, Position, Voucher, refused, unavailable};
 use crate::{Member, Role};
 
 const MAX_MESSAGE_BYTES: usize = 16 << 20;
@@ -84,18 +84,15 @@ pub fn all(keeper: &Arc<Keeper>) -> Router {
 
 /// Returns the ledger, if it has been at every position that the client says it was told of.
 async fn ledger_for(keeper: &Arc<Keeper>, headers: &HeaderMap) -> Answer<OwnLedger> {
-    let voter = keeper.voter()?;
-    if !voter.is_serving() {
-        return Err(unavailable("it can't reach a majority of the keepers").into());
-    }
+    let ledger = OwnLedger::for_client(keeper)?;
     let told = headers.get(wire::TOLD).map_or(Ok(""), |told| told.to_str()).map_err(refused)?;
     let told: Vec<Position> = told.split_terminator(',').map(str::parse).collect::<Result<_>>()?;
-    let knows_all = || told.iter().all(|&position| voter.facts.has_been_at(position));
+    let knows_all = || told.iter().all(|&position| ledger.facts.has_been_at(position));
     // Another keeper may have told the client what this one is about to hear.
-    if !knows_all() && voter.barrier().await.map(|_| !knows_all())? {
+    if !knows_all() && ledger.barrier().await.map(|_| !knows_all())? {
         return Err(Failure::ReceiptsWanted);
     }
-    Ok(OwnLedger { keeper: keeper.clone(), voter })
+    Ok(ledger)
 }
 
 async fn with_ledger(
@@ -121,9 +118,9 @@ async fn append(
     for fact in &facts {
         rights::check(role, fact, &ledger.keeper.inputs).await?;
     }
-    let position = ledger.voter.commit(facts.clone()).await?;
-    let voucher = ledger.vouch(&facts, None, position)?;
-    Ok(wire::encode(&Appended { voucher, ledger: position }))
+    let position = ledger.commit(facts.clone()).await?;
+    let Voucher { signature, ties } = ledger.vouch(&facts, None, position)?;
+    Ok(wire::encode(&Appended { signature, ledger: position, ties }))
 }
 
 async fn read(Extension(ledger): Extension<OwnLedger>, body: Bytes) -> Answer<Bytes> {
@@ -155,7 +152,7 @@ async fn lacking_inputs(Extension(ledger): Extension<OwnLedger>, body: Bytes) ->
 }
 
 fn may_store(ledger: &OwnLedger, role: Role, hash: Hash) -> Result<()> {
-    let may = role != Role::Reader || ledger.voter.facts.needs_input(hash);
+    let may = role != Role::Reader || ledger.facts.needs_input(hash);
     may.then_some(()).ok_or_else(|| forbidden(role, "store an input"))
 }
 

@@ -8,6 +8,7 @@
 //! their clocks (`clocks`).
 
 use std::collections::VecDeque;
+use std::convert::Infallible;
 use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
@@ -22,7 +23,7 @@ use tracing::{debug, info, warn};
 
 use super::decision::{Founding, KeeperIndex};
 use super::etcd::{Change, Etcd, Revision, Watched};
-use super::facts::Facts;
+use super::facts::{Facts, RESERVE_BYTES};
 use super::merge::Merge;
 use super::peers::{Confirm, Mark, Peers};
 use crate::wire::{self, Position};
@@ -86,10 +87,14 @@ impl Voter {
         (Arc::new(voter), receiver)
     }
 
-    /// Never returns. Once it is dropped, nothing more is confirmed.
+    /// Returns if the journal can take no more. Once it is dropped, nothing more is confirmed.
     pub async fn run(&self, requests: mpsc::Receiver<Request>) -> Error {
         let askers = join_all(self.peers.others().map(|keeper| self.keep_asking(keeper)));
-        tokio::join!(self.follow(), self.make_rounds(requests), askers).0
+        let rounds = async { tokio::join!(self.make_rounds(requests), askers).0 };
+        tokio::select! {
+            error = self.follow() => error,
+            never = rounds => match never {},
+        }
     }
 
     /// Returns once `facts` are synced on a majority, with a position that holds them and every fact
@@ -143,7 +148,7 @@ impl Voter {
         holds.then(|| self.mark()).ok_or_else(|| wire::unavailable("its journal differs"))
     }
 
-    async fn make_rounds(&self, mut requests: mpsc::Receiver<Request>) {
+    async fn make_rounds(&self, mut requests: mpsc::Receiver<Request>) -> Infallible {
         loop {
             let pause = if self.is_serving() { IDLE_INTERVAL } else { RETRY_PAUSE };
             let mut next = timeout(pause, requests.recv()).await.ok().flatten();
@@ -238,6 +243,9 @@ impl Voter {
     async fn follow(&self) -> Error {
         loop {
             if let Err(error) = self.follow_until_compacted().await {
+                if matches!(error, Error::Io { .. }) {
+                    return error;
+                }
                 debug!("can't follow etcd: {error}");
             } else if let Err(error) = self.catch_up().await {
                 warn!("can't catch up: {error}");
@@ -264,7 +272,8 @@ impl Voter {
 
     async fn apply(&self, changes: Vec<Change>) -> Result<()> {
         let blocks = changes.iter().map(|change| wire::decode::<(Vec<Bytes>, u64)>(&change.value));
-        let (blocks, nonces): (_, Vec<_>) = blocks.collect::<Result<_>>()?;
+        let (blocks, nonces): (Vec<_>, Vec<_>) = blocks.collect::<Result<_>>()?;
+        self.facts.make_room(&blocks, RESERVE_BYTES).await?;
         let marks = changes.iter().zip(self.facts.append(blocks).await?).zip(nonces);
         self.note(marks.map(|((change, ledger), nonce)| Mark {
             revision: change.revision,

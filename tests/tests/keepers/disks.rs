@@ -97,22 +97,28 @@ fn while_most_disks_are_full_reads_go_on_and_stay_right() {
     let _disks = [B, C].map(|keeper| LoopDisk::new(&fleet.local.disk(keeper), "256M"));
     fleet.restart(&[A, B, C]);
     fleet.wait_for(&[A, B, C]);
+    let large = |seed| fact_with(seed, tidelock_ledger::Event::SetAside("x".repeat(100_000)));
     let commit_large = |client, seeds: std::ops::Range<u64>| {
-        let large = |seed| fact_with(seed, tidelock_ledger::Event::SetAside("x".repeat(100_000)));
         block_on(ledger(&client).commit(seeds.map(large).collect()))
     };
     // C misses more than it will ever have room for.
     fill(&fleet, C);
     commit_large(fleet.client(Role::Worker), 0..150).unwrap();
-    fill(&fleet, B);
+    eventually("its etcd is gone", || fleet.standing(C) == Some(Standing::OutOfRoom));
+    [B, C].into_iter().for_each(|keeper| fill(&fleet, keeper));
     let outcome = commit_large(fleet.client_of(A).with_patience(Duration::from_secs(5)), 150..160);
     assert!(matches!(outcome, Err(Error::Unavailable(_))), "{outcome:?}");
 
     // Facts of the commit that failed may be told, but only once a majority has them.
     let told = read(&fleet.client(Role::Reader)).unwrap().len();
-    assert!(told >= 150 && facts_on_disk(&fleet, C) < Some(150));
+    assert!(told >= 150, "{told}");
+    assert!(facts_on_disk(&fleet, C) < Some(150));
     assert_eq!([A, B].map(|keeper| facts_on_disk(&fleet, keeper)), [Some(told); 2]);
     [B, C].into_iter().for_each(|keeper| fill(&fleet, keeper));
+    // A is one block ahead, for which B has only its reserve.
+    fleet.kill(A);
+    Journal::open(&fleet.journal(A)).unwrap().append(&[large(told as u64).encode()]).unwrap();
+    let told = told + 1;
     fleet.restart(&[A, B, C]);
     fleet.expect(&[A, B], 0..told as u64);
     assert_eq!(fleet.standing(A), Some(Standing::ReadOnly));

@@ -307,3 +307,29 @@ fn glibcs_report_is_told_from_a_programs_own_wherever_it_stands() {
     abort_after(r"write(): No space left on device\n").expect(0);
     abort_after(r"*** cannot save ***\n").expect(0);
 }
+
+fn shell_with(settings: &str, script: &str) -> String {
+    format!(
+        "general: {{ stop_time: 10s }}
+hosts: {{ a: {{ {settings} processes: [{{ path: sh, args: [-c, '{script}'] }}] }} }}"
+    )
+}
+
+#[test]
+fn no_program_is_blamed_for_the_default_size_of_its_disk() {
+    let (bench, script) = (Bench::default(), "fallocate -l 5G /var/tmp/data");
+    let stopped = bench.run(&shell_with("", script), "default", "");
+    stopped.expect(3).says("DiskFull").says("`disk_size`");
+    bench.run(&shell_with("", &format!("! {script}")), "copes", "").expect(0);
+    bench.run(&shell_with("disk_size: 20 GiB,", script), "large", "").expect(0);
+}
+
+#[test]
+fn a_small_disk_fills_up_and_the_failure_says_so() {
+    let bench = Bench::default();
+    let script = "head -c 3M /dev/zero > /dev/shm/x && head -c 1M /dev/zero > x && \
+                  stat -fc %b,%f . && cat /sys/block/sda/size && head -c 2M /dev/zero > y";
+    let failed = bench.run(&shell_with("disk_size: 2 MiB,", script), "run", "");
+    failed.expect(1).says("a had filled its `disk_size` at");
+    assert_eq!(bench.output("run", "a", "stdout"), "512,256\n4096\n");
+}

@@ -14,6 +14,7 @@ mod controls;
 mod endings;
 mod files;
 mod findings;
+mod full_disk;
 mod listed_faults;
 mod metering;
 mod moments;

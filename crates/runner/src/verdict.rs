@@ -36,7 +36,8 @@ pub fn judge(
     verdict.failures.extend(evidence.resolved.with_test_commands.iter().map(|host| untested(host)));
     verdict.failures.extend(checks::readiness::doubts(world, hosts));
 
-    if let Some(error) = first_error(world, hosts, |host| &host.stop) {
+    let full_disk = crate::full_disk::explain(world, hosts, &mut verdict.failures);
+    if let Some(error) = first_error(world, hosts, |host| &host.stop).or(full_disk) {
         // What was still to come, such as an exit or a line that must be printed, is unknown.
         verdict.failures.retain(|failure| failure.at_ns.is_some() && failure.at_ns < error.at_ns);
         verdict.failures.push(error);

@@ -241,6 +241,7 @@ impl<'a> Resolver<'a> {
             dirty_expire: self
                 .setting(host, |given| given.dirty_expire)
                 .map_or(DEFAULT_DIRTY_EXPIRE, |age| Span::from_nanos(age.0)),
+            disk_bytes: self.setting(host, |given| given.disk_size).map(|size| size.0),
             absent: self.all_of(host, |given| given.absent).map(|it| it.0.clone()).collect(),
             send_buffer: scenario.document.socket_buffer(&SEND_BUFFER)?,
             receive_buffer: scenario.document.socket_buffer(&RECEIVE_BUFFER)?,

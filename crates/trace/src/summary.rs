@@ -46,6 +46,8 @@ pub struct HostSummary {
     pub unfinished: Option<Stop>,
     /// The places in the host's list of logs that nothing opened for writing.
     pub unopened_logs: BTreeSet<u32>,
+    /// When its disk first had no room.
+    pub disk_filled: Option<Instant>,
     /// Whom it sent packets to.
     pub destinations: BTreeSet<HostId>,
 }
@@ -300,6 +302,7 @@ impl HostSummary {
             }
             Event::Struck { strike, .. } => self.note_strike(at, strike),
             Event::Passage { .. } => self.has_reports = true,
+            Event::DiskFilled => _ = self.disk_filled.get_or_insert(at),
             Event::TriggerMissed => _ = self.missed_trigger.get_or_insert(at),
             Event::LogUnopened { place } => _ = self.unopened_logs.insert(place),
             Event::Spinning { process, thread, number } => {

@@ -12,11 +12,11 @@ use tidelock_protocol::world::DiskFault;
 use super::dentry::Dentry;
 use super::disk::faults::WritebackErrors;
 use super::disk::{self, Blocks};
-use super::image::{Image, Place, QUOTA_BYTES};
+use super::image::{Image, Place};
 use super::inode::{Body, Timestamp, Volume};
 use super::stored::{BlockKind, Stored};
 use super::unread::Part;
-use super::{Mappings, device, inotify, logs};
+use super::{Mappings, device, inotify, logs, room};
 use crate::lent_page::LentPage;
 use crate::memory_file::Extent;
 use crate::platform::Platform;
@@ -354,9 +354,7 @@ impl Regular<'_> {
         }
         disk::faults::meet(kernel, self.dentry, DiskFault::IoError)?;
         let bytes = self.content.borrow().image.fresh_bytes_in(range.clone());
-        if bytes > 0 && kernel.filesystem.used_bytes.get() + bytes > QUOTA_BYTES {
-            return Err(Errno::ENOSPC);
-        }
+        room::require_bytes(kernel, self.dentry.volume, bytes)?;
         match disk::faults::first_refused_page(kernel, self.dentry, range) {
             Some(_) => disk::faults::meet(kernel, self.dentry, DiskFault::Full),
             None => Ok(()),

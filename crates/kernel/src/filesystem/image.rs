@@ -16,9 +16,6 @@ use crate::page::page_down;
 use crate::platform::Platform;
 use crate::prelude::*;
 
-/// What one host may write. Files are real memory, so a runaway log must end in `ENOSPC`.
-pub const QUOTA_BYTES: u64 = 4 << 30;
-
 /// Bytes pass through the kernel's heap in pieces of at most this size.
 pub const PIECE_BYTES: u64 = 64 << 10;
 
@@ -26,16 +23,18 @@ pub const PIECE_BYTES: u64 = 64 << 10;
 pub struct Image {
     source: Source,
     size: u64,
-    place: Place,
+    pub(super) place: Place,
     /// Until it has an extent, which takes them over.
     loans: Loans,
 }
 
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
 pub enum Place {
-    /// The file as guests see it.
+    /// A file of the disk, as guests see it.
     #[default]
     Cache,
+    /// A file of a file system that lives in memory.
+    Memory,
     /// A copy that no guest sees, such as the one that a power cut goes back to. It counts towards no quota.
     Device,
 }
@@ -377,10 +376,10 @@ impl Image {
     /// Its pages, which are copied up if need be.
     pub(super) fn stored(&mut self, kernel: &mut Kernel) -> Result<&mut Stored, Errno> {
         if !matches!(self.source, Source::Stored(_)) {
+            let room = &kernel.filesystem.room;
             let (extent, total_bytes) = match self.place {
-                Place::Cache => {
-                    (kernel.memory_file.allocate(), kernel.filesystem.used_bytes.clone())
-                }
+                Place::Cache => (kernel.memory_file.allocate(), room.disk_bytes.clone()),
+                Place::Memory => (kernel.memory_file.allocate(), room.memory_bytes.clone()),
                 Place::Device => (kernel.memory_file.allocate_hidden(), Rc::default()),
             };
             let mut stored = Stored::new(extent, total_bytes);

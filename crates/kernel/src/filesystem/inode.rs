@@ -151,6 +151,11 @@ impl Attributes {
 
 impl Inode {
     pub fn new(number: u64, volume: Volume, attributes: Attributes, body: Body) -> Rc<Self> {
+        if let Body::Regular(content) = &body
+            && volume != Volume::Disk
+        {
+            content.borrow_mut().image.place = super::image::Place::Memory;
+        }
         let (extended_attributes, opens, awaits_name, write_hint) = Default::default();
         let attributes = Cell::new(attributes);
         Rc::new(Self {

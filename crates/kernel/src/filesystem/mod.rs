@@ -33,13 +33,12 @@ pub mod names;
 mod open;
 mod persistence;
 pub mod pseudo;
+pub mod room;
 pub mod status;
 mod stored;
 mod texts;
 mod unread;
 mod walk;
-
-use core::cell::Cell;
 
 use crate::id_map::IdMap;
 use crate::prelude::*;
@@ -49,7 +48,6 @@ pub use context::{FsContext, start_context};
 pub use dentry::Dentry;
 pub use directory::Listed;
 pub use handle::{DirHandle, RegularHandle, seek};
-pub use image::QUOTA_BYTES as DISK_BYTES;
 pub use inode::{Access, Attributes, Body, Timestamp, Volume};
 pub use linker::on_mapping;
 pub use logs::on_syslog;
@@ -70,11 +68,9 @@ pub struct Filesystem {
     disk: Option<Box<disk::Disk>>,
     disk_errors: disk::faults::WritebackErrors,
     inodes_created: u64,
-    /// The names that guests have added less those that they have removed, against
-    /// [`names::MAX_NAMES`].
+    /// The names that guests have added less those that they have removed.
     names_added: u64,
-    /// What written files take up, against [`image::QUOTA_BYTES`].
-    used_bytes: Rc<Cell<u64>>,
+    room: room::Room,
     /// Targets of the lower layer's links that lead into a scratch directory such as `/tmp`.
     scratch_targets: BTreeSet<Vec<u8>>,
     /// What was written to the files in `/proc` and `/sys` that only store their value, by inode

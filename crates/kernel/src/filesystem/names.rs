@@ -15,9 +15,6 @@ use crate::file::Pipe;
 use crate::prelude::*;
 use crate::task::Credentials;
 
-/// Names live on the kernel's heap, so a program that makes them for ever must get `ENOSPC`.
-pub const MAX_NAMES: u64 = 1 << 20;
-
 /// What to create.
 pub enum Shape {
     Regular,
@@ -278,9 +275,7 @@ fn require_vacant(kernel: &mut Kernel, last: &Last, is_for_dir: bool) -> Result<
     if last.has_final_slash && !is_for_dir || last.dir.volume == Volume::Proc {
         return Err(Errno::ENOENT.into());
     }
-    if kernel.filesystem.names_added >= MAX_NAMES {
-        return Err(Errno::ENOSPC.into());
-    }
+    super::room::require_name(kernel)?;
     Ok(disk::faults::meet(kernel, &last.dir, DiskFault::Full)?)
 }
 

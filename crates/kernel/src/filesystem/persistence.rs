@@ -47,12 +47,11 @@ pub fn crash(kernel: &mut Kernel) {
 /// Gives a new kernel the disk of the one that has crashed. Locks, watches and all else that was
 /// only in memory stay behind.
 pub fn mount(kernel: &mut Kernel, old: Filesystem) {
-    let Filesystem { top, disk, inodes_created, names_added, used_bytes, scratch_targets, .. } =
-        old;
+    let Filesystem { top, disk, inodes_created, names_added, room, scratch_targets, .. } = old;
     let (mounts, logs) = (old.mounts, old.logs);
     let fresh = Filesystem { mounts, logs, ..Filesystem::new(kernel.filesystem.pseudo_roots) };
     kernel.filesystem =
-        Filesystem { top, disk, inodes_created, names_added, used_bytes, scratch_targets, ..fresh };
+        Filesystem { top, disk, inodes_created, names_added, room, scratch_targets, ..fresh };
     mounts::remount(kernel);
     for dentry in all_dentries(&kernel.filesystem) {
         dentry.opens.set(0);

@@ -4,9 +4,8 @@ use linux_raw_sys::general::*;
 use tidelock_protocol::world::DiskFault;
 
 use super::dentry::Dentry;
-use super::image::QUOTA_BYTES;
 use super::inode::{Body, Timestamp, Volume};
-use super::names::MAX_NAMES;
+use super::room;
 use crate::prelude::*;
 
 const BLOCK_BYTES: u64 = 4096;
@@ -157,10 +156,12 @@ impl Statx {
 impl StatFs {
     pub fn of(kernel: &mut Kernel, dentry: &Dentry) -> Self {
         const VALID_AND_NOATIME: u64 = 0x20 | 0x400;
-        let blocks = if dentry.volume.stores_files() { QUOTA_BYTES / BLOCK_BYTES } else { 0 };
+        let total_bytes = room::total_bytes(kernel, dentry.volume);
+        let blocks = if dentry.volume.stores_files() { total_bytes / BLOCK_BYTES } else { 0 };
         // To see no room is as good a reason to give up as `ENOSPC`.
         let is_full = super::disk::faults::meet(kernel, dentry, DiskFault::Full).is_err();
-        let used_bytes = if is_full { QUOTA_BYTES } else { kernel.filesystem.used_bytes.get() };
+        let used_bytes =
+            if is_full { total_bytes } else { room::used_bytes(kernel, dentry.volume) };
         let free_blocks = blocks.saturating_sub(used_bytes / BLOCK_BYTES);
         let magic = match (&dentry.body, dentry.kind()) {
             (Body::Foreign(_), S_IFIFO) => PIPEFS_MAGIC,
@@ -173,8 +174,8 @@ impl StatFs {
             blocks,
             free_blocks,
             available_blocks: free_blocks,
-            inodes: MAX_NAMES,
-            free_inodes: MAX_NAMES - kernel.filesystem.names_added,
+            inodes: room::total_names(kernel),
+            free_inodes: room::total_names(kernel) - kernel.filesystem.names_added,
             id: dentry.device(),
             name_bytes: super::directory::NAME_BYTES as u64,
             fragment_bytes: BLOCK_BYTES,

@@ -3,7 +3,7 @@
 
 use super::Shape::{self, *};
 use super::{Subject, Table, line};
-use crate::filesystem::DISK_BYTES;
+use crate::filesystem::{Volume, room};
 use crate::prelude::*;
 
 /// Each device's minor number and name.
@@ -51,7 +51,7 @@ const COMMON: Table = &[
     ("holders", Dir(&[])),
     ("inflight", Fixed("       0        0")),
     ("ro", Fixed("0")),
-    ("size", Composed(|_, _| line(DISK_BYTES / 512))),
+    ("size", Composed(|kernel, _| line(room::total_bytes(kernel, Volume::Disk) / 512))),
     ("stat", Fixed(COUNTERS)),
 ];
 
@@ -81,8 +81,8 @@ pub fn statistics(_: &mut Kernel, _: Subject) -> Result<Vec<u8>> {
 }
 
 /// `/proc/partitions`.
-pub fn partitions(_: &mut Kernel, _: Subject) -> Result<Vec<u8>> {
-    let rows =
-        DEVICES.map(|(minor, name)| format!("\n   8 {minor:>8} {:>10} {name}", DISK_BYTES >> 10));
+pub fn partitions(kernel: &mut Kernel, _: Subject) -> Result<Vec<u8>> {
+    let blocks = room::total_bytes(kernel, Volume::Disk) >> 10;
+    let rows = DEVICES.map(|(minor, name)| format!("\n   8 {minor:>8} {blocks:>10} {name}"));
     line(format_args!("major minor  #blocks  name\n{}", rows.concat()))
 }

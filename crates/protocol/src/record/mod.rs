@@ -323,6 +323,8 @@ pub enum Event<'a> {
         work: u64,
         backtrace: &'a str,
     },
+    /// For the first time, a call gets `ENOSPC` because the disk is no larger.
+    DiskFilled,
     /// No host records this. It stands for an event of an old format that has no counterpart here.
     Retired {
         process: Option<u32>,

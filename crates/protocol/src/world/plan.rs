@@ -48,6 +48,8 @@ pub struct HostPlan {
     pub accounts: Vec<String>,
     /// How long a file may stay dirty before it is written back.
     pub dirty_expire: Span,
+    /// The size of its disk, if the scenario gives one.
+    pub disk_bytes: Option<u64>,
     /// Features to report as missing, such as `io_uring_setup` or `setsockopt:TCP_FASTOPEN`.
     pub absent: Vec<String>,
     /// What the buffers of IP sockets start as, in place of Linux's defaults.
@@ -75,6 +77,10 @@ pub struct HostPlan {
     pub when_failed: Option<Barrier>,
     /// Only in a control: from when faults of the disk have no effect.
     pub sound_disk_from: Option<Instant>,
+}
+
+impl HostPlan {
+    pub const DEFAULT_DISK_BYTES: u64 = 4 << 30;
 }
 
 /// As much of an entry of `allow` as a host can check.

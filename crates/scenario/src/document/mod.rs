@@ -372,6 +372,8 @@ with_settings! {
         accounts: Vec<Account>,
         /// How long a written file may stay in the page cache before it is written back to the disk.
         dirty_expire: Time,
+        /// How much the files that the host writes may take. 4 GiB by default.
+        disk_size: Size,
         // Lets a program go on where the run would stop by name. Off because it then runs other
         // code than on a real machine. Set it when the stop's message says so. Gain not measured.
         // See journal/io-uring.md and journal/bugs/absent-flag-ignored.md.

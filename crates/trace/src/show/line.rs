@@ -148,6 +148,7 @@ impl Line<'_> {
             }
             Event::LogUnopened { place } => write!(f, "--- log {place} was never opened ---"),
             Event::HeldBack { since } => write!(f, "--- the next line was written at {since} ---"),
+            Event::DiskFilled => f.write_str("--- the disk is full ---"),
             Event::TriggerMissed => f.write_str("--- too early to set off a fault ---"),
             Event::Firewalled { source, sequence } => {
                 write!(

@@ -142,6 +142,7 @@ pub(super) fn is_wanted(filter: &Filter, signatures: Signatures, record: &Record
         Record::Event(
             Event::Fault { .. }
             | Event::Struck { .. }
+            | Event::DiskFilled
             | Event::TriggerMissed
             | Event::NoticeSent { .. }
             | Event::NoticeReceived { .. },

@@ -11,7 +11,8 @@ use std::path::{Path, PathBuf};
 use std::sync::{Arc, RwLock, RwLockReadGuard};
 
 use bytes::Bytes;
-use rustix::fs::{Advice, fadvise};
+use rustix::fs::{Advice, FallocateFlags, fadvise, fallocate};
+use rustix::io::Errno;
 use tidelock_ledger::{Cursor, Error, Fact, Hash, Id, Journal, Result, Topic, blocking};
 use tokio::sync::{Mutex, watch};
 use tracing::warn;
@@ -20,6 +21,12 @@ use crate::wire::{self, BATCH_BYTES, Position};
 
 /// To read one fact, so much of the journal may have to be read, or else its whole frame.
 const EXTENT_BYTES: u64 = 64 << 10;
+/// A voter keeps so much room set aside beyond its journal's end, so that full keepers can still merge.
+pub const RESERVE_BYTES: u64 = 8 << 20;
+/// Room is set aside in such steps.
+const ROOM_STEP_BYTES: u64 = 256 << 10;
+/// No fact needs more than this in the journal, beyond its own bytes.
+const FRAMING_BYTES: u64 = 64;
 const MAX_PAGE_FACTS: usize = 20_000;
 
 /// A fact's place in the journal, counted in facts.
@@ -55,6 +62,8 @@ struct Sums(Vec<u128>);
 struct TopicIndex {
     sums: Sums,
     ordinals: Vec<Ordinal>,
+    /// The sums of sets of these facts that receipts have shown to be here, in whatever order.
+    subsets: HashSet<u128>,
 }
 
 /// What the index needs to know of a fact.
@@ -80,6 +89,7 @@ struct Extent {
 
 pub struct TopicPage {
     pub facts: Vec<Bytes>,
+    pub start: Cursor,
     pub next: Cursor,
     pub is_last: bool,
     /// Whether the page lies before the cursor `kept`.
@@ -109,6 +119,20 @@ impl TopicIndex {
     fn place(&self, cursor: Cursor) -> usize {
         let is_known = self.sums.of_first(cursor.position) == Some(cursor.check);
         if is_known { cursor.position as usize } else { 0 }
+    }
+
+    fn cursor(&self, place: usize) -> Cursor {
+        let Position { count, digest } = self.sums.position(place as u64);
+        Cursor { position: count, check: digest }
+    }
+
+    fn count_within(&self, limit: Position) -> usize {
+        self.ordinals.partition_point(|&ordinal| ordinal < limit.count)
+    }
+
+    fn holds(&self, cursor: Cursor) -> bool {
+        self.sums.of_first(cursor.position) == Some(cursor.check)
+            || self.subsets.contains(&cursor.check)
     }
 }
 
@@ -237,6 +261,31 @@ impl Facts {
         facts
     }
 
+    /// Sets aside room for `groups` of facts and `spare_bytes` more. Fails if the disk is full, which does the journal no harm.
+    pub async fn make_room(
+        self: &Arc<Self>,
+        groups: &[Vec<Bytes>],
+        spare_bytes: u64,
+    ) -> Result<()> {
+        let bytes: u64 =
+            groups.iter().flatten().map(|fact| fact.len() as u64 + FRAMING_BYTES).sum();
+        let (start, failed) = (self.index().end(), Error::io("make room in the journal"));
+        let end = start + bytes + spare_bytes;
+        if self.journal.file().metadata().map_err(&failed)?.blocks() * 512 >= end {
+            return Ok(());
+        }
+        let (this, length) = (self.clone(), end + ROOM_STEP_BYTES - start);
+        match blocking(move || {
+            fallocate(this.journal.file(), FallocateFlags::KEEP_SIZE, start, length)
+        })
+        .await
+        {
+            Err(full @ (Errno::NOSPC | Errno::DQUOT)) => Err(failed(full.into())),
+            // The write will meet any other error that matters.
+            _ => Ok(()),
+        }
+    }
+
     /// Adds the facts that are new with one sync. Returns the position after each of the `groups`.
     pub async fn append(self: &Arc<Self>, groups: Vec<Vec<Bytes>>) -> Result<Vec<Position>> {
         let writer = self.writer.clone().lock_owned().await;
@@ -300,16 +349,46 @@ impl Facts {
             let index = self.index();
             let topic = index.topics.get(&topic).unwrap_or(&none);
             let (start, kept) = (topic.place(from), topic.place(kept));
-            let end = topic.ordinals.partition_point(|&ordinal| ordinal < limit.count).max(start);
+            let end = topic.count_within(limit).max(start);
             let page_end =
                 end.min(start + MAX_PAGE_FACTS).min(if start < kept { kept } else { end });
             (start, kept, end, topic.ordinals[start..page_end].to_vec())
         };
         let facts = self.on_disk(move |this| this.fetch(wanted)).await?;
         let after = start + facts.len();
-        let next = self.index().topics.get(&topic).unwrap_or(&none).sums.position(after as u64);
-        let next = Cursor { position: next.count, check: next.digest };
-        Ok(TopicPage { facts, next, is_last: after == end, is_kept: start < kept })
+        let index = self.index();
+        let topic = index.topics.get(&topic).unwrap_or(&none);
+        let (is_last, is_kept) = (after == end, start < kept);
+        Ok(TopicPage {
+            facts,
+            start: topic.cursor(start),
+            next: topic.cursor(after),
+            is_last,
+            is_kept,
+        })
+    }
+
+    /// The cursor after the facts of `topic` that lie within `limit`, unless the topic is unknown.
+    pub fn end_of(&self, topic: Topic, limit: Position) -> Option<Cursor> {
+        self.index().topics.get(&topic).map(|topic| topic.cursor(topic.count_within(limit)))
+    }
+
+    /// Whether the journal is known to have all that preceded `cursor` in the journal that gave it.
+    pub fn holds(&self, topic: Topic, cursor: Cursor) -> bool {
+        self.index().topics.get(&topic).unwrap_or(&TopicIndex::default()).holds(cursor)
+    }
+
+    /// Learns the cursors that another journal had in a `page` from `start`, as far as this one holds them.
+    pub fn retrace(&self, topic: Topic, start: Cursor, page: &[Bytes]) {
+        let page = Vec::from_iter(page.iter().map(|fact| self.id(fact)));
+        let Index { ids, topics, .. } =
+            &mut *self.index.write().expect("nothing panics while it writes the index");
+        let Some(topic) = topics.get_mut(&topic).filter(|topic| topic.holds(start)) else { return };
+        let mut sum = start.check;
+        for id in page.into_iter().take_while(|id| ids.contains(id)) {
+            sum = sum.wrapping_add(id);
+            topic.subsets.insert(sum);
+        }
     }
 
     /// Reads the first of the `wanted` facts, which ascend, and checks each against the index.

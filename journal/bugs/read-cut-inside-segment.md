@@ -6,8 +6,8 @@
 
 **Fix.** Under chaos a connection remembers where its unread segments end, and a read is cut only there. A write keeps a whole segment of its own path. A listed `short_read` still cuts where it says.
 
-**Test.** `fair_faults::chaos_cuts_a_read_between_segments_and_never_inside_one`.
+**Test.** `fair_faults::on_loopback_chaos_cuts_a_read_between_segments_and_never_inside_one`.
 
-**Cost.** Chaos no longer finds a parser that needs a small message in one piece. The corpus's `split-header` is one: it took 0.18 core-seconds, and is now not found in 1,252 runs. Linux shows it only when a backlog moves the ends of segments or fills the reader's buffer, which needs more traffic than that program has. Cutting anywhere in a backlog would find it, but is the very guess that blamed Erlang.
+**Cost.** That alone lost the corpus's `split-header`, a parser that needs a header in one piece: no run of 1,252 found it. But between hosts a router or a peer may lower the MSS as far as `tcp_min_snd_mss`, which is 48, and Linux then cuts a backlog with no regard to writes. So there a read may also end anywhere after 48 bytes, and soon after the start of a segment most often. Now 11 seeds of 600 find that bug, where 60 of 200 did with cuts of any length. On loopback, and in the first 48 bytes, a segment stays whole.
 
 **Found by** a trial of real set-ups before this fix was planned.

@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use tidelock_tests::Bench;
 
 #[test]
-fn chaos_cuts_a_read_between_segments_and_never_inside_one() {
+fn on_loopback_chaos_cuts_a_read_between_segments_and_never_inside_one() {
     let bench = Bench::with_program("whole_segments");
     let scenario = "general: { stop_time: 1min, stop_after: h }
 hosts: { h: { processes: [{ path: ./whole_segments }] } }
@@ -19,6 +19,37 @@ chaos: { between: 0.1s..4s }";
         );
     }
     assert_eq!(Vec::from_iter(lengths), [6, 12, 18]);
+}
+
+#[test]
+fn between_hosts_chaos_also_cuts_a_read_where_a_smaller_segment_would_end() {
+    let bench = Bench::default();
+    bench.write(
+        "app.py",
+        "import socket, sys, time
+if sys.argv[1] == 'sender':
+    peer = socket.create_server(('', 80)).accept()[0]
+    for _ in range(200): peer.send(bytes(100)); peer.recv(1); time.sleep(0.02)
+else:
+    peer = socket.create_connection(('sender', 80))
+    for _ in range(200):
+        print(got := len(peer.recv(100)))
+        while got < 100: got += len(peer.recv(100))
+        peer.send(b'.')",
+    );
+    let scenario = "general: { stop_time: 2min }
+hosts:
+  sender: { processes: [{ path: python3, args: /scenario/app.py sender }] }
+  reader: { processes: [{ path: python3, args: /scenario/app.py reader, start_time: 1s }] }
+chaos: { between: 2s..6s }";
+    let mut lengths = BTreeSet::new();
+    for seed in 1..=12 {
+        let run = format!(".tidelock-{seed}");
+        bench.run(scenario, &run, &format!("--seed {seed}")).expect(0);
+        let output = bench.output(&run, "reader", "stdout");
+        lengths.extend(output.lines().map(|line| line.parse::<u32>().unwrap()));
+    }
+    assert_eq!((lengths.first(), lengths.last()), (Some(&48), Some(&100)));
 }
 
 #[test]

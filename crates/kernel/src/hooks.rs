@@ -66,8 +66,8 @@ pub trait Hooks {
 
     /// If not, the next two needn't be asked.
     fn may_cut_transfers(&self) -> bool;
-    /// How many bytes a read from a TCP socket gets, if that is to be fewer than those `available`.
-    fn cut_read(&mut self, available: usize, segment_ends: &[usize]) -> Option<usize>;
+    /// How many bytes a read from a TCP socket gets, if that is to be fewer than `lengths.end`.
+    fn cut_read(&mut self, lengths: Range<usize>, segment_ends: &[usize]) -> Option<usize>;
     /// The same for a write of `lengths.end` bytes, of which Linux would take at least `lengths.start`.
     fn cut_write(&mut self, lengths: Range<usize>) -> Option<usize>;
 }

@@ -244,20 +244,25 @@ pub fn on_line(kernel: &mut Kernel, count: u32, kinds: u32) {
 }
 
 /// At which of the `cuts` a rule for this `kind` of fault ends a transfer, if any does.
-pub fn on_transfer(kernel: &mut Kernel, kind: HostFault, cuts: Range<usize>) -> Option<usize> {
-    if cuts.is_empty() {
-        return None;
-    }
+pub fn on_transfer(
+    kernel: &mut Kernel,
+    kind: HostFault,
+    cuts: impl Iterator<Item = Range<usize>> + Clone,
+) -> Option<usize> {
+    let cuts = cuts.filter(|stretch| !stretch.is_empty());
+    cuts.clone().next()?;
     let (now, places) = (kernel.now, open_places(kernel));
     let active = Chaos::of(kernel).rules.active[places].iter_mut().find(|active| {
         active.rule.aim == Aim::Transfers && now < active.rule.until && active.rule.faults == [kind]
     })?;
     active.transfers = active.transfers.saturating_add(1);
     let is_cut = active.chooses(now - active.rule.from, active.transfers.into());
-    // Headers are at the front, so early cuts are favoured.
+    // Headers are at the front, so the early cuts of a stretch are favoured.
     is_cut.then(|| {
         active.pay();
-        cuts.start + active.random.log_uniform(1, cuts.len() as u64) as usize - 1
+        let cuts = Vec::from_iter(cuts);
+        let stretch = &cuts[active.random.below(cuts.len() as u64) as usize];
+        stretch.start + active.random.log_uniform(1, stretch.len() as u64) as usize - 1
     })
 }
 

@@ -22,20 +22,30 @@ pub fn prepare(kernel: &mut Kernel, strike: Strike) {
     Chaos::thread(kernel).short.listed = Some(Box::new(strike));
 }
 
-/// How many bytes a read gets, if that is to be fewer than those `available`. A segment arrives
-/// whole, so chaos cuts only at one of the `segment_ends`, which are in order.
-pub fn cut_read(kernel: &mut Kernel, available: usize, segment_ends: &[usize]) -> Option<usize> {
+/// How many bytes a read gets, if that is to be fewer than the `lengths.end` that it could. A segment
+/// arrives whole, so chaos cuts at one of the `segment_ends`, which are in order, or at one of the
+/// `lengths` that a first segment could have had on this path.
+pub fn cut_read(
+    kernel: &mut Kernel,
+    lengths: Range<usize>,
+    segment_ends: &[usize],
+) -> Option<usize> {
     let fault = |bytes| HostFault::ShortRead { bytes };
-    cut(kernel, available, fault, |kernel| {
-        let place = rules::on_transfer(kernel, fault(0), 0..segment_ends.len())?;
-        Some(segment_ends[place])
+    cut(kernel, lengths.end, fault, |kernel| {
+        let ends = segment_ends.iter().copied();
+        let segments = [0].into_iter().chain(ends.clone()).zip(ends.clone().chain([lengths.end]));
+        let insides = segments.map(|(start, end)| lengths.start.max(start + 1)..end);
+        let cuts = ends.map(|end| end..end + 1).chain(insides);
+        rules::on_transfer(kernel, fault(0), cuts)
     })
 }
 
 /// The same for a write of `lengths.end` bytes, of which Linux would take at least `lengths.start`.
 pub fn cut_write(kernel: &mut Kernel, lengths: Range<usize>) -> Option<usize> {
     let fault = |bytes| HostFault::ShortWrite { bytes };
-    cut(kernel, lengths.end, fault, |kernel| rules::on_transfer(kernel, fault(0), lengths))
+    cut(kernel, lengths.end, fault, |kernel| {
+        rules::on_transfer(kernel, fault(0), [lengths].into_iter())
+    })
 }
 
 /// The length of a transfer of `whole` bytes, if a listed strike cuts it, or else chaos by `draw`.

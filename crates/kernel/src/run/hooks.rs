@@ -95,8 +95,8 @@ impl Hooks for Kernel {
         self.chaos.is_some()
     }
 
-    fn cut_read(&mut self, available: usize, segment_ends: &[usize]) -> Option<usize> {
-        chaos::cut_read(self, available, segment_ends)
+    fn cut_read(&mut self, lengths: Range<usize>, segment_ends: &[usize]) -> Option<usize> {
+        chaos::cut_read(self, lengths, segment_ends)
     }
 
     fn cut_write(&mut self, lengths: Range<usize>) -> Option<usize> {

@@ -5,6 +5,7 @@ use core::net::SocketAddr;
 use tidelock_protocol::{Instant, Span};
 
 use super::Stack;
+use super::routes::Route;
 use super::socket::{Kind, Owner};
 use crate::tcp::{Connection, DEFAULT_MSS};
 use crate::{Error, Events, Listing, Queues, SocketId, State, TcpInfo};
@@ -52,6 +53,12 @@ impl Stack {
     pub fn path_mtu(&self, id: SocketId) -> Result<u32, Error> {
         let peer = self.sockets[id].remote.ok_or(Error::NotConnected)?;
         Ok(self.addresses.mtu(peer.ip()) as u32)
+    }
+
+    /// Whether the socket's peer is on this host.
+    pub fn is_looped_back(&self, id: SocketId) -> bool {
+        let route = self.sockets[id].remote.map(|peer| self.addresses.route(peer.ip()));
+        matches!(route, Some(Route::Loopback))
     }
 
     pub fn queues(&self, id: SocketId) -> Queues {

@@ -136,7 +136,10 @@ fn cut_read(
     }
     let available = stack.queues(id).readable.min(message.buffer.remaining());
     let earlier = Vec::from_iter(stack.earlier_lengths(id).take_while(|&bytes| bytes < available));
-    let bytes = kernel.cut_read(available, &earlier)?;
+    // Between hosts, any router or peer may lower the MSS, as far as `net.ipv4.tcp_min_snd_mss`.
+    const TCP_MIN_SND_MSS: usize = 48;
+    let least = if stack.is_looped_back(id) { available } else { TCP_MIN_SND_MSS };
+    let bytes = kernel.cut_read(least..available, &earlier)?;
     kernel.notify(socket.channel, Events::READABLE);
     Some(bytes)
 }

@@ -120,7 +120,7 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [doctor-dies-silently](doctor-dies-silently.md): `doctor` died of SIGXFSZ
 - [double-free-excused](double-free-excused.md): A double free after a disk error passed
 - [earlier-command-blamed](earlier-command-blamed.md): A script was blamed for the assertion of an earlier command
-- [early-daemon-loses-words](early-daemon-loses-words.md): A daemon that fails long before its launcher exits loses its last words in files
+- [early-daemon-loses-words](early-daemon-loses-words.md): A daemon that failed long before its launcher exited lost its last words
 - [echo-made-too-early](echo-made-too-early.md): A terminal's echo was made too early, and lost its column
 - [empty-cache-variable](empty-cache-variable.md): An empty `XDG_CACHE_HOME` made `./tidelock` the trusted cache
 - [emulated-timer-check](emulated-timer-check.md): The emulated Linux didn't boot on a busy machine
@@ -556,7 +556,7 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [two-mistakes-one-errno](two-mistakes-one-errno.md): Four calls gave another error than Linux
 - [undefined-flags](undefined-flags.md): A limit: in native code, undefined flags are the vendor's
 - [unheard-log-passes](unheard-log-passes.md): A defect passed under a restart policy if it was only logged in a way that was not searched
-- [unheard-reports](unheard-reports.md): Reports in UTF-16, and the end of Python's main thread, are not heard
+- [unheard-reports](unheard-reports.md): The end of Python's main thread is not heard
 - [unheld-writes-go-back](unheld-writes-go-back.md): Without seccomp, a store's node can miss that its disk has gone back
 - [unknown-class-passes](unknown-class-passes.md): A defect that Java logged only to a file passed if its class came from no file that we know
 - [unknown-sickness-blames-seeds](unknown-sickness-blames-seeds.md): A machine that was sick in an unknown way set healthy seeds aside for good
@@ -575,6 +575,7 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [unwatched-log-passes](unwatched-log-passes.md): A log that nothing opened, or a silent SDK, let its check pass
 - [uplink-drops-when-slowed](uplink-drops-when-slowed.md): A host dropped its own packets when its link slowed down
 - [usr-link-escapes](usr-link-escapes.md): A listing could reach behind a link
+- [utf16-report-passes](utf16-report-passes.md): A report in UTF-16 was not heard
 - [variant-drops-settings](variant-drops-settings.md): A variant was another scenario than the run's
 - [vendor-results-silent](vendor-results-silent.md): `rsqrtps` and `rcpps` gave the vendor's own results
 - [verify-misdescribed](verify-misdescribed.md): The page on `verify` misdescribed its check of bandwidth (K72)

@@ -1,11 +1,11 @@
-# A daemon that fails long before its launcher exits loses its last words in files
+# A daemon that failed long before its launcher exited lost its last words
 
-**Open.** [Its script](../../tests/known_bugs/verdicts/early-daemon-loses-words/run.sh) shows it.
+**How it showed.** A child wrote why it failed to a file, and its parent exited 3 s later without waiting. An entry whose `says` quoted that line didn't allow the end.
 
-**How it shows.** A child writes why it fails to a file, and its parent exits 3 s later without waiting. An entry whose `says` quotes that line doesn't allow the end. Lines of the output are kept.
+**Cause.** That a child [was a daemon](daemon-fails-before-launcher.md) is known only when its parent exits. By then the kernel had dropped the text of files, and the verdict had dropped the output too if another daemon had ended meanwhile.
 
-**Cause.** That a child [was a daemon](daemon-fails-before-launcher.md) is known only when its parent exits. The kernel keeps the text of files for one second.
+**Fix.** Last words are settled when the child ends. The kernel sets them aside for as long as nobody has waited for it, and records them only if it proves a daemon, so a `grep` that finds nothing puts no text in the trace. The verdict learns from the summary which ends are those of daemons before it reads any line.
 
-**Considered, and not built.** Recording the last words at each failed exit of a child would put files' text in the trace for every `grep` that finds nothing. They should be copied then, and recorded only if needed.
+**Test.** `ends::a_daemon_that_fails_before_its_launcher_exits_has_last_words`.
 
-**Found by** the test of that fix.
+**Found by** the test of the earlier fix.

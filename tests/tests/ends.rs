@@ -159,11 +159,17 @@ fn the_commands_of_a_shell_are_no_daemons() {
 
 #[test]
 fn a_daemon_that_fails_before_its_launcher_exits_has_last_words() {
-    for (output, seconds) in [("", 3.0), ("> /tmp/log", 0.5)] {
-        let script = format!("(echo bad file {output}; exit 3) & exec sleep {seconds}");
+    // Another daemon ends meanwhile, and its words are not those of the first.
+    let other = "((sleep 2; echo no peer; exit 4) &);";
+    let ways = ["", "> /tmp/log"]
+        .map(|output| [(output, 0.5, ""), (output, 3.0, ""), (output, 3.0, other)]);
+    for (output, seconds, other) in ways.concat() {
+        let script = format!("{other} (echo bad file {output}; exit 3) & exec sleep {seconds}");
         for (says, code) in [("bad file", 0), ("no peer", 1)] {
             let host = shell(&script, "", "");
-            let allow = format!("host_option_defaults: {{ allow: [{{ exit: 3, says: {says} }}] }}");
+            let allow = format!(
+                "host_option_defaults: {{ allow: [{{ exit: 3, says: {says} }}, {{ exit: 4 }}] }}"
+            );
             let text = scenario(&format!("db: {host}")) + &allow;
             Bench::default().run(&text, "run", "").expect(code);
         }

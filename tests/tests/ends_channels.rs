@@ -424,3 +424,21 @@ fn text_that_a_call_cannot_move_is_not_searched_at_every_try() {
             .expect(0);
     }
 }
+
+#[test]
+fn a_file_is_searched_if_it_is_wide_text_but_not_if_it_is_binary() {
+    check_senders(&[
+        ("os.write(file, text.decode().encode('utf-16'))", Report),
+        ("os.write(file, text.decode().strip().encode('utf-16-be'))", Report),
+        ("os.write(file, b'a header\\n' + text.decode().encode('utf-32'))", Report),
+        ("os.write(file, ('fine\\n' * 99).encode('utf-16') + text)", Report),
+        ("os.write(file, ('всё идёт хорошо\\n' * 99 + text.decode()).encode('utf-16-le'))", Report),
+        (
+            "os.write(file, ('so far ' * 30000 + text.decode().split()[-1] + ': no').encode('utf-16'))",
+            Report,
+        ),
+        ("os.write(file, b'\\x01' * 256 + b'\\n' + text)", End),
+        ("os.write(file, bytes(16) + text.decode().encode('utf-16'))", End),
+        ("os.write(file, b'\\x01\\x9f' * 128 + b'\\n' + text)", End),
+    ]);
+}

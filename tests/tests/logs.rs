@@ -238,3 +238,43 @@ hosts: { db: { count: 3, logs: [app.log], processes: [{ path: sh, args: /scenari
         assert_eq!(bench.digest(&drawn), bench.digest(&written), "seed {seed}");
     }
 }
+
+#[test]
+fn reports_checks_and_readiness_hear_wide_text_however_it_is_cut() {
+    let bench = Bench::default();
+    bench.write(
+        "app.py",
+        "import os, sys, time
+encoding, mark, path, step, text = sys.argv[1:]
+file, step = os.open(path, os.O_WRONLY | os.O_CREAT), int(step)
+data = ('\\ufeff' * int(mark) + 'starting up\\n' * 30 + text + '\\n').encode(encoding)
+for at in range(0, len(data), step): os.write(file, data[at:at + step])
+time.sleep(99)",
+    );
+    let (report, check) = ("AssertionError: 上 два", "checks: [{ must_not_print: '^上 два$' }]");
+    let mut runs = (0..).map(|count| format!(".tidelock-{count}"));
+    for encoding in ["utf-16-le", "utf-16-be", "utf-32-le", "utf-32-be"] {
+        for (mark, step) in [(0, 1), (1, 7), (0, 9999)] {
+            for (path, logs, text, checks) in [
+                ("/dev/stderr", "", report, ""),
+                ("/tmp/file", "", report, ""),
+                ("/dev/stdout", "", "上 два", check),
+                ("/tmp/log", "/tmp/log", "上 два", check),
+                ("/dev/stdout", "", "ready", check),
+                ("/tmp/log", "/tmp/log", "ready", check),
+            ] {
+                let ready = if text == "ready" { "ready: { prints: '^ready$' }" } else { "" };
+                let scenario = format!(
+                    "general: {{ stop_time: 9s }}\n{checks}
+hosts: {{ db: {{ logs: [{logs}], processes: [{{ path: python3, expected_final_state: running,
+  args: [/scenario/app.py, {encoding}, '{mark}', {path}, '{step}', '{text}'], {ready} }}] }} }}"
+                );
+                let ended = bench.run(&scenario, &runs.next().unwrap(), "");
+                match text {
+                    "ready" => ended.expect(0),
+                    _ => ended.expect(1).says(text),
+                };
+            }
+        }
+    }
+}

@@ -26,6 +26,7 @@ pub mod profile;
 pub mod random;
 pub mod record;
 pub mod registers;
+pub mod text;
 pub mod time;
 pub mod world;
 pub mod xsave;

@@ -1,6 +1,6 @@
 //! What a host's processes have said, as far as the verdict asks: their reports, and their last words.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::RangeInclusive;
 
 use tidelock_protocol::Instant;
@@ -57,8 +57,7 @@ struct Process {
     program: String,
     planned: Option<u32>,
     parent: u32,
-    /// Its last second, once it has ended.
-    last_second: Option<RangeInclusive<Instant>>,
+    has_ended: bool,
 }
 
 /// The latest writes to one of a service's streams, each with its time and its writer.
@@ -71,6 +70,7 @@ struct Tail {
 #[derive(Default)]
 struct Reader {
     processes: BTreeMap<u32, Process>,
+    daemons: BTreeSet<(Instant, u32)>,
     /// By the service, and the output. `None` stands for all that [`Event::Said`] has.
     tails: BTreeMap<(Option<u32>, Option<Stream>), Tail>,
     /// Each process's reports, and whether each lacks its exception.
@@ -84,8 +84,9 @@ struct Reader {
 }
 
 impl Transcript {
-    pub fn read(mut records: Cursor<'_>) -> Result<Self> {
-        let mut reader = Reader::default();
+    /// `daemons` has the time of each daemon's end, and its id.
+    pub fn read(mut records: Cursor<'_>, daemons: BTreeSet<(Instant, u32)>) -> Result<Self> {
+        let mut reader = Reader { daemons, ..Reader::default() };
         while let Some(entry) = records.read()? {
             if let Record::Event(event) = entry.record {
                 reader.follow(entry.at, event);
@@ -106,7 +107,7 @@ impl Transcript {
 
 impl Process {
     fn is_alive(&self) -> bool {
-        self.last_second.is_none()
+        !self.has_ended
     }
 }
 
@@ -123,7 +124,7 @@ impl Reader {
                 let planned = planned.or_else(|| elder?.planned);
                 let program = excerpt(program.rsplit('/').next().unwrap_or(program));
                 self.processes
-                    .insert(process, Process { program, planned, parent, last_second: None });
+                    .insert(process, Process { program, planned, parent, has_ended: false });
             }
             Event::Output {
                 writer,
@@ -135,6 +136,7 @@ impl Reader {
             }
             Event::Said { process, since, bytes } => {
                 let lines = bytes.strip_suffix(b"\n").unwrap_or(bytes);
+                self.recall(since..=at, process, lines);
                 self.keep(None, since, process, [lines, b"\n"].concat());
             }
             Event::Passage { process, since, goes_on, text } => {
@@ -148,7 +150,6 @@ impl Reader {
             Event::Supervised { action: Action::LastSecondBegan(began), .. } => {
                 self.held_second = Some(began)
             }
-            Event::Supervised { process, action: Action::FailsUnseen, .. } => self.recall(process),
             Event::ProcessEnded { process, status, .. } => self.end(process, at, status),
             _ => {}
         }
@@ -194,7 +195,10 @@ impl Reader {
         let Process { planned, parent, .. } = self.process(id);
         let usual = Instant::from_nanos(at.as_nanos().saturating_sub(LAST_WORDS_SPAN.as_nanos()));
         let since = self.held_second.take().unwrap_or(usual);
-        if status.is_crash() || !self.processes.get(&parent).is_some_and(Process::is_alive) {
+        if status.is_crash()
+            || self.daemons.contains(&(at, id))
+            || !self.processes.get(&parent).is_some_and(Process::is_alive)
+        {
             for (_, tail) in self.tails.iter_mut().filter(|((service, _), _)| *service == planned) {
                 while let Some((.., old)) = tail.writes.pop_front_if(|write| write.0 < since) {
                     tail.bytes -= old.len();
@@ -202,15 +206,26 @@ impl Reader {
             }
             self.last_words.insert((id, at), self.last_words_of(planned, since));
         }
-        self.processes.entry(id).and_modify(|process| process.last_second = Some(since..=at));
+        self.processes.entry(id).and_modify(|process| process.has_ended = true);
     }
 
-    /// If the daemon `id` has ended already, as a child, its last words are needed after all.
-    fn recall(&mut self, id: u32) {
-        if let Process { planned, last_second: Some(second), .. } = self.process(id) {
-            let mut words = self.last_words_of(planned, *second.start());
-            words.retain(|said| second.contains(&said.at));
-            self.last_words.insert((id, *second.end()), words);
+    /// Gives `lines` to the daemons that have ended during the `delay` between their writing and their record.
+    /// That a child was a daemon shows only when its parent exits.
+    fn recall(&mut self, delay: RangeInclusive<Instant>, writer: u32, lines: &[u8]) {
+        let (at, service) = (*delay.start(), self.process(writer).planned);
+        for &(ended, id) in
+            self.daemons.range((at, 0)..).take_while(|(ended, _)| delay.contains(ended))
+        {
+            if self.process(id).planned == service
+                && let Some(words) = self.last_words.get_mut(&(id, ended))
+            {
+                let lines = lines.split(|&byte| byte == b'\n').filter(|line| !line.contains(&0));
+                let place = words.partition_point(|said| said.at <= at);
+                words.splice(
+                    place..place,
+                    lines.map(|line| Said { at, process: writer, text: passages::plain(line) }),
+                );
+            }
         }
     }
 

@@ -1,8 +1,10 @@
-//! Output as whole lines, however its writers cut and interleaved their writes.
+//! Output as whole lines, with UTF-16 and UTF-32 decoded, however its writers cut and interleaved their writes.
 
 use std::collections::BTreeMap;
+use std::mem::take;
 
 use tidelock_protocol::Instant;
+use tidelock_protocol::text::Decoder;
 
 /// A line that reaches this length is given in parts, so that output with no newline can't fill the
 /// memory.
@@ -25,26 +27,60 @@ struct Begun {
     latest: Instant,
     /// Its start, as Zstandard frames.
     packed: Vec<u8>,
+    /// The length of that start.
+    unpacked_bytes: usize,
     rest: Vec<u8>,
-    bytes: usize,
+    decoder: Decoder,
 }
 
 impl Begun {
-    fn pack(&mut self) {
-        let frame = zstd::bulk::compress(&self.rest, 1).expect("it is all in memory");
-        self.packed.extend(frame);
-        self.rest = Vec::new();
+    fn bytes(&self) -> usize {
+        self.unpacked_bytes + self.rest.len()
     }
 
-    fn take(&mut self) -> Vec<u8> {
-        let Self { packed, rest, bytes, .. } =
-            std::mem::replace(self, Self { latest: self.latest, ..Self::default() });
-        if packed.is_empty() {
+    fn pack(&mut self) {
+        let kept_bytes = self.decoder.flush(&mut self.rest);
+        let (start, kept) = self.rest.split_at(self.rest.len() - kept_bytes);
+        self.packed.extend(zstd::bulk::compress(start, 1).expect("it is all in memory"));
+        self.unpacked_bytes += start.len();
+        self.rest = kept.to_vec();
+    }
+
+    /// Takes the start that is packed, and returns it with `rest` behind it.
+    fn unpack_before(&mut self, rest: Vec<u8>) -> Vec<u8> {
+        if self.packed.is_empty() {
             return rest;
         }
+        let (packed, bytes) = (take(&mut self.packed), take(&mut self.unpacked_bytes));
         let mut line = zstd::bulk::decompress(&packed, bytes).expect("we have packed it");
         line.extend(rest);
         line
+    }
+
+    fn take(&mut self) -> Vec<u8> {
+        take(&mut self.decoder).flush(&mut self.rest);
+        self.take_as_it_is()
+    }
+
+    fn take_as_it_is(&mut self) -> Vec<u8> {
+        self.decoder = Decoder::default();
+        let rest = take(&mut self.rest);
+        self.unpack_before(rest)
+    }
+
+    /// Returns the lines that `bytes` complete, and the one that they make too long.
+    fn add(&mut self, bytes: &[u8]) -> Vec<Vec<u8>> {
+        let mut lines = Vec::new();
+        if let Some(end) = self.decoder.append(&mut self.rest, bytes) {
+            let text = take(&mut self.rest);
+            let whole = text[..end - 1].split(|&byte| byte == b'\n');
+            lines.extend(whole.map(|line| self.unpack_before(line.to_vec())));
+            self.rest = text[end..].to_vec();
+        }
+        if self.bytes() >= MAX_LINE_BYTES {
+            lines.push(self.take_as_it_is());
+        }
+        lines
     }
 }
 
@@ -70,17 +106,12 @@ impl<Writer: Ord> Lines<Writer> {
         }
         let line = self.begun.entry(writer).or_default();
         line.latest = at;
-        bytes.split_inclusive(|&byte| byte == b'\n').filter_map(|piece| {
-            let text = piece.strip_suffix(b"\n");
-            line.rest.extend_from_slice(text.unwrap_or(piece));
-            line.bytes += text.unwrap_or(piece).len();
-            (text.is_some() || line.bytes >= MAX_LINE_BYTES).then(|| line.take())
-        })
+        line.add(bytes).into_iter()
     }
 
     /// The lines that never got a newline, in order of time.
     pub fn unfinished(self) -> impl Iterator<Item = (Instant, Writer, Vec<u8>)> {
-        let mut lines = Vec::from_iter(self.begun.into_iter().filter(|(_, line)| line.bytes > 0));
+        let mut lines = Vec::from_iter(self.begun.into_iter().filter(|(_, line)| line.bytes() > 0));
         lines.sort_by_key(|(_, line)| line.latest);
         lines.into_iter().map(|(writer, mut line)| (line.latest, writer, line.take()))
     }

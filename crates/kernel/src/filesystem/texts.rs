@@ -1,24 +1,59 @@
 //! Tells the [hooks](Hooks::on_text) what is written to regular files, unless they are plainly binary.
 
+use tidelock_protocol::text::{BYTE_ORDER_MARK, Wide, is_ascii_text, is_text};
+
 use super::dentry::Dentry;
 use crate::hooks::Destination;
 use crate::prelude::*;
 
 /// A file is binary from the moment when the first so many bytes written to it have so many control
-/// characters. Random bytes have 27, and a text has a stray NUL at most.
+/// characters, unless they are UTF-16 or UTF-32. Random bytes have 27, and a text has a stray NUL at most.
 const HEAD_BYTES: u16 = 256;
-const BINARY_CONTROLS: u8 = 16;
+const BINARY_CONTROLS: u16 = 16;
+/// With no byte order mark, those bytes are wide text only if they have so many ASCII characters.
+const WIDE_ASCII_UNITS: u8 = 8;
 
 /// What the first bytes that were written to a file have shown.
 #[derive(Clone, Copy, Default)]
 pub struct Head {
     bytes: u16,
-    controls: u8,
+    controls: u16,
+    wide: WideHead,
+}
+
+/// The same bytes as read in each of [`Wide::ALL`].
+#[derive(Clone, Copy, Default)]
+struct WideHead {
+    latest: [u8; 4],
+    bytes: u16,
+    is_ruled_out: [bool; 4],
+    ascii_units: [u8; 4],
+}
+
+impl WideHead {
+    fn follow(&mut self, byte: u8, is_last: bool) {
+        let [_, second, third, fourth] = self.latest;
+        (self.latest, self.bytes) = ([second, third, fourth, byte], self.bytes + 1);
+        for (place, wide) in Wide::ALL.into_iter().enumerate() {
+            let (is_ruled_out, count) =
+                (&mut self.is_ruled_out[place], &mut self.ascii_units[place]);
+            if !*is_ruled_out
+                && usize::from(self.bytes).is_multiple_of(wide.unit_bytes())
+                && let Some(unit) = wide.units(&self.latest).last()
+            {
+                *is_ruled_out = !is_text(unit);
+                let is_mark =
+                    unit == BYTE_ORDER_MARK && usize::from(self.bytes) == wide.unit_bytes();
+                *count += if is_mark { WIDE_ASCII_UNITS } else { is_ascii_text(unit).into() };
+            }
+            *is_ruled_out |= is_last && *count < WIDE_ASCII_UNITS;
+        }
+    }
 }
 
 impl Head {
     pub fn is_binary(self) -> bool {
-        self.controls >= BINARY_CONTROLS
+        self.controls >= BINARY_CONTROLS && self.wide.is_ruled_out == [true; 4]
     }
 
     /// How many of the next `bytes` of the file come before it shows itself to be binary.
@@ -28,7 +63,12 @@ impl Head {
         }
         for (place, byte) in bytes.iter().take((HEAD_BYTES - self.bytes).into()).enumerate() {
             self.bytes += 1;
-            self.controls += u8::from(*byte < b' ' && !b"\t\n\r\x1b".contains(byte));
+            self.controls += u16::from(*byte < b' ' && !b"\t\n\r\x1b".contains(byte));
+            self.wide.follow(*byte, self.bytes == HEAD_BYTES);
+            // Wide text may begin after any line of ASCII.
+            if self.controls == 0 && *byte == b'\n' && self.wide.latest.is_ascii() {
+                self.wide = WideHead::default();
+            }
             if self.is_binary() {
                 return place;
             }

@@ -150,7 +150,15 @@ fn note_failed_child(kernel: &mut Kernel, place: u32, pid: Pid, status: Status) 
     };
     let mut children = core::mem::take(&mut service(kernel, place).start.failed_children);
     children.retain(|&other, child| child.is_unseen(kernel, other));
+    let began = child.last_second;
+    lines::record_last_second(kernel, place, began);
     children.insert(pid, child);
+    let mut seconds = Vec::from_iter(children.values().map(|child| (child.at, child.last_second)));
+    seconds.sort_unstable();
+    lines::set_words_aside(kernel, place, began).retain(|(written, ..)| {
+        let next = seconds.get(seconds.partition_point(|(ended, _)| ended < written));
+        next.is_some_and(|(_, began)| began <= written)
+    });
     service(kernel, place).start.failed_children = children;
 }
 
@@ -165,7 +173,7 @@ fn leave_failed_children(kernel: &mut Kernel, place: u32, parent: Pid) {
             let child = FailedChild { parent: heir, ..child };
             service(kernel, place).start.failed_children.insert(pid, child);
         } else if is_daemons_failure(kernel, place, pid, child.status, kernel.now) {
-            lines::record_words_since(kernel, place, child.last_second);
+            lines::record_words(kernel, place, child.last_second..=child.at);
             record(kernel, place, Some(pid), Action::FailsUnseen);
             if child.may_end_run {
                 barrier::report_failure(kernel);

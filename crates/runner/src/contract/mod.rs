@@ -151,9 +151,14 @@ impl Contract<'_> {
                 end.status != Status::Running && end.excuse != Some(Excuse::Fault)
             }));
         endings.sort_by_key(|ending| ending.end.at);
+        let daemons = summary.descendants.iter().filter(|process| process.is_daemon);
+        let daemons = daemons.map(|daemon| (daemon.end.at, daemon.id));
         // That takes a pass over the host's records, which most hosts are spared.
         let transcript = match summary.has_reports || endings.iter().any(Ending::is_judged) {
-            true => Transcript::read(draft.streams()?.records(self.host, &self.plan.name))?,
+            true => Transcript::read(
+                draft.streams()?.records(self.host, &self.plan.name),
+                daemons.collect(),
+            )?,
             false => Transcript::default(),
         };
         Ok(Conduct { summary, endings, transcript })

@@ -3,6 +3,7 @@
 use core::ops::Range;
 
 use memchr::arch::all::memchr::One;
+use tidelock_protocol::text::Decoder;
 
 use crate::prelude::*;
 
@@ -17,6 +18,7 @@ pub struct Cutter {
     max_line_bytes: usize,
     /// The end of the stream.
     text: Vec<u8>,
+    decoder: Decoder,
     /// How much of the stream came before that.
     dropped_bytes: usize,
     /// Where `text` has the line that is not finished yet.
@@ -40,6 +42,7 @@ impl Cutter {
         Self {
             max_line_bytes,
             text: Vec::new(),
+            decoder: Decoder::default(),
             dropped_bytes: 0,
             line_start: 0,
             times: VecDeque::new(),
@@ -61,23 +64,28 @@ impl Cutter {
             self.times.push_back((offset, now));
             while self.times.pop_front_if(|(_, at)| *at < since).is_some() {}
         }
-        while let Some(piece) = bytes.split_off(..self.room().min(bytes.len()))
+        while let Some(piece) = bytes.split_off(..self.room().max(1).min(bytes.len()))
             && !piece.is_empty()
         {
-            let (old_length, whole_bytes) = (self.text.len(), last_line_start(piece));
-            self.text.extend_from_slice(piece);
-            if whole_bytes > 0 {
-                look(&self.text, self.line_start..old_length + whole_bytes);
-                self.line_start = old_length + whole_bytes;
+            if let Some(end) = self.decoder.append(&mut self.text, piece) {
+                look(&self.text, self.line_start..end);
+                self.line_start = end;
             } else if self.room() == 0 {
+                self.flush();
                 look(&self.text, self.line_start..self.text.len());
-                self.line_start = self.text.len() - OVERLAP_BYTES;
+                self.line_start =
+                    self.line_start.max(self.text.len().saturating_sub(OVERLAP_BYTES));
             }
         }
     }
 
+    /// Decodes the unfinished line, to which its writer adds no more.
+    pub fn flush(&mut self) {
+        self.decoder.flush(&mut self.text);
+    }
+
     fn room(&self) -> usize {
-        self.max_line_bytes - (self.text.len() - self.line_start)
+        self.max_line_bytes.saturating_sub(self.text.len() - self.line_start)
     }
 
     fn trim(&mut self, kept_bytes: usize) {

@@ -13,6 +13,8 @@ mod syslog;
 #[cfg(test)]
 mod tests;
 
+use core::ops::RangeInclusive;
+
 use tidelock_protocol::record::{Action, Event, Status, Stream};
 use tidelock_protocol::world::lifecycle::{LAST_WORDS_SPAN, LineWatch, Meaning};
 
@@ -29,6 +31,9 @@ const MAX_PASSAGES_BYTES: usize = 64 << 20;
 const MIN_PASSAGE_BYTES: usize = 256;
 const MAX_FINGERPRINTS: usize = MAX_PASSAGES_BYTES / MIN_PASSAGE_BYTES;
 
+/// Runs of lines, each with its time and its writer.
+type Words = Vec<(Instant, Pid, Vec<u8>)>;
+
 #[derive(Default)]
 pub struct Lines {
     /// Made for the first text.
@@ -38,6 +43,8 @@ pub struct Lines {
     passages_bytes: usize,
     /// The processes of which the trace says that they have written a stray line of a history.
     strays: BTreeSet<Pid>,
+    /// By the place of each service, what may yet turn out to be the last words of a daemon.
+    set_aside: BTreeMap<u32, Words>,
 }
 
 /// The caller has written `bytes` to the `stream` that the trace files under `process`.
@@ -118,7 +125,8 @@ pub fn on_last_line(kernel: &mut Kernel, status: Status) {
     let is_plain =
         status == Status::Exited(0) && plan.expects(status) && service.start.disk_error.is_none();
     if status.is_crash() || !is_child && !is_plain && !super::is_probe(kernel) {
-        record_last_words(kernel, place, began);
+        record_last_second(kernel, place, began);
+        record_words(kernel, place, began..=kernel.now);
     }
 }
 
@@ -127,17 +135,28 @@ pub fn end_all_lines(kernel: &mut Kernel) {
     tell(kernel, |reader, watches| reader.end_processes(watches, Instant::NEVER, |_| true));
 }
 
-fn record_last_words(kernel: &mut Kernel, place: u32, began: Instant) {
+/// Records when the caller's last second `began`, if faults have stretched it.
+pub fn record_last_second(kernel: &mut Kernel, place: u32, began: Instant) {
     if began + LAST_WORDS_SPAN < kernel.now {
         service::record(kernel, place, Some(kernel.pid()), Action::LastSecondBegan(began));
     }
-    record_words_since(kernel, place, began);
 }
 
-/// Records what the service has written, other than to its output, from `began` on.
-pub fn record_words_since(kernel: &mut Kernel, place: u32, began: Instant) {
-    let Some(reader) = &mut kernel.supervisor.lines.reader else { return };
-    for (since, Pid(process), bytes) in reader.take_last_words(place, began) {
+/// Takes what the service has written, other than to its output, from `began` on, before the reader forgets it.
+pub fn set_words_aside(kernel: &mut Kernel, place: u32, began: Instant) -> &mut Words {
+    let reader = kernel.supervisor.lines.reader.as_mut();
+    let news = reader.map(|reader| reader.take_last_words(place, began));
+    let words = kernel.supervisor.lines.set_aside.entry(place).or_default();
+    words.extend(news.unwrap_or_default());
+    words
+}
+
+/// Records those words of this `second` that the trace still lacks.
+pub fn record_words(kernel: &mut Kernel, place: u32, second: RangeInclusive<Instant>) {
+    let words = set_words_aside(kernel, place, *second.start());
+    for (since, Pid(process), bytes) in
+        Vec::from_iter(words.extract_if(.., |(at, ..)| second.contains(at)))
+    {
         kernel.record_event(Event::Said { process, since, bytes: &bytes });
     }
 }

@@ -188,6 +188,7 @@ impl Reader {
         };
         let flow = self.streams.entry(source).or_insert_with(fresh);
         if flow.latest.process != writer.process {
+            flow.cutter.flush();
             flow.seam = flow.cutter.unfinished().1.len();
         }
         (flow.latest, flow.is_ended) = (writer, false);
@@ -271,6 +272,7 @@ impl Matcher {
     /// A line with no newline may be a report, but it sets nothing off.
     fn end_flow(&mut self, watches: &[LineWatch], source: Source, flow: &mut Flow) {
         if !core::mem::replace(&mut flow.is_ended, true) {
+            flow.cutter.flush();
             let (text, range) = flow.cutter.unfinished();
             let watches = if source.is_file() { watches } else { &[] };
             self.read(&Lines {

@@ -65,7 +65,11 @@ fn words() -> impl Strategy<Value = Vec<u8>> {
         3 => (0..20_usize).prop_map(|less| String::from("\n") + &"z".repeat(FILE.max_line_bytes() - less)),
         1 => (0..20_usize).prop_map(|less| String::from("\n") + &"z".repeat(OUTPUT.max_line_bytes() - less)),
     ];
-    proptest::collection::vec(word, 0..40).prop_map(|words| words.concat().into_bytes())
+    // A line that begins like this is UTF-16, which has tests of its own.
+    let is_wide =
+        |line: &[u8]| matches!(line, [0, 1..=255, 0, 1..=255, ..] | [1..=255, 0, 1..=255, 0, ..]);
+    let text = proptest::collection::vec(word, 0..40).prop_map(|words| words.concat().into_bytes());
+    text.prop_filter("wide text", move |text| !text.split(|&byte| byte == b'\n').any(is_wide))
 }
 
 proptest! {

@@ -1,11 +1,12 @@
-# Open: a run is shown as finished while no copy of it counts
+# A run was shown as finished while no copy of it counted
 
-**How it showed.** Every shelf was stopped and emptied. `fleet status` said "0 copies that count", while `results` and a resumed sweep said "10 passed", with status 0 and no warning. That lasts while the shelves are away, and after their return until the audit reaches those copies.
+**How it showed.** Every shelf was stopped and emptied. `fleet status` said "0 copies that count", while `results` and a resumed sweep said "10 passed", with status 0 and no warning. That lasted while the shelves were away, and after their return until the audit reached those copies.
 
-**Cause.** `results` reads only the ledger, where a copy is sound until a fact says that it is lost. That a shelf is silent or not yet audited is known only in the elected keeper's memory.
+**Cause.** `results` read only the ledger, where a copy is sound until a fact says that it is lost. That a shelf is silent or not yet audited was known only in the elected keeper's memory.
 
-**Options.** None was tried. To record a loss for each copy of a silent shelf would have workers rerun whole sweeps after every outage. A warning could come from the audit's report, but that takes up to seconds and is for the whole fleet, so it needs a report for one sweep first.
+**Fix.** A command asks the audit which of the sweep's blobs it can't vouch for, and checks their sizes itself. A run of which no shelf shows a copy is `unreachable`. To record a loss for each copy of a silent shelf would have had workers rerun whole sweeps after every outage.
+To wait for the audit would have made every sweep unreadable after an election, and to check every size would take a request for each blob.
 
-**Script.** `tests/known_bugs/unseen-loss/passed-before-the-audit/run.sh`.
+**Test.** `tests/tests/shelves`: `no_command_calls_a_run_finished_while_its_shelves_are_away` and `nor_when_they_have_just_come_back_empty`.
 
 **Found by** a reading of the fleet's code by somebody who had not written it.

@@ -143,12 +143,27 @@ fn a_bucket_that_has_lost_its_blobs_shows_their_seeds_as_lost_until_they_are_run
     rig.tidelock(&format!("{SWEEP} 1..5")).expect(0);
     let before = rig.tidelock(&format!("results {STORE} --json")).stdout;
     rig.bucket.state().objects.retain(|key, _| !key.contains("/blobs/"));
-    assert!(rig.finished().is_empty());
-    rig.tidelock(&format!("results {STORE}")).says("5 seeds: 5 lost");
+    assert!(rig.tidelock(&format!("results {STORE} --json")).expect(1).stdout.is_empty());
+    rig.tidelock(&format!("results {STORE}")).expect(1).says("5 seeds: 5 lost");
     rig.tidelock(&format!("verify {STORE}")).expect(1).says("seed 5 is lost");
     rig.tidelock(&format!("{SWEEP} 1..5")).expect(0);
     assert_eq!(rig.tidelock(&format!("results {STORE} --json")).stdout, before);
     rig.tidelock(&format!("verify {STORE}")).expect(0).says("5 runs");
+}
+
+#[test]
+fn a_bucket_that_has_gone_back_is_named_and_one_that_was_emptied_is_not() {
+    let rig = Rig::new();
+    rig.tidelock(&format!("{SWEEP} 1..5")).expect(0);
+    let earlier = rig.bucket.state().objects.clone();
+    rig.tidelock(&format!("{SWEEP} 1..50")).expect(0);
+    rig.bucket.state().objects = earlier;
+    for command in ["verify", "results"] {
+        rig.tidelock(&format!("{command} {STORE}")).expect(1).says("gone back").says("6..50");
+    }
+    rig.bucket.state().objects.clear();
+    rig.tidelock(&format!("{SWEEP} 1..5")).expect(0);
+    rig.tidelock(&format!("verify {STORE}")).expect(0);
 }
 
 #[test]

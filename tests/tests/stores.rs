@@ -249,7 +249,7 @@ fn no_command_takes_a_trace_for_finished_that_is_gone_or_was_found_rotten() {
             bench.store("store").rot(1);
             bench.tidelock("verify store").expect(1);
         }
-        let results = bench.tidelock("results store --json");
+        let results = bench.tidelock("results store --json").expect(1);
         assert!(by_seed(&results).into_keys().eq([2]));
         results.says("seed 1 is lost");
         let lost = &by_seed(&bench.tidelock("results store --json --all"))[&1];
@@ -336,6 +336,7 @@ fn nothing_is_reported_before_it_is_synced() {
     journal.unwrap().set_len(last.end as u64).unwrap();
     let mut results = Command::new("strace");
     results.args("-f -y -e trace=fdatasync,write -o calls".split(' ')).arg(binary("tidelock"));
+    results.env("XDG_STATE_HOME", bench.path("state"));
     execute(results.args(["results", "store"]).current_dir(bench.path("")))
         .expect(0)
         .says("2 passed");
@@ -372,9 +373,47 @@ fn a_journal_that_has_gone_back_is_noticed_and_gets_its_results_again() {
     bench.tidelock(&format!("{SWEEP} 3..5")).expect(0);
     let before = results();
     fs::write(journal, earlier).unwrap();
-    bench.tidelock("verify store").says("the ledger lacks");
+    bench.tidelock("verify store").expect(1).says("the ledger lacks");
     bench.tidelock("collect store").expect(0);
+    bench.tidelock("verify store").expect(0);
     assert_eq!(results(), before);
+}
+
+fn put_back(bench: &Bench) {
+    fs::remove_dir_all(bench.path("store")).unwrap();
+    bench.copy("backup", "store");
+}
+
+#[test]
+fn a_store_that_has_gone_back_is_named_until_its_seeds_are_run_again_or_it_is_accepted() {
+    let bench = swept();
+    bench.tidelock(&format!("{SWEEP} 3 --keep-failing-only")).expect(0);
+    bench.copy("store", "backup");
+    bench.tidelock(&format!("{SWEEP} 3..5")).expect(0);
+    bench.tidelock("verify backup").expect(0);
+    put_back(&bench);
+    for command in ["results store", "verify store", "fetch store --seed 4 --out run"] {
+        bench.tidelock(command).expect(1).says("has gone back").says("seeds 3..5");
+    }
+    bench.tidelock("report store --out -").says("has gone back");
+    // The journal grows beyond its old length.
+    bench.tidelock(&format!("{SWEEP} 5..12")).expect(0).says("has gone back");
+    bench.tidelock("results store").expect(1).says("seeds 3..4");
+    bench.tidelock(&format!("{SWEEP} 3..4")).expect(0);
+    bench.tidelock("results store").expect(0);
+
+    put_back(&bench);
+    bench.tidelock(&format!("{SWEEP} 1 --verify")).expect(0).says("seeds 3..12");
+    bench.tidelock("verify store").expect(0);
+}
+
+#[test]
+fn a_store_that_is_deleted_and_made_anew_has_not_gone_back() {
+    let bench = swept();
+    fs::remove_dir_all(bench.path("store")).unwrap();
+    assert!(!bench.tidelock(&format!("{SWEEP} 1")).expect(0).stderr.contains("gone back"));
+    bench.tidelock("results store").expect(0);
+    bench.tidelock("verify store").expect(0);
 }
 
 #[test]

@@ -58,8 +58,9 @@ impl Sweep {
             audit.inputs += audit.unless_damaged(checked)?.iter().count();
         }
         audit.unless_damaged(self.requested().await)?;
-        let mut watch = Watch::new(&self.store.ledger, self.id);
+        let (mut receipt, mut watch) = (self.receipt(), Watch::new(&self.store.ledger, self.id));
         watch.read().await?;
+        audit.problems.extend(receipt.renew(watch.survey()).map(|rollback| rollback.to_string()));
         {
             let pass = Pass {
                 sweep: self,
@@ -161,7 +162,7 @@ impl Pass<'_> {
     async fn read(&self, hash: Hash, copy: &BlobCopy, file: &mut Option<File>) -> Result<()> {
         let shelves = &self.sweep.store.shelves;
         if self.silent().contains(&copy.shelf) {
-            return Err(Error::Store(format!("the shelf {} doesn't answer", copy.shelf)));
+            return Err(Error::silent_shelf(&copy.shelf));
         }
         let mut read = async || {
             if file.is_some() || !self.opens_runs {

@@ -31,6 +31,10 @@ pub enum Error {
     Damaged(String),
     #[error("the store {0} has been emptied or replaced")]
     Replaced(String),
+    #[error(
+        "the store {store} has gone back: it lacks results that it had for the seeds {seeds:.20}"
+    )]
+    GoneBack { store: String, seeds: crate::Seeds },
     #[error("can't {action}: {cause}")]
     Machine { action: String, cause: io::Error },
     #[error(transparent)]
@@ -40,6 +44,13 @@ pub enum Error {
 impl Error {
     pub(crate) fn refused(problem: impl ToString, help: impl ToString) -> Self {
         Self::Refused { problem: problem.to_string(), help: help.to_string() }
+    }
+
+    pub(crate) fn silent_shelf(name: &str) -> Self {
+        Self::Store(match name {
+            "" => "the bucket doesn't answer".into(),
+            name => format!("the shelf {name} doesn't answer"),
+        })
     }
 
     /// Whether the store answered, and the answer was not what had been stored.

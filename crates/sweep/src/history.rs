@@ -39,6 +39,8 @@ pub(crate) enum Keeping {
     /// Some copy of it counts.
     Kept,
     Expired,
+    /// The ledger believes in a copy, and no shelf shows one.
+    Unreachable,
     /// With the problem that was found.
     Lost(Box<str>),
     /// It was spare, or the ledger has no copy of it.
@@ -53,6 +55,8 @@ pub enum State<'a> {
     /// It passed, and its trace was not kept.
     Screened(&'a RunResult),
     Finished(&'a RunResult),
+    /// It was finished, and no shelf shows a copy of its trace now. It may turn out to be lost.
+    Unreachable(&'a RunResult),
     /// It was finished, and no copy of its trace is left. Another run with that digest restores it.
     Lost(&'a RunResult),
     /// One result for each distinct digest, and for each distinct verdict that checkers gave for
@@ -122,6 +126,7 @@ impl History {
         if let Some(first) = stored.min_by_key(|result| result.finished_ms) {
             return match self.keeping(first) {
                 Keeping::Kept => State::Finished(first),
+                Keeping::Unreachable => State::Unreachable(first),
                 Keeping::Expired => State::Screened(first),
                 Keeping::Lost(_) | Keeping::Gone => State::Lost(first),
             };
@@ -136,7 +141,7 @@ impl History {
     /// Whether it gave a failure, or two results.
     pub fn has_failed(&self) -> bool {
         match self.state() {
-            State::Finished(result) => result.outcome.is_failure(),
+            State::Finished(result) | State::Unreachable(result) => result.outcome.is_failure(),
             state => matches!(state, State::Diverged(_)),
         }
     }
@@ -192,7 +197,7 @@ impl History {
             State::Screened(result) => {
                 (policy.keeps_passing && !result.keeps_trace).then_some(Need::Result)
             }
-            State::Finished(_) => {
+            State::Finished(_) | State::Unreachable(_) => {
                 let is_due = policy.samples(&self.name) || self.results().any(|it| it.wants_rerun);
                 (is_due && !self.was_rerun()).then_some(Need::Rerun)
             }

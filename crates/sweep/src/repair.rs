@@ -19,6 +19,9 @@ impl Sweep {
         self.check_copies().await?;
         self.restore_layers().await?;
         self.adopt().await?;
+        if let Some(rollback) = self.receipt().reset(self.watch().await?.survey()) {
+            warn!("{rollback}; they now count as never run");
+        }
         let cache = setup.cache;
         let runner = Runner::new(self, setup).await?;
         let mut lost = BTreeSet::new();

@@ -119,13 +119,20 @@ impl Sweep {
         if out.symlink_metadata().is_ok() {
             return Err(tidelock_trace::Error::Exists(out.into()).into());
         }
-        let mut watch = Watch::new(&self.store.ledger, self.id);
+        let (mut receipt, mut watch) = (self.receipt(), Watch::new(&self.store.ledger, self.id));
         // A copy may be collected while it is read, in favour of another.
         let fetch = async || match self.fetch_known(seed, digest, out, &mut watch).await {
             Err(Error::Missing(_)) => self.fetch_known(seed, digest, out, &mut watch).await,
             fetched => fetched,
         };
-        self.store.patiently(fetch).await
+        match (self.store.patiently(fetch).await, receipt.renew(watch.survey())) {
+            (Err(Error::Refused { .. }), Some(Error::GoneBack { store, seeds }))
+                if seeds.0.contains(&seed) =>
+            {
+                Err(Error::GoneBack { store, seeds })
+            }
+            (fetched, _) => fetched,
+        }
     }
 
     async fn fetch_known(

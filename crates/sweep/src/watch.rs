@@ -8,8 +8,9 @@ use tidelock_ledger::{Attempt, BlobCopy, Body, Fact, Follower, Held, Holdings, I
 use tidelock_ledger::{Reason, Standing, Topic};
 
 use crate::attempt::{Entry, digest_of};
+use crate::feed::Feed;
 use crate::history::{Keeping, Trace};
-use crate::store::key_of;
+use crate::store::{SHELF_PATIENCE, key_of};
 use crate::{Error, History, Result, RunName, Sweep};
 
 /// What the store says of each run.
@@ -24,7 +25,9 @@ pub struct Watch {
 #[derive(Default)]
 pub(crate) struct Fold {
     pub survey: Survey,
-    holdings: Holdings,
+    pub holdings: Holdings,
+    /// The blobs of which no shelf showed a copy when this process last asked.
+    unreachable: BTreeSet<Hash>,
     /// The runs that have changed since that was last told. `None` while nobody wants to know.
     changed: Option<BTreeSet<RunName>>,
 }
@@ -115,11 +118,25 @@ impl Fold {
             }
             return;
         }
-        let Some(hash) = self.holdings.apply(&fact) else { return };
+        if let Some(blob) = self.holdings.apply(&fact) {
+            self.update_traces(blob);
+        }
+    }
+
+    pub fn set_unreachable(&mut self, blobs: BTreeSet<Hash>) {
+        let changed = &self.unreachable ^ &blobs;
+        self.unreachable = blobs;
+        changed.into_iter().for_each(|blob| self.update_traces(blob));
+    }
+
+    fn update_traces(&mut self, hash: Hash) {
         let Some(blob) = self.holdings.get(hash).and_then(|holding| holding.blob.as_ref()) else {
             return;
         };
-        let keeping = keeping_of(&self.holdings, hash);
+        let keeping = match keeping_of(&self.holdings, hash) {
+            Keeping::Kept if self.unreachable.contains(&hash) => Keeping::Unreachable,
+            keeping => keeping,
+        };
         for held in &blob.runs {
             let trace = Trace {
                 blob: hash,
@@ -158,6 +175,18 @@ pub(crate) fn loss_of(copy: Id, problem: impl ToString) -> Body {
 }
 
 impl Sweep {
+    /// What a user is to be told of each run. Also returns the store's rollback, or the outage that makes
+    /// some runs unreachable.
+    pub async fn survey(&self) -> Result<(Survey, Option<Error>)> {
+        let mut receipt = self.receipt();
+        let (follower, fold) = self.watch().await?.into_parts();
+        let feed = Feed::new(follower, fold, drop);
+        let outage = self.reach(&feed, |_| true, SHELF_PATIENCE).await?;
+        let survey = std::mem::take(&mut feed.fold.lock().survey);
+        let rollback = receipt.renew(&survey);
+        Ok((survey, rollback.or(outage)))
+    }
+
     /// Reads the ledger, and no trace. It writes nothing.
     pub async fn watch(&self) -> Result<Watch> {
         Ok(self.watch_with_losses().await?.0)

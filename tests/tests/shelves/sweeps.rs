@@ -41,7 +41,7 @@ fn runs_that_every_shelf_has_lost_are_shown_as_lost_and_then_run_again() {
     eventually("45 runs are known to be lost", || report(&fleet)["lost_runs"] == 45);
     fleet.status().expect(1).says("45 runs");
     fleet.as_reader("verify test").expect(1).says("seed 6 is lost");
-    let shown = fleet.as_reader("results test").stdout;
+    let shown = fleet.as_reader("results test").expect(1).stdout;
     let states = Vec::from_iter(shown.lines().map(|line| line.split_whitespace().nth(1).unwrap()));
     assert_eq!(states, [["passed"; 5].as_slice(), &["lost"; 45]].concat());
     let finished = by_seed(&fleet.as_reader("results test --json"));
@@ -60,6 +60,50 @@ fn runs_that_every_shelf_has_lost_are_shown_as_lost_and_then_run_again() {
     assert!((1..=50).all(|seed| after[&seed]["digest"] == before[&seed]["digest"]));
     fleet.as_reader("fetch test --seed 50 --out fetched").expect(0);
     assert_eq!(before[&50]["digest"], fleet.bench.digest("fetched"));
+}
+
+#[test]
+fn no_command_calls_a_run_finished_while_its_shelves_are_away() {
+    let mut fleet = Fleet::plan(bench(), 1, 2).started();
+    sweep(&fleet, "1 --rerun-percent 0");
+    fleet.kill(Node::Shelf(0));
+    fleet.as_reader("results test").expect(0).says("1 passed");
+    fleet.kill(Node::Shelf(1));
+    std::thread::scope(|scope| {
+        for (command, status) in [
+            ("results test", 4),
+            ("results test --json", 4),
+            ("report test --out -", 0),
+            ("sweep --store test --rerun-percent 0", 4),
+        ] {
+            let fleet = &fleet;
+            scope.spawn(move || {
+                let ended = fleet.as_owner(command).expect(status).says("1 unreachable");
+                let said = [&*ended.stdout, &ended.stderr].concat();
+                assert!(!said.contains("1 passed") && !said.contains("\"finished\""), "{said}");
+                ended.says("doesn't answer");
+            });
+        }
+    });
+    fleet.start(Node::Shelf(0));
+    fleet.as_reader("results test").expect(0).says("1 passed");
+}
+
+#[test]
+fn nor_when_they_have_just_come_back_empty() {
+    let mut fleet = Fleet::plan(bench(), 1, 2).started();
+    sweep(&fleet, "1 --rerun-percent 0");
+    let empty_all = |fleet: &mut Fleet| {
+        (0..2).for_each(|shelf| fleet.wipe(Node::Shelf(shelf)));
+        (0..2).for_each(|shelf| fleet.start(Node::Shelf(shelf)));
+    };
+    empty_all(&mut fleet);
+    fleet.as_reader("results test").expect(1).says("1 lost");
+    start_worker(&mut fleet);
+    fleet.wait_until_whole();
+    empty_all(&mut fleet);
+    sweep(&fleet, "1 --rerun-percent 0");
+    assert!(!fleet.copies(0).is_empty() && !fleet.copies(1).is_empty());
 }
 
 #[test]

@@ -4,14 +4,17 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
+use async_trait::async_trait;
 use axum::extract::State;
 use axum::http::StatusCode;
 use axum::routing::post;
 use axum::{Extension, Json, Router};
 use tidelock_ledger::{BlobCopy, Body, Error, Fact, Hash, Id, Result, Standing, Topic};
+use tidelock_sweep::Auditor;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::inventory::{Finding, Inventory, Reach};
+use super::report::unvouched_blobs;
 use super::rotation::Rotation;
 use super::{Audit, PROBE_INTERVAL, PROBE_PATIENCE, Report, locked};
 use crate::shelves::{COPIES, Listed};
@@ -22,12 +25,15 @@ const LIST: &str = "/shelves/list";
 const RETIRE: &str = "/shelves/retire";
 const REPORT: &str = "/shelves/report";
 const READ_EVERYTHING: &str = "/shelves/read";
+const UNVOUCHED: &str = "/shelves/unvouched";
 
 const CLIENTS: [Role; 4] = [Role::Owner, Role::Worker, Role::Reader, Role::Keeper];
 /// For a keeper that is silent. It may take [`REPORT_WAIT`] over a report.
 const CALL_PATIENCE: Duration = Duration::from_secs(7);
 const REPORT_WAIT: Duration = PROBE_INTERVAL.saturating_add(PROBE_PATIENCE).saturating_add(POLL);
-const POLL: Duration = Duration::from_millis(50);
+const POLL: Duration = Duration::from_millis(10);
+/// A shelf that takes longer over a probe is not vouched for, and the client asks it for itself.
+const VOUCHING_WAIT: Duration = Duration::from_secs(1);
 /// A report first looks at the sizes of this many copies, which in a small fleet are all.
 const REPORT_SAMPLE: u32 = 1000;
 
@@ -59,6 +65,13 @@ pub async fn read_everything(keepers: &Client, demand: Id) -> Result<usize> {
     keepers.call(READ_EVERYTHING, &demand, CALL_PATIENCE).await
 }
 
+#[async_trait]
+impl Auditor for Client {
+    async fn unvouched_blobs(&self, sweep: Hash) -> tidelock_sweep::Result<Vec<Hash>> {
+        Ok(self.call(UNVOUCHED, &sweep, 2 * VOUCHING_WAIT).await?)
+    }
+}
+
 pub(super) fn routes(audit: Arc<Audit>) -> Router {
     Router::new()
         .route(JOIN, post(on_join))
@@ -66,6 +79,7 @@ pub(super) fn routes(audit: Arc<Audit>) -> Router {
         .route(RETIRE, post(on_retire))
         .route(REPORT, post(on_report))
         .route(READ_EVERYTHING, post(on_read_everything))
+        .route(UNVOUCHED, post(on_unvouched))
         .with_state(audit)
 }
 
@@ -132,6 +146,23 @@ async fn on_report(
     Ok(Json(Report { bucket_problem, ..Report::new(&audit.inventory(), asked_at, Instant::now()) }))
 }
 
+async fn on_unvouched(
+    State(audit): State<Arc<Audit>>,
+    Extension(caller): Extension<Member>,
+    Json(sweep): Json<Hash>,
+) -> Answer<Vec<Hash>> {
+    admit(&caller, &CLIENTS)?;
+    let asked_at = Instant::now();
+    let probed = timeout(VOUCHING_WAIT, until_probed(&audit, asked_at));
+    let (read, bucket_problem, _) =
+        tokio::join!(audit.catch_up(Topic::Runs(sweep)), bucket_problem(&audit), probed);
+    read.map_err(try_again)?;
+    match bucket_problem {
+        Some(problem) => Err(refuse(problem)),
+        None => Ok(Json(unvouched_blobs(&audit.inventory(), sweep, asked_at))),
+    }
+}
+
 /// Asks the fleet's bucket, if it has one, for a copy that was never written.
 async fn bucket_problem(audit: &Audit) -> Option<String> {
     let (bucket, unknown) = (audit.bucket.as_ref()?, BlobCopy::new("", Hash::of(b""), 1));
@@ -172,6 +203,7 @@ async fn until_probed(audit: &Audit, time: Instant) {
             shelf.probed_at >= Some(time) || inventory.retired.contains_key(name)
         })
     };
+    audit.probe_now.notify_waiters();
     while !is_done(&audit.inventory()) {
         sleep(POLL).await;
     }

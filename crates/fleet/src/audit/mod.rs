@@ -19,9 +19,9 @@ use std::time::Duration;
 
 use futures_util::FutureExt;
 use tidelock_ledger::{Catalog, Fact, Follower, Ledger, Result, Shelves, Topic};
-use tokio::sync::Semaphore;
+use tokio::sync::{Notify, Semaphore};
 use tokio::task::JoinSet;
-use tokio::time::{Instant, sleep, sleep_until};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 use tracing::warn;
 
 pub(crate) use self::calls::{join, list};
@@ -53,6 +53,8 @@ struct Audit {
     /// How far each topic has been applied. One is here only once it has been read to its end.
     followers: Mutex<BTreeMap<Topic, Follower>>,
     transfers: Semaphore,
+    /// Has each shelf probed again at once.
+    probe_now: Notify,
 }
 
 /// The audit of the fleet of `plan`, which is a keeper's. `bucket` is the one that it names, if any.
@@ -67,6 +69,7 @@ pub fn duty(plan: &Plan, bucket: Option<Arc<dyn Shelves>>) -> std::io::Result<Ma
             catalog: Mutex::default(),
             followers: Mutex::default(),
             transfers: Semaphore::new(TRANSFERS_AT_ONCE),
+            probe_now: Notify::new(),
         });
         Duty { routes: calls::routes(audit.clone()), task: audit.run().boxed() }
     }))
@@ -146,11 +149,11 @@ impl Audit {
 
     async fn probe(self: Arc<Self>, shelf: Server) {
         loop {
-            let began = Instant::now();
+            let (wanted, began) = (self.probe_now.notified(), Instant::now());
             let answer = self.wire.state(&shelf, PROBE_PATIENCE).await;
             let answer = answer.map_err(|error| error.to_string());
             self.inventory().probed(&shelf.name, answer, began, Instant::now());
-            sleep(PROBE_INTERVAL).await;
+            timeout(PROBE_INTERVAL, wanted).await.ok();
         }
     }
 

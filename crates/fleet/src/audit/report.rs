@@ -3,10 +3,10 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
-use tidelock_ledger::Standing;
+use tidelock_ledger::{Hash, Standing};
 use tokio::time::Instant;
 
-use super::inventory::{Contact, Inventory, Shelf, Verdict};
+use super::inventory::{BlobKey, Contact, Inventory, Reach, Shelf, Verdict};
 use super::steps::{Case, Seen};
 use crate::Address;
 
@@ -52,7 +52,7 @@ pub enum Condition {
     Serving,
     Full,
     Silent,
-    /// It is retired, and still has copies.
+    /// It is retired, and may still have copies.
     Emptying,
     Retired,
 }
@@ -64,7 +64,7 @@ impl Report {
         let describe = |(name, shelf)| (name, ShelfReport::new(inventory, shelf));
         let mut shelves: BTreeMap<&String, _> = inventory.shelves.iter().map(describe).collect();
         let (capacity, mut lost_runs) = (inventory.capacity(), BTreeSet::new());
-        let runs = |key: super::BlobKey| {
+        let runs = |key: BlobKey| {
             let blob =
                 inventory.sweeps[&key.sweep].get(key.blob).and_then(|held| held.blob.as_ref());
             blob.into_iter().flat_map(|blob| &blob.runs).map(move |held| (key.sweep, &held.run))
@@ -80,9 +80,8 @@ impl Report {
                 lost_runs.extend(runs(key));
             }
         }
-        let is_held = |key: &super::BlobKey| {
-            inventory.sweeps[&key.sweep].sound_copies(key.blob).next().is_some()
-        };
+        let is_held =
+            |key: &BlobKey| inventory.sweeps[&key.sweep].sound_copies(key.blob).next().is_some();
         if !lost_runs.is_empty() {
             inventory
                 .blobs()
@@ -122,6 +121,23 @@ impl Report {
     }
 }
 
+/// The blobs of `sweep` that are wanted, and of which no copy has been seen on a shelf that has answered since
+/// `asked_at` with no restart in between.
+pub(super) fn unvouched_blobs(inventory: &Inventory, sweep: Hash, asked_at: Instant) -> Vec<Hash> {
+    let (capacity, holdings) = (inventory.capacity(), inventory.sweeps.get(&sweep));
+    let counts = |seen: &Seen| {
+        let shelf = inventory.shelves.get(&seen.copy.shelf);
+        let has_answered = shelf.is_none_or(|shelf| shelf.probed_at >= Some(asked_at));
+        seen.is_sound() && seen.is(Verdict::Present) && has_answered
+    };
+    let is_unvouched = |&blob: &Hash| {
+        let copies = Case::new(inventory, &capacity, BlobKey { sweep, blob }, asked_at).copies;
+        copies.iter().any(|seen| seen.is_sound() || seen.is_lost()) && !copies.iter().any(counts)
+    };
+    let blobs = holdings.into_iter().flat_map(|holdings| holdings.blobs());
+    blobs.map(|(blob, _)| blob).filter(is_unvouched).collect()
+}
+
 impl ShelfReport {
     fn new(inventory: &Inventory, Shelf { server, contact, .. }: &Shelf) -> Self {
         let (condition, problem, free_bytes) = match contact {
@@ -145,8 +161,15 @@ impl ShelfReport {
     }
 
     fn count(&mut self, seen: &Seen) {
-        let awaits_deletion = matches!(seen.standing, Standing::Doomed(_)) && seen.answers();
-        if self.condition == Condition::Retired && (seen.is_sound() || awaits_deletion) {
+        // Silence shows nothing, until it has lasted so long that the shelf is taken for dead.
+        let may_be_there = match seen.standing {
+            Standing::Sound => true,
+            _ if seen.reach == Reach::Dead => false,
+            Standing::Doomed(_) => true,
+            Standing::Lost(_) => seen.finding.is_none() || seen.is(Verdict::Present),
+            Standing::Deleted(_) => false,
+        };
+        if self.condition == Condition::Retired && may_be_there {
             self.condition = Condition::Emptying;
         }
         if seen.is_sound() {

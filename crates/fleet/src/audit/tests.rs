@@ -6,10 +6,11 @@ use std::time::Duration;
 use tidelock_ledger::{Blob, BlobCopy, Body, Fact, Hash, Held, Id, Reason, Standing};
 use tokio::time::Instant;
 
-use super::Report;
 use super::inventory::{BlobKey, DEAD_AFTER, Depth, Inventory, Verdict};
+use super::report::unvouched_blobs;
 use super::rotation::Rotation;
 use super::steps::{Case, Step};
+use super::{Condition, Report};
 use crate::Server;
 use crate::shelf::State;
 
@@ -195,6 +196,46 @@ fn a_retired_shelf_keeps_its_copy_until_the_others_have_been_read_again() {
     world.settle();
     assert_eq!(Vec::from_iter(world.files.values()), [&true, &true]);
     assert!(world.report().is_whole() && !world.sound().contains('a'));
+}
+
+#[test]
+fn a_retired_shelf_that_is_silent_is_not_empty_until_it_answers_or_is_dead() {
+    for (returns, is_lost) in [(true, true), (true, false), (false, true), (false, false)] {
+        let mut world = World::with_copies_on(&["a", "b", "c"], false);
+        let copy = world.copy_on("a");
+        world.retire("a");
+        world.commit(match is_lost {
+            true => Body::Lost { copy, loss: Id::random(), problem: String::new() },
+            false => Body::Delete { copy, reason: Reason::Spare },
+        });
+        world.stop("a");
+        world.settle();
+        assert_eq!(world.report().shelves[0].condition, Condition::Emptying);
+        if returns {
+            world.start("a")
+        } else {
+            world.now += DEAD_AFTER
+        }
+        world.settle();
+        assert_eq!(world.report().shelves[0].condition, Condition::Retired);
+        assert_eq!(world.files.contains_key(&copy), !returns);
+    }
+}
+
+#[test]
+fn the_audit_vouches_only_for_what_it_has_seen_on_a_shelf_that_still_answers() {
+    let mut world = World::with_copies_on(&["a", "b"], false);
+    let began = world.inventory.began;
+    let vouches = |world: &World, asked_at| {
+        unvouched_blobs(&world.inventory, world.key.sweep, asked_at).is_empty()
+    };
+    assert!(!vouches(&world, began));
+    world.settle();
+    assert!(vouches(&world, began) && !vouches(&world, world.now));
+    world.stop("a");
+    assert!(vouches(&world, began));
+    world.start("b");
+    assert!(!vouches(&world, began));
 }
 
 /// A worker may commit copies and losses, and must not get a deletion by them.

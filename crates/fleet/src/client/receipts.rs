@@ -49,11 +49,7 @@ pub struct Proof {
 
 /// The folder for a user's receipts from the fleet with that id.
 pub fn default_folder(fleet: &str) -> Option<PathBuf> {
-    let variable =
-        |name| std::env::var_os(name).map(PathBuf::from).filter(|path| path.is_absolute());
-    let state =
-        variable("XDG_STATE_HOME").or_else(|| Some(variable("HOME")?.join(".local/state")))?;
-    Some(state.join("tidelock/receipts").join(fleet))
+    Some(tidelock_sweep::receipts_folder()?.join(fleet))
 }
 
 impl Receipts {

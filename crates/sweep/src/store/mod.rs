@@ -30,12 +30,12 @@ use self::file_journal::FileJournal;
 pub(crate) use self::file_journal::JOURNAL;
 use self::folder::Folder;
 use self::objects::Objects;
-use crate::Result;
 use crate::error::cannot;
+use crate::{Auditor, Result};
 
 /// Long enough for a shelf to restart.
-const SHELF_PATIENCE: Duration = Duration::from_secs(20);
-const RETRY_PAUSE: Duration = Duration::from_millis(500);
+pub(crate) const SHELF_PATIENCE: Duration = Duration::from_secs(20);
+pub(crate) const RETRY_PAUSE: Duration = Duration::from_millis(500);
 
 #[derive(Clone)]
 pub struct Store {
@@ -43,6 +43,7 @@ pub struct Store {
     location: Arc<str>,
     pub(crate) ledger: Arc<dyn Ledger>,
     pub(crate) shelves: Arc<dyn Shelves>,
+    pub(crate) auditor: Option<Arc<dyn Auditor>>,
     kind: Kind,
     folder: Option<PathBuf>,
 }
@@ -67,9 +68,15 @@ impl Store {
             location: name.into(),
             ledger,
             shelves,
+            auditor: None,
             kind: Kind::Fleet(plan.into()),
             folder: None,
         }
+    }
+
+    /// For a command that tells a user which of a fleet's runs are finished.
+    pub fn audited_by(self, auditor: Arc<dyn Auditor>) -> Self {
+        Self { auditor: Some(auditor), ..self }
     }
 
     /// `location` is `s3://BUCKET/PREFIX`.
@@ -103,7 +110,7 @@ impl Store {
                     (embedded.clone(), embedded.clone(), Kind::Embedded(embedded))
                 }
             };
-        Ok(Self { location: location.into(), ledger, shelves, kind, folder: None })
+        Ok(Self { location: location.into(), ledger, shelves, auditor: None, kind, folder: None })
     }
 
     /// The same shelves under another ledger.

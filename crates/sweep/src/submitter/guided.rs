@@ -82,7 +82,7 @@ impl Submitter {
             self.outstanding.retain(|run| self.feed.fold.read(run, is_awaited));
             self.is_stopping = true;
             if self.outstanding.is_empty() {
-                return Ok(());
+                return self.await_copies().await;
             }
         }
         let occupancy = Occupancy { since: Instant::now(), held: Duration::ZERO, runs: 0 };

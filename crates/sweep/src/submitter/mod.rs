@@ -13,7 +13,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tokio::sync::{mpsc, watch};
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 use tracing::warn;
 
 pub use self::guided::Guide;
@@ -26,6 +26,7 @@ use crate::feed::{Feed, News};
 use crate::history::Need;
 use crate::job::{Job, OrderId, Policy, Purpose};
 use crate::local::Local;
+use crate::receipt::Receipt;
 use crate::runner::Done;
 use crate::{
     Bottleneck, Error, History, Result, RunName, Runner, Seeds, State, Survey, Sweep, blame,
@@ -34,6 +35,10 @@ use crate::{
 /// After so many runs in a row for which no machine was fit, the rest would fare no better.
 const MAX_POSTPONED_RUNS: u32 = 3;
 const CHECK_PERIOD: Duration = Duration::from_secs(1);
+/// A submitter that is killed leaves a receipt that is about this old.
+const RECEIPT_PERIOD: Duration = Duration::from_secs(10);
+/// Long enough for the keepers to take a silent shelf for dead, and its runs for lost.
+const REACH_PATIENCE: Duration = Duration::from_secs(45);
 
 /// Is shown each seed once it needs nothing more, and may stop the sweep.
 pub type Watcher<'a> = dyn FnMut(&History) -> ControlFlow<()> + 'a;
@@ -59,6 +64,9 @@ pub struct Submitter {
     has_found_a_failure: bool,
     postponed_in_a_row: u32,
     bottleneck: watch::Sender<Option<Bottleneck>>,
+    receipt: Receipt,
+    /// Why some of its runs were unreachable in the end.
+    outage: Option<Error>,
 }
 
 struct Asked {
@@ -70,7 +78,7 @@ struct Asked {
 /// What a submitter has found in the end.
 pub struct Settled {
     pub survey: Survey,
-    /// Why runs had to be left out of it, if any were.
+    /// Why runs had to be left out of it, or are unreachable.
     pub refusal: Option<Error>,
 }
 
@@ -123,10 +131,14 @@ impl Submitter {
             local_runner.restore_lacking_inputs().await?;
         }
         local_runner.confirm_layers().await?;
+        let mut receipt = sweep.receipt();
         let (follower, fold) = sweep.watch_noting_losses().await?.into_parts();
+        if let Some(rollback) = receipt.renew(&fold.survey) {
+            warn!("{rollback}");
+        }
         let ((sender, news), id) = (mpsc::unbounded_channel(), sweep.id);
         let tell_submitter = move |news: News| _ = sender.send(news.runs);
-        let (feed, crew) = match workers {
+        let (feed, crew): (Arc<Feed>, _) = match workers {
             Workers::Fleet { keepers, user } => {
                 (Feed::new(follower, fold, tell_submitter).into(), Crew::fleet(keepers, user))
             }
@@ -141,6 +153,7 @@ impl Submitter {
                 (feed.clone(), Crew::Here(Local { desk, feed, runner: *runner }.into()))
             }
         };
+        sweep.reach(&feed, |_| false, Duration::ZERO).await?;
         Ok(Self {
             sweep: sweep.clone(),
             policy,
@@ -157,6 +170,8 @@ impl Submitter {
             has_found_a_failure: false,
             postponed_in_a_row: 0,
             bottleneck: watch::Sender::new(None),
+            receipt,
+            outage: None,
         })
     }
 
@@ -204,24 +219,35 @@ impl Submitter {
         Ok(())
     }
 
-    /// Places the order, and then follows the workers to the end.
+    /// Places the order, and then follows the workers to the end. Runs that are lost meanwhile are made again.
     pub async fn complete(&mut self, watcher: &mut Watcher<'_>) -> Result<()> {
-        self.follow(watcher, &mut |_| Vec::new()).await
+        self.follow(watcher, &mut |_| Vec::new()).await?;
+        while !self.is_stopping && self.has_lost_a_run() {
+            self.follow(&mut |_| ControlFlow::Continue(()), &mut |_| Vec::new()).await?;
+        }
+        Ok(())
+    }
+
+    fn has_lost_a_run(&self) -> bool {
+        self.feed.fold.lock().survey.values().any(|history| {
+            history.is_lost() && self.follows(&history.name) && history.need(&self.policy).is_some()
+        })
     }
 
     /// Reads the ledger once more, for what has come late, such as a stalled worker's result. Only then
     /// is there a verdict.
-    pub async fn settle(self) -> Result<Settled> {
+    pub async fn settle(mut self) -> Result<Settled> {
         self.feed.catch_up().await?;
         self.sweep.require_current().await?;
         self.local_runner.bundle.refresh().await?;
         let mut survey = std::mem::take(&mut *self.feed.fold.lock()).survey;
+        self.receipt.renew(&survey);
         survey.retain(|run, _| self.follows(run));
         for run in self.asked.iter().flat_map(Asked::runs) {
             survey.entry(run).or_insert_with_key(|run| History::of(run.clone()));
         }
         let refusal = self.local_runner.confirm_results(&mut survey, self.policy).await?;
-        Ok(Settled { survey, refusal })
+        Ok(Settled { survey, refusal: refusal.or(self.outage) })
     }
 
     /// Reviews what the ledger has, and orders the rest.
@@ -271,7 +297,7 @@ impl Submitter {
     ) -> Result<()> {
         self.extend(more);
         self.begin(watcher).await?;
-        let mut check = self.inquire();
+        let (mut check, mut receipt_due) = (self.inquire(), Instant::now());
         while !self.has_stopped() {
             let groups = self.extend(more);
             self.order_more(groups).await?;
@@ -283,10 +309,20 @@ impl Submitter {
                 standing = &mut check => {
                     self.heed(standing).await?;
                     check = self.inquire();
+                    if Instant::now() >= receipt_due {
+                        self.receipt.renew(&self.feed.fold.lock().survey);
+                        receipt_due = Instant::now() + RECEIPT_PERIOD;
+                    }
                 }
             }
         }
         self.withdraw(self.is_stopping).await;
+        self.await_copies().await
+    }
+
+    /// Waits a while for those of its runs that are unreachable.
+    async fn await_copies(&mut self) -> Result<()> {
+        self.outage = self.sweep.reach(&self.feed, |run| self.follows(run), REACH_PATIENCE).await?;
         Ok(())
     }
 

@@ -50,7 +50,7 @@ impl ReportCommand {
 
 async fn sweep_page(sweep: &Sweep) -> Result<String> {
     let requested = sweep.requested().await?;
-    let survey = sweep.watch().await?.into_survey();
+    let (survey, trouble) = sweep.survey().await?;
     let mut pending = 0;
     let listed = findings::with_pending(&survey, &requested).filter(|history| {
         pending += usize::from(!survey.contains_key(&history.name));
@@ -63,8 +63,7 @@ async fn sweep_page(sweep: &Sweep) -> Result<String> {
         totals += &format!("; only the first {MAX_PENDING} that are pending are listed");
     }
     let unmet = findings::Unmet::of(findings::with_pending(&survey, &requested), false);
-    let (split, doubts) =
-        (sweep.split().await?.map(|split| split.to_string()), sweep.doubts().await?);
-    let notes = Vec::from_iter(split.into_iter().chain(doubts).chain(unmet.lines()));
+    let troubles = sweep.split().await?.into_iter().chain(trouble).map(|error| error.to_string());
+    let notes = Vec::from_iter(troubles.chain(sweep.doubts().await?).chain(unmet.lines()));
     Ok(tidelock_report::sweep_report(&title, &totals, &seeds, &notes))
 }

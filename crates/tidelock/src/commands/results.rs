@@ -4,12 +4,13 @@ use tidelock_untrusted::Escaped;
 
 use crate::error::{Error, Exit, Result};
 use crate::output::{note, print};
-use crate::sweeping::{StoreAddress, findings};
+use crate::sweeping::{StoreAddress, findings, log_warnings};
 
 /// Print a line for each seed of a sweep
 #[derive(clap::Args)]
 #[command(after_help = "\
-It reads no trace. Exits with 1 if a seed gave two results, or the sweep has two answers for one path.
+It reads no trace. Exits with 1 if a seed is lost or gave two results, the store has gone back, or the
+sweep has two answers for one path. Otherwise it exits with 4 if a seed is unreachable.
 
 Example:
   tidelock results relay.store --json | jq 'select(.outcome != \"passed\")'")]
@@ -28,11 +29,12 @@ pub struct Results {
 
 impl Results {
     pub fn execute(self) -> Result<Exit> {
-        let (requested, survey, split, doubts) = self.address.with_sweep(async |sweep| {
-            let (requested, survey) =
-                (sweep.requested().await?, sweep.watch().await?.into_survey());
-            Ok((requested, survey, sweep.split().await?, sweep.doubts().await?))
-        })?;
+        log_warnings();
+        let (requested, (survey, trouble), split, doubts) =
+            self.address.with_sweep(async |sweep| {
+                let (requested, survey) = (sweep.requested().await?, sweep.survey().await?);
+                Ok((requested, survey, sweep.split().await?, sweep.doubts().await?))
+            })?;
         print(|out| {
             for history in findings::with_pending(&survey, &requested) {
                 let (seed, history) = (&history.name, &*history);
@@ -70,7 +72,13 @@ impl Results {
             .lines()
             .for_each(note);
         note(findings::totals(findings::with_pending(&survey, &requested)));
-        let mut exit = split.map_or(Exit::Passed, |split| Error::from(split).report());
+        let mut exit = Exit::Passed;
+        for error in trouble.into_iter().chain(split) {
+            exit = Error::from(error).report();
+        }
+        if survey.values().any(|history| history.is_lost()) {
+            exit = Exit::Failed;
+        }
         for history in survey.values().filter(|it| matches!(it.state(), State::Diverged(_))) {
             note(format_args!(
                 "error: NONDETERMINISM: seed {} gave different results",

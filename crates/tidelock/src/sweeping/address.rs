@@ -70,7 +70,8 @@ fn on_fleet(name: &str, path: &Path) -> Result<Store> {
     super::log_warnings();
     let keepers = Client::new(&plan).map_err(bad_input)?;
     let shelves = shelves_of(&plan, &keepers)?;
-    Ok(Store::on_fleet(name, path, Arc::new(keepers), shelves))
+    Ok(Store::on_fleet(name, path, Arc::new(keepers.clone()), shelves)
+        .audited_by(Arc::new(keepers)))
 }
 
 #[cfg(not(feature = "fleet"))]

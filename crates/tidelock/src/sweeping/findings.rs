@@ -21,6 +21,7 @@ pub fn status(state: &State) -> &'static str {
         State::Waiting(_) => "waiting",
         State::SetAside(_) => "set aside",
         State::Screened(_) => "screened",
+        State::Unreachable(_) => "unreachable",
         State::Lost(_) => "lost",
         State::Diverged(_) => "NONDETERMINISTIC",
         State::Finished(result) => match result.outcome {
@@ -53,6 +54,7 @@ fn raw_causes(state: &State) -> Vec<String> {
     match state {
         State::Pending | State::Screened(_) => Vec::new(),
         State::Waiting(look) => vec![format!("{} is not in the sweep's bundle", look.path)],
+        State::Unreachable(_) => vec!["no shelf shows a copy of its trace".into()],
         State::Lost(_) => vec!["no copy of its trace is left".into()],
         State::SetAside(reason) => vec![(*reason).into()],
         State::Diverged(results) if results.len() == 1 => {
@@ -72,7 +74,9 @@ fn have_one_digest(results: &[&RunResult]) -> bool {
 
 pub fn results<'a>(state: &State<'a>) -> Vec<&'a RunResult> {
     match state {
-        State::Finished(result) | State::Screened(result) => vec![result],
+        State::Finished(result) | State::Screened(result) | State::Unreachable(result) => {
+            vec![result]
+        }
         State::Diverged(results) => results.clone(),
         _ => Vec::new(),
     }
@@ -262,7 +266,10 @@ pub fn totals(histories: impl Iterator<Item = impl Borrow<History>>) -> String {
 
 /// Whether it has all that `policy` asks for, but for a rerun that is still to come.
 pub fn is_complete(history: &History, policy: &Policy) -> bool {
-    !results(&history.state()).is_empty() && history.given_up(policy).is_none()
+    let state = history.state();
+    !matches!(state, State::Unreachable(_))
+        && !results(&state).is_empty()
+        && history.given_up(policy).is_none()
 }
 
 /// The exit status for these runs, of a sweep or of a hunt. `has_unmet_assertion` is about them all.
@@ -286,7 +293,8 @@ pub fn exit<'a>(
 
 /// Whether it met a named error, and no failure before that.
 fn has_only_stopped(history: &History) -> bool {
-    matches!(history.state(), State::Finished(it) if it.outcome == Outcome::Stopped && it.failures.len() <= 1)
+    let (State::Finished(run) | State::Unreachable(run)) = history.state() else { return false };
+    run.outcome == Outcome::Stopped && run.failures.len() <= 1
 }
 
 /// In order. A store may ask for millions of seeds, so their empty histories are made one at a time.

@@ -128,6 +128,9 @@ impl From<tidelock_sweep::Error> for Error {
             Sweep::Denied(_) => Self::new(Exit::BadInput, error),
             Sweep::Split(_) => Self::new(Exit::Failed, error).help("sweep into another store"),
             Sweep::SplitName(_) => Self::new(Exit::Failed, error).help("give one of those names"),
+            Sweep::GoneBack { .. } => Self::new(Exit::Failed, error).help(
+                "restore a later copy, or sweep those seeds again; `tidelock sweep --verify` accepts the store as it is",
+            ),
             Sweep::Runner(error) => error.into(),
             // What is only missing may lie on a node that has just gone away.
             Sweep::Damaged(_) => Self::new(Exit::Failed, error).help(REPAIR_ADVICE),

@@ -60,16 +60,19 @@ impl Retire {
             let open = shelves.iter().filter(is_open).count();
             let shelf = shelves.iter().find(|shelf| shelf.name == *name);
             let left = shelf.filter(|shelf| shelf.condition != Condition::Retired);
-            Ok(left.map(|shelf| {
-                format!(
-                    "{} copies are still to be moved, and {open} shelves take them",
-                    shelf.copies
-                )
+            Ok(left.map(|shelf| match (&shelf.problem, shelf.copies) {
+                (Some(problem), 0) => format!("it may still have copies, and {problem}"),
+                (_, copies) => {
+                    format!("{copies} copies are still to be moved, and {open} shelves take them")
+                }
             }))
         }))?;
         let report =
             until_interrupted(async { audit::report(&keepers).await.map_err(unanswered) })?;
-        let done = format!("the fleet no longer needs shelf {name}");
+        let mut done = format!("the fleet no longer needs shelf {name}");
+        if report.shelves.iter().any(|shelf| shelf.name == *name && shelf.problem.is_some()) {
+            done += ", which is silent and may still have files";
+        }
         match report.lost_runs {
             0 => conclude(Exit::Passed, done),
             lost => conclude(

@@ -47,16 +47,34 @@ pub struct Position {
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Receipt {
     pub facts: Vec<Bytes>,
+    pub voucher: Voucher,
+}
+
+/// A keeper's signature over some facts and their ties.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Voucher {
     pub signature: Signature,
+    pub ties: Ties,
 }
 
 pub type Signature = [u8; 32];
+
+/// What keeps a result from coming back without the *layers* that list its sweep's files. A cursor in
+/// a sweep's [`Topic::Inputs`] names a set of layers.
+#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
+pub struct Ties {
+    /// For each sweep whose runs the facts are about, the layers that it had.
+    pub needs: Vec<(Topic, Cursor)>,
+    /// If the facts are a page of layers, those that precede it.
+    pub follows: Option<(Topic, Cursor)>,
+}
 
 /// The answer to [`APPEND`], whose question is a list of facts.
 #[derive(Serialize, Deserialize)]
 pub struct Appended {
     pub signature: Signature,
     pub ledger: Position,
+    pub ties: Ties,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -76,6 +94,7 @@ pub struct SignedPage {
     pub next: Cursor,
     pub is_last: bool,
     pub ledger: Position,
+    pub ties: Ties,
 }
 
 /// The answer to [`RECEIPTS`], whose question is a list of receipts.
@@ -85,6 +104,8 @@ pub struct Restored {
     pub facts: u64,
     /// How many of the receipts no keeper has signed.
     pub forged: u64,
+    /// How many facts about runs it still lacks, as it lacks layers that they need.
+    pub withheld: u64,
     pub ledger: Position,
 }
 

@@ -21,8 +21,8 @@ use super::peers::{
     WhatAreYouDoing,
 };
 use super::rights::{self, forbidden};
-use super::{Keeper, merge, relay, sponsor};
-use crate::wire::{self, Appended, Position, refused, unavailable};
+use super::{Keeper, clocks, merge, relay, sponsor};
+use crate::wire::{self, Appended, Position, Voucher, refused, unavailable};
 use crate::{Member, Role};
 
 const MAX_MESSAGE_BYTES: usize = 16 << 20;
@@ -72,7 +72,10 @@ pub fn all(keeper: &Arc<Keeper>) -> Router {
     Router::new()
         .route(wire::STATUS, get(status))
         .merge(ledger)
-        .merge(peer_routes().route_layer(middleware::from_fn(only_keepers)))
+        .merge(
+            peer_routes()
+                .route_layer(middleware::from_fn_with_state(keeper.clone(), between_keepers)),
+        )
         .fallback(duty)
         .layer(DefaultBodyLimit::max(MAX_MESSAGE_BYTES))
         .layer(middleware::map_request(as_caller))
@@ -81,18 +84,15 @@ pub fn all(keeper: &Arc<Keeper>) -> Router {
 
 /// Returns the ledger, if it has been at every position that the client says it was told of.
 async fn ledger_for(keeper: &Arc<Keeper>, headers: &HeaderMap) -> Answer<OwnLedger> {
-    let voter = keeper.voter()?;
-    if !voter.is_serving() {
-        return Err(unavailable("it can't reach a majority of the keepers").into());
-    }
+    let ledger = OwnLedger::for_client(keeper)?;
     let told = headers.get(wire::TOLD).map_or(Ok(""), |told| told.to_str()).map_err(refused)?;
     let told: Vec<Position> = told.split_terminator(',').map(str::parse).collect::<Result<_>>()?;
-    let knows_all = || told.iter().all(|&position| voter.facts.has_been_at(position));
+    let knows_all = || told.iter().all(|&position| ledger.facts.has_been_at(position));
     // Another keeper may have told the client what this one is about to hear.
-    if !knows_all() && voter.barrier().await.map(|_| !knows_all())? {
+    if !knows_all() && ledger.barrier().await.map(|_| !knows_all())? {
         return Err(Failure::ReceiptsWanted);
     }
-    Ok(OwnLedger { keeper: keeper.clone(), voter })
+    Ok(ledger)
 }
 
 async fn with_ledger(
@@ -118,8 +118,9 @@ async fn append(
     for fact in &facts {
         rights::check(role, fact, &ledger.keeper.inputs).await?;
     }
-    let position = ledger.voter.commit(facts.clone()).await?;
-    Ok(wire::encode(&Appended { signature: ledger.sign(&facts), ledger: position }))
+    let position = ledger.commit(facts.clone()).await?;
+    let Voucher { signature, ties } = ledger.vouch(&facts, None, position)?;
+    Ok(wire::encode(&Appended { signature, ledger: position, ties }))
 }
 
 async fn read(Extension(ledger): Extension<OwnLedger>, body: Bytes) -> Answer<Bytes> {
@@ -151,7 +152,7 @@ async fn lacking_inputs(Extension(ledger): Extension<OwnLedger>, body: Bytes) ->
 }
 
 fn may_store(ledger: &OwnLedger, role: Role, hash: Hash) -> Result<()> {
-    let may = role != Role::Reader || ledger.voter.facts.needs_input(hash);
+    let may = role != Role::Reader || ledger.facts.needs_input(hash);
     may.then_some(()).ok_or_else(|| forbidden(role, "store an input"))
 }
 
@@ -180,7 +181,9 @@ async fn spread_input(
     Ok(ledger.keeper.inputs.spread(hash).await?)
 }
 
-async fn only_keepers(
+/// Refuses any caller but a keeper, and stamps the answer with this keeper's clock.
+async fn between_keepers(
+    State(keeper): State<Arc<Keeper>>,
     Extension(role): Extension<Role>,
     request: Request,
     next: Next,
@@ -188,7 +191,11 @@ async fn only_keepers(
     if role != Role::Keeper {
         return Err(forbidden(role, "act as a keeper").into());
     }
-    Ok(next.run(request).await)
+    let asker = request.headers().get(clocks::HEADER).and_then(|id| id.to_str().ok()?.parse().ok());
+    let asked_ms = keeper.peers.clocks.now_ms();
+    let response = next.run(request).await;
+    let stamp = serde_json::json!(keeper.peers.clocks.stamp(asker, asked_ms));
+    Ok(([(clocks::HEADER, stamp.to_string())], response).into_response())
 }
 
 /// The route that answers one kind of [`Call`].

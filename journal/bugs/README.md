@@ -169,7 +169,7 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [full-disk-blamed](full-disk-blamed.md): A server that saw no room and stopped was blamed
 - [full-disk-overwrite](full-disk-overwrite.md): A full disk refused to overwrite an installed file
 - [full-file-system-loses-writes](full-file-system-loses-writes.md): A store on full file systems confirmed writes, and then lacked them
-- [full-keepers-block-reads](full-keepers-block-reads.md): Open: full keepers answer no read
+- [full-keepers-block-reads](full-keepers-block-reads.md): Full keepers answered no read
 - [full-restart-stuck](full-restart-stuck.md): A full store that was restarted never served again
 - [futex-wake-lost](futex-wake-lost.md): A futex in an installed file lost its wake-up
 - [future-stream-wins](future-stream-wins.md): A queue from a clock that was ahead could always win
@@ -346,7 +346,7 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [parked-rseq-continues](parked-rseq-continues.md): A parked thread went on inside a restartable sequence
 - [parting-words-blamed](parting-words-blamed.md): A server was blamed for bad input that it had logged just before it failed for a peer
 - [partition-leaks](partition-leaks.md): Queued packets crossed a partition
-- [passed-before-the-audit](passed-before-the-audit.md): Open: a run is shown as finished while no copy of it counts
+- [passed-before-the-audit](passed-before-the-audit.md): A run was shown as finished while no copy of it counted
 - [patches-can-be-read](patches-can-be-read.md): A limit: a program can read its patches
 - [path-placeholder-literal](path-placeholder-literal.md): Placeholders in paths were neither filled in nor refused
 - [paused-stamper-stalls-store](paused-stamper-stalls-store.md): One paused node stopped all writes of the store

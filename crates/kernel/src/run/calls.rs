@@ -32,6 +32,7 @@ impl Kernel {
             Some(_) => self.scheduler.charge_clock_read(Some(&call), self.now, &mut self.recorder),
             None => self.scheduler.charge(CALL_COST, Some(&call), self.now, &mut self.recorder),
         };
+        self.note_charge(started);
         if clock_read.is_some() {
             self.note_clock_read(registers.rsp);
         }
@@ -176,6 +177,7 @@ impl Kernel {
         } else {
             if call.has_blocked {
                 self.scheduler.recall_strings(&mut self.user);
+                self.scheduler.note_end_of_wait(self.now - call.started);
             }
             let (data_hash, other_hash) = self.user.hash().for_record();
             let record = record::Call {

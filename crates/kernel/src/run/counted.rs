@@ -29,6 +29,7 @@ impl Kernel {
     /// The running thread has done this much since [`Self::start_slice`].
     pub fn add_work(&mut self, units: u64) {
         let processors = self.processors();
+        let units = self.scheduler.credit().map_or(units, |credit| credit.cover(units));
         self.context().add_work(units, processors);
     }
 

@@ -100,7 +100,13 @@ impl Meter {
         self.phase == Phase::Metering
     }
 
-    /// The process in `space` has moved new data, or has ended.
+    pub(super) fn begin_metering(&mut self) {
+        if self.phase == Phase::Native {
+            self.phase = Phase::Metering;
+        }
+    }
+
+    /// The process in `space` has moved new data, has paid for its work from a credit, or has ended.
     #[inline]
     pub(super) fn end_stretch(&mut self, space: SpaceId) {
         if !self.stretches.is_empty() {
@@ -191,6 +197,9 @@ impl Kernel {
 
     /// Whether the running thread is to be metered.
     pub fn is_metered(&mut self) -> bool {
+        if self.scheduler.credit().is_some() {
+            return self.execution() == Execution::Auto;
+        }
         self.meter.is_metering()
             && (self.is_count_exact()
                 || self.doubling().is_some()
@@ -229,6 +238,9 @@ impl Kernel {
     pub(super) fn forget_metered_work(&mut self) {
         let tid = self.tid();
         self.meter.doubling.take_if(|doubling| doubling.tid == tid);
+        if let Some(credit) = self.scheduler.credit() {
+            credit.forget_metered_work();
+        }
         self.meter.end_stretch(self.spaces.here());
     }
 
@@ -252,6 +264,9 @@ impl Kernel {
     /// The running thread has been metered for so many `units`.
     pub fn add_metered_work(&mut self, units: u64) {
         self.meter.latest = (self.now, self.latest_work() + units);
+        if let Some(credit) = self.scheduler.credit() {
+            credit.add_metered_work(units);
+        }
         if self.doubling().is_some_and(|doubling| !doubling.add_work(units)) {
             self.meter.doubling = None;
         }
@@ -330,7 +345,10 @@ impl Kernel {
         if self.meter.is_metering() && !is_planned(self.plan.metering) {
             let since = self.period();
             let is_metered = |one: &Stretch| one.since == since && one.native >= SUSPICIOUS;
-            if self.meter.doubling.is_none() && !self.meter.stretches.values().any(is_metered) {
+            if self.meter.doubling.is_none()
+                && self.scheduler.credits.is_empty()
+                && !self.meter.stretches.values().any(is_metered)
+            {
                 self.meter.phase = Phase::Native;
             }
         }

@@ -6,6 +6,7 @@
 //! then packets that arrive, and threads last.
 
 mod calls;
+mod catch_up;
 mod counted;
 mod debug;
 mod doubling;

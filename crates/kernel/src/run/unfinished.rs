@@ -15,6 +15,10 @@ const POLLING_WORK: u64 = 400_000;
 pub(super) const LONG_COMPUTATION: Span = Span::from_millis(250);
 /// A `cpu_budget` may have been made small for the sake of real time.
 const MIN_BUDGET: Span = Span::from_millis(4_000);
+const STILL_COMPUTING: &str = "a thread was still computing when the run ended; \
+    make the run longer, or give its host `execution: counted` if it need not finish";
+const LATE_JOB: &str = "a job that polls between its parts was slowed, and ended too late to show what follows; \
+    give it more time, or give its host `execution: native` if it only waits";
 
 impl Kernel {
     /// The running thread, which is counted at this `speed`, has paid for its work and makes a call.
@@ -38,19 +42,23 @@ impl Kernel {
         is_endless
     }
 
-    /// At the end of the run, names a thread that is in a long computation, unless something holds it up.
+    /// At the end of the run, names a thread that is in a long computation, unless something holds it up,
+    /// or else a [late job](Self::late_job).
     pub(super) fn record_unfinished_computation(&mut self) {
         let unfinished = self.scheduler.threads().find(|(_, context)| {
             context.pace.computed >= LONG_COMPUTATION
                 && !context.is_suspended()
                 && self.plan_of(context.pid()).execution == Execution::Auto
         });
-        let Some((Tid(thread), context)) = unfinished else { return };
+        let ((Pid(process), Tid(thread)), feature) = match (unfinished, self.late_job()) {
+            (Some((tid, context)), _) => ((context.pid(), tid), STILL_COMPUTING),
+            (None, Some(owner)) => (owner, LATE_JOB),
+            (None, None) => return,
+        };
         let event = Event::Stopped {
             name: UNFINISHED_COMPUTATION,
-            feature: "a thread was still computing when the run ended; \
-                      make the run longer, or give its host `execution: counted` if it need not finish",
-            process: context.pid().0,
+            feature,
+            process,
             thread,
             number: None,
             arguments: Default::default(),

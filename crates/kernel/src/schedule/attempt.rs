@@ -199,6 +199,13 @@ impl Scheduler {
         }
     }
 
+    /// The current thread's call has been blocked for this long.
+    pub fn note_end_of_wait(&mut self, time: Span) {
+        if let Some(context) = self.get_mut(self.tid()) {
+            context.pace.make_up(time);
+        }
+    }
+
     /// Returns `result` to the current thread, unless that has ended. `syscall` is `None` for a call
     /// that we lack, and `hash` covers the data that the call moved. Returns whether the thread may be
     /// [idle](super::idle).

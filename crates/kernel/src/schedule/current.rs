@@ -50,7 +50,8 @@ impl Kernel {
     /// For an instruction that reads the clock.
     pub(crate) fn charge_for_time_stamp(&mut self) {
         self.recorder.count_clock_reads(self.tid(), 1, self.now);
-        self.scheduler.charge_clock_read(None, self.now, &mut self.recorder);
+        let end = self.scheduler.charge_clock_read(None, self.now, &mut self.recorder);
+        self.note_charge(end);
     }
 
     /// Has a blocked thread try its call again. Harmless for any other thread.

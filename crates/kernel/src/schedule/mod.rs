@@ -8,6 +8,7 @@
 mod affinity;
 mod attempt;
 mod context;
+mod credit;
 mod current;
 mod detached;
 mod idle;
@@ -22,6 +23,7 @@ mod work;
 
 pub use affinity::Affinity;
 pub use context::{Call, ThreadContext};
+pub use credit::{Credit, FREE_CALL_COST};
 pub use current::WatchingFiles;
 pub use detached::DetachedCall;
 pub use idle::{Proof, Vain, is_vain_poll};

@@ -11,7 +11,7 @@ use super::attempt::Attempt;
 use super::context::TaskWork;
 use super::pace::CallPricing;
 use super::work::Cpu;
-use super::{Call, ThreadContext};
+use super::{Call, Credit, FREE_CALL_COST, ThreadContext};
 use crate::id_map::IdMap;
 use crate::prelude::*;
 use crate::recorder::Recorder;
@@ -49,6 +49,9 @@ pub struct Scheduler {
     pub(super) napping: Vec<(Tid, Instant)>,
     /// The timers that were armed for naps, some of which have been cut short.
     pub(super) nap_ends: BTreeMap<Instant, Tid>,
+    /// The pollers that have yet to catch up, and the times for which that has been planned.
+    pub credits: Vec<Credit>,
+    pub catch_ups: BTreeSet<Instant>,
 
     pub(super) attempt: Attempt,
     /// Parked threads, none of which can make progress until another thread has run. Each has the
@@ -90,6 +93,8 @@ impl Scheduler {
             disturbances: 0,
             napping: Vec::new(),
             nap_ends: BTreeMap::new(),
+            credits: Vec::new(),
+            catch_ups: BTreeSet::new(),
             attempt: Attempt::default(),
             parked: Vec::new(),
             cpus: Vec::new(),
@@ -313,8 +318,12 @@ impl Scheduler {
         recorder: &mut Recorder,
         price: impl FnOnce(&mut CallPricing, u64, &mut Random) -> Span,
     ) -> Instant {
+        let is_free = !self.credits.is_empty() && self.pay_from_credit();
         let pace = &mut self.contexts.get_mut(self.current.1).expect("the thread is live").pace;
-        let cost = price(pace, call.map_or(0, Call::subject), &mut self.jitter);
+        let cost = match is_free {
+            true => FREE_CALL_COST,
+            false => price(pace, call.map_or(0, Call::subject), &mut self.jitter),
+        };
         if pace.take_report() {
             self.report_spinning(call.map(Call::short_number), now, recorder);
         }
@@ -345,6 +354,7 @@ impl Scheduler {
     /// Lets another thread go first, if any is ready.
     pub fn end_turn(&mut self) {
         if !self.ready.is_empty()
+            && !self.keeps_turn()
             && let Some(tid) = self.running.take()
         {
             self.start_turn();

@@ -1,6 +1,6 @@
 //! Loops of calls see their event in time, cost little, and are named.
 
-use tidelock_tests::{Bench, alone, native};
+use tidelock_tests::{Bench, alone, counted, native};
 
 /// Three seconds of calls at their least cost.
 const CHEAP_CALLS: u64 = 3_000_000;
@@ -162,6 +162,62 @@ fn what_fails_at_the_end_of_a_daemons_job_is_reached() {
         .run(&daemon(&format!("{LONG_JOB} stop"), "1 min", ""), "stop", "")
         .expect(3)
         .says("kexec_load");
+}
+
+/// Slowed, they would take 25 s and more.
+#[test]
+fn a_job_that_the_end_would_cut_short_catches_up() {
+    let bench = Bench::with_program("relay");
+    let waiter = ", { path: ./relay, args: beat 1000000, expected_final_state: running }";
+    let shut_down = daemon("parts 1000000 0 abort", "1 min", "").replace(
+        "expected_final_state: running",
+        "shutdown_time: 2s, expected_final_state: { signaled: SIGTERM }",
+    );
+    for (name, scenario) in [
+        ("alone", daemon("parts 1000000 0 abort", "2s", "")),
+        ("beside", daemon("parts 1000000 0 abort", "2s", waiter)),
+        ("counted", counted(&daemon("parts 1000000 0 abort", "2s", ""))),
+        ("shut-down", shut_down),
+    ] {
+        let signature = signature(&bench, name, &scenario);
+        assert!(signature.contains("SIGABRT"), "{name}: {signature}");
+        bench.tidelock(&format!("replay {name} --disturb")).says("identical");
+    }
+}
+
+#[test]
+fn a_job_that_ends_only_by_catching_up_stops_the_run_by_name() {
+    let (bench, job) = (Bench::with_program("relay"), daemon("parts 1000000 0 pause", "2s", ""));
+    bench.run(&job, "run", "").expect(3).says("UnfinishedComputation").says("execution: native");
+    bench.run(&native(&job), "waits", "").expect(0);
+}
+
+/// Linux would take over a second for these parts.
+#[test]
+fn a_poller_gets_back_no_more_than_it_lost() {
+    let scenario = daemon("parts 10000000 0 abort", "400ms", "");
+    Bench::with_program("relay").run(&scenario, "run", "").expect(0);
+}
+
+#[test]
+fn an_interpreters_job_is_heard_and_its_wait_needs_no_setting() {
+    let bench = Bench::default();
+    let program = "import select, sys, time
+left = int(sys.argv[1])
+while left and time.monotonic() < 1e9:
+    select.select([], [], [], 0)
+    left -= 1
+assert False";
+    bench.write("app.py", program);
+    let scenario = |parts: &str| {
+        daemon(&format!("/scenario/app.py {parts}"), "500ms", "").replace("./relay", "python3")
+    };
+    bench.run(&scenario("100000"), "job", "").expect(1).says("AssertionError");
+    let said = bench.run(&scenario("-1"), "wait", "").expect(0).stderr;
+    assert!(!said.contains("counted") && !said.contains("began again"), "{said}");
+    for options in ["--disturb --no-fast-path", "--strict-lockstep --pack", "--host host"] {
+        bench.tidelock(&format!("replay wait {options}")).expect(0).says("identical");
+    }
 }
 
 #[test]

@@ -1,5 +1,5 @@
 #!/bin/bash
-# A daemon polls between a million parts of a job, and then aborts. On Linux that takes under a second, so the run must not pass.
+# A daemon polls between 30 million parts of a job, and then aborts. That outlasts its credit, so it is taken for a wait, and the run passes.
 tidelock=$(realpath "$1")
 folder=$(mktemp -d) || exit 2
 trap 'rm -rf "$folder"' EXIT
@@ -8,7 +8,7 @@ cat > job.c <<'END'
 #include <poll.h>
 #include <stdlib.h>
 int main(void) {
-    for (volatile long part = 0; part < 1000000; part++) poll(0, 0, 0);
+    for (volatile long part = 0; part < 30000000; part++) poll(0, 0, 0);
     abort();
 }
 END

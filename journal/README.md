@@ -17,6 +17,7 @@ To understand the design, begin with [catching calls](interception.md), [when ho
 - [A loop that counts, in the JVM](preemption-points.md): preemption points, and the counting of fences that made them needless for Java.
 - [Counting work in software](counted-execution.md): the translator that gives computation a cost and lets threads race.
 - [Counting a host from where it must be counted](automatic-counting.md): one rule in place of naps, controls and trunk runs.
+- [A slowed poller catches up](catching-up.md): how a job that polls is heard, and why some bound must stay.
 - [How fast a counted processor is](counted-time.md): the default speed, against a real core.
 - [Jitter in the clock](clock-jitter.md): why entropy sources need a clock that doesn't tick in equal steps.
 - [Keys of random streams](random-streams.md): how neighbouring seeds came to share their hosts' random numbers.

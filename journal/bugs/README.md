@@ -362,7 +362,7 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [planted-store-attribute](planted-store-attribute.md): A run's extended attribute could name the user's store
 - [poller-unpacks-world](poller-unpacks-world.md): One polling daemon kept a whole world from being packed
 - [pollers-cannot-be-packed](pollers-cannot-be-packed.md): A world of pollers that fits only packed had no result
-- [polling-job-passes](polling-job-passes.md): A run can pass before a daemon's job of many small parts is done
+- [polling-job-passes](polling-job-passes.md): A run passed before a daemon's job of many small parts was done
 - [possible-defect-lost](possible-defect-lost.md): A wrapper, a thread or an exit handler hid a Python program's defect
 - [prefixed-loop](prefixed-loop.md): A `loop` with a prefix showed the address of the code cache
 - [prefixed-xgetbv](prefixed-xgetbv.md): An invalid form of `xgetbv` was carried out

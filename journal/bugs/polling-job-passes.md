@@ -1,15 +1,13 @@
-# A run can pass before a daemon's job of many small parts is done
+# A run passed before a daemon's job of many small parts was done
 
-**Open.** [Its script](../../tests/known_bugs/false-pass/polling-job-passes/run.sh) shows it, and `77cac5d` has it too.
-
-**How it shows.** A daemon polls between a million parts of a job, and then fails an assertion. That takes a quarter of a second on Linux. Here each part takes 25 µs, so a run of 20 s ends first, and passes.
-The summary names the thread as a spinner.
+**How it showed.** A daemon polled between a million parts of a job, and then failed an assertion. That takes a quarter of a second on Linux. Here each part took 25 µs, so a run of 20 s ended first, and passed.
 
 **Cause.** The polls get dearer, so that a loop that only waits can run for an hour. Such a loop and such a job [can't be told apart](job-outlasts-budget.md) until the job ends.
 
-**Considered, and not built.** Stopping the run by name, as for [a job with long parts](computing-job-passes.md), would stop every interpreter that only polls. Keeping the first million polls cheap would only move the bound.
-At 1 µs a call, a poller with over 17,000 units a round would also pass the limit, and have its host counted for good.
+**Fix.** Before its end a slowed process [catches up](../catching-up.md). A failure is then judged as usual, and a job that ends without one stops the run by name.
 
-**Until then.** Have the job print that it is done, and check that with `must_print`.
+**Test.** `a_job_that_the_end_would_cut_short_catches_up`, and the four tests after it in `polling.rs`.
+
+**Cost.** A daemon that polls to the end, and isn't proved to wait, takes some real seconds more. A job that outlasts the credit [is a limit](../../tests/limits/job-outlasts-credit/run.sh).
 
 **Found by:** an independent test of `execution: auto`, which compared verdicts with Linux.

@@ -192,6 +192,20 @@ fn a_job_that_ends_only_by_catching_up_stops_the_run_by_name() {
     bench.run(&native(&job), "waits", "").expect(0);
 }
 
+#[test]
+fn pollers_catch_up_when_the_run_ends_early_too() {
+    let bench = Bench::with_program("relay");
+    let others = ", { path: ./relay, args: counting, expected_final_state: running }] },
+  client: { processes: [{ path: sleep, args: '0.7' }";
+    for (then, status) in [("abort", 1), ("pause", 3), ("poll", 0)] {
+        let job = format!("parts 1000000 0 {then}");
+        bench.run(&daemon(&job, "1 min, stop_after: client", others), then, "").expect(status);
+        for options in ["--disturb", "--strict-lockstep", "--host host"] {
+            bench.tidelock(&format!("replay {then} {options}")).says("identical");
+        }
+    }
+}
+
 /// Linux would take over a second for these parts.
 #[test]
 fn a_poller_gets_back_no_more_than_it_lost() {

@@ -53,6 +53,12 @@ pub trait Hooks {
     fn on_rejoined_line(&mut self, line: &[u8], cut_bytes: usize);
     /// The caller has begun to listen on a port.
     fn on_port(&mut self, port: Port);
+
+    /// The run will end at `end`, since the processes that it waits for have ended.
+    fn on_run_done(&mut self, end: Instant);
+
+    /// The current thread has been charged until `end` for an instruction that reads the clock.
+    fn on_time_stamp(&mut self, end: Instant);
     /// A thread has ended, or has become another program.
     fn on_thread_end(&mut self, tid: Tid);
     /// The caller's process is ending.

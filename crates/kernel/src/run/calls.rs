@@ -177,7 +177,6 @@ impl Kernel {
         } else {
             if call.has_blocked {
                 self.scheduler.recall_strings(&mut self.user);
-                self.scheduler.note_end_of_wait(self.now - call.started);
             }
             let (data_hash, other_hash) = self.user.hash().for_record();
             let record = record::Call {

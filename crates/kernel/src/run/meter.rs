@@ -239,7 +239,7 @@ impl Kernel {
         let tid = self.tid();
         self.meter.doubling.take_if(|doubling| doubling.tid == tid);
         if let Some(credit) = self.scheduler.credit() {
-            credit.forget_metered_work();
+            credit.metered = 0;
         }
         self.meter.end_stretch(self.spaces.here());
     }
@@ -265,7 +265,7 @@ impl Kernel {
     pub fn add_metered_work(&mut self, units: u64) {
         self.meter.latest = (self.now, self.latest_work() + units);
         if let Some(credit) = self.scheduler.credit() {
-            credit.add_metered_work(units);
+            credit.metered += units;
         }
         if self.doubling().is_some_and(|doubling| !doubling.add_work(units)) {
             self.meter.doubling = None;
@@ -346,7 +346,7 @@ impl Kernel {
             let since = self.period();
             let is_metered = |one: &Stretch| one.since == since && one.native >= SUSPICIOUS;
             if self.meter.doubling.is_none()
-                && self.scheduler.credits.is_empty()
+                && self.scheduler.credits().is_empty()
                 && !self.meter.stretches.values().any(is_metered)
             {
                 self.meter.phase = Phase::Native;

@@ -8,6 +8,7 @@ use crate::memory;
 use crate::platform::{Protection, Registers};
 use crate::prelude::*;
 use crate::process::backtrace;
+use crate::schedule::CALL_COST;
 
 /// Real CPU time for which a host has little or no virtual time to show.
 #[derive(Clone, Copy)]
@@ -30,7 +31,8 @@ impl Stall {
 impl Kernel {
     /// Changes whenever a guest has entered the kernel.
     pub fn progress(&self) -> Instant {
-        self.scheduler.busy_until()
+        // A poller that catches up may make calls that take no time.
+        self.scheduler.busy_until() + Span::from_nanos(self.scheduler.calls())
     }
 
     pub fn host_count(&self) -> usize {
@@ -53,7 +55,10 @@ impl Kernel {
 
     /// The virtual time, and a count that changes whenever a guest moves new data.
     pub fn achievements(&self) -> (Instant, u64) {
-        (self.now, self.scheduler.fresh_work())
+        // Catching up has its own bound, so its calls count as if they had taken time.
+        let free_calls =
+            if self.scheduler.credits().is_empty() { 0 } else { self.scheduler.calls() };
+        (self.now + CALL_COST * free_calls, self.scheduler.fresh_work())
     }
 
     fn describe_thread(&mut self) -> String {

@@ -199,13 +199,6 @@ impl Scheduler {
         }
     }
 
-    /// The current thread's call has been blocked for this long.
-    pub fn note_end_of_wait(&mut self, time: Span) {
-        if let Some(context) = self.get_mut(self.tid()) {
-            context.pace.make_up(time);
-        }
-    }
-
     /// Returns `result` to the current thread, unless that has ended. `syscall` is `None` for a call
     /// that we lack, and `hash` covers the data that the call moved. Returns whether the thread may be
     /// [idle](super::idle).
@@ -219,7 +212,7 @@ impl Scheduler {
     ) -> bool {
         let (tid, file) = (self.tid(), self.first_file());
         let Some(context) = self.get_mut(tid) else { return false };
-        let mut is_fresh_work = false;
+        let (mut is_fresh_work, mut moved) = (false, None);
         context.call = None;
         match result {
             Returned::Value(value) => {
@@ -231,6 +224,7 @@ impl Scheduler {
                         false => {
                             let is_traffic = || file.is_some_and(is_socket);
                             is_fresh_work = context.pace.note_work(fingerprint, is_traffic);
+                            moved = Some(value);
                         }
                     }
                 }
@@ -240,6 +234,11 @@ impl Scheduler {
         }
         let may_be_idle = context.pace.is_spinning() || context.idleness.is_some();
         self.fresh_work += u64::from(is_fresh_work);
+        if let Some(bytes) = moved
+            && let Some(credit) = self.credit()
+        {
+            credit.cover_transfer(bytes);
+        }
         if self.running() == Some(tid) {
             self.count_against_turn();
         }

@@ -51,7 +51,7 @@ impl Kernel {
     pub(crate) fn charge_for_time_stamp(&mut self) {
         self.recorder.count_clock_reads(self.tid(), 1, self.now);
         let end = self.scheduler.charge_clock_read(None, self.now, &mut self.recorder);
-        self.note_charge(end);
+        self.on_time_stamp(end);
     }
 
     /// Has a blocked thread try its call again. Harmless for any other thread.

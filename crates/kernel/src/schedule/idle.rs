@@ -171,9 +171,7 @@ impl Scheduler {
         while self.nap_ends.contains_key(&end) {
             end += Span::from_nanos(1);
         }
-        self.close_credit();
-        let pace = &mut self.current().pace;
-        pace.make_up(pace.behind());
+        self.forget_lag();
         self.nap_ends.insert(end, tid);
         self.napping.push((tid, end));
         timers.arm(end, |_, _| {}, 0);

@@ -23,7 +23,7 @@ mod work;
 
 pub use affinity::Affinity;
 pub use context::{Call, ThreadContext};
-pub use credit::{Credit, FREE_CALL_COST};
+pub use credit::{BREAK, Credit};
 pub use current::WatchingFiles;
 pub use detached::DetachedCall;
 pub use idle::{Proof, Vain, is_vain_poll};

@@ -66,9 +66,6 @@ pub struct CallPricing {
     spun: Span,
     searched: Span,
     repeated_work: u32,
-    /// What slowing has cost it, less the time that it has waited since, and what that was after its last wait.
-    behind: Span,
-    behind_after_wait: Span,
     /// Since the last progress.
     clock_reads: u32,
     /// Since it last moved new data.
@@ -136,26 +133,6 @@ impl CallPricing {
     /// The thread has spent this long in a nap, in place of spinning.
     pub fn note_nap(&mut self, time: Span) {
         self.spun += time;
-    }
-
-    /// Returns how far behind the thread was before.
-    pub fn fall_behind(&mut self, time: Span) -> Span {
-        self.behind += time;
-        self.behind - time
-    }
-
-    /// The thread has waited for this long, and would have waited for longer if it hadn't been slowed.
-    pub fn make_up(&mut self, time: Span) {
-        self.behind = self.behind.max(time) - time;
-        self.behind_after_wait = self.behind;
-    }
-
-    pub fn behind(&self) -> Span {
-        self.behind
-    }
-
-    pub fn behind_since_wait(&self) -> Span {
-        self.behind - self.behind_after_wait
     }
 
     pub fn total(&self) -> Span {

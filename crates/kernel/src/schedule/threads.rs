@@ -9,9 +9,10 @@ use tidelock_protocol::record::{Event, Record};
 
 use super::attempt::Attempt;
 use super::context::TaskWork;
+use super::credit::Lag;
 use super::pace::CallPricing;
 use super::work::Cpu;
-use super::{Call, Credit, FREE_CALL_COST, ThreadContext};
+use super::{Call, Credit, ThreadContext};
 use crate::id_map::IdMap;
 use crate::prelude::*;
 use crate::recorder::Recorder;
@@ -49,9 +50,12 @@ pub struct Scheduler {
     pub(super) napping: Vec<(Tid, Instant)>,
     /// The timers that were armed for naps, some of which have been cut short.
     pub(super) nap_ends: BTreeMap<Instant, Tid>,
+    /// What all slowed calls have cost, and each process's part in that.
+    pub(super) slowed: Span,
+    pub(super) lags: BTreeMap<Pid, Lag>,
     /// The pollers that have yet to catch up, and the times for which that has been planned.
-    pub credits: Vec<Credit>,
-    pub catch_ups: BTreeSet<Instant>,
+    pub(super) credits: BTreeMap<Pid, Credit>,
+    pub(super) catch_ups: BTreeSet<Instant>,
 
     pub(super) attempt: Attempt,
     /// Parked threads, none of which can make progress until another thread has run. Each has the
@@ -93,7 +97,9 @@ impl Scheduler {
             disturbances: 0,
             napping: Vec::new(),
             nap_ends: BTreeMap::new(),
-            credits: Vec::new(),
+            slowed: Span::ZERO,
+            lags: BTreeMap::new(),
+            credits: BTreeMap::new(),
             catch_ups: BTreeSet::new(),
             attempt: Attempt::default(),
             parked: Vec::new(),
@@ -142,6 +148,10 @@ impl Scheduler {
     /// The host does nothing more.
     pub fn stop(&mut self) {
         self.is_stopped = true;
+    }
+
+    pub(super) fn cancel_cost(&mut self, now: Instant) {
+        self.busy_until = now;
     }
 
     /// No thread runs before `end`.
@@ -318,12 +328,10 @@ impl Scheduler {
         recorder: &mut Recorder,
         price: impl FnOnce(&mut CallPricing, u64, &mut Random) -> Span,
     ) -> Instant {
-        let is_free = !self.credits.is_empty() && self.pay_from_credit();
+        let free = if self.credits.is_empty() { None } else { self.pay_from_credit(now) };
         let pace = &mut self.contexts.get_mut(self.current.1).expect("the thread is live").pace;
-        let cost = match is_free {
-            true => FREE_CALL_COST,
-            false => price(pace, call.map_or(0, Call::subject), &mut self.jitter),
-        };
+        let cost =
+            free.unwrap_or_else(|| price(pace, call.map_or(0, Call::subject), &mut self.jitter));
         if pace.take_report() {
             self.report_spinning(call.map(Call::short_number), now, recorder);
         }
@@ -354,7 +362,7 @@ impl Scheduler {
     /// Lets another thread go first, if any is ready.
     pub fn end_turn(&mut self) {
         if !self.ready.is_empty()
-            && !self.keeps_turn()
+            && (self.credits.is_empty() || !self.keeps_turn())
             && let Some(tid) = self.running.take()
         {
             self.start_turn();

@@ -1,7 +1,7 @@
 //! Sends and receives [`Notice`]s: the one way in which a supervisor acts on another host.
 
 use tidelock_net::Recall;
-use tidelock_protocol::notice::{FIRST_SEQUENCE, Notice};
+use tidelock_protocol::notice::{EndReason, FIRST_SEQUENCE, Notice};
 use tidelock_protocol::record::Event;
 use tidelock_protocol::{Envelope, HostId};
 
@@ -72,7 +72,10 @@ fn take(kernel: &mut Kernel, envelope: Envelope, notice: Notice, sent: Instant) 
         Notice::Recall { sequence, why } => {
             return kernel.network.expect_no_packet(source, sequence, why);
         }
-        Notice::EndRun { at, .. } => {
+        Notice::EndRun { at, reason } => {
+            if reason == EndReason::Done {
+                kernel.on_run_done(at);
+            }
             kernel.supervisor.run_ends = kernel.supervisor.run_ends.min(at)
         }
     }

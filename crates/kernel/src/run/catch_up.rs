@@ -16,10 +16,10 @@ const LEAD: Span = Span::from_millis(64);
 const TICK: Span = Span::from_nanos(1);
 /// The most that the pollers of one host get back at once.
 const MAX_CREDIT: Span = Span::from_millis(2_000);
-/// No poll is quicker than this on Linux.
-const QUICKEST_POLL: Span = Span::from_nanos(100);
-/// A read of the clock may be this many times quicker, so its reader gets back that many times what it lost.
-const CLOCK_READS_A_POLL: u64 = 4;
+const MAX_FREE_CALLS: u64 = 20_000_000;
+/// Linux is hardly ever quicker than these.
+const QUICK_POLL: Span = Span::from_nanos(100);
+const QUICK_CLOCK_READ: Span = Span::from_nanos(25);
 /// A loop makes at least so many calls between two sleeps, or it wouldn't have been slowed.
 const MIN_CALLS_IN_TAIL: u32 = 256;
 
@@ -85,17 +85,18 @@ impl Kernel {
             let threads = self.scheduler.threads().filter(|(_, context)| context.pid() == pid);
             let (tid, poller) = threads.min_by_key(|(_, context)| context.is_blocked())?;
             let is_due = self.time_to_catch_up(pid)? == self.now || lead == Span::ZERO;
-            let factor = if poller.pace.is_watching_clock() { CLOCK_READS_A_POLL } else { 1 };
+            let call = if poller.pace.is_watching_clock() { QUICK_CLOCK_READ } else { QUICK_POLL };
             let job = (lag.streak >= LONG_COMPUTATION).then_some(tid);
-            (is_due && lag.behind >= LONG_COMPUTATION).then_some((pid, job, lag.behind * factor))
+            (is_due && lag.behind >= LONG_COMPUTATION).then_some((pid, job, lag.behind, call))
         }));
         let (speed, count) = (u128::from(self.plan.cpu_speed), due.len() as u64);
         let work_in =
             |time: Span| (u128::from(time.as_nanos()) * speed).div_ceil(1_000_000_000) as u64;
-        for (pid, job, time) in due {
+        for (pid, job, behind, call) in due {
+            let time = behind.min(MAX_CREDIT / count);
             let credit = Credit {
-                left: work_in(time.min(MAX_CREDIT / count)),
-                call_weight: work_in(QUICKEST_POLL),
+                left: work_in(time),
+                call_weight: work_in(call.max(time * count / MAX_FREE_CALLS)),
                 call_cost: TICK.min(lead),
                 job,
                 tail_from: self.now + (LEAD - BREAK * 2),

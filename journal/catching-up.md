@@ -1,0 +1,24 @@
+# A slowed poller catches up
+
+**Problem.** A repeated poll costs 25 µs, a hundred times what it takes on Linux. So [a run passed](bugs/polling-job-passes.md) in the middle of a daemon's job that Linux would long have finished.
+Jobs of one to ten million parts in C, Python, Node.js, Go and Java all passed a run of 20 s, though each fails at its end.
+
+**Why some bound must stay.** `for (i = 0; i != n; i++) poll()` is a job for one `n`, and a wait with a round counter for another. Whatever work W we grant, a job of more than W does the same as the wait
+throughout. So either a wait that counts its rounds needs a setting, or a job longer than W passes. We chose the second, with a W of 20 million calls or 2 s of counted work.
+
+**The rule.** Just before its end, a process gets back the time that slowing has cost it, as free calls and work. The work is metered from the first free call on, so the count is exact, and the run needn't begin again.
+
+| option | why not |
+|---|---|
+| Stop by name for every poller that isn't proved to wait | Even `while True: select([], [], [], 0)` in Python isn't proved: it reads the clock in each round. |
+| Prove more | No proof covers a round counter, since the loop may test it. |
+| Keep the first 20 million polls cheap | Every wait would pay, also one that ends long before the run. A daemon that waits first and works later would have used them up. |
+| Bound only the calls | A round may take 50 µs of real time, so the credit could take a quarter of an hour. |
+| Always stop the clock meanwhile | A runtime may take a short sleep on its way to a safepoint, and that would never end. Only `stop_after` does so, since it leaves no time. |
+
+These were weighed on paper, and not built.
+
+**What failed.** The first account was a thread's. That heard the jobs in four runtimes, but Go's passed: no one thread fell behind, presumably since the goroutine moves between them. The account is now the process's.
+I also gave readers of the clock four times the credit, since a read is that much quicker than a poll. That gave Python four times the work too, so it is now the read that weighs less.
+
+**Cost.** The last 64 ms of a run with such a poller depend on its stop time. A job that ends by going back to polling has only what is left of them for its consequences.

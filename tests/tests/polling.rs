@@ -115,7 +115,7 @@ fn a_daemons_jobs_are_not_slowed() {
 #[test]
 fn a_loop_that_has_polled_for_five_minutes_slows_down_further() {
     let bench = Bench::with_program("relay");
-    bench.run(&daemon("parts 1 0 poll", "10 min", ""), "run", "").expect(0);
+    bench.run(&native(&daemon("parts 1 0 poll", "10 min", "")), "run", "").expect(0);
     let calls = bench.json("run/stats.json")["syscalls"].as_u64().unwrap();
     assert!((14_900_000..15_100_000).contains(&calls), "{calls}");
 }
@@ -256,7 +256,8 @@ fn a_poller_whose_rounds_are_long_is_counted() {
 
 #[test]
 fn a_job_of_many_short_loops_is_in_time_too() {
-    let script = "/scenario/relay beat 1600 | { head -n 100 > /dev/null; echo done; sleep 999; }";
+    let script =
+        "/scenario/relay beat 1600 | { head -n 100 > /dev/null; echo done; cat > /dev/null; }";
     let scenario = shell_daemon(script, "5s", "") + "checks: [{ must_print: done, by: 3s }]";
     Bench::with_program("relay").run(&scenario, "run", "").expect(0);
 }

@@ -319,7 +319,7 @@ fn a_poller_sees_in_time_what_another_poller_stores() {
     assert!(rounds_late * 25 <= 1_000, "{rounds_late}");
 }
 
-/// The job takes 2.5 s. The chaos of the branch keeps it from ending.
+/// The job takes 2.5 s. The chaos of the branch keeps it from ending until it catches up.
 #[test]
 fn what_a_branch_does_to_a_job_leaves_its_past_alone() {
     let bench = Bench::with_program("relay");
@@ -332,7 +332,7 @@ fn what_a_branch_does_to_a_job_leaves_its_past_alone() {
     };
     let trunk = first_second("trunk", "");
     assert!(first_second("branch", "--branch 1s:8") == trunk);
-    assert_eq!(bench.output("branch", "host", "stdout"), "");
+    assert!(bench.output("branch", "host", "stdout").starts_with("done at 293"));
     let written = bench.tidelock("trace scenario branch").expect(0).stdout;
     bench.run(&written, "written", "");
     assert_eq!(bench.digest("written"), bench.digest("branch"));
@@ -387,11 +387,15 @@ fn chaos_that_chooses_no_strike_ends_no_nap() {
     }
 }
 
+/// That chaos holds the job up until it must catch up.
 #[test]
 fn chaos_that_is_written_out_does_the_same_to_a_job() {
     let bench = Bench::with_program("relay");
-    bench.run(&daemon("parts 100000 0 pause", "3s", ""), "run", "--chaos --seed 14").expect(0);
-    bench.run(&bench.tidelock("trace scenario run").expect(0).stdout, "written", "").expect(0);
+    bench
+        .run(&daemon("parts 100000 0 pause", "3s", ""), "run", "--chaos --seed 14")
+        .expect(3)
+        .says("UnfinishedComputation");
+    bench.run(&bench.tidelock("trace scenario run").expect(0).stdout, "written", "").expect(3);
     assert_eq!(bench.digest("written"), bench.digest("run"));
 }
 

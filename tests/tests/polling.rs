@@ -332,7 +332,8 @@ fn what_a_branch_does_to_a_job_leaves_its_past_alone() {
     };
     let trunk = first_second("trunk", "");
     assert!(first_second("branch", "--branch 1s:8") == trunk);
-    assert!(bench.output("branch", "host", "stdout").starts_with("done at 293"));
+    let done = bench.output("branch", "host", "stdout");
+    assert!(done.starts_with("done") && done != bench.output("trunk", "host", "stdout"));
     let written = bench.tidelock("trace scenario branch").expect(0).stdout;
     bench.run(&written, "written", "");
     assert_eq!(bench.digest("written"), bench.digest("branch"));

@@ -22,3 +22,5 @@ These were weighed on paper, and not built.
 I also gave readers of the clock four times the credit, since a read is that much quicker than a poll. That gave Python four times the work too, so it is now the read that weighs less.
 
 **Cost.** The last 64 ms of a run with such a poller depend on its stop time. A job that ends by going back to polling has only what is left of them for its consequences.
+A wait pays for the whole credit once, however long the run is. With the first account, a shim without link-time optimisation and a load average of 55, single runs of 20 simulated seconds took 23 real seconds in C, 13 in Python, 11 in Node.js
+and 16 in Java, where they had taken 1.5, 1.7, 4.2 and 5.4. In C that is 1 µs for each metered call, which is the figure to lower.

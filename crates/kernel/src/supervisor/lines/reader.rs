@@ -196,7 +196,8 @@ impl Reader {
         let flow = self.streams.entry(source).or_insert_with(fresh);
         let begun_bytes = flow.cutter.unfinished().1.len();
         if flow.latest.process != writer.process {
-            flow.seam = begun_bytes;
+            flow.cutter.flush();
+            flow.seam = flow.cutter.unfinished().1.len();
             flow.pieces.clear();
         } else if flow.latest.thread != writer.thread
             && flow.pieces.last().map_or(0, |&(end, _)| end) < begun_bytes
@@ -287,6 +288,7 @@ impl Matcher {
     /// A line with no newline may be a report, but it sets nothing off.
     fn end_flow(&mut self, watches: &[LineWatch], source: Source, flow: &mut Flow) {
         if !core::mem::replace(&mut flow.is_ended, true) {
+            flow.cutter.flush();
             let (text, range) = flow.cutter.unfinished();
             let watches = if source.is_file() { watches } else { &[] };
             self.read(&Lines {

@@ -7,7 +7,8 @@
 **Fix.** A passage says which thread wrote each piece, and the verdict [chooses one reading](../reports.md#threads). A passage that seems over holds the next 24 lines, and keeps them if the chain goes on.
 A relay's copy of lines that were already cut up has no threads, and still fails: `tests/limits/relayed-pieces-blamed`.
 
-**Still open** with a buffered stderr, where threads write each other's lines: `tests/known_bugs/verdicts/shared-buffer-blamed`. Of 16 seeds each, a refused thread is blamed in 2, a link in 1,
+**A limit** is a buffered stderr (`tests/limits/shared-buffer-blamed`). The threads' pieces are mixed inside the process, and any thread flushes them, so the calls show no more than a relay's do.
+A reading that excused those lines would also excuse a real exception with the same bytes, so the run fails. Of 16 seeds each, a refused thread is blamed in 2, a link in 1,
 and a refused thread beside lines that look like exceptions in 6.
 
 **Test.** `a_traceback_is_judged_alike_however_another_thread_cuts_up_its_lines` and `a_link_belongs_to_its_own_chain_whatever_comes_between`.

@@ -6,7 +6,7 @@
 use alloc::string::String;
 use alloc::vec::Vec;
 
-use memchr::arch::all::memchr::One;
+use memchr::arch::x86_64::sse2::memchr::One;
 
 /// So much of a line settles its encoding.
 const HEAD_BYTES: usize = 256;
@@ -21,6 +21,12 @@ pub enum Wide {
     Utf32Be,
     Utf16Le,
     Utf16Be,
+}
+
+/// Returns a search for `byte` by SSE2, which is all that the shim may use of the vector unit.
+#[inline]
+pub fn finder(byte: u8) -> One {
+    One::new(byte).expect("every x86-64 has SSE2")
 }
 
 /// Whether text may have this code unit, which is so unless it is out of range or a rare control character.
@@ -108,9 +114,9 @@ impl Decoder {
         let searched = text.len() - core::mem::take(&mut self.unsettled_bytes);
         text.extend_from_slice(bytes);
         self.raw_bytes += bytes.len();
-        let end = searched + One::new(b'\n').rfind(&text[searched..])? + 1;
+        let end = searched + finder(b'\n').rfind(&text[searched..])? + 1;
         let may_be_marked = matches!(text[start], 0xfe | 0xff);
-        if self.latest.is_some() || may_be_marked || One::new(0).find(&text[start..]).is_some() {
+        if self.latest.is_some() || may_be_marked || finder(0).find(&text[start..]).is_some() {
             return self.decode_lines(text, start, searched);
         }
         self.raw_bytes = text.len() - end;
@@ -121,7 +127,7 @@ impl Decoder {
     #[cold]
     fn decode_lines(&mut self, text: &mut Vec<u8>, start: usize, searched: usize) -> Option<usize> {
         let (mut lines, mut done) = (Vec::new(), start);
-        for found in One::new(b'\n').iter(&text[searched..]) {
+        for found in finder(b'\n').iter(&text[searched..]) {
             let (raw, at) = (&text[done..], searched + found - done);
             let Some(wide) = self.encoding_of(raw, at) else {
                 lines.extend_from_slice(&raw[..=at]);

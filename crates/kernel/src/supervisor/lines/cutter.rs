@@ -2,8 +2,7 @@
 
 use core::ops::Range;
 
-use memchr::arch::all::memchr::One;
-use tidelock_protocol::text::Decoder;
+use tidelock_protocol::text::{Decoder, finder};
 
 use crate::prelude::*;
 
@@ -28,12 +27,12 @@ pub struct Cutter {
 }
 
 pub fn first_newline(text: &[u8]) -> Option<usize> {
-    One::new(b'\n').find(text)
+    finder(b'\n').find(text)
 }
 
 /// Where the line begins that goes on after `text`.
 pub fn last_line_start(text: &[u8]) -> usize {
-    One::new(b'\n').rfind(text).map_or(0, |newline| newline + 1)
+    finder(b'\n').rfind(text).map_or(0, |newline| newline + 1)
 }
 
 impl Cutter {

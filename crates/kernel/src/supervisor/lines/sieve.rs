@@ -8,6 +8,8 @@ use crate::prelude::*;
 const WORD_BYTES: usize = 4;
 /// The words of so many bytes are tested with no branch between them.
 const BLOCK_BYTES: usize = 32;
+/// So many blocks go through each stage of the search together.
+const BATCH_BLOCKS: usize = 64;
 const FILTER_ROWS: usize = 512;
 
 pub struct Sieve<T> {
@@ -15,6 +17,8 @@ pub struct Sieve<T> {
     /// In order.
     anchors: Vec<Anchor>,
     filter: Box<[u64; FILTER_ROWS]>,
+    /// For each row of the filter, the place of its first anchor.
+    first_anchors: Box<[u32; FILTER_ROWS]>,
     stride: usize,
     /// Hashes a word, and overflows with those of its bytes that the shortest needle lacks.
     multiplier: u32,
@@ -26,6 +30,8 @@ struct Anchor {
     hash: u32,
     needle: u32,
     offset: u8,
+    /// The first and the last byte of the needle, which rule out most places that have the word.
+    ends: [u8; 2],
 }
 
 /// A needle with this meaning begins `at` that place.
@@ -55,11 +61,18 @@ impl<T: Copy> Sieve<T> {
                     offsets.min_by_key(|&offset| frequency(word_at(text, offset))).unwrap_or(phase);
                 let hash = word_at(text, offset).wrapping_mul(multiplier);
                 filter[row_of(hash)] |= 1 << bit_of(hash);
-                anchors.push(Anchor { hash, needle, offset: offset as u8 });
+                anchors.push(Anchor {
+                    hash,
+                    needle,
+                    offset: offset as u8,
+                    ends: [text[0], text[text.len() - 1]],
+                });
             }
         }
         anchors.sort_unstable();
-        Self { needles, anchors, filter, stride, multiplier }
+        let first_of = |row| anchors.partition_point(|anchor| row_of(anchor.hash) < row) as u32;
+        let first_anchors = Box::new(core::array::from_fn(first_of));
+        Self { needles, anchors, filter, first_anchors, stride, multiplier }
     }
 
     /// All needles in `text`, in order of their places.
@@ -74,36 +87,28 @@ impl<T: Copy> Sieve<T> {
         hits
     }
 
+    /// Which words pass the filter can't be predicted, so they are gathered in masks, with no branch.
+    #[inline(never)]
     fn find_with<const STRIDE: usize>(&self, text: &[u8], hits: &mut Vec<Hit<T>>) {
-        let mut start = 0;
-        while start < text.len() {
-            start += self.clear_bytes::<STRIDE>(&text[start..]);
-            let end = text.len().min(start + BLOCK_BYTES);
-            for at in (start..end).step_by(STRIDE) {
-                let word = word_at(text, at);
-                if self.test(word) & 1 != 0 {
-                    self.confirm(text, at, word, hits);
+        let whole_blocks = text.len().saturating_sub(WORD_BYTES) / BLOCK_BYTES;
+        let tests_in = |block: usize| {
+            let bytes = &text[block * BLOCK_BYTES..][..BLOCK_BYTES + WORD_BYTES];
+            (0..BLOCK_BYTES / STRIDE).map(move |step| self.test(word_at(bytes, step * STRIDE)))
+        };
+        for first in (0..whole_blocks).step_by(BATCH_BLOCKS) {
+            let blocks = first..whole_blocks.min(first + BATCH_BLOCKS);
+            let tests = blocks.map(|block| tests_in(block).fold(0, |any, test| any | test));
+            for block in places_of_passes(tests).map(|place| first + place) {
+                for step in places_of_passes(tests_in(block)) {
+                    self.confirm(text, block * BLOCK_BYTES + step * STRIDE, hits);
                 }
             }
-            start = end;
         }
-    }
-
-    /// The length of the first blocks of `text`, as far as the filter has none of their words.
-    #[inline(never)]
-    fn clear_bytes<const STRIDE: usize>(&self, text: &[u8]) -> usize {
-        let mut rest = text;
-        while let Some(block) = rest.first_chunk::<{ BLOCK_BYTES + WORD_BYTES }>() {
-            let mut found = 0;
-            for step in 0..BLOCK_BYTES / STRIDE {
-                found |= self.test(word_at(block, step * STRIDE));
+        for at in (whole_blocks * BLOCK_BYTES..text.len()).step_by(STRIDE) {
+            if self.test(word_at(text, at)) & 1 != 0 {
+                self.confirm(text, at, hits);
             }
-            if found & 1 != 0 {
-                break;
-            }
-            rest = &rest[BLOCK_BYTES..];
         }
-        text.len() - rest.len()
     }
 
     /// The lowest bit of the result says whether some anchor may have `word`.
@@ -113,17 +118,31 @@ impl<T: Copy> Sieve<T> {
         self.filter[row_of(hash)] >> bit_of(hash)
     }
 
-    fn confirm(&self, text: &[u8], at: usize, word: u32, hits: &mut Vec<Hit<T>>) {
-        let hash = word.wrapping_mul(self.multiplier);
-        let first = self.anchors.partition_point(|anchor| anchor.hash < hash);
-        for anchor in self.anchors[first..].iter().take_while(|anchor| anchor.hash == hash) {
+    fn confirm(&self, text: &[u8], at: usize, hits: &mut Vec<Hit<T>>) {
+        let hash = word_at(text, at).wrapping_mul(self.multiplier);
+        let anchors = &self.anchors[self.first_anchors[row_of(hash)] as usize..];
+        for anchor in anchors.iter().take_while(|anchor| anchor.hash <= hash) {
             let (needle, meaning) = &self.needles[anchor.needle as usize];
-            let start = at.checked_sub(anchor.offset.into());
-            if let Some(at) = start.filter(|&start| text[start..].starts_with(needle)) {
-                hits.push(Hit { at, meaning: *meaning });
+            if let Some(start) = at.checked_sub(anchor.offset.into())
+                && let Some(found) = text.get(start..start + needle.len())
+                && (anchor.hash == hash) & ([found[0], found[found.len() - 1]] == anchor.ends)
+                && *found == **needle
+            {
+                hits.push(Hit { at: start, meaning: *meaning });
             }
         }
     }
+}
+
+/// The places of those of at most 64 `tests` whose lowest bit is set, in order.
+#[inline(always)]
+fn places_of_passes(tests: impl DoubleEndedIterator<Item = u64>) -> impl Iterator<Item = usize> {
+    let mut mask = tests.rfold(0, |mask, test| 2 * mask + (test & 1));
+    core::iter::from_fn(move || {
+        let place = (mask != 0).then(|| mask.trailing_zeros() as usize)?;
+        mask &= mask - 1;
+        Some(place)
+    })
 }
 
 /// Roughly how often text has `word`. One that spans a gap or has a capital is rarer than a syllable.

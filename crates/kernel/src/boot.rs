@@ -27,6 +27,7 @@ impl Kernel {
     pub fn boot(platform: &'static dyn Platform, world: World<'static>, host: HostId) -> Self {
         let mut kernel = Self::new(platform, world, host, BootNumber(0));
         kernel.chaos = chaos::Chaos::if_planned(&kernel.plan);
+        kernel.network.stack.share_chunks(platform.shared_chunks());
         kernel.start_clocks();
         supervisor::start(&mut kernel);
         kernel

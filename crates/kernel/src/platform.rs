@@ -7,6 +7,7 @@ use alloc::boxed::Box;
 use core::ops::Range;
 
 use linux_raw_sys::general::{SI_KERNEL, SIGSEGV};
+pub use tidelock_net::SpareChunks;
 use tidelock_protocol::home::Home;
 use tidelock_protocol::lower::{Answer, Content, Question};
 use tidelock_protocol::xsave;
@@ -69,6 +70,11 @@ pub trait Platform {
     fn wants_payloads(&self) -> bool;
     /// Whether to record [`Event::Accessed`](tidelock_protocol::record::Event::Accessed).
     fn wants_accesses(&self) -> bool;
+
+    /// Returns the spare buffers of all the hosts on this heap, if the host is not alone there.
+    fn shared_chunks(&self) -> Option<&'static SpareChunks> {
+        None
+    }
 
     /// Lets the user see some output before the trace has it.
     fn echo(&self, at: Instant, process: u32, stream: Stream, text: &[u8]);

@@ -147,7 +147,8 @@ impl Waits {
         self.watched.iter_hash(channel.hash()).take(1).for_each(prefetch::value);
     }
 
-    fn watchers(&self, channel: Channel) -> &[(Watcher, Events)] {
+    #[inline]
+    pub fn watchers(&self, channel: Channel) -> &[(Watcher, Events)] {
         self.watched.find(channel.hash(), |it| it.channel == channel).map_or(&[], |it| &it.watchers)
     }
 }

@@ -23,7 +23,7 @@ mod tcp;
 mod types;
 pub mod wire;
 
-pub use self::collections::{LentBytes, LentPart, LentParts};
+pub use self::collections::{LentBytes, LentPart, LentParts, SpareChunks};
 pub use self::error::Error;
 pub use self::link::max_crossing;
 pub use self::node::{Node, Outside, Recall};

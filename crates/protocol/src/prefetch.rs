@@ -51,13 +51,13 @@ pub fn slice<T>(items: &[T]) {
     bytes(items.as_ptr(), size_of_val(items));
 }
 
-/// The first item of a queue, and where its next goes.
+/// The first item of a queue, and where its last ends.
 #[inline(always)]
 pub fn ends<T>(queue: &VecDeque<T>) {
     if queue.capacity() > 0 {
         let first = queue.as_slices().0.as_ptr();
         lines(first, 1);
-        lines(first.wrapping_add(queue.len()), 1);
+        queue.back().inspect(|&last| bytes(last, size_of::<T>() + 1));
     }
 }
 

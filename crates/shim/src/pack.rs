@@ -9,6 +9,7 @@ use alloc::boxed::Box;
 use core::cell::Cell;
 use core::ops::Range;
 
+use tidelock_kernel::platform::SpareChunks;
 use tidelock_protocol::home::Home;
 use tidelock_protocol::mailbox::Obstacle;
 use tidelock_protocol::world::World;
@@ -24,6 +25,7 @@ pub struct Pack {
     /// By id. Only those that have had a turn here are set.
     hosts: Box<[Cell<Option<&'static HostState>>]>,
     prefetched: Cell<Option<HostId>>,
+    pub spare_chunks: SpareChunks,
 }
 
 impl Pack {
@@ -39,6 +41,7 @@ impl Pack {
             world,
             hosts: world.hosts().map(|_| Cell::new(None)).collect(),
             prefetched: Cell::new(None),
+            spare_chunks: SpareChunks::default(),
         }
     }
 

@@ -5,7 +5,7 @@ use core::sync::atomic::AtomicU64;
 
 use linux_raw_sys::general::*;
 use tidelock_kernel::Platform;
-use tidelock_kernel::platform::{Backing, BadAddress, CpuState, Outlook, Protection};
+use tidelock_kernel::platform::{Backing, BadAddress, CpuState, Outlook, Protection, SpareChunks};
 use tidelock_protocol::Envelope;
 use tidelock_protocol::Instant;
 use tidelock_protocol::home::Home;
@@ -17,7 +17,7 @@ use xxhash_rust::xxh3::Xxh3Default;
 
 use crate::guard;
 use crate::linux::{self, attempt, real};
-use crate::process::{host, space};
+use crate::process::{host, space, this};
 use crate::{bytes, counted, doorbell, gate, mailbox, pack, place, saved_registers};
 
 /// A writable mapping of an input is a program's data. Up to this size a dynamic linker writes to
@@ -258,6 +258,10 @@ impl Platform for RealPlatform {
 
     fn wants_accesses(&self) -> bool {
         doorbell::control_block().setup.shows_accesses
+    }
+
+    fn shared_chunks(&self) -> Option<&'static SpareChunks> {
+        this().pack.get().map(|pack| &pack.spare_chunks)
     }
 
     fn echo(&self, at: Instant, process: u32, stream: Stream, text: &[u8]) {

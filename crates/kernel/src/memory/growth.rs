@@ -2,7 +2,7 @@
 //!
 //! A handler reaches the caller's memory without the list of mappings. So before each attempt the room
 //! below each stack is lent to `UserMemory`, which maps what it touches there, and afterwards the list
-//! catches up.
+//! catches up. The rooms are found anew only for another process, or after a change of mappings or limits.
 
 use core::ops::Range;
 
@@ -101,28 +101,51 @@ impl Kernel {
     }
 }
 
-/// Returns whether any were lent already.
+/// Returns whether they were lent already.
+#[inline(always)]
 fn lend_rooms(kernel: &mut Kernel) -> bool {
-    let (were_lent, limits) = (recall_rooms(kernel), Limits::of_caller(kernel));
-    let space = kernel.spaces.memory_here();
-    if space.stack_rooms.as_ref().is_none_or(|(found_under, _)| *found_under != limits) {
-        let rooms = space.stack_starts().filter_map(|start| room_below(space, limits, start));
-        let rooms = rooms.map(|(pages, it)| StackRoom::new(pages, it.real_protection()));
-        space.stack_rooms = Some((limits, rooms.collect()));
+    let were_lent = recall_rooms(kernel);
+    if Some((kernel.pid(), kernel.spaces.here())) != kernel.user.stack_rooms().owner
+        || kernel.spaces.memory_here().stack_rooms.is_none()
+    {
+        find_rooms(kernel);
     }
-    space.stack_rooms.iter().for_each(|(_, rooms)| kernel.user.lend_stack_rooms(rooms));
+    kernel.user.stack_rooms().is_lent.set(true);
     were_lent
 }
 
-/// Lists what stacks have grown by, and returns whether any room was lent. A call that both touches
+#[inline(never)]
+fn find_rooms(kernel: &mut Kernel) {
+    let (owner, limits) = ((kernel.pid(), kernel.spaces.here()), Limits::of_caller(kernel));
+    // Whether a limit on locked memory holds depends on the thread, and not only on its process.
+    let is_for_all_threads = Limits::of(kernel.process()).locked_bytes == u64::MAX;
+    let space = kernel.spaces.memory_here();
+    if space.stack_rooms.as_ref().is_none_or(|(found_under, _)| *found_under != limits) {
+        let rooms = space.stack_starts().filter_map(|start| room_below(space, limits, start));
+        let rooms = rooms.map(|(pages, stack)| StackRoom::new(pages, stack.real_protection()));
+        space.stack_rooms = Some((limits, rooms.collect()));
+    }
+    space.stack_rooms.iter().for_each(|(_, rooms)| kernel.user.stack_rooms().replace(rooms));
+    kernel.user.stack_rooms().owner = is_for_all_threads.then_some(owner);
+}
+
+/// Lists what stacks have grown by, and returns whether the rooms were lent. A call that both touches
 /// memory and changes mappings does this in between.
+#[inline(always)]
 pub(super) fn recall_rooms(kernel: &mut Kernel) -> bool {
-    let rooms = kernel.user.recall_stack_rooms();
-    let were_lent = rooms.len() > 0;
-    for pages in rooms.map(|room| room.used()).filter(|pages| !pages.is_empty()) {
+    let were_lent = kernel.user.stack_rooms().is_lent.take();
+    if kernel.user.stack_rooms().has_grown() {
+        list_growth(kernel);
+    }
+    were_lent
+}
+
+#[cold]
+#[inline(never)]
+fn list_growth(kernel: &mut Kernel) {
+    for pages in kernel.user.stack_rooms().take_growth() {
         let space = kernel.spaces.memory_here();
         let mapping = space.at(pages.end).expect("the stack is still there").1.clone();
         space.set(pages, mapping);
     }
-    were_lent
 }

@@ -288,6 +288,12 @@ impl AddressSpace {
         assert!(self.iter().all(|(pages, _)| is_guests(pages)), "a mapping is not the guest's");
     }
 
+    /// Fetches what every call reads.
+    pub fn prefetch(&self) {
+        tidelock_protocol::prefetch::value(&self.stack_rooms);
+        tidelock_protocol::prefetch::value(&self.watch);
+    }
+
     fn discount(&mut self, pages: Range<u64>) {
         let (mapped, committed) = self.usage(pages.clone());
         self.stacks.remove(pages);

@@ -6,6 +6,7 @@ use tidelock_net::SocketId;
 use tidelock_protocol::mailbox::packets;
 use tidelock_protocol::prefetch::{self, PrefetchBudget};
 
+use crate::memory::AddressSpace;
 use crate::prelude::*;
 use crate::socket;
 
@@ -37,7 +38,7 @@ impl Kernel {
         if let Some(process) = process {
             prefetch::value(&process.descriptors);
             self.scheduler.prefetch();
-            self.spaces.prefetch();
+            self.spaces.prefetch(AddressSpace::prefetch);
             self.files.prefetch(budget);
         }
 
@@ -47,7 +48,7 @@ impl Kernel {
         for (envelope, packet) in packets(inbox).take(MAX_PACKETS) {
             let entry = stack.addressee(packet).map(|id| (id, !is_bare_ack(packet)));
             busy.extend(entry.filter(|entry| busy.last() != Some(entry)));
-            self.world.prefetch(envelope.source);
+            self.network.prefetch_path(Some(envelope.source));
             self.recorder.prefetch_for(envelope.source, packet);
         }
         busy.extend(stack.due_before(horizon).take(MAX_PACKETS - busy.len()).map(|id| (id, false)));
@@ -58,7 +59,7 @@ impl Kernel {
         busy.iter().for_each(|&(id, _)| stack.prefetch_socket(id));
 
         if let Some(process) = process {
-            self.timers.prefetch();
+            self.timers.prefetch(horizon);
             process.descriptors.prefetch(budget);
             self.awaited_files().for_each(|file| self.files.prefetch_object(file));
             self.scheduler.prefetch_awaited(&self.waits);

@@ -66,6 +66,18 @@ impl Kernel {
 
     /// Tells all who watch `channel` for any of `events`.
     pub(crate) fn notify(&mut self, channel: Channel, events: Events) {
+        match *self.waits.watchers(channel) {
+            [] => {}
+            [(_, interest)] if !interest.intersects(events) => {}
+            [(Watcher::Thread(tid), _)] => self.wake(tid),
+            [(Watcher::File(file, key), _)] => self.on_file_event(file, key, events),
+            _ => self.notify_several(channel, events),
+        }
+    }
+
+    /// Telling one watcher may change the list, so this goes through a copy.
+    #[inline(never)]
+    fn notify_several(&mut self, channel: Channel, events: Events) {
         let interested = self.waits.interested(channel, events);
         for &watcher in &interested {
             match watcher {

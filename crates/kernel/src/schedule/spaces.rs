@@ -66,8 +66,11 @@ impl<Memory: Default> Spaces<Memory> {
         self.here
     }
 
-    pub fn prefetch(&self) {
-        self.all.recent().into_iter().for_each(|space| prefetch::value(&space.loaded));
+    pub fn prefetch(&self, prefetch_memory: fn(&Memory)) {
+        if let Some(space) = self.all.recent() {
+            prefetch::value(&space.loaded);
+            prefetch_memory(&space.memory);
+        }
     }
 
     pub fn memory(&self, id: SpaceId) -> &Memory {

@@ -263,6 +263,7 @@ fn prlimit64(
             kernel.credentials().require(CAP_SYS_RESOURCE)?;
         }
         kernel.process_of(pid).limits.set(resource, new);
+        kernel.user.stack_rooms().owner = None;
         timer::watch_cpu_time(kernel, pid);
     }
     kernel.user.write_optional(old, &before)?;

@@ -17,7 +17,7 @@ use crate::platform::{BadAddress, Platform, Protection};
 use crate::prelude::*;
 
 pub use buffer::{Buffer, IoVec};
-pub use stack_room::StackRoom;
+pub use stack_room::{StackRoom, StackRooms};
 
 /// An address in the caller's memory, not yet checked.
 #[derive(FromBytes, IntoBytes, Immutable, KnownLayout)]
@@ -96,7 +96,7 @@ pub struct UserMemory {
     /// Each [`Access`] of the present attempt, in a replay that shows them.
     accesses: Option<RefCell<Vec<u8>>>,
     /// Lent during an attempt, if stacks may grow.
-    stack_rooms: RefCell<Vec<StackRoom>>,
+    stack_rooms: StackRooms,
     /// See [`Self::stage`].
     staged: Vec<u8>,
     /// That of the present address space, if it can store into a file.
@@ -153,7 +153,7 @@ impl UserMemory {
             hash: Cell::default(),
             text: RefCell::default(),
             accesses,
-            stack_rooms: RefCell::default(),
+            stack_rooms: StackRooms::default(),
             staged: Vec::new(),
             admitter: None,
             admitted_stores: RefCell::default(),
@@ -312,23 +312,20 @@ impl UserMemory {
     }
 
     fn grow_stack_to(&self, address: u64) {
-        self.stack_rooms.borrow_mut().iter_mut().for_each(|it| it.cover(self.platform, address));
+        self.stack_rooms.cover(self.platform, address);
     }
 
     /// Makes accesses for which Linux looks up the pages, and so takes no fault that would grow a stack.
     pub fn without_growth<T>(&self, access: impl FnOnce(&Self) -> T) -> T {
-        let rooms = self.stack_rooms.take();
+        let was_lent = self.stack_rooms.is_lent.take();
         let result = access(self);
-        self.stack_rooms.replace(rooms);
+        self.stack_rooms.is_lent.set(was_lent);
         result
     }
 
-    pub fn lend_stack_rooms(&mut self, rooms: &[StackRoom]) {
-        self.stack_rooms.get_mut().extend_from_slice(rooms);
-    }
-
-    pub fn recall_stack_rooms(&mut self) -> impl ExactSizeIterator<Item = StackRoom> {
-        self.stack_rooms.get_mut().drain(..)
+    #[inline]
+    pub fn stack_rooms(&mut self) -> &mut StackRooms {
+        &mut self.stack_rooms
     }
 
     /// Reads without hashing, for a structure with padding or with fields that the call ignores.

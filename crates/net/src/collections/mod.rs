@@ -7,7 +7,7 @@ mod ranges;
 
 use alloc::collections::VecDeque;
 
-pub use self::buffer::{Buffer, Pool};
+pub use self::buffer::{Buffer, Pool, SpareChunks};
 pub use self::lent::{LentBytes, LentPart, LentParts};
 pub use self::queue::PacketQueue;
 pub use self::ranges::Ranges;

@@ -3,6 +3,7 @@
 use alloc::collections::VecDeque;
 use alloc::vec::Vec;
 
+use tidelock_protocol::packet::MTU;
 use tidelock_protocol::prefetch;
 
 use super::release_if_empty;
@@ -31,7 +32,10 @@ impl<Label> PacketQueue<Label> {
     /// For so many bytes to pass through.
     pub fn prefetch(&self, bytes: usize) {
         prefetch::ends(&self.labels);
-        prefetch::bytes(self.bytes.as_slices().0.as_ptr(), bytes.min(self.bytes.capacity()));
+        prefetch::bytes(
+            self.bytes.as_slices().0.as_ptr(),
+            (self.bytes.len().min(MTU) + bytes).min(self.bytes.capacity()),
+        );
     }
 
     /// The packet is `parts`, joined.

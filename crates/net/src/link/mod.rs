@@ -14,9 +14,9 @@
 //! flows, and there is always room for a newcomer.
 
 mod codel;
+mod flow_bytes;
 
-use alloc::collections::btree_map::Entry;
-use alloc::collections::{BTreeMap, VecDeque};
+use alloc::collections::VecDeque;
 
 use tidelock_protocol::packet::MTU;
 use tidelock_protocol::record::{Crossing, Dropped};
@@ -24,6 +24,7 @@ use tidelock_protocol::world::network::{Qdisc, QueueLimit};
 use tidelock_protocol::{Instant, Span, prefetch};
 
 use self::codel::Codel;
+use self::flow_bytes::FlowBytes;
 use crate::collections::release_if_empty;
 
 /// A lone flow may queue a quarter of a second of traffic, the classic size for a router, within
@@ -48,7 +49,7 @@ pub struct Wire {
     /// When each waiting packet starts.
     waiting: VecDeque<(Instant, Load)>,
     waiting_bytes: u64,
-    flow_bytes: BTreeMap<u64, u64>,
+    flow_bytes: FlowBytes,
     /// The last packet's rate, and the lead that follows from it.
     bits_per_second: u64,
     lead: Span,
@@ -134,7 +135,7 @@ impl Wire {
             // One lead at a higher rate may be more than the queue holds now, but is soon gone.
             if self.is_paced && bits_per_second < self.bits_per_second {
                 self.waiting.clear();
-                self.flow_bytes.clear();
+                self.flow_bytes = FlowBytes::default();
                 self.waiting_bytes = 0;
             }
             self.bits_per_second = bits_per_second;
@@ -145,7 +146,7 @@ impl Wire {
 
     /// Counts a packet that has to wait as part of the queue, unless there is no room for it.
     fn admit(&mut self, Load { flow, bytes }: Load) -> bool {
-        let held_bytes = self.flow_bytes.get(&flow).unwrap_or(&0) + bytes;
+        let held_bytes = self.flow_bytes.get(flow) + bytes;
         let total_bytes = self.waiting_bytes + bytes;
         let fits = match limit_of(self.qdisc) {
             None => held_bytes <= 2 * fair_bytes(self.bits_per_second).saturating_sub(total_bytes),
@@ -153,7 +154,7 @@ impl Wire {
             Some(QueueLimit::Bytes(limit)) => total_bytes <= limit.into(),
         };
         if fits {
-            self.flow_bytes.insert(flow, held_bytes);
+            self.flow_bytes.add(flow, bytes);
             self.waiting_bytes = total_bytes;
         }
         fits
@@ -161,12 +162,7 @@ impl Wire {
 
     fn remove(&mut self, Load { flow, bytes }: Load) {
         self.waiting_bytes -= bytes;
-        if let Entry::Occupied(mut held) = self.flow_bytes.entry(flow) {
-            *held.get_mut() -= bytes;
-            if *held.get() == 0 {
-                held.remove();
-            }
-        }
+        self.flow_bytes.remove(flow, bytes);
     }
 }
 

@@ -6,6 +6,7 @@
 
 mod flood;
 mod recall;
+mod steady;
 
 use alloc::boxed::Box;
 use alloc::vec::Vec;
@@ -20,18 +21,19 @@ use tidelock_protocol::record::{
 };
 use tidelock_protocol::world::network::NetworkPlan;
 use tidelock_protocol::world::strike::{Direction, Peers};
-use tidelock_protocol::world::{Path, World};
+use tidelock_protocol::world::{Link, Path, World};
 use tidelock_protocol::{Envelope, HostId, Instant, Span};
 
 pub use self::recall::Recall;
 use self::recall::{Leaving, Recalls};
+use self::steady::Steady;
 use crate::collections::PacketQueue;
 use crate::dns::Resolver;
 use crate::filter::{Filter, FilterAction};
 use crate::link::{Load, Wire};
 use crate::nat::{Nat, Translation};
 use crate::wire::{self, IpHeader};
-use crate::{Room, SocketId, Stack};
+use crate::{Room, Stack};
 
 /// After a large TCP segment, the stack gets nothing more for this long, and then all that has come.
 /// Like a network card's interrupt moderation, it spares a bulk receiver a wake-up and an
@@ -56,6 +58,7 @@ pub struct Node<'a> {
     pub stack: Stack,
     world: World<'a>,
     host: HostId,
+    steady: Steady,
     is_down: bool,
     uplink: Wire,
     downlink: Wire,
@@ -90,6 +93,7 @@ impl<'a> Node<'a> {
                 .with_secondary(plan.secondary_address),
             world,
             host,
+            steady: Steady::new(&world, host),
             is_down: false,
             // A host waits for room on its uplink. A NAT can't, so it needs a real queue there too.
             uplink: if nat.is_some() { Wire::new(plan.queue) } else { Wire::paced() },
@@ -109,20 +113,12 @@ impl<'a> Node<'a> {
 
     /// For a turn in which so many bytes arrive.
     pub fn prefetch(&self, prefetch_budget: PrefetchBudget, arriving_bytes: usize) {
-        self.world.prefetch(self.host);
         self.stack.prefetch_tables(prefetch_budget);
         self.inbound.prefetch(arriving_bytes.min(MTU));
         let sent_bytes = if prefetch_budget.has_calls { MTU / 2 } else { 1 };
         prefetch::bytes(self.packet.as_ptr(), self.packet.capacity().min(sent_bytes));
         self.downlink.prefetch();
         self.uplink.prefetch();
-    }
-
-    /// For sending on a connection whose socket has been asked for.
-    pub fn prefetch_way_out(&self, id: SocketId) {
-        if let Some(peer) = self.stack.prefetch_behind(id) {
-            self.world.prefetch_address(peer);
-        }
     }
 
     /// Loses every socket, and hears nothing until `boot`. The links stay busy with the packets that
@@ -199,16 +195,17 @@ impl<'a> Node<'a> {
     /// A packet reaches the downlink's queue. Calls must come in [`Envelope::order`].
     pub fn arrive(&mut self, envelope: Envelope, packet: &[u8], outside: &mut impl Outside) {
         let Envelope { arrival, sequence, source, .. } = envelope;
-        let rates = |at| {
-            self.world.links_from(self.host, at).map(|(at, link)| (at, link.down_bits_per_second))
-        };
+        let rate = |link: Link| link.down_bits_per_second;
         let down = match self.recalls.take(source, sequence) {
             Some(why) => Err(why),
             None if self.is_down => Err(Dropped::HostDown),
             None if self.is_firewalled(arrival, source, packet, Direction::In) => {
                 Err(Dropped::Partition)
             }
-            None => self.downlink.carry(arrival, load(source, packet), rates),
+            None => {
+                let load = load(source, packet);
+                self.steady.carry((&self.world, self.host), &mut self.downlink, arrival, load, rate)
+            }
         };
         let label = |down: Crossing| Inbound { crossed: down.end, source, sequence };
         let dropped = down.and_then(|down| self.take_in(label(down), packet)).err();
@@ -325,7 +322,7 @@ impl<'a> Node<'a> {
             if self.stack.is_resolver(header.destination) {
                 let (world, host) = (self.world, self.host);
                 self.resolver.get_or_insert_with(|| Resolver::new(world, host)).hear(now, &packet);
-            } else if let Some(peer) = self.world.next_hop(self.host, header.destination) {
+            } else if let Some(peer) = self.next_hop(header.destination) {
                 self.recent_peer = Some(peer);
                 if !self.holds_up(now, peer, &packet, outside) {
                     self.send(now, peer, &packet, outside);
@@ -388,15 +385,13 @@ impl<'a> Node<'a> {
 
     #[inline]
     fn cross_uplink(&mut self, now: Instant, bytes: &[u8]) -> Result<Crossing, Dropped> {
-        let rates = |at| {
-            self.world.links_from(self.host, at).map(|(at, link)| (at, link.up_bits_per_second))
-        };
+        let rate = |link: Link| link.up_bits_per_second;
         // A host's own flows have taken turns already. Those that a NAT passes on have not.
         let load = match self.nat {
             None => Load { flow: 0, bytes: bytes.len() as u64 },
             Some(_) => load(self.host, bytes),
         };
-        self.uplink.carry(now, load, rates)
+        self.steady.carry((&self.world, self.host), &mut self.uplink, now, load, rate)
     }
 
     /// Decides and records what happens to a packet from the end of the uplink until it reaches
@@ -410,7 +405,7 @@ impl<'a> Node<'a> {
         bytes: &[u8],
         outside: &mut impl Outside,
     ) -> bool {
-        let path = self.world.path(self.host, destination, up.end);
+        let path = self.path_to(destination, up.end);
         let (sequence, delay) = (self.next_sequence(), self.draw_delay(&path));
         let (packet, dropped) = (Packet::new(bytes), delay.err());
         outside.record(&Record::Sent(Sent {

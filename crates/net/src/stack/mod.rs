@@ -35,7 +35,7 @@ use self::ports::Tables;
 use self::routes::Addresses;
 pub use self::routes::{LOOPBACK_MTU, has_link_scope};
 use self::socket::{Kind, Owner, Socket, Sockets};
-use crate::collections::Pool;
+use crate::collections::{Pool, SpareChunks};
 use crate::tcp::{Connection, STATE_CHANGE};
 use crate::{Error, Events, Family, Options, Protocol, Shutdown, SocketId};
 
@@ -101,6 +101,11 @@ impl Stack {
         self
     }
 
+    /// Has the buffers take their memory from `spares`, which other stacks on the same heap use too.
+    pub fn share_chunks(&mut self, spares: Option<&'static SpareChunks>) {
+        self.pool.shared = spares;
+    }
+
     pub fn is_resolver(&self, address: core::net::IpAddr) -> bool {
         self.addresses.is_resolver(address)
     }
@@ -116,8 +121,9 @@ impl Stack {
 
     /// Drops every socket and packet, and sends nothing to any peer. All ids become invalid.
     pub fn crash(&mut self) {
-        let addresses = self.addresses;
-        *self = Self { addresses, ..Self::new(addresses.v4, addresses.v6, self.random.clone()) };
+        let (addresses, pool) = (self.addresses, core::mem::take(&mut self.pool));
+        *self =
+            Self { addresses, pool, ..Self::new(addresses.v4, addresses.v6, self.random.clone()) };
     }
 
     pub fn open(&mut self, family: Family, protocol: Protocol) -> SocketId {

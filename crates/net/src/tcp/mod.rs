@@ -149,8 +149,7 @@ impl Connection {
 
     /// What it points to.
     pub fn prefetch(&self) {
-        self.sender.buffer.prefetch();
-        self.receiver.buffer.prefetch();
+        self.sender.buffer.prefetch(self.sender.write_seq);
         self.recovery.scoreboard.prefetch();
     }
 

@@ -62,10 +62,11 @@ pub struct Segment {
 
 impl Segment {
     /// The header and its payload.
+    #[inline(always)]
     pub fn parse(bytes: &[u8]) -> Option<(Self, &[u8])> {
         let fixed: &[u8; TCP_FIXED_BYTES] = bytes.first_chunk()?;
         let (header, payload) = bytes.split_at_checked(usize::from(fixed[12] >> 4) * 4)?;
-        let mut segment = Self {
+        let segment = Self {
             source_port: u16_at(fixed, 0),
             destination_port: u16_at(fixed, 2),
             sequence: u32_at(fixed, 4),
@@ -75,19 +76,25 @@ impl Segment {
             urgent: u16_at(fixed, 18),
             ..Self::default()
         };
-        let mut options = header.get(TCP_FIXED_BYTES..)?;
+        match header.get(TCP_FIXED_BYTES..)? {
+            // These are all the options of nearly every segment: RFC 7323, appendix A.
+            options @ &[PAD, PAD, TIMESTAMPS, 10, _, _, _, _, _, _, _, _] => {
+                let timestamps = Timestamps { value: u32_at(options, 4), echo: u32_at(options, 8) };
+                Some((Self { timestamps: Some(timestamps), ..segment }, payload))
+            }
+            options => Some((segment.with_options(options)?, payload)),
+        }
+    }
+
+    #[inline(never)]
+    fn with_options(mut self, mut options: &[u8]) -> Option<Self> {
         loop {
             options = match *options {
-                [] | [END, ..] => return Some((segment, payload)),
-                // How nearly every segment's options begin: RFC 7323, appendix A.
-                [PAD, PAD, TIMESTAMPS, 10, _, _, _, _, _, _, _, _, ref rest @ ..] => {
-                    segment.parse_option(TIMESTAMPS, &options[4..12]);
-                    rest
-                }
+                [] | [END, ..] => return Some(self),
                 [PAD, ref rest @ ..] => rest,
                 [kind, length, ..] => {
                     let (option, rest) = options.split_at_checked(length.into())?;
-                    segment.parse_option(kind, option.get(2..)?);
+                    self.parse_option(kind, option.get(2..)?);
                     rest
                 }
                 [_] => return None,

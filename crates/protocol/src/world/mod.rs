@@ -287,7 +287,17 @@ impl<'a> World<'a> {
     pub fn path(&self, source: HostId, destination: HostId, at: Instant) -> Path {
         let (from, to) = (self.conditions(source, at), self.conditions(destination, at));
         let path = Path::through(&from, &self.route(source, destination), &to);
-        if at < self.header.lossless_until { Path { loss: Chance::NEVER, ..path } } else { path }
+        if self.is_lossless(at) { Path { loss: Chance::NEVER, ..path } } else { path }
+    }
+
+    /// Whether the run is still in its first part, in which no packet is lost.
+    pub fn is_lossless(&self, at: Instant) -> bool {
+        at < self.header.lossless_until
+    }
+
+    /// Whether `host`'s conditions are the same at all times.
+    pub fn is_steady(&self, host: HostId) -> bool {
+        self.row(host).changes.of(self.conditions).is_empty()
     }
 
     /// The latency of a path that no fault has changed.
@@ -332,10 +342,13 @@ impl<'a> World<'a> {
         self.row(host).min_latency_in
     }
 
-    /// For looking up the path to or from `host`.
-    pub fn prefetch(&self, host: HostId) {
-        let row = self.hosts.as_ptr().wrapping_add(host.index());
-        prefetch::bytes(row, offset_of!(HostRow, min_latency_out));
+    /// For [`Self::path`].
+    pub fn prefetch_path(&self, source: HostId, destination: Option<HostId>) {
+        for host in [source].into_iter().chain(destination) {
+            let row = self.hosts.as_ptr().wrapping_add(host.index());
+            prefetch::bytes(row, offset_of!(HostRow, min_latency_out));
+        }
+        prefetch::lines(self.routes.as_ptr(), 1);
     }
 
     /// For [`Self::host_at`].

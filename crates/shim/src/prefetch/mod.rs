@@ -15,6 +15,7 @@ use crate::{gate, host, mailbox};
 
 /// The kernel's frames, for a call that sends a packet.
 const STACK_BYTES: usize = 2048;
+const INBOX_BYTES: usize = 8 << 10;
 
 /// An address in each part of the page tables that a turn needs. The process keeps them in registers
 /// while it sleeps, so that on waking all those walks begin at once, and none waits for another.
@@ -43,6 +44,8 @@ pub fn after_waking() {
 pub fn for_turn() {
     let (kernel, horizon) = (host::kernel(), mailbox::command().horizon);
     mailbox::with_inbox(|inbox| {
+        // Each packet is found by the length of the one before.
+        prefetch::slice(&inbox[..inbox.len().min(INBOX_BYTES)]);
         let budget = kernel.prefetch_budget(inbox, horizon);
         if budget.has_calls {
             footprint::before_running();

@@ -31,11 +31,18 @@ const UDP_GRO: u32 = 104;
 
 /// The integer options that have been set on one socket.
 #[derive(Clone, Default)]
-pub struct Settings(Vec<((u32, u32), i32)>);
+pub struct Settings {
+    values: Vec<((u32, u32), i32)>,
+    /// A bit for each of their names, modulo 128. Every send asks for options that are hardly ever set.
+    names: [u64; 2],
+}
 
 impl Settings {
     pub fn get(&self, level: u32, name: u32) -> Option<i32> {
-        self.0.iter().find(|(key, _)| *key == (level, name)).map(|&(_, value)| value)
+        if self.names[name as usize / 64 % 2] >> (name % 64) & 1 == 0 {
+            return None;
+        }
+        self.values.iter().find(|(key, _)| *key == (level, name)).map(|&(_, value)| value)
     }
 
     /// For a flag that is off by default.
@@ -46,12 +53,14 @@ impl Settings {
     /// Those of them that an accepted Unix socket takes from its listener.
     pub(super) fn for_unix_connection(&self) -> Self {
         let is_inherited = |key| matches!(key, (SOL_SOCKET, SO_PASSCRED | SO_PASSSEC));
-        Self(self.0.iter().copied().filter(|&(key, _)| is_inherited(key)).collect())
+        let values = self.values.iter().copied().filter(|&(key, _)| is_inherited(key)).collect();
+        Self { values, names: self.names }
     }
 
     pub(super) fn set(&mut self, level: u32, name: u32, value: i32) {
-        self.0.retain(|(key, _)| *key != (level, name));
-        self.0.push(((level, name), value));
+        self.names[name as usize / 64 % 2] |= 1 << (name % 64);
+        self.values.retain(|(key, _)| *key != (level, name));
+        self.values.push(((level, name), value));
     }
 }
 

@@ -80,11 +80,10 @@ mod prelude {
     pub use crate::wait::{Channel, Events};
 }
 
+#[repr(C)]
 pub struct Kernel {
     platform: &'static dyn Platform,
-    world: World<'static>,
     host: HostId,
-    plan: HostPlan,
     boot: random::BootNumber,
     /// Virtual time. Only the run loop moves it.
     now: Instant,
@@ -94,13 +93,11 @@ pub struct Kernel {
     entropy: Random,
 
     user: user::UserMemory,
-    memory_file: memory_file::MemoryFile,
     recorder: recorder::Recorder,
     scheduler: schedule::Scheduler,
     timers: timers::Timers,
     waits: wait::Waits,
     spaces: schedule::Spaces<memory::AddressSpace>,
-    traps: memory::Traps,
     debugger: run::Debugger,
     meter: run::Meter,
     supervisor: Box<supervisor::Supervisor>,
@@ -109,13 +106,19 @@ pub struct Kernel {
     tasks: task::Tasks,
     signals: signal::Signals,
     clocks: time::Clocks,
-    ipc: ipc::Ipc,
-    sysctl: sysctl::Sysctl,
 
     files: file::OpenFiles,
-    rings: syscall::io_uring::Rings,
-    terminals: file::terminal::Terminals,
-    filesystem: filesystem::Filesystem,
     network: network::Network,
     sockets: socket::Sockets,
+
+    // A host that wakes doesn't prefetch the fields from here on.
+    world: World<'static>,
+    plan: HostPlan,
+    filesystem: filesystem::Filesystem,
+    memory_file: memory_file::MemoryFile,
+    traps: memory::Traps,
+    ipc: ipc::Ipc,
+    sysctl: sysctl::Sysctl,
+    rings: syscall::io_uring::Rings,
+    terminals: file::terminal::Terminals,
 }

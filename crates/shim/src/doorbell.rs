@@ -43,20 +43,21 @@ pub fn wait(doorbell: &AtomicU32) {
 /// anything that would wait for memory, it prefetches the doorbell and the addresses in `soon`, and
 /// calls `on_waking`. It may not be our turn yet.
 #[inline(always)]
-pub fn wait_long(doorbell: &AtomicU32, soon: [usize; 3], on_waking: impl Fn()) {
+pub fn wait_long(doorbell: &AtomicU32, soon: [usize; 5], on_waking: impl Fn()) {
     while doorbell.swap(0, Acquire) == 0 {
         // SAFETY: the call only reads the word, and ignores `r8` and `r9`.
         unsafe {
             asm!(
                 "lea r12, [rip + 2f]",
                 "jmp {}",
-                "2: .irp register, r8, r9, r13, rdi",
+                "2: .irp register, r8, r9, r13, r14, r15, rdi",
                 "prefetcht0 [\\register]",
                 ".endr",
                 sym gate::real_syscall,
                 inout("rax") __NR_futex => _,
                 in("rdi") doorbell.as_ptr(), in("rsi") FUTEX_WAIT, in("rdx") 0, in("r10") 0,
                 in("r8") soon[0], in("r9") soon[1], in("r13") soon[2],
+                in("r14") soon[3], in("r15") soon[4],
                 out("rcx") _, out("r11") _, out("r12") _,
             );
         }

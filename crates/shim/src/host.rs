@@ -6,11 +6,13 @@ use alloc::boxed::Box;
 use alloc::vec::Vec;
 use core::cell::{Cell, RefCell, RefMut};
 use core::fmt;
+use core::mem::offset_of;
 
 use tidelock_kernel::{Kernel, Next, Platform, SpaceId, Trap};
 use tidelock_protocol::debug::Cause;
 use tidelock_protocol::layout::FIRST_MEMORY_FILE_FD;
 use tidelock_protocol::mailbox::{Obstacle, TurnReport};
+use tidelock_protocol::prefetch::LINE_BYTES;
 use tidelock_protocol::world::World;
 use tidelock_protocol::{HostId, Instant};
 
@@ -32,8 +34,6 @@ pub struct HostState {
     pub last_space: Cell<Option<&'static Space>>,
     /// Under `--disturb`, an earlier horizon that the host sets for itself.
     pub cut: Cell<Instant>,
-    /// `None` while it boots.
-    kernel: RefCell<Option<Kernel>>,
     pub spaces: Spaces,
     /// The descriptor of its memory file. A packed host gets one only when it needs it.
     pub memory_file: Cell<Option<i32>>,
@@ -41,6 +41,17 @@ pub struct HostState {
     pub debts: Cell<Debts>,
     /// Its processes are to exit.
     is_over: Cell<bool>,
+    /// `None` while it boots.
+    kernel: RefCell<Option<Kernel>>,
+}
+
+impl HostState {
+    /// Fetches the fields that most turns use, and reads none.
+    #[inline(always)]
+    pub fn prefetch(&self) {
+        tidelock_protocol::prefetch::lines(self, offset_of!(Self, kernel).div_ceil(LINE_BYTES));
+        Kernel::prefetch_fields(self.kernel.as_ptr().cast());
+    }
 }
 
 /// Work that a debugger needs done in one of the host's processes, while the host is halted in

@@ -33,7 +33,7 @@ impl Pack {
     pub fn prefetch_next_host(&self) {
         self.prefetched.set(mailbox::next_host());
         let next = self.prefetched.get().and_then(|id| self.hosts.get(id.index())?.get());
-        next.into_iter().for_each(prefetch::value);
+        next.into_iter().for_each(HostState::prefetch);
     }
 
     pub fn new(world: World<'static>) -> Self {
@@ -53,7 +53,7 @@ impl Pack {
             Some(host) => {
                 this().host.set(Some(host));
                 if self.prefetched.get() != Some(id) {
-                    prefetch::value(host);
+                    host.prefetch();
                 }
                 this().space.set(host.last_space.get());
                 prefetch::value(space());

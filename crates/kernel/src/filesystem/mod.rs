@@ -87,6 +87,9 @@ pub struct Filesystem {
 }
 
 impl Filesystem {
+    /// Every return to a guest reads this field, so a host that wakes prefetches it.
+    pub const DISK_OFFSET: usize = core::mem::offset_of!(Self, disk);
+
     pub fn new(pseudo_roots: pseudo::Roots) -> Self {
         Self { pseudo_roots, ..Self::default() }
     }

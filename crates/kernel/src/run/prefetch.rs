@@ -1,11 +1,14 @@
 //! Prefetches the kernel's state that a turn is likely to touch. Pointers are followed breadth
 //! first, in a few rounds, so that the cache misses of each round overlap.
 
+use core::mem::offset_of;
+
 use smallvec::SmallVec;
 use tidelock_net::SocketId;
 use tidelock_protocol::mailbox::packets;
 use tidelock_protocol::prefetch::{self, PrefetchBudget};
 
+use crate::filesystem::Filesystem;
 use crate::memory::AddressSpace;
 use crate::prelude::*;
 use crate::socket;
@@ -17,6 +20,19 @@ const MAX_AWAITED_FILES: usize = 4;
 const BARE_ACK_BYTES: usize = 52;
 
 impl Kernel {
+    /// Fetches those of the `kernel`'s own fields that most turns use. Any address will do.
+    #[inline(always)]
+    pub fn prefetch_fields(kernel: *const Self) {
+        prefetch::lines(kernel, offset_of!(Self, world) / prefetch::LINE_BYTES + 2);
+        for offset in [
+            offset_of!(Self, plan.absent) + size_of::<[usize; 2]>(),
+            offset_of!(Self, plan.has_history_check),
+            offset_of!(Self, filesystem) + Filesystem::DISK_OFFSET,
+        ] {
+            prefetch::lines(kernel.wrapping_byte_add(offset), 1);
+        }
+    }
+
     /// What the turn that begins will be like, given the packets that the host is about to get.
     #[inline]
     pub fn prefetch_budget(&self, inbox: &[u8], horizon: Instant) -> PrefetchBudget {

@@ -1,6 +1,7 @@
 //! Who has which port, and the look-ups that lead a packet to its socket.
 
 use alloc::collections::BTreeSet;
+use core::cell::Cell;
 use core::net::{IpAddr, Ipv4Addr, SocketAddr};
 use core::ops::RangeInclusive;
 
@@ -34,6 +35,8 @@ pub struct Tables {
     binds: u32,
     /// By both ends' addresses. Never iterated, so its order can't be seen.
     connections: HashTable<(u64, SocketId)>,
+    /// The entry that was last found there, which may have gone since. A client needs no other.
+    last_found: Cell<Option<(u64, SocketId)>>,
 }
 
 impl Tables {
@@ -235,10 +238,17 @@ impl Stack {
         let hash = hash(local, remote);
         let matches = |&(entry_hash, id): &(u64, SocketId)| {
             entry_hash == hash
-                && self.sockets[id].local == local
-                && self.sockets[id].remote == Some(remote)
+                && self.sockets.get(id).is_some_and(|socket| {
+                    socket.hashed && socket.local == local && socket.remote == Some(remote)
+                })
         };
-        self.tables.connections.find(hash, matches).map(|entry| entry.1)
+        let Tables { connections, last_found, .. } = &self.tables;
+        let entry = last_found
+            .get()
+            .filter(matches)
+            .or_else(|| connections.find(hash, matches).copied())?;
+        last_found.set(Some(entry));
+        Some(entry.1)
     }
 
     /// As [`Self::find_connection`], but may be wrong, and reads no socket.
@@ -248,7 +258,10 @@ impl Stack {
         remote: SocketAddr,
     ) -> Option<SocketId> {
         let hash = hash(local, remote);
-        self.tables.connections.find(hash, |entry| entry.0 == hash).map(|entry| entry.1)
+        match self.tables.last_found.get() {
+            Some((last_hash, id)) if last_hash == hash => self.sockets.get(id).map(|_| id),
+            _ => self.tables.connections.find(hash, |entry| entry.0 == hash).map(|entry| entry.1),
+        }
     }
 
     /// Every listener or datagram socket that would take a packet with these ends.

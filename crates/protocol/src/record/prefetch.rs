@@ -13,11 +13,11 @@ impl Encoder {
         self.out.prefetch();
         prefetch::slice(model.templates.commonest());
         budget.table(self.flows.places());
+        budget.table(&model.written_flows);
         if budget.has_calls {
             prefetch::value(&model.threads[model.clock_reads[2] as usize % THREADS]);
             // Every event leads to several kinds of call.
             prefetch::slice(self.calls.places());
-            budget.table(&model.written_flows);
             let latest = self.latest_calls.iter().filter_map(|&it| model.calls.get(it as usize));
             latest.for_each(prefetch::value);
         }

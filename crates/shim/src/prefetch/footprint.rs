@@ -65,6 +65,12 @@ pub fn before_running() {
     }
 }
 
+/// Returns an address on the guest's stack. The upper page tables for it serve its whole home.
+#[inline(always)]
+pub fn guest_stack() -> usize {
+    space().footprint.stack_pointer.get() as usize
+}
+
 /// Call it at each of a guest's calls.
 #[inline(always)]
 pub fn at_call() {

@@ -20,8 +20,9 @@ const INBOX_BYTES: usize = 8 << 10;
 /// An address in each part of the page tables that a turn needs. The process keeps them in registers
 /// while it sleeps, so that on waking all those walks begin at once, and none waits for another.
 #[inline(always)]
-pub fn before_sleeping() -> [usize; 3] {
-    [ptr::from_ref(this()).addr(), ptr::from_ref(host()).addr(), mailbox::current().addr()]
+pub fn before_sleeping() -> [usize; 5] {
+    let [process, host] = [ptr::from_ref(this()).addr(), ptr::from_ref(host()).addr()];
+    [process, host, mailbox::current().addr(), gate::registers().addr(), footprint::guest_stack()]
 }
 
 #[inline(always)]
@@ -31,7 +32,7 @@ pub fn after_waking() {
         return;
     }
     // The kernel's own fields lead to all the rest.
-    prefetch::value(host());
+    host().prefetch();
     prefetch::value(space());
     prefetch::lines(mailbox::current(), 4);
     prefetch::lines(mailbox::current().wrapping_byte_add(offset_of!(Mailbox, outbox)), 3);

@@ -133,7 +133,7 @@ impl<'a> Transcripts<'a> {
                     leave(Err(cannot(START_A_THREAD)(cause)));
                 }
             }
-            let mut guard = memory::Guard::new(options.memory_budget_bytes);
+            let mut guard = memory::Guard::new(options, None);
             while left.load(Relaxed) > 0 {
                 guard.check().unwrap_or_else(fail);
                 watch(end).is_break().then(|| fail(Error::Interrupted));

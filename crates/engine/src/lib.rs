@@ -3,6 +3,7 @@
 //! nothing that it decides can change what a host does.
 
 mod buffer_pool;
+mod census;
 mod confirmation;
 mod cores;
 mod guests;
@@ -11,6 +12,7 @@ pub mod machine;
 pub mod memory;
 mod meter;
 mod parker;
+mod parking;
 mod placement;
 mod requests;
 mod run_state;
@@ -23,6 +25,7 @@ mod worker;
 use std::io;
 use std::ops::ControlFlow;
 use std::path::Path;
+use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::thread;
 use std::time::Duration;
@@ -38,6 +41,7 @@ use crate::cores::Cores;
 use crate::guests::Guests;
 pub use crate::guests::reaped_cpu;
 use crate::meter::CpuMeter;
+use crate::parking::Parking;
 use crate::placement::Placement;
 pub use crate::placement::{HostKind, PackFailure, PackLimits, kind_of};
 use crate::run_state::{Findings, RunState};
@@ -170,7 +174,7 @@ const START_A_THREAD: &str = "start a thread (see `ulimit -u` and kernel.pid_max
 /// With fewer hosts than this, packing gains little.
 const MANY_HOSTS: usize = 100;
 
-/// How often `watch` is called.
+/// `watch` is called at least this often.
 const WATCH_PERIOD: Duration = Duration::from_millis(50);
 
 /// Runs the world in `table` to its end. `watch` is told the virtual time that all hosts have
@@ -201,7 +205,8 @@ pub fn run(
         packing.map(|it| Transcripts::new(&placement, it.scratch_folder)).transpose()?;
     machine::make_room_for(world.host_count(), placement.processes.count() as usize)?;
     let cores = Cores::claim(options.workers)?;
-    let shared = SharedMemory::new(table, placement.processes, options, false)?;
+    let shared = Arc::new(SharedMemory::new(table, placement.processes, options, false)?);
+    let parking = Parking::new(shared.clone(), Path::new("/var/tmp"), options.workers)?;
     inputs.count_processes(world.host_count() as u64);
     let guests = Guests::launch(&shared, inputs, &cores)?;
     let mut state = RunState::new(&placement, &shared, inputs, sink, observers, options, &cores);
@@ -227,13 +232,13 @@ pub fn run(
                 state.abort(cannot(START_A_THREAD)(cause));
             }
         }
-        let mut guard = memory::Guard::new(options.memory_budget_bytes);
+        let mut guard = memory::Guard::new(options, Some((parking, guests.group)));
         while !state.is_over() {
             guard.check().unwrap_or_else(|error| state.abort(error));
             if watch(state.time()).is_break() {
                 state.abort(Error::Interrupted);
             }
-            thread::park_timeout(WATCH_PERIOD);
+            thread::park_timeout(guard.period());
         }
         cpu_before_kill = options.is_profiled.then(guests::live_cpu).unwrap_or(Duration::MAX);
         drop(_kill);

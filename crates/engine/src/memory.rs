@@ -1,110 +1,265 @@
-//! How much real memory a run takes, and giving up before it takes the machine's last.
+//! Keeps a run within its `memory_budget` and the machine's memory: by [parking](crate::parking) pages when it
+//! comes near either, and by giving up when that doesn't help.
 //!
-//! A host limits what one process may allocate. That doesn't stop a hog that is many processes or
-//! many hosts, and what they really use depends on the machine, so it can only cost the attempt.
+//! What guests really use depends on the machine, so it can only cost time or the attempt, and never shows in a
+//! result.
 
+use std::cmp::Reverse;
 use std::collections::BTreeMap;
-use std::fs;
-use std::os::unix::fs::MetadataExt;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
-use crate::{Error, machine};
+use rustix::process::Pid;
+use tidelock_protocol::layout::PAGE_BYTES;
+
+pub use crate::census::Census;
+use crate::census::{machines_bytes, thread_cpu};
+use crate::parking::{Parking, Taker};
+use crate::{Error, Options, WATCH_PERIOD, guests, machine};
 
 /// Guests must leave this share of the machine's memory.
 const RESERVE_SHARE: u64 = 32;
-/// Measuring every guest for a budget takes at most this share of one processor.
-const MEASURING_SHARE: u32 = 20;
+/// What a worker's guests can take between two checks that are a [`WATCH_PERIOD`] apart.
+const BURST_BYTES: u64 = 128 << 20;
+/// How often a run that could soon reach a limit is checked.
+const NEAR_PERIOD: Duration = Duration::from_millis(10);
+/// A census takes at most this share of one processor, or the second if the run may have reached a limit.
+const CALM_SHARE: u32 = 300;
+const ALARMED_SHARE: u32 = 20;
+/// Pages are parked in rounds, by how long they are expected to stay away.
+const STAYS_MS: [u32; 4] = [16_000, 4_000, 1_000, 250];
+/// These rounds are only for a run that would otherwise have to give up.
+const SHORT_STAYS_MS: [u32; 3] = [60, 15, 0];
+/// A page that is parked and comes back costs about half of this. A run whose guests get no more time for each
+/// such page does little else, and is given up once that has gone for its memory several times over.
+const MIN_CPU_PER_RETURN: Duration = Duration::from_micros(30);
+const MAX_TURNOVERS: u64 = 4;
+/// A program that grows without end must not fill the disk: the store may be this many times the memory.
+const MAX_STORE_FACTOR: u64 = 10;
+/// A guest may grow after its visit and before it is held, so one failure to make room proves nothing.
+const MAX_FAILURES: u32 = 3;
+const DISTURBED_PERIOD: Duration = Duration::from_millis(1);
+const NAMED_PROGRAMS: usize = 3;
 
 pub(crate) struct Guard {
-    budget_bytes: Option<u64>,
-    reserve_bytes: u64,
-    next_measurement: Instant,
+    options: Options,
+    /// With the guests' process group.
+    parking: Option<(Parking, Pid)>,
+    census: Census,
+    machine_bytes: u64,
+    /// What the run took at the last census, when that was, and the processor time that it cost.
+    used_bytes: u64,
+    measured_at: Instant,
+    census_cost: Duration,
+    /// What all of the machine's processes take, and by how much that has grown since the last census.
+    everybodys_bytes: u64,
+    growth_bytes: u64,
+    /// If parking has found too few cold pages: the size at which it is tried again.
+    retry_bytes: u64,
+    /// The pages that had come back, and the guests' processor time, when thrashing was last ruled out.
+    last_review: (u64, Duration),
+    /// How many times in a row parking has left the run over its limit.
+    failures: u32,
+    period: Duration,
+}
+
+#[derive(Clone, Copy)]
+struct Limit {
+    /// Where parking starts.
+    start_bytes: u64,
+    most_bytes: u64,
+    is_budget: bool,
 }
 
 impl Guard {
-    pub fn new(budget_bytes: Option<u64>) -> Self {
-        let reserve_bytes = machine::memory_bytes().unwrap_or(0) / RESERVE_SHARE;
-        Self { budget_bytes, reserve_bytes, next_measurement: Instant::now() }
+    pub fn new(options: Options, parking: Option<(Parking, Pid)>) -> Self {
+        Self {
+            options,
+            parking,
+            census: Census::of(std::process::id()),
+            machine_bytes: machine::memory_bytes().unwrap_or(0),
+            used_bytes: 0,
+            measured_at: Instant::now(),
+            census_cost: WATCH_PERIOD / CALM_SHARE,
+            everybodys_bytes: u64::MAX,
+            growth_bytes: 0,
+            retry_bytes: 0,
+            last_review: (0, guests::reaped_cpu()),
+            failures: 0,
+            period: WATCH_PERIOD,
+        }
     }
 
-    /// Cheap, unless there is a budget or the machine is short of memory.
+    /// How soon [`Self::check`] is to be called again.
+    pub fn period(&self) -> Duration {
+        self.period
+    }
+
+    /// With room to spare, this only reads the machine's own figures.
     pub fn check(&mut self) -> Result<(), Error> {
-        let is_short = machine::spare_memory_bytes().saturating_add(machine::spare_swap_bytes())
-            < self.reserve_bytes;
-        let started = Instant::now();
-        if !is_short && (self.budget_bytes.is_none() || started < self.next_measurement) {
-            return Ok(());
+        self.parking.iter().for_each(|(parking, _)| parking.tick());
+        let spare_bytes = spare_bytes();
+        if self.is_census_due(spare_bytes) {
+            self.take_census(spare_bytes);
+            let limit = self.limit(spare_bytes);
+            if self.used_bytes > limit.start_bytes.max(self.retry_bytes).min(limit.most_bytes) {
+                self.make_room(limit)?;
+            }
         }
-        let used_bytes = footprint(std::process::id(), usize::MAX);
-        self.next_measurement = started + started.elapsed() * MEASURING_SHARE;
-        let problem = match self.budget_bytes {
-            Some(budget_bytes) if used_bytes > budget_bytes => {
-                format!("its `memory_budget` is {} MiB", budget_bytes >> 20)
-            }
-            // A small run is not what has filled the machine, and ending it would free little.
-            _ if is_short && used_bytes > self.reserve_bytes => {
-                "this machine has hardly any left".into()
-            }
-            _ => return Ok(()),
+        let in_budget = self.budget().start_bytes.saturating_sub(self.used_bytes);
+        let room_bytes = in_budget.min(spare_bytes.saturating_sub(self.margin_bytes()));
+        self.period = if room_bytes < self.burst_bytes() { NEAR_PERIOD } else { WATCH_PERIOD };
+        if let Some((parking, group)) = self.parking.as_ref().filter(|_| self.options.is_disturbed) {
+            let started = thread_cpu();
+            parking.disturb(*group)?;
+            self.period = ((thread_cpu() - started) * 8).clamp(DISTURBED_PERIOD, WATCH_PERIOD);
+        }
+        Ok(())
+    }
+
+    fn burst_bytes(&self) -> u64 {
+        BURST_BYTES * self.options.workers as u64
+    }
+
+    fn reserve_bytes(&self) -> u64 {
+        self.machine_bytes / RESERVE_SHARE
+    }
+
+    /// Parking starts when the machine has only this much left.
+    fn margin_bytes(&self) -> u64 {
+        self.reserve_bytes() + self.burst_bytes().clamp(self.reserve_bytes(), self.machine_bytes / 6)
+    }
+
+    fn budget(&self) -> Limit {
+        let most_bytes = self.options.memory_budget_bytes.unwrap_or(u64::MAX);
+        Limit { start_bytes: most_bytes - most_bytes / 16, most_bytes, is_budget: true }
+    }
+
+    fn limit(&self, spare_bytes: u64) -> Limit {
+        // A small run is not what has filled the machine, and ending it would free little.
+        let [start_bytes, most_bytes] = [self.margin_bytes(), self.reserve_bytes()].map(|left_bytes| {
+            self.used_bytes.saturating_add(spare_bytes).saturating_sub(left_bytes).max(self.reserve_bytes())
+        });
+        let budget = self.budget();
+        Limit {
+            start_bytes: start_bytes.min(budget.start_bytes),
+            most_bytes: most_bytes.min(budget.most_bytes),
+            is_budget: budget.most_bytes <= most_bytes,
+        }
+    }
+
+    fn is_census_due(&mut self, spare_bytes: u64) -> bool {
+        let is_short = spare_bytes < self.margin_bytes();
+        if !is_short && self.options.memory_budget_bytes.is_none() {
+            return false;
+        }
+        let before = std::mem::replace(&mut self.everybodys_bytes, machines_bytes());
+        self.growth_bytes += self.everybodys_bytes.saturating_sub(before);
+        let start_bytes = self.budget().start_bytes.max(self.retry_bytes);
+        let is_alarmed = is_short || self.used_bytes + self.growth_bytes > start_bytes;
+        self.measured_at.elapsed() >= self.census_cost * if is_alarmed { ALARMED_SHARE } else { CALM_SHARE }
+    }
+
+    fn hidden_bytes(&self) -> u64 {
+        self.parking.as_ref().map_or(0, |(parking, _)| parking.hidden_bytes())
+    }
+
+    fn take_census(&mut self, spare_bytes: u64) {
+        let (started, hidden_bytes) = (thread_cpu(), self.hidden_bytes());
+        let harmless_bytes = if spare_bytes < self.margin_bytes() { 0 } else { self.budget().start_bytes };
+        self.used_bytes = self.census.measure(harmless_bytes.saturating_sub(hidden_bytes)) + hidden_bytes;
+        // A census that meets many new processes costs more than the next one will.
+        self.census_cost = (thread_cpu() - started).min(2 * self.census_cost);
+        (self.measured_at, self.growth_bytes) = (Instant::now(), 0);
+    }
+
+    fn make_room(&mut self, limit: Limit) -> Result<(), Error> {
+        let Limit { start_bytes, most_bytes, .. } = limit;
+        let (ample_bytes, tight_bytes) = (start_bytes - start_bytes / 16, most_bytes - most_bytes / 64);
+        let (census, used_bytes) = (&mut self.census, &mut self.used_bytes);
+        let has_room = |parking: &Parking| parking.store_bytes() / MAX_STORE_FACTOR < most_bytes;
+        if let Some((parking, group)) = self.parking.as_mut().filter(|(parking, _)| has_room(parking)) {
+            parking.holding(|parking| {
+                let rounds = STAYS_MS.map(|stay_ms| (stay_ms, ample_bytes, ample_bytes));
+                let last_rounds = SHORT_STAYS_MS.map(|stay_ms| (stay_ms, tight_bytes, most_bytes - most_bytes / 32));
+                for (stay_ms, enough_bytes, goal_bytes) in rounds.into_iter().chain(last_rounds) {
+                    if *used_bytes > enough_bytes {
+                        parking.park(*group, census, stay_ms, *used_bytes - goal_bytes)?;
+                        *used_bytes = census.total_bytes() + parking.hidden_bytes();
+                        if std::env::var_os("PDEBUG").is_some() { eprintln!("stay {stay_ms} used {} returned {} store {}", *used_bytes >> 20, parking.returned_pages >> 8, parking.store_bytes() >> 20); }
+                    }
+                }
+                Ok::<_, Error>(())
+            })?;
+        }
+        self.retry_bytes = match self.used_bytes > start_bytes.midpoint(ample_bytes) {
+            true => self.used_bytes.midpoint(most_bytes),
+            false => 0,
         };
-        Err(Error::Machine(format!(
-            "out of memory: the run takes {} MiB in {} processes, and {problem}; \
-             look for a program that grows without end, or allow the run more",
-            used_bytes >> 20,
-            count_guests(std::process::id()),
-        )))
-    }
-}
-
-/// The bytes that the process `engine` and its guests take. At most `sample` guests are measured,
-/// and stand for the rest.
-pub fn footprint(engine: u32, sample: usize) -> u64 {
-    let guests = children_of(engine);
-    let stride = guests.len().div_ceil(sample).max(1);
-    let sampled = guests.iter().step_by(stride).map(|&guest| (guest, stride as u64));
-    let (mut own_bytes, mut files) = (0, BTreeMap::new());
-    for (pid, weight) in [(engine, 1)].into_iter().chain(sampled) {
-        own_bytes += of_process(pid) * weight;
-        for (inode, bytes) in memory_files(pid) {
-            // A file that is met twice is common to many, and so stands for no other.
-            files.entry(inode).and_modify(|known| *known = bytes).or_insert(bytes * weight);
+        if self.is_thrashing(limit) {
+            return Err(self.out_of_memory(limit));
         }
+        if self.used_bytes > most_bytes {
+            self.used_bytes = self.census.measure_exactly() + self.hidden_bytes();
+        }
+        let limit = self.limit(spare_bytes());
+        self.failures = if self.used_bytes > limit.most_bytes.max(most_bytes) { self.failures + 1 } else { 0 };
+        if self.failures == MAX_FAILURES { Err(self.out_of_memory(limit)) } else { Ok(()) }
     }
-    own_bytes + files.values().sum::<u64>()
+
+    fn is_thrashing(&mut self, limit: Limit) -> bool {
+        let returned_pages = self.parking.as_ref().map_or(0, |(parking, _)| parking.returned_pages);
+        let pages = returned_pages - self.last_review.0;
+        if pages <= limit.most_bytes / PAGE_BYTES * MAX_TURNOVERS {
+            return false;
+        }
+        let cpu = guests::live_cpu() + guests::reaped_cpu();
+        let (_, cpu_before) = std::mem::replace(&mut self.last_review, (returned_pages, cpu));
+        cpu.saturating_sub(cpu_before).as_nanos() < MIN_CPU_PER_RETURN.as_nanos() * u128::from(pages)
+    }
+
+    fn out_of_memory(&mut self, limit: Limit) -> Error {
+        let (mut needed_bytes, mut all_bytes, mut takers) = (self.used_bytes, self.used_bytes, String::new());
+        if let Some((parking, group)) = &mut self.parking {
+            needed_bytes += parking.parked_bytes(1);
+            all_bytes += parking.parked_bytes(0);
+            takers = describe(parking.holding(|parking| parking.programs(*group, &self.census)));
+        }
+        let problem = match limit.is_budget {
+            true => format!("its `memory_budget` is {} MiB", limit.most_bytes >> 20),
+            false => "this machine has hardly any left".into(),
+        };
+        Error::Machine(format!(
+            "out of memory: the run needs about {} MiB in {} processes ({} MiB with no page parked), and {problem}{takers}; \
+             look for a program that grows without end, or allow the run more",
+            needed_bytes >> 20,
+            self.census.guest_count(),
+            all_bytes >> 20,
+        ))
+    }
 }
 
-/// How many real processes the guests of the process `engine` have.
-pub fn count_guests(engine: u32) -> usize {
-    children_of(engine).len()
+fn spare_bytes() -> u64 {
+    machine::spare_memory_bytes().saturating_add(machine::spare_swap_bytes())
 }
 
-/// The inode and the size of each that the process has open. A host's files, pipes and sockets are
-/// in its store, and take memory whether or not any process has touched those pages.
-fn memory_files(pid: u32) -> impl Iterator<Item = (u64, u64)> {
-    let open = fs::read_dir(format!("/proc/{pid}/fd")).into_iter().flatten().flatten();
-    open.map(|entry| entry.path())
-        .filter(|path| {
-            fs::read_link(path).is_ok_and(|it| it.to_string_lossy().starts_with("/memfd:"))
+/// Names the programs that take most, as a clause of the message.
+fn describe(takers: Vec<Taker>) -> String {
+    let mut programs = BTreeMap::<_, Vec<_>>::new();
+    takers.iter().for_each(|taker| programs.entry(&taker.program).or_default().push(taker));
+    let total_bytes = |takers: &[&Taker]| takers.iter().map(|taker| taker.bytes).sum::<u64>();
+    let mut programs = Vec::from_iter(programs.into_values().filter(|takers| total_bytes(takers) >= 1 << 20));
+    programs.sort_by_key(|takers| Reverse(total_bytes(takers)));
+    String::from_iter(programs.iter().take(NAMED_PROGRAMS).filter_map(|takers| {
+        let (largest, mib) = (takers.iter().max_by_key(|taker| taker.bytes)?, total_bytes(takers) >> 20);
+        let who = match (&largest.program, takers.len()) {
+            (Some(program), 1) => format!("`{program}` takes {mib} MiB"),
+            (Some(program), count) => format!("`{program}` takes {mib} MiB in {count} processes"),
+            (None, _) => format!("pipes, sockets and shared memory take {mib} MiB"),
+        };
+        Some(match (&largest.host[..], takers.len()) {
+            ("", _) => format!("; {who}"),
+            (host, 1) => format!("; {who} on host {host}"),
+            (host, _) => format!("; {who}, up to {} MiB on host {host}", largest.bytes >> 20),
         })
-        .filter_map(|path| fs::metadata(path).ok())
-        .map(|file| (file.ino(), file.blocks() * 512))
-}
-
-pub(crate) fn children_of(pid: u32) -> Vec<u32> {
-    let threads = fs::read_dir(format!("/proc/{pid}/task")).into_iter().flatten().flatten();
-    let lists = threads.filter_map(|it| fs::read_to_string(it.path().join("children")).ok());
-    lists.collect::<String>().split_whitespace().filter_map(|it| it.parse().ok()).collect()
-}
-
-/// Its share of the pages that are in no file, and its page tables.
-fn of_process(pid: u32) -> u64 {
-    let field = |file, name| machine::field(format!("/proc/{pid}/{file}"), name);
-    let share_kib = field("smaps_rollup", "Pss_Anon:").or_else(|| field("status", "RssAnon:"));
-    (share_kib.unwrap_or(0) + field("status", "VmPTE:").unwrap_or(0)) << 10
-}
-
-#[test]
-fn memory_that_is_touched_is_counted() {
-    let block = std::hint::black_box(vec![1_u8; 64 << 20]);
-    assert!(footprint(std::process::id(), 1) >= block.len() as u64);
+    }))
 }

@@ -17,6 +17,7 @@ use rustix::thread::futex;
 use tidelock_protocol::layout::{CATALOG, CONTROL_BLOCK, MAILBOX, WORLD};
 use tidelock_protocol::lower::{Answer, Catalog, Question};
 use tidelock_protocol::mailbox::{ControlBlock, Doorbell, Mailbox, Processes, Setup};
+use tidelock_protocol::parking::Area;
 use tidelock_protocol::profile::{Activity, TICKS_AT, Ticks};
 use tidelock_protocol::{Span, prefetch};
 
@@ -62,7 +63,8 @@ impl SharedMemory {
                 format!("a run has at most {most} hosts and workers, and {mib} MiB of routes");
             return Err(Error::Machine(limit));
         }
-        let bytes = (MAILBOX.offset + u64::from(mailboxes) * MAILBOX.bytes) as usize;
+        let area_offset = MAILBOX.offset + u64::from(mailboxes) * MAILBOX.bytes;
+        let bytes = area_offset as usize + size_of::<Area>();
         let file = memfd_create("tidelock-run", MemfdFlags::CLOEXEC)
             .map_err(cannot("make shared memory"))?;
         ftruncate(&file, bytes as u64).map_err(cannot("size shared memory (see `ulimit -f`)"))?;
@@ -101,6 +103,7 @@ impl SharedMemory {
             .control_block()
             .spare_processes
             .store(machine::share_of_processes(processes.count() as usize), Relaxed);
+        shared.control_block().parking.area_offset.store(area_offset, Relaxed);
         Ok(shared)
     }
 
@@ -121,6 +124,11 @@ impl SharedMemory {
     pub fn control_block(&self) -> &ControlBlock {
         // SAFETY: it is in the mapping, and what changes in it is atomic.
         unsafe { &*self.at(CONTROL_BLOCK.offset) }
+    }
+
+    /// It is the end of the file.
+    pub fn parking_area(&self) -> *mut Area {
+        self.at((self.bytes - size_of::<Area>()) as u64)
     }
 
     pub fn add_to_catalog(&self, question: Question, path: &[u8], answer: Answer) {

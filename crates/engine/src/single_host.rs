@@ -5,6 +5,7 @@
 use std::borrow::Borrow;
 use std::io::Read;
 use std::sync::Arc;
+use std::sync::mpsc::{self, RecvTimeoutError, Sender};
 use std::thread::{self, JoinHandle};
 use std::time::Duration;
 
@@ -19,6 +20,8 @@ use tidelock_protocol::{HostId, Instant, Span};
 
 use crate::cores::{self, Cores};
 use crate::guests::Guests;
+use crate::memory::Guard;
+use crate::parking::Parking;
 use crate::shared_memory::{MailboxKey, SharedMemory};
 use crate::{Error, Options, START_A_THREAD, cannot, machine, requests};
 
@@ -33,6 +36,8 @@ pub struct SingleHost<I = Inputs> {
     shared: Arc<SharedMemory>,
     guests: Arc<Guests>,
     reaper: Option<JoinHandle<Duration>>,
+    /// The thread that looks after the host's memory, and a channel whose end stops it.
+    guard: Option<(Sender<()>, JoinHandle<()>)>,
     failure: Arc<Mutex<Option<Error>>>,
     cores: Cores,
     inputs: I,
@@ -93,6 +98,7 @@ impl<I: Borrow<Inputs>> SingleHost<I> {
         let cores = Cores::claim(1)?;
         let processes = Processes { unpacked: 1, packs: 0 };
         let shared = Arc::new(SharedMemory::new(table, processes, options, forks)?);
+        let parking = (!forks).then(|| Parking::new(shared.clone(), std::path::Path::new("/var/tmp"), 1)).transpose()?;
         inputs.borrow().count_processes(1);
         let guests = Arc::new(Guests::launch(&shared, inputs.borrow(), &cores)?);
         let mut this = Self {
@@ -102,6 +108,7 @@ impl<I: Borrow<Inputs>> SingleHost<I> {
             shared,
             guests,
             reaper: None,
+            guard: None,
             failure: Arc::default(),
             cores,
             inputs,
@@ -111,8 +118,23 @@ impl<I: Borrow<Inputs>> SingleHost<I> {
         let reap = move || guests.reap(&shared, &|| (), &abort);
         let reaper = thread::Builder::new().name("reaper".into()).spawn(reap);
         this.reaper = Some(reaper.map_err(cannot(START_A_THREAD))?);
+        if let Some(parking) = parking {
+            this.keep(Guard::new(Options { workers: 1, ..options }, Some((parking, this.guests.group))))?;
+        }
         cores::pin(None, this.cores.all());
         Ok(this)
+    }
+
+    fn keep(&mut self, mut guard: Guard) -> Result<(), Error> {
+        let ((stop, stopped), abort) = (mpsc::channel(), self.aborter());
+        let watch = move || {
+            while guard.check().map_err(&abort).is_ok()
+                && stopped.recv_timeout(guard.period()) == Err(RecvTimeoutError::Timeout)
+            {}
+        };
+        let thread = thread::Builder::new().name("memory".into()).spawn(watch);
+        self.guard = Some((stop, thread.map_err(cannot(START_A_THREAD))?));
+        Ok(())
     }
 
     pub(crate) fn begin(&mut self, host: HostId, name: &str, arrivals: Box<dyn Read>) {
@@ -219,6 +241,10 @@ impl<I> SingleHost<I> {
     /// Ends the guests, and returns the processor time that they used.
     pub(crate) fn end(&mut self) -> Duration {
         drop(self.guests.kill_on_drop());
+        if let Some((stop, thread)) = self.guard.take() {
+            drop(stop);
+            let _has_nothing_to_say = thread.join();
+        }
         self.reaper.take().and_then(|reaper| reaper.join().ok()).unwrap_or_default()
     }
 }

@@ -25,8 +25,8 @@ pub trait Platform {
     fn map(&self, pages: Range<u64>, protection: Protection, backing: Backing);
     fn unmap(&self, pages: Range<u64>);
     fn unmap_all(&self);
-    /// A program is about to be loaded into this empty address space, with this home if any.
-    fn will_load(&self, home: Option<Home>);
+    /// The program at `path` is about to be loaded into this empty address space, with this home if any.
+    fn will_load(&self, path: &[u8], home: Option<Home>);
     fn protect(&self, pages: Range<u64>, protection: Protection);
     /// Moves `pages`, which are all mapped, with their contents. Whatever was at the destination
     /// is replaced.

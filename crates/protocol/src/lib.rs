@@ -21,6 +21,7 @@ pub mod lower;
 pub mod mailbox;
 pub mod notice;
 pub mod packet;
+pub mod parking;
 pub mod prefetch;
 pub mod profile;
 pub mod random;

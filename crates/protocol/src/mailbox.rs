@@ -36,6 +36,7 @@ pub struct ControlBlock {
     pub spare_processes: AtomicU32,
     /// A bit for each [`Caveat`] that some host has met.
     caveats: AtomicU32,
+    pub parking: crate::parking::Board,
     /// One for each mailbox, and then one for each worker. Zero unless it has been rung; see
     /// [`Doorbell::ring`].
     pub doorbells: [AtomicU32; ControlBlock::DOORBELLS],

@@ -16,8 +16,10 @@ use talc::base::Talc;
 use talc::base::binning::Binning;
 use talc::source::Source;
 use tidelock_protocol::layout::{HEAP, HUGE_PAGE_BYTES, PAGE_BYTES};
+use tidelock_protocol::parking::HEAP_LIST;
 
 use crate::linux::{self, real};
+use crate::parking::shared_heap;
 use crate::process::this;
 use crate::{pack, place};
 
@@ -27,7 +29,10 @@ const STEP_BYTES: u64 = 1 << 20;
 struct Header {
     allocator: TalcCell<Growing>,
     accessible_bytes: Cell<u64>,
+    parking: shared_heap::Shared,
 }
+
+const _: () = assert!(size_of::<Header>() as u64 <= PAGE_BYTES, "only one page is never parked");
 
 #[inline(always)]
 fn header() -> *mut Header {
@@ -38,12 +43,22 @@ fn header() -> *mut Header {
 pub fn catch_up() {
     // SAFETY: `create` has written it.
     open(unsafe { (*header()).accessible_bytes.get() });
+    shared_heap::hold();
+}
+
+#[inline(always)]
+pub fn parking() -> &'static shared_heap::Shared {
+    // SAFETY: `create` has written it, and it is no part of the allocator.
+    unsafe { &(*header()).parking }
 }
 
 fn open(bytes: u64) {
-    if this().heap_bytes.replace(bytes) != bytes {
+    let old_bytes = this().heap_bytes.get();
+    if bytes > old_bytes {
+        let start = place::at(HEAP.start + old_bytes);
         // SAFETY: it is the heap's, and changes no byte.
-        unsafe { real!(mprotect, header(), bytes, PROT_READ | PROT_WRITE) };
+        unsafe { real!(mprotect, start, bytes - old_bytes, PROT_READ | PROT_WRITE) };
+        this().heap_bytes.set(bytes);
     }
 }
 
@@ -62,7 +77,7 @@ struct Growing {
 // SAFETY: it allocates nothing.
 unsafe impl Source for Growing {
     fn acquire<B: Binning>(talc: &mut Talc<Self, B>, layout: Layout) -> Result<(), ()> {
-        let (heap, start) = (place::range(HEAP), header().wrapping_add(1).cast::<u8>());
+        let (heap, start) = (place::range(HEAP.start..HEAP_LIST), header().wrapping_add(1).cast::<u8>());
         let end = talc.source.end.map_or(start, NonNull::as_ptr) as u64;
         let needed_end = end + (layout.size() + layout.align()) as u64;
         let new_end = match pack::is_packed() {
@@ -115,8 +130,9 @@ fn touch_as_huge_page(address: u64) {
 pub unsafe fn create() {
     open(STEP_BYTES);
     let allocator = TalcCell::new(Growing { end: None });
+    let (accessible_bytes, parking) = (STEP_BYTES.into(), shared_heap::Shared::new());
     // SAFETY: the range is mapped, and used for nothing else.
-    unsafe { header().write(Header { allocator, accessible_bytes: STEP_BYTES.into() }) };
+    unsafe { header().write(Header { allocator, accessible_bytes, parking }) };
 }
 
 /// Gives `build` a private heap of its own at `place`. What it allocates is inherited by the processes
@@ -134,9 +150,8 @@ pub fn allocate_for_good(place: Range<u64>, build: fn()) {
         linux::map(place.clone(), protection, flags, -1, 0);
         let mut talc = TalcCell::new(Growing { end: None });
         talc.get_mut().claim(place.start as *mut u8, bytes).expect("the place is large");
-        let own = header().cast::<MaybeUninit<Header>>();
-        let usual =
-            own.replace(MaybeUninit::new(Header { allocator: talc, accessible_bytes: 0.into() }));
+        let own = (&raw mut (*header()).allocator).cast::<MaybeUninit<TalcCell<Growing>>>();
+        let usual = own.replace(MaybeUninit::new(talc));
         build();
         own.write(usual);
     }

@@ -21,13 +21,13 @@ use crate::process::{host, space, this};
 use crate::space::{Space, Spaces};
 use crate::{
     counted, debug, disturb, doorbell, extended_state, gate, guard, heap, linux, mailbox, meter,
-    missed_ticks, pack, profiler, saved_registers, watchdog,
+    missed_ticks, pack, parking, profiler, saved_registers, watchdog,
 };
 
 /// What all of a host's processes share. It is on the kernel's heap, and is never freed.
 #[repr(C)]
 pub struct HostState {
-    name: &'static str,
+    pub name: &'static str,
     /// In a pack: the address space in which its next turn begins.
     pub last_space: Cell<Option<&'static Space>>,
     /// Under `--disturb`, an earlier horizon that the host sets for itself.
@@ -249,6 +249,7 @@ fn exit(successor: SpaceId) {
     }
     hand_over(successor);
     profiler::before_exit();
+    parking::leave();
     linux::exit(0);
 }
 
@@ -283,7 +284,7 @@ fn hand_over(to: SpaceId) {
     if next.cpu.replace(cpu) != cpu {
         mailbox::fetch_process(next.pid.get());
     }
-    doorbell::ring(&next.doorbell, 1);
+    parking::shared_heap::hand_over(|| doorbell::ring(&next.doorbell, 1));
 }
 
 /// Displays as the current host's name, to begin a message.

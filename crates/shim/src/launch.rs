@@ -17,7 +17,7 @@ use crate::doorbell::{self, control_block};
 use crate::linux::{self, attempt, real};
 use crate::pack::Pack;
 use crate::process::this;
-use crate::{counted, extended_state, filter, gate, heap, host, mailbox, place, trap};
+use crate::{counted, extended_state, filter, gate, heap, host, mailbox, parking, place, trap};
 
 const ARCH_SET_CPUID: u32 = 0x1012;
 /// Enough to repay the copy into huge pages.
@@ -65,6 +65,7 @@ pub extern "C" fn launch() {
         counted::prepare();
     }
     extended_state::detect();
+    parking::open_store();
     arm_traps();
 
     let doorbell = setup.processes.doorbell(fork_for_each(0..setup.processes.count()));
@@ -209,5 +210,8 @@ fn create_heap(is_pack: bool) {
             linux::map(place::range(HEAP), PROT_NONE, MAP_SHARED, FIRST_MEMORY_FILE_FD, 0);
         }
         heap::create();
+    }
+    if !is_pack {
+        parking::shared_heap::hold();
     }
 }

@@ -14,6 +14,8 @@ use syscalls::{Errno, Sysno};
 use tidelock_protocol::layout::{MESSAGES_FD, SHIM, USER_END};
 use tidelock_protocol::mailbox::Obstacle;
 
+use crate::parking;
+
 /// Makes a real syscall, and gives up if it fails. Unsafe, as the call may be.
 macro_rules! real {
     ($name:ident $(, $argument:expr)* $(,)?) => {
@@ -28,12 +30,34 @@ macro_rules! attempt {
     };
 }
 
-pub(crate) use {attempt, real};
+/// As [`real`], for when there is no [`crate::process::Process`] yet.
+macro_rules! needed {
+    ($name:ident $(, $argument:expr)*) => {
+        if $crate::linux::direct(syscalls::Sysno::$name, &[$($argument as usize),*]).is_err() {
+            $crate::linux::fail_to_start()
+        }
+    };
+}
+
+pub(crate) use {attempt, needed, real};
 
 /// # Safety
 /// The call must leave alone all memory that the shim uses, but for what it is given to write.
 #[inline(always)]
 pub unsafe fn call(number: Sysno, given: &[usize]) -> Result<usize, Errno> {
+    // SAFETY: the caller answers for the call.
+    unsafe {
+        match parking::calls::names_memory(number) {
+            true => parking::calls::call(number, given),
+            false => direct(number, given),
+        }
+    }
+}
+
+/// # Safety
+/// As for [`call`], and the caller answers for any parked pages that the call meets.
+#[inline(always)]
+pub unsafe fn direct(number: Sysno, given: &[usize]) -> Result<usize, Errno> {
     let [a, b, c, d, e, f] = core::array::from_fn(|index| given.get(index).copied().unwrap_or(0));
     let result;
     // SAFETY: the caller answers for the call.
@@ -62,36 +86,44 @@ pub fn must(number: Sysno, result: Result<usize, Errno>) -> usize {
     })
 }
 
-/// As [`must`], for when there is no [`crate::process::Process`] yet.
-pub fn needed(result: Result<usize, Errno>) {
+/// As [`fail`], for when there is no [`crate::process::Process`] yet.
+#[cold]
+pub fn fail_to_start() -> ! {
     const MESSAGE: &str = "this machine refused the shim its first memory, or a random number\0";
-    if result.is_err() {
-        // SAFETY: it reads only the message.
-        let _nobody_to_tell =
-            unsafe { attempt!(write, MESSAGES_FD, MESSAGE.as_ptr(), MESSAGE.len()) };
-        exit(1);
+    // SAFETY: it reads only the message.
+    let _nobody_to_tell = unsafe { attempt!(write, MESSAGES_FD, MESSAGE.as_ptr(), MESSAGE.len()) };
+    exit(1)
+}
+
+/// Text that is not on the heap, which may be broken or not exist yet.
+pub struct Line<const BYTES: usize> {
+    pub bytes: [u8; BYTES],
+    length: usize,
+}
+
+impl<const BYTES: usize> Line<BYTES> {
+    pub fn new() -> Self {
+        Self { bytes: [0; _], length: 0 }
+    }
+}
+
+impl<const BYTES: usize> Write for Line<BYTES> {
+    fn write_str(&mut self, text: &str) -> fmt::Result {
+        let room = self.bytes.get_mut(self.length..self.length + text.len()).ok_or(fmt::Error)?;
+        room.copy_from_slice(text.as_bytes());
+        self.length += text.len();
+        Ok(())
     }
 }
 
 /// Ends this process with a message for the engine, which then ends the attempt.
 #[cold]
 pub fn fail(message: fmt::Arguments<'_>) -> ! {
-    /// Not on the heap, which may be what is broken. One write, so that messages don't mix.
-    struct Line([u8; 4096], usize);
-
-    impl Write for Line {
-        fn write_str(&mut self, text: &str) -> fmt::Result {
-            let room = self.0.get_mut(self.1..self.1 + text.len()).ok_or(fmt::Error)?;
-            room.copy_from_slice(text.as_bytes());
-            self.1 += text.len();
-            Ok(())
-        }
-    }
-
-    let mut line = Line([0; _], 0);
+    // One write, so that messages don't mix.
+    let mut line = Line::<4096>::new();
     let _what_fits = write!(line, "{}{message}\0", crate::host::Label);
     // SAFETY: it reads only the line.
-    let _nobody_to_tell = unsafe { attempt!(write, MESSAGES_FD, line.0.as_ptr(), line.1) };
+    let _nobody_to_tell = unsafe { attempt!(write, MESSAGES_FD, line.bytes.as_ptr(), line.length) };
     exit(1)
 }
 
@@ -143,8 +175,9 @@ pub fn fork() -> Option<u32> {
 /// Copying a large guest's page tables takes milliseconds, and then costs it a fault for every page
 /// that it writes. A program that is about to be loaded needs none of that.
 pub fn fork_shim_alone() -> Option<u32> {
+    const GUEST: [Range<u64>; 2] = [0..SHIM.start, SHIM.end..USER_END];
     let advise_on_guest = |advice: u32| {
-        for pages in [0..SHIM.start, SHIM.end..USER_END] {
+        for pages in GUEST {
             // SAFETY: it changes no byte. It complains of the holes, after doing the rest.
             let result = unsafe { attempt!(madvise, pages.start, pages.end - pages.start, advice) };
             if result != Err(Errno::ENOMEM) {
@@ -153,7 +186,12 @@ pub fn fork_shim_alone() -> Option<u32> {
         }
     };
     advise_on_guest(MADV_DONTFORK);
-    fork().inspect(|_| advise_on_guest(MADV_DOFORK))
+    let child = fork();
+    match child {
+        Some(_) => advise_on_guest(MADV_DOFORK),
+        None => GUEST.into_iter().for_each(parking::calls::forget),
+    }
+    child
 }
 
 pub fn die_with_engine() {

@@ -34,6 +34,7 @@ mod mailbox;
 mod meter;
 mod missed_ticks;
 mod pack;
+mod parking;
 mod place;
 mod platform;
 mod prefetch;

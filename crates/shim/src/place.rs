@@ -12,7 +12,7 @@ use linux_raw_sys::general::*;
 use tidelock_protocol::layout::{CATALOG, CODE_BYTES, HUGE_PAGE_BYTES, PAGE_BYTES, PLACES, SHIM};
 
 use crate::counted;
-use crate::linux::{self, attempt, real};
+use crate::linux::{needed, real};
 use crate::trap::{SignalContext, SignalInfo};
 
 pub const PIECE_BYTES: u64 = 64 << 10;
@@ -38,11 +38,11 @@ pub extern "C" fn draw() {
     let (page, mut random) = (&raw mut shim_place, 0_u64);
     // SAFETY: the page holds nothing else, and nothing is mapped among the places yet.
     unsafe {
-        linux::needed(attempt!(getrandom, &raw mut random, 8, GRND_INSECURE));
+        needed!(getrandom, &raw mut random, 8, GRND_INSECURE);
         let place = PLACES.start + random % (PLACES.end - PLACES.start);
-        linux::needed(attempt!(mprotect, page, PAGE_BYTES, PROT_READ | PROT_WRITE));
+        needed!(mprotect, page, PAGE_BYTES, PROT_READ | PROT_WRITE);
         page.write_volatile(place - place % HUGE_PAGE_BYTES);
-        linux::needed(attempt!(mprotect, page, PAGE_BYTES, PROT_READ | PROT_EXEC));
+        needed!(mprotect, page, PAGE_BYTES, PROT_READ | PROT_EXEC);
     }
 }
 

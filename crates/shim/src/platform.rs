@@ -129,7 +129,8 @@ impl Platform for RealPlatform {
         space().home.set(None);
     }
 
-    fn will_load(&self, home: Option<Home>) {
+    fn will_load(&self, path: &[u8], home: Option<Home>) {
+        crate::parking::set_names(host().name, path);
         // A pack's cache serves its other guests too, and has write-protected their code.
         if !counted::is_on() && !pack::is_packed() {
             counted::discard_cache();

@@ -17,11 +17,11 @@ use tidelock_kernel::Trap;
 use tidelock_protocol::layout::PROCESS;
 
 use crate::host::HostState;
-use crate::linux::{self, attempt};
+use crate::linux::needed;
 use crate::missed_ticks::MissedTicks;
 use crate::pack::Pack;
 use crate::space::Space;
-use crate::{debug, disturb, generated, guard, mailbox, meter, place, watchdog};
+use crate::{debug, disturb, generated, guard, mailbox, meter, parking, place, watchdog};
 
 /// The fields that every call uses come first.
 #[repr(C)]
@@ -58,6 +58,7 @@ pub struct Process {
     pub tracks_components: Cell<bool>,
     /// How much of the heap is accessible here. See [`crate::heap::catch_up`].
     pub heap_bytes: Cell<u64>,
+    pub parking: parking::Parking,
     /// Whether a code cache is mapped. It may be left from an earlier program.
     pub has_code_cache: Cell<bool>,
     pub has_decoder_tables: Cell<bool>,
@@ -100,6 +101,7 @@ static INITIAL: Process = Process {
     extra_components: Cell::new(0),
     tracks_components: Cell::new(false),
     heap_bytes: Cell::new(0),
+    parking: parking::Parking::new(),
     has_code_cache: Cell::new(false),
     has_decoder_tables: Cell::new(false),
     cause: Cell::new(Trap::Syscall),
@@ -119,7 +121,7 @@ pub extern "C" fn create() {
     let flags = MAP_PRIVATE | MAP_ANONYMOUS | MAP_FIXED;
     // SAFETY: the range is for this alone, and the value owns nothing.
     unsafe {
-        linux::needed(attempt!(mmap, address, bytes, PROT_READ | PROT_WRITE, flags, -1_i32));
+        needed!(mmap, address, bytes, PROT_READ | PROT_WRITE, flags, -1_i32);
         (address as *mut Process).copy_from(&INITIAL, 1);
     }
 }

@@ -9,12 +9,13 @@ use linux_raw_sys::general::*;
 use tidelock_kernel::Trap;
 use tidelock_kernel::platform::{Exception, Registers};
 use tidelock_protocol::layout::SHIM;
+use tidelock_protocol::parking::SUMMONS;
 use tidelock_protocol::xsave;
 
 use crate::linux::{fail, real};
 use crate::process::this;
 use crate::{
-    bytes, cause, counted, debug, displaced, disturb, gate, generated, guard, host, meter, place,
+    bytes, cause, counted, debug, displaced, disturb, gate, generated, guard, host, meter, parking, place,
     profiler, stepper, watchdog,
 };
 
@@ -82,6 +83,7 @@ pub fn install() {
     let tick_action = [watchdog::on_tick as *const () as u64, action[1], action[2], 0];
     let sample_action = [profiler::on_tick as *const () as u64, action[1], action[2], 0];
     let disturb_action = [disturb::on_tick as *const () as u64, action[1], action[2], 0];
+    let summons_action = [parking::on_summons as *const () as u64, action[1], action[2], u64::MAX];
     let no_signals = 0_u64;
     // SAFETY: the calls read only their arguments. The real kernel puts a frame on the shim's
     // stack below the stack pointer, or at its top when the shim isn't using it.
@@ -93,6 +95,7 @@ pub fn install() {
         real!(rt_sigaction, SIGVTALRM, &raw const tick_action, 0, size_of_val(&no_signals));
         real!(rt_sigaction, SIGPROF, &raw const sample_action, 0, size_of_val(&no_signals));
         real!(rt_sigaction, SIGALRM, &raw const disturb_action, 0, size_of_val(&no_signals));
+        real!(rt_sigaction, SUMMONS, &raw const summons_action, 0, size_of_val(&no_signals));
         real!(rt_sigprocmask, SIG_SETMASK, &raw const no_signals, 0, size_of_val(&no_signals));
     }
 }
@@ -113,7 +116,7 @@ extern "C" fn on_signal(signal: i32, info: &mut SignalInfo, context: &mut Signal
     {
         fail(format_args!("this machine could not provide a page of shared memory; free memory"));
     }
-    if place::open_piece(info, context) {
+    if parking::catch(info, context) || place::open_piece(info, context) {
         return;
     }
     meter::catch_look(context);

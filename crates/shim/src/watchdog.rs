@@ -40,7 +40,7 @@ use crate::platform::RealPlatform;
 use crate::process::{host, space, this};
 use crate::stepper::{self, Step, Stepper};
 use crate::trap::{self, SignalContext, SignalInfo};
-use crate::{counted, cycle, doorbell, gate, host, meter, missed_ticks};
+use crate::{counted, cycle, doorbell, gate, host, meter, missed_ticks, parking};
 
 pub const TICK: Span = Span::from_millis(4);
 /// The single steps that each tick earns. At 18 µs a step in a virtual machine, these and the tick
@@ -137,13 +137,15 @@ pub extern "C" fn on_tick(_: i32, info: &SignalInfo, context: &mut SignalContext
     if is_real_time && !missed_ticks::on_timer(context) {
         return;
     }
+    parking::wait_for_room();
     let ticks @ 1.. = u32::from(!is_real_time) + missed_ticks::take() else { return };
+    let may_be_in_fault = parking::take_fault();
     if is_running_freely(context) {
         meter::count_ticks(ticks);
         look(context, ticks);
     } else if !counted::is_on() && !inspector().is_inspecting.get() {
         this().ticks_in_shim.fetch_add(ticks, Relaxed);
-        if counted::is_in_cache(context.registers.rip) {
+        if may_be_in_fault || counted::is_in_cache(context.registers.rip) {
             meter::count_ticks(ticks);
         }
     }

@@ -150,9 +150,13 @@ fn memory(hosts: u64) -> Option<String> {
     })
 }
 
+fn field(path: impl AsRef<Path>, name: &str) -> Option<u64> {
+    field_in(&read(path)?, name)
+}
+
 /// The number after the word `name`.
-pub(crate) fn field(path: impl AsRef<Path>, name: &str) -> Option<u64> {
-    read(path)?.split_whitespace().skip_while(|word| *word != name).nth(1)?.parse().ok()
+pub(crate) fn field_in(text: &str, name: &str) -> Option<u64> {
+    text.split_ascii_whitespace().skip_while(|word| *word != name).nth(1)?.parse().ok()
 }
 
 fn number(path: impl AsRef<Path>) -> Option<u64> {

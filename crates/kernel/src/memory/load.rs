@@ -33,7 +33,7 @@ pub fn load(kernel: &mut Kernel, program: Program) {
         .saturating_add(STACK_GAP_BYTES)
         .clamp(*STACK_ROOM_BYTES.start(), *STACK_ROOM_BYTES.end());
     let home = home_for(kernel, &program);
-    kernel.platform.will_load(home);
+    kernel.platform.will_load(&program.path, home);
     let layout = home.unwrap_or(Home::FIRST);
     let (program_base, stack_top) = (layout.program_base(), layout.stack_top());
     kernel.spaces.memory_here().ceiling = stack_top - stack_room;

@@ -8,7 +8,7 @@ use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::Duration;
 
 use async_trait::async_trait;
-use tidelock_engine::memory::{count_guests, footprint};
+use tidelock_engine::memory::Census;
 use tidelock_inputs::Listing;
 use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader};
 use tokio::process::{ChildStderr, ChildStdin, ChildStdout, Command};
@@ -69,14 +69,13 @@ impl ChildProcess {
         let waiting = self.idle.lock().pop().and_then(|(_, child)| child.if_fit_for(spec));
         let mut child = waiting.map_or_else(|| Child::spawn(spec, self.allows_checkers), Ok)?;
         let pid = child.process.id().unwrap_or_default();
-        let measure = move || Usage {
-            memory_bytes: footprint(pid, MEASURED_GUESTS),
-            processes: count_guests(pid) as u64,
-        };
         let crowded_out = async {
+            let mut census = Census::sampled(pid, MEASURED_GUESTS);
             loop {
                 sleep(MEASURING_PERIOD).await;
-                if !slot.may_use(blocking(measure).await) {
+                let memory_bytes;
+                (memory_bytes, census) = blocking(move || (census.measure(0), census)).await;
+                if !slot.may_use(Usage { memory_bytes, processes: census.guest_count() as u64 }) {
                     break;
                 }
             }

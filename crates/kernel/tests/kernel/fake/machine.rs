@@ -120,7 +120,7 @@ impl Platform for Machine {
         self.process().memory = AddressSpace::default();
     }
 
-    fn will_load(&self, _: Option<Home>) {}
+    fn will_load(&self, _: &[u8], _: Option<Home>) {}
 
     fn protect(&self, pages: Range<u64>, protection: Protection) {
         self.process().memory.protect(pages, protection);

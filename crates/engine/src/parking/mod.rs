@@ -1,0 +1,241 @@
+//! Parks guests' cold pages in the [`store`], to make room. [`crate::memory`] says when, and
+//! [`tidelock_protocol::parking`] how a process is visited. This decides whom to visit.
+//!
+//! Parking knows only real processes. It needs nothing of the workers, and a host can't tell that it happens.
+
+mod desk;
+mod history;
+mod lists;
+mod resident;
+mod store;
+mod visit;
+
+use std::cmp::Reverse;
+use std::os::fd::AsRawFd;
+use std::path::Path;
+use std::sync::atomic::Ordering::{Relaxed, Release};
+use std::sync::atomic::{AtomicU64, AtomicUsize};
+use std::sync::{Arc, LazyLock};
+use std::thread;
+use std::time::Instant;
+
+use parking_lot::Mutex;
+use rustc_hash::FxHashMap;
+use rustix::process::Pid;
+use rustix::thread::futex;
+use tidelock_protocol::layout::PAGE_BYTES;
+use tidelock_protocol::parking::{Board, DESKS};
+
+use self::desk::{Desk, holders};
+use self::lists::Lists;
+use self::store::PageStore;
+use self::visit::{Choice, Outcome};
+use crate::census::Census;
+use crate::shared_memory::SharedMemory;
+use crate::{Error, cannot, machine};
+
+/// A visit costs about as much as parking this many bytes does.
+const MIN_GAIN_BYTES: u64 = 32 * PAGE_BYTES;
+/// What Linux keeps for a real mapping: its `vm_area_struct`, an `anon_vma_chain` and a share of a tree.
+const BYTES_PER_MAPPING: u64 = 300;
+
+/// What one visit is about: a process's private pages, or its host's shared heap.
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+struct Part {
+    pid: u32,
+    is_heap: bool,
+}
+
+/// A part as its last visit left it.
+#[derive(Clone, Copy, Default)]
+struct Visited {
+    list: u32,
+    resident_bytes: u64,
+    mappings: u64,
+}
+
+/// A process, or a host's heap.
+pub struct Taker {
+    pub host: String,
+    /// `None` for a heap.
+    pub program: Option<String>,
+    /// What it takes, with what it has parked.
+    pub bytes: u64,
+}
+
+pub struct Parking {
+    shared: Arc<SharedMemory>,
+    store: Arc<PageStore>,
+    lists: Mutex<Lists>,
+    visited: FxHashMap<Part, Visited>,
+    threads: usize,
+    max_mappings: LazyLock<u64>,
+    /// When the run began, had it never been held.
+    epoch: Instant,
+    /// How many pages have been seen to come back.
+    pub returned_pages: u64,
+}
+
+impl Parking {
+    /// To be made before the guests are launched, which open its store.
+    pub fn new(shared: Arc<SharedMemory>, folder: &Path, threads: usize) -> Result<Self, Error> {
+        let store = Arc::new(PageStore::new(folder).map_err(cannot("make a file for parked pages"))?);
+        shared.control_block().parking.store_fd.store(store.file().as_raw_fd(), Relaxed);
+        Ok(Self {
+            shared,
+            store,
+            lists: Mutex::default(),
+            visited: FxHashMap::default(),
+            threads: threads.min(DESKS),
+            max_mappings: LazyLock::new(machine::max_mappings),
+            epoch: Instant::now(),
+            returned_pages: 0,
+        })
+    }
+
+    fn board(&self) -> &Board {
+        &self.shared.control_block().parking
+    }
+
+    fn now_ms(&self) -> u32 {
+        self.board().now_ms.load(Relaxed)
+    }
+
+    /// Tells processes the time, with which they mark the pages that come back.
+    pub fn tick(&self) {
+        self.board().now_ms.store(self.epoch.elapsed().as_millis() as u32, Relaxed);
+    }
+
+    /// Holds the guests up during `work`, so that they take no more, and leave the workers' processors to it.
+    pub fn holding<T>(&mut self, work: impl FnOnce(&mut Self) -> T) -> T {
+        let started = Instant::now();
+        self.board().is_holding.store(1, Release);
+        let result = work(self);
+        self.board().is_holding.store(0, Release);
+        futex::wake(&self.board().is_holding, futex::Flags::empty(), i32::MAX as u32)
+            .expect("the board is mapped");
+        self.epoch += started.elapsed();
+        result
+    }
+
+    /// Parks about `wanted_bytes` of the pages that are expected to stay away for `stay_ms`, or all of them.
+    /// Guests' pages go before the hosts' heaps.
+    pub fn park(
+        &mut self,
+        group: Pid,
+        census: &mut Census,
+        stay_ms: u32,
+        wanted_bytes: u64,
+    ) -> Result<(), Error> {
+        let (now_ms, lists) = (self.now_ms(), self.lists.get_mut());
+        self.visited.retain(|part, _| census.guest(part.pid).is_some());
+        let mut gains = Vec::from_iter(parts(census).filter_map(|part| {
+            let (resident_bytes, visited) = (resident_bytes(census, part), self.visited.entry(part).or_default());
+            visited.resident_bytes = visited.resident_bytes.min(resident_bytes);
+            let back = lists.get(visited.list).into_iter().flat_map(|history| &history.back);
+            let cold_pages = back.filter(|back| back.expected_stay_ms(now_ms) >= stay_ms).count();
+            let gain_bytes = resident_bytes - visited.resident_bytes + cold_pages as u64 * PAGE_BYTES;
+            let least_bytes = if stay_ms == 0 { PAGE_BYTES } else { MIN_GAIN_BYTES.max(resident_bytes / 16) };
+            (gain_bytes >= least_bytes).then_some((part, gain_bytes))
+        }));
+        gains.sort_by_key(|&(part, gain_bytes)| (part.is_heap, Reverse(gain_bytes)));
+        let parts = Vec::from_iter(gains.into_iter().map(|(part, _)| part));
+        for (part, outcome) in self.visit_all(group, &parts, Choice::Cold { stay_ms }, wanted_bytes)? {
+            census.read_again(part.pid);
+            let visited = self.visited.entry(part).or_default();
+            (visited.list, visited.resident_bytes) = (0, resident_bytes(census, part));
+            if let Some(outcome) = outcome {
+                (visited.list, visited.mappings) = (outcome.list, outcome.mappings);
+                self.returned_pages += outcome.returned_pages;
+            }
+        }
+        Ok(())
+    }
+
+    /// For `--disturb`: parks any pages of any process, whatever it is doing.
+    pub fn disturb(&self, group: Pid) -> Result<(), Error> {
+        let guests = crate::census::children_of(std::process::id());
+        let part = fastrand::choice(guests).map(|pid| Part { pid, is_heap: fastrand::u8(..3) == 0 });
+        self.visit_all(group, part.as_slice(), Choice::Random, u64::MAX).map(drop)
+    }
+
+    /// Asks every process what it runs.
+    pub fn programs(&self, group: Pid, census: &Census) -> Vec<Taker> {
+        let parts = Vec::from_iter(parts(census));
+        let outcomes = self.visit_all(group, &parts, Choice::Nothing, u64::MAX).unwrap_or_default();
+        let lists = self.lists.lock();
+        Vec::from_iter(outcomes.into_iter().filter_map(|(part, outcome)| {
+            let Outcome { names, list, .. } = outcome?;
+            let parked_bytes = lists.get(list)?.away.len() as u64 * PAGE_BYTES;
+            let text = |name: &[u8]| String::from_utf8_lossy(name).trim_end_matches('\0').escape_debug().to_string();
+            Some(Taker {
+                host: text(&names.host),
+                program: (!part.is_heap).then(|| text(&names.program)),
+                bytes: resident_bytes(census, part) + parked_bytes,
+            })
+        }))
+    }
+
+    /// The bytes of the parked pages that have come back at least `returns` times.
+    pub fn parked_bytes(&self, returns: u8) -> u64 {
+        let lists = self.lists.lock();
+        let pages = lists.iter().flat_map(|history| &history.away);
+        pages.filter(|away| away.returns >= returns).count() as u64 * PAGE_BYTES
+    }
+
+    pub fn store_bytes(&self) -> u64 {
+        self.store.file_bytes()
+    }
+
+    /// The memory that parking takes, and that no process is charged for.
+    pub fn hidden_bytes(&self) -> u64 {
+        let is_in_memory = || rustix::fs::fstatfs(self.store.file()).is_ok_and(|disk| disk.f_type == libc::TMPFS_MAGIC);
+        let store_bytes = Some(self.store_bytes()).filter(|&bytes| bytes > 0 && is_in_memory());
+        let mappings: u64 = self.visited.values().map(|visited| visited.mappings).sum();
+        store_bytes.unwrap_or(0) + mappings * BYTES_PER_MAPPING
+    }
+
+    /// Visits `parts` in order and in parallel, until `wanted_bytes` are parked.
+    fn visit_all(
+        &self,
+        group: Pid,
+        parts: &[Part],
+        choice: Choice,
+        wanted_bytes: u64,
+    ) -> Result<Vec<(Part, Option<Outcome>)>, Error> {
+        self.lists.lock().drop_unheld(holders(&self.shared));
+        let (next, parked_bytes) = (AtomicUsize::new(0), AtomicU64::new(0));
+        let results = Mutex::new(Vec::new());
+        let work = |index| {
+            let mut desk = Desk::new(&self.shared, index, group);
+            while parked_bytes.load(Relaxed) < wanted_bytes
+                && let Some(&part) = parts.get(next.fetch_add(1, Relaxed))
+            {
+                let result = self.visit(&mut desk, part, choice);
+                match &result {
+                    Ok(Some(outcome)) => _ = parked_bytes.fetch_add(outcome.parked_pages * PAGE_BYTES, Relaxed),
+                    Ok(None) => {}
+                    // The process stays at the desk until the attempt ends.
+                    Err(_) => next.store(parts.len(), Relaxed),
+                }
+                results.lock().push(result.map(|outcome| (part, outcome)));
+            }
+        };
+        thread::scope(|scope| {
+            for index in 1..self.threads.min(parts.len()) {
+                let thread = thread::Builder::new().name("parking".into());
+                let _only_costs_speed = thread.spawn_scoped(scope, move || work(index));
+            }
+            work(0);
+        });
+        results.into_inner().into_iter().collect()
+    }
+}
+
+fn parts(census: &Census) -> impl Iterator<Item = Part> {
+    census.pids().flat_map(|pid| [false, true].map(|is_heap| Part { pid, is_heap }))
+}
+
+fn resident_bytes(census: &Census, Part { pid, is_heap }: Part) -> u64 {
+    census.guest(pid).map_or(0, |guest| if is_heap { census.heap_bytes(guest) } else { census.own_bytes(guest) })
+}

@@ -1,0 +1,192 @@
+//! The page store: each distinct page once, compressed, in a file that Linux can evict.
+//!
+//! A page is known by its [`Key`], and its slot never changes or moves while anybody has a reference to it. So
+//! a list of keys stands for a process's memory at some moment, for as long as that list is kept.
+
+use std::collections::hash_map::Entry as MapEntry;
+use std::fs::File;
+use std::io;
+use std::os::fd::{AsFd, BorrowedFd};
+use std::os::unix::fs::FileExt;
+use std::path::Path;
+
+use parking_lot::{Mutex, MutexGuard};
+use rustc_hash::FxHashMap;
+use tidelock_protocol::layout::PAGE_BYTES;
+use tidelock_protocol::parking::{Page, Slot};
+use xxhash_rust::xxh3::xxh3_64;
+
+const SHARDS: usize = 64;
+const SIZES: usize = (PAGE_BYTES / Slot::UNIT_BYTES) as usize + 1;
+/// Each time that the file has grown by this much, the disk must have that much more.
+const STEP_BYTES: u64 = 64 << 20;
+
+/// The hash of a page. The store holds at most one page with any hash.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct Key(u64);
+
+pub struct PageStore {
+    file: File,
+    index: [Mutex<FxHashMap<Key, Entry>>; SHARDS],
+    room: Mutex<Room>,
+}
+
+struct Entry {
+    slot: Slot,
+    references: u64,
+}
+
+struct Room {
+    /// The first units of the slots that nobody uses, by their number of units.
+    free: [Vec<u32>; SIZES],
+    end_unit: u32,
+}
+
+fn units(bytes: usize) -> usize {
+    bytes.div_ceil(Slot::UNIT_BYTES as usize)
+}
+
+impl PageStore {
+    /// The file has no name, and so ends with the run, however that ends.
+    pub fn new(folder: &Path) -> io::Result<Self> {
+        Ok(Self {
+            file: tempfile::tempfile_in(folder)?,
+            index: std::array::from_fn(|_| Mutex::default()),
+            room: Mutex::new(Room { free: [const { Vec::new() }; _], end_unit: 0 }),
+        })
+    }
+
+    pub fn file(&self) -> BorrowedFd<'_> {
+        self.file.as_fd()
+    }
+
+    pub fn file_bytes(&self) -> u64 {
+        u64::from(self.room.lock().end_unit) * Slot::UNIT_BYTES
+    }
+
+    fn shard(&self, key: Key) -> MutexGuard<'_, FxHashMap<Key, Entry>> {
+        self.index[(key.0 >> 32) as usize % SHARDS].lock()
+    }
+
+    /// Takes a reference to `page`. Returns `None` if the store has other bytes with the same hash.
+    pub fn add(&self, page: &Page) -> io::Result<Option<(Key, Slot)>> {
+        self.add_as(Key(xxh3_64(page)), page)
+    }
+
+    fn add_as(&self, key: Key, page: &Page) -> io::Result<Option<(Key, Slot)>> {
+        let mut shard = self.shard(key);
+        let entry = match shard.entry(key) {
+            MapEntry::Occupied(entry) if self.read(entry.get().slot)? != *page => return Ok(None),
+            MapEntry::Occupied(entry) => entry.into_mut(),
+            MapEntry::Vacant(room) => room.insert(Entry { slot: self.write(key, page)?, references: 0 }),
+        };
+        entry.references += 1;
+        Ok(Some((key, entry.slot)))
+    }
+
+    /// Takes another reference to a page to which the caller has one.
+    pub fn retain(&self, key: Key) {
+        self.shard(key).get_mut(&key).expect("the caller has a reference").references += 1;
+    }
+
+    /// Gives a reference back. The last one frees the slot.
+    pub fn release(&self, key: Key) {
+        let mut shard = self.shard(key);
+        let entry = shard.get_mut(&key).expect("the caller has a reference");
+        entry.references -= 1;
+        if entry.references == 0 {
+            if entry.slot.bytes > 0 {
+                self.room.lock().free[units(entry.slot.bytes.into())].push(entry.slot.unit);
+            }
+            shard.remove(&key);
+        }
+    }
+
+    pub fn read(&self, slot: Slot) -> io::Result<Page> {
+        let [mut stored, mut page]: [Page; 2] = [[0; _]; _];
+        let stored = &mut stored[..slot.bytes.into()];
+        self.file.read_exact_at(stored, slot.offset())?;
+        let is_whole = Slot::decode(stored, &mut page);
+        if is_whole { Ok(page) } else { Err(io::ErrorKind::InvalidData.into()) }
+    }
+
+    fn write(&self, key: Key, page: &Page) -> io::Result<Slot> {
+        let check = key.0 as u16;
+        if *page == [0; _] {
+            return Ok(Slot { unit: 0, bytes: 0, check });
+        }
+        let mut packed = [0; lz4_flex::block::get_maximum_output_size(PAGE_BYTES as usize)];
+        let length = lz4_flex::block::compress_into(page, &mut packed).map_err(io::Error::other)?;
+        let stored = if units(length) < units(page.len()) { &packed[..length] } else { page };
+        let slot = Slot { unit: self.allocate(stored.len())?, bytes: stored.len() as u16, check };
+        self.file.write_all_at(stored, slot.offset())?;
+        Ok(slot)
+    }
+
+    fn allocate(&self, bytes: usize) -> io::Result<u32> {
+        let mut room = self.room.lock();
+        if let Some(unit) = room.free[units(bytes)].pop() {
+            return Ok(unit);
+        }
+        let start = room.end_unit;
+        room.end_unit = start.checked_add(units(bytes) as u32).ok_or(io::ErrorKind::FileTooLarge)?;
+        let step = |unit: u32| u64::from(unit) * Slot::UNIT_BYTES / STEP_BYTES;
+        if step(start) != step(room.end_unit) {
+            let disk = rustix::fs::fstatvfs(&self.file)?;
+            // The second step is left for the trace, and for the user's other programs.
+            if disk.f_bavail.saturating_mul(disk.f_frsize) < 2 * STEP_BYTES {
+                return Err(rustix::io::Errno::NOSPC.into());
+            }
+        }
+        Ok(start)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+
+    use super::*;
+
+    fn store() -> PageStore {
+        PageStore::new(&std::env::temp_dir()).unwrap()
+    }
+
+    /// Zeros for 0, and the higher the number, the more noise.
+    fn page(number: u8) -> Page {
+        let mut page = [0; _];
+        fastrand::Rng::with_seed(number.into()).fill(&mut page[..usize::from(number) * 256]);
+        page
+    }
+
+    #[test]
+    fn other_bytes_with_the_same_hash_are_not_shared() {
+        let store = store();
+        let (key, slot) = store.add(&page(3)).unwrap().unwrap();
+        assert_eq!(store.add_as(key, &page(4)).unwrap(), None);
+        assert_eq!(store.add(&page(3)).unwrap(), Some((key, slot)));
+    }
+
+    proptest! {
+        #[test]
+        fn pages_last_as_long_as_their_references_and_dead_slots_are_used_again(
+            steps in prop::collection::vec((0..=16_u8, any::<bool>()), 0..400),
+        ) {
+            let (store, mut held) = (store(), Vec::<(u8, Key, Slot)>::new());
+            for (number, is_release) in steps {
+                if is_release && !held.is_empty() {
+                    store.release(held.swap_remove(usize::from(number) % held.len()).1);
+                } else {
+                    let (key, slot) = store.add(&page(number)).unwrap().unwrap();
+                    held.push((number, key, slot));
+                }
+            }
+            prop_assert!(store.file_bytes() <= 10 * PAGE_BYTES);
+            for (number, key, slot) in held {
+                prop_assert_eq!(store.read(slot).unwrap(), page(number));
+                store.release(key);
+            }
+            prop_assert!(store.index.iter().all(|shard| shard.lock().is_empty()));
+        }
+    }
+}

@@ -1,0 +1,186 @@
+//! The engine's side of one visit: chooses pages of a process, stores them, and gives it the new list.
+
+use std::cmp::Reverse;
+
+use tidelock_protocol::layout::{PAGE_BYTES, PLACES};
+use tidelock_protocol::parking::{BATCH_PAGES, ListHeader, MAX_PAGES, Names, ParkedPage, State};
+
+use super::desk::{Desk, holders};
+use super::history::{Away, History};
+use super::resident::{self, Resident, ResidentPage};
+use super::{Parking, Part};
+use crate::{Error, cannot};
+
+/// Every process of a host mirrors the heap's runs, however many real mappings it has of its own.
+const MAX_HEAP_MAPPINGS: u64 = 4096;
+/// So few that `--disturb` often uses them up.
+const MAX_RANDOM_MAPPINGS: u64 = 400;
+const MAX_RANDOM_PAGES: usize = 2048;
+
+#[derive(Clone, Copy, PartialEq)]
+pub enum Choice {
+    /// The pages that are expected to stay away for at least this long.
+    Cold { stay_ms: u32 },
+    Random,
+    Nothing,
+}
+
+pub struct Outcome {
+    pub names: Names,
+    /// The number of the new list.
+    pub list: u32,
+    pub parked_pages: u64,
+    /// The pages that have come back since the last visit.
+    pub returned_pages: u64,
+    pub mappings: u64,
+}
+
+impl Parking {
+    /// Returns `None` if the process has gone, or has declined.
+    pub(super) fn visit(
+        &self,
+        desk: &mut Desk,
+        Part { pid, is_heap }: Part,
+        choice: Choice,
+    ) -> Result<Option<Outcome>, Error> {
+        desk.papers().is_for_heap = is_heap.into();
+        if !desk.summon(pid) || desk.papers().has_declined != 0 {
+            return Ok(None);
+        }
+        let (holders, papers) = (holders(&self.shared), desk.papers());
+        let (names, header, place) = (papers.names, papers.header, papers.place);
+        let history = match header.number {
+            0 => Some(History::new(self.store.clone())),
+            number => self.lists.lock().take(holders, number),
+        };
+        let mut history = history
+            .filter(|history| history.away.len() == header.length as usize && PLACES.contains(&place))
+            .ok_or_else(|| Error::Guest("a wild write has damaged a list of parked pages".into()))?;
+        let known_returns = history.back.len();
+        let parked = history.catch_up(&papers.list[..header.length as usize]);
+        let returned_pages = (history.back.len() - known_returns) as u64;
+
+        // A machine that hides these files gets no page parked, and the run then says what it needed.
+        let Resident { mut pages, mappings } = match is_heap {
+            true => resident::heap(pid, place, papers.heap_bytes),
+            false => resident::private(pid, place, choice == Choice::Random),
+        }
+        .unwrap_or_default();
+        // A process that waits on a doorbell in a parked page of the heap has Linux fill the hole.
+        pages.retain(|page| !is_listed(&parked, page.address));
+        let is_resident = |address| pages.binary_search_by_key(&address, |page| page.address).is_ok();
+        history.back.retain(|back| is_resident(back.address));
+        self.choose(&mut pages, &history, choice);
+        pages.truncate(MAX_PAGES - parked.len());
+        let mut spare_mappings = self.spare_mappings(&parked, mappings, is_heap, choice);
+        let allowed_mappings = spare_mappings;
+        let pages = within_mappings(&pages, &parked, &mut spare_mappings);
+
+        let Some(list) = self.store_pages(desk, pid, &pages, &parked, &mut history)? else {
+            return Ok(None);
+        };
+        let number = self.lists.lock().add(holders, history);
+        let papers = desk.papers();
+        papers.list[..list.len()].copy_from_slice(&list);
+        papers.header = ListHeader {
+            number,
+            length: list.len() as u32,
+            spare_mappings: spare_mappings.try_into().unwrap_or(u32::MAX),
+        };
+        papers.wanted_count = 0;
+        Ok(desk.pass(pid).then_some(Outcome {
+            names,
+            list: number,
+            parked_pages: (list.len() - parked.len()) as u64,
+            returned_pages,
+            mappings: mappings + allowed_mappings - spare_mappings,
+        }))
+    }
+
+    fn choose(&self, pages: &mut Vec<ResidentPage>, history: &History, choice: Choice) {
+        match choice {
+            Choice::Cold { stay_ms } => {
+                let now_ms = self.now_ms();
+                pages.retain(|page| {
+                    history.of(page.address).is_none_or(|back| back.expected_stay_ms(now_ms) >= stay_ms)
+                });
+            }
+            Choice::Random => {
+                let (mean_run, mut is_taken) = (1 << fastrand::u32(1..10), fastrand::bool());
+                pages.retain(|_| {
+                    is_taken ^= fastrand::u32(..mean_run) == 0;
+                    is_taken
+                });
+                pages.drain(..fastrand::usize(..=pages.len().saturating_sub(MAX_RANDOM_PAGES)));
+                pages.truncate(MAX_RANDOM_PAGES);
+            }
+            Choice::Nothing => pages.clear(),
+        }
+    }
+
+    /// How many more real mappings parking may cost. Half of `vm.max_map_count` is left for the guest.
+    fn spare_mappings(&self, parked: &[ParkedPage], mappings: u64, is_heap: bool, choice: Choice) -> u64 {
+        let runs = parked.chunk_by(|one, next| one.address() + PAGE_BYTES == next.address()).count();
+        let most = match choice {
+            Choice::Random => fastrand::u64(..MAX_RANDOM_MAPPINGS),
+            _ if is_heap => MAX_HEAP_MAPPINGS,
+            _ => u64::MAX,
+        };
+        most.saturating_sub(2 * runs as u64).min((*self.max_mappings / 2).saturating_sub(mappings))
+    }
+
+    /// Adds `pages` to the store and to `history`. Returns the new list, unless the process has gone.
+    fn store_pages(
+        &self,
+        desk: &mut Desk,
+        pid: u32,
+        pages: &[ResidentPage],
+        parked: &[ParkedPage],
+        history: &mut History,
+    ) -> Result<Option<Vec<ParkedPage>>, Error> {
+        let (mut list, since_ms) = (parked.to_vec(), self.now_ms());
+        for batch in pages.chunks(BATCH_PAGES) {
+            let papers = desk.papers();
+            papers.wanted_count = batch.len() as u64;
+            papers.wanted.iter_mut().zip(batch).for_each(|(wanted, page)| *wanted = page.address);
+            if !desk.pass(pid) {
+                return Ok(None);
+            }
+            for (page, copy) in batch.iter().zip(&desk.papers().copies) {
+                let stored = self.store.add(copy).map_err(cannot("park pages on the disk"))?;
+                let Some((key, slot)) = stored else { continue };
+                let returns = history.of(page.address).map_or(0, |back| back.returns);
+                history.away.push(Away { key, since_ms, returns });
+                list.push(ParkedPage::new(page.address, State::Leaving, page.protection, slot));
+            }
+        }
+        let mut both = Vec::from_iter(list.into_iter().zip(history.away.drain(..)));
+        both.sort_by_key(|(page, _)| page.address());
+        (list, history.away) = both.into_iter().unzip();
+        history.back.retain(|back| !is_listed(&list, back.address));
+        history.back.shrink_to_fit();
+        Ok(Some(list))
+    }
+}
+
+fn is_listed(list: &[ParkedPage], address: u64) -> bool {
+    list.binary_search_by_key(&address, |page| page.address()).is_ok()
+}
+
+/// As many of `pages` as `spare_mappings` pay for, longest runs first. A run splits a real mapping at each end
+/// that doesn't touch a page that is `parked` already.
+fn within_mappings(
+    pages: &[ResidentPage],
+    parked: &[ParkedPage],
+    spare_mappings: &mut u64,
+) -> Vec<ResidentPage> {
+    let mut runs = Vec::from_iter(pages.chunk_by(|one, next| one.address + PAGE_BYTES == next.address));
+    runs.sort_by_key(|run| Reverse(run.len()));
+    runs.retain(|run| {
+        let neighbours = [run[0].address.wrapping_sub(PAGE_BYTES), run[run.len() - 1].address + PAGE_BYTES];
+        let cost = neighbours.into_iter().filter(|&address| !is_listed(parked, address)).count();
+        spare_mappings.checked_sub(cost as u64).map(|left| *spare_mappings = left).is_some()
+    });
+    runs.sort_by_key(|run| run[0].address);
+    runs.concat()
+}

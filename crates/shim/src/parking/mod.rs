@@ -1,0 +1,145 @@
+//! Parks this real process's pages for the engine, and brings them back. See [`tidelock_protocol::parking`].
+//!
+//! Parking lies beneath the rest of the shim, and knows nothing of hosts or address spaces. A parked page can be
+//! noticed in only two ways, and both pass through here: a fault ([`catch`]) and a real call ([`calls`]). So it
+//! serves guests, the code cache and the kernel's heap alike.
+
+pub mod calls;
+mod list;
+pub mod shared_heap;
+mod visit;
+
+use core::cell::Cell;
+use core::fmt::Write;
+use core::sync::atomic::Ordering::{Acquire, Relaxed, SeqCst};
+use core::sync::atomic::{AtomicBool, compiler_fence};
+
+use linux_raw_sys::general::{F_DUPFD, FUTEX_WAIT, O_RDONLY, SEGV_ACCERR, SIGSEGV};
+use tidelock_kernel::platform::Exception;
+use tidelock_protocol::layout::PAGE_BYTES;
+use tidelock_protocol::parking::{Board, ListHeader, Names};
+
+use self::list::List;
+pub use self::visit::on_summons;
+use crate::linux::{Line, attempt, real};
+use crate::process::this;
+use crate::trap::{SignalContext, SignalInfo};
+use crate::{doorbell, missed_ticks};
+
+/// Clear of the descriptors that have fixed numbers.
+const LOWEST_STORE_FD: i32 = 8;
+
+#[repr(C)]
+pub struct Parking {
+    /// Set while a list or a mapping is changing. The process then ignores a summons, which is soon repeated.
+    is_busy: AtomicBool,
+    /// Whether a page has come back since the watchdog's last tick.
+    has_faulted: AtomicBool,
+    heap: shared_heap::View,
+    /// The page store, which is open for reading only.
+    store: Cell<Option<i32>>,
+    /// That of the list of private pages.
+    header: Cell<ListHeader>,
+    /// The end of the pages that the last fault brought back, and their number.
+    last_fault: Cell<(u64, usize)>,
+    names: Cell<Names>,
+}
+
+impl Parking {
+    pub const fn new() -> Self {
+        Self {
+            is_busy: AtomicBool::new(false),
+            has_faulted: AtomicBool::new(false),
+            heap: shared_heap::View::new(),
+            store: Cell::new(None),
+            header: Cell::new(ListHeader::EMPTY),
+            last_fault: Cell::new((0, 0)),
+            names: Cell::new(Names { host: [0; _], program: [0; _] }),
+        }
+    }
+}
+
+#[inline(always)]
+fn state() -> &'static Parking {
+    &this().parking
+}
+
+fn board() -> &'static Board {
+    &doorbell::control_block().parking
+}
+
+/// Keeps visits out of `work`.
+#[inline(always)]
+fn unvisited<T>(work: impl FnOnce() -> T) -> T {
+    let was_busy = state().is_busy.load(Relaxed);
+    state().is_busy.store(true, Relaxed);
+    compiler_fence(SeqCst);
+    let result = work();
+    compiler_fence(SeqCst);
+    state().is_busy.store(was_busy, Relaxed);
+    result
+}
+
+/// The first process calls this, before the filter forbids it. A process with no store declines every visit.
+pub fn open_store() {
+    set_names("", b"tidelock");
+    let fd @ 1.. = board().store_fd.load(Relaxed) else { return };
+    let (mut path, engine) = (Line::<48>::new(), doorbell::control_block().setup.engine_pid);
+    write!(path, "/proc/{engine}/fd/{fd}\0").expect("two numbers fit");
+    // SAFETY: the calls read only the path.
+    unsafe {
+        if let Ok(file) = attempt!(open, path.bytes.as_ptr(), O_RDONLY) {
+            state().store.set(Some(real!(fcntl, file, F_DUPFD, LOWEST_STORE_FD) as i32));
+            real!(close, file);
+        }
+    }
+}
+
+/// Notes what the process is about to run, in case the run has to say who took its memory.
+pub fn set_names(host: &str, path: &[u8]) {
+    let padded = |name: &[u8]| core::array::from_fn(|index| name.get(index).copied().unwrap_or(0));
+    let program = path.rsplit(|&byte| byte == b'/').next().unwrap_or(path);
+    state().names.set(match crate::pack::is_packed() {
+        true => Names { host: [0; _], program: padded(b"packed hosts") },
+        false => Names { host: padded(host.as_bytes()), program: padded(program) },
+    });
+}
+
+/// Returns whether the signal was for a parked page, which is now back.
+pub fn catch(info: &SignalInfo, context: &SignalContext) -> bool {
+    if info.signal as u32 != SIGSEGV || info.code as u32 != SEGV_ACCERR {
+        return false;
+    }
+    let page = info.address - info.address % PAGE_BYTES;
+    let is_fetch = context.error_code & Exception::FETCH != 0;
+    let is_back = unvisited(|| List::own().fault(page) || !is_fetch && shared_heap::fault(page));
+    if is_back {
+        state().has_faulted.store(true, Relaxed);
+        wait_for_room();
+    }
+    is_back
+}
+
+/// Returns whether a page has come back since the last call. A tick that finds the shim running may then have
+/// come in the middle of a guest's computation.
+pub fn take_fault() -> bool {
+    state().has_faulted.swap(false, Relaxed)
+}
+
+/// Waits while the engine makes room. A process that grows soon calls this: at a tick, a fault or a new mapping.
+pub fn wait_for_room() {
+    if state().store.get().is_none() || state().is_busy.load(Relaxed) {
+        return;
+    }
+    while let held @ 1.. = board().is_holding.load(Acquire) {
+        // SAFETY: it only reads the word.
+        let _look_again = unsafe { attempt!(futex, board().is_holding.as_ptr(), FUTEX_WAIT, held) };
+        missed_ticks::keep_watching();
+    }
+}
+
+/// The process is about to exit, and will touch no parked page again.
+pub fn leave() {
+    state().is_busy.store(true, SeqCst);
+    visit::count_holder(-1);
+}

@@ -23,11 +23,12 @@ int main(int argc, char **argv) {
     if (!strcmp(kind, "memory")) {
         for (char *block; (block = malloc(64 << 20));) *(volatile char *)block = 1;
     } else if (!strcmp(kind, "herd")) {
-        // 32 processes write to one block, and so have 512 MiB. Then they stay, for ever.
+        // 32 processes write to one block, and so have 512 MiB. They go on using all of it, for ever.
         char *block = malloc(16 << 20);
         for (int round = 0; round < 5; round++) MUST(fork());
-        memset(block, 1, 16 << 20);
-        for (;;) usleep(10000 * block[getpid()]);
+        for (;; usleep(100000)) {
+            for (int at = 0; at < 16 << 20; at += 4096) ((volatile char *)block)[at]++;
+        }
     } else if (!strcmp(kind, "hoard")) {
         hoard(argv[2]);
     } else if (!strcmp(kind, "output")) {

@@ -213,12 +213,6 @@ pub(crate) fn children_of(pid: u32) -> Vec<u32> {
     lists.collect::<String>().split_whitespace().filter_map(|pid| pid.parse().ok()).collect()
 }
 
-/// The kinds of memory that a census counts, for the whole machine. A run grows by no more than this does.
-pub(crate) fn machines_bytes() -> u64 {
-    let meminfo = fs::read_to_string("/proc/meminfo").unwrap_or_default();
-    ["AnonPages:", "Shmem:", "PageTables:"].iter().filter_map(|name| field_in(&meminfo, name)).sum::<u64>() << 10
-}
-
 pub(crate) fn thread_cpu() -> Duration {
     clock_gettime(ClockId::ThreadCPUTime).try_into().unwrap_or_default()
 }

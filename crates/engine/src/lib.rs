@@ -2,6 +2,7 @@
 //! workers, and carries packets between them. It never looks inside a packet or a call, and
 //! nothing that it decides can change what a host does.
 
+mod beats;
 mod buffer_pool;
 mod census;
 mod confirmation;
@@ -76,8 +77,6 @@ pub struct Options {
 /// Leave to pack hosts.
 pub struct Packing<'a> {
     pub limits: &'a PackLimits,
-    /// Where the packets that reach packed hosts may be kept for a while.
-    pub scratch_folder: &'a Path,
     /// Whether an error is to be [`PackFailure::NoResult`], if the machine has room for real processes.
     pub doubts_errors: bool,
 }
@@ -86,6 +85,13 @@ pub type SinkError = Box<dyn std::error::Error + Send + Sync>;
 
 /// Takes a host's next records. Calls for one host never overlap.
 pub type Sink<'a> = dyn Fn(HostId, &[u8]) -> Result<(), SinkError> + Sync + 'a;
+
+/// Where a run puts what it doesn't keep in memory.
+pub struct Storage<'a> {
+    pub sink: &'a Sink<'a>,
+    /// For files that have no name and end with the run: parked pages, and the packets that reach packed hosts.
+    pub scratch_folder: &'a Path,
+}
 
 /// Is given the packets that reach `host`, in order, framed as in a mailbox.
 #[derive(Clone, Copy)]
@@ -182,7 +188,7 @@ const WATCH_PERIOD: Duration = Duration::from_millis(50);
 pub fn run(
     table: &[u8],
     inputs: &Inputs,
-    sink: &Sink<'_>,
+    Storage { sink, scratch_folder }: Storage<'_>,
     observers: Observers<'_>,
     options: Options,
     packing: Option<Packing<'_>>,
@@ -202,11 +208,11 @@ pub fn run(
         }
     };
     let transcripts =
-        packing.map(|it| Transcripts::new(&placement, it.scratch_folder)).transpose()?;
+        packing.map(|_| Transcripts::new(&placement, scratch_folder)).transpose()?;
     machine::make_room_for(world.host_count(), placement.processes.count() as usize)?;
     let cores = Cores::claim(options.workers)?;
     let shared = Arc::new(SharedMemory::new(table, placement.processes, options, false)?);
-    let parking = Parking::new(shared.clone(), Path::new("/var/tmp"), options.workers)?;
+    let parking = Parking::new(shared.clone(), scratch_folder, options.workers)?;
     inputs.count_processes(world.host_count() as u64);
     let guests = Guests::launch(&shared, inputs, &cores)?;
     let mut state = RunState::new(&placement, &shared, inputs, sink, observers, options, &cores);

@@ -12,7 +12,8 @@ use rustix::process::Pid;
 use tidelock_protocol::layout::PAGE_BYTES;
 
 pub use crate::census::Census;
-use crate::census::{machines_bytes, thread_cpu};
+use crate::census::thread_cpu;
+use crate::machine::{Gauge, Reading};
 use crate::parking::{Parking, Taker};
 use crate::{Error, Options, WATCH_PERIOD, guests, machine};
 
@@ -35,16 +36,18 @@ const MIN_CPU_PER_RETURN: Duration = Duration::from_micros(30);
 const MAX_TURNOVERS: u64 = 4;
 /// A program that grows without end must not fill the disk: the store may be this many times the memory.
 const MAX_STORE_FACTOR: u64 = 10;
-/// A guest may grow after its visit and before it is held, so one failure to make room proves nothing.
-const MAX_FAILURES: u32 = 3;
+const MAX_TRIES: u32 = 16;
 const DISTURBED_PERIOD: Duration = Duration::from_millis(1);
+/// The message names so many programs, if each takes this share of the whole.
 const NAMED_PROGRAMS: usize = 3;
+const NAMED_SHARE: u64 = 50;
 
 pub(crate) struct Guard {
     options: Options,
     /// With the guests' process group.
     parking: Option<(Parking, Pid)>,
     census: Census,
+    gauge: Gauge,
     machine_bytes: u64,
     /// What the run took at the last census, when that was, and the processor time that it cost.
     used_bytes: u64,
@@ -57,8 +60,6 @@ pub(crate) struct Guard {
     retry_bytes: u64,
     /// The pages that had come back, and the guests' processor time, when thrashing was last ruled out.
     last_review: (u64, Duration),
-    /// How many times in a row parking has left the run over its limit.
-    failures: u32,
     period: Duration,
 }
 
@@ -70,12 +71,20 @@ struct Limit {
     is_budget: bool,
 }
 
+impl Limit {
+    /// Where parking stops.
+    fn goal_bytes(self) -> u64 {
+        self.start_bytes - self.start_bytes / 16
+    }
+}
+
 impl Guard {
     pub fn new(options: Options, parking: Option<(Parking, Pid)>) -> Self {
         Self {
             options,
             parking,
             census: Census::of(std::process::id()),
+            gauge: Gauge::new(),
             machine_bytes: machine::memory_bytes().unwrap_or(0),
             used_bytes: 0,
             measured_at: Instant::now(),
@@ -84,7 +93,6 @@ impl Guard {
             growth_bytes: 0,
             retry_bytes: 0,
             last_review: (0, guests::reaped_cpu()),
-            failures: 0,
             period: WATCH_PERIOD,
         }
     }
@@ -97,7 +105,9 @@ impl Guard {
     /// With room to spare, this only reads the machine's own figures.
     pub fn check(&mut self) -> Result<(), Error> {
         self.parking.iter().for_each(|(parking, _)| parking.tick());
-        let spare_bytes = spare_bytes();
+        let Reading { spare_bytes, taken_bytes } = self.gauge.read();
+        self.growth_bytes += taken_bytes.saturating_sub(self.everybodys_bytes);
+        self.everybodys_bytes = taken_bytes;
         if self.is_census_due(spare_bytes) {
             self.take_census(spare_bytes);
             let limit = self.limit(spare_bytes);
@@ -152,8 +162,6 @@ impl Guard {
         if !is_short && self.options.memory_budget_bytes.is_none() {
             return false;
         }
-        let before = std::mem::replace(&mut self.everybodys_bytes, machines_bytes());
-        self.growth_bytes += self.everybodys_bytes.saturating_sub(before);
         let start_bytes = self.budget().start_bytes.max(self.retry_bytes);
         let is_alarmed = is_short || self.used_bytes + self.growth_bytes > start_bytes;
         self.measured_at.elapsed() >= self.census_cost * if is_alarmed { ALARMED_SHARE } else { CALM_SHARE }
@@ -173,37 +181,45 @@ impl Guard {
     }
 
     fn make_room(&mut self, limit: Limit) -> Result<(), Error> {
-        let Limit { start_bytes, most_bytes, .. } = limit;
-        let (ample_bytes, tight_bytes) = (start_bytes - start_bytes / 16, most_bytes - most_bytes / 64);
-        let (census, used_bytes) = (&mut self.census, &mut self.used_bytes);
-        let has_room = |parking: &Parking| parking.store_bytes() / MAX_STORE_FACTOR < most_bytes;
-        if let Some((parking, group)) = self.parking.as_mut().filter(|(parking, _)| has_room(parking)) {
-            parking.holding(|parking| {
-                let rounds = STAYS_MS.map(|stay_ms| (stay_ms, ample_bytes, ample_bytes));
-                let last_rounds = SHORT_STAYS_MS.map(|stay_ms| (stay_ms, tight_bytes, most_bytes - most_bytes / 32));
-                for (stay_ms, enough_bytes, goal_bytes) in rounds.into_iter().chain(last_rounds) {
-                    if *used_bytes > enough_bytes {
-                        parking.park(*group, census, stay_ms, *used_bytes - goal_bytes)?;
-                        *used_bytes = census.total_bytes() + parking.hidden_bytes();
-                        if std::env::var_os("PDEBUG").is_some() { eprintln!("stay {stay_ms} used {} returned {} store {}", *used_bytes >> 20, parking.returned_pages >> 8, parking.store_bytes() >> 20); }
-                    }
-                }
-                Ok::<_, Error>(())
-            })?;
+        let _hold = self.parking.as_ref().map(|(parking, _)| parking.hold());
+        self.park(limit)?;
+        // A guest may have grown after its visit and before it was held, so one failure proves nothing.
+        for _ in 0..MAX_TRIES {
+            if self.used_bytes <= limit.most_bytes {
+                break;
+            }
+            self.used_bytes = self.census.measure_exactly() + self.hidden_bytes();
+            if self.park(limit)? == 0 {
+                break;
+            }
         }
-        self.retry_bytes = match self.used_bytes > start_bytes.midpoint(ample_bytes) {
-            true => self.used_bytes.midpoint(most_bytes),
+        self.retry_bytes = match self.used_bytes > limit.start_bytes.midpoint(limit.goal_bytes()) {
+            true => self.used_bytes.midpoint(limit.most_bytes),
             false => 0,
         };
-        if self.is_thrashing(limit) {
-            return Err(self.out_of_memory(limit));
+        // Somebody else may have freed memory meanwhile.
+        let most_bytes = limit.most_bytes.max(self.limit(self.gauge.read().spare_bytes).most_bytes);
+        match self.used_bytes > most_bytes || self.is_thrashing(limit) {
+            true => Err(self.out_of_memory(limit)),
+            false => Ok(()),
         }
-        if self.used_bytes > most_bytes {
-            self.used_bytes = self.census.measure_exactly() + self.hidden_bytes();
+    }
+
+    /// Returns how many pages it has parked.
+    fn park(&mut self, limit: Limit) -> Result<u64, Error> {
+        let Some((parking, group)) = &mut self.parking else { return Ok(0) };
+        let short_of = |share| limit.most_bytes - limit.most_bytes / share;
+        let rounds = STAYS_MS.map(|stay_ms| (stay_ms, limit.goal_bytes(), limit.goal_bytes()));
+        let last_rounds = SHORT_STAYS_MS.map(|stay_ms| (stay_ms, short_of(64), short_of(32)));
+        let mut pages = 0;
+        for (stay_ms, enough_bytes, goal_bytes) in rounds.into_iter().chain(last_rounds) {
+            if self.used_bytes > enough_bytes && parking.store_bytes() / MAX_STORE_FACTOR < limit.most_bytes {
+                pages += parking.park(*group, &mut self.census, stay_ms, self.used_bytes - goal_bytes)?;
+                self.used_bytes = self.census.total_bytes() + parking.hidden_bytes();
+                if std::env::var_os("PDEBUG").is_some() { eprintln!("stay {stay_ms} used {} returned {} store {}", self.used_bytes >> 20, parking.returned_pages >> 8, parking.store_bytes() >> 20); }
+            }
         }
-        let limit = self.limit(spare_bytes());
-        self.failures = if self.used_bytes > limit.most_bytes.max(most_bytes) { self.failures + 1 } else { 0 };
-        if self.failures == MAX_FAILURES { Err(self.out_of_memory(limit)) } else { Ok(()) }
+        Ok(pages)
     }
 
     fn is_thrashing(&mut self, limit: Limit) -> bool {
@@ -217,12 +233,12 @@ impl Guard {
         cpu.saturating_sub(cpu_before).as_nanos() < MIN_CPU_PER_RETURN.as_nanos() * u128::from(pages)
     }
 
-    fn out_of_memory(&mut self, limit: Limit) -> Error {
+    fn out_of_memory(&self, limit: Limit) -> Error {
         let (mut needed_bytes, mut all_bytes, mut takers) = (self.used_bytes, self.used_bytes, String::new());
-        if let Some((parking, group)) = &mut self.parking {
+        if let Some((parking, group)) = &self.parking {
             needed_bytes += parking.parked_bytes(1);
             all_bytes += parking.parked_bytes(0);
-            takers = describe(parking.holding(|parking| parking.programs(*group, &self.census)));
+            takers = describe(parking.programs(*group, &self.census));
         }
         let problem = match limit.is_budget {
             true => format!("its `memory_budget` is {} MiB", limit.most_bytes >> 20),
@@ -238,16 +254,13 @@ impl Guard {
     }
 }
 
-fn spare_bytes() -> u64 {
-    machine::spare_memory_bytes().saturating_add(machine::spare_swap_bytes())
-}
-
 /// Names the programs that take most, as a clause of the message.
 fn describe(takers: Vec<Taker>) -> String {
     let mut programs = BTreeMap::<_, Vec<_>>::new();
     takers.iter().for_each(|taker| programs.entry(&taker.program).or_default().push(taker));
     let total_bytes = |takers: &[&Taker]| takers.iter().map(|taker| taker.bytes).sum::<u64>();
-    let mut programs = Vec::from_iter(programs.into_values().filter(|takers| total_bytes(takers) >= 1 << 20));
+    let least_bytes = takers.iter().map(|taker| taker.bytes).sum::<u64>() / NAMED_SHARE;
+    let mut programs = Vec::from_iter(programs.into_values().filter(|takers| total_bytes(takers) > least_bytes));
     programs.sort_by_key(|takers| Reverse(total_bytes(takers)));
     String::from_iter(programs.iter().take(NAMED_PROGRAMS).filter_map(|takers| {
         let (largest, mib) = (takers.iter().max_by_key(|taker| taker.bytes)?, total_bytes(takers) >> 20);

@@ -4,6 +4,7 @@
 
 use std::borrow::Borrow;
 use std::io::Read;
+use std::path::Path;
 use std::sync::Arc;
 use std::sync::mpsc::{self, RecvTimeoutError, Sender};
 use std::thread::{self, JoinHandle};
@@ -18,6 +19,7 @@ use tidelock_protocol::mailbox::{
 };
 use tidelock_protocol::{HostId, Instant, Span};
 
+use crate::beats::{Beats, Holder, Metronome};
 use crate::cores::{self, Cores};
 use crate::guests::Guests;
 use crate::memory::Guard;
@@ -31,6 +33,7 @@ const OWN_DOORBELL: Doorbell = Doorbell(0);
 pub struct SingleHost<I = Inputs> {
     name: String,
     key: MailboxKey,
+    beats: Beats,
     /// What gives the host its next turn.
     doorbell: Doorbell,
     shared: Arc<SharedMemory>,
@@ -72,10 +75,11 @@ impl SingleHost {
         host: HostId,
         inputs: Inputs,
         arrivals: Box<dyn Read>,
+        scratch_folder: &Path,
         options: Options,
     ) -> Result<Self, Error> {
         let world = crate::world_in(table)?;
-        let mut this = Self::launch(table, inputs, options, false)?;
+        let mut this = Self::launch(table, inputs, options, Some(scratch_folder))?;
         this.begin(host, world.name(host), arrivals);
         Ok(this)
     }
@@ -90,20 +94,23 @@ impl<I: Borrow<Inputs>> SingleHost<I> {
     ) -> Result<Self, Error> {
         let options =
             Options { follows_output: false, is_profiled: false, is_disturbed: false, ..options };
-        Self::launch(table, inputs, options, true)
+        Self::launch(table, inputs, options, None)
     }
 
-    fn launch(table: &[u8], inputs: I, options: Options, forks: bool) -> Result<Self, Error> {
+    /// With no `scratch_folder`, it forks for each host and parks nothing.
+    fn launch(table: &[u8], inputs: I, options: Options, scratch_folder: Option<&Path>) -> Result<Self, Error> {
+        let forks = scratch_folder.is_none();
         machine::make_room_for(1, 1)?;
         let cores = Cores::claim(1)?;
         let processes = Processes { unpacked: 1, packs: 0 };
         let shared = Arc::new(SharedMemory::new(table, processes, options, forks)?);
-        let parking = (!forks).then(|| Parking::new(shared.clone(), std::path::Path::new("/var/tmp"), 1)).transpose()?;
+        let parking = scratch_folder.map(|folder| Parking::new(shared.clone(), folder, 1)).transpose()?;
         inputs.borrow().count_processes(1);
         let guests = Arc::new(Guests::launch(&shared, inputs.borrow(), &cores)?);
         let mut this = Self {
             name: String::new(),
             key: MailboxKey::new(OWN_DOORBELL),
+            beats: Beats::default(),
             doorbell: OWN_DOORBELL,
             shared,
             guests,
@@ -209,10 +216,12 @@ impl<I: Borrow<Inputs>> SingleHost<I> {
 
     fn take_turn(&mut self, listener: &mut Listener) -> Result<TurnReport, Error> {
         let doorbell = self.shared.doorbell_of_worker(0);
-        let mut program = Vec::new();
+        let (mut program, mut metronome) = (Vec::new(), Metronome::start());
+        let holder = || Some(Holder { mailbox: OWN_DOORBELL, process: OWN_DOORBELL });
+        *self.mailbox().beats.get_mut() = self.beats.count();
         loop {
             self.shared.ring(std::mem::replace(&mut self.doorbell, OWN_DOORBELL), doorbell);
-            self.shared.wait(doorbell);
+            metronome.wait(&self.shared, doorbell, holder);
             self.failure.lock().take().map_or(Ok(()), Err)?;
             let mailbox = self.shared.mailbox(&mut self.key);
             mailbox.outbox.clear();
@@ -227,6 +236,7 @@ impl<I: Borrow<Inputs>> SingleHost<I> {
                 mailbox,
                 &mut program,
             )? {
+                self.beats.add(metronome.elapsed());
                 return Ok(mailbox.report);
             }
         }

@@ -71,9 +71,25 @@ pub struct Parking {
     threads: usize,
     max_mappings: LazyLock<u64>,
     /// When the run began, had it never been held.
-    epoch: Instant,
+    epoch: Arc<Mutex<Instant>>,
     /// How many pages have been seen to come back.
     pub returned_pages: u64,
+}
+
+/// Holds the guests up while it lasts, so that they take no more, and leave the workers' processors to parking.
+pub struct Hold {
+    shared: Arc<SharedMemory>,
+    epoch: Arc<Mutex<Instant>>,
+    since: Instant,
+}
+
+impl Drop for Hold {
+    fn drop(&mut self) {
+        let is_holding = &self.shared.control_block().parking.is_holding;
+        is_holding.store(0, Release);
+        futex::wake(is_holding, futex::Flags::empty(), i32::MAX as u32).expect("the board is mapped");
+        *self.epoch.lock() += self.since.elapsed();
+    }
 }
 
 impl Parking {
@@ -88,7 +104,7 @@ impl Parking {
             visited: FxHashMap::default(),
             threads: threads.min(DESKS),
             max_mappings: LazyLock::new(machine::max_mappings),
-            epoch: Instant::now(),
+            epoch: Arc::new(Mutex::new(Instant::now())),
             returned_pages: 0,
         })
     }
@@ -103,30 +119,23 @@ impl Parking {
 
     /// Tells processes the time, with which they mark the pages that come back.
     pub fn tick(&self) {
-        self.board().now_ms.store(self.epoch.elapsed().as_millis() as u32, Relaxed);
+        self.board().now_ms.store(self.epoch.lock().elapsed().as_millis() as u32, Relaxed);
     }
 
-    /// Holds the guests up during `work`, so that they take no more, and leave the workers' processors to it.
-    pub fn holding<T>(&mut self, work: impl FnOnce(&mut Self) -> T) -> T {
-        let started = Instant::now();
+    pub fn hold(&self) -> Hold {
         self.board().is_holding.store(1, Release);
-        let result = work(self);
-        self.board().is_holding.store(0, Release);
-        futex::wake(&self.board().is_holding, futex::Flags::empty(), i32::MAX as u32)
-            .expect("the board is mapped");
-        self.epoch += started.elapsed();
-        result
+        Hold { shared: self.shared.clone(), epoch: self.epoch.clone(), since: Instant::now() }
     }
 
     /// Parks about `wanted_bytes` of the pages that are expected to stay away for `stay_ms`, or all of them.
-    /// Guests' pages go before the hosts' heaps.
+    /// Guests' pages go before the hosts' heaps. Returns how many pages it has parked.
     pub fn park(
         &mut self,
         group: Pid,
         census: &mut Census,
         stay_ms: u32,
         wanted_bytes: u64,
-    ) -> Result<(), Error> {
+    ) -> Result<u64, Error> {
         let (now_ms, lists) = (self.now_ms(), self.lists.get_mut());
         self.visited.retain(|part, _| census.guest(part.pid).is_some());
         let mut gains = Vec::from_iter(parts(census).filter_map(|part| {
@@ -140,6 +149,7 @@ impl Parking {
         }));
         gains.sort_by_key(|&(part, gain_bytes)| (part.is_heap, Reverse(gain_bytes)));
         let parts = Vec::from_iter(gains.into_iter().map(|(part, _)| part));
+        let mut pages = 0;
         for (part, outcome) in self.visit_all(group, &parts, Choice::Cold { stay_ms }, wanted_bytes)? {
             census.read_again(part.pid);
             let visited = self.visited.entry(part).or_default();
@@ -147,9 +157,10 @@ impl Parking {
             if let Some(outcome) = outcome {
                 (visited.list, visited.mappings) = (outcome.list, outcome.mappings);
                 self.returned_pages += outcome.returned_pages;
+                pages += outcome.parked_pages;
             }
         }
-        Ok(())
+        Ok(pages)
     }
 
     /// For `--disturb`: parks any pages of any process, whatever it is doing.

@@ -22,7 +22,7 @@ pub fn names_memory(number: Sysno) -> bool {
 /// As for [`linux::call`].
 #[inline(always)]
 pub unsafe fn call(number: Sysno, arguments: &[usize]) -> Result<usize, Errno> {
-    if matches!(number, Sysno::mmap | Sysno::clone) {
+    if matches!(number, Sysno::mmap | Sysno::mprotect | Sysno::clone) {
         wait_for_room();
     }
     // SAFETY: the caller answers for the call.

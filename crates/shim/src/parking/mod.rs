@@ -24,7 +24,7 @@ pub use self::visit::on_summons;
 use crate::linux::{Line, attempt, real};
 use crate::process::this;
 use crate::trap::{SignalContext, SignalInfo};
-use crate::{doorbell, missed_ticks};
+use crate::doorbell;
 
 /// Clear of the descriptors that have fixed numbers.
 const LOWEST_STORE_FD: i32 = 8;
@@ -33,6 +33,8 @@ const LOWEST_STORE_FD: i32 = 8;
 pub struct Parking {
     /// Set while a list or a mapping is changing. The process then ignores a summons, which is soon repeated.
     is_busy: AtomicBool,
+    /// Set while it waits for room. Were each tick to wait too, their frames would overflow the stack.
+    is_waiting: AtomicBool,
     /// Whether a page has come back since the watchdog's last tick.
     has_faulted: AtomicBool,
     heap: shared_heap::View,
@@ -49,6 +51,7 @@ impl Parking {
     pub const fn new() -> Self {
         Self {
             is_busy: AtomicBool::new(false),
+            is_waiting: AtomicBool::new(false),
             has_faulted: AtomicBool::new(false),
             heap: shared_heap::View::new(),
             store: Cell::new(None),
@@ -128,14 +131,14 @@ pub fn take_fault() -> bool {
 
 /// Waits while the engine makes room. A process that grows soon calls this: at a tick, a fault or a new mapping.
 pub fn wait_for_room() {
-    if state().store.get().is_none() || state().is_busy.load(Relaxed) {
+    if state().store.get().is_none() || state().is_busy.load(Relaxed) || state().is_waiting.swap(true, Relaxed) {
         return;
     }
     while let held @ 1.. = board().is_holding.load(Acquire) {
         // SAFETY: it only reads the word.
         let _look_again = unsafe { attempt!(futex, board().is_holding.as_ptr(), FUTEX_WAIT, held) };
-        missed_ticks::keep_watching();
     }
+    state().is_waiting.store(false, Relaxed);
 }
 
 /// The process is about to exit, and will touch no parked page again.

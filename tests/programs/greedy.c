@@ -4,7 +4,7 @@
 #include <sys/socket.h>
 
 // Leaves 256 MiB with the kernel, in what `kind` names. The child that wrote them is gone, so no
-// process has those pages. Then it stays, for ever.
+// process has those pages. Then it stays for ever, and keeps pipes and sockets in use.
 static void hoard(const char *kind) {
     static char bytes[1 << 20];
     int ends[256][2], most = sizeof bytes;
@@ -15,7 +15,9 @@ static void hoard(const char *kind) {
         setsockopt(ends[i][1], SOL_SOCKET, SO_SNDBUFFORCE, &most, sizeof most);
         IN_CHILD(MUST(write(ends[i][1], bytes, sizeof bytes)));
     }
-    for (;;) usleep(10000 + getpid());
+    for (int i = 0;; i = (i + 1) % 256, usleep(10000)) {
+        if (strcmp(kind, "files")) MUST(write(ends[i][1], bytes, MUST(read(ends[i][0], bytes, sizeof bytes))));
+    }
 }
 
 int main(int argc, char **argv) {

@@ -24,7 +24,12 @@ fn herd(general: &str) -> Bench {
 #[test]
 fn a_hog_of_many_processes_is_held_to_the_budget() {
     let bench = herd("stop_time: 10 min, memory_budget: 300 MiB");
-    bench.tidelock("run herd.yaml --out run").expect(4).says("`memory_budget` is 300 MiB").says("`greedy` takes 5").says("MiB in 32 processes, up to 16 MiB on host host");
+    bench
+        .tidelock("run herd.yaml --out run")
+        .expect(4)
+        .says("`memory_budget` is 300 MiB")
+        .says("`greedy` takes 5")
+        .says("MiB in 32 processes, up to 16 MiB on host host");
     assert!(!bench.path("run").exists());
     herd("stop_time: 20 s, memory_budget: 1 GiB").tidelock("run herd.yaml").expect(1);
     herd("stop_time: 1 s, memory_budget: 4").tidelock("run herd.yaml").expect(2).says("not a size");

@@ -88,7 +88,8 @@ impl Census {
         for pid in children.into_iter().filter(is_sampled) {
             let (mut guest, cpu) = (known.remove(&pid).unwrap_or_default(), cpu_of_process(pid));
             // A process that has hardly begun is read as often as its time grows by an eighth.
-            if guest.read_at.is_none_or(|read_at| cpu.abs_diff(read_at) > MIN_CPU.min(read_at / 8)) {
+            if guest.read_at.is_none_or(|read_at| cpu.abs_diff(read_at) > MIN_CPU.min(read_at / 8))
+            {
                 guest.read(pid, cpu, FIRST_MEMORY_FILE_FD, &mut self.file_bytes);
             }
             self.guests.insert(pid, guest);
@@ -109,7 +110,8 @@ impl Census {
         // The smallest guest shows what all have in common, and that is often enough.
         for most in [1, usize::MAX] {
             if self.total_bytes() > harmless_bytes {
-                let unasked = self.guests.iter_mut().filter(|(_, guest)| guest.shared_bytes.is_none());
+                let unasked =
+                    self.guests.iter_mut().filter(|(_, guest)| guest.shared_bytes.is_none());
                 let mut unasked = Vec::from_iter(unasked);
                 unasked.sort_by_key(|(_, guest)| guest.private_bytes);
                 unasked.into_iter().take(most).for_each(|(&pid, guest)| guest.read_sharing(pid));
@@ -119,7 +121,8 @@ impl Census {
         }
         if Instant::now() >= self.next_look_at_sharing {
             let (started, least_bytes) = (thread_cpu(), self.common_bytes + FORKED_BYTES);
-            let forked = self.guests.iter_mut().filter(|(_, guest)| guest.shared_bytes > Some(least_bytes));
+            let forked =
+                self.guests.iter_mut().filter(|(_, guest)| guest.shared_bytes > Some(least_bytes));
             forked.for_each(|(&pid, guest)| guest.read_sharing(pid));
             self.next_look_at_sharing = Instant::now() + (thread_cpu() - started) * SHARING_SHARE;
         }
@@ -134,7 +137,8 @@ impl Census {
     pub(crate) fn total_bytes(&self) -> u64 {
         let engine = &self.engine.1;
         let mut guests_bytes = 0;
-        let (mut met, mut common_files) = (FxHashSet::default(), FxHashSet::from_iter(engine.inodes()));
+        let (mut met, mut common_files) =
+            (FxHashSet::default(), FxHashSet::from_iter(engine.inodes()));
         for guest in self.guests.values() {
             guests_bytes += self.own_bytes(guest) + guest.table_bytes;
             // A file that is met twice is common to many, and so stands for no other.
@@ -176,7 +180,13 @@ impl Process {
 
     /// A memory file takes memory whether or not any process has touched its pages. Those from `first_fd` on
     /// are looked at.
-    fn read(&mut self, pid: u32, cpu: Duration, first_fd: i32, file_bytes: &mut FxHashMap<u64, u64>) {
+    fn read(
+        &mut self,
+        pid: u32,
+        cpu: Duration,
+        first_fd: i32,
+        file_bytes: &mut FxHashMap<u64, u64>,
+    ) {
         let status = fs::read_to_string(format!("/proc/{pid}/status")).unwrap_or_default();
         [self.private_bytes, self.table_bytes] =
             ["RssAnon:", "VmPTE:"].map(|name| field_in(&status, name).unwrap_or(0) << 10);
@@ -186,7 +196,8 @@ impl Process {
         }
         for (path, inode) in &self.files {
             if let Ok(file) = fs::metadata(path) {
-                file_bytes.insert(*inode, if file.ino() == *inode { file.blocks() * 512 } else { 0 });
+                file_bytes
+                    .insert(*inode, if file.ino() == *inode { file.blocks() * 512 } else { 0 });
             }
         }
     }
@@ -194,7 +205,8 @@ impl Process {
     fn read_sharing(&mut self, pid: u32) {
         let rollup = fs::read_to_string(format!("/proc/{pid}/smaps_rollup")).unwrap_or_default();
         let kib = field_in(&rollup, "Anonymous:").zip(field_in(&rollup, "Pss_Anon:"));
-        self.shared_bytes = kib.map(|(all, own)| all.saturating_sub(own) << 10).or(self.shared_bytes);
+        self.shared_bytes =
+            kib.map(|(all, own)| all.saturating_sub(own) << 10).or(self.shared_bytes);
     }
 }
 
@@ -209,7 +221,8 @@ fn memory_files(pid: u32, first_fd: i32) -> Vec<(PathBuf, u64)> {
 
 pub(crate) fn children_of(pid: u32) -> Vec<u32> {
     let threads = fs::read_dir(format!("/proc/{pid}/task")).into_iter().flatten().flatten();
-    let lists = threads.filter_map(|thread| fs::read_to_string(thread.path().join("children")).ok());
+    let lists =
+        threads.filter_map(|thread| fs::read_to_string(thread.path().join("children")).ok());
     lists.collect::<String>().split_whitespace().filter_map(|pid| pid.parse().ok()).collect()
 }
 

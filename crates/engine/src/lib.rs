@@ -207,8 +207,7 @@ pub fn run(
             _ => error,
         }
     };
-    let transcripts =
-        packing.map(|_| Transcripts::new(&placement, scratch_folder)).transpose()?;
+    let transcripts = packing.map(|_| Transcripts::new(&placement, scratch_folder)).transpose()?;
     machine::make_room_for(world.host_count(), placement.processes.count() as usize)?;
     let cores = Cores::claim(options.workers)?;
     let shared = Arc::new(SharedMemory::new(table, placement.processes, options, false)?);

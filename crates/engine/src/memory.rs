@@ -118,7 +118,8 @@ impl Guard {
         let in_budget = self.budget().start_bytes.saturating_sub(self.used_bytes);
         let room_bytes = in_budget.min(spare_bytes.saturating_sub(self.margin_bytes()));
         self.period = if room_bytes < self.burst_bytes() { NEAR_PERIOD } else { WATCH_PERIOD };
-        if let Some((parking, group)) = self.parking.as_ref().filter(|_| self.options.is_disturbed) {
+        if let Some((parking, group)) = self.parking.as_ref().filter(|_| self.options.is_disturbed)
+        {
             let started = thread_cpu();
             parking.disturb(*group)?;
             self.period = ((thread_cpu() - started) * 8).clamp(DISTURBED_PERIOD, WATCH_PERIOD);
@@ -136,7 +137,8 @@ impl Guard {
 
     /// Parking starts when the machine has only this much left.
     fn margin_bytes(&self) -> u64 {
-        self.reserve_bytes() + self.burst_bytes().clamp(self.reserve_bytes(), self.machine_bytes / 6)
+        self.reserve_bytes()
+            + self.burst_bytes().clamp(self.reserve_bytes(), self.machine_bytes / 6)
     }
 
     fn budget(&self) -> Limit {
@@ -146,9 +148,13 @@ impl Guard {
 
     fn limit(&self, spare_bytes: u64) -> Limit {
         // A small run is not what has filled the machine, and ending it would free little.
-        let [start_bytes, most_bytes] = [self.margin_bytes(), self.reserve_bytes()].map(|left_bytes| {
-            self.used_bytes.saturating_add(spare_bytes).saturating_sub(left_bytes).max(self.reserve_bytes())
-        });
+        let [start_bytes, most_bytes] =
+            [self.margin_bytes(), self.reserve_bytes()].map(|left_bytes| {
+                self.used_bytes
+                    .saturating_add(spare_bytes)
+                    .saturating_sub(left_bytes)
+                    .max(self.reserve_bytes())
+            });
         let budget = self.budget();
         Limit {
             start_bytes: start_bytes.min(budget.start_bytes),
@@ -164,7 +170,8 @@ impl Guard {
         }
         let start_bytes = self.budget().start_bytes.max(self.retry_bytes);
         let is_alarmed = is_short || self.used_bytes + self.growth_bytes > start_bytes;
-        self.measured_at.elapsed() >= self.census_cost * if is_alarmed { ALARMED_SHARE } else { CALM_SHARE }
+        self.measured_at.elapsed()
+            >= self.census_cost * if is_alarmed { ALARMED_SHARE } else { CALM_SHARE }
     }
 
     fn hidden_bytes(&self) -> u64 {
@@ -173,8 +180,10 @@ impl Guard {
 
     fn take_census(&mut self, spare_bytes: u64) {
         let (started, hidden_bytes) = (thread_cpu(), self.hidden_bytes());
-        let harmless_bytes = if spare_bytes < self.margin_bytes() { 0 } else { self.budget().start_bytes };
-        self.used_bytes = self.census.measure(harmless_bytes.saturating_sub(hidden_bytes)) + hidden_bytes;
+        let harmless_bytes =
+            if spare_bytes < self.margin_bytes() { 0 } else { self.budget().start_bytes };
+        self.used_bytes =
+            self.census.measure(harmless_bytes.saturating_sub(hidden_bytes)) + hidden_bytes;
         // A census that meets many new processes costs more than the next one will.
         self.census_cost = (thread_cpu() - started).min(2 * self.census_cost);
         (self.measured_at, self.growth_bytes) = (Instant::now(), 0);
@@ -213,10 +222,24 @@ impl Guard {
         let last_rounds = SHORT_STAYS_MS.map(|stay_ms| (stay_ms, short_of(64), short_of(32)));
         let mut pages = 0;
         for (stay_ms, enough_bytes, goal_bytes) in rounds.into_iter().chain(last_rounds) {
-            if self.used_bytes > enough_bytes && parking.store_bytes() / MAX_STORE_FACTOR < limit.most_bytes {
-                pages += parking.park(*group, &mut self.census, stay_ms, self.used_bytes - goal_bytes)?;
+            if self.used_bytes > enough_bytes
+                && parking.store_bytes() / MAX_STORE_FACTOR < limit.most_bytes
+            {
+                pages += parking.park(
+                    *group,
+                    &mut self.census,
+                    stay_ms,
+                    self.used_bytes - goal_bytes,
+                )?;
                 self.used_bytes = self.census.total_bytes() + parking.hidden_bytes();
-                if std::env::var_os("PDEBUG").is_some() { eprintln!("stay {stay_ms} used {} returned {} store {}", self.used_bytes >> 20, parking.returned_pages >> 8, parking.store_bytes() >> 20); }
+                if std::env::var_os("PDEBUG").is_some() {
+                    eprintln!(
+                        "stay {stay_ms} used {} returned {} store {}",
+                        self.used_bytes >> 20,
+                        parking.returned_pages >> 8,
+                        parking.store_bytes() >> 20
+                    );
+                }
             }
         }
         Ok(pages)
@@ -230,11 +253,13 @@ impl Guard {
         }
         let cpu = guests::live_cpu() + guests::reaped_cpu();
         let (_, cpu_before) = std::mem::replace(&mut self.last_review, (returned_pages, cpu));
-        cpu.saturating_sub(cpu_before).as_nanos() < MIN_CPU_PER_RETURN.as_nanos() * u128::from(pages)
+        cpu.saturating_sub(cpu_before).as_nanos()
+            < MIN_CPU_PER_RETURN.as_nanos() * u128::from(pages)
     }
 
     fn out_of_memory(&self, limit: Limit) -> Error {
-        let (mut needed_bytes, mut all_bytes, mut takers) = (self.used_bytes, self.used_bytes, String::new());
+        let (mut needed_bytes, mut all_bytes, mut takers) =
+            (self.used_bytes, self.used_bytes, String::new());
         if let Some((parking, group)) = &self.parking {
             needed_bytes += parking.parked_bytes(1);
             all_bytes += parking.parked_bytes(0);
@@ -260,10 +285,12 @@ fn describe(takers: Vec<Taker>) -> String {
     takers.iter().for_each(|taker| programs.entry(&taker.program).or_default().push(taker));
     let total_bytes = |takers: &[&Taker]| takers.iter().map(|taker| taker.bytes).sum::<u64>();
     let least_bytes = takers.iter().map(|taker| taker.bytes).sum::<u64>() / NAMED_SHARE;
-    let mut programs = Vec::from_iter(programs.into_values().filter(|takers| total_bytes(takers) > least_bytes));
+    let mut programs =
+        Vec::from_iter(programs.into_values().filter(|takers| total_bytes(takers) > least_bytes));
     programs.sort_by_key(|takers| Reverse(total_bytes(takers)));
     String::from_iter(programs.iter().take(NAMED_PROGRAMS).filter_map(|takers| {
-        let (largest, mib) = (takers.iter().max_by_key(|taker| taker.bytes)?, total_bytes(takers) >> 20);
+        let (largest, mib) =
+            (takers.iter().max_by_key(|taker| taker.bytes)?, total_bytes(takers) >> 20);
         let who = match (&largest.program, takers.len()) {
             (Some(program), 1) => format!("`{program}` takes {mib} MiB"),
             (Some(program), count) => format!("`{program}` takes {mib} MiB in {count} processes"),

@@ -98,13 +98,19 @@ impl<I: Borrow<Inputs>> SingleHost<I> {
     }
 
     /// With no `scratch_folder`, it forks for each host and parks nothing.
-    fn launch(table: &[u8], inputs: I, options: Options, scratch_folder: Option<&Path>) -> Result<Self, Error> {
+    fn launch(
+        table: &[u8],
+        inputs: I,
+        options: Options,
+        scratch_folder: Option<&Path>,
+    ) -> Result<Self, Error> {
         let forks = scratch_folder.is_none();
         machine::make_room_for(1, 1)?;
         let cores = Cores::claim(1)?;
         let processes = Processes { unpacked: 1, packs: 0 };
         let shared = Arc::new(SharedMemory::new(table, processes, options, forks)?);
-        let parking = scratch_folder.map(|folder| Parking::new(shared.clone(), folder, 1)).transpose()?;
+        let parking =
+            scratch_folder.map(|folder| Parking::new(shared.clone(), folder, 1)).transpose()?;
         inputs.borrow().count_processes(1);
         let guests = Arc::new(Guests::launch(&shared, inputs.borrow(), &cores)?);
         let mut this = Self {
@@ -126,7 +132,10 @@ impl<I: Borrow<Inputs>> SingleHost<I> {
         let reaper = thread::Builder::new().name("reaper".into()).spawn(reap);
         this.reaper = Some(reaper.map_err(cannot(START_A_THREAD))?);
         if let Some(parking) = parking {
-            this.keep(Guard::new(Options { workers: 1, ..options }, Some((parking, this.guests.group))))?;
+            this.keep(Guard::new(
+                Options { workers: 1, ..options },
+                Some((parking, this.guests.group)),
+            ))?;
         }
         cores::pin(None, this.cores.all());
         Ok(this)
@@ -137,7 +146,8 @@ impl<I: Borrow<Inputs>> SingleHost<I> {
         let watch = move || {
             while guard.check().map_err(&abort).is_ok()
                 && stopped.recv_timeout(guard.period()) == Err(RecvTimeoutError::Timeout)
-            {}
+            {
+            }
         };
         let thread = thread::Builder::new().name("memory".into()).spawn(watch);
         self.guard = Some((stop, thread.map_err(cannot(START_A_THREAD))?));

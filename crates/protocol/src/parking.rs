@@ -172,7 +172,8 @@ impl ParkedPage {
     }
 
     pub fn state(self) -> State {
-        [State::Leaving, State::Parked, State::CameBack, State::Dropped][self.word as usize >> 3 & 3]
+        [State::Leaving, State::Parked, State::CameBack, State::Dropped]
+            [self.word as usize >> 3 & 3]
     }
 
     /// What the page is to have when it comes back.

@@ -16,6 +16,7 @@ use crate::checks::unread::make_whole;
 use crate::metering::with_onsets;
 use crate::{
     Attempt, Error, Options, Recipe, Result, VERSION, WarmState, check_processor, recipe, stats_of,
+    work_cache,
 };
 
 /// How far the host goes between two calls of a watcher.
@@ -134,7 +135,10 @@ impl<'a> Alone<'a> {
         tidelock_engine::run(
             &self.table,
             &inputs,
-            &sink,
+            tidelock_engine::Storage {
+                sink: &sink,
+                scratch_folder: &work_cache().map_err(Error::Cache)?,
+            },
             Observers { tap: Some(tap), echo: None },
             options,
             None,
@@ -163,7 +167,15 @@ impl<'a> Alone<'a> {
         let arrivals = self.arrivals.as_ref().expect("the packets have been captured");
         let arrivals = arrivals.open().map_err(Error::Cache)?;
         let options = tidelock_engine::Options { workers: 1, ..options };
-        Ok(SingleHost::start(&self.table, self.host, self.inputs(calls)?, arrivals, options)?)
+        let folder = work_cache().map_err(Error::Cache)?;
+        Ok(SingleHost::start(
+            &self.table,
+            self.host,
+            self.inputs(calls)?,
+            arrivals,
+            &folder,
+            options,
+        )?)
     }
 
     /// Runs the host to the end, and returns its digest.

@@ -267,7 +267,7 @@ impl<'a> Attempt<'a> {
                 follows_output: self.follows_output,
                 ..options.for_engine(scenario, world.host_count())
             },
-            packer: options.packs.then(|| Packer::recall(scenario, &self.looked_at, out)),
+            packer: options.packs.then(|| Packer::recall(scenario, &self.looked_at)),
             unpacks_on_error: options.unpacks_on_error,
             hints: &mut warm_state.hints,
             watch,

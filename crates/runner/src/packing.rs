@@ -4,7 +4,7 @@
 
 use std::fs;
 use std::io::{self, Write};
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 
 use tempfile::NamedTempFile;
 use tidelock_engine::{PackFailure, PackLimits, Packing};
@@ -24,26 +24,21 @@ pub fn packing_advice(hosts: usize) -> String {
 pub struct Packer {
     limits: PackLimits,
     file: Option<PathBuf>,
-    scratch_folder: PathBuf,
 }
 
 impl Packer {
     /// `programs` is what was looked at to find the scenario's programs. A file that is missing or
-    /// damaged only costs restarts. The run is to be stored at `out`.
-    pub fn recall(scenario: &Scenario, programs: &Listing, out: &Path) -> Self {
+    /// damaged only costs restarts.
+    pub fn recall(scenario: &Scenario, programs: &Listing) -> Self {
         let subject = serde_json::to_vec(&(VERSION, scenario.text(), programs));
         let name = format!("packing/{}.json", Hash::of(&subject.expect("it is plain data")));
         let file = user_cache().map(|cache| cache.join(name));
         let read = |file| serde_json::from_slice(&fs::read(file).ok()?).ok();
-        Self {
-            limits: file.as_ref().and_then(read).unwrap_or_default(),
-            file,
-            scratch_folder: Path::new(".").join(out.parent().unwrap_or(out)),
-        }
+        Self { limits: file.as_ref().and_then(read).unwrap_or_default(), file }
     }
 
     pub fn packing(&self, doubts_errors: bool) -> Packing<'_> {
-        Packing { limits: &self.limits, scratch_folder: &self.scratch_folder, doubts_errors }
+        Packing { limits: &self.limits, doubts_errors }
     }
 
     pub fn learn(&mut self, failure: &PackFailure) {

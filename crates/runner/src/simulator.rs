@@ -71,7 +71,10 @@ impl Simulator<'_> {
             let result = tidelock_engine::run(
                 hinted.as_deref().unwrap_or(table),
                 self.inputs,
-                &|host, records| Ok(writer.append(host, records)?),
+                tidelock_engine::Storage {
+                    sink: &|host, records| Ok(writer.append(host, records)?),
+                    scratch_folder: &Path::new(".").join(self.out.parent().unwrap_or(self.out)),
+                },
                 observers,
                 options,
                 self.packer.as_ref().map(|packer| packer.packing(self.unpacks_on_error)),

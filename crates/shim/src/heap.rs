@@ -77,7 +77,8 @@ struct Growing {
 // SAFETY: it allocates nothing.
 unsafe impl Source for Growing {
     fn acquire<B: Binning>(talc: &mut Talc<Self, B>, layout: Layout) -> Result<(), ()> {
-        let (heap, start) = (place::range(HEAP.start..HEAP_LIST), header().wrapping_add(1).cast::<u8>());
+        let (heap, start) =
+            (place::range(HEAP.start..HEAP_LIST), header().wrapping_add(1).cast::<u8>());
         let end = talc.source.end.map_or(start, NonNull::as_ptr) as u64;
         let needed_end = end + (layout.size() + layout.align()) as u64;
         let new_end = match pack::is_packed() {

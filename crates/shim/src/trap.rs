@@ -15,8 +15,8 @@ use tidelock_protocol::xsave;
 use crate::linux::{fail, real};
 use crate::process::this;
 use crate::{
-    bytes, cause, counted, debug, displaced, disturb, gate, generated, guard, host, meter, parking, place,
-    profiler, stepper, watchdog,
+    bytes, cause, counted, debug, displaced, disturb, gate, generated, guard, host, meter, parking,
+    place, profiler, stepper, watchdog,
 };
 
 /// The start of `siginfo_t`, with the fields of a fault and of `SIGSYS`.
@@ -84,7 +84,8 @@ pub fn install() {
     let sample_action = [profiler::on_tick as *const () as u64, action[1], action[2], 0];
     let disturb_action = [disturb::on_tick as *const () as u64, action[1], action[2], 0];
     let all_but_faults = !(1 << (SIGSEGV - 1) | 1 << (SIGBUS - 1));
-    let summons_action = [parking::on_summons as *const () as u64, action[1], action[2], all_but_faults];
+    let summons_action =
+        [parking::on_summons as *const () as u64, action[1], action[2], all_but_faults];
     let no_signals = 0_u64;
     // SAFETY: the calls read only their arguments. The real kernel puts a frame on the shim's
     // stack below the stack pointer, or at its top when the shim isn't using it.

@@ -142,7 +142,8 @@ impl Gauge {
             true => available.min(cgroup::spare_memory_bytes().unwrap_or(u64::MAX)),
             false => available.saturating_add(bytes("SwapFree:").unwrap_or(0)),
         };
-        let taken_bytes = ["AnonPages:", "Shmem:", "PageTables:"].into_iter().filter_map(bytes).sum();
+        let taken_bytes =
+            ["AnonPages:", "Shmem:", "PageTables:"].into_iter().filter_map(bytes).sum();
         Reading { spare_bytes, taken_bytes }
     }
 }

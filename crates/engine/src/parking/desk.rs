@@ -49,7 +49,9 @@ impl<'a> Desk<'a> {
         self.owner().store(parking::Desk::PROCESS, Release);
         summoned.store(pid, Release);
         for _ in 0..MAX_SUMMONSES {
-            let Some(guest) = self.guest(pid).filter(|_| summoned.load(Acquire) != 0) else { break };
+            let Some(guest) = self.guest(pid).filter(|_| summoned.load(Acquire) != 0) else {
+                break;
+            };
             const { assert!(Signal::URG.as_raw() == SUMMONS as i32) };
             let _may_have_gone = kill_process(guest, Signal::URG);
             self.wait_a_while();

@@ -87,7 +87,8 @@ impl Drop for Hold {
     fn drop(&mut self) {
         let is_holding = &self.shared.control_block().parking.is_holding;
         is_holding.store(0, Release);
-        futex::wake(is_holding, futex::Flags::empty(), i32::MAX as u32).expect("the board is mapped");
+        futex::wake(is_holding, futex::Flags::empty(), i32::MAX as u32)
+            .expect("the board is mapped");
         *self.epoch.lock() += self.since.elapsed();
     }
 }
@@ -95,7 +96,8 @@ impl Drop for Hold {
 impl Parking {
     /// To be made before the guests are launched, which open its store.
     pub fn new(shared: Arc<SharedMemory>, folder: &Path, threads: usize) -> Result<Self, Error> {
-        let store = Arc::new(PageStore::new(folder).map_err(cannot("make a file for parked pages"))?);
+        let store =
+            Arc::new(PageStore::new(folder).map_err(cannot("make a file for parked pages"))?);
         shared.control_block().parking.store_fd.store(store.file().as_raw_fd(), Relaxed);
         Ok(Self {
             shared,
@@ -139,18 +141,23 @@ impl Parking {
         let (now_ms, lists) = (self.now_ms(), self.lists.get_mut());
         self.visited.retain(|part, _| census.guest(part.pid).is_some());
         let mut gains = Vec::from_iter(parts(census).filter_map(|part| {
-            let (resident_bytes, visited) = (resident_bytes(census, part), self.visited.entry(part).or_default());
+            let (resident_bytes, visited) =
+                (resident_bytes(census, part), self.visited.entry(part).or_default());
             visited.resident_bytes = visited.resident_bytes.min(resident_bytes);
             let back = lists.get(visited.list).into_iter().flat_map(|history| &history.back);
             let cold_pages = back.filter(|back| back.expected_stay_ms(now_ms) >= stay_ms).count();
-            let gain_bytes = resident_bytes - visited.resident_bytes + cold_pages as u64 * PAGE_BYTES;
-            let least_bytes = if stay_ms == 0 { PAGE_BYTES } else { MIN_GAIN_BYTES.max(resident_bytes / 16) };
+            let gain_bytes =
+                resident_bytes - visited.resident_bytes + cold_pages as u64 * PAGE_BYTES;
+            let least_bytes =
+                if stay_ms == 0 { PAGE_BYTES } else { MIN_GAIN_BYTES.max(resident_bytes / 16) };
             (gain_bytes >= least_bytes).then_some((part, gain_bytes))
         }));
         gains.sort_by_key(|&(part, gain_bytes)| (part.is_heap, Reverse(gain_bytes)));
         let parts = Vec::from_iter(gains.into_iter().map(|(part, _)| part));
         let mut pages = 0;
-        for (part, outcome) in self.visit_all(group, &parts, Choice::Cold { stay_ms }, wanted_bytes)? {
+        for (part, outcome) in
+            self.visit_all(group, &parts, Choice::Cold { stay_ms }, wanted_bytes)?
+        {
             census.read_again(part.pid);
             let visited = self.visited.entry(part).or_default();
             (visited.list, visited.resident_bytes) = (0, resident_bytes(census, part));
@@ -166,7 +173,8 @@ impl Parking {
     /// For `--disturb`: parks any pages of any process, whatever it is doing.
     pub fn disturb(&self, group: Pid) -> Result<(), Error> {
         let guests = crate::census::children_of(std::process::id());
-        let part = fastrand::choice(guests).map(|pid| Part { pid, is_heap: fastrand::u8(..3) == 0 });
+        let part =
+            fastrand::choice(guests).map(|pid| Part { pid, is_heap: fastrand::u8(..3) == 0 });
         self.visit_all(group, part.as_slice(), Choice::Random, u64::MAX).map(drop)
     }
 
@@ -178,7 +186,9 @@ impl Parking {
         Vec::from_iter(outcomes.into_iter().filter_map(|(part, outcome)| {
             let Outcome { names, list, .. } = outcome?;
             let parked_bytes = lists.get(list)?.away.len() as u64 * PAGE_BYTES;
-            let text = |name: &[u8]| String::from_utf8_lossy(name).trim_end_matches('\0').escape_debug().to_string();
+            let text = |name: &[u8]| {
+                String::from_utf8_lossy(name).trim_end_matches('\0').escape_debug().to_string()
+            };
             Some(Taker {
                 host: text(&names.host),
                 program: (!part.is_heap).then(|| text(&names.program)),
@@ -200,7 +210,10 @@ impl Parking {
 
     /// The memory that parking takes, and that no process is charged for.
     pub fn hidden_bytes(&self) -> u64 {
-        let is_in_memory = || rustix::fs::fstatfs(self.store.file()).is_ok_and(|disk| disk.f_type == libc::TMPFS_MAGIC);
+        let is_in_memory = || {
+            rustix::fs::fstatfs(self.store.file())
+                .is_ok_and(|disk| disk.f_type == libc::TMPFS_MAGIC)
+        };
         let store_bytes = Some(self.store_bytes()).filter(|&bytes| bytes > 0 && is_in_memory());
         let mappings: u64 = self.visited.values().map(|visited| visited.mappings).sum();
         store_bytes.unwrap_or(0) + mappings * BYTES_PER_MAPPING
@@ -224,7 +237,9 @@ impl Parking {
             {
                 let result = self.visit(&mut desk, part, choice);
                 match &result {
-                    Ok(Some(outcome)) => _ = parked_bytes.fetch_add(outcome.parked_pages * PAGE_BYTES, Relaxed),
+                    Ok(Some(outcome)) => {
+                        _ = parked_bytes.fetch_add(outcome.parked_pages * PAGE_BYTES, Relaxed)
+                    }
                     Ok(None) => {}
                     // The process stays at the desk until the attempt ends.
                     Err(_) => next.store(parts.len(), Relaxed),
@@ -248,5 +263,7 @@ fn parts(census: &Census) -> impl Iterator<Item = Part> {
 }
 
 fn resident_bytes(census: &Census, Part { pid, is_heap }: Part) -> u64 {
-    census.guest(pid).map_or(0, |guest| if is_heap { census.heap_bytes(guest) } else { census.own_bytes(guest) })
+    census
+        .guest(pid)
+        .map_or(0, |guest| if is_heap { census.heap_bytes(guest) } else { census.own_bytes(guest) })
 }

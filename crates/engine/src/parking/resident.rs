@@ -40,10 +40,11 @@ pub fn private(pid: u32, place: u64, takes_shared: bool) -> io::Result<Resident>
     let maps = fs::read_to_string(format!("/proc/{pid}/maps"))?;
     let pagemap = File::open(format!("/proc/{pid}/pagemap"))?;
     let kept = [SHIM.start..place + HEAP.start, place + OWN_LIST..place + WINDOW.end];
-    let pieces = Vec::from_iter(maps.lines().filter_map(private_mapping).flat_map(|(pages, protection)| {
-        let starts = pages.clone().step_by(READ_BYTES as usize);
-        starts.map(move |start| (start..pages.end.min(start + READ_BYTES), protection))
-    }));
+    let pieces =
+        Vec::from_iter(maps.lines().filter_map(private_mapping).flat_map(|(pages, protection)| {
+            let starts = pages.clone().step_by(READ_BYTES as usize);
+            starts.map(move |start| (start..pages.end.min(start + READ_BYTES), protection))
+        }));
     let wanted = PM_PRESENT | if takes_shared { 0 } else { PM_MMAP_EXCLUSIVE };
     let (mut pages, mut entries) = (Vec::new(), Vec::new());
     for group in pieces.chunk_by(|(one, _), (next, _)| {
@@ -51,11 +52,15 @@ pub fn private(pid: u32, place: u64, takes_shared: bool) -> io::Result<Resident>
     }) {
         let (start, end) = (group[0].0.start, group[group.len() - 1].0.end);
         entries.resize(((end - start) / PAGE_BYTES) as usize, [0; PM_ENTRY_BYTES]);
-        pagemap.read_exact_at(entries.as_flattened_mut(), start / PAGE_BYTES * PM_ENTRY_BYTES as u64)?;
+        pagemap.read_exact_at(
+            entries.as_flattened_mut(),
+            start / PAGE_BYTES * PM_ENTRY_BYTES as u64,
+        )?;
         for (piece, protection) in group.iter().cloned() {
             let is_taken = |address: &u64| {
                 let entry = u64::from_le_bytes(entries[((address - start) / PAGE_BYTES) as usize]);
-                entry & (wanted | PM_FILE) == wanted && !kept.iter().any(|kept| kept.contains(address))
+                entry & (wanted | PM_FILE) == wanted
+                    && !kept.iter().any(|kept| kept.contains(address))
             };
             let addresses = piece.step_by(PAGE_BYTES as usize).filter(is_taken);
             pages.extend(addresses.map(|address| ResidentPage { address, protection }));
@@ -86,7 +91,9 @@ pub fn heap(pid: u32, place: u64, heap_bytes: u64) -> io::Result<Resident> {
     {
         end = seek(&file, SeekFrom::Hole(start))?;
         let offsets = (start..end.min(heap_bytes)).step_by(PAGE_BYTES as usize);
-        pages.extend(offsets.map(|offset| ResidentPage { address: place + HEAP.start + offset, protection }));
+        pages.extend(
+            offsets.map(|offset| ResidentPage { address: place + HEAP.start + offset, protection }),
+        );
     }
     Ok(Resident { pages, mappings: 0 })
 }

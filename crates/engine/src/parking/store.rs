@@ -78,7 +78,9 @@ impl PageStore {
         let entry = match shard.entry(key) {
             MapEntry::Occupied(entry) if self.read(entry.get().slot)? != *page => return Ok(None),
             MapEntry::Occupied(entry) => entry.into_mut(),
-            MapEntry::Vacant(room) => room.insert(Entry { slot: self.write(key, page)?, references: 0 }),
+            MapEntry::Vacant(room) => {
+                room.insert(Entry { slot: self.write(key, page)?, references: 0 })
+            }
         };
         entry.references += 1;
         Ok(Some((key, entry.slot)))
@@ -129,7 +131,8 @@ impl PageStore {
             return Ok(unit);
         }
         let start = room.end_unit;
-        room.end_unit = start.checked_add(units(bytes) as u32).ok_or(io::ErrorKind::FileTooLarge)?;
+        room.end_unit =
+            start.checked_add(units(bytes) as u32).ok_or(io::ErrorKind::FileTooLarge)?;
         let step = |unit: u32| u64::from(unit) * Slot::UNIT_BYTES / STEP_BYTES;
         if step(start) != step(room.end_unit) {
             let disk = rustix::fs::fstatvfs(&self.file)?;

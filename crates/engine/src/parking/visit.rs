@@ -20,7 +20,9 @@ const MAX_RANDOM_PAGES: usize = 2048;
 #[derive(Clone, Copy, PartialEq)]
 pub enum Choice {
     /// The pages that are expected to stay away for at least this long.
-    Cold { stay_ms: u32 },
+    Cold {
+        stay_ms: u32,
+    },
     Random,
     Nothing,
 }
@@ -54,8 +56,12 @@ impl Parking {
             number => self.lists.lock().take(holders, number),
         };
         let mut history = history
-            .filter(|history| history.away.len() == header.length as usize && PLACES.contains(&place))
-            .ok_or_else(|| Error::Guest("a wild write has damaged a list of parked pages".into()))?;
+            .filter(|history| {
+                history.away.len() == header.length as usize && PLACES.contains(&place)
+            })
+            .ok_or_else(|| {
+                Error::Guest("a wild write has damaged a list of parked pages".into())
+            })?;
         let known_returns = history.back.len();
         let parked = history.catch_up(&papers.list[..header.length as usize]);
         let returned_pages = (history.back.len() - known_returns) as u64;
@@ -68,7 +74,8 @@ impl Parking {
         .unwrap_or_default();
         // A process that waits on a doorbell in a parked page of the heap has Linux fill the hole.
         pages.retain(|page| !is_listed(&parked, page.address));
-        let is_resident = |address| pages.binary_search_by_key(&address, |page| page.address).is_ok();
+        let is_resident =
+            |address| pages.binary_search_by_key(&address, |page| page.address).is_ok();
         history.back.retain(|back| is_resident(back.address));
         self.choose(&mut pages, &history, choice);
         pages.truncate(MAX_PAGES - parked.len());
@@ -102,7 +109,9 @@ impl Parking {
             Choice::Cold { stay_ms } => {
                 let now_ms = self.now_ms();
                 pages.retain(|page| {
-                    history.of(page.address).is_none_or(|back| back.expected_stay_ms(now_ms) >= stay_ms)
+                    history
+                        .of(page.address)
+                        .is_none_or(|back| back.expected_stay_ms(now_ms) >= stay_ms)
                 });
             }
             Choice::Random => {
@@ -119,8 +128,15 @@ impl Parking {
     }
 
     /// How many more real mappings parking may cost. Half of `vm.max_map_count` is left for the guest.
-    fn spare_mappings(&self, parked: &[ParkedPage], mappings: u64, is_heap: bool, choice: Choice) -> u64 {
-        let runs = parked.chunk_by(|one, next| one.address() + PAGE_BYTES == next.address()).count();
+    fn spare_mappings(
+        &self,
+        parked: &[ParkedPage],
+        mappings: u64,
+        is_heap: bool,
+        choice: Choice,
+    ) -> u64 {
+        let runs =
+            parked.chunk_by(|one, next| one.address() + PAGE_BYTES == next.address()).count();
         let most = match choice {
             Choice::Random => fastrand::u64(..MAX_RANDOM_MAPPINGS),
             _ if is_heap => MAX_HEAP_MAPPINGS,
@@ -174,10 +190,12 @@ fn within_mappings(
     parked: &[ParkedPage],
     spare_mappings: &mut u64,
 ) -> Vec<ResidentPage> {
-    let mut runs = Vec::from_iter(pages.chunk_by(|one, next| one.address + PAGE_BYTES == next.address));
+    let mut runs =
+        Vec::from_iter(pages.chunk_by(|one, next| one.address + PAGE_BYTES == next.address));
     runs.sort_by_key(|run| Reverse(run.len()));
     runs.retain(|run| {
-        let neighbours = [run[0].address.wrapping_sub(PAGE_BYTES), run[run.len() - 1].address + PAGE_BYTES];
+        let neighbours =
+            [run[0].address.wrapping_sub(PAGE_BYTES), run[run.len() - 1].address + PAGE_BYTES];
         let cost = neighbours.into_iter().filter(|&address| !is_listed(parked, address)).count();
         spare_mappings.checked_sub(cost as u64).map(|left| *spare_mappings = left).is_some()
     });

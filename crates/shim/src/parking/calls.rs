@@ -103,7 +103,9 @@ fn protect(pages: Range<u64>, protection: u32) -> Result<usize, Errno> {
         list::protect(start..list::pages_of(run).start, protection)?;
         start = list::pages_of(run).end;
         for entry in run {
-            entry.update(|page| ParkedPage::new(page.address(), page.state(), protection, page.slot));
+            entry.update(|page| {
+                ParkedPage::new(page.address(), page.state(), protection, page.slot)
+            });
         }
     }
     list::protect(start..pages.end.max(start), protection)

@@ -21,10 +21,10 @@ use tidelock_protocol::parking::{Board, ListHeader, Names};
 
 use self::list::List;
 pub use self::visit::on_summons;
+use crate::doorbell;
 use crate::linux::{Line, attempt, real};
 use crate::process::this;
 use crate::trap::{SignalContext, SignalInfo};
-use crate::doorbell;
 
 /// Clear of the descriptors that have fixed numbers.
 const LOWEST_STORE_FD: i32 = 8;
@@ -131,7 +131,10 @@ pub fn take_fault() -> bool {
 
 /// Waits while the engine makes room. A process that grows soon calls this: at a tick, a fault or a new mapping.
 pub fn wait_for_room() {
-    if state().store.get().is_none() || state().is_busy.load(Relaxed) || state().is_waiting.swap(true, Relaxed) {
+    if state().store.get().is_none()
+        || state().is_busy.load(Relaxed)
+        || state().is_waiting.swap(true, Relaxed)
+    {
         return;
     }
     while let held @ 1.. = board().is_holding.load(Acquire) {

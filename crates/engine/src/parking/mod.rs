@@ -158,14 +158,16 @@ impl Parking {
         for (part, outcome) in
             self.visit_all(group, &parts, Choice::Cold { stay_ms }, wanted_bytes)?
         {
+            // A process that declines for the heap now may be the one that holds it next time.
+            let Some(Outcome { list, mappings, parked_pages, returned_pages, .. }) = outcome else {
+                self.visited.remove(&part);
+                continue;
+            };
             census.read_again(part.pid);
-            let visited = self.visited.entry(part).or_default();
-            (visited.list, visited.resident_bytes) = (0, resident_bytes(census, part));
-            if let Some(outcome) = outcome {
-                (visited.list, visited.mappings) = (outcome.list, outcome.mappings);
-                self.returned_pages += outcome.returned_pages;
-                pages += outcome.parked_pages;
-            }
+            let resident_bytes = resident_bytes(census, part);
+            self.visited.insert(part, Visited { list, resident_bytes, mappings });
+            self.returned_pages += returned_pages;
+            pages += parked_pages;
         }
         Ok(pages)
     }

@@ -183,8 +183,8 @@ fn is_listed(list: &[ParkedPage], address: u64) -> bool {
     list.binary_search_by_key(&address, |page| page.address()).is_ok()
 }
 
-/// As many of `pages` as `spare_mappings` pay for, longest runs first. A run splits a real mapping at each end
-/// that doesn't touch a page that is `parked` already.
+/// As many of `pages` as `spare_mappings` pay for, longest runs first. A run splits a real mapping in three,
+/// unless it only lengthens one that is `parked` already.
 fn within_mappings(
     pages: &[ResidentPage],
     parked: &[ParkedPage],
@@ -196,8 +196,8 @@ fn within_mappings(
     runs.retain(|run| {
         let neighbours =
             [run[0].address.wrapping_sub(PAGE_BYTES), run[run.len() - 1].address + PAGE_BYTES];
-        let cost = neighbours.into_iter().filter(|&address| !is_listed(parked, address)).count();
-        spare_mappings.checked_sub(cost as u64).map(|left| *spare_mappings = left).is_some()
+        let cost = if neighbours.into_iter().any(|address| is_listed(parked, address)) { 0 } else { 2 };
+        spare_mappings.checked_sub(cost).map(|left| *spare_mappings = left).is_some()
     });
     runs.sort_by_key(|run| run[0].address);
     runs.concat()

@@ -47,6 +47,8 @@ pub struct Board {
     pub store_fd: AtomicI32,
     /// Where the [`Area`] is in the run's memory file.
     pub area_offset: AtomicU64,
+    /// About how much processor time all processes have spent in visits and on bringing pages back.
+    pub spent_ns: AtomicU64,
     /// For each desk, the process that is to come to it. That process clears the word when it does.
     pub summoned: [AtomicU32; DESKS],
 }

@@ -15,9 +15,9 @@ use std::os::fd::AsRawFd;
 use std::path::Path;
 use std::sync::atomic::Ordering::{Relaxed, Release};
 use std::sync::atomic::{AtomicU64, AtomicUsize};
-use std::sync::{Arc, LazyLock};
+use std::sync::{Arc, LazyLock, OnceLock};
 use std::thread;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
@@ -38,6 +38,10 @@ use crate::{Error, cannot, machine};
 const MIN_GAIN_BYTES: u64 = 32 * PAGE_BYTES;
 /// What Linux keeps for a real mapping: its `vm_area_struct`, an `anon_vma_chain` and a share of a tree.
 const BYTES_PER_MAPPING: u64 = 300;
+
+/// Is told when parking begins and ends. An allocator that keeps what is freed should give it back meanwhile,
+/// since parking's lists come and go in all sizes.
+pub static THRIFT: OnceLock<fn(bool)> = OnceLock::new();
 
 /// What one visit is about: a process's private pages, or its host's shared heap.
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
@@ -85,6 +89,7 @@ pub struct Hold {
 
 impl Drop for Hold {
     fn drop(&mut self) {
+        THRIFT.get().inspect(|set_thrift| set_thrift(false));
         let is_holding = &self.shared.control_block().parking.is_holding;
         is_holding.store(0, Release);
         futex::wake(is_holding, futex::Flags::empty(), i32::MAX as u32)
@@ -126,6 +131,7 @@ impl Parking {
 
     pub fn hold(&self) -> Hold {
         self.board().is_holding.store(1, Release);
+        THRIFT.get().inspect(|set_thrift| set_thrift(true));
         Hold { shared: self.shared.clone(), epoch: self.epoch.clone(), since: Instant::now() }
     }
 
@@ -204,6 +210,11 @@ impl Parking {
         let lists = self.lists.lock();
         let pages = lists.iter().flat_map(|history| &history.away);
         pages.filter(|away| away.returns >= returns).count() as u64 * PAGE_BYTES
+    }
+
+    /// The processor time that parking has cost the guests.
+    pub fn guests_cpu(&self) -> Duration {
+        Duration::from_nanos(self.board().spent_ns.load(Relaxed))
     }
 
     pub fn store_bytes(&self) -> u64 {

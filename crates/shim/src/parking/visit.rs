@@ -13,7 +13,7 @@ use tidelock_protocol::layout::{PAGE_BYTES, RUN_FD};
 use tidelock_protocol::parking::{Area, Desk, Page, Papers, WINDOW};
 
 use super::list::{List, READ_WRITE};
-use super::{board, shared_heap, state, unvisited};
+use super::{board, charged, shared_heap, state, unvisited};
 use crate::linux::{self, attempt, real};
 use crate::process::this;
 use crate::{doorbell, gate, place};
@@ -29,7 +29,7 @@ pub extern "C" fn on_summons() {
     if let Some(index) = board().summoned.iter().position(accept) {
         let offset = offset_of!(Area, desks) + index * size_of::<Desk>();
         // SAFETY: the engine has given the desk to this process.
-        unvisited(|| with_area(offset, |desk| unsafe { attend(desk) }));
+        unvisited(|| charged(1, || with_area(offset, |desk| unsafe { attend(desk) })));
     }
 }
 

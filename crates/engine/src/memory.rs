@@ -15,7 +15,7 @@ pub use crate::census::Census;
 use crate::census::thread_cpu;
 use crate::machine::{Gauge, Reading};
 pub use crate::parking::THRIFT;
-use crate::parking::{Parking, Taker};
+use crate::parking::{Parking, RESTLESS_RETURNS, Taker};
 use crate::{Error, Options, WATCH_PERIOD, guests, machine};
 
 /// Guests must leave this share of the machine's memory.
@@ -240,14 +240,6 @@ impl Guard {
                     self.used_bytes - goal_bytes,
                 )?;
                 self.used_bytes = self.census.total_bytes() + parking.hidden_bytes();
-                if std::env::var_os("PDEBUG").is_some() {
-                    eprintln!(
-                        "stay {stay_ms} used {} returned {} store {}",
-                        self.used_bytes >> 20,
-                        parking.returned_pages >> 8,
-                        parking.store_bytes() >> 20
-                    );
-                }
             }
         }
         Ok(pages)
@@ -267,13 +259,6 @@ impl Guard {
             &mut self.last_review,
             Review { returned_pages, all_cpu, parking_cpu },
         );
-        if std::env::var_os("PDEBUG").is_some() {
-            eprintln!(
-                "review {:?} {:?}",
-                parking_cpu - before.parking_cpu,
-                all_cpu - before.all_cpu
-            );
-        }
         parking_cpu.saturating_sub(before.parking_cpu)
             > all_cpu.saturating_sub(before.all_cpu) * THRASHING_PERCENT / 100
     }
@@ -282,7 +267,7 @@ impl Guard {
         let (mut needed_bytes, mut all_bytes, mut takers) =
             (self.used_bytes, self.used_bytes, String::new());
         if let Some((parking, group)) = &self.parking {
-            needed_bytes += parking.parked_bytes(2);
+            needed_bytes += parking.parked_bytes(RESTLESS_RETURNS);
             all_bytes += parking.parked_bytes(0);
             takers = describe(parking.programs(*group, &self.census));
         }

@@ -11,6 +11,8 @@ use tidelock_protocol::parking::{ParkedPage, State};
 use super::store::{Key, PageStore};
 
 const MAX_RETURNS: u8 = 10;
+/// A page that has come back this often is in use, and was not just read through once.
+pub const RESTLESS_RETURNS: u8 = 2;
 
 #[derive(Clone, Copy)]
 pub struct Away {
@@ -46,9 +48,11 @@ impl History {
         Self { store, away: Vec::new(), back: Vec::new() }
     }
 
-    /// Learns from the list as a process now has it. Returns the entries that are still parked.
-    pub fn catch_up(&mut self, list: &[ParkedPage]) -> Vec<ParkedPage> {
+    /// Learns from the list as a process now has it. Returns the entries that are still parked, and how many
+    /// of the others keep coming back.
+    pub fn catch_up(&mut self, list: &[ParkedPage]) -> (Vec<ParkedPage>, u64) {
         let (mut shown, mut parked) = (list.iter(), Vec::new());
+        let known = self.back.len();
         self.away.retain(|away| {
             let page = *shown.next().expect("the list has an entry for each");
             match page.state() {
@@ -67,8 +71,10 @@ impl History {
             self.store.release(away.key);
             false
         });
+        let restless =
+            self.back[known..].iter().filter(|back| back.returns > RESTLESS_RETURNS).count();
         self.back.sort_by_key(|back| back.address);
-        parked
+        (parked, restless as u64)
     }
 
     pub fn of(&self, address: u64) -> Option<Back> {

@@ -27,6 +27,7 @@ use tidelock_protocol::layout::PAGE_BYTES;
 use tidelock_protocol::parking::{Board, DESKS};
 
 use self::desk::{Desk, holders};
+pub use self::history::RESTLESS_RETURNS;
 use self::lists::Lists;
 use self::store::PageStore;
 use self::visit::{Choice, Outcome};
@@ -76,7 +77,7 @@ pub struct Parking {
     max_mappings: LazyLock<u64>,
     /// When the run began, had it never been held.
     epoch: Arc<Mutex<Instant>>,
-    /// How many pages have been seen to come back.
+    /// How often pages that keep coming back have been seen to do so.
     pub returned_pages: u64,
 }
 

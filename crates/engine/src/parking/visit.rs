@@ -32,7 +32,7 @@ pub struct Outcome {
     /// The number of the new list.
     pub list: u32,
     pub parked_pages: u64,
-    /// The pages that have come back since the last visit.
+    /// The pages that keep coming back, and have done so again since the last visit.
     pub returned_pages: u64,
     pub mappings: u64,
 }
@@ -62,9 +62,7 @@ impl Parking {
             .ok_or_else(|| {
                 Error::Guest("a wild write has damaged a list of parked pages".into())
             })?;
-        let known_returns = history.back.len();
-        let parked = history.catch_up(&papers.list[..header.length as usize]);
-        let returned_pages = (history.back.len() - known_returns) as u64;
+        let (parked, returned_pages) = history.catch_up(&papers.list[..header.length as usize]);
 
         // A machine that hides these files gets no page parked, and the run then says what it needed.
         let Resident { mut pages, mappings } = match is_heap {
@@ -79,9 +77,23 @@ impl Parking {
         history.back.retain(|back| is_resident(back.address));
         self.choose(&mut pages, &history, choice);
         pages.truncate(MAX_PAGES - parked.len());
-        let mut spare_mappings = self.spare_mappings(&parked, mappings, is_heap, choice);
-        let allowed_mappings = spare_mappings;
-        let pages = within_mappings(&pages, &parked, &mut spare_mappings);
+        let most_for_runs = match choice {
+            Choice::Random => fastrand::u64(..MAX_RANDOM_MAPPINGS),
+            _ if is_heap => MAX_HEAP_MAPPINGS,
+            _ => u64::MAX,
+        };
+        let other_mappings = mappings.saturating_sub(mappings_of(&parked));
+        // Half of `vm.max_map_count` is left for the guest. After a fork Linux may not merge the mappings of
+        // runs that are joined, so what they seem to give back is trusted only up to three quarters.
+        let spare_mappings = |list: &[ParkedPage]| {
+            let allowed =
+                most_for_runs.min((*self.max_mappings / 2).saturating_sub(other_mappings));
+            let at_worst = mappings.max(other_mappings + mappings_of(list));
+            allowed
+                .saturating_sub(mappings_of(list))
+                .min((*self.max_mappings / 4 * 3).saturating_sub(at_worst))
+        };
+        let pages = within_mappings(&pages, &parked, spare_mappings(&parked) / 2);
 
         let Some(list) = self.store_pages(desk, pid, &pages, &parked, &mut history)? else {
             return Ok(None);
@@ -92,7 +104,7 @@ impl Parking {
         papers.header = ListHeader {
             number,
             length: list.len() as u32,
-            spare_mappings: spare_mappings.try_into().unwrap_or(u32::MAX),
+            spare_mappings: spare_mappings(&list).try_into().unwrap_or(u32::MAX),
         };
         papers.wanted_count = 0;
         Ok(desk.pass(pid).then_some(Outcome {
@@ -100,7 +112,7 @@ impl Parking {
             list: number,
             parked_pages: (list.len() - parked.len()) as u64,
             returned_pages,
-            mappings: mappings + allowed_mappings - spare_mappings,
+            mappings: other_mappings + mappings_of(&list),
         }))
     }
 
@@ -125,24 +137,6 @@ impl Parking {
             }
             Choice::Nothing => pages.clear(),
         }
-    }
-
-    /// How many more real mappings parking may cost. Half of `vm.max_map_count` is left for the guest.
-    fn spare_mappings(
-        &self,
-        parked: &[ParkedPage],
-        mappings: u64,
-        is_heap: bool,
-        choice: Choice,
-    ) -> u64 {
-        let runs =
-            parked.chunk_by(|one, next| one.address() + PAGE_BYTES == next.address()).count();
-        let most = match choice {
-            Choice::Random => fastrand::u64(..MAX_RANDOM_MAPPINGS),
-            _ if is_heap => MAX_HEAP_MAPPINGS,
-            _ => u64::MAX,
-        };
-        most.saturating_sub(2 * runs as u64).min((*self.max_mappings / 2).saturating_sub(mappings))
     }
 
     /// Adds `pages` to the store and to `history`. Returns the new list, unless the process has gone.
@@ -179,16 +173,20 @@ impl Parking {
     }
 }
 
+/// Each run of parked pages splits a real mapping in three.
+fn mappings_of(list: &[ParkedPage]) -> u64 {
+    2 * list.chunk_by(|one, next| one.address() + PAGE_BYTES == next.address()).count() as u64
+}
+
 fn is_listed(list: &[ParkedPage], address: u64) -> bool {
     list.binary_search_by_key(&address, |page| page.address()).is_ok()
 }
 
-/// As many of `pages` as `spare_mappings` pay for, longest runs first. A run splits a real mapping in three,
-/// unless it only lengthens one that is `parked` already.
+/// As many of `pages` as `spare_mappings` pay for, longest runs first. To lengthen a run that is `parked` is free.
 fn within_mappings(
     pages: &[ResidentPage],
     parked: &[ParkedPage],
-    spare_mappings: &mut u64,
+    mut spare_mappings: u64,
 ) -> Vec<ResidentPage> {
     let mut runs =
         Vec::from_iter(pages.chunk_by(|one, next| one.address + PAGE_BYTES == next.address));
@@ -198,7 +196,7 @@ fn within_mappings(
             [run[0].address.wrapping_sub(PAGE_BYTES), run[run.len() - 1].address + PAGE_BYTES];
         let cost =
             if neighbours.into_iter().any(|address| is_listed(parked, address)) { 0 } else { 2 };
-        spare_mappings.checked_sub(cost).map(|left| *spare_mappings = left).is_some()
+        spare_mappings.checked_sub(cost).map(|left| spare_mappings = left).is_some()
     });
     runs.sort_by_key(|run| run[0].address);
     runs.concat()

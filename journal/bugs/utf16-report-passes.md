@@ -8,7 +8,7 @@
 
 **What was considered.** Dropping NULs needs no state, but misses a check in Cyrillic. Cutting at each byte 0x0A and decoding afterwards splits `上`, and can't tell the byte orders apart.
 
-**What is left.** A line that changes its encoding after a narrow prefix, as `ts` would make of wide text, is not decoded. With no mark, a first line that has no two ASCII characters in a row may be misread.
+**What is left.** After a narrow prefix, as `ts` would give wide text, only ASCII is heard, since the relay has cut the code units too. A file that begins so is binary. With no mark, a first line that has no two ASCII characters in a row may be misread.
 
 **Tests.** `logs::reports_checks_and_readiness_hear_wide_text_however_it_is_cut`, `ends_channels::a_file_is_searched_if_it_is_wide_text_but_not_if_it_is_binary`, and the properties in `protocol/tests/text.rs`.
 

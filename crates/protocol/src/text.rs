@@ -1,7 +1,8 @@
-//! Turns the lines of a stream that are in UTF-16 or UTF-32 into UTF-8, and leaves all others as they are.
+//! Turns the lines of a stream that are in UTF-16 or UTF-32 into UTF-8.
 //!
 //! Several programs may share a stream, so each line is judged by its own beginning. It is *wide* if that
 //! has a byte order mark or two wide ASCII characters in a row, or if it is no UTF-8 and follows a wide line.
+//! In any other line, such as one that a relay has prefixed, long runs of wide ASCII lose their NULs.
 
 use alloc::string::String;
 use alloc::vec::Vec;
@@ -124,7 +125,7 @@ impl Decoder {
         for found in One::new(b'\n').iter(&text[searched..]) {
             let (raw, at) = (&text[done..], searched + found - done);
             let Some(wide) = self.encoding_of(raw, at) else {
-                lines.extend_from_slice(&raw[..=at]);
+                narrow_runs(&raw[..=at], &mut lines);
                 (self.latest, done) = (None, done + at + 1);
                 continue;
             };
@@ -165,6 +166,9 @@ impl Decoder {
                 text.extend_from_slice(rest);
                 (self.latest, self.raw_bytes) = (encoding, rest.len());
             }
+        } else if text[start..].contains(&0) {
+            let raw = text.split_off(start);
+            narrow_runs(&raw, text);
         }
         self.raw_bytes
     }
@@ -200,6 +204,17 @@ impl Decoder {
                 Wide::ALL.into_iter().find(is_whole).filter(|_| !is_utf8 && !has_narrow_run(head))
             })
     }
+}
+
+/// Adds a `line` that is not wide to `text`, without its NULs if it is text with a long run of wide ASCII.
+fn narrow_runs(line: &[u8], text: &mut Vec<u8>) {
+    let mut characters = 0;
+    let has_wide_run = line.split(|&byte| byte == 0).filter(|part| !part.is_empty()).any(|part| {
+        characters = if matches!(part, [byte] if is_narrow(byte)) { characters + 1 } else { 0 };
+        characters == NARROW_RUN_BYTES
+    });
+    let drops_nuls = has_wide_run && line.iter().all(|&byte| byte == 0 || is_text(byte.into()));
+    text.extend(line.iter().filter(|&&byte| byte != 0 || !drops_nuls));
 }
 
 fn has_narrow_run(bytes: &[u8]) -> bool {

@@ -37,6 +37,16 @@ fn narrow_text_survives_wide_text_in_its_line() {
     }
 }
 
+#[test]
+fn wide_text_is_heard_after_a_narrow_prefix() {
+    for (wide, end) in Wide::ALL.into_iter().flat_map(|wide| [(wide, "\n"), (wide, "")]) {
+        let report = encode("AssertionError: lost", Some(wide));
+        let stream = [&b"Jan 01 00:00:01 "[..], &report, end.as_bytes()].concat();
+        let expected = format!("Jan 01 00:00:01 AssertionError: lost{end}");
+        assert_eq!(decode(stream.chunks(1)), expected.as_bytes());
+    }
+}
+
 proptest! {
     #[test]
     fn programs_with_any_encodings_may_share_a_stream(

@@ -38,6 +38,8 @@ const MAX_TURNOVERS: u64 = 4;
 /// A program that grows without end must not fill the disk: the store may be this many times the memory.
 const MAX_STORE_FACTOR: u64 = 10;
 const MAX_TRIES: u32 = 16;
+/// The visits of `--disturb` take at most this share of one processor, and come no more often than this.
+const DISTURBED_SHARE: u32 = 4;
 const DISTURBED_PERIOD: Duration = Duration::from_millis(1);
 /// The message names so many programs, if each takes this share of the whole.
 const NAMED_PROGRAMS: usize = 3;
@@ -60,6 +62,7 @@ pub(crate) struct Guard {
     /// If parking has found too few cold pages: the size at which it is tried again.
     retry_bytes: u64,
     last_review: Review,
+    next_disturbance: Instant,
     period: Duration,
 }
 
@@ -101,6 +104,7 @@ impl Guard {
             growth_bytes: 0,
             retry_bytes: 0,
             last_review: Review { all_cpu: guests::reaped_cpu(), ..Review::default() },
+            next_disturbance: Instant::now(),
             period: WATCH_PERIOD,
         }
     }
@@ -126,12 +130,20 @@ impl Guard {
         let in_budget = self.budget().start_bytes.saturating_sub(self.used_bytes);
         let room_bytes = in_budget.min(spare_bytes.saturating_sub(self.margin_bytes()));
         self.period = if room_bytes < self.burst_bytes() { NEAR_PERIOD } else { WATCH_PERIOD };
-        if let Some((parking, group)) = self.parking.as_ref().filter(|_| self.options.is_disturbed)
+        if self.options.is_disturbed { self.disturb() } else { Ok(()) }
+    }
+
+    fn disturb(&mut self) -> Result<(), Error> {
+        if let Some((parking, group)) =
+            self.parking.as_ref().filter(|_| Instant::now() >= self.next_disturbance)
         {
-            let started = thread_cpu();
+            let spent = || thread_cpu() + parking.guests_cpu();
+            let before = spent();
             parking.disturb(*group)?;
-            self.period = ((thread_cpu() - started) * 8).clamp(DISTURBED_PERIOD, WATCH_PERIOD);
+            self.next_disturbance =
+                Instant::now() + DISTURBED_PERIOD.max((spent() - before) * DISTURBED_SHARE);
         }
+        self.period = self.period.min(DISTURBED_PERIOD.max(self.next_disturbance - Instant::now()));
         Ok(())
     }
 

@@ -1,5 +1,10 @@
 // Runs instructions that its file hides from the patcher, and prints what they give. The argument says which.
+#ifndef _GNU_SOURCE
+#define _GNU_SOURCE
+#endif
+#include <signal.h>
 #include <stdio.h>
+#include <stdlib.h>
 #include <string.h>
 #include <sys/mman.h>
 #include <unistd.h>
@@ -18,6 +23,11 @@ HIDE(seed_in_operand, FUNCTION(".byte 0x48, 0xb8; rdseed %rax; ret; nop; nop; no
 HIDE(processor_in_operand, FUNCTION(".byte 0x48, 0xb8; rdpid %rax; ret; nop; nop; nop"));
 HIDE(control_in_operand, FUNCTION(".byte 0x48, 0xb8; xor %ecx, %ecx; xgetbv; ret; nop; nop"));
 HIDE(identity_in_operand, FUNCTION(".byte 0x48, 0xb8; xor %eax, %eax; push %rbx; cpuid; pop %rbx; ret; nop"));
+// These refer to data, so the patcher moves their instructions aside.
+#define ANCHORED(code) FUNCTION(code "; ret; lea constant(%rip), %rcx")
+HIDE(random_in_moved, ANCHORED("mov $0xc3f0c70f, %eax"));
+HIDE(wide_random_in_moved, ANCHORED(".byte 0x48, 0xb8; rdrand %rax; ret; nop; nop; nop"));
+HIDE(moved_load, ANCHORED("mov 0xa20f, %eax"));
 // Its prefix and its escape are in one page, and the rest is in the next.
 HIDE(random_across, ".fill 4094, 1, 6; rdrand %rax; ret;" TABLE);
 
@@ -34,12 +44,23 @@ static void show(const char *page, volatile int offset) {
     for (int turn = 0; turn < 2; turn++) printf("%lx ", ((Code *)(page + offset))()), getpid();
 }
 
+static void show_fault(int signal, siginfo_t *info, void *context) {
+    printf("%p %d", info->si_addr, ((ucontext_t *)context)->uc_mcontext.gregs[REG_RIP] == (long)moved_load);
+    exit(0);
+}
+
 int main(int count, char **arguments) {
     const char *way = arguments[1];
     if (!strcmp(way, "tables")) show(random_in_table, 64), show(root_in_table, 64), show(random_across, 4094);
     if (!strcmp(way, "operands")) {
         show(random_in_operand, 2), show(seed_in_operand, 2), show(processor_in_operand, 2);
         show(control_in_operand, 2), show(identity_in_operand, 2), show(random_in_operand, 0);
+    }
+    if (!strcmp(way, "moved")) show(random_in_moved, 0), show(random_in_moved, 1), show(random_in_moved, 0);
+    if (!strcmp(way, "moved-wide")) show(wide_random_in_moved, 0), show(wide_random_in_moved, 2);
+    if (!strcmp(way, "moved-fault")) {
+        sigaction(SIGSEGV, &(struct sigaction){.sa_sigaction = show_fault, .sa_flags = SA_SIGINFO}, 0);
+        show(moved_load, 0);
     }
     if (!strcmp(way, "constant")) mprotect((void *)constant, 4096, PROT_READ | PROT_EXEC), show(constant, 0);
     if (!strcmp(way, "protected")) {

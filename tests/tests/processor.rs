@@ -112,9 +112,14 @@ fn uncover(bench: &Bench, way: &str) -> String {
 #[test]
 fn a_file_cannot_hide_an_instruction_among_data_or_a_rare_one_inside_another() {
     let bench = Bench::with_program("hider");
-    for way in ["tables", "operands", "constant", "protected"] {
+    for way in ["tables", "operands", "moved", "moved-wide", "constant", "protected"] {
         assert_ne!(uncover(&bench, way), "");
     }
+}
+
+#[test]
+fn a_fault_in_an_instruction_that_was_moved_aside_has_its_own_address() {
+    assert_eq!(uncover(&Bench::with_program("hider"), "moved-fault"), "0xa20f 1");
 }
 
 /// This could fail only on AMD's processors.

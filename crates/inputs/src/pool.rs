@@ -152,8 +152,11 @@ impl Pool {
     fn publish(&self, hash: Hash, mut bytes: Vec<u8>, patch: Option<Patch>) -> io::Result<Content> {
         let original = self.memory.append(&bytes)?;
         let patch = patch.unwrap_or_default();
-        let bounds = patch.native.iter().flat_map(|pages| [pages.start, pages.end]);
-        let native = self.memory.append(Vec::from_iter(bounds).as_bytes())?;
+        let append_runs = |runs: &[std::ops::Range<usize>]| {
+            let bounds = runs.iter().flat_map(|pages| [pages.start, pages.end]);
+            self.memory.append(Vec::from_iter(bounds).as_bytes())
+        };
+        let native = append_runs(&patch.native)?;
         if !patch.changes_code() {
             return Ok(Content { original, patched: None, native });
         }
@@ -182,6 +185,7 @@ impl Pool {
             standalone,
             fast,
             direct,
+            fast_native: append_runs(&patch.native_with_detours)?,
             traps: self.memory.append(sites.as_bytes())?,
             trampolines: self.memory.append(&patch.trampolines)?,
             trampolines_address: patch.trampolines_address,

@@ -4,6 +4,8 @@
 //! one whole instruction of five bytes or more. The one exception is the start of a small function
 //! whose branches we do know, for Go's `Syscall6`, which has only short instructions.
 
+use std::ops::Range;
+
 use iced_x86::{Code as Opcode, FlowControl, Instruction, Mnemonic, Register};
 use tidelock_protocol::xsave;
 use tidelock_translate::may_fault;
@@ -47,6 +49,11 @@ pub(crate) enum Work {
 }
 
 impl<'a> Detour<'a> {
+    /// The address of the jump.
+    pub fn start(&self) -> u64 {
+        self.displaced.first().unwrap_or(&self.site).ip()
+    }
+
     pub fn plan(image: &Image, sweep: &LinearSweep<'a>, index: usize, kind: Site) -> Option<Self> {
         let site = sweep.instructions[index];
         if kind == Site::Fence {
@@ -71,6 +78,12 @@ impl<'a> Detour<'a> {
         let displaced = before[first..].to_vec();
         sweep.is_code(earliest + first).then_some(Self { code: sweep.code, displaced, site, work })
     }
+}
+
+/// Whether one of `detours`, which are in order, has a copy of an instruction in `addresses`.
+pub(crate) fn any_covers(detours: &[Detour], addresses: Range<u64>) -> bool {
+    let next = detours.partition_point(|detour| detour.site.next_ip() <= addresses.start);
+    detours.get(next).is_some_and(|detour| detour.start() < addresses.end)
 }
 
 /// For a site whose work the shim does.

@@ -84,6 +84,10 @@ pub(crate) struct Image<'a> {
     pub room_below: u64,
     /// Ordered by their starts, which all differ.
     functions: Vec<Range<u64>>,
+    /// The starts of those that `.eh_frame` describes, in order.
+    unwound: Vec<u64>,
+    /// Whether it has Go's table, which does the same for all of Go's functions.
+    has_go_table: bool,
     /// The addresses of symbols that have no size, and don't say that they are data.
     labels: Vec<u64>,
     /// See [`Self::entries_in`].
@@ -108,11 +112,17 @@ impl<'a> Image<'a> {
         };
         let sections = header.sections(Little, file).unwrap_or_default();
         let executable: Vec<_> = loads().filter_map(|load| executable_bytes(load, file)).collect();
+        let unwind_ranges = unwind_ranges(&sections, file).unwrap_or_default();
+        let mut unwound = Vec::from_iter(unwind_ranges.iter().map(|function| function.start));
+        unwound.sort_unstable();
+        let mut names = sections.iter().flat_map(|section| sections.section_name(Little, section));
         Some(Self {
+            unwound,
+            has_go_table: names.any(|name| name.ends_with(b".gopclntab")),
             code: code_sections(executable, &sections),
             addresses: lowest..highest,
             room_below,
-            functions: functions(&sections, file),
+            functions: functions(unwind_ranges, &sections, file),
             labels: labels(&sections, file),
             entries: OnceCell::new(),
         })
@@ -120,6 +130,15 @@ impl<'a> Image<'a> {
 
     pub fn holds_code(&self, address: u64) -> bool {
         self.code_at(address).is_some()
+    }
+
+    pub fn holds_data(&self, address: u64) -> bool {
+        self.addresses.contains(&address) && !self.holds_code(address)
+    }
+
+    /// Whether the file says how to unwind the function that begins at `start`.
+    pub fn can_unwind(&self, start: u64) -> bool {
+        self.has_go_table || self.unwound.binary_search(&start).is_ok()
     }
 
     pub fn code_at(&self, address: u64) -> Option<&Code<'a>> {
@@ -240,8 +259,8 @@ fn code_sections<'a>(segments: Vec<Code<'a>>, sections: &Sections) -> Vec<Code<'
     code
 }
 
-fn functions(sections: &Sections, file: &[u8]) -> Vec<Range<u64>> {
-    let mut functions = unwind_ranges(sections, file).unwrap_or_default();
+/// Adds those that have a symbol to `functions`.
+fn functions(mut functions: Vec<Range<u64>>, sections: &Sections, file: &[u8]) -> Vec<Range<u64>> {
     for table in [elf::SHT_SYMTAB, elf::SHT_DYNSYM] {
         for symbol in sections.symbols(Little, file, table).unwrap_or_default().iter() {
             if symbol.st_type() == elf::STT_FUNC {

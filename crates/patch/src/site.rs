@@ -3,7 +3,6 @@
 use iced_x86::{Instruction, Mnemonic, Register};
 use tidelock_translate::revealing;
 
-use crate::doubt;
 use crate::elf::Code;
 
 const ESCAPE: u8 = 0x0f;
@@ -66,7 +65,7 @@ pub(crate) fn candidates(code: &Code) -> Vec<u64> {
     let all = escaped.chain(floating).chain(saving).chain(transactional).chain(selecting);
     let mut places = Vec::from_iter(all.filter(could_be_site));
     let prefixes = memchr::memchr3_iter(0x66, 0xf2, 0xf3, bytes);
-    places.extend(prefixes.filter(|&at| doubt::could_be_odd_branch(&bytes[at..])));
+    places.extend(prefixes.filter(|&at| revealing::could_be_odd_branch(&bytes[at..])));
     places.sort_unstable();
     places.dedup();
     places.into_iter().map(|at| code.address + at as u64).collect()

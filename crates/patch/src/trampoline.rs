@@ -7,15 +7,16 @@ use tidelock_protocol::layout::{
 };
 use tidelock_protocol::xsave;
 
+use crate::aside::{self, Move};
 use crate::detour::{Detour, VECTOR_COMPONENTS, Work};
 use crate::elf::{Code, Image};
 use crate::{Calls, Patch};
 
 pub(crate) const JUMP_BYTES: usize = 5;
 
-const JUMP: &[u8] = &[0xe9];
+pub(crate) const JUMP: &[u8] = &[0xe9];
 const LOAD_EAX: &[u8] = &[0xb8];
-const BREAKPOINT: u8 = 0xcc;
+pub(crate) const BREAKPOINT: u8 = 0xcc;
 
 /// One fence in this many traps. A trap costs as much as a few hundred fences.
 const FENCES_A_TRAP: u64 = 1024;
@@ -47,21 +48,29 @@ const CPUID: ShimEntry = ShimEntry {
 const READ_TIME: ShimEntry = ShimEntry { load_entry: &[0x48, 0xb8], jump: &[0xff, 0xe0], ..CPUID };
 
 /// `None` if there is no room for them within a jump's reach.
-pub(crate) fn assemble(image: &Image, detours: &[Detour], calls: Calls) -> Option<Patch> {
+pub(crate) fn assemble(
+    image: &Image,
+    detours: &[Detour],
+    moves: &[Move],
+    calls: Calls,
+) -> Option<Patch> {
     let end = image.addresses.start;
+    let (thunks, branches) = aside::assemble(end, moves)?;
     // Lengths don't depend on the place, so a first pass anywhere near gives the size.
-    let length = assemble_at(end, detours, calls)?.trampolines.len() as u64;
-    assemble_at(end.wrapping_sub(length), detours, calls).filter(|_| length <= image.room_below)
+    let length = assemble_at(end, detours, calls)?.trampolines.len() + thunks.len();
+    let length = length.next_multiple_of(PAGE_BYTES as usize);
+    let mut patch = assemble_at(end.wrapping_sub(length as u64), detours, calls)?;
+    patch.trampolines.resize(length - thunks.len(), BREAKPOINT);
+    patch.trampolines.extend(thunks);
+    patch.detours.extend(branches);
+    (length as u64 <= image.room_below).then_some(patch)
 }
 
 fn assemble_at(start: u64, detours: &[Detour], calls: Calls) -> Option<Patch> {
     let mut output = Assembler { start, bytes: Vec::new() };
     let mut edits = Vec::new();
     for detour in detours {
-        let mut jump = Assembler {
-            start: detour.displaced.first().unwrap_or(&detour.site).ip(),
-            bytes: Vec::new(),
-        };
+        let mut jump = Assembler { start: detour.start(), bytes: Vec::new() };
         jump.relative(JUMP, output.address())?;
         let is_for_shim = matches!(detour.work, Work::Syscall | Work::Cpuid | Work::ReadTime);
         if calls != Calls::InPlace || !is_for_shim {
@@ -69,14 +78,13 @@ fn assemble_at(start: u64, detours: &[Detour], calls: Calls) -> Option<Patch> {
         }
         output.trampoline(detour)?;
     }
-    let mut trampolines = output.bytes;
-    trampolines.resize(trampolines.len().next_multiple_of(PAGE_BYTES as usize), BREAKPOINT);
+    let trampolines = output.bytes;
     Some(Patch { detours: edits, trampolines, trampolines_address: start, ..Patch::default() })
 }
 
-struct Assembler {
-    start: u64,
-    bytes: Vec<u8>,
+pub(crate) struct Assembler {
+    pub start: u64,
+    pub bytes: Vec<u8>,
 }
 
 impl Assembler {
@@ -134,7 +142,7 @@ impl Assembler {
         self.with_word(&[0x88, 0x84, 0x24], in_use); // mov [rsp + in_use], al
     }
 
-    fn copy(&mut self, code: &Code, instruction: &Instruction) -> Option<()> {
+    pub fn copy(&mut self, code: &Code, instruction: &Instruction) -> Option<()> {
         if instruction.is_jcc_short_or_near() {
             // The library numbers conditions in the hardware's order, but from one.
             let opcode = 0x80 + instruction.condition_code() as u8 - 1;
@@ -154,7 +162,7 @@ impl Assembler {
     }
 
     /// An instruction that ends with the distance to `target`.
-    fn relative(&mut self, opcode: &[u8], target: u64) -> Option<()> {
+    pub fn relative(&mut self, opcode: &[u8], target: u64) -> Option<()> {
         let end = self.address().wrapping_add(opcode.len() as u64 + 4);
         self.with_word(opcode, distance(end, target)?.cast_unsigned());
         Some(())

@@ -154,11 +154,12 @@ extern "C" fn on_signal(signal: i32, info: &mut SignalInfo, context: &mut Signal
         }
         context.registers.rip = original;
         info.address = if info.address == rip { original } else { info.address };
-    } else if matches!(signal as u32, SIGSEGV | SIGBUS)
-        && info.address != rip
+    } else if matches!(signal as u32, SIGSEGV | SIGBUS | SIGFPE | SIGILL)
+        && (info.address != rip || matches!(signal as u32, SIGFPE | SIGILL))
         && let Some((original, mask)) = displaced::original_in_detour(rip)
     {
         context.registers.rip = original;
+        info.address = if info.address == rip { original } else { info.address };
         context.registers.rax = mask.map_or(context.registers.rax, u64::from);
     }
     enter(cause::of(info, context), context)

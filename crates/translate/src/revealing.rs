@@ -116,3 +116,31 @@ pub fn prefix_count(bytes: &[u8]) -> usize {
     let is_prefix = |byte: &&u8| matches!(byte, 0x26 | 0x2e | 0x36 | 0x3e | 0x40..=0x4f | 0x64..=0x67 | 0xf0 | 0xf2 | 0xf3);
     bytes.iter().take_while(is_prefix).count()
 }
+
+/// Whether `bytes` begin an instruction of the table that other instructions hardly ever have inside them.
+pub fn is_rare(bytes: &[u8]) -> bool {
+    let is_rare = match *bytes {
+        [0x0f, 0x01, 0xf9, ..] => false, // `rdtscp` always traps.
+        [0x0f, 0xae, 0xf0, ..] => false, // `mfence`, but for a prefix.
+        [0x0f, 0xa2 | 0xae | 0xc7, ..] => true,
+        [0x0f, 0x01 | 0x03, 0xc0..=0xfe, ..] => true,
+        [0xc4 | 0xc5, _, 0x52 | 0x53, ..] | [0xc4, _, _, 0x52 | 0x53, ..] => {
+            is_emulated(&Decoder::new(64, bytes, DecoderOptions::NONE).decode())
+        }
+        _ => false,
+    };
+    is_rare && trap_for(bytes).is_some()
+}
+
+/// Whether `bytes` begin with a prefix, and with a branch that vendors take differently for it.
+pub fn could_be_odd_branch(bytes: &[u8]) -> bool {
+    let bytes = &bytes[..bytes.len().min(crate::decode::MAX_INSTRUCTION_BYTES as usize)];
+    let is_branch = match (bytes[0], &bytes[prefix_count(bytes)..]) {
+        (0x66 | 0xf2 | 0xf3, [0xe0 | 0xe1, ..]) => true,
+        (0x66, [0x70..=0x7f | 0xc2 | 0xc3 | 0xe2 | 0xe3 | 0xe8 | 0xe9 | 0xeb, ..]) => true,
+        (0x66, [0x0f, 0x80..=0x8f, ..]) => true,
+        (0x66, [0xff, modrm, ..]) => matches!(modrm >> 3 & 7, 2 | 4),
+        _ => false,
+    };
+    is_branch && !runs_as_translated(bytes)
+}

@@ -75,8 +75,11 @@ pub fn choose_code_variant(kernel: &mut Kernel, pages: &Range<u64>, mapping: &mu
     let has_trampolines = !mapping.vm_flags.contains(VmFlags::WAS_WRITABLE)
         && provide_trampolines(kernel, pages, mapping).is_some();
     if let Some(view) = &mut mapping.view {
-        view.code_variant =
-            if has_trampolines { CodeVariant::Fast } else { CodeVariant::Standalone };
+        view.set_code_variant(if has_trampolines {
+            CodeVariant::Fast
+        } else {
+            CodeVariant::Standalone
+        });
     }
 }
 
@@ -122,6 +125,27 @@ pub fn drop_detours_of(kernel: &mut Kernel, files: &[u64]) {
     change_variant(kernel, CodeVariant::Standalone, is_theirs);
 }
 
+/// An instruction has faulted at `rip`. If a detour has changed that byte, the program has jumped into the
+/// middle of an instruction. Its file then does without detours, and this returns true.
+pub fn undo_detour_at(kernel: &mut Kernel, rip: u64) -> bool {
+    let platform = kernel.platform;
+    let changed_file = kernel.spaces.memory_here().at(rip).and_then(|(_, mapping)| {
+        let (file, (_, patched)) = (file_with_detours(mapping)?, patches(mapping)?);
+        let offset = mapping.offset_at(rip).wrapping_sub(patched.code.offset);
+        let byte_of = |copy: u64| {
+            let mut byte = [0];
+            platform.read_input(copy + offset, &mut byte);
+            byte
+        };
+        // The shim gives a fault in a copy the address of the branch that leads there.
+        let is_branch = |byte: [u8; 1]| matches!(byte, [0x2e | 0xe8 | 0xe9]);
+        let byte = (offset < patched.code.length).then(|| byte_of(patched.direct))?;
+        (!is_branch(byte) && byte != byte_of(patched.standalone)).then_some(file)
+    });
+    drop_detours_of(kernel, changed_file.as_slice());
+    changed_file.is_some()
+}
+
 /// Has the program that runs here counted from now on. Its code loses its patches, unless it may hold changes.
 /// The trampolines stay, since a thread may be in one.
 pub fn count_running_program(kernel: &mut Kernel) {
@@ -142,7 +166,7 @@ fn change_variant(kernel: &mut Kernel, variant: CodeVariant, is_meant: impl Fn(&
         if is_meant(&mapping)
             && let Some(view) = mapping.view.as_mut().filter(|view| view.code_variant != variant)
         {
-            view.code_variant = variant;
+            view.set_code_variant(variant);
             mapping.realise(kernel.platform, pages.clone());
             space.set(pages, mapping);
         }
@@ -150,7 +174,7 @@ fn change_variant(kernel: &mut Kernel, variant: CodeVariant, is_meant: impl Fn(&
 }
 
 fn file_with_detours(mapping: &Mapping) -> Option<u64> {
-    let view = mapping.view.as_ref().filter(|view| view.code_variant == CodeVariant::Fast)?;
+    let view = mapping.view.as_ref().filter(|view| view.code_variant.has_detours())?;
     Some(view.source.dentry()?.number)
 }
 

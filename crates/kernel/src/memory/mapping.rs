@@ -98,6 +98,18 @@ pub(super) enum CodeVariant {
     Standalone,
 }
 
+impl CodeVariant {
+    pub fn has_detours(self) -> bool {
+        matches!(self, Self::Fast | Self::Direct)
+    }
+}
+
+impl View {
+    pub fn set_code_variant(&mut self, variant: CodeVariant) {
+        (self.code_variant, self.generated) = (variant, OnceCell::new());
+    }
+}
+
 impl PartialEq for View {
     fn eq(&self, other: &Self) -> bool {
         // Linux merges neighbours that were mapped through the same open file. Patched code has
@@ -362,7 +374,9 @@ impl Mapping {
     ) -> impl Iterator<Item = Range<u64>> {
         let offsets: &[[u64; 2]] = match (&self.view, self.swept_content()) {
             _ if self.is_all_generated() => &[[0, u64::MAX]],
-            (Some(view), Some(Content { native, .. })) => {
+            (Some(view), Some(Content { native, patched, .. })) => {
+                let fast = patched.filter(|_| view.code_variant.has_detours());
+                let native = fast.map_or(native, |patched| patched.fast_native);
                 let bounds = view.generated.get_or_init(|| {
                     let mut bounds = vec![0_u64; native.length as usize / size_of::<u64>()];
                     platform.read_input(native.offset, bounds.as_mut_bytes());

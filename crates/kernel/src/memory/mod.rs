@@ -27,7 +27,7 @@ mod vdso;
 mod watch;
 
 pub use advice::{Advice, advise, set_traits};
-pub use code::{count_running_program, is_trampolines, send_calls_direct};
+pub use code::{count_running_program, is_trampolines, send_calls_direct, undo_detour_at};
 pub use fault::{Fault, examine_fault};
 pub use lending::{lend, renew_loans, stop_if_in_doubt};
 pub use listing::{Module, module_at};

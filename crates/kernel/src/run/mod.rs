@@ -134,6 +134,7 @@ impl Kernel {
         match self.admitting_stores(|kernel| cpu::emulate(kernel, &exception, memory::is_trap)) {
             Some(Emulated::Inert) => return self.consider_rest(Vain::Instruction),
             Some(Emulated::Other) => {}
+            None if memory::undo_detour_at(self, registers.rip) => {}
             None => {
                 self.scheduler.charge(CALL_COST, None, self.now, &mut self.recorder);
                 match memory::examine_fault(self, exception) {

@@ -80,6 +80,21 @@ fn a_landing_pad_leaves_its_page_in_no_doubt() {
     assert!(patch.native.iter().any(|pages| pages.contains(&patch.code.start)), "{patch:?}");
 }
 
+#[test]
+fn rare_bytes_in_an_operand_are_moved_aside_unless_the_code_could_be_copied() {
+    let holders = ["mov $0xa20f11, %eax", "lea 0xf0c70f(%rip), %rax", "movl $0xa20f, 0x100(%rax)"];
+    for (holder, anchor) in
+        holders.iter().flat_map(|one| [(one, "lea data(%rip), %rcx"), (one, "")])
+    {
+        let function = format!(".cfi_startproc; {holder}; {anchor}; ret; .cfi_endproc");
+        let sample = Sample::of(&format!("{function}; .data; data: .byte 0\n"), "-shared");
+        let patch = patch(&sample.file, Calls::Direct).unwrap();
+        assert_eq!(patch.native, []);
+        let moves = usize::from(!anchor.is_empty());
+        assert_eq!([patch.detours.len(), patch.native_with_detours.len()], [moves; 2], "{holder}");
+    }
+}
+
 /// A second opinion. These two hold no data in their code, so a disassembler gets them right.
 #[test]
 fn agrees_with_objdump_on_the_c_library() {

@@ -132,6 +132,7 @@ mod tests {
             trampolines: extent(20),
             trampolines_address: u64::MAX,
             direct: 99,
+            fast_native: extent(25),
             standalone: 30,
             traps: extent(35),
         });

@@ -145,6 +145,8 @@ pub struct Patched {
     pub fast: u64,
     /// The same, but under a debugger, whose fast copy leaves calls in place: this is then the one that runs have.
     pub direct: u64,
+    /// What [`Content::native`] is for those two copies.
+    pub fast_native: Extent,
     /// Whole pages, perhaps none, to be mapped readable and executable.
     pub trampolines: Extent,
     /// Where `trampolines` start, when added (wrapping) to the load bias. They end at the page
@@ -171,7 +173,7 @@ impl TrapSite {
 
 impl Answer {
     /// The length of [`Answer::to_words`].
-    pub const WORDS: usize = 15;
+    pub const WORDS: usize = 17;
 
     /// The form in which an answer crosses shared memory. Words that it doesn't need are zero.
     pub fn to_words(self) -> [u64; Self::WORDS] {
@@ -207,6 +209,8 @@ impl Answer {
                 patched.traps.offset,
                 patched.traps.length,
                 patched.direct,
+                patched.fast_native.offset,
+                patched.fast_native.length,
             ],
         }
     }
@@ -218,6 +222,7 @@ impl Answer {
             trampolines: extent(7),
             fast: words[9],
             direct: words[14],
+            fast_native: extent(15),
             standalone: words[10],
             trampolines_address: words[11],
             traps: extent(12),

@@ -3,7 +3,7 @@
 **Problem.** A MongoDB replica set froze at its first election, and a .NET server at its start, until somebody set `execution: counted`. Pollers whose memory changes were made to nap, and a control
 showed whether they had been working. So a run was simulated up to four times, every branch ran its trunk first, a run's start depended on its end, and [a long job could still pass unfinished](bugs/job-outlasts-budget.md).
 
-**The rule.** A host is counted from the point at which one of its processes has done 2³² units of work within a quarter of a simulated second, without moving new data. It is counted sooner if a thread keeps
+**The rule.** A host is counted from the point at which one of its processes has done 2³² units of work within a quarter of a simulated second, without moving new data. Printing doesn't count as that. It is counted sooner if a thread keeps
 doubling its work between reads of the clock. Work that has nobody to wait for is left out.
 
 ## Decisions
@@ -15,6 +15,7 @@ doubling its work between reads of the clock. Work that has nobody to wait for i
   Ticks that [a neighbour denies the process](bugs/periodic-neighbour.md) are made up for. Within a stretch with no call every tick is seen. Between calls, and in a pack, the ticks are a sample: a fast stretch of the limit's length expects over 30, and would have to get at most six.
 - **The limit has its own weights.** Counted execution charges a whole block though a branch leaves it early, and a comparison that ends at once for 65,535 elements, so no speed bounds it. `translate/src/least.rs` never overstates.
   It also leaves the weights of counted time free to change.
+- **Printing ends no stretch.** A spinner that said how long it had waited was never counted, and adding a line of progress to a job changed whether it took time. One that waits for 50 ms took 17 s of CPU time, and now takes 1.3 to 1.9. The price is that a long job with other threads is now counted though it prints. Leaving out every write to a file would cover log files too, but would have a database metered while it only writes.
 - **A cycle races the limit.** The watchdog parks `while (!flag) {}` after however many turns it takes to notice. So at the limit there is one inspection that succeeds if any could, and a failed inspection is undone.
 - **gdb is told the point.** It runs calls in place and puts breakpoints into the code, and both change the count. The manifest has the instant, and the work since the clock came to it. For that instant the debugged host gets the run's own code.
 - **No poller naps without proof.** A job and a relay that counts its rounds [can't be told apart](bugs/job-outlasts-budget.md), so both make all their rounds. A simulated hour of a Python poller then took about 200 s, against 73 s for the old run and its control.
@@ -54,6 +55,12 @@ Against `77cac5d`, with both builds on one core at once:
 Suspecting after ten ticks would spare about a third of that, by the lengths of those stretches. But the limit would have to rise by 40% for as few runs to begin again, and every decision would cost 30% more. That wasn't built.
 
 A second look, on paper only, found no cheaper way that keeps the bound. A lower rate for a tick is no bound for every processor, and sparing threads by name or by runtime would make the result depend on real time for those threads.
+
+With a less optimised shim and both runs on one core, Java took 1.10, 1.11 and 1.13 times as long under `auto` as under `native`. Half of the time in the JVM's own code was metered. These were weighed, and not built:
+
+- *Suspecting after eight ticks* leaves 11 ms in place of 23 for [a late beat](bugs/periodic-neighbour.md), and begins a run again from 2.1 × 10⁹ metered units in place of 2.9.
+- *Ending a stretch when the process gets more memory* would let a spinner that allocates run out of it, or collect its garbage for ever.
+- *Ending it when a short window runs thousands of different blocks* could be shown by a millisecond of metering in every twenty, and is the most promising. But a large program's long job would then never be counted, and the window must slide exactly for a sample to agree with the whole count.
 
 **Slow spinners pay most.** One that misses the cache in every round was still short of the limit after 100 s of CPU time, and with `cpu_budget: 20s` ended with exit status 4. `execution: counted` passes it in 1.1 s.
 A Go sort that is metered and never counted takes 3.3 s in place of 1.3, in a less optimised build.

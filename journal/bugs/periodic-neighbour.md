@@ -14,7 +14,10 @@ A pack has one CPU clock, so there the missed ticks of short turns may go to the
 
 The bound needs a worker that gets its core within 23 ms of its guest's CPU time. An engine that is stopped while its guest runs on beside such a neighbour is outside it.
 
-**Tests.** The four in `automatic.rs` that name the neighbour: one host, 65 hosts, a pack, and a job in 200 turns, all under `ulimit -i 0`.
+**Tests.** The four in `automatic.rs` that name the neighbour: one host, 65 hosts, a pack, and a job in 200 turns, all under `ulimit -i 0`. The first two failed without beats. The others passed in the one try, on an overloaded machine.
+
+**Cost.** A Driftnet of 650 hosts on one worker, some 5 s of CPU time, reads a real clock 25,800 times in place of 11,100, and is sent 15 signals. It sleeps as often as before: 69,000 times.
+Linux's functions for clocks, timers and signals have 0.2% of the samples. Those counts are from a less optimised shim, which gets more beats.
 
 **What failed.** The first fix gave each process a timer of 32 ms of real time. It woke a host once more for each sleep: a Driftnet of 650 hosts took 3.8 s of CPU time in place of 2.5. So it was left out above 64 hosts, and where `ulimit -i` refused it.
 

@@ -89,6 +89,10 @@ int main(int count, char **arguments) {
         while (coarse_ms < 50) tries++;
         turns = tries;
     }
+    if (!strcmp(way, "printing")) {
+        pthread_create(&thread, 0, raise_flag, 0);
+        while (!flag) compute(1000000), fprintf(stderr, "still waiting, round %ld\n", ++turns);
+    }
     // Its rounds are far longer than the reads of the clock between them.
     if (!strcmp(way, "benchmark"))
         for (; nanoseconds() - start < 50000000; turns++) compute(1000000);

@@ -133,7 +133,7 @@ fn a_job_in_many_turns_is_counted_beside_that_neighbour() {
 #[test]
 fn a_loop_sees_its_event_in_time_whatever_it_waits_for() {
     let bench = Bench::with_program("computer");
-    for way in ["alarm", "child", "coarse-clock", "benchmark", "past-a-call"] {
+    for way in ["alarm", "child", "coarse-clock", "benchmark", "past-a-call", "printing"] {
         assert_eq!(assert_is_counted_alike(&bench, &computer(way)), "done at 50 ms\n", "{way}");
     }
 }

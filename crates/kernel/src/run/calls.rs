@@ -6,7 +6,7 @@ use tidelock_protocol::features;
 use tidelock_protocol::record::{self, Record, Returned};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use super::seccomp;
+use super::{meter, seccomp};
 use crate::chaos;
 use crate::error::Unsupported;
 use crate::platform::Registers;
@@ -197,7 +197,7 @@ impl Kernel {
         let hash = self.user.hash().of_all();
         let fresh_work = self.scheduler.fresh_work();
         let may_be_idle = self.scheduler.end_call(call, number, (result, hash), is_socket);
-        if self.scheduler.fresh_work() != fresh_work {
+        if self.scheduler.fresh_work() != fresh_work && !meter::is_printing(call) {
             self.meter.end_stretch(self.spaces.here());
         }
         if may_be_idle {

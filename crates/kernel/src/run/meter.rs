@@ -1,6 +1,6 @@
 //! `execution: auto`: a host is counted from the point at which one of its processes has done [`LIMIT`] units
-//! of work within one [`PERIOD`] of virtual time, without moving new data. That is a *stretch*. Work that
-//! can only be a computation is left out, and a [`Doubling`] is counted sooner.
+//! of work within one [`PERIOD`] of virtual time, without moving new data. That is a *stretch*. [Printing](is_printing)
+//! doesn't end one. Work that can only be a computation is left out, and a [`Doubling`] is counted sooner.
 //!
 //! Native code counts nothing, so the work is known only while the process is *metered*: it then runs from
 //! translations, which no guest can tell. Real time decides when that begins, and never the result:
@@ -22,6 +22,7 @@ use crate::memory;
 use crate::platform::Registers;
 use crate::prelude::*;
 use crate::process::backtrace;
+use crate::schedule::Call;
 use crate::signal::Signal;
 
 /// About a second of native work. A host that stays just below it is some five times slower than real time.
@@ -107,6 +108,13 @@ impl Meter {
             self.stretches.remove(&space);
         }
     }
+}
+
+/// Whether `call` writes to stdout or stderr. A loop that waits may say so as often as it likes.
+#[inline]
+pub(super) fn is_printing(call: &Call) -> bool {
+    matches!(call.arguments[0] as u32, 1 | 2)
+        && (call.number == Sysno::write as u64 || call.number == Sysno::writev as u64)
 }
 
 fn is_planned(metering: Metering) -> bool {

@@ -171,6 +171,7 @@ impl Scheduler {
         while self.nap_ends.contains_key(&end) {
             end += Span::from_nanos(1);
         }
+        self.forget_lag();
         self.nap_ends.insert(end, tid);
         self.napping.push((tid, end));
         timers.arm(end, |_, _| {}, 0);

@@ -20,6 +20,7 @@ The bound needs a worker that gets its core within 23 ms of its guest's CPU time
 Linux's functions for clocks, timers and signals have 0.2% of the samples. Those counts are from a less optimised shim, which gets more beats.
 
 **What failed.** The first fix gave each process a timer of 32 ms of real time. It woke a host once more for each sleep: a Driftnet of 650 hosts took 3.8 s of CPU time in place of 2.5. So it was left out above 64 hosts, and where `ulimit -i` refused it.
+Missed ticks that are found in the shim must count as the guest's, so a loop of costly calls came to be metered. Its stall was then forgiven, and it never ran out of `cpu_budget`. Now only ticks that are looked at between calls are forgiven.
 
 **Considered, and not built.**
 

@@ -182,7 +182,7 @@ fn look(context: &mut SignalContext, ticks: u32) {
     let is_short_loop = core::mem::replace(&mut account.last_sample, seen) == seen;
     space().watchdog.set(account);
 
-    if let Some(stall) = charge(ticks, account.quiet) {
+    if let Some(stall) = charge(ticks, account.quiet, meter::is_on()) {
         inspector().stall.set(Some(stall));
         stepper::take_over(context, |stepper| {
             give_up(inspector().stall.get().expect("the tick has left it"), &stepper.registers())
@@ -199,12 +199,12 @@ fn look(context: &mut SignalContext, ticks: u32) {
 }
 
 /// Charges the host for `ticks`, and warns if that is due. Returns a reason to give up, if there is one.
-fn charge(ticks: u32, silence: Span) -> Option<Stall> {
+fn charge(ticks: u32, silence: Span, nears_limit: bool) -> Option<Stall> {
     let mut debts = host().debts.get();
     debts.charge(TICK * u64::from(ticks), host::kernel().achievements());
-    // A metered stretch comes to an end, however slow the machine is.
-    let silence = if meter::is_on() { Span::ZERO } else { silence };
-    if meter::is_on() {
+    // A metered stretch comes to an end, however slow the machine is. Time spent in calls brings that no nearer.
+    let silence = if nears_limit { Span::ZERO } else { silence };
+    if nears_limit {
         debts.forgive_stall();
     }
     let judgement = debts.judge(silence, doorbell::control_block().setup.cpu_budget);
@@ -226,7 +226,7 @@ pub fn charge_for_shim() {
     #[cold]
     fn settle() {
         meter::report_ticks();
-        if let Some(stall) = charge(this().ticks_in_shim.swap(0, Relaxed), Span::ZERO) {
+        if let Some(stall) = charge(this().ticks_in_shim.swap(0, Relaxed), Span::ZERO, false) {
             // SAFETY: the gate has just filled the frame.
             give_up(stall, &unsafe { *gate::registers() });
         }

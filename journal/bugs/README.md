@@ -556,7 +556,7 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [two-mistakes-one-errno](two-mistakes-one-errno.md): Four calls gave another error than Linux
 - [undefined-flags](undefined-flags.md): A limit: in native code, undefined flags are the vendor's
 - [unheard-log-passes](unheard-log-passes.md): A defect passed under a restart policy if it was only logged in a way that was not searched
-- [unheard-reports](unheard-reports.md): The end of Python's main thread is not heard
+- [unheard-reports](unheard-reports.md): The end of Python's main thread was not heard
 - [unheld-writes-go-back](unheld-writes-go-back.md): Without seccomp, a store's node can miss that its disk has gone back
 - [unknown-class-passes](unknown-class-passes.md): A defect that Java logged only to a file passed if its class came from no file that we know
 - [unknown-sickness-blames-seeds](unknown-sickness-blames-seeds.md): A machine that was sick in an unknown way set healthy seeds aside for good

@@ -29,6 +29,8 @@ use crate::{Error, Options, START_A_THREAD, SingleHost, WATCH_PERIOD, cannot, me
 const PIECE_BYTES: usize = 16 << 10;
 /// Beyond this, hosts are better off unpacked than filling the disk.
 const MAX_FILE_BYTES: u64 = 16 << 30;
+/// The disk is looked at each time that the file has grown by this much.
+const LOOK_BYTES: u64 = 16 << 20;
 /// Each thread has its own copy of the world's table, and these take no more than so much together.
 const MAX_TABLES_BYTES: usize = 256 << 20;
 
@@ -37,6 +39,8 @@ pub struct Transcripts<'a> {
     placement: &'a Placement<'a>,
     file: Arc<File>,
     file_bytes: AtomicU64,
+    /// Half of what the disk had free at the start. The files of all runs together leave that for traces.
+    reserve_bytes: u64,
     /// By host. `None` for one that isn't packed.
     hosts: Vec<Option<Box<Mutex<Transcript>>>>,
 }
@@ -62,11 +66,22 @@ impl Read for Pieces {
     }
 }
 
+fn free_bytes(file: &File) -> u64 {
+    rustix::fs::fstatvfs(file).map_or(0, |disk| disk.f_bavail.saturating_mul(disk.f_frsize))
+}
+
 impl<'a> Transcripts<'a> {
     pub fn new(placement: &'a Placement<'a>, folder: &Path) -> Result<Self, Error> {
         let file = tempfile::tempfile_in(folder).map_err(cannot("make a file for packets"))?;
         let hosts = placement.world.hosts().map(|it| placement.pack_of(it).map(|_| Box::default()));
-        Ok(Self { placement, file: file.into(), file_bytes: 0.into(), hosts: hosts.collect() })
+        let reserve_bytes = free_bytes(&file) / 2;
+        Ok(Self {
+            placement,
+            file: file.into(),
+            file_bytes: 0.into(),
+            reserve_bytes,
+            hosts: hosts.collect(),
+        })
     }
 
     pub fn add_packets(&self, host: HostId, frames: &[u8]) -> Result<(), Error> {
@@ -80,6 +95,8 @@ impl<'a> Transcripts<'a> {
         let start = self.file_bytes.fetch_add(bytes, Relaxed);
         let write = |part, at| self.file.write_all_at(part, at).is_ok();
         let is_kept = start + bytes <= MAX_FILE_BYTES
+            && (start % LOOK_BYTES + bytes < LOOK_BYTES
+                || free_bytes(&self.file) >= self.reserve_bytes)
             && write(rest, start)
             && write(frames, start + rest.len() as u64);
         pieces.push(start..start + bytes);

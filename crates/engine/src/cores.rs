@@ -4,6 +4,7 @@
 //! Runs that share a machine stay out of each other's way: each claims its processors by binding
 //! abstract sockets, which vanish with the process.
 
+use std::io;
 use std::os::linux::net::SocketAddrExt;
 use std::os::unix::net::{SocketAddr, UnixDatagram};
 
@@ -23,8 +24,7 @@ pub struct Cores {
 
 impl Cores {
     pub fn claim(workers: usize) -> Result<Self, Error> {
-        let allowed = sched_getaffinity(None).map_err(cannot("list the processors"))?;
-        let allowed: Vec<usize> = (0..CpuSet::MAX_CPU).filter(|&cpu| allowed.is_set(cpu)).collect();
+        let allowed = allowed_processors().map_err(cannot("list the processors"))?;
         let (mut cpus, mut claims, mut is_crowded) = (Vec::new(), Vec::new(), false);
         let places =
             (0..MAX_SHARING).flat_map(|round| allowed.iter().map(move |&cpu| (round, cpu)));
@@ -32,7 +32,7 @@ impl Cores {
             if cpus.len() == workers.min(allowed.len()) {
                 break;
             }
-            let name = SocketAddr::from_abstract_name(format!("tidelock/cpu/{cpu}/{round}"));
+            let name = name_of_claim(cpu, round);
             if !cpus.contains(&cpu)
                 && let Ok(claim) = name.and_then(|name| UnixDatagram::bind_addr(&name))
             {
@@ -63,6 +63,24 @@ impl Cores {
     pub fn is_crowded(&self) -> bool {
         self.is_crowded
     }
+}
+
+/// Returns how many of this process's processors no run has claimed.
+pub fn unclaimed_processors() -> io::Result<usize> {
+    let (probe, mut count) = (UnixDatagram::unbound()?, 0);
+    for cpu in allowed_processors()? {
+        count += usize::from(probe.connect_addr(&name_of_claim(cpu, 0)?).is_err());
+    }
+    Ok(count)
+}
+
+fn allowed_processors() -> io::Result<Vec<usize>> {
+    let allowed = sched_getaffinity(None)?;
+    Ok((0..CpuSet::MAX_CPU).filter(|&cpu| allowed.is_set(cpu)).collect())
+}
+
+fn name_of_claim(cpu: usize, round: usize) -> io::Result<SocketAddr> {
+    SocketAddr::from_abstract_name(format!("tidelock/cpu/{cpu}/{round}"))
 }
 
 pub fn pin_guest(pid: u32, cpu: usize) {

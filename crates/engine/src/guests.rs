@@ -156,17 +156,18 @@ pub fn child(pid: u32) -> Option<Pid> {
 
 /// The processor time that the guests which are alive now have used.
 pub fn live_cpu() -> Duration {
-    let used = |pid: u32| {
-        let (mut clock, mut time) = (0, libc::timespec { tv_sec: 0, tv_nsec: 0 });
-        // SAFETY: they write only to these two. For a process that has just gone, the time stays zero.
-        unsafe {
-            if libc::clock_getcpuclockid(pid as i32, &mut clock) == 0 {
-                libc::syscall(libc::SYS_clock_gettime, clock, &raw mut time);
-            }
+    crate::memory::children_of(std::process::id()).into_iter().map(cpu_of_process).sum()
+}
+
+pub fn cpu_of_process(pid: u32) -> Duration {
+    let (mut clock, mut time) = (0, libc::timespec { tv_sec: 0, tv_nsec: 0 });
+    // SAFETY: they write only to these two. For a process that has just gone, the time stays zero.
+    unsafe {
+        if libc::clock_getcpuclockid(pid as i32, &mut clock) == 0 {
+            libc::syscall(libc::SYS_clock_gettime, clock, &raw mut time);
         }
-        Duration::new(time.tv_sec as u64, time.tv_nsec as u32)
-    };
-    crate::memory::children_of(std::process::id()).into_iter().map(used).sum()
+    }
+    Duration::new(time.tv_sec as u64, time.tv_nsec as u32)
 }
 
 fn wait_for_any(group: Pid) -> io::Result<(ExitStatus, Duration)> {

@@ -6,6 +6,7 @@ mod beats;
 mod buffer_pool;
 mod confirmation;
 mod cores;
+mod density;
 mod guests;
 mod inbound;
 pub mod machine;
@@ -36,6 +37,8 @@ use tidelock_protocol::{HostId, Instant, echo};
 
 use crate::confirmation::Transcripts;
 use crate::cores::Cores;
+pub use crate::cores::unclaimed_processors;
+pub use crate::density::MANY_HOSTS;
 use crate::guests::Guests;
 pub use crate::guests::reaped_cpu;
 use crate::meter::CpuMeter;
@@ -64,6 +67,8 @@ pub struct Options {
     pub is_profiled: bool,
     /// Hosts cut their horizons short, and send themselves watchdog ticks, at random.
     pub is_disturbed: bool,
+    /// Whether an unpacked run is to find out if packing would cost less.
+    pub weighs_packing: bool,
     /// The real CPU time that a host may use while its clock hardly moves, before the attempt is given up.
     pub cpu_budget: Duration,
     /// The real memory that the run may take, if that is less than the machine has.
@@ -77,6 +82,10 @@ pub struct Packing<'a> {
     pub scratch_folder: &'a Path,
     /// Whether an error is to be [`PackFailure::NoResult`], if the machine has room for real processes.
     pub doubts_errors: bool,
+    /// Whether the packed hosts are run again in real processes. Without that, the run is no result.
+    pub is_confirmed: bool,
+    /// If more hosts than this need real processes, the run is [`Error::NeedsProcesses`].
+    pub max_unpacked_hosts: u64,
 }
 
 pub type SinkError = Box<dyn std::error::Error + Send + Sync>;
@@ -109,8 +118,8 @@ pub struct Summary {
     pub caveats: Vec<Caveat>,
     pub wakeups: u64,
     pub packed_hosts: usize,
-    /// If none were to be packed: how many could have been, if that is enough to be worth it.
-    pub packable_hosts: Option<usize>,
+    /// If the run has weighed packing, and that would have cost less: what could not have been packed.
+    pub better_packed: Option<PackLimits>,
     pub guests_cpu: Duration,
     /// The part of that before their first turns and after their last, in a profiled run.
     pub life_cycle_cpu: Duration,
@@ -143,6 +152,10 @@ pub enum Error {
     Guest(String),
     #[error("{0}")]
     CannotPack(PackFailure),
+    #[error("its hosts wake so often that packing them costs less")]
+    BetterPacked(PackLimits),
+    #[error("{0} hosts need real processes, which is more than the run was allowed")]
+    NeedsProcesses(u64),
     #[error("{host} computed for so long, from {from} on, that its work had to be measured")]
     NeedsMetering { host: String, from: Instant },
     #[error(transparent)]
@@ -168,9 +181,6 @@ fn catch_panic(work: impl FnOnce() -> Result<(), Error>) -> Result<(), Error> {
 
 const START_A_THREAD: &str = "start a thread (see `ulimit -u` and kernel.pid_max)";
 
-/// With fewer hosts than this, packing gains little.
-const MANY_HOSTS: usize = 100;
-
 /// How often `watch` is called.
 const WATCH_PERIOD: Duration = Duration::from_millis(50);
 
@@ -186,10 +196,15 @@ pub fn run(
     watch: &mut dyn FnMut(Instant) -> ControlFlow<()>,
 ) -> Result<Summary, Error> {
     let world = world_in(table)?;
-    let is_packing = packing.is_some();
+    let weighs_packing = options.weighs_packing && packing.is_none();
     let placement = Placement::new(world, options, packing.as_ref().map(|it| it.limits));
+    let unpacked_hosts = u64::from(placement.processes.unpacked);
+    if packing.as_ref().is_some_and(|packing| unpacked_hosts > packing.max_unpacked_hosts) {
+        return Err(Error::NeedsProcesses(unpacked_hosts));
+    }
     let packing = packing.filter(|_| placement.packed_hosts() > 0);
     let doubts_errors = packing.as_ref().is_some_and(|it| it.doubts_errors);
+    let packing = packing.filter(|packing| packing.is_confirmed);
     let doubt = |error| {
         let has_room = || machine::make_room_for(world.host_count(), world.host_count()).is_ok();
         match error {
@@ -229,8 +244,20 @@ pub fn run(
             }
         }
         let mut guard = memory::Guard::new(options.memory_budget_bytes);
+        let mut probe = weighs_packing.then(density::Probe::start);
         while !state.is_over() {
             guard.check().unwrap_or_else(|error| state.abort(error));
+            if let Some(probe) = &mut probe
+                && probe.favours_packing(
+                    state.time(),
+                    world.stop_time(),
+                    state.wakeups.load(Relaxed),
+                )
+                && let unpackable = { state.findings.lock().unpackable.clone() }
+                && let Some(limits) = PackLimits::if_most_are_packable(world, options, &unpackable)
+            {
+                state.abort(Error::BetterPacked(limits));
+            }
             if watch(state.time()).is_break() {
                 state.abort(Error::Interrupted);
             }
@@ -248,16 +275,19 @@ pub fn run(
         state.starting.total() + guests.killed_cpu().saturating_sub(cpu_before_kill);
     let end = state.into_result().map_err(doubt).inspect_err(|error| {
         if observers.echo.is_some()
-            && !matches!(error, Error::CannotPack(_) | Error::NeedsMetering { .. })
+            && !matches!(
+                error,
+                Error::CannotPack(_) | Error::BetterPacked(_) | Error::NeedsMetering { .. }
+            )
         {
             for mailbox in (0..placement.processes.mailboxes()).map(Doorbell) {
                 observers.drain_echo(shared.mailbox(&mut MailboxKey::new(mailbox)));
             }
         }
     })?;
-    let packable_hosts = (!is_packing && world.host_count() >= MANY_HOSTS)
-        .then(|| PackLimits::packable(world, options, &unpackable))
-        .filter(|&hosts| hosts >= MANY_HOSTS);
+    let better_packed = (weighs_packing && density::is_dense(wakeups, guests_cpu))
+        .then(|| PackLimits::if_most_are_packable(world, options, &unpackable))
+        .flatten();
     let packed_hosts = placement.packed_hosts();
     let caveats = shared.control_block().caveats().collect();
     drop((shared, cores));
@@ -269,7 +299,7 @@ pub fn run(
         caveats,
         wakeups,
         packed_hosts,
-        packable_hosts,
+        better_packed,
         guests_cpu,
         life_cycle_cpu,
         inputs_cpu,

@@ -77,10 +77,16 @@ impl PackLimits {
         }
     }
 
-    /// How many hosts would stay packed, given some that wouldn't.
-    pub(crate) fn packable(world: World<'_>, options: Options, unpackable: &[HostId]) -> usize {
+    /// Returns the limits that follow from these `unpackable` hosts, if most hosts would still be packed.
+    pub(crate) fn if_most_are_packable(
+        world: World<'_>,
+        options: Options,
+        unpackable: &[HostId],
+    ) -> Option<Self> {
         let unpackable = unpackable.iter().map(|&host| kind_of(world, host)).collect();
-        Placement::new(world, options, Some(&Self { unpackable, ..Self::default() })).packed_hosts()
+        let limits = Self { unpackable, ..Self::default() };
+        let packed_hosts = Placement::new(world, options, Some(&limits)).packed_hosts();
+        (2 * packed_hosts > world.host_count()).then_some(limits)
     }
 }
 

@@ -61,6 +61,8 @@ pub struct MailboxAccess {
     pub key: MailboxKey,
     /// The processor to which the host's real process was last pinned.
     pub cpu: Option<u32>,
+    /// Whether the host is among the [`Findings`] that could not have been packed.
+    pub is_unpackable: bool,
     pub beats: Beats,
 }
 
@@ -97,6 +99,7 @@ impl<'a> RunState<'a> {
             access: Mutex::new(MailboxAccess {
                 key: MailboxKey::new(placement.doorbell_of(host)),
                 cpu: None,
+                is_unpackable: false,
                 beats: Beats::default(),
             }),
             inbound: Mutex::default(),

@@ -44,6 +44,8 @@ pub struct Worker<'a> {
     program: Vec<u8>,
 }
 
+/// A worker adds to the run's shared count only when it has this many.
+const WAKEUPS_PER_REPORT: u64 = 256;
 const COST_OF_A_TURN: Duration = Duration::from_micros(15);
 const COST_OF_A_RECORD: Duration = Duration::from_nanos(1200);
 
@@ -79,6 +81,9 @@ impl<'a> Worker<'a> {
         }
         while self.next_turns()? {
             self.wakeups += self.turns.len() as u64;
+            if self.wakeups >= WAKEUPS_PER_REPORT {
+                self.state.wakeups.fetch_add(take(&mut self.wakeups), Relaxed);
+            }
             self.take_turns(false)?;
         }
         self.state.wakeups.fetch_add(self.wakeups, Relaxed);
@@ -243,7 +248,7 @@ impl<'a> Worker<'a> {
     ) {
         let state = self.state;
         let cpu = state.cores.of(self.index);
-        let MailboxAccess { key, cpu: host_cpu, beats } =
+        let MailboxAccess { key, cpu: host_cpu, beats, .. } =
             &mut *state.hosts[host.index()].access.lock();
         let is_packed = state.placement.processes.pack_at(mailbox).is_some();
         *key = MailboxKey::new(mailbox);
@@ -300,13 +305,13 @@ impl<'a> Worker<'a> {
 
     fn read_report(&mut self, host: HostId, chain: Duration) -> Result<(), Error> {
         let state = self.state;
-        let mut access = state.hosts[host.index()].access.lock();
+        let access = &mut *state.hosts[host.index()].access.lock();
         access.beats.add(chain);
         let mailbox = state.shared.mailbox(&mut access.key);
         self.costs.push((host, COST_OF_A_TURN + COST_OF_A_RECORD * mailbox.report.records));
         self.collect(host, mailbox)?;
         let TurnReport { status, time, obstacle, .. } = mailbox.report;
-        if obstacle != 0 && mailbox.command.is_last != 0 {
+        if obstacle != 0 && !std::mem::replace(&mut access.is_unpackable, true) {
             state.findings.lock().unpackable.push(host);
         }
         match status {

@@ -68,6 +68,7 @@ pub enum Event {
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Ran {
+    /// All zeros for a pass that was only screened, in packs that nothing has confirmed.
     #[serde(with = "binary")]
     pub digest: Hash,
     pub outcome: Outcome,

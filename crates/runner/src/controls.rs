@@ -5,6 +5,7 @@ use tidelock_engine::Error::{Guest, Machine};
 use tidelock_protocol::world::World;
 use tidelock_protocol::world::lifecycle::GRACE_AFTER_DISK_ERROR;
 use tidelock_protocol::{HostId, Instant};
+use tidelock_trace::summary::Excuse;
 use tidelock_trace::{Draft, HostSummary};
 
 use crate::{Error, Result};
@@ -19,6 +20,12 @@ pub fn blame_control(mut error: Error) -> Error {
         text.push_str("\nThat was in a control: the seed, run again with one thing changed.");
     }
     error
+}
+
+pub fn may_be_needed_for(host: &HostSummary) -> bool {
+    let leaders = host.processes.iter().filter_map(|process| process.end.as_ref());
+    let mut ends = leaders.chain(host.descendants.iter().map(|process| &process.end));
+    ends.any(|end| end.excuse == Some(Excuse::GaveUp))
 }
 
 pub struct SoundDisk<'a> {

@@ -36,7 +36,7 @@ use std::sync::LazyLock;
 use std::time::Duration;
 
 use serde_json::json;
-use tidelock_engine::{Echo, Summary, reaped_cpu};
+use tidelock_engine::{Echo, MANY_HOSTS, Summary, reaped_cpu};
 use tidelock_inputs::{Calls, Listing, Source};
 use tidelock_protocol::Instant;
 use tidelock_protocol::world::World;
@@ -54,16 +54,17 @@ use crate::controls::SoundDisk;
 pub use crate::files::{source_in, source_of};
 pub use crate::listed_faults::fault_of_claim;
 
-pub use crate::moments::{MAX_MOMENTS, Moment, moments_of};
+pub use crate::moments::{MAX_MOMENTS, Moment, attached_moments, moments_of};
+pub use crate::packing::PackMode;
 use crate::packing::Packer;
-pub use crate::packing::packing_advice;
-use crate::profile::own_cpu;
-pub use crate::profile::{Activity, Profile};
+pub use crate::profile::{Activity, Profile, own_cpu};
 pub use crate::recipe::Recipe;
 use crate::simulator::{Simulated, Simulator};
 pub use crate::strikes::strikes_of;
 pub use crate::verdict::MISSED_FAULT;
 pub use crate::warm_state::WarmState;
+
+const PACKING_PAYS: &str = "packing_pays";
 
 /// Runs of different versions need not agree.
 pub const VERSION: &str = concat!(env!("CARGO_PKG_VERSION"), "+", env!("SOURCES_HASH"));
@@ -111,10 +112,12 @@ pub struct Options {
     /// By default one for each processor, or for each host if those are fewer.
     pub workers: Option<usize>,
     pub strict_lockstep: bool,
-    /// Whether light hosts may share real processes.
-    pub packs: bool,
-    /// Whether a packed run that gives no result begins again unpacked. If not, the caller must see to that.
-    pub unpacks_on_error: bool,
+    pub pack_mode: PackMode,
+    /// If the caller shares out process ids: how many hosts of a packed run may have real processes. It must
+    /// then itself begin again unpacked, if that run gives no result.
+    pub max_unpacked_hosts: Option<u64>,
+    /// For a run that keeps no trace: attach its moments after this time.
+    pub moments_since: Option<Instant>,
     pub keeps_payloads: bool,
     pub uses_fast_path: bool,
     pub uses_cpuid_faulting: bool,
@@ -143,6 +146,7 @@ impl Options {
             uses_cpuid_faulting: self.uses_cpuid_faulting,
             is_profiled: self.is_profiled,
             is_disturbed: self.is_disturbed,
+            weighs_packing: self.pack_mode == PackMode::Auto && hosts >= MANY_HOSTS,
             cpu_budget: scenario.cpu_budget(),
             memory_budget_bytes: scenario.memory_budget_bytes(),
         }
@@ -154,8 +158,9 @@ impl Default for Options {
         Self {
             workers: None,
             strict_lockstep: false,
-            packs: false,
-            unpacks_on_error: true,
+            pack_mode: PackMode::Never,
+            max_unpacked_hosts: None,
+            moments_since: None,
             keeps_payloads: false,
             uses_fast_path: true,
             uses_cpuid_faulting: true,
@@ -178,6 +183,7 @@ pub struct Attempt<'a> {
     looked_at: Listing,
     echo: Option<&'a Echo<'a>>,
     follows_output: bool,
+    on_guests_gone: Option<&'a dyn Fn()>,
 }
 
 pub struct Finished {
@@ -187,8 +193,6 @@ pub struct Finished {
     pub profile: Option<Profile>,
     /// Why it had to begin again, each time.
     pub restarts: Vec<String>,
-    /// How many hosts could have been packed, if none was and that would be worth it.
-    pub packable_hosts: Option<usize>,
 }
 
 impl<'a> Attempt<'a> {
@@ -216,6 +220,7 @@ impl<'a> Attempt<'a> {
                 looked_at,
                 echo: None,
                 follows_output: false,
+                on_guests_gone: None,
             }),
         }
     }
@@ -224,6 +229,11 @@ impl<'a> Attempt<'a> {
     /// the attempt ends with no result.
     pub fn with_echo(self, echo: &'a Echo<'a>, follows: bool) -> Self {
         Self { echo: Some(echo), follows_output: follows, ..self }
+    }
+
+    /// Has `tell` called when only storing and judging the run are left, unless that may take a control.
+    pub fn on_guests_gone(self, tell: &'a dyn Fn()) -> Self {
+        Self { on_guests_gone: Some(tell), ..self }
     }
 
     pub fn resolved(&self) -> &Resolved {
@@ -260,15 +270,14 @@ impl<'a> Attempt<'a> {
         let inputs = &warm_state.inputs(self.source.clone(), Calls::Direct)?;
         let watch = RefCell::new(watch);
         let watch = &|at| watch.borrow_mut()(at);
+        let for_engine = options.for_engine(scenario, world.host_count());
+        let recall = || Packer::recall(scenario, &self.looked_at, out, world.host_count(), options);
         let mut simulator = Simulator {
             out,
             inputs,
-            options: tidelock_engine::Options {
-                follows_output: self.follows_output,
-                ..options.for_engine(scenario, world.host_count())
-            },
-            packer: options.packs.then(|| Packer::recall(scenario, &self.looked_at, out)),
-            unpacks_on_error: options.unpacks_on_error,
+            options: tidelock_engine::Options { follows_output: self.follows_output, ..for_engine },
+            packer: (options.pack_mode.is_packed() || for_engine.weighs_packing).then(recall),
+            on_guests_gone: self.on_guests_gone,
             hints: &mut warm_state.hints,
             watch,
             restarts: Vec::new(),
@@ -289,6 +298,7 @@ impl<'a> Attempt<'a> {
                 options.lists_checkers_inputs,
             )?
         };
+        options.moments_since.map(|since| moments::attach(&draft, world, since)).transpose()?;
 
         let mut listing = inputs.listing();
         listing.merge(&self.looked_at)?;
@@ -302,7 +312,7 @@ impl<'a> Attempt<'a> {
         }
         let cpu = own_cpu() + reaped_cpu() - cpu_before;
         let mut stats = stats_of(summary.end, started.elapsed());
-        stats.extend(costs_of(&summary, cpu, simulator.options.workers));
+        stats.extend(costs_of(&summary, cpu, &simulator));
         let (hosts, caveats) = (draft.hosts.clone(), caveats_of(world, &draft, &summary));
         let manifest = draft.publish(Publication {
             version: VERSION.into(),
@@ -315,14 +325,12 @@ impl<'a> Attempt<'a> {
             stats,
             durability: options.durability,
         })?;
-        let (wall, packable_hosts) = (started.elapsed(), summary.packable_hosts);
         Ok(Finished {
             manifest,
             hosts,
-            wall,
+            wall: started.elapsed(),
             profile,
             restarts: simulator.restarts,
-            packable_hosts,
         })
     }
 }
@@ -346,23 +354,31 @@ fn caveats_of(world: World<'_>, draft: &Draft, summary: &Summary) -> Vec<String>
 fn costs_of(
     summary: &Summary,
     cpu: Duration,
-    workers: usize,
+    simulator: &Simulator<'_>,
 ) -> impl Iterator<Item = (String, serde_json::Value)> {
     let costs = [
         ("cpu_s", json!(cpu.as_secs_f64())),
         ("wakeups", json!(summary.wakeups)),
-        ("workers", json!(workers)),
+        ("workers", json!(simulator.options.workers)),
         ("packed_hosts", json!(summary.packed_hosts)),
     ];
-    let packable = summary.packable_hosts.map(|hosts| ("packable_hosts", json!(hosts)));
-    costs.into_iter().chain(packable).map(|(name, value)| (name.into(), value))
+    let pays =
+        simulator.packer.as_ref().is_some_and(Packer::pays).then(|| (PACKING_PAYS, json!(true)));
+    costs.into_iter().chain(pays).map(|(name, value)| (name.into(), value))
 }
 
 /// The processor time of a run that was just made on this machine, with guests, controls and checkers.
 pub fn cost_of(run: &Path) -> Option<Duration> {
-    let stats = std::fs::read(run.join(tidelock_trace::layout::STATS)).ok()?;
-    let stats: serde_json::Value = serde_json::from_slice(&stats).ok()?;
-    Duration::try_from_secs_f64(stats["cpu_s"].as_f64()?).ok()
+    Duration::try_from_secs_f64(read_stats(run)?["cpu_s"].as_f64()?).ok()
+}
+
+/// Whether a run that was just made on this machine knew that its scenario costs less packed.
+pub fn packing_pays(run: &Path) -> bool {
+    read_stats(run).is_some_and(|stats| stats[PACKING_PAYS] == true)
+}
+
+fn read_stats(run: &Path) -> Option<serde_json::Value> {
+    serde_json::from_slice(&std::fs::read(run.join(tidelock_trace::layout::STATS)).ok()?).ok()
 }
 
 /// What every run's `stats.json` has, besides the trace's own counts.

@@ -6,23 +6,46 @@ use std::fs;
 use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 
+use serde::{Deserialize, Serialize};
 use tempfile::NamedTempFile;
-use tidelock_engine::{PackFailure, PackLimits, Packing};
+use tidelock_engine::{PackFailure, PackLimits, Packing, machine};
 use tidelock_inputs::{Hash, Listing};
 use tidelock_scenario::Scenario;
 
-use crate::{VERSION, user_cache};
+use crate::{Options, VERSION, user_cache};
 
-/// What to tell a user whose run had so many `hosts` that could have been packed.
-pub fn packing_advice(hosts: usize) -> String {
-    format!(
-        "with --pack, {hosts} hosts would share real processes, for less memory and the same digest; \
-         the run may take longer"
-    )
+/// Whether light hosts share real processes.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum PackMode {
+    #[default]
+    Never,
+    /// As [`Self::Confirmed`] if that costs less, or if the machine lacks a process id for each host.
+    Auto,
+    /// Each packed host is run again in real processes, which makes the run exact.
+    Confirmed,
+    /// A wild pointer may reach a neighbour unnoticed, so such a run is good only for screening.
+    Unconfirmed,
+}
+
+impl PackMode {
+    /// Whether it packs all that can be packed, at any cost.
+    pub fn is_packed(self) -> bool {
+        matches!(self, Self::Confirmed | Self::Unconfirmed)
+    }
+}
+
+/// What is kept in the cache.
+#[derive(Default, Serialize, Deserialize)]
+struct Memo {
+    limits: PackLimits,
+    /// Whether an unpacked run has found that packing costs less.
+    pays: bool,
 }
 
 pub struct Packer {
-    limits: PackLimits,
+    options: Options,
+    lacks_processes: bool,
+    memo: Memo,
     file: Option<PathBuf>,
     scratch_folder: PathBuf,
 }
@@ -30,24 +53,52 @@ pub struct Packer {
 impl Packer {
     /// `programs` is what was looked at to find the scenario's programs. A file that is missing or
     /// damaged only costs restarts. The run is to be stored at `out`.
-    pub fn recall(scenario: &Scenario, programs: &Listing, out: &Path) -> Self {
-        let subject = serde_json::to_vec(&(VERSION, scenario.text(), programs));
+    pub fn recall(
+        scenario: &Scenario,
+        programs: &Listing,
+        out: &Path,
+        hosts: usize,
+        options: Options,
+    ) -> Self {
+        // Some kinds of host are kept out of packs only by what it takes to confirm them.
+        let is_screening = options.pack_mode == PackMode::Unconfirmed;
+        let subject = serde_json::to_vec(&(VERSION, scenario.text(), programs, is_screening));
         let name = format!("packing/{}.json", Hash::of(&subject.expect("it is plain data")));
         let file = user_cache().map(|cache| cache.join(name));
         let read = |file| serde_json::from_slice(&fs::read(file).ok()?).ok();
         Self {
-            limits: file.as_ref().and_then(read).unwrap_or_default(),
+            options,
+            lacks_processes: options.pack_mode == PackMode::Auto
+                && !machine::has_processes_for(hosts),
+            memo: file.as_ref().and_then(read).unwrap_or_default(),
             file,
             scratch_folder: Path::new(".").join(out.parent().unwrap_or(out)),
         }
     }
 
-    pub fn packing(&self, doubts_errors: bool) -> Packing<'_> {
-        Packing { limits: &self.limits, scratch_folder: &self.scratch_folder, doubts_errors }
+    /// `None` if the next attempt is to be unpacked.
+    pub fn packing(&self) -> Option<Packing<'_>> {
+        let Options { pack_mode, max_unpacked_hosts, .. } = self.options;
+        (pack_mode.is_packed() || self.memo.pays || self.lacks_processes).then(|| Packing {
+            limits: &self.memo.limits,
+            scratch_folder: &self.scratch_folder,
+            doubts_errors: max_unpacked_hosts.is_none(),
+            is_confirmed: pack_mode != PackMode::Unconfirmed,
+            max_unpacked_hosts: max_unpacked_hosts.unwrap_or(u64::MAX),
+        })
+    }
+
+    pub fn pays(&self) -> bool {
+        self.memo.pays
+    }
+
+    pub fn learn_that_it_pays(&mut self, limits: &PackLimits) {
+        self.memo = Memo { limits: limits.clone(), pays: true };
+        let _only_costs_restarts = self.keep();
     }
 
     pub fn learn(&mut self, failure: &PackFailure) {
-        self.limits.learn(failure);
+        self.memo.limits.learn(failure);
         let _only_costs_restarts = self.keep();
     }
 
@@ -56,7 +107,7 @@ impl Packer {
         let folder = file.parent().expect("it is in the cache");
         fs::create_dir_all(folder)?;
         let mut draft = NamedTempFile::new_in(folder)?;
-        draft.write_all(&serde_json::to_vec(&self.limits)?)?;
+        draft.write_all(&serde_json::to_vec(&self.memo)?)?;
         Ok(draft.persist(file).map(drop)?)
     }
 }

@@ -1,10 +1,10 @@
-//! Has the engine run a world into a draft of a trace. The engine may find that a host can't stay packed, or
-//! should have been metered. Neither changes the digest, so the world simply begins again.
+//! Has the engine run a world into a draft of a trace. The engine may find that hosts are better packed, or that
+//! one can't stay packed or should have been metered. None of that changes the digest, so the world simply begins again.
 
 use std::ops::ControlFlow;
 use std::path::Path;
 
-use tidelock_engine::Error::{CannotPack, NeedsMetering};
+use tidelock_engine::Error::{BetterPacked, CannotPack, NeedsMetering};
 use tidelock_engine::{Echo, Observers, Summary};
 use tidelock_inputs::Inputs;
 use tidelock_protocol::Instant;
@@ -21,7 +21,8 @@ pub struct Simulator<'a> {
     pub inputs: &'a Inputs,
     pub options: tidelock_engine::Options,
     pub packer: Option<Packer>,
-    pub unpacks_on_error: bool,
+    /// Is called once the run will start no more guests, if that is known before its verdict.
+    pub on_guests_gone: Option<&'a dyn Fn()>,
     pub hints: &'a mut Hints,
     pub watch: &'a dyn Fn(Instant) -> ControlFlow<()>,
     /// Why a world had to begin again, each time.
@@ -74,16 +75,25 @@ impl Simulator<'_> {
                 &|host, records| Ok(writer.append(host, records)?),
                 observers,
                 options,
-                self.packer.as_ref().map(|packer| packer.packing(self.unpacks_on_error)),
+                self.packer.as_ref().and_then(Packer::packing),
                 &mut |at| (self.watch)(at),
             );
             match (&result, &mut self.packer) {
                 (Err(CannotPack(failure)), Some(packer)) => packer.learn(failure),
+                (Err(BetterPacked(limits)), Some(packer)) => packer.learn_that_it_pays(limits),
                 (Err(NeedsMetering { host, from }), _) => self.hints.learn(world, host, *from),
-                _ => {
+                (_, packer) => {
                     // A long run is profiled for a while, and then interrupted.
                     self.inputs.write_symbols()?;
                     let summary = result?;
+                    if let (Some(packer), Some(limits)) = (packer, &summary.better_packed) {
+                        packer.learn_that_it_pays(limits);
+                    }
+                    if let Some(tell) = self.on_guests_gone.take()
+                        && !writer.any_host(controls::may_be_needed_for)
+                    {
+                        tell();
+                    }
                     let profile =
                         profiler.map(|profiler| profiler.finish(&summary, options.workers));
                     return Ok(Simulated { draft: writer.finish()?, summary, profile });

@@ -17,6 +17,9 @@ use tracing::{error, info};
 use crate::job::WorkerId;
 use crate::{InputRequest, RunName, unix_time_ms};
 
+/// The ledger holds this for a pass of `--screen`, which has no digest.
+pub(crate) const NO_DIGEST: Digest = Digest([0; 32]);
+
 #[derive(Clone, Debug, PartialEq)]
 pub(crate) struct Entry {
     pub attempt: AttemptId,
@@ -66,6 +69,7 @@ pub(crate) struct FailedAttempt {
 
 #[derive(Clone, Debug, PartialEq, Deserialize)]
 pub struct RunResult {
+    /// All zeros unless the run [is exact](Self::is_exact).
     pub digest: Digest,
     pub outcome: Outcome,
     /// Every distinct signature, the earliest first.
@@ -117,6 +121,11 @@ pub(crate) fn digest_of(hash: Hash) -> Digest {
 }
 
 impl RunResult {
+    /// A pass of `--screen` is not: its hosts were packed with no second run, and it has no digest.
+    pub fn is_exact(&self) -> bool {
+        self.digest != NO_DIGEST
+    }
+
     fn to_fact(&self) -> Ran {
         let moment = |&Moment { kind, at, host }| ledger::Moment {
             kind,
@@ -265,7 +274,8 @@ impl Entry {
                     (false, false) => "screened",
                     (false, true) => "finished",
                 };
-                info!(seed, %digest, %outcome, run_ms, coordination_ms, "{kind}");
+                let digest = (*digest != NO_DIGEST).then(|| tracing::field::display(digest));
+                info!(seed, digest, %outcome, run_ms, coordination_ms, "{kind}");
                 kind
             }
             Event::Waiting(input) => {

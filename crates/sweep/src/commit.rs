@@ -8,11 +8,11 @@ use metrics::{counter, histogram};
 use tempfile::TempDir;
 use tidelock_inputs::Hash;
 use tidelock_ledger::{Body, Fact};
-use tidelock_runner::{Moment, cost_of, moments_of};
+use tidelock_runner::{Moment, attached_moments, moments_of};
 use tidelock_trace::{Manifest, Run, Stored};
 use tracing::error;
 
-use crate::attempt::{AttemptId, Entry, Event};
+use crate::attempt::{AttemptId, Entry, Event, NO_DIGEST};
 use crate::blob::{self, Archive, Opened};
 use crate::error::cannot;
 use crate::job::{Job, Task};
@@ -39,8 +39,8 @@ pub(crate) struct FinishedRun {
     pub task: Task,
     pub is_rerun: bool,
     pub took: Duration,
-    /// How long a packed attempt took that gave no result.
-    pub wasted: Duration,
+    /// The processor time of all that it took to make it.
+    pub cpu: Duration,
     pub out: PathBuf,
     pub folder: TempDir,
 }
@@ -67,14 +67,12 @@ impl<'a> PendingCommit<'a> {
         self.bytes() >= FULL_BYTES
     }
 
-    pub async fn add(&mut self, finished: FinishedRun) -> Result<()> {
-        let (out, run) = (finished.out.clone(), &finished.task.run);
-        let manifest = blocking(move || Manifest::read(&out)).await?;
-        let seen = traces::inputs_of(&manifest)?;
+    pub async fn add(&mut self, finished: FinishedRun, manifest: Manifest) -> Result<()> {
+        let (run, seen) = (&finished.task.run, traces::inputs_of(&manifest)?);
         if let Some(origin) = &self.runner.origin {
             self.runner.bundle.add(run, &seen, origin).await?;
         }
-        let moments = self.moments(&finished).await?;
+        let moments = self.moments(&finished, &manifest).await?;
         let result = self.result(&finished, &manifest, moments, view_of(&seen));
         let (FinishedRun { task, out, folder, .. }, keeps_trace) = (finished, result.keeps_trace);
         if keeps_trace && (self.job.tasks.len() == 1 || size_of(&manifest) > FULL_BYTES) {
@@ -94,6 +92,9 @@ impl<'a> PendingCommit<'a> {
 
     /// Whether the run's trace is to be stored.
     fn keeps(&self, finished: &FinishedRun, manifest: &Manifest) -> bool {
+        if manifest.digest_only {
+            return false;
+        }
         let (Task { run, digest }, policy) = (&finished.task, self.job.policy);
         let differs = digest.is_some_and(|earlier| earlier != manifest.digest);
         if differs {
@@ -108,12 +109,14 @@ impl<'a> PendingCommit<'a> {
         differs || !finished.is_rerun && (is_wanted || digest.is_some())
     }
 
-    async fn moments(&self, finished: &FinishedRun) -> Result<Vec<Moment>> {
+    async fn moments(&self, finished: &FinishedRun, manifest: &Manifest) -> Result<Vec<Moment>> {
         if !self.job.policy.notes_moments {
             return Ok(Vec::new());
         }
-        let since = finished.task.run.branches.last().map(|branch| branch.at).unwrap_or_default();
-        let out = finished.out.clone();
+        if manifest.digest_only {
+            return Ok(attached_moments(manifest, &finished.out)?);
+        }
+        let (since, out) = (finished.task.run.last_branch_point(), finished.out.clone());
         Ok(blocking(move || moments_of(&Run::open(&out)?, since)).await?)
     }
 
@@ -125,11 +128,13 @@ impl<'a> PendingCommit<'a> {
         view: Hash,
     ) -> RunResult {
         let (failures, seed) = (manifest.verdict.signatures(), finished.task.run.seed);
-        let cost = cost_of(&finished.out).unwrap_or(finished.took) + finished.wasted;
+        let cost = finished.cpu + self.runner.workplace.take_overhead();
         histogram!("tidelock_run_seconds").record(finished.took);
         RunResult {
-            wants_rerun: !finished.is_rerun && self.runner.packing.wants_rerun(seed, &failures),
-            digest: manifest.digest,
+            wants_rerun: !finished.is_rerun
+                && !self.job.screens()
+                && self.runner.packing.wants_rerun(seed, &failures),
+            digest: if manifest.digest_only { NO_DIGEST } else { manifest.digest },
             outcome: manifest.verdict.outcome,
             failures,
             sometimes: manifest.verdict.sometimes.clone(),

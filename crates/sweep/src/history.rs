@@ -175,11 +175,12 @@ impl History {
         may_fail && matches!(self.state(), State::Pending | State::Waiting(_) | State::Lost(_))
     }
 
-    /// The processor time of its result, and of the attempts that gave none.
+    /// The processor time of all its runs, and of the attempts that gave no result.
     pub fn cost(&self) -> Duration {
-        let result = self.results().next().map(|it| Duration::from_micros(it.cpu_us));
+        let results = self.entries.iter().filter_map(Entry::result);
+        let results = results.map(|result| Duration::from_micros(result.cpu_us));
         let wasted = self.failed_attempts().map(|it| Duration::from_millis(it.run_ms));
-        wasted.chain(result).fold(Duration::ZERO, Duration::saturating_add)
+        wasted.chain(results).fold(Duration::ZERO, Duration::saturating_add)
     }
 
     /// What a worker should do for it.
@@ -193,6 +194,7 @@ impl History {
             State::Pending | State::Waiting(_) | State::SetAside(_) | State::Lost(_) => {
                 Some(Need::Result)
             }
+            State::Screened(result) if !result.is_exact() && !policy.screens => Some(Need::Result),
             // A trace that has expired is not wanted back.
             State::Screened(result) => {
                 (policy.keeps_passing && !result.keeps_trace).then_some(Need::Result)
@@ -211,8 +213,9 @@ impl History {
     }
 
     pub(crate) fn task(&self) -> Task {
-        let mut founded = self.entries.iter().filter(|entry| !self.is_unfounded(entry));
-        let digest = founded.find_map(Entry::result).map(|result| result.digest);
+        let founded = self.entries.iter().filter(|entry| !self.is_unfounded(entry));
+        let exact = founded.filter_map(Entry::result).find(|result| result.is_exact());
+        let digest = exact.map(|result| result.digest);
         Task { run: self.name.clone(), digest }
     }
 
@@ -263,8 +266,12 @@ impl History {
         self.entries.iter().map(|entry| &entry.event)
     }
 
+    /// A pass that is not exact counts only for as long as there is no result that is.
     pub(crate) fn results(&self) -> impl Iterator<Item = &RunResult> {
-        self.entries.iter().filter(|entry| !self.is_superseded(entry)).filter_map(Entry::result)
+        let all = || {
+            self.entries.iter().filter(|entry| !self.is_superseded(entry)).filter_map(Entry::result)
+        };
+        all().filter(move |result| result.is_exact() || !all().any(RunResult::is_exact))
     }
 
     /// A result whose trace is gone is *unfounded* if a repair has forgiven it, since the list of the

@@ -60,6 +60,9 @@ pub struct Policy {
     pub lease: Duration,
     /// Whether each result is to list its run's moments, for a hunt.
     pub notes_moments: bool,
+    /// Whether a pass that is not kept needs no digest either, and so no exact run.
+    #[serde(default)]
+    pub screens: bool,
 }
 
 /// Runs that one worker makes in turn, and stores with one write.
@@ -154,6 +157,11 @@ impl Job {
         self.tasks.iter().map(|task| &task.run)
     }
 
+    /// Whether its runs are first made in the cheapest way, which shows only whether they pass.
+    pub(crate) fn screens(&self) -> bool {
+        self.policy.screens && !self.policy.keeps_passing && self.purpose == Purpose::Run
+    }
+
     /// For logs.
     pub fn first_seed(&self) -> u64 {
         self.tasks.first().map_or(0, |task| task.run.seed)
@@ -177,6 +185,7 @@ fn the_sample_has_its_size_in_every_range() {
             rerun_percent,
             lease: Duration::ZERO,
             notes_moments: false,
+            screens: false,
         };
         (first..first + 1000).filter(|&seed| policy.samples(&seed.into())).count()
     };

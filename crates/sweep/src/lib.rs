@@ -75,7 +75,7 @@ mod workplace;
 
 use tidelock_ledger::blocking;
 
-pub use admission::JobSlot;
+pub use admission::{JobSlot, Parallelism};
 pub use attempt::RunResult;
 pub use audit::Audit;
 pub use backpressure::{Activity, Bottleneck};
@@ -99,6 +99,8 @@ pub use store::Store;
 pub use store::bucket_as_shelf;
 pub use submitter::{Guide, Inquiry, Settled, Submitter, Workers};
 pub use sweep::Sweep;
+pub use tidelock_engine::machine::cpu_of_family;
+pub use tidelock_runner::PackMode;
 pub use traces::CopiedInputs;
 pub use watch::{Survey, Watch};
 pub use worker::{Executor, Line, Worker};

@@ -19,6 +19,11 @@ pub struct RunName {
 }
 
 impl RunName {
+    /// Returns zero if it has no branch.
+    pub(crate) fn last_branch_point(&self) -> tidelock_protocol::Instant {
+        self.branches.last().map(|branch| branch.at).unwrap_or_default()
+    }
+
     /// Stands for the branch points.
     pub(crate) fn branch_id(&self) -> Option<Hash> {
         let hash = || Hash::of(&serde_json::to_vec(&self.branches).expect("it is plain data"));

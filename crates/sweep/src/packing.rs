@@ -1,44 +1,66 @@
-//! A worker's part in `--pack`. Unpacked runs remain the reference: each new kind of
-//! failure is confirmed by a rerun, and reruns are never packed.
+//! A worker's part in packing: which runs are packed. Unpacked runs remain the reference, so reruns
+//! never are. Under `--pack`, each new kind of failure gets one.
 
 use std::collections::BTreeMap;
 use std::path::Path;
-use std::sync::{Mutex, Once, PoisonError};
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::{Mutex, PoisonError};
 
-use tracing::warn;
+use tidelock_engine::MANY_HOSTS;
+use tidelock_runner::{PackMode, packing_pays};
+
+use crate::admission::Admission;
+use crate::job::{Job, Purpose};
 
 pub(crate) struct Packing {
-    pub is_on: bool,
+    pub asked: PackMode,
+    has_many_hosts: bool,
+    /// Whether a run has found that packing costs less.
+    pays: AtomicBool,
     /// For each signature, the lowest seed for which this worker has asked for a rerun.
     checked: Mutex<BTreeMap<String, u64>>,
-    suggestion: Once,
 }
 
 impl Packing {
-    pub fn new(is_on: bool) -> Self {
-        Self { is_on, checked: Mutex::default(), suggestion: Once::new() }
+    /// For a scenario that starts so many `processes`.
+    pub fn new(asked: PackMode, processes: u64) -> Self {
+        let (pays, checked) = Default::default();
+        Self { asked, has_many_hosts: processes >= MANY_HOSTS as u64, pays, checked }
+    }
+
+    pub fn mode_for(&self, job: &Job, admission: &Admission) -> PackMode {
+        match self.asked {
+            _ if job.purpose == Purpose::Rerun => PackMode::Never,
+            PackMode::Auto | PackMode::Confirmed if job.screens() => PackMode::Unconfirmed,
+            _ => self.exact_mode(admission),
+        }
+    }
+
+    /// Returns how to make a first run that is to be a result.
+    pub fn exact_mode(&self, admission: &Admission) -> PackMode {
+        let gains = || self.pays.load(Relaxed) || admission.is_short_of_ids();
+        match self.asked {
+            PackMode::Auto if self.has_many_hosts && gains() => PackMode::Confirmed,
+            asked => asked,
+        }
+    }
+
+    /// Takes note of what the run in the folder `run` has found.
+    pub fn learn_from(&self, run: &Path) {
+        if self.has_many_hosts && packing_pays(run) {
+            self.pays.store(true, Relaxed);
+        }
     }
 
     /// Whether a first run with these failures must be made again, unpacked. Summaries show the lowest
     /// seed of each kind, so it is the lowest that counts, in whatever order they end.
     pub fn wants_rerun(&self, seed: u64, failures: &[String]) -> bool {
         let mut checked = self.checked.lock().unwrap_or_else(PoisonError::into_inner);
-        let is_lowest = |failure: &&String| checked.get(*failure).is_none_or(|&it| seed < it);
-        let new = Vec::from_iter(failures.iter().filter(|_| self.is_on).filter(is_lowest));
+        let is_lowest =
+            |failure: &&String| checked.get(*failure).is_none_or(|&lowest| seed < lowest);
+        let failures = failures.iter().filter(|_| self.asked == PackMode::Confirmed);
+        let new = Vec::from_iter(failures.filter(is_lowest));
         checked.extend(new.iter().map(|&failure| (failure.clone(), seed)));
         !new.is_empty()
-    }
-
-    /// Says so if the first run, which is in the folder `run`, would have gained from packing.
-    pub fn suggest(&self, run: &Path) {
-        let packable_hosts = || {
-            let stats = std::fs::read(run.join("stats.json")).ok()?;
-            serde_json::from_slice::<serde_json::Value>(&stats).ok()?["packable_hosts"].as_u64()
-        };
-        self.suggestion.call_once(|| {
-            if let Some(hosts) = packable_hosts().filter(|_| !self.is_on) {
-                warn!("{}", tidelock_runner::packing_advice(hosts as usize));
-            }
-        });
     }
 }

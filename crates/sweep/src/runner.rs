@@ -8,16 +8,16 @@ use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
-use futures_util::future::OptionFuture;
 use metrics::histogram;
 use rustix::io::Errno;
 use tempfile::TempDir;
 use tidelock_inputs::Listing;
-use tidelock_trace::Manifest;
+use tidelock_runner::PackMode;
+use tidelock_trace::{Manifest, Outcome};
 use tokio::time::{Instant, sleep};
 use tracing::info;
 
-use crate::admission::{Admission, JobSlot};
+use crate::admission::{Admission, Allotment, JobSlot};
 use crate::attempt::{Event, FailedAttempt, new_attempt};
 use crate::backpressure::{Activity, JobCost};
 use crate::bundle::Bundle;
@@ -28,7 +28,7 @@ use crate::job::{Job, Purpose, Task, WorkerId};
 use crate::origin::Origin;
 use crate::packing::Packing;
 use crate::scratch::Scratch;
-use crate::simulator::{Ending, RunSpec, Simulator};
+use crate::simulator::{Ending, Keep, Manner, RunSpec, Simulator, Width};
 use crate::workplace::Workplace;
 use crate::{Error, Proposal, Result, RunName, Sweep, blocking, choice, traces};
 
@@ -61,7 +61,7 @@ pub struct Runner {
 
 pub struct Setup<'a> {
     pub workplace: Arc<Workplace>,
-    pub packs: bool,
+    pub pack_mode: PackMode,
     pub cache: &'a Path,
     pub simulator: Box<dyn Simulator>,
     pub proposal: Option<&'a Proposal>,
@@ -101,7 +101,7 @@ impl Runner {
             origin,
             is_alone: false,
             has_peers: setup.has_peers,
-            packing: Packing::new(setup.packs),
+            packing: Packing::new(setup.pack_mode, sweep.definition.processes),
             failures_in_a_row: AtomicU32::new(0),
             sweep,
         })
@@ -189,18 +189,20 @@ impl Runner {
             // A rerun gets a new process, to check that reusing one changes nothing. So does a
             // retry, in case reuse was what made the first attempt fail.
             let is_cold = is_rerun || job.is_retry;
-            let packs = self.packing.is_on && !is_rerun;
-            match self.simulate(&task.run, is_cold, packs, &out, slot).await? {
-                (Ending::Ran, took, wasted) => {
-                    slot.saw_a_whole_run();
-                    self.packing.suggest(&out);
+            let started = Instant::now();
+            let made = self.make_run(job, &task, is_cold, &out, slot).await?;
+            let took = started.elapsed();
+            match made {
+                Ok(manifest) => {
                     self.failures_in_a_row.store(0, Relaxed);
                     self.control.get_or_init(|| task.run.clone());
-                    let finished = FinishedRun { task, is_rerun, took, wasted, out, folder };
-                    pending_commit.add(finished).await?;
+                    let finished =
+                        FinishedRun { task, is_rerun, took, cpu: slot.take_cpu(), out, folder };
+                    pending_commit.add(finished, manifest).await?;
                 }
-                (ending, took, wasted) => {
-                    let took = took + wasted;
+                Err(ending) => {
+                    let has_failed = matches!(ending, Ending::Failed(_) | Ending::Unfit(_));
+                    let took = if has_failed { took.max(slot.take_cpu()) } else { took };
                     blocking(move || drop(folder)).await;
                     let ending = self.blame(&task.run, ending, slot).await?;
                     self.record_failed_attempt(task, ending, took).await?;
@@ -208,6 +210,41 @@ impl Runner {
             }
         }
         Ok(())
+    }
+
+    /// Returns the manifest of the run that it leaves at `out`, or else why there is none. A screened run
+    /// that doesn't pass is made again in real processes, and only that second run counts.
+    async fn make_run(
+        &self,
+        job: &Job,
+        task: &Task,
+        is_cold: bool,
+        out: &Path,
+        slot: &JobSlot,
+    ) -> Result<std::result::Result<Manifest, Ending>> {
+        let keep = match job.policy.notes_moments {
+            _ if !job.screens() => Keep::Trace,
+            true => Keep::VerdictAndMoments,
+            false => Keep::Verdict,
+        };
+        let mut manner =
+            Manner { is_cold, pack_mode: self.packing.mode_for(job, &self.admission), keep };
+        loop {
+            match self.simulate(&task.run, manner, out, slot).await? {
+                Ending::Ran => {}
+                ending => return Ok(Err(ending)),
+            }
+            let folder = out.to_owned();
+            let manifest = blocking(move || Manifest::read_even_if_digest_only(&folder)).await?;
+            if manner.keep == Keep::Trace || manifest.verdict.outcome == Outcome::Passed {
+                return Ok(Ok(manifest));
+            }
+            let folder = out.to_owned();
+            blocking(move || std::fs::remove_dir_all(folder))
+                .await
+                .map_err(cannot("delete", out))?;
+            manner = Manner { is_cold, ..Manner::default() };
+        }
     }
 
     async fn record_failed_attempt(
@@ -218,7 +255,7 @@ impl Runner {
     ) -> Result<()> {
         let is_unfit = matches!(ending, Ending::Unfit(_));
         let event = match ending {
-            Ending::Ran | Ending::GaveWay => None,
+            Ending::Ran | Ending::GaveWay | Ending::NeedsProcesses(_) => None,
             // The bundle gains all that a run looks at before the run has a result.
             Ending::Unrecorded(input) if task.digest.is_some() => Some(Event::Strayed(input)),
             Ending::Unrecorded(input) => Some(Event::Waiting(input)),
@@ -249,7 +286,7 @@ impl Runner {
     ) -> Option<FailedAttempt> {
         let has_excuse = self.failures_in_a_row.fetch_add(1, Relaxed) < MAX_EXCUSES;
         // The run's own ids are free again by now, so it lacked some if two runs wouldn't fit.
-        let is_crowded_out = self.admission.is_crowded_out(2);
+        let is_crowded_out = self.admission.is_crowded_out(2, PackMode::Never);
         if has_excuse && self.has_peers && is_crowded_out {
             info!(seed = run.seed, reason, "leaving the run to another machine");
             return None;
@@ -283,24 +320,21 @@ impl Runner {
 
     /// Makes one run. Starts it again if it asked for a file that the bundle lacked and has since
     /// gained, or if the cache had lost one. A packed run that gives no result is tried again unpacked.
-    /// Returns how long the last attempt took, and how long such a packed one.
-    async fn simulate(
+    pub(crate) async fn simulate(
         &self,
         run: &RunName,
-        is_cold: bool,
-        mut packs: bool,
+        mut manner: Manner,
         out: &Path,
         slot: &JobSlot,
-    ) -> Result<(Ending, Duration, Duration)> {
-        let (mut trusts_cache, mut wasted) = (true, Duration::ZERO);
+    ) -> Result<Ending> {
+        let mut trusts_cache = true;
         loop {
-            let spec = self.spec(run.clone(), self.bundle.listing().await?, out);
-            let is_exception = self.packing.is_on && !packs;
-            let _leave =
-                OptionFuture::from(is_exception.then(|| self.admission.for_unpacked_run(slot)))
-                    .await;
-            let (spec, started) = (RunSpec { is_cold, packs, ..spec }, Instant::now());
+            let Allotment { workers, processes } =
+                self.admission.allot(slot, manner.pack_mode).await;
+            let spec = self.spec(run.clone(), self.bundle.listing().await?, workers, out);
+            let spec = RunSpec { manner, max_unpacked_hosts: processes, ..spec };
             match self.simulator.run(&spec, slot).await {
+                Ending::NeedsProcesses(processes) => slot.needs_processes(processes),
                 Ending::Unrecorded(input) if self.bundle.can_answer(&input).await? => {
                     // On the submitter's machine, guests are shown only the answers that are confirmed.
                     if self.origin.is_some()
@@ -312,14 +346,15 @@ impl Runner {
                 Ending::Failed(_) | Ending::Unfit(_)
                     if std::mem::take(&mut trusts_cache)
                         && self.bundle.has_lost_files().await? => {}
-                Ending::Failed(_) | Ending::Unfit(_) if packs => {
-                    (packs, wasted) = (false, started.elapsed())
+                Ending::Failed(_) | Ending::Unfit(_) if manner.pack_mode.is_packed() => {
+                    manner.pack_mode = PackMode::Never
                 }
-                Ending::Ran if packs => {
-                    slot.saw_a_packed_run();
-                    return Ok((Ending::Ran, started.elapsed(), wasted));
+                Ending::Ran => {
+                    slot.saw_a_whole_run();
+                    self.packing.learn_from(out);
+                    return Ok(Ending::Ran);
                 }
-                ending => return Ok((ending, started.elapsed(), wasted)),
+                ending => return Ok(ending),
             }
         }
     }
@@ -328,7 +363,9 @@ impl Runner {
     pub(crate) async fn rehearse(&self, run: &RunName, slot: &JobSlot) -> Result<bool> {
         let folder = self.scratch_folder()?;
         let out = folder.path().join("run");
-        let (ending, ..) = self.simulate(run, false, self.packing.is_on, &out, slot).await?;
+        let manner =
+            Manner { pack_mode: self.packing.exact_mode(&self.admission), ..Manner::default() };
+        let ending = self.simulate(run, manner, &out, slot).await?;
         blocking(move || drop(folder)).await;
         Ok(matches!(ending, Ending::Ran))
     }
@@ -342,7 +379,7 @@ impl Runner {
         self.origin.as_ref().is_some_and(|origin| origin.choice.includes(run))
     }
 
-    fn spec(&self, run: RunName, listing: Arc<Listing>, out: &Path) -> RunSpec {
+    fn spec(&self, run: RunName, listing: Arc<Listing>, workers: usize, out: &Path) -> RunSpec {
         RunSpec {
             definition: self.sweep.definition.clone(),
             listing,
@@ -350,10 +387,16 @@ impl Runner {
             origin: self.origin.as_ref().map(|origin| origin.scenario.clone()),
             sees_origin: self.sees_origin(&run),
             run,
-            is_alone: self.is_alone,
-            is_cold: false,
+            width: match self.workplace.workers() {
+                Some(workers) => Width::Exactly(workers),
+                None if self.is_alone => {
+                    Width::UpTo(std::thread::available_parallelism().map_or(1, usize::from))
+                }
+                None => Width::UpTo(workers),
+            },
+            manner: Manner { pack_mode: self.packing.asked, ..Manner::default() },
+            max_unpacked_hosts: u64::MAX,
             skips_checkers: false,
-            packs: self.packing.is_on,
             out: out.into(),
         }
     }
@@ -361,7 +404,7 @@ impl Runner {
     /// Makes `run` with `listing`, and stores nothing. Returns what its guests saw.
     pub(crate) async fn dry_run(&self, run: RunName, listing: Arc<Listing>) -> Result<Listing> {
         let folder = self.scratch_folder()?;
-        let spec = self.spec(run, listing, &folder.path().join("run"));
+        let spec = self.spec(run, listing, 1, &folder.path().join("run"));
         let spec = RunSpec { skips_checkers: true, ..spec };
         match self.simulator.run(&spec, &self.admission.enter().await).await {
             Ending::Ran => traces::inputs_of(&Manifest::read(&spec.out)?),

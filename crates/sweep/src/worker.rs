@@ -93,7 +93,8 @@ impl Worker {
         let room = self.workplace.room.clone();
         loop {
             self.slot = self.slot.take().or_else(|| room.reserve().now_or_never());
-            let wish = self.slot.as_ref().map(|_| Wish::Job { free_bytes: room.free_bytes() });
+            let free_bytes = room.free_bytes();
+            let wish = self.slot.as_ref().map(|_| Wish::Job { free_bytes });
             let (mut call, began) = (self.call(wish.unwrap_or(Wish::Nothing)), Instant::now());
             tokio::select! {
                 biased;
@@ -107,6 +108,7 @@ impl Worker {
                     Err(_overtaken) => {}
                 },
                 slot = room.reserve(), if self.slot.is_none() => self.slot = Some(slot),
+                () = room.frees_more_than(free_bytes), if self.slot.is_some() => {}
             }
             replaced.abort_all();
             while replaced.try_join_next().is_some() {}
@@ -179,19 +181,24 @@ impl Worker {
 impl Runner {
     /// Does a job of this runner's sweep, as soon as the machine has room for it.
     pub async fn execute(&self, assignment: &Assignment, slot: JobSlot) -> Result<Report> {
-        if self.has_peers && self.workplace.room.is_empty() && self.admission.is_crowded_out(1) {
+        self.admission.expect_jobs(assignment.jobs_to_come);
+        let mode = self.packing.mode_for(&assignment.job, &self.admission);
+        if self.has_peers
+            && self.workplace.room.is_empty()
+            && self.admission.is_crowded_out(1, mode)
+        {
             info!("waiting for other programs on this machine to give up process ids");
             let rest = CROWDED_REST.mul_f64(0.5 + fastrand::f64());
             return Ok(Report { rest, ..Report::default() });
         }
-        if !self.packing.is_on {
+        if !mode.is_packed() {
             self.admission.expect(assignment.memory_bytes);
         }
         let mut done = Done::default();
-        self.attempt(&assignment.job, self.admission.admit(slot).await, &mut done).await?;
+        self.attempt(&assignment.job, self.admission.admit(slot, mode).await, &mut done).await?;
         let Done { cost, memory_bytes } = done;
         // Workers that don't pack would go by a figure that is too low.
-        let memory_bytes = if self.packing.is_on { 0 } else { memory_bytes };
+        let memory_bytes = if mode.is_packed() { 0 } else { memory_bytes };
         let rest = self.rest().unwrap_or_default();
         Ok(Report { cost, memory_bytes, rest, ..Report::default() })
     }

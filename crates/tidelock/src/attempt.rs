@@ -10,10 +10,10 @@ use std::time::Duration;
 use indicatif::{ProgressBar, ProgressState, ProgressStyle};
 use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM};
 use tidelock_protocol::Instant;
-use tidelock_runner::{Finished, Options, is_about_input};
+use tidelock_runner::{Finished, Options, PackMode, is_about_input};
 use tidelock_trace::show::call_name;
 use tidelock_trace::summary::{End, Excuse};
-use tidelock_trace::{Counted, Detail, Durability, Failure, Outcome, Verdict};
+use tidelock_trace::{Counted, Durability, Failure, Outcome, Verdict};
 
 use crate::error::{Exit, Result};
 use crate::output::note;
@@ -28,14 +28,8 @@ pub struct RunOptions {
     /// Threads that run hosts [default: one for each processor]
     #[arg(long, value_name = "N", value_parser = crate::arguments::parallelism)]
     workers: Option<NonZeroUsize>,
-    // On one worker the full Driftnet takes 8 process ids in place of 3,905, and 1.3 GiB in place
-    // of 1.7 (docs/performance.md, from before packed runs were confirmed). Off because confirming
-    // them costs CPU: three smaller scenarios took 0.85 to 1.5 times as much as unpacked. Turn it
-    // on when process ids or memory are short. See journal/packing.md and
-    // journal/bugs/pack-far-pointer.md.
-    /// Run many light hosts in one real process, which saves process ids and memory
-    #[arg(long)]
-    pack: bool,
+    #[command(flatten)]
+    packing: PackOptions,
     // Captures show whole packets, and a host's first replay alone needs no rerun of all hosts. Off
     // because the trace then holds all the traffic. Turn it on to read packets' contents. Gain not
     // measured. journal/debugging.md has that rerun's cost: 212 core-seconds for the full Driftnet.
@@ -72,12 +66,43 @@ pub struct RunOptions {
     profile: bool,
 }
 
+#[derive(Clone, Copy, clap::Args, Default)]
+pub struct PackOptions {
+    // On one worker the full Driftnet takes 8 process ids in place of 3,905, and 1.3 GiB in place of 1.7.
+    // Off because confirming the packed hosts costs up to 1.5 times the CPU, and where it costs less the run
+    // is packed unasked. Turn it on to leave ids and memory to others. See journal/packing.md.
+    /// Run many light hosts in one real process even if that takes longer, to save process ids and memory
+    #[arg(long)]
+    pack: bool,
+    // The reference for packing, which gains nothing. Off because packing is chosen only where it costs less
+    // or ids are short. Turn it on to see each host's own process. See journal/filling-a-machine.md.
+    /// Give every host real processes of its own, even if packing would be quicker
+    #[arg(long, conflicts_with = "pack")]
+    no_pack: bool,
+}
+
+impl PackOptions {
+    pub fn mode_or(self, default: PackMode) -> PackMode {
+        match self {
+            Self { pack: true, .. } => PackMode::Confirmed,
+            Self { no_pack: true, .. } => PackMode::Never,
+            _ => default,
+        }
+    }
+}
+
 impl RunOptions {
+    /// For a new run. One that is a reference, or that `is_watched`, is not packed unasked, since it might begin again.
+    pub fn pack_mode(&self, is_watched: bool) -> PackMode {
+        let is_plain = !(is_watched || self.profile || self.strict_lockstep);
+        self.packing.mode_or(if is_plain { PackMode::Auto } else { PackMode::Never })
+    }
+
     /// How many threads should read files and store the run, if not one for each processor. A packed
     /// run on few workers is meant to share its machine, and threads take process ids too.
     pub fn helper_threads(&self) -> Option<usize> {
         const FEW_THREADS: usize = 8;
-        let wanted = self.workers.filter(|_| self.pack)?.get().max(FEW_THREADS);
+        let wanted = self.workers.filter(|_| self.packing.pack)?.get().max(FEW_THREADS);
         Some(wanted.min(std::thread::available_parallelism().ok()?.get()))
     }
 
@@ -85,17 +110,14 @@ impl RunOptions {
         Options {
             workers: self.workers.map(usize::from),
             strict_lockstep: self.strict_lockstep,
-            packs: self.pack,
-            unpacks_on_error: true,
+            pack_mode: self.packing.mode_or(PackMode::Never),
             keeps_payloads: self.payloads,
             uses_fast_path: !self.no_fast_path,
             uses_cpuid_faulting: !self.no_cpuid_faulting,
             is_profiled: self.profile,
             is_disturbed: self.disturb,
-            lists_checkers_inputs: false,
-            stores_whole_files: false,
-            detail: Detail::Full,
             durability,
+            ..Options::default()
         }
     }
 }
@@ -140,11 +162,8 @@ fn progress_bar(stop_time_ns: u64) -> ProgressBar {
 
 /// Tells stderr what happened, and returns the exit status for it.
 pub fn summarise(finished: &Finished) -> Exit {
-    let Finished { manifest, hosts, wall, profile, restarts, packable_hosts } = finished;
+    let Finished { manifest, hosts, wall, profile, restarts } = finished;
     restarts.iter().for_each(|why| note(format_args!("note: the run began again, because {why}")));
-    packable_hosts
-        .iter()
-        .for_each(|&hosts| note(format_args!("note: {}", tidelock_runner::packing_advice(hosts))));
     profile.iter().for_each(|profile| crate::profile::show(finished, profile));
     let named = || manifest.hosts.iter().map(|host| &host.name).zip(hosts);
     list(

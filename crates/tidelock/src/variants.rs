@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 use indicatif::ProgressBar;
 use tidelock_inputs::Error::Unrecorded;
 use tidelock_inputs::Source;
-use tidelock_runner::{Attempt, Finished, Options, Recipe, source_of};
+use tidelock_runner::{Attempt, Finished, Options, PackMode, Recipe, source_of};
 use tidelock_scenario::{Scenario, Variant};
 use tidelock_shrink::Launcher;
 use tidelock_trace::{Durability, FORMAT, Failure, Manifest, Run};
@@ -172,7 +172,7 @@ pub struct Child {
     scenario: PathBuf,
     out: PathBuf,
     // Internal: it is given from `MIN_PACKED_HOSTS` hosts on, so that more trials fit at once. That
-    // gain was not measured. `RunOptions::pack` says why it is otherwise off. See
+    // gain was not measured. `PackOptions::pack` says why it is otherwise off. See
     // journal/packing.md.
     #[arg(long)]
     pack: bool,
@@ -186,7 +186,8 @@ impl Child {
             (Run::open(&self.original)?, std::fs::read_to_string(&self.scenario)?);
         // More workers would make a run quicker, but dearer.
         let (workers, durability) = (Some(1), Durability::Scratch);
-        let options = Options { workers, durability, packs: self.pack, ..Options::default() };
+        let pack_mode = if self.pack { PackMode::Confirmed } else { PackMode::Never };
+        let options = Options { workers, durability, pack_mode, ..Options::default() };
         run_variant(&original, &text, self.checkers, &self.out, options).map(|_| Exit::Passed)
     }
 }

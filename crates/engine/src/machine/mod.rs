@@ -1,6 +1,7 @@
 //! What a run needs of the machine, checked before it starts.
 
 mod cgroup;
+mod cpu;
 
 use std::fs;
 use std::path::Path;
@@ -9,6 +10,7 @@ use rustix::process::{Resource, Rlimit, getrlimit, getuid, setrlimit};
 use rustix::time::{ClockId, clock_getres};
 use tidelock_protocol::Span;
 
+pub use self::cpu::cpu_of_family;
 use crate::Error;
 
 /// About what a host with one small program takes, page tables included.
@@ -86,6 +88,11 @@ fn process_limits() -> [(&'static str, &'static str, Option<u64>); 4] {
 
 pub fn spare_processes() -> u64 {
     process_limits().into_iter().filter_map(|(.., room)| room).min().unwrap_or(u64::MAX)
+}
+
+/// Whether each of so many hosts can have a real process now.
+pub fn has_processes_for(hosts: usize) -> bool {
+    processes(hosts as u64, hosts as u64).is_none()
 }
 
 /// Whether the whole machine has a processor for the calling thread alone, at this moment.

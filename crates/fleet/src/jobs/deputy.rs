@@ -104,11 +104,11 @@ async fn fetch(hash: Hash, ledger: &Arc<dyn Ledger>, folder: &Path) -> Result<Pa
 
 impl Deputy {
     fn start(binary: Hash, program: &Path, options: &WorkerOptions) -> io::Result<Self> {
-        let WorkerOptions { plan, cache, packs, allowed, workplace } = options;
+        let WorkerOptions { plan, cache, pack_mode, allowed, workplace } = options;
         let mut command = Command::new(program);
         command.arg0("tidelock").arg("worker").arg("--fleet").arg(plan).arg("--cache").arg(cache);
         command
-            .args(packs.then_some("--pack"))
+            .args(pack_mode.is_packed().then_some("--pack"))
             .args(allowed.checkers.then_some("--allow-checkers"));
         command.arg(format!("--deputy-of={}:{}", workplace.id, workplace.name));
         // In the worker's group, a signal for both would look like a crash of the deputy.

@@ -10,7 +10,8 @@ use async_trait::async_trait;
 use tidelock_ledger::{Hash, Ledger, Shelves};
 use tidelock_sweep::dispatch::{Allowed, Assignment, Obstacle, Report};
 use tidelock_sweep::{
-    ChildProcess, Error, Executor, JobSlot, Result, Runner, Setup, Store, Sweep, Worker, Workplace,
+    ChildProcess, Error, Executor, JobSlot, PackMode, Result, Runner, Setup, Store, Sweep, Worker,
+    Workplace,
 };
 use tokio::sync::OnceCell;
 use tokio::time::Instant;
@@ -30,7 +31,7 @@ pub struct WorkerOptions {
     /// The path of this worker's plan.
     pub plan: PathBuf,
     pub cache: PathBuf,
-    pub packs: bool,
+    pub pack_mode: PackMode,
     pub allowed: Allowed,
     pub workplace: Arc<Workplace>,
 }
@@ -61,7 +62,7 @@ pub async fn serve(
 ) -> Result<()> {
     let workplace = options.workplace.clone();
     // Others' figures don't hold for packed runs.
-    let memory_bytes = (!options.packs).then(|| workplace.memory_bytes());
+    let memory_bytes = (!options.pack_mode.is_packed()).then(|| workplace.memory_bytes());
     let profile = workplace.profile(options.allowed.clone(), memory_bytes);
     info!(version = profile.allowed.version, jobs = profile.jobs, "waiting for a sweep");
     let executor = Arc::new(Generalist::new(client.clone(), shelves, options));
@@ -110,7 +111,7 @@ impl Generalist {
     }
 
     async fn join(&self, assignment: &Assignment, client: Client) -> Result<Runner> {
-        let WorkerOptions { plan, cache, packs, allowed, workplace } = &self.options;
+        let WorkerOptions { plan, cache, pack_mode, allowed, workplace } = &self.options;
         let store =
             Store::on_fleet(&assignment.store, plan, Arc::new(client), self.shelves.clone());
         let sweep = Sweep::with_id(&store, assignment.sweep).await?;
@@ -119,8 +120,14 @@ impl Generalist {
         }
         let (workplace, simulator) =
             (workplace.clone(), Box::new(ChildProcess::new(allowed.checkers)));
-        let setup =
-            Setup { workplace, packs: *packs, cache, simulator, proposal: None, has_peers: true };
+        let setup = Setup {
+            workplace,
+            pack_mode: *pack_mode,
+            cache,
+            simulator,
+            proposal: None,
+            has_peers: true,
+        };
         let runner = Runner::new(&sweep, setup).await?;
         info!(sweep = %sweep.id, "joined");
         Ok(runner)

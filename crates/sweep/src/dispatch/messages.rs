@@ -86,6 +86,8 @@ pub struct Assignment {
     pub build: Build,
     /// What a run is expected to take, or zero.
     pub memory_bytes: u64,
+    /// About how many of the jobs that are queued now will go to the same worker.
+    pub jobs_to_come: Option<usize>,
     pub job: Job,
 }
 

@@ -116,6 +116,7 @@ impl Dispatcher {
                     order,
                     build,
                     memory_bytes: run_bytes,
+                    jobs_to_come: None,
                     job,
                 });
                 break;
@@ -123,8 +124,22 @@ impl Dispatcher {
         }
         let assignment =
             chosen.or_else(|| has_room.then(|| self.backup(worker, free_bytes, now))?)?;
+        let workers = self.roster.present(assignment.job.policy.lease, now).count().max(1);
+        let assignment =
+            Assignment { jobs_to_come: Some(self.queued_jobs() / workers), ..assignment };
         self.lease(worker, assignment.clone(), now);
         Some(assignment)
+    }
+
+    fn queued_jobs(&self) -> usize {
+        let of_sweep = |sweep| {
+            let agenda = &self.agendas[sweep];
+            agenda
+                .lanes
+                .iter()
+                .map(|(&order, lane)| lane.queued().div_ceil(agenda.job_runs(order).max(1)))
+        };
+        self.active.iter().flat_map(of_sweep).sum()
     }
 
     fn may_serve(&self, worker: WorkerId, sweep: Hash, order: OrderId, now: Instant) -> bool {

@@ -47,7 +47,7 @@ impl Costs {
         self.bytes.add(stored_bytes as f64);
     }
 
-    /// The submitter's own run may have had several processors. A worker's has one.
+    /// Earlier runs may have had several processors, and the next may have only one.
     pub fn time_of(&self, runs: usize) -> Duration {
         Duration::from_secs_f64(self.wall_s.value.max(self.processor_s.value) * runs as f64)
     }

@@ -21,8 +21,13 @@ use crate::*;
 
 const SECOND: Duration = Duration::from_secs(1);
 const LEASE: Duration = Duration::from_secs(10);
-const POLICY: Policy =
-    Policy { keeps_passing: false, rerun_percent: 0.0, lease: LEASE, notes_moments: false };
+const POLICY: Policy = Policy {
+    keeps_passing: false,
+    rerun_percent: 0.0,
+    lease: LEASE,
+    notes_moments: false,
+    screens: false,
+};
 
 struct Fleet {
     ledger: Arc<dyn Ledger>,

@@ -8,13 +8,15 @@ use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::Duration;
 
 use async_trait::async_trait;
+use rustix::time::{ClockId, clock_gettime};
 use tidelock_engine::memory::{count_guests, footprint};
 use tidelock_inputs::Listing;
 use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader};
 use tokio::process::{ChildStderr, ChildStdin, ChildStdout, Command};
-use tokio::time::{Instant, sleep};
+use tokio::sync::Notify;
+use tokio::time::{Instant, sleep, timeout};
 
-use super::serve::Request;
+use super::serve::{Message, Request};
 use super::{Ending, RunSpec, Simulator};
 use crate::admission::{JobSlot, Usage};
 use crate::{Definition, blocking};
@@ -23,6 +25,8 @@ use crate::{Definition, blocking};
 pub const CHILD_COMMAND: &str = "run-for-worker";
 
 const MEASURING_PERIOD: Duration = Duration::from_millis(250);
+/// A run is measured less often if that would take more than this share of its processors' time.
+const MEASURING_SHARE: u32 = 200;
 const MEASURED_GUESTS: usize = 32;
 /// A child that has had no run spec for this long is ended, which frees its memory.
 const MAX_IDLE_TIME: Duration = Duration::from_secs(5);
@@ -45,10 +49,32 @@ struct Child {
     requests: ChildStdin,
     endings: BufReader<ChildStdout>,
     messages: ChildStderr,
-    is_alone: bool,
     /// What it has been sent, and needn't be sent again.
     definition: Option<Arc<Definition>>,
     listing: Option<Arc<Listing>>,
+}
+
+/// Measures what one child's run takes.
+struct Gauge {
+    pid: u32,
+    /// The processor time of the last measurement.
+    cost: Duration,
+}
+
+impl Gauge {
+    fn of(pid: u32) -> Self {
+        Self { pid, cost: Duration::ZERO }
+    }
+
+    fn measure(&mut self, _harmless_bytes: u64) -> Usage {
+        let thread_cpu =
+            || Duration::try_from(clock_gettime(ClockId::ThreadCPUTime)).unwrap_or_default();
+        let cpu_before = thread_cpu();
+        let memory_bytes = footprint(self.pid, MEASURED_GUESTS);
+        let processes = count_guests(self.pid) as u64;
+        self.cost = thread_cpu() - cpu_before;
+        Usage { memory_bytes, processes }
+    }
 }
 
 #[async_trait]
@@ -68,26 +94,35 @@ impl ChildProcess {
     async fn supervise(&self, spec: &RunSpec, slot: &JobSlot) -> io::Result<Ending> {
         let waiting = self.idle.lock().pop().and_then(|(_, child)| child.if_fit_for(spec));
         let mut child = waiting.map_or_else(|| Child::spawn(spec, self.allows_checkers), Ok)?;
-        let pid = child.process.id().unwrap_or_default();
-        let measure = move || Usage {
-            memory_bytes: footprint(pid, MEASURED_GUESTS),
-            processes: count_guests(pid) as u64,
-        };
+        let (mut gauge, started) =
+            (Gauge::of(child.process.id().unwrap_or_default()), Instant::now());
+        let (guests_gone, workers) = (Notify::new(), spec.width.most() as u32);
         let crowded_out = async {
             loop {
-                sleep(MEASURING_PERIOD).await;
-                if !slot.may_use(blocking(measure).await) {
+                let pause = MEASURING_PERIOD.max(gauge.cost * MEASURING_SHARE / workers);
+                let are_guests_gone = timeout(pause, guests_gone.notified()).await.is_ok();
+                let harmless_bytes = slot.harmless_bytes();
+                let usage;
+                (usage, gauge) = blocking(move || (gauge.measure(harmless_bytes), gauge)).await;
+                if are_guests_gone {
+                    slot.make_way(usage.memory_bytes);
+                } else if !slot.may_use(usage) {
                     break;
                 }
             }
         };
-        let ending = tokio::select! {
-            ending = child.run(spec) => ending?,
-            () = crowded_out => Ending::GaveWay,
+        let (ending, cpu) = tokio::select! {
+            ended = child.run(spec, &guests_gone) => ended?,
+            () = crowded_out => (Ending::GaveWay, None),
         };
+        slot.add_cpu(cpu.unwrap_or(started.elapsed() * workers));
         match ending {
-            Ending::Ran | Ending::Unrecorded(_) => self.keep(child),
-            Ending::GaveWay => self.idle.lock().clear(),
+            Ending::Ran | Ending::Unrecorded(_) | Ending::NeedsProcesses(_) => self.keep(child),
+            Ending::GaveWay => {
+                self.idle.lock().clear();
+                // Its processors stay claimed for as long as it lives.
+                child.process.kill().await?;
+            }
             Ending::Failed(_) | Ending::Unfit(_) => {}
         }
         Ok(ending)
@@ -119,7 +154,6 @@ impl Child {
             endings: BufReader::new(process.stdout.take().expect("a pipe")),
             messages: process.stderr.take().expect("a pipe"),
             process,
-            is_alone: spec.is_alone,
             definition: None,
             listing: None,
         })
@@ -127,10 +161,15 @@ impl Child {
 
     fn if_fit_for(mut self, spec: &RunSpec) -> Option<Self> {
         let is_alive = matches!(self.process.try_wait(), Ok(None));
-        (is_alive && self.is_alone == spec.is_alone && !spec.is_cold).then_some(self)
+        (is_alive && !spec.manner.is_cold).then_some(self)
     }
 
-    async fn run(&mut self, spec: &RunSpec) -> io::Result<Ending> {
+    /// Also returns the run's processor time, unless the child has died.
+    async fn run(
+        &mut self,
+        spec: &RunSpec,
+        guests_gone: &Notify,
+    ) -> io::Result<(Ending, Option<Duration>)> {
         let mut request = serde_json::to_vec(&Request {
             definition: if_new(&mut self.definition, &spec.definition),
             listing: if_new(&mut self.listing, &spec.listing),
@@ -140,19 +179,32 @@ impl Child {
         // If the child has died already, its status says more than this error would.
         self.requests.write_all(&request).await.ok();
 
-        let (mut answer, mut said) = (Vec::new(), Vec::new());
+        let mut said = Vec::new();
         let listen = async {
             (&mut self.messages).take(LAST_WORDS_BYTES).read_to_end(&mut said).await?;
             tokio::io::copy(&mut self.messages, &mut tokio::io::sink()).await?;
             std::future::pending().await
         };
-        tokio::select! {
-            read = self.endings.read_until(b'\n', &mut answer) => read?,
+        let follow = async {
+            loop {
+                let mut line = Vec::new();
+                self.endings.read_until(b'\n', &mut line).await?;
+                match serde_json::from_slice(&line) {
+                    Ok(Message::GuestsGone) => guests_gone.notify_one(),
+                    Ok(Message::Ended(ending, cpu)) => {
+                        return io::Result::Ok(Some((ending, Some(cpu))));
+                    }
+                    Err(_) => return Ok(None),
+                }
+            }
+        };
+        let ended = tokio::select! {
+            ended = follow => ended?,
             failure = listen => return failure,
         };
-        match serde_json::from_slice(&answer) {
-            Ok(ending) => Ok(ending),
-            Err(_) => self.death(said).await,
+        match ended {
+            Some(ended) => Ok(ended),
+            None => Ok((self.death(said).await?, None)),
         }
     }
 
@@ -186,8 +238,6 @@ fn command(spec: &RunSpec) -> Command {
             command.env_remove(name);
         }
     }
-    if !spec.is_alone {
-        command.env("RAYON_NUM_THREADS", "1");
-    }
+    command.env("RAYON_NUM_THREADS", spec.width.most().to_string());
     command
 }

@@ -9,6 +9,7 @@ use std::sync::Arc;
 use async_trait::async_trait;
 use serde::{Deserialize, Serialize};
 use tidelock_inputs::{ContentFolder, Listing};
+use tidelock_runner::PackMode;
 
 pub use self::child::{CHILD_COMMAND, ChildProcess};
 pub use self::serve::serve_parent;
@@ -34,14 +35,45 @@ pub struct RunSpec {
     /// Whether this machine may then answer what the listing can't.
     pub sees_origin: bool,
     pub run: RunName,
-    /// Whether it may use every processor.
-    pub is_alone: bool,
+    pub width: Width,
+    pub manner: Manner,
+    /// How many hosts of a packed run may have real processes.
+    pub max_unpacked_hosts: u64,
+    pub skips_checkers: bool,
+    pub out: PathBuf,
+}
+
+/// How many workers a run has.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub enum Width {
+    Exactly(usize),
+    /// Fewer if it has fewer hosts, or if other commands' runs have claimed the processors.
+    UpTo(usize),
+}
+
+/// How a run is made. The default is the reference: in real processes, with its whole trace.
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+pub struct Manner {
     /// Whether it must be the first run of its process, so that no earlier one can bear on it.
     pub is_cold: bool,
-    pub skips_checkers: bool,
-    /// Whether light hosts may share real processes.
-    pub packs: bool,
-    pub out: PathBuf,
+    pub pack_mode: PackMode,
+    pub keep: Keep,
+}
+
+/// What a run leaves in its folder.
+#[derive(Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Keep {
+    #[default]
+    Trace,
+    Verdict,
+    VerdictAndMoments,
+}
+
+impl Width {
+    fn most(self) -> usize {
+        let (Self::Exactly(workers) | Self::UpTo(workers)) = self;
+        workers
+    }
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -49,7 +81,9 @@ pub enum Ending {
     /// The run is at `out`.
     Ran,
     Unrecorded(InputRequest),
-    /// Other runs needed its memory or its process ids.
+    /// It is packed, and yet so many of its hosts need real processes. It has started none.
+    NeedsProcesses(u64),
+    /// Other runs needed its memory or its process ids, or it is to begin again on more workers.
     GaveWay,
     Failed(String),
     /// It failed for want of something that another machine may have.

@@ -1,4 +1,4 @@
-//! The child's side: a line of JSON on stdin for each run spec, and one on stdout for its ending.
+//! The child's side: a line of JSON on stdin for each run spec, and one on stdout for each [`Message`].
 //!
 //! What outlives a run is the parsed scenario and the listing, which are immutable, and a pool of
 //! files by their hash. Each run gets new guests, new workers and new shared memory.
@@ -7,16 +7,19 @@ use std::io::{self, BufRead, ErrorKind, Write};
 use std::ops::ControlFlow;
 use std::path::PathBuf;
 use std::sync::Arc;
+use std::time::Duration;
 
 use rustix::io::Errno;
 use rustix::process::{Signal, set_parent_process_death_signal};
 use serde::{Deserialize, Serialize};
+use tidelock_engine::Error::NeedsProcesses;
+use tidelock_engine::{reaped_cpu, unclaimed_processors};
 use tidelock_inputs::{ContentFolder, Listing, Source};
-use tidelock_runner::{Attempt, Options, WarmState, source_of};
+use tidelock_runner::{Attempt, Options, WarmState, own_cpu, source_of};
 use tidelock_scenario::{Branch, Scenario};
-use tidelock_trace::Durability;
+use tidelock_trace::{Detail, Durability};
 
-use super::{Ending, RunSpec};
+use super::{Ending, Keep, Manner, RunSpec, Width};
 use crate::{Definition, Error, InputRequest, Result};
 
 /// A run spec. Its two large parts are left out if they are the same as in the last one.
@@ -25,6 +28,22 @@ pub(super) struct Request<O> {
     pub definition: Option<Arc<Definition>>,
     pub listing: Option<Arc<Listing>>,
     pub spec: O,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(super) enum Message {
+    /// A run on several workers needs them no more, nor its process ids.
+    GuestsGone,
+    /// With all the processor time that the child and its own children have used since its last run.
+    Ended(Ending, Duration),
+}
+
+impl Message {
+    fn send(&self) -> io::Result<()> {
+        let mut line = serde_json::to_vec(self)?;
+        line.push(b'\n');
+        io::stdout().write_all(&line)
+    }
 }
 
 #[derive(Default)]
@@ -43,6 +62,7 @@ struct Setting {
     places: (ContentFolder, Option<PathBuf>),
     branches: Vec<Branch>,
     skips_checkers: bool,
+    has_checkers: bool,
     contents: ContentFolder,
     scenario: Scenario,
     /// This machine's files. For a container image, making it means unpacking that.
@@ -52,11 +72,11 @@ struct Setting {
 pub fn serve_parent(allows_checkers: bool) -> io::Result<()> {
     set_parent_process_death_signal(Some(Signal::KILL))?;
     let mut server = Server { allows_checkers, ..Server::default() };
+    let mut reported_cpu = Duration::ZERO;
     for line in io::stdin().lock().lines() {
         let spec = server.accept(serde_json::from_str(&line?)?);
-        let mut answer = serde_json::to_vec(&ending_of(server.run(&spec)))?;
-        answer.push(b'\n');
-        io::stdout().write_all(&answer)?;
+        let (ending, cpu) = (ending_of(server.run(&spec)), own_cpu() + reaped_cpu());
+        Message::Ended(ending, cpu - std::mem::replace(&mut reported_cpu, cpu)).send()?;
     }
     Ok(())
 }
@@ -82,17 +102,28 @@ impl Server {
         let recorded = || Source::recorded(Listing::clone(&spec.listing), setting.contents.clone());
         let origin = setting.origin.iter().filter(|_| spec.sees_origin).cloned();
         let source = origin.fold(self.source.get_or_insert_with(recorded).clone(), Source::or);
+        let attempt = Attempt::new(&setting.scenario, spec.run.seed, source)?;
+        let Manner { pack_mode, keep, .. } = spec.manner;
         let options = Options {
-            workers: (!spec.is_alone).then_some(1),
+            workers: Some(workers_for(spec.width, attempt.resolved().world().host_count())),
             keeps_payloads: spec.definition.keeps_payloads,
-            packs: spec.packs,
-            // The worker does that, when it has room.
-            unpacks_on_error: false,
+            pack_mode,
+            max_unpacked_hosts: pack_mode.is_packed().then_some(spec.max_unpacked_hosts),
+            detail: match keep {
+                Keep::Trace => Detail::Full,
+                // A checker reads the hosts' files.
+                _ if setting.has_checkers => Detail::DigestOnly,
+                _ => Detail::VerdictOnly,
+            },
+            moments_since: (keep == Keep::VerdictAndMoments).then(|| spec.run.last_branch_point()),
             lists_checkers_inputs: self.allows_checkers && spec.skips_checkers,
             durability: Durability::Scratch,
             ..Options::default()
         };
-        let attempt = Attempt::new(&setting.scenario, spec.run.seed, source)?;
+        // If the parent has gone, the next message fails too.
+        let make_way = || _ = Message::GuestsGone.send();
+        let attempt =
+            if spec.width.most() > 1 { attempt.on_guests_gone(&make_way) } else { attempt };
         let mut go_on = |_| ControlFlow::Continue(());
         attempt.run_warm(&mut self.warm_state, &spec.out, options, &mut go_on)?;
         Ok(())
@@ -112,7 +143,18 @@ impl Setting {
         }
         let places = (spec.contents.clone(), spec.origin.clone());
         let (branches, skips_checkers) = (spec.run.branches.clone(), spec.skips_checkers);
-        Ok(Self { places, branches, skips_checkers, contents, scenario, origin })
+        let has_checkers = definition.has_checkers();
+        Ok(Self { places, branches, skips_checkers, has_checkers, contents, scenario, origin })
+    }
+}
+
+fn workers_for(width: Width, hosts: usize) -> usize {
+    match width {
+        Width::Exactly(workers) | Width::UpTo(workers @ ..=1) => workers,
+        // A worker that shares its processor holds up all the others.
+        Width::UpTo(workers) => {
+            workers.min(hosts).min(unclaimed_processors().unwrap_or(workers)).max(1)
+        }
     }
 }
 
@@ -123,6 +165,9 @@ fn ending_of(result: Result<()>) -> Ending {
             question,
             path,
         }))) => Ending::Unrecorded(InputRequest { question, path }),
+        Err(Error::Runner(tidelock_runner::Error::Engine(NeedsProcesses(count)))) => {
+            Ending::NeedsProcesses(count)
+        }
         Err(error) => {
             let first: &dyn std::error::Error = &error;
             let causes = std::iter::successors(Some(first), |error| error.source());

@@ -30,6 +30,7 @@ const POLICY: Policy = Policy {
     rerun_percent: 0.0,
     lease: Duration::from_secs(600),
     notes_moments: false,
+    screens: false,
 };
 
 /// Writes a run of one idle host. The digest follows from the name that the function gives it.
@@ -100,7 +101,7 @@ impl Fixture {
         let (cache, simulator) = (self.folder.path(), Box::new(simulator));
         let setup = Setup {
             workplace: Workplace::new(4),
-            packs: false,
+            pack_mode: PackMode::Auto,
             cache,
             simulator,
             proposal: None,

@@ -73,7 +73,8 @@ impl Run {
         require_vacant(&out)?;
         let detail = if self.digest_only { Detail::DigestOnly } else { Detail::Full };
         let options = self.run_options.options(Durability::Synced);
-        let options = Options { detail, stores_whole_files: true, ..options };
+        let pack_mode = self.run_options.pack_mode(self.follow);
+        let options = Options { detail, pack_mode, stores_whole_files: true, ..options };
         let symbols = self.perf_symbols.as_deref().map(create_in_place).transpose()?;
         let mut warm_state = symbols.map(WarmState::with_symbols_in).unwrap_or_default();
         let end = attempt.resolved().world().stop_time();
@@ -97,7 +98,7 @@ impl Run {
         let out = out.display();
         match detail {
             Detail::Full => note(format_args!("stored in {out}")),
-            Detail::DigestOnly => {
+            Detail::DigestOnly | Detail::VerdictOnly => {
                 note(format_args!(
                     "not a finished run: {out} has the digest and the output, but no trace"
                 ));

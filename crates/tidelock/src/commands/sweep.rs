@@ -147,7 +147,8 @@ impl Sweep {
     fn policy(&self) -> Policy {
         let (rerun_percent, lease) = (self.rerun_percent, self.lease);
         Policy {
-            keeps_passing: !self.keep_failing_only,
+            keeps_passing: !self.keep_failing_only && !self.session.screen,
+            screens: self.session.screen,
             rerun_percent,
             lease,
             notes_moments: false,

@@ -85,11 +85,11 @@ impl Worker {
         Ok(jobs::WorkerOptions {
             plan: self.fleet.clone(),
             cache: self.cache.clone().map_or_else(default_cache, Ok)?,
-            packs: self.worker_options.pack,
+            pack_mode: self.worker_options.pack_mode(),
             allowed: Allowed { binaries, any_binary: self.allow_any_build, ..own_build },
             workplace: match self.deputy_of.clone() {
                 Some((id, name)) => Workplace::of_worker(id, name, 1),
-                None => Workplace::new(self.worker_options.jobs()),
+                None => Workplace::new(self.worker_options.parallelism()),
             },
         })
     }

@@ -42,7 +42,7 @@ pub fn causes(state: &State) -> Vec<String> {
 /// The same, each with its status. A run that has a result may still lack what `policy` asks for.
 pub fn troubles(history: &History, policy: &Policy) -> Vec<(&'static str, String)> {
     let state = history.state();
-    let has_result = !digests(&state).is_empty();
+    let has_result = !results(&state).is_empty() || history.is_lost();
     let given_up = history.given_up(policy).filter(|_| has_result).map(State::SetAside);
     let of = |state| causes(&state).into_iter().map(move |cause| (status(&state), cause));
     [state].into_iter().chain(given_up).flat_map(of).collect()
@@ -86,6 +86,7 @@ pub fn results<'a>(state: &State<'a>) -> Vec<&'a RunResult> {
 pub fn digests(state: &State) -> Vec<Digest> {
     match state {
         State::Lost(result) => vec![result.digest],
+        State::Screened(result) if !result.is_exact() => Vec::new(),
         state => results(state).iter().map(|result| result.digest).collect(),
     }
 }
@@ -141,7 +142,7 @@ fn state_to_json(history: &History) -> serde_json::Value {
         "cause": failures.first(), "failures": failures, "undecided": outcome != result.outcome,
         "confirmed": history.was_rerun(), "worker": result.worker,
         "started_ms": result.started_ms, "finished_ms": result.finished_ms, "run_ms": result.run_ms,
-        "cpu_s": result.cpu_us as f64 / 1e6,
+        "cpu_s": history.cost().as_secs_f64(),
     })
 }
 

@@ -10,12 +10,14 @@ use std::future::Future;
 use std::num::NonZeroUsize;
 use std::path::PathBuf;
 
+use tidelock_sweep::{PackMode, Parallelism};
 use tokio::signal::unix::{SignalKind, signal};
 use tracing_subscriber::filter::{LevelFilter, Targets};
 use tracing_subscriber::prelude::*;
 
 pub use self::address::StoreAddress;
 pub use self::session::{Session, SessionOptions};
+use crate::attempt::PackOptions;
 use crate::checkers::Checkers;
 use crate::error::{Error, Exit, Result};
 
@@ -29,25 +31,31 @@ const REPAIR_ADVICE: &str = "`tidelock sweep SCENARIO --verify` repairs what can
 
 #[derive(Clone, Copy, clap::Args)]
 pub struct WorkerOptions {
-    /// The most seeds to run at once on this machine; fewer if memory is short [default: one for
-    /// each processor]
+    /// The most seeds to run at once on this machine, and without --workers the most processors to use
+    /// [default: all]
     #[arg(long, value_name = "N", value_parser = crate::arguments::parallelism)]
     jobs: Option<NonZeroUsize>,
-    // As `run --pack`: on one worker the full Driftnet takes 8 process ids in place of 3,905
-    // (docs/performance.md, from before packed runs were confirmed). Off because three smaller
-    // scenarios, confirmed, took 0.85 to 1.5 times the CPU of unpacked runs. Turn it on when
-    // process ids or memory limit `--jobs`. See journal/packing.md and
-    // journal/bugs/pack-far-pointer.md.
-    /// On this machine, run many light hosts in one real process, which saves process ids and memory
-    #[arg(long)]
-    pub pack: bool,
+    /// Threads that run the hosts of each seed [default: one, or more if processors would be idle]
+    #[arg(long, value_name = "N", value_parser = crate::arguments::parallelism)]
+    workers: Option<NonZeroUsize>,
+    #[command(flatten)]
+    packing: PackOptions,
     #[command(flatten)]
     pub checkers: Checkers,
 }
 
 impl WorkerOptions {
     pub fn jobs(&self) -> usize {
-        self.jobs.or(std::thread::available_parallelism().ok()).map_or(1, usize::from)
+        let processors = std::thread::available_parallelism().map_or(1, usize::from);
+        self.jobs.map_or((processors / self.workers.map_or(1, usize::from)).max(1), usize::from)
+    }
+
+    pub fn parallelism(&self) -> Parallelism {
+        Parallelism { jobs: self.jobs(), workers: self.workers.map(usize::from) }
+    }
+
+    pub fn pack_mode(&self) -> PackMode {
+        self.packing.mode_or(PackMode::Auto)
     }
 }
 

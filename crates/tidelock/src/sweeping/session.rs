@@ -25,6 +25,11 @@ pub struct SessionOptions {
     user: Option<String>,
     #[command(flatten)]
     pub worker: WorkerOptions,
+    // Finds failing seeds at the least cost: journal/screening.md has the figures. Off because a pass is then no
+    // result. Turn it on if you want only the seeds that fail.
+    /// Only find the failing seeds: pack hosts with no second run, and keep no trace or digest of a pass
+    #[arg(long)]
+    pub screen: bool,
     // As `run --payloads`. Off because the store then holds all the traffic of every seed. Turn it
     // on to read packets' contents. Gain not measured; no journal entry.
     /// Store packets' payloads, not only their hashes
@@ -97,8 +102,8 @@ impl SessionOptions {
 impl Session<'_> {
     pub fn setup(&self) -> Setup<'_> {
         Setup {
-            workplace: Workplace::new(self.worker.jobs()),
-            packs: self.worker.pack,
+            workplace: Workplace::new(self.worker.parallelism()),
+            pack_mode: self.worker.pack_mode(),
             cache: &self.cache,
             simulator: Box::new(ChildProcess::new(self.worker.checkers.allow_checkers)),
             proposal: self.proposal,

@@ -80,7 +80,7 @@ impl Draft {
             publication;
         self.write_stats(publication.stats)?;
         let written = self.written.into_inner().unwrap_or_else(PoisonError::into_inner);
-        let digest_only = self.detail == Detail::DigestOnly;
+        let digest_only = self.detail != Detail::Full;
         let mut manifest = Manifest {
             format: crate::FORMAT,
             version,

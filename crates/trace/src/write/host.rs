@@ -23,9 +23,10 @@ pub(super) struct HostWriter {
     block: Option<Block>,
     chunks: Vec<u8>,
     hasher: HostHasher,
-    /// With [`Detail::DigestOnly`], this makes the stream that is stored, of the events alone.
+    is_verdict_only: bool,
+    /// With less than [`Detail::Full`], this makes the stream that is stored, of the events alone.
     events: Option<Box<Encoder>>,
-    summary: HostSummary,
+    pub summary: HostSummary,
     folder: HostFolder,
 }
 
@@ -44,7 +45,8 @@ impl HostWriter {
             block: None,
             chunks: Vec::new(),
             hasher: HostHasher::default(),
-            events: (detail == Detail::DigestOnly).then(|| Box::new(Encoder::new(false))),
+            is_verdict_only: detail == Detail::VerdictOnly,
+            events: (detail != Detail::Full).then(|| Box::new(Encoder::new(false))),
             summary: HostSummary::default(),
             folder: HostFolder::new(hosts_folder.join(name)),
         })
@@ -61,7 +63,9 @@ impl HostWriter {
             if self.events.is_none() {
                 self.add(&frame, blocks)?;
             } else {
-                self.hasher.add_chunks(&[frame.chunk]);
+                if !self.is_verdict_only {
+                    self.hasher.add_chunks(&[frame.chunk]);
+                }
                 self.add_own(&events, blocks)?;
             }
         }
@@ -76,8 +80,9 @@ impl HostWriter {
         self.events.iter_mut().for_each(|encoder| encoder.finish(&mut events));
         self.add_own(&events, blocks)?;
         self.store_block(blocks)?;
-        let Self { name, hasher, summary, folder, .. } = self;
-        let (written, left_out) = folder.finish(&summary)?;
+        let Self { name, hasher, summary, folder, is_verdict_only, .. } = self;
+        let (written, left_out) =
+            if is_verdict_only { Default::default() } else { folder.finish(&summary)? };
         Ok((HostDigest { name, digest: hasher.digest() }, summary, written, left_out))
     }
 
@@ -89,7 +94,9 @@ impl HostWriter {
         for event in frame.events() {
             let (at, event) = event.map_err(|problem| self.damaged(problem))?;
             self.summary.observe_event(at, &event);
-            self.folder.observe(&event, &self.summary)?;
+            if !self.is_verdict_only {
+                self.folder.observe(&event, &self.summary)?;
+            }
             if let Some(encoder) = &mut self.events
                 && !matches!(event, Event::File { .. } | Event::Unread { .. })
             {

@@ -34,7 +34,7 @@ use self::written::Written;
 use crate::error::IoContext;
 use crate::{Error, HostSummary, Result, layout};
 
-/// How much of the hosts' streams is kept. The digest is the same.
+/// How much of the hosts' streams is kept.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub enum Detail {
     #[default]
@@ -42,6 +42,8 @@ pub enum Detail {
     /// The draft has only events, which are all that a verdict reads, and even those are deleted
     /// when it is published. That makes no run, but a folder with [`layout::DIGEST_ONLY`].
     DigestOnly,
+    /// The same, but nothing is hashed, so the digest says nothing, and `hosts/` stays empty.
+    VerdictOnly,
 }
 
 pub struct Writer {
@@ -93,6 +95,13 @@ impl Writer {
     pub fn append(&self, host: HostId, frames: &[u8]) -> Result<()> {
         let mut host = self.hosts[host.index()].lock().unwrap_or_else(PoisonError::into_inner);
         host.append(frames, &self.blocks)
+    }
+
+    /// Whether `test` holds for what some host has recorded so far.
+    pub fn any_host(&self, test: impl Fn(&HostSummary) -> bool) -> bool {
+        self.hosts
+            .iter()
+            .any(|host| test(&host.lock().unwrap_or_else(PoisonError::into_inner).summary))
     }
 
     /// Stores what is left of every stream.

@@ -10,7 +10,7 @@ use std::time::Duration;
 use regex::Regex;
 use tidelock_hunt::{FreshSeeds, Like, Search, Strategy};
 use tidelock_scenario::{Course, Scenario};
-use tidelock_sweep::{Policy, Proposal, Settled, Submitter};
+use tidelock_sweep::{Policy, Proposal, Settled, Submitter, cpu_of_family};
 
 use self::before::Trials;
 use self::tally::{Goal, Tally};
@@ -18,12 +18,6 @@ use crate::error::{Exit, Result};
 use crate::output::{conclude, note};
 use crate::sweeping::{SessionOptions, VARIABLES, log_warnings, unless_refused, until_interrupted};
 
-const POLICY: Policy = Policy {
-    keeps_passing: true,
-    rerun_percent: 1.0,
-    lease: Duration::from_secs(10),
-    notes_moments: true,
-};
 const STATUS_PERIOD: Duration = Duration::from_secs(5);
 /// This many failures give a rate to within about a half.
 const FAILURES_FOR_A_RATE: u64 = 20;
@@ -140,6 +134,11 @@ impl Hunt {
         conclude(exit, text)
     }
 
+    fn policy(&self) -> Policy {
+        let (screens, lease) = (self.session.screen, Duration::from_secs(10));
+        Policy { keeps_passing: !screens, screens, rerun_percent: 1.0, lease, notes_moments: true }
+    }
+
     fn goal(&self, signatures: Option<Regex>, failures: u64) -> Goal {
         Goal {
             core_time: self.core_time,
@@ -157,21 +156,34 @@ impl Hunt {
     ) -> Result<(Exit, Tally)> {
         let session = self.session.open(Some(proposal), false).await?;
         let (sweep, workers) = (&session.sweep, session.workers().await?);
-        let tally = RefCell::new(Tally::new(goal, how, sweep.clone()));
+        let tally = RefCell::new(Tally::new(goal, self.policy(), how, sweep.clone()));
         let local_runner = session.runner().await?;
-        let mut submitter = Submitter::guided(sweep, workers, local_runner, POLICY, &tally).await?;
+        let mut submitter =
+            Submitter::guided(sweep, workers, local_runner, self.policy(), &tally).await?;
         if tally.borrow().runs() > 0 {
             note(format_args!("resuming: {}", tally.borrow().status()));
         }
+        let allowance = tally.borrow().allowance();
         let exploring = submitter.explore(&tally, self.session.worker.jobs());
         tokio::select! {
             done = exploring => done?,
+            () = used_up(allowance) => note("note: the core time is used up, so the runs that were under way are dropped"),
             never = report(&tally) => match never {},
         }
         let Settled { survey, refusal } = submitter.settle().await?;
         let mut tally = tally.into_inner();
         tally.is_partial = refusal.is_some();
         Ok((unless_refused(tally.conclude(&survey), refusal), tally))
+    }
+}
+
+/// Returns once this process and the runs that it makes have used so much more processor time.
+async fn used_up(allowance: Duration) {
+    const MIN_PAUSE: Duration = Duration::from_millis(100);
+    let processors = std::thread::available_parallelism().map_or(1, usize::from) as u32;
+    let limit = cpu_of_family().saturating_add(allowance);
+    while let Some(left) = limit.checked_sub(cpu_of_family()) {
+        tokio::time::sleep(MIN_PAUSE.max(left / processors)).await;
     }
 }
 

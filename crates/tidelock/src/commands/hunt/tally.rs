@@ -6,10 +6,9 @@ use std::time::Duration;
 
 use regex::Regex;
 use tidelock_hunt::{Comparison, Rate, Strategy};
-use tidelock_sweep::{Guide, History, RunName, State, Survey, Sweep};
+use tidelock_sweep::{Guide, History, Policy, RunName, State, Survey, Sweep};
 use tidelock_trace::Outcome;
 
-use super::POLICY;
 use crate::error::Exit;
 use crate::output::note;
 use crate::sweeping::findings::{self, Unmet};
@@ -20,6 +19,11 @@ const JOB_COST: Duration = Duration::from_millis(100);
 const MAX_JOB_RUNS: usize = 8;
 /// After this many runs in a row without a result, more would only be lost as well.
 const MAX_LOST_RUNS: u64 = 8;
+/// Runs that are under way may go past the core time by this share of it, or by the least time if that is more.
+const OVERRUN_SHARE: u32 = 20;
+const MIN_OVERRUN: Duration = Duration::from_secs(1);
+/// Until a run has ended, each is taken to cost this much. Many at once could use up the core time with no result.
+const UNKNOWN_COST: Duration = Duration::from_secs(600);
 
 pub struct Goal {
     pub core_time: Duration,
@@ -40,6 +44,7 @@ impl Goal {
 
 pub struct Tally {
     pub goal: Goal,
+    policy: Policy,
     /// Whether some of the store's runs were left out, since they could not be confirmed.
     pub is_partial: bool,
     strategy: Box<dyn Strategy>,
@@ -73,9 +78,10 @@ struct Find {
 }
 
 impl Tally {
-    pub fn new(goal: Goal, strategy: Box<dyn Strategy>, sweep: Sweep) -> Self {
+    pub fn new(goal: Goal, policy: Policy, strategy: Box<dyn Strategy>, sweep: Sweep) -> Self {
         Self {
             goal,
+            policy,
             is_partial: false,
             strategy,
             sweep,
@@ -96,6 +102,12 @@ impl Tally {
 
     fn mean_cost(&self) -> Option<Duration> {
         (self.runs() > 0).then(|| self.totals.spent.div_f64(self.runs() as f64))
+    }
+
+    /// Returns how much more processor time may be used before all runs are dropped.
+    pub fn allowance(&self) -> Duration {
+        let overrun = MIN_OVERRUN.max(self.goal.core_time / OVERRUN_SHARE);
+        self.goal.core_time.saturating_sub(self.totals.spent).saturating_add(overrun)
     }
 
     /// One line.
@@ -155,7 +167,7 @@ impl Tally {
             let announced = known.get(trouble).and_then(|it| it.command.clone());
             find.command = announced.or(find.command.take());
         }
-        findings::exit(runs.iter().copied(), &POLICY, self.is_blind())
+        findings::exit(runs.iter().copied(), &self.policy, self.is_blind())
     }
 
     fn count(&mut self, history: &History, announces: bool) {
@@ -173,7 +185,7 @@ impl Tally {
         } else {
             totals.lost += 1;
         }
-        for trouble in findings::troubles(history, &POLICY) {
+        for trouble in findings::troubles(history, &self.policy) {
             let find = totals.finds.entry(trouble).or_insert_with_key(|(status, cause)| {
                 if announces {
                     note(format_args!("run {} {status}: {cause}", history.name));
@@ -211,11 +223,13 @@ impl Guide for Tally {
     }
 
     fn propose(&mut self, outstanding: usize) -> Vec<RunName> {
-        let mean = self.mean_cost().unwrap_or_default();
-        let committed = self.totals.spent.saturating_add(mean.saturating_mul(outstanding as u32));
+        let mean = self.mean_cost().unwrap_or(UNKNOWN_COST.min(self.goal.core_time));
+        let under_way = mean.saturating_mul(outstanding as u32);
+        let is_affordable = self.totals.spent.saturating_add(under_way) < self.goal.core_time
+            && under_way.saturating_add(mean) <= self.allowance();
         let runs_left = self.goal.runs.saturating_sub(self.runs() + outstanding as u64);
         match runs_left.min(self.job_size() as u64) {
-            count @ 1.. if committed < self.goal.core_time => self.strategy.propose(count as usize),
+            count @ 1.. if is_affordable => self.strategy.propose(count as usize),
             _ => Vec::new(),
         }
     }

@@ -1,0 +1,25 @@
+//! The processor time of a command whose children make runs, including the runs that are still going.
+
+use std::time::Duration;
+
+use super::read;
+use crate::guests::{cpu_of_process, reaped_cpu};
+use crate::memory::children_of;
+
+/// Returns what this process, its children and their guests have used so far.
+pub fn cpu_of_family() -> Duration {
+    let own = std::process::id();
+    let of_child = |child| {
+        let guests = children_of(child).into_iter().map(cpu_of_process);
+        reaped_by(child).unwrap_or_default() + cpu_of_process(child) + guests.sum()
+    };
+    reaped_cpu() + cpu_of_process(own) + children_of(own).into_iter().map(of_child).sum()
+}
+
+/// Returns the sum of `cutime` and `cstime`, which are fields 16 and 17 in `proc_pid_stat(5)`.
+fn reaped_by(pid: u32) -> Option<Duration> {
+    let stat = read(format!("/proc/{pid}/stat"))?;
+    let fields = stat.rsplit_once(')')?.1.split_whitespace().skip(13).take(2);
+    let ticks = fields.map(|field| field.parse::<u64>().ok()).sum::<Option<u64>>()?;
+    Some(Duration::from_secs(ticks) / rustix::param::clock_ticks_per_second() as u32)
+}

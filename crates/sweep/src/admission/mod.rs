@@ -1,0 +1,209 @@
+//! Admission control: how many seeds a machine runs at once, and on how many workers each, given its
+//! cores, its memory and its free process ids.
+//!
+//! Many runs on one worker each cost least. So a run gets more workers only when cores would otherwise be
+//! idle: because memory or ids admit few runs, or because few seeds are left.
+//!
+//! What a run needs is known only by running it, so the limit rests on a guess until the first run
+//! has ended. It falls as runs are seen to grow. If too many are then running, the youngest are
+//! aborted and handed out again. The runs of all sweeps share one [`Room`], and each sweep has an
+//! [`Admission`] to it, which remembers what its runs take.
+
+mod appetite;
+mod room;
+#[cfg(test)]
+mod tests;
+
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicU64, AtomicUsize};
+use std::sync::{Arc, Weak};
+use std::time::Duration;
+
+use tidelock_runner::PackMode;
+use tokio::time::Instant;
+
+use self::appetite::Appetite;
+pub use self::appetite::Usage;
+pub use self::room::Parallelism;
+pub(crate) use self::room::Room;
+use self::room::{Occupant, Simulation};
+
+/// How soon a waiting run looks again, though nothing has changed in the room.
+const LOOK_PERIOD: Duration = Duration::from_millis(100);
+/// A run on more workers than this loses more to their waiting than a packed one does to its confirmation.
+const MAX_THRIFTY_WORKERS: usize = 8;
+/// One of a sweep's first runs begins again if it could now have this many times its workers.
+const RESTART_GAIN: usize = 4;
+
+pub(crate) struct Admission {
+    room: Arc<Room>,
+    unpacked: Arc<Appetite>,
+    packed: Arc<Appetite>,
+    /// By the dispatcher's latest word.
+    jobs_to_come: AtomicUsize,
+}
+
+/// Permission to run one seed at a time.
+pub struct JobSlot {
+    room: Arc<Room>,
+    number: u64,
+    peak_bytes: AtomicU64,
+    cpu_us: AtomicU64,
+    /// Ends with the slot.
+    life: Arc<()>,
+}
+
+/// What one run may use.
+#[derive(Clone, Copy)]
+pub(crate) struct Allotment {
+    pub workers: usize,
+    pub processes: u64,
+}
+
+impl Admission {
+    /// For a scenario that starts so many `processes`.
+    pub fn new(room: &Arc<Room>, processes: u64) -> Self {
+        let [unpacked, packed] =
+            [false, true].map(|is_packed| Arc::new(Appetite::guess(processes, is_packed)));
+        Self { room: room.clone(), unpacked, packed, jobs_to_come: usize::MAX.into() }
+    }
+
+    /// Unpacked runs elsewhere have taken this much.
+    pub fn expect(&self, memory_bytes: u64) {
+        self.unpacked.saw(Usage { memory_bytes, processes: 0 });
+    }
+
+    /// `None` if their number is unknown.
+    pub fn expect_jobs(&self, jobs_to_come: Option<usize>) {
+        self.jobs_to_come.store(jobs_to_come.unwrap_or(usize::MAX), Relaxed);
+    }
+
+    fn appetite(&self, mode: PackMode) -> &Arc<Appetite> {
+        if mode.is_packed() { &self.packed } else { &self.unpacked }
+    }
+
+    /// Counts the job that asks, too.
+    fn jobs_left(&self) -> usize {
+        self.jobs_to_come.load(Relaxed).saturating_add(1)
+    }
+
+    /// Whether process ids admit so few unpacked runs that packed ones would use the cores better.
+    pub fn is_short_of_ids(&self) -> bool {
+        let (room, run) = (&self.room, self.unpacked.per_run());
+        let by_ids = (room.budget.processes / run.processes) as usize;
+        let by_the_rest = room.capacity(Usage { processes: 1, ..run }).min(self.jobs_left());
+        by_ids < by_the_rest && by_ids * MAX_THRIFTY_WORKERS < room.cores()
+    }
+
+    /// Whether the ids for so many `runs` were amply free at the start, and aren't now. Other workers on this
+    /// machine may have taken them.
+    pub fn is_crowded_out(&self, runs: u64, mode: PackMode) -> bool {
+        let needed = self.appetite(mode).per_run().processes.saturating_mul(runs);
+        needed <= self.room.budget.processes / 7 * 6 && self.room.usable_processes() < needed
+    }
+
+    /// Waits until a run of this sweep fits beside those that are running. A slot keeps what it was
+    /// allotted for its next run, if that is alike.
+    pub async fn allot(&self, slot: &JobSlot, mode: PackMode) -> Allotment {
+        let (appetite, began) = (self.appetite(mode), Instant::now());
+        let mut changes = self.room.slots.subscribe();
+        loop {
+            if let Some(workers) =
+                self.room.seat(slot.number, appetite, self.jobs_left(), began.elapsed())
+            {
+                return Allotment { workers, processes: appetite.guests().processes };
+            }
+            tokio::time::timeout(LOOK_PERIOD, changes.changed()).await.ok();
+        }
+    }
+
+    pub async fn admit(&self, slot: JobSlot, mode: PackMode) -> JobSlot {
+        self.allot(&slot, mode).await;
+        slot
+    }
+
+    pub async fn enter(&self) -> JobSlot {
+        self.admit(self.room.reserve().await, PackMode::Never).await
+    }
+}
+
+impl JobSlot {
+    /// Reports what the slot's run is using now. Returns `false` if it must be aborted, to make room
+    /// for older runs, or to begin again on the cores that younger ones have left.
+    pub fn may_use(&self, usage: Usage) -> bool {
+        self.peak_bytes.fetch_max(usage.memory_bytes, Relaxed);
+        let mut is_too_narrow = None;
+        self.update(|occupant| match occupant {
+            Occupant::Simulating(Simulation {
+                appetite, processes, workers, fair_workers, ..
+            }) => {
+                appetite.saw(usage);
+                *processes = usage.processes;
+                let gain = self.room.fair_workers(appetite) / *workers.max(fair_workers);
+                is_too_narrow = Some(appetite.last_run().is_none() && gain >= RESTART_GAIN);
+            }
+            Occupant::Finishing { memory_bytes } => *memory_bytes = usage.memory_bytes,
+            Occupant::Waiting => {}
+        });
+        is_too_narrow
+            .is_none_or(|is_too_narrow| !is_too_narrow && self.room.holds_up_to(self.number))
+    }
+
+    /// A measurement of its run that is too high does no harm, up to this.
+    pub(crate) fn harmless_bytes(&self) -> u64 {
+        self.room.budget.memory_bytes / self.room.parallelism.jobs as u64
+    }
+
+    /// It can be upgraded until the slot is given up.
+    pub(crate) fn life(&self) -> Weak<()> {
+        Arc::downgrade(&self.life)
+    }
+
+    /// The most memory that its runs were seen to use.
+    pub(crate) fn peak_bytes(&self) -> u64 {
+        self.peak_bytes.load(Relaxed)
+    }
+
+    pub(crate) fn add_cpu(&self, cpu: Duration) {
+        self.cpu_us.fetch_add(cpu.as_micros() as u64, Relaxed);
+    }
+
+    /// Returns the processor time that its runs have used since the last call.
+    pub(crate) fn take_cpu(&self) -> Duration {
+        Duration::from_micros(self.cpu_us.swap(0, Relaxed))
+    }
+
+    /// Its run could not start with fewer `processes`, and must be allotted them first.
+    pub(crate) fn needs_processes(&self, processes: u64) {
+        self.may_use(Usage { memory_bytes: 0, processes });
+        self.update(|occupant| *occupant = Occupant::Waiting);
+    }
+
+    pub fn saw_a_whole_run(&self) {
+        self.update(|occupant| {
+            if let Occupant::Simulating(run) = occupant {
+                run.appetite.saw_a_whole_run(run.since.elapsed(), run.workers);
+            }
+        });
+    }
+
+    /// Its run has no guests any more, and takes only `memory_bytes`. The next can have its cores and its
+    /// process ids while this one is written out, judged and stored, which keeps at most one core busy.
+    pub(crate) fn make_way(&self, memory_bytes: u64) {
+        self.saw_a_whole_run();
+        self.update(|occupant| *occupant = Occupant::Finishing { memory_bytes });
+    }
+
+    fn update(&self, change: impl FnOnce(&mut Occupant)) {
+        self.room.slots.send_modify(|slots| {
+            change(slots.get_mut(&self.number).expect("it stays until the slot is dropped"));
+        });
+    }
+}
+
+impl Drop for JobSlot {
+    fn drop(&mut self) {
+        self.room.unbilled_cpu_us.fetch_add(*self.cpu_us.get_mut(), Relaxed);
+        self.room.slots.send_modify(|slots| _ = slots.remove(&self.number));
+    }
+}

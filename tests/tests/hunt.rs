@@ -81,6 +81,17 @@ fn branches_find_what_takes_five_rare_steps_and_the_run_replays_from_nothing() {
 }
 
 #[test]
+fn it_branches_from_the_moments_of_screened_runs() {
+    let bench = bench("lock_picking", LOCK);
+    bench.tidelock(&hunt("--runs 5000 --screen")).expect(1);
+    assert!(results(&bench).iter().all(|result| result["outcome"] == "failed"));
+    let failure = first_failure(&bench);
+    assert!(!branches(&failure).is_empty(), "{failure}");
+    bench.tidelock(&fetch(&failure, ".tidelock-found")).expect(0);
+    bench.tidelock("replay .tidelock-found").expect(0).says("identical");
+}
+
+#[test]
 fn it_is_fresh_seeds_unless_branches_are_asked_for() {
     let bench = bench("lock_picking", LOCK);
     bench.tidelock("hunt s.yaml --store .tidelock-store --runs 100 --until never").expect(0);

@@ -223,16 +223,6 @@ fn several_workers_pack_only_the_common_kinds_of_host() {
 }
 
 #[test]
-fn a_run_says_when_it_would_gain() {
-    let bench = Bench::with_program("lodger");
-    for (hosts, actions, gains) in [(200, "file", true), (200, "fork", false), (5, "file", false)] {
-        let scenario = scenario(&[("host", hosts, &lodger(actions))]);
-        let ended = bench.run(&scenario, &format!("{actions}{hosts}"), "--workers 1").expect(0);
-        assert_eq!(ended.stderr.contains("--pack"), gains, "{}", ended.stderr);
-    }
-}
-
-#[test]
 fn driftnet_is_packed_whole() {
     agrees(&Bench::default(), &driftnet("small.yaml"), 15).expect(0);
 }
@@ -266,14 +256,15 @@ fn generated_code_can_be_rewritten_after_a_neighbour_has_started() {
 }
 
 #[test]
-fn a_sweep_says_when_it_would_gain() {
+fn a_sweep_of_hosts_that_seldom_wake_is_packed_only_if_asked() {
     let bench = Bench::with_program("lodger");
     bench.write("many.yaml", scenario(&[("host", 120, &lodger("file"))]));
-    bench.tidelock("sweep many.yaml --seeds 1..2 --store plain").expect(0).says("--pack");
-    let packed = "sweep many.yaml --seeds 1..2 --store packed --pack --rerun-percent 100";
-    assert!(!bench.tidelock(packed).expect(0).stderr.contains("--pack"));
-    bench.tidelock("fetch packed --seed 1 --out run").expect(0);
-    assert_eq!(bench.json("run/stats.json")["packed_hosts"], 120);
+    for (store, option, packed_hosts) in [("plain", "--jobs=2", 0), ("packed", "--pack", 120)] {
+        let sweep = "sweep many.yaml --seeds 1..4 --rerun-percent 100";
+        bench.tidelock(&format!("{sweep} --store {store} {option}")).expect(0);
+        bench.tidelock(&format!("fetch {store} --seed 4 --out {store}.run")).expect(0);
+        assert_eq!(bench.json(&format!("{store}.run/stats.json"))["packed_hosts"], packed_hosts);
+    }
 }
 
 #[test]

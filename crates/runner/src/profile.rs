@@ -58,6 +58,6 @@ impl Profiler {
     }
 }
 
-pub(crate) fn own_cpu() -> Duration {
+pub fn own_cpu() -> Duration {
     clock_gettime(ClockId::ProcessCPUTime).try_into().unwrap_or_default()
 }

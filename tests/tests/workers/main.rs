@@ -39,6 +39,16 @@ fn a_rotten_trace_is_made_again_by_a_worker() {
 }
 
 #[test]
+fn workers_screen_seeds_and_later_finish_them() {
+    let rig = Rig::start();
+    let worker = rig.worker("one", "");
+    end(rig.sweep("1..6 --screen")).expect(0).says("6 screened");
+    assert!(log(&worker).contains(r#""screened""#) && !log(&worker).contains(r#""digest""#));
+    assert!((0..2).all(|shelf| rig.fleet.copies(shelf).is_empty()));
+    end(rig.sweep("1..6")).expect(0).says("6 passed");
+}
+
+#[test]
 fn a_sweep_does_not_detach_before_it_knows_that_the_files_are_its_own() {
     let rig = Rig::with(hooked_bench("/bin/cat", "/scenario/conf"));
     let sweep = |arguments| {

@@ -13,6 +13,8 @@ const GUESS_UNPACKED_HOSTS: u64 = 16;
 const OWN_PROCESSES: u64 = 8;
 /// A worker for fewer processes than this would mostly wait, unless they have much to do.
 const PROCESSES_PER_WORKER: usize = 8;
+/// Each worker needs a pack of its own, and a smaller one than this gains nothing.
+const PACKED_PROCESSES_PER_WORKER: usize = 64;
 
 #[derive(Clone, Copy, Default)]
 pub struct Usage {
@@ -21,8 +23,9 @@ pub struct Usage {
 }
 
 pub(super) struct Appetite {
-    /// Those that the scenario itself starts, and at least one.
-    pub planned_processes: usize,
+    /// Those that the scenario itself starts.
+    planned_processes: usize,
+    pub max_workers: usize,
     estimate: Mutex<Estimate>,
 }
 
@@ -61,12 +64,17 @@ impl Appetite {
         let memory_bytes =
             processes.saturating_mul(GUESS_BYTES_PER_PROCESS).saturating_add(MIN_BYTES_PER_RUN);
         let real = if is_packed { processes.min(GUESS_UNPACKED_HOSTS) } else { processes };
-        Self::new(processes as usize, Usage { memory_bytes, processes: real })
+        let per_worker = if is_packed { PACKED_PROCESSES_PER_WORKER } else { 1 };
+        let max_workers = (processes as usize / per_worker).max(1);
+        Self {
+            max_workers,
+            ..Self::new(processes as usize, Usage { memory_bytes, processes: real })
+        }
     }
 
     pub fn new(planned_processes: usize, guess: Usage) -> Self {
         let estimate = Estimate { peak: Usage::default(), guess, last_run: None }.into();
-        Self { planned_processes: planned_processes.max(1), estimate }
+        Self { planned_processes, max_workers: planned_processes.max(1), estimate }
     }
 
     fn estimate(&self) -> MutexGuard<'_, Estimate> {
@@ -98,9 +106,7 @@ impl Appetite {
     /// Returns how many idle cores a run is worth: more for many processes, and one for each second it takes.
     pub fn useful_workers(&self) -> usize {
         let seconds = self.last_run().map_or(0, |(wall, _)| wall.as_secs() as usize);
-        (self.planned_processes / PROCESSES_PER_WORKER)
-            .max(seconds)
-            .clamp(1, self.planned_processes)
+        (self.planned_processes / PROCESSES_PER_WORKER).max(seconds).clamp(1, self.max_workers)
     }
 
     pub fn saw(&self, usage: Usage) {

@@ -154,7 +154,7 @@ impl Room {
     /// Returns the workers that each run needs, for as many as fit to use all the cores.
     pub(super) fn fair_workers(&self, appetite: &Appetite) -> usize {
         let fair = self.cores().div_ceil(self.capacity(appetite.per_run()));
-        self.parallelism.workers.unwrap_or(fair.min(appetite.planned_processes))
+        self.parallelism.workers.unwrap_or(fair.min(appetite.max_workers))
     }
 
     /// Whether the run in the slot with that `number` fits beside the older ones.

@@ -363,7 +363,7 @@ fn costs_of(
         ("packed_hosts", json!(summary.packed_hosts)),
     ];
     let pays =
-        simulator.packer.as_ref().is_some_and(Packer::pays).then(|| (PACKING_PAYS, json!(true)));
+        simulator.packer.as_ref().is_some_and(Packer::pays).then_some((PACKING_PAYS, json!(true)));
     costs.into_iter().chain(pays).map(|(name, value)| (name.into(), value))
 }
 

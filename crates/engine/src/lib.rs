@@ -4,14 +4,17 @@
 
 mod beats;
 mod buffer_pool;
+mod census;
 mod confirmation;
 mod cores;
+mod density;
 mod guests;
 mod inbound;
 pub mod machine;
 pub mod memory;
 mod meter;
 mod parker;
+mod parking;
 mod placement;
 mod requests;
 mod run_state;
@@ -24,6 +27,7 @@ mod worker;
 use std::io;
 use std::ops::ControlFlow;
 use std::path::Path;
+use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::thread;
 use std::time::Duration;
@@ -36,9 +40,12 @@ use tidelock_protocol::{HostId, Instant, echo};
 
 use crate::confirmation::Transcripts;
 use crate::cores::Cores;
+pub use crate::cores::unclaimed_processors;
+pub use crate::density::MANY_HOSTS;
 use crate::guests::Guests;
 pub use crate::guests::reaped_cpu;
 use crate::meter::CpuMeter;
+use crate::parking::Parking;
 use crate::placement::Placement;
 pub use crate::placement::{HostKind, PackFailure, PackLimits, kind_of};
 use crate::run_state::{Findings, RunState};
@@ -64,6 +71,8 @@ pub struct Options {
     pub is_profiled: bool,
     /// Hosts cut their horizons short, and send themselves watchdog ticks, at random.
     pub is_disturbed: bool,
+    /// Whether an unpacked run is to find out if packing would cost less.
+    pub weighs_packing: bool,
     /// The real CPU time that a host may use while its clock hardly moves, before the attempt is given up.
     pub cpu_budget: Duration,
     /// The real memory that the run may take, if that is less than the machine has.
@@ -73,16 +82,25 @@ pub struct Options {
 /// Leave to pack hosts.
 pub struct Packing<'a> {
     pub limits: &'a PackLimits,
-    /// Where the packets that reach packed hosts may be kept for a while.
-    pub scratch_folder: &'a Path,
     /// Whether an error is to be [`PackFailure::NoResult`], if the machine has room for real processes.
     pub doubts_errors: bool,
+    /// Whether the packed hosts are run again in real processes. Without that, the run is no result.
+    pub is_confirmed: bool,
+    /// If more hosts than this need real processes, the run is [`Error::NeedsProcesses`].
+    pub max_unpacked_hosts: u64,
 }
 
 pub type SinkError = Box<dyn std::error::Error + Send + Sync>;
 
 /// Takes a host's next records. Calls for one host never overlap.
 pub type Sink<'a> = dyn Fn(HostId, &[u8]) -> Result<(), SinkError> + Sync + 'a;
+
+/// Where a run puts what it doesn't keep in memory.
+pub struct Storage<'a> {
+    pub sink: &'a Sink<'a>,
+    /// For files that have no name and end with the run: parked pages, and the packets that reach packed hosts.
+    pub scratch_folder: &'a Path,
+}
 
 /// Is given the packets that reach `host`, in order, framed as in a mailbox.
 #[derive(Clone, Copy)]
@@ -109,8 +127,8 @@ pub struct Summary {
     pub caveats: Vec<Caveat>,
     pub wakeups: u64,
     pub packed_hosts: usize,
-    /// If none were to be packed: how many could have been, if that is enough to be worth it.
-    pub packable_hosts: Option<usize>,
+    /// If the run has weighed packing, and that would have cost less: what could not have been packed.
+    pub better_packed: Option<PackLimits>,
     pub guests_cpu: Duration,
     /// The part of that before their first turns and after their last, in a profiled run.
     pub life_cycle_cpu: Duration,
@@ -143,6 +161,10 @@ pub enum Error {
     Guest(String),
     #[error("{0}")]
     CannotPack(PackFailure),
+    #[error("its hosts wake so often that packing them costs less")]
+    BetterPacked(PackLimits),
+    #[error("{0} hosts need real processes, which is more than the run was allowed")]
+    NeedsProcesses(u64),
     #[error("{host} computed for so long, from {from} on, that its work had to be measured")]
     NeedsMetering { host: String, from: Instant },
     #[error(transparent)]
@@ -168,10 +190,7 @@ fn catch_panic(work: impl FnOnce() -> Result<(), Error>) -> Result<(), Error> {
 
 const START_A_THREAD: &str = "start a thread (see `ulimit -u` and kernel.pid_max)";
 
-/// With fewer hosts than this, packing gains little.
-const MANY_HOSTS: usize = 100;
-
-/// How often `watch` is called.
+/// `watch` is called at least this often.
 const WATCH_PERIOD: Duration = Duration::from_millis(50);
 
 /// Runs the world in `table` to its end. `watch` is told the virtual time that all hosts have
@@ -179,17 +198,22 @@ const WATCH_PERIOD: Duration = Duration::from_millis(50);
 pub fn run(
     table: &[u8],
     inputs: &Inputs,
-    sink: &Sink<'_>,
+    Storage { sink, scratch_folder }: Storage<'_>,
     observers: Observers<'_>,
     options: Options,
     packing: Option<Packing<'_>>,
     watch: &mut dyn FnMut(Instant) -> ControlFlow<()>,
 ) -> Result<Summary, Error> {
     let world = world_in(table)?;
-    let is_packing = packing.is_some();
+    let weighs_packing = options.weighs_packing && packing.is_none();
     let placement = Placement::new(world, options, packing.as_ref().map(|it| it.limits));
+    let unpacked_hosts = u64::from(placement.processes.unpacked);
+    if packing.as_ref().is_some_and(|packing| unpacked_hosts > packing.max_unpacked_hosts) {
+        return Err(Error::NeedsProcesses(unpacked_hosts));
+    }
     let packing = packing.filter(|_| placement.packed_hosts() > 0);
     let doubts_errors = packing.as_ref().is_some_and(|it| it.doubts_errors);
+    let packing = packing.filter(|packing| packing.is_confirmed);
     let doubt = |error| {
         let has_room = || machine::make_room_for(world.host_count(), world.host_count()).is_ok();
         match error {
@@ -198,11 +222,11 @@ pub fn run(
             _ => error,
         }
     };
-    let transcripts =
-        packing.map(|it| Transcripts::new(&placement, it.scratch_folder)).transpose()?;
+    let transcripts = packing.map(|_| Transcripts::new(&placement, scratch_folder)).transpose()?;
     machine::make_room_for(world.host_count(), placement.processes.count() as usize)?;
     let cores = Cores::claim(options.workers)?;
-    let shared = SharedMemory::new(table, placement.processes, options, false)?;
+    let shared = Arc::new(SharedMemory::new(table, placement.processes, options, false)?);
+    let parking = Parking::new(shared.clone(), scratch_folder, options.workers)?;
     inputs.count_processes(world.host_count() as u64);
     let guests = Guests::launch(&shared, inputs, &cores)?;
     let mut state = RunState::new(&placement, &shared, inputs, sink, observers, options, &cores);
@@ -228,13 +252,25 @@ pub fn run(
                 state.abort(cannot(START_A_THREAD)(cause));
             }
         }
-        let mut guard = memory::Guard::new(options.memory_budget_bytes);
+        let mut guard = memory::Guard::new(options, Some((parking, guests.group)));
+        let mut probe = weighs_packing.then(density::Probe::start);
         while !state.is_over() {
             guard.check().unwrap_or_else(|error| state.abort(error));
+            if let Some(probe) = &mut probe
+                && probe.favours_packing(
+                    state.time(),
+                    world.stop_time(),
+                    state.wakeups.load(Relaxed),
+                )
+                && let unpackable = { state.findings.lock().unpackable.clone() }
+                && let Some(limits) = PackLimits::if_most_are_packable(world, options, &unpackable)
+            {
+                state.abort(Error::BetterPacked(limits));
+            }
             if watch(state.time()).is_break() {
                 state.abort(Error::Interrupted);
             }
-            thread::park_timeout(WATCH_PERIOD);
+            thread::park_timeout(guard.period());
         }
         cpu_before_kill = options.is_profiled.then(guests::live_cpu).unwrap_or(Duration::MAX);
         drop(_kill);
@@ -248,16 +284,19 @@ pub fn run(
         state.starting.total() + guests.killed_cpu().saturating_sub(cpu_before_kill);
     let end = state.into_result().map_err(doubt).inspect_err(|error| {
         if observers.echo.is_some()
-            && !matches!(error, Error::CannotPack(_) | Error::NeedsMetering { .. })
+            && !matches!(
+                error,
+                Error::CannotPack(_) | Error::BetterPacked(_) | Error::NeedsMetering { .. }
+            )
         {
             for mailbox in (0..placement.processes.mailboxes()).map(Doorbell) {
                 observers.drain_echo(shared.mailbox(&mut MailboxKey::new(mailbox)));
             }
         }
     })?;
-    let packable_hosts = (!is_packing && world.host_count() >= MANY_HOSTS)
-        .then(|| PackLimits::packable(world, options, &unpackable))
-        .filter(|&hosts| hosts >= MANY_HOSTS);
+    let better_packed = (weighs_packing && density::is_dense(wakeups, guests_cpu))
+        .then(|| PackLimits::if_most_are_packable(world, options, &unpackable))
+        .flatten();
     let packed_hosts = placement.packed_hosts();
     let caveats = shared.control_block().caveats().collect();
     drop((shared, cores));
@@ -269,7 +308,7 @@ pub fn run(
         caveats,
         wakeups,
         packed_hosts,
-        packable_hosts,
+        better_packed,
         guests_cpu,
         life_cycle_cpu,
         inputs_cpu,

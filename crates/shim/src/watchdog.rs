@@ -40,7 +40,7 @@ use crate::platform::RealPlatform;
 use crate::process::{host, space, this};
 use crate::stepper::{self, Step, Stepper};
 use crate::trap::{self, SignalContext, SignalInfo};
-use crate::{counted, cycle, doorbell, gate, host, meter, missed_ticks};
+use crate::{counted, cycle, doorbell, gate, host, meter, missed_ticks, parking};
 
 pub const TICK: Span = Span::from_millis(4);
 /// The single steps that each tick earns. At 18 µs a step in a virtual machine, these and the tick
@@ -133,13 +133,15 @@ pub fn start() {
 
 pub extern "C" fn on_tick(_: i32, info: &SignalInfo, context: &mut SignalContext) {
     gate::allow_unaligned_access();
+    parking::wait_for_room();
     // A beat comes from the engine, and stands for no time of its own.
     let (charged, missed) = (u32::from(info.code != SI_USER as i32), missed_ticks::take());
     let ticks @ 1.. = charged + missed else { return };
+    let may_be_in_fault = parking::take_fault();
     if is_running_freely(context) {
         meter::count_ticks(ticks);
         look(context, ticks);
-    } else if counted::is_in_cache(context.registers.rip) {
+    } else if may_be_in_fault || counted::is_in_cache(context.registers.rip) {
         postpone(0, ticks);
     } else {
         postpone(charged, missed);
@@ -182,7 +184,7 @@ fn look(context: &mut SignalContext, ticks: u32) {
     let is_short_loop = core::mem::replace(&mut account.last_sample, seen) == seen;
     space().watchdog.set(account);
 
-    if let Some(stall) = charge(ticks, account.quiet) {
+    if let Some(stall) = charge(ticks, account.quiet, meter::is_on()) {
         inspector().stall.set(Some(stall));
         stepper::take_over(context, |stepper| {
             give_up(inspector().stall.get().expect("the tick has left it"), &stepper.registers())
@@ -199,12 +201,12 @@ fn look(context: &mut SignalContext, ticks: u32) {
 }
 
 /// Charges the host for `ticks`, and warns if that is due. Returns a reason to give up, if there is one.
-fn charge(ticks: u32, silence: Span) -> Option<Stall> {
+fn charge(ticks: u32, silence: Span, nears_limit: bool) -> Option<Stall> {
     let mut debts = host().debts.get();
     debts.charge(TICK * u64::from(ticks), host::kernel().achievements());
-    // A metered stretch comes to an end, however slow the machine is.
-    let silence = if meter::is_on() { Span::ZERO } else { silence };
-    if meter::is_on() {
+    // A metered stretch comes to an end, however slow the machine is. Time spent in calls brings that no nearer.
+    let silence = if nears_limit { Span::ZERO } else { silence };
+    if nears_limit {
         debts.forgive_stall();
     }
     let judgement = debts.judge(silence, doorbell::control_block().setup.cpu_budget);
@@ -226,7 +228,7 @@ pub fn charge_for_shim() {
     #[cold]
     fn settle() {
         meter::report_ticks();
-        if let Some(stall) = charge(this().ticks_in_shim.swap(0, Relaxed), Span::ZERO) {
+        if let Some(stall) = charge(this().ticks_in_shim.swap(0, Relaxed), Span::ZERO, false) {
             // SAFETY: the gate has just filled the frame.
             give_up(stall, &unsafe { *gate::registers() });
         }

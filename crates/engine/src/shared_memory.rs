@@ -20,9 +20,11 @@ use rustix::thread::futex;
 use tidelock_protocol::layout::{CATALOG, CONTROL_BLOCK, MAILBOX, WORLD};
 use tidelock_protocol::lower::{Answer, Catalog, Question};
 use tidelock_protocol::mailbox::{ControlBlock, Doorbell, Mailbox, Processes, Setup, TurnReport};
+use tidelock_protocol::parking::Area;
 use tidelock_protocol::profile::{Activity, TICKS_AT, Ticks};
 use tidelock_protocol::{Span, prefetch};
 
+use crate::spill::SpillFile;
 use crate::{Error, Options, cannot, machine};
 
 pub struct SharedMemory {
@@ -31,6 +33,7 @@ pub struct SharedMemory {
     bytes: usize,
     mailboxes: u32,
     catalog_writer: Mutex<()>,
+    pub spill_file: SpillFile,
 }
 
 // SAFETY: it hands out atomics, and mailboxes only against their keys.
@@ -65,7 +68,9 @@ impl SharedMemory {
                 format!("a run has at most {most} hosts and workers, and {mib} MiB of routes");
             return Err(Error::Machine(limit));
         }
-        let bytes = (MAILBOX.offset + u64::from(mailboxes) * MAILBOX.bytes) as usize;
+        let area_offset = MAILBOX.offset + u64::from(mailboxes) * MAILBOX.bytes;
+        let bytes = area_offset as usize + size_of::<Area>();
+        let spill_file = SpillFile::new()?;
         let file = memfd_create("tidelock-run", MemfdFlags::CLOEXEC)
             .map_err(cannot("make shared memory"))?;
         ftruncate(&file, bytes as u64).map_err(cannot("size shared memory (see `ulimit -f`)"))?;
@@ -75,7 +80,8 @@ impl SharedMemory {
         let start = unsafe { mmap(std::ptr::null_mut(), bytes, access, flags, &file, 0) };
         let start = start.map_err(cannot("map shared memory (see `ulimit -v`)"))?;
         let start = NonNull::new(start.cast()).expect("nothing is mapped at zero");
-        let shared = Self { file, start, bytes, mailboxes, catalog_writer: Mutex::new(()) };
+        let shared =
+            Self { file, start, bytes, mailboxes, catalog_writer: Mutex::new(()), spill_file };
         let setup = Setup {
             world_bytes: world.len() as u64,
             processes,
@@ -104,6 +110,9 @@ impl SharedMemory {
             .control_block()
             .spare_processes
             .store(machine::share_of_processes(processes.count() as usize), Relaxed);
+        shared.control_block().parking.area_offset.store(area_offset, Relaxed);
+        let hosts = crate::world_in(world)?.host_count();
+        shared.spill_file.open_account(&shared.control_block().spill, options, hosts);
         Ok(shared)
     }
 
@@ -124,6 +133,11 @@ impl SharedMemory {
     pub fn control_block(&self) -> &ControlBlock {
         // SAFETY: it is in the mapping, and what changes in it is atomic.
         unsafe { &*self.at(CONTROL_BLOCK.offset) }
+    }
+
+    /// It is the end of the file.
+    pub fn parking_area(&self) -> *mut Area {
+        self.at((self.bytes - size_of::<Area>()) as u64)
     }
 
     pub fn add_to_catalog(&self, question: Question, path: &[u8], answer: Answer) {

@@ -21,13 +21,13 @@ use crate::process::{host, space, this};
 use crate::space::{Space, Spaces};
 use crate::{
     counted, debug, disturb, doorbell, extended_state, gate, guard, heap, linux, mailbox, meter,
-    missed_ticks, pack, profiler, saved_registers, watchdog,
+    missed_ticks, pack, parking, profiler, saved_registers, watchdog,
 };
 
 /// What all of a host's processes share. It is on the kernel's heap, and is never freed.
 #[repr(C)]
 pub struct HostState {
-    name: &'static str,
+    pub name: &'static str,
     /// In a pack: the address space in which its next turn begins.
     pub last_space: Cell<Option<&'static Space>>,
     /// Under `--disturb`, an earlier horizon that the host sets for itself.
@@ -37,6 +37,8 @@ pub struct HostState {
     pub spaces: Spaces,
     /// The descriptor of its memory file. A packed host gets one only when it needs it.
     pub memory_file: Cell<Option<i32>>,
+    /// The memory that its files take, and that a spill would free.
+    pub file_bytes: Cell<u64>,
     remote_call: Cell<Option<Box<RemoteCall>>>,
     pub debts: Cell<Debts>,
     /// Its processes are to exit.
@@ -71,6 +73,7 @@ pub fn boot(world: World<'static>, id: HostId) -> &'static HostState {
         last_space: Cell::new(None),
         spaces: Spaces::default(),
         memory_file: Cell::new((!pack::is_packed()).then_some(FIRST_MEMORY_FILE_FD)),
+        file_bytes: Cell::new(0),
         remote_call: Cell::new(None),
         debts: Cell::default(),
         is_over: Cell::new(false),
@@ -249,6 +252,7 @@ fn exit(successor: SpaceId) {
     }
     hand_over(successor);
     profiler::before_exit();
+    parking::leave();
     linux::exit(0);
 }
 
@@ -283,7 +287,7 @@ fn hand_over(to: SpaceId) {
     if next.cpu.replace(cpu) != cpu {
         mailbox::fetch_process(next.pid.get());
     }
-    doorbell::ring(&next.doorbell, 1);
+    parking::shared_heap::hand_over(|| doorbell::ring(&next.doorbell, 1));
 }
 
 /// Displays as the current host's name, to begin a message.

@@ -44,6 +44,7 @@ pub struct Spaces<Memory> {
     /// kernel. So do a few that have run counted programs, for the sake of their code caches.
     spares: Vec<SpaceId>,
     deferred: VecDeque<(SpaceId, DeferredWork)>,
+    last_work: Option<fn(&mut Kernel)>,
     last_id: u32,
 }
 
@@ -56,6 +57,7 @@ impl<Memory: Default> Default for Spaces<Memory> {
             here: SpaceId::FIRST,
             spares: vec![SpaceId::FIRST],
             deferred: VecDeque::new(),
+            last_work: None,
             last_id: SpaceId::FIRST.0,
         }
     }
@@ -94,6 +96,11 @@ impl<Memory: Default> Spaces<Memory> {
         self.deferred.push_back((id, DeferredWork::Work(Box::new(work))));
     }
 
+    /// Does `work` once no other is deferred, before any thread runs again.
+    pub fn do_last(&mut self, work: fn(&mut Kernel)) {
+        self.last_work = Some(work);
+    }
+
     /// An address space with nothing in it. Give it a thread.
     pub fn empty(&mut self) -> SpaceId {
         self.spares.pop().unwrap_or_else(|| self.add(None))
@@ -125,8 +132,9 @@ impl<Memory: Default> Spaces<Memory> {
     /// The next deferred work, or the real process that must run first for it to be done.
     #[inline]
     pub fn next_deferred(&mut self) -> Option<Result<DeferredWork, SpaceId>> {
-        match self.deferred.front()? {
-            &(place, _) if place != self.here => Some(Err(place)),
+        match self.deferred.front() {
+            None => self.last_work.take().map(|work| Ok(DeferredWork::Work(Box::new(work)))),
+            Some(&(place, _)) if place != self.here => Some(Err(place)),
             _ => self.deferred.pop_front().map(|(_, work)| Ok(work)),
         }
     }

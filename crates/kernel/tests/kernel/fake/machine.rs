@@ -8,9 +8,11 @@ use tidelock_kernel::platform::{Backing, BadAddress, CpuState, Outlook, Protecti
 use tidelock_kernel::{Platform, SpaceId};
 use tidelock_protocol::home::Home;
 use tidelock_protocol::lower::{Answer, Content, Extent, Kind, Question, push_entry};
+use tidelock_protocol::spill::SpilledPage;
 use tidelock_protocol::{Envelope, HostId, Instant};
 use zerocopy::IntoBytes;
 
+use super::disk::Disk;
 use super::guest::{PROGRAM_PATH, program_file};
 use super::memory::{AddressSpace, Files};
 
@@ -27,6 +29,7 @@ type Packet = (Envelope, Vec<u8>);
 struct State {
     processes: BTreeMap<SpaceId, Process>,
     files: Files,
+    disk: Disk,
     /// In the order of arrival.
     inbox: BTreeMap<(Instant, HostId, u64), Packet>,
     outbox: Vec<Packet>,
@@ -120,7 +123,7 @@ impl Platform for Machine {
         self.process().memory = AddressSpace::default();
     }
 
-    fn will_load(&self, _: Option<Home>) {}
+    fn will_load(&self, _: &[u8], _: Option<Home>) {}
 
     fn protect(&self, pages: Range<u64>, protection: Protection) {
         self.process().memory.protect(pages, protection);
@@ -186,8 +189,36 @@ impl Platform for Machine {
         }
     }
 
-    fn patch_memory_file(&self, _: Range<u64>) -> Option<Content> {
+    fn patch_written(&self, _: u64, _: &dyn Fn(u64, &mut [u8])) -> Option<Content> {
         None
+    }
+
+    fn count_file_bytes(&self, more: i64) {
+        self.state().disk.count(more);
+    }
+
+    fn wants_spill(&self) -> bool {
+        self.state().disk.wants_spill(self.horizon.get())
+    }
+
+    fn spill(&self, pages: &[u8]) -> Vec<Option<SpilledPage>> {
+        self.state().disk.spill(pages)
+    }
+
+    fn read_spilled(&self, page: SpilledPage, offset: usize, into: &mut [u8]) {
+        into.copy_from_slice(&self.state().disk.page(page)[offset..][..into.len()]);
+    }
+
+    fn release_spilled(&self, pages: &[SpilledPage]) {
+        self.state().disk.release(pages);
+    }
+
+    fn open_window(&self, bytes: u64) -> Option<u64> {
+        self.state().disk.open_window(bytes)
+    }
+
+    fn close_window(&self, bytes: Range<u64>) {
+        assert!(self.skip_memory_file_hole(bytes.start) >= bytes.end, "a closed window has data");
     }
 
     fn save_cpu(&self, into: &mut CpuState) {

@@ -83,7 +83,9 @@ pub fn install() {
     let tick_action = [watchdog::on_tick as *const () as u64, action[1], action[2], 0];
     let sample_action = [profiler::on_tick as *const () as u64, action[1], action[2], 0];
     let disturb_action = [disturb::on_tick as *const () as u64, action[1], action[2], 0];
-    let summons_action = [parking::on_summons as *const () as u64, action[1], action[2], u64::MAX];
+    let all_but_faults = !(1 << (SIGSEGV - 1) | 1 << (SIGBUS - 1));
+    let summons_action =
+        [parking::on_summons as *const () as u64, action[1], action[2], all_but_faults];
     let no_signals = 0_u64;
     // SAFETY: the calls read only their arguments. The real kernel puts a frame on the shim's
     // stack below the stack pointer, or at its top when the shim isn't using it.

@@ -137,10 +137,11 @@ pub extern "C" fn on_tick(_: i32, info: &SignalInfo, context: &mut SignalContext
     // A beat comes from the engine, and stands for no time of its own.
     let (charged, missed) = (u32::from(info.code != SI_USER as i32), missed_ticks::take());
     let ticks @ 1.. = charged + missed else { return };
+    let may_be_in_fault = parking::take_fault();
     if is_running_freely(context) {
         meter::count_ticks(ticks);
         look(context, ticks);
-    } else if parking::take_fault() || counted::is_in_cache(context.registers.rip) {
+    } else if may_be_in_fault || counted::is_in_cache(context.registers.rip) {
         postpone(0, ticks);
     } else {
         postpone(charged, missed);

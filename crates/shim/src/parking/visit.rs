@@ -18,7 +18,7 @@ use crate::linux::{self, attempt, real};
 use crate::process::this;
 use crate::{doorbell, gate, place};
 
-/// All other signals wait while this runs.
+/// Ticks wait while this runs. A fault doesn't: a page of the heap may have come back in another process.
 pub extern "C" fn on_summons() {
     gate::allow_unaligned_access();
     if state().is_busy.load(Relaxed) {

@@ -35,6 +35,7 @@ const MAX_TABLES_BYTES: usize = 256 << 20;
 /// What the packed hosts were given, and what they made of it.
 pub struct Transcripts<'a> {
     placement: &'a Placement<'a>,
+    folder: &'a Path,
     file: Arc<File>,
     file_bytes: AtomicU64,
     /// By host. `None` for one that isn't packed.
@@ -63,10 +64,16 @@ impl Read for Pieces {
 }
 
 impl<'a> Transcripts<'a> {
-    pub fn new(placement: &'a Placement<'a>, folder: &Path) -> Result<Self, Error> {
+    pub fn new(placement: &'a Placement<'a>, folder: &'a Path) -> Result<Self, Error> {
         let file = tempfile::tempfile_in(folder).map_err(cannot("make a file for packets"))?;
         let hosts = placement.world.hosts().map(|it| placement.pack_of(it).map(|_| Box::default()));
-        Ok(Self { placement, file: file.into(), file_bytes: 0.into(), hosts: hosts.collect() })
+        Ok(Self {
+            placement,
+            folder,
+            file: file.into(),
+            file_bytes: 0.into(),
+            hosts: hosts.collect(),
+        })
     }
 
     pub fn add_packets(&self, host: HostId, frames: &[u8]) -> Result<(), Error> {
@@ -107,7 +114,8 @@ impl<'a> Transcripts<'a> {
         let fail = |error| _ = failure.lock().get_or_insert(error);
         let (next, cpu) = (AtomicUsize::new(0), Mutex::new(Duration::ZERO));
         let work = || {
-            let mut single_host = SingleHost::for_one_after_another(table, inputs, options)?;
+            let mut single_host =
+                SingleHost::for_one_after_another(table, inputs, options, self.folder)?;
             aborters.lock().push(single_host.aborter());
             while let index = next.fetch_add(1, Relaxed)
                 && index < self.hosts.len()

@@ -211,8 +211,9 @@ pub fn run(
     let transcripts = packing.map(|_| Transcripts::new(&placement, scratch_folder)).transpose()?;
     machine::make_room_for(world.host_count(), placement.processes.count() as usize)?;
     let cores = Cores::claim(options.workers)?;
-    let shared = Arc::new(SharedMemory::new(table, placement.processes, options, false)?);
-    let parking = Parking::new(shared.clone(), scratch_folder, options.workers)?;
+    let shared =
+        Arc::new(SharedMemory::new(table, placement.processes, options, scratch_folder, false)?);
+    let parking = Parking::new(shared.clone(), &shared.spill_file.folder, options.workers)?;
     inputs.count_processes(world.host_count() as u64);
     let guests = Guests::launch(&shared, inputs, &cores)?;
     let mut state = RunState::new(&placement, &shared, inputs, sink, observers, options, &cores);

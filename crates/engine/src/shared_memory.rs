@@ -7,6 +7,7 @@
 use std::mem::offset_of;
 use std::num::NonZeroU32;
 use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
+use std::path::Path;
 use std::ptr::NonNull;
 use std::sync::atomic::Ordering::{AcqRel, Acquire, Relaxed};
 use std::sync::atomic::{AtomicU32, AtomicU64};
@@ -57,6 +58,7 @@ impl SharedMemory {
         world: &[u8],
         processes: Processes,
         options: Options,
+        scratch_folder: &Path,
         forks_for_each_host: bool,
     ) -> Result<Self, Error> {
         let mailboxes = processes.mailboxes();
@@ -70,7 +72,7 @@ impl SharedMemory {
         }
         let area_offset = MAILBOX.offset + u64::from(mailboxes) * MAILBOX.bytes;
         let bytes = area_offset as usize + size_of::<Area>();
-        let spill_file = SpillFile::new()?;
+        let spill_file = SpillFile::new(scratch_folder)?;
         let file = memfd_create("tidelock-run", MemfdFlags::CLOEXEC)
             .map_err(cannot("make shared memory"))?;
         ftruncate(&file, bytes as u64).map_err(cannot("size shared memory (see `ulimit -f`)"))?;

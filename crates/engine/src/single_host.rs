@@ -79,7 +79,7 @@ impl SingleHost {
         options: Options,
     ) -> Result<Self, Error> {
         let world = crate::world_in(table)?;
-        let mut this = Self::launch(table, inputs, options, Some(scratch_folder))?;
+        let mut this = Self::launch(table, inputs, options, scratch_folder, false)?;
         this.begin(host, world.name(host), arrivals);
         Ok(this)
     }
@@ -91,26 +91,28 @@ impl<I: Borrow<Inputs>> SingleHost<I> {
         table: &[u8],
         inputs: I,
         options: Options,
+        scratch_folder: &Path,
     ) -> Result<Self, Error> {
         let options =
             Options { follows_output: false, is_profiled: false, is_disturbed: false, ..options };
-        Self::launch(table, inputs, options, None)
+        Self::launch(table, inputs, options, scratch_folder, true)
     }
 
-    /// With no `scratch_folder`, it forks for each host and parks nothing.
+    /// If it `forks` for each host, it parks nothing.
     fn launch(
         table: &[u8],
         inputs: I,
         options: Options,
-        scratch_folder: Option<&Path>,
+        scratch_folder: &Path,
+        forks: bool,
     ) -> Result<Self, Error> {
-        let forks = scratch_folder.is_none();
         machine::make_room_for(1, 1)?;
         let cores = Cores::claim(1)?;
         let processes = Processes { unpacked: 1, packs: 0 };
-        let shared = Arc::new(SharedMemory::new(table, processes, options, forks)?);
-        let parking =
-            scratch_folder.map(|folder| Parking::new(shared.clone(), folder, 1)).transpose()?;
+        let shared = Arc::new(SharedMemory::new(table, processes, options, scratch_folder, forks)?);
+        let parking = (!forks)
+            .then(|| Parking::new(shared.clone(), &shared.spill_file.folder, 1))
+            .transpose()?;
         inputs.borrow().count_processes(1);
         let guests = Arc::new(Guests::launch(&shared, inputs.borrow(), &cores)?);
         let mut this = Self {

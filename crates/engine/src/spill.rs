@@ -5,12 +5,12 @@ use std::io;
 use std::num::NonZeroU16;
 use std::os::fd::AsRawFd;
 use std::path::{Path, PathBuf};
-use std::sync::LazyLock;
 use std::sync::atomic::Ordering::Relaxed;
 
 use parking_lot::Mutex;
 use rangemap::RangeSet;
-use rustix::fs::{Access, access, fstat, ftruncate, statfs};
+use rustix::fs::{Access, FallocateFlags, access, fallocate, fstat, ftruncate, statfs};
+use rustix::io::Errno;
 use tidelock_protocol::mailbox::Mailbox;
 use tidelock_protocol::parking::Page;
 use tidelock_protocol::spill::{Account, Request, SpilledPage, WINDOWS};
@@ -27,34 +27,35 @@ const MACHINE_SHARE: u64 = 32;
 const MIN_SHARE_BYTES: u64 = 64 << 10;
 
 pub struct SpillFile {
+    pub folder: PathBuf,
     store: PageStore,
     free_windows: Mutex<RangeSet<u64>>,
 }
 
-/// Where a run keeps what must not take memory: in the temporary folder, unless that is a tmpfs.
-pub fn folder_on_disk() -> &'static Path {
-    static FOLDER: LazyLock<PathBuf> = LazyLock::new(|| {
-        let is_fit = |folder: &PathBuf| {
-            statfs(folder).is_ok_and(|volume| volume.f_type != libc::TMPFS_MAGIC)
-                && access(folder, Access::WRITE_OK).is_ok()
-        };
-        let folders = [std::env::temp_dir(), "/var/tmp".into(), ".".into()];
-        folders.into_iter().find(is_fit).unwrap_or_else(std::env::temp_dir)
-    });
-    &FOLDER
+/// A file on a tmpfs would save no memory, so then the result is the usual folder for large temporary files.
+fn on_disk(wanted: &Path) -> &Path {
+    let is_fit = |&folder: &&Path| {
+        statfs(folder).is_ok_and(|volume| volume.f_type != libc::TMPFS_MAGIC)
+            && access(folder, Access::WRITE_OK).is_ok()
+    };
+    [wanted, Path::new("/var/tmp")].into_iter().find(is_fit).unwrap_or(wanted)
 }
 
-fn cannot_keep(cause: io::Error) -> Error {
-    let folder = folder_on_disk().display();
-    Error::Machine(format!(
-        "can't keep the hosts' files in {folder}: {cause}; make room there, or set TMPDIR"
-    ))
+fn cannot_keep_in(folder: &Path) -> impl FnOnce(io::Error) -> Error {
+    move |cause| {
+        Error::Machine(format!("can't keep the hosts' files in {}: {cause}", folder.display()))
+    }
 }
 
 impl SpillFile {
-    pub fn new() -> Result<Self, Error> {
-        let store = PageStore::new(folder_on_disk()).map_err(cannot_keep)?;
-        Ok(Self { store, free_windows: Mutex::new(RangeSet::from([WINDOWS])) })
+    pub fn new(scratch_folder: &Path) -> Result<Self, Error> {
+        let folder = on_disk(scratch_folder);
+        let store = PageStore::new(folder).map_err(cannot_keep_in(folder))?;
+        Ok(Self {
+            folder: folder.into(),
+            store,
+            free_windows: Mutex::new(RangeSet::from([WINDOWS])),
+        })
     }
 
     pub fn open_account(&self, account: &Account, options: Options, hosts: usize) {
@@ -73,7 +74,7 @@ impl SpillFile {
         match Request::from_word(mailbox.report.question).ok_or_else(|| damaged(name))? {
             Request::Store => {
                 for page in given.as_chunks().0 {
-                    let stored = self.store(page).map_err(cannot_keep)?;
+                    let stored = self.store(page).map_err(cannot_keep_in(&self.folder))?;
                     result.extend(stored.map_or([0; 2], SpilledPage::to_words));
                 }
             }
@@ -82,7 +83,9 @@ impl SpillFile {
             }
             Request::OpenWindow => {
                 let [bytes @ 1..] = words()[..] else { return Err(damaged(name)) };
-                result.push(self.open_window(bytes).map_err(cannot_keep)?.unwrap_or(0));
+                result.push(
+                    self.open_window(bytes).map_err(cannot_keep_in(&self.folder))?.unwrap_or(0),
+                );
             }
             Request::CloseWindow => match words()[..] {
                 [start, end] if WINDOWS.start <= start && start < end && end <= WINDOWS.end => {
@@ -105,14 +108,19 @@ impl SpillFile {
         }))
     }
 
+    /// Returns `None` if none is left, or if this file system can't have vast files with holes.
     fn open_window(&self, bytes: u64) -> io::Result<Option<u64>> {
         let mut free = self.free_windows.lock();
         let Some(room) = free.iter().find(|room| room.end - room.start >= bytes) else {
             return Ok(None);
         };
         let window = room.start..room.start + bytes;
-        if (fstat(self.store.file())?.st_size as u64) < window.end {
-            ftruncate(self.store.file(), window.end)?;
+        let (file, punch) =
+            (self.store.file(), FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE);
+        let length = window.end.max(fstat(file)?.st_size as u64);
+        match fallocate(file, punch, window.start, bytes).and_then(|()| ftruncate(file, length)) {
+            Err(Errno::OPNOTSUPP | Errno::FBIG) => return Ok(None),
+            result => result?,
         }
         free.remove(window.clone());
         Ok(Some(window.start))

@@ -80,7 +80,7 @@ pub fn must(number: Sysno, result: Result<usize, Errno>) -> usize {
         let advice = match (number, errno) {
             (Sysno::clone, Errno::EAGAIN) => "; raise `ulimit -u` or kernel.pid_max",
             (_, Errno::ENOMEM) => "; free memory, or raise `ulimit -v` or vm.max_map_count",
-            (_, Errno::ENOSPC | Errno::EDQUOT) => "; make room for the hosts' files, or set TMPDIR",
+            (_, Errno::ENOSPC | Errno::EDQUOT) => "; make room for the hosts' files",
             _ => "",
         };
         fail(format_args!("this machine refused `{}`: {errno}{advice}", number.name()))

@@ -117,7 +117,7 @@ extern "C" fn on_signal(signal: i32, info: &mut SignalInfo, context: &mut Signal
         && matches!(info.code as u32, BUS_ADRERR | BUS_MCEERR_AR | BUS_MCEERR_AO)
     {
         fail(format_args!(
-            "this machine could not provide a page of a mapped file; free memory or disk space, or set TMPDIR"
+            "this machine could not provide a page of a mapped file; free memory or disk space"
         ));
     }
     if parking::catch(info, context) || place::open_piece(info, context) {

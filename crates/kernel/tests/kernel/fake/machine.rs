@@ -54,7 +54,9 @@ impl Machine {
     }
 
     pub fn scrap(&self) {
-        self.state.take();
+        // The kernel is dropped later, and then gives its pages back.
+        let disk = self.state.take().disk;
+        self.state().disk = disk;
     }
 
     pub fn fork(&self, child: SpaceId, is_empty: bool) {

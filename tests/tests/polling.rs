@@ -1,6 +1,6 @@
 //! Loops of calls see their event in time, cost little, and are named.
 
-use tidelock_tests::{Bench, alone, native};
+use tidelock_tests::{Bench, alone, counted, native};
 
 /// Three seconds of calls at their least cost.
 const CHEAP_CALLS: u64 = 3_000_000;
@@ -115,7 +115,7 @@ fn a_daemons_jobs_are_not_slowed() {
 #[test]
 fn a_loop_that_has_polled_for_five_minutes_slows_down_further() {
     let bench = Bench::with_program("relay");
-    bench.run(&daemon("parts 1 0 poll", "10 min", ""), "run", "").expect(0);
+    bench.run(&native(&daemon("parts 1 0 poll", "10 min", "")), "run", "").expect(0);
     let calls = bench.json("run/stats.json")["syscalls"].as_u64().unwrap();
     assert!((14_900_000..15_100_000).contains(&calls), "{calls}");
 }
@@ -164,6 +164,76 @@ fn what_fails_at_the_end_of_a_daemons_job_is_reached() {
         .says("kexec_load");
 }
 
+/// Slowed, they would take 25 s and more.
+#[test]
+fn a_job_that_the_end_would_cut_short_catches_up() {
+    let bench = Bench::with_program("relay");
+    let waiter = ", { path: ./relay, args: beat 1000000, expected_final_state: running }";
+    let shut_down = daemon("parts 1000000 0 abort", "1 min", "").replace(
+        "expected_final_state: running",
+        "shutdown_time: 2s, expected_final_state: { signaled: SIGTERM }",
+    );
+    for (name, scenario) in [
+        ("alone", daemon("parts 1000000 0 abort", "2s", "")),
+        ("beside", daemon("parts 1000000 0 abort", "2s", waiter)),
+        ("counted", counted(&daemon("parts 1000000 0 abort", "2s", ""))),
+        ("shut-down", shut_down),
+    ] {
+        let signature = signature(&bench, name, &scenario);
+        assert!(signature.contains("SIGABRT"), "{name}: {signature}");
+        bench.tidelock(&format!("replay {name} --disturb")).says("identical");
+    }
+}
+
+#[test]
+fn a_job_that_ends_only_by_catching_up_stops_the_run_by_name() {
+    let (bench, job) = (Bench::with_program("relay"), daemon("parts 1000000 0 pause", "2s", ""));
+    bench.run(&job, "run", "").expect(3).says("UnfinishedComputation").says("execution: native");
+    bench.run(&native(&job), "waits", "").expect(0);
+}
+
+#[test]
+fn pollers_catch_up_when_the_run_ends_early_too() {
+    let bench = Bench::with_program("relay");
+    let others = ", { path: ./relay, args: counting, expected_final_state: running }] },
+  client: { processes: [{ path: sleep, args: '0.7' }";
+    for (then, status) in [("abort", 1), ("pause", 3), ("poll", 0)] {
+        let job = format!("parts 1000000 0 {then}");
+        bench.run(&daemon(&job, "1 min, stop_after: client", others), then, "").expect(status);
+        for options in ["--disturb", "--strict-lockstep", "--host host"] {
+            bench.tidelock(&format!("replay {then} {options}")).says("identical");
+        }
+    }
+}
+
+/// Linux would take over a second for these parts.
+#[test]
+fn a_poller_gets_back_no_more_than_it_lost() {
+    let scenario = daemon("parts 10000000 0 abort", "400ms", "");
+    Bench::with_program("relay").run(&scenario, "run", "").expect(0);
+}
+
+#[test]
+fn an_interpreters_job_is_heard_and_its_wait_needs_no_setting() {
+    let bench = Bench::default();
+    let program = "import select, sys, time
+left = int(sys.argv[1])
+while left and time.monotonic() < 1e9:
+    select.select([], [], [], 0)
+    left -= 1
+assert False";
+    bench.write("app.py", program);
+    let scenario = |parts: &str| {
+        daemon(&format!("/scenario/app.py {parts}"), "500ms", "").replace("./relay", "python3")
+    };
+    bench.run(&scenario("100000"), "job", "").expect(1).says("AssertionError");
+    let said = bench.run(&scenario("-1"), "wait", "").expect(0).stderr;
+    assert!(!said.contains("counted") && !said.contains("began again"), "{said}");
+    for options in ["--disturb --no-fast-path", "--strict-lockstep --pack", "--host host"] {
+        bench.tidelock(&format!("replay wait {options}")).expect(0).says("identical");
+    }
+}
+
 #[test]
 fn a_long_job_meets_its_deadline() {
     let bench = Bench::with_program("relay");
@@ -186,7 +256,8 @@ fn a_poller_whose_rounds_are_long_is_counted() {
 
 #[test]
 fn a_job_of_many_short_loops_is_in_time_too() {
-    let script = "/scenario/relay beat 1600 | { head -n 100 > /dev/null; echo done; sleep 999; }";
+    let script =
+        "/scenario/relay beat 1600 | { head -n 100 > /dev/null; echo done; cat > /dev/null; }";
     let scenario = shell_daemon(script, "5s", "") + "checks: [{ must_print: done, by: 3s }]";
     Bench::with_program("relay").run(&scenario, "run", "").expect(0);
 }
@@ -248,7 +319,7 @@ fn a_poller_sees_in_time_what_another_poller_stores() {
     assert!(rounds_late * 25 <= 1_000, "{rounds_late}");
 }
 
-/// The job takes 2.5 s. The chaos of the branch keeps it from ending.
+/// The job takes 2.5 s. The chaos of the branch keeps it from ending until it catches up.
 #[test]
 fn what_a_branch_does_to_a_job_leaves_its_past_alone() {
     let bench = Bench::with_program("relay");
@@ -261,7 +332,8 @@ fn what_a_branch_does_to_a_job_leaves_its_past_alone() {
     };
     let trunk = first_second("trunk", "");
     assert!(first_second("branch", "--branch 1s:8") == trunk);
-    assert_eq!(bench.output("branch", "host", "stdout"), "");
+    let done = bench.output("branch", "host", "stdout");
+    assert!(done.starts_with("done") && done != bench.output("trunk", "host", "stdout"));
     let written = bench.tidelock("trace scenario branch").expect(0).stdout;
     bench.run(&written, "written", "");
     assert_eq!(bench.digest("written"), bench.digest("branch"));
@@ -316,11 +388,15 @@ fn chaos_that_chooses_no_strike_ends_no_nap() {
     }
 }
 
+/// That chaos holds the job up until it must catch up.
 #[test]
 fn chaos_that_is_written_out_does_the_same_to_a_job() {
     let bench = Bench::with_program("relay");
-    bench.run(&daemon("parts 100000 0 pause", "3s", ""), "run", "--chaos --seed 14").expect(0);
-    bench.run(&bench.tidelock("trace scenario run").expect(0).stdout, "written", "").expect(0);
+    bench
+        .run(&daemon("parts 100000 0 pause", "3s", ""), "run", "--chaos --seed 14")
+        .expect(3)
+        .says("UnfinishedComputation");
+    bench.run(&bench.tidelock("trace scenario run").expect(0).stdout, "written", "").expect(3);
     assert_eq!(bench.digest("written"), bench.digest("run"));
 }
 

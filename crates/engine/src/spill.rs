@@ -82,7 +82,7 @@ impl SpillFile {
                 words().into_iter().step_by(2).for_each(|hash| self.store.release(Key(hash)))
             }
             Request::OpenWindow => {
-                let [bytes @ 1..] = words()[..] else { return Err(damaged(name)) };
+                let [bytes @ (1..)] = words()[..] else { return Err(damaged(name)) };
                 result.push(
                     self.open_window(bytes).map_err(cannot_keep_in(&self.folder))?.unwrap_or(0),
                 );

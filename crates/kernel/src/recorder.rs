@@ -53,6 +53,15 @@ impl Recorder {
         }
     }
 
+    pub fn record_file(&mut self, at: Instant, event: Event<'_>) {
+        let mut frames = Vec::new();
+        self.flush_clock_reads();
+        self.encoder.encode_file(at, event, &mut frames);
+        if !frames.is_empty() {
+            self.platform.record(&frames);
+        }
+    }
+
     pub fn count_clock_reads(&mut self, thread: Tid, count: u64, last_at: Instant) {
         match &mut self.clock_reads {
             Some(reads) if reads.thread == thread => {

@@ -155,7 +155,7 @@ fn is_moved_or_new(dentry: &Dentry) -> bool {
 fn export_node(kernel: &mut Kernel, dentry: &Dentry, path: &[u8]) {
     let mode = (dentry.mode() & !S_IFMT) as u16;
     let record = |kernel: &mut Kernel, kind, offset, bytes: &[u8]| {
-        kernel.record_event(Event::File { path, kind, mode, offset, bytes });
+        kernel.recorder.record_file(kernel.now, Event::File { path, kind, mode, offset, bytes });
     };
     match &dentry.body {
         Body::Dir(_) => record(kernel, FileKind::Directory, 0, b""),

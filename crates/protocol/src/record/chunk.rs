@@ -24,7 +24,7 @@ pub enum Column {
     Text,
     /// Each [`Event`], in `postcard`'s format.
     Events,
-    /// Empty unless the run keeps payloads. No part of the digest.
+    /// Packets' payloads, if the run keeps them, or the bytes of an [`Event::FileData`]. No part of the digest.
     Payloads,
     /// The time of each event. Only in the frame.
     EventTimes,

@@ -13,7 +13,7 @@ use super::model::{
 };
 use super::slots::Slots;
 use super::wire::{Output, tag, zigzag};
-use super::{Call, Counts, DataHash, Dropped, Event, Received, Record, Returned, Sent};
+use super::{Call, Counts, DataHash, Dropped, Event, FileKind, Received, Record, Returned, Sent};
 use crate::{HostId, Instant};
 
 /// A chunk ends with the record that takes it to this size, so that its frame mostly fits a page.
@@ -83,8 +83,26 @@ impl Encoder {
         }
     }
 
+    /// Takes an [`Event::File`]. One with the bytes of a regular file becomes an [`Event::FileData`].
+    pub fn encode_file(&mut self, at: Instant, event: Event<'_>, frames: &mut Vec<u8>) {
+        let Event::File { path, kind: FileKind::Regular, mode, offset, bytes: bytes @ [_, ..] } =
+            event
+        else {
+            return self.encode(at, &Record::Event(event), frames);
+        };
+        let (length, DataHash(hash)) = (bytes.len() as u64, DataHash::of(bytes));
+        self.finish(frames);
+        self.out.bytes(Payloads, bytes);
+        self.encode(
+            at,
+            &Record::Event(Event::FileData { path, mode, offset, length, hash }),
+            frames,
+        );
+        self.finish(frames);
+    }
+
     /// Appends the frame of the records that are still held. The digest shows where chunks end, so
-    /// this is for the end of the stream only.
+    /// no horizon may cause this.
     pub fn finish(&mut self, frames: &mut Vec<u8>) {
         if self.label.records > 0 {
             self.end_chunk(frames);

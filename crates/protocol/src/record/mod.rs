@@ -325,6 +325,17 @@ pub enum Event<'a> {
     },
     /// For the first time, a call gets `ENOSPC` because the disk is no larger.
     DiskFilled,
+    /// Stands for the [`Event::File`] of a regular file's bytes. It has a chunk to itself, whose payload those
+    /// bytes are. So they needn't be stored in the trace as well as in the host's folder.
+    FileData {
+        #[serde(serialize_with = "in_bulk")]
+        path: &'a [u8],
+        mode: u16,
+        offset: u64,
+        length: u64,
+        /// Their whole [`DataHash`].
+        hash: u64,
+    },
     /// No host records this. It stands for an event of an old format that has no counterpart here.
     Retired {
         process: Option<u32>,

@@ -196,6 +196,13 @@ impl Line<'_> {
                     "left unread: {length} bytes at {offset}, from \"{input}\" at {input_offset}"
                 )
             }
+            Event::FileData { path, mode, offset, length, hash } => {
+                let path = path.escape_ascii();
+                write!(
+                    f,
+                    "left \"{path}\": Regular {mode:04o}, at {offset} {length} bytes #{hash:016x}"
+                )
+            }
             Event::File { path, kind, mode, offset, bytes } => {
                 let path = path.escape_ascii();
                 write!(f, "left \"{path}\": {kind:?} {mode:04o}, at {offset} {}", Extent(bytes))

@@ -155,6 +155,7 @@ pub(super) fn is_wanted(filter: &Filter, signatures: Signatures, record: &Record
         Record::Event(
             Event::Output { .. }
             | Event::File { .. }
+            | Event::FileData { .. }
             | Event::Unread { .. }
             | Event::PowerCut { .. }
             | Event::Firewalled { .. }

@@ -3,7 +3,9 @@
 use std::path::Path;
 
 use tidelock_protocol::HostId;
-use tidelock_protocol::record::{Chunk, Encoder, Event, Frame, Label, Malformed, Record};
+use tidelock_protocol::record::{
+    Chunk, Column, Encoder, Event, FileKind, Frame, Label, Malformed, Record,
+};
 
 use super::Detail;
 use super::blocks::BlockFile;
@@ -52,12 +54,12 @@ impl HostWriter {
 
     pub fn append(&mut self, mut frames: &[u8], blocks: &BlockFile) -> Result<()> {
         while !frames.is_empty() {
-            let frame = Frame::take(&mut frames).map_err(|problem| self.damaged(problem))?;
+            let mut frame = Frame::take(&mut frames).map_err(|problem| self.damaged(problem))?;
             if frame.label.first_record != self.records {
                 return Err(self.damaged(Malformed));
             }
             self.records = self.records.wrapping_add(frame.label.records);
-            let events = self.observe(&frame)?;
+            let events = self.observe(&mut frame)?;
             if self.events.is_none() {
                 self.add(&frame, blocks)?;
             } else {
@@ -81,20 +83,34 @@ impl HostWriter {
         Ok((HostDigest { name, digest: hasher.digest() }, summary, written, left_out))
     }
 
-    /// Returns the frames that [`Self::events`] has made.
-    fn observe(&mut self, frame: &Frame<'_>) -> Result<Vec<u8>> {
-        let mut frames = Vec::new();
+    /// Returns the frames that [`Self::events`] has made. The `frame` loses what the folder now has.
+    fn observe(&mut self, frame: &mut Frame<'_>) -> Result<Vec<u8>> {
+        let (mut frames, mut is_in_folder) = (Vec::new(), false);
         self.summary.counts += frame.label.counts;
         self.summary.destinations.extend(frame.destinations());
         for event in frame.events() {
             let (at, event) = event.map_err(|problem| self.damaged(problem))?;
             self.summary.observe_event(at, &event);
-            self.folder.observe(&event, &self.summary)?;
+            if let Event::FileData { path, mode, offset, .. } = event {
+                let bytes = frame.chunk.columns[Column::Payloads as usize];
+                let piece = Event::File { path, kind: FileKind::Regular, mode, offset, bytes };
+                self.folder.observe(&piece, &self.summary)?;
+                is_in_folder =
+                    self.folder.has_file_up_to(offset.saturating_add(bytes.len() as u64));
+            } else {
+                self.folder.observe(&event, &self.summary)?;
+            }
             if let Some(encoder) = &mut self.events
-                && !matches!(event, Event::File { .. } | Event::Unread { .. })
+                && !matches!(
+                    event,
+                    Event::File { .. } | Event::FileData { .. } | Event::Unread { .. }
+                )
             {
                 encoder.encode(at, &Record::Event(event), &mut frames);
             }
+        }
+        if is_in_folder {
+            frame.chunk = frame.chunk.without_payloads();
         }
         Ok(frames)
     }

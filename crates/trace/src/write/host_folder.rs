@@ -80,6 +80,12 @@ impl HostFolder {
         Ok(())
     }
 
+    /// Whether the piece of a file that was just observed, and that has this `end`, was exported.
+    pub fn has_file_up_to(&self, end: u64) -> bool {
+        self.last_file.is_some()
+            && self.exporting.as_ref().is_some_and(|&(_, length)| length >= end)
+    }
+
     pub fn flush(&mut self) -> Result<()> {
         for (name, bytes) in std::mem::take(&mut self.output) {
             let path = self.create()?.join(name);

@@ -14,6 +14,9 @@
 //! every store has its date already. If a loop still comes back to too many runs, with holes between
 //! them, a store gives blocks to a whole folio, as on a Linux with large folios, and the folios grow until it stops.
 //! tmpfs usually has no such folios, so there their holes are only opened, and stores are found by their bytes.
+//!
+//! Slower stores that are scattered widely would reach [`MAX_RUNS`] again and again, and nearly all fault. So after
+//! [`EXACT_OVERFLOWS`] a store also makes dirty the written pages near it, again as a large folio would.
 
 use core::cell::{Cell, RefCell};
 use core::ops::Range;
@@ -36,6 +39,8 @@ const MANY_MAPPINGS: usize = 32_768;
 /// Folios grow once this many faults of a crowded watch have been in pages that had their blocks already.
 /// That takes a second or two, and until then every block is exact.
 const MAX_REPEATS: usize = 32_768;
+/// From this many writebacks for want of runs on, each doubles how far a store reaches.
+const EXACT_OVERFLOWS: u32 = 2;
 /// The largest folio, and on tmpfs the most that one fault maps.
 const HUGE_PAGE_BYTES: u64 = 2 << 20;
 /// Linux's default for `fault_around_bytes`.
@@ -61,6 +66,8 @@ pub(super) struct Watch {
     /// See [`MAX_REPEATS`]. A folio has two to the power of `folio_order` pages.
     repeats: Cell<usize>,
     folio_order: Cell<u32>,
+    /// See [`EXACT_OVERFLOWS`].
+    overflows: Cell<u32>,
     /// Whether the process has ever had [`MANY_MAPPINGS`].
     is_cramped: Cell<bool>,
 }
@@ -237,6 +244,7 @@ impl Watch {
         if self.repeats.get() >= MAX_REPEATS && self.folio_bytes() < HUGE_PAGE_BYTES {
             self.folio_order.update(|order| order + 1);
         }
+        self.overflows.update(|count| count.saturating_add(may_write_back.into()));
         self.clean_all();
     }
 
@@ -276,6 +284,11 @@ impl Watch {
             let folio = addresses(aligned(&offsets, self.folio_bytes()));
             file.fill_holes(view.offsets(&folio));
             around = addresses(file.blocks_around(offsets.start));
+        } else if !view.is_on_tmpfs() && self.overflows.get() > EXACT_OVERFLOWS {
+            let order = (self.overflows.get() - EXACT_OVERFLOWS)
+                .min((HUGE_PAGE_BYTES / PAGE_BYTES).ilog2());
+            let folio = aligned(&offsets, PAGE_BYTES << order);
+            around = addresses(overlap(&file.data_around(offsets.start), &folio));
         }
         let mut is_dated = is_store && view.stores_into_file();
         if view.is_on_tmpfs() {

@@ -28,6 +28,7 @@ pub mod random;
 pub mod record;
 pub mod registers;
 pub mod spill;
+pub mod text;
 pub mod time;
 pub mod world;
 pub mod xsave;

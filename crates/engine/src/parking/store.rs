@@ -3,7 +3,8 @@
 //! A page is known by its [`Key`], and its slot never changes or moves while anybody has a reference to it. So
 //! a list of keys stands for a process's memory at some moment, for as long as that list is kept.
 
-use std::collections::hash_map::Entry as MapEntry;
+use std::collections::BTreeMap;
+use std::collections::btree_map::Entry as MapEntry;
 use std::fs::File;
 use std::io;
 use std::os::fd::{AsFd, BorrowedFd};
@@ -11,7 +12,6 @@ use std::os::unix::fs::FileExt;
 use std::path::Path;
 
 use parking_lot::{Mutex, MutexGuard};
-use rustc_hash::FxHashMap;
 use tidelock_protocol::layout::PAGE_BYTES;
 use tidelock_protocol::parking::{Page, Slot};
 use xxhash_rust::xxh3::xxh3_64;
@@ -22,18 +22,19 @@ const SIZES: usize = (PAGE_BYTES / Slot::UNIT_BYTES) as usize + 1;
 const STEP_BYTES: u64 = 64 << 20;
 
 /// The hash of a page. The store holds at most one page with any hash.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Key(pub u64);
 
 pub struct PageStore {
     file: File,
-    index: [Mutex<FxHashMap<Key, Entry>>; SHARDS],
+    /// Hash tables took three times the memory, since the allocator keeps those that they have outgrown.
+    index: [Mutex<BTreeMap<Key, Entry>>; SHARDS],
     room: Mutex<Room>,
 }
 
 struct Entry {
     slot: Slot,
-    references: u64,
+    references: u32,
 }
 
 struct Room {

@@ -196,7 +196,8 @@ fn within_mappings(
     runs.retain(|run| {
         let neighbours =
             [run[0].address.wrapping_sub(PAGE_BYTES), run[run.len() - 1].address + PAGE_BYTES];
-        let cost = if neighbours.into_iter().any(|address| is_listed(parked, address)) { 0 } else { 2 };
+        let cost =
+            if neighbours.into_iter().any(|address| is_listed(parked, address)) { 0 } else { 2 };
         spare_mappings.checked_sub(cost).map(|left| *spare_mappings = left).is_some()
     });
     runs.sort_by_key(|run| run[0].address);

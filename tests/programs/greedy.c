@@ -9,7 +9,7 @@ static void hoard(const char *kind) {
     static char bytes[1 << 20];
     int ends[256][2], most = sizeof bytes;
     for (int i = 0; i < 256; i++) {
-        if (!strcmp(kind, "files")) ends[i][1] = MUST(open(".", O_TMPFILE | O_RDWR, 0600));
+        if (!strcmp(kind, "files")) ends[i][1] = MUST(open("/dev/shm", O_TMPFILE | O_RDWR, 0600));
         if (!strcmp(kind, "pipes")) MUST(pipe(ends[i])), MUST(fcntl(ends[i][1], F_SETPIPE_SZ, most));
         if (!strcmp(kind, "sockets")) MUST(socketpair(AF_UNIX, SOCK_STREAM, 0, ends[i]));
         setsockopt(ends[i][1], SOL_SOCKET, SO_SNDBUFFORCE, &most, sizeof most);

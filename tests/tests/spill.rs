@@ -37,11 +37,8 @@ fn what_was_synced_and_spilled_outlasts_a_power_cut_and_is_stored() {
     assert!(bench.output("tight", "node1", "stdout").contains("found 10"));
     let [roomy, tight] = ["roomy", "tight"]
         .map(|run| std::fs::read(bench.path(run).join("hosts/node1/data")).unwrap());
-    let trace_bytes: u64 = bench
-        .files("tight/trace")
-        .iter()
-        .map(|file| bench.path("tight/trace").join(file).metadata().unwrap().len())
-        .sum();
+    let trace_bytes: u64 =
+        bench.files("tight/trace").iter().map(|file| file.metadata().unwrap().len()).sum();
     assert!(trace_bytes < 1 << 20, "the trace has a second copy");
     assert!(tight.len() == 120 << 20 && tight == roomy);
 }

@@ -65,7 +65,7 @@ impl PageStore {
         u64::from(self.room.lock().end_unit) * Slot::UNIT_BYTES
     }
 
-    fn shard(&self, key: Key) -> MutexGuard<'_, FxHashMap<Key, Entry>> {
+    fn shard(&self, key: Key) -> MutexGuard<'_, BTreeMap<Key, Entry>> {
         self.index[(key.0 >> 32) as usize % SHARDS].lock()
     }
 

@@ -14,7 +14,8 @@ use tidelock_protocol::layout::PAGE_BYTES;
 pub use crate::census::Census;
 use crate::census::thread_cpu;
 use crate::machine::{Gauge, Reading};
-use crate::parking::{Parking, Taker};
+pub use crate::parking::THRIFT;
+use crate::parking::{Parking, RESTLESS_RETURNS, Taker};
 use crate::{Error, Options, WATCH_PERIOD, guests, machine};
 
 /// Guests must leave this share of the machine's memory.
@@ -30,9 +31,9 @@ const ALARMED_SHARE: u32 = 20;
 const STAYS_MS: [u32; 4] = [16_000, 4_000, 1_000, 250];
 /// These rounds are only for a run that would otherwise have to give up.
 const SHORT_STAYS_MS: [u32; 3] = [60, 15, 0];
-/// A page that is parked and comes back costs about half of this. A run whose guests get no more time for each
-/// such page does little else, and is given up once that has gone for its memory several times over.
-const MIN_CPU_PER_RETURN: Duration = Duration::from_micros(30);
+/// A run is given up if its guests spend this much of their time on parking, while all of its memory comes
+/// back several times over. With the engine's part and the signals, it is then some three times slower.
+const THRASHING_PERCENT: u32 = 50;
 const MAX_TURNOVERS: u64 = 4;
 /// A program that grows without end must not fill the disk: the store may be this many times the memory.
 const MAX_STORE_FACTOR: u64 = 10;
@@ -58,9 +59,16 @@ pub(crate) struct Guard {
     growth_bytes: u64,
     /// If parking has found too few cold pages: the size at which it is tried again.
     retry_bytes: u64,
-    /// The pages that had come back, and the guests' processor time, when thrashing was last ruled out.
-    last_review: (u64, Duration),
+    last_review: Review,
     period: Duration,
+}
+
+/// The guests' totals when thrashing was last ruled out.
+#[derive(Default)]
+struct Review {
+    returned_pages: u64,
+    all_cpu: Duration,
+    parking_cpu: Duration,
 }
 
 #[derive(Clone, Copy)]
@@ -92,7 +100,7 @@ impl Guard {
             everybodys_bytes: u64::MAX,
             growth_bytes: 0,
             retry_bytes: 0,
-            last_review: (0, guests::reaped_cpu()),
+            last_review: Review { all_cpu: guests::reaped_cpu(), ..Review::default() },
             period: WATCH_PERIOD,
         }
     }
@@ -232,36 +240,34 @@ impl Guard {
                     self.used_bytes - goal_bytes,
                 )?;
                 self.used_bytes = self.census.total_bytes() + parking.hidden_bytes();
-                if std::env::var_os("PDEBUG").is_some() {
-                    eprintln!(
-                        "stay {stay_ms} used {} returned {} store {}",
-                        self.used_bytes >> 20,
-                        parking.returned_pages >> 8,
-                        parking.store_bytes() >> 20
-                    );
-                }
             }
         }
         Ok(pages)
     }
 
     fn is_thrashing(&mut self, limit: Limit) -> bool {
-        let returned_pages = self.parking.as_ref().map_or(0, |(parking, _)| parking.returned_pages);
-        let pages = returned_pages - self.last_review.0;
-        if pages <= limit.most_bytes / PAGE_BYTES * MAX_TURNOVERS {
+        let Some((parking, _)) = &self.parking else { return false };
+        let returned_pages = parking.returned_pages;
+        if returned_pages - self.last_review.returned_pages
+            <= limit.most_bytes / PAGE_BYTES * MAX_TURNOVERS
+        {
             return false;
         }
-        let cpu = guests::live_cpu() + guests::reaped_cpu();
-        let (_, cpu_before) = std::mem::replace(&mut self.last_review, (returned_pages, cpu));
-        cpu.saturating_sub(cpu_before).as_nanos()
-            < MIN_CPU_PER_RETURN.as_nanos() * u128::from(pages)
+        let (all_cpu, parking_cpu) =
+            (guests::live_cpu() + guests::reaped_cpu(), parking.guests_cpu());
+        let before = std::mem::replace(
+            &mut self.last_review,
+            Review { returned_pages, all_cpu, parking_cpu },
+        );
+        parking_cpu.saturating_sub(before.parking_cpu)
+            > all_cpu.saturating_sub(before.all_cpu) * THRASHING_PERCENT / 100
     }
 
     fn out_of_memory(&self, limit: Limit) -> Error {
         let (mut needed_bytes, mut all_bytes, mut takers) =
             (self.used_bytes, self.used_bytes, String::new());
         if let Some((parking, group)) = &self.parking {
-            needed_bytes += parking.parked_bytes(1);
+            needed_bytes += parking.parked_bytes(RESTLESS_RETURNS);
             all_bytes += parking.parked_bytes(0);
             takers = describe(parking.programs(*group, &self.census));
         }

@@ -10,13 +10,15 @@ use tidelock_protocol::layout::PAGE_BYTES;
 use tidelock_protocol::parking::{ListHeader, OWN_LIST, Page, ParkedPage, Slot, State};
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::{board, state};
+use super::{board, charged, state};
 use crate::linux::{self, fail};
 use crate::place;
 
 pub const READ_WRITE: u32 = PROT_READ | PROT_WRITE;
 /// Each fault that follows on from the last brings back twice as many pages, up to this.
 const MAX_PAGES_A_FAULT: usize = 16;
+/// Only one fault in so many is timed, since that takes two more real calls.
+const FAULTS_A_SAMPLE: u64 = 31;
 
 /// Parked pages that lie side by side.
 pub type Run = &'static [Cell<ParkedPage>];
@@ -90,7 +92,12 @@ impl List {
         }
         let run = &entries[chosen];
         state().last_fault.set((pages_of(run).end, run.len()));
-        linux::must(Sysno::mprotect, bring_back(run));
+        state().faults.update(|faults| faults + 1);
+        let work = || _ = linux::must(Sysno::mprotect, bring_back(run));
+        match state().faults.get().is_multiple_of(FAULTS_A_SAMPLE) {
+            true => charged(FAULTS_A_SAMPLE, work),
+            false => work(),
+        }
         true
     }
 

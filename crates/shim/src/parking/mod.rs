@@ -13,7 +13,7 @@ use core::cell::Cell;
 use core::sync::atomic::Ordering::{Acquire, Relaxed, SeqCst};
 use core::sync::atomic::{AtomicBool, compiler_fence};
 
-use linux_raw_sys::general::{FUTEX_WAIT, O_RDONLY, SEGV_ACCERR, SIGSEGV};
+use linux_raw_sys::general::{CLOCK_THREAD_CPUTIME_ID, FUTEX_WAIT, O_RDONLY, SEGV_ACCERR, SIGSEGV};
 use tidelock_kernel::platform::Exception;
 use tidelock_protocol::layout::PAGE_BYTES;
 use tidelock_protocol::parking::{Board, ListHeader, Names};
@@ -21,7 +21,7 @@ use tidelock_protocol::parking::{Board, ListHeader, Names};
 use self::list::List;
 pub use self::visit::on_summons;
 use crate::doorbell;
-use crate::linux::{self, attempt};
+use crate::linux::{self, attempt, clock_ns};
 use crate::process::this;
 use crate::trap::{SignalContext, SignalInfo};
 
@@ -40,6 +40,7 @@ pub struct Parking {
     header: Cell<ListHeader>,
     /// The end of the pages that the last fault brought back, and their number.
     last_fault: Cell<(u64, usize)>,
+    faults: Cell<u64>,
     names: Cell<Names>,
 }
 
@@ -53,6 +54,7 @@ impl Parking {
             store: Cell::new(None),
             header: Cell::new(ListHeader::EMPTY),
             last_fault: Cell::new((0, 0)),
+            faults: Cell::new(0),
             names: Cell::new(Names { host: [0; _], program: [0; _] }),
         }
     }
@@ -77,6 +79,14 @@ fn unvisited<T>(work: impl FnOnce() -> T) -> T {
     compiler_fence(SeqCst);
     state().is_busy.store(was_busy, Relaxed);
     result
+}
+
+/// Tells the engine the processor time that `work` takes, so many `times` over.
+fn charged(times: u64, work: impl FnOnce()) {
+    let started_ns = clock_ns(CLOCK_THREAD_CPUTIME_ID as i32);
+    work();
+    let spent_ns = clock_ns(CLOCK_THREAD_CPUTIME_ID as i32).abs_diff(started_ns);
+    board().spent_ns.fetch_add(spent_ns * times, Relaxed);
 }
 
 /// The first process calls this, before the filter forbids it. A process with no store declines every visit.

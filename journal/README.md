@@ -30,6 +30,7 @@ To understand the design, begin with [catching calls](interception.md), [when ho
 - [Mappings](memory.md): addresses and residency that owe nothing to the machine.
 - [A file system for each host](files.md): all of the machine's files, at no cost for those that aren't used.
 - [What a power cut leaves](power-cuts.md): modelling ext4's journal and writeback, and faults of the disk.
+- [Spilling files to a real disk](spilling.md): writing more than fits in memory, and storing a kept file once.
 - [What survives a reboot](reboots.md): why resetting the kernel piece by piece was not enough.
 - [One supervisor for each process](supervisor.md): carrying out faults that overlap, and knowing why a process died.
 - [Sockets](sockets.md): four kinds of socket behind a dozen calls.

@@ -159,7 +159,7 @@ impl Sweep {
             (self.watch().await?, Layers::read(self).await?, BTreeSet::new());
         for history in watch.survey().values() {
             if !history.results().all(|result| result.is_among(&views))
-                && let Some(seen) = self.seen_by(history, &watch).await?
+                && let Some(seen) = self.seen_by(&history, &watch).await?
                 && self.restore_layer(&mut layers, history.name.clone(), &seen).await?
             {
                 views.insert(view_of(&seen));

@@ -223,7 +223,8 @@ impl Audit {
             _ => true,
         });
         watch.assume(&findings);
-        for (run, history) in watch.survey() {
+        for history in watch.survey().values() {
+            let run = &history.name;
             self.problems.extend(history.loss().map(|loss| format!("seed {run} is lost: {loss}")));
             if let State::Diverged(_) = history.state() {
                 self.problems.push(format!("seed {run}: it is not deterministic: its runs differ"));

@@ -11,6 +11,7 @@ use tidelock_inputs::Hash;
 use tidelock_ledger::{Blob, BlobCopy, Body, Held, Reason, Standing};
 
 use crate::attempt::digest_of;
+use crate::watch::Located;
 use crate::{Result, State, Sweep, Watch};
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -34,7 +35,7 @@ impl Sweep {
     /// On a fleet it only gives the orders, which the keepers carry out.
     pub async fn collect(&self) -> Result<Collected> {
         self.adopt().await?;
-        let mut watch = self.watch_noting_losses().await?;
+        let mut watch = self.watch_noting_losses(Located::All).await?;
         let spare = self.spare_copies(&watch).await?;
         let order = |copy: &BlobCopy| Body::Delete { copy: copy.id, reason: Reason::Spare };
         self.commit(spare.iter().map(order).collect()).await?;
@@ -117,7 +118,7 @@ impl Collector<'_> {
         let digest = digest_of(held.digest);
         let traces = history
             .into_iter()
-            .flat_map(|history| &history.traces)
+            .flat_map(|history| history.traces.clone())
             .filter(move |trace| trace.digest == digest);
         traces.filter_map(|trace| self.watch.holdings().get(trace.blob)?.blob.as_ref())
     }

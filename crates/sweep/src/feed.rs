@@ -39,16 +39,12 @@ impl SharedFold {
         lock(&self.0)
     }
 
-    /// Shows `reader` the run's history without copying it.
     pub fn read<T>(&self, run: &RunName, reader: impl FnOnce(&History) -> T) -> T {
-        match self.lock().survey.get(run) {
-            Some(history) => reader(history),
-            None => reader(&History::of(run.clone())),
-        }
+        reader(&self.history(run))
     }
 
-    pub fn history(&self, run: &RunName) -> History {
-        self.read(run, History::clone)
+    pub fn history(&self, run: &RunName) -> Arc<History> {
+        self.lock().survey.history(run)
     }
 }
 

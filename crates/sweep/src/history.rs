@@ -14,7 +14,7 @@ use crate::attempt::{AttemptId, Entry, Event, FailedAttempt};
 use crate::job::{Policy, Task};
 use crate::{InputRequest, RunName, RunResult};
 
-#[derive(Clone, Debug, Default)]
+#[derive(Clone, Debug, Default, PartialEq)]
 pub struct History {
     pub name: RunName,
     /// In the order of their attempts, without those that are forgiven.
@@ -24,7 +24,7 @@ pub struct History {
     pub(crate) traces: Vec<Trace>,
 }
 
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, PartialEq)]
 pub(crate) struct Trace {
     pub blob: Hash,
     pub digest: Digest,

@@ -65,6 +65,7 @@ mod seeds;
 mod simulator;
 mod store;
 mod submitter;
+mod survey;
 mod sweep;
 #[cfg(test)]
 mod tests;
@@ -98,9 +99,10 @@ pub use store::Store;
 #[cfg(feature = "fleet")]
 pub use store::bucket_as_shelf;
 pub use submitter::{Guide, Inquiry, Settled, Submitter, Workers};
+pub use survey::Survey;
 pub use sweep::Sweep;
 pub use traces::CopiedInputs;
-pub use watch::{Survey, Watch};
+pub use watch::Watch;
 pub use worker::{Executor, Line, Worker};
 pub use workplace::Workplace;
 

@@ -244,9 +244,10 @@ impl Runner {
         }
         let mut watch = self.sweep.watch().await?;
         // The others can look only where the chosen runs have.
-        let mut histories = Vec::from_iter(survey.values_mut());
-        histories.sort_by_key(|history| !origin.choice.includes(&history.name));
-        for history in histories {
+        let mut runs = Vec::from_iter(survey.values().map(|history| history.name.clone()));
+        runs.sort_by_key(|run| !origin.choice.includes(run));
+        for run in runs {
+            let history = &*survey.history(&run);
             if origin.has_view_of(history)
                 || !self.may_rest_on_others(history, origin, &watch).await?
             {
@@ -270,14 +271,15 @@ impl Runner {
                 attempted => attempted?,
             }
             let is_remade = |news: &History| news.name == history.name && news.was_rerun();
-            *history = watch.catch_up().await?.into_iter().find(is_remade).ok_or_else(|| {
+            let remade = watch.catch_up().await?.into_iter().find(is_remade).ok_or_else(|| {
                 Error::Machine {
                     action: format!("tell whether seed {} was run with these files", history.name),
                     cause: std::io::Error::other("it gives no result here"),
                 }
             })?;
+            survey.update(run, |history| *history = remade);
         }
-        survey.retain(|name, _| !unconfirmed.contains(name));
+        survey.retain(|name| !unconfirmed.contains(name));
         if let count @ 1.. = unconfirmed.len() {
             warn!(
                 "the summary leaves out {count} of the store's runs, which may have seen other files"

@@ -120,7 +120,7 @@ impl Receipt {
         let mut shown = Told::default();
         for history in survey.values().take_while(|_| self.folder.is_some()) {
             let RunName { seed, branches } = &history.name;
-            for (runs, _) in shown.iter_mut().zip(stages(history)).filter(|(_, is_in)| *is_in) {
+            for (runs, _) in shown.iter_mut().zip(stages(&history)).filter(|(_, is_in)| *is_in) {
                 match branches.is_empty() {
                     true => runs.push((*seed, *seed)),
                     false => _ = runs.branches.insert(history.name.clone()),

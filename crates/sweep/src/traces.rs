@@ -15,7 +15,8 @@ use tidelock_trace::{Digest, Durability, Manifest, commit};
 use crate::attempt::digest_of;
 use crate::bundle::Bundle;
 use crate::error::cannot;
-use crate::{Error, History, Result, RunName, State, Sweep, Watch, archive, blocking};
+use crate::watch::Located;
+use crate::{Error, History, Result, State, Sweep, Watch, archive, blocking};
 
 /// All of `stream`, in a nameless file in `folder`, which is ready to be read from its start.
 pub(crate) async fn spool(mut stream: ByteStream, folder: &Path) -> Result<File> {
@@ -119,7 +120,8 @@ impl Sweep {
         if out.symlink_metadata().is_ok() {
             return Err(tidelock_trace::Error::Exists(out.into()).into());
         }
-        let (mut receipt, mut watch) = (self.receipt(), Watch::new(&self.store.ledger, self.id));
+        let (mut receipt, mut watch) =
+            (self.receipt(), Watch::locating(Located::Seed(seed), &self.store.ledger, self.id));
         // A copy may be collected while it is read, in favour of another.
         let fetch = async || match self.fetch_known(seed, digest, out, &mut watch).await {
             Err(Error::Missing(_)) => self.fetch_known(seed, digest, out, &mut watch).await,
@@ -160,10 +162,10 @@ impl Sweep {
                 format!("`tidelock results {}` lists what it has", self.store.words()),
             ),
         };
-        let runs =
-            watch.survey().range(RunName::from(seed)..).take_while(|(run, _)| run.seed == seed);
-        let wanted = runs.filter(|(run, _)| digest.is_some() || run.branches.is_empty());
-        for (copy, held) in wanted.flat_map(|(_, history)| watch.copies_of(history)) {
+        let runs = watch.survey().runs_of_seed(seed);
+        let wanted =
+            Vec::from_iter(runs.filter(|run| digest.is_some() || run.name.branches.is_empty()));
+        for (copy, held) in wanted.iter().flat_map(|history| watch.copies_of(history)) {
             if held.digest.to_string().starts_with(digest.unwrap_or_default()) {
                 match self.fetch_copy(&copy, &held, out).await {
                     // The copy that couldn't be read may be whole.

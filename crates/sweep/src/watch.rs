@@ -9,12 +9,9 @@ use tidelock_ledger::{Reason, Standing, Topic};
 
 use crate::attempt::{Entry, digest_of};
 use crate::feed::Feed;
-use crate::history::{Keeping, Trace};
+use crate::history::Keeping;
 use crate::store::{SHELF_PATIENCE, key_of};
-use crate::{Error, History, Result, RunName, Sweep};
-
-/// What the store says of each run.
-pub type Survey = BTreeMap<RunName, History>;
+use crate::{Error, History, Result, RunName, Survey, Sweep};
 
 /// Its futures may be dropped at any point, and lose nothing by that.
 pub struct Watch {
@@ -25,17 +22,35 @@ pub struct Watch {
 #[derive(Default)]
 pub(crate) struct Fold {
     pub survey: Survey,
+    /// Its blobs list only the runs that are `located`.
     pub holdings: Holdings,
+    located: Located,
     /// The blobs of which no shelf showed a copy when this process last asked.
     unreachable: BTreeSet<Hash>,
     /// The runs that have changed since that was last told. `None` while nobody wants to know.
     changed: Option<BTreeSet<RunName>>,
 }
 
+/// The runs whose places in their blobs are remembered, which takes more memory than all else.
+#[derive(Clone, Copy, Default, PartialEq)]
+pub(crate) enum Located {
+    #[default]
+    None,
+    Seed(u64),
+    All,
+}
+
 impl Watch {
     /// It has read nothing yet.
     pub fn new(ledger: &Arc<dyn Ledger>, sweep: Hash) -> Self {
-        Self { follower: ledger.follow(Topic::Runs(sweep)), fold: Fold::default() }
+        Self::locating(Located::All, ledger, sweep)
+    }
+
+    pub(crate) fn locating(located: Located, ledger: &Arc<dyn Ledger>, sweep: Hash) -> Self {
+        Self {
+            follower: ledger.follow(Topic::Runs(sweep)),
+            fold: Fold { located, ..Fold::default() },
+        }
     }
 
     /// A seed that is only requested takes no memory, and is not among these.
@@ -52,7 +67,7 @@ impl Watch {
     }
 
     pub fn history(&self, run: &RunName) -> History {
-        self.survey().get(run).cloned().unwrap_or_else(|| History::of(run.clone()))
+        Arc::unwrap_or_clone(self.survey().history(run))
     }
 
     pub(crate) fn holdings(&self) -> &Holdings {
@@ -111,51 +126,47 @@ impl Fold {
         self.changed.replace(BTreeSet::new()).unwrap_or_default()
     }
 
-    pub fn apply(&mut self, fact: Fact) {
-        if let Body::Attempt(Attempt { run, id, event }) = fact.body {
-            if let Some(entry) = Entry::of_fact(id, event) {
-                changing(&mut self.survey, &mut self.changed, run.into()).add(entry);
+    pub fn apply(&mut self, mut fact: Fact) {
+        match fact.body {
+            Body::Attempt(Attempt { run, id, event }) => {
+                let (Some(entry), run) = (Entry::of_fact(id, event), run.into()) else { return };
+                note(&mut self.changed, &run);
+                return self.survey.update(run, |history| history.add(entry));
             }
-            return;
+            Body::Blob(ref mut blob) => {
+                for Held { run, digest, range, .. } in &blob.runs {
+                    let (run, bytes) = (run.clone().into(), range.end.saturating_sub(range.start));
+                    note(&mut self.changed, &run);
+                    self.survey.add_trace(run, blob.hash, digest_of(*digest), bytes);
+                }
+                let located = self.located;
+                blob.runs
+                    .retain(|held| [Located::All, Located::Seed(held.run.seed)].contains(&located));
+            }
+            _ => {}
         }
         if let Some(blob) = self.holdings.apply(&fact) {
-            self.update_traces(blob);
+            self.update_keeping(blob);
         }
     }
 
     pub fn set_unreachable(&mut self, blobs: BTreeSet<Hash>) {
         let changed = &self.unreachable ^ &blobs;
         self.unreachable = blobs;
-        changed.into_iter().for_each(|blob| self.update_traces(blob));
+        changed.into_iter().for_each(|blob| self.update_keeping(blob));
     }
 
-    fn update_traces(&mut self, hash: Hash) {
-        let Some(blob) = self.holdings.get(hash).and_then(|holding| holding.blob.as_ref()) else {
-            return;
-        };
-        let keeping = match keeping_of(&self.holdings, hash) {
-            Keeping::Kept if self.unreachable.contains(&hash) => Keeping::Unreachable,
+    fn update_keeping(&mut self, blob: Hash) {
+        let keeping = match keeping_of(&self.holdings, blob) {
+            Keeping::Kept if self.unreachable.contains(&blob) => Keeping::Unreachable,
             keeping => keeping,
         };
-        for held in &blob.runs {
-            let trace = Trace {
-                blob: hash,
-                digest: digest_of(held.digest),
-                bytes: held.range.end.saturating_sub(held.range.start),
-                keeping: keeping.clone(),
-            };
-            changing(&mut self.survey, &mut self.changed, held.run.clone().into()).set_trace(trace);
-        }
+        self.survey.set_keeping(blob, keeping, |run| note(&mut self.changed, run));
     }
 }
 
-fn changing<'a>(
-    survey: &'a mut Survey,
-    changed: &mut Option<BTreeSet<RunName>>,
-    run: RunName,
-) -> &'a mut History {
+fn note(changed: &mut Option<BTreeSet<RunName>>, run: &RunName) {
     changed.iter_mut().for_each(|changed| _ = changed.insert(run.clone()));
-    survey.entry(run).or_insert_with_key(|run| History::of(run.clone()))
 }
 
 /// The best that any copy of `blob` does.
@@ -179,7 +190,7 @@ impl Sweep {
     /// some runs unreachable.
     pub async fn survey(&self) -> Result<(Survey, Option<Error>)> {
         let mut receipt = self.receipt();
-        let (follower, fold) = self.watch().await?.into_parts();
+        let (follower, fold) = self.watch_with_losses(Located::None).await?.0.into_parts();
         let feed = Feed::new(follower, fold, drop);
         let outage = self.reach(&feed, |_| true, SHELF_PATIENCE).await?;
         let survey = std::mem::take(&mut feed.fold.lock().survey);
@@ -189,19 +200,19 @@ impl Sweep {
 
     /// Reads the ledger, and no trace. It writes nothing.
     pub async fn watch(&self) -> Result<Watch> {
-        Ok(self.watch_with_losses().await?.0)
+        Ok(self.watch_with_losses(Located::All).await?.0)
     }
 
     /// The same, for a command that makes lost runs again. It tells the ledger of any that it finds.
-    pub(crate) async fn watch_noting_losses(&self) -> Result<Watch> {
-        let (watch, losses) = self.watch_with_losses().await?;
+    pub(crate) async fn watch_noting_losses(&self, located: Located) -> Result<Watch> {
+        let (watch, losses) = self.watch_with_losses(located).await?;
         self.commit(losses).await.map(|()| watch)
     }
 
     /// No keeper audits the shelf of a folder or a bucket, so each command compares its names and sizes with
     /// the ledger. This also returns the losses that it has found so.
-    pub(crate) async fn watch_with_losses(&self) -> Result<(Watch, Vec<Body>)> {
-        let mut watch = Watch::new(&self.store.ledger, self.id);
+    pub(crate) async fn watch_with_losses(&self, located: Located) -> Result<(Watch, Vec<Body>)> {
+        let mut watch = Watch::locating(located, &self.store.ledger, self.id);
         watch.read().await?;
         let Some(embedded) = self.store.embedded() else { return Ok((watch, Vec::new())) };
         let sizes = BTreeMap::from_iter(
@@ -228,7 +239,7 @@ impl Sweep {
 
     /// It reads all the sweep's facts, so a caller that wants several histories keeps a [`Watch`].
     pub async fn history(&self, run: &RunName) -> Result<History> {
-        let mut watch = Watch::new(&self.store.ledger, self.id);
+        let mut watch = Watch::locating(Located::None, &self.store.ledger, self.id);
         watch.read().await.map(|()| watch.history(run))
     }
 }

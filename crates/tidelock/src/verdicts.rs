@@ -2,36 +2,43 @@
 //! how much the entries of the scenario's `allow` have permitted.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
-use tidelock_sweep::RunResult;
+use tidelock_sweep::{History, RunResult};
 use tidelock_untrusted::Escaped;
+
+use crate::sweeping::findings::result_of;
 
 /// Whether a summary has `cause`, which is escaped, beneath another failure of that run.
 pub fn is_consequence(result: &RunResult, cause: &str) -> bool {
     result.consequences.keys().any(|effect| Escaped::field(effect).to_string() == cause)
 }
 
-/// A line for each failure that follows in some of the `results` from `cause`, which is escaped.
-pub fn consequences<'a>(results: impl Iterator<Item = &'a RunResult>, cause: &str) -> String {
+/// A line for each failure that follows in some of the `runs` from `cause`, which is escaped.
+pub fn consequences(runs: impl Iterator<Item = Arc<History>>, cause: &str) -> String {
     let mut counts = BTreeMap::<_, usize>::new();
-    for (effect, root) in results.flat_map(|result| &result.consequences) {
-        if Escaped::field(root).to_string() == cause {
-            *counts.entry(effect).or_default() += 1;
+    for run in runs {
+        for (effect, root) in result_of(&run).into_iter().flat_map(|result| &result.consequences) {
+            if Escaped::field(root).to_string() == cause {
+                *counts.entry(effect.clone()).or_default() += 1;
+            }
         }
     }
     let line =
         |(effect, runs)| format!("  and then, in {runs} of them: {}\n", Escaped::field(effect));
-    counts.into_iter().map(|(effect, runs)| line((effect.as_str(), runs))).collect()
+    counts.iter().map(|(effect, runs)| line((effect.as_str(), runs))).collect()
 }
 
-/// A line for each entry, with its uses in all the `results`.
-pub fn allowed<'a>(results: impl Iterator<Item = &'a RunResult>) -> String {
+/// A line for each entry, with its uses in all the `runs`.
+pub fn allowed(runs: impl Iterator<Item = Arc<History>>) -> String {
     let mut totals = BTreeMap::<_, u64>::new();
-    for (entry, &uses) in results.flat_map(|result| &result.allowed) {
-        let total = totals.entry(entry).or_default();
-        *total = total.saturating_add(uses);
+    for run in runs {
+        for (entry, &uses) in result_of(&run).into_iter().flat_map(|result| &result.allowed) {
+            let total = totals.entry(entry.clone()).or_default();
+            *total = total.saturating_add(uses);
+        }
     }
-    totals.into_iter().map(|(entry, uses)| uses_of(entry, uses) + "\n").collect()
+    totals.into_iter().map(|(entry, uses)| uses_of(&entry, uses) + "\n").collect()
 }
 
 /// An entry that permits nothing may be misspelt or outdated, and could one day hide a failure.

@@ -94,7 +94,7 @@ impl Lane {
 }
 
 impl Agenda {
-    pub fn history(&self, run: &RunName) -> History {
+    pub fn history(&self, run: &RunName) -> Arc<History> {
         self.fold.history(run)
     }
 
@@ -111,7 +111,7 @@ impl Agenda {
         self.awake_since = Some(now);
         let mut stuck = Vec::new();
         for history in fold.lock().survey.values() {
-            self.note_results(history);
+            self.note_results(&history);
             let is_stuck = history.is_postponed() || matches!(history.state(), State::Waiting(_));
             stuck.extend(is_stuck.then(|| history.name.clone()));
         }

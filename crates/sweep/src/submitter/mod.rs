@@ -28,6 +28,7 @@ use crate::job::{Job, OrderId, Policy, Purpose};
 use crate::local::Local;
 use crate::receipt::Receipt;
 use crate::runner::Done;
+use crate::watch::Located;
 use crate::{
     Bottleneck, Error, History, Result, RunName, Runner, Seeds, State, Survey, Sweep, blame,
 };
@@ -83,8 +84,9 @@ pub struct Settled {
 }
 
 impl Asked {
-    fn runs(&self) -> impl Iterator<Item = RunName> {
-        self.seeds.0.iter().map(|&seed| seed.into()).chain(self.lost.iter().cloned())
+    fn runs(&self) -> impl Iterator<Item = RunName> + use<> {
+        let seeds = self.seeds.ranges().into_iter().flat_map(|(first, last)| first..=last);
+        seeds.map(RunName::from).chain(self.lost.clone())
     }
 
     fn includes(&self, run: &RunName) -> bool {
@@ -132,7 +134,7 @@ impl Submitter {
         }
         local_runner.confirm_layers().await?;
         let mut receipt = sweep.receipt();
-        let (follower, fold) = sweep.watch_noting_losses().await?.into_parts();
+        let (follower, fold) = sweep.watch_noting_losses(Located::None).await?.into_parts();
         if let Some(rollback) = receipt.renew(&fold.survey) {
             warn!("{rollback}");
         }
@@ -180,7 +182,7 @@ impl Submitter {
     }
 
     /// Those of a sweep's runs, as far as they are known.
-    pub fn histories(&self) -> impl Iterator<Item = History> {
+    pub fn histories(&self) -> impl Iterator<Item = Arc<History>> {
         self.asked.iter().flat_map(Asked::runs).map(|run| self.feed.fold.history(&run))
     }
 
@@ -196,9 +198,10 @@ impl Submitter {
     /// Gives the runs that are `chosen` another chance, since the machines may have been mended. It
     /// forgives `all` their failures, or only those that were a machine's.
     async fn forgive(&self, is_chosen: impl Fn(&History) -> bool, all: bool) -> Result<()> {
-        let is_chosen = |history: &&History| self.follows(&history.name) && is_chosen(history);
-        let chosen =
-            Vec::from_iter(self.feed.fold.lock().survey.values().filter(is_chosen).cloned());
+        let is_chosen = |history: &Arc<History>| self.follows(&history.name) && is_chosen(history);
+        let chosen = Vec::from_iter(
+            self.feed.fold.lock().survey.values().filter(is_chosen).map(Arc::unwrap_or_clone),
+        );
         for mut history in chosen {
             self.sweep.reset_attempts(&mut history, all).await?;
         }
@@ -242,9 +245,11 @@ impl Submitter {
         self.local_runner.bundle.refresh().await?;
         let mut survey = std::mem::take(&mut *self.feed.fold.lock()).survey;
         self.receipt.renew(&survey);
-        survey.retain(|run, _| self.follows(run));
+        survey.retain(|run| self.follows(run));
         for run in self.asked.iter().flat_map(Asked::runs) {
-            survey.entry(run).or_insert_with_key(|run| History::of(run.clone()));
+            if !survey.contains(&run) {
+                survey.update(run, |_| {});
+            }
         }
         let refusal = self.local_runner.confirm_results(&mut survey, self.policy).await?;
         Ok(Settled { survey, refusal: refusal.or(self.outage) })
@@ -254,7 +259,7 @@ impl Submitter {
     async fn begin(&mut self, watcher: &mut Watcher<'_>) -> Result<()> {
         let first =
             self.asked.iter().flat_map(Asked::runs).chain(self.outstanding.first().cloned()).next();
-        let has_result = |history: &History| history.results().next().is_some();
+        let has_result = |history: Arc<History>| history.results().next().is_some();
         let is_new = || !self.feed.fold.lock().survey.values().any(has_result);
         // The first run gives workers the files that all runs read.
         if let Some(first) = first
@@ -262,11 +267,10 @@ impl Submitter {
         {
             self.run_here(&first).await?;
         }
-        self.outstanding.extend(self.asked.iter().flat_map(Asked::runs));
-        let mut next = self.outstanding.first().cloned();
-        while let Some(run) = next {
+        let asked = self.asked.as_ref().map(Asked::runs).into_iter().flatten();
+        for run in self.outstanding.clone().into_iter().chain(asked) {
+            self.outstanding.insert(run.clone());
             self.review(&run, watcher).await?;
-            next = self.outstanding.range(&run..).find(|&other| *other != run).cloned();
         }
         self.place().await
     }
@@ -356,7 +360,7 @@ impl Submitter {
         let can_go_on =
             !matches!(history.state(), State::Waiting(_)) || self.supply(&mut history).await?;
         if can_go_on && history.need(&self.policy).is_some() {
-            self.unchecked.extend(is_worth_waiting_for(&history, false).then_some(history.name));
+            self.unchecked.extend(is_worth_waiting_for(&history, false).then(|| run.clone()));
             return Ok(());
         }
         self.outstanding.remove(run);
@@ -375,7 +379,7 @@ impl Submitter {
     }
 
     /// Adds what a waiting run lacks. Returns whether that could be done.
-    async fn supply(&mut self, history: &mut History) -> Result<bool> {
+    async fn supply(&mut self, history: &mut Arc<History>) -> Result<bool> {
         let run = history.name.clone();
         let Some(input) = self.local_runner.bundle.lacks(history).await? else {
             self.crew.tell_inputs(self.sweep.id, self.local_runner.bundle.layers().await?.listing);
@@ -394,7 +398,7 @@ impl Submitter {
     }
 
     /// Runs a seed here, where the bundle can grow as it goes, until it has a result or is set aside.
-    async fn run_here(&mut self, run: &RunName) -> Result<History> {
+    async fn run_here(&mut self, run: &RunName) -> Result<Arc<History>> {
         loop {
             let history = self.feed.fold.history(run);
             if history.need(&self.policy) != Some(Need::Result) {

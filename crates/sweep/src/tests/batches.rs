@@ -48,7 +48,9 @@ async fn damage_anywhere_in_a_blob_is_found_costs_only_reruns_and_is_collected()
         std::fs::write(&path, bytes).unwrap();
 
         assert!(!sweep.audit(&|_, _| {}).await.unwrap().problems.is_empty());
-        assert!(sweep.watch().await.unwrap().survey().values().map(History::is_lost).eq([true; 4]));
+        assert!(
+            sweep.watch().await.unwrap().survey().values().map(|run| run.is_lost()).eq([true; 4])
+        );
         for seed in 1..=4 {
             let out = fixture.folder.path().join(seed.to_string());
             match sweep.fetch(seed, None, &out).await {
@@ -98,8 +100,10 @@ async fn a_lost_run_comes_back_by_its_digest_and_by_no_other() {
     let State::Lost(first) = lost.state() else { panic!("{lost:?}") };
     let changed = Fake(|seed| steady(if seed == 2 { 9 } else { seed }));
     let survey = fixture.complete("1..2", Policy { keeps_passing: false, ..POLICY }, changed).await;
-    assert!(matches!(survey[&1.into()].state(), State::Finished(result) if result == first));
-    assert!(matches!(survey[&2.into()].state(), State::Diverged(_)));
+    assert!(
+        matches!(survey.history(&1.into()).state(), State::Finished(result) if result == first)
+    );
+    assert!(matches!(survey.history(&2.into()).state(), State::Diverged(_)));
 }
 
 #[tokio::test]

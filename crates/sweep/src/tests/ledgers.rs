@@ -101,7 +101,10 @@ async fn histories_depend_on_neither_the_order_of_facts_nor_on_repeats() {
     }
     sweep.reset_attempts(&mut sweep.history(&4.into()).await.unwrap(), true).await.unwrap();
     let expected = sweep.watch().await.unwrap().into_survey();
-    assert!(expected[&3.into()].is_lost() && matches!(expected[&4.into()].state(), State::Pending));
+    assert!(
+        expected.history(&3.into()).is_lost()
+            && matches!(expected.history(&4.into()).state(), State::Pending)
+    );
 
     let mut facts = Vec::new();
     let mut follower = sweep.store.ledger.follow(Topic::Runs(sweep.id));

@@ -179,7 +179,8 @@ async fn two_digests_are_no_result_and_both_runs_are_kept() {
     let policy = Policy { rerun_percent: 100.0, keeps_passing: false, ..POLICY };
     let survey = fixture.complete("1..3", policy, shaky).await;
     assert!(survey.values().all(|it| it.was_rerun() && it.has_failed() == (it.name.seed == 2)));
-    let State::Diverged(results) = survey[&2.into()].state() else { panic!() };
+    let second = survey.history(&2.into());
+    let State::Diverged(results) = second.state() else { panic!() };
 
     assert_eq!(fixture.sweep.collect().await.unwrap(), Collected::default());
     assert!(fixture.sweep.fetch(2, None, &fixture.folder.path().join("run")).await.is_err());
@@ -201,7 +202,7 @@ async fn giving_way_for_memory_is_no_failure() {
             },
         );
     assert!(matches!(
-        fixture.complete("1", POLICY, crowded).await[&1.into()].state(),
+        fixture.complete("1", POLICY, crowded).await.history(&1.into()).state(),
         State::Finished(_)
     ));
 }

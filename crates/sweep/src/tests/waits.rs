@@ -24,7 +24,7 @@ async fn a_rerun_that_looks_at_a_new_path_is_nondeterministic() {
         _ => steady(seed),
     });
     let survey = fixture.complete("1", Policy { rerun_percent: 100.0, ..POLICY }, straying).await;
-    assert!(matches!(survey[&1.into()].state(), State::Diverged(_)));
+    assert!(matches!(survey.history(&1.into()).state(), State::Diverged(_)));
 }
 
 #[tokio::test]
@@ -42,7 +42,7 @@ async fn a_wait_that_is_dated_in_the_future_hides_no_other() {
     }
     // Without a scenario, nobody can supply the other file, so to run the seed is no use.
     let survey = fixture.complete("1", POLICY, Fake(steady)).await;
-    assert!(matches!(survey[&1.into()].state(), State::Waiting(_)));
+    assert!(matches!(survey.history(&1.into()).state(), State::Waiting(_)));
 }
 
 #[tokio::test]
@@ -51,5 +51,5 @@ async fn a_lost_run_that_looks_at_a_new_path_is_nondeterministic_since_no_layer_
     std::fs::remove_file(fixture.attempt(&super::job([1])).await).unwrap();
     let straying = Fake(|_| Err(Ending::Unrecorded(request("/new"))));
     let survey = fixture.complete("1", POLICY, straying).await;
-    assert!(matches!(survey[&1.into()].state(), State::Diverged(_)));
+    assert!(matches!(survey.history(&1.into()).state(), State::Diverged(_)));
 }

@@ -53,8 +53,8 @@ async fn sweep_page(sweep: &Sweep) -> Result<String> {
     let (survey, trouble) = sweep.survey().await?;
     let mut pending = 0;
     let listed = findings::with_pending(&survey, &requested).filter(|history| {
-        pending += usize::from(!survey.contains_key(&history.name));
-        pending <= MAX_PENDING || survey.contains_key(&history.name)
+        pending += usize::from(!survey.contains(&history.name));
+        pending <= MAX_PENDING || survey.contains(&history.name)
     });
     let seeds: Vec<_> = listed.map(|it| findings::for_report(sweep, &it)).collect();
     let title = sweep.definition.path.file_name().unwrap_or_default().to_string_lossy();

@@ -61,11 +61,14 @@ impl Results {
             }
             Ok(())
         })?;
-        for (seed, loss) in survey.iter().filter_map(|(seed, it)| Some((seed, it.loss()?))) {
+        let mut has_lost_runs = false;
+        for history in survey.values() {
+            let Some(loss) = history.loss().map(Escaped::field) else { continue };
             note(format_args!(
-                "warning: seed {seed} is lost, and must be run again: {}",
-                Escaped::field(loss)
+                "warning: seed {} is lost, and must be run again: {loss}",
+                history.name
             ));
+            has_lost_runs = true;
         }
         doubts.iter().for_each(|doubt| note(format_args!("warning: {}", Escaped::field(doubt))));
         findings::Unmet::of(findings::with_pending(&survey, &requested), false)
@@ -76,7 +79,7 @@ impl Results {
         for error in trouble.into_iter().chain(split) {
             exit = Error::from(error).report();
         }
-        if survey.values().any(|history| history.is_lost()) {
+        if has_lost_runs {
             exit = Exit::Failed;
         }
         for history in survey.values().filter(|it| matches!(it.state(), State::Diverged(_))) {

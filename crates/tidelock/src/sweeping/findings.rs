@@ -1,13 +1,14 @@
 //! A sweep's seeds, as lines for people and for scripts.
 
-use std::borrow::{Borrow, Cow};
+use std::borrow::Borrow;
 use std::collections::BTreeMap;
 use std::fmt::Write;
+use std::sync::Arc;
 
 use serde_json::json;
 use tidelock_report::SeedOutcome;
 use tidelock_runner::is_about_input;
-use tidelock_sweep::{History, Policy, RunResult, Seeds, State, Survey, Sweep};
+use tidelock_sweep::{History, Policy, RunName, RunResult, Seeds, State, Survey, Sweep};
 use tidelock_trace::{Digest, Outcome};
 use tidelock_untrusted::Escaped;
 
@@ -90,7 +91,7 @@ pub fn digests(state: &State) -> Vec<Digest> {
     }
 }
 
-fn result_of(history: &History) -> Option<&RunResult> {
+pub fn result_of(history: &History) -> Option<&RunResult> {
     results(&history.state()).first().copied()
 }
 
@@ -180,28 +181,30 @@ pub fn for_report(sweep: &Sweep, history: &History) -> tidelock_report::Seed {
 pub fn summary(sweep: &Sweep, survey: &Survey, policy: &Policy, unmet: &Unmet) -> String {
     /// Of a cause's seeds, this many get their command spelled out.
     const COMMANDS: usize = 10;
-    let mut groups = BTreeMap::<_, Vec<&History>>::new();
+    let mut groups = BTreeMap::<_, Vec<RunName>>::new();
     for history in survey.values() {
+        let history = &*history;
         for trouble in troubles(history, policy) {
             if !result_of(history).is_some_and(|run| verdicts::is_consequence(run, &trouble.1)) {
-                groups.entry(trouble).or_default().push(history);
+                groups.entry(trouble).or_default().push(history.name.clone());
             }
         }
     }
     let mut text = String::new();
     for ((status, cause), members) in groups {
-        let seeds = Seeds(members.iter().map(|history| history.name.seed).collect());
+        let seeds = Seeds(members.iter().map(|run| run.seed).collect());
         let noun = if members.len() == 1 { "seed" } else { "seeds" };
         writeln!(text, "{status}: {cause}\n  {} {noun}: {seeds:.20}", members.len()).ok();
-        text += &verdicts::consequences(members.iter().copied().filter_map(result_of), &cause);
-        for command in members.iter().take(COMMANDS).filter_map(|it| replay_command(sweep, it)) {
+        let members = || members.iter().map(|run| survey.history(run));
+        text += &verdicts::consequences(members(), &cause);
+        for command in members().take(COMMANDS).filter_map(|run| replay_command(sweep, &run)) {
             writeln!(text, "  {command}").ok();
         }
-        if members.iter().all(|history| history.given_up(policy).is_some()) {
+        if members().all(|history| history.given_up(policy).is_some()) {
             text += "  --retry tries again\n";
         }
     }
-    text += &verdicts::allowed(survey.values().filter_map(result_of));
+    text += &verdicts::allowed(survey.values());
     unmet.lines().fold(text, |text, line| text + &line + "\n") + &totals(survey.values())
 }
 
@@ -221,7 +224,10 @@ impl Unmet {
             let results = results(&history.borrow().state());
             is_undecided |= results.is_empty();
             for (name, met) in results.iter().flat_map(|result| &result.sometimes) {
-                *is_met.entry(name.clone()).or_default() |= met;
+                match is_met.get_mut(name) {
+                    Some(is_met) => *is_met |= met,
+                    None => _ = is_met.insert(name.clone(), *met),
+                }
             }
         }
         is_met.retain(|_, is_met| !*is_met);
@@ -273,16 +279,23 @@ pub fn is_complete(history: &History, policy: &Policy) -> bool {
 }
 
 /// The exit status for these runs, of a sweep or of a hunt. `has_unmet_assertion` is about them all.
-pub fn exit<'a>(
-    mut runs: impl Iterator<Item = &'a History> + Clone,
+pub fn exit(
+    runs: impl Iterator<Item = Arc<History>>,
     policy: &Policy,
     has_unmet_assertion: bool,
 ) -> Exit {
-    if runs.clone().any(|it| it.has_failed() && !has_only_stopped(it)) {
-        Exit::Failed
-    } else if runs.clone().any(has_only_stopped) {
+    let (mut has_stopped, mut are_complete) = (false, None);
+    for run in runs {
+        if has_only_stopped(&run) {
+            has_stopped = true;
+        } else if run.has_failed() {
+            return Exit::Failed;
+        }
+        *are_complete.get_or_insert(true) &= is_complete(&run, policy);
+    }
+    if has_stopped {
         Exit::Stopped
-    } else if runs.clone().next().is_none() || !runs.all(|it| is_complete(it, policy)) {
+    } else if are_complete != Some(true) {
         Exit::NoResult
     } else if has_unmet_assertion {
         Exit::Failed
@@ -301,12 +314,12 @@ fn has_only_stopped(history: &History) -> bool {
 pub fn with_pending<'a>(
     survey: &'a Survey,
     seeds: &'a Seeds,
-) -> impl Iterator<Item = Cow<'a, History>> {
-    let pending = seeds.0.iter().map(|&seed| seed.into()).filter(|name| !survey.contains_key(name));
+) -> impl Iterator<Item = Arc<History>> {
+    let pending = seeds.0.iter().map(|&seed| seed.into()).filter(|name| !survey.contains(name));
     let (mut pending, mut attempted) = (pending.peekable(), survey.values().peekable());
     std::iter::from_fn(move || {
-        let is_next = |it: &&History| pending.peek().is_none_or(|name| it.name < *name);
-        let history = attempted.next_if(is_next).map(Cow::Borrowed);
-        history.or_else(|| pending.next().map(History::of).map(Cow::Owned))
+        let is_next = |run: &Arc<History>| pending.peek().is_none_or(|name| run.name < *name);
+        let history = attempted.next_if(is_next);
+        history.or_else(|| pending.next().map(History::of).map(Arc::new))
     })
 }

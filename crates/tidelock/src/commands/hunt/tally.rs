@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::fmt::Write;
+use std::sync::Arc;
 use std::time::Duration;
 
 use regex::Regex;
@@ -141,7 +142,7 @@ impl Tally {
     /// Counts afresh, from the store's final records, so that a hunt says the same however often it
     /// has been resumed. A run that gave no result may be the very one that fails, so it counts too.
     pub fn conclude(&mut self, survey: &Survey) -> Exit {
-        let was_made = |history: &&History| match history.state() {
+        let was_made = |history: &Arc<History>| match history.state() {
             State::Pending | State::Waiting(_) => history.is_in_doubt(),
             _ => true,
         };
@@ -149,13 +150,13 @@ impl Tally {
         runs.retain(|history| self.strategy.owns(&history.name));
         let known = std::mem::take(&mut self.totals).finds;
         runs.iter().for_each(|history| self.count(history, false));
-        self.totals.unmet = Unmet::of(runs.iter().copied(), self.is_partial);
+        self.totals.unmet = Unmet::of(runs.iter().cloned(), self.is_partial);
         for (trouble, find) in &mut self.totals.finds {
             // The run that was announced stays the one to look at.
             let announced = known.get(trouble).and_then(|it| it.command.clone());
             find.command = announced.or(find.command.take());
         }
-        findings::exit(runs.iter().copied(), &POLICY, self.is_blind())
+        findings::exit(runs.iter().cloned(), &POLICY, self.is_blind())
     }
 
     fn count(&mut self, history: &History, announces: bool) {

@@ -5,7 +5,9 @@ use std::fs;
 use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
 
-use crate::{Bench, Ended, alone};
+use tidelock_ledger::Hash;
+
+use crate::{Bench, Ended, alone, binary};
 
 /// Each seed prints other bytes, and is then held by `gate`.
 pub const TINY: &str = "\
@@ -78,4 +80,19 @@ pub fn compare_with_plain_runs(
             scope.spawn(|| some.iter().for_each(compare));
         }
     });
+}
+
+/// Makes `./other`, which is this Tidelock under another version. Returns its hash.
+pub fn make_another_build(bench: &Bench) -> Hash {
+    let version = bench.tidelock("--version").stdout;
+    // The compiler may have cut the version into words of eight bytes, so only its start is sought.
+    let version = version.split(' ').nth(1).expect("it is ours");
+    let start = &version.as_bytes()[..version.find('+').expect("it is ours") + 2];
+    let mut bytes = fs::read(binary("tidelock")).expect("it is ours");
+    let is_there = |&place: &usize| bytes[place] == start[0] && bytes[place..].starts_with(start);
+    let places = Vec::from_iter((0..bytes.len()).filter(is_there));
+    places.into_iter().for_each(|place| bytes[place + start.len() - 1] = b'x');
+    bench.write("other", &bytes);
+    make_executable(&bench.path("other"));
+    Hash::of(&bytes)
 }

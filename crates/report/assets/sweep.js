@@ -10,7 +10,7 @@ for (const group of data.groups) {
 }
 const seeds = [...bySeed.values()];
 seeds.sort((a, b) => a.seed.length - b.seed.length || (a.seed < b.seed ? -1 : 1));
-const isFine = (group) => ["passed", "screened", "undecided"].includes(group.outcome);
+const isFine = (group) => ["passed", "screened", "expired", "undecided"].includes(group.outcome);
 const outcomeOf = (group) => html("span", { class: group.outcome }, group.outcome);
 
 function totals() {

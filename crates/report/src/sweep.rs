@@ -31,6 +31,8 @@ pub enum SeedOutcome {
     Undecided,
     /// It passed, and its trace was not kept.
     Screened,
+    /// It passed, and its owner has let its trace go.
+    Expired,
     Passed,
 }
 

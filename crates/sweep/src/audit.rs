@@ -81,6 +81,11 @@ impl Sweep {
             }
         }
         let findings = audit.settle(&mut watch).await?;
+        if watch.survey().has_expired_runs() && !self.has_a_whole_build().await? {
+            audit
+                .problems
+                .push("it has no whole binary with which to make its expired runs".into());
+        }
         if let count @ 1.. = self.strays().await?.len() {
             let causes = "a command is running or was killed, or the journal has gone back";
             warn!(

@@ -35,6 +35,10 @@ pub enum Error {
         "the store {store} has gone back: it lacks results that it had for the seeds {seeds:.20}"
     )]
     GoneBack { store: String, seeds: crate::Seeds },
+    #[error("the trace of seed {} has expired", .0.run)]
+    Expired(Box<crate::ExpiredRun>),
+    #[error("NONDETERMINISM: seed {0} gave another result when it was run again")]
+    Diverged(crate::RunName),
     #[error("can't {action}: {cause}")]
     Machine { action: String, cause: io::Error },
     #[error(transparent)]

@@ -55,6 +55,8 @@ pub enum State<'a> {
     /// It passed, and its trace was not kept.
     Screened(&'a RunResult),
     Finished(&'a RunResult),
+    /// It passed, and its owner has let its trace go.
+    Expired(&'a RunResult),
     /// It was finished, and no shelf shows a copy of its trace now. It may turn out to be lost.
     Unreachable(&'a RunResult),
     /// It was finished, and no copy of its trace is left. Another run with that digest restores it.
@@ -127,7 +129,7 @@ impl History {
             return match self.keeping(first) {
                 Keeping::Kept => State::Finished(first),
                 Keeping::Unreachable => State::Unreachable(first),
-                Keeping::Expired => State::Screened(first),
+                Keeping::Expired => State::Expired(first),
                 Keeping::Lost(_) | Keeping::Gone => State::Lost(first),
             };
         }
@@ -157,6 +159,11 @@ impl History {
             Keeping::Lost(problem) => problem,
             _ => "the ledger knows no copy of its trace",
         })
+    }
+
+    /// The results whose traces have expired.
+    pub(crate) fn expired(&self) -> impl Iterator<Item = &RunResult> {
+        self.results().filter(|result| *self.keeping(result) == Keeping::Expired)
     }
 
     pub fn was_rerun(&self) -> bool {
@@ -189,14 +196,11 @@ impl History {
 
     fn lack(&self, policy: &Policy) -> Option<Need> {
         match self.state() {
-            State::Diverged(_) => None,
+            State::Diverged(_) | State::Expired(_) => None,
             State::Pending | State::Waiting(_) | State::SetAside(_) | State::Lost(_) => {
                 Some(Need::Result)
             }
-            // A trace that has expired is not wanted back.
-            State::Screened(result) => {
-                (policy.keeps_passing && !result.keeps_trace).then_some(Need::Result)
-            }
+            State::Screened(_) => policy.keeps_passing.then_some(Need::Result),
             State::Finished(_) | State::Unreachable(_) => {
                 let is_due = policy.samples(&self.name) || self.results().any(|it| it.wants_rerun);
                 (is_due && !self.was_rerun()).then_some(Need::Rerun)

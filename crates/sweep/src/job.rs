@@ -53,7 +53,7 @@ pub struct Build {
 }
 
 /// The submitter's wishes. Unlike the definition, they may differ from one sitting to the next.
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Policy {
     pub keeps_passing: bool,
     pub rerun_percent: f64,

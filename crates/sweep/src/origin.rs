@@ -295,7 +295,7 @@ impl Runner {
         watch: &Watch,
     ) -> Result<bool> {
         match history.state() {
-            State::Screened(_) | State::Unreachable(_) => return Ok(true),
+            State::Screened(_) | State::Expired(_) | State::Unreachable(_) => return Ok(true),
             State::Finished(_) | State::Diverged(_) if !history.traces.is_empty() => {}
             _ => return Ok(false),
         }

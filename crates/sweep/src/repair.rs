@@ -19,7 +19,11 @@ impl Sweep {
         self.check_copies().await?;
         self.restore_layers().await?;
         self.adopt().await?;
-        if let Some(rollback) = self.receipt().reset(self.watch().await?.survey()) {
+        let survey = self.watch().await?.into_survey();
+        if survey.has_expired_runs() {
+            self.keep_this_build().await?;
+        }
+        if let Some(rollback) = self.receipt().reset(&survey) {
             warn!("{rollback}; they now count as never run");
         }
         let cache = setup.cache;

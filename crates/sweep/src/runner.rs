@@ -284,7 +284,7 @@ impl Runner {
     /// Makes one run. Starts it again if it asked for a file that the bundle lacked and has since
     /// gained, or if the cache had lost one. A packed run that gives no result is tried again unpacked.
     /// Returns how long the last attempt took, and how long such a packed one.
-    async fn simulate(
+    pub(crate) async fn simulate(
         &self,
         run: &RunName,
         is_cold: bool,

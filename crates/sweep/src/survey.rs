@@ -115,6 +115,10 @@ impl Survey {
         self.row(&seed.into()).map(|row| self.read(row)).into_iter().chain(whole)
     }
 
+    pub(crate) fn has_expired_runs(&self) -> bool {
+        self.blobs.values.iter().any(|blob| blob.keeping == Keeping::Expired)
+    }
+
     pub(crate) fn retain(&mut self, is_kept: impl Fn(&RunName) -> bool) {
         self.pages.values_mut().for_each(|rows| rows.retain(|row| is_kept(&row.seed.into())));
         self.whole.retain(|run, _| is_kept(run));
@@ -130,7 +134,7 @@ impl Survey {
             None => History::of(run.clone()),
         };
         change(&mut history);
-        let row = self.to_row(&history).filter(|row| *self.read(row) == history);
+        let row = self.make_row(&history).filter(|row| *self.read(row) == history);
         if run.branches.is_empty() {
             let rows = self.pages.entry(page_of(run.seed)).or_default();
             match (rows.binary_search_by_key(&run.seed, |row| row.seed), row) {
@@ -203,7 +207,7 @@ impl Survey {
     }
 
     /// The row may say less than `history` does.
-    fn to_row(&mut self, history: &History) -> Option<Row> {
+    fn make_row(&mut self, history: &History) -> Option<Row> {
         if !history.name.branches.is_empty() || history.traces.len() > 1 {
             return None;
         }

@@ -19,10 +19,10 @@ pub struct Sweep {
     pub definition: Arc<Definition>,
 }
 
-/// Says that somebody has asked for the seeds of `ranges`, and gives no worker anything to do.
-pub(crate) fn request_of(ranges: Vec<(u64, u64)>) -> [Body; 2] {
+/// Says that somebody has asked for the seeds of `ranges`, or has stored that `build`. It gives no worker anything to do.
+pub(crate) fn request_of(ranges: Vec<(u64, u64)>, build: Option<Hash>) -> [Body; 2] {
     let (id, runs, (user, policy)) = (Id::random(), Runs::Seeds(ranges), Default::default());
-    let order = Order { id, user, runs, policy, build: None, placed_ms: 0 };
+    let order = Order { id, user, runs, policy, build, placed_ms: 0 };
     [Body::Withdrawn { orders: vec![id] }, Body::Order(order)]
 }
 
@@ -40,7 +40,7 @@ impl Sweep {
         }
         let all = [requested.ranges(), seeds.ranges()].concat();
         Seeds::of_ranges(all).map_err(|problem| Error::refused(problem, USE_ANOTHER))?;
-        self.commit(request_of(seeds.ranges()).into()).await
+        self.commit(request_of(seeds.ranges(), None).into()).await
     }
 
     /// Every seed that has ever been requested.

@@ -4,7 +4,7 @@
 use std::fs::File;
 use std::io::{self, ErrorKind, Read, Seek, SeekFrom, Write};
 use std::ops::Range;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use futures_util::TryStreamExt;
 use serde::{Deserialize, Serialize};
@@ -16,7 +16,7 @@ use crate::attempt::digest_of;
 use crate::bundle::Bundle;
 use crate::error::cannot;
 use crate::watch::Located;
-use crate::{Error, History, Result, State, Sweep, Watch, archive, blocking};
+use crate::{Error, ExpiredRun, History, Result, State, Sweep, Watch, archive, blocking};
 
 /// All of `stream`, in a nameless file in `folder`, which is ready to be read from its start.
 pub(crate) async fn spool(mut stream: ByteStream, folder: &Path) -> Result<File> {
@@ -46,6 +46,14 @@ impl Packed {
             seed: held.run.seed,
             digest: digest_of(held.digest),
         })
+    }
+
+    /// Packs the folder `run` into a nameless file in `place`.
+    pub async fn of_run(run: PathBuf, manifest: Manifest, place: &Path) -> Result<Self> {
+        let (seed, digest, failed) = (manifest.seed, manifest.digest, cannot("write in", place));
+        let file = tempfile::tempfile_in(place).map_err(&failed)?;
+        let file = blocking(move || archive::pack(&run, &manifest, file)).await.map_err(failed)?;
+        Ok(Self { file, range: 0..u64::MAX, seed, digest })
     }
 
     /// Unpacks into `folder`, which is empty.
@@ -84,6 +92,21 @@ impl Packed {
     }
 }
 
+/// Leaves a whole run at `out`, or nothing. `get` is given a folder in which to keep its archive.
+pub(crate) async fn deliver(
+    get: impl AsyncFnOnce(&Path) -> Result<Packed>,
+    out: &Path,
+) -> Result<()> {
+    let failed = cannot("create", out);
+    let out = std::path::absolute(out).map_err(&failed)?;
+    let parent = out.parent().unwrap_or(&out);
+    tidelock_untrusted::create_directories(parent).map_err(&failed)?;
+    let draft = tempfile::Builder::new().prefix(".tidelock-unfinished-").tempdir_in(parent);
+    let draft = draft.map_err(&failed)?;
+    let manifest = get(draft.path()).await?.unpack(draft.path()).await?;
+    Ok(blocking(move || commit(draft, &manifest, &out, Durability::Synced)).await?)
+}
+
 pub(crate) fn inputs_of(manifest: &Manifest) -> Result<Listing> {
     let damaged = |_| Error::Damaged(format!("the manifest of seed {}", manifest.seed));
     Listing::deserialize(&manifest.inputs).map_err(damaged)
@@ -115,7 +138,7 @@ impl Sweep {
     }
 
     /// Leaves the seed's whole run at `out`, or nothing. A branch, or a seed that gave two digests,
-    /// needs the start of the digest that is wanted.
+    /// needs the start of the digest that is wanted. [`Error::Expired`] has what a [`crate::Runner`] is to make again.
     pub async fn fetch(&self, seed: u64, digest: Option<&str>, out: &Path) -> Result<Digest> {
         if out.symlink_metadata().is_ok() {
             return Err(tidelock_trace::Error::Exists(out.into()).into());
@@ -162,12 +185,15 @@ impl Sweep {
                 format!("`tidelock results {}` lists what it has", self.store.words()),
             ),
         };
+        let is_wanted = |whole: Digest| whole.to_string().starts_with(digest.unwrap_or_default());
         let runs = watch.survey().runs_of_seed(seed);
         let wanted =
             Vec::from_iter(runs.filter(|run| digest.is_some() || run.name.branches.is_empty()));
         for (copy, held) in wanted.iter().flat_map(|history| watch.copies_of(history)) {
-            if held.digest.to_string().starts_with(digest.unwrap_or_default()) {
-                match self.fetch_copy(&copy, &held, out).await {
+            if is_wanted(digest_of(held.digest)) {
+                match deliver(async |draft: &Path| self.download(&copy, &held, draft).await, out)
+                    .await
+                {
                     // The copy that couldn't be read may be whole.
                     Err(error) if error.may_pass() && failure.is_outage() => {}
                     Err(error) if error.may_pass() => failure = error,
@@ -175,18 +201,15 @@ impl Sweep {
                 }
             }
         }
+        for history in wanted {
+            let mut results = history.expired().cloned();
+            if let Some(result) = results.find(|result| is_wanted(result.digest)) {
+                return Err(Error::Expired(
+                    ExpiredRun { run: history.name.clone(), result }.into(),
+                ));
+            }
+        }
         Err(failure)
-    }
-
-    async fn fetch_copy(&self, copy: &BlobCopy, held: &Held, out: &Path) -> Result<()> {
-        let failed = cannot("create", out);
-        let out = std::path::absolute(out).map_err(&failed)?;
-        let parent = out.parent().unwrap_or(&out);
-        tidelock_untrusted::create_directories(parent).map_err(&failed)?;
-        let draft = tempfile::Builder::new().prefix(".tidelock-unfinished-").tempdir_in(parent);
-        let draft = draft.map_err(&failed)?;
-        let manifest = self.download(copy, held, draft.path()).await?.unpack(draft.path()).await?;
-        Ok(blocking(move || commit(draft, &manifest, &out, Durability::Synced)).await?)
     }
 
     /// The bundle's files, copied into `cache`.

@@ -25,7 +25,7 @@ fn record(bench: &Bench, arguments: &str) -> (Ended, Disk, Vec<String>) {
     // Guests and the runs of a sweep's seeds are other programs, and store nothing themselves.
     let mut strace = Command::new("strace");
     strace.args("-f -b execve -y -z -qq -s 0 -e signal=none -o ../calls -e".split(' ')).arg(CALLS);
-    strace.env("XDG_CACHE_HOME", bench.path(Bench::CACHE));
+    strace.envs(["XDG_CACHE_HOME", "XDG_STATE_HOME"].map(|name| (name, bench.path(Bench::CACHE))));
     let ended =
         execute(strace.arg(binary("tidelock")).args(arguments.split(' ')).current_dir(&root));
     let is_pid = |it: char| it.is_ascii_digit() || it == ' ';

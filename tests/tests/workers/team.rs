@@ -1,13 +1,13 @@
 //! One fleet for several users, scenarios, builds and sizes of machine.
 
 use std::fs;
+use std::process::Command;
 
-use tidelock_inputs::Hash;
-use tidelock_tests::fleet::OWNER;
-use tidelock_tests::sweeps::{by_seed, compare_with_plain_runs, hooked_bench, make_executable};
-use tidelock_tests::{alone, binary, eventually};
+use tidelock_tests::fleet::{OWNER, READER};
+use tidelock_tests::sweeps::{by_seed, compare_with_plain_runs, hooked_bench, make_another_build};
+use tidelock_tests::{alone, binary, eventually, execute};
 
-use crate::rig::{HOLD, Rig, SWEEP, end, hear, log, worker_command};
+use crate::rig::{Client, HOLD, Rig, SWEEP, end, hear, log, worker_command};
 
 #[test]
 fn ten_seeds_behind_a_hundred_thousand_get_the_next_job() {
@@ -36,6 +36,59 @@ fn ten_seeds_behind_a_hundred_thousand_get_the_next_job() {
     eventually("six jobs", || stores().len() >= 6);
     let is_bobs = &stores()[..6];
     assert!(is_bobs.windows(2).all(|pair| pair.contains(&true)), "{is_bobs:?}");
+    eventually("Bob's last result", || rig.finished_in("small") == 10);
+}
+
+const ANNS: [&str; 3] = ["first", "second", "third"];
+
+/// Ann has ordered three sweeps, and then Bob one. Each has more seeds than a test has time for.
+fn two_busy_users() -> Rig {
+    let rig = Rig::start();
+    for (user, store) in ANNS.map(|store| ("ann", store)).into_iter().chain([("bob", "bobs")]) {
+        let large = "sweep s.yaml --seeds 1..100000 --lease 1h --rerun-percent 0 --detach";
+        end(rig.submit(user, &format!("{large} --user {user} --store {store}"))).expect(0);
+    }
+    eventually("the last order is seen", || rig.fleet.status().stdout.contains("bob"));
+    rig
+}
+
+/// The store of each job that the worker has started.
+fn jobs(worker: &Client) -> Vec<serde_json::Value> {
+    let log = log(worker);
+    let lines = log.lines().flat_map(serde_json::from_str::<serde_json::Value>);
+    lines.filter(|line| line["message"] == "started").map(|line| line["store"].clone()).collect()
+}
+
+#[test]
+fn neither_a_user_nor_a_sweep_starves_on_one_worker() {
+    let rig = two_busy_users();
+    let worker = rig.worker("one", "");
+    eventually("each sweep has had three jobs, and each user four turns", || {
+        let jobs = jobs(&worker);
+        let turns = jobs.chunk_by(|one, next| (one == "bobs") == (next == "bobs")).count();
+        turns >= 8 && ANNS.iter().all(|store| jobs.iter().filter(|job| *job == store).count() >= 3)
+    });
+}
+
+#[test]
+fn two_users_get_half_of_the_workers_each_and_the_metrics_show_that() {
+    let rig = two_busy_users();
+    rig.fleet.bench.write("gate", "");
+    let workers = ["one", "two", "three", "four"].map(|name| rig.worker(name, HOLD));
+    workers.iter().for_each(|worker| hear(worker, r#""started""#));
+    let held = Vec::from_iter(workers.iter().flat_map(jobs));
+    assert_eq!((held.len(), held.iter().filter(|job| *job == "bobs").count()), (4, 2), "{held:?}");
+
+    let audit = rig.fleet.bench.tidelock(&format!("fleet audit {OWNER}")).expect(0);
+    audit.says("ann has 2 jobs").says("bob has 2 jobs").says("8 copies were read in full");
+    let address = format!("{}:{}", rig.fleet.local.keepers[0].address.host(), crate::METRICS_PORT);
+    let status =
+        format!("{} fleet status {READER} --metrics {address}", binary("tidelock").display());
+    let _server = rig.spawn_as("metrics", &status, "");
+    let scrape = || execute(Command::new("curl").args(["--noproxy", "*", &address]));
+    eventually("it listens", || scrape().code == Some(0));
+    let page = scrape().says("tidelock_fleet_whole 1").says("tidelock_fleet_copies 8");
+    page.says("tidelock_fleet_audit_age_seconds").says(r#"tidelock_user_jobs{user="bob"} 2"#);
 }
 
 #[test]
@@ -54,25 +107,10 @@ fn workers_take_the_sweep_of_a_rebuilt_program_and_the_old_results_stay() {
     assert_eq!((results("store"), results("rebuilt").len()), (old, 4));
 }
 
-/// Makes `./other`, which is this Tidelock under another version. Returns its hash.
-fn make_another_build(rig: &Rig) -> Hash {
-    let version = rig.fleet.bench.tidelock("--version").stdout;
-    // The compiler may have cut the version into words of eight bytes, so only its start is sought.
-    let version = version.split(' ').nth(1).unwrap();
-    let start = &version.as_bytes()[..version.find('+').unwrap() + 2];
-    let mut bytes = fs::read(binary("tidelock")).unwrap();
-    let is_there = |&place: &usize| bytes[place] == start[0] && bytes[place..].starts_with(start);
-    let places = Vec::from_iter((0..bytes.len()).filter(is_there));
-    places.into_iter().for_each(|place| bytes[place + start.len() - 1] = b'x');
-    rig.fleet.bench.write("other", &bytes);
-    make_executable(&rig.fleet.bench.path("other"));
-    Hash::of(&bytes)
-}
-
 #[test]
 fn a_worker_fetches_another_build_only_if_its_owner_allows_that() {
     let rig = Rig::start();
-    let hash = make_another_build(&rig);
+    let hash = make_another_build(&rig.fleet.bench);
     let sweep = || end(rig.spawn_as("sweep", &format!("./other {SWEEP} 1..6 --fleet {OWNER}"), ""));
     let strict = rig.worker("strict", "");
     hear(&strict, "waiting for a sweep");

@@ -80,8 +80,10 @@ impl Report {
                 lost_runs.extend(runs(key));
             }
         }
-        let is_held =
-            |key: &BlobKey| inventory.sweeps[&key.sweep].sound_copies(key.blob).next().is_some();
+        let is_held = |key: &BlobKey| {
+            let case = Case::new(inventory, &capacity, *key, now);
+            case.copies.iter().any(|seen| seen.is_sound() || seen.has_expired())
+        };
         if !lost_runs.is_empty() {
             inventory
                 .blobs()

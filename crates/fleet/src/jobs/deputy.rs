@@ -2,21 +2,18 @@
 //! worker fetches its binary and starts it as a *deputy*, which makes and stores the runs in the worker's
 //! name. The worker keeps the lease. A deputy reads a line of JSON for each job, and writes one for each report.
 
-use std::fs::{self, File, Permissions};
 use std::io;
-use std::os::unix::fs::PermissionsExt;
-use std::path::{Path, PathBuf};
+use std::path::Path;
 use std::process::Stdio;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::Duration;
 
-use tidelock_ledger::{Content, Hash, Ledger, Shelves, blocking};
+use tidelock_ledger::{Hash, Ledger, Shelves};
 use tidelock_sweep::dispatch::{Assignment, Report};
-use tidelock_sweep::{Error, Executor, Result};
+use tidelock_sweep::{Error, Executor, Result, fetch_build};
 use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader, Lines};
 use tokio::process::{Child, ChildStdin, ChildStdout, Command};
 use tokio::time::{Instant, sleep};
-use tracing::info;
 
 use super::WorkerOptions;
 use super::worker::Generalist;
@@ -60,7 +57,7 @@ impl Deputies {
             Some((_, deputy)) => deputy,
             None => {
                 let _fetching = self.fetching.lock().await;
-                let program = fetch(binary, ledger, &options.cache.join("builds")).await?;
+                let program = fetch_build(binary, ledger, &options.cache.join("builds")).await?;
                 Deputy::start(binary, &program, options).map_err(failure)?
             }
         };
@@ -80,26 +77,6 @@ impl Idle {
     fn lock(&self) -> MutexGuard<'_, Vec<(Instant, Deputy)>> {
         self.0.lock().unwrap_or_else(PoisonError::into_inner)
     }
-}
-
-/// Returns the path of a file in `folder` that has just been seen to have that `hash`.
-async fn fetch(hash: Hash, ledger: &Arc<dyn Ledger>, folder: &Path) -> Result<PathBuf> {
-    let path = folder.join(hash.to_string());
-    let cached = path.clone();
-    if blocking(move || Hash::of_stream(File::open(cached)?)).await.is_ok_and(|found| found == hash)
-    {
-        return Ok(path);
-    }
-    let unwritable =
-        |cause| Error::Machine { action: format!("write in {}", folder.display()), cause };
-    fs::create_dir_all(folder).map_err(unwritable)?;
-    let (file, draft) = tempfile::NamedTempFile::new_in(folder).map_err(unwritable)?.into_parts();
-    file.set_permissions(Permissions::from_mode(0o700)).map_err(unwritable)?;
-    Content::receive(ledger.get_input(hash).await?, hash, file, &format!("the build {hash}"))
-        .await?;
-    draft.persist(&path).map_err(|error| unwritable(error.error))?;
-    info!(build = %hash, "fetched");
-    Ok(path)
 }
 
 impl Deputy {

@@ -1,7 +1,6 @@
 //! A submitter's dealings with whoever makes its runs: placing the order, asking how it fares, and
 //! withdrawing it. A fleet's dispatcher reads orders in the ledger. One in this process is just told.
 
-use std::fs::File;
 use std::io;
 use std::sync::Arc;
 use std::time::Duration;
@@ -10,16 +9,16 @@ use async_trait::async_trait;
 use futures_util::FutureExt;
 use futures_util::future::BoxFuture;
 use tidelock_inputs::{Hash, Listing};
-use tidelock_ledger::{Body, Content};
+use tidelock_ledger::Body;
 use tokio::time::{Instant, sleep};
 use tracing::warn;
 
 use super::{CHECK_PERIOD, Submitter, tolerate};
+use crate::builds::this_program;
 use crate::dispatch::Standing;
-use crate::error::cannot;
 use crate::job::{Build, Order, OrderId, Terms};
 use crate::local::Local;
-use crate::{Error, Result, RunName, Runner, Sweep, blocking};
+use crate::{Error, Result, RunName, Runner, Sweep};
 
 /// A fleet's word that no worker may run an order, or that it has none, counts once it has held this
 /// long. A keeper that has just been elected has yet to hear from most workers.
@@ -268,11 +267,7 @@ impl Sweep {
 
 /// Returns the hash by which workers of other versions can fetch it.
 async fn upload_this_program(sweep: &Sweep) -> Result<Hash> {
-    // This is still the same program after a rebuild has replaced the file.
-    let path = std::path::Path::new("/proc/self/exe");
-    let content = blocking(move || Content::of_file(File::open(path)?))
-        .await
-        .map_err(cannot("read", path))?;
+    let content = this_program().await?;
     while tolerate(sweep.store.ledger.put_input(content.clone()).await.map_err(Error::from), true)?
         .is_none()
     {}

@@ -1,8 +1,10 @@
+use std::time::Duration;
+
 use indicatif::HumanBytes;
 
 use crate::error::{Exit, Result};
-use crate::output::conclude;
-use crate::sweeping::{StoreAddress, log_warnings};
+use crate::output::{conclude, note};
+use crate::sweeping::{OtherBuild, StoreAddress, log_warnings};
 
 /// Delete the spare copies of runs that duplicate attempts have left in a sweep's store
 #[derive(clap::Args)]
@@ -14,12 +16,26 @@ Example:
 pub struct Collect {
     #[command(flatten)]
     address: StoreAddress,
+    // Frees nearly all of a store. Off because `fetch` must then make the run again, and `verify` can
+    // no longer check it. Turn it on for sweeps that you seldom look into. See journal/expiry.md.
+    /// Also delete the traces of runs that passed at least this long ago, such as 30d. Their results
+    /// stay, and `fetch` makes them again
+    #[arg(long, value_name = "AGE", value_parser = humantime::parse_duration)]
+    expire_after: Option<Duration>,
+    #[command(flatten)]
+    other_build: OtherBuild,
 }
 
 impl Collect {
     pub fn execute(self) -> Result<Exit> {
         log_warnings();
-        let freed = self.address.with_sweep(async |sweep| Ok(sweep.collect().await?))?;
+        let freed = self.address.with_sweep(async |sweep| {
+            if let Some(age) = self.expire_after {
+                self.other_build.become_version_of(&sweep).await?;
+                note(format_args!("the traces of {} runs have expired", sweep.expire(age).await?));
+            }
+            Ok(sweep.collect().await?)
+        })?;
         let verb = if self.address.fleet.is_some() { "the keepers will delete" } else { "deleted" };
         let text = format!("{verb} {} objects, {}", freed.objects, HumanBytes(freed.bytes));
         conclude(Exit::Passed, text)

@@ -1,16 +1,20 @@
 use std::path::PathBuf;
 
 use tidelock_runner::{Bundled, Recipe};
+use tidelock_sweep::{ChildProcess, Error, ExpiredRun, Runner, Setup, Sweep, Workplace};
 use tidelock_trace::Manifest;
 
+use crate::checkers::Checkers;
 use crate::error::{Exit, Result};
-use crate::output::{conclude, require_vacant};
+use crate::output::{conclude, note, require_vacant};
 use crate::provenance;
-use crate::sweeping::{StoreAddress, default_cache};
+use crate::sweeping::{OtherBuild, StoreAddress, default_cache, log_warnings};
 
 /// Copy one seed's run out of a sweep's store
 #[derive(clap::Args)]
 #[command(after_help = "\
+A run whose trace has expired is made again here, and must get its old digest.
+
 Example:
   tidelock fetch relay.store --seed 41 --out run41
   tidelock replay run41")]
@@ -30,13 +34,20 @@ pub struct Fetch {
     /// Also make a bundle, which replays on a machine that lacks the programs
     #[arg(long, value_name = "FILE")]
     bundle: Option<PathBuf>,
+    #[command(flatten)]
+    checkers: Checkers,
+    #[command(flatten)]
+    other_build: OtherBuild,
 }
 
 impl Fetch {
     pub fn execute(self) -> Result<Exit> {
         self.bundle.as_deref().map(require_vacant).transpose()?;
         let digest = self.address.with_sweep(async |sweep| {
-            let digest = sweep.fetch(self.seed, self.digest.as_deref(), &self.out).await?;
+            match sweep.fetch(self.seed, self.digest.as_deref(), &self.out).await {
+                Err(Error::Expired(expired)) => self.remake(&sweep, *expired).await?,
+                fetched => _ = fetched?,
+            }
             let manifest = Manifest::read(&self.out)?;
             provenance::note_fetched(&manifest, &self.address);
             if let Some(bundle) = &self.bundle {
@@ -44,8 +55,27 @@ impl Fetch {
                 let source = sweep.copy_inputs(&default_cache()?).await?.into_source();
                 Bundled::write(bundle, &self.out, &manifest, &inputs, &source)?;
             }
-            Ok(digest)
+            Ok(manifest.digest)
         })?;
         conclude(Exit::Passed, format_args!("digest {digest}"))
+    }
+
+    async fn remake(&self, sweep: &Sweep, expired: ExpiredRun) -> Result<()> {
+        log_warnings();
+        note(format_args!(
+            "the trace of seed {} has expired, so it must be run again",
+            expired.run
+        ));
+        self.other_build.become_version_of(sweep).await?;
+        self.checkers.admit(&sweep.definition.text)?;
+        let setup = Setup {
+            workplace: Workplace::new(1),
+            packs: false,
+            cache: &sweep.own_part_of(&default_cache()?),
+            simulator: Box::new(ChildProcess::new(self.checkers.allow_checkers)),
+            proposal: None,
+            has_peers: false,
+        };
+        Ok(Runner::new(sweep, setup).await?.remake(expired, &self.out).await?)
     }
 }

@@ -22,6 +22,7 @@ pub fn status(state: &State) -> &'static str {
         State::Waiting(_) => "waiting",
         State::SetAside(_) => "set aside",
         State::Screened(_) => "screened",
+        State::Expired(_) => "expired",
         State::Unreachable(_) => "unreachable",
         State::Lost(_) => "lost",
         State::Diverged(_) => "NONDETERMINISTIC",
@@ -53,7 +54,7 @@ pub fn troubles(history: &History, policy: &Policy) -> Vec<(&'static str, String
 /// those safely.
 fn raw_causes(state: &State) -> Vec<String> {
     match state {
-        State::Pending | State::Screened(_) => Vec::new(),
+        State::Pending | State::Screened(_) | State::Expired(_) => Vec::new(),
         State::Waiting(look) => vec![format!("{} is not in the sweep's bundle", look.path)],
         State::Unreachable(_) => vec!["no shelf shows a copy of its trace".into()],
         State::Lost(_) => vec!["no copy of its trace is left".into()],
@@ -75,7 +76,10 @@ fn have_one_digest(results: &[&RunResult]) -> bool {
 
 pub fn results<'a>(state: &State<'a>) -> Vec<&'a RunResult> {
     match state {
-        State::Finished(result) | State::Screened(result) | State::Unreachable(result) => {
+        State::Finished(result)
+        | State::Screened(result)
+        | State::Expired(result)
+        | State::Unreachable(result) => {
             vec![result]
         }
         State::Diverged(results) => results.clone(),
@@ -165,6 +169,7 @@ pub fn for_report(sweep: &Sweep, history: &History) -> tidelock_report::Seed {
     let outcome = match state {
         State::Finished(result) => result.outcome.into(),
         State::Screened(_) => SeedOutcome::Screened,
+        State::Expired(_) => SeedOutcome::Expired,
         State::Diverged(_) => SeedOutcome::Diverged,
         _ => SeedOutcome::Unfinished,
     };

@@ -1,12 +1,12 @@
-//! Serves a worker's metrics over HTTP. Anybody may connect, so connections are few and short: they
-//! must never take the descriptors that the worker needs for its runs.
+//! Serves metrics over HTTP. Anybody may connect, so connections are few and short: they
+//! must never take the descriptors that a worker needs for its runs.
 
 use std::collections::VecDeque;
 use std::io;
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use metrics_exporter_prometheus::{PrometheusBuilder, PrometheusHandle};
+use metrics_exporter_prometheus::PrometheusBuilder;
 use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::task::JoinHandle;
@@ -23,16 +23,28 @@ const MAX_REQUEST_BYTES: u64 = 16 << 10;
 const UPKEEP_PERIOD: Duration = Duration::from_secs(5);
 const RETRY_PAUSE: Duration = Duration::from_millis(100);
 
+fn refusal(address: SocketAddr, cause: impl std::fmt::Display) -> Error {
+    Error::new(Exit::BadInput, format_args!("can't serve metrics at {address}: {cause}"))
+}
+
+/// From now on, answers each request at `address` with what `page` returns.
+pub async fn serve_page(
+    address: SocketAddr,
+    page: impl Fn() -> String + Clone + Send + 'static,
+) -> Result<()> {
+    let listener = TcpListener::bind(address).await.map_err(|error| refusal(address, error))?;
+    tokio::spawn(accept(listener, page));
+    Ok(())
+}
+
+/// Serves those of this process's worker.
 pub async fn serve_metrics(address: SocketAddr) -> Result<()> {
-    let refusal = |cause: &dyn std::fmt::Display| {
-        Error::new(Exit::BadInput, format_args!("can't serve metrics at {address}: {cause}"))
-    };
-    let listener = TcpListener::bind(address).await.map_err(|error| refusal(&error))?;
     let builder = PrometheusBuilder::new().set_buckets(&BUCKETS_S);
-    let metrics =
-        builder.and_then(PrometheusBuilder::install_recorder).map_err(|it| refusal(&it))?;
+    let metrics = builder.and_then(PrometheusBuilder::install_recorder);
+    let metrics = metrics.map_err(|error| refusal(address, error))?;
     tidelock_sweep::describe_metrics();
-    tokio::spawn(accept(listener, metrics.clone()));
+    let same_metrics = metrics.clone();
+    serve_page(address, move || same_metrics.render()).await?;
     tokio::spawn(async move {
         loop {
             sleep(UPKEEP_PERIOD).await;
@@ -42,7 +54,7 @@ pub async fn serve_metrics(address: SocketAddr) -> Result<()> {
     Ok(())
 }
 
-async fn accept(listener: TcpListener, metrics: PrometheusHandle) {
+async fn accept(listener: TcpListener, page: impl Fn() -> String + Clone + Send + 'static) {
     let mut connections = VecDeque::<JoinHandle<_>>::new();
     loop {
         let Ok((stream, _)) = listener.accept().await else {
@@ -56,18 +68,18 @@ async fn accept(listener: TcpListener, metrics: PrometheusHandle) {
             oldest.abort();
             oldest.await.ok();
         }
-        let answering = timeout(MAX_CONNECTION_TIME, answer(stream, metrics.clone()));
+        let answering = timeout(MAX_CONNECTION_TIME, answer(stream, page.clone()));
         connections.push_back(tokio::spawn(answering));
     }
 }
 
 /// Every path gives the metrics, but for `/health`.
-async fn answer(mut stream: TcpStream, metrics: PrometheusHandle) -> io::Result<()> {
+async fn answer(mut stream: TcpStream, page: impl Fn() -> String) -> io::Result<()> {
     let mut lines = BufReader::new((&mut stream).take(MAX_REQUEST_BYTES)).lines();
     let Some(request) = lines.next_line().await? else { return Ok(()) };
     while lines.next_line().await?.is_some_and(|header| !header.is_empty()) {}
     let is_health = request.split(' ').nth(1) == Some("/health");
-    let body = if is_health { "OK".into() } else { metrics.render() };
+    let body = if is_health { "OK".into() } else { page() };
     let response = format!(
         "HTTP/1.1 200 OK\r\nContent-Type: text/plain; version=0.0.4\r\nContent-Length: {}\r\n\
          Connection: close\r\n\r\n{body}",

@@ -4,6 +4,7 @@ mod address;
 pub mod findings;
 #[cfg(feature = "fleet")]
 pub mod metrics;
+mod other_build;
 mod session;
 
 use std::future::Future;
@@ -15,6 +16,7 @@ use tracing_subscriber::filter::{LevelFilter, Targets};
 use tracing_subscriber::prelude::*;
 
 pub use self::address::StoreAddress;
+pub use self::other_build::OtherBuild;
 pub use self::session::{Session, SessionOptions};
 use crate::checkers::Checkers;
 use crate::error::{Error, Exit, Result};
@@ -131,6 +133,7 @@ impl From<tidelock_sweep::Error> for Error {
             Sweep::GoneBack { .. } => Self::new(Exit::Failed, error).help(
                 "restore a later copy, or sweep those seeds again; `tidelock sweep --verify` accepts the store as it is",
             ),
+            Sweep::Diverged(_) => Self::new(Exit::Failed, error),
             Sweep::Runner(error) => error.into(),
             // What is only missing may lie on a node that has just gone away.
             Sweep::Damaged(_) => Self::new(Exit::Failed, error).help(REPAIR_ADVICE),

@@ -42,7 +42,7 @@ impl<'a> Reading<'a> {
         let ranges = objects.list("ranges", "").await?;
         let ranges =
             ranges.iter().filter_map(|range| Seeds::range(range.key.rsplit('/').next()?).ok());
-        bodies.extend(sweep::request_of(ranges.collect()));
+        bodies.extend(sweep::request_of(ranges.collect(), None));
         let (marks, archives) = ([head.sweep].into(), BTreeMap::new());
         let mut reading = Self { objects, head, listing, marks, bodies, archives, problems };
         reading.read_layers().await?;

@@ -1,5 +1,6 @@
 //! `tidelock fleet`, with a module for each subcommand.
 
+mod gauges;
 mod keeper;
 mod mending;
 mod plan;

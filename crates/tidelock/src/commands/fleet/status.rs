@@ -1,4 +1,5 @@
 use std::fmt::{self, Display};
+use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
@@ -14,7 +15,7 @@ use tidelock_sweep::dispatch::{self, Share};
 use super::{bad_input, unanswered};
 use crate::error::{Exit, Result};
 use crate::output::conclude;
-use crate::sweeping::until_interrupted;
+use crate::sweeping::{until_interrupted, until_signal};
 
 /// Long enough for an election.
 const PATIENCE: Duration = Duration::from_secs(6);
@@ -31,19 +32,24 @@ pub struct Status {
     /// Print one JSON object
     #[arg(long)]
     json: bool,
+    // Lets you watch copies, the audit and users' shares. Off because it opens a port. Turn it on if
+    // you run Prometheus. See journal/shelves.md.
+    /// Serve the status here as Prometheus metrics, until stopped
+    #[arg(long, value_name = "ADDRESS:PORT", conflicts_with = "json")]
+    metrics: Option<SocketAddr>,
 }
 
 /// All that is printed.
 #[derive(Serialize)]
 pub struct Overview {
-    is_whole: bool,
+    pub is_whole: bool,
     keepers: Vec<KeeperLine>,
     /// The keepers that a cluster was founded without, and whose journals have not been merged since.
     skipped_journals: Vec<String>,
     /// The sweeps of which the keepers lack an input.
     incomplete_sweeps: Vec<String>,
-    audit: Option<Report>,
-    work: Option<dispatch::Overview>,
+    pub audit: Option<Report>,
+    pub work: Option<dispatch::Overview>,
     /// Why there is no audit.
     problem: Option<String>,
 }
@@ -63,6 +69,9 @@ impl Status {
         plan.require(&[Role::Owner, Role::Reader, Role::Worker, Role::Keeper])
             .map_err(bad_input)?;
         crate::sweeping::log_warnings();
+        if let Some(address) = self.metrics {
+            return until_signal(super::gauges::serve(&plan, address)).map(|_| Exit::Passed);
+        }
         let overview = until_interrupted(Overview::of(&plan))?;
         match self.json {
             true => conclude(overview.exit(), serde_json::json!(overview)),

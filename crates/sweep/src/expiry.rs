@@ -1,0 +1,113 @@
+//! An owner may let the traces of passing runs *expire*. Their results stay, and `fetch` makes them again.
+//!
+//! A trace is given up only once all that it takes to make it again has been read: every input, and a binary
+//! of the sweep's Tidelock. Neither is ever deleted. A blob expires whole, so one that also holds a run which
+//! didn't pass stays.
+
+use std::path::Path;
+use std::time::Duration;
+
+use tidelock_ledger::{Body, Held, Reason, Standing};
+use tidelock_trace::{Manifest, Outcome};
+use tracing::warn;
+
+use crate::attempt::{Event, new_attempt};
+use crate::commit::{FinishedRun, PendingCommit};
+use crate::job::{Job, Policy, Purpose, Task};
+use crate::simulator::Ending;
+use crate::traces::{Packed, deliver};
+use crate::watch::Located;
+use crate::{Error, History, Result, RunName, RunResult, Runner, State, Sweep, unix_time_ms};
+
+/// A run whose trace has expired, and the result that it must have again.
+#[derive(Debug)]
+pub struct ExpiredRun {
+    pub run: RunName,
+    pub(crate) result: RunResult,
+}
+
+/// Whether the run passed before that Unix time, and awaits no rerun that could put its trace in doubt.
+fn may_expire(history: &History, before_ms: u64) -> bool {
+    let (State::Finished(result) | State::Expired(result)) = history.state() else { return false };
+    result.outcome == Outcome::Passed
+        && result.finished_ms <= before_ms
+        && (history.was_rerun() || !result.wants_rerun)
+}
+
+impl Sweep {
+    /// Orders the deletion of the blobs whose runs all passed at least `age` ago. Returns how many runs those hold.
+    pub async fn expire(&self, age: Duration) -> Result<usize> {
+        self.definition.require_this_version()?;
+        // A trace may be all that still says which files its run saw.
+        self.restore_layers().await?;
+        self.check_inputs().await?;
+        self.keep_this_build().await?;
+        let before_ms =
+            unix_time_ms().saturating_sub(age.as_millis().try_into().unwrap_or(u64::MAX));
+        let watch = self.watch_noting_losses(Located::All).await?;
+        let may_expire =
+            |held: &Held| may_expire(&watch.survey().history(&held.run.clone().into()), before_ms);
+        let (mut orders, mut runs) = (Vec::new(), 0);
+        for (_, holding) in watch.holdings().blobs() {
+            let copies = holding.copies.iter().map(|copy| copy.id).filter(|&copy| {
+                matches!(watch.holdings().standing(copy), Standing::Sound | Standing::Lost(_))
+            });
+            if let Some(blob) = &holding.blob
+                && copies.clone().next().is_some()
+                && blob.runs.iter().all(may_expire)
+            {
+                orders.extend(copies.map(|copy| Body::Delete { copy, reason: Reason::Expired }));
+                runs += blob.runs.len();
+            }
+        }
+        self.commit(orders).await.map(|()| runs)
+    }
+}
+
+impl Runner {
+    /// Makes the run again, and leaves it at `out` if it has its old digest and verdict. Otherwise the ledger is
+    /// told, if the caller may write to it.
+    pub async fn remake(mut self, expired: ExpiredRun, out: &Path) -> Result<()> {
+        self.is_alone = true;
+        let (ExpiredRun { run, result }, folder) = (expired, self.scratch_folder()?);
+        let (made, slot) = (folder.path().join("run"), self.admission.enter().await);
+        let (ending, took, wasted) = self.simulate(&run, true, false, &made, &slot).await?;
+        let no_result = |reason| Error::Machine {
+            action: format!("run seed {run} again"),
+            cause: std::io::Error::other(reason),
+        };
+        let recorded = match ending {
+            Ending::Ran => {
+                let manifest = Manifest::read(&made)?;
+                if (manifest.digest, manifest.verdict.outcome) == (result.digest, result.outcome) {
+                    let pack = async |draft: &Path| Packed::of_run(made, manifest, draft).await;
+                    return deliver(pack, out).await;
+                }
+                let task = Task { run: run.clone(), digest: Some(result.digest) };
+                self.record_rerun(FinishedRun {
+                    task,
+                    is_rerun: true,
+                    took,
+                    wasted,
+                    out: made,
+                    folder,
+                })
+                .await
+            }
+            Ending::Unrecorded(input) => self.sweep.add_event(&run, Event::Strayed(input)).await,
+            Ending::Failed(reason) | Ending::Unfit(reason) => return Err(no_result(reason)),
+            Ending::GaveWay => return Err(no_result("it lacks memory or process ids".into())),
+        };
+        if let Err(error) = recorded {
+            warn!("what was found is not recorded: {error}");
+        }
+        Err(Error::Diverged(run))
+    }
+
+    async fn record_rerun(&self, finished: FinishedRun) -> Result<()> {
+        let job = Job::new(vec![finished.task.clone()], Purpose::Rerun, Policy::default());
+        let mut pending_commit = PendingCommit::new(self, &job, new_attempt());
+        pending_commit.add(finished).await?;
+        pending_commit.commit().await
+    }
+}

@@ -6,8 +6,6 @@ from collections import defaultdict
 FOREVER = float("inf")
 # A shelf that is silent for so long is taken for dead.
 DEAD_S = 30
-# How long a shelf may take from its start until it listens.
-START_S = 3
 # How long the witness waits for a keeper's answer.
 READ_S = 2
 
@@ -76,13 +74,6 @@ class Holdings:
         is_allowed = len(dead) > 1 or any(harm["may_lose_runs"] or copies[0]["seen"] > harm["last_whole"] for harm in harms)
         return is_allowed and all(copy in dead or self.was_deleted(copy, event) or self.was_harmed(copy["name"], event["ended"]) for copy in copies)
 
-    def may_be_out_of_reach(self, run, event):
-        """Whether each copy of the run that the check had left was on a shelf that was away."""
-        away = {absence["node"] for absence in self.of["away"] if absence["began"] < event["ended"] and event["began"] < absence["ended"] + START_S}
-        copies = self.known(run, event["began"])
-        left = [copy for copy in copies if not self.was_deleted(copy, event) and not self.was_harmed(copy["name"], event["ended"])]
-        return bool(left) and all(copy["shelf"] in away for copy in left)
-
     def explains(self, problem, event):
         """Whether a line of `verify` is about what the check did to a copy, and the fleet may not have mended."""
         if lost := re.match(r"seed (\d+)\S* is lost", problem):
@@ -95,7 +86,7 @@ class Holdings:
         seen = self.seen_by(event["store"], event)
 
         def is_gone(copy):
-            return any(harm["may_lose_runs"] and harm["ended"] + START_S < event["began"] for harm in self.harms.get(copy["name"], []))
+            return any(harm["may_lose_runs"] and harm["ended"] < event["began"] for harm in self.harms.get(copy["name"], []))
 
         return [run for run in self.struck if run[0] == event["store"] and all(is_gone(copy) for copy in self.known(run, seen))]
 

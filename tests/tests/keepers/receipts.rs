@@ -175,6 +175,18 @@ fn receipts_are_kept_again_after_a_part_of_their_folder_was_deleted() {
 }
 
 #[test]
+fn also_by_a_client_that_runs_on_while_another_makes_the_folder_again() {
+    let fleet = started(1);
+    let running = with_receipts(&fleet, Role::Worker, "kept");
+    commit(&running, 0..3).unwrap();
+    fs::remove_dir_all(fleet.bench.path("kept")).unwrap();
+    commit(&with_receipts(&fleet, Role::Worker, "kept"), 3..6).unwrap();
+    let before = receipt_bytes(&fleet, "kept");
+    commit(&running, 6..9).unwrap();
+    assert!(receipt_bytes(&fleet, "kept") > before);
+}
+
+#[test]
 fn a_client_that_can_keep_no_receipts_still_works() {
     let fleet = started(1);
     fleet.bench.write("file", "");

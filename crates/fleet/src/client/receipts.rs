@@ -14,7 +14,7 @@
 use std::collections::BTreeSet;
 use std::fs::{self, File};
 use std::io;
-use std::os::unix::fs::FileExt;
+use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex, MutexGuard, Once};
 
@@ -127,7 +127,6 @@ impl Receipts {
             .as_ref()
             .ok_or_else(|| invalid("neither XDG_STATE_HOME nor HOME is set"))?;
         if !PARTS.iter().all(|part| folder.join(part).exists()) {
-            *locked(&self.own) = None;
             make_folders(folder)
                 .map_err(|error| invalid(format_args!("{}: {error}", folder.display())))?;
         }
@@ -169,7 +168,10 @@ impl Receipts {
 
     fn own_journal(&self, folder: &Path) -> Result<Arc<Journal>> {
         let mut own = locked(&self.own);
-        if own.is_none() {
+        // Somebody may have deleted the file, and another process have made its folder again.
+        let has_name =
+            |own: &Arc<Journal>| own.file().metadata().is_ok_and(|file| file.nlink() > 0);
+        if !own.as_ref().is_some_and(has_name) {
             *own = Some(Arc::new(Journal::open(
                 &folder.join("receipts").join(Id::random().to_string()),
             )?));

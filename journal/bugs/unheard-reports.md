@@ -1,11 +1,13 @@
-# Reports in UTF-16, and the end of Python's main thread, are not heard
+# The end of Python's main thread was not heard
 
-**Open.** `tests/known_bugs/verdicts/utf16-report-passes` and `main-thread-end-passes`.
+**How it showed.** A `ValueError` that ended the main thread passed while other threads kept the process running.
 
-**How it showed.** An `AssertionError` passes if it is logged in UTF-16. So does a `ValueError` that ends Python's main thread while others keep the process running.
+**Cause.** Python gives that traceback no heading, so it looks like one that was handled and logged.
 
-**Cause.** Cues are sought as ASCII, and a file with so many NULs counts as binary. Python gives its main thread's traceback no heading, so it looks like one that was handled and logged.
+**Fix.** A traceback that begins at the top of the program counts if the main thread is [left waiting](../reports.md#threads).
 
-**What was considered.** The first needs a stream to be decoded before it is called binary. The second can't be told from the text. Neither has been tried.
+**Test.** `an_exception_that_ends_the_main_thread_does_not_pass_while_others_run_on`.
+
+**Cost.** A program that logs such an exception and then waits for good fails too: `tests/limits/handled-at-top-blamed`.
 
 **Found by** an independent tester of the contract.

@@ -516,6 +516,9 @@ With one node or link away, twenty facts and twenty runs took 2 to 30 s, where t
 
 Nobody else has checked any of these changes. P135's rule allows a shelf 3 s from its start, and says nothing while it is down, so it didn't see [the loss that shows late](bugs/passed-before-the-audit.md).
 
+Three of those excuses are now gone. P135's rule holds from the moment that the disks are replaced. A `fetch` whose last copy is on a shelf that is down must wait, and name that shelf.
+Receipts are deleted in place again, for which a running client had to notice that its own file has lost its name. A seed may be `unreachable` only if the command waited for a shelf that it names.
+
 ### Promises that a new design has replaced
 
 No line of the list was changed; its remarks name each successor. These now promise less:

@@ -74,3 +74,9 @@ While none has ended the limit is 2 s and a second for each 5 MB. These figures 
 ## Left for later
 
 Repairs pass through the elected keeper. Workers could do them as jobs. Copies are placed at random, with no regard to size or zone. Files that the ledger doesn't know are never collected.
+
+## Metrics, and retiring a silent shelf
+
+`fleet status --metrics` serves the status as gauges. The elected keeper could have, but its series would then move with each election, and fall silent just when no keeper serves.
+
+`fleet retire` used to take a shelf for empty if it missed one probe after its deletions had been ordered, or held copies that were called lost and might be back. Such a shelf is now waited for until it answers or is taken for dead.

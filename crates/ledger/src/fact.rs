@@ -159,6 +159,16 @@ impl Fact {
         }
     }
 
+    /// Whether `bytes` encode an attempt or a blob, which are nearly all of a long journal. It decodes only
+    /// their start.
+    pub fn is_attempt_or_blob(bytes: &[u8]) -> bool {
+        const ATTEMPT: u32 = 4;
+        const BLOB: u32 = 5;
+        let start =
+            bytes.strip_prefix(&[FORMAT]).map(postcard::from_bytes::<(Option<[u8; 32]>, u32)>);
+        matches!(start, Some(Ok((Some(_), ATTEMPT | BLOB))))
+    }
+
     /// Equal facts have equal ids.
     pub fn id(&self) -> Hash {
         Hash::of(&self.encode())

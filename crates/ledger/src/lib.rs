@@ -79,7 +79,11 @@ pub async fn blocking<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'stat
 
 /// What `task` returns. Its panic is passed on.
 pub async fn joined<T>(task: tokio::task::JoinHandle<T>) -> T {
-    match task.await {
+    outcome_of(task.await).await
+}
+
+async fn outcome_of<T>(ended: std::result::Result<T, tokio::task::JoinError>) -> T {
+    match ended {
         Ok(done) => done,
         Err(failure) if failure.is_panic() => std::panic::resume_unwind(failure.into_panic()),
         // The program is ending.

@@ -28,10 +28,9 @@ impl Choice {
     }
 
     pub fn of_seeds(seeds: &Seeds) -> Self {
-        let ranges = seeds.ranges();
-        Self::new(seeds.0.first().copied().unwrap_or_default().into(), move |run| {
-            let range = ranges.get(ranges.partition_point(|&(_, last)| last < run.seed));
-            run.branches.is_empty() && range.is_some_and(|&(first, _)| first <= run.seed)
+        let seeds = seeds.clone();
+        Self::new(seeds.iter().next().unwrap_or_default().into(), move |run| {
+            run.branches.is_empty() && seeds.contains(run.seed)
         })
     }
 

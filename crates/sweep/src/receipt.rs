@@ -48,34 +48,19 @@ fn stages(history: &History) -> [bool; 3] {
 
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
 struct Runs {
-    /// The first and last of each range, in order.
-    seeds: Vec<(u64, u64)>,
+    seeds: Seeds,
     branches: BTreeSet<RunName>,
 }
 
 impl Runs {
-    /// `first` is no smaller than that of any range so far.
-    fn push(&mut self, (first, last): (u64, u64)) {
-        match self.seeds.last_mut() {
-            Some((_, end)) if first <= end.saturating_add(1) => *end = last.max(*end),
-            _ => self.seeds.push((first, last)),
-        }
-    }
-
     fn merge(&mut self, other: Self) {
-        let mut ranges = [std::mem::take(&mut self.seeds), other.seeds].concat();
-        ranges.sort_unstable();
-        ranges.into_iter().for_each(|range| self.push(range));
+        self.seeds = self.seeds.union(&other.seeds);
         self.branches.extend(other.branches);
     }
 
     /// The seeds of those of its runs that `other` lacks.
     fn seeds_beyond<'a>(&'a self, other: &'a Self) -> impl Iterator<Item = u64> {
-        let is_lacking = |seed: &u64| {
-            let range = other.seeds.get(other.seeds.partition_point(|(_, last)| last < seed));
-            range.is_none_or(|(first, _)| seed < first)
-        };
-        let seeds = self.seeds.iter().flat_map(|&(first, last)| first..=last).filter(is_lacking);
+        let seeds = self.seeds.iter().filter(|&seed| !other.seeds.contains(seed));
         seeds.chain(self.branches.difference(&other.branches).map(|run| run.seed))
     }
 }
@@ -122,14 +107,14 @@ impl Receipt {
             let RunName { seed, branches } = &history.name;
             for (runs, _) in shown.iter_mut().zip(stages(&history)).filter(|(_, is_in)| *is_in) {
                 match branches.is_empty() {
-                    true => runs.push((*seed, *seed)),
+                    true => runs.seeds.insert(*seed),
                     false => _ = runs.branches.insert(history.name.clone()),
                 }
             }
         }
         let gone = self.told.iter().zip(&shown).flat_map(|(told, shown)| told.seeds_beyond(shown));
-        let (store, seeds) = (self.store.clone(), Seeds(gone.collect()));
-        (shown, (!seeds.0.is_empty()).then_some(Error::GoneBack { store, seeds }))
+        let (store, seeds) = (self.store.clone(), Seeds::from_iter(gone));
+        (shown, (!seeds.is_empty()).then_some(Error::GoneBack { store, seeds }))
     }
 
     fn keep(&mut self, told: Told) {

@@ -1,26 +1,54 @@
 //! A set of seeds, written like `1..2000` or `7,41,100..199`. Ranges include both ends.
 
-use std::collections::BTreeSet;
 use std::fmt;
 use std::str::FromStr;
 
-/// A sweep keeps a few hundred bytes in memory for each.
+use serde::{Deserialize, Serialize};
+
+/// A sweep keeps about a hundred bytes in memory for each.
 pub(crate) const MAX_SEEDS: u64 = 10_000_000;
 
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
-pub struct Seeds(pub BTreeSet<u64>);
+/// It holds the first and last of each run of consecutive seeds, in order.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(from = "Vec<(u64, u64)>")]
+pub struct Seeds(Vec<(u64, u64)>);
 
 impl Seeds {
-    /// The first and last of each run of consecutive seeds.
     pub(crate) fn ranges(&self) -> Vec<(u64, u64)> {
-        let mut ranges = Vec::<(u64, u64)>::new();
-        for &seed in &self.0 {
-            match ranges.last_mut() {
-                Some((_, last)) if *last + 1 == seed => *last = seed,
-                _ => ranges.push((seed, seed)),
-            }
-        }
-        ranges
+        self.0.clone()
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = u64> + use<> {
+        self.ranges().into_iter().flat_map(|(first, last)| first..=last)
+    }
+
+    pub fn contains(&self, seed: u64) -> bool {
+        let range = self.0.get(self.0.partition_point(|&(_, last)| last < seed));
+        range.is_some_and(|&(first, _)| first <= seed)
+    }
+
+    pub fn len(&self) -> usize {
+        let lengths =
+            self.0.iter().map(|(first, last)| ((last - first) as usize).saturating_add(1));
+        lengths.fold(0, usize::saturating_add)
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    pub(crate) fn union(&self, other: &Self) -> Self {
+        [self.ranges(), other.ranges()].concat().into()
+    }
+
+    /// It is quick if `seed` is the largest so far.
+    pub(crate) fn insert(&mut self, seed: u64) {
+        let start = self.0.partition_point(|&(_, last)| last.saturating_add(1) < seed);
+        let end = self.0.partition_point(|&(first, _)| first <= seed.saturating_add(1));
+        let join =
+            |(first, last): (u64, u64), other: &(u64, u64)| (first.min(other.0), last.max(other.1));
+        let joined = self.0[start..end].iter().fold((seed, seed), join);
+        self.0.splice(start..end, [joined]);
     }
 
     /// The first and last of one range, or of one seed.
@@ -35,19 +63,30 @@ impl Seeds {
         }
     }
 
-    /// Counts the seeds before it takes any memory for them.
-    pub(crate) fn of_ranges(mut ranges: Vec<(u64, u64)>) -> Result<Self, String> {
+    /// Fails if they are more than a store may hold.
+    pub(crate) fn of_ranges(ranges: Vec<(u64, u64)>) -> Result<Self, String> {
+        let seeds = Some(Self::from(ranges)).filter(|seeds| seeds.len() as u64 <= MAX_SEEDS);
+        seeds.ok_or_else(|| format!("a store holds {MAX_SEEDS} seeds at most"))
+    }
+}
+
+/// The ranges may overlap, and come in any order.
+impl From<Vec<(u64, u64)>> for Seeds {
+    fn from(mut ranges: Vec<(u64, u64)>) -> Self {
+        ranges.retain(|(first, last)| first <= last);
         ranges.sort_unstable();
         ranges.dedup_by(|(first, last), (_, end)| {
-            let overlaps = first <= end;
-            *end = if overlaps { *last.max(end) } else { *end };
-            overlaps
+            let touches = *first <= end.saturating_add(1);
+            *end = if touches { *last.max(end) } else { *end };
+            touches
         });
-        let count: u128 = ranges.iter().map(|(first, last)| u128::from(last - first) + 1).sum();
-        if count > MAX_SEEDS.into() {
-            return Err(format!("a store holds {MAX_SEEDS} seeds at most"));
-        }
-        Ok(Self(ranges.into_iter().flat_map(|(first, last)| first..=last).collect()))
+        Self(ranges)
+    }
+}
+
+impl FromIterator<u64> for Seeds {
+    fn from_iter<I: IntoIterator<Item = u64>>(seeds: I) -> Self {
+        Vec::from_iter(seeds.into_iter().map(|seed| (seed, seed))).into()
     }
 }
 
@@ -82,5 +121,18 @@ fn seeds_read_back_as_they_are_printed() {
     for bad in ["", "5..1", "1..", "-1", "0..18446744073709551615", "1..6000000,7000000..13000000"]
     {
         assert!(bad.parse::<Seeds>().is_err(), "{bad}");
+    }
+}
+
+#[test]
+fn seeds_are_the_same_set_in_whatever_order_they_are_inserted() {
+    for case in 0..1000 {
+        let mut random = fastrand::Rng::with_seed(case);
+        let chosen = [(); 12].map(|()| random.u64(..20).wrapping_sub(5));
+        let mut seeds = Seeds::default();
+        chosen.iter().for_each(|&seed| seeds.insert(seed));
+        assert_eq!(seeds, Seeds::from_iter(chosen));
+        assert!(seeds.iter().eq(std::collections::BTreeSet::from(chosen)));
+        assert!((0..20).all(|seed| seeds.contains(seed) == chosen.contains(&seed)));
     }
 }

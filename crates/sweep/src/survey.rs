@@ -1,4 +1,4 @@
-//! The [`History`] of each of a store's runs, in 90 bytes for most.
+//! The [`History`] of each of a store's runs, in 80 bytes for most.
 //!
 //! Nearly every run is a plain seed with one result and one trace, and differs from many others only in its
 //! digest and a few numbers. Those are kept as a [`Row`], and the rest is a *pattern* that such runs share. To
@@ -15,7 +15,7 @@ use tidelock_trace::Digest;
 use crate::attempt::{AttemptId, Entry, Event};
 use crate::feed::lock;
 use crate::history::{Keeping, Trace};
-use crate::{History, RunName};
+use crate::{History, RunName, Seeds};
 
 /// Rows are kept in pages for this many consecutive seeds.
 const PAGE_SEEDS: u64 = 64;
@@ -51,8 +51,8 @@ struct Row {
 struct BlobRuns {
     hash: Hash,
     keeping: Keeping,
-    /// Its runs: the plain seeds in order, and the others.
-    seeds: Vec<u64>,
+    /// Its runs: the plain seeds, and the others.
+    seeds: Seeds,
     branches: Vec<RunName>,
 }
 
@@ -152,10 +152,10 @@ impl Survey {
     /// Notes that `blob` holds a trace of `run`, which is kept as that blob is.
     pub(crate) fn add_trace(&mut self, run: RunName, blob: Hash, digest: Digest, bytes: u64) {
         let BlobRuns { keeping, seeds, branches, .. } = self.blob_runs(blob);
-        match (run.branches.is_empty(), seeds.binary_search(&run.seed)) {
-            (true, Err(place)) => seeds.insert(place, run.seed),
-            (false, _) if !branches.contains(&run) => branches.push(run.clone()),
-            _ => {}
+        if run.branches.is_empty() {
+            seeds.insert(run.seed);
+        } else if !branches.contains(&run) {
+            branches.push(run.clone());
         }
         let trace = Trace { blob, digest, bytes, keeping: keeping.clone() };
         self.update(run, |history| history.set_trace(trace));
@@ -172,8 +172,7 @@ impl Survey {
         if std::mem::replace(&mut runs.keeping, keeping.clone()) == keeping {
             return;
         }
-        runs.seeds.shrink_to_fit();
-        for run in runs.seeds.clone().into_iter().map(RunName::from).chain(runs.branches.clone()) {
+        for run in runs.seeds.iter().map(RunName::from).chain(runs.branches.clone()) {
             let whole = self.whole.get_mut(&run).map(Arc::make_mut);
             let traces = whole.into_iter().flat_map(|history| &mut history.traces);
             traces
@@ -192,7 +191,7 @@ impl Survey {
         self.blobs.place_of(&hash, || BlobRuns {
             hash,
             keeping: Keeping::Gone,
-            seeds: Vec::new(),
+            seeds: Seeds::default(),
             branches: Vec::new(),
         })
     }

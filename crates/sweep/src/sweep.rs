@@ -35,11 +35,11 @@ impl Sweep {
 
     pub async fn request(&self, seeds: &Seeds) -> Result<()> {
         let requested = self.requested().await?;
-        if requested.0.is_superset(&seeds.0) {
+        let all = requested.union(seeds);
+        if all == requested {
             return Ok(());
         }
-        let all = [requested.ranges(), seeds.ranges()].concat();
-        Seeds::of_ranges(all).map_err(|problem| Error::refused(problem, USE_ANOTHER))?;
+        Seeds::of_ranges(all.ranges()).map_err(|problem| Error::refused(problem, USE_ANOTHER))?;
         self.commit(request_of(seeds.ranges(), None).into()).await
     }
 

@@ -152,7 +152,7 @@ impl Sweep {
         };
         match (self.store.patiently(fetch).await, receipt.renew(watch.survey())) {
             (Err(Error::Refused { .. }), Some(Error::GoneBack { store, seeds }))
-                if seeds.0.contains(&seed) =>
+                if seeds.contains(seed) =>
             {
                 Err(Error::GoneBack { store, seeds })
             }

@@ -56,7 +56,10 @@ fn two_busy_users() -> Rig {
 fn jobs(worker: &Client) -> Vec<serde_json::Value> {
     let log = log(worker);
     let lines = log.lines().flat_map(serde_json::from_str::<serde_json::Value>);
-    lines.filter(|line| line["message"] == "started").map(|line| line["store"].clone()).collect()
+    lines
+        .filter(|line| line["message"] == "started")
+        .map(|line| line["span"]["store"].clone())
+        .collect()
 }
 
 #[test]

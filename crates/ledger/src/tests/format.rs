@@ -116,6 +116,14 @@ fn the_encoding_is_that_of_its_number() {
 }
 
 #[test]
+fn an_attempt_and_a_blob_are_known_by_their_start() {
+    for fact in facts() {
+        let expected = matches!(fact.body, Body::Attempt(_) | Body::Blob(_));
+        assert_eq!(Fact::is_attempt_or_blob(&fact.encode()), expected, "{fact:?}");
+    }
+}
+
+#[test]
 fn a_fact_has_only_one_encoding_and_a_newer_one_is_refused() {
     let bytes = Fact::of_fleet(Body::ShelfRetired { name: "s".into() }).encode();
     let padded = [&bytes[..3], &[0x81, 0], &bytes[4..]].concat();

@@ -34,6 +34,11 @@ pub(crate) trait Log: Send + Sync {
     /// The facts of every topic.
     async fn read(&self, from: Cursor) -> Result<Page>;
 
+    /// The same, but it may leave out the facts of [`Topic::Runs`].
+    async fn skim(&self, from: Cursor) -> Result<Page> {
+        self.read(from).await
+    }
+
     /// How often a reader that waits should look for the facts of other processes.
     fn poll_period(&self) -> Duration;
 
@@ -89,7 +94,7 @@ impl Embedded {
             return self.log.read(from).await;
         }
         let searched = self.small_topics().cursor;
-        let Page { facts, next, is_last } = self.log.read(searched).await?;
+        let Page { facts, next, is_last } = self.log.skim(searched).await?;
         let excerpt = &mut *self.small_topics();
         // Another reader may have searched meanwhile, and perhaps not as far.
         let is_ours = excerpt.cursor == searched;

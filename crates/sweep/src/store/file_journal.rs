@@ -15,7 +15,7 @@ use super::embedded::{Log, Salvaged};
 use super::folder::{Folder, is_absence};
 
 pub(crate) const JOURNAL: &str = "ledger.journal";
-const PAGE_BYTES: u64 = 1 << 20;
+const PAGE_BYTES: u64 = 256 << 10;
 
 #[derive(Clone)]
 pub(super) struct FileJournal(Arc<Shared>);
@@ -39,6 +39,16 @@ enum Open {
 impl FileJournal {
     pub fn new(folder: Folder, path: PathBuf, location: &str) -> Self {
         Self(Arc::new(Shared { folder, path, location: location.into(), open: Mutex::default() }))
+    }
+
+    /// Facts are decoded by the caller's thread, since each thread that allocates them keeps megabytes.
+    async fn page(&self, from: Cursor, is_skipped: fn(&[u8]) -> bool) -> Result<Page> {
+        let read = move |journal: Arc<Journal>| journal.read(from.position, PAGE_BYTES);
+        let chunk = self.on_a_thread(move |shared| shared.to_read()?.map(read).transpose()).await?;
+        let Some(mut chunk) = chunk else { return Ok(Page { is_last: true, ..Page::default() }) };
+        chunk.records.retain(|record| !is_skipped(record));
+        let next = Cursor { position: chunk.next, check: 0 };
+        Ok(Page { facts: chunk.facts()?, next, is_last: chunk.is_last })
     }
 
     async fn on_a_thread<T: Send + 'static>(
@@ -153,15 +163,11 @@ impl Log for FileJournal {
     }
 
     async fn read(&self, from: Cursor) -> Result<Page> {
-        self.on_a_thread(move |shared| {
-            let Some(journal) = shared.to_read()? else {
-                return Ok(Page { is_last: true, ..Page::default() });
-            };
-            let chunk = journal.read(from.position, PAGE_BYTES)?;
-            let next = Cursor { position: chunk.next, check: 0 };
-            Ok(Page { facts: chunk.facts()?, next, is_last: chunk.is_last })
-        })
-        .await
+        self.page(from, |_| false).await
+    }
+
+    async fn skim(&self, from: Cursor) -> Result<Page> {
+        self.page(from, Fact::is_attempt_or_blob).await
     }
 
     fn poll_period(&self) -> Duration {

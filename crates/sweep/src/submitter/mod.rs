@@ -85,12 +85,11 @@ pub struct Settled {
 
 impl Asked {
     fn runs(&self) -> impl Iterator<Item = RunName> + use<> {
-        let seeds = self.seeds.ranges().into_iter().flat_map(|(first, last)| first..=last);
-        seeds.map(RunName::from).chain(self.lost.clone())
+        self.seeds.iter().map(RunName::from).chain(self.lost.clone())
     }
 
     fn includes(&self, run: &RunName) -> bool {
-        run.branches.is_empty() && self.seeds.0.contains(&run.seed) || self.lost.contains(run)
+        run.branches.is_empty() && self.seeds.contains(run.seed) || self.lost.contains(run)
     }
 }
 
@@ -178,7 +177,7 @@ impl Submitter {
     }
 
     pub fn asked_runs(&self) -> usize {
-        self.asked.as_ref().map_or(0, |asked| asked.seeds.0.len() + asked.lost.len())
+        self.asked.as_ref().map_or(0, |asked| asked.seeds.len() + asked.lost.len())
     }
 
     /// Those of a sweep's runs, as far as they are known.

@@ -161,13 +161,13 @@ impl Sweep {
             Some(seeds) => seeds,
             None => &sweep.requested().await?,
         };
-        if seeds.0.is_empty() {
+        if seeds.is_empty() {
             let help = "give --seeds; or, if a hunt made this store, go on with `tidelock hunt`";
             let problem = format_args!("no seeds have been asked of {}", self.session.store);
             return Err(Error::new(Exit::BadInput, problem).help(help));
         }
-        if self.seeds.is_none() && seeds.0.len() > MAX_UNNAMED_SEEDS {
-            let problem = format_args!("{} asks for {} seeds", self.session.store, seeds.0.len());
+        if self.seeds.is_none() && seeds.len() > MAX_UNNAMED_SEEDS {
+            let problem = format_args!("{} asks for {} seeds", self.session.store, seeds.len());
             let help = format_args!("if you want so many, give --seeds {seeds:.20}");
             return Err(Error::new(Exit::BadInput, problem).help(help));
         }

@@ -8,6 +8,7 @@ use std::sync::Arc;
 use serde_json::json;
 use tidelock_report::SeedOutcome;
 use tidelock_runner::is_about_input;
+use tidelock_scenario::Branch;
 use tidelock_sweep::{History, Policy, RunName, RunResult, Seeds, State, Survey, Sweep};
 use tidelock_trace::{Digest, Outcome};
 use tidelock_untrusted::Escaped;
@@ -126,28 +127,53 @@ pub fn replay_command(sweep: &Sweep, history: &History) -> Option<String> {
     }
 }
 
-/// Only a finished seed has an `outcome`.
-pub fn to_json(history: &History) -> serde_json::Value {
-    let mut line = state_to_json(history);
-    line["branches"] = json!(history.name.branches);
-    line
+/// A finished seed as JSON. For a million of these, the maps of `json!` would take over a second.
+#[derive(serde::Serialize)]
+struct FinishedLine<'a> {
+    branches: &'a [Branch],
+    cause: Option<&'a String>,
+    confirmed: bool,
+    cpu_s: f64,
+    digest: Digest,
+    failures: &'a [String],
+    finished_ms: u64,
+    outcome: Outcome,
+    run_ms: u64,
+    seed: u64,
+    started_ms: u64,
+    state: &'static str,
+    undecided: bool,
+    worker: &'a str,
 }
 
-fn state_to_json(history: &History) -> serde_json::Value {
-    let (seed, state) = (history.name.seed, history.state());
+/// Only a finished seed has an `outcome`.
+pub fn to_json(history: &History) -> String {
+    let (&RunName { seed, ref branches }, state) = (&history.name, history.state());
     let State::Finished(result) = state else {
-        let digests = digests(&state);
-        let name = status(&state).to_lowercase().replace(' ', "_");
-        return json!({ "seed": seed, "state": name, "cause": raw_causes(&state).first(), "digests": digests });
+        let line = json!({
+            "seed": seed, "branches": branches, "state": status(&state).to_lowercase().replace(' ', "_"),
+            "cause": raw_causes(&state).first(), "digests": digests(&state),
+        });
+        return line.to_string();
     };
     let (outcome, failures) = for_scripts(result);
-    json!({
-        "seed": seed, "state": "finished", "digest": result.digest, "outcome": outcome,
-        "cause": failures.first(), "failures": failures, "undecided": outcome != result.outcome,
-        "confirmed": history.was_rerun(), "worker": result.worker,
-        "started_ms": result.started_ms, "finished_ms": result.finished_ms, "run_ms": result.run_ms,
-        "cpu_s": result.cpu_us as f64 / 1e6,
-    })
+    let line = FinishedLine {
+        branches,
+        cause: failures.first(),
+        confirmed: history.was_rerun(),
+        cpu_s: result.cpu_us as f64 / 1e6,
+        digest: result.digest,
+        failures: &failures,
+        finished_ms: result.finished_ms,
+        outcome,
+        run_ms: result.run_ms,
+        seed,
+        started_ms: result.started_ms,
+        state: "finished",
+        undecided: outcome != result.outcome,
+        worker: &result.worker,
+    };
+    serde_json::to_string(&line).expect("it is plain data")
 }
 
 /// Scripts know three outcomes, and a run with a check that was not made is no pass.
@@ -197,7 +223,7 @@ pub fn summary(sweep: &Sweep, survey: &Survey, policy: &Policy, unmet: &Unmet) -
     }
     let mut text = String::new();
     for ((status, cause), members) in groups {
-        let seeds = Seeds(members.iter().map(|run| run.seed).collect());
+        let seeds = Seeds::from_iter(members.iter().map(|run| run.seed));
         let noun = if members.len() == 1 { "seed" } else { "seeds" };
         writeln!(text, "{status}: {cause}\n  {} {noun}: {seeds:.20}", members.len()).ok();
         let members = || members.iter().map(|run| survey.history(run));
@@ -320,7 +346,7 @@ pub fn with_pending<'a>(
     survey: &'a Survey,
     seeds: &'a Seeds,
 ) -> impl Iterator<Item = Arc<History>> {
-    let pending = seeds.0.iter().map(|&seed| seed.into()).filter(|name| !survey.contains(name));
+    let pending = seeds.iter().map(RunName::from).filter(|name| !survey.contains(name));
     let (mut pending, mut attempted) = (pending.peekable(), survey.values().peekable());
     std::iter::from_fn(move || {
         let is_next = |run: &Arc<History>| pending.peek().is_none_or(|name| run.name < *name);

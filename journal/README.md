@@ -77,6 +77,7 @@ To understand the design, begin with [catching calls](interception.md), [when ho
 - [The store](store.md): why Ceph replaced Garage, and the gate that a returning node must pass.
 - [Stores on a ledger](ledger.md): facts that only grow, and blobs that are believed by their hash.
 - [Keepers](keepers.md): journals around stock etcd, and how a keeper starts.
+- [Letting passing traces expire](expiry.md): the owner's deed, with the build and the inputs kept.
 - [Shelves in place of Ceph](shelves.md): two copies behind nginx, and their audit.
 - [Jobs without a queue](jobs.md): the dispatcher, leases that a new keeper relearns, and shares.
 - [The window](window.md): giving a store no more work than it can take.

@@ -46,9 +46,30 @@ Each figure is the range of three runs, old and new in turn, on a machine with a
 | a sweep of 1,000 tiny seeds | 2.7 to 3.8 s | 2.8 to 4.2 s | no gain; a little slower in each pair |
 
 **A million results,** made up, in blobs of 100: the journal has 219 MB. `results` took 8.5 s of processor time. To search the journal for the small topics only once made that 6.2 s.
-It takes 910 MB, so the target of 5 s and 200 MB is missed. The facts allow it: the memory goes to a whole `History` for each run, where `results` needs a digest and a shared verdict.
+It took 910 MB, for a whole `History` and a place in a blob for each run. [Below](#a-million-results) is what became of that.
 
 **Under kills.** Three sweeps and a `collect` shared a folder for 45 s, and were killed 143 times. After each kill `results` had every seed that it had ever shown, with the same digest, and all 2,153 verified.
+
+## A million results
+
+The aim was 5 s and 200 MB. `crates/ledger/examples/many_results.rs` makes a harder store than the first: each run has five assertions, and the journal has 351 MB. Most histories are now a row of 80 bytes and a shared
+pattern (`survey.rs`). A second, smaller fold for `results` would have had to repeat the rules of `History`, and would not have helped a resume. The builds were incremental ones, and the load 16 to 47 on 32 cores, or 86 for the last row.
+
+| each with those above | `results`, s | MB | a resume, s | MB |
+|---|---|---|---|---|
+| whole histories | 6.8 to 8.2 | 1,380 to 1,400 | 9.9 | 1,480 |
+| rows, and places only for `fetch`, `verify` and `collect` | 4.8 | 191 to 206 | 5.1 | 220 |
+| seeds as ranges, smaller pages, and no result decoded in the search for the catalog (not measured apart) | 3.7 to 5.0 | 185 to 297 | 4.2 to 5.2 | 194 to 215 |
+| **facts decoded by the thread that folds them** | 4.2 to 4.7 | 174 to 188 | 4.4 to 5.5 | 164 to 187 |
+| the next page read meanwhile (`13df26c6`), which was taken out again | 3.8 to 7.3 | 190 to 232 | 5.1 to 5.9 | 213 to 217 |
+
+Memory seems to grow with the number of threads that have allocated. To write `--json` from a struct cut what it adds to `results` from 1.2 to 1.9 s to under 1 s.
+**With a blob for each run the aim is far off:** 100,000 such runs took 200 MB, and 277 before. A bucket's reader also holds its whole journal. A fleet has not been timed.
+
+## Receipts for a folder or a bucket
+
+A store that is put back whole can't show that, so the user's commands note which runs they have seen with a result. The journal's length would have been smaller, but a repair changes it, and new seeds outgrow it.
+Whole facts, as a fleet's client keeps, could mend the store, but would double each journal. A receipt names the sweep's random `start`, so a store that is made anew is not blamed.
 
 ## What failed, and wrong guesses
 

@@ -5,10 +5,9 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use serde::{Deserialize, Serialize};
-use tokio::task::JoinSet;
 
 use crate::{Body, ByteStream, Catalog, Content, Error, Fact, Hash, Result, Topic};
-use crate::{MAX_FACT_BYTES, checked, collect, outcome_of};
+use crate::{MAX_FACT_BYTES, checked, collect};
 
 /// For a definition or a large fact, which is read into memory.
 const MAX_DOCUMENT_BYTES: u64 = 1 << 30;
@@ -111,17 +110,13 @@ pub struct Follower {
 impl Follower {
     /// Passes on every fact that has been committed, and that it has not passed on yet.
     pub async fn catch_up(&mut self, mut each: impl FnMut(Fact)) -> Result<()> {
-        let mut page = self.page(Duration::ZERO).await?;
-        while !page.is_last {
-            // The next page is read and decoded meanwhile. To drop the set ends that.
-            let (mut ahead, mut reading) = (self.clone(), JoinSet::new());
-            reading.spawn(async move { ahead.page(Duration::ZERO).await });
-            page.facts.into_iter().for_each(&mut each);
-            page = outcome_of(reading.join_next().await.expect("it has a task")).await?;
-            self.cursor = page.next;
+        loop {
+            let Page { facts, is_last, .. } = self.page(Duration::ZERO).await?;
+            facts.into_iter().for_each(&mut each);
+            if is_last {
+                return Ok(());
+            }
         }
-        page.facts.into_iter().for_each(each);
-        Ok(())
     }
 
     /// Waits until there is at least one more fact.

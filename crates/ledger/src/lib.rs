@@ -79,11 +79,7 @@ pub async fn blocking<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'stat
 
 /// What `task` returns. Its panic is passed on.
 pub async fn joined<T>(task: tokio::task::JoinHandle<T>) -> T {
-    outcome_of(task.await).await
-}
-
-async fn outcome_of<T>(ended: std::result::Result<T, tokio::task::JoinError>) -> T {
-    match ended {
+    match task.await {
         Ok(done) => done,
         Err(failure) if failure.is_panic() => std::panic::resume_unwind(failure.into_panic()),
         // The program is ending.

@@ -519,6 +519,9 @@ Nobody else has checked any of these changes. P135's rule allows a shelf 3 s fro
 Three of those excuses are now gone. P135's rule holds from the moment that the disks are replaced. A `fetch` whose last copy is on a shelf that is down must wait, and name that shelf.
 Receipts are deleted in place again, for which a running client had to notice that its own file has lost its name. A seed may be `unreachable` only if the command waited for a shelf that it names.
 
+Seed 51 then ran with `shelf_two_disks`, `shelf_all_down`, `fleet_rollback` and `content_wiped`, and **exited with 1**: P31, for two seeds of the hunt. Four branches were shown as lost just after the check had destroyed both copies
+of the blobs that were stored when they finished. The judge knows a run only by its seed and digest, so it counted the copies of other branches with that digest. It must learn to tell branches apart, and hasn't yet. All else held.
+
 ### Promises that a new design has replaced
 
 No line of the list was changed; its remarks name each successor. These now promise less:

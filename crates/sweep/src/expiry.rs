@@ -5,7 +5,7 @@
 //! didn't pass stays.
 
 use std::path::Path;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use tidelock_ledger::{Body, Held, Reason, Standing};
 use tidelock_trace::{Manifest, Outcome};
@@ -14,7 +14,7 @@ use tracing::warn;
 use crate::attempt::{Event, new_attempt};
 use crate::commit::{FinishedRun, PendingCommit};
 use crate::job::{Job, Policy, Purpose, Task};
-use crate::simulator::Ending;
+use crate::simulator::{Ending, Manner};
 use crate::traces::{Packed, deliver};
 use crate::watch::Located;
 use crate::{Error, History, Result, RunName, RunResult, Runner, State, Sweep, unix_time_ms};
@@ -71,7 +71,10 @@ impl Runner {
         self.is_alone = true;
         let (ExpiredRun { run, result }, folder) = (expired, self.scratch_folder()?);
         let (made, slot) = (folder.path().join("run"), self.admission.enter().await);
-        let (ending, took, wasted) = self.simulate(&run, true, false, &made, &slot).await?;
+        let manner =
+            Manner { pack_mode: self.packing.exact_mode(&self.admission), ..Manner::default() };
+        let began = Instant::now();
+        let (ending, took) = (self.simulate(&run, manner, &made, &slot).await?, began.elapsed());
         let no_result = |reason| Error::Machine {
             action: format!("run seed {run} again"),
             cause: std::io::Error::other(reason),
@@ -84,19 +87,15 @@ impl Runner {
                     return deliver(pack, out).await;
                 }
                 let task = Task { run: run.clone(), digest: Some(result.digest) };
-                self.record_rerun(FinishedRun {
-                    task,
-                    is_rerun: true,
-                    took,
-                    wasted,
-                    out: made,
-                    folder,
-                })
-                .await
+                let finished =
+                    FinishedRun { task, is_rerun: true, took, cpu: took, out: made, folder };
+                self.record_rerun(finished, manifest).await
             }
             Ending::Unrecorded(input) => self.sweep.add_event(&run, Event::Strayed(input)).await,
             Ending::Failed(reason) | Ending::Unfit(reason) => return Err(no_result(reason)),
-            Ending::GaveWay => return Err(no_result("it lacks memory or process ids".into())),
+            Ending::GaveWay | Ending::NeedsProcesses(_) => {
+                return Err(no_result("it lacks memory or process ids".into()));
+            }
         };
         if let Err(error) = recorded {
             warn!("what was found is not recorded: {error}");
@@ -104,10 +103,10 @@ impl Runner {
         Err(Error::Diverged(run))
     }
 
-    async fn record_rerun(&self, finished: FinishedRun) -> Result<()> {
+    async fn record_rerun(&self, finished: FinishedRun, manifest: Manifest) -> Result<()> {
         let job = Job::new(vec![finished.task.clone()], Purpose::Rerun, Policy::default());
         let mut pending_commit = PendingCommit::new(self, &job, new_attempt());
-        pending_commit.add(finished).await?;
+        pending_commit.add(finished, manifest).await?;
         pending_commit.commit().await
     }
 }

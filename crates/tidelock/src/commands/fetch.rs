@@ -1,7 +1,7 @@
 use std::path::PathBuf;
 
 use tidelock_runner::{Bundled, Recipe};
-use tidelock_sweep::{ChildProcess, Error, ExpiredRun, Runner, Setup, Sweep, Workplace};
+use tidelock_sweep::{ChildProcess, Error, ExpiredRun, PackMode, Runner, Setup, Sweep, Workplace};
 use tidelock_trace::Manifest;
 
 use crate::checkers::Checkers;
@@ -70,7 +70,7 @@ impl Fetch {
         self.checkers.admit(&sweep.definition.text)?;
         let setup = Setup {
             workplace: Workplace::new(1),
-            packs: false,
+            pack_mode: PackMode::Auto,
             cache: &sweep.own_part_of(&default_cache()?),
             simulator: Box::new(ChildProcess::new(self.checkers.allow_checkers)),
             proposal: None,

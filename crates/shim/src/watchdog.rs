@@ -40,7 +40,7 @@ use crate::platform::RealPlatform;
 use crate::process::{host, space, this};
 use crate::stepper::{self, Step, Stepper};
 use crate::trap::{self, SignalContext, SignalInfo};
-use crate::{counted, cycle, doorbell, gate, host, meter, missed_ticks};
+use crate::{counted, cycle, doorbell, gate, host, meter, missed_ticks, parking};
 
 pub const TICK: Span = Span::from_millis(4);
 /// The single steps that each tick earns. At 18 µs a step in a virtual machine, these and the tick
@@ -133,13 +133,15 @@ pub fn start() {
 
 pub extern "C" fn on_tick(_: i32, info: &SignalInfo, context: &mut SignalContext) {
     gate::allow_unaligned_access();
+    parking::wait_for_room();
     // A beat comes from the engine, and stands for no time of its own.
     let (charged, missed) = (u32::from(info.code != SI_USER as i32), missed_ticks::take());
     let ticks @ 1.. = charged + missed else { return };
+    let may_be_in_fault = parking::take_fault();
     if is_running_freely(context) {
         meter::count_ticks(ticks);
         look(context, ticks);
-    } else if counted::is_in_cache(context.registers.rip) {
+    } else if may_be_in_fault || counted::is_in_cache(context.registers.rip) {
         postpone(0, ticks);
     } else {
         postpone(charged, missed);

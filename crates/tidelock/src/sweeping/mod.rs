@@ -4,6 +4,7 @@ mod address;
 pub mod findings;
 #[cfg(feature = "fleet")]
 pub mod metrics;
+mod other_build;
 mod session;
 
 use std::future::Future;
@@ -16,6 +17,7 @@ use tracing_subscriber::filter::{LevelFilter, Targets};
 use tracing_subscriber::prelude::*;
 
 pub use self::address::StoreAddress;
+pub use self::other_build::OtherBuild;
 pub use self::session::{Session, SessionOptions};
 use crate::attempt::PackOptions;
 use crate::checkers::Checkers;
@@ -139,6 +141,7 @@ impl From<tidelock_sweep::Error> for Error {
             Sweep::GoneBack { .. } => Self::new(Exit::Failed, error).help(
                 "restore a later copy, or sweep those seeds again; `tidelock sweep --verify` accepts the store as it is",
             ),
+            Sweep::Diverged(_) => Self::new(Exit::Failed, error),
             Sweep::Runner(error) => error.into(),
             // What is only missing may lie on a node that has just gone away.
             Sweep::Damaged(_) => Self::new(Exit::Failed, error).help(REPAIR_ADVICE),

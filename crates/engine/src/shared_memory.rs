@@ -7,6 +7,7 @@
 use std::mem::offset_of;
 use std::num::NonZeroU32;
 use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
+use std::path::Path;
 use std::ptr::NonNull;
 use std::sync::atomic::Ordering::{AcqRel, Acquire, Relaxed};
 use std::sync::atomic::{AtomicU32, AtomicU64};
@@ -24,6 +25,7 @@ use tidelock_protocol::parking::Area;
 use tidelock_protocol::profile::{Activity, TICKS_AT, Ticks};
 use tidelock_protocol::{Span, prefetch};
 
+use crate::spill::SpillFile;
 use crate::{Error, Options, cannot, machine};
 
 pub struct SharedMemory {
@@ -32,6 +34,7 @@ pub struct SharedMemory {
     bytes: usize,
     mailboxes: u32,
     catalog_writer: Mutex<()>,
+    pub spill_file: SpillFile,
 }
 
 // SAFETY: it hands out atomics, and mailboxes only against their keys.
@@ -55,6 +58,7 @@ impl SharedMemory {
         world: &[u8],
         processes: Processes,
         options: Options,
+        scratch_folder: &Path,
         forks_for_each_host: bool,
     ) -> Result<Self, Error> {
         let mailboxes = processes.mailboxes();
@@ -68,6 +72,7 @@ impl SharedMemory {
         }
         let area_offset = MAILBOX.offset + u64::from(mailboxes) * MAILBOX.bytes;
         let bytes = area_offset as usize + size_of::<Area>();
+        let spill_file = SpillFile::new(scratch_folder)?;
         let file = memfd_create("tidelock-run", MemfdFlags::CLOEXEC)
             .map_err(cannot("make shared memory"))?;
         ftruncate(&file, bytes as u64).map_err(cannot("size shared memory (see `ulimit -f`)"))?;
@@ -77,7 +82,8 @@ impl SharedMemory {
         let start = unsafe { mmap(std::ptr::null_mut(), bytes, access, flags, &file, 0) };
         let start = start.map_err(cannot("map shared memory (see `ulimit -v`)"))?;
         let start = NonNull::new(start.cast()).expect("nothing is mapped at zero");
-        let shared = Self { file, start, bytes, mailboxes, catalog_writer: Mutex::new(()) };
+        let shared =
+            Self { file, start, bytes, mailboxes, catalog_writer: Mutex::new(()), spill_file };
         let setup = Setup {
             world_bytes: world.len() as u64,
             processes,
@@ -107,6 +113,8 @@ impl SharedMemory {
             .spare_processes
             .store(machine::share_of_processes(processes.count() as usize), Relaxed);
         shared.control_block().parking.area_offset.store(area_offset, Relaxed);
+        let hosts = crate::world_in(world)?.host_count();
+        shared.spill_file.open_account(&shared.control_block().spill, options, hosts);
         Ok(shared)
     }
 

@@ -66,6 +66,7 @@ pub extern "C" fn launch() {
     }
     extended_state::detect();
     parking::open_store();
+    crate::memory_file::open_spill_file();
     arm_traps();
 
     let doorbell = setup.processes.doorbell(fork_for_each(0..setup.processes.count()));

@@ -103,7 +103,9 @@ impl Dentry {
             return Ok(Pages::Input(content));
         }
         disk::content_will_change(kernel, self)?;
-        Ok(Pages::MemoryFile(file.content.borrow_mut().image.extent(kernel, may_write_shared)?))
+        let extent = file.content.borrow_mut().image.extent(kernel, may_write_shared)?;
+        kernel.files_grew();
+        Ok(Pages::MemoryFile(extent))
     }
 
     /// A shared mapping of it has become writable.
@@ -430,7 +432,10 @@ impl Regular<'_> {
     ) -> Result<(), Errno> {
         let old_size = self.dentry.size();
         change(kernel, &mut self.content.borrow_mut().image)?;
-        let Some(extent) = self.content.borrow().image.mapped_extent() else { return Ok(()) };
+        let extent = self.content.borrow().image.mapped_extent();
+        extent.iter().for_each(|extent| extent.hold(0..self.dentry.size()));
+        kernel.files_grew();
+        let Some(extent) = extent else { return Ok(()) };
         if self.dentry.size() < old_size {
             kernel.pages_cleaned(Some(self.dentry), self.dentry.size()..old_size);
         }

@@ -279,18 +279,24 @@ impl Mapping {
         let code = self.patched_code().map_or(0..0, |(offsets, _)| offsets);
         let [from, to] = [code.start, code.end].map(|at| self.address_of(at, &(pages.start..end)));
         for part in [pages.start..from, from..to, to..end] {
-            if !part.is_empty() {
-                platform.map(part.clone(), protection, self.backing_at(part.start));
-            }
+            self.map_backed(platform, part, protection);
         }
         self.close_generated(platform, pages.start..end, protection);
         let room_to_grow =
             self.extent().map_or(end, |extent| self.address_of(extent.bytes(), &pages));
-        if end < room_to_grow {
-            platform.map(end..room_to_grow, Protection::empty(), self.backing_at(end));
-        }
+        self.map_backed(platform, end..room_to_grow, Protection::empty());
         if room_to_grow < pages.end {
             platform.map(room_to_grow..pages.end, Protection::empty(), Backing::Zero);
+        }
+    }
+
+    fn map_backed(&self, platform: &dyn Platform, mut pages: Range<u64>, protection: Protection) {
+        while !pages.is_empty() {
+            let offset = self.offset_at(pages.start);
+            let bytes = self.extent().map_or(u64::MAX, |extent| extent.contiguous_bytes(offset));
+            let end = pages.start + bytes.min(pages.end - pages.start);
+            platform.map(pages.start..end, protection, self.backing_at(pages.start));
+            pages.start = end;
         }
     }
 

@@ -21,6 +21,7 @@ mod program;
 mod remap;
 mod shared;
 mod space;
+mod spilling;
 mod stack;
 mod traps;
 mod vdso;

@@ -50,6 +50,7 @@ To understand the design, begin with [catching calls](interception.md), [when ho
 - [Packing](packing.md): many hosts in one real process.
 - [A profile-guided shim](guided-shim.md): optimising with a profile, in an ordinary build.
 - [What a cold turn costs](cold-turns.md): measuring the memory that a host's turn touches.
+- [The hot path inside a host](hot-path.md): small cuts to calls, packets and text, and what is left.
 - [Starting processes](starting.md): what a start costs, and what real programs pay.
 - [Staying warm between seeds](staying-warm.md): what a sweep keeps from one run to the next.
 - [What the fixes cost](cost-of-fixes.md): speed, availability and formats, against `b49ecbf`.

@@ -62,3 +62,15 @@ impl PipedHistory {
         }
     }
 }
+
+#[cfg(test)]
+proptest::proptest! {
+    #[test]
+    fn no_line_of_a_history_is_skipped(text in "((history:)?(a{0,300}|ahistory:)\n){0,9}(hist|a)") {
+        let (mut history, mut rest) = (PipedHistory::default(), text.as_bytes());
+        let pieces = core::iter::from_fn(|| history.next_piece(&mut rest));
+        let may_matter = |line: &&[u8]| line.starts_with(b"hist");
+        let lines = text.split_inclusive('\n').map(str::as_bytes);
+        assert!(pieces.filter(may_matter).eq(lines.filter(may_matter)));
+    }
+}

@@ -183,7 +183,7 @@ proptest::proptest! {
     #[test]
     fn it_finds_what_a_search_for_each_needle_finds(
         needles in proptest::collection::vec("[aB]{1,13}", 0..4),
-        text in "[aB]{0,20}c{0,70}[aB]{0,50}",
+        text in "[aB]{0,20}(c{0,70}|c{2000,2050})[aB]{0,50}",
     ) {
         let text = text + &needles.concat();
         let numbered = needles.iter().enumerate().map(|(place, text)| (text.as_bytes().into(), place));

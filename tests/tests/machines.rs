@@ -5,7 +5,9 @@ use std::fs::{self, Permissions};
 use std::os::unix::fs::PermissionsExt;
 use std::process::Command;
 
-use tidelock_tests::{Bench, Ended, binary, counted, debians_kernel, driftnet, edited, execute};
+use tidelock_tests::{
+    Bench, Ended, alone, binary, counted, debians_kernel, driftnet, edited, execute,
+};
 
 /// Each replays every bundle, in a folder that has them and the binary. It prints the last line
 /// only if all were identical.
@@ -123,6 +125,13 @@ fn doctor_gives_the_flag_that_lifts_a_containers_limit() {
 #[test]
 fn linux_6_1_on_an_emulated_processor_gives_the_same_digests() {
     let bench = with_bundles();
+    // Its pages compress well, and it passes only if most of them are parked.
+    let large = Bench::with_program("parked");
+    let scenario =
+        alone("./parked", "comb 200").replace("general: {", "general: { memory_budget: 140 MiB,");
+    large.run(&scenario, "run", "").expect(0);
+    large.tidelock("bundle run --out e.bundle").expect(0);
+    bench.write("e.bundle", fs::read(large.path("e.bundle")).unwrap());
     bench.write(
         "init",
         "#!/bin/busybox sh\n\

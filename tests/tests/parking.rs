@@ -1,7 +1,9 @@
 //! Parking: runs fit into less memory than their programs take, and no guest can tell. `parked.c` aborts if a
 //! page is wrong, so a run that passes within a small budget has had its pages parked and brought back.
 
-use tidelock_tests::{Bench, alone, counted, execute};
+use std::process::Command;
+
+use tidelock_tests::{Bench, alone, binary, counted, execute};
 
 fn hosts(count: u32, arguments: &str, budget: &str) -> String {
     format!(
@@ -51,6 +53,26 @@ fn the_store_reuses_the_room_of_processes_that_have_exited() {
 fn a_program_that_grows_without_end_is_named_before_it_fills_the_disk() {
     let ended = Bench::with_program("parked").run(&hosts(1, "endless 16", "80 MiB"), "run", "");
     ended.expect(4).says("out of memory").says("`parked` takes").says("on host host");
+}
+
+#[test]
+fn a_full_disk_gives_no_result() {
+    let bench = Bench::with_program("parked");
+    bench.write("large.yaml", hosts(1, "table 400", "100 MiB"));
+    let script = r#"mkdir small && mount -t tmpfs -o size=8m small small && "$0" run large.yaml --out small/run"#;
+    let mut command = Command::new("unshare");
+    command.args(["--map-root-user", "--mount", "sh", "-c", script]).arg(binary("tidelock"));
+    let ended = execute(command.current_dir(bench.path("")));
+    ended.expect(4).says("can't park pages on the disk").says("No space left");
+}
+
+/// The machine only seems full, so the run must stay below its reserve of 256 MiB.
+#[test]
+fn a_full_machine_starts_parking_with_no_budget() {
+    let bench = Bench::with_program("parked");
+    bench.write("large.yaml", alone("./parked", "comb 1024"));
+    let meminfo = "MemTotal: 8388608 kB\nMemAvailable: 1000 kB\nSwapFree: 0 kB\n";
+    bench.tidelock_with_fakes(&[("/proc/meminfo", meminfo)], "run large.yaml").expect(0);
 }
 
 #[test]

@@ -6,6 +6,7 @@
 //!   [`watchdog`] inspect whatever the guest is doing.
 //! - Now and then that timer has a process metered, as if it had computed for long.
 //! - A process that has a code cache flushes it now and then.
+//! - The engine [parks](crate::parking) any pages of any process, at any moment.
 
 use core::cell::Cell;
 use core::sync::atomic::Ordering::SeqCst;

@@ -6,11 +6,13 @@ use alloc::boxed::Box;
 use alloc::vec::Vec;
 use core::cell::{Cell, RefCell, RefMut};
 use core::fmt;
+use core::mem::offset_of;
 
 use tidelock_kernel::{Kernel, Next, Platform, SpaceId, Trap};
 use tidelock_protocol::debug::Cause;
 use tidelock_protocol::layout::FIRST_MEMORY_FILE_FD;
 use tidelock_protocol::mailbox::{Obstacle, TurnReport};
+use tidelock_protocol::prefetch::LINE_BYTES;
 use tidelock_protocol::world::World;
 use tidelock_protocol::{HostId, Instant};
 
@@ -32,15 +34,26 @@ pub struct HostState {
     pub last_space: Cell<Option<&'static Space>>,
     /// Under `--disturb`, an earlier horizon that the host sets for itself.
     pub cut: Cell<Instant>,
-    /// `None` while it boots.
-    kernel: RefCell<Option<Kernel>>,
     pub spaces: Spaces,
     /// The descriptor of its memory file. A packed host gets one only when it needs it.
     pub memory_file: Cell<Option<i32>>,
+    /// The memory that its files take, and that a spill would free.
+    pub file_bytes: Cell<u64>,
     remote_call: Cell<Option<Box<RemoteCall>>>,
     pub debts: Cell<Debts>,
     /// Its processes are to exit.
     is_over: Cell<bool>,
+    /// `None` while it boots.
+    kernel: RefCell<Option<Kernel>>,
+}
+
+impl HostState {
+    /// Fetches the fields that most turns use, and reads none.
+    #[inline(always)]
+    pub fn prefetch(&self) {
+        tidelock_protocol::prefetch::lines(self, offset_of!(Self, kernel).div_ceil(LINE_BYTES));
+        Kernel::prefetch_fields(self.kernel.as_ptr().cast());
+    }
 }
 
 /// Work that a debugger needs done in one of the host's processes, while the host is halted in
@@ -71,6 +84,7 @@ pub fn boot(world: World<'static>, id: HostId) -> &'static HostState {
         last_space: Cell::new(None),
         spaces: Spaces::default(),
         memory_file: Cell::new((!pack::is_packed()).then_some(FIRST_MEMORY_FILE_FD)),
+        file_bytes: Cell::new(0),
         remote_call: Cell::new(None),
         debts: Cell::default(),
         is_over: Cell::new(false),

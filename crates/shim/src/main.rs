@@ -31,6 +31,7 @@ mod host;
 mod launch;
 mod linux;
 mod mailbox;
+mod memory_file;
 mod meter;
 mod missed_ticks;
 mod pack;

@@ -3,7 +3,9 @@
 use std::path::Path;
 
 use tidelock_protocol::HostId;
-use tidelock_protocol::record::{Chunk, Encoder, Event, Frame, Label, Malformed, Record};
+use tidelock_protocol::record::{
+    Chunk, Column, Encoder, Event, FileKind, Frame, Label, Malformed, Record,
+};
 
 use super::Detail;
 use super::blocks::BlockFile;
@@ -54,12 +56,12 @@ impl HostWriter {
 
     pub fn append(&mut self, mut frames: &[u8], blocks: &BlockFile) -> Result<()> {
         while !frames.is_empty() {
-            let frame = Frame::take(&mut frames).map_err(|problem| self.damaged(problem))?;
+            let mut frame = Frame::take(&mut frames).map_err(|problem| self.damaged(problem))?;
             if frame.label.first_record != self.records {
                 return Err(self.damaged(Malformed));
             }
             self.records = self.records.wrapping_add(frame.label.records);
-            let events = self.observe(&frame)?;
+            let events = self.observe(&mut frame)?;
             if self.events.is_none() {
                 self.add(&frame, blocks)?;
             } else {
@@ -86,22 +88,36 @@ impl HostWriter {
         Ok((HostDigest { name, digest: hasher.digest() }, summary, written, left_out))
     }
 
-    /// Returns the frames that [`Self::events`] has made.
-    fn observe(&mut self, frame: &Frame<'_>) -> Result<Vec<u8>> {
-        let mut frames = Vec::new();
+    /// Returns the frames that [`Self::events`] has made. The `frame` loses what the folder now has.
+    fn observe(&mut self, frame: &mut Frame<'_>) -> Result<Vec<u8>> {
+        let (mut frames, mut is_in_folder) = (Vec::new(), false);
         self.summary.counts += frame.label.counts;
         self.summary.destinations.extend(frame.destinations());
         for event in frame.events() {
             let (at, event) = event.map_err(|problem| self.damaged(problem))?;
             self.summary.observe_event(at, &event);
-            if !self.is_verdict_only {
-                self.folder.observe(&event, &self.summary)?;
+            match event {
+                _ if self.is_verdict_only => {}
+                Event::FileData { path, mode, offset, .. } => {
+                    let bytes = frame.chunk.columns[Column::Payloads as usize];
+                    let piece = Event::File { path, kind: FileKind::Regular, mode, offset, bytes };
+                    self.folder.observe(&piece, &self.summary)?;
+                    is_in_folder =
+                        self.folder.has_file_up_to(offset.saturating_add(bytes.len() as u64));
+                }
+                _ => self.folder.observe(&event, &self.summary)?,
             }
             if let Some(encoder) = &mut self.events
-                && !matches!(event, Event::File { .. } | Event::Unread { .. })
+                && !matches!(
+                    event,
+                    Event::File { .. } | Event::FileData { .. } | Event::Unread { .. }
+                )
             {
                 encoder.encode(at, &Record::Event(event), &mut frames);
             }
+        }
+        if is_in_folder {
+            frame.chunk = frame.chunk.without_payloads();
         }
         Ok(frames)
     }

@@ -5,6 +5,7 @@
 //! - `guest` stands for the guests' code, which makes whatever calls a [`Program`] chooses.
 //! - `script` lets a test choose those calls one by one, through a [`Thread`]. Start there.
 
+mod disk;
 mod guest;
 mod machine;
 mod memory;

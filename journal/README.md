@@ -47,6 +47,7 @@ To understand the design, begin with [catching calls](interception.md), [when ho
 - [The baseline](baseline.md): the commit against which later versions are timed.
 - [When hosts run](scheduling.md): waking hosts seldom, and keeping many workers busy.
 - [Waking a host](waking.md): the cache misses that make a call slow in a large network.
+- [Parking pages](parking.md): fitting a run into less memory than its programs take.
 - [Packing](packing.md): many hosts in one real process.
 - [A profile-guided shim](guided-shim.md): optimising with a profile, in an ordinary build.
 - [What a cold turn costs](cold-turns.md): measuring the memory that a host's turn touches.

@@ -59,7 +59,7 @@ fn a_program_that_grows_without_end_is_named_before_it_fills_the_disk() {
 fn a_full_disk_gives_no_result() {
     let bench = Bench::with_program("parked");
     bench.write("large.yaml", hosts(1, "table 400", "100 MiB"));
-    let script = r#"mkdir small && mount -t tmpfs -o size=8m small small && "$0" run large.yaml --out small/run"#;
+    let script = r#"mkdir small && mount -t tmpfs -o size=8m small small && mount --bind small /var/tmp && "$0" run large.yaml --out small/run"#;
     let mut command = Command::new("unshare");
     command.args(["--map-root-user", "--mount", "sh", "-c", script]).arg(binary("tidelock"));
     let ended = execute(command.current_dir(bench.path("")));

@@ -6,7 +6,7 @@
 //! same packets, then by induction over time the unpacked run is the same run.
 
 use std::fs::File;
-use std::io::{self, Read};
+use std::io::{self, IoSlice, Read};
 use std::ops::{ControlFlow, Range};
 use std::os::unix::fs::FileExt;
 use std::path::Path;
@@ -19,7 +19,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use tidelock_inputs::Inputs;
 use tidelock_protocol::mailbox::Obstacle;
-use tidelock_protocol::{HostId, Instant};
+use tidelock_protocol::{HostId, Instant, prefetch};
 use xxhash_rust::xxh3::Xxh3Default;
 
 use crate::placement::Placement;
@@ -49,6 +49,16 @@ struct Transcript {
     records: Xxh3Default,
 }
 
+/// Packets that are gathered for a piece. The worker keeps them with what else it touches in each turn.
+#[derive(Default)]
+pub struct Unwritten(Vec<u8>);
+
+impl Unwritten {
+    pub fn prefetch_room(&self, bytes: usize) {
+        prefetch::bytes(self.0.as_ptr_range().end, bytes.min(self.0.capacity() - self.0.len()));
+    }
+}
+
 struct Pieces(Arc<File>, std::vec::IntoIter<Range<u64>>);
 
 impl Read for Pieces {
@@ -69,22 +79,32 @@ impl<'a> Transcripts<'a> {
         Ok(Self { placement, file: file.into(), file_bytes: 0.into(), hosts: hosts.collect() })
     }
 
-    pub fn add_packets(&self, host: HostId, frames: &[u8]) -> Result<(), Error> {
+    pub fn add_packets(
+        &self,
+        host: HostId,
+        Unwritten(rest): &mut Unwritten,
+        frames: &[u8],
+    ) -> Result<(), Error> {
         let Some(transcript) = &self.hosts[host.index()] else { return Ok(()) };
-        let Transcript { pieces, rest, .. } = &mut *transcript.lock();
         if rest.len() + frames.len() <= PIECE_BYTES {
             rest.extend_from_slice(frames);
             return Ok(());
         }
         let bytes = (rest.len() + frames.len()) as u64;
         let start = self.file_bytes.fetch_add(bytes, Relaxed);
-        let write = |part, at| self.file.write_all_at(part, at).is_ok();
+        let parts = [rest, frames].map(IoSlice::new);
         let is_kept = start + bytes <= MAX_FILE_BYTES
-            && write(rest, start)
-            && write(frames, start + rest.len() as u64);
-        pieces.push(start..start + bytes);
+            && rustix::io::pwritev(&self.file, &parts, start) == Ok(bytes as usize);
+        transcript.lock().pieces.push(start..start + bytes);
         rest.clear();
         if is_kept { Ok(()) } else { Err(self.placement.failure(host, Obstacle::ReceivesTooMuch)) }
+    }
+
+    /// The host has had its last packet.
+    pub fn end_packets(&self, host: HostId, Unwritten(rest): Unwritten) {
+        if let Some(transcript) = &self.hosts[host.index()] {
+            transcript.lock().rest = rest;
+        }
     }
 
     pub fn add_records(&self, host: HostId, frames: &[u8]) {

@@ -3,7 +3,6 @@
 //! nothing that it decides can change what a host does.
 
 mod beats;
-mod buffer_pool;
 mod confirmation;
 mod cores;
 mod guests;
@@ -11,9 +10,11 @@ mod inbound;
 pub mod machine;
 pub mod memory;
 mod meter;
+mod packet_log;
 mod parker;
 mod placement;
 mod requests;
+mod router;
 mod run_state;
 mod scheduler;
 mod shared_memory;

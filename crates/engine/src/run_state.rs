@@ -11,11 +11,11 @@ use tidelock_protocol::world::World;
 use tidelock_protocol::{HostId, Instant};
 
 use crate::beats::Beats;
-use crate::buffer_pool::BufferPool;
-use crate::confirmation::Transcripts;
+use crate::confirmation::{Transcripts, Unwritten};
 use crate::cores::Cores;
-use crate::inbound::InboundQueue;
+use crate::inbound::{Due, InboundQueue};
 use crate::meter::CpuMeter;
+use crate::packet_log::PacketLog;
 use crate::parker::Parker;
 use crate::placement::Placement;
 use crate::scheduler::{Latency, Scheduler};
@@ -36,6 +36,8 @@ pub struct RunState<'a> {
     pub transcripts: Option<&'a Transcripts<'a>>,
     pub hosts: Vec<HostSlot>,
     pub scheduler: Scheduler,
+    /// By worker. Others read a log's packets even after its worker has gone.
+    pub logs: Vec<Mutex<PacketLog>>,
     pub parkers: Vec<Parker>,
     error: Mutex<Option<Error>>,
     is_aborted: AtomicBool,
@@ -49,11 +51,12 @@ pub struct RunState<'a> {
     pub starting: CpuMeter,
 }
 
-#[repr(align(64))]
+/// Routing touches only the first cache line.
+#[repr(C, align(64))]
 pub struct HostSlot {
+    pub inbound: Mutex<InboundQueue>,
     /// Never contended, because the scheduler gives a host to one worker at a time.
     pub access: Mutex<MailboxAccess>,
-    pub inbound: Mutex<InboundQueue>,
 }
 
 pub struct MailboxAccess {
@@ -62,6 +65,8 @@ pub struct MailboxAccess {
     /// The processor to which the host's real process was last pinned.
     pub cpu: Option<u32>,
     pub beats: Beats,
+    /// The latest packets of a packed host, which its transcript doesn't have yet.
+    pub unwritten: Unwritten,
 }
 
 /// What the workers have learnt of the hosts, besides their records.
@@ -98,6 +103,7 @@ impl<'a> RunState<'a> {
                 key: MailboxKey::new(placement.doorbell_of(host)),
                 cpu: None,
                 beats: Beats::default(),
+                unwritten: Unwritten::default(),
             }),
             inbound: Mutex::default(),
         };
@@ -114,6 +120,7 @@ impl<'a> RunState<'a> {
             transcripts: None,
             hosts: world.hosts().map(host).collect(),
             scheduler,
+            logs: (0..workers).map(|_| Mutex::default()).collect(),
             parkers: (0..options.workers).map(|_| Parker::default()).collect(),
             error: Mutex::new(None),
             is_aborted: AtomicBool::new(false),
@@ -175,22 +182,29 @@ impl<'a> RunState<'a> {
         }
     }
 
+    /// Fills a host's inbox, and returns the arrival of the first packet that it is not given.
     pub fn deliver(
         &self,
         host: HostId,
-        inbound: &mut InboundQueue,
+        due: &mut Due,
         mailbox: &mut Mailbox,
-        buffers: &mut BufferPool,
-    ) {
-        inbound.deliver(mailbox, buffers);
+        unwritten: &mut Unwritten,
+    ) -> Instant {
+        let mut inbound = self.hosts[host.index()].inbound.lock();
+        mailbox.command.has_more_packets = inbound.deliver(due, &mut mailbox.inbox).into();
+        let next_arrival = inbound.next_arrival();
+        drop(inbound);
         if let (Some(transcripts), frames @ [_, ..]) = (self.transcripts, mailbox.inbox.contents())
         {
-            transcripts.add_packets(host, frames).unwrap_or_else(|error| self.abort(error));
+            transcripts
+                .add_packets(host, unwritten, frames)
+                .unwrap_or_else(|error| self.abort(error));
         }
         if let Some(tap) = self.observers.tap.filter(|tap| tap.host == host)
             && let Err(error) = (tap.sink)(host, mailbox.inbox.contents())
         {
             self.abort(Error::Trace(error));
         }
+        next_arrival
     }
 }

@@ -13,10 +13,10 @@ use tidelock_protocol::mailbox::{Doorbell, Mailbox, Processes, TurnCommand, Turn
 use tidelock_protocol::{HostId, Instant, Span, prefetch};
 
 use crate::beats::{Holder, Metronome};
-use crate::buffer_pool::BufferPool;
 use crate::cores;
-use crate::inbound::PacketBatch;
+use crate::inbound::Due;
 use crate::parker::Parker;
+use crate::router::Router;
 use crate::run_state::{MailboxAccess, RunState};
 use crate::scheduler::Turn;
 use crate::shared_memory::MailboxKey;
@@ -36,14 +36,16 @@ pub struct Worker<'a> {
     /// The real time that each turn took.
     costs: Vec<(HostId, Duration)>,
     to_wake: Vec<usize>,
-    /// Packets that the hosts have sent in these turns, and that are not yet in an inbound queue.
-    posted: Vec<(HostId, PacketBatch)>,
-    buffers: BufferPool,
+    router: Router<'a>,
+    /// The packets of the turn whose command is being written, and of the next few.
+    due: [Due; TURNS_AHEAD + 1],
     wakeups: u64,
     /// The parts so far of a program that the running host is sending to be patched.
     program: Vec<u8>,
 }
 
+/// Packets are prefetched so many turns before they are copied.
+const TURNS_AHEAD: usize = 3;
 const COST_OF_A_TURN: Duration = Duration::from_micros(15);
 const COST_OF_A_RECORD: Duration = Duration::from_nanos(1200);
 
@@ -52,8 +54,7 @@ impl<'a> Worker<'a> {
     pub fn new(state: &'a RunState<'a>, index: usize) -> Self {
         cores::pin(None, &[state.cores.of(index)]);
         let doorbell = state.shared.doorbell_of_worker(index);
-        let (turns, expected, stopped, costs, to_wake, posted, buffers, wakeups) =
-            Default::default();
+        let (turns, expected, stopped, costs, to_wake, due, wakeups) = Default::default();
         Self {
             state,
             index,
@@ -64,8 +65,8 @@ impl<'a> Worker<'a> {
             stopped,
             costs,
             to_wake,
-            posted,
-            buffers,
+            router: Router::new(state, index),
+            due,
             wakeups,
             program: Vec::new(),
         }
@@ -175,17 +176,16 @@ impl<'a> Worker<'a> {
             prefetch::value(&state.hosts[turn.host.index()]);
             state.shared.prefetch_mailbox(mailbox);
         }
-        turns.iter().for_each(|turn| inbound(turn).prefetch_top());
-        self.prefetch_packets(turns[0], mailboxes[0]);
-        for (index, &turn) in turns.iter().enumerate() {
-            let next = turns.get(index + 1);
-            next.into_iter().for_each(|&next| self.prefetch_packets(next, mailboxes[index + 1]));
-            self.write_command(
-                turn,
-                mailboxes[index],
-                next.map_or(self.doorbell, doorbell_of),
-                is_last,
-            );
+        turns.iter().for_each(|turn| inbound(turn).prefetch_start());
+        for ahead in 0..turns.len() + TURNS_AHEAD {
+            // What a stopped host has not been given by its last turn may have left the log.
+            if let Some(&turn) = turns.get(ahead).filter(|_| !is_last) {
+                self.take_due(ahead, turn, mailboxes[ahead]);
+            }
+            if let Some(index) = ahead.checked_sub(TURNS_AHEAD) {
+                let next = turns.get(index + 1).map_or(self.doorbell, doorbell_of);
+                self.write_command(index, turns[index], mailboxes[index], next, is_last);
+            }
         }
         let mut holder = 0;
         loop {
@@ -205,7 +205,7 @@ impl<'a> Worker<'a> {
         }
         mailboxes.iter().for_each(|&mailbox| state.shared.prefetch_mailbox(mailbox));
         turns.iter().try_for_each(|turn| self.read_report(turn.host, metronome.elapsed()))?;
-        self.route();
+        self.router.route(&mut self.expected);
         self.scale_costs_to(metronome.elapsed());
         if state.shared.control_block().setup.is_profiled {
             turns.iter().zip(&mailboxes).for_each(|(turn, &it)| self.count_ticks(turn.host, it));
@@ -229,13 +229,21 @@ impl<'a> Worker<'a> {
         self.costs.iter_mut().for_each(|(_, cost)| *cost = cost.mul_f64(factor));
     }
 
-    fn prefetch_packets(&self, Turn { host, horizon, .. }: Turn, mailbox: Doorbell) {
-        let bytes = self.state.hosts[host.index()].inbound.lock().prefetch_due(horizon);
-        self.state.shared.prefetch_inbox(mailbox, bytes.min(4096));
+    /// Finds and prefetches the packets for the turn with this `index` in the batch.
+    fn take_due(&mut self, index: usize, Turn { host, horizon, .. }: Turn, mailbox: Doorbell) {
+        let (slot, due) =
+            (&self.state.hosts[host.index()], &mut self.due[index % (TURNS_AHEAD + 1)]);
+        slot.inbound.lock().take_due(horizon, due);
+        let bytes = due.prefetch().min(4096);
+        self.state.shared.prefetch_inbox(mailbox, bytes);
+        if self.state.transcripts.is_some() {
+            slot.access.lock().unwritten.prefetch_room(bytes);
+        }
     }
 
     fn write_command(
         &mut self,
+        index: usize,
         Turn { host, horizon, lone_horizon, min_reply_delay }: Turn,
         mailbox: Doorbell,
         next: Doorbell,
@@ -243,7 +251,7 @@ impl<'a> Worker<'a> {
     ) {
         let state = self.state;
         let cpu = state.cores.of(self.index);
-        let MailboxAccess { key, cpu: host_cpu, beats } =
+        let MailboxAccess { key, cpu: host_cpu, beats, unwritten } =
             &mut *state.hosts[host.index()].access.lock();
         let is_packed = state.placement.processes.pack_at(mailbox).is_some();
         *key = MailboxKey::new(mailbox);
@@ -265,17 +273,21 @@ impl<'a> Worker<'a> {
             worker,
             cpu,
         };
-        let mut inbound = state.hosts[host.index()].inbound.lock();
-        state.deliver(host, &mut inbound, mailbox, &mut self.buffers);
+        let due = &mut self.due[index % (TURNS_AHEAD + 1)];
+        let next_arrival = state.deliver(host, due, mailbox, unwritten);
+        if let Some(transcripts) = state.transcripts.filter(|_| is_last != 0) {
+            transcripts.end_packets(host, take(unwritten));
+        }
         // A host that runs alone may go on past `horizon`, but not past a packet that it lacks.
-        mailbox.command.horizon = inbound.next_arrival().clamp(horizon, lone_horizon);
+        mailbox.command.horizon = next_arrival.clamp(horizon, lone_horizon);
     }
 
     /// Does what a host asks for in the middle of its turn. False if its turn is over.
     fn serve(&mut self, host: HostId) -> Result<bool, Error> {
         let state = self.state;
-        let mut access = state.hosts[host.index()].access.lock();
-        let mailbox = state.shared.mailbox(&mut access.key);
+        let slot = &state.hosts[host.index()];
+        let MailboxAccess { key, unwritten, .. } = &mut *slot.access.lock();
+        let mailbox = state.shared.mailbox(key);
         if mailbox.report.status == TurnReport::CANNOT_BE_PACKED {
             return Err(state.cannot_pack(host, mailbox.report.obstacle));
         }
@@ -286,14 +298,12 @@ impl<'a> Worker<'a> {
             });
         }
         self.collect(host, mailbox)?;
-        self.route();
-        if mailbox.inbox.contents().is_empty() {
-            state.deliver(
-                host,
-                &mut state.hosts[host.index()].inbound.lock(),
-                mailbox,
-                &mut self.buffers,
-            );
+        self.router.route(&mut self.expected);
+        if mailbox.inbox.contents().is_empty() && mailbox.command.has_more_packets != 0 {
+            let due = &mut self.due[0];
+            slot.inbound.lock().take_due(Instant::ZERO, due);
+            due.prefetch();
+            state.deliver(host, due, mailbox, unwritten);
         }
         Ok(true)
     }
@@ -320,28 +330,10 @@ impl<'a> Worker<'a> {
         Ok(())
     }
 
-    /// Adds the packets in `posted` to their destinations' inbound queues, and notes the arrivals
-    /// of which the scheduler must be told.
-    fn route(&mut self) {
-        let inbound = |host: HostId| self.state.hosts[host.index()].inbound.lock();
-        self.posted.iter().for_each(|&(destination, _)| inbound(destination).prefetch_end());
-        for (destination, batch) in self.posted.drain(..) {
-            let arrival = batch.arrival;
-            if inbound(destination).add(batch) {
-                self.expected.push((destination, arrival));
-            }
-        }
-    }
-
     /// Empties a host's outbox and records.
     fn collect(&mut self, host: HostId, mailbox: &mut Mailbox) -> Result<(), Error> {
         let state = self.state;
-        let mut outbox = mailbox.outbox.contents();
-        while let Some((destination, batch)) = PacketBatch::take(&mut outbox, &mut self.buffers) {
-            let slot = state.hosts.get(destination.index());
-            prefetch::value(slot.ok_or_else(|| state.damaged(host))?);
-            self.posted.push((destination, batch));
-        }
+        self.router.post(mailbox.outbox.contents()).ok_or_else(|| state.damaged(host))?;
         mailbox.outbox.clear();
         if std::mem::take(&mut mailbox.report.has_frames) != 0 {
             let frames = mailbox.records.contents();

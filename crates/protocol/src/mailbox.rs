@@ -300,6 +300,12 @@ pub struct Queue<const BYTES: usize> {
     bytes: [u8; BYTES],
 }
 
+impl<const BYTES: usize> Default for Queue<BYTES> {
+    fn default() -> Self {
+        Self { start: 0, end: 0, bytes: [0; BYTES] }
+    }
+}
+
 impl<const BYTES: usize> Queue<BYTES> {
     pub fn contents(&self) -> &[u8] {
         self.bytes.get(self.start as usize..self.end as usize).unwrap_or_default()

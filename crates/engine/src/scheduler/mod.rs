@@ -99,6 +99,8 @@ pub struct Scheduler {
     /// No packet takes less time than this, and every turn advances its host by at least this much.
     lookahead: Span,
     min_uplink: Span,
+    /// By host.
+    uplinks: Vec<Span>,
     /// The end of the window, in strict lockstep.
     window_end: Option<AtomicInstant>,
     end: AtomicInstant,
@@ -160,6 +162,7 @@ impl Scheduler {
             balancer: Balancer::new(workers, last_pinned.map_or(0, |worker| worker + 1), lookahead),
             lookahead,
             min_uplink: least[0],
+            uplinks: uplinks().collect(),
             window_end: is_strict.then(|| AtomicInstant::new(Instant::ZERO)),
             end: AtomicInstant::new(end),
             stop_delay: uplinks().max().unwrap_or_default() + downlinks().max().unwrap_or_default(),
@@ -179,6 +182,12 @@ impl Scheduler {
     /// [`Instant::NEVER`] once no host has an event left before the end.
     pub fn lbts(&self) -> Instant {
         self.bounds.lbts()
+    }
+
+    /// Returns a time that the LBTS can't pass until `host` has been given a packet with this `arrival`,
+    /// unless the host has stopped or the run ends first.
+    pub fn delivered_by(&self, host: HostId, arrival: Instant) -> Instant {
+        arrival + self.uplinks[host.index()]
     }
 
     pub fn end(&self) -> Instant {

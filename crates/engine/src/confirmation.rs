@@ -120,7 +120,9 @@ impl<'a> Transcripts<'a> {
         end: Instant,
         watch: &mut dyn FnMut(Instant) -> ControlFlow<()>,
     ) -> Result<Duration, Error> {
-        let threads = (self.placement.processes.packs as usize)
+        let threads = self
+            .placement
+            .packed_hosts()
             .min(options.workers)
             .min(1 + MAX_TABLES_BYTES / table.len());
         let (failure, aborters) = (Mutex::new(None), Mutex::new(Vec::new()));

@@ -5,6 +5,7 @@
 mod beats;
 mod confirmation;
 mod cores;
+mod early_starts;
 mod guests;
 mod inbound;
 pub mod machine;
@@ -19,6 +20,7 @@ mod run_state;
 mod scheduler;
 mod shared_memory;
 mod single_host;
+mod spool;
 mod traps;
 mod worker;
 
@@ -54,6 +56,8 @@ pub struct Options {
     pub workers: usize,
     /// All hosts advance together, in windows no longer than the smallest latency.
     pub strict_lockstep: bool,
+    /// Whether idle workers may start hosts ahead of their horizons, at the risk of [`Error::StartedEarly`].
+    pub starts_early: bool,
     pub keeps_payloads: bool,
     /// Hosts also record what calls read and write, which makes their streams no trace of the run.
     pub shows_accesses: bool,
@@ -146,6 +150,8 @@ pub enum Error {
     CannotPack(PackFailure),
     #[error("{host} computed for so long, from {from} on, that its work had to be measured")]
     NeedsMetering { host: String, from: Instant },
+    #[error("something happened before a host's start, which had been computed in advance")]
+    StartedEarly,
     #[error(transparent)]
     Input(#[from] tidelock_inputs::Error),
     #[error("can't store the trace")]
@@ -194,7 +200,10 @@ pub fn run(
     let doubt = |error| {
         let has_room = || machine::make_room_for(world.host_count(), world.host_count()).is_ok();
         match error {
-            Error::Interrupted | Error::CannotPack(_) | Error::NeedsMetering { .. } => error,
+            Error::Interrupted
+            | Error::CannotPack(_)
+            | Error::NeedsMetering { .. }
+            | Error::StartedEarly => error,
             _ if doubts_errors && has_room() => Error::CannotPack(PackFailure::NoResult),
             _ => error,
         }
@@ -249,7 +258,10 @@ pub fn run(
         state.starting.total() + guests.killed_cpu().saturating_sub(cpu_before_kill);
     let end = state.into_result().map_err(doubt).inspect_err(|error| {
         if observers.echo.is_some()
-            && !matches!(error, Error::CannotPack(_) | Error::NeedsMetering { .. })
+            && !matches!(
+                error,
+                Error::CannotPack(_) | Error::NeedsMetering { .. } | Error::StartedEarly
+            )
         {
             for mailbox in (0..placement.processes.mailboxes()).map(Doorbell) {
                 observers.drain_echo(shared.mailbox(&mut MailboxKey::new(mailbox)));
@@ -278,4 +290,8 @@ pub fn run(
         idle_cpu,
         ticks,
     })
+}
+
+fn knob(name: &str, usual: usize) -> usize {
+    std::env::var(name).map_or(usual, |text| text.parse().unwrap())
 }

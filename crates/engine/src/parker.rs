@@ -27,10 +27,14 @@ impl Parker {
         }
     }
 
+    pub fn is_notified(&self) -> bool {
+        self.0.load(Relaxed) == NOTIFIED
+    }
+
     /// Returns once [`Self::unpark`] has been called, even if that was before this call.
     pub fn park(&self, may_spin: bool) {
         let until = wall_clock() + SPIN_WAIT;
-        while may_spin && self.0.load(Relaxed) != NOTIFIED && wall_clock() < until {
+        while may_spin && !self.is_notified() && wall_clock() < until {
             (0..32).for_each(|_| std::hint::spin_loop());
         }
         while self.0.compare_exchange(EMPTY, PARKED, Acquire, Acquire) != Err(NOTIFIED) {

@@ -1,7 +1,7 @@
 //! Which hosts get a real process of their own, and which are packed together into one.
 //!
-//! Hosts that run the same programs are of one kind, and a kind is packed whole or not at all. A
-//! pack belongs to one worker for good.
+//! Hosts that run the same programs are of one kind, and a kind is packed whole or not at all. Any
+//! worker may run a pack, but only one at a time.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
@@ -19,10 +19,15 @@ use crate::{Error, Options, machine};
 const MAPPINGS_PER_PROCESS: u64 = 50;
 /// Packing a kind that is rarer than one host in so many gains less than a restart might cost.
 const MAX_RARITY: usize = 100;
-/// Packed hosts can't be stolen. So with several workers, a kind is packed only if each worker gets
-/// this many hosts of it, which evens out their loads. That leaves out servers, which are few and
-/// busy.
+/// The hosts of a pack can't run in parallel. So with several workers, a kind is packed only if it
+/// has this many hosts for each, which evens out the packs' loads. That leaves out servers, which
+/// are few and busy.
 const MIN_HOSTS_PER_WORKER: usize = 64;
+
+/// With more packs than workers, a worker that has finished with one finds another that is free.
+const SHARES_PER_WORKER: usize = 3;
+/// Smaller packs than this would spare few switches.
+const MIN_HOSTS_PER_SHARE: usize = 48;
 
 /// What attempts have shown about packing a scenario.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -100,8 +105,9 @@ pub struct Placement<'a> {
     packs: Vec<Pack>,
 }
 
-pub struct Pack {
-    pub worker: usize,
+struct Pack {
+    /// Hosts are dealt into shares, and each share fills as few packs as it can.
+    share: usize,
     hosts: Vec<HostId>,
     homes: BTreeSet<usize>,
 }
@@ -136,19 +142,14 @@ impl<'a> Placement<'a> {
         self.doorbells[host.index()]
     }
 
-    pub fn pack_of(&self, host: HostId) -> Option<&Pack> {
-        self.processes.pack_at(self.doorbell_of(host)).map(|number| &self.packs[number])
-    }
-
-    /// The doorbells of the packs that `worker` runs.
-    pub fn packs_of(&self, worker: usize) -> impl Iterator<Item = Doorbell> {
-        let packs = self.packs.iter().filter(move |pack| pack.worker == worker);
-        packs.map(|pack| self.doorbell_of(pack.hosts[0]))
+    /// Returns the number of the host's pack.
+    pub fn pack_of(&self, host: HostId) -> Option<usize> {
+        self.processes.pack_at(self.doorbell_of(host))
     }
 
     /// Says that `host`, which is packed, can't stay so.
     pub fn failure(&self, host: HostId, obstacle: Obstacle) -> Error {
-        let pack_processes = self.pack_of(host).map_or(0, Pack::processes);
+        let pack_processes = self.pack_of(host).map_or(0, |pack| self.packs[pack].processes());
         let kind = kind_of(self.world, host);
         Error::CannotPack(PackFailure::Host { kind, obstacle, pack_processes })
     }
@@ -175,13 +176,19 @@ fn fill_packs(world: World<'_>, options: Options, limits: &PackLimits) -> Vec<Pa
 
     let usual = (machine::max_mappings() / MAPPINGS_PER_PROCESS) as usize;
     let max_processes = limits.max_processes.unwrap_or(usual).min(Home::COUNT);
+    let most_shares = if options.workers > 1 {
+        crate::knob("TL_SHARES", SHARES_PER_WORKER) * options.workers
+    } else {
+        1
+    };
+    let packed: usize = kinds.values().map(Vec::len).sum();
+    let shares = (packed / MIN_HOSTS_PER_SHARE).clamp(options.workers, most_shares);
     let mut packs = Vec::new();
     for hosts in kinds.values() {
         let small = hosts.iter().enumerate().filter(|(_, (_, homes))| homes.len() <= max_processes);
         for (place, (host, homes)) in small {
-            // Neighbours are dealt to different workers, since the busiest often come first.
-            let worker = place % options.workers;
-            let pack = pack_with_room(&mut packs, worker, homes, max_processes);
+            // Neighbours are dealt to different packs, since the busiest often come first.
+            let pack = pack_with_room(&mut packs, place % shares, homes, max_processes);
             pack.hosts.push(*host);
             pack.homes.extend(homes.iter().map(|home| home.index()));
         }
@@ -191,17 +198,17 @@ fn fill_packs(world: World<'_>, options: Options, limits: &PackLimits) -> Vec<Pa
 
 fn pack_with_room<'a>(
     packs: &'a mut Vec<Pack>,
-    worker: usize,
+    share: usize,
     homes: &[Home],
     max_processes: usize,
 ) -> &'a mut Pack {
     let has_room = |pack: &Pack| {
-        pack.worker == worker
+        pack.share == share
             && pack.processes() + homes.len() <= max_processes
             && homes.iter().all(|home| !pack.homes.contains(&home.index()))
     };
     let place = packs.iter().position(has_room).unwrap_or_else(|| {
-        packs.push(Pack { worker, hosts: Vec::new(), homes: BTreeSet::new() });
+        packs.push(Pack { share, hosts: Vec::new(), homes: BTreeSet::new() });
         packs.len() - 1
     });
     &mut packs[place]

@@ -6,6 +6,7 @@ use parking_lot::MutexGuard;
 use tidelock_protocol::mailbox::split_packet;
 use tidelock_protocol::{HostId, Instant, prefetch};
 
+use crate::Error;
 use crate::packet_log::{LoggedPacket, PacketLog};
 use crate::run_state::RunState;
 
@@ -39,14 +40,18 @@ impl<'a> Router<'a> {
     }
 
     /// Queues what has been posted, and adds to `news` the arrivals of which the scheduler must be told.
-    pub fn route(&mut self, news: &mut Vec<(HostId, Instant)>) {
+    pub fn route(&mut self, news: &mut Vec<(HostId, Instant)>) -> Result<(), Error> {
         let inbound = |host: HostId| self.state.hosts[host.index()].inbound.lock();
         for group in self.posted.chunks(GROUP) {
             let trains = || group.chunk_by(|a, b| a.0 == b.0);
             trains().for_each(|train| inbound(train[0].0).prefetch_end());
             for train in trains() {
-                let mut inbound = inbound(train[0].0);
+                let slot = &self.state.hosts[train[0].0.index()];
+                let mut inbound = slot.inbound.lock();
                 for &(destination, packet) in train {
+                    if packet.arrival < slot.start_window_end {
+                        self.state.early_starts.note_arrival(destination, packet.arrival)?;
+                    }
                     // SAFETY: the logs live as long as the queues, and the scheduler hears of the
                     // arrival before the sender is released, so `delivered_by` holds.
                     if unsafe { inbound.add(packet) } {
@@ -56,5 +61,6 @@ impl<'a> Router<'a> {
             }
         }
         self.posted.clear();
+        Ok(())
     }
 }

@@ -13,6 +13,7 @@ use tidelock_protocol::{HostId, Instant};
 use crate::beats::Beats;
 use crate::confirmation::{Transcripts, Unwritten};
 use crate::cores::Cores;
+use crate::early_starts::EarlyStarts;
 use crate::inbound::{Due, InboundQueue};
 use crate::meter::CpuMeter;
 use crate::packet_log::PacketLog;
@@ -20,6 +21,7 @@ use crate::parker::Parker;
 use crate::placement::Placement;
 use crate::scheduler::{Latency, Scheduler};
 use crate::shared_memory::{MailboxKey, SharedMemory};
+use crate::spool::Spool;
 use crate::worker::Worker;
 use crate::{Error, Observers, Options, Sink, requests};
 
@@ -35,7 +37,11 @@ pub struct RunState<'a> {
     /// `None` if no host is packed.
     pub transcripts: Option<&'a Transcripts<'a>>,
     pub hosts: Vec<HostSlot>,
+    /// By pack: the processor to which it was last pinned.
+    pub pack_cpus: Vec<Mutex<Option<u32>>>,
     pub scheduler: Scheduler,
+    pub early_starts: EarlyStarts,
+    pub spool: Spool,
     /// By worker. Others read a log's packets even after its worker has gone.
     pub logs: Vec<Mutex<PacketLog>>,
     pub parkers: Vec<Parker>,
@@ -55,6 +61,8 @@ pub struct RunState<'a> {
 #[repr(C, align(64))]
 pub struct HostSlot {
     pub inbound: Mutex<InboundQueue>,
+    /// A copy of [`EarlyStarts::window_end`].
+    pub start_window_end: Instant,
     /// Never contended, because the scheduler gives a host to one worker at a time.
     pub access: Mutex<MailboxAccess>,
 }
@@ -94,11 +102,12 @@ impl<'a> RunState<'a> {
             downlink: world.min_latency_in(host),
         };
         let latencies: Vec<_> = world.hosts().map(latency).collect();
-        let pinned_to = |host| placement.pack_of(host).map(|pack| pack.worker);
+        let pack_of = |host| placement.pack_of(host);
         let (end, workers) = (world.stop_time(), options.workers);
-        let scheduler =
-            Scheduler::new(&latencies, end, workers, pinned_to, options.strict_lockstep);
+        let scheduler = Scheduler::new(&latencies, end, workers, pack_of, options.strict_lockstep);
+        let early_starts = EarlyStarts::new(world, options);
         let host = |host| HostSlot {
+            start_window_end: early_starts.window_end(host),
             access: Mutex::new(MailboxAccess {
                 key: MailboxKey::new(placement.doorbell_of(host)),
                 cpu: None,
@@ -119,7 +128,10 @@ impl<'a> RunState<'a> {
             placement,
             transcripts: None,
             hosts: world.hosts().map(host).collect(),
+            pack_cpus: (0..placement.processes.packs).map(|_| Mutex::default()).collect(),
             scheduler,
+            early_starts,
+            spool: Spool::new(world.host_count()),
             logs: (0..workers).map(|_| Mutex::default()).collect(),
             parkers: (0..options.workers).map(|_| Parker::default()).collect(),
             error: Mutex::new(None),
@@ -144,7 +156,7 @@ impl<'a> RunState<'a> {
 
     /// Ends the attempt. The first cause is the one reported.
     pub fn abort(&self, error: Error) {
-        self.error.lock().get_or_insert(error);
+        self.error.lock().get_or_insert(self.early_starts.doubt(error, self.time()));
         self.is_aborted.store(true, SeqCst);
         for worker in 0..self.cores.all().len() {
             let doorbell = self.shared.doorbell_of_worker(worker);
@@ -180,6 +192,14 @@ impl<'a> RunState<'a> {
             Some(obstacle) => self.placement.failure(host, obstacle),
             None => self.damaged(host),
         }
+    }
+
+    /// Gives the sink a host's records that are in the spool, and then its `latest`.
+    pub fn store(&self, host: HostId, latest: &[u8]) -> Result<(), Error> {
+        self.spool.store(host, latest, |frames| {
+            self.transcripts.iter().for_each(|transcripts| transcripts.add_records(host, frames));
+            self.in_sink.time(|| (self.sink)(host, frames)).map_err(Error::Trace)
+        })
     }
 
     /// Fills a host's inbox, and returns the arrival of the first packet that it is not given.

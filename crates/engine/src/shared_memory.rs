@@ -43,7 +43,7 @@ pub struct MailboxKey(Doorbell);
 
 impl MailboxKey {
     /// The caller sees to it that only one thread has a key to a mailbox: an unpacked host keeps its
-    /// key under a lock, and a pack's are only ever made by the pack's worker.
+    /// key under a lock, and a pack's are only ever made by the worker that runs the pack.
     pub fn new(mailbox: Doorbell) -> Self {
         Self(mailbox)
     }

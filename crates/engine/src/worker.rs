@@ -5,6 +5,7 @@
 //! the sink.
 
 use std::mem::take;
+use std::ops::Range;
 use std::sync::atomic::Ordering::{Acquire, Relaxed};
 use std::time::Duration;
 
@@ -20,6 +21,7 @@ use crate::router::Router;
 use crate::run_state::{MailboxAccess, RunState};
 use crate::scheduler::Turn;
 use crate::shared_memory::MailboxKey;
+use crate::spool::Deferral;
 use crate::{Error, requests, traps};
 
 pub struct Worker<'a> {
@@ -27,7 +29,15 @@ pub struct Worker<'a> {
     index: usize,
     doorbell: Doorbell,
     turns: Vec<Turn>,
-    /// The mailbox of each of those turns.
+    /// Whether the only turn is one of [`crate::early_starts`].
+    is_early: bool,
+    /// Whether the records of these turns may be left to another worker.
+    may_defer: bool,
+    /// The turns that began before the end of a start window, by their index, and what they covered.
+    starts: Vec<(usize, Range<Instant>)>,
+    /// The real time spent on these turns' requests, most of which no other host will repeat.
+    on_requests: Duration,
+    /// The mailbox of each of the turns.
     mailboxes: Vec<Doorbell>,
     /// The events to report to the scheduler when the turns are over: arrivals of packets, and the
     /// hosts' own next events.
@@ -60,6 +70,10 @@ impl<'a> Worker<'a> {
             index,
             doorbell,
             turns,
+            is_early: false,
+            may_defer: false,
+            starts: Vec::new(),
+            on_requests: Duration::ZERO,
             mailboxes: Vec::new(),
             expected,
             stopped,
@@ -74,7 +88,6 @@ impl<'a> Worker<'a> {
 
     pub fn run(&mut self) -> Result<(), Error> {
         self.wait_for_processes_to_start()?;
-        self.pin_packs();
         if self.index == 0 {
             self.state.starting.add(crate::guests::live_cpu);
         }
@@ -88,26 +101,25 @@ impl<'a> Worker<'a> {
 
     fn take_last_turns(&mut self) -> Result<(), Error> {
         let state = self.state;
-        let worker_of = |host: HostId| match state.placement.pack_of(host) {
-            Some(pack) => pack.worker,
-            None => host.index() % state.cores.all().len(),
+        let worker_of = |host: HostId| {
+            state.placement.pack_of(host).unwrap_or(host.index()) % state.cores.all().len()
         };
         let own = Vec::from_iter(state.world.hosts().filter(|&host| worker_of(host) == self.index));
         let horizon = state.scheduler.end();
-        let last =
-            |&host| Turn { host, horizon, lone_horizon: horizon, min_reply_delay: Span::MAX };
+        state.early_starts.check_end(horizon)?;
+        let last = |&host| Turn {
+            host,
+            since: Instant::NEVER,
+            horizon,
+            lone_horizon: horizon,
+            min_reply_delay: Span::MAX,
+        };
         for hosts in own.chunks(Processes::MAILBOXES_PER_PACK as usize) {
             self.turns = hosts.iter().map(last).collect();
             self.take_turns(true)?;
+            hosts.iter().try_for_each(|&host| state.store(host, &[]))?;
         }
         Ok(())
-    }
-
-    fn pin_packs(&self) {
-        for pack in self.state.placement.packs_of(self.index) {
-            let pid = self.state.shared.mailbox(&mut MailboxKey::new(pack)).report.pid;
-            cores::pin_guest(pid, self.state.cores.of(self.index));
-        }
     }
 
     fn wait_for_processes_to_start(&self) -> Result<(), Error> {
@@ -130,6 +142,7 @@ impl<'a> Worker<'a> {
         let state = self.state;
         let scheduler = &state.scheduler;
         self.turns.clear();
+        self.is_early = false;
         self.stopped.drain(..).for_each(|(host, at)| scheduler.stop(host, at));
         self.expected.drain(..).for_each(|(host, at)| scheduler.expect(host, at));
         scheduler.release(self.index, self.costs.drain(..));
@@ -143,6 +156,19 @@ impl<'a> Worker<'a> {
             if scheduler.lbts() == Instant::NEVER {
                 state.parkers.iter().for_each(Parker::unpark);
                 return Ok(false);
+            }
+            if let Some(turn) = state.early_starts.claim(scheduler, self.index) {
+                self.turns.push(turn);
+                self.is_early = true;
+                // This worker may just have been woken for work that it now leaves to others.
+                scheduler.wake(&mut self.to_wake);
+                self.to_wake.drain(..).for_each(|worker| state.parkers[worker].unpark());
+                return Ok(true);
+            }
+            while !state.parkers[self.index].is_notified()
+                && let Some(host) = state.spool.next_host()
+            {
+                state.store(host, &[])?;
             }
             state.idling.time(|| state.parkers[self.index].park(!state.cores.is_crowded()));
         }
@@ -168,6 +194,7 @@ impl<'a> Worker<'a> {
     fn take_turns(&mut self, is_last: bool) -> Result<(), Error> {
         let mut metronome = Metronome::start();
         self.assign_mailboxes();
+        self.may_defer = self.turns.len() == 1 && !is_last;
         let (turns, mailboxes) = (take(&mut self.turns), take(&mut self.mailboxes));
         let state = self.state;
         let inbound = |turn: &Turn| state.hosts[turn.host.index()].inbound.lock();
@@ -204,14 +231,29 @@ impl<'a> Worker<'a> {
             }
         }
         mailboxes.iter().for_each(|&mailbox| state.shared.prefetch_mailbox(mailbox));
-        turns.iter().try_for_each(|turn| self.read_report(turn.host, metronome.elapsed()))?;
-        self.router.route(&mut self.expected);
+        turns.iter().try_for_each(|turn| self.read_report(*turn, metronome.elapsed()))?;
+        self.router.route(&mut self.expected)?;
         self.scale_costs_to(metronome.elapsed());
+        self.note_starts(metronome.elapsed());
         if state.shared.control_block().setup.is_profiled {
             turns.iter().zip(&mailboxes).for_each(|(turn, &it)| self.count_ticks(turn.host, it));
         }
         (self.turns, self.mailboxes) = (turns, mailboxes);
         Ok(())
+    }
+
+    fn note_starts(&mut self, total: Duration) {
+        let (state, on_requests) = (self.state, take(&mut self.on_requests));
+        for (index, covered) in self.starts.drain(..) {
+            let (host, cost) = self.costs[index];
+            if state.early_starts.note_cost(
+                host,
+                covered,
+                cost.min(total.saturating_sub(on_requests)),
+            ) {
+                state.parkers.iter().for_each(Parker::unpark);
+            }
+        }
     }
 
     fn count_ticks(&self, host: HostId, mailbox: Doorbell) {
@@ -244,7 +286,7 @@ impl<'a> Worker<'a> {
     fn write_command(
         &mut self,
         index: usize,
-        Turn { host, horizon, lone_horizon, min_reply_delay }: Turn,
+        Turn { host, horizon, lone_horizon, min_reply_delay, .. }: Turn,
         mailbox: Doorbell,
         next: Doorbell,
         is_last: bool,
@@ -253,10 +295,17 @@ impl<'a> Worker<'a> {
         let cpu = state.cores.of(self.index);
         let MailboxAccess { key, cpu: host_cpu, beats, unwritten } =
             &mut *state.hosts[host.index()].access.lock();
-        let is_packed = state.placement.processes.pack_at(mailbox).is_some();
+        let last_cpu = match state.placement.processes.pack_at(mailbox) {
+            None => host_cpu.replace(cpu as u32),
+            // A pack's first mailbox names its process.
+            Some(pack) if mailbox == state.placement.doorbell_of(host) => {
+                state.pack_cpus[pack].lock().replace(cpu as u32)
+            }
+            Some(_) => Some(cpu as u32),
+        };
         *key = MailboxKey::new(mailbox);
         let mailbox = state.shared.mailbox(key);
-        if !is_packed && host_cpu.replace(cpu as u32) != Some(cpu as u32) {
+        if last_cpu != Some(cpu as u32) {
             cores::pin_guest(mailbox.report.pid, cpu);
         }
         let (is_last, worker, cpu) = (is_last.into(), self.doorbell, cpu as u32);
@@ -288,17 +337,22 @@ impl<'a> Worker<'a> {
         let slot = &state.hosts[host.index()];
         let MailboxAccess { key, unwritten, .. } = &mut *slot.access.lock();
         let mailbox = state.shared.mailbox(key);
+        if matches!(mailbox.report.status, TurnReport::PAUSED | TurnReport::STOPPED) {
+            return Ok(false);
+        }
         if mailbox.report.status == TurnReport::CANNOT_BE_PACKED {
             return Err(state.cannot_pack(host, mailbox.report.obstacle));
         }
         if mailbox.report.status != TurnReport::NEEDS_EXCHANGE {
-            let name = state.world.name(host);
-            return state.on_inputs.time(|| {
+            let (name, began) = (state.world.name(host), traps::wall_clock());
+            let served = state.on_inputs.time(|| {
                 requests::serve(state.shared, state.inputs, name, mailbox, &mut self.program)
             });
+            self.on_requests += traps::wall_clock() - began;
+            return served;
         }
         self.collect(host, mailbox)?;
-        self.router.route(&mut self.expected);
+        self.router.route(&mut self.expected)?;
         if mailbox.inbox.contents().is_empty() && mailbox.command.has_more_packets != 0 {
             let due = &mut self.due[0];
             slot.inbound.lock().take_due(Instant::ZERO, due);
@@ -308,8 +362,8 @@ impl<'a> Worker<'a> {
         Ok(true)
     }
 
-    fn read_report(&mut self, host: HostId, chain: Duration) -> Result<(), Error> {
-        let state = self.state;
+    fn read_report(&mut self, turn: Turn, chain: Duration) -> Result<(), Error> {
+        let (state, host) = (self.state, turn.host);
         let mut access = state.hosts[host.index()].access.lock();
         access.beats.add(chain);
         let mailbox = state.shared.mailbox(&mut access.key);
@@ -318,6 +372,12 @@ impl<'a> Worker<'a> {
         let TurnReport { status, time, obstacle, .. } = mailbox.report;
         if obstacle != 0 && mailbox.command.is_last != 0 {
             state.findings.lock().unpackable.push(host);
+        }
+        if turn.since < state.hosts[host.index()].start_window_end {
+            self.starts.push((self.costs.len() - 1, turn.since..mailbox.command.horizon));
+        }
+        if self.is_early {
+            state.early_starts.note_end_of_turn(turn, mailbox.command.horizon)?;
         }
         match status {
             TurnReport::PAUSED if time >= mailbox.command.horizon => {
@@ -330,15 +390,26 @@ impl<'a> Worker<'a> {
         Ok(())
     }
 
+    /// Stores a host's records, or leaves that to a worker that has nothing else to do.
+    fn pass_on(&self, host: HostId, frames: &[u8]) -> Result<(), Error> {
+        let state = self.state;
+        if self.may_defer
+            && let Some(helper) = state.scheduler.spare_worker()
+            && let Deferral::Accepted { wants_help } = state.spool.defer(host, frames)
+        {
+            wants_help.then(|| state.parkers[helper].unpark());
+            return Ok(());
+        }
+        state.store(host, frames)
+    }
+
     /// Empties a host's outbox and records.
     fn collect(&mut self, host: HostId, mailbox: &mut Mailbox) -> Result<(), Error> {
         let state = self.state;
         self.router.post(mailbox.outbox.contents()).ok_or_else(|| state.damaged(host))?;
         mailbox.outbox.clear();
         if std::mem::take(&mut mailbox.report.has_frames) != 0 {
-            let frames = mailbox.records.contents();
-            state.in_sink.time(|| (state.sink)(host, frames)).map_err(Error::Trace)?;
-            state.transcripts.iter().for_each(|it| it.add_records(host, frames));
+            self.pass_on(host, mailbox.records.contents())?;
             mailbox.records.clear();
             if state.follows_output {
                 state.observers.drain_echo(mailbox);

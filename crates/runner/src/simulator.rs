@@ -4,7 +4,7 @@
 use std::ops::ControlFlow;
 use std::path::Path;
 
-use tidelock_engine::Error::{CannotPack, NeedsMetering};
+use tidelock_engine::Error::{CannotPack, NeedsMetering, StartedEarly};
 use tidelock_engine::{Echo, Observers, Summary};
 use tidelock_inputs::Inputs;
 use tidelock_protocol::Instant;
@@ -60,8 +60,10 @@ impl Simulator<'_> {
         table: &[u8],
         detail: Detail,
         observers: Observers<'_>,
-        options: tidelock_engine::Options,
+        mut options: tidelock_engine::Options,
     ) -> Result<Simulated> {
+        // What an observer has been shown can't be taken back.
+        options.starts_early &= !options.follows_output && observers.tap.is_none();
         let world = World::new(table).expect("the builder wrote it");
         loop {
             let writer = Writer::with_detail(self.out, table, detail)?;
@@ -79,6 +81,7 @@ impl Simulator<'_> {
             );
             match (&result, &mut self.packer) {
                 (Err(CannotPack(failure)), Some(packer)) => packer.learn(failure),
+                (Err(StartedEarly), _) => options.starts_early = false,
                 (Err(NeedsMetering { host, from }), _) => self.hints.learn(world, host, *from),
                 _ => {
                     // A long run is profiled for a while, and then interrupted.

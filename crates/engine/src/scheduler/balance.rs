@@ -11,6 +11,7 @@
 //! - A host stays with the worker that ran it last, whose caches are warm. It is stolen only if
 //!   that worker is busy while another has nothing to do, or if the host is about to hold the LBTS
 //!   back.
+//! - A worker takes the free pack that will hold the LBTS back soonest, and prefers one that it ran last.
 //! - If there is too little work for all the workers, only the first few stay **active**.
 
 use std::sync::atomic::Ordering::Relaxed;
@@ -39,13 +40,13 @@ const RESERVE: f64 = 1.2;
 /// This many workers contend little, and are at hand when many hosts become busy at once.
 const MIN_ACTIVE: usize = 16;
 
+static BATCH: std::sync::LazyLock<u64> =
+    std::sync::LazyLock::new(|| crate::knob("TL_BATCH", MAX_BATCH_NS as usize) as u64);
 pub struct Balancer {
     workers: usize,
     /// Only the workers with a lower index than this take hosts. Each extra one is another thread
     /// that may hold the LBTS back.
     active: AtomicUsize,
-    /// Workers with a lower index than this may have pinned hosts, and so can't be deactivated.
-    always_active: usize,
     lookahead: Span,
     /// How far the LBTS would rise, in virtual nanoseconds per real millisecond, if all active
     /// workers were busy.
@@ -78,11 +79,10 @@ pub struct Batch {
 }
 
 impl Balancer {
-    pub fn new(workers: usize, always_active: usize, lookahead: Span) -> Self {
+    pub fn new(workers: usize, lookahead: Span) -> Self {
         Self {
             workers,
             active: AtomicUsize::new(workers),
-            always_active,
             lookahead,
             speed: AtomicU64::new(1_000_000),
             sample_start: Mutex::new((Instant::ZERO, wall_clock())),
@@ -141,16 +141,17 @@ impl Balancer {
     }
 
     pub fn set_active(&self, workers: usize) {
-        self.active.store(workers.clamp(self.always_active, self.workers), Relaxed);
+        self.active.store(workers.min(self.workers), Relaxed);
     }
 
     /// Chooses a batch for `worker`: first another worker's urgent hosts, then its own, and then
     /// more of another's if the batch is still small. `draw(other, batch)` offers the batch the
-    /// runnable hosts of the worker `other`.
+    /// runnable hosts of the worker `other`. `own_eot` is the smallest EOT of the worker's own.
     pub fn fill_batch(
         &self,
         bounds: &PublishedBounds,
         worker: usize,
+        own_eot: Instant,
         safe_time: Instant,
         mut draw: impl FnMut(usize, &mut Batch),
     ) -> Batch {
@@ -161,13 +162,15 @@ impl Balancer {
             safe_time,
             eot_limit: safe_time + self.lookahead,
             work_ns: 0,
-            max_work_ns: half_lookahead_ns.clamp(MIN_BATCH_NS, MAX_BATCH_NS),
+            max_work_ns: half_lookahead_ns.clamp(MIN_BATCH_NS, *BATCH),
         };
         let active = self.active();
         if worker >= active {
             return batch;
         }
-        if let Some(other) = urgent_victim(bounds, worker, batch.eot_limit, active) {
+        if own_eot >= batch.eot_limit
+            && let Some(other) = urgent_victim(bounds, batch.eot_limit, active)
+        {
             draw(other, &mut batch);
         }
         batch.eot_limit = Instant::NEVER;
@@ -183,20 +186,13 @@ impl Balancer {
 }
 
 /// A worker to steal from because it has a waiting host whose EOT is `before` the given time, and
-/// is too busy or inactive to run it. `None` if `worker` has such a host of its own.
-fn urgent_victim(
-    bounds: &PublishedBounds,
-    worker: usize,
-    before: Instant,
-    active: usize,
-) -> Option<usize> {
+/// is too busy or inactive to run it.
+fn urgent_victim(bounds: &PublishedBounds, before: Instant, active: usize) -> Option<usize> {
     let is_urgent = |worker| bounds.read(worker).waiting < before;
     let others = bounds
         .workers()
         .filter(|&other| is_urgent(other) && (other >= active || !bounds.is_idle(other)));
-    others
-        .min_by_key(|&other| bounds.read(other).waiting)
-        .filter(|_| bounds.read_all(worker).waiting >= before)
+    others.min_by_key(|&other| bounds.read(other).waiting)
 }
 
 /// A worker to steal from because the batch is still small. That is an idle one, which then needn't
@@ -210,14 +206,13 @@ fn spare_victim(bounds: &PublishedBounds, worker: usize, batch: &Batch) -> Optio
 }
 
 /// Adds to `to_wake` each idle, active worker that has runnable hosts. If any other worker has
-/// runnable hosts that can be stolen, adds one more idle worker to help.
+/// runnable hosts, or a free pack has, adds one more idle worker to help.
 pub fn wake(bounds: &PublishedBounds, safe_time: Instant, active: usize, to_wake: &mut Vec<usize>) {
-    let mut needs_help = false;
-    for worker in bounds.workers().filter(|&worker| bounds.read_all(worker).has_runnable(safe_time))
-    {
+    let mut needs_help = bounds.runnable_packs(safe_time).next().is_some();
+    for worker in bounds.workers().filter(|&worker| bounds.read(worker).has_runnable(safe_time)) {
         match worker < active && bounds.set_idle(worker, false) {
             true => to_wake.push(worker),
-            false => needs_help |= bounds.read(worker).has_runnable(safe_time),
+            false => needs_help = true,
         }
     }
     to_wake.extend((0..active).find(|&worker| needs_help && bounds.set_idle(worker, false)));

@@ -36,7 +36,7 @@ struct PublishedSummary {
 }
 
 impl PublishedBounds {
-    /// `queues` equals `workers`, or is twice that if some hosts are pinned.
+    /// The `queues` beyond the workers' are those of packs.
     pub fn new(workers: usize, queues: usize) -> Self {
         let never = || AtomicInstant::new(Instant::NEVER);
         let slot = |_| PublishedSummary {
@@ -89,15 +89,10 @@ impl PublishedBounds {
         0..self.workers
     }
 
-    /// The run queue with the hosts that only `worker` can run, if any worker has such.
-    pub fn pinned_queue(&self, worker: usize) -> Option<usize> {
-        Some(self.workers + worker).filter(|&queue| queue < self.slots.len())
-    }
-
-    /// The summary of a worker's movable and pinned hosts together.
-    pub fn read_all(&self, worker: usize) -> QueueSummary {
-        let pinned = self.pinned_queue(worker).map(|queue| self.read(queue));
-        pinned.into_iter().fold(self.read(worker), QueueSummary::and)
+    /// The run queues of the packs that nobody runs, and that have runnable hosts.
+    pub fn runnable_packs(&self, safe_time: Instant) -> impl Iterator<Item = usize> {
+        (self.workers..self.slots.len())
+            .filter(move |&queue| self.read(queue).has_runnable(safe_time))
     }
 
     pub fn is_idle(&self, worker: usize) -> bool {

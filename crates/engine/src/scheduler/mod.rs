@@ -42,8 +42,9 @@
 //!   earliest time at which a reply could arrive.
 //! - There is no barrier and no global lock. Each worker has a [`run_queue`], and publishes that
 //!   queue's smallest EOT in [`bounds`], from which any worker computes the LBTS.
-//! - A packed host lives in one worker's process, so it is **pinned**: it is on a second run queue
-//!   of that worker's, from which no other worker steals.
+//! - The hosts of a pack share a real process, so they move between workers together. Each pack has
+//!   a run queue of its own, from which one worker at a time takes hosts.
+//! - [`Scheduler::claim_early`] gives a turn that this argument doesn't cover. Its caller checks that.
 //! - `--strict-lockstep` is the simple reference. It takes every uplink and downlink as zero, and
 //!   advances all hosts in common windows of the smallest link's latency.
 //!
@@ -55,6 +56,7 @@ mod run_queue;
 #[cfg(test)]
 mod tests;
 
+use std::ops::Range;
 use std::sync::atomic::AtomicU32;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
@@ -63,7 +65,8 @@ use parking_lot::{Mutex, MutexGuard};
 use tidelock_protocol::{HostId, Instant, Span};
 
 use self::balance::{Balancer, Batch};
-use self::bounds::{AtomicInstant, PublishedBounds};
+pub use self::bounds::AtomicInstant;
+use self::bounds::PublishedBounds;
 use self::run_queue::{Dispatch, QueuedHost, RunQueue};
 
 /// Lower bounds on the two halves of any path from and to one host.
@@ -77,6 +80,8 @@ pub struct Latency {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Turn {
     pub host: HostId,
+    /// The time of the host's first event.
+    pub since: Instant,
     pub horizon: Instant,
     /// A later horizon, which holds as long as the host sends nothing and no packet is on its way
     /// to it.
@@ -87,10 +92,12 @@ pub struct Turn {
 }
 
 pub struct Scheduler {
-    /// One for each worker, followed by one for each worker's pinned hosts if there are any. To
-    /// avoid deadlock, a thread that holds one lock never blocks on another, except that a worker
-    /// takes its own two in this order.
+    /// One for each worker, followed by one for each pack if there are several workers. To avoid
+    /// deadlock, a thread that holds one lock never blocks on another, except that a worker takes
+    /// its own and then a pack's.
     queues: Vec<Mutex<RunQueue>>,
+    /// For the queue of each pack, the worker that last chose it.
+    last_worker: Vec<AtomicU32>,
     /// For each host, the index of its run queue. It changes only while both the old and the new
     /// queue are locked.
     queue_of_host: Vec<AtomicU32>,
@@ -115,18 +122,18 @@ type LockedQueue<'a> = (usize, MutexGuard<'a, RunQueue>);
 
 struct OwnQueues<'a> {
     movable: LockedQueue<'a>,
-    pinned: Option<LockedQueue<'a>>,
+    pack: Option<LockedQueue<'a>>,
 }
 
 impl OwnQueues<'_> {
     /// Fills `batch` from both queues, beginning with the one whose waiting hosts have the smaller
     /// EOT.
     fn start(&mut self, batch: &mut Batch) {
-        let (movable, Some((_, pinned))) = (&mut self.movable.1, &mut self.pinned) else {
+        let (movable, Some((_, pack))) = (&mut self.movable.1, &mut self.pack) else {
             return self.movable.1.start(batch);
         };
-        let is_urgent = movable.summary().waiting < pinned.summary().waiting;
-        let order = if is_urgent { [movable, pinned] } else { [pinned, movable] };
+        let is_urgent = movable.summary().waiting < pack.summary().waiting;
+        let order = if is_urgent { [movable, pack] } else { [pack, movable] };
         order.into_iter().for_each(|queue| queue.start(batch));
     }
 }
@@ -139,7 +146,7 @@ impl Scheduler {
         latencies: &[Latency],
         end: Instant,
         workers: usize,
-        pinned_to: impl Fn(HostId) -> Option<usize>,
+        pack_of: impl Fn(HostId) -> Option<usize>,
         is_strict: bool,
     ) -> Self {
         let uplinks = || latencies.iter().map(|latency| latency.uplink);
@@ -149,17 +156,21 @@ impl Scheduler {
         let lookahead =
             if is_strict { smallest_link.unwrap_or_default() } else { least[0] + least[1] };
         assert!(lookahead > Span::ZERO || latencies.is_empty(), "time could not pass");
-        // With a single worker there is no stealing, so no host needs pinning.
-        let pinned_to = |host| pinned_to(HostId(host)).filter(|_| workers > 1);
+        // A single worker never finds a pack taken, and so needs only one queue.
+        let by_pack = crate::knob("TL_BYPACK", 0) > 0;
+        let pack_of = |host| pack_of(HostId(host)).filter(|_| workers > 1 || by_pack);
         let hosts = 0..latencies.len() as u32;
-        let last_pinned = hosts.clone().filter_map(pinned_to).max();
-        let queues = if last_pinned.is_some() { 2 * workers } else { workers };
-        let first_queue = |host| pinned_to(host).map_or(host as usize % workers, |it| workers + it);
+        let queues = workers + hosts.clone().filter_map(pack_of).max().map_or(0, |last| last + 1);
+        let first_queue =
+            |host| pack_of(host).map_or(host as usize % workers, |pack| workers + pack);
         let scheduler = Self {
-            queues: (0..queues).map(|_| Mutex::default()).collect(),
+            queues: (0..queues).map(|queue| Mutex::new(RunQueue::new(queue >= workers))).collect(),
+            last_worker: (0..queues)
+                .map(|queue| AtomicU32::new((queue % workers) as u32))
+                .collect(),
             queue_of_host: hosts.map(|host| AtomicU32::new(first_queue(host) as u32)).collect(),
             bounds: PublishedBounds::new(workers, queues),
-            balancer: Balancer::new(workers, last_pinned.map_or(0, |worker| worker + 1), lookahead),
+            balancer: Balancer::new(workers, lookahead),
             lookahead,
             min_uplink: least[0],
             uplinks: uplinks().collect(),
@@ -218,19 +229,40 @@ impl Scheduler {
         }
     }
 
-    fn queues_of(&self, worker: usize) -> OwnQueues<'_> {
-        let lock = |queue: usize| (queue, self.queues[queue].lock());
-        OwnQueues { movable: lock(worker), pinned: self.bounds.pinned_queue(worker).map(lock) }
+    fn lock(&self, queue: usize) -> LockedQueue<'_> {
+        (queue, self.queues[queue].lock())
     }
 
-    /// Which of a worker's own two queues has `host`.
-    fn holding<'a, 'b>(&self, own: &'a mut OwnQueues<'b>, host: HostId) -> &'a mut LockedQueue<'b> {
-        let home = || self.queue_of_host[host.index()].load(Relaxed) as usize;
-        own.pinned.as_mut().filter(|(queue, _)| *queue == home()).unwrap_or(&mut own.movable)
+    /// Locks the queue of the free pack that `worker` had best run.
+    fn choose_pack(&self, worker: usize, safe_time: Instant) -> Option<LockedQueue<'_>> {
+        let rank = |&queue: &usize| {
+            let would_move = self.last_worker[queue].load(Relaxed) != worker as u32;
+            self.bounds.read(queue).waiting + self.lookahead * u64::from(would_move) / 2
+        };
+        loop {
+            let (number, queue) =
+                self.lock(self.bounds.runnable_packs(safe_time).min_by_key(rank)?);
+            if !queue.is_taken() {
+                self.last_worker[number].store(worker as u32, Relaxed);
+                return Some((number, queue));
+            }
+        }
+    }
+
+    /// Returns the queue of a `host` that the worker runs, which it locks if need be.
+    fn holding<'a, 'b>(
+        &'b self,
+        own: &'a mut OwnQueues<'b>,
+        host: HostId,
+    ) -> &'a mut LockedQueue<'b> {
+        match self.queue_of_host[host.index()].load(Relaxed) as usize {
+            queue if queue == own.movable.0 => &mut own.movable,
+            pack => own.pack.get_or_insert_with(|| self.lock(pack)),
+        }
     }
 
     fn publish(&self, own: &mut OwnQueues<'_>) {
-        for (number, queue) in own.pinned.iter_mut().chain([&mut own.movable]) {
+        for (number, queue) in own.pack.iter_mut().chain([&mut own.movable]) {
             self.bounds.publish(*number, queue.summary());
         }
     }
@@ -264,7 +296,8 @@ impl Scheduler {
     /// Ends the turns of a worker's hosts, each given with the real time that it took. The worker
     /// must already have called [`Self::expect`] for their packets and their next events.
     pub fn release(&self, worker: usize, turns: impl IntoIterator<Item = (HostId, Duration)>) {
-        let (mut own, mut total) = (self.queues_of(worker), Duration::ZERO);
+        let mut own = OwnQueues { movable: self.lock(worker), pack: None };
+        let mut total = Duration::ZERO;
         for (id, took) in turns {
             let learn = |estimate, covered, round_trip| {
                 self.balancer.learn(estimate, took, covered, round_trip)
@@ -279,14 +312,17 @@ impl Scheduler {
     /// Fills `turns` with runnable hosts for `worker`, and `to_wake` with the idle workers that now
     /// have work too. A worker that gets no turns is marked as idle.
     pub fn claim(&self, worker: usize, turns: &mut Vec<Turn>, to_wake: &mut Vec<usize>) {
-        let mut own = self.queues_of(worker);
-        let safe_time = self.safe_time();
-        let batch = self.balancer.fill_batch(&self.bounds, worker, safe_time, |from, batch| {
-            match from == worker {
-                true => own.start(batch),
-                false => self.steal(worker, &mut own.movable.1, from, batch),
-            }
-        });
+        let (movable, safe_time) = (self.lock(worker), self.safe_time());
+        let mut own = OwnQueues { movable, pack: self.choose_pack(worker, safe_time) };
+        let waiting = |(queue, _): &LockedQueue<'_>| self.bounds.read(*queue).waiting;
+        let own_eot = own.pack.iter().map(waiting).fold(waiting(&own.movable), Instant::min);
+        let batch =
+            self.balancer.fill_batch(&self.bounds, worker, own_eot, safe_time, |from, batch| {
+                match from == worker {
+                    true => own.start(batch),
+                    false => self.steal(worker, &mut own.movable.1, from, batch),
+                }
+            });
         let lone_safe_time = match batch.dispatches[..] {
             [Dispatch { host, .. }] if self.window_end.is_none() => {
                 let (number, queue) = self.holding(&mut own, host);
@@ -298,18 +334,56 @@ impl Scheduler {
         // The end must be read after the LBTS: `stop` lowers the end before it lets the LBTS rise,
         // so in this order no horizon passes the new end.
         let end = self.end();
-        turns.extend(batch.dispatches.iter().map(|&Dispatch { host, downlink, until }| Turn {
-            host,
-            horizon: end.min(until).min(safe_time + downlink),
-            lone_horizon: end.min(until).min(lone_safe_time + downlink),
-            min_reply_delay: self.min_uplink + downlink,
+        turns.extend(batch.dispatches.iter().map(|&Dispatch { host, downlink, since, until }| {
+            Turn {
+                host,
+                since,
+                horizon: end.min(until).min(safe_time + downlink),
+                lone_horizon: end.min(until).min(lone_safe_time + downlink),
+                min_reply_delay: self.min_uplink + downlink,
+            }
         }));
         self.publish(&mut own);
         self.bounds.set_idle(worker, turns.is_empty());
         drop(own);
         // Read the LBTS again. A worker that raised it just now may not have seen that this one is
         // idle, and so may not have woken it.
+        self.wake(to_wake);
+    }
+
+    /// Adds to `to_wake` the idle workers that have work.
+    pub fn wake(&self, to_wake: &mut Vec<usize>) {
         balance::wake(&self.bounds, self.safe_time(), self.balancer.active(), to_wake);
+    }
+
+    /// Returns the idle worker that is least likely to be needed for hosts.
+    pub fn spare_worker(&self) -> Option<usize> {
+        self.bounds.workers().rfind(|&worker| self.bounds.is_idle(worker))
+    }
+
+    /// Gives an idle `worker` a turn of `host` through `window`, whatever the LBTS is, unless the host is
+    /// packed, running or past the window's start. The run is void if a packet for the host turns out to
+    /// arrive before the turn's first event, or before the horizon with which it ends.
+    pub fn claim_early(&self, worker: usize, host: HostId, window: Range<Instant>) -> Option<Turn> {
+        let ((from, mut queue), mut own) = loop {
+            let (from, queue) = self.queue_of(host);
+            let own = self.queues[worker].try_lock();
+            if own.is_some() || from == worker {
+                break ((from, queue), own);
+            }
+            drop(queue);
+            std::thread::yield_now();
+        };
+        let is_movable = self.bounds.workers().contains(&from);
+        let queued = is_movable.then(|| queue.take_out(host, window.start))??;
+        let own = own.as_mut().unwrap_or(&mut queue);
+        let Dispatch { downlink, since, until, .. } = own.start_early(host, queued, window.end);
+        self.queue_of_host[host.index()].store(worker as u32, Relaxed);
+        self.bounds.publish(worker, own.summary());
+        self.bounds.publish(from, queue.summary());
+        self.bounds.set_idle(worker, false);
+        let (lone_horizon, min_reply_delay) = (self.end().min(until), self.min_uplink + downlink);
+        Some(Turn { host, since, horizon: Instant::ZERO, lone_horizon, min_reply_delay })
     }
 
     /// Moves runnable hosts from the `other` worker's queue to `own`, and adds them to `batch`.

@@ -1,4 +1,4 @@
-//! One worker's hosts, ordered by how soon each will hold the LBTS back.
+//! One worker's or one pack's hosts, ordered by how soon each will hold the LBTS back.
 //!
 //! A waiting host has two times that matter. Its EOT gives its priority, and `runnable_at`, which
 //! is earlier by the host's lead time, says when to consider it at all. Lead times differ, so no
@@ -18,6 +18,8 @@ use super::balance::{Batch, CostEstimate};
 #[derive(Default)]
 #[repr(align(128))]
 pub struct RunQueue {
+    /// The hosts of a pack share a real process, so none is runnable while others are running.
+    is_pack: bool,
     hosts: FxHashMap<HostId, QueuedHost>,
     /// Waiting hosts that are not yet close to being runnable, by `runnable_at`.
     later: Deadlines<HostId>,
@@ -52,6 +54,8 @@ enum State {
 pub struct Dispatch {
     pub host: HostId,
     pub downlink: Span,
+    /// The time of its first event.
+    pub since: Instant,
     /// The turn should end here for the sake of load balance, even if a later horizon is safe.
     pub until: Instant,
 }
@@ -122,6 +126,15 @@ impl QueuedHost {
 }
 
 impl RunQueue {
+    pub fn new(is_pack: bool) -> Self {
+        Self { is_pack, ..Self::default() }
+    }
+
+    /// Whether this is a pack that some worker is running.
+    pub fn is_taken(&self) -> bool {
+        self.is_pack && self.running > 0
+    }
+
     /// Takes in a host that belongs in neither `later` nor `soon`: one that has no event, or is
     /// running.
     pub fn adopt(&mut self, id: HostId, host: QueuedHost) {
@@ -141,6 +154,7 @@ impl RunQueue {
         host.next_event = at;
         let (eot, runnable_at) = (host.eot(), host.runnable_at());
         self.later.change(id, old, runnable_at);
+        let runnable_at = if self.is_taken() { Instant::NEVER } else { runnable_at };
         Some(QueueSummary { lbts: eot, waiting: eot, runnable_at })
     }
 
@@ -174,6 +188,27 @@ impl RunQueue {
         to.count_running(batch.dispatches.len() - before, min_eot);
     }
 
+    /// Removes a waiting host, runnable or not, if its next event is no later than `latest`.
+    pub fn take_out(&mut self, id: HostId, latest: Instant) -> Option<QueuedHost> {
+        let host = self
+            .hosts
+            .get(&id)
+            .filter(|host| host.state == State::Waiting && host.next_event <= latest)?;
+        self.later.change(id, host.leave(id, &mut self.soon), Instant::NEVER);
+        self.hosts.remove(&id)
+    }
+
+    /// Takes in a host from [`Self::take_out`], and marks it as running.
+    pub fn start_early(&mut self, id: HostId, host: QueuedHost, until: Instant) -> Dispatch {
+        let (since, downlink) = (host.next_event, host.latency.downlink);
+        self.count_running(1, host.eot());
+        self.adopt(
+            id,
+            QueuedHost { state: State::Running { since }, next_event: Instant::NEVER, ..host },
+        );
+        Dispatch { host: id, downlink, since, until }
+    }
+
     /// Ends a host's turn. `learn` updates its estimate, given the virtual time that the turn
     /// covered and the host's round trip.
     pub fn release(
@@ -205,7 +240,7 @@ impl RunQueue {
         QueueSummary {
             lbts: self.running_lbts.map_or(waiting, |it| it.min(waiting)),
             waiting,
-            runnable_at,
+            runnable_at: if self.is_taken() { Instant::NEVER } else { runnable_at },
         }
     }
 
@@ -254,6 +289,7 @@ impl RunQueue {
             let since = host.next_event;
             let start = Dispatch {
                 host: id,
+                since,
                 downlink: host.latency.downlink,
                 until: since + host.estimate.max_advance,
             };

@@ -9,6 +9,7 @@ use tidelock_protocol::random::Random;
 use super::*;
 use crate::parker::Parker;
 
+const PACKS: usize = 5;
 const END: Instant = Instant::from_nanos(3_000);
 
 #[derive(Debug, Default)]
@@ -24,7 +25,15 @@ struct World<'a> {
     /// The first host stops at its first event from this time on.
     failure: Instant,
     toys: Vec<Mutex<Toy>>,
+    /// How many of the hosts are packed.
+    packed: u32,
+    /// By pack: the worker that has turns in it.
+    runners: Mutex<[Option<usize>; PACKS]>,
     scheduler: Scheduler,
+}
+
+fn pack_of(host: HostId, packed: u32) -> Option<usize> {
+    (host.0 < packed).then_some(host.index() % PACKS)
 }
 
 impl<'a> World<'a> {
@@ -32,13 +41,14 @@ impl<'a> World<'a> {
         latencies: &'a [Latency],
         failure: Instant,
         workers: usize,
-        pinned: u32,
+        packed: u32,
         is_strict: bool,
     ) -> Self {
         let toy = |_| Mutex::new(Toy { due: [Instant::ZERO].into(), ..Toy::default() });
-        let pinned_to = |host: HostId| (host.0 < pinned).then_some(host.index() * 3 % workers);
-        let scheduler = Scheduler::new(latencies, END, workers, pinned_to, is_strict);
-        Self { latencies, failure, toys: latencies.iter().map(toy).collect(), scheduler }
+        let scheduler =
+            Scheduler::new(latencies, END, workers, |host| pack_of(host, packed), is_strict);
+        let toys = latencies.iter().map(toy).collect();
+        Self { latencies, failure, toys, packed, runners: Mutex::default(), scheduler }
     }
 
     fn take_turn(&self, turn: Turn) {
@@ -77,6 +87,10 @@ impl<'a> World<'a> {
     /// Runs a worker's turns and claims the next. Returns the workers that it wakes.
     fn work(&self, worker: usize, turns: &mut Vec<Turn>, luck: &mut Random) -> Vec<usize> {
         turns.iter().for_each(|&turn| self.take_turn(turn));
+        self.runners
+            .lock()
+            .iter_mut()
+            .for_each(|runner| _ = runner.take_if(|runner| *runner == worker));
         if luck.below(8) == 0 {
             self.scheduler.balancer.set_active(1 + luck.below(8) as usize);
         }
@@ -85,6 +99,13 @@ impl<'a> World<'a> {
         let mut woken = Vec::new();
         self.scheduler.claim(worker, turns, &mut woken);
         for turn in turns {
+            if let Some(pack) = pack_of(turn.host, self.packed) {
+                assert_eq!(
+                    *self.runners.lock()[pack].get_or_insert(worker),
+                    worker,
+                    "two workers run a pack"
+                );
+            }
             let mut toy = self.toys[turn.host.index()].lock();
             toy.reached = toy.reached.max(turn.horizon);
         }
@@ -149,13 +170,13 @@ proptest! {
         parts in prop::collection::vec((prop_oneof![0..3_u64, 0..200_u64], 1..200_u64), 1..24),
         failure in (0..6_000_u64).prop_map(Instant::from_nanos),
         workers in 1..9_usize,
-        pinned in prop_oneof![0..1_u32, 0..24_u32],
+        packed in prop_oneof![0..1_u32, 0..24_u32],
         is_strict: bool,
         luck: u64,
     ) {
         let latency = |&(uplink, downlink)| Latency { uplink: Span::from_nanos(uplink), downlink: Span::from_nanos(downlink) };
         let latencies: Vec<_> = parts.iter().map(latency).collect();
-        let (world, luck) = (|| World::new(&latencies, failure, workers, pinned, is_strict), Random::new(luck, "", ""));
+        let (world, luck) = (|| World::new(&latencies, failure, workers, packed, is_strict), Random::new(luck, "", ""));
         let reference = World::new(&latencies, failure, 1, 0, true).run_in_steps(luck.clone());
         prop_assert_eq!(&world().run_in_threads(&luck), &reference);
         prop_assert_eq!(world().run_in_steps(luck), reference);

@@ -25,10 +25,13 @@ use xxhash_rust::xxh3::Xxh3Default;
 use crate::placement::Placement;
 use crate::{Error, Options, START_A_THREAD, SingleHost, WATCH_PERIOD, cannot, memory};
 
-/// A host's packets go to the file in pieces of about this size.
+/// A host's packets go to the file in multiples of this size, since Linux writes whole, aligned pages
+/// more cheaply.
 const PIECE_BYTES: usize = 16 << 10;
 /// Beyond this, hosts are better off unpacked than filling the disk.
 const MAX_FILE_BYTES: u64 = 16 << 30;
+/// The disk is looked at each time that the file has grown by this much.
+const LOOK_BYTES: u64 = 16 << 20;
 /// Each thread has its own copy of the world's table, and these take no more than so much together.
 const MAX_TABLES_BYTES: usize = 256 << 20;
 
@@ -37,6 +40,8 @@ pub struct Transcripts<'a> {
     placement: &'a Placement<'a>,
     file: Arc<File>,
     file_bytes: AtomicU64,
+    /// Half of what the disk had free at the start. The files of all runs together leave that for traces.
+    reserve_bytes: u64,
     /// By host. `None` for one that isn't packed.
     hosts: Vec<Option<Box<Mutex<Transcript>>>>,
 }
@@ -72,11 +77,22 @@ impl Read for Pieces {
     }
 }
 
+fn free_bytes(file: &File) -> u64 {
+    rustix::fs::fstatvfs(file).map_or(0, |disk| disk.f_bavail.saturating_mul(disk.f_frsize))
+}
+
 impl<'a> Transcripts<'a> {
     pub fn new(placement: &'a Placement<'a>, folder: &Path) -> Result<Self, Error> {
         let file = tempfile::tempfile_in(folder).map_err(cannot("make a file for packets"))?;
         let hosts = placement.world.hosts().map(|it| placement.pack_of(it).map(|_| Box::default()));
-        Ok(Self { placement, file: file.into(), file_bytes: 0.into(), hosts: hosts.collect() })
+        let reserve_bytes = free_bytes(&file) / 2;
+        Ok(Self {
+            placement,
+            file: file.into(),
+            file_bytes: 0.into(),
+            reserve_bytes,
+            hosts: hosts.collect(),
+        })
     }
 
     pub fn add_packets(
@@ -86,17 +102,24 @@ impl<'a> Transcripts<'a> {
         frames: &[u8],
     ) -> Result<(), Error> {
         let Some(transcript) = &self.hosts[host.index()] else { return Ok(()) };
-        if rest.len() + frames.len() <= PIECE_BYTES {
+        if rest.len() + frames.len() < PIECE_BYTES {
             rest.extend_from_slice(frames);
             return Ok(());
         }
+        let left_bytes = (rest.len() + frames.len()) % PIECE_BYTES;
+        let (frames, left) = frames.split_at(frames.len() - left_bytes);
         let bytes = (rest.len() + frames.len()) as u64;
         let start = self.file_bytes.fetch_add(bytes, Relaxed);
         let parts = [rest, frames].map(IoSlice::new);
         let is_kept = start + bytes <= MAX_FILE_BYTES
+            && (start % LOOK_BYTES + bytes < LOOK_BYTES
+                || free_bytes(&self.file) >= self.reserve_bytes)
             && rustix::io::pwritev(&self.file, &parts, start) == Ok(bytes as usize);
         transcript.lock().pieces.push(start..start + bytes);
         rest.clear();
+        rest.reserve_exact(PIECE_BYTES);
+        rest.shrink_to(PIECE_BYTES);
+        rest.extend_from_slice(left);
         if is_kept { Ok(()) } else { Err(self.placement.failure(host, Obstacle::ReceivesTooMuch)) }
     }
 

@@ -24,8 +24,10 @@ use crate::scheduler::{AtomicInstant, Scheduler, Turn};
 use crate::traps::wall_clock;
 use crate::{Error, Options};
 
-const START_WINDOW: Span = Span::from_millis(100);
-/// How far beyond the LBTS a host may be started.
+/// Runtimes load for about a second, and many programs first send at their first tick.
+const START_WINDOW: Span = Span::from_secs(2);
+/// How far beyond the LBTS a host may be started early.
+const MIN_LEAD: Span = Span::from_millis(100);
 const MAX_LEAD: Span = Span::from_secs(60);
 /// The mean real time of a start from which bets are made.
 const SLOW_START: Duration = Duration::from_millis(10);
@@ -133,7 +135,7 @@ impl EarlyStarts {
         {
             let host = self.candidates[progress.passed];
             progress.passed += 1;
-            if start(host).at > lbts + START_WINDOW
+            if start(host).at > lbts + MIN_LEAD
                 && let Some(turn) =
                     scheduler.claim_early(worker, host, start(host).at..self.window_end(host))
             {

@@ -82,10 +82,16 @@ impl PackLimits {
         }
     }
 
-    /// How many hosts would stay packed, given some that wouldn't.
-    pub(crate) fn packable(world: World<'_>, options: Options, unpackable: &[HostId]) -> usize {
+    /// Returns the limits that follow from these `unpackable` hosts, if most hosts would still be packed.
+    pub(crate) fn if_most_are_packable(
+        world: World<'_>,
+        options: Options,
+        unpackable: &[HostId],
+    ) -> Option<Self> {
         let unpackable = unpackable.iter().map(|&host| kind_of(world, host)).collect();
-        Placement::new(world, options, Some(&Self { unpackable, ..Self::default() })).packed_hosts()
+        let limits = Self { unpackable, ..Self::default() };
+        let packed_hosts = Placement::new(world, options, Some(&limits)).packed_hosts();
+        (2 * packed_hosts > world.host_count()).then_some(limits)
     }
 }
 
@@ -176,11 +182,7 @@ fn fill_packs(world: World<'_>, options: Options, limits: &PackLimits) -> Vec<Pa
 
     let usual = (machine::max_mappings() / MAPPINGS_PER_PROCESS) as usize;
     let max_processes = limits.max_processes.unwrap_or(usual).min(Home::COUNT);
-    let most_shares = if options.workers > 1 {
-        crate::knob("TL_SHARES", SHARES_PER_WORKER) * options.workers
-    } else {
-        1
-    };
+    let most_shares = if options.workers > 1 { SHARES_PER_WORKER * options.workers } else { 1 };
     let packed: usize = kinds.values().map(Vec::len).sum();
     let shares = (packed / MIN_HOSTS_PER_SHARE).clamp(options.workers, most_shares);
     let mut packs = Vec::new();

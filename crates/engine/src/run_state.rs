@@ -72,6 +72,8 @@ pub struct MailboxAccess {
     pub key: MailboxKey,
     /// The processor to which the host's real process was last pinned.
     pub cpu: Option<u32>,
+    /// Whether the host is among the [`Findings`] that could not have been packed.
+    pub is_unpackable: bool,
     pub beats: Beats,
     /// The latest packets of a packed host, which its transcript doesn't have yet.
     pub unwritten: Unwritten,
@@ -111,6 +113,7 @@ impl<'a> RunState<'a> {
             access: Mutex::new(MailboxAccess {
                 key: MailboxKey::new(placement.doorbell_of(host)),
                 cpu: None,
+                is_unpackable: false,
                 beats: Beats::default(),
                 unwritten: Unwritten::default(),
             }),

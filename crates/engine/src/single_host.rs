@@ -132,6 +132,7 @@ impl<I: Borrow<Inputs>> SingleHost<I> {
             is_last: 0,
             has_more_packets: 1,
             has_request: 0,
+            drops_packets: 1,
             host,
             next: doorbell,
             worker: doorbell,
@@ -198,7 +199,6 @@ impl<I: Borrow<Inputs>> SingleHost<I> {
             metronome.wait(&self.shared, doorbell, holder);
             self.failure.lock().take().map_or(Ok(()), Err)?;
             let mailbox = self.shared.mailbox(&mut self.key);
-            mailbox.outbox.clear();
             listener(mailbox.records.contents())?;
             mailbox.records.clear();
             if mailbox.report.status == TurnReport::NEEDS_EXCHANGE {
@@ -244,13 +244,11 @@ impl Arrivals {
         let mut room = self.frames.by_ref().take((INBOX_BYTES - self.ahead.len()) as u64);
         room.read_to_end(&mut self.ahead).map_err(cannot("read the captured packets"))?;
         let mut rest = &self.ahead[..];
-        mailbox.inbox.clear();
-        while let Some((envelope, packet, after)) = split_packet(rest)
-            && mailbox.inbox.push_packet(envelope, packet)
-        {
+        while let Some((_, _, after)) = split_packet(rest) {
             rest = after;
         }
         let delivered = self.ahead.len() - rest.len();
+        assert!(mailbox.inbox.set(&self.ahead[..delivered]), "no more was read than fits");
         self.ahead.drain(..delivered);
         mailbox.command.has_more_packets = (delivered > 0).into();
         Ok(())

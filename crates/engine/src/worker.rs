@@ -54,6 +54,8 @@ pub struct Worker<'a> {
     program: Vec<u8>,
 }
 
+/// A worker adds to the run's shared count only when it has this many.
+const WAKEUPS_PER_REPORT: u64 = 256;
 /// Packets are prefetched so many turns before they are copied.
 const TURNS_AHEAD: usize = 3;
 const COST_OF_A_TURN: Duration = Duration::from_micros(15);
@@ -93,6 +95,9 @@ impl<'a> Worker<'a> {
         }
         while self.next_turns()? {
             self.wakeups += self.turns.len() as u64;
+            if self.wakeups >= WAKEUPS_PER_REPORT {
+                self.state.wakeups.fetch_add(take(&mut self.wakeups), Relaxed);
+            }
             self.take_turns(false)?;
         }
         self.state.wakeups.fetch_add(self.wakeups, Relaxed);
@@ -293,7 +298,7 @@ impl<'a> Worker<'a> {
     ) {
         let state = self.state;
         let cpu = state.cores.of(self.index);
-        let MailboxAccess { key, cpu: host_cpu, beats, unwritten } =
+        let MailboxAccess { key, cpu: host_cpu, beats, unwritten, .. } =
             &mut *state.hosts[host.index()].access.lock();
         let last_cpu = match state.placement.processes.pack_at(mailbox) {
             None => host_cpu.replace(cpu as u32),
@@ -317,6 +322,7 @@ impl<'a> Worker<'a> {
             is_last,
             has_more_packets: 0,
             has_request: 0,
+            drops_packets: 0,
             host,
             next,
             worker,
@@ -364,13 +370,13 @@ impl<'a> Worker<'a> {
 
     fn read_report(&mut self, turn: Turn, chain: Duration) -> Result<(), Error> {
         let (state, host) = (self.state, turn.host);
-        let mut access = state.hosts[host.index()].access.lock();
+        let access = &mut *state.hosts[host.index()].access.lock();
         access.beats.add(chain);
         let mailbox = state.shared.mailbox(&mut access.key);
         self.costs.push((host, COST_OF_A_TURN + COST_OF_A_RECORD * mailbox.report.records));
         self.collect(host, mailbox)?;
         let TurnReport { status, time, obstacle, .. } = mailbox.report;
-        if obstacle != 0 && mailbox.command.is_last != 0 {
+        if obstacle != 0 && !std::mem::replace(&mut access.is_unpackable, true) {
             state.findings.lock().unpackable.push(host);
         }
         if turn.since < state.hosts[host.index()].start_window_end {

@@ -29,8 +29,8 @@ use crate::traps::wall_clock;
 const MAX_TURNS: usize = Processes::MAILBOXES_PER_PACK as usize;
 /// Less work than this isn't worth waking a second worker, or another call to the scheduler.
 const MIN_BATCH_NS: u64 = 120_000;
-/// After more work than this, the first hosts' mail would have left the worker's cache.
-const MAX_BATCH_NS: u64 = 1_500_000;
+/// A worker wakes with cold caches too, so batches are long. This keeps them well under a beat.
+const MAX_BATCH_NS: u64 = 4_000_000;
 /// The real time that one turn should take at most, since the LBTS can't pass a running turn.
 const MAX_TURN_NS: u64 = 2_000_000;
 /// The speed of the LBTS is measured over this much real work.
@@ -40,8 +40,6 @@ const RESERVE: f64 = 1.2;
 /// This many workers contend little, and are at hand when many hosts become busy at once.
 const MIN_ACTIVE: usize = 16;
 
-static BATCH: std::sync::LazyLock<u64> =
-    std::sync::LazyLock::new(|| crate::knob("TL_BATCH", MAX_BATCH_NS as usize) as u64);
 pub struct Balancer {
     workers: usize,
     /// Only the workers with a lower index than this take hosts. Each extra one is another thread
@@ -162,7 +160,7 @@ impl Balancer {
             safe_time,
             eot_limit: safe_time + self.lookahead,
             work_ns: 0,
-            max_work_ns: half_lookahead_ns.clamp(MIN_BATCH_NS, *BATCH),
+            max_work_ns: half_lookahead_ns.clamp(MIN_BATCH_NS, MAX_BATCH_NS),
         };
         let active = self.active();
         if worker >= active {

@@ -92,7 +92,7 @@ pub struct Turn {
 }
 
 pub struct Scheduler {
-    /// One for each worker, followed by one for each pack if there are several workers. To avoid
+    /// One for each worker, followed by one for each pack. To avoid
     /// deadlock, a thread that holds one lock never blocks on another, except that a worker takes
     /// its own and then a pack's.
     queues: Vec<Mutex<RunQueue>>,
@@ -156,9 +156,7 @@ impl Scheduler {
         let lookahead =
             if is_strict { smallest_link.unwrap_or_default() } else { least[0] + least[1] };
         assert!(lookahead > Span::ZERO || latencies.is_empty(), "time could not pass");
-        // A single worker never finds a pack taken, and so needs only one queue.
-        let by_pack = crate::knob("TL_BYPACK", 0) > 0;
-        let pack_of = |host| pack_of(HostId(host)).filter(|_| workers > 1 || by_pack);
+        let pack_of = |host| pack_of(HostId(host));
         let hosts = 0..latencies.len() as u32;
         let queues = workers + hosts.clone().filter_map(pack_of).max().map_or(0, |last| last + 1);
         let first_queue =

@@ -1,110 +1,323 @@
-//! How much real memory a run takes, and giving up before it takes the machine's last.
+//! Keeps a run within its `memory_budget` and the machine's memory: by [parking](crate::parking) pages when it
+//! comes near either, and by giving up when that doesn't help.
 //!
-//! A host limits what one process may allocate. That doesn't stop a hog that is many processes or
-//! many hosts, and what they really use depends on the machine, so it can only cost the attempt.
+//! What guests really use depends on the machine, so it can only cost time or the attempt, and never shows in a
+//! result.
 
+use std::cmp::Reverse;
 use std::collections::BTreeMap;
-use std::fs;
-use std::os::unix::fs::MetadataExt;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
-use crate::{Error, machine};
+use rustix::process::Pid;
+use tidelock_protocol::layout::PAGE_BYTES;
+
+pub use crate::census::Census;
+use crate::census::thread_cpu;
+use crate::machine::{Gauge, Reading};
+pub use crate::parking::THRIFT;
+use crate::parking::{Parking, RESTLESS_RETURNS, Taker};
+use crate::{Error, Options, WATCH_PERIOD, guests, machine};
 
 /// Guests must leave this share of the machine's memory.
 const RESERVE_SHARE: u64 = 32;
-/// Measuring every guest for a budget takes at most this share of one processor.
-const MEASURING_SHARE: u32 = 20;
+/// What a worker's guests can take between two checks that are a [`WATCH_PERIOD`] apart.
+const BURST_BYTES: u64 = 128 << 20;
+/// How often a run that could soon reach a limit is checked.
+const NEAR_PERIOD: Duration = Duration::from_millis(10);
+/// A census takes at most this share of one processor, or the second if the run may have reached a limit.
+const CALM_SHARE: u32 = 300;
+const ALARMED_SHARE: u32 = 20;
+/// Pages are parked in rounds, by how long they are expected to stay away.
+const STAYS_MS: [u32; 4] = [16_000, 4_000, 1_000, 250];
+/// These rounds are only for a run that would otherwise have to give up.
+const SHORT_STAYS_MS: [u32; 3] = [60, 15, 0];
+/// A run is given up if its guests spend this much of their time on parking, while all of its memory comes
+/// back several times over. With the engine's part and the signals, it is then some three times slower.
+const THRASHING_PERCENT: u32 = 50;
+const MAX_TURNOVERS: u64 = 4;
+/// A program that grows without end must not fill the disk: the store may be this many times the memory.
+const MAX_STORE_FACTOR: u64 = 10;
+const MAX_TRIES: u32 = 16;
+/// The visits of `--disturb` take at most this share of one processor, and come no more often than this.
+const DISTURBED_SHARE: u32 = 4;
+const DISTURBED_PERIOD: Duration = Duration::from_millis(1);
+/// The message names so many programs, if each takes this share of the whole.
+const NAMED_PROGRAMS: usize = 3;
+const NAMED_SHARE: u64 = 50;
 
 pub(crate) struct Guard {
-    budget_bytes: Option<u64>,
-    reserve_bytes: u64,
-    next_measurement: Instant,
+    options: Options,
+    /// With the guests' process group.
+    parking: Option<(Parking, Pid)>,
+    census: Census,
+    gauge: Gauge,
+    machine_bytes: u64,
+    /// What the run took at the last census, when that was, and the processor time that it cost.
+    used_bytes: u64,
+    measured_at: Instant,
+    census_cost: Duration,
+    /// What all of the machine's processes take, and by how much that has grown since the last census.
+    everybodys_bytes: u64,
+    growth_bytes: u64,
+    /// If parking has found too few cold pages: the size at which it is tried again.
+    retry_bytes: u64,
+    last_review: Review,
+    next_disturbance: Instant,
+    period: Duration,
+}
+
+/// The guests' totals when thrashing was last ruled out.
+#[derive(Default)]
+struct Review {
+    returned_pages: u64,
+    all_cpu: Duration,
+    parking_cpu: Duration,
+}
+
+#[derive(Clone, Copy)]
+struct Limit {
+    /// Where parking starts.
+    start_bytes: u64,
+    most_bytes: u64,
+    is_budget: bool,
+}
+
+impl Limit {
+    /// Where parking stops.
+    fn goal_bytes(self) -> u64 {
+        self.start_bytes - self.start_bytes / 16
+    }
 }
 
 impl Guard {
-    pub fn new(budget_bytes: Option<u64>) -> Self {
-        let reserve_bytes = machine::memory_bytes().unwrap_or(0) / RESERVE_SHARE;
-        Self { budget_bytes, reserve_bytes, next_measurement: Instant::now() }
+    pub fn new(options: Options, parking: Option<(Parking, Pid)>) -> Self {
+        Self {
+            options,
+            parking,
+            census: Census::of(std::process::id()),
+            gauge: Gauge::new(),
+            machine_bytes: machine::memory_bytes().unwrap_or(0),
+            used_bytes: 0,
+            measured_at: Instant::now(),
+            census_cost: WATCH_PERIOD / CALM_SHARE,
+            everybodys_bytes: u64::MAX,
+            growth_bytes: 0,
+            retry_bytes: 0,
+            last_review: Review { all_cpu: guests::reaped_cpu(), ..Review::default() },
+            next_disturbance: Instant::now(),
+            period: WATCH_PERIOD,
+        }
     }
 
-    /// Cheap, unless there is a budget or the machine is short of memory.
+    /// How soon [`Self::check`] is to be called again.
+    pub fn period(&self) -> Duration {
+        self.period
+    }
+
+    /// With room to spare, this only reads the machine's own figures.
     pub fn check(&mut self) -> Result<(), Error> {
-        let is_short = machine::spare_memory_bytes().saturating_add(machine::spare_swap_bytes())
-            < self.reserve_bytes;
-        let started = Instant::now();
-        if !is_short && (self.budget_bytes.is_none() || started < self.next_measurement) {
-            return Ok(());
+        self.parking.iter().for_each(|(parking, _)| parking.tick());
+        let Reading { spare_bytes, taken_bytes } = self.gauge.read();
+        self.growth_bytes += taken_bytes.saturating_sub(self.everybodys_bytes);
+        self.everybodys_bytes = taken_bytes;
+        if self.is_census_due(spare_bytes) {
+            self.take_census(spare_bytes);
+            let limit = self.limit(spare_bytes);
+            if self.used_bytes > limit.start_bytes.max(self.retry_bytes).min(limit.most_bytes) {
+                self.make_room(limit)?;
+            }
         }
-        let used_bytes = footprint(std::process::id(), usize::MAX);
-        self.next_measurement = started + started.elapsed() * MEASURING_SHARE;
-        let problem = match self.budget_bytes {
-            Some(budget_bytes) if used_bytes > budget_bytes => {
-                format!("its `memory_budget` is {} MiB", budget_bytes >> 20)
+        let in_budget = self.budget().start_bytes.saturating_sub(self.used_bytes);
+        let room_bytes = in_budget.min(spare_bytes.saturating_sub(self.margin_bytes()));
+        self.period = if room_bytes < self.burst_bytes() { NEAR_PERIOD } else { WATCH_PERIOD };
+        if self.options.is_disturbed { self.disturb() } else { Ok(()) }
+    }
+
+    fn disturb(&mut self) -> Result<(), Error> {
+        if let Some((parking, group)) =
+            self.parking.as_ref().filter(|_| Instant::now() >= self.next_disturbance)
+        {
+            let spent = || thread_cpu() + parking.guests_cpu();
+            let before = spent();
+            parking.disturb(*group)?;
+            self.next_disturbance =
+                Instant::now() + DISTURBED_PERIOD.max((spent() - before) * DISTURBED_SHARE);
+        }
+        self.period = self.period.min(DISTURBED_PERIOD.max(self.next_disturbance - Instant::now()));
+        Ok(())
+    }
+
+    fn burst_bytes(&self) -> u64 {
+        BURST_BYTES * self.options.workers as u64
+    }
+
+    fn reserve_bytes(&self) -> u64 {
+        self.machine_bytes / RESERVE_SHARE
+    }
+
+    /// Parking starts when the machine has only this much left.
+    fn margin_bytes(&self) -> u64 {
+        self.reserve_bytes()
+            + self.burst_bytes().clamp(self.reserve_bytes(), self.machine_bytes / 6)
+    }
+
+    fn budget(&self) -> Limit {
+        let most_bytes = self.options.memory_budget_bytes.unwrap_or(u64::MAX);
+        Limit { start_bytes: most_bytes - most_bytes / 16, most_bytes, is_budget: true }
+    }
+
+    fn limit(&self, spare_bytes: u64) -> Limit {
+        // A small run is not what has filled the machine, and ending it would free little.
+        let [start_bytes, most_bytes] =
+            [self.margin_bytes(), self.reserve_bytes()].map(|left_bytes| {
+                self.used_bytes
+                    .saturating_add(spare_bytes)
+                    .saturating_sub(left_bytes)
+                    .max(self.reserve_bytes())
+            });
+        let budget = self.budget();
+        Limit {
+            start_bytes: start_bytes.min(budget.start_bytes),
+            most_bytes: most_bytes.min(budget.most_bytes),
+            is_budget: budget.most_bytes <= most_bytes,
+        }
+    }
+
+    fn is_census_due(&mut self, spare_bytes: u64) -> bool {
+        let is_short = spare_bytes < self.margin_bytes();
+        if !is_short && self.options.memory_budget_bytes.is_none() {
+            return false;
+        }
+        let start_bytes = self.budget().start_bytes.max(self.retry_bytes);
+        let is_alarmed = is_short || self.used_bytes + self.growth_bytes > start_bytes;
+        self.measured_at.elapsed()
+            >= self.census_cost * if is_alarmed { ALARMED_SHARE } else { CALM_SHARE }
+    }
+
+    fn hidden_bytes(&self) -> u64 {
+        self.parking.as_ref().map_or(0, |(parking, _)| parking.hidden_bytes())
+    }
+
+    fn take_census(&mut self, spare_bytes: u64) {
+        let (started, hidden_bytes) = (thread_cpu(), self.hidden_bytes());
+        let harmless_bytes =
+            if spare_bytes < self.margin_bytes() { 0 } else { self.budget().start_bytes };
+        self.used_bytes =
+            self.census.measure(harmless_bytes.saturating_sub(hidden_bytes)) + hidden_bytes;
+        // A census that meets many new processes costs more than the next one will.
+        self.census_cost = (thread_cpu() - started).min(2 * self.census_cost);
+        (self.measured_at, self.growth_bytes) = (Instant::now(), 0);
+    }
+
+    fn make_room(&mut self, limit: Limit) -> Result<(), Error> {
+        let _hold = self.parking.as_ref().map(|(parking, _)| parking.hold());
+        self.park(limit)?;
+        // A guest may have grown after its visit and before it was held, so one failure proves nothing.
+        for _ in 0..MAX_TRIES {
+            if self.used_bytes <= limit.most_bytes {
+                break;
             }
-            // A small run is not what has filled the machine, and ending it would free little.
-            _ if is_short && used_bytes > self.reserve_bytes => {
-                "this machine has hardly any left".into()
+            self.used_bytes = self.census.measure_exactly() + self.hidden_bytes();
+            if self.park(limit)? == 0 {
+                break;
             }
-            _ => return Ok(()),
+        }
+        self.retry_bytes = match self.used_bytes > limit.start_bytes.midpoint(limit.goal_bytes()) {
+            true => self.used_bytes.midpoint(limit.most_bytes),
+            false => 0,
         };
-        Err(Error::Machine(format!(
-            "out of memory: the run takes {} MiB in {} processes, and {problem}; \
-             look for a program that grows without end, or allow the run more",
-            used_bytes >> 20,
-            count_guests(std::process::id()),
-        )))
-    }
-}
-
-/// The bytes that the process `engine` and its guests take. At most `sample` guests are measured,
-/// and stand for the rest.
-pub fn footprint(engine: u32, sample: usize) -> u64 {
-    let guests = children_of(engine);
-    let stride = guests.len().div_ceil(sample).max(1);
-    let sampled = guests.iter().step_by(stride).map(|&guest| (guest, stride as u64));
-    let (mut own_bytes, mut files) = (0, BTreeMap::new());
-    for (pid, weight) in [(engine, 1)].into_iter().chain(sampled) {
-        own_bytes += of_process(pid) * weight;
-        for (inode, bytes) in memory_files(pid) {
-            // A file that is met twice is common to many, and so stands for no other.
-            files.entry(inode).and_modify(|known| *known = bytes).or_insert(bytes * weight);
+        // Somebody else may have freed memory meanwhile.
+        let most_bytes = limit.most_bytes.max(self.limit(self.gauge.read().spare_bytes).most_bytes);
+        match self.used_bytes > most_bytes || self.is_thrashing(limit) {
+            true => Err(self.out_of_memory(limit)),
+            false => Ok(()),
         }
     }
-    own_bytes + files.values().sum::<u64>()
+
+    /// Returns how many pages it has parked.
+    fn park(&mut self, limit: Limit) -> Result<u64, Error> {
+        let Some((parking, group)) = &mut self.parking else { return Ok(0) };
+        let short_of = |share| limit.most_bytes - limit.most_bytes / share;
+        let rounds = STAYS_MS.map(|stay_ms| (stay_ms, limit.goal_bytes(), limit.goal_bytes()));
+        let last_rounds = SHORT_STAYS_MS.map(|stay_ms| (stay_ms, short_of(64), short_of(32)));
+        let mut pages = 0;
+        for (stay_ms, enough_bytes, goal_bytes) in rounds.into_iter().chain(last_rounds) {
+            if self.used_bytes > enough_bytes
+                && parking.store_bytes() / MAX_STORE_FACTOR < limit.most_bytes
+            {
+                pages += parking.park(
+                    *group,
+                    &mut self.census,
+                    stay_ms,
+                    self.used_bytes - goal_bytes,
+                )?;
+                self.used_bytes = self.census.total_bytes() + parking.hidden_bytes();
+            }
+        }
+        Ok(pages)
+    }
+
+    fn is_thrashing(&mut self, limit: Limit) -> bool {
+        let Some((parking, _)) = &self.parking else { return false };
+        let returned_pages = parking.returned_pages;
+        if returned_pages - self.last_review.returned_pages
+            <= limit.most_bytes / PAGE_BYTES * MAX_TURNOVERS
+        {
+            return false;
+        }
+        let (all_cpu, parking_cpu) =
+            (guests::live_cpu() + guests::reaped_cpu(), parking.guests_cpu());
+        let before = std::mem::replace(
+            &mut self.last_review,
+            Review { returned_pages, all_cpu, parking_cpu },
+        );
+        parking_cpu.saturating_sub(before.parking_cpu)
+            > all_cpu.saturating_sub(before.all_cpu) * THRASHING_PERCENT / 100
+    }
+
+    fn out_of_memory(&self, limit: Limit) -> Error {
+        let (mut needed_bytes, mut all_bytes, mut takers) =
+            (self.used_bytes, self.used_bytes, String::new());
+        if let Some((parking, group)) = &self.parking {
+            needed_bytes += parking.parked_bytes(RESTLESS_RETURNS);
+            all_bytes += parking.parked_bytes(0);
+            takers = describe(parking.programs(*group, &self.census));
+        }
+        let problem = match limit.is_budget {
+            true => format!("its `memory_budget` is {} MiB", limit.most_bytes >> 20),
+            false => "this machine has hardly any left".into(),
+        };
+        Error::Machine(format!(
+            "out of memory: the run needs about {} MiB in {} processes ({} MiB with no page parked), and {problem}{takers}; \
+             look for a program that grows without end, or allow the run more",
+            needed_bytes >> 20,
+            self.census.guest_count(),
+            all_bytes >> 20,
+        ))
+    }
 }
 
-/// How many real processes the guests of the process `engine` have.
-pub fn count_guests(engine: u32) -> usize {
-    children_of(engine).len()
-}
-
-/// The inode and the size of each that the process has open. A host's files, pipes and sockets are
-/// in its store, and take memory whether or not any process has touched those pages.
-fn memory_files(pid: u32) -> impl Iterator<Item = (u64, u64)> {
-    let open = fs::read_dir(format!("/proc/{pid}/fd")).into_iter().flatten().flatten();
-    open.map(|entry| entry.path())
-        .filter(|path| {
-            fs::read_link(path).is_ok_and(|it| it.to_string_lossy().starts_with("/memfd:"))
+/// Names the programs that take most, as a clause of the message.
+fn describe(takers: Vec<Taker>) -> String {
+    let mut programs = BTreeMap::<_, Vec<_>>::new();
+    takers.iter().for_each(|taker| programs.entry(&taker.program).or_default().push(taker));
+    let total_bytes = |takers: &[&Taker]| takers.iter().map(|taker| taker.bytes).sum::<u64>();
+    let least_bytes = takers.iter().map(|taker| taker.bytes).sum::<u64>() / NAMED_SHARE;
+    let mut programs =
+        Vec::from_iter(programs.into_values().filter(|takers| total_bytes(takers) > least_bytes));
+    programs.sort_by_key(|takers| Reverse(total_bytes(takers)));
+    String::from_iter(programs.iter().take(NAMED_PROGRAMS).filter_map(|takers| {
+        let (largest, mib) =
+            (takers.iter().max_by_key(|taker| taker.bytes)?, total_bytes(takers) >> 20);
+        let who = match (&largest.program, takers.len()) {
+            (Some(program), 1) => format!("`{program}` takes {mib} MiB"),
+            (Some(program), count) => format!("`{program}` takes {mib} MiB in {count} processes"),
+            (None, _) => format!("pipes, sockets and shared memory take {mib} MiB"),
+        };
+        Some(match (&largest.host[..], takers.len()) {
+            ("", _) => format!("; {who}"),
+            (host, 1) => format!("; {who} on host {host}"),
+            (host, _) => format!("; {who}, up to {} MiB on host {host}", largest.bytes >> 20),
         })
-        .filter_map(|path| fs::metadata(path).ok())
-        .map(|file| (file.ino(), file.blocks() * 512))
-}
-
-pub(crate) fn children_of(pid: u32) -> Vec<u32> {
-    let threads = fs::read_dir(format!("/proc/{pid}/task")).into_iter().flatten().flatten();
-    let lists = threads.filter_map(|it| fs::read_to_string(it.path().join("children")).ok());
-    lists.collect::<String>().split_whitespace().filter_map(|it| it.parse().ok()).collect()
-}
-
-/// Its share of the pages that are in no file, and its page tables.
-fn of_process(pid: u32) -> u64 {
-    let field = |file, name| machine::field(format!("/proc/{pid}/{file}"), name);
-    let share_kib = field("smaps_rollup", "Pss_Anon:").or_else(|| field("status", "RssAnon:"));
-    (share_kib.unwrap_or(0) + field("status", "VmPTE:").unwrap_or(0)) << 10
-}
-
-#[test]
-fn memory_that_is_touched_is_counted() {
-    let block = std::hint::black_box(vec![1_u8; 64 << 20]);
-    assert!(footprint(std::process::id(), 1) >= block.len() as u64);
+    }))
 }

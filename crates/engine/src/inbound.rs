@@ -214,7 +214,7 @@ mod tests {
                     unsafe { queue.add(log.append(&bytes, arrival, arrival, || now).unwrap()) };
                     plain.insert(envelope.order());
                 }
-                now = now + Span::from_nanos(step);
+                now += Span::from_nanos(step);
                 let mut has_more = true;
                 while has_more {
                     queue.take_due(now, &mut due);

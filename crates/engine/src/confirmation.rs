@@ -38,6 +38,7 @@ const MAX_TABLES_BYTES: usize = 256 << 20;
 /// What the packed hosts were given, and what they made of it.
 pub struct Transcripts<'a> {
     placement: &'a Placement<'a>,
+    folder: &'a Path,
     file: Arc<File>,
     file_bytes: AtomicU64,
     /// Half of what the disk had free at the start. The files of all runs together leave that for traces.
@@ -82,12 +83,13 @@ fn free_bytes(file: &File) -> u64 {
 }
 
 impl<'a> Transcripts<'a> {
-    pub fn new(placement: &'a Placement<'a>, folder: &Path) -> Result<Self, Error> {
+    pub fn new(placement: &'a Placement<'a>, folder: &'a Path) -> Result<Self, Error> {
         let file = tempfile::tempfile_in(folder).map_err(cannot("make a file for packets"))?;
         let hosts = placement.world.hosts().map(|it| placement.pack_of(it).map(|_| Box::default()));
         let reserve_bytes = free_bytes(&file) / 2;
         Ok(Self {
             placement,
+            folder,
             file: file.into(),
             file_bytes: 0.into(),
             reserve_bytes,
@@ -152,7 +154,8 @@ impl<'a> Transcripts<'a> {
         let fail = |error| _ = failure.lock().get_or_insert(error);
         let (next, cpu) = (AtomicUsize::new(0), Mutex::new(Duration::ZERO));
         let work = || {
-            let mut single_host = SingleHost::for_one_after_another(table, inputs, options)?;
+            let mut single_host =
+                SingleHost::for_one_after_another(table, inputs, options, self.folder)?;
             aborters.lock().push(single_host.aborter());
             while let index = next.fetch_add(1, Relaxed)
                 && index < self.hosts.len()

@@ -9,13 +9,17 @@ use core::ops::Range;
 use tidelock_net::{LentBytes, LentParts};
 
 use crate::page::page_down;
-use crate::platform::Platform;
+
+/// The bytes of a file, or of shared memory.
+pub trait Lender {
+    fn read(&self, offset: u64, into: &mut [u8]);
+}
 
 /// Bytes that lie within one page.
 pub struct LentPage {
-    /// What they are while they have no place in the memory file.
+    /// What they are while they have no lender to follow.
     pub copy: RefCell<Vec<u8>>,
-    place: Cell<Option<(&'static dyn Platform, u64)>>,
+    place: RefCell<Option<(Rc<dyn Lender>, u64)>>,
     /// The lender may never have stored into the page, and then its first store goes to another.
     pub may_be_untouched: Cell<bool>,
 }
@@ -26,15 +30,15 @@ impl LentPage {
         Rc::new(Self { copy: RefCell::new(bytes.to_vec()), place, may_be_untouched })
     }
 
-    /// From now on they are those at `offset` in the memory file.
-    pub fn follow(&self, platform: &'static dyn Platform, offset: u64) {
-        self.place.set(Some((platform, offset)));
+    /// From now on they are those at `offset` in `lender`.
+    pub fn follow(&self, lender: Rc<dyn Lender>, offset: u64) {
+        self.place.replace(Some((lender, offset)));
     }
 
     /// They stay as they are now.
     fn stop_following(&self) {
-        if let Some((platform, offset)) = self.place.take() {
-            platform.read_memory_file(offset, &mut self.copy.borrow_mut());
+        if let Some((lender, offset)) = self.place.take() {
+            lender.read(offset, &mut self.copy.borrow_mut());
         }
     }
 
@@ -45,8 +49,8 @@ impl LentPage {
 
 impl LentBytes for LentPage {
     fn read(&self, offset: usize, into: &mut [u8]) {
-        match self.place.get() {
-            Some((platform, start)) => platform.read_memory_file(start + offset as u64, into),
+        match &*self.place.borrow() {
+            Some((lender, start)) => lender.read(start + offset as u64, into),
             None => into.copy_from_slice(&self.copy.borrow()[offset..][..into.len()]),
         }
     }

@@ -4,11 +4,14 @@
 //! as running out of memory, never comes back: it ends the attempt, so no guest can see it.
 
 use alloc::boxed::Box;
+use alloc::vec::Vec;
 use core::ops::Range;
 
 use linux_raw_sys::general::{SI_KERNEL, SIGSEGV};
+pub use tidelock_net::SpareChunks;
 use tidelock_protocol::home::Home;
 use tidelock_protocol::lower::{Answer, Content, Question};
+use tidelock_protocol::spill::SpilledPage;
 use tidelock_protocol::xsave;
 use tidelock_protocol::{Envelope, Instant};
 
@@ -52,9 +55,23 @@ pub trait Platform {
     /// machine, so it may only spare work.
     fn skip_memory_file_hole(&self, offset: u64) -> u64;
     fn erase_memory_file(&self, bytes: Range<u64>);
-    /// Has the ELF file at these bytes of the memory file patched, and copied into the inputs.
-    /// `None` if nothing in it needs changing.
-    fn patch_memory_file(&self, bytes: Range<u64>) -> Option<Content>;
+    /// Has the ELF file of so many `bytes` patched, and copied into the inputs. `read` gives them from an
+    /// offset. Returns `None` if nothing in it needs changing.
+    fn patch_written(&self, bytes: u64, read: &dyn Fn(u64, &mut [u8])) -> Option<Content>;
+
+    /// The host's files take so much more memory.
+    fn count_file_bytes(&self, more: i64);
+    /// Whether they take too much. That depends on other hosts and the machine, so no guest may learn of it.
+    fn wants_spill(&self) -> bool;
+    /// Keeps whole pages on a real disk, at most `PART_BYTES` at once. Returns `None` for each that
+    /// it doesn't keep: any of zeros, and hardly any other.
+    fn spill(&self, pages: &[u8]) -> Vec<Option<SpilledPage>>;
+    fn read_spilled(&self, page: SpilledPage, offset: usize, into: &mut [u8]);
+    fn release_spilled(&self, pages: &[SpilledPage]);
+    /// Returns an offset of the memory file from which so many `bytes`, all zeros, really lie on a disk.
+    fn open_window(&self, bytes: u64) -> Option<u64>;
+    /// The window has been erased.
+    fn close_window(&self, bytes: Range<u64>);
 
     /// No guest may run after this until a state has been loaded.
     fn save_cpu(&self, into: &mut CpuState);
@@ -69,6 +86,11 @@ pub trait Platform {
     fn wants_payloads(&self) -> bool;
     /// Whether to record [`Event::Accessed`](tidelock_protocol::record::Event::Accessed).
     fn wants_accesses(&self) -> bool;
+
+    /// Returns the spare buffers of all the hosts on this heap, if the host is not alone there.
+    fn shared_chunks(&self) -> Option<&'static SpareChunks> {
+        None
+    }
 
     /// Lets the user see some output before the trace has it.
     fn echo(&self, at: Instant, process: u32, stream: Stream, text: &[u8]);

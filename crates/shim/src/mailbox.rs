@@ -12,7 +12,7 @@ use tidelock_protocol::mailbox::{
     Doorbell, Mailbox, Obstacle, PART_BYTES, Processes, TurnCommand, TurnReport,
 };
 use tidelock_protocol::record::Stream;
-use tidelock_protocol::{Envelope, HostId, Instant};
+use tidelock_protocol::{Envelope, HostId, Instant, spill};
 use zerocopy::IntoBytes;
 
 use crate::process::{host, this};
@@ -147,7 +147,7 @@ pub fn ask(question: Question, path: &[u8]) -> Answer {
 }
 
 pub fn send_part_of_program(part: &[u8]) {
-    assert!(mail!(program).set(part), "a part fits");
+    assert!(mail!(part).set(part), "a part fits");
     pass_turn(command().worker, TurnReport::SENDS_PROGRAM);
 }
 
@@ -155,6 +155,13 @@ pub fn send_part_of_program(part: &[u8]) {
 pub fn end_program() -> Answer {
     send_part_of_program(&[]);
     Answer::from_words(*mail!(answer)).expect("the engine has answered")
+}
+
+pub fn ask_of_disk(request: spill::Request, arguments: &[u8], result: &mut [u8]) {
+    assert!(mail!(part).set(arguments), "a request fits");
+    mail!(report).question = request as u64;
+    pass_turn(command().worker, TurnReport::NEEDS_DISK);
+    result.copy_from_slice(mail!(part).contents());
 }
 
 /// Has another of the host's processes moved to this processor. The filter can't tell a guest's

@@ -1,11 +1,12 @@
 //! The machine, as the kernel may use it.
 
+use alloc::vec::Vec;
 use core::ops::Range;
 use core::sync::atomic::AtomicU64;
 
 use linux_raw_sys::general::*;
 use tidelock_kernel::Platform;
-use tidelock_kernel::platform::{Backing, BadAddress, CpuState, Outlook, Protection};
+use tidelock_kernel::platform::{Backing, BadAddress, CpuState, Outlook, Protection, SpareChunks};
 use tidelock_protocol::Envelope;
 use tidelock_protocol::Instant;
 use tidelock_protocol::home::Home;
@@ -13,12 +14,13 @@ use tidelock_protocol::layout::{CATALOG, INPUTS_FD, PAGE_BYTES, SHIM, USER_END};
 use tidelock_protocol::lower::{Answer, Catalog, Content, Question};
 use tidelock_protocol::mailbox::{Obstacle, PART_BYTES};
 use tidelock_protocol::record::Stream;
+use tidelock_protocol::spill::SpilledPage;
 use xxhash_rust::xxh3::Xxh3Default;
 
 use crate::guard;
 use crate::linux::{self, attempt, real};
-use crate::process::{host, space};
-use crate::{bytes, counted, doorbell, gate, mailbox, pack, place, saved_registers};
+use crate::process::{host, space, this};
+use crate::{bytes, counted, doorbell, gate, mailbox, memory_file, pack, place, saved_registers};
 
 /// A writable mapping of an input is a program's data. Up to this size a dynamic linker writes to
 /// nearly every page, so they are copied at once, which saves one or two faults for each.
@@ -31,12 +33,6 @@ fn guest_bytes(pages: &Range<u64>) -> u64 {
     assert!(pages.end <= SHIM.start || pages.start >= SHIM.end, "{pages:x?} is the shim's");
     counted::before_change(pages);
     pages.end - pages.start
-}
-
-fn store() -> i32 {
-    let store = host().memory_file.get().unwrap_or_else(linux::create_memory_file);
-    host().memory_file.set(Some(store));
-    store
 }
 
 /// `address` is whichever of `to` and `from` the guest has given.
@@ -53,32 +49,11 @@ unsafe fn copy(address: u64, to: *mut u8, from: *const u8, bytes: usize) -> Resu
     if is_done { Ok(()) } else { Err(BadAddress) }
 }
 
-fn read_file(fd: i32, offset: u64, into: &mut [u8]) {
-    let mut done = 0;
-    while let rest @ [_, ..] = &mut into[done..] {
-        // SAFETY: it writes only the slice.
-        let read =
-            unsafe { real!(pread64, fd, rest.as_mut_ptr(), rest.len(), offset + done as u64) };
-        assert!(read > 0, "a read past the end of a memory file");
-        done += read;
-    }
-}
-
 fn catalog() -> Catalog<'static> {
     let words = CATALOG.bytes as usize / size_of::<AtomicU64>();
     let start = place::at(CATALOG.offsets().start);
     // SAFETY: the catalog is mapped for good, and only ever read here. `place::open_piece` lets that through.
     Catalog::new(unsafe { core::slice::from_raw_parts(start as *const _, words) })
-}
-
-/// Reads these bytes of the memory file in parts that fit the mailbox.
-fn for_each_part(bytes: &Range<u64>, mut remote_call: impl FnMut(&[u8])) {
-    let mut buffer = alloc::vec![0; PART_BYTES];
-    for start in bytes.clone().step_by(PART_BYTES) {
-        let part = &mut buffer[..PART_BYTES.min((bytes.end - start) as usize)];
-        read_file(store(), start, part);
-        remote_call(part);
-    }
 }
 
 impl Platform for RealPlatform {
@@ -100,8 +75,10 @@ impl Platform for RealPlatform {
             Backing::Input { offset } if is_data => (MAP_PRIVATE | MAP_POPULATE, INPUTS_FD, offset),
             Backing::Zero => (MAP_PRIVATE | MAP_ANONYMOUS, -1, 0),
             Backing::Input { offset } => (MAP_PRIVATE, INPUTS_FD, offset),
-            Backing::MemoryFile { offset, shared: false } => (MAP_PRIVATE, store(), offset),
-            Backing::MemoryFile { offset, shared: true } => (MAP_SHARED, store(), offset),
+            Backing::MemoryFile { offset, shared } => {
+                let (fd, offset) = memory_file::locate(offset);
+                (if shared { MAP_SHARED } else { MAP_PRIVATE }, fd, offset)
+            }
         };
         if guest_bytes(&pages) > 0 {
             pack::admit(&pages);
@@ -181,50 +158,71 @@ impl Platform for RealPlatform {
     }
 
     fn read_input(&self, offset: u64, into: &mut [u8]) {
-        read_file(INPUTS_FD, offset, into);
+        linux::read_file(INPUTS_FD, offset, into);
     }
 
     fn read_memory_file(&self, offset: u64, into: &mut [u8]) {
-        read_file(store(), offset, into);
+        memory_file::read(offset, into);
     }
 
     fn write_memory_file(&self, offset: u64, from: &[u8]) {
-        let mut done = 0;
-        while let rest @ [_, ..] = &from[done..] {
-            // SAFETY: it reads only the slice, and the kernel's extents lie beyond the heap.
-            done += unsafe {
-                real!(pwrite64, store(), rest.as_ptr(), rest.len(), offset + done as u64)
-            };
-        }
+        memory_file::write(offset, from);
     }
 
     fn skip_memory_file_hole(&self, offset: u64) -> u64 {
-        // SAFETY: it touches no memory, and nothing uses the position that it moves.
-        match unsafe { attempt!(lseek, store(), offset, SEEK_DATA) } {
-            Ok(data) => data as u64,
-            Err(syscalls::Errno::ENXIO) => u64::MAX,
-            Err(_) => offset,
-        }
+        memory_file::skip_hole(offset)
     }
 
-    fn patch_memory_file(&self, bytes: Range<u64>) -> Option<Content> {
+    fn erase_memory_file(&self, bytes: Range<u64>) {
+        memory_file::erase(bytes);
+    }
+
+    fn patch_written(&self, bytes: u64, read: &dyn Fn(u64, &mut [u8])) -> Option<Content> {
+        let for_each_part = |visit: &mut dyn FnMut(&[u8])| {
+            let mut buffer = alloc::vec![0; PART_BYTES];
+            for start in (0..bytes).step_by(PART_BYTES) {
+                let part = &mut buffer[..PART_BYTES.min((bytes - start) as usize)];
+                read(start, part);
+                visit(part);
+            }
+        };
         // Many hosts unpack the same program, and each runs it many times. Only the first sends it.
         let mut hasher = Xxh3Default::new();
-        for_each_part(&bytes, |part| hasher.update(part));
+        for_each_part(&mut |part| hasher.update(part));
         let known = catalog().get(Question::Content, &Catalog::name_of_program(hasher.digest128()));
         let answer = known.unwrap_or_else(|| {
-            for_each_part(&bytes, mailbox::send_part_of_program);
+            for_each_part(&mut mailbox::send_part_of_program);
             mailbox::end_program()
         });
         if let Answer::Content(content) = answer { Some(content) } else { None }
     }
 
-    fn erase_memory_file(&self, bytes: Range<u64>) {
-        if !bytes.is_empty() {
-            let punch = FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE;
-            // SAFETY: the kernel's extents lie beyond the heap.
-            unsafe { real!(fallocate, store(), punch, bytes.start, bytes.end - bytes.start) };
-        }
+    fn count_file_bytes(&self, more: i64) {
+        memory_file::count_bytes(more);
+    }
+
+    fn wants_spill(&self) -> bool {
+        memory_file::wants_spill()
+    }
+
+    fn spill(&self, pages: &[u8]) -> Vec<Option<SpilledPage>> {
+        memory_file::spill(pages)
+    }
+
+    fn read_spilled(&self, page: SpilledPage, offset: usize, into: &mut [u8]) {
+        memory_file::read_spilled(page, offset, into);
+    }
+
+    fn release_spilled(&self, pages: &[SpilledPage]) {
+        memory_file::release_spilled(pages);
+    }
+
+    fn open_window(&self, bytes: u64) -> Option<u64> {
+        memory_file::open_window(bytes)
+    }
+
+    fn close_window(&self, bytes: Range<u64>) {
+        memory_file::close_window(bytes);
     }
 
     fn save_cpu(&self, into: &mut CpuState) {
@@ -259,6 +257,10 @@ impl Platform for RealPlatform {
 
     fn wants_accesses(&self) -> bool {
         doorbell::control_block().setup.shows_accesses
+    }
+
+    fn shared_chunks(&self) -> Option<&'static SpareChunks> {
+        this().pack.get().map(|pack| &pack.spare_chunks)
     }
 
     fn echo(&self, at: Instant, process: u32, stream: Stream, text: &[u8]) {

@@ -29,7 +29,7 @@ use tidelock_protocol::parking::{Board, DESKS};
 use self::desk::{Desk, holders};
 pub use self::history::RESTLESS_RETURNS;
 use self::lists::Lists;
-use self::store::PageStore;
+pub use self::store::{Key, PageStore};
 use self::visit::{Choice, Outcome};
 use crate::census::Census;
 use crate::shared_memory::SharedMemory;

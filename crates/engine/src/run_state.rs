@@ -11,15 +11,17 @@ use tidelock_protocol::world::World;
 use tidelock_protocol::{HostId, Instant};
 
 use crate::beats::Beats;
-use crate::buffer_pool::BufferPool;
-use crate::confirmation::Transcripts;
+use crate::confirmation::{Transcripts, Unwritten};
 use crate::cores::Cores;
-use crate::inbound::InboundQueue;
+use crate::early_starts::EarlyStarts;
+use crate::inbound::{Due, InboundQueue};
 use crate::meter::CpuMeter;
+use crate::packet_log::PacketLog;
 use crate::parker::Parker;
 use crate::placement::Placement;
 use crate::scheduler::{Latency, Scheduler};
 use crate::shared_memory::{MailboxKey, SharedMemory};
+use crate::spool::Spool;
 use crate::worker::Worker;
 use crate::{Error, Observers, Options, Sink, requests};
 
@@ -35,7 +37,13 @@ pub struct RunState<'a> {
     /// `None` if no host is packed.
     pub transcripts: Option<&'a Transcripts<'a>>,
     pub hosts: Vec<HostSlot>,
+    /// By pack: the processor to which it was last pinned.
+    pub pack_cpus: Vec<Mutex<Option<u32>>>,
     pub scheduler: Scheduler,
+    pub early_starts: EarlyStarts,
+    pub spool: Spool,
+    /// By worker. Others read a log's packets even after its worker has gone.
+    pub logs: Vec<Mutex<PacketLog>>,
     pub parkers: Vec<Parker>,
     error: Mutex<Option<Error>>,
     is_aborted: AtomicBool,
@@ -49,11 +57,14 @@ pub struct RunState<'a> {
     pub starting: CpuMeter,
 }
 
-#[repr(align(64))]
+/// Routing touches only the first cache line.
+#[repr(C, align(64))]
 pub struct HostSlot {
+    pub inbound: Mutex<InboundQueue>,
+    /// A copy of [`EarlyStarts::window_end`].
+    pub start_window_end: Instant,
     /// Never contended, because the scheduler gives a host to one worker at a time.
     pub access: Mutex<MailboxAccess>,
-    pub inbound: Mutex<InboundQueue>,
 }
 
 pub struct MailboxAccess {
@@ -64,6 +75,8 @@ pub struct MailboxAccess {
     /// Whether the host is among the [`Findings`] that could not have been packed.
     pub is_unpackable: bool,
     pub beats: Beats,
+    /// The latest packets of a packed host, which its transcript doesn't have yet.
+    pub unwritten: Unwritten,
 }
 
 /// What the workers have learnt of the hosts, besides their records.
@@ -91,16 +104,18 @@ impl<'a> RunState<'a> {
             downlink: world.min_latency_in(host),
         };
         let latencies: Vec<_> = world.hosts().map(latency).collect();
-        let pinned_to = |host| placement.pack_of(host).map(|pack| pack.worker);
+        let pack_of = |host| placement.pack_of(host);
         let (end, workers) = (world.stop_time(), options.workers);
-        let scheduler =
-            Scheduler::new(&latencies, end, workers, pinned_to, options.strict_lockstep);
+        let scheduler = Scheduler::new(&latencies, end, workers, pack_of, options.strict_lockstep);
+        let early_starts = EarlyStarts::new(world, options);
         let host = |host| HostSlot {
+            start_window_end: early_starts.window_end(host),
             access: Mutex::new(MailboxAccess {
                 key: MailboxKey::new(placement.doorbell_of(host)),
                 cpu: None,
                 is_unpackable: false,
                 beats: Beats::default(),
+                unwritten: Unwritten::default(),
             }),
             inbound: Mutex::default(),
         };
@@ -116,7 +131,11 @@ impl<'a> RunState<'a> {
             placement,
             transcripts: None,
             hosts: world.hosts().map(host).collect(),
+            pack_cpus: (0..placement.processes.packs).map(|_| Mutex::default()).collect(),
             scheduler,
+            early_starts,
+            spool: Spool::new(world.host_count()),
+            logs: (0..workers).map(|_| Mutex::default()).collect(),
             parkers: (0..options.workers).map(|_| Parker::default()).collect(),
             error: Mutex::new(None),
             is_aborted: AtomicBool::new(false),
@@ -140,7 +159,7 @@ impl<'a> RunState<'a> {
 
     /// Ends the attempt. The first cause is the one reported.
     pub fn abort(&self, error: Error) {
-        self.error.lock().get_or_insert(error);
+        self.error.lock().get_or_insert(self.early_starts.doubt(error, self.time()));
         self.is_aborted.store(true, SeqCst);
         for worker in 0..self.cores.all().len() {
             let doorbell = self.shared.doorbell_of_worker(worker);
@@ -178,22 +197,37 @@ impl<'a> RunState<'a> {
         }
     }
 
+    /// Gives the sink a host's records that are in the spool, and then its `latest`.
+    pub fn store(&self, host: HostId, latest: &[u8]) -> Result<(), Error> {
+        self.spool.store(host, latest, |frames| {
+            self.transcripts.iter().for_each(|transcripts| transcripts.add_records(host, frames));
+            self.in_sink.time(|| (self.sink)(host, frames)).map_err(Error::Trace)
+        })
+    }
+
+    /// Fills a host's inbox, and returns the arrival of the first packet that it is not given.
     pub fn deliver(
         &self,
         host: HostId,
-        inbound: &mut InboundQueue,
+        due: &mut Due,
         mailbox: &mut Mailbox,
-        buffers: &mut BufferPool,
-    ) {
-        inbound.deliver(mailbox, buffers);
+        unwritten: &mut Unwritten,
+    ) -> Instant {
+        let mut inbound = self.hosts[host.index()].inbound.lock();
+        mailbox.command.has_more_packets = inbound.deliver(due, &mut mailbox.inbox).into();
+        let next_arrival = inbound.next_arrival();
+        drop(inbound);
         if let (Some(transcripts), frames @ [_, ..]) = (self.transcripts, mailbox.inbox.contents())
         {
-            transcripts.add_packets(host, frames).unwrap_or_else(|error| self.abort(error));
+            transcripts
+                .add_packets(host, unwritten, frames)
+                .unwrap_or_else(|error| self.abort(error));
         }
         if let Some(tap) = self.observers.tap.filter(|tap| tap.host == host)
             && let Err(error) = (tap.sink)(host, mailbox.inbox.contents())
         {
             self.abort(Error::Trace(error));
         }
+        next_arrival
     }
 }

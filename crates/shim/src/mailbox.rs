@@ -218,6 +218,9 @@ pub fn take_arrival(receive: &mut dyn FnMut(Envelope, &[u8])) {
 /// sends nothing, so this pulls the horizon in to the earliest time at which a reply could arrive.
 pub fn send(envelope: Envelope, packet: &[u8]) {
     let command = mail!(command);
+    if command.drops_packets != 0 {
+        return;
+    }
     command.horizon = command.horizon.min(envelope.arrival + command.min_reply_delay);
     if !mail!(outbox).push_packet(envelope, packet) {
         exchange();

@@ -1,6 +1,6 @@
 //! The allocator: mimalloc for small blocks, and mappings of their own for large ones.
 //!
-//! Packets in flight are small blocks that one worker allocates and another frees, much later,
+//! Queues and spooled records are blocks that one worker allocates and another frees, much later,
 //! which mimalloc does well. But it reads the clock to decide when to give free pages back to Linux.
 //! That is an `rdtsc`, which workers trap (`engine/src/traps.rs`). So it is told to keep its pages,
 //! and large blocks, such as whole programs, are kept away from it.

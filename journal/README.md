@@ -46,6 +46,8 @@ To understand the design, begin with [catching calls](interception.md), [when ho
 
 - [The baseline](baseline.md): the commit against which later versions are timed.
 - [When hosts run](scheduling.md): waking hosts seldom, and keeping many workers busy.
+- [Starting hosts early](early-starts.md): a checked bet that lets staggered starts run in parallel.
+- [A log of packets, and packs that move](packet-log.md): what routing costs, and how packed runs use many workers.
 - [Waking a host](waking.md): the cache misses that make a call slow in a large network.
 - [Packing](packing.md): many hosts in one real process.
 - [A profile-guided shim](guided-shim.md): optimising with a profile, in an ordinary build.

@@ -6,7 +6,7 @@
 //! same packets, then by induction over time the unpacked run is the same run.
 
 use std::fs::File;
-use std::io::{self, Read};
+use std::io::{self, IoSlice, Read};
 use std::ops::{ControlFlow, Range};
 use std::os::unix::fs::FileExt;
 use std::path::Path;
@@ -19,13 +19,14 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use tidelock_inputs::Inputs;
 use tidelock_protocol::mailbox::Obstacle;
-use tidelock_protocol::{HostId, Instant};
+use tidelock_protocol::{HostId, Instant, prefetch};
 use xxhash_rust::xxh3::Xxh3Default;
 
 use crate::placement::Placement;
 use crate::{Error, Options, START_A_THREAD, SingleHost, WATCH_PERIOD, cannot, memory};
 
-/// A host's packets go to the file in pieces of about this size.
+/// A host's packets go to the file in multiples of this size, since Linux writes whole, aligned pages
+/// more cheaply.
 const PIECE_BYTES: usize = 16 << 10;
 /// Beyond this, hosts are better off unpacked than filling the disk.
 const MAX_FILE_BYTES: u64 = 16 << 30;
@@ -52,6 +53,16 @@ struct Transcript {
     pieces: Vec<Range<u64>>,
     rest: Vec<u8>,
     records: Xxh3Default,
+}
+
+/// Packets that are gathered for a piece. The worker keeps them with what else it touches in each turn.
+#[derive(Default)]
+pub struct Unwritten(Vec<u8>);
+
+impl Unwritten {
+    pub fn prefetch_room(&self, bytes: usize) {
+        prefetch::bytes(self.0.as_ptr_range().end, bytes.min(self.0.capacity() - self.0.len()));
+    }
 }
 
 struct Pieces(Arc<File>, std::vec::IntoIter<Range<u64>>);
@@ -86,24 +97,39 @@ impl<'a> Transcripts<'a> {
         })
     }
 
-    pub fn add_packets(&self, host: HostId, frames: &[u8]) -> Result<(), Error> {
+    pub fn add_packets(
+        &self,
+        host: HostId,
+        Unwritten(rest): &mut Unwritten,
+        frames: &[u8],
+    ) -> Result<(), Error> {
         let Some(transcript) = &self.hosts[host.index()] else { return Ok(()) };
-        let Transcript { pieces, rest, .. } = &mut *transcript.lock();
-        if rest.len() + frames.len() <= PIECE_BYTES {
+        if rest.len() + frames.len() < PIECE_BYTES {
             rest.extend_from_slice(frames);
             return Ok(());
         }
+        let left_bytes = (rest.len() + frames.len()) % PIECE_BYTES;
+        let (frames, left) = frames.split_at(frames.len() - left_bytes);
         let bytes = (rest.len() + frames.len()) as u64;
         let start = self.file_bytes.fetch_add(bytes, Relaxed);
-        let write = |part, at| self.file.write_all_at(part, at).is_ok();
+        let parts = [rest, frames].map(IoSlice::new);
         let is_kept = start + bytes <= MAX_FILE_BYTES
             && (start % LOOK_BYTES + bytes < LOOK_BYTES
                 || free_bytes(&self.file) >= self.reserve_bytes)
-            && write(rest, start)
-            && write(frames, start + rest.len() as u64);
-        pieces.push(start..start + bytes);
+            && rustix::io::pwritev(&self.file, &parts, start) == Ok(bytes as usize);
+        transcript.lock().pieces.push(start..start + bytes);
         rest.clear();
+        rest.reserve_exact(PIECE_BYTES);
+        rest.shrink_to(PIECE_BYTES);
+        rest.extend_from_slice(left);
         if is_kept { Ok(()) } else { Err(self.placement.failure(host, Obstacle::ReceivesTooMuch)) }
+    }
+
+    /// The host has had its last packet.
+    pub fn end_packets(&self, host: HostId, Unwritten(rest): Unwritten) {
+        if let Some(transcript) = &self.hosts[host.index()] {
+            transcript.lock().rest = rest;
+        }
     }
 
     pub fn add_records(&self, host: HostId, frames: &[u8]) {
@@ -119,7 +145,9 @@ impl<'a> Transcripts<'a> {
         end: Instant,
         watch: &mut dyn FnMut(Instant) -> ControlFlow<()>,
     ) -> Result<Duration, Error> {
-        let threads = (self.placement.processes.packs as usize)
+        let threads = self
+            .placement
+            .packed_hosts()
             .min(options.workers)
             .min(1 + MAX_TABLES_BYTES / table.len());
         let (failure, aborters) = (Mutex::new(None), Mutex::new(Vec::new()));

@@ -238,6 +238,8 @@ pub struct TurnCommand {
     pub has_more_packets: u32,
     /// Nonzero if the host is only to answer the [`crate::debug::Request`] in `debugger`.
     pub has_request: u32,
+    /// Nonzero if no other host runs, so that nobody would read the outbox.
+    pub drops_packets: u32,
     pub host: HostId,
     /// Whom to ring when the turn is over. A pack's own doorbell means that it goes on with its
     /// next mailbox.
@@ -302,6 +304,12 @@ pub struct Queue<const BYTES: usize> {
     start: u32,
     end: u32,
     bytes: [u8; BYTES],
+}
+
+impl<const BYTES: usize> Default for Queue<BYTES> {
+    fn default() -> Self {
+        Self { start: 0, end: 0, bytes: [0; BYTES] }
+    }
 }
 
 impl<const BYTES: usize> Queue<BYTES> {

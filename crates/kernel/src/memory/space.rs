@@ -35,6 +35,7 @@ pub struct AddressSpace {
     pub(super) stack_rooms: Option<(super::growth::Limits, Vec<crate::user::StackRoom>)>,
     mapped_bytes: u64,
     committed_bytes: u64,
+    shared_bytes: u64,
     /// The most that those two have been.
     pub peak_mapped_bytes: u64,
     pub peak_committed_bytes: u64,
@@ -82,6 +83,7 @@ impl Default for AddressSpace {
             stack_rooms: None,
             mapped_bytes: 0,
             committed_bytes: 0,
+            shared_bytes: 0,
             peak_mapped_bytes: 0,
             peak_committed_bytes: 0,
             ceiling: USER_END,
@@ -114,6 +116,11 @@ impl AddressSpace {
     /// The memory that the process could fill without another call, stacks apart.
     pub fn committed_bytes(&self) -> u64 {
         self.committed_bytes
+    }
+
+    /// Whether any mapping shows what other processes store.
+    pub fn has_shared_memory(&self) -> bool {
+        self.shared_bytes > 0
     }
 
     /// How much of `pages` is mapped in a way that `counts`.
@@ -225,6 +232,7 @@ impl AddressSpace {
         let bytes = pages.end - pages.start;
         self.mapped_bytes += bytes;
         self.committed_bytes += if mapping.is_committed() { bytes } else { 0 };
+        self.shared_bytes += if mapping.is_shared_memory() { bytes } else { 0 };
         self.peak_mapped_bytes = self.peak_mapped_bytes.max(self.mapped_bytes);
         self.peak_committed_bytes = self.peak_committed_bytes.max(self.committed_bytes);
         self.gaps.remove(pages.clone());
@@ -298,6 +306,9 @@ impl AddressSpace {
         let (mapped, committed) = self.usage(pages.clone());
         self.stacks.remove(pages);
         self.stack_rooms = None;
+        if self.has_shared_memory() {
+            self.shared_bytes -= self.bytes_where(pages.clone(), Mapping::is_shared_memory);
+        }
         self.mapped_bytes -= mapped;
         self.committed_bytes -= committed;
     }

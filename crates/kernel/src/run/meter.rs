@@ -187,7 +187,7 @@ impl Kernel {
                 false => context.blocked_in().is_some_and(awaits_child),
             })
             && !self.tasks.processes().any(|(_, process)| process.timers.is_any_armed())
-            && !self.spaces.memory_here().iter().any(|(_, mapping)| mapping.is_shared_memory())
+            && !self.spaces.memory_here().has_shared_memory()
             && !self.may_be_signalled()
     }
 

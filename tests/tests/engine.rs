@@ -221,7 +221,11 @@ fn a_guest_holds_no_descriptor_that_the_simulator_has_inherited() {
     let files: Vec<_> = files.map(|it| fs::read_link(it.unwrap().path()).unwrap()).collect();
     child.kill().and_then(|()| child.wait()).expect("it is killed");
     let is_ours = |file: &str| file.starts_with("/memfd:tidelock") || file.starts_with("pipe:");
-    assert!(files.len() >= 3 && files.iter().all(|it| is_ours(&it.to_string_lossy())), "{files:?}");
+    let others = files.iter().map(|file| file.to_string_lossy()).filter(|file| !is_ours(file));
+    // Those of parked pages and of spilled files, which have never had a name.
+    let (stores, inherited): (Vec<_>, Vec<_>) =
+        others.partition(|file| file.contains("/#") && file.ends_with(" (deleted)"));
+    assert!(files.len() >= 5 && stores.len() == 2 && inherited.is_empty(), "{files:?}");
 }
 
 /// The limit counts only the processes of a new user namespace, and never those of the real root.

@@ -57,6 +57,8 @@ pub struct Options {
     /// All hosts advance together, in windows no longer than the smallest latency.
     pub strict_lockstep: bool,
     pub keeps_payloads: bool,
+    /// Hosts record no call and no packet, which leaves enough to tell whether the run passes.
+    pub records_only_events: bool,
     /// Hosts also record what calls read and write, which makes their streams no trace of the run.
     pub shows_accesses: bool,
     /// The [`Echo`] is given all output as it is written.

@@ -81,6 +81,7 @@ impl SharedMemory {
             processes,
             engine_pid: std::process::id(),
             keeps_payloads: options.keeps_payloads,
+            records_only_events: options.records_only_events,
             shows_accesses: options.shows_accesses,
             follows_output: options.follows_output,
             uses_fast_path: options.uses_fast_path,

@@ -67,6 +67,8 @@ pub trait Platform {
     /// Appends whole frames to the host's trace.
     fn record(&self, frames: &[u8]);
     fn wants_payloads(&self) -> bool;
+    /// Whether calls and packets are to leave no record.
+    fn wants_only_events(&self) -> bool;
     /// Whether to record [`Event::Accessed`](tidelock_protocol::record::Event::Accessed).
     fn wants_accesses(&self) -> bool;
 

@@ -11,6 +11,9 @@ use crate::prelude::*;
 pub struct Recorder {
     platform: &'static dyn Platform,
     encoder: Encoder,
+    keeps_only_events: bool,
+    /// How many records it has left out for that, since [`Kernel::take_record_count`] was last called.
+    skipped: u32,
     clock_reads: Option<ClockReads>,
     /// How many records [`Kernel::take_record_count`] has told of.
     reported: u64,
@@ -25,19 +28,32 @@ struct ClockReads {
 impl Recorder {
     pub fn new(platform: &'static dyn Platform) -> Self {
         let encoder = Encoder::new(platform.wants_payloads());
-        Self { platform, encoder, clock_reads: None, reported: 0 }
+        let keeps_only_events = platform.wants_only_events();
+        Self { platform, encoder, keeps_only_events, skipped: 0, clock_reads: None, reported: 0 }
     }
 
     pub fn prefetch(&self, prefetch_budget: PrefetchBudget) {
-        self.encoder.prefetch(prefetch_budget);
+        if !self.keeps_only_events {
+            self.encoder.prefetch(prefetch_budget);
+        }
     }
 
     pub fn prefetch_for(&self, source: HostId, packet: &[u8]) {
-        self.encoder.prefetch_for(source, packet);
+        if !self.keeps_only_events {
+            self.encoder.prefetch_for(source, packet);
+        }
+    }
+
+    pub fn keeps_only_events(&self) -> bool {
+        self.keeps_only_events
     }
 
     #[inline(always)]
     pub fn record(&mut self, at: Instant, record: &Record<'_>) {
+        if self.keeps_only_events && !matches!(record, Record::Event(_)) {
+            self.skipped = self.skipped.wrapping_add(1);
+            return;
+        }
         if self.clock_reads.is_some() {
             self.flush_clock_reads();
         }
@@ -95,7 +111,8 @@ impl Kernel {
     /// How many records there have been since this was last called.
     pub fn take_record_count(&mut self) -> u32 {
         let records = self.recorder.encoder.records();
-        (records - core::mem::replace(&mut self.recorder.reported, records)) as u32
+        let kept = (records - core::mem::replace(&mut self.recorder.reported, records)) as u32;
+        kept.saturating_add(core::mem::take(&mut self.recorder.skipped))
     }
 
     #[inline(never)]

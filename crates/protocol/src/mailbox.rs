@@ -53,6 +53,7 @@ pub struct Setup {
     pub processes: Processes,
     pub engine_pid: u32,
     pub keeps_payloads: bool,
+    pub records_only_events: bool,
     pub shows_accesses: bool,
     /// The worker is to be given each piece of [`crate::echo`] at once.
     pub follows_output: bool,

@@ -140,6 +140,7 @@ impl Options {
             workers: self.workers.unwrap_or(processors.min(hosts).max(1)),
             strict_lockstep: self.strict_lockstep,
             keeps_payloads: self.keeps_payloads,
+            records_only_events: self.detail == Detail::VerdictOnly,
             shows_accesses: false,
             follows_output: false,
             uses_fast_path: self.uses_fast_path,

@@ -252,6 +252,10 @@ impl Platform for RealPlatform {
         mailbox::record(records);
     }
 
+    fn wants_only_events(&self) -> bool {
+        doorbell::control_block().setup.records_only_events
+    }
+
     fn wants_payloads(&self) -> bool {
         doorbell::control_block().setup.keeps_payloads
     }

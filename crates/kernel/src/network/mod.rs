@@ -28,6 +28,11 @@ impl Outside for Port<'_> {
     fn record(&mut self, record: &Record) {
         self.recorder.record(self.now, record);
     }
+
+    #[inline]
+    fn records_packets(&self) -> bool {
+        !self.recorder.keeps_only_events()
+    }
 }
 
 fn split(kernel: &mut Kernel) -> (&mut Network, Port<'_>) {

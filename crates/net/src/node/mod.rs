@@ -412,14 +412,16 @@ impl<'a> Node<'a> {
     ) -> bool {
         let path = self.world.path(self.host, destination, up.end);
         let (sequence, delay) = (self.next_sequence(), self.draw_delay(&path));
-        let (packet, dropped) = (Packet::new(bytes), delay.err());
-        outside.record(&Record::Sent(Sent {
-            destination,
-            sequence,
-            packet,
-            up: Some(up),
-            dropped,
-        }));
+        if outside.records_packets() {
+            let (packet, dropped) = (Packet::new(bytes), delay.err());
+            outside.record(&Record::Sent(Sent {
+                destination,
+                sequence,
+                packet,
+                up: Some(up),
+                dropped,
+            }));
+        }
         if let Ok(delay) = delay {
             self.recalls.note(now, Leaving { left_at: up.end, destination, sequence, path });
             outside.send(

@@ -8,6 +8,7 @@ use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::Duration;
 
 use async_trait::async_trait;
+use rustix::process::{Pid, WaitId, WaitIdOptions, waitid};
 use rustix::time::{ClockId, clock_gettime};
 use tidelock_engine::memory::{count_guests, footprint};
 use tidelock_inputs::Listing;
@@ -142,6 +143,20 @@ impl ChildProcess {
 impl Idle {
     fn lock(&self) -> MutexGuard<'_, Vec<(Instant, Child)>> {
         self.0.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+}
+
+/// Reaps the children, since otherwise `time` would leave out all the runs of a sweep.
+impl Drop for Idle {
+    fn drop(&mut self) {
+        let mut children = self.lock();
+        children.iter_mut().for_each(|(_, child)| _ = child.process.start_kill());
+        for (_, Child { process, .. }) in children.iter_mut() {
+            if let Some(pid) = process.id().and_then(|id| Pid::from_raw(id.cast_signed())) {
+                waitid(WaitId::Pid(pid), WaitIdOptions::EXITED | WaitIdOptions::NOWAIT).ok();
+                process.try_wait().ok();
+            }
+        }
     }
 }
 

@@ -217,6 +217,10 @@ impl Platform for Machine {
         self.state().frames.extend_from_slice(frames);
     }
 
+    fn wants_only_events(&self) -> bool {
+        false
+    }
+
     fn wants_payloads(&self) -> bool {
         false
     }

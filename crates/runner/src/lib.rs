@@ -272,7 +272,7 @@ impl<'a> Attempt<'a> {
         let watch = RefCell::new(watch);
         let watch = &|at| watch.borrow_mut()(at);
         let for_engine = options.for_engine(scenario, world.host_count());
-        let recall = || Packer::recall(scenario, &self.looked_at, out, world.host_count(), options);
+        let recall = || Packer::recall(scenario, &self.looked_at, world.host_count(), options);
         let mut simulator = Simulator {
             out,
             inputs,

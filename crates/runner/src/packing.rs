@@ -4,7 +4,7 @@
 
 use std::fs;
 use std::io::{self, Write};
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 
 use serde::{Deserialize, Serialize};
 use tempfile::NamedTempFile;
@@ -47,19 +47,12 @@ pub struct Packer {
     lacks_processes: bool,
     memo: Memo,
     file: Option<PathBuf>,
-    scratch_folder: PathBuf,
 }
 
 impl Packer {
     /// `programs` is what was looked at to find the scenario's programs. A file that is missing or
-    /// damaged only costs restarts. The run is to be stored at `out`.
-    pub fn recall(
-        scenario: &Scenario,
-        programs: &Listing,
-        out: &Path,
-        hosts: usize,
-        options: Options,
-    ) -> Self {
+    /// damaged only costs restarts.
+    pub fn recall(scenario: &Scenario, programs: &Listing, hosts: usize, options: Options) -> Self {
         // Some kinds of host are kept out of packs only by what it takes to confirm them.
         let is_screening = options.pack_mode == PackMode::Unconfirmed;
         let subject = serde_json::to_vec(&(VERSION, scenario.text(), programs, is_screening));
@@ -72,7 +65,6 @@ impl Packer {
                 && !machine::has_processes_for(hosts),
             memo: file.as_ref().and_then(read).unwrap_or_default(),
             file,
-            scratch_folder: Path::new(".").join(out.parent().unwrap_or(out)),
         }
     }
 
@@ -81,7 +73,6 @@ impl Packer {
         let Options { pack_mode, max_unpacked_hosts, .. } = self.options;
         (pack_mode.is_packed() || self.memo.pays || self.lacks_processes).then(|| Packing {
             limits: &self.memo.limits,
-            scratch_folder: &self.scratch_folder,
             doubts_errors: max_unpacked_hosts.is_none(),
             is_confirmed: pack_mode != PackMode::Unconfirmed,
             max_unpacked_hosts: max_unpacked_hosts.unwrap_or(u64::MAX),

@@ -72,7 +72,10 @@ impl Simulator<'_> {
             let result = tidelock_engine::run(
                 hinted.as_deref().unwrap_or(table),
                 self.inputs,
-                &|host, records| Ok(writer.append(host, records)?),
+                tidelock_engine::Storage {
+                    sink: &|host, records| Ok(writer.append(host, records)?),
+                    scratch_folder: &Path::new(".").join(self.out.parent().unwrap_or(self.out)),
+                },
                 observers,
                 options,
                 self.packer.as_ref().and_then(Packer::packing),

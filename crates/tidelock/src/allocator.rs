@@ -42,6 +42,13 @@ struct Allocator;
 /// To be called before there is a second thread.
 pub fn never_purge() {
     mi_option_set(PURGE_DELAY, -1);
+    tidelock_engine::memory::THRIFT.get_or_init(|| set_thrift);
+}
+
+/// While the engine is short of memory, free pages go back at once, which takes no clock, and new ones are small.
+fn set_thrift(is_on: bool) {
+    mi_option_set(PURGE_DELAY, if is_on { 0 } else { -1 });
+    let _only_costs_memory = rustix::thread::disable_transparent_huge_pages(is_on);
 }
 
 /// How much more may be allocated, or [`NO_LIMIT`], which is never written to.

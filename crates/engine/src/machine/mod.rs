@@ -124,10 +124,35 @@ pub fn spare_memory_bytes() -> u64 {
     [available, cgroup::spare_memory_bytes()].into_iter().flatten().min().unwrap_or(u64::MAX)
 }
 
-/// None under a cgroup's limit, where the machine's figure says little.
-pub(crate) fn spare_swap_bytes() -> u64 {
-    let free_kib = field("/proc/meminfo", "SwapFree:").filter(|_| cgroup::memory_bytes().is_none());
-    free_kib.unwrap_or(0) << 10
+/// Reads the machine's memory, again and again.
+pub(crate) struct Gauge {
+    has_cgroup_limit: bool,
+}
+
+pub(crate) struct Reading {
+    /// What could be used now. Swap counts, except under a cgroup's limit, where the machine's figure says little.
+    pub spare_bytes: u64,
+    /// What all processes take, of the kinds of memory that a census counts.
+    pub taken_bytes: u64,
+}
+
+impl Gauge {
+    pub fn new() -> Self {
+        Self { has_cgroup_limit: cgroup::memory_bytes().is_some() }
+    }
+
+    pub fn read(&self) -> Reading {
+        let meminfo = read("/proc/meminfo").unwrap_or_default();
+        let bytes = |name| Some(field_in(&meminfo, name)? << 10);
+        let available = bytes("MemAvailable:").unwrap_or(u64::MAX);
+        let spare_bytes = match self.has_cgroup_limit {
+            true => available.min(cgroup::spare_memory_bytes().unwrap_or(u64::MAX)),
+            false => available.saturating_add(bytes("SwapFree:").unwrap_or(0)),
+        };
+        let taken_bytes =
+            ["AnonPages:", "Shmem:", "PageTables:"].into_iter().filter_map(bytes).sum();
+        Reading { spare_bytes, taken_bytes }
+    }
 }
 
 /// All that the machine has, or that the cgroup allows.
@@ -157,9 +182,13 @@ fn memory(hosts: u64) -> Option<String> {
     })
 }
 
+fn field(path: impl AsRef<Path>, name: &str) -> Option<u64> {
+    field_in(&read(path)?, name)
+}
+
 /// The number after the word `name`.
-pub(crate) fn field(path: impl AsRef<Path>, name: &str) -> Option<u64> {
-    read(path)?.split_whitespace().skip_while(|word| *word != name).nth(1)?.parse().ok()
+pub(crate) fn field_in(text: &str, name: &str) -> Option<u64> {
+    text.split_ascii_whitespace().skip_while(|word| *word != name).nth(1)?.parse().ok()
 }
 
 fn number(path: impl AsRef<Path>) -> Option<u64> {

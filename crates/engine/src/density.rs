@@ -4,16 +4,20 @@
 //! where hosts wake very often for very little. The digest is the same either way, so real time may decide.
 //! journal/filling-a-machine.md has the measurements.
 
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use tidelock_protocol::Instant;
 
 use crate::guests;
+use crate::run_state::RunState;
 
 /// With fewer hosts than this, packing gains little.
 pub const MANY_HOSTS: usize = 100;
-/// Packing wins if the guests use less processor time than this for each wake-up.
-const MAX_CPU_PER_WAKEUP: Duration = Duration::from_micros(25);
+/// Packing wins if hosts make fewer records than this for each wake-up. The count is the same on any machine.
+const MAX_RECORDS_PER_WAKEUP: u64 = 10;
+/// Programs may also compute between their calls, and a second run would repeat that too.
+const MAX_CPU_PER_WAKEUP: Duration = Duration::from_micros(45);
 /// A run begins again only if what is left of it would cost this many times what it has so far.
 const MIN_REST_FACTOR: f64 = 8.0;
 /// Each look reads every guest's clock, so the time until the next one grows by half.
@@ -26,15 +30,13 @@ pub struct Probe {
     last: Sample,
 }
 
+/// What a run has done until `at`.
 #[derive(Clone, Copy, Default)]
-struct Sample {
+pub struct Sample {
     at: Instant,
     wakeups: u64,
+    records: u64,
     guests_cpu: Duration,
-}
-
-pub fn is_dense(wakeups: u64, guests_cpu: Duration) -> bool {
-    guests_cpu.as_nanos() < MAX_CPU_PER_WAKEUP.as_nanos() * u128::from(wakeups)
 }
 
 impl Probe {
@@ -42,25 +44,41 @@ impl Probe {
         Self { began: std::time::Instant::now(), next_look: FIRST_LOOK, last: Sample::default() }
     }
 
-    /// Returns whether a run that is now `at` that time, on its way to `end`, should begin again packed.
-    pub fn favours_packing(&mut self, at: Instant, end: Instant, wakeups: u64) -> bool {
+    /// Returns whether the run should begin again packed.
+    pub fn favours_packing(&mut self, state: &RunState<'_>) -> bool {
         if self.began.elapsed() < self.next_look {
             return false;
         }
         self.next_look = self.began.elapsed() * 3 / 2;
-        let sample = Sample { at, wakeups, guests_cpu: guests::live_cpu() };
-        sample.favours_packing(std::mem::replace(&mut self.last, sample), end)
+        let sample = Sample::of(state, guests::live_cpu());
+        sample.favours_packing(std::mem::replace(&mut self.last, sample), state.world.stop_time())
     }
 }
 
 impl Sample {
+    pub fn of(state: &RunState<'_>, guests_cpu: Duration) -> Self {
+        let [wakeups, records] = [&state.wakeups, &state.records].map(|count| count.load(Relaxed));
+        Self { at: state.time(), wakeups, records, guests_cpu }
+    }
+
+    pub fn is_dense(self) -> bool {
+        self.records < MAX_RECORDS_PER_WAKEUP * self.wakeups
+            && self.guests_cpu.as_nanos() < MAX_CPU_PER_WAKEUP.as_nanos() * u128::from(self.wakeups)
+    }
+
     fn favours_packing(self, earlier: Self, end: Instant) -> bool {
-        let cpu = self.guests_cpu.saturating_sub(earlier.guests_cpu);
+        let since = Self {
+            wakeups: self.wakeups - earlier.wakeups,
+            records: self.records - earlier.records,
+            guests_cpu: self.guests_cpu.saturating_sub(earlier.guests_cpu),
+            ..self
+        };
         let nanos =
             |from: Instant, to: Instant| to.as_nanos().saturating_sub(from.as_nanos()) as f64;
-        let rest_s = cpu.as_secs_f64() * nanos(self.at, end) / nanos(earlier.at, self.at);
+        let rest_s =
+            since.guests_cpu.as_secs_f64() * nanos(self.at, end) / nanos(earlier.at, self.at);
         earlier.at < self.at
-            && is_dense(self.wakeups - earlier.wakeups, cpu)
+            && since.is_dense()
             && rest_s > MIN_REST_FACTOR * self.guests_cpu.as_secs_f64()
     }
 }
@@ -68,12 +86,17 @@ impl Sample {
 #[test]
 fn a_run_begins_again_only_if_it_is_dense_and_far_from_its_end() {
     let seconds = |seconds: u64| Instant::from_nanos(seconds * 1_000_000_000);
-    let sample = |at_s, wakeups| Sample {
+    let sample = |at_s, wakeups, records| Sample {
         at: seconds(at_s),
         wakeups,
+        records,
         guests_cpu: Duration::from_secs(at_s),
     };
-    assert!(sample(2, 100_000).favours_packing(sample(1, 0), seconds(60)));
-    assert!(!sample(2, 100_000).favours_packing(sample(1, 0), seconds(10)));
-    assert!(!sample(2, 10_000).favours_packing(sample(1, 0), seconds(60)));
+    let begins_again = |wakeups, records, end_s| {
+        sample(2, wakeups, records).favours_packing(sample(1, 0, 0), seconds(end_s))
+    };
+    assert!(begins_again(100_000, 400_000, 60));
+    assert!(!begins_again(100_000, 400_000, 10));
+    assert!(!begins_again(100_000, 4_000_000, 60));
+    assert!(!begins_again(10_000, 40_000, 60));
 }

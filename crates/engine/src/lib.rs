@@ -259,11 +259,7 @@ pub fn run(
         while !state.is_over() {
             guard.check().unwrap_or_else(|error| state.abort(error));
             if let Some(probe) = &mut probe
-                && probe.favours_packing(
-                    state.time(),
-                    world.stop_time(),
-                    state.wakeups.load(Relaxed),
-                )
+                && probe.favours_packing(&state)
                 && let unpackable = { state.findings.lock().unpackable.clone() }
                 && let Some(limits) = PackLimits::if_most_are_packable(world, options, &unpackable)
             {
@@ -278,6 +274,7 @@ pub fn run(
         drop(_kill);
         Ok::<_, Error>(reaper.join().expect("the reaper doesn't panic"))
     })?;
+    let is_dense = density::Sample::of(&state, guests_cpu).is_dense();
     let wakeups = state.wakeups.load(Relaxed);
     let [inputs_cpu, sink_cpu, idle_cpu] =
         [&state.on_inputs, &state.in_sink, &state.idling].map(CpuMeter::total);
@@ -296,7 +293,7 @@ pub fn run(
             }
         }
     })?;
-    let better_packed = (weighs_packing && density::is_dense(wakeups, guests_cpu))
+    let better_packed = (weighs_packing && is_dense)
         .then(|| PackLimits::if_most_are_packable(world, options, &unpackable))
         .flatten();
     let packed_hosts = placement.packed_hosts();

@@ -42,6 +42,8 @@ pub struct RunState<'a> {
     workers_left: AtomicUsize,
     pub findings: Mutex<Findings>,
     pub wakeups: AtomicU64,
+    /// About how many the hosts have made.
+    pub records: AtomicU64,
     pub on_inputs: CpuMeter,
     pub in_sink: CpuMeter,
     pub idling: CpuMeter,
@@ -123,6 +125,7 @@ impl<'a> RunState<'a> {
             workers_left: AtomicUsize::new(options.workers),
             findings: Mutex::new(Findings { ticks, ..Findings::default() }),
             wakeups: AtomicU64::new(0),
+            records: AtomicU64::new(0),
             on_inputs: CpuMeter::new(options.is_profiled),
             in_sink: CpuMeter::new(options.is_profiled),
             starting: CpuMeter::new(options.is_profiled),

@@ -40,11 +40,12 @@ pub struct Worker<'a> {
     posted: Vec<(HostId, PacketBatch)>,
     buffers: BufferPool,
     wakeups: u64,
+    records: u64,
     /// The parts so far of a program that the running host is sending to be patched.
     program: Vec<u8>,
 }
 
-/// A worker adds to the run's shared count only when it has this many.
+/// A worker adds to the run's shared counts only when it has this many wake-ups.
 const WAKEUPS_PER_REPORT: u64 = 256;
 const COST_OF_A_TURN: Duration = Duration::from_micros(15);
 const COST_OF_A_RECORD: Duration = Duration::from_nanos(1200);
@@ -69,6 +70,7 @@ impl<'a> Worker<'a> {
             posted,
             buffers,
             wakeups,
+            records: 0,
             program: Vec::new(),
         }
     }
@@ -82,11 +84,11 @@ impl<'a> Worker<'a> {
         while self.next_turns()? {
             self.wakeups += self.turns.len() as u64;
             if self.wakeups >= WAKEUPS_PER_REPORT {
-                self.state.wakeups.fetch_add(take(&mut self.wakeups), Relaxed);
+                self.report_counts();
             }
             self.take_turns(false)?;
         }
-        self.state.wakeups.fetch_add(self.wakeups, Relaxed);
+        self.report_counts();
         self.take_last_turns()
     }
 
@@ -219,6 +221,11 @@ impl<'a> Worker<'a> {
         Ok(())
     }
 
+    fn report_counts(&mut self) {
+        self.state.wakeups.fetch_add(take(&mut self.wakeups), Relaxed);
+        self.state.records.fetch_add(take(&mut self.records), Relaxed);
+    }
+
     fn count_ticks(&self, host: HostId, mailbox: Doorbell) {
         let totals = &mut self.state.findings.lock().ticks[host.index()];
         for (total, more) in totals.iter_mut().zip(self.state.shared.take_ticks(mailbox)) {
@@ -308,6 +315,7 @@ impl<'a> Worker<'a> {
         let access = &mut *state.hosts[host.index()].access.lock();
         access.beats.add(chain);
         let mailbox = state.shared.mailbox(&mut access.key);
+        self.records += u64::from(mailbox.report.records);
         self.costs.push((host, COST_OF_A_TURN + COST_OF_A_RECORD * mailbox.report.records));
         self.collect(host, mailbox)?;
         let TurnReport { status, time, obstacle, .. } = mailbox.report;

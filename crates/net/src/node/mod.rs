@@ -43,6 +43,11 @@ const LARGE_PACKET_BYTES: usize = MTU - 100;
 pub trait Outside {
     fn send(&mut self, envelope: Envelope, packet: &[u8]);
     fn record(&mut self, record: &Record);
+
+    /// If this is false, packets needn't be hashed for their records.
+    fn records_packets(&self) -> bool {
+        true
+    }
 }
 
 #[derive(Clone, Copy)]

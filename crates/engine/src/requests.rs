@@ -28,8 +28,8 @@ pub fn serve(
             shared.add_to_catalog(question, mailbox.path.contents(), answer);
             mailbox.answer = answer.to_words();
         }
-        TurnReport::SENDS_PROGRAM if !mailbox.program.contents().is_empty() => {
-            program.extend_from_slice(mailbox.program.contents());
+        TurnReport::SENDS_PROGRAM if !mailbox.part.contents().is_empty() => {
+            program.extend_from_slice(mailbox.part.contents());
         }
         TurnReport::SENDS_PROGRAM => {
             let name = Catalog::name_of_program(xxh3_128(program));
@@ -47,6 +47,7 @@ pub fn serve(
             let from = Instant::from_nanos(mailbox.report.question);
             return Err(Error::NeedsMetering { host: name.into(), from });
         }
+        TurnReport::NEEDS_DISK => shared.spill_file.serve(name, mailbox)?,
         TurnReport::NEEDS_MOVE => {
             cores::pin_guest(mailbox.report.question as u32, mailbox.command.cpu as usize);
         }

@@ -37,6 +37,7 @@ pub struct ControlBlock {
     /// A bit for each [`Caveat`] that some host has met.
     caveats: AtomicU32,
     pub parking: crate::parking::Board,
+    pub spill: crate::spill::Account,
     /// One for each mailbox, and then one for each worker. Zero unless it has been rung; see
     /// [`Doorbell::ring`].
     pub doorbells: [AtomicU32; ControlBlock::DOORBELLS],
@@ -214,8 +215,8 @@ pub struct Mailbox {
     /// The path that the host asks about, and the worker's answer.
     pub path: Queue<{ 64 << 10 }>,
     pub answer: [u64; Answer::WORDS],
-    /// A part of a program that a guest has written, for the worker to patch.
-    pub program: Queue<PART_BYTES>,
+    /// A part of a file that a guest has written, for the worker to patch or to spill.
+    pub part: Queue<PART_BYTES>,
     /// Text for the user, which is no part of the trace.
     pub warning: Queue<{ 8 << 10 }>,
     /// A debugger's request, or what the host tells the debugger.
@@ -282,7 +283,7 @@ impl TurnReport {
     pub const HALTED: u32 = 6;
     /// `debugger` holds the next part of the reply to a request. An empty one is the last.
     pub const REPLIED: u32 = 7;
-    /// `program` holds the next part of a program that a guest has written. An empty part is the last:
+    /// `part` holds the next part of a program that a guest has written. An empty part is the last:
     /// the worker is to patch the whole, and give it as the answer. It rings back after each part.
     pub const SENDS_PROGRAM: u32 = 8;
     /// The worker is to move the process in `question` to the order's processor, and ring back.
@@ -291,6 +292,8 @@ impl TurnReport {
     pub const CANNOT_BE_PACKED: u32 = 10;
     /// The host can't go on, since it should have been metered from the instant in `question`.
     pub const NEEDS_METERING: u32 = 11;
+    /// The worker is to answer the [`crate::spill::Request`] in `question`, and ring back.
+    pub const NEEDS_DISK: u32 = 20;
 }
 
 /// Bytes that one side appends and the other consumes. It starts over whenever it is emptied, so

@@ -6,6 +6,7 @@
 //!   [`watchdog`] inspect whatever the guest is doing.
 //! - Now and then that timer has a process metered, as if it had computed for long.
 //! - A process that has a code cache flushes it now and then.
+//! - A host whose files grow spills them now and then.
 
 use core::cell::Cell;
 use core::sync::atomic::Ordering::SeqCst;
@@ -31,6 +32,7 @@ const FLUSH_BITS: u64 = 10;
 const MIN_STEPS: usize = 4;
 const MAX_DOUBLINGS: u32 = 10;
 const TICKS_A_SUSPICION: u64 = 256;
+const GROWTHS_A_SPILL: u64 = 16;
 
 #[derive(Clone, Copy)]
 struct Timer {
@@ -135,6 +137,11 @@ pub fn take_late_tick(context: &mut SignalContext) {
 pub fn cut_again(next_event: Instant) {
     let gap_ns = 1 + of_any_magnitude(CUT_BITS, next_event.as_nanos());
     host().cut.set(next_event + Span::from_nanos(gap_ns));
+}
+
+/// The host's files have just grown to `bytes`.
+pub fn wants_spill(bytes: u64) -> bool {
+    timer().is_some_and(|timer| hash(hash(timer.draws) ^ bytes).is_multiple_of(GROWTHS_A_SPILL))
 }
 
 /// When a counted process throws its translations away. The gaps double, or it might never get on.

@@ -37,6 +37,8 @@ pub struct HostState {
     pub spaces: Spaces,
     /// The descriptor of its memory file. A packed host gets one only when it needs it.
     pub memory_file: Cell<Option<i32>>,
+    /// The memory that its files take, and that a spill would free.
+    pub file_bytes: Cell<u64>,
     remote_call: Cell<Option<Box<RemoteCall>>>,
     pub debts: Cell<Debts>,
     /// Its processes are to exit.
@@ -71,6 +73,7 @@ pub fn boot(world: World<'static>, id: HostId) -> &'static HostState {
         last_space: Cell::new(None),
         spaces: Spaces::default(),
         memory_file: Cell::new((!pack::is_packed()).then_some(FIRST_MEMORY_FILE_FD)),
+        file_bytes: Cell::new(0),
         remote_call: Cell::new(None),
         debts: Cell::default(),
         is_over: Cell::new(false),

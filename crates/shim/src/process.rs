@@ -43,6 +43,7 @@ pub struct Process {
     pub wants_traps: Cell<bool>,
     /// See [`crate::filter`], whose seccomp filter is not enough on a newer Linux.
     pub needs_dispatch: Cell<bool>,
+    pub spill_file: Cell<Option<i32>>,
     /// See [`watchdog::charge_for_shim`].
     pub ticks_in_shim: AtomicU32,
     pub meter: meter::Meter,
@@ -92,6 +93,7 @@ static INITIAL: Process = Process {
     calls_to_look_at: Cell::new(0),
     wants_traps: Cell::new(false),
     needs_dispatch: Cell::new(false),
+    spill_file: Cell::new(None),
     ticks_in_shim: AtomicU32::new(0),
     meter: meter::Meter::new(),
     missed_ticks: MissedTicks::new(),

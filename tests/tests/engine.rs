@@ -53,6 +53,38 @@ fn the_digest_depends_on_the_seed_and_on_nothing_else() {
     bench.tidelock("diff one other").expect(1);
 }
 
+/// `early` keeps one worker busy for 3 s and then runs a command, while the other worker has time to
+/// start the `late` hosts.
+fn late_starters(command: &str) -> String {
+    format!(
+        "
+general: {{ stop_time: 30s }}
+hosts:
+  early:
+    processes: [{{ path: bash, args: [-c, 'timeout 3 /scenario/trouble busy; {command}'] }}]
+  late:
+    count: 8
+    processes: [{{ path: date, start_time: 10s..20s }}]
+"
+    )
+}
+
+#[test]
+fn a_run_begins_again_only_if_something_precedes_a_start_that_was_computed_early() {
+    let bench = Bench::with_program("trouble");
+    for (name, command, code, begins_again) in [
+        ("quiet", "true", 0, false),
+        ("packet", "for n in $(seq 0 7); do echo > /dev/udp/late$n/9; done", 0, true),
+        ("stop", "/scenario/trouble unsupported 1", 3, true),
+    ] {
+        let (scenario, plain) = (late_starters(command), format!("{name}-plain"));
+        bench.run(&scenario, &plain, "--workers 1 --strict-lockstep").expect(code);
+        let ended = bench.run(&scenario, name, "--workers 2 --disturb").expect(code);
+        assert_eq!(ended.stderr.contains("computed in advance"), begins_again, "{name}");
+        assert_eq!(bench.digest(name), bench.digest(&plain), "{name}");
+    }
+}
+
 #[test]
 fn contention_for_processors_changes_nothing() {
     let bench = Bench::with_program("chatter");

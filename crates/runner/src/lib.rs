@@ -141,6 +141,7 @@ impl Options {
             strict_lockstep: self.strict_lockstep,
             keeps_payloads: self.keeps_payloads,
             records_only_events: self.detail == Detail::VerdictOnly,
+            starts_early: true,
             shows_accesses: false,
             follows_output: false,
             uses_fast_path: self.uses_fast_path,

@@ -1,11 +1,15 @@
 //! Prefetches the kernel's state that a turn is likely to touch. Pointers are followed breadth
 //! first, in a few rounds, so that the cache misses of each round overlap.
 
+use core::mem::offset_of;
+
 use smallvec::SmallVec;
 use tidelock_net::SocketId;
 use tidelock_protocol::mailbox::packets;
 use tidelock_protocol::prefetch::{self, PrefetchBudget};
 
+use crate::filesystem::Filesystem;
+use crate::memory::AddressSpace;
 use crate::prelude::*;
 use crate::socket;
 
@@ -16,6 +20,19 @@ const MAX_AWAITED_FILES: usize = 4;
 const BARE_ACK_BYTES: usize = 52;
 
 impl Kernel {
+    /// Fetches those of the `kernel`'s own fields that most turns use. Any address will do.
+    #[inline(always)]
+    pub fn prefetch_fields(kernel: *const Self) {
+        prefetch::lines(kernel, offset_of!(Self, world) / prefetch::LINE_BYTES + 2);
+        for offset in [
+            offset_of!(Self, plan.absent) + size_of::<[usize; 2]>(),
+            offset_of!(Self, plan.has_history_check),
+            offset_of!(Self, filesystem) + Filesystem::DISK_OFFSET,
+        ] {
+            prefetch::lines(kernel.wrapping_byte_add(offset), 1);
+        }
+    }
+
     /// What the turn that begins will be like, given the packets that the host is about to get.
     #[inline]
     pub fn prefetch_budget(&self, inbox: &[u8], horizon: Instant) -> PrefetchBudget {
@@ -37,7 +54,7 @@ impl Kernel {
         if let Some(process) = process {
             prefetch::value(&process.descriptors);
             self.scheduler.prefetch();
-            self.spaces.prefetch();
+            self.spaces.prefetch(AddressSpace::prefetch);
             self.files.prefetch(budget);
         }
 
@@ -47,7 +64,7 @@ impl Kernel {
         for (envelope, packet) in packets(inbox).take(MAX_PACKETS) {
             let entry = stack.addressee(packet).map(|id| (id, !is_bare_ack(packet)));
             busy.extend(entry.filter(|entry| busy.last() != Some(entry)));
-            self.world.prefetch(envelope.source);
+            self.network.prefetch_path(Some(envelope.source));
             self.recorder.prefetch_for(envelope.source, packet);
         }
         busy.extend(stack.due_before(horizon).take(MAX_PACKETS - busy.len()).map(|id| (id, false)));
@@ -58,7 +75,7 @@ impl Kernel {
         busy.iter().for_each(|&(id, _)| stack.prefetch_socket(id));
 
         if let Some(process) = process {
-            self.timers.prefetch();
+            self.timers.prefetch(horizon);
             process.descriptors.prefetch(budget);
             self.awaited_files().for_each(|file| self.files.prefetch_object(file));
             self.scheduler.prefetch_awaited(&self.waits);

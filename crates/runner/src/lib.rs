@@ -135,9 +135,9 @@ pub struct Options {
 
 impl Options {
     fn for_engine(self, scenario: &Scenario, hosts: usize) -> tidelock_engine::Options {
-        let processors = std::thread::available_parallelism().map_or(1, usize::from);
+        let processors = || std::thread::available_parallelism().map_or(1, usize::from);
         tidelock_engine::Options {
-            workers: self.workers.unwrap_or(processors.min(hosts).max(1)),
+            workers: self.workers.unwrap_or_else(|| processors().min(hosts).max(1)),
             strict_lockstep: self.strict_lockstep,
             keeps_payloads: self.keeps_payloads,
             records_only_events: self.detail == Detail::VerdictOnly,

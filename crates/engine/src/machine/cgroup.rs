@@ -2,40 +2,50 @@
 //! cgroups are in use, and the tightest limit may be on any ancestor, as it is in Kubernetes.
 
 use std::path::{Path, PathBuf};
+use std::sync::LazyLock;
 
 use super::{field, number, read};
 
 /// Version 1 writes "no limit" as a number near 2^63.
 const UNLIMITED: u64 = 1 << 60;
 
+/// The files that hold the limits. A sweep reads them several times for each seed, since they can be changed.
+static PROCESS_LIMITS: LazyLock<Vec<PathBuf>> = LazyLock::new(|| files("pids", &["pids.max"]));
+static MEMORY_LIMITS: LazyLock<Vec<PathBuf>> =
+    LazyLock::new(|| files("memory", &["memory.max", "memory.limit_in_bytes"]));
+
 pub fn spare_processes() -> Option<u64> {
-    let room = |group: PathBuf| {
-        Some(number(group.join("pids.max"))?.saturating_sub(number(group.join("pids.current"))?))
+    let room = |limit: &PathBuf| {
+        Some(number(limit)?.saturating_sub(number(limit.with_file_name("pids.current"))?))
     };
-    groups("pids").into_iter().filter_map(room).min()
+    PROCESS_LIMITS.iter().filter_map(room).min()
 }
 
 pub fn memory_bytes() -> Option<u64> {
-    groups("memory").iter().filter_map(|group| memory_limit(group)).min()
+    MEMORY_LIMITS.iter().filter_map(|file| memory_limit(file)).min()
 }
 
 /// The page cache counts as spare, since Linux gives it up before it kills.
 pub fn spare_memory_bytes() -> Option<u64> {
-    let room = |group: PathBuf| {
-        let (limit, stat) = (memory_limit(&group)?, group.join("memory.stat"));
+    let room = |file: &PathBuf| {
+        let (limit, stat) = (memory_limit(file)?, file.with_file_name("memory.stat"));
         let kinds: &[&str] = match field(&stat, "total_rss") {
             Some(_) => &["total_rss", "total_shmem"],
             None => &["anon", "shmem", "pagetables"],
         };
         Some(limit.saturating_sub(kinds.iter().filter_map(|kind| field(&stat, kind)).sum()))
     };
-    groups("memory").into_iter().filter_map(room).min()
+    MEMORY_LIMITS.iter().filter_map(room).min()
 }
 
-fn memory_limit(group: &Path) -> Option<u64> {
-    let limit =
-        ["memory.max", "memory.limit_in_bytes"].iter().find_map(|it| number(group.join(it)));
-    limit.filter(|&bytes| bytes < UNLIMITED)
+fn memory_limit(file: &Path) -> Option<u64> {
+    number(file).filter(|&bytes| bytes < UNLIMITED)
+}
+
+/// Returns the files with any of these `names` in the [`groups`] for `controller`.
+fn files(controller: &str, names: &[&str]) -> Vec<PathBuf> {
+    let in_group = |group: PathBuf| names.iter().map(move |name| group.join(name));
+    groups(controller).into_iter().flat_map(in_group).filter(|file| file.exists()).collect()
 }
 
 /// The directories of our group for `controller`, and of its ancestors. A container may be told

@@ -52,6 +52,8 @@ To understand the design, begin with [catching calls](interception.md), [when ho
 - [What a cold turn costs](cold-turns.md): measuring the memory that a host's turn touches.
 - [Starting processes](starting.md): what a start costs, and what real programs pay.
 - [Staying warm between seeds](staying-warm.md): what a sweep keeps from one run to the next.
+- [Filling a machine](filling-a-machine.md): runs at once, workers for each, when packing wins, and a real limit on core time.
+- [Screening](screening.md): the cheapest way to the seeds that fail.
 - [What the fixes cost](cost-of-fixes.md): speed, availability and formats, against `b49ecbf`.
 - [What changed in `77cac5d`](changes-of-77cac5d.md): its changelog, with every cost.
 - [Measuring, and what didn't help](performance.md): timing the steady state, the profiler, and the figures before packing.

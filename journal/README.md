@@ -46,10 +46,14 @@ To understand the design, begin with [catching calls](interception.md), [when ho
 
 - [The baseline](baseline.md): the commit against which later versions are timed.
 - [When hosts run](scheduling.md): waking hosts seldom, and keeping many workers busy.
+- [Starting hosts early](early-starts.md): a checked bet that lets staggered starts run in parallel.
+- [A log of packets, and packs that move](packet-log.md): what routing costs, and how packed runs use many workers.
 - [Waking a host](waking.md): the cache misses that make a call slow in a large network.
+- [Parking pages](parking.md): fitting a run into less memory than its programs take.
 - [Packing](packing.md): many hosts in one real process.
 - [A profile-guided shim](guided-shim.md): optimising with a profile, in an ordinary build.
 - [What a cold turn costs](cold-turns.md): measuring the memory that a host's turn touches.
+- [The hot path inside a host](hot-path.md): small cuts to calls, packets and text, and what is left.
 - [Starting processes](starting.md): what a start costs, and what real programs pay.
 - [Staying warm between seeds](staying-warm.md): what a sweep keeps from one run to the next.
 - [Filling a machine](filling-a-machine.md): runs at once, workers for each, when packing wins, and a real limit on core time.

@@ -57,6 +57,9 @@ impl Guests {
     pub fn reap(&self, shared: &SharedMemory, ended: &dyn Fn(), abort: &dyn Fn(Error)) -> Duration {
         let mut cpu = Duration::ZERO;
         loop {
+            if *self.is_ending.lock() {
+                self.wait_until_all_are_dead();
+            }
             match wait_for_any(self.group) {
                 Ok((status, used)) => {
                     cpu += used;
@@ -77,6 +80,14 @@ impl Guests {
             abort(Error::Guest("every guest process has gone".into()));
         }
         cpu
+    }
+
+    /// Linux looks through all living children for each dead one, and holds up their exits meanwhile. So the
+    /// reaping waits until the last has closed the pipe of messages.
+    fn wait_until_all_are_dead(&self) {
+        let mut hangup = libc::pollfd { fd: self.messages.as_raw_fd(), events: 0, revents: 0 };
+        // SAFETY: it writes only to that one entry.
+        let _only_costs_speed = unsafe { libc::poll(&mut hangup, 1, -1) };
     }
 
     pub fn killed_cpu(&self) -> Duration {

@@ -100,6 +100,8 @@ pub type Echo<'a> = dyn Fn(echo::Header, &[u8]) + Sync + 'a;
 pub struct Observers<'a> {
     pub tap: Option<Tap<'a>>,
     pub echo: Option<&'a Echo<'a>>,
+    /// Is called when the sink has had all records, while Linux is busy ending the guests.
+    pub on_end: Option<&'a (dyn Fn() -> Result<(), SinkError> + Sync)>,
 }
 
 #[derive(Clone, Debug)]
@@ -238,14 +240,17 @@ pub fn run(
         }
         cpu_before_kill = options.is_profiled.then(guests::live_cpu).unwrap_or(Duration::MAX);
         drop(_kill);
+        if let (Ok(()), Some(on_end)) = (state.check(), observers.on_end) {
+            on_end().unwrap_or_else(|error| state.abort(Error::Trace(error)));
+        }
         Ok::<_, Error>(reaper.join().expect("the reaper doesn't panic"))
     })?;
     let wakeups = state.wakeups.load(Relaxed);
     let [inputs_cpu, sink_cpu, idle_cpu] =
         [&state.on_inputs, &state.in_sink, &state.idling].map(CpuMeter::total);
     let Findings { ticks, unpackable } = std::mem::take(&mut *state.findings.lock());
-    let life_cycle_cpu =
-        state.starting.total() + guests.killed_cpu().saturating_sub(cpu_before_kill);
+    let forking_cpu = Duration::from_nanos(shared.control_block().forking_ns.load(Relaxed));
+    let life_cycle_cpu = forking_cpu + guests.killed_cpu().saturating_sub(cpu_before_kill);
     let end = state.into_result().map_err(doubt).inspect_err(|error| {
         if observers.echo.is_some()
             && !matches!(error, Error::CannotPack(_) | Error::NeedsMetering { .. })

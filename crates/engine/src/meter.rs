@@ -26,13 +26,6 @@ impl CpuMeter {
         result
     }
 
-    /// Adds time that others have used.
-    pub fn add(&self, measure: impl FnOnce() -> Duration) {
-        if self.is_on {
-            self.total_ns.fetch_add(measure().as_nanos() as u64, Relaxed);
-        }
-    }
-
     pub fn total(&self) -> Duration {
         Duration::from_nanos(self.total_ns.load(Relaxed))
     }

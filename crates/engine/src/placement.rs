@@ -140,12 +140,6 @@ impl<'a> Placement<'a> {
         self.processes.pack_at(self.doorbell_of(host)).map(|number| &self.packs[number])
     }
 
-    /// The doorbells of the packs that `worker` runs.
-    pub fn packs_of(&self, worker: usize) -> impl Iterator<Item = Doorbell> {
-        let packs = self.packs.iter().filter(move |pack| pack.worker == worker);
-        packs.map(|pack| self.doorbell_of(pack.hosts[0]))
-    }
-
     /// Says that `host`, which is packed, can't stay so.
     pub fn failure(&self, host: HostId, obstacle: Obstacle) -> Error {
         let pack_processes = self.pack_of(host).map_or(0, Pack::processes);

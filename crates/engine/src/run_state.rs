@@ -45,8 +45,6 @@ pub struct RunState<'a> {
     pub on_inputs: CpuMeter,
     pub in_sink: CpuMeter,
     pub idling: CpuMeter,
-    /// The guests' own time before their first turns.
-    pub starting: CpuMeter,
 }
 
 #[repr(align(64))]
@@ -122,7 +120,6 @@ impl<'a> RunState<'a> {
             wakeups: AtomicU64::new(0),
             on_inputs: CpuMeter::new(options.is_profiled),
             in_sink: CpuMeter::new(options.is_profiled),
-            starting: CpuMeter::new(options.is_profiled),
             idling: CpuMeter::new(options.is_profiled),
         }
     }

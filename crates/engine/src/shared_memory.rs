@@ -23,13 +23,14 @@ use tidelock_protocol::mailbox::{ControlBlock, Doorbell, Mailbox, Processes, Set
 use tidelock_protocol::profile::{Activity, TICKS_AT, Ticks};
 use tidelock_protocol::{Span, prefetch};
 
-use crate::{Error, Options, cannot, machine};
+use crate::{Error, Options, cannot, cores, machine};
 
 pub struct SharedMemory {
     file: OwnedFd,
     start: NonNull<u8>,
     bytes: usize,
     mailboxes: u32,
+    processes: Processes,
     catalog_writer: Mutex<()>,
 }
 
@@ -57,12 +58,13 @@ impl SharedMemory {
         forks_for_each_host: bool,
     ) -> Result<Self, Error> {
         let mailboxes = processes.mailboxes();
-        if mailboxes as usize + options.workers > ControlBlock::DOORBELLS
+        if mailboxes as usize + 2 * options.workers > ControlBlock::DOORBELLS
             || world.len() as u64 > WORLD.bytes
         {
             let (most, mib) = (ControlBlock::DOORBELLS, WORLD.bytes >> 20);
-            let limit =
-                format!("a run has at most {most} hosts and workers, and {mib} MiB of routes");
+            let limit = format!(
+                "a run has at most {most} hosts, less two a worker, and {mib} MiB of routes"
+            );
             return Err(Error::Machine(limit));
         }
         let bytes = (MAILBOX.offset + u64::from(mailboxes) * MAILBOX.bytes) as usize;
@@ -75,10 +77,12 @@ impl SharedMemory {
         let start = unsafe { mmap(std::ptr::null_mut(), bytes, access, flags, &file, 0) };
         let start = start.map_err(cannot("map shared memory (see `ulimit -v`)"))?;
         let start = NonNull::new(start.cast()).expect("nothing is mapped at zero");
-        let shared = Self { file, start, bytes, mailboxes, catalog_writer: Mutex::new(()) };
+        let shared =
+            Self { file, start, bytes, mailboxes, processes, catalog_writer: Mutex::new(()) };
         let setup = Setup {
             world_bytes: world.len() as u64,
             processes,
+            workers: options.workers as u32,
             engine_pid: std::process::id(),
             keeps_payloads: options.keeps_payloads,
             shows_accesses: options.shows_accesses,
@@ -104,6 +108,7 @@ impl SharedMemory {
             .control_block()
             .spare_processes
             .store(machine::share_of_processes(processes.count() as usize), Relaxed);
+        (0..processes.count()).for_each(|number| shared.mark_unborn(processes.doorbell(number)));
         Ok(shared)
     }
 
@@ -163,16 +168,36 @@ impl SharedMemory {
     }
 
     pub fn doorbell_of_worker(&self, worker: usize) -> Doorbell {
-        Doorbell(self.mailboxes + worker as u32)
+        self.processes.worker(worker as u32)
     }
 
     fn word(&self, doorbell: Doorbell) -> &AtomicU32 {
         &self.control_block().doorbells[doorbell.0 as usize]
     }
 
-    pub fn ring(&self, doorbell: Doorbell, by: Doorbell) {
-        self.word(doorbell).swap(by.ring(), AcqRel);
-        futex::wake(self.word(doorbell), futex::Flags::empty(), 1).expect("the doorbell is mapped");
+    /// Has the next ring of `doorbell` make a real process for it.
+    pub fn mark_unborn(&self, doorbell: Doorbell) {
+        self.word(doorbell).store(Doorbell::UNBORN, Relaxed);
+    }
+
+    /// Rings `doorbell` on behalf of a `worker`.
+    pub fn ring(&self, doorbell: Doorbell, worker: Doorbell) {
+        let ring = |word: &AtomicU32, value| {
+            let old_value = word.swap(value, AcqRel);
+            futex::wake(word, futex::Flags::empty(), 1).expect("the doorbell is mapped");
+            old_value
+        };
+        if ring(self.word(doorbell), worker.ring()) == Doorbell::UNBORN {
+            ring(self.word(worker.forker()), doorbell.ring());
+        }
+    }
+
+    /// Waits until the `worker`'s forker has started, and confines it to `cpu`. The caller must then look
+    /// whether the run was aborted, since that ends the wait too.
+    pub fn meet_forker(&self, worker: Doorbell, cpu: usize) {
+        if let Some(greeting) = self.wait_until(worker, Duration::MAX) {
+            cores::pin_guest(greeting.ring(), cpu);
+        }
     }
 
     /// Sleeps until `doorbell` is rung, and returns the doorbell of whoever rang it. Returns `None` when the

@@ -30,8 +30,6 @@ pub struct SingleHost<I = Inputs> {
     name: String,
     key: MailboxKey,
     beats: Beats,
-    /// What gives the host its next turn.
-    doorbell: Doorbell,
     shared: Arc<SharedMemory>,
     guests: Arc<Guests>,
     reaper: Option<JoinHandle<Duration>>,
@@ -101,7 +99,6 @@ impl<I: Borrow<Inputs>> SingleHost<I> {
             name: String::new(),
             key: MailboxKey::new(OWN_DOORBELL),
             beats: Beats::default(),
-            doorbell: OWN_DOORBELL,
             shared,
             guests,
             reaper: None,
@@ -115,6 +112,8 @@ impl<I: Borrow<Inputs>> SingleHost<I> {
         let reaper = thread::Builder::new().name("reaper".into()).spawn(reap);
         this.reaper = Some(reaper.map_err(cannot(START_A_THREAD))?);
         cores::pin(None, this.cores.all());
+        this.shared.meet_forker(this.shared.doorbell_of_worker(0), this.cores.of(0));
+        this.failure.lock().take().map_or(Ok(()), Err)?;
         Ok(this)
     }
 
@@ -122,7 +121,7 @@ impl<I: Borrow<Inputs>> SingleHost<I> {
         self.name = name.into();
         self.arrivals = Arrivals { frames: arrivals, ahead: Vec::new() };
         if self.shared.control_block().setup.forks_for_each_host {
-            self.doorbell = Doorbell::PARENT;
+            self.shared.mark_unborn(OWN_DOORBELL);
         }
         let (doorbell, cpu) = (self.shared.doorbell_of_worker(0), self.cores.of(0) as u32);
         self.mailbox().inbox.clear();
@@ -194,7 +193,7 @@ impl<I: Borrow<Inputs>> SingleHost<I> {
         let holder = || Some(Holder { mailbox: OWN_DOORBELL, process: OWN_DOORBELL });
         *self.mailbox().beats.get_mut() = self.beats.count();
         loop {
-            self.shared.ring(std::mem::replace(&mut self.doorbell, OWN_DOORBELL), doorbell);
+            self.shared.ring(OWN_DOORBELL, doorbell);
             metronome.wait(&self.shared, doorbell, holder);
             self.failure.lock().take().map_or(Ok(()), Err)?;
             let mailbox = self.shared.mailbox(&mut self.key);

@@ -5,10 +5,9 @@
 //! the sink.
 
 use std::mem::take;
-use std::sync::atomic::Ordering::{Acquire, Relaxed};
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use rustix::thread::futex;
 use tidelock_protocol::mailbox::{Doorbell, Mailbox, Processes, TurnCommand, TurnReport};
 use tidelock_protocol::{HostId, Instant, Span, prefetch};
 
@@ -72,11 +71,7 @@ impl<'a> Worker<'a> {
     }
 
     pub fn run(&mut self) -> Result<(), Error> {
-        self.wait_for_processes_to_start()?;
-        self.pin_packs();
-        if self.index == 0 {
-            self.state.starting.add(crate::guests::live_cpu);
-        }
+        self.state.shared.meet_forker(self.doorbell, self.state.cores.of(self.index));
         while self.next_turns()? {
             self.wakeups += self.turns.len() as u64;
             self.take_turns(false)?;
@@ -100,28 +95,6 @@ impl<'a> Worker<'a> {
             self.take_turns(true)?;
         }
         Ok(())
-    }
-
-    fn pin_packs(&self) {
-        for pack in self.state.placement.packs_of(self.index) {
-            let pid = self.state.shared.mailbox(&mut MailboxKey::new(pack)).report.pid;
-            cores::pin_guest(pid, self.state.cores.of(self.index));
-        }
-    }
-
-    fn wait_for_processes_to_start(&self) -> Result<(), Error> {
-        let started = &self.state.shared.control_block().processes_started;
-        let look_for_abort = futex::Timespec { tv_sec: 0, tv_nsec: 20_000_000 };
-        loop {
-            let count = started.load(Acquire);
-            if count == self.state.placement.processes.count() {
-                let _pass_it_on = futex::wake(started, futex::Flags::empty(), i32::MAX as u32);
-                return Ok(());
-            }
-            let _look_again =
-                futex::wait(started, futex::Flags::empty(), count, Some(&look_for_abort));
-            self.state.check()?;
-        }
     }
 
     /// Reports on the last turns, and waits for new ones. False when the run is at its end.

@@ -31,7 +31,8 @@ pub trait Platform {
     /// Moves `pages`, which are all mapped, with their contents. Whatever was at the destination
     /// is replaced.
     fn move_pages(&self, pages: Range<u64>, to: u64);
-    /// Drops private changes, so that the pages read as their backing again.
+    /// Drops private changes, so that the pages read as their backing again. That must not be the inputs,
+    /// which the platform may have copied.
     fn discard(&self, pages: Range<u64>);
 
     /// The program in this address space, or the next if it is empty, is to be counted. That lasts until

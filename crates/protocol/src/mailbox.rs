@@ -16,9 +16,13 @@
 //! Hosts that are packed into one real process share one doorbell and a row of mailboxes. The
 //! worker fills those in order for whichever of the hosts are to run, so a mailbox keeps nothing
 //! between turns.
+//!
+//! A real process is made when its first turn comes, by the worker's *forker*: a process that does nothing else.
+//! Whoever rings a doorbell and finds it [unborn](Doorbell::UNBORN) rings the forker too, with that doorbell.
+//! So a process starts on the processor that runs it, while all that the fork wrote is in the cache.
 
-use core::sync::atomic::AtomicU32;
 use core::sync::atomic::Ordering::Relaxed;
+use core::sync::atomic::{AtomicU32, AtomicU64};
 
 use zerocopy::{FromBytes, IntoBytes};
 
@@ -30,14 +34,17 @@ use crate::{Envelope, HostId, Instant, Span, prefetch};
 #[repr(C)]
 pub struct ControlBlock {
     pub setup: Setup,
-    /// How many real processes wait for their first turn. The last to start wakes the engine.
+    /// The processor time that the forkers have used.
+    pub forking_ns: AtomicU64,
+    /// How many of the [`Processes`] have been made. The forker that is asked for the last one becomes it,
+    /// and dismisses the others.
     pub processes_started: AtomicU32,
     /// How many more real processes the run may have. A fork takes one, and the engine gives it back.
     pub spare_processes: AtomicU32,
     /// A bit for each [`Caveat`] that some host has met.
     caveats: AtomicU32,
-    /// One for each mailbox, and then one for each worker. Zero unless it has been rung; see
-    /// [`Doorbell::ring`].
+    /// One for each mailbox, and then one for each worker and its forker. Zero unless it has been rung
+    /// or is unborn; see [`Doorbell::ring`].
     pub doorbells: [AtomicU32; ControlBlock::DOORBELLS],
 }
 
@@ -51,6 +58,7 @@ pub struct Setup {
     /// The real kernel looks at CPU timers no more often than this.
     pub jiffy: Span,
     pub processes: Processes,
+    pub workers: u32,
     pub engine_pid: u32,
     pub keeps_payloads: bool,
     pub shows_accesses: bool,
@@ -61,8 +69,8 @@ pub struct Setup {
     pub is_profiled: bool,
     /// Hosts cut their horizons short, and send themselves watchdog ticks, at random.
     pub is_disturbed: bool,
-    /// The one real process forks a new one for each host in turn, when [`Doorbell::PARENT`] is rung.
-    /// All of a host's processes exit after its last turn.
+    /// The one mailbox serves each host in turn, with a new real process. All of a host's processes exit after
+    /// its last turn.
     pub forks_for_each_host: bool,
 }
 
@@ -90,6 +98,11 @@ impl Processes {
     pub fn doorbell(self, number: u32) -> Doorbell {
         let packs_before = number.saturating_sub(self.unpacked);
         Doorbell(number - packs_before + packs_before * Self::MAILBOXES_PER_PACK)
+    }
+
+    /// The doorbell of the worker with this number.
+    pub fn worker(self, number: u32) -> Doorbell {
+        Doorbell(self.mailboxes() + 2 * number)
     }
 
     /// Which of the packs has the mailbox that goes with `doorbell`, if any does.
@@ -183,8 +196,13 @@ impl Caveat {
 pub struct Doorbell(pub u32);
 
 impl Doorbell {
-    /// See [`Setup::forks_for_each_host`]. It follows those of the one mailbox and the one worker.
-    pub const PARENT: Self = Self(2);
+    /// The value of a doorbell whose real process has not been made yet.
+    pub const UNBORN: u32 = u32::MAX;
+
+    /// The doorbell of this worker's forker. That begins by ringing the worker, with its process id as the value.
+    pub const fn forker(self) -> Self {
+        Self(self.0 + 1)
+    }
 
     /// The value that this doorbell's owner stores in a doorbell that it rings, so that the sleeper
     /// knows who woke it. It is never zero.

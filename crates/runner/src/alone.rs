@@ -135,7 +135,7 @@ impl<'a> Alone<'a> {
             &self.table,
             &inputs,
             &sink,
-            Observers { tap: Some(tap), echo: None },
+            Observers { tap: Some(tap), ..Observers::default() },
             options,
             None,
             watch,

@@ -42,7 +42,7 @@ impl Simulator<'_> {
         echo: Option<&Echo<'_>>,
     ) -> Result<Simulated> {
         let simulated =
-            self.simulate(table, detail, Observers { tap: None, echo }, self.options)?;
+            self.simulate(table, detail, Observers { echo, ..Observers::default() }, self.options)?;
         self.hints.age(World::new(table).expect("the builder wrote it"), &simulated.draft.hosts);
         Ok(simulated)
     }
@@ -72,7 +72,7 @@ impl Simulator<'_> {
                 hinted.as_deref().unwrap_or(table),
                 self.inputs,
                 &|host, records| Ok(writer.append(host, records)?),
-                observers,
+                Observers { on_end: Some(&|| Ok(writer.settle()?)), ..observers },
                 options,
                 self.packer.as_ref().map(|packer| packer.packing(self.unpacks_on_error)),
                 &mut |at| (self.watch)(at),

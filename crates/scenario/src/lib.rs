@@ -212,6 +212,10 @@ impl Scenario {
     }
 
     /// The seed to use if the command line gives none.
+    pub fn host_count(&self) -> usize {
+        self.hosts.all.len()
+    }
+
     pub fn seed(&self) -> u64 {
         self.document.general.seed
     }

@@ -27,13 +27,27 @@ pub fn ring(doorbell: &AtomicU32, value: u32) {
     wake(doorbell);
 }
 
-pub fn wake(word: &AtomicU32) {
+/// As [`ring`], for a real process that the `worker`'s forker may have to make first.
+#[inline(always)]
+pub fn ring_next(next: Doorbell, value: u32, worker: Doorbell) {
+    let is_unborn = shared(next).swap(value, Release) == Doorbell::UNBORN;
+    wake(shared(next));
+    if is_unborn {
+        ring(shared(worker.forker()), next.ring());
+    }
+}
+
+fn wake(word: &AtomicU32) {
     // SAFETY: it writes no memory.
     unsafe { real!(futex, word.as_ptr(), FUTEX_WAKE, 1) };
 }
 
-pub fn wait(doorbell: &AtomicU32) {
-    while doorbell.swap(0, Acquire) == 0 {
+/// Returns the value with which it was rung.
+pub fn wait(doorbell: &AtomicU32) -> u32 {
+    loop {
+        if let value @ 1.. = doorbell.swap(0, Acquire) {
+            return value;
+        }
         // SAFETY: it only reads the word.
         let _look_again = unsafe { attempt!(futex, doorbell.as_ptr(), FUTEX_WAIT, 0) };
     }

@@ -36,7 +36,7 @@ const PLACED: u32 = MAP_FIXED | MAP_NORESERVE;
 const PRIVATE_FLAGS: [u32; 3] = [
     PLACED | MAP_PRIVATE,
     PLACED | MAP_PRIVATE | MAP_ANONYMOUS,
-    PLACED | MAP_PRIVATE | MAP_POPULATE,
+    PLACED | MAP_PRIVATE | MAP_ANONYMOUS | MAP_POPULATE,
 ];
 
 /// A call is allowed if it meets all the conditions of some rule. The most frequent come first.

@@ -1,11 +1,11 @@
 //! From the one process that the engine starts to a process for each host, or for each pack.
 //!
-//! The first process rids itself of all that the real kernel gave it, arms the traps, and forks
-//! as a binary tree. Forking is cheaper than `execve`, and keeps the traps and the filter.
+//! The first process rids itself of all that the real kernel gave it, arms the traps, and makes a
+//! forker for each worker. Forking is cheaper than `execve`, and keeps the traps and the filter.
 
 use alloc::boxed::Box;
 use core::ops::Range;
-use core::sync::atomic::Ordering::AcqRel;
+use core::sync::atomic::Ordering::Relaxed;
 
 use linux_raw_sys::general::*;
 use linux_raw_sys::prctl::{PR_SET_NAME, PR_SET_THP_DISABLE, PR_SET_TSC, PR_TSC_SIGSEGV};
@@ -43,6 +43,8 @@ pub extern "C" fn launch() {
     volunteer_for_the_oom_killer();
     map(CONTROL_BLOCK, PROT_READ | PROT_WRITE);
     map(CATALOG, PROT_NONE);
+    // Every host reads the first piece, and would otherwise take a signal for it.
+    map(Region { bytes: place::PIECE_BYTES, ..CATALOG }, PROT_READ);
     linux::die_with_engine();
     let setup = control_block().setup;
     let world_at = place::at(WORLD.offsets().start);
@@ -67,17 +69,10 @@ pub extern "C" fn launch() {
     extended_state::detect();
     arm_traps();
 
-    let doorbell = setup.processes.doorbell(fork_for_each(0..setup.processes.count()));
+    let doorbell = serve_as_forker(fork_for_each(0..setup.workers));
     let is_pack = setup.processes.pack_at(doorbell).is_some();
     open_mailboxes(doorbell, is_pack);
-    if control_block().processes_started.fetch_add(1, AcqRel) + 1 == setup.processes.count() {
-        doorbell::wake(&control_block().processes_started);
-    }
-    if setup.forks_for_each_host {
-        fork_when_rung();
-    } else {
-        mailbox::wait_for_turn();
-    }
+    mailbox::wait_for_turn();
 
     create_heap(is_pack);
     if is_pack {
@@ -187,14 +182,34 @@ fn fork_for_each(mut share: Range<u32>) -> u32 {
     share.start
 }
 
-/// Returns in each new process, which has the turn.
-fn fork_when_rung() {
+/// Returns in each new process, with its doorbell.
+fn serve_as_forker(worker: u32) -> Doorbell {
+    const DISMISSED: u32 = u32::MAX;
+    let (control, setup) = (control_block(), control_block().setup);
+    let forker_of = |worker| doorbell::shared(setup.processes.worker(worker).forker());
+    let count_time = || {
+        let spent_ns = linux::clock_ns(CLOCK_THREAD_CPUTIME_ID as i32);
+        control.forking_ns.fetch_add(spent_ns as u64, Relaxed);
+    };
+    doorbell::ring(doorbell::shared(setup.processes.worker(worker)), linux::own_pid());
     loop {
-        doorbell::wait(doorbell::shared(Doorbell::PARENT));
+        let wanted = match doorbell::wait(forker_of(worker)) {
+            DISMISSED => break,
+            ring => Doorbell(ring - 1),
+        };
+        if !setup.forks_for_each_host
+            && control.processes_started.fetch_add(1, Relaxed) + 1 == setup.processes.count()
+        {
+            (0..setup.workers).for_each(|other| doorbell::ring(forker_of(other), DISMISSED));
+            count_time();
+            return wanted;
+        }
         if linux::fork().is_none() {
-            return mailbox::listen_as(linux::own_pid());
+            return wanted;
         }
     }
+    count_time();
+    linux::exit(0)
 }
 
 fn create_heap(is_pack: bool) {

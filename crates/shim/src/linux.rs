@@ -167,6 +167,13 @@ pub fn die_with_engine() {
     }
 }
 
+pub fn clock_ns(clock: i32) -> i64 {
+    let mut time = timespec { tv_sec: 0, tv_nsec: 0 };
+    // SAFETY: it writes only the time.
+    unsafe { real!(clock_gettime, clock, &raw mut time) };
+    time.tv_sec * 1_000_000_000 + time.tv_nsec
+}
+
 pub fn own_pid() -> u32 {
     // SAFETY: it touches no memory.
     unsafe { real!(getpid) as u32 }

@@ -116,7 +116,7 @@ pub fn end_turn(status: u32, time: Instant) {
     if command().next == own_doorbell() {
         return mailbox.move_to(mailbox.place.get() + 1);
     }
-    doorbell::ring(doorbell::shared(command().next), ring());
+    doorbell::ring_next(command().next, ring(), command().worker);
     mailbox.move_to(0);
     let soon = prefetch::before_sleeping();
     doorbell::wait_long(doorbell::shared(own_doorbell()), soon, prefetch::after_waking);

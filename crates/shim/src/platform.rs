@@ -21,7 +21,8 @@ use crate::process::{host, space};
 use crate::{bytes, counted, doorbell, gate, mailbox, pack, place, saved_registers};
 
 /// A writable mapping of an input is a program's data. Up to this size a dynamic linker writes to
-/// nearly every page, so they are copied at once, which saves one or two faults for each.
+/// nearly every page, so they are copied at once, which saves one or two faults for each. The copy is
+/// anonymous memory, because all mappings of the inputs are in one tree of Linux's, under one lock.
 const DATA_BYTES: u64 = 64 << 10;
 
 pub struct RealPlatform;
@@ -97,7 +98,7 @@ impl Platform for RealPlatform {
         guard::lift_all();
         let is_data = protection.contains(Protection::WRITE) && guest_bytes(&pages) <= DATA_BYTES;
         let (flags, fd, offset) = match backing {
-            Backing::Input { offset } if is_data => (MAP_PRIVATE | MAP_POPULATE, INPUTS_FD, offset),
+            Backing::Input { .. } if is_data => (MAP_PRIVATE | MAP_ANONYMOUS | MAP_POPULATE, -1, 0),
             Backing::Zero => (MAP_PRIVATE | MAP_ANONYMOUS, -1, 0),
             Backing::Input { offset } => (MAP_PRIVATE, INPUTS_FD, offset),
             Backing::MemoryFile { offset, shared: false } => (MAP_PRIVATE, store(), offset),
@@ -106,7 +107,14 @@ impl Platform for RealPlatform {
         if guest_bytes(&pages) > 0 {
             pack::admit(&pages);
             // SAFETY: the pages are the guest's.
-            unsafe { linux::map(pages, protection.in_effect().bits(), flags, fd, offset) };
+            unsafe { linux::map(pages.clone(), protection.in_effect().bits(), flags, fd, offset) };
+            if let (Backing::Input { offset }, true) = (backing, is_data) {
+                let bytes = (pages.end - pages.start) as usize;
+                // SAFETY: they have just been mapped as writable, and the guest isn't running.
+                let copy =
+                    unsafe { core::slice::from_raw_parts_mut(pages.start as *mut u8, bytes) };
+                self.read_input(offset, copy);
+            }
         }
     }
 

@@ -41,8 +41,12 @@ pub fn pack<W: Write>(folder: &Path, manifest: &Manifest, out: W) -> io::Result<
     let mut encoder = zstd::Encoder::new(out, 1)?;
     for (path, stored) in &manifest.files {
         let &Stored::File { bytes, .. } = stored else { continue };
-        let file = File::open(folder.join(path))?;
         let mut hasher = FileHasher::new(manifest.format, path);
+        if bytes == 0 {
+            require_checksum(path, hasher, stored)?;
+            continue;
+        }
+        let file = File::open(folder.join(path))?;
         let mut buffer = vec![0; hasher.piece_bytes().unwrap_or(BUFFER_BYTES).min(bytes) as usize];
         while let start = hasher.count()
             && start < bytes

@@ -15,7 +15,7 @@ use tidelock_trace::show::call_name;
 use tidelock_trace::summary::{End, Excuse};
 use tidelock_trace::{Counted, Detail, Durability, Failure, Outcome, Verdict};
 
-use crate::error::{Exit, Result};
+use crate::error::{Error, Exit, Result};
 use crate::output::note;
 use crate::verdicts;
 
@@ -79,6 +79,14 @@ impl RunOptions {
         const FEW_THREADS: usize = 8;
         let wanted = self.workers.filter(|_| self.pack)?.get().max(FEW_THREADS);
         Some(wanted.min(std::thread::available_parallelism().ok()?.get()))
+    }
+
+    /// Their work is divided by hosts, and each idle thread costs a small run a millisecond.
+    pub fn start_threads_for(&self, hosts: usize) -> Result<()> {
+        const LEAST_THREADS: usize = 4;
+        let processors = || std::thread::available_parallelism().map_or(1, usize::from);
+        let count = self.helper_threads().unwrap_or_else(processors).min(hosts.max(LEAST_THREADS));
+        rayon::ThreadPoolBuilder::new().num_threads(count).build_global().map_err(Error::no_thread)
     }
 
     pub fn options(&self, durability: Durability) -> Options {

@@ -132,7 +132,8 @@ impl Command {
 /// Rayon would otherwise start them when they are first needed, and panic if it can't.
 fn start_threads(command: &Command) -> Result<()> {
     let count = match command {
-        Command::Run(run) => run.run_options.helper_threads(),
+        // It starts them when it has read the scenario.
+        Command::Run(_) => return Ok(()),
         Command::Replay(replay) => replay.run_options.helper_threads(),
         Command::CleanForGdb => Some(1),
         _ => None,

@@ -316,13 +316,16 @@ pub(crate) fn survey(
     format: u64,
     known: &BTreeMap<String, Stored>,
 ) -> Result<BTreeMap<String, Stored>> {
-    let walk = WalkDir::new(folder).min_depth(1).into_iter();
-    let all = walk.collect::<walkdir::Result<Vec<_>>>().trying_to("list", folder)?;
-    // The walk is depth first, so a folder holds something just if the next entry is deeper.
-    let is_leaf =
-        |place: usize| all.get(place + 1).is_none_or(|it| it.depth() <= all[place].depth());
-    let leaves = all.par_iter().enumerate().filter(|&(place, _)| is_leaf(place));
-    let named = leaves.map(|(_, entry)| {
+    // Each host's folder is at this depth, and they are listed side by side.
+    const SPLIT_DEPTH: usize = 2;
+    let upper = leaves(WalkDir::new(folder).max_depth(SPLIT_DEPTH)).trying_to("list", folder)?;
+    let all = upper.into_par_iter().map(|entry| {
+        let is_cut_off = entry.depth() == SPLIT_DEPTH && entry.file_type().is_dir();
+        let below = if is_cut_off { leaves(WalkDir::new(entry.path()))? } else { Vec::new() };
+        Ok(if below.is_empty() { vec![entry] } else { below })
+    });
+    let all = all.collect::<walkdir::Result<Vec<_>>>().trying_to("list", folder)?;
+    let named = all.par_iter().flatten_iter().map(|entry| {
         let relative = entry.path().strip_prefix(folder).unwrap_or(entry.path());
         (relative.to_string_lossy().into_owned(), entry)
     });
@@ -344,6 +347,18 @@ pub(crate) fn survey(
             Ok((name, stored.trying_to("read", entry.path())?))
         })
         .collect()
+}
+
+/// All that the walk finds below its root, but for the folders in which it finds something.
+fn leaves(walk: WalkDir) -> walkdir::Result<Vec<DirEntry>> {
+    let mut leaves = Vec::<DirEntry>::new();
+    for entry in walk.min_depth(1) {
+        let entry = entry?;
+        // The walk is depth first, so a folder holds something just if the next entry is deeper.
+        leaves.pop_if(|last| last.depth() < entry.depth());
+        leaves.push(entry);
+    }
+    Ok(leaves)
 }
 
 /// Whether the files take enough room on the disk to be worth hashing every byte.

@@ -35,7 +35,7 @@ pub fn advise(kernel: &mut Kernel, pages: Range<u64>, advice: Advice) -> Result<
             Advice::Discard | Advice::DiscardEvenIfLocked | Advice::Free => {
                 if !mapping.vm_flags.intersects(VmFlags::SHARED | VmFlags::VDSO) {
                     kernel.spaces.memory_here().break_pins(&part);
-                    kernel.platform.discard(part.clone());
+                    mapping.discard(kernel.platform, part.clone());
                 }
                 kernel.spaces.memory_here().watch.iter().for_each(|it| it.forget(part.clone()));
             }

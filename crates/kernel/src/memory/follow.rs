@@ -119,7 +119,7 @@ fn file_resized(kernel: &mut Kernel, extent: &Rc<Extent>, old_bytes: u64, new_by
             }
             for (pages, mapping) in space.within(part) {
                 if new_bytes < old_bytes && !mapping.vm_flags.contains(VmFlags::SHARED) {
-                    kernel.platform.discard(pages.clone());
+                    mapping.discard(kernel.platform, pages.clone());
                 }
                 mapping.realise_protection(kernel.platform, pages);
             }

@@ -294,6 +294,16 @@ impl Mapping {
         }
     }
 
+    /// Drops the private changes to `pages`.
+    pub(super) fn discard(&self, platform: &dyn Platform, pages: Range<u64>) {
+        if let Some(Source::Input { .. }) = self.source() {
+            self.realise(platform, pages.clone());
+            self.realise_protection(platform, pages);
+        } else {
+            platform.discard(pages);
+        }
+    }
+
     /// The processor may not run [generated code](super::generated). Some pages of a mapping that
     /// has never been writable may have less than this.
     pub(crate) fn real_protection(&self) -> Protection {

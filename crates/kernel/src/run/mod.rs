@@ -249,7 +249,9 @@ impl Kernel {
                     self.user.set_admitter(None);
                     self.meter.end_stretch(self.spaces.here());
                     let is_counted = self.spaces.memory_here().is_counted;
-                    if let Some(successor) = self.spaces.release_here(is_counted) {
+                    if let Some(successor) =
+                        self.spaces.release_here(is_counted, self.world.host_count())
+                    {
                         filesystem::release_unmapped(self);
                         return Some(Next::Exit { successor });
                     }

@@ -14,6 +14,10 @@ use crate::prelude::*;
 
 /// As many as the programs of a usual pipeline.
 const MAX_SPARES: usize = 4;
+/// A host that has made so many address spaces will make more, as a shell script does.
+const MANY_SPACES: u32 = 16;
+/// With more hosts than this, their spares would take too many process ids.
+const FEW_HOSTS: usize = 64;
 
 #[derive(Default)]
 struct Space<Memory> {
@@ -41,7 +45,8 @@ pub struct Spaces<Memory> {
     all: IdMap<SpaceId, Space<Memory>>,
     here: SpaceId,
     /// Real processes that stay, empty, for the next programs. A host's last one does, to run its
-    /// kernel. So do a few that have run counted programs, for the sake of their code caches.
+    /// kernel. So do a few that have run counted programs, for the sake of their code caches, and
+    /// one in a host that starts many programs, which saves a real fork and exit for each.
     spares: Vec<SpaceId>,
     deferred: VecDeque<(SpaceId, DeferredWork)>,
     last_id: u32,
@@ -143,10 +148,12 @@ impl<Memory: Default> Spaces<Memory> {
 
     /// Forgets this real process, and returns one in which to go on. Or it becomes a spare, and the
     /// caller must empty it. A fork's code cache is only a copy of its parent's, and isn't worth that.
-    pub fn release_here(&mut self, has_code_cache: bool) -> Option<SpaceId> {
+    pub fn release_here(&mut self, has_code_cache: bool, hosts: usize) -> Option<SpaceId> {
         let here = self.here;
         assert_eq!(self.space(here).users, 0, "an address space ends under a thread");
-        let is_wanted = has_code_cache && !self.is_fork() && self.spares.len() < MAX_SPARES;
+        let starts_many = self.last_id > MANY_SPACES && hosts <= FEW_HOSTS;
+        let most = if has_code_cache { MAX_SPARES } else { starts_many.into() };
+        let is_wanted = !self.is_fork() && self.spares.len() < most;
         let successor = self.all.ids().find(|&other| other != here).filter(|_| !is_wanted);
         match successor {
             Some(_) => drop(self.all.remove(here)),

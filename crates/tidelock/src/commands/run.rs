@@ -65,6 +65,7 @@ impl Run {
         let course = Course { chaos: self.chaos, branches: self.branches };
         let scenario = Scenario::load(&self.scenario)?.on_course(course)?;
         scenario.notices().iter().for_each(|notice| note(format_args!("note: {notice}")));
+        self.run_options.start_threads_for(scenario.host_count())?;
         let seed = self.seed.unwrap_or(scenario.seed());
         let stem = self.scenario.file_stem().unwrap_or_default().display();
         let out = self.out.unwrap_or_else(|| format!("{stem}-{seed}.run").into());

@@ -14,8 +14,8 @@ use tempfile::TempDir;
 use crate::error::IoContext;
 use crate::{Error, Manifest, Result, Stored};
 
-/// With more files than this, one sync of the whole file system leaves little for each file's own
-/// to do. With fewer it is not worth waiting for other programs' writes.
+/// With more files than this, one sync of the whole file system stores all names, and leaves little for
+/// each file's own to do. With fewer it is not worth waiting for other programs' writes.
 const MAX_SEPARATE_SYNCS: usize = 256;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -38,12 +38,16 @@ pub fn commit(
         Durability::Scratch => Ok(()),
     };
     let path = folder.path();
-    if manifest.files.len() > MAX_SEPARATE_SYNCS && durability == Durability::Synced {
-        let synced = File::open(path).and_then(|folder| Ok(rustix::fs::syncfs(folder)?));
-        synced.trying_to("sync", path)?;
-    }
     // Only a file's own sync tells of a failed write that another program's `syncfs` has met first.
-    let paths = needing_sync(&manifest.files);
+    let paths = match durability {
+        Durability::Scratch => Vec::new(),
+        Durability::Synced if manifest.files.len() > MAX_SEPARATE_SYNCS => {
+            let synced = File::open(path).and_then(|folder| Ok(rustix::fs::syncfs(folder)?));
+            synced.trying_to("sync", path)?;
+            with_bytes(&manifest.files)
+        }
+        Durability::Synced => Vec::from_iter(needing_sync(&manifest.files)),
+    };
     paths.into_par_iter().try_for_each(|relative| sync(&path.join(relative)))?;
 
     let manifest_path = path.join(manifest.file_name());
@@ -62,6 +66,13 @@ pub fn commit(
         fs::rename(destination, path).trying_to("take back", destination)?;
     }
     synced
+}
+
+/// The files that have been written to.
+fn with_bytes(files: &BTreeMap<String, Stored>) -> Vec<&Path> {
+    let written =
+        files.iter().filter(|(_, stored)| matches!(stored, Stored::File { bytes: 1.., .. }));
+    written.map(|(path, _)| Path::new(path)).collect()
 }
 
 /// Every file, and every folder on the way to anything.

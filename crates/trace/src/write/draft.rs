@@ -97,7 +97,7 @@ impl Draft {
             files: manifest::survey(self.folder.path(), crate::FORMAT, &self.files)?,
             hosts: self.digests,
         };
-        written.check(self.folder.path())?;
+        written.check(self.folder.path(), &manifest.files)?;
         for name in layout::STREAM_FILES.into_iter().filter(|_| digest_only) {
             let path = self.folder.path().join(name);
             fs::remove_file(&path).trying_to("delete", &path)?;

@@ -68,6 +68,11 @@ impl HostWriter {
         Ok(())
     }
 
+    pub fn settle(&mut self, blocks: &BlockFile) -> Result<()> {
+        self.store_block(blocks)?;
+        self.folder.complete(&self.summary)
+    }
+
     pub fn finish(
         mut self,
         blocks: &BlockFile,

@@ -36,6 +36,8 @@ pub(super) struct HostFolder {
     /// The name in the last record of a file, if that is a regular one and could be exported.
     last_file: Option<String>,
     hole_bytes: u64,
+    /// So many processes, from the first on, are known to have both their files.
+    complete_processes: usize,
     written: Written,
     left_out: LeftOut,
 }
@@ -43,7 +45,17 @@ pub(super) struct HostFolder {
 impl HostFolder {
     pub fn new(path: PathBuf) -> Self {
         let (output, exporting, last_file, written, left_out) = Default::default();
-        Self { path, exists: false, output, exporting, last_file, hole_bytes: 0, written, left_out }
+        Self {
+            path,
+            exists: false,
+            output,
+            exporting,
+            last_file,
+            hole_bytes: 0,
+            complete_processes: 0,
+            written,
+            left_out,
+        }
     }
 
     pub fn observe(&mut self, event: &Event<'_>, summary: &HostSummary) -> Result<()> {
@@ -90,14 +102,19 @@ impl HostFolder {
         Ok(())
     }
 
-    /// Gives silent processes their files too.
-    pub fn finish(mut self, summary: &HostSummary) -> Result<(Written, LeftOut)> {
+    /// Writes the last output, and gives silent processes their files too.
+    pub fn complete(&mut self, summary: &HostSummary) -> Result<()> {
         self.create()?;
-        for process in &summary.processes {
+        for process in &summary.processes[self.complete_processes..] {
             self.output_of(&process.label(), Stream::Stdout);
             self.output_of(&process.label(), Stream::Stderr);
         }
-        self.flush().map(|()| (self.written, self.left_out))
+        self.complete_processes = summary.processes.len();
+        self.flush()
+    }
+
+    pub fn finish(mut self, summary: &HostSummary) -> Result<(Written, LeftOut)> {
+        self.complete(summary).map(|()| (self.written, self.left_out))
     }
 
     fn output_of(&mut self, label: &str, stream: Stream) -> &mut Vec<u8> {

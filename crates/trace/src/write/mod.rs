@@ -14,6 +14,7 @@ mod host_folder;
 mod left_out;
 mod written;
 
+use std::collections::BTreeMap;
 use std::fs;
 use std::path::{Path, PathBuf};
 use std::sync::{Mutex, PoisonError};
@@ -95,15 +96,21 @@ impl Writer {
         host.append(frames, &self.blocks)
     }
 
+    /// Does most of the work of [`Self::finish`] ahead of it. All streams must have ended.
+    pub fn settle(&self) -> Result<()> {
+        self.hosts.par_iter().try_for_each(|host| {
+            host.lock().unwrap_or_else(PoisonError::into_inner).settle(&self.blocks)
+        })
+    }
+
     /// Stores what is left of every stream.
     pub fn finish(self) -> Result<Draft> {
         let finished = self.hosts.into_par_iter().map(|host| {
             host.into_inner().unwrap_or_else(PoisonError::into_inner).finish(&self.blocks)
         });
-        let (digests, hosts, files, left_out): (_, Vec<HostSummary>, Vec<_>, _) =
+        let (digests, hosts, of_hosts, left_out): (_, Vec<HostSummary>, Vec<_>, _) =
             finished.collect::<Result<Vec<_>>>()?.into_iter().collect();
         let mut written = self.written;
-        files.into_iter().for_each(|files| written.add(files));
         let talks = (0..).zip(&hosts).flat_map(|(source, host)| {
             host.destinations.iter().map(move |&destination| [HostId(source), destination])
         });
@@ -113,7 +120,8 @@ impl Writer {
             talks.collect::<Vec<_>>().as_bytes(),
         )?;
         let files = self.blocks.finish(&mut written)?;
-        written.check(&self.folder.path().join(layout::TRACE))?;
+        written.check(self.folder.path(), &BTreeMap::new())?;
+        of_hosts.into_iter().for_each(|of_host| written.add(of_host));
         Ok(Draft {
             detail: self.detail,
             files,

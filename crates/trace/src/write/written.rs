@@ -2,18 +2,19 @@
 //! without this a run would be published whole though a cleaner had deleted some of it meanwhile.
 
 use std::collections::BTreeMap;
+use std::ffi::OsString;
 use std::fs;
 use std::io;
 use std::path::{Path, PathBuf};
 
 use rayon::prelude::*;
 
-use crate::Result;
 use crate::error::IoContext;
+use crate::{Result, Stored};
 
-/// For each path, the least size that it must have.
+/// For each path, the least size that it must have. Strings compare many times as fast as paths.
 #[derive(Default)]
-pub(super) struct Written(BTreeMap<PathBuf, u64>);
+pub(super) struct Written(BTreeMap<OsString, u64>);
 
 impl Written {
     /// Writes a whole file.
@@ -24,21 +25,29 @@ impl Written {
     }
 
     pub fn expect(&mut self, path: PathBuf, bytes: u64) {
-        self.0.insert(path, bytes);
+        self.0.insert(path.into(), bytes);
     }
 
     pub fn expect_more(&mut self, path: PathBuf, bytes: u64) {
-        *self.0.entry(path).or_default() += bytes;
+        *self.0.entry(path.into()).or_default() += bytes;
     }
 
     pub fn add(&mut self, other: Self) {
         self.0.extend(other.0);
     }
 
-    /// Fails if anything at or below `folder` is gone, or shorter than what was written.
-    pub fn check(&self, folder: &Path) -> Result<()> {
-        let paths = self.0.par_iter().filter(|(path, _)| path.starts_with(folder));
-        paths.try_for_each(|(path, &bytes)| {
+    /// Fails if anything is gone, or shorter than what was written. `surveyed` has what was just found in
+    /// `folder`, which needs no second look.
+    pub fn check(&self, folder: &Path, surveyed: &BTreeMap<String, Stored>) -> Result<()> {
+        self.0.par_iter().try_for_each(|(path, &bytes)| {
+            let path = Path::new(path);
+            let name = path.strip_prefix(folder).ok().and_then(Path::to_str);
+            if let Some(&Stored::File { bytes: found, .. }) =
+                name.and_then(|name| surveyed.get(name))
+                && found >= bytes
+            {
+                return Ok(());
+            }
             // Appending goes through a link that a guest has made, so a size does too.
             let found = if bytes == 0 { path.symlink_metadata() } else { path.metadata() };
             let lost = || io::Error::other("something deleted or shortened it during the run");

@@ -37,6 +37,7 @@ const MAX_TABLES_BYTES: usize = 256 << 20;
 /// What the packed hosts were given, and what they made of it.
 pub struct Transcripts<'a> {
     placement: &'a Placement<'a>,
+    folder: &'a Path,
     file: Arc<File>,
     file_bytes: AtomicU64,
     /// Half of what the disk had free at the start. The files of all runs together leave that for traces.
@@ -71,12 +72,13 @@ fn free_bytes(file: &File) -> u64 {
 }
 
 impl<'a> Transcripts<'a> {
-    pub fn new(placement: &'a Placement<'a>, folder: &Path) -> Result<Self, Error> {
+    pub fn new(placement: &'a Placement<'a>, folder: &'a Path) -> Result<Self, Error> {
         let file = tempfile::tempfile_in(folder).map_err(cannot("make a file for packets"))?;
         let hosts = placement.world.hosts().map(|it| placement.pack_of(it).map(|_| Box::default()));
         let reserve_bytes = free_bytes(&file) / 2;
         Ok(Self {
             placement,
+            folder,
             file: file.into(),
             file_bytes: 0.into(),
             reserve_bytes,
@@ -124,7 +126,8 @@ impl<'a> Transcripts<'a> {
         let fail = |error| _ = failure.lock().get_or_insert(error);
         let (next, cpu) = (AtomicUsize::new(0), Mutex::new(Duration::ZERO));
         let work = || {
-            let mut single_host = SingleHost::for_one_after_another(table, inputs, options)?;
+            let mut single_host =
+                SingleHost::for_one_after_another(table, inputs, options, self.folder)?;
             aborters.lock().push(single_host.aborter());
             while let index = next.fetch_add(1, Relaxed)
                 && index < self.hosts.len()
@@ -150,7 +153,7 @@ impl<'a> Transcripts<'a> {
                     leave(Err(cannot(START_A_THREAD)(cause)));
                 }
             }
-            let mut guard = memory::Guard::new(options.memory_budget_bytes);
+            let mut guard = memory::Guard::new(options, None);
             while left.load(Relaxed) > 0 {
                 guard.check().unwrap_or_else(fail);
                 watch(end).is_break().then(|| fail(Error::Interrupted));

@@ -29,7 +29,7 @@ static SHIM: &[u8] = include_bytes!(concat!(env!("OUT_DIR"), "/shim"));
 const OTHER_SHIM: &str = "TIDELOCK_SHIM";
 
 pub struct Guests {
-    group: Pid,
+    pub group: Pid,
     /// Where the shim says why it fails.
     messages: PipeReader,
     /// Set once deaths are expected, or the group is empty and its number may be reused.
@@ -167,7 +167,7 @@ pub fn child(pid: u32) -> Option<Pid> {
 
 /// The processor time that the guests which are alive now have used.
 pub fn live_cpu() -> Duration {
-    crate::memory::children_of(std::process::id()).into_iter().map(cpu_of_process).sum()
+    crate::census::children_of(std::process::id()).into_iter().map(cpu_of_process).sum()
 }
 
 pub fn cpu_of_process(pid: u32) -> Duration {

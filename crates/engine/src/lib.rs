@@ -4,6 +4,7 @@
 
 mod beats;
 mod buffer_pool;
+mod census;
 mod confirmation;
 mod cores;
 mod density;
@@ -13,18 +14,21 @@ pub mod machine;
 pub mod memory;
 mod meter;
 mod parker;
+mod parking;
 mod placement;
 mod requests;
 mod run_state;
 mod scheduler;
 mod shared_memory;
 mod single_host;
+mod spill;
 mod traps;
 mod worker;
 
 use std::io;
 use std::ops::ControlFlow;
 use std::path::Path;
+use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::thread;
 use std::time::Duration;
@@ -42,6 +46,7 @@ pub use crate::density::MANY_HOSTS;
 use crate::guests::Guests;
 pub use crate::guests::reaped_cpu;
 use crate::meter::CpuMeter;
+use crate::parking::Parking;
 use crate::placement::Placement;
 pub use crate::placement::{HostKind, PackFailure, PackLimits, kind_of};
 use crate::run_state::{Findings, RunState};
@@ -78,8 +83,6 @@ pub struct Options {
 /// Leave to pack hosts.
 pub struct Packing<'a> {
     pub limits: &'a PackLimits,
-    /// Where the packets that reach packed hosts may be kept for a while.
-    pub scratch_folder: &'a Path,
     /// Whether an error is to be [`PackFailure::NoResult`], if the machine has room for real processes.
     pub doubts_errors: bool,
     /// Whether the packed hosts are run again in real processes. Without that, the run is no result.
@@ -92,6 +95,13 @@ pub type SinkError = Box<dyn std::error::Error + Send + Sync>;
 
 /// Takes a host's next records. Calls for one host never overlap.
 pub type Sink<'a> = dyn Fn(HostId, &[u8]) -> Result<(), SinkError> + Sync + 'a;
+
+/// Where a run puts what it doesn't keep in memory.
+pub struct Storage<'a> {
+    pub sink: &'a Sink<'a>,
+    /// For files that have no name and end with the run: parked pages, and the packets that reach packed hosts.
+    pub scratch_folder: &'a Path,
+}
 
 /// Is given the packets that reach `host`, in order, framed as in a mailbox.
 #[derive(Clone, Copy)]
@@ -183,7 +193,7 @@ fn catch_panic(work: impl FnOnce() -> Result<(), Error>) -> Result<(), Error> {
 
 const START_A_THREAD: &str = "start a thread (see `ulimit -u` and kernel.pid_max)";
 
-/// How often `watch` is called.
+/// `watch` is called at least this often.
 const WATCH_PERIOD: Duration = Duration::from_millis(50);
 
 /// Runs the world in `table` to its end. `watch` is told the virtual time that all hosts have
@@ -191,7 +201,7 @@ const WATCH_PERIOD: Duration = Duration::from_millis(50);
 pub fn run(
     table: &[u8],
     inputs: &Inputs,
-    sink: &Sink<'_>,
+    Storage { sink, scratch_folder }: Storage<'_>,
     observers: Observers<'_>,
     options: Options,
     packing: Option<Packing<'_>>,
@@ -215,11 +225,12 @@ pub fn run(
             _ => error,
         }
     };
-    let transcripts =
-        packing.map(|it| Transcripts::new(&placement, it.scratch_folder)).transpose()?;
+    let transcripts = packing.map(|_| Transcripts::new(&placement, scratch_folder)).transpose()?;
     machine::make_room_for(world.host_count(), placement.processes.count() as usize)?;
     let cores = Cores::claim(options.workers)?;
-    let shared = SharedMemory::new(table, placement.processes, options, false)?;
+    let shared =
+        Arc::new(SharedMemory::new(table, placement.processes, options, scratch_folder, false)?);
+    let parking = Parking::new(shared.clone(), &shared.spill_file.folder, options.workers)?;
     inputs.count_processes(world.host_count() as u64);
     let guests = Guests::launch(&shared, inputs, &cores)?;
     let mut state = RunState::new(&placement, &shared, inputs, sink, observers, options, &cores);
@@ -245,7 +256,7 @@ pub fn run(
                 state.abort(cannot(START_A_THREAD)(cause));
             }
         }
-        let mut guard = memory::Guard::new(options.memory_budget_bytes);
+        let mut guard = memory::Guard::new(options, Some((parking, guests.group)));
         let mut probe = weighs_packing.then(density::Probe::start);
         while !state.is_over() {
             guard.check().unwrap_or_else(|error| state.abort(error));
@@ -263,7 +274,7 @@ pub fn run(
             if watch(state.time()).is_break() {
                 state.abort(Error::Interrupted);
             }
-            thread::park_timeout(WATCH_PERIOD);
+            thread::park_timeout(guard.period());
         }
         cpu_before_kill = options.is_profiled.then(guests::live_cpu).unwrap_or(Duration::MAX);
         drop(_kill);

@@ -7,6 +7,7 @@
 use std::mem::offset_of;
 use std::num::NonZeroU32;
 use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
+use std::path::Path;
 use std::ptr::NonNull;
 use std::sync::atomic::Ordering::{AcqRel, Acquire, Relaxed};
 use std::sync::atomic::{AtomicU32, AtomicU64};
@@ -20,9 +21,11 @@ use rustix::thread::futex;
 use tidelock_protocol::layout::{CATALOG, CONTROL_BLOCK, MAILBOX, WORLD};
 use tidelock_protocol::lower::{Answer, Catalog, Question};
 use tidelock_protocol::mailbox::{ControlBlock, Doorbell, Mailbox, Processes, Setup, TurnReport};
+use tidelock_protocol::parking::Area;
 use tidelock_protocol::profile::{Activity, TICKS_AT, Ticks};
 use tidelock_protocol::{Span, prefetch};
 
+use crate::spill::SpillFile;
 use crate::{Error, Options, cannot, cores, machine};
 
 pub struct SharedMemory {
@@ -32,6 +35,7 @@ pub struct SharedMemory {
     mailboxes: u32,
     processes: Processes,
     catalog_writer: Mutex<()>,
+    pub spill_file: SpillFile,
 }
 
 // SAFETY: it hands out atomics, and mailboxes only against their keys.
@@ -55,6 +59,7 @@ impl SharedMemory {
         world: &[u8],
         processes: Processes,
         options: Options,
+        scratch_folder: &Path,
         forks_for_each_host: bool,
     ) -> Result<Self, Error> {
         let mailboxes = processes.mailboxes();
@@ -67,7 +72,9 @@ impl SharedMemory {
             );
             return Err(Error::Machine(limit));
         }
-        let bytes = (MAILBOX.offset + u64::from(mailboxes) * MAILBOX.bytes) as usize;
+        let area_offset = MAILBOX.offset + u64::from(mailboxes) * MAILBOX.bytes;
+        let bytes = area_offset as usize + size_of::<Area>();
+        let spill_file = SpillFile::new(scratch_folder)?;
         let file = memfd_create("tidelock-run", MemfdFlags::CLOEXEC)
             .map_err(cannot("make shared memory"))?;
         ftruncate(&file, bytes as u64).map_err(cannot("size shared memory (see `ulimit -f`)"))?;
@@ -77,8 +84,15 @@ impl SharedMemory {
         let start = unsafe { mmap(std::ptr::null_mut(), bytes, access, flags, &file, 0) };
         let start = start.map_err(cannot("map shared memory (see `ulimit -v`)"))?;
         let start = NonNull::new(start.cast()).expect("nothing is mapped at zero");
-        let shared =
-            Self { file, start, bytes, mailboxes, processes, catalog_writer: Mutex::new(()) };
+        let shared = Self {
+            file,
+            start,
+            bytes,
+            mailboxes,
+            processes,
+            catalog_writer: Mutex::new(()),
+            spill_file,
+        };
         let setup = Setup {
             world_bytes: world.len() as u64,
             processes,
@@ -109,6 +123,9 @@ impl SharedMemory {
             .spare_processes
             .store(machine::share_of_processes(processes.count() as usize), Relaxed);
         (0..processes.count()).for_each(|number| shared.mark_unborn(processes.doorbell(number)));
+        shared.control_block().parking.area_offset.store(area_offset, Relaxed);
+        let hosts = crate::world_in(world)?.host_count();
+        shared.spill_file.open_account(&shared.control_block().spill, options, hosts);
         Ok(shared)
     }
 
@@ -129,6 +146,11 @@ impl SharedMemory {
     pub fn control_block(&self) -> &ControlBlock {
         // SAFETY: it is in the mapping, and what changes in it is atomic.
         unsafe { &*self.at(CONTROL_BLOCK.offset) }
+    }
+
+    /// It is the end of the file.
+    pub fn parking_area(&self) -> *mut Area {
+        self.at((self.bytes - size_of::<Area>()) as u64)
     }
 
     pub fn add_to_catalog(&self, question: Question, path: &[u8], answer: Answer) {

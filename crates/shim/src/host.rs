@@ -6,11 +6,13 @@ use alloc::boxed::Box;
 use alloc::vec::Vec;
 use core::cell::{Cell, RefCell, RefMut};
 use core::fmt;
+use core::mem::offset_of;
 
 use tidelock_kernel::{Kernel, Next, Platform, SpaceId, Trap};
 use tidelock_protocol::debug::Cause;
 use tidelock_protocol::layout::FIRST_MEMORY_FILE_FD;
 use tidelock_protocol::mailbox::{Obstacle, TurnReport};
+use tidelock_protocol::prefetch::LINE_BYTES;
 use tidelock_protocol::world::World;
 use tidelock_protocol::{HostId, Instant};
 
@@ -21,26 +23,37 @@ use crate::process::{host, space, this};
 use crate::space::{Space, Spaces};
 use crate::{
     counted, debug, disturb, doorbell, extended_state, gate, guard, heap, linux, mailbox, meter,
-    missed_ticks, pack, profiler, saved_registers, watchdog,
+    missed_ticks, pack, parking, profiler, saved_registers, watchdog,
 };
 
 /// What all of a host's processes share. It is on the kernel's heap, and is never freed.
 #[repr(C)]
 pub struct HostState {
-    name: &'static str,
+    pub name: &'static str,
     /// In a pack: the address space in which its next turn begins.
     pub last_space: Cell<Option<&'static Space>>,
     /// Under `--disturb`, an earlier horizon that the host sets for itself.
     pub cut: Cell<Instant>,
-    /// `None` while it boots.
-    kernel: RefCell<Option<Kernel>>,
     pub spaces: Spaces,
     /// The descriptor of its memory file. A packed host gets one only when it needs it.
     pub memory_file: Cell<Option<i32>>,
+    /// The memory that its files take, and that a spill would free.
+    pub file_bytes: Cell<u64>,
     remote_call: Cell<Option<Box<RemoteCall>>>,
     pub debts: Cell<Debts>,
     /// Its processes are to exit.
     is_over: Cell<bool>,
+    /// `None` while it boots.
+    kernel: RefCell<Option<Kernel>>,
+}
+
+impl HostState {
+    /// Fetches the fields that most turns use, and reads none.
+    #[inline(always)]
+    pub fn prefetch(&self) {
+        tidelock_protocol::prefetch::lines(self, offset_of!(Self, kernel).div_ceil(LINE_BYTES));
+        Kernel::prefetch_fields(self.kernel.as_ptr().cast());
+    }
 }
 
 /// Work that a debugger needs done in one of the host's processes, while the host is halted in
@@ -71,6 +84,7 @@ pub fn boot(world: World<'static>, id: HostId) -> &'static HostState {
         last_space: Cell::new(None),
         spaces: Spaces::default(),
         memory_file: Cell::new((!pack::is_packed()).then_some(FIRST_MEMORY_FILE_FD)),
+        file_bytes: Cell::new(0),
         remote_call: Cell::new(None),
         debts: Cell::default(),
         is_over: Cell::new(false),
@@ -249,6 +263,7 @@ fn exit(successor: SpaceId) {
     }
     hand_over(successor);
     profiler::before_exit();
+    parking::leave();
     linux::exit(0);
 }
 
@@ -283,7 +298,7 @@ fn hand_over(to: SpaceId) {
     if next.cpu.replace(cpu) != cpu {
         mailbox::fetch_process(next.pid.get());
     }
-    doorbell::ring(&next.doorbell, 1);
+    parking::shared_heap::hand_over(|| doorbell::ring(&next.doorbell, 1));
 }
 
 /// Displays as the current host's name, to begin a message.

@@ -17,7 +17,7 @@ use crate::doorbell::{self, control_block};
 use crate::linux::{self, attempt, real};
 use crate::pack::Pack;
 use crate::process::this;
-use crate::{counted, extended_state, filter, gate, heap, host, mailbox, place, trap};
+use crate::{counted, extended_state, filter, gate, heap, host, mailbox, parking, place, trap};
 
 const ARCH_SET_CPUID: u32 = 0x1012;
 /// Enough to repay the copy into huge pages.
@@ -67,6 +67,8 @@ pub extern "C" fn launch() {
         counted::prepare();
     }
     extended_state::detect();
+    parking::open_store();
+    crate::memory_file::open_spill_file();
     arm_traps();
 
     let doorbell = serve_as_forker(fork_for_each(0..setup.workers));
@@ -224,5 +226,8 @@ fn create_heap(is_pack: bool) {
             linux::map(place::range(HEAP), PROT_NONE, MAP_SHARED, FIRST_MEMORY_FILE_FD, 0);
         }
         heap::create();
+    }
+    if !is_pack {
+        parking::shared_heap::hold();
     }
 }

@@ -17,11 +17,11 @@ use tidelock_kernel::Trap;
 use tidelock_protocol::layout::PROCESS;
 
 use crate::host::HostState;
-use crate::linux::{self, attempt};
+use crate::linux::needed;
 use crate::missed_ticks::MissedTicks;
 use crate::pack::Pack;
 use crate::space::Space;
-use crate::{debug, disturb, generated, guard, mailbox, meter, place, watchdog};
+use crate::{debug, disturb, generated, guard, mailbox, meter, parking, place, watchdog};
 
 /// The fields that every call uses come first.
 #[repr(C)]
@@ -43,6 +43,7 @@ pub struct Process {
     pub wants_traps: Cell<bool>,
     /// See [`crate::filter`], whose seccomp filter is not enough on a newer Linux.
     pub needs_dispatch: Cell<bool>,
+    pub spill_file: Cell<Option<i32>>,
     /// See [`watchdog::charge_for_shim`].
     pub ticks_in_shim: AtomicU32,
     pub meter: meter::Meter,
@@ -58,6 +59,7 @@ pub struct Process {
     pub tracks_components: Cell<bool>,
     /// How much of the heap is accessible here. See [`crate::heap::catch_up`].
     pub heap_bytes: Cell<u64>,
+    pub parking: parking::Parking,
     /// Whether a code cache is mapped. It may be left from an earlier program.
     pub has_code_cache: Cell<bool>,
     pub has_decoder_tables: Cell<bool>,
@@ -91,6 +93,7 @@ static INITIAL: Process = Process {
     calls_to_look_at: Cell::new(0),
     wants_traps: Cell::new(false),
     needs_dispatch: Cell::new(false),
+    spill_file: Cell::new(None),
     ticks_in_shim: AtomicU32::new(0),
     meter: meter::Meter::new(),
     missed_ticks: MissedTicks::new(),
@@ -100,6 +103,7 @@ static INITIAL: Process = Process {
     extra_components: Cell::new(0),
     tracks_components: Cell::new(false),
     heap_bytes: Cell::new(0),
+    parking: parking::Parking::new(),
     has_code_cache: Cell::new(false),
     has_decoder_tables: Cell::new(false),
     cause: Cell::new(Trap::Syscall),
@@ -119,7 +123,7 @@ pub extern "C" fn create() {
     let flags = MAP_PRIVATE | MAP_ANONYMOUS | MAP_FIXED;
     // SAFETY: the range is for this alone, and the value owns nothing.
     unsafe {
-        linux::needed(attempt!(mmap, address, bytes, PROT_READ | PROT_WRITE, flags, -1_i32));
+        needed!(mmap, address, bytes, PROT_READ | PROT_WRITE, flags, -1_i32);
         (address as *mut Process).copy_from(&INITIAL, 1);
     }
 }

@@ -81,6 +81,11 @@ impl Sweep {
             }
         }
         let findings = audit.settle(&mut watch).await?;
+        if watch.survey().has_expired_runs() && !self.has_a_whole_build().await? {
+            audit
+                .problems
+                .push("it has no whole binary with which to make its expired runs".into());
+        }
         if let count @ 1.. = self.strays().await?.len() {
             let causes = "a command is running or was killed, or the journal has gone back";
             warn!(
@@ -223,7 +228,8 @@ impl Audit {
             _ => true,
         });
         watch.assume(&findings);
-        for (run, history) in watch.survey() {
+        for history in watch.survey().values() {
+            let run = &history.name;
             self.problems.extend(history.loss().map(|loss| format!("seed {run} is lost: {loss}")));
             if let State::Diverged(_) = history.state() {
                 self.problems.push(format!("seed {run}: it is not deterministic: its runs differ"));

@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use super::read;
+use crate::census::children_of;
 use crate::guests::{cpu_of_process, reaped_cpu};
-use crate::memory::children_of;
 
 /// Returns what this process, its children and their guests have used so far.
 pub fn cpu_of_family() -> Duration {

@@ -49,6 +49,7 @@ pub struct Spaces<Memory> {
     /// one in a host that starts many programs, which saves a real fork and exit for each.
     spares: Vec<SpaceId>,
     deferred: VecDeque<(SpaceId, DeferredWork)>,
+    last_work: Option<fn(&mut Kernel)>,
     last_id: u32,
 }
 
@@ -61,6 +62,7 @@ impl<Memory: Default> Default for Spaces<Memory> {
             here: SpaceId::FIRST,
             spares: vec![SpaceId::FIRST],
             deferred: VecDeque::new(),
+            last_work: None,
             last_id: SpaceId::FIRST.0,
         }
     }
@@ -71,8 +73,11 @@ impl<Memory: Default> Spaces<Memory> {
         self.here
     }
 
-    pub fn prefetch(&self) {
-        self.all.recent().into_iter().for_each(|space| prefetch::value(&space.loaded));
+    pub fn prefetch(&self, prefetch_memory: fn(&Memory)) {
+        if let Some(space) = self.all.recent() {
+            prefetch::value(&space.loaded);
+            prefetch_memory(&space.memory);
+        }
     }
 
     pub fn memory(&self, id: SpaceId) -> &Memory {
@@ -97,6 +102,11 @@ impl<Memory: Default> Spaces<Memory> {
     /// Does `work` in the real process `id`, with no current thread, before any thread runs again.
     pub fn do_in(&mut self, id: SpaceId, work: impl FnOnce(&mut Kernel) + 'static) {
         self.deferred.push_back((id, DeferredWork::Work(Box::new(work))));
+    }
+
+    /// Does `work` once no other is deferred, before any thread runs again.
+    pub fn do_last(&mut self, work: fn(&mut Kernel)) {
+        self.last_work = Some(work);
     }
 
     /// An address space with nothing in it. Give it a thread.
@@ -130,8 +140,9 @@ impl<Memory: Default> Spaces<Memory> {
     /// The next deferred work, or the real process that must run first for it to be done.
     #[inline]
     pub fn next_deferred(&mut self) -> Option<Result<DeferredWork, SpaceId>> {
-        match self.deferred.front()? {
-            &(place, _) if place != self.here => Some(Err(place)),
+        match self.deferred.front() {
+            None => self.last_work.take().map(|work| Ok(DeferredWork::Work(Box::new(work)))),
+            Some(&(place, _)) if place != self.here => Some(Err(place)),
             _ => self.deferred.pop_front().map(|(_, work)| Ok(work)),
         }
     }

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use rustix::time::{ClockId, clock_gettime};
-use tidelock_engine::memory::{count_guests, footprint};
+use tidelock_engine::memory::Census;
 use tidelock_inputs::Listing;
 use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader};
 use tokio::process::{ChildStderr, ChildStdin, ChildStdout, Command};
@@ -56,22 +56,22 @@ struct Child {
 
 /// Measures what one child's run takes.
 struct Gauge {
-    pid: u32,
+    census: Census,
     /// The processor time of the last measurement.
     cost: Duration,
 }
 
 impl Gauge {
     fn of(pid: u32) -> Self {
-        Self { pid, cost: Duration::ZERO }
+        Self { census: Census::sampled(pid, MEASURED_GUESTS), cost: Duration::ZERO }
     }
 
-    fn measure(&mut self, _harmless_bytes: u64) -> Usage {
+    fn measure(&mut self, harmless_bytes: u64) -> Usage {
         let thread_cpu =
             || Duration::try_from(clock_gettime(ClockId::ThreadCPUTime)).unwrap_or_default();
         let cpu_before = thread_cpu();
-        let memory_bytes = footprint(self.pid, MEASURED_GUESTS);
-        let processes = count_guests(self.pid) as u64;
+        let memory_bytes = self.census.measure(harmless_bytes);
+        let processes = self.census.guest_count() as u64;
         self.cost = thread_cpu() - cpu_before;
         Usage { memory_bytes, processes }
     }

@@ -3,25 +3,28 @@
 //! nothing that it decides can change what a host does.
 
 mod beats;
-mod buffer_pool;
 mod census;
 mod confirmation;
 mod cores;
 mod density;
+mod early_starts;
 mod guests;
 mod inbound;
 pub mod machine;
 pub mod memory;
 mod meter;
+mod packet_log;
 mod parker;
 mod parking;
 mod placement;
 mod requests;
+mod router;
 mod run_state;
 mod scheduler;
 mod shared_memory;
 mod single_host;
 mod spill;
+mod spool;
 mod traps;
 mod worker;
 
@@ -61,6 +64,8 @@ pub struct Options {
     pub workers: usize,
     /// All hosts advance together, in windows no longer than the smallest latency.
     pub strict_lockstep: bool,
+    /// Whether idle workers may start hosts ahead of their horizons, at the risk of [`Error::StartedEarly`].
+    pub starts_early: bool,
     pub keeps_payloads: bool,
     /// Hosts also record what calls read and write, which makes their streams no trace of the run.
     pub shows_accesses: bool,
@@ -170,6 +175,8 @@ pub enum Error {
     NeedsProcesses(u64),
     #[error("{host} computed for so long, from {from} on, that its work had to be measured")]
     NeedsMetering { host: String, from: Instant },
+    #[error("something happened before a host's start, which had been computed in advance")]
+    StartedEarly,
     #[error(transparent)]
     Input(#[from] tidelock_inputs::Error),
     #[error("can't store the trace")]
@@ -220,7 +227,10 @@ pub fn run(
     let doubt = |error| {
         let has_room = || machine::make_room_for(world.host_count(), world.host_count()).is_ok();
         match error {
-            Error::Interrupted | Error::CannotPack(_) | Error::NeedsMetering { .. } => error,
+            Error::Interrupted
+            | Error::CannotPack(_)
+            | Error::NeedsMetering { .. }
+            | Error::StartedEarly => error,
             _ if doubts_errors && has_room() => Error::CannotPack(PackFailure::NoResult),
             _ => error,
         }
@@ -293,7 +303,10 @@ pub fn run(
         if observers.echo.is_some()
             && !matches!(
                 error,
-                Error::CannotPack(_) | Error::BetterPacked(_) | Error::NeedsMetering { .. }
+                Error::CannotPack(_)
+                    | Error::BetterPacked(_)
+                    | Error::NeedsMetering { .. }
+                    | Error::StartedEarly
             )
         {
             for mailbox in (0..placement.processes.mailboxes()).map(Doorbell) {

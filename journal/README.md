@@ -51,6 +51,7 @@ To understand the design, begin with [catching calls](interception.md), [when ho
 - [A profile-guided shim](guided-shim.md): optimising with a profile, in an ordinary build.
 - [What a cold turn costs](cold-turns.md): measuring the memory that a host's turn touches.
 - [Starting processes](starting.md): what a start costs, and what real programs pay.
+- [Cheaper starts and ends](cheaper-starts.md): forkers, spare processes, and why there are no templates.
 - [Staying warm between seeds](staying-warm.md): what a sweep keeps from one run to the next.
 - [What the fixes cost](cost-of-fixes.md): speed, availability and formats, against `b49ecbf`.
 - [What changed in `77cac5d`](changes-of-77cac5d.md): its changelog, with every cost.

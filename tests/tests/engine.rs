@@ -161,6 +161,16 @@ fn is_alive(pid: u32) -> bool {
     fs::read_to_string(format!("/proc/{pid}/stat")).is_ok_and(|stat| !stat.contains(") Z "))
 }
 
+/// Whether the engine's children are three hosts, and no forker, which has no heap.
+fn are_three_hosts_up(engine: u32) -> bool {
+    let has_heap = |pid: &u32| {
+        fs::read_to_string(format!("/proc/{pid}/maps"))
+            .is_ok_and(|maps| maps.contains("tidelock-store"))
+    };
+    let children = children_of(engine);
+    children.len() == 3 && children.iter().all(has_heap)
+}
+
 fn wait_until(what: &str, is_so: impl Fn() -> bool) {
     let came_true = (0..6000).any(|_| {
         thread::sleep(Duration::from_millis(10));
@@ -173,7 +183,7 @@ fn start_endless(bench: &Bench) -> (Child, Vec<u32>) {
     bench.write("endless.yaml", ENDLESS);
     let mut command = bench.command(["run", "endless.yaml", "--out", "run"]);
     let child = command.stdout(Stdio::piped()).stderr(Stdio::piped()).spawn().expect("it starts");
-    wait_until("the guests run", || children_of(child.id()).len() == 3);
+    wait_until("the guests run", || are_three_hosts_up(child.id()));
     let guests = children_of(child.id());
     (child, guests)
 }
@@ -216,7 +226,7 @@ fn a_guest_holds_no_descriptor_that_the_simulator_has_inherited() {
     let mut command = Command::new("bash");
     command.args(["-c", r#"exec "$0" run endless.yaml --out run 3>low 200>high"#]);
     let mut child = command.arg(binary("tidelock")).current_dir(bench.path("")).spawn().unwrap();
-    wait_until("the guests run", || children_of(child.id()).len() == 3);
+    wait_until("the guests run", || are_three_hosts_up(child.id()));
     let files = fs::read_dir(format!("/proc/{}/fd", children_of(child.id())[0])).unwrap();
     let files: Vec<_> = files.map(|it| fs::read_link(it.unwrap().path()).unwrap()).collect();
     child.kill().and_then(|()| child.wait()).expect("it is killed");

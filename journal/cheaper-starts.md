@@ -1,7 +1,7 @@
 # Cheaper starts and ends
 
 **The problem.** Starting and ending 3,900 processes took 6.5 of a 20-second run's 29 core-seconds, and much of it ran under one lock or on
-one thread. The target was 0.6 of `77cac5d`'s processor time. **It is missed by far:** we reached about 0.9. Small runs and shell scripts gained more.
+one thread. The target was 0.6 of `77cac5d`'s processor time. **It is missed by far:** we reached 0.9 to 1.0 on one processor, where the noise is as large as the gain. Small runs and shell scripts gained more.
 All figures are from a crowded 32-processor AMD EPYC, with the builds in turn. No digest changed.
 
 ## Where the time goes
@@ -22,6 +22,7 @@ that we didn't touch also fell by some 8% between the two, so that much of each 
 |---|---|---|
 | 3,900 starts, against the parent | 7.10, 5.68, 5.77 | 6.28, 5.13, 5.89 |
 | the same, against `77cac5d` | 5.89, 6.47, 5.96, 5.59, 5.18, 5.98 | 6.28, 5.13, 5.89, 6.89, 4.63, 5.41 |
+| Driftnet's first second on four workers, against `77cac5d`, with [the packet log](packet-log.md) too | 9.48, 9.42, 9.58 | 7.65, 7.90, 8.78 |
 | `/bin/true`, median of 15 | 0.071 | 0.036 |
 | the small Driftnet, median of 7 | 0.46 | 0.41 |
 | `sh` runs `/bin/true` 1,000 times | 0.94, 0.96, 0.91 | 0.52, 0.50, 0.45 |

@@ -26,7 +26,7 @@ pub use lines::{Lines, MAX_LINE_BYTES};
 pub use manifest::{Failure, HostDigest, Manifest, Outcome, Stored, Verdict};
 pub use read::{
     AddressPattern, Connection, Cursor, Downlink, Entry, Filter, Journey, Run, Streams,
-    stored_bytes,
+    bytes_read_and_ahead, stored_bytes,
 };
 pub use settings::Settings;
 pub use summary::{Counted, HostSummary};

@@ -84,6 +84,13 @@ impl Begun {
     }
 }
 
+impl<Writer> Lines<Writer> {
+    /// Returns the writers that have begun a line and not ended it.
+    pub(crate) fn writers_in_a_line(&self) -> impl Iterator<Item = &Writer> {
+        self.begun.iter().filter(|(_, begun)| begun.bytes() > 0).map(|(writer, _)| writer)
+    }
+}
+
 impl<Writer> Default for Lines<Writer> {
     fn default() -> Self {
         Self { begun: BTreeMap::new(), added_bytes: 0 }

@@ -7,6 +7,7 @@ use tidelock_protocol::Instant;
 use tidelock_protocol::record::{Chunk, Column, Decoded, Decoder, Record};
 
 use super::Streams;
+use super::progress::Ahead;
 use crate::block::Unpacked;
 use crate::layout::{self, Block};
 use crate::{Digest, Error, HostHasher, Result};
@@ -15,6 +16,7 @@ pub struct Cursor<'run> {
     streams: &'run Streams,
     name: &'run str,
     blocks: &'run [(Block, u64)],
+    ahead: Ahead,
     block: Unpacked,
     /// That of the chunk that is being decoded.
     data_hash: u64,
@@ -41,7 +43,8 @@ impl<'run> Cursor<'run> {
     ) -> Self {
         let number = blocks.first().map_or(0, |(block, _)| block.first_record);
         let (block, decoder) = Default::default();
-        Self { streams, name, blocks, block, data_hash: 0, number, decoder, hasher: None }
+        let ahead = Ahead::new(blocks.iter().map(|(block, _)| u64::from(block.packed_bytes)).sum());
+        Self { streams, name, blocks, ahead, block, data_hash: 0, number, decoder, hasher: None }
     }
 
     /// Makes [`Self::digest`] work. Call it before reading.
@@ -92,6 +95,7 @@ impl<'run> Cursor<'run> {
             }
             self.block = Unpacked::default();
             let Some((block, offset)) = self.blocks.split_off_first() else { return Ok(false) };
+            self.ahead.advance(block.packed_bytes.into());
             let mut packed = vec![0; block.packed_bytes as usize];
             self.streams.blocks.read_exact_at(&mut packed, *offset)?;
             self.block = Unpacked::new(&packed, block.unpacked_bytes as usize)?;

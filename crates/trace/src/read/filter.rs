@@ -4,7 +4,8 @@ use std::net::{IpAddr, SocketAddr};
 
 use tidelock_protocol::{HostId, Instant};
 
-use super::{Cursor, Entry, Merged, Run};
+use super::merge::merge;
+use super::{Cursor, Entry, Item, Run};
 use crate::headers::Headers;
 use crate::{Error, Result};
 
@@ -124,14 +125,17 @@ impl Run {
         hosts.into_iter().map(move |host| (host, self.records_between(host, from, to)))
     }
 
-    /// What `pick` makes of the records at the filter's hosts and times, in order of time.
-    pub fn merged<T>(
+    /// Gives `take` what `pick` makes of the records at the filter's hosts and times, in order of time.
+    pub(crate) fn merged<T: Item>(
         &self,
         filter: &Filter,
-        mut pick: impl FnMut(HostId, &Entry<'_>) -> Option<T>,
-    ) -> Result<impl Iterator<Item = Result<T>>> {
-        Merged::new(self.cursors(filter), move |host, entry| {
-            filter.covers(entry.at).then(|| pick(host, entry)).flatten()
-        })
+        pick: impl Fn(HostId, &Entry<'_>) -> Option<T> + Sync,
+        mut take: impl FnMut(T) -> Result<()>,
+    ) -> Result<()> {
+        merge(
+            self.cursors(filter),
+            |host, entry| filter.covers(entry.at).then(|| pick(host, entry)).flatten(),
+            |item| take(item).map(|()| true),
+        )
     }
 }

@@ -8,7 +8,8 @@ use tidelock_protocol::record::{Crossing, DataHash, Dropped, Event, Received, Re
 use tidelock_protocol::{HostId, Instant};
 
 use super::downlink::{self, Cutoff, Hold};
-use super::{Entry, Filter, Merged, Run};
+use super::merge::merge;
+use super::{Entry, Filter, Item, Run};
 use crate::Result;
 use crate::headers::Headers;
 
@@ -41,6 +42,31 @@ enum Half {
     Hold(HostId, Instant),
     /// A sign that no more packets of interest will be sent.
     Late,
+}
+
+impl Item for (Instant, Half) {
+    fn heap_bytes(&self) -> usize {
+        if let Half::Sent(journey) = &self.1 { journey.heap_bytes() } else { 0 }
+    }
+}
+
+impl Item for Journey {
+    fn heap_bytes(&self) -> usize {
+        self.captured.len()
+    }
+}
+
+/// For each source, the sequence numbers of its packets that wait, with their places among all packets.
+struct Places(Vec<VecDeque<(u64, usize)>>);
+
+impl Places {
+    fn find(&self, source: HostId, sequence: u64) -> Option<usize> {
+        let own = self.0.get(source.index())?;
+        // Unless some are filtered out, the numbers are consecutive.
+        let guess = own.get(sequence.checked_sub(own.front()?.0)? as usize);
+        let search = || own.get(own.binary_search_by_key(&sequence, |entry| entry.0).ok()?);
+        Some(guess.filter(|entry| entry.0 == sequence).or_else(search)?.1)
+    }
 }
 
 impl Journey {
@@ -98,7 +124,10 @@ impl Run {
             Record::Event(Event::Firewalled { source, sequence }) => {
                 Some(Half::Firewalled(source, sequence))
             }
-            _ => Some(Half::Hold(host, downlink::end_of_hold(entry.at, &entry.record)?)),
+            _ => match downlink::end_of_hold(entry.at, &entry.record) {
+                Some(until) => Some(Half::Hold(host, until)),
+                None => (entry.at > filter.to).then_some(Half::Late),
+            },
         };
         let pick = |host, entry: &Entry<'_>| Some((entry.at, pick(host, entry)?));
         let hosts = self.involved(filter)?;
@@ -110,17 +139,18 @@ impl Run {
             take(journey)
         };
         let mut waiting = VecDeque::new();
-        let (mut places, mut holds) = (BTreeMap::new(), BTreeMap::<_, Hold>::new());
+        let mut places = Places(vec![VecDeque::new(); self.manifest().hosts.len()]);
+        let mut holds = BTreeMap::<_, Hold>::new();
         let mut taken = 0;
-        for half in Merged::new(self.cursors(&reach), pick)? {
-            let (now, half) = half?;
+        merge(self.cursors(&reach), pick, |(now, half)| {
             match half {
                 Half::Sent(journey) => {
-                    places.insert((journey.source, journey.sequence), taken + waiting.len());
+                    let place = taken + waiting.len();
+                    places.0[journey.source.index()].push_back((journey.sequence, place));
                     waiting.push_back(journey);
                 }
                 Half::Received(Received { source, sequence, arrival, down, dropped, .. }) => {
-                    let Some(&place) = places.get(&(source, sequence)) else { continue };
+                    let Some(place) = places.find(source, sequence) else { return Ok(true) };
                     let journey: &mut Journey = &mut waiting[place - taken];
                     (journey.arrival, journey.down, journey.dropped) =
                         (Some(arrival), down, dropped);
@@ -132,20 +162,21 @@ impl Run {
                     }
                 }
                 Half::Firewalled(source, sequence) => {
-                    if let Some(place) = places.get(&(source, sequence)) {
+                    if let Some(place) = places.find(source, sequence) {
                         waiting[place - taken].dropped = Some(Dropped::Partition);
                     }
                 }
                 Half::Hold(host, until) => holds.entry(host).or_default().add(now, until),
-                Half::Late if waiting.is_empty() => break,
+                Half::Late if waiting.is_empty() => return Ok(false),
                 Half::Late => {}
             }
             while let Some(journey) = waiting.pop_front_if(|journey| journey.is_over(now, &holds)) {
                 taken += 1;
-                places.remove(&(journey.source, journey.sequence));
+                places.0[journey.source.index()].pop_front();
                 take(journey)?;
             }
-        }
+            Ok(true)
+        })?;
         waiting.into_iter().try_for_each(take)
     }
 

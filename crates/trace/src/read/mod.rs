@@ -5,6 +5,7 @@ mod downlink;
 mod filter;
 mod journeys;
 mod merge;
+mod progress;
 mod streams;
 
 use std::os::unix::fs::MetadataExt;
@@ -21,7 +22,8 @@ pub use self::cursor::{Cursor, Entry};
 pub use self::downlink::Downlink;
 pub use self::filter::{AddressPattern, Connection, Filter};
 pub use self::journeys::Journey;
-use self::merge::Merged;
+pub(crate) use self::merge::Item;
+pub use self::progress::bytes_read_and_ahead;
 pub use self::streams::Streams;
 use crate::layout::{self, Block};
 use crate::{Error, Manifest, Result};

@@ -10,9 +10,10 @@ use tidelock_protocol::record::{Event, Record};
 use tidelock_protocol::world::{Chance, Conditions, World};
 use tidelock_protocol::{HostId, Instant, Span};
 
+use super::printer::print;
 use super::strike::list_of;
 use super::{Described, Style, write_json_line};
-use crate::{Filter, Result, Run};
+use crate::{Entry, Filter, Result, Run};
 
 #[derive(Serialize)]
 struct Row<'a> {
@@ -22,7 +23,7 @@ struct Row<'a> {
 }
 
 pub fn faults(run: &Run, filter: &Filter, style: Style, out: &mut dyn Write) -> Result<()> {
-    let struck = run.merged(filter, |host, entry| match entry.record {
+    let pick = |host, entry: &Entry<'_>| match entry.record {
         Record::Event(Event::Fault { text }) => {
             Some((entry.at, host, text.escape_debug().to_string()))
         }
@@ -31,8 +32,12 @@ pub fn faults(run: &Run, filter: &Filter, style: Style, out: &mut dyn Write) -> 
             described.is_news().then(|| (entry.at, host, described.to_string()))
         }
         _ => None,
+    };
+    let mut all = Vec::new();
+    run.merged(filter, pick, |struck| {
+        all.push(struck);
+        Ok(())
     })?;
-    let mut all = struck.collect::<Result<Vec<_>>>()?;
     // All the hosts on one side of a partition have the same others.
     let mut sides = HashMap::new();
     for (host, _) in run.cursors(filter) {
@@ -46,14 +51,14 @@ pub fn faults(run: &Run, filter: &Filter, style: Style, out: &mut dyn Write) -> 
         all.extend(changes.map(|(at, text)| (at, host, text)));
     }
     all.sort_by_key(|&(at, host, _)| (at, host));
-    for (time_ns, host, fault) in all {
+    let format = |(time_ns, host, fault): (Instant, HostId, String), out: &mut Vec<u8>| {
         let host = run.name(host);
         match style {
-            Style::Text => writeln!(out, "{time_ns} {host} {fault}")?,
-            Style::Json => write_json_line(out, &Row { time_ns, host, fault: &fault })?,
+            Style::Text => writeln!(out, "{time_ns} {host} {fault}"),
+            Style::Json => write_json_line(out, &Row { time_ns, host, fault: &fault }),
         }
-    }
-    Ok(())
+    };
+    print(out, format, |emit| all.into_iter().try_for_each(emit))
 }
 
 /// What faults did to `host`'s link before the run ended, in words.

@@ -8,6 +8,7 @@ mod output;
 mod packets;
 mod pcap;
 mod perfetto;
+mod printer;
 mod replayed;
 mod strike;
 mod structures;
@@ -36,10 +37,7 @@ pub enum Style {
     Json,
 }
 
-fn write_json_line(out: &mut dyn Write, value: &impl Serialize) -> std::io::Result<()> {
-    // Serializing makes a write for every token, which is slow through `dyn`.
-    let mut line = Vec::with_capacity(512);
-    serde_json::to_writer(&mut line, value)?;
-    line.push(b'\n');
-    out.write_all(&line)
+fn write_json_line(out: &mut Vec<u8>, value: &impl Serialize) -> std::io::Result<()> {
+    serde_json::to_writer(&mut *out, value)?;
+    out.write_all(b"\n")
 }

@@ -9,6 +9,7 @@ use tidelock_protocol::Instant;
 use tidelock_protocol::record::Dropped;
 
 use super::line::Fate;
+use super::printer::print;
 use super::{Style, write_json_line};
 use crate::headers::Transport;
 use crate::{Filter, Journey, Result, Run};
@@ -50,14 +51,12 @@ struct TcpRow {
 }
 
 pub fn packets(run: &Run, filter: &Filter, style: Style, out: &mut dyn Write) -> Result<()> {
-    run.journeys(filter, |journey| {
-        match style {
-            Style::Text => write_text(run, &journey, out)?,
-            Style::Json if is_for_nobody(&journey) => {}
-            Style::Json => write_json_line(out, &row(run, &journey))?,
-        }
-        Ok(())
-    })
+    let format = |journey: Journey, out: &mut Vec<u8>| match style {
+        Style::Text => write_text(run, &journey, out),
+        Style::Json if is_for_nobody(&journey) => Ok(()),
+        Style::Json => write_json_line(out, &row(run, &journey)),
+    };
+    print(out, format, |emit| run.journeys(filter, emit))
 }
 
 /// Such a packet is recorded with its source as its destination.
@@ -65,7 +64,7 @@ fn is_for_nobody(journey: &Journey) -> bool {
     journey.dropped == Some(Dropped::NoRoute)
 }
 
-fn write_text(run: &Run, journey: &Journey, out: &mut dyn Write) -> io::Result<()> {
+fn write_text(run: &Run, journey: &Journey, out: &mut Vec<u8>) -> io::Result<()> {
     let Journey { sent, length, payload_bytes, up, down, dropped, .. } = *journey;
     let (source, destination) = (run.name(journey.source), run.name(journey.destination));
     match journey.headers() {

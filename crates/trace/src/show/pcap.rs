@@ -10,6 +10,7 @@ use tidelock_protocol::Instant;
 use tidelock_protocol::lower::exports;
 use tidelock_protocol::time::START_OF_RUN;
 
+use super::printer::print;
 use crate::{Filter, Journey, Result, Run};
 
 const SNAP_LENGTH: u32 = 1 << 18;
@@ -18,6 +19,16 @@ const LINKTYPE_RAW: u32 = 101;
 pub fn pcap(run: &Run, filter: &Filter, out: &mut dyn Write) -> Result<()> {
     out.write_all(exports::PCAP)?;
     write_words(out, &[SNAP_LENGTH, LINKTYPE_RAW])?;
+    print(out, write_packet, |emit| {
+        in_order_seen(run, filter, |seen, journey| emit((seen, journey.length, journey.captured)))
+    })
+}
+
+fn in_order_seen(
+    run: &Run,
+    filter: &Filter,
+    mut take: impl FnMut(Instant, Journey) -> Result<()>,
+) -> Result<()> {
     // Journeys come in the order of sending, and none is seen before it was sent.
     let mut held = BTreeMap::new();
     run.journeys(filter, |journey| {
@@ -33,15 +44,17 @@ pub fn pcap(run: &Run, filter: &Filter, out: &mut dyn Write) -> Result<()> {
             held.insert((seen, is_leaving, journey.source), journey);
         }
         while let Some(first) = held.first_entry().filter(|first| first.key().0 < now) {
-            write_packet(out, first.key().0, first.remove())?;
+            take(first.key().0, first.remove())?;
         }
         Ok(())
     })?;
-    Ok(held.into_iter().try_for_each(|((seen, ..), journey)| write_packet(out, seen, journey))?)
+    held.into_iter().try_for_each(|((seen, ..), journey)| take(seen, journey))
 }
 
-fn write_packet(out: &mut dyn Write, seen: Instant, journey: Journey) -> io::Result<()> {
-    let Journey { mut captured, length, .. } = journey;
+fn write_packet(
+    (seen, length, mut captured): (Instant, usize, Vec<u8>),
+    out: &mut Vec<u8>,
+) -> io::Result<()> {
     let captured_bytes = captured.len();
     captured.resize(length, 0);
     fill_checksums(&mut captured);

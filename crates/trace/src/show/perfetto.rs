@@ -44,7 +44,7 @@ pub fn perfetto(
     let hosts: BTreeSet<HostId> = run.cursors(filter).map(|(host, _)| host).collect();
     for (host, mut cursor) in run.cursors(filter) {
         timeline.begin_host(host)?;
-        let uncrossed = uncrossed(run, host, filter.from)?;
+        let uncrossed = uncrossed(run, host, filter)?;
         while let Some(mut entry) = cursor.read()? {
             if let Record::Received(received) = &mut entry.record {
                 *received =
@@ -66,12 +66,23 @@ pub fn perfetto(
 }
 
 /// The packets that never crossed a host's downlink, by their source and number.
-fn uncrossed(run: &Run, host: HostId, from: Instant) -> Result<BTreeMap<(HostId, u64), Received>> {
+fn uncrossed(
+    run: &Run,
+    host: HostId,
+    filter: &Filter,
+) -> Result<BTreeMap<(HostId, u64), Received>> {
     let (mut downlink, mut all) = (Downlink::default(), BTreeMap::new());
     let keyed = |it: Received| it.down.is_none().then_some(((it.source, it.sequence), it));
-    let mut cursor = run.records_between(host, from, Instant::NEVER);
+    let mut cursor = run.records_between(host, filter.from, Instant::NEVER);
+    // Fates become certain in the order of the records.
+    let mut uncertain = 0_usize;
     while let Some(Entry { at, record, .. }) = cursor.read()? {
-        all.extend(downlink.observe(at, &record).filter_map(keyed));
+        if at > filter.to && uncertain == 0 {
+            return Ok(all);
+        }
+        uncertain += usize::from(at <= filter.to && matches!(record, Record::Received(_)));
+        let certain = downlink.observe(at, &record);
+        all.extend(certain.inspect(|_| uncertain = uncertain.saturating_sub(1)).filter_map(keyed));
     }
     all.extend(downlink.finish(run.manifest().ended_ns).filter_map(keyed));
     Ok(all)

@@ -55,6 +55,9 @@ impl<'a> Replayed<'a> {
             self.decoder.load(&frame.chunk);
             while self.decoder.has_more() {
                 let Decoded { at, record, .. } = self.decoder.decode().map_err(damaged)?;
+                if at > self.filter.to {
+                    return Ok(ControlFlow::Break(()));
+                }
                 let accesses = match record {
                     Record::Event(Event::Accessed { thread, accesses }) => {
                         let known = self.accesses.entry(thread).or_default();

@@ -5,12 +5,14 @@ use std::borrow::Cow;
 use std::io::Write;
 
 use serde::Serialize;
-use tidelock_protocol::Instant;
 use tidelock_protocol::record::{Call, Event, Record, Returned};
+use tidelock_protocol::{HostId, Instant};
 
 use super::call::{Argument, Invocation, Signatures, call_name, errno_name};
-use super::{Line, Style};
-use crate::{Filter, Result, Run};
+use super::printer::print;
+use super::{Line, Style, write_json_line};
+use crate::read::Item;
+use crate::{Entry, Filter, Result, Run};
 
 #[derive(Serialize)]
 struct Row<'a> {
@@ -37,6 +39,22 @@ struct Row<'a> {
     data_hash: Option<String>,
 }
 
+/// A record that is to be listed. Calls are nearly all of them, and are formatted after the merge, so that
+/// one busy host has all processors too.
+enum Listed {
+    Call { host: HostId, number: u64, at: Instant, call: Call<'static>, text: Box<[u8]> },
+    Other(String),
+}
+
+impl Item for Listed {
+    fn heap_bytes(&self) -> usize {
+        match self {
+            Self::Call { text, .. } => text.len(),
+            Self::Other(line) => line.len(),
+        }
+    }
+}
+
 pub fn syscalls(
     run: &Run,
     filter: &Filter,
@@ -44,13 +62,58 @@ pub fn syscalls(
     style: Style,
     out: &mut dyn Write,
 ) -> Result<()> {
-    let lines = run.merged(filter, |host, entry| {
+    let line_of = |host, entry: &Entry<'_>| {
         line(&Line { run, signatures, host, entry, accesses: None }, filter, style)
-    })?;
-    for line in lines {
-        writeln!(out, "{}", line?)?;
-    }
-    Ok(())
+    };
+    let pick = |host, entry: &Entry<'_>| match *entry {
+        Entry { number, at, record: Record::Call(call), .. } => {
+            let Call {
+                process,
+                thread,
+                number: which,
+                arguments,
+                started,
+                blocked,
+                result,
+                data_hash,
+                other_hash,
+                text,
+            } = call;
+            let call = Call {
+                process,
+                thread,
+                number: which,
+                arguments,
+                started,
+                blocked,
+                result,
+                data_hash,
+                other_hash,
+                text: &[],
+            };
+            is_wanted(filter, signatures, &entry.record).then(|| Listed::Call {
+                host,
+                number,
+                at,
+                call,
+                text: text.into(),
+            })
+        }
+        _ => line_of(host, entry).map(Listed::Other),
+    };
+    let format = |listed, out: &mut Vec<u8>| match listed {
+        Listed::Call { host, number, at, call, text } => {
+            let call = Call { text: &text, ..call };
+            let entry = &Entry { number, at, record: Record::Call(call), chunk_hash: None };
+            let line = Line { run, signatures, host, entry, accesses: None };
+            match style {
+                Style::Text => writeln!(out, "{line}"),
+                Style::Json => write_json_line(out, &row(&line, &call)),
+            }
+        }
+        Listed::Other(line) => writeln!(out, "{line}"),
+    };
+    print(out, format, |emit| run.merged(filter, pick, emit))
 }
 
 /// `None` if the list doesn't have the record.
@@ -82,6 +145,10 @@ pub(super) fn line(line: &Line<'_>, filter: &Filter, style: Style) -> Option<Str
 }
 
 fn json(line: &Line<'_>, call: &Call<'_>) -> String {
+    serde_json::to_string(&row(line, call)).expect("a row is plain data")
+}
+
+fn row<'a>(line: &Line<'a>, call: &Call<'a>) -> Row<'a> {
     let (result, errno) = match call.result {
         Returned::Value(value) => (Some(value as i64), None),
         Returned::Errno(errno) => (Some(-1), Some(errno_name(errno))),
@@ -92,7 +159,7 @@ fn json(line: &Line<'_>, call: &Call<'_>) -> String {
         let arguments = invocation.arguments().enumerate();
         arguments.map(|(place, argument)| invocation.pointee(place, argument, memory)).collect()
     });
-    let row = Row {
+    Row {
         time_ns: line.entry.at,
         host: line.run.name(line.host),
         record: line.entry.number,
@@ -108,8 +175,7 @@ fn json(line: &Line<'_>, call: &Call<'_>) -> String {
         blocked: call.blocked,
         still_waiting: matches!(line.entry.record, Record::Event(Event::Waiting { .. })),
         data_hash: call.data_hash.map(|hash| hash.to_string()),
-    };
-    serde_json::to_string(&row).expect("a row is plain data")
+    }
 }
 
 /// Whether a list of calls shows `record`.

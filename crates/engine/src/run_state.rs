@@ -55,8 +55,6 @@ pub struct RunState<'a> {
     pub on_inputs: CpuMeter,
     pub in_sink: CpuMeter,
     pub idling: CpuMeter,
-    /// The guests' own time before their first turns.
-    pub starting: CpuMeter,
 }
 
 /// Routing touches only the first cache line.
@@ -147,7 +145,6 @@ impl<'a> RunState<'a> {
             records: AtomicU64::new(0),
             on_inputs: CpuMeter::new(options.is_profiled),
             in_sink: CpuMeter::new(options.is_profiled),
-            starting: CpuMeter::new(options.is_profiled),
             idling: CpuMeter::new(options.is_profiled),
         }
     }

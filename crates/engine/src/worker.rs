@@ -6,10 +6,9 @@
 
 use std::mem::take;
 use std::ops::Range;
-use std::sync::atomic::Ordering::{Acquire, Relaxed};
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use rustix::thread::futex;
 use tidelock_protocol::mailbox::{Doorbell, Mailbox, Processes, TurnCommand, TurnReport};
 use tidelock_protocol::{HostId, Instant, Span, prefetch};
 
@@ -50,11 +49,12 @@ pub struct Worker<'a> {
     /// The packets of the turn whose command is being written, and of the next few.
     due: [Due; TURNS_AHEAD + 1],
     wakeups: u64,
+    records: u64,
     /// The parts so far of a program that the running host is sending to be patched.
     program: Vec<u8>,
 }
 
-/// A worker adds to the run's shared count only when it has this many.
+/// A worker adds to the run's shared counts only when it has this many wake-ups.
 const WAKEUPS_PER_REPORT: u64 = 256;
 /// Packets are prefetched so many turns before they are copied.
 const TURNS_AHEAD: usize = 3;
@@ -84,23 +84,21 @@ impl<'a> Worker<'a> {
             router: Router::new(state, index),
             due,
             wakeups,
+            records: 0,
             program: Vec::new(),
         }
     }
 
     pub fn run(&mut self) -> Result<(), Error> {
-        self.wait_for_processes_to_start()?;
-        if self.index == 0 {
-            self.state.starting.add(crate::guests::live_cpu);
-        }
+        self.state.shared.meet_forker(self.doorbell, self.state.cores.of(self.index));
         while self.next_turns()? {
             self.wakeups += self.turns.len() as u64;
             if self.wakeups >= WAKEUPS_PER_REPORT {
-                self.state.wakeups.fetch_add(take(&mut self.wakeups), Relaxed);
+                self.report_counts();
             }
             self.take_turns(false)?;
         }
-        self.state.wakeups.fetch_add(self.wakeups, Relaxed);
+        self.report_counts();
         self.take_last_turns()
     }
 
@@ -125,21 +123,6 @@ impl<'a> Worker<'a> {
             hosts.iter().try_for_each(|&host| state.store(host, &[]))?;
         }
         Ok(())
-    }
-
-    fn wait_for_processes_to_start(&self) -> Result<(), Error> {
-        let started = &self.state.shared.control_block().processes_started;
-        let look_for_abort = futex::Timespec { tv_sec: 0, tv_nsec: 20_000_000 };
-        loop {
-            let count = started.load(Acquire);
-            if count == self.state.placement.processes.count() {
-                let _pass_it_on = futex::wake(started, futex::Flags::empty(), i32::MAX as u32);
-                return Ok(());
-            }
-            let _look_again =
-                futex::wait(started, futex::Flags::empty(), count, Some(&look_for_abort));
-            self.state.check()?;
-        }
     }
 
     /// Reports on the last turns, and waits for new ones. False when the run is at its end.
@@ -245,6 +228,11 @@ impl<'a> Worker<'a> {
         }
         (self.turns, self.mailboxes) = (turns, mailboxes);
         Ok(())
+    }
+
+    fn report_counts(&mut self) {
+        self.state.wakeups.fetch_add(take(&mut self.wakeups), Relaxed);
+        self.state.records.fetch_add(take(&mut self.records), Relaxed);
     }
 
     fn note_starts(&mut self, total: Duration) {
@@ -373,6 +361,7 @@ impl<'a> Worker<'a> {
         let access = &mut *state.hosts[host.index()].access.lock();
         access.beats.add(chain);
         let mailbox = state.shared.mailbox(&mut access.key);
+        self.records += u64::from(mailbox.report.records);
         self.costs.push((host, COST_OF_A_TURN + COST_OF_A_RECORD * mailbox.report.records));
         self.collect(host, mailbox)?;
         let TurnReport { status, time, obstacle, .. } = mailbox.report;

@@ -304,11 +304,11 @@ impl AddressSpace {
 
     fn discount(&mut self, pages: Range<u64>) {
         let (mapped, committed) = self.usage(pages.clone());
-        self.stacks.remove(pages);
-        self.stack_rooms = None;
         if self.has_shared_memory() {
             self.shared_bytes -= self.bytes_where(pages.clone(), Mapping::is_shared_memory);
         }
+        self.stacks.remove(pages);
+        self.stack_rooms = None;
         self.mapped_bytes -= mapped;
         self.committed_bytes -= committed;
     }

@@ -30,7 +30,7 @@ use std::time::Duration;
 
 use tidelock_inputs::Inputs;
 use tidelock_protocol::mailbox::{Caveat, Doorbell, Mailbox};
-use tidelock_protocol::profile::Activity;
+use tidelock_protocol::profile::{Activity, Cost};
 use tidelock_protocol::world::World;
 use tidelock_protocol::{HostId, Instant, echo};
 
@@ -61,6 +61,8 @@ pub struct Options {
     pub uses_cpuid_faulting: bool,
     /// Without it, a guest that comes from a trampoline is sent back to trap.
     pub uses_fast_path: bool,
+    /// Without it, all generated code is translated.
+    pub runs_in_place: bool,
     pub is_profiled: bool,
     /// Hosts cut their horizons short, and send themselves watchdog ticks, at random.
     pub is_disturbed: bool,
@@ -118,6 +120,8 @@ pub struct Summary {
     pub inputs_cpu: Duration,
     pub sink_cpu: Duration,
     pub idle_cpu: Duration,
+    /// How often the guests have taken each slow path, by [`Cost`].
+    pub costs: [u64; Cost::NAMES.len()],
     /// For each host of a profiled run, by [`tidelock_protocol::profile::Activity`].
     pub ticks: Vec<[u32; Activity::COUNT]>,
 }
@@ -240,6 +244,7 @@ pub fn run(
         drop(_kill);
         Ok::<_, Error>(reaper.join().expect("the reaper doesn't panic"))
     })?;
+    let costs = state.shared.costs();
     let wakeups = state.wakeups.load(Relaxed);
     let [inputs_cpu, sink_cpu, idle_cpu] =
         [&state.on_inputs, &state.in_sink, &state.idling].map(CpuMeter::total);
@@ -275,6 +280,7 @@ pub fn run(
         inputs_cpu,
         sink_cpu,
         idle_cpu,
+        costs,
         ticks,
     })
 }

@@ -20,7 +20,7 @@ use rustix::thread::futex;
 use tidelock_protocol::layout::{CATALOG, CONTROL_BLOCK, MAILBOX, WORLD};
 use tidelock_protocol::lower::{Answer, Catalog, Question};
 use tidelock_protocol::mailbox::{ControlBlock, Doorbell, Mailbox, Processes, Setup, TurnReport};
-use tidelock_protocol::profile::{Activity, TICKS_AT, Ticks};
+use tidelock_protocol::profile::{Activity, Cost, TICKS_AT, Ticks};
 use tidelock_protocol::{Span, prefetch};
 
 use crate::{Error, Options, cannot, machine};
@@ -84,6 +84,7 @@ impl SharedMemory {
             shows_accesses: options.shows_accesses,
             follows_output: options.follows_output,
             uses_fast_path: options.uses_fast_path,
+            runs_in_place: options.runs_in_place,
             uses_cpuid_faulting: options.uses_cpuid_faulting,
             is_profiled: options.is_profiled,
             is_disturbed: options.is_disturbed,
@@ -160,6 +161,12 @@ impl SharedMemory {
         // SAFETY: it is in the mapping, and all atomics.
         let ticks = unsafe { &*self.in_mailbox::<Ticks>(mailbox, TICKS_AT) };
         ticks.each_ref().map(|count| count.swap(0, AcqRel))
+    }
+
+    /// The sums of the guests' tallies, by [`Cost`].
+    pub fn costs(&self) -> [u64; Cost::NAMES.len()] {
+        let tallies = &self.control_block().tallies;
+        std::array::from_fn(|cost| tallies.iter().map(|tally| tally.0[cost].load(Relaxed)).fold(0, u64::saturating_add))
     }
 
     pub fn doorbell_of_worker(&self, worker: usize) -> Doorbell {

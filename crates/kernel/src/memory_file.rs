@@ -72,6 +72,11 @@ impl Extent {
         self.bytes
     }
 
+    /// Its offsets in the memory file.
+    pub fn place(&self) -> Range<u64> {
+        self.start..self.start + self.bytes
+    }
+
     /// Tells extents apart, as for the key of a shared futex.
     pub fn id(&self) -> u64 {
         self.start / Self::BYTES

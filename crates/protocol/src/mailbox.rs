@@ -30,6 +30,7 @@ use crate::{Envelope, HostId, Instant, Span, prefetch};
 #[repr(C)]
 pub struct ControlBlock {
     pub setup: Setup,
+    pub tallies: [crate::profile::Tally; 32],
     /// How many real processes wait for their first turn. The last to start wakes the engine.
     pub processes_started: AtomicU32,
     /// How many more real processes the run may have. A fork takes one, and the engine gives it back.
@@ -57,6 +58,7 @@ pub struct Setup {
     /// The worker is to be given each piece of [`crate::echo`] at once.
     pub follows_output: bool,
     pub uses_fast_path: bool,
+    pub runs_in_place: bool,
     pub uses_cpuid_faulting: bool,
     pub is_profiled: bool,
     /// Hosts cut their horizons short, and send themselves watchdog ticks, at random.

@@ -1,6 +1,7 @@
-//! What a host's processes were doing at each tick of the real scheduler, in a profiled run.
+//! What a host's processes were doing at each tick of the real scheduler, in a profiled run, and
+//! how often the guests of any run have taken each slow path.
 
-use core::sync::atomic::AtomicU32;
+use core::sync::atomic::{AtomicU32, AtomicU64};
 
 use crate::layout::MAILBOX;
 use crate::mailbox::Mailbox;
@@ -9,7 +10,11 @@ use crate::mailbox::Mailbox;
 pub enum Activity {
     /// A guest's own code, and its page faults.
     Program,
-    /// Our kernel and the shim, and Linux delivering a trap to them.
+    /// Making translations, and running them.
+    Translation,
+    /// Linux delivering a fault or a trapped call to the shim.
+    Trap,
+    /// Our kernel and the shim.
     Kernel,
     /// Real calls that the shim makes for a guest: mappings, forks and file contents.
     Linux,
@@ -29,3 +34,24 @@ pub type Ticks = [AtomicU32; Activity::COUNT];
 pub const TICKS_AT: u64 = MAILBOX.bytes - size_of::<Ticks>() as u64;
 
 const _: () = assert!(size_of::<Mailbox>() as u64 <= TICKS_AT);
+
+/// What takes microseconds each time. Real time and the machine change these counts, so they are in no digest.
+#[derive(Clone, Copy)]
+pub enum Cost {
+    /// Real signals for instructions and calls that have no trampoline, and for guests' own faults.
+    Traps,
+    /// Page faults that the shim was sent: at code that is closed, and at stores to watched pages.
+    Faults,
+    /// Pages of generated code that were scanned.
+    Scans,
+    TranslatedBlocks,
+}
+
+impl Cost {
+    /// As in `stats.json`.
+    pub const NAMES: [&str; 4] = ["traps", "faults", "scanned_pages", "translated_blocks"];
+}
+
+/// A count for each [`Cost`]. A run has several, so that its processors seldom share one.
+#[repr(align(64))]
+pub struct Tally(pub [AtomicU64; Cost::NAMES.len()]);

@@ -58,7 +58,7 @@ pub use crate::moments::{MAX_MOMENTS, Moment, moments_of};
 use crate::packing::Packer;
 pub use crate::packing::packing_advice;
 use crate::profile::own_cpu;
-pub use crate::profile::{Activity, Profile};
+pub use crate::profile::{Activity, Cost, Profile};
 pub use crate::recipe::Recipe;
 use crate::simulator::{Simulated, Simulator};
 pub use crate::strikes::strikes_of;
@@ -117,6 +117,8 @@ pub struct Options {
     pub unpacks_on_error: bool,
     pub keeps_payloads: bool,
     pub uses_fast_path: bool,
+    /// Without it, all generated code is translated.
+    pub runs_in_place: bool,
     pub uses_cpuid_faulting: bool,
     pub is_profiled: bool,
     pub is_disturbed: bool,
@@ -140,6 +142,7 @@ impl Options {
             shows_accesses: false,
             follows_output: false,
             uses_fast_path: self.uses_fast_path,
+            runs_in_place: self.runs_in_place,
             uses_cpuid_faulting: self.uses_cpuid_faulting,
             is_profiled: self.is_profiled,
             is_disturbed: self.is_disturbed,
@@ -158,6 +161,7 @@ impl Default for Options {
             unpacks_on_error: true,
             keeps_payloads: false,
             uses_fast_path: true,
+            runs_in_place: true,
             uses_cpuid_faulting: true,
             is_profiled: false,
             is_disturbed: false,
@@ -355,7 +359,8 @@ fn costs_of(
         ("packed_hosts", json!(summary.packed_hosts)),
     ];
     let packable = summary.packable_hosts.map(|hosts| ("packable_hosts", json!(hosts)));
-    costs.into_iter().chain(packable).map(|(name, value)| (name.into(), value))
+    let slow_paths = std::iter::zip(Cost::NAMES, summary.costs.map(|count| json!(count)));
+    costs.into_iter().chain(slow_paths).chain(packable).map(|(name, value)| (name.into(), value))
 }
 
 /// The processor time of a run that was just made on this machine, with guests, controls and checkers.

@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 
 use rustix::time::{ClockId, clock_gettime};
 use tidelock_engine::Summary;
-pub use tidelock_protocol::profile::Activity;
+pub use tidelock_protocol::profile::{Activity, Cost};
 
 /// By [`Activity`].
 pub type Times = [Duration; Activity::COUNT];
@@ -15,6 +15,8 @@ pub struct Profile {
     pub workers: usize,
     /// By [`tidelock_protocol::HostId`].
     pub hosts: Vec<Times>,
+    /// By [`Cost`].
+    pub costs: [u64; Cost::NAMES.len()],
     /// What guests used when they could take no samples: the first being made, and the last ending.
     pub life_cycle: Duration,
     /// Routing packets, and the engine's side of switching.
@@ -48,6 +50,7 @@ impl Profiler {
         Profile {
             workers,
             hosts: summary.ticks.iter().map(|host| host.map(|ticks| tick * ticks)).collect(),
+            costs: summary.costs,
             life_cycle: summary.guests_cpu.saturating_sub(tick * count),
             engine: working.saturating_sub(summary.inputs_cpu + summary.sink_cpu),
             inputs: summary.inputs_cpu,

@@ -15,6 +15,7 @@ use tidelock_protocol::debug::Cause;
 use tidelock_protocol::layout::{
     CODE_CACHE, DECODER_TABLES, INSTRUCTION_ENTRY, PAGE_BYTES, SHIM, SYSCALL_ENTRY, USER_END,
 };
+use tidelock_protocol::profile::Cost;
 use tidelock_translate::{Process, REGION_BYTES, Stop, Translator};
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -23,7 +24,7 @@ use crate::place::PIECE_BYTES;
 use crate::platform::RealPlatform;
 use crate::process::this;
 use crate::trap::{self, SignalContext, SignalInfo};
-use crate::{cause, debug, disturb, gate, generated, heap, host, place};
+use crate::{cause, debug, disturb, gate, generated, heap, host, profiler, place};
 
 /// The piece after the translator's region holds this. Like the region it is private, so that a
 /// forked child has its own.
@@ -53,6 +54,11 @@ fn state() -> &'static State {
 
 pub fn translator() -> RefMut<'static, Translator> {
     state().translator.borrow_mut()
+}
+
+/// Whether a signal has interrupted the shim on its way into a native guest's cache, or out of it.
+pub fn is_translating() -> bool {
+    this().is_translated.get() && !is_on()
 }
 
 /// Builds the decoder's tables. Hosts that are forked afterwards all share that copy.
@@ -95,7 +101,6 @@ pub fn start_translating() {
 
 /// The address space is about to be emptied. Its cache may stay, for the next program.
 pub fn end_program() {
-    this().work_in_doubt.set(0);
     this().is_translated.set(false);
     if this().is_counted.take() && !translator().end_program(&mut RealPlatform) {
         discard_cache();
@@ -217,7 +222,7 @@ fn serve(stop: Stop) {
         Stop::TrapFlag => Trap::Untranslatable("trap flag"),
         Stop::OverlongShift => Trap::Untranslatable("16-bit shld or shrd by more than 16"),
         Stop::LongInvalid => cause::LONG_INVALID,
-        Stop::Doubtful => unreachable!("a counted guest runs only in the cache"),
+        Stop::Doubtful | Stop::Departed => unreachable!("a counted guest runs only in the cache"),
         Stop::NotExecutable { address } => cause::of_fetch(address, &mut registers),
         Stop::SliceOver { update } => Trap::SliceOver { update },
         Stop::Cycle { identity } => Trap::Cycle { identity },
@@ -232,7 +237,11 @@ pub fn on_signal(info: &mut SignalInfo, context: &mut SignalContext) -> bool {
     let (is_write, rip) = (info.is_write(context), context.registers.rip);
     let admit_store = || is_write && translator().admit_store(info.address, &mut RealPlatform);
     if !is_in_cache(rip) {
-        return this().has_code_cache.get() && admit_store();
+        let is_admitted = this().has_code_cache.get() && admit_store();
+        if is_admitted {
+            this().last_store.set(rip);
+        }
+        return is_admitted;
     }
     // A string instruction may have overwritten itself by now, so it must not be decoded again.
     if is_write && translator().may_be_overwritten(rip) && admit_store() {
@@ -257,7 +266,7 @@ pub fn on_signal(info: &mut SignalInfo, context: &mut SignalContext) -> bool {
 unsafe impl Process for RealPlatform {
     fn code_page(&mut self, page: u64) -> Option<CodePage> {
         if !is_on() {
-            return host::kernel().native_code_page(page);
+            return generated::code_page(page);
         }
         let (kind, needs_copy) = host::kernel().code_page(page)?;
         if needs_copy {
@@ -273,6 +282,19 @@ unsafe impl Process for RealPlatform {
         let protection = PROT_READ | if is_writable { PROT_WRITE } else { 0 };
         // SAFETY: the page is the guest's.
         unsafe { real!(mprotect, page, PAGE_BYTES, protection) };
+    }
+
+    fn let_run(&mut self, page: u64) {
+        // SAFETY: the page is the guest's.
+        unsafe { real!(mprotect, page, PAGE_BYTES, PROT_READ | PROT_EXEC) };
+    }
+
+    fn traps_cpuid(&mut self) -> bool {
+        this().traps_cpuid.get()
+    }
+
+    fn count(&mut self, cost: Cost) {
+        profiler::count(cost);
     }
 
     fn read(&mut self, address: u64, into: &mut [u8]) -> bool {

@@ -18,7 +18,7 @@ use xxhash_rust::xxh3::Xxh3Default;
 use crate::guard;
 use crate::linux::{self, attempt, real};
 use crate::process::{host, space};
-use crate::{bytes, counted, doorbell, gate, mailbox, pack, place, saved_registers};
+use crate::{bytes, counted, doorbell, gate, mailbox, pack, place, saved_registers, shared_code};
 
 /// A writable mapping of an input is a program's data. Up to this size a dynamic linker writes to
 /// nearly every page, so they are copied at once, which saves one or two faults for each.
@@ -95,6 +95,9 @@ impl Platform for RealPlatform {
 
     fn map(&self, pages: Range<u64>, protection: Protection, backing: Backing) {
         guard::lift_all();
+        if let Backing::MemoryFile { offset, shared: true } = backing {
+            shared_code::before_access(offset);
+        }
         let is_data = protection.contains(Protection::WRITE) && guest_bytes(&pages) <= DATA_BYTES;
         let (flags, fd, offset) = match backing {
             Backing::Input { offset } if is_data => (MAP_PRIVATE | MAP_POPULATE, INPUTS_FD, offset),
@@ -188,6 +191,7 @@ impl Platform for RealPlatform {
     }
 
     fn write_memory_file(&self, offset: u64, from: &[u8]) {
+        shared_code::before_access(offset);
         let mut done = 0;
         while let rest @ [_, ..] = &from[done..] {
             // SAFETY: it reads only the slice, and the kernel's extents lie beyond the heap.
@@ -220,6 +224,7 @@ impl Platform for RealPlatform {
 
     fn erase_memory_file(&self, bytes: Range<u64>) {
         if !bytes.is_empty() {
+            shared_code::before_access(bytes.start);
             let punch = FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE;
             // SAFETY: the kernel's extents lie beyond the heap.
             unsafe { real!(fallocate, store(), punch, bytes.start, bytes.end - bytes.start) };

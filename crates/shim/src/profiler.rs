@@ -7,9 +7,9 @@ use core::sync::atomic::Ordering::Relaxed;
 use linux_raw_sys::general::*;
 use tidelock_kernel::platform::Registers;
 use tidelock_protocol::layout::SHIM;
-use tidelock_protocol::profile::{Activity, TICKS_AT, Ticks};
+use tidelock_protocol::profile::{Activity, Cost, TICKS_AT, Ticks};
 
-use crate::trap::{SignalContext, SignalInfo};
+use crate::trap::{self, SignalContext, SignalInfo};
 use crate::{counted, doorbell, linux, mailbox, watchdog};
 
 const PERIOD_NS: i64 = 1_000;
@@ -32,6 +32,11 @@ pub fn before_exit() {
     }
 }
 
+pub fn count(cost: Cost) {
+    let tallies = &doorbell::control_block().tallies;
+    tallies[mailbox::command().cpu as usize % tallies.len()].0[cost as usize].fetch_add(1, Relaxed);
+}
+
 pub extern "C" fn on_tick(_: i32, _: &SignalInfo, context: &SignalContext) {
     let mut registers = &context.registers;
     if registers.rip == watchdog::on_tick as *const () as u64 {
@@ -48,7 +53,10 @@ pub fn activity(&Registers { rip, rcx, rdi, rsi, .. }: &Registers) -> Activity {
     let is_real_call = rcx == rip || rcx == rip.wrapping_add(SYSCALL_BYTES);
     let is_at_a_doorbell = SHIM.contains(&rdi) && rsi <= FUTEX_WAKE.into();
     match (SHIM.contains(&rip) && !counted::is_in_cache(rip), is_real_call, is_at_a_doorbell) {
+        (false, ..) if counted::is_in_cache(rip) => Activity::Translation,
         (false, ..) => Activity::Program,
+        _ if rip == trap::on_signal as *const () as u64 => Activity::Trap,
+        (true, false, _) if counted::is_translating() => Activity::Translation,
         (true, false, _) => Activity::Kernel,
         (true, true, false) => Activity::Linux,
         (true, true, true) => Activity::Switching,

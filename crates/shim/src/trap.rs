@@ -9,6 +9,7 @@ use linux_raw_sys::general::*;
 use tidelock_kernel::Trap;
 use tidelock_kernel::platform::{Exception, Registers};
 use tidelock_protocol::layout::SHIM;
+use tidelock_protocol::profile::Cost;
 use tidelock_protocol::xsave;
 
 use crate::linux::{fail, real};
@@ -102,7 +103,7 @@ extern "C" fn sigreturn() {
     core::arch::naked_asm!("mov eax, {}", "jmp {}", const __NR_rt_sigreturn, sym gate::real_syscall);
 }
 
-extern "C" fn on_signal(signal: i32, info: &mut SignalInfo, context: &mut SignalContext) {
+pub extern "C" fn on_signal(signal: i32, info: &mut SignalInfo, context: &mut SignalContext) {
     gate::allow_unaligned_access();
     if info.code <= 0 {
         fail(format_args!("a guest was sent signal {signal} from outside"));
@@ -116,6 +117,11 @@ extern "C" fn on_signal(signal: i32, info: &mut SignalInfo, context: &mut Signal
     if place::open_piece(info, context) {
         return;
     }
+    let is_fault = signal as u32 == SIGSEGV && context.trap_number == Exception::PAGE_FAULT;
+    // The watchdog's steps are rationed by real time, so they would only blur the counts.
+    if this().stepper_waits_at.get() == 0 {
+    profiler::count(if is_fault { Cost::Faults } else { Cost::Traps });
+}
     meter::catch_look(context);
     if this().generated_step.take().is_some_and(|step| generated::end_step(step, info, context)) {
         return;

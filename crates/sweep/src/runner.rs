@@ -190,7 +190,7 @@ impl Runner {
             // retry, in case reuse was what made the first attempt fail.
             let is_cold = is_rerun || job.is_retry;
             let packs = self.packing.is_on && !is_rerun;
-            match self.simulate(&task.run, is_cold, packs, &out, slot).await? {
+            match self.simulate(&task.run, is_cold, is_rerun, packs, &out, slot).await? {
                 (Ending::Ran, took, wasted) => {
                     slot.saw_a_whole_run();
                     self.packing.suggest(&out);
@@ -288,6 +288,7 @@ impl Runner {
         &self,
         run: &RunName,
         is_cold: bool,
+        is_rerun: bool,
         mut packs: bool,
         out: &Path,
         slot: &JobSlot,
@@ -299,7 +300,7 @@ impl Runner {
             let _leave =
                 OptionFuture::from(is_exception.then(|| self.admission.for_unpacked_run(slot)))
                     .await;
-            let (spec, started) = (RunSpec { is_cold, packs, ..spec }, Instant::now());
+            let (spec, started) = (RunSpec { is_cold, is_rerun, packs, ..spec }, Instant::now());
             match self.simulator.run(&spec, slot).await {
                 Ending::Unrecorded(input) if self.bundle.can_answer(&input).await? => {
                     // On the submitter's machine, guests are shown only the answers that are confirmed.
@@ -328,7 +329,7 @@ impl Runner {
     pub(crate) async fn rehearse(&self, run: &RunName, slot: &JobSlot) -> Result<bool> {
         let folder = self.scratch_folder()?;
         let out = folder.path().join("run");
-        let (ending, ..) = self.simulate(run, false, self.packing.is_on, &out, slot).await?;
+        let (ending, ..) = self.simulate(run, false, false, self.packing.is_on, &out, slot).await?;
         blocking(move || drop(folder)).await;
         Ok(matches!(ending, Ending::Ran))
     }
@@ -352,6 +353,7 @@ impl Runner {
             run,
             is_alone: self.is_alone,
             is_cold: false,
+            is_rerun: false,
             skips_checkers: false,
             packs: self.packing.is_on,
             out: out.into(),

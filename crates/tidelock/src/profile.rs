@@ -16,8 +16,13 @@ pub fn show(finished: &Finished, profile: &Profile) {
 
 fn show_activities(profile: &Profile, wall: Duration) {
     let of_hosts = |activity| profile.hosts.iter().map(|times| times[activity as usize]).sum();
-    let on_workers: [(_, Duration); _] = [
+    let [traps, faults, scans, blocks] = profile.costs;
+    let translation = format!("translated code ({blocks} blocks, {scans} scans of generated pages)");
+    let signals = format!("real signals ({traps} traps, {faults} faults)");
+    let on_workers: [(&str, Duration); _] = [
         ("programs", of_hosts(Activity::Program)),
+        (&translation, of_hosts(Activity::Translation)),
+        (&signals, of_hosts(Activity::Trap)),
         ("the simulated kernel", of_hosts(Activity::Kernel)),
         ("real mappings, forks and file contents", of_hosts(Activity::Linux)),
         ("switching between processes", of_hosts(Activity::Switching)),
@@ -42,7 +47,7 @@ fn show_hosts(finished: &Finished, profile: &Profile) {
     hosts.sort_by_key(|(times, _)| Reverse(times.iter().sum::<Duration>()));
     note("");
     note("processor seconds of the busiest hosts:");
-    note("      all  programs    kernel      real switching");
+    note("      all  programs translate   signals    kernel      real switching");
     for (times, host) in hosts.into_iter().take(HOSTS_LISTED) {
         let cells = [times.iter().sum()].into_iter().chain(*times);
         let cells: String = cells.map(|time| format!("{:9.2} ", time.as_secs_f64())).collect();

@@ -29,15 +29,19 @@ pub struct Entries {
     pub indirect: u32,
 }
 
-/// Translates a block that was first reached by `edge`.
+/// Translates a block that was first reached by `edge`. One that `prolongs_stay` sets [`WAS_NEEDED`].
 pub fn block(
     out: &mut Emitter,
     block: &[Decoded],
     edge: Edge,
     is_aliased: bool,
+    prolongs_stay: bool,
     process: &mut impl Process,
 ) -> Entries {
     let mut entries = head(out, block, edge, is_aliased);
+    if prolongs_stay {
+        out.relative(&[0xc6, 0x05], WAS_NEEDED, &[1]); // mov byte [slot], 1
+    }
     let (start, last) = (block[0].instruction.ip(), &block[block.len() - 1].instruction);
     let page = Some(page_of(start)).filter(|&page| page == page_of(last.next_ip() - 1));
     Body { out, page, is_aliased, is_step: false, runs_any_instruction: false }
@@ -274,7 +278,7 @@ impl Body<'_> {
                 return true;
             }
             _ if decode::is_far_branch(instruction) => self.out.exit(JMP, Reason::FarBranch, ip),
-            _ => self.branch(instruction, process),
+            _ => self.branch(instruction),
         }
         false
     }
@@ -432,7 +436,7 @@ impl Body<'_> {
     }
 
     /// No real `call` is made. Keeping the processor's stack of returns in step costs what it saves.
-    fn branch(&mut self, instruction: &Instruction, process: &mut impl Process) {
+    fn branch(&mut self, instruction: &Instruction) {
         let ip = instruction.ip();
         match instruction.code() {
             Code::Syscall => {
@@ -445,7 +449,7 @@ impl Body<'_> {
                 self.goto(JMP, Edge::Counted, instruction.near_branch_target());
             }
             Code::Jmp_rm64 | Code::Call_rm64 | Code::Retnq | Code::Retnq_imm16 => {
-                self.indirect_branch(instruction, process)
+                self.indirect_branch(instruction)
             }
             // What is left faults: it is privileged or invalid.
             _ => {
@@ -465,7 +469,7 @@ impl Body<'_> {
         }
     }
 
-    fn indirect_branch(&mut self, instruction: &Instruction, process: &mut impl Process) {
+    fn indirect_branch(&mut self, instruction: &Instruction) {
         self.out.save(R11, SAVED_R11);
         self.out.save(RCX, SAVED_RCX);
         self.out.mark(instruction.ip(), MarkKind::Branch);
@@ -476,7 +480,7 @@ impl Body<'_> {
         }
         match instruction.code() {
             Code::Call_rm64 => {
-                if self.runs_natively(instruction.ip(), process) {
+                if !self.out.is_counted {
                     self.check_target(instruction.ip());
                 }
                 self.out.push_constant(instruction.next_ip());

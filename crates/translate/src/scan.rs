@@ -14,14 +14,16 @@ use iced_x86::{Code, Decoder, DecoderError, DecoderOptions, FlowControl, Instruc
 use tidelock_protocol::layout::PAGE_BYTES;
 
 use crate::decode::{MAX_INSTRUCTION_BYTES, is_far_branch};
-use crate::revealing::{could_be_odd_branch, is_rare, prefix_count, trap_for};
+use crate::revealing::{could_be_odd_branch, is_rare, prefix_count, reads_system_tables, trap_for};
 
 /// How many bytes before a place are decoded to judge it.
 pub const BYTES_BEFORE: usize = 64;
 pub const BYTES_AFTER: usize = MAX_INSTRUCTION_BYTES as usize;
 const WINDOW_BYTES: usize = BYTES_BEFORE + PAGE_BYTES as usize + BYTES_AFTER;
-/// A run of plausible instructions that is this much longer than another is taken to be the real one.
-const LEAD_BYTES: usize = 24;
+/// A run of usual instructions that is this much longer than any other is taken to be the real one.
+const LEAD_BYTES: usize = 16;
+/// Such a run of this length may be code, whatever follows it.
+const CODE_BYTES: usize = 32;
 /// What is plausible for this many instructions may be code.
 const ONWARD_INSTRUCTIONS: usize = 24;
 
@@ -73,7 +75,7 @@ impl Window<'_> {
         let mut leans_back = false;
         for at in self.candidates() {
             match uses[at] {
-                _ if is_rare(&self.bytes[at..]) => return Verdict::Revealing(at),
+                _ if scanner.is_never_explained(at, &self.page) => return Verdict::Revealing(at),
                 Use::Start | Use::Opcode => return Verdict::Revealing(at),
                 Use::Operand => {}
                 Use::Unknown if scanner.is_explained(at, &self.page) => {
@@ -165,27 +167,37 @@ impl Scanner<'_> {
         Ok(())
     }
 
+    /// V8 often has the bytes of `lsl` in an operand. So those are rare only if a routine could go on from them.
+    fn is_never_explained(&mut self, at: usize, page: &Range<usize>) -> bool {
+        is_rare(&self.bytes[at..])
+            && (!self.decode(at)
+                || !reads_system_tables(&self.instruction)
+                || self.goes_on(at, page, &mut { ONWARD_INSTRUCTIONS }))
+    }
+
     /// Whether the bytes around `at` show that no instruction has its opcode there.
     fn is_explained(&mut self, at: usize, page: &Range<usize>) -> bool {
         let first = at.saturating_sub(BYTES_BEFORE);
-        // For each place, where the longest run of plausible instructions begins that leads to it.
-        let mut origins: [usize; BYTES_BEFORE] = core::array::from_fn(|index| first + index);
-        let (mut leading, mut covering) = (at, at);
+        // For each place up to `at`, and then for all beyond it: where the longest run that ends there begins,
+        // of possible instructions and of usual ones.
+        let mut origins: [[usize; 2]; BYTES_BEFORE + 2] =
+            core::array::from_fn(|index| [at.min(first + index); 2]);
         for start in first..at {
-            let origin = origins[start - first];
-            if start + prefix_count(&self.bytes[start..at]) == at {
-                leading = leading.min(origin);
-            } else if self.decode(start) && self.is_plausible() {
-                let longest = match self.instruction.next_ip() as usize {
-                    end if end < at => &mut origins[end - first],
-                    end if end == at => &mut leading,
-                    _ => &mut covering,
-                };
+            let (end, grades) = match start + prefix_count(&self.bytes[start..at]) == at {
+                true => (at, 2),
+                false if self.decode(start) && self.is_possible() => {
+                    (self.instruction.next_ip() as usize, 1 + usize::from(self.is_usual()))
+                }
+                false => continue,
+            };
+            let from = origins[start - first];
+            for (longest, origin) in origins[end.min(at + 1) - first][..grades].iter_mut().zip(from) {
                 *longest = origin.min(*longest);
             }
         }
-        covering + LEAD_BYTES <= leading
-            || leading + LEAD_BYTES > at && !self.goes_on(at, page, &mut { ONWARD_INSTRUCTIONS })
+        let ([possible, usual], [_, covering]) = (origins[at - first], origins[at + 1 - first]);
+        covering + LEAD_BYTES <= possible
+            || usual + CODE_BYTES > at && !self.goes_on(at, page, &mut { ONWARD_INSTRUCTIONS })
     }
 
     /// Whether a routine could go on from `at`, by every way. What lies outside `page` could be anything.
@@ -196,15 +208,28 @@ impl Scanner<'_> {
             return true;
         }
         *budget -= 1;
-        if !self.is_plausible() {
+        if !self.is_possible() || !self.is_usual() {
             return self.instruction.next_ip() as usize > page.end
                 || NEWER_PREFIXES.contains(&self.bytes[at]);
         }
         self.successors().into_iter().flatten().all(|next| self.goes_on(next, page, budget))
     }
 
+    /// Whether the last instruction is not one that small numbers and addresses decode as far more often.
+    fn is_usual(&self) -> bool {
+        use Code::*;
+        let instruction = &self.instruction;
+        match instruction.code() {
+            Add_rm8_r8 | Add_r8_rm8 | Adc_rm8_r8 | Adc_r8_rm8 | Sbb_rm8_r8 | Sbb_r8_rm8 => false,
+            Mov_AL_moffs8 | Mov_moffs8_AL | Enterq_imm16_imm8 | Xlat_m8 => false,
+            Retnq_imm16 => instruction.immediate16().is_multiple_of(8),
+            _ if instruction.is_jcc_short() => instruction.near_branch_target() != instruction.next_ip(),
+            _ => true,
+        }
+    }
+
     /// Whether a program could hold the last instruction.
-    fn is_plausible(&self) -> bool {
+    fn is_possible(&self) -> bool {
         let instruction = &self.instruction;
         match instruction.code() {
             Code::INVALID => false,

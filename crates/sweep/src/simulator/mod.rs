@@ -38,6 +38,8 @@ pub struct RunSpec {
     pub is_alone: bool,
     /// Whether it must be the first run of its process, so that no earlier one can bear on it.
     pub is_cold: bool,
+    /// A rerun translates all generated code, which checks the scan that let the first run do without.
+    pub is_rerun: bool,
     pub skips_checkers: bool,
     /// Whether light hosts may share real processes.
     pub packs: bool,

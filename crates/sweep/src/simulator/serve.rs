@@ -86,6 +86,7 @@ impl Server {
             workers: (!spec.is_alone).then_some(1),
             keeps_payloads: spec.definition.keeps_payloads,
             packs: spec.packs,
+            runs_in_place: !spec.is_rerun,
             // The worker does that, when it has room.
             unpacks_on_error: false,
             lists_checkers_inputs: self.allows_checkers && spec.skips_checkers,

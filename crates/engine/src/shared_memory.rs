@@ -166,7 +166,9 @@ impl SharedMemory {
     /// The sums of the guests' tallies, by [`Cost`].
     pub fn costs(&self) -> [u64; Cost::NAMES.len()] {
         let tallies = &self.control_block().tallies;
-        std::array::from_fn(|cost| tallies.iter().map(|tally| tally.0[cost].load(Relaxed)).fold(0, u64::saturating_add))
+        std::array::from_fn(|cost| {
+            tallies.iter().map(|tally| tally.0[cost].load(Relaxed)).fold(0, u64::saturating_add)
+        })
     }
 
     pub fn doorbell_of_worker(&self, worker: usize) -> Doorbell {

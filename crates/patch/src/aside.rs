@@ -8,11 +8,12 @@
 use std::ops::{Range, RangeInclusive};
 
 use iced_x86::{Code as Opcode, Decoder, DecoderOptions, FlowControl, Instruction};
+use tidelock_translate::may_fault;
 use tidelock_translate::revealing::prefix_count;
 
-use crate::elf::{Code, Image};
+use crate::elf::{Code, Image, RegionKind};
 use crate::sweep::LinearSweep;
-use crate::trampoline::{Assembler, BREAKPOINT, JUMP};
+use crate::trampoline::{Assembler, BREAKPOINT, JUMP, JUMP_BYTES};
 use crate::{Edit, site::Site};
 
 /// Opcodes that are invalid or privileged on every processor, and that the kernel takes for no trap.
@@ -29,6 +30,8 @@ const CHOSEN_BYTES: usize = 2;
 pub(crate) struct Move<'a> {
     code: Code<'a>,
     instruction: Instruction,
+    /// The next instruction, if the first is too short to make room alone.
+    follower: Option<Instruction>,
     /// Where in the file the rare opcode is.
     pub hidden: usize,
     /// The bytes of the instruction at which a jump must fault.
@@ -42,6 +45,10 @@ impl<'a> Move<'a> {
     pub fn plan(image: &Image, sweep: &LinearSweep<'a>, address: u64) -> Option<Self> {
         let (code, instruction) = (sweep.code, *sweep.ordinary_instruction_at(address)?);
         let bytes = code.slice(instruction.ip()..instruction.next_ip());
+        let follower = match bytes.len() < JUMP_BYTES {
+            true => Some(sealed_follower(image, sweep, &instruction)?),
+            false => None,
+        };
         let is_by_pointer = instruction.is_ip_rel_memory_operand();
         let opcode = match instruction.code() {
             // A branch may skip a `lock` prefix, and so land inside an instruction.
@@ -50,13 +57,13 @@ impl<'a> Move<'a> {
             _ if instruction.is_jcc_near() => &bytes[prefix_count(bytes)..][..2],
             Opcode::Call_rel32_64 => CALL,
             Opcode::Call_rm64 if is_by_pointer => CALL,
-            Opcode::Jmp_rel32_64 => JUMP,
-            Opcode::Jmp_rm64 if is_by_pointer => JUMP,
+            Opcode::Jmp_rel32_64 | Opcode::Jmp_rm64 => JUMP,
             _ if instruction.flow_control() == FlowControl::Next => JUMP,
             _ => return None,
         };
         let guarded = entries(bytes, (address - instruction.ip()) as usize);
-        let most = bytes.len().checked_sub(opcode.len() + DISPLACEMENT_BYTES)?;
+        let room = bytes.len() + follower.map_or(0, |follower| follower.len());
+        let most = room.checked_sub(opcode.len() + DISPLACEMENT_BYTES)?;
         let prefixes = (if opcode == JUMP { 0 } else { most }..=most).find(|prefixes| {
             let start = prefixes + opcode.len();
             let is_free = |at| !(CHOSEN_BYTES..DISPLACEMENT_BYTES).contains(&at);
@@ -64,11 +71,18 @@ impl<'a> Move<'a> {
         })?;
         let head = [&vec![IDLE_PREFIX; prefixes], opcode].concat();
         let hidden = code.offset_of(address);
-        is_anchored(image, sweep).then_some(Self { code, instruction, hidden, guarded, head })
+        (follower.is_some() || is_anchored(image, sweep)).then_some(Self {
+            code,
+            instruction,
+            follower,
+            hidden,
+            guarded,
+            head,
+        })
     }
 
     pub fn addresses(&self) -> Range<u64> {
-        self.instruction.ip()..self.instruction.next_ip()
+        self.instruction.ip()..self.follower.unwrap_or(self.instruction).next_ip()
     }
 
     /// The bytes that take the instruction's place, if a thunk at this address makes all that are guarded fault.
@@ -89,16 +103,41 @@ impl<'a> Move<'a> {
     fn thunk_at(&self, start: u64) -> Option<Vec<u8>> {
         let (mut thunk, instruction) = (Assembler { start, bytes: Vec::new() }, &self.instruction);
         match instruction.flow_control() {
-            FlowControl::Next => thunk.copy(&self.code, instruction)?,
-            FlowControl::IndirectBranch | FlowControl::IndirectCall => {
+            FlowControl::Next | FlowControl::IndirectBranch => {
+                thunk.copy(&self.code, instruction)?
+            }
+            FlowControl::IndirectCall => {
                 thunk.relative(&[0xff, 0x25], instruction.ip_rel_memory_address())?
             }
             _ => thunk.relative(JUMP, instruction.near_branch_target())?,
         }
+        // The watchdog would take a long branch for a copy whose original can still be run.
+        let branch = self.follower.filter(Instruction::is_jcc_short);
+        if let Some(branch) = branch {
+            let opcode = self.code.slice(branch.next_ip() - 2..branch.next_ip())[0];
+            thunk.bytes.extend([opcode, JUMP_BYTES as u8]);
+        } else if let Some(follower) = &self.follower {
+            thunk.copy(&self.code, follower)?;
+        }
         // The shim reads from this jump where a fault belongs. It also shows that the thunk is within reach.
-        thunk.relative(JUMP, instruction.next_ip())?;
+        thunk.relative(JUMP, self.addresses().end)?;
+        branch.iter().try_for_each(|branch| thunk.relative(JUMP, branch.near_branch_target()))?;
         Some(thunk.bytes)
     }
+}
+
+/// The instruction after `first`, if a compiler wrote both, and control comes to it only from `first`.
+/// Hash functions often have `shl edx, 15; add eax, edx`, and so the bytes of `xgetbv`.
+fn sealed_follower(image: &Image, sweep: &LinearSweep, first: &Instruction) -> Option<Instruction> {
+    let follower = *sweep.ordinary_instruction_at(first.next_ip())?;
+    let is_sealed = first.flow_control() == FlowControl::Next
+        && follower.len() < JUMP_BYTES
+        && !may_fault(if follower.is_jcc_short() { first } else { &follower })
+        && sweep.region.kind == RegionKind::Function
+        && image.can_unwind(sweep.region.addresses.start)
+        && sweep.instructions.iter().all(|each| each.flow_control() != FlowControl::IndirectBranch)
+        && !image.may_branch_into(&sweep.code, &(follower.ip()..follower.ip() + 1));
+    is_sealed.then_some(follower)
 }
 
 /// The bytes of an instruction at which code that has an opcode at `hidden` could be meant to begin.

@@ -90,6 +90,8 @@ pub(crate) struct Image<'a> {
     has_go_table: bool,
     /// The addresses of symbols that have no size, and don't say that they are data.
     labels: Vec<u64>,
+    /// The targets of [`Self::long_branches`], in order.
+    far_targets: OnceCell<Vec<u64>>,
     /// See [`Self::entries_in`].
     entries: OnceCell<Vec<(u64, Option<u64>)>>,
 }
@@ -124,6 +126,7 @@ impl<'a> Image<'a> {
             room_below,
             functions: functions(unwind_ranges, &sections, file),
             labels: labels(&sections, file),
+            far_targets: OnceCell::new(),
             entries: OnceCell::new(),
         })
     }
@@ -173,8 +176,15 @@ impl<'a> Image<'a> {
                 && targets
                     .contains(&(source + 2).wrapping_add_signed(bytes[1].cast_signed().into()))
         };
+        let far = self.far_targets.get_or_init(|| {
+            let all = self.long_branches().map(|(_, target)| target);
+            let mut far = Vec::from_iter(all.filter(|&target| self.holds_code(target)));
+            far.sort_unstable();
+            far
+        });
+        let next = far.get(far.partition_point(|&target| target < targets.start));
         code.slice(near.clone()).windows(2).zip(near).any(is_short_branch)
-            || self.long_branches().any(|(_, target)| targets.contains(&target))
+            || next.is_some_and(|target| targets.contains(target))
     }
 
     /// Where routines may start between the known functions, in order: at a label, or at the target of

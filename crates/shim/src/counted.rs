@@ -24,7 +24,7 @@ use crate::place::PIECE_BYTES;
 use crate::platform::RealPlatform;
 use crate::process::this;
 use crate::trap::{self, SignalContext, SignalInfo};
-use crate::{cause, debug, disturb, gate, generated, heap, host, profiler, place};
+use crate::{cause, debug, disturb, gate, generated, heap, host, place, profiler};
 
 /// The piece after the translator's region holds this. Like the region it is private, so that a
 /// forked child has its own.

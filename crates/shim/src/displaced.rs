@@ -77,7 +77,7 @@ fn read<const COUNT: usize>(address: u64) -> Option<[u8; COUNT]> {
     RealPlatform.read(address, &mut bytes).ok().map(|()| bytes)
 }
 
-/// The same for a fault in a trampoline that comes straight back: that of a fence, or of a linker's `xsave` or
+/// The same for a fault in a trampoline that comes straight back: that of a fence or of moved instructions, or of a linker's `xsave` or
 /// `xrstor`. Before those it loads `eax` with our own mask, so the guest's is returned too.
 pub fn original_in_detour(rip: u64) -> Option<(u64, Option<u32>)> {
     const LOAD_EAX: u8 = 0xb8;
@@ -86,7 +86,7 @@ pub fn original_in_detour(rip: u64) -> Option<(u64, Option<u32>)> {
     }
     counted::prepare();
     let length = |at| instruction_bytes(&Vec::from_iter(code_at(at)));
-    let (mut at, mut loads) = (rip, Vec::new());
+    let (mut at, mut copied_bytes, mut loads) = (rip, 0, Vec::new());
     let end = loop {
         match read::<5>(at)? {
             [JUMP, distance @ ..] => break target(at + 5, distance),
@@ -96,11 +96,11 @@ pub fn original_in_detour(rip: u64) -> Option<(u64, Option<u32>)> {
                 loads.push((at, u32::from_le_bytes(mask)));
                 at += 5;
             }
-            _ => at += length(at),
+            _ => (at, copied_bytes) = (at + length(at), copied_bytes + length(at)),
         }
     };
     match loads[..] {
-        [] => Some((end - length(rip), None)),
+        [] => Some((end - copied_bytes, None)),
         [(_, mask)] => Some((end - length(rip), Some(mask))),
         [(load, _), _] => Some((end - length(load + 5) - (load - rip), None)),
         _ => None,

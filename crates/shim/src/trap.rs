@@ -120,8 +120,8 @@ pub extern "C" fn on_signal(signal: i32, info: &mut SignalInfo, context: &mut Si
     let is_fault = signal as u32 == SIGSEGV && context.trap_number == Exception::PAGE_FAULT;
     // The watchdog's steps are rationed by real time, so they would only blur the counts.
     if this().stepper_waits_at.get() == 0 {
-    profiler::count(if is_fault { Cost::Faults } else { Cost::Traps });
-}
+        profiler::count(if is_fault { Cost::Faults } else { Cost::Traps });
+    }
     meter::catch_look(context);
     if this().generated_step.take().is_some_and(|step| generated::end_step(step, info, context)) {
         return;

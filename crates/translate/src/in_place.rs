@@ -1,6 +1,6 @@
 //! Generated code that runs *in place*, outside the cache. A page that is watched, and that the
 //! [`scan`](crate::scan) finds clean, is *opened*: it becomes executable until its watch ends. So no page is ever
-//! writable and executable at once. No byte of it is changed, so its guest can't tell where it runs.
+//! writable and executable at once. Opening changes no byte of it, so its guest can't tell where it runs.
 
 use tidelock_protocol::layout::PAGE_BYTES;
 use tidelock_protocol::profile::Cost;
@@ -57,7 +57,10 @@ impl Cache {
             process.count(Cost::Scans);
             let window = Window { bytes, page: before..end, traps_cpuid: process.traps_cpuid() };
             let entries = self.block_starts(page).chain([entry]);
-            window.judge(entries.map(|entry| entry.wrapping_sub(start) as usize))
+            let mut is_executable =
+                |at| process.code_page(page_of(start.wrapping_add(at as u64))).is_some();
+            window
+                .judge(entries.map(|entry| entry.wrapping_sub(start) as usize), &mut is_executable)
         });
         self.change_page(page, |page| page.scan = Some(Scan { hash, verdict, uses }));
         verdict

@@ -78,7 +78,8 @@ impl Cache {
         let page = &self.pages[index];
         let is_split = |&other: &usize| {
             let is_next = |other: &&Page| other.address.abs_diff(page.address) == PAGE_BYTES;
-            self.pages.get(other).filter(is_next).map_or([false; 2], Page::changes) != page.changes()
+            self.pages.get(other).filter(is_next).map_or([false; 2], Page::changes)
+                != page.changes()
         };
         [index.wrapping_sub(1), index + 1].into_iter().filter(is_split).count()
     }
@@ -136,7 +137,8 @@ impl Cache {
         let address = page_of(address);
         self.begin_watch(Page { address, kind, first_block, writes_to: None, ..old }, process);
         if let Some(Writer { page, is_writable }) = kind.writer.filter(|_| !kind.is_aliased) {
-            let (kind, writes_to) = (CodePage { is_writable, ..CodePage::default() }, Some(address));
+            let (kind, writes_to) =
+                (CodePage { is_writable, ..CodePage::default() }, Some(address));
             // Code that used to be there keeps its blocks, which are suspect.
             let old = self.page_index(page).map_or(Page::default(), |index| self.pages[index]);
             self.begin_watch(Page { address: page, kind, writes_to, ..old }, process);

@@ -26,6 +26,8 @@ const LEAD_BYTES: usize = 16;
 const CODE_BYTES: usize = 32;
 /// What is plausible for this many instructions may be code.
 const ONWARD_INSTRUCTIONS: usize = 24;
+/// A routine that hides in an operand has fewer than this many.
+const HIDDEN_INSTRUCTIONS: usize = 5;
 
 /// A page, with as much of its neighbours as [`BYTES_BEFORE`] and [`BYTES_AFTER`] say, if they hold code.
 pub struct Window<'a> {
@@ -59,13 +61,20 @@ struct Scanner<'a> {
     bytes: &'a [u8],
     decoder: Decoder<'a>,
     instruction: Instruction,
+    is_executable: &'a mut dyn FnMut(usize) -> bool,
 }
 
 impl Window<'_> {
-    /// `entries` are places in the window to which control has come.
-    pub fn judge(&self, entries: impl Iterator<Item = usize>) -> Verdict {
+    /// `entries` are places in the window to which control has come. `is_executable` is asked about places
+    /// outside the page, which are counted (wrapping) from the window too.
+    pub fn judge(
+        &self,
+        entries: impl Iterator<Item = usize>,
+        is_executable: &mut dyn FnMut(usize) -> bool,
+    ) -> Verdict {
         let decoder = Decoder::new(64, self.bytes, DecoderOptions::NONE);
-        let mut scanner = Scanner { bytes: self.bytes, decoder, instruction: Instruction::new() };
+        let mut scanner =
+            Scanner { bytes: self.bytes, decoder, instruction: Instruction::new(), is_executable };
         let mut uses = [Use::Unknown; WINDOW_BYTES];
         for entry in entries {
             if let Err(invalid) = scanner.follow(entry, &self.page, &mut uses) {
@@ -92,7 +101,8 @@ impl Window<'_> {
         const MAY_BEGIN: [bool; 256] = {
             let (mut table, mut byte) = ([false; 256], 0);
             while byte < 256 {
-                table[byte] = matches!(byte, 0x0f | 0x66 | 0x8e | 0xc4..=0xc7 | 0xd9 | 0xdd | 0xf2 | 0xf3);
+                table[byte] =
+                    matches!(byte, 0x0f | 0x66 | 0x8e | 0xc4..=0xc7 | 0xd9 | 0xdd | 0xf2 | 0xf3);
                 byte += 1;
             }
             table
@@ -105,6 +115,8 @@ impl Window<'_> {
         let (before, rest) = self.bytes.split_at(at);
         match rest {
             [0x0f, 0x31, ..] | [0x0f, 0x01, 0xf9, ..] => false,
+            // See `is_alike_everywhere`.
+            [0x0f, 0x00, ..] => false,
             [0x0f, 0xa2, ..] => !self.traps_cpuid,
             // Without a prefix it is `mfence`.
             [0x0f, 0xae, 0xf0, ..] => (before.iter().rev())
@@ -130,7 +142,7 @@ impl Scanner<'_> {
         let next = Some(self.instruction.next_ip() as usize);
         let target = || Some(self.instruction.near_branch_target() as usize);
         match self.instruction.flow_control() {
-            FlowControl::Next if self.instruction.code() != Code::Hlt => [next, None],
+            FlowControl::Next if !self.instruction.is_privileged() => [next, None],
             FlowControl::ConditionalBranch => [next, target()],
             FlowControl::UnconditionalBranch => [None, target()],
             _ => [None; 2],
@@ -167,12 +179,13 @@ impl Scanner<'_> {
         Ok(())
     }
 
-    /// V8 often has the bytes of `lsl` in an operand. So those are rare only if a routine could go on from them.
+    /// V8 often has the bytes of `lsl` in an operand. So those are rare only if they begin a whole, short routine.
     fn is_never_explained(&mut self, at: usize, page: &Range<usize>) -> bool {
+        let mut budget = HIDDEN_INSTRUCTIONS;
         is_rare(&self.bytes[at..])
             && (!self.decode(at)
                 || !reads_system_tables(&self.instruction)
-                || self.goes_on(at, page, &mut { ONWARD_INSTRUCTIONS }))
+                || self.goes_on(at, page, false, &mut budget) && budget > 0)
     }
 
     /// Whether the bytes around `at` show that no instruction has its opcode there.
@@ -191,28 +204,48 @@ impl Scanner<'_> {
                 false => continue,
             };
             let from = origins[start - first];
-            for (longest, origin) in origins[end.min(at + 1) - first][..grades].iter_mut().zip(from) {
+            for (longest, origin) in origins[end.min(at + 1) - first][..grades].iter_mut().zip(from)
+            {
                 *longest = origin.min(*longest);
             }
         }
         let ([possible, usual], [_, covering]) = (origins[at - first], origins[at + 1 - first]);
-        covering + LEAD_BYTES <= possible
-            || usual + CODE_BYTES > at && !self.goes_on(at, page, &mut { ONWARD_INSTRUCTIONS })
+        covering + LEAD_BYTES <= usual && covering < possible
+            || usual + CODE_BYTES > at
+                && !self.goes_on(at, page, false, &mut { ONWARD_INSTRUCTIONS })
     }
 
-    /// Whether a routine could go on from `at`, by every way. What lies outside `page` could be anything.
-    fn goes_on(&mut self, at: usize, page: &Range<usize>, budget: &mut usize) -> bool {
+    /// Whether a routine could go on from `at` by every way, for as long as the `budget` of instructions lasts.
+    /// What lies outside `page` could be anything. Only a way that `has_branched` may end in a trap.
+    fn goes_on(
+        &mut self,
+        at: usize,
+        page: &Range<usize>,
+        has_branched: bool,
+        budget: &mut usize,
+    ) -> bool {
         /// These begin the instructions of APX, which the decoder doesn't know.
         const NEWER_PREFIXES: [u8; 2] = [0x62, 0xd5];
-        if *budget == 0 || !page.contains(&at) || !self.decode(at) {
+        if !page.contains(&at) {
+            return (self.is_executable)(at);
+        } else if *budget == 0 || !self.decode(at) {
             return true;
         }
         *budget -= 1;
+        let (instruction, next) = (self.instruction, self.instruction.next_ip() as usize);
         if !self.is_possible() || !self.is_usual() {
-            return self.instruction.next_ip() as usize > page.end
-                || NEWER_PREFIXES.contains(&self.bytes[at]);
+            return next > page.end || NEWER_PREFIXES.contains(&self.bytes[at]);
         }
-        self.successors().into_iter().flatten().all(|next| self.goes_on(next, page, budget))
+        let onward = match instruction.code() {
+            Code::Int3 | Code::Hlt => return has_branched,
+            Code::Call_rel32_64 => {
+                return (self.is_executable)(instruction.near_branch_target() as usize);
+            }
+            Code::Sysenter => [Some(next), None],
+            _ => self.successors(),
+        };
+        let has_branched = has_branched || onward[1].is_some();
+        onward.into_iter().flatten().all(|next| self.goes_on(next, page, has_branched, budget))
     }
 
     /// Whether the last instruction is not one that small numbers and addresses decode as far more often.
@@ -223,7 +256,9 @@ impl Scanner<'_> {
             Add_rm8_r8 | Add_r8_rm8 | Adc_rm8_r8 | Adc_r8_rm8 | Sbb_rm8_r8 | Sbb_r8_rm8 => false,
             Mov_AL_moffs8 | Mov_moffs8_AL | Enterq_imm16_imm8 | Xlat_m8 => false,
             Retnq_imm16 => instruction.immediate16().is_multiple_of(8),
-            _ if instruction.is_jcc_short() => instruction.near_branch_target() != instruction.next_ip(),
+            _ if instruction.is_jcc_short() => {
+                instruction.near_branch_target() != instruction.next_ip()
+            }
             _ => true,
         }
     }
@@ -234,6 +269,10 @@ impl Scanner<'_> {
         match instruction.code() {
             Code::INVALID => false,
             Code::Hlt | Code::Iretq => true,
+            // The kernel's trap in an `fxsave`, whose other bytes decode as two instructions.
+            Code::Cli => {
+                self.bytes[instruction.next_ip() as usize..].starts_with(&[0xae, 0x04, 0x24])
+            }
             Code::Add_rm8_r8 => !self.bytes[instruction.ip() as usize..].starts_with(&[0, 0]),
             Code::Int_imm8 => matches!(instruction.immediate8(), 3 | 0x80),
             _ if instruction.is_privileged() || is_far_branch(instruction) => false,

@@ -97,11 +97,13 @@ impl Kernel {
     /// For an aliased page of code: the part of the memory file that it is in, and the mapping that can write it,
     /// if there is one. `None` if there are more, or if that one is executable or belongs to another process.
     pub fn only_writer(&self, page: u64) -> Option<(Range<u64>, Option<Writer>)> {
-        let code = self.executable_at(page).filter(|code| !code.protection.contains(Protection::WRITE))?;
+        let code =
+            self.executable_at(page).filter(|code| !code.protection.contains(Protection::WRITE))?;
         let (extent, offset, mut writer) = (code.extent()?, code.offset_at(page), None);
         for (id, space) in self.spaces.in_use() {
             for (pages, mapping) in space.iter().filter(|(_, mapping)| mapping.writes_through()) {
-                let alias = pages.start.wrapping_add(offset.wrapping_sub(mapping.offset_at(pages.start)));
+                let alias =
+                    pages.start.wrapping_add(offset.wrapping_sub(mapping.offset_at(pages.start)));
                 let is_here = id == self.spaces.here();
                 if !mapping.extent().is_some_and(|other| Rc::ptr_eq(other, extent))
                     || !pages.contains(&alias)
@@ -109,7 +111,8 @@ impl Kernel {
                 {
                     continue;
                 }
-                if !is_here || writer.is_some() || mapping.protection.contains(Protection::EXECUTE) {
+                if !is_here || writer.is_some() || mapping.protection.contains(Protection::EXECUTE)
+                {
                     return None;
                 }
                 let writable = space.freely_writable(&(alias..alias + PAGE_BYTES), mapping);

@@ -63,6 +63,7 @@ fn reveal(bench: &Bench, way: &str) -> String {
     let scenario = alone("./revealer", way) + MAY_CRASH;
     bench.run(&scenario, way, "").expect(0);
     bench.tidelock(&format!("replay {way} --no-fast-path --no-cpuid-faulting --disturb")).expect(0);
+    bench.tidelock(&format!("replay {way} --full-translation")).expect(0);
     let (output, run) = (bench.output(way, "host", "stdout"), format!("counted-{way}"));
     bench.run(&counted(&scenario), &run, "").expect(0);
     assert_eq!(bench.output(&run, "host", "stdout"), output, "{way}");
@@ -299,6 +300,7 @@ fn a_program_that_single_steps_itself_is_stopped_by_name() {
 fn signals_of_oddities(bench: &Bench, way: &str) -> String {
     bench.run(&alone("./oddity", way), way, "").expect(0);
     bench.tidelock(&format!("replay {way} --disturb")).expect(0);
+    bench.tidelock(&format!("replay {way} --full-translation")).expect(0);
     bench.output(way, "host", "stdout")
 }
 

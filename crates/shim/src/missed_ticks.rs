@@ -7,9 +7,9 @@
 use core::sync::atomic::AtomicI64;
 use core::sync::atomic::Ordering::Relaxed;
 
-use linux_raw_sys::general::{CLOCK_THREAD_CPUTIME_ID, timespec};
+use linux_raw_sys::general::CLOCK_THREAD_CPUTIME_ID;
 
-use crate::linux::real;
+use crate::linux::clock_ns;
 use crate::process::{space, this};
 use crate::{mailbox, watchdog};
 
@@ -60,11 +60,5 @@ pub fn take() -> u32 {
 }
 
 fn lead_ns() -> i64 {
-    let read = |clock: i32| {
-        let mut time = timespec { tv_sec: 0, tv_nsec: 0 };
-        // SAFETY: it writes only the time.
-        unsafe { real!(clock_gettime, clock, &raw mut time) };
-        time.tv_sec * 1_000_000_000 + time.tv_nsec
-    };
-    read(CLOCK_THREAD_CPUTIME_ID as i32) - read(CHARGED_CLOCK)
+    clock_ns(CLOCK_THREAD_CPUTIME_ID as i32) - clock_ns(CHARGED_CLOCK)
 }

@@ -14,7 +14,7 @@ use crate::attempt::{AttemptId, Entry, Event, FailedAttempt};
 use crate::job::{Policy, Task};
 use crate::{InputRequest, RunName, RunResult};
 
-#[derive(Clone, Debug, Default)]
+#[derive(Clone, Debug, Default, PartialEq)]
 pub struct History {
     pub name: RunName,
     /// In the order of their attempts, without those that are forgiven.
@@ -24,7 +24,7 @@ pub struct History {
     pub(crate) traces: Vec<Trace>,
 }
 
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, PartialEq)]
 pub(crate) struct Trace {
     pub blob: Hash,
     pub digest: Digest,
@@ -55,6 +55,8 @@ pub enum State<'a> {
     /// It passed, and its trace was not kept.
     Screened(&'a RunResult),
     Finished(&'a RunResult),
+    /// It passed, and its owner has let its trace go.
+    Expired(&'a RunResult),
     /// It was finished, and no shelf shows a copy of its trace now. It may turn out to be lost.
     Unreachable(&'a RunResult),
     /// It was finished, and no copy of its trace is left. Another run with that digest restores it.
@@ -127,7 +129,7 @@ impl History {
             return match self.keeping(first) {
                 Keeping::Kept => State::Finished(first),
                 Keeping::Unreachable => State::Unreachable(first),
-                Keeping::Expired => State::Screened(first),
+                Keeping::Expired => State::Expired(first),
                 Keeping::Lost(_) | Keeping::Gone => State::Lost(first),
             };
         }
@@ -159,6 +161,11 @@ impl History {
         })
     }
 
+    /// The results whose traces have expired.
+    pub(crate) fn expired(&self) -> impl Iterator<Item = &RunResult> {
+        self.results().filter(|result| *self.keeping(result) == Keeping::Expired)
+    }
+
     pub fn was_rerun(&self) -> bool {
         self.results().any(|result| result.is_rerun)
     }
@@ -175,11 +182,12 @@ impl History {
         may_fail && matches!(self.state(), State::Pending | State::Waiting(_) | State::Lost(_))
     }
 
-    /// The processor time of its result, and of the attempts that gave none.
+    /// The processor time of all its runs, and of the attempts that gave no result.
     pub fn cost(&self) -> Duration {
-        let result = self.results().next().map(|it| Duration::from_micros(it.cpu_us));
+        let results = self.entries.iter().filter_map(Entry::result);
+        let results = results.map(|result| Duration::from_micros(result.cpu_us));
         let wasted = self.failed_attempts().map(|it| Duration::from_millis(it.run_ms));
-        wasted.chain(result).fold(Duration::ZERO, Duration::saturating_add)
+        wasted.chain(results).fold(Duration::ZERO, Duration::saturating_add)
     }
 
     /// What a worker should do for it.
@@ -189,14 +197,12 @@ impl History {
 
     fn lack(&self, policy: &Policy) -> Option<Need> {
         match self.state() {
-            State::Diverged(_) => None,
+            State::Diverged(_) | State::Expired(_) => None,
             State::Pending | State::Waiting(_) | State::SetAside(_) | State::Lost(_) => {
                 Some(Need::Result)
             }
-            // A trace that has expired is not wanted back.
-            State::Screened(result) => {
-                (policy.keeps_passing && !result.keeps_trace).then_some(Need::Result)
-            }
+            State::Screened(result) if !result.is_exact() && !policy.screens => Some(Need::Result),
+            State::Screened(_) => policy.keeps_passing.then_some(Need::Result),
             State::Finished(_) | State::Unreachable(_) => {
                 let is_due = policy.samples(&self.name) || self.results().any(|it| it.wants_rerun);
                 (is_due && !self.was_rerun()).then_some(Need::Rerun)
@@ -211,8 +217,9 @@ impl History {
     }
 
     pub(crate) fn task(&self) -> Task {
-        let mut founded = self.entries.iter().filter(|entry| !self.is_unfounded(entry));
-        let digest = founded.find_map(Entry::result).map(|result| result.digest);
+        let founded = self.entries.iter().filter(|entry| !self.is_unfounded(entry));
+        let exact = founded.filter_map(Entry::result).find(|result| result.is_exact());
+        let digest = exact.map(|result| result.digest);
         Task { run: self.name.clone(), digest }
     }
 
@@ -263,8 +270,12 @@ impl History {
         self.entries.iter().map(|entry| &entry.event)
     }
 
+    /// A pass that is not exact counts only for as long as there is no result that is.
     pub(crate) fn results(&self) -> impl Iterator<Item = &RunResult> {
-        self.entries.iter().filter(|entry| !self.is_superseded(entry)).filter_map(Entry::result)
+        let all = || {
+            self.entries.iter().filter(|entry| !self.is_superseded(entry)).filter_map(Entry::result)
+        };
+        all().filter(move |result| result.is_exact() || !all().any(RunResult::is_exact))
     }
 
     /// A result whose trace is gone is *unfounded* if a repair has forgiven it, since the list of the

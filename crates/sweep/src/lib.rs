@@ -37,6 +37,7 @@ mod audit;
 mod backpressure;
 mod blame;
 mod blob;
+mod builds;
 mod bundle;
 mod census;
 mod choice;
@@ -46,6 +47,7 @@ mod contents;
 mod definition;
 pub mod dispatch;
 mod error;
+mod expiry;
 mod feed;
 mod history;
 mod identity;
@@ -65,6 +67,7 @@ mod seeds;
 mod simulator;
 mod store;
 mod submitter;
+mod survey;
 mod sweep;
 #[cfg(test)]
 mod tests;
@@ -75,16 +78,18 @@ mod workplace;
 
 use tidelock_ledger::blocking;
 
-pub use admission::JobSlot;
+pub use admission::{JobSlot, Parallelism};
 pub use attempt::RunResult;
 pub use audit::Audit;
 pub use backpressure::{Activity, Bottleneck};
+pub use builds::fetch_build;
 pub use bundle::InputRequest;
 pub use census::InputCensus;
 pub use choice::Choice;
 pub use collect::Collected;
 pub use definition::{Definition, Proposal};
 pub use error::{Error, Result};
+pub use expiry::ExpiredRun;
 pub use history::{History, State};
 pub use job::{Build, Job, MAX_LEASE, Order, OrderId, Policy, Terms, WorkerId};
 pub use layers::Layers;
@@ -98,9 +103,12 @@ pub use store::Store;
 #[cfg(feature = "fleet")]
 pub use store::bucket_as_shelf;
 pub use submitter::{Guide, Inquiry, Settled, Submitter, Workers};
+pub use survey::Survey;
 pub use sweep::Sweep;
+pub use tidelock_engine::machine::cpu_of_family;
+pub use tidelock_runner::PackMode;
 pub use traces::CopiedInputs;
-pub use watch::{Survey, Watch};
+pub use watch::Watch;
 pub use worker::{Executor, Line, Worker};
 pub use workplace::Workplace;
 

@@ -147,7 +147,8 @@ impl Sweep {
     fn policy(&self) -> Policy {
         let (rerun_percent, lease) = (self.rerun_percent, self.lease);
         Policy {
-            keeps_passing: !self.keep_failing_only,
+            keeps_passing: !self.keep_failing_only && !self.session.screen,
+            screens: self.session.screen,
             rerun_percent,
             lease,
             notes_moments: false,
@@ -161,13 +162,13 @@ impl Sweep {
             Some(seeds) => seeds,
             None => &sweep.requested().await?,
         };
-        if seeds.0.is_empty() {
+        if seeds.is_empty() {
             let help = "give --seeds; or, if a hunt made this store, go on with `tidelock hunt`";
             let problem = format_args!("no seeds have been asked of {}", self.session.store);
             return Err(Error::new(Exit::BadInput, problem).help(help));
         }
-        if self.seeds.is_none() && seeds.0.len() > MAX_UNNAMED_SEEDS {
-            let problem = format_args!("{} asks for {} seeds", self.session.store, seeds.0.len());
+        if self.seeds.is_none() && seeds.len() > MAX_UNNAMED_SEEDS {
+            let problem = format_args!("{} asks for {} seeds", self.session.store, seeds.len());
             let help = format_args!("if you want so many, give --seeds {seeds:.20}");
             return Err(Error::new(Exit::BadInput, problem).help(help));
         }

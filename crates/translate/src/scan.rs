@@ -26,7 +26,7 @@ const LEAD_BYTES: usize = 16;
 const CODE_BYTES: usize = 32;
 /// What is plausible for this many instructions may be code.
 const ONWARD_INSTRUCTIONS: usize = 24;
-/// A routine that hides in an operand has fewer than this many.
+/// A routine that hides in an operand has at most this many.
 const HIDDEN_INSTRUCTIONS: usize = 5;
 
 /// A page, with as much of its neighbours as [`BYTES_BEFORE`] and [`BYTES_AFTER`] say, if they hold code.
@@ -84,7 +84,7 @@ impl Window<'_> {
         let mut leans_back = false;
         for at in self.candidates() {
             match uses[at] {
-                _ if scanner.is_never_explained(at, &self.page) => return Verdict::Revealing(at),
+                _ if scanner.is_never_explained(at) => return Verdict::Revealing(at),
                 Use::Start | Use::Opcode => return Verdict::Revealing(at),
                 Use::Operand => {}
                 Use::Unknown if scanner.is_explained(at, &self.page) => {
@@ -179,13 +179,24 @@ impl Scanner<'_> {
         Ok(())
     }
 
-    /// V8 often has the bytes of `lsl` in an operand. So those are rare only if they begin a whole, short routine.
-    fn is_never_explained(&mut self, at: usize, page: &Range<usize>) -> bool {
-        let mut budget = HIDDEN_INSTRUCTIONS;
-        is_rare(&self.bytes[at..])
-            && (!self.decode(at)
-                || !reads_system_tables(&self.instruction)
-                || self.goes_on(at, page, false, &mut budget) && budget > 0)
+    /// Whether chance seldom puts the bytes at `at` inside other instructions. V8 often has those of `lsl` there,
+    /// so they count only if they begin a whole routine, as any opcode of two bytes then does.
+    fn is_never_explained(&mut self, at: usize) -> bool {
+        let rest = &self.bytes[at..];
+        is_rare(rest) && !(self.decode(at) && reads_system_tables(&self.instruction))
+            || matches!(rest, [0x0f, ..] | [0xd9, 0xf0.., ..]) && self.returns_soon(at)
+    }
+
+    fn returns_soon(&mut self, mut at: usize) -> bool {
+        for _ in 0..HIDDEN_INSTRUCTIONS {
+            if !(self.decode(at) && self.is_possible() && self.is_usual()) {
+                return false;
+            } else if self.instruction.flow_control() != FlowControl::Next {
+                return self.instruction.code() == Code::Retnq;
+            }
+            at += self.instruction.len();
+        }
+        false
     }
 
     /// Whether the bytes around `at` show that no instruction has its opcode there.

@@ -11,6 +11,7 @@ To understand the design, begin with [catching calls](interception.md), [when ho
 
 - [Catching calls and running threads](interception.md): how every syscall and clock read reaches us, and what each way of doing that costs.
 - [Patching code](patching.md): changing instructions in a program whose code can't always be told from its data.
+- [Running code in place](in-place.md): how generated code and pages in doubt leave the translator.
 - [Asking for files](inputs.md): how thousands of processes look up real files, and how each look-up is recorded.
 - [The linker's cache](linker-cache.md): why a run must not depend on libraries that it doesn't use.
 - [Parking loops that make no call](spins.md): proving that a spinning thread changes nothing.
@@ -30,6 +31,7 @@ To understand the design, begin with [catching calls](interception.md), [when ho
 - [Mappings](memory.md): addresses and residency that owe nothing to the machine.
 - [A file system for each host](files.md): all of the machine's files, at no cost for those that aren't used.
 - [What a power cut leaves](power-cuts.md): modelling ext4's journal and writeback, and faults of the disk.
+- [Spilling files to a real disk](spilling.md): writing more than fits in memory, and storing a kept file once.
 - [What survives a reboot](reboots.md): why resetting the kernel piece by piece was not enough.
 - [One supervisor for each process](supervisor.md): carrying out faults that overlap, and knowing why a process died.
 - [Sockets](sockets.md): four kinds of socket behind a dozen calls.
@@ -45,6 +47,8 @@ To understand the design, begin with [catching calls](interception.md), [when ho
 
 - [The baseline](baseline.md): the commit against which later versions are timed.
 - [When hosts run](scheduling.md): waking hosts seldom, and keeping many workers busy.
+- [Starting hosts early](early-starts.md): a checked bet that lets staggered starts run in parallel.
+- [A log of packets, and packs that move](packet-log.md): what routing costs, and how packed runs use many workers.
 - [Waking a host](waking.md): the cache misses that make a call slow in a large network.
 - [Packing](packing.md): many hosts in one real process.
 - [A profile-guided shim](guided-shim.md): optimising with a profile, in an ordinary build.

@@ -79,7 +79,7 @@ impl SingleHost {
         options: Options,
     ) -> Result<Self, Error> {
         let world = crate::world_in(table)?;
-        let mut this = Self::launch(table, inputs, options, Some(scratch_folder))?;
+        let mut this = Self::launch(table, inputs, options, scratch_folder, false)?;
         this.begin(host, world.name(host), arrivals);
         Ok(this)
     }
@@ -91,26 +91,28 @@ impl<I: Borrow<Inputs>> SingleHost<I> {
         table: &[u8],
         inputs: I,
         options: Options,
+        scratch_folder: &Path,
     ) -> Result<Self, Error> {
         let options =
             Options { follows_output: false, is_profiled: false, is_disturbed: false, ..options };
-        Self::launch(table, inputs, options, None)
+        Self::launch(table, inputs, options, scratch_folder, true)
     }
 
-    /// With no `scratch_folder`, it forks for each host and parks nothing.
+    /// If it `forks` for each host, it parks nothing.
     fn launch(
         table: &[u8],
         inputs: I,
         options: Options,
-        scratch_folder: Option<&Path>,
+        scratch_folder: &Path,
+        forks: bool,
     ) -> Result<Self, Error> {
-        let forks = scratch_folder.is_none();
         machine::make_room_for(1, 1)?;
         let cores = Cores::claim(1)?;
         let processes = Processes { unpacked: 1, packs: 0 };
-        let shared = Arc::new(SharedMemory::new(table, processes, options, forks)?);
-        let parking =
-            scratch_folder.map(|folder| Parking::new(shared.clone(), folder, 1)).transpose()?;
+        let shared = Arc::new(SharedMemory::new(table, processes, options, scratch_folder, forks)?);
+        let parking = (!forks)
+            .then(|| Parking::new(shared.clone(), &shared.spill_file.folder, 1))
+            .transpose()?;
         inputs.borrow().count_processes(1);
         let guests = Arc::new(Guests::launch(&shared, inputs.borrow(), &cores)?);
         let mut this = Self {
@@ -168,6 +170,7 @@ impl<I: Borrow<Inputs>> SingleHost<I> {
             is_last: 0,
             has_more_packets: 1,
             has_request: 0,
+            drops_packets: 1,
             host,
             next: doorbell,
             worker: doorbell,
@@ -234,7 +237,6 @@ impl<I: Borrow<Inputs>> SingleHost<I> {
             metronome.wait(&self.shared, doorbell, holder);
             self.failure.lock().take().map_or(Ok(()), Err)?;
             let mailbox = self.shared.mailbox(&mut self.key);
-            mailbox.outbox.clear();
             listener(mailbox.records.contents())?;
             mailbox.records.clear();
             if mailbox.report.status == TurnReport::NEEDS_EXCHANGE {
@@ -284,13 +286,11 @@ impl Arrivals {
         let mut room = self.frames.by_ref().take((INBOX_BYTES - self.ahead.len()) as u64);
         room.read_to_end(&mut self.ahead).map_err(cannot("read the captured packets"))?;
         let mut rest = &self.ahead[..];
-        mailbox.inbox.clear();
-        while let Some((envelope, packet, after)) = split_packet(rest)
-            && mailbox.inbox.push_packet(envelope, packet)
-        {
+        while let Some((_, _, after)) = split_packet(rest) {
             rest = after;
         }
         let delivered = self.ahead.len() - rest.len();
+        assert!(mailbox.inbox.set(&self.ahead[..delivered]), "no more was read than fits");
         self.ahead.drain(..delivered);
         mailbox.command.has_more_packets = (delivered > 0).into();
         Ok(())

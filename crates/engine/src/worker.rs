@@ -5,6 +5,7 @@
 //! the sink.
 
 use std::mem::take;
+use std::ops::Range;
 use std::sync::atomic::Ordering::{Acquire, Relaxed};
 use std::time::Duration;
 
@@ -13,13 +14,14 @@ use tidelock_protocol::mailbox::{Doorbell, Mailbox, Processes, TurnCommand, Turn
 use tidelock_protocol::{HostId, Instant, Span, prefetch};
 
 use crate::beats::{Holder, Metronome};
-use crate::buffer_pool::BufferPool;
 use crate::cores;
-use crate::inbound::PacketBatch;
+use crate::inbound::Due;
 use crate::parker::Parker;
+use crate::router::Router;
 use crate::run_state::{MailboxAccess, RunState};
 use crate::scheduler::Turn;
 use crate::shared_memory::MailboxKey;
+use crate::spool::Deferral;
 use crate::{Error, requests, traps};
 
 pub struct Worker<'a> {
@@ -27,7 +29,15 @@ pub struct Worker<'a> {
     index: usize,
     doorbell: Doorbell,
     turns: Vec<Turn>,
-    /// The mailbox of each of those turns.
+    /// Whether the only turn is one of [`crate::early_starts`].
+    is_early: bool,
+    /// Whether the records of these turns may be left to another worker.
+    may_defer: bool,
+    /// The turns that began before the end of a start window, by their index, and what they covered.
+    starts: Vec<(usize, Range<Instant>)>,
+    /// The real time spent on these turns' requests, most of which no other host will repeat.
+    on_requests: Duration,
+    /// The mailbox of each of the turns.
     mailboxes: Vec<Doorbell>,
     /// The events to report to the scheduler when the turns are over: arrivals of packets, and the
     /// hosts' own next events.
@@ -36,9 +46,9 @@ pub struct Worker<'a> {
     /// The real time that each turn took.
     costs: Vec<(HostId, Duration)>,
     to_wake: Vec<usize>,
-    /// Packets that the hosts have sent in these turns, and that are not yet in an inbound queue.
-    posted: Vec<(HostId, PacketBatch)>,
-    buffers: BufferPool,
+    router: Router<'a>,
+    /// The packets of the turn whose command is being written, and of the next few.
+    due: [Due; TURNS_AHEAD + 1],
     wakeups: u64,
     /// The parts so far of a program that the running host is sending to be patched.
     program: Vec<u8>,
@@ -46,6 +56,8 @@ pub struct Worker<'a> {
 
 /// A worker adds to the run's shared count only when it has this many.
 const WAKEUPS_PER_REPORT: u64 = 256;
+/// Packets are prefetched so many turns before they are copied.
+const TURNS_AHEAD: usize = 3;
 const COST_OF_A_TURN: Duration = Duration::from_micros(15);
 const COST_OF_A_RECORD: Duration = Duration::from_nanos(1200);
 
@@ -54,20 +66,23 @@ impl<'a> Worker<'a> {
     pub fn new(state: &'a RunState<'a>, index: usize) -> Self {
         cores::pin(None, &[state.cores.of(index)]);
         let doorbell = state.shared.doorbell_of_worker(index);
-        let (turns, expected, stopped, costs, to_wake, posted, buffers, wakeups) =
-            Default::default();
+        let (turns, expected, stopped, costs, to_wake, due, wakeups) = Default::default();
         Self {
             state,
             index,
             doorbell,
             turns,
+            is_early: false,
+            may_defer: false,
+            starts: Vec::new(),
+            on_requests: Duration::ZERO,
             mailboxes: Vec::new(),
             expected,
             stopped,
             costs,
             to_wake,
-            posted,
-            buffers,
+            router: Router::new(state, index),
+            due,
             wakeups,
             program: Vec::new(),
         }
@@ -75,7 +90,6 @@ impl<'a> Worker<'a> {
 
     pub fn run(&mut self) -> Result<(), Error> {
         self.wait_for_processes_to_start()?;
-        self.pin_packs();
         if self.index == 0 {
             self.state.starting.add(crate::guests::live_cpu);
         }
@@ -92,26 +106,25 @@ impl<'a> Worker<'a> {
 
     fn take_last_turns(&mut self) -> Result<(), Error> {
         let state = self.state;
-        let worker_of = |host: HostId| match state.placement.pack_of(host) {
-            Some(pack) => pack.worker,
-            None => host.index() % state.cores.all().len(),
+        let worker_of = |host: HostId| {
+            state.placement.pack_of(host).unwrap_or(host.index()) % state.cores.all().len()
         };
         let own = Vec::from_iter(state.world.hosts().filter(|&host| worker_of(host) == self.index));
         let horizon = state.scheduler.end();
-        let last =
-            |&host| Turn { host, horizon, lone_horizon: horizon, min_reply_delay: Span::MAX };
+        state.early_starts.check_end(horizon)?;
+        let last = |&host| Turn {
+            host,
+            since: Instant::NEVER,
+            horizon,
+            lone_horizon: horizon,
+            min_reply_delay: Span::MAX,
+        };
         for hosts in own.chunks(Processes::MAILBOXES_PER_PACK as usize) {
             self.turns = hosts.iter().map(last).collect();
             self.take_turns(true)?;
+            hosts.iter().try_for_each(|&host| state.store(host, &[]))?;
         }
         Ok(())
-    }
-
-    fn pin_packs(&self) {
-        for pack in self.state.placement.packs_of(self.index) {
-            let pid = self.state.shared.mailbox(&mut MailboxKey::new(pack)).report.pid;
-            cores::pin_guest(pid, self.state.cores.of(self.index));
-        }
     }
 
     fn wait_for_processes_to_start(&self) -> Result<(), Error> {
@@ -134,6 +147,7 @@ impl<'a> Worker<'a> {
         let state = self.state;
         let scheduler = &state.scheduler;
         self.turns.clear();
+        self.is_early = false;
         self.stopped.drain(..).for_each(|(host, at)| scheduler.stop(host, at));
         self.expected.drain(..).for_each(|(host, at)| scheduler.expect(host, at));
         scheduler.release(self.index, self.costs.drain(..));
@@ -147,6 +161,19 @@ impl<'a> Worker<'a> {
             if scheduler.lbts() == Instant::NEVER {
                 state.parkers.iter().for_each(Parker::unpark);
                 return Ok(false);
+            }
+            if let Some(turn) = state.early_starts.claim(scheduler, self.index) {
+                self.turns.push(turn);
+                self.is_early = true;
+                // This worker may just have been woken for work that it now leaves to others.
+                scheduler.wake(&mut self.to_wake);
+                self.to_wake.drain(..).for_each(|worker| state.parkers[worker].unpark());
+                return Ok(true);
+            }
+            while !state.parkers[self.index].is_notified()
+                && let Some(host) = state.spool.next_host()
+            {
+                state.store(host, &[])?;
             }
             state.idling.time(|| state.parkers[self.index].park(!state.cores.is_crowded()));
         }
@@ -172,6 +199,7 @@ impl<'a> Worker<'a> {
     fn take_turns(&mut self, is_last: bool) -> Result<(), Error> {
         let mut metronome = Metronome::start();
         self.assign_mailboxes();
+        self.may_defer = self.turns.len() == 1 && !is_last;
         let (turns, mailboxes) = (take(&mut self.turns), take(&mut self.mailboxes));
         let state = self.state;
         let inbound = |turn: &Turn| state.hosts[turn.host.index()].inbound.lock();
@@ -180,17 +208,16 @@ impl<'a> Worker<'a> {
             prefetch::value(&state.hosts[turn.host.index()]);
             state.shared.prefetch_mailbox(mailbox);
         }
-        turns.iter().for_each(|turn| inbound(turn).prefetch_top());
-        self.prefetch_packets(turns[0], mailboxes[0]);
-        for (index, &turn) in turns.iter().enumerate() {
-            let next = turns.get(index + 1);
-            next.into_iter().for_each(|&next| self.prefetch_packets(next, mailboxes[index + 1]));
-            self.write_command(
-                turn,
-                mailboxes[index],
-                next.map_or(self.doorbell, doorbell_of),
-                is_last,
-            );
+        turns.iter().for_each(|turn| inbound(turn).prefetch_start());
+        for ahead in 0..turns.len() + TURNS_AHEAD {
+            // What a stopped host has not been given by its last turn may have left the log.
+            if let Some(&turn) = turns.get(ahead).filter(|_| !is_last) {
+                self.take_due(ahead, turn, mailboxes[ahead]);
+            }
+            if let Some(index) = ahead.checked_sub(TURNS_AHEAD) {
+                let next = turns.get(index + 1).map_or(self.doorbell, doorbell_of);
+                self.write_command(index, turns[index], mailboxes[index], next, is_last);
+            }
         }
         let mut holder = 0;
         loop {
@@ -209,14 +236,29 @@ impl<'a> Worker<'a> {
             }
         }
         mailboxes.iter().for_each(|&mailbox| state.shared.prefetch_mailbox(mailbox));
-        turns.iter().try_for_each(|turn| self.read_report(turn.host, metronome.elapsed()))?;
-        self.route();
+        turns.iter().try_for_each(|turn| self.read_report(*turn, metronome.elapsed()))?;
+        self.router.route(&mut self.expected)?;
         self.scale_costs_to(metronome.elapsed());
+        self.note_starts(metronome.elapsed());
         if state.shared.control_block().setup.is_profiled {
             turns.iter().zip(&mailboxes).for_each(|(turn, &it)| self.count_ticks(turn.host, it));
         }
         (self.turns, self.mailboxes) = (turns, mailboxes);
         Ok(())
+    }
+
+    fn note_starts(&mut self, total: Duration) {
+        let (state, on_requests) = (self.state, take(&mut self.on_requests));
+        for (index, covered) in self.starts.drain(..) {
+            let (host, cost) = self.costs[index];
+            if state.early_starts.note_cost(
+                host,
+                covered,
+                cost.min(total.saturating_sub(on_requests)),
+            ) {
+                state.parkers.iter().for_each(Parker::unpark);
+            }
+        }
     }
 
     fn count_ticks(&self, host: HostId, mailbox: Doorbell) {
@@ -234,26 +276,41 @@ impl<'a> Worker<'a> {
         self.costs.iter_mut().for_each(|(_, cost)| *cost = cost.mul_f64(factor));
     }
 
-    fn prefetch_packets(&self, Turn { host, horizon, .. }: Turn, mailbox: Doorbell) {
-        let bytes = self.state.hosts[host.index()].inbound.lock().prefetch_due(horizon);
-        self.state.shared.prefetch_inbox(mailbox, bytes.min(4096));
+    /// Finds and prefetches the packets for the turn with this `index` in the batch.
+    fn take_due(&mut self, index: usize, Turn { host, horizon, .. }: Turn, mailbox: Doorbell) {
+        let (slot, due) =
+            (&self.state.hosts[host.index()], &mut self.due[index % (TURNS_AHEAD + 1)]);
+        slot.inbound.lock().take_due(horizon, due);
+        let bytes = due.prefetch().min(4096);
+        self.state.shared.prefetch_inbox(mailbox, bytes);
+        if self.state.transcripts.is_some() {
+            slot.access.lock().unwritten.prefetch_room(bytes);
+        }
     }
 
     fn write_command(
         &mut self,
-        Turn { host, horizon, lone_horizon, min_reply_delay }: Turn,
+        index: usize,
+        Turn { host, horizon, lone_horizon, min_reply_delay, .. }: Turn,
         mailbox: Doorbell,
         next: Doorbell,
         is_last: bool,
     ) {
         let state = self.state;
         let cpu = state.cores.of(self.index);
-        let MailboxAccess { key, cpu: host_cpu, beats, .. } =
+        let MailboxAccess { key, cpu: host_cpu, beats, unwritten, .. } =
             &mut *state.hosts[host.index()].access.lock();
-        let is_packed = state.placement.processes.pack_at(mailbox).is_some();
+        let last_cpu = match state.placement.processes.pack_at(mailbox) {
+            None => host_cpu.replace(cpu as u32),
+            // A pack's first mailbox names its process.
+            Some(pack) if mailbox == state.placement.doorbell_of(host) => {
+                state.pack_cpus[pack].lock().replace(cpu as u32)
+            }
+            Some(_) => Some(cpu as u32),
+        };
         *key = MailboxKey::new(mailbox);
         let mailbox = state.shared.mailbox(key);
-        if !is_packed && host_cpu.replace(cpu as u32) != Some(cpu as u32) {
+        if last_cpu != Some(cpu as u32) {
             cores::pin_guest(mailbox.report.pid, cpu);
         }
         let (is_last, worker, cpu) = (is_last.into(), self.doorbell, cpu as u32);
@@ -265,46 +322,54 @@ impl<'a> Worker<'a> {
             is_last,
             has_more_packets: 0,
             has_request: 0,
+            drops_packets: 0,
             host,
             next,
             worker,
             cpu,
         };
-        let mut inbound = state.hosts[host.index()].inbound.lock();
-        state.deliver(host, &mut inbound, mailbox, &mut self.buffers);
+        let due = &mut self.due[index % (TURNS_AHEAD + 1)];
+        let next_arrival = state.deliver(host, due, mailbox, unwritten);
+        if let Some(transcripts) = state.transcripts.filter(|_| is_last != 0) {
+            transcripts.end_packets(host, take(unwritten));
+        }
         // A host that runs alone may go on past `horizon`, but not past a packet that it lacks.
-        mailbox.command.horizon = inbound.next_arrival().clamp(horizon, lone_horizon);
+        mailbox.command.horizon = next_arrival.clamp(horizon, lone_horizon);
     }
 
     /// Does what a host asks for in the middle of its turn. False if its turn is over.
     fn serve(&mut self, host: HostId) -> Result<bool, Error> {
         let state = self.state;
-        let mut access = state.hosts[host.index()].access.lock();
-        let mailbox = state.shared.mailbox(&mut access.key);
+        let slot = &state.hosts[host.index()];
+        let MailboxAccess { key, unwritten, .. } = &mut *slot.access.lock();
+        let mailbox = state.shared.mailbox(key);
+        if matches!(mailbox.report.status, TurnReport::PAUSED | TurnReport::STOPPED) {
+            return Ok(false);
+        }
         if mailbox.report.status == TurnReport::CANNOT_BE_PACKED {
             return Err(state.cannot_pack(host, mailbox.report.obstacle));
         }
         if mailbox.report.status != TurnReport::NEEDS_EXCHANGE {
-            let name = state.world.name(host);
-            return state.on_inputs.time(|| {
+            let (name, began) = (state.world.name(host), traps::wall_clock());
+            let served = state.on_inputs.time(|| {
                 requests::serve(state.shared, state.inputs, name, mailbox, &mut self.program)
             });
+            self.on_requests += traps::wall_clock() - began;
+            return served;
         }
         self.collect(host, mailbox)?;
-        self.route();
-        if mailbox.inbox.contents().is_empty() {
-            state.deliver(
-                host,
-                &mut state.hosts[host.index()].inbound.lock(),
-                mailbox,
-                &mut self.buffers,
-            );
+        self.router.route(&mut self.expected)?;
+        if mailbox.inbox.contents().is_empty() && mailbox.command.has_more_packets != 0 {
+            let due = &mut self.due[0];
+            slot.inbound.lock().take_due(Instant::ZERO, due);
+            due.prefetch();
+            state.deliver(host, due, mailbox, unwritten);
         }
         Ok(true)
     }
 
-    fn read_report(&mut self, host: HostId, chain: Duration) -> Result<(), Error> {
-        let state = self.state;
+    fn read_report(&mut self, turn: Turn, chain: Duration) -> Result<(), Error> {
+        let (state, host) = (self.state, turn.host);
         let access = &mut *state.hosts[host.index()].access.lock();
         access.beats.add(chain);
         let mailbox = state.shared.mailbox(&mut access.key);
@@ -313,6 +378,12 @@ impl<'a> Worker<'a> {
         let TurnReport { status, time, obstacle, .. } = mailbox.report;
         if obstacle != 0 && !std::mem::replace(&mut access.is_unpackable, true) {
             state.findings.lock().unpackable.push(host);
+        }
+        if turn.since < state.hosts[host.index()].start_window_end {
+            self.starts.push((self.costs.len() - 1, turn.since..mailbox.command.horizon));
+        }
+        if self.is_early {
+            state.early_starts.note_end_of_turn(turn, mailbox.command.horizon)?;
         }
         match status {
             TurnReport::PAUSED if time >= mailbox.command.horizon => {
@@ -325,33 +396,26 @@ impl<'a> Worker<'a> {
         Ok(())
     }
 
-    /// Adds the packets in `posted` to their destinations' inbound queues, and notes the arrivals
-    /// of which the scheduler must be told.
-    fn route(&mut self) {
-        let inbound = |host: HostId| self.state.hosts[host.index()].inbound.lock();
-        self.posted.iter().for_each(|&(destination, _)| inbound(destination).prefetch_end());
-        for (destination, batch) in self.posted.drain(..) {
-            let arrival = batch.arrival;
-            if inbound(destination).add(batch) {
-                self.expected.push((destination, arrival));
-            }
+    /// Stores a host's records, or leaves that to a worker that has nothing else to do.
+    fn pass_on(&self, host: HostId, frames: &[u8]) -> Result<(), Error> {
+        let state = self.state;
+        if self.may_defer
+            && let Some(helper) = state.scheduler.spare_worker()
+            && let Deferral::Accepted { wants_help } = state.spool.defer(host, frames)
+        {
+            wants_help.then(|| state.parkers[helper].unpark());
+            return Ok(());
         }
+        state.store(host, frames)
     }
 
     /// Empties a host's outbox and records.
     fn collect(&mut self, host: HostId, mailbox: &mut Mailbox) -> Result<(), Error> {
         let state = self.state;
-        let mut outbox = mailbox.outbox.contents();
-        while let Some((destination, batch)) = PacketBatch::take(&mut outbox, &mut self.buffers) {
-            let slot = state.hosts.get(destination.index());
-            prefetch::value(slot.ok_or_else(|| state.damaged(host))?);
-            self.posted.push((destination, batch));
-        }
+        self.router.post(mailbox.outbox.contents()).ok_or_else(|| state.damaged(host))?;
         mailbox.outbox.clear();
         if std::mem::take(&mut mailbox.report.has_frames) != 0 {
-            let frames = mailbox.records.contents();
-            state.in_sink.time(|| (state.sink)(host, frames)).map_err(Error::Trace)?;
-            state.transcripts.iter().for_each(|it| it.add_records(host, frames));
+            self.pass_on(host, mailbox.records.contents())?;
             mailbox.records.clear();
             if state.follows_output {
                 state.observers.drain_echo(mailbox);

@@ -38,6 +38,7 @@ pub struct ControlBlock {
     /// A bit for each [`Caveat`] that some host has met.
     caveats: AtomicU32,
     pub parking: crate::parking::Board,
+    pub spill: crate::spill::Account,
     /// One for each mailbox, and then one for each worker. Zero unless it has been rung; see
     /// [`Doorbell::ring`].
     pub doorbells: [AtomicU32; ControlBlock::DOORBELLS],
@@ -215,8 +216,8 @@ pub struct Mailbox {
     /// The path that the host asks about, and the worker's answer.
     pub path: Queue<{ 64 << 10 }>,
     pub answer: [u64; Answer::WORDS],
-    /// A part of a program that a guest has written, for the worker to patch.
-    pub program: Queue<PART_BYTES>,
+    /// A part of a file that a guest has written, for the worker to patch or to spill.
+    pub part: Queue<PART_BYTES>,
     /// Text for the user, which is no part of the trace.
     pub warning: Queue<{ 8 << 10 }>,
     /// A debugger's request, or what the host tells the debugger.
@@ -239,6 +240,8 @@ pub struct TurnCommand {
     pub has_more_packets: u32,
     /// Nonzero if the host is only to answer the [`crate::debug::Request`] in `debugger`.
     pub has_request: u32,
+    /// Nonzero if no other host runs, so that nobody would read the outbox.
+    pub drops_packets: u32,
     pub host: HostId,
     /// Whom to ring when the turn is over. A pack's own doorbell means that it goes on with its
     /// next mailbox.
@@ -283,7 +286,7 @@ impl TurnReport {
     pub const HALTED: u32 = 6;
     /// `debugger` holds the next part of the reply to a request. An empty one is the last.
     pub const REPLIED: u32 = 7;
-    /// `program` holds the next part of a program that a guest has written. An empty part is the last:
+    /// `part` holds the next part of a program that a guest has written. An empty part is the last:
     /// the worker is to patch the whole, and give it as the answer. It rings back after each part.
     pub const SENDS_PROGRAM: u32 = 8;
     /// The worker is to move the process in `question` to the order's processor, and ring back.
@@ -292,6 +295,8 @@ impl TurnReport {
     pub const CANNOT_BE_PACKED: u32 = 10;
     /// The host can't go on, since it should have been metered from the instant in `question`.
     pub const NEEDS_METERING: u32 = 11;
+    /// The worker is to answer the [`crate::spill::Request`] in `question`, and ring back.
+    pub const NEEDS_DISK: u32 = 20;
 }
 
 /// Bytes that one side appends and the other consumes. It starts over whenever it is emptied, so
@@ -301,6 +306,12 @@ pub struct Queue<const BYTES: usize> {
     start: u32,
     end: u32,
     bytes: [u8; BYTES],
+}
+
+impl<const BYTES: usize> Default for Queue<BYTES> {
+    fn default() -> Self {
+        Self { start: 0, end: 0, bytes: [0; BYTES] }
+    }
 }
 
 impl<const BYTES: usize> Queue<BYTES> {

@@ -6,8 +6,8 @@ use core::ops::Range;
 use core::sync::atomic::Ordering::Relaxed;
 
 use linux_raw_sys::general::{
-    CLONE_PARENT, MADV_DOFORK, MADV_DONTFORK, MAP_FIXED, MAP_NORESERVE, SIGEV_SIGNAL, SIGKILL,
-    itimerspec, sigevent, timespec,
+    CLONE_PARENT, F_DUPFD, MADV_DOFORK, MADV_DONTFORK, MAP_FIXED, MAP_NORESERVE, SIGEV_SIGNAL,
+    SIGKILL, itimerspec, sigevent, timespec,
 };
 use linux_raw_sys::prctl::PR_SET_PDEATHSIG;
 use syscalls::{Errno, Sysno};
@@ -80,6 +80,7 @@ pub fn must(number: Sysno, result: Result<usize, Errno>) -> usize {
         let advice = match (number, errno) {
             (Sysno::clone, Errno::EAGAIN) => "; raise `ulimit -u` or kernel.pid_max",
             (_, Errno::ENOMEM) => "; free memory, or raise `ulimit -v` or vm.max_map_count",
+            (_, Errno::ENOSPC | Errno::EDQUOT) => "; make room for the hosts' files",
             _ => "",
         };
         fail(format_args!("this machine refused `{}`: {errno}{advice}", number.name()))
@@ -140,6 +141,32 @@ pub unsafe fn map(pages: Range<u64>, protection: u32, flags: u32, fd: i32, offse
     let flags = flags | MAP_FIXED | MAP_NORESERVE;
     // SAFETY: the caller gives up the range.
     unsafe { real!(mmap, pages.start, pages.end - pages.start, protection, flags, fd, offset) };
+}
+
+pub fn read_file(fd: i32, offset: u64, into: &mut [u8]) {
+    let mut done = 0;
+    while let rest @ [_, ..] = &mut into[done..] {
+        // SAFETY: it writes only the slice.
+        let read =
+            unsafe { real!(pread64, fd, rest.as_mut_ptr(), rest.len(), offset + done as u64) };
+        assert!(read > 0, "a read past the end of a memory file");
+        done += read;
+    }
+}
+
+/// Opens what the engine has open as `fd`. Returns `None` if this machine doesn't allow that.
+pub fn open_engines_file(fd: i32, flags: u32) -> Option<i32> {
+    /// Clear of the descriptors that have fixed numbers.
+    const LOWEST_FD: i32 = 8;
+    let (mut path, engine) = (Line::<48>::new(), crate::doorbell::control_block().setup.engine_pid);
+    write!(path, "/proc/{engine}/fd/{fd}\0").expect("two numbers fit");
+    // SAFETY: the calls read only the path.
+    unsafe {
+        let file = attempt!(open, path.bytes.as_ptr(), flags).ok()?;
+        let moved = real!(fcntl, file, F_DUPFD, LOWEST_FD);
+        real!(close, file);
+        Some(moved as i32)
+    }
 }
 
 /// A sparse memory file, for one host. Returns its descriptor.

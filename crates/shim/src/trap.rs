@@ -117,7 +117,9 @@ pub extern "C" fn on_signal(signal: i32, info: &mut SignalInfo, context: &mut Si
     if signal as u32 == SIGBUS
         && matches!(info.code as u32, BUS_ADRERR | BUS_MCEERR_AR | BUS_MCEERR_AO)
     {
-        fail(format_args!("this machine could not provide a page of shared memory; free memory"));
+        fail(format_args!(
+            "this machine could not provide a page of a mapped file; free memory or disk space"
+        ));
     }
     if parking::catch(info, context) || place::open_piece(info, context) {
         return;

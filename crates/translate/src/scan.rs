@@ -184,7 +184,7 @@ impl Scanner<'_> {
     fn is_never_explained(&mut self, at: usize) -> bool {
         let rest = &self.bytes[at..];
         is_rare(rest) && !(self.decode(at) && reads_system_tables(&self.instruction))
-            || matches!(rest, [0x0f, ..] | [0xd9, 0xf0.., ..]) && self.returns_soon(at)
+            || matches!(rest, [0x0f, ..] | [0xd9, 0xf0..=0xff, ..]) && self.returns_soon(at)
     }
 
     fn returns_soon(&mut self, mut at: usize) -> bool {

@@ -296,8 +296,9 @@ impl Image {
     /// The extent, for a mapping.
     pub fn extent(&mut self, kernel: &mut Kernel, may_write: bool) -> Result<Rc<Extent>, Errno> {
         self.fetch(kernel.platform)?;
-        let stored = self.stored(kernel)?;
+        let (size, stored) = (self.size, self.stored(kernel)?);
         stored.is_mapped_shared |= may_write;
+        stored.extent.prepare_mapping(size);
         Ok(stored.extent.clone())
     }
 
@@ -378,7 +379,7 @@ impl Image {
         if !matches!(self.source, Source::Stored(_)) {
             let room = &kernel.filesystem.room;
             let (extent, total_bytes) = match self.place {
-                Place::Cache => (kernel.memory_file.allocate(), room.disk_bytes.clone()),
+                Place::Cache => (kernel.memory_file.allocate_on_disk(), room.disk_bytes.clone()),
                 Place::Memory => (kernel.memory_file.allocate(), room.memory_bytes.clone()),
                 Place::Device => (kernel.memory_file.allocate_hidden(), Rc::default()),
             };

@@ -19,6 +19,8 @@ use crate::prelude::*;
 pub trait Mappings {
     /// The file whose bytes are in `extent` has grown or shrunk.
     fn file_resized(&mut self, extent: &Rc<Extent>, old_bytes: u64, new_bytes: u64);
+    /// Files may take more memory, and so some that are mapped may have to be spilled.
+    fn files_grew(&mut self);
     /// The next store into the pages around the `bytes` of `file`, or of any on the disk, must be seen.
     fn pages_cleaned(&self, file: Option<&Dentry>, bytes: Range<u64>);
     /// A file of the lower layer is about to be copied up.

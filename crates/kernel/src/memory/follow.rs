@@ -18,6 +18,12 @@ impl Mappings for Kernel {
         file_resized(self, extent, old_bytes, new_bytes);
     }
 
+    fn files_grew(&mut self) {
+        if self.memory_file.has_stranded() {
+            self.spaces.do_last(super::spilling::move_stranded);
+        }
+    }
+
     fn file_will_change(&mut self, file: &Dentry) {
         file_will_change(self, file);
     }

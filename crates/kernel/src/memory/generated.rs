@@ -119,6 +119,6 @@ impl Kernel {
                 writer = Some(Writer { page: alias, is_writable: !writable.is_empty() });
             }
         }
-        Some((extent.place(), writer))
+        Some((extent.place()?, writer))
     }
 }

@@ -44,6 +44,7 @@ pub struct Spaces<Memory> {
     /// kernel. So do a few that have run counted programs, for the sake of their code caches.
     spares: Vec<SpaceId>,
     deferred: VecDeque<(SpaceId, DeferredWork)>,
+    last_work: Option<fn(&mut Kernel)>,
     last_id: u32,
 }
 
@@ -56,6 +57,7 @@ impl<Memory: Default> Default for Spaces<Memory> {
             here: SpaceId::FIRST,
             spares: vec![SpaceId::FIRST],
             deferred: VecDeque::new(),
+            last_work: None,
             last_id: SpaceId::FIRST.0,
         }
     }
@@ -66,8 +68,11 @@ impl<Memory: Default> Spaces<Memory> {
         self.here
     }
 
-    pub fn prefetch(&self) {
-        self.all.recent().into_iter().for_each(|space| prefetch::value(&space.loaded));
+    pub fn prefetch(&self, prefetch_memory: fn(&Memory)) {
+        if let Some(space) = self.all.recent() {
+            prefetch::value(&space.loaded);
+            prefetch_memory(&space.memory);
+        }
     }
 
     pub fn memory(&self, id: SpaceId) -> &Memory {
@@ -92,6 +97,11 @@ impl<Memory: Default> Spaces<Memory> {
     /// Does `work` in the real process `id`, with no current thread, before any thread runs again.
     pub fn do_in(&mut self, id: SpaceId, work: impl FnOnce(&mut Kernel) + 'static) {
         self.deferred.push_back((id, DeferredWork::Work(Box::new(work))));
+    }
+
+    /// Does `work` once no other is deferred, before any thread runs again.
+    pub fn do_last(&mut self, work: fn(&mut Kernel)) {
+        self.last_work = Some(work);
     }
 
     /// An address space with nothing in it. Give it a thread.
@@ -125,8 +135,9 @@ impl<Memory: Default> Spaces<Memory> {
     /// The next deferred work, or the real process that must run first for it to be done.
     #[inline]
     pub fn next_deferred(&mut self) -> Option<Result<DeferredWork, SpaceId>> {
-        match self.deferred.front()? {
-            &(place, _) if place != self.here => Some(Err(place)),
+        match self.deferred.front() {
+            None => self.last_work.take().map(|work| Ok(DeferredWork::Work(Box::new(work)))),
+            Some(&(place, _)) if place != self.here => Some(Err(place)),
             _ => self.deferred.pop_front().map(|(_, work)| Ok(work)),
         }
     }

@@ -10,13 +10,10 @@ pub mod shared_heap;
 mod visit;
 
 use core::cell::Cell;
-use core::fmt::Write;
 use core::sync::atomic::Ordering::{Acquire, Relaxed, SeqCst};
 use core::sync::atomic::{AtomicBool, compiler_fence};
 
-use linux_raw_sys::general::{
-    CLOCK_THREAD_CPUTIME_ID, F_DUPFD, FUTEX_WAIT, O_RDONLY, SEGV_ACCERR, SIGSEGV,
-};
+use linux_raw_sys::general::{CLOCK_THREAD_CPUTIME_ID, FUTEX_WAIT, O_RDONLY, SEGV_ACCERR, SIGSEGV};
 use tidelock_kernel::platform::Exception;
 use tidelock_protocol::layout::PAGE_BYTES;
 use tidelock_protocol::parking::{Board, ListHeader, Names};
@@ -24,12 +21,9 @@ use tidelock_protocol::parking::{Board, ListHeader, Names};
 use self::list::List;
 pub use self::visit::on_summons;
 use crate::doorbell;
-use crate::linux::{Line, attempt, clock_ns, real};
+use crate::linux::{self, attempt, clock_ns};
 use crate::process::this;
 use crate::trap::{SignalContext, SignalInfo};
-
-/// Clear of the descriptors that have fixed numbers.
-const LOWEST_STORE_FD: i32 = 8;
 
 #[repr(C)]
 pub struct Parking {
@@ -99,15 +93,7 @@ fn charged(times: u64, work: impl FnOnce()) {
 pub fn open_store() {
     set_names("", b"tidelock");
     let fd @ 1.. = board().store_fd.load(Relaxed) else { return };
-    let (mut path, engine) = (Line::<48>::new(), doorbell::control_block().setup.engine_pid);
-    write!(path, "/proc/{engine}/fd/{fd}\0").expect("two numbers fit");
-    // SAFETY: the calls read only the path.
-    unsafe {
-        if let Ok(file) = attempt!(open, path.bytes.as_ptr(), O_RDONLY) {
-            state().store.set(Some(real!(fcntl, file, F_DUPFD, LOWEST_STORE_FD) as i32));
-            real!(close, file);
-        }
-    }
+    state().store.set(linux::open_engines_file(fd, O_RDONLY));
 }
 
 /// Notes what the process is about to run, in case the run has to say who took its memory.

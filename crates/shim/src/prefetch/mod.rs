@@ -15,12 +15,14 @@ use crate::{gate, host, mailbox};
 
 /// The kernel's frames, for a call that sends a packet.
 const STACK_BYTES: usize = 2048;
+const INBOX_BYTES: usize = 8 << 10;
 
 /// An address in each part of the page tables that a turn needs. The process keeps them in registers
 /// while it sleeps, so that on waking all those walks begin at once, and none waits for another.
 #[inline(always)]
-pub fn before_sleeping() -> [usize; 3] {
-    [ptr::from_ref(this()).addr(), ptr::from_ref(host()).addr(), mailbox::current().addr()]
+pub fn before_sleeping() -> [usize; 5] {
+    let [process, host] = [ptr::from_ref(this()).addr(), ptr::from_ref(host()).addr()];
+    [process, host, mailbox::current().addr(), gate::registers().addr(), footprint::guest_stack()]
 }
 
 #[inline(always)]
@@ -30,7 +32,7 @@ pub fn after_waking() {
         return;
     }
     // The kernel's own fields lead to all the rest.
-    prefetch::value(host());
+    host().prefetch();
     prefetch::value(space());
     prefetch::lines(mailbox::current(), 4);
     prefetch::lines(mailbox::current().wrapping_byte_add(offset_of!(Mailbox, outbox)), 3);
@@ -43,6 +45,8 @@ pub fn after_waking() {
 pub fn for_turn() {
     let (kernel, horizon) = (host::kernel(), mailbox::command().horizon);
     mailbox::with_inbox(|inbox| {
+        // Each packet is found by the length of the one before.
+        prefetch::slice(&inbox[..inbox.len().min(INBOX_BYTES)]);
         let budget = kernel.prefetch_budget(inbox, horizon);
         if budget.has_calls {
             footprint::before_running();

@@ -1,0 +1,128 @@
+//! The engine's side of the [spill file](tidelock_protocol::spill), which holds the hosts' files once they
+//! take too much memory.
+
+use std::io;
+use std::num::NonZeroU16;
+use std::os::fd::AsRawFd;
+use std::path::{Path, PathBuf};
+use std::sync::atomic::Ordering::Relaxed;
+
+use parking_lot::Mutex;
+use rangemap::RangeSet;
+use rustix::fs::{Access, FallocateFlags, access, fallocate, fstat, ftruncate, statfs};
+use rustix::io::Errno;
+use tidelock_protocol::mailbox::Mailbox;
+use tidelock_protocol::parking::Page;
+use tidelock_protocol::spill::{Account, Request, SpilledPage, WINDOWS};
+
+use crate::parking::{Key, PageStore};
+use crate::requests::damaged;
+use crate::{Error, Options, machine};
+
+/// Files may take these shares of the `memory_budget`, and of the machine's memory. Only a host that
+/// writes can spill, so at worst they take twice that.
+const BUDGET_SHARE: u64 = 8;
+const MACHINE_SHARE: u64 = 32;
+/// A host that spilled less at a time would do so for each page that it appends to.
+const MIN_SHARE_BYTES: u64 = 64 << 10;
+
+pub struct SpillFile {
+    pub folder: PathBuf,
+    store: PageStore,
+    free_windows: Mutex<RangeSet<u64>>,
+}
+
+/// A file on a tmpfs would save no memory, so then the result is the usual folder for large temporary files.
+fn on_disk(wanted: &Path) -> &Path {
+    let is_fit = |&folder: &&Path| {
+        statfs(folder).is_ok_and(|volume| volume.f_type != libc::TMPFS_MAGIC)
+            && access(folder, Access::WRITE_OK).is_ok()
+    };
+    [wanted, Path::new("/var/tmp")].into_iter().find(is_fit).unwrap_or(wanted)
+}
+
+fn cannot_keep_in(folder: &Path) -> impl FnOnce(io::Error) -> Error {
+    move |cause| {
+        Error::Machine(format!("can't keep the hosts' files in {}: {cause}", folder.display()))
+    }
+}
+
+impl SpillFile {
+    pub fn new(scratch_folder: &Path) -> Result<Self, Error> {
+        let folder = on_disk(scratch_folder);
+        let store = PageStore::new(folder).map_err(cannot_keep_in(folder))?;
+        Ok(Self {
+            folder: folder.into(),
+            store,
+            free_windows: Mutex::new(RangeSet::from([WINDOWS])),
+        })
+    }
+
+    pub fn open_account(&self, account: &Account, options: Options, hosts: usize) {
+        let of_budget = options.memory_budget_bytes.unwrap_or(u64::MAX) / BUDGET_SHARE;
+        let bytes = of_budget.min(machine::memory_bytes().unwrap_or(u64::MAX) / MACHINE_SHARE);
+        account.fd.store(self.store.file().as_raw_fd(), Relaxed);
+        account.allowed_bytes.store(bytes, Relaxed);
+        account.share_bytes.store((bytes / hosts.max(1) as u64).max(MIN_SHARE_BYTES), Relaxed);
+    }
+
+    /// Answers the request in the mailbox of the host that is called `name`.
+    pub fn serve(&self, name: &str, mailbox: &mut Mailbox) -> Result<(), Error> {
+        let given = mailbox.part.contents();
+        let words = || Vec::from_iter(given.as_chunks().0.iter().copied().map(u64::from_ne_bytes));
+        let mut result = Vec::new();
+        match Request::from_word(mailbox.report.question).ok_or_else(|| damaged(name))? {
+            Request::Store => {
+                for page in given.as_chunks().0 {
+                    let stored = self.store(page).map_err(cannot_keep_in(&self.folder))?;
+                    result.extend(stored.map_or([0; 2], SpilledPage::to_words));
+                }
+            }
+            Request::Release => {
+                words().into_iter().step_by(2).for_each(|hash| self.store.release(Key(hash)))
+            }
+            Request::OpenWindow => {
+                let [bytes @ (1..)] = words()[..] else { return Err(damaged(name)) };
+                result.push(
+                    self.open_window(bytes).map_err(cannot_keep_in(&self.folder))?.unwrap_or(0),
+                );
+            }
+            Request::CloseWindow => match words()[..] {
+                [start, end] if WINDOWS.start <= start && start < end && end <= WINDOWS.end => {
+                    self.free_windows.lock().insert(start..end);
+                }
+                _ => return Err(damaged(name)),
+            },
+        }
+        let result = Vec::from_iter(result.into_iter().flat_map(u64::to_ne_bytes));
+        assert!(mailbox.part.set(&result), "a result is no longer than its request");
+        Ok(())
+    }
+
+    /// Returns `None` for zeros, and for a page whose hash the store knows with other bytes.
+    fn store(&self, page: &Page) -> io::Result<Option<SpilledPage>> {
+        let added = if *page == [0; _] { None } else { self.store.add(page)? };
+        Ok(added.map(|(Key(hash), slot)| {
+            let bytes = NonZeroU16::new(slot.bytes).expect("only zeros take no room");
+            SpilledPage { hash, unit: slot.unit, bytes }
+        }))
+    }
+
+    /// Returns `None` if none is left, or if this file system can't have vast files with holes.
+    fn open_window(&self, bytes: u64) -> io::Result<Option<u64>> {
+        let mut free = self.free_windows.lock();
+        let Some(room) = free.iter().find(|room| room.end - room.start >= bytes) else {
+            return Ok(None);
+        };
+        let window = room.start..room.start + bytes;
+        let (file, punch) =
+            (self.store.file(), FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE);
+        let length = window.end.max(fstat(file)?.st_size as u64);
+        match fallocate(file, punch, window.start, bytes).and_then(|()| ftruncate(file, length)) {
+            Err(Errno::OPNOTSUPP | Errno::FBIG) => return Ok(None),
+            result => result?,
+        }
+        free.remove(window.clone());
+        Ok(Some(window.start))
+    }
+}

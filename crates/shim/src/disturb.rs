@@ -7,6 +7,7 @@
 //! - Now and then that timer has a process metered, as if it had computed for long.
 //! - A process that has a code cache flushes it now and then.
 //! - Some clean pages of generated code are translated all the same.
+//! - The engine [parks](crate::parking) any pages of any process, at any moment.
 //! - A host whose files grow spills them now and then.
 
 use core::cell::Cell;

@@ -28,6 +28,8 @@ HIDE(identity_in_operand, FUNCTION(".byte 0x48, 0xb8; xor %eax, %eax; push %rbx;
 HIDE(random_in_moved, ANCHORED("mov $0xc3f0c70f, %eax"));
 HIDE(wide_random_in_moved, ANCHORED(".byte 0x48, 0xb8; rdrand %rax; ret; nop; nop; nop"));
 HIDE(moved_load, ANCHORED("mov 0xa20f, %eax"));
+// Two short ones have the bytes of `xgetbv` between them, and are moved together.
+HIDE(moved_pair, ANCHORED("mov $1, %eax; mov %eax, %edx; shl $15, %edx; follower: add %edx, %eax"));
 // Its prefix and its escape are in one page, and the rest is in the next.
 HIDE(random_across, ".fill 4094, 1, 6; rdrand %rax; ret;" TABLE);
 
@@ -58,6 +60,7 @@ int main(int count, char **arguments) {
     }
     if (!strcmp(way, "moved")) show(random_in_moved, 0), show(random_in_moved, 1), show(random_in_moved, 0);
     if (!strcmp(way, "moved-wide")) show(wide_random_in_moved, 0), show(wide_random_in_moved, 2);
+    if (!strcmp(way, "moved-pair")) show(moved_pair, 0);
     if (!strcmp(way, "moved-fault")) {
         sigaction(SIGSEGV, &(struct sigaction){.sa_sigaction = show_fault, .sa_flags = SA_SIGINFO}, 0);
         show(moved_load, 0);

@@ -114,6 +114,17 @@ __attribute__((aligned(4096))) int main(int count, char **arguments) {
         try(memcpy(page, "\x31\xc9\xf3\x0f\x01\xd0\xc3", 7), 0);
         return 0;
     }
+    if (!strcmp(arguments[1], "clean")) return try(memcpy(page, "\x90\xc3", 2), 0), 0;
+    // The first entry leads to none of these: APX's `mov %eax, %r16d`, its `add` with three operands, and `movrs`.
+    if (!strcmp(arguments[1], "newer")) {
+        const char *codes[] = {"\xd5\x10\x89\xc0\xc3", "\x62\xf4\x7c\x18\x01\xc0\xc3", "\x0f\x38\x8b\x04\x24\xc3"};
+        for (int at = 0; at < 3; at++) strcpy(memset(page, 0xc3, 128) + 64, codes[at]), try(page, 0), try(page + 64, 0);
+        return 0;
+    }
+    if (!strcmp(arguments[1], "long-far-later")) {
+        memset(page, 0x2e, 10), ((char *)page)[10] = 0x9a;
+        return try(memset(page, 0xc3, 1), 0), try(page + 1, 0), 0;
+    }
     if (!strcmp(arguments[1], "loops")) {
         // mov $2, %ecx; a test of it or not; a `loop` with a prefix that skips the `ud2`; ret
         try(memcpy(page, "\xb9\2\0\0\0\x31\xc0\x66\xe2\2\x0f\x0b\xc3", 13), 0);

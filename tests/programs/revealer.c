@@ -79,6 +79,15 @@ static void later_entries(void) {
     for (int round = 0; round < 2; round++) printf("%lx\n", run(page - 1));
 }
 
+// The data decodes as arithmetic, and then as a `mov` whose operand is the `rsqrtps` at which a routine begins.
+static void after_data(void) {
+    char *page = map(1, ALL, MAP_PRIVATE), *end = mempcpy(page, TEXT("\xc3"));
+    for (int at = 0; at < 40; at++) end = mempcpy(end, TEXT("\x01\xc9"));
+    end = mempcpy(end, TEXT("\x90\x90\x90\x90\xb8"));
+    memcpy(end, TEXT("\x0f\x52\xc0\x90\x90\x90\x90\x90\x90\x90\x90\xc3")), run(page);
+    printf("%a\n", ((float (*)(float))end)(3));
+}
+
 // Each could show how it is run. The `rdrand` at the end never runs.
 static void introspective(void) {
     second(MAP_PRIVATE, TEXT("\xc3"), TEXT("\x31\xc0\x9c\x58\xc3" NONZERO));  // xor; pushf; pop %rax
@@ -243,6 +252,7 @@ int main(int count, char **arguments) {
     const char *way = arguments[1];
     if (!strcmp(way, "generated")) generated();
     if (!strcmp(way, "later-entries")) later_entries();
+    if (!strcmp(way, "after-data")) after_data();
     if (!strcmp(way, "resealed")) resealed();
     if (!strcmp(way, "introspective")) introspective();
     if (!strcmp(way, "hot-neighbours")) hot_neighbours();

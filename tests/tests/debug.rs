@@ -119,6 +119,17 @@ fn no_instruction_shows_that_it_is_being_stepped() {
     ended.says("Breakpoint 1, awkward").says(IDENTICAL);
 }
 
+/// In a run, this instruction's bytes are the end of a jump.
+#[test]
+fn a_breakpoint_may_be_inside_a_pair_that_a_run_moves_aside() {
+    let bench = Bench::with_program("hider");
+    store(&bench, "./hider", "moved-pair", 0);
+    let commands = ["break *follower", "continue", "print $edx", "delete", "continue"];
+    let ended = debug(&bench, "run", &commands).expect(0);
+    assert_eq!(values(&ended), ["32768"], "{ended:?}");
+    ended.says("Breakpoint 1, ").says(IDENTICAL);
+}
+
 /// In a run, the instruction before this `syscall` is replaced by a jump, and runs elsewhere.
 #[test]
 fn a_call_site_is_where_the_file_says() {

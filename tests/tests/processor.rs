@@ -83,6 +83,11 @@ fn so_do_those_that_the_first_entry_to_their_page_does_not_lead_to() {
 }
 
 #[test]
+fn a_short_instruction_just_after_data_is_not_taken_for_an_operand() {
+    assert_eq!(reveal(&Bench::with_program("revealer"), "after-data"), "0x1.279a74p-1\n");
+}
+
+#[test]
 fn generated_code_cannot_tell_that_it_is_translated() {
     assert_eq!(
         reveal(&Bench::with_program("revealer"), "introspective"),
@@ -113,7 +118,8 @@ fn uncover(bench: &Bench, way: &str) -> String {
 #[test]
 fn a_file_cannot_hide_an_instruction_among_data_or_a_rare_one_inside_another() {
     let bench = Bench::with_program("hider");
-    for way in ["tables", "operands", "moved", "moved-wide", "constant", "protected"] {
+    for way in ["tables", "operands", "moved", "moved-wide", "moved-pair", "constant", "protected"]
+    {
         assert_ne!(uncover(&bench, way), "");
     }
 }
@@ -330,6 +336,25 @@ fn the_watchdog_follows_no_far_branch() {
     for run in 0..12 {
         bench.run(&alone("./oddity", "far"), &run.to_string(), "--disturb").says("ia32");
     }
+}
+
+/// The signals could differ only on a processor that has these instructions, but the stop shows on any.
+#[test]
+fn an_instruction_that_the_decoder_refuses_keeps_its_page_translated() {
+    let bench = Bench::with_program("oddity");
+    assert_eq!(signals_of_oddities(&bench, "newer"), "0 4 ".repeat(3));
+    let ended = bench.run(&alone("./oddity", "long-far-later"), "far", "");
+    ended.expect(3).says("an invalid instruction with many prefixes");
+}
+
+#[test]
+fn a_clean_page_runs_in_place() {
+    let bench = Bench::with_program("oddity");
+    let [in_place, full] = [("in-place", ""), ("full", "--full-translation")].map(|(run, mode)| {
+        bench.run(&alone("./oddity", "clean"), run, mode).expect(0);
+        bench.json(&format!("{run}/stats.json"))["translated_blocks"].as_u64().unwrap()
+    });
+    assert!(in_place < full, "{in_place} blocks against {full}");
 }
 
 #[test]

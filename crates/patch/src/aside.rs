@@ -14,7 +14,7 @@ use tidelock_translate::revealing::prefix_count;
 use crate::elf::{Code, Image, RegionKind};
 use crate::sweep::LinearSweep;
 use crate::trampoline::{Assembler, BREAKPOINT, JUMP, JUMP_BYTES};
-use crate::{Edit, site::Site};
+use crate::{Calls, Edit, site::Site};
 
 /// Opcodes that are invalid or privileged on every processor, and that the kernel takes for no trap.
 const FORBIDDEN: [u8; 24] = [
@@ -79,6 +79,11 @@ impl<'a> Move<'a> {
             guarded,
             head,
         })
+    }
+
+    /// A debugger may put a breakpoint on a follower, which would be inside the branch. So for it a pair stays, in doubt.
+    pub fn is_made(&self, calls: Calls) -> bool {
+        self.follower.is_none() || calls != Calls::InPlace
     }
 
     pub fn addresses(&self) -> Range<u64> {

@@ -62,7 +62,8 @@ pub(crate) fn assemble(
     let mut patch = assemble_at(end.wrapping_sub(length as u64), detours, calls)?;
     patch.trampolines.resize(length - thunks.len(), BREAKPOINT);
     patch.trampolines.extend(thunks);
-    patch.detours.extend(branches);
+    let made = moves.iter().zip(branches).filter(|(moved, _)| moved.is_made(calls));
+    patch.detours.extend(made.map(|(_, branch)| branch));
     (length as u64 <= image.room_below).then_some(patch)
 }
 

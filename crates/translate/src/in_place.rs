@@ -9,14 +9,14 @@ use xxhash_rust::xxh3::xxh3_64;
 use crate::Process;
 use crate::cache::Cache;
 use crate::decode::{code, page_of};
-use crate::scan::{BYTES_AFTER, BYTES_BEFORE, Verdict, Window};
+use crate::scan::{MARGIN_BYTES, Verdict, Window};
 
 /// The last scan of a page.
 #[derive(Clone, Copy)]
 pub struct Scan {
     /// Of its window. Most watches end with no change, and then it needs no other.
     hash: u64,
-    pub verdict: Verdict,
+    verdict: Verdict,
     /// How often it has been asked for since the window changed.
     uses: u32,
 }
@@ -33,8 +33,7 @@ impl Cache {
         if self.page(page).is_open {
             return true;
         }
-        let Verdict::Clean { leans_back } = self.scan(page, entry, process) else { return false };
-        if leans_back && !self.watch(page - 1, process).is_ok_and(|before| !before.is_aliased) {
+        if self.scan(page, entry, process) != Verdict::Clean {
             return false;
         }
         self.change_page(page, |page| page.is_open = true);
@@ -43,24 +42,20 @@ impl Cache {
     }
 
     fn scan(&mut self, page: u64, entry: u64, process: &mut impl Process) -> Verdict {
-        let before = process.code_page(page.wrapping_sub(PAGE_BYTES)).map_or(0, |_| BYTES_BEFORE);
-        let after = process.code_page(page + PAGE_BYTES).map_or(0, |_| BYTES_AFTER);
+        let before = process.code_page(page.wrapping_sub(PAGE_BYTES)).map_or(0, |_| MARGIN_BYTES);
+        let after = process.code_page(page + PAGE_BYTES).map_or(0, |_| MARGIN_BYTES);
         let (start, end) = (page - before as u64, before + PAGE_BYTES as usize);
         let bytes = code(start, end + after);
         let hash = xxh3_64(bytes);
         let last = self.page(page).scan.filter(|last| last.hash == hash);
         let uses = last.map_or(1, |last| last.uses.saturating_add(1));
-        let is_settled = |last: &Scan| {
-            !matches!(last.verdict, Verdict::Unexplained(_)) || !uses.is_power_of_two()
-        };
+        let is_settled =
+            |last: &Scan| last.verdict != Verdict::Unexplained || !uses.is_power_of_two();
         let verdict = last.filter(is_settled).map(|last| last.verdict).unwrap_or_else(|| {
             process.count(Cost::Scans);
             let window = Window { bytes, page: before..end, traps_cpuid: process.traps_cpuid() };
             let entries = self.block_starts(page).chain([entry]);
-            let mut is_executable =
-                |at| process.code_page(page_of(start.wrapping_add(at as u64))).is_some();
-            window
-                .judge(entries.map(|entry| entry.wrapping_sub(start) as usize), &mut is_executable)
+            window.judge(entries.map(|entry| entry.wrapping_sub(start) as usize))
         });
         self.change_page(page, |page| page.scan = Some(Scan { hash, verdict, uses }));
         verdict

@@ -26,7 +26,7 @@ mod region;
 pub mod revealing;
 mod rewrite;
 mod run;
-pub mod scan;
+mod scan;
 mod undefined;
 
 use tidelock_protocol::counted::{CodePage, Update};

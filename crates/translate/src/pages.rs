@@ -15,7 +15,6 @@ use crate::Process;
 use crate::cache::{BlockId, Cache, Health};
 use crate::decode::page_of;
 use crate::in_place::Scan;
-use crate::scan::Verdict;
 
 /// A page of a native guest's that has been written this often holds variables, and is treated as aliased.
 const MAX_STORES: u32 = 1 << 12;
@@ -158,8 +157,7 @@ impl Cache {
     pub fn suspect(&mut self, range: Range<u64>, process: &mut impl Process) -> bool {
         let (Ok(first) | Err(first)) = self.page_index(range.start);
         let mut was_protected = false;
-        // A page may lean on the one before it, and needn't be closed twice.
-        for index in (first..self.pages.partition_point(|page| page.address < range.end)).rev() {
+        for index in first..self.pages.partition_point(|page| page.address < range.end) {
             was_protected |= self.pages[index].is_protected();
             self.end_watch(index, process);
         }
@@ -191,13 +189,6 @@ impl Cache {
             // Watching one of its pages again would say nothing of the other.
             block.health = if block.is_in_two_pages() { Health::Dead } else { Health::Suspect };
         });
-        if let Some(&next) = self.pages.get(index + 1)
-            && next.is_open
-            && next.scan.is_some_and(|scan| scan.verdict == Verdict::Clean { leans_back: true })
-        {
-            process.set_writable(next.address, false);
-            self.change_page(next.address, |next| next.is_open = false);
-        }
         if let Some(code) = page.writes_to {
             self.suspect(code..code + 1, process);
         }

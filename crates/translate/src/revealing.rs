@@ -53,15 +53,6 @@ pub fn reads_system_tables(instruction: &Instruction) -> bool {
     matches!(instruction.mnemonic(), Lsl | Lar | Verr | Verw | Sgdt | Sidt | Sldt | Str | Smsw)
 }
 
-/// Whether every Linux gives what the kernel would. Small numbers are full of these, so a native guest's
-/// generated code runs them itself, in place and in the cache alike.
-pub fn is_alike_everywhere(instruction: &Instruction) -> bool {
-    matches!(
-        instruction.mnemonic(),
-        Mnemonic::Sldt | Mnemonic::Str | Mnemonic::Verr | Mnemonic::Verw
-    )
-}
-
 /// If an emulated instruction could begin like this after its prefixes, the first byte that makes it trap.
 #[inline]
 pub fn trap_for(bytes: &[u8]) -> Option<u8> {

@@ -12,7 +12,7 @@ use crate::decode::{self, Decoded, MAX_INSTRUCTION_BYTES, code, page_of};
 use crate::emit::*;
 use crate::least;
 use crate::region::*;
-use crate::revealing::{is_alike_everywhere, is_emulated};
+use crate::revealing::is_emulated;
 use crate::undefined::Undefined;
 
 const JNS: &[u8] = &[0x0f, 0x89];
@@ -258,11 +258,7 @@ impl Body<'_> {
         let ip = instruction.ip();
         match instruction.flow_control() {
             _ if process.has_breakpoint(ip) => self.out.exit(JMP, Reason::Breakpoint, ip),
-            _ if is_emulated(instruction)
-                && (self.out.is_counted || !is_alike_everywhere(instruction)) =>
-            {
-                self.out.exit(JMP, Reason::Emulated, ip)
-            }
+            _ if is_emulated(instruction) => self.out.exit(JMP, Reason::Emulated, ip),
             FlowControl::Next | FlowControl::Interrupt => {
                 let undefined =
                     Undefined::after(instruction, following).filter(|_| self.out.is_counted);

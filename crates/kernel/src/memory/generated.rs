@@ -36,11 +36,6 @@ impl Kernel {
         })
     }
 
-    /// Whether the whole mapping at `address` is generated code, and not just some pages of a file.
-    pub fn is_all_generated(&self, address: u64) -> bool {
-        self.executable_at(address).is_some_and(Mapping::is_all_generated)
-    }
-
     pub fn is_generated(&self, address: u64) -> bool {
         self.generated_at(address).is_some()
     }

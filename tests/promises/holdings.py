@@ -11,7 +11,7 @@ READ_S = 2
 
 
 class Holdings:
-    """A run is its store, seed and digest. A copy is named by its file, and is `seen` when the witness first read of it."""
+    """A run is its store, name and digest, and a name has the seed and any branches. A copy is named by its file, and is `seen` when the witness first read of it."""
 
     def __init__(self, of):
         self.of, self.copies, self.runs_in, self.results = of, {}, {}, {}
@@ -31,9 +31,9 @@ class Holdings:
         if fact["fact"] == "copy":
             self.copies.setdefault(fact["copy"], {**fact, "name": f"{fact['blob']}.{fact['copy']}"})
         elif fact["fact"] == "blob":
-            self.runs_in[fact["blob"]] = [(fact["store"], held["seed"], held["digest"]) for held in fact["runs"]]
+            self.runs_in[fact["blob"]] = [(fact["store"], held["name"], held["digest"]) for held in fact["runs"]]
         elif fact["fact"] == "result":
-            self.results.setdefault((fact["store"], fact["seed"], fact["digest"]), fact)
+            self.results.setdefault((fact["store"], fact["name"], fact["digest"]), fact)
         elif fact["fact"] == "delete":
             self.deletions.setdefault(fact["copy"], fact)
         elif fact["fact"] == "lost":
@@ -77,7 +77,7 @@ class Holdings:
     def explains(self, problem, event):
         """Whether a line of `verify` is about what the check did to a copy, and the fleet may not have mended."""
         if lost := re.match(r"seed (\d+)\S* is lost", problem):
-            return any(self.may_be_lost(run, event) for run in self.copies_of if run[:2] == (event["store"], int(lost[1])))
+            return any(self.may_be_lost(run, event) for run in self.copies_of if (run[0], run[1].split()[0]) == (event["store"], lost[1]))
         named = re.match(r"the (?:copy |blob \S+\.)([0-9a-f]{32}) ", problem)
         return bool(named and named[1] in self.copies and self.open_harms(self.copies[named[1]], event))
 

@@ -89,27 +89,26 @@ class Reader:
     def optional(self, read):
         return read() if self.number() else None
 
-    def seed(self):
-        """Reads the name of a run, whose branches it drops."""
+    def name(self):
+        """Reads the name of a run: its seed, and its branches."""
         seed = self.number()
-        self.many(lambda: (self.number(), self.optional(self.number)))
-        return seed
+        return " ".join([str(seed), *self.many(lambda: f"{self.number()}ns:{self.number() if self.number() else 'calm'}")])
 
     def held(self):
-        run = {"seed": self.seed(), "digest": self.hash(), "has_failed": bool(self.number())}
+        run = {"name": self.name(), "digest": self.hash(), "has_failed": bool(self.number())}
         self.number(), self.number(), self.hash()
         return run
 
     def result(self):
         """Reads an attempt. Returns None unless that has stored a trace."""
-        seed, _started, _nonce, event = self.seed(), self.number(), self.number(), self.number()
+        name, _started, _nonce, event = self.name(), self.number(), self.number(), self.number()
         if event != 0:
             return None
         digest, _outcome, _failures = self.hash(), self.number(), self.many(self.text)
         for read_value in self.number, self.text, self.number:
             self.many(lambda read_value=read_value: (self.text(), read_value()))
         self.optional(self.hash)
-        return {"fact": "result", "seed": seed, "digest": digest} if self.number() else None
+        return {"fact": "result", "name": name, "digest": digest} if self.number() else None
 
 
 def decode(encoded):

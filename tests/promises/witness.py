@@ -57,9 +57,9 @@ class Witness:
         if fact["fact"] == "named":
             self.stores[sweep] = fact["name"]
         elif fact["fact"] == "result":
-            self.finished.add((self.stores[sweep], fact["seed"], fact["digest"]))
+            self.finished.add((self.stores[sweep], fact["name"], fact["digest"]))
         for held in fact.get("runs", []):
-            run = self.stores[sweep], held["seed"], held["digest"]
+            run = self.stores[sweep], held["name"], held["digest"]
             self.holders[run].add(fact["blob"])
             if held["has_failed"]:
                 self.failed.add(run)
@@ -85,7 +85,7 @@ class Witness:
 
         with self.lock:
             short = sorted(filter(is_short, self.finished)) if has_ledger and harms == self.fleet.harms else []
-        return [f"{store} {seed} {digest:.8} after harm {harms}" for store, seed, digest in short]
+        return [f"{store} {name} {digest:.8} after harm {harms}" for store, name, digest in short]
 
     def compare_status(self, rng):
         began = time.time()

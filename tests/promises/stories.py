@@ -22,7 +22,7 @@ class GivenUp(Exception):
 class ContentFaults(Faults):
     """Editions of a file are swept under one name after another, and into a folder. Stores are reused, raced for, copied and damaged."""
 
-    KINDS = ["content_reused", "content_raced", "content_copied", "content_damaged", "content_wiped"]
+    KINDS = ["content_reused", "content_raced", "content_copied", "content_damaged", "content_expired", "content_wiped"]
 
     def __init__(self, *arguments):
         super().__init__(*arguments)
@@ -140,6 +140,22 @@ class ContentFaults(Faults):
         for (_, plain), event in zip(rivals, events):
             if event["exit"] == 0:
                 self.list(store, plain)
+
+    def content_expired(self):
+        """The traces of a new store expire, and its file changes. Each run must keep its result, and be made again as it was."""
+        (scenario, plain), store, out = self.edition("expiring"), self.new_store(), self.fleet.folder / "remade.run"
+        self.submit("sweep anew", scenario, store)
+        self.users.witness.expiring.add(store[0])
+        self.record.add("expiry", store=store[0])
+        self.step("expire", "collect", *store, "--expire-after", "0s")
+        scenario.with_name("edition").write_text("another\n")
+        states = lambda event: {str(row["seed"]): [row["state"], row.get("digest")] for row in map(json.loads, event["out"].splitlines())}
+        expired = {seed: ["expired", digest] for seed, digest in plain.items()}
+        self.step("list what has expired", "results", *store, "--json", read=lambda event: {"digests": states(event), "plain": expired})
+        for seed in self.random.sample(sorted(plain), 2):
+            remade = lambda _, seed=seed: {"digests": (self.users.describe(out) or {}).get("digest"), "plain": plain[seed]}
+            self.step("fetch what has expired", "fetch", *store, "--seed", seed, "--out", out, read=remade)
+        self.verify_sound(store)
 
     def damage(self, path):
         self.random.choice([self.flip, self.flip, self.tear])(path)

@@ -20,7 +20,7 @@ class Witness:
 
     def __init__(self, fleet, done):
         self.fleet, self.record, self.done, self.lock = fleet, fleet.record, done, threading.RLock()
-        self.keeper, self.before = 0, []
+        self.keeper, self.before, self.expiring = 0, [], set()
         self.forget()
 
     def forget(self):
@@ -81,7 +81,7 @@ class Witness:
 
         def is_short(run):
             shelves = {shelf for blob in self.holders[run] for shelf in places[blob]}
-            return len(shelves) < (copies_of_a_failure if run in self.failed else 2)
+            return len(shelves) < (copies_of_a_failure if run in self.failed else 0 if run[0] in self.expiring else 2)
 
         with self.lock:
             short = sorted(filter(is_short, self.finished)) if has_ledger and harms == self.fleet.harms else []

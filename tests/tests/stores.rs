@@ -379,6 +379,21 @@ fn a_journal_that_has_gone_back_is_noticed_and_gets_its_results_again() {
     assert_eq!(results(), before);
 }
 
+/// A build that knows no `--screen` would take a pass with no digest for a second result of its seed.
+#[test]
+fn a_screened_pass_is_a_fact_of_its_own_kind() {
+    let bench = swept();
+    bench.tidelock(&format!("{SWEEP} 3 --screen")).expect(0).says("1 screened");
+    bench.tidelock(&format!("{SWEEP} 3")).expect(0).says("1 passed");
+    bench.store("store").rewrite(|body| {
+        if let Body::Attempt(Attempt { event: Event::Ran(ran), .. }) = body {
+            assert_ne!(ran.digest.to_string(), "0".repeat(64));
+        }
+        true
+    });
+    bench.tidelock("results store").expect(0).says("3 passed");
+}
+
 fn put_back(bench: &Bench) {
     fs::remove_dir_all(bench.path("store")).unwrap();
     bench.copy("backup", "store");

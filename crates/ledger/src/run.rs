@@ -64,11 +64,13 @@ pub enum Event {
     Postponed(String),
     /// Those attempts at the run, which gave no result, no longer count.
     Forgiven(Vec<AttemptId>),
+    /// The run passed in packs that nothing has confirmed, and its digest is all zeros. It is no [`Event::Ran`],
+    /// so that a build which would compare that digest refuses the fact.
+    Screened(Ran),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Ran {
-    /// All zeros for a pass that was only screened, in packs that nothing has confirmed.
     #[serde(with = "binary")]
     pub digest: Hash,
     pub outcome: Outcome,

@@ -201,7 +201,8 @@ impl Entry {
 
     pub fn to_body(&self, run: &RunName) -> Body {
         let event = match self.event.clone() {
-            Event::Ran(result) => ledger::Event::Ran(result.to_fact()),
+            Event::Ran(result) if result.is_exact() => ledger::Event::Ran(result.to_fact()),
+            Event::Ran(result) => ledger::Event::Screened(result.to_fact()),
             Event::Waiting(InputRequest { question, path }) => {
                 ledger::Event::Waiting { question: question as u8, path: path.as_bytes().into() }
             }
@@ -236,7 +237,9 @@ impl Entry {
             })
         };
         let event = match event {
-            ledger::Event::Ran(ran) => Event::Ran(RunResult::of_fact(ran, attempt.started_ms)),
+            ledger::Event::Ran(ran) | ledger::Event::Screened(ran) => {
+                Event::Ran(RunResult::of_fact(ran, attempt.started_ms))
+            }
             ledger::Event::Waiting { question, path } => Event::Waiting(input(question, path)?),
             ledger::Event::Strayed { question, path } => Event::Strayed(input(question, path)?),
             ledger::Event::NoResult {

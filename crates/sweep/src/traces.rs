@@ -177,7 +177,7 @@ impl Sweep {
             }
             State::Screened(_) => Error::refused(
                 format!("seed {seed} was only screened: it passed, and its trace was not kept"),
-                "sweep it again without --keep-failing-only, and with --retry if it was set aside",
+                "sweep it again without --screen or --keep-failing-only, and with --retry if it was set aside",
             ),
             State::Lost(_) => Error::Missing(format!("the run of seed {seed}")),
             _ => Error::refused(

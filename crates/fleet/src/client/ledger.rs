@@ -178,7 +178,9 @@ impl Client {
 /// The sweep of a fact that may be a result.
 fn sweep_of_result(fact: &Fact) -> Option<Hash> {
     match &fact.body {
-        tidelock_ledger::Body::Attempt(attempt) if matches!(attempt.event, Event::Ran(_)) => {
+        tidelock_ledger::Body::Attempt(attempt)
+            if matches!(attempt.event, Event::Ran(_) | Event::Screened(_)) =>
+        {
             fact.sweep
         }
         tidelock_ledger::Body::Large { topic: Topic::Runs(sweep), .. } => Some(*sweep),

@@ -47,6 +47,7 @@ fn events() -> Vec<Event> {
         Event::SetAside("poison".into()),
         Event::Postponed("full".into()),
         Event::Forgiven(vec![AttemptId { started_ms: 1, nonce: 2 }]),
+        Event::Screened(ran(Outcome::Passed)),
     ];
     outcomes.map(ran).map(Event::Ran).into_iter().chain(others).collect()
 }

@@ -139,7 +139,7 @@ impl<'a> Alone<'a> {
                 sink: &sink,
                 scratch_folder: &work_cache().map_err(Error::Cache)?,
             },
-            Observers { tap: Some(tap), echo: None },
+            Observers { tap: Some(tap), ..Observers::default() },
             options,
             None,
             watch,

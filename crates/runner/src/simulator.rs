@@ -43,7 +43,7 @@ impl Simulator<'_> {
         echo: Option<&Echo<'_>>,
     ) -> Result<Simulated> {
         let simulated =
-            self.simulate(table, detail, Observers { tap: None, echo }, self.options)?;
+            self.simulate(table, detail, Observers { echo, ..Observers::default() }, self.options)?;
         self.hints.age(World::new(table).expect("the builder wrote it"), &simulated.draft.hosts);
         Ok(simulated)
     }
@@ -78,7 +78,7 @@ impl Simulator<'_> {
                     sink: &|host, records| Ok(writer.append(host, records)?),
                     scratch_folder: &Path::new(".").join(self.out.parent().unwrap_or(self.out)),
                 },
-                observers,
+                Observers { on_end: Some(&|| Ok(writer.settle()?)), ..observers },
                 options,
                 self.packer.as_ref().and_then(Packer::packing),
                 &mut |at| (self.watch)(at),

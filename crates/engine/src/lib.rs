@@ -67,6 +67,8 @@ pub struct Options {
     /// Whether idle workers may start hosts ahead of their horizons, at the risk of [`Error::StartedEarly`].
     pub starts_early: bool,
     pub keeps_payloads: bool,
+    /// Hosts record no call and no packet, which leaves enough to tell whether the run passes.
+    pub records_only_events: bool,
     /// Hosts also record what calls read and write, which makes their streams no trace of the run.
     pub shows_accesses: bool,
     /// The [`Echo`] is given all output as it is written.
@@ -271,11 +273,7 @@ pub fn run(
         while !state.is_over() {
             guard.check().unwrap_or_else(|error| state.abort(error));
             if let Some(probe) = &mut probe
-                && probe.favours_packing(
-                    state.time(),
-                    world.stop_time(),
-                    state.wakeups.load(Relaxed),
-                )
+                && probe.favours_packing(&state)
                 && let unpackable = { state.findings.lock().unpackable.clone() }
                 && let Some(limits) = PackLimits::if_most_are_packable(world, options, &unpackable)
             {
@@ -293,6 +291,7 @@ pub fn run(
         }
         Ok::<_, Error>(reaper.join().expect("the reaper doesn't panic"))
     })?;
+    let is_dense = density::Sample::of(&state, guests_cpu).is_dense();
     let wakeups = state.wakeups.load(Relaxed);
     let [inputs_cpu, sink_cpu, idle_cpu] =
         [&state.on_inputs, &state.in_sink, &state.idling].map(CpuMeter::total);
@@ -314,7 +313,7 @@ pub fn run(
             }
         }
     })?;
-    let better_packed = (weighs_packing && density::is_dense(wakeups, guests_cpu))
+    let better_packed = (weighs_packing && is_dense)
         .then(|| PackLimits::if_most_are_packable(world, options, &unpackable))
         .flatten();
     let packed_hosts = placement.packed_hosts();

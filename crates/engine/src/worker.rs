@@ -49,11 +49,12 @@ pub struct Worker<'a> {
     /// The packets of the turn whose command is being written, and of the next few.
     due: [Due; TURNS_AHEAD + 1],
     wakeups: u64,
+    records: u64,
     /// The parts so far of a program that the running host is sending to be patched.
     program: Vec<u8>,
 }
 
-/// A worker adds to the run's shared count only when it has this many.
+/// A worker adds to the run's shared counts only when it has this many wake-ups.
 const WAKEUPS_PER_REPORT: u64 = 256;
 /// Packets are prefetched so many turns before they are copied.
 const TURNS_AHEAD: usize = 3;
@@ -83,6 +84,7 @@ impl<'a> Worker<'a> {
             router: Router::new(state, index),
             due,
             wakeups,
+            records: 0,
             program: Vec::new(),
         }
     }
@@ -92,11 +94,11 @@ impl<'a> Worker<'a> {
         while self.next_turns()? {
             self.wakeups += self.turns.len() as u64;
             if self.wakeups >= WAKEUPS_PER_REPORT {
-                self.state.wakeups.fetch_add(take(&mut self.wakeups), Relaxed);
+                self.report_counts();
             }
             self.take_turns(false)?;
         }
-        self.state.wakeups.fetch_add(self.wakeups, Relaxed);
+        self.report_counts();
         self.take_last_turns()
     }
 
@@ -228,6 +230,11 @@ impl<'a> Worker<'a> {
         Ok(())
     }
 
+    fn report_counts(&mut self) {
+        self.state.wakeups.fetch_add(take(&mut self.wakeups), Relaxed);
+        self.state.records.fetch_add(take(&mut self.records), Relaxed);
+    }
+
     fn note_starts(&mut self, total: Duration) {
         let (state, on_requests) = (self.state, take(&mut self.on_requests));
         for (index, covered) in self.starts.drain(..) {
@@ -354,6 +361,7 @@ impl<'a> Worker<'a> {
         let access = &mut *state.hosts[host.index()].access.lock();
         access.beats.add(chain);
         let mailbox = state.shared.mailbox(&mut access.key);
+        self.records += u64::from(mailbox.report.records);
         self.costs.push((host, COST_OF_A_TURN + COST_OF_A_RECORD * mailbox.report.records));
         self.collect(host, mailbox)?;
         let TurnReport { status, time, obstacle, .. } = mailbox.report;

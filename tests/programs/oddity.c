@@ -114,7 +114,6 @@ __attribute__((aligned(4096))) int main(int count, char **arguments) {
         try(memcpy(page, "\x31\xc9\xf3\x0f\x01\xd0\xc3", 7), 0);
         return 0;
     }
-    if (!strcmp(arguments[1], "clean")) return try(memcpy(page, "\x90\xc3", 2), 0), 0;
     // The first entry leads to none of these: APX's `mov %eax, %r16d`, its `add` with three operands, and `movrs`.
     if (!strcmp(arguments[1], "newer")) {
         const char *codes[] = {"\xd5\x10\x89\xc0\xc3", "\x62\xf4\x7c\x18\x01\xc0\xc3", "\x0f\x38\x8b\x04\x24\xc3"};

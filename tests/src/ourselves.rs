@@ -23,7 +23,6 @@ const MODES: &[&[&str]] = &[
     &["--workers 1", "--workers 1", "--workers 2", "--workers 3"],
     &["", "", "", "--strict-lockstep"],
     &["", "", "", "--no-fast-path"],
-    &["", "", "", "--full-translation"],
     &["", "--no-cpuid-faulting"],
     &["", "", "", "--profile"],
     &["", "--pack"],

@@ -1,5 +1,5 @@
 //! Every `examples/*/scenario.yaml` must pass its own checks, and come to the same digest on one
-//! worker, on eight with all generated code translated, packed, and on the slow path that serves as the reference.
+//! worker, on eight, packed, and on the slow path that serves as the reference.
 //! It must pass when it is counted too, and under chaos, each with one digest. Without chaos, the
 //! measurements in its `calm.yaml` must hold as well.
 
@@ -22,7 +22,7 @@ fn passes(example: &str) -> Result<(), Failed> {
     bench.write("scenario.yaml", &scenario);
     bench.tidelock("run scenario.yaml --workers 1 --out first").expect(0);
     bench.tidelock("verify first").expect(0);
-    bench.tidelock("replay first --workers 8 --full-translation").expect(0);
+    bench.tidelock("replay first --workers 8").expect(0);
     bench.tidelock("replay first --workers 1 --pack").expect(0);
     bench.tidelock("replay first --workers 8 --no-fast-path --strict-lockstep").expect(0);
 

@@ -63,7 +63,6 @@ fn reveal(bench: &Bench, way: &str) -> String {
     let scenario = alone("./revealer", way) + MAY_CRASH;
     bench.run(&scenario, way, "").expect(0);
     bench.tidelock(&format!("replay {way} --no-fast-path --no-cpuid-faulting --disturb")).expect(0);
-    bench.tidelock(&format!("replay {way} --full-translation")).expect(0);
     let (output, run) = (bench.output(way, "host", "stdout"), format!("counted-{way}"));
     bench.run(&counted(&scenario), &run, "").expect(0);
     assert_eq!(bench.output(&run, "host", "stdout"), output, "{way}");
@@ -306,7 +305,6 @@ fn a_program_that_single_steps_itself_is_stopped_by_name() {
 fn signals_of_oddities(bench: &Bench, way: &str) -> String {
     bench.run(&alone("./oddity", way), way, "").expect(0);
     bench.tidelock(&format!("replay {way} --disturb")).expect(0);
-    bench.tidelock(&format!("replay {way} --full-translation")).expect(0);
     bench.output(way, "host", "stdout")
 }
 
@@ -340,21 +338,11 @@ fn the_watchdog_follows_no_far_branch() {
 
 /// The signals could differ only on a processor that has these instructions, but the stop shows on any.
 #[test]
-fn an_instruction_that_the_decoder_refuses_keeps_its_page_translated() {
+fn an_instruction_that_the_decoder_refuses_is_refused_at_a_later_entry_too() {
     let bench = Bench::with_program("oddity");
     assert_eq!(signals_of_oddities(&bench, "newer"), "0 4 ".repeat(3));
     let ended = bench.run(&alone("./oddity", "long-far-later"), "far", "");
     ended.expect(3).says("an invalid instruction with many prefixes");
-}
-
-#[test]
-fn a_clean_page_runs_in_place() {
-    let bench = Bench::with_program("oddity");
-    let [in_place, full] = [("in-place", ""), ("full", "--full-translation")].map(|(run, mode)| {
-        bench.run(&alone("./oddity", "clean"), run, mode).expect(0);
-        bench.json(&format!("{run}/stats.json"))["translated_blocks"].as_u64().unwrap()
-    });
-    assert!(in_place < full, "{in_place} blocks against {full}");
 }
 
 #[test]

@@ -76,8 +76,6 @@ pub struct Options {
     pub uses_cpuid_faulting: bool,
     /// Without it, a guest that comes from a trampoline is sent back to trap.
     pub uses_fast_path: bool,
-    /// Without it, all generated code is translated.
-    pub runs_in_place: bool,
     pub is_profiled: bool,
     /// Hosts cut their horizons short, and send themselves watchdog ticks, at random.
     pub is_disturbed: bool,

@@ -103,7 +103,6 @@ impl SharedMemory {
             shows_accesses: options.shows_accesses,
             follows_output: options.follows_output,
             uses_fast_path: options.uses_fast_path,
-            runs_in_place: options.runs_in_place,
             uses_cpuid_faulting: options.uses_cpuid_faulting,
             is_profiled: options.is_profiled,
             is_disturbed: options.is_disturbed,

@@ -63,7 +63,7 @@ pub struct Onset {
 }
 
 /// A page that the guest may execute.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct CodePage {
     pub is_writable: bool,
     /// Whether its bytes can change with no write to its own addresses: through a second mapping,
@@ -71,20 +71,6 @@ pub struct CodePage {
     pub is_aliased: bool,
     /// Whether it also runs outside the code cache, at moments that real time decides.
     pub runs_natively: bool,
-    /// Whether it is generated code that may run in place, if a scan finds it clean.
-    pub may_be_opened: bool,
-    /// Whether it is in shared memory and yet not aliased: the translator is told of every change but a store
-    /// to its `writer`.
-    pub is_shared: bool,
-    pub writer: Option<Writer>,
-}
-
-/// A second mapping of a page of code.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Writer {
-    pub page: u64,
-    /// Whether it is really writable now.
-    pub is_writable: bool,
 }
 
 /// The memory that an instruction loads, changes and stores with no lock.

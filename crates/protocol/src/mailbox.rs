@@ -69,7 +69,6 @@ pub struct Setup {
     /// The worker is to be given each piece of [`crate::echo`] at once.
     pub follows_output: bool,
     pub uses_fast_path: bool,
-    pub runs_in_place: bool,
     pub uses_cpuid_faulting: bool,
     pub is_profiled: bool,
     /// Hosts cut their horizons short, and send themselves watchdog ticks, at random.

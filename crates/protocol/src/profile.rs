@@ -40,16 +40,14 @@ const _: () = assert!(size_of::<Mailbox>() as u64 <= TICKS_AT);
 pub enum Cost {
     /// Real signals for instructions and calls that have no trampoline, and for guests' own faults.
     Traps,
-    /// Page faults that the shim was sent: at code that is closed, and at stores to watched pages.
+    /// Page faults that the shim was sent: at code that must be translated, and at stores to watched pages.
     Faults,
-    /// Pages of generated code that were scanned.
-    Scans,
     TranslatedBlocks,
 }
 
 impl Cost {
     /// As in `stats.json`.
-    pub const NAMES: [&str; 4] = ["traps", "faults", "scanned_pages", "translated_blocks"];
+    pub const NAMES: [&str; 3] = ["traps", "faults", "translated_blocks"];
 }
 
 /// A count for each [`Cost`]. A run has several, so that its processors seldom share one.

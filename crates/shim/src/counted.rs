@@ -101,6 +101,7 @@ pub fn start_translating() {
 
 /// The address space is about to be emptied. Its cache may stay, for the next program.
 pub fn end_program() {
+    this().work_in_doubt.set(0);
     this().is_translated.set(false);
     if this().is_counted.take() && !translator().end_program(&mut RealPlatform) {
         discard_cache();
@@ -222,7 +223,7 @@ fn serve(stop: Stop) {
         Stop::TrapFlag => Trap::Untranslatable("trap flag"),
         Stop::OverlongShift => Trap::Untranslatable("16-bit shld or shrd by more than 16"),
         Stop::LongInvalid => cause::LONG_INVALID,
-        Stop::Doubtful | Stop::Departed => unreachable!("a counted guest runs only in the cache"),
+        Stop::Doubtful => unreachable!("a counted guest runs only in the cache"),
         Stop::NotExecutable { address } => cause::of_fetch(address, &mut registers),
         Stop::SliceOver { update } => Trap::SliceOver { update },
         Stop::Cycle { identity } => Trap::Cycle { identity },
@@ -237,11 +238,7 @@ pub fn on_signal(info: &mut SignalInfo, context: &mut SignalContext) -> bool {
     let (is_write, rip) = (info.is_write(context), context.registers.rip);
     let admit_store = || is_write && translator().admit_store(info.address, &mut RealPlatform);
     if !is_in_cache(rip) {
-        let is_admitted = this().has_code_cache.get() && admit_store();
-        if is_admitted {
-            this().last_store.set(rip);
-        }
-        return is_admitted;
+        return this().has_code_cache.get() && admit_store();
     }
     // A string instruction may have overwritten itself by now, so it must not be decoded again.
     if is_write && translator().may_be_overwritten(rip) && admit_store() {
@@ -266,7 +263,7 @@ pub fn on_signal(info: &mut SignalInfo, context: &mut SignalContext) -> bool {
 unsafe impl Process for RealPlatform {
     fn code_page(&mut self, page: u64) -> Option<CodePage> {
         if !is_on() {
-            return generated::code_page(page);
+            return host::kernel().native_code_page(page);
         }
         let (kind, needs_copy) = host::kernel().code_page(page)?;
         if needs_copy {
@@ -284,17 +281,8 @@ unsafe impl Process for RealPlatform {
         unsafe { real!(mprotect, page, PAGE_BYTES, protection) };
     }
 
-    fn let_run(&mut self, page: u64) {
-        // SAFETY: the page is the guest's.
-        unsafe { real!(mprotect, page, PAGE_BYTES, PROT_READ | PROT_EXEC) };
-    }
-
-    fn traps_cpuid(&mut self) -> bool {
-        this().traps_cpuid.get()
-    }
-
-    fn count(&mut self, cost: Cost) {
-        profiler::count(cost);
+    fn count_block(&mut self) {
+        profiler::count(Cost::TranslatedBlocks);
     }
 
     fn read(&mut self, address: u64, into: &mut [u8]) -> bool {

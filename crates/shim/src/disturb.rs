@@ -6,7 +6,6 @@
 //!   [`watchdog`] inspect whatever the guest is doing.
 //! - Now and then that timer has a process metered, as if it had computed for long.
 //! - A process that has a code cache flushes it now and then.
-//! - Some clean pages of generated code are translated all the same.
 //! - The engine [parks](crate::parking) any pages of any process, at any moment.
 //! - A host whose files grow spills them now and then.
 
@@ -33,7 +32,6 @@ const FLUSH_BITS: u64 = 10;
 /// An inspection gets this many steps, and twice as many half as often.
 const MIN_STEPS: usize = 4;
 const MAX_DOUBLINGS: u32 = 10;
-const PAGES_A_TRANSLATION: u64 = 3;
 const TICKS_A_SUSPICION: u64 = 256;
 const GROWTHS_A_SPILL: u64 = 16;
 
@@ -122,11 +120,6 @@ pub extern "C" fn on_tick(_: i32, _: &SignalInfo, context: &mut SignalContext) {
             false => watchdog::inspect_now(context, steps),
         }
     }
-}
-
-/// Whether a page of generated code that is about to be watched is to stay closed.
-pub fn wants_translated(page: u64) -> bool {
-    timer().is_some_and(|timer| hash(timer.draws ^ page).is_multiple_of(PAGES_A_TRANSLATION))
 }
 
 pub fn has_late_tick() -> bool {

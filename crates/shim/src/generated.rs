@@ -1,28 +1,27 @@
-//! Generated code in a native process. No work is charged for it, and no guest can tell how it runs.
+//! Generated code in a native process runs from the code cache, since only a translator sees every
+//! instruction that runs. No work is charged for it, and no guest can tell.
 //!
-//! A thread that enters a closed page faults. If the translator's scan finds the page clean, it is opened, and runs in
-//! place until it is written. Otherwise the thread *visits* the code cache, since only a translator sees every instruction
-//! that runs. It stays until it enters the kernel, comes to clean code that has no translation, or has run only
-//! clean code for a while. What the translator can't run is run as a single step.
+//! A thread that enters such a page faults. It then stays in the cache, whatever code it calls, until it
+//! enters the kernel or has run for a [`SLICE`]. What the translator can't run is run as a single step.
 
 use linux_raw_sys::general::{SIGSEGV, SIGTRAP, TRAP_TRACE};
 use tidelock_kernel::Trap;
 use tidelock_kernel::platform::{Exception, Registers};
-use tidelock_protocol::counted::CodePage;
+use tidelock_protocol::counted::Slice;
 use tidelock_protocol::debug::Cause;
 use tidelock_translate::Stop;
 
-use crate::platform::RealPlatform;
 use crate::process::this;
 use crate::stepper::{self, TRAP_FLAG};
 use crate::trap::{self, SignalContext, SignalInfo};
-use crate::{cause, counted, debug, disturb, doorbell, gate, host, meter, shared_code, watchdog};
+use crate::{cause, counted, debug, disturb, gate, host, meter, watchdog};
 
-/// The work of a visit's first slice, which takes about as long as the fault that a longer stay might save.
-const MIN_VISIT_WORK: u32 = 1 << 9;
-/// Each slice has twice the work of the last, up to this. That is usually far shorter than the watchdog's tick,
-/// which must wait for its end.
-const MAX_VISIT_WORK: u32 = 1 << 18;
+/// Usually far shorter than the watchdog's tick, which must wait for its end, and far longer than a fault.
+const SLICE: Slice = Slice::of(1 << 20);
+
+/// Around a file's page that is in doubt lies code that needs no translating, and much of it runs only once.
+/// So a stay that begins there is short, and grows by this much with each fault that the program has paid.
+const WORK_A_FAULT: u32 = 2;
 
 /// An instruction that is being run alone.
 #[derive(Clone, Copy)]
@@ -34,14 +33,16 @@ pub struct Step {
 
 /// Doesn't return if the guest has tried to run generated code, unless its own trap flag is in the way.
 pub fn catch_entry(info: &SignalInfo, context: &mut SignalContext, is_for_debugger: bool) {
-    extern "C" fn enter() {
+    extern "C" fn enter_generated() {
+        enter(SLICE)
+    }
+    extern "C" fn enter_doubtful() {
+        this().work_in_doubt.update(|work| (work + WORK_A_FAULT).min(SLICE.work));
+        enter(Slice::of(this().work_in_doubt.get()))
+    }
+    fn enter(slice: Slice) {
         counted::start_translating();
-        let rip = counted::registers().rip;
-        let opens = |address| counted::translator().open(address, rip, &mut RealPlatform);
-        if this().page_to_open.take().is_some_and(opens) {
-            return this().is_translated.set(false);
-        }
-        visit(MIN_VISIT_WORK);
+        counted::translator().start_slice(slice);
         if this().is_entry_stepped.get() {
             counted::step_for_debugger();
         }
@@ -67,41 +68,8 @@ pub fn catch_entry(info: &SignalInfo, context: &mut SignalContext, is_for_debugg
         disturb::take_late_tick(context);
         meter::go_on(context);
     }
-    // A store that has closed its own page would only close it again.
-    let has_closed_page = this().last_store.take() == context.registers.rip;
-    this().page_to_open.set((!has_closed_page && !is_for_debugger).then_some(info.address));
-    trap::go_in(context, enter)
-}
-
-fn visit(work: u32) {
-    counted::start_translating();
-    this().visit_work.set(work);
-    counted::translator().start_visit(work);
-}
-
-/// A visit's slice is over. The watchdog can look only at a thread that is outside the cache.
-fn prolong_visit() {
-    let is_awaited =
-        watchdog::has_late_ticks() || disturb::has_late_tick() || this().is_entry_stepped.get();
-    if !is_awaited && counted::translator().was_needed() {
-        visit(MAX_VISIT_WORK.min(2 * this().visit_work.get()));
-    }
-}
-
-/// What the translator must know of a native guest's `page`.
-pub fn code_page(page: u64) -> Option<CodePage> {
-    let kernel = host::kernel();
-    let mut kind = kernel.native_code_page(page)?;
-    kind.may_be_opened &=
-        doorbell::control_block().setup.runs_in_place && !disturb::wants_translated(page);
-    if kind.may_be_opened
-        && kind.is_aliased
-        && let Some((extent, writer)) = kernel.only_writer(page)
-    {
-        shared_code::rely_on(extent);
-        kind = CodePage { is_aliased: false, is_shared: true, writer, ..kind };
-    }
-    Some(kind)
+    let is_doubtful = !host::kernel().is_all_generated(info.address);
+    trap::go_in(context, if is_doubtful { enter_doubtful } else { enter_generated })
 }
 
 /// The thread has left the cache, with these registers.
@@ -119,8 +87,7 @@ pub fn serve(stop: Stop) {
     let may_be_generated = || host::kernel().touches_generated_code(registers.rip);
     match stop {
         Stop::SliceOver { .. } if meter::is_on() => meter::end_slice(),
-        Stop::SliceOver { .. } => prolong_visit(),
-        Stop::Departed => {}
+        Stop::SliceOver { .. } => {}
         Stop::Stepped => debug::halt(Cause::Stepped),
         Stop::Syscall { next } => {
             counted::set_registers(counted::after_syscall(registers, next));

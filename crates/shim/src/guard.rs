@@ -36,7 +36,6 @@ pub fn set(page: u64, protection: Protection) {
         let protection = protection.in_effect().bits();
         free.set(page | u64::from(protection));
         count.set(count.get() + 1);
-        counted::before_change(&(page..page + PAGE_BYTES));
         // SAFETY: the page is the guest's.
         unsafe { real!(mprotect, page, PAGE_BYTES, protection & !PROT_WRITE) };
     }

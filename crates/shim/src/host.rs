@@ -23,7 +23,7 @@ use crate::process::{host, space, this};
 use crate::space::{Space, Spaces};
 use crate::{
     counted, debug, disturb, doorbell, extended_state, gate, guard, heap, linux, mailbox, meter,
-    missed_ticks, pack, parking, profiler, saved_registers, shared_code, watchdog,
+    missed_ticks, pack, parking, profiler, saved_registers, watchdog,
 };
 
 /// What all of a host's processes share. It is on the kernel's heap, and is never freed.
@@ -41,7 +41,6 @@ pub struct HostState {
     pub file_bytes: Cell<u64>,
     remote_call: Cell<Option<Box<RemoteCall>>>,
     pub debts: Cell<Debts>,
-    pub shared_code: shared_code::SharedCode,
     /// Its processes are to exit.
     is_over: Cell<bool>,
     /// `None` while it boots.
@@ -88,7 +87,6 @@ pub fn boot(world: World<'static>, id: HostId) -> &'static HostState {
         file_bytes: Cell::new(0),
         remote_call: Cell::new(None),
         debts: Cell::default(),
-        shared_code: Default::default(),
         is_over: Cell::new(false),
         cut: Cell::new(if disturb::is_on() { Instant::ZERO } else { Instant::NEVER }),
     }));
@@ -225,7 +223,6 @@ fn sleep() {
 fn wait_for_hand_over() {
     doorbell::wait(&space().doorbell);
     heap::catch_up();
-    shared_code::catch_up();
 }
 
 /// Has the process of `other` do `work`, and go back to sleep.
@@ -274,7 +271,6 @@ fn fork(child: SpaceId, is_empty: bool) {
     let child = host().spaces.add(child, mailbox::command().cpu);
     if !is_empty {
         pack::meet(Obstacle::Forks);
-        shared_code::revoke();
     } else if pack::is_packed() {
         return child.saved_registers.inherit_fences();
     }

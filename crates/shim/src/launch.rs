@@ -146,7 +146,7 @@ fn arm_traps() {
         real!(prctl, PR_SET_TSC, PR_TSC_SIGSEGV);
         // Where the processor can't, patching and translation alone catch `cpuid`.
         if control_block().setup.uses_cpuid_faulting {
-            this().traps_cpuid.set(attempt!(arch_prctl, ARCH_SET_CPUID, 0).is_ok());
+            _ = attempt!(arch_prctl, ARCH_SET_CPUID, 0);
         }
     }
     filter::install();

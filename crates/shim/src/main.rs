@@ -42,7 +42,6 @@ mod prefetch;
 mod process;
 mod profiler;
 mod saved_registers;
-mod shared_code;
 mod space;
 mod stepper;
 mod trap;

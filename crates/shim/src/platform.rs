@@ -20,9 +20,7 @@ use xxhash_rust::xxh3::Xxh3Default;
 use crate::guard;
 use crate::linux::{self, attempt, real};
 use crate::process::{host, space, this};
-use crate::{
-    bytes, counted, doorbell, gate, mailbox, memory_file, pack, place, saved_registers, shared_code,
-};
+use crate::{bytes, counted, doorbell, gate, mailbox, memory_file, pack, place, saved_registers};
 
 /// A writable mapping of an input is a program's data. Up to this size a dynamic linker writes to
 /// nearly every page, so they are copied at once, which saves one or two faults for each. The copy is
@@ -73,9 +71,6 @@ impl Platform for RealPlatform {
 
     fn map(&self, pages: Range<u64>, protection: Protection, backing: Backing) {
         guard::lift_all();
-        if let Backing::MemoryFile { offset, shared: true } = backing {
-            shared_code::before_access(offset);
-        }
         let is_data = protection.contains(Protection::WRITE) && guest_bytes(&pages) <= DATA_BYTES;
         let (flags, fd, offset) = match backing {
             Backing::Input { .. } if is_data => (MAP_PRIVATE | MAP_ANONYMOUS | MAP_POPULATE, -1, 0),
@@ -179,7 +174,6 @@ impl Platform for RealPlatform {
     }
 
     fn write_memory_file(&self, offset: u64, from: &[u8]) {
-        shared_code::before_access(offset);
         memory_file::write(offset, from);
     }
 
@@ -188,7 +182,6 @@ impl Platform for RealPlatform {
     }
 
     fn erase_memory_file(&self, bytes: Range<u64>) {
-        shared_code::before_access(bytes.start);
         memory_file::erase(bytes);
     }
 

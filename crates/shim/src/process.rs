@@ -66,15 +66,8 @@ pub struct Process {
     /// Carries the cause of a trap past `enter_from_signal`, which resets the stack.
     pub cause: Cell<Trap>,
     pub generated_step: Cell<Option<generated::Step>>,
-    /// The work of the latest slice of a visit to the code cache.
-    pub visit_work: Cell<u32>,
-    /// Carries the address of a fetch that has faulted past the reset of the stack.
-    pub page_to_open: Cell<Option<u64>>,
-    /// The instruction outside the cache whose store has last ended a watch.
-    pub last_store: Cell<u64>,
-    /// How many of its host's revocations of [`crate::shared_code`] this process has followed.
-    pub revocations: Cell<u64>,
-    pub traps_cpuid: Cell<bool>,
+    /// The length of the last slice that began in a page of a file that the patcher has left in doubt.
+    pub work_in_doubt: Cell<u32>,
     /// Whether generated code was last entered by a step of the debugger's.
     pub is_entry_stepped: Cell<bool>,
     pub debugger_step: Cell<debug::Step>,
@@ -115,11 +108,7 @@ static INITIAL: Process = Process {
     has_decoder_tables: Cell::new(false),
     cause: Cell::new(Trap::Syscall),
     generated_step: Cell::new(None),
-    visit_work: Cell::new(0),
-    page_to_open: Cell::new(None),
-    last_store: Cell::new(0),
-    revocations: Cell::new(0),
-    traps_cpuid: Cell::new(false),
+    work_in_doubt: Cell::new(0),
     is_entry_stepped: Cell::new(false),
     debugger_step: Cell::new(debug::Step::None),
     stepper_waits_at: Cell::new(0),

@@ -227,13 +227,8 @@ impl Runner {
             true => Keep::VerdictAndMoments,
             false => Keep::Verdict,
         };
-        let translates_all = job.purpose == Purpose::Rerun;
-        let mut manner = Manner {
-            is_cold,
-            translates_all,
-            pack_mode: self.packing.mode_for(job, &self.admission),
-            keep,
-        };
+        let mut manner =
+            Manner { is_cold, pack_mode: self.packing.mode_for(job, &self.admission), keep };
         loop {
             match self.simulate(&task.run, manner, out, slot).await? {
                 Ending::Ran => {}
@@ -248,7 +243,7 @@ impl Runner {
             blocking(move || std::fs::remove_dir_all(folder))
                 .await
                 .map_err(cannot("delete", out))?;
-            manner = Manner { is_cold, translates_all, ..Manner::default() };
+            manner = Manner { is_cold, ..Manner::default() };
         }
     }
 

@@ -47,12 +47,6 @@ pub struct RunOptions {
     /// Patch no call site, so that every syscall traps
     #[arg(long)]
     no_fast_path: bool,
-    // The reference for the scan of generated code: it sees every instruction that runs. Off because Java,
-    // Node.js and Erlang then take two to three times the CPU. Turn it on if you suspect that an instruction
-    // has shown the machine. See journal/in-place.md.
-    /// Translate all generated code, and run none of it in place
-    #[arg(long)]
-    full_translation: bool,
     // Shows a run that depends on real time: with three such bugs put back, it caught them in 37 of
     // 100, 42 of 100 and 4 of 200 seeds. Off because it only adds work to a user's run. Turn it on
     // after a change to the watchdog, the gate or the main loop. See journal/ourselves.md.
@@ -127,7 +121,6 @@ impl RunOptions {
             pack_mode: self.packing.mode_or(PackMode::Never),
             keeps_payloads: self.payloads,
             uses_fast_path: !self.no_fast_path,
-            runs_in_place: !self.full_translation,
             uses_cpuid_faulting: !self.no_cpuid_faulting,
             is_profiled: self.profile,
             is_disturbed: self.disturb,

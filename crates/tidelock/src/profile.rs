@@ -16,9 +16,8 @@ pub fn show(finished: &Finished, profile: &Profile) {
 
 fn show_activities(profile: &Profile, wall: Duration) {
     let of_hosts = |activity| profile.hosts.iter().map(|times| times[activity as usize]).sum();
-    let [traps, faults, scans, blocks] = profile.costs;
-    let translation =
-        format!("translated code ({blocks} blocks, {scans} scans of generated pages)");
+    let [traps, faults, blocks] = profile.costs;
+    let translation = format!("translated code ({blocks} blocks)");
     let signals = format!("real signals ({traps} traps, {faults} faults)");
     let on_workers: [(&str, Duration); _] = [
         ("programs", of_hosts(Activity::Program)),

@@ -2,7 +2,6 @@
 
 use core::num::NonZeroU32;
 
-use tidelock_protocol::profile::Cost;
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::Process;
@@ -18,8 +17,8 @@ const SMALL_JUMP_TABLE_BITS: u32 = 13;
 const LARGE_JUMP_TABLE_BITS: u32 = 16;
 /// After this many misses the cache starts again with the large one.
 const MAX_MISSES_WHILE_SMALL: u32 = 1 << 13;
-/// Each run of pages whose protection we change splits a real mapping in three, and Linux allows 65,530.
-const MAX_SPLITS: usize = 1 << 14;
+/// Each page that we make read-only may split a real mapping in three, and Linux allows 65,530.
+const MAX_PROTECTED_PAGES: usize = 1 << 13;
 const MIN_BUCKETS: usize = 1 << 11;
 const MAX_BLOCKS: usize = 1 << 21;
 /// A cache with more blocks, live or dead, is not kept for the next program. These take some 16 MiB.
@@ -77,8 +76,7 @@ pub struct Cache {
     buckets: Table<Option<BlockId>>,
     /// In order of address.
     pub pages: Table<Page>,
-    /// How many real mappings our protections have added.
-    pub splits: usize,
+    pub protected_pages: usize,
     misses: u32,
 }
 
@@ -89,7 +87,7 @@ impl Cache {
             blocks: allocator.table(MAX_BLOCKS),
             buckets: allocator.table(MAX_BLOCKS),
             pages: allocator.table(1 << 18),
-            splits: 0,
+            protected_pages: 0,
             misses: 0,
         };
         cache.reset();
@@ -108,7 +106,7 @@ impl Cache {
         let is_small = self.out.jump_table_bits == SMALL_JUMP_TABLE_BITS;
         is_small && self.misses >= MAX_MISSES_WHILE_SMALL
             || self.out.is_nearly_full()
-            || self.splits > MAX_SPLITS
+            || self.protected_pages > MAX_PROTECTED_PAGES
             || self.blocks.room().min(self.pages.room()) < RESERVE_ITEMS
     }
 
@@ -147,7 +145,7 @@ impl Cache {
     }
 
     /// The block that starts at `guest`, unless it is dead. Dead ones on the way are dropped.
-    pub fn find(&mut self, guest: u64) -> Option<BlockId> {
+    fn find(&mut self, guest: u64) -> Option<BlockId> {
         let bucket = self.bucket_of(guest);
         let (mut previous, mut id) = (None::<BlockId>, self.buckets[bucket]?);
         loop {
@@ -211,21 +209,13 @@ impl Cache {
             least::cut(decoded, is_aliased);
         }
         let bytes = (decode::end_of(decoded) - guest) as usize;
-        let prolongs_stay = !self.out.is_counted && self.page(guest).needs_translating();
-        process.count(Cost::TranslatedBlocks);
+        process.count_block();
         let index = self.blocks.push(Block {
             guest,
             hash: xxh3_64(code(guest, bytes)),
             bytes: bytes as u16,
             health: Health::Live,
-            entries: rewrite::block(
-                &mut self.out,
-                decoded,
-                edge,
-                is_aliased,
-                prolongs_stay,
-                process,
-            ),
+            entries: rewrite::block(&mut self.out, decoded, edge, is_aliased, process),
             next_in_bucket: None,
             next_in_page: [None; 2],
             first_incoming: None,

@@ -18,7 +18,6 @@ extern crate alloc;
 mod cache;
 mod decode;
 mod emit;
-mod in_place;
 mod least;
 mod pages;
 mod probe;
@@ -26,11 +25,9 @@ mod region;
 pub mod revealing;
 mod rewrite;
 mod run;
-mod scan;
 mod undefined;
 
 use tidelock_protocol::counted::{CodePage, Update};
-use tidelock_protocol::profile::Cost;
 
 pub use decode::{build_decoder_tables, may_fault, repeated_store};
 pub use region::REGION_BYTES;
@@ -44,13 +41,10 @@ pub use run::Translator;
 pub unsafe trait Process {
     /// `None` if the guest may not execute the page that starts at this address.
     fn code_page(&mut self, page: u64) -> Option<CodePage>;
-    /// Takes the right to write a writable code page away, or gives it back. The page is then not executable.
+    /// Takes the right to write a writable code page away, or gives it back.
     fn set_writable(&mut self, page: u64, is_writable: bool);
-    /// Makes a page that [may be opened](CodePage::may_be_opened) executable and read-only.
-    fn let_run(&mut self, page: u64);
-    /// Whether the processor faults at `cpuid`.
-    fn traps_cpuid(&mut self) -> bool;
-    fn count(&mut self, cost: Cost);
+    /// A block is about to be translated.
+    fn count_block(&mut self) {}
     /// Returns false if the memory can't be read.
     fn read(&mut self, address: u64, into: &mut [u8]) -> bool;
     /// The bases of `fs` and `gs`.
@@ -91,8 +85,6 @@ pub enum Stop {
     SliceOver {
         update: Option<Update>,
     },
-    /// The instruction can run outside the cache, and the thread was only [visiting](Translator::start_visit).
-    Departed,
     /// The thread goes round in a cycle that changes nothing. `identity` is the same anywhere on it.
     Cycle {
         identity: u64,

@@ -26,8 +26,6 @@ pub const EXIT_NUMBER: u32 = SLOTS + 24;
 pub const LAST_BRANCH: u32 = SLOTS + 32;
 pub const GATE: u32 = SLOTS + 40;
 pub const STRING_BYTES: u32 = SLOTS + 48;
-/// Whether this slice has run a block that could not have run outside the cache.
-pub const WAS_NEEDED: u32 = SLOTS + 56;
 /// They are 32 bits wide, and run up from below zero. A single one would make every block wait for
 /// the store of the block before it.
 pub const COUNTERS: u32 = SLOTS + 64;

@@ -12,7 +12,6 @@ use crate::decode::{self, Decoded, MAX_INSTRUCTION_BYTES, code, page_of};
 use crate::emit::*;
 use crate::least;
 use crate::region::*;
-use crate::revealing::is_emulated;
 use crate::undefined::Undefined;
 
 const JNS: &[u8] = &[0x0f, 0x89];
@@ -30,19 +29,15 @@ pub struct Entries {
     pub indirect: u32,
 }
 
-/// Translates a block that was first reached by `edge`. One that `prolongs_stay` sets [`WAS_NEEDED`].
+/// Translates a block that was first reached by `edge`.
 pub fn block(
     out: &mut Emitter,
     block: &[Decoded],
     edge: Edge,
     is_aliased: bool,
-    prolongs_stay: bool,
     process: &mut impl Process,
 ) -> Entries {
     let mut entries = head(out, block, edge, is_aliased);
-    if prolongs_stay {
-        out.relative(&[0xc6, 0x05], WAS_NEEDED, &[1]); // mov byte [slot], 1
-    }
     let (start, last) = (block[0].instruction.ip(), &block[block.len() - 1].instruction);
     let page = Some(page_of(start)).filter(|&page| page == page_of(last.next_ip() - 1));
     Body { out, page, is_aliased, is_step: false, runs_any_instruction: false }
@@ -258,7 +253,9 @@ impl Body<'_> {
         let ip = instruction.ip();
         match instruction.flow_control() {
             _ if process.has_breakpoint(ip) => self.out.exit(JMP, Reason::Breakpoint, ip),
-            _ if is_emulated(instruction) => self.out.exit(JMP, Reason::Emulated, ip),
+            _ if crate::revealing::is_emulated(instruction) => {
+                self.out.exit(JMP, Reason::Emulated, ip)
+            }
             FlowControl::Next | FlowControl::Interrupt => {
                 let undefined =
                     Undefined::after(instruction, following).filter(|_| self.out.is_counted);
@@ -277,7 +274,7 @@ impl Body<'_> {
                 return true;
             }
             _ if decode::is_far_branch(instruction) => self.out.exit(JMP, Reason::FarBranch, ip),
-            _ => self.branch(instruction),
+            _ => self.branch(instruction, process),
         }
         false
     }
@@ -435,7 +432,7 @@ impl Body<'_> {
     }
 
     /// No real `call` is made. Keeping the processor's stack of returns in step costs what it saves.
-    fn branch(&mut self, instruction: &Instruction) {
+    fn branch(&mut self, instruction: &Instruction, process: &mut impl Process) {
         let ip = instruction.ip();
         match instruction.code() {
             Code::Syscall => {
@@ -448,7 +445,7 @@ impl Body<'_> {
                 self.goto(JMP, Edge::Counted, instruction.near_branch_target());
             }
             Code::Jmp_rm64 | Code::Call_rm64 | Code::Retnq | Code::Retnq_imm16 => {
-                self.indirect_branch(instruction)
+                self.indirect_branch(instruction, process)
             }
             // What is left faults: it is privileged or invalid.
             _ => {
@@ -468,7 +465,7 @@ impl Body<'_> {
         }
     }
 
-    fn indirect_branch(&mut self, instruction: &Instruction) {
+    fn indirect_branch(&mut self, instruction: &Instruction, process: &mut impl Process) {
         self.out.save(R11, SAVED_R11);
         self.out.save(RCX, SAVED_RCX);
         self.out.mark(instruction.ip(), MarkKind::Branch);
@@ -479,7 +476,7 @@ impl Body<'_> {
         }
         match instruction.code() {
             Code::Call_rm64 => {
-                if !self.out.is_counted {
+                if self.runs_natively(instruction.ip(), process) {
                     self.check_target(instruction.ip());
                 }
                 self.out.push_constant(instruction.next_ip());

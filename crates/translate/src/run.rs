@@ -21,9 +21,6 @@ use crate::{Process, Stop, rewrite};
 
 /// A longer string instruction is run in parts, between which its slice can end.
 const MAX_STEP_ELEMENTS: u64 = 1 << 16;
-/// Code that visits have been left for this often is translated, since each way back costs a fault.
-const MAX_DEPARTURES: u8 = 8;
-const DEPARTURE_BITS: u32 = 12;
 const ZERO_FLAG: u64 = 1 << 6;
 
 pub struct Translator {
@@ -41,9 +38,6 @@ pub struct Translator {
     /// The work in this slice that no counter has.
     stepped_work: u64,
     is_flush_wanted: bool,
-    is_visit: bool,
-    /// How often a visit has ended at each address, by its hash.
-    departures: [u8; 1 << DEPARTURE_BITS],
     debugger_step: DebuggerStep,
 }
 
@@ -110,8 +104,6 @@ impl Translator {
             before_step: None,
             stepped_work: 0,
             is_flush_wanted: false,
-            is_visit: false,
-            departures: [0; _],
             debugger_step: DebuggerStep::None,
         }
     }
@@ -133,30 +125,6 @@ impl Translator {
         self.region.set_word(STRING_BYTES, 0);
         (self.slice, self.phase, self.stepped_work) = (Some(slice), Phase::Blocks, 0);
         (self.arrival, self.step) = ((Edge::Plain, None), None);
-        self.is_visit = false;
-    }
-
-    /// Starts a slice of a native thread that may also end at any code that needs no translating.
-    pub fn start_visit(&mut self, work: u32) {
-        self.start_slice(Slice::of(work));
-        self.region.set_word(WAS_NEEDED, 0);
-        self.is_visit = true;
-    }
-
-    /// Whether the last visit has run code that needs translating.
-    pub fn was_needed(&self) -> bool {
-        self.region.word(WAS_NEEDED) != 0
-    }
-
-    /// The instruction at `rip` has faulted on a fetch from `address`. Returns true if it will now run in place.
-    pub fn open(&mut self, address: u64, rip: u64, process: &mut impl Process) -> bool {
-        self.flush_if_due(process);
-        self.cache.open(address, rip, process)
-    }
-
-    /// Code in shared memory may be about to change, by another way than the one that is watched.
-    pub fn invalidate_shared(&mut self, process: &mut impl Process) {
-        self.cache.suspect_shared(process);
     }
 
     /// The thread has stopped or faulted, with these registers. Returns the work that it has done.
@@ -216,7 +184,10 @@ impl Translator {
         if let Some(checkpoint) = self.before_step.take() {
             self.cache.out.roll_back(checkpoint);
         }
-        self.flush_if_due(process);
+        if core::mem::take(&mut self.is_flush_wanted) || self.cache.needs_flush() {
+            self.cache.flush(process);
+            self.arrival.1 = None;
+        }
         let (edge, exit) = core::mem::replace(&mut self.arrival, (Edge::Plain, None));
         let entry = if self.debugger_step == DebuggerStep::Taken && self.step.is_none() {
             if edge == Edge::Plain || self.phase != Phase::Blocks {
@@ -226,8 +197,6 @@ impl Translator {
             self.translate_charge(registers.rip, process)
         } else if self.prepare_step(registers, process)? {
             self.translate_step(registers, process)
-        } else if self.is_visit && edge != Edge::Plain && self.departs(registers.rip, process) {
-            return Err(Stop::Departed);
         } else {
             self.cache.entry(registers.rip, edge, exit, &mut self.decoded, process)
         };
@@ -305,24 +274,6 @@ impl Translator {
         let written = step.written.get_or_insert(place.clone());
         *written = written.start.min(place.start)..written.end.max(place.end);
         true
-    }
-
-    fn flush_if_due(&mut self, process: &mut impl Process) {
-        if core::mem::take(&mut self.is_flush_wanted) || self.cache.needs_flush() {
-            self.cache.flush(process);
-            (self.arrival.1, self.before_step) = (None, None);
-        }
-    }
-
-    /// Whether a visit is to end at `guest`.
-    fn departs(&mut self, guest: u64, process: &mut impl Process) -> bool {
-        if self.cache.find(guest).is_some() || !self.cache.open(guest, guest, process) {
-            return false;
-        }
-        let index = guest.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> (64 - DEPARTURE_BITS);
-        let departures = &mut self.departures[index as usize];
-        *departures = (*departures + 1) % MAX_DEPARTURES;
-        *departures != 0
     }
 
     fn rest(&self) -> Option<Rest> {

@@ -40,8 +40,6 @@ enum Fault {
 pub enum Emulated {
     /// A fence, or computation. It tells the thread nothing that it didn't know.
     Inert,
-    /// `fxsave`, or one like it.
-    Save,
     Other,
 }
 
@@ -90,11 +88,7 @@ pub fn emulate(
     if !rseq::extends_turn(kernel) && kernel.scheduler.running() == Some(kernel.tid()) {
         kernel.scheduler.count_against_turn();
     }
-    Some(match operation {
-        _ if is_computation => Emulated::Inert,
-        Operation::Save { .. } => Emulated::Save,
-        _ => Emulated::Other,
-    })
+    Some(if is_computation { Emulated::Inert } else { Emulated::Other })
 }
 
 fn fetch(kernel: &mut Kernel) -> Option<Instruction> {

@@ -288,6 +288,6 @@ impl Kernel {
         };
         let is_aliased = mapping.extent().is_some() && !needs_copy;
         let is_writable = mapping.protection.contains(Protection::WRITE);
-        Some((CodePage { is_writable, is_aliased, ..CodePage::default() }, needs_copy))
+        Some((CodePage { is_writable, is_aliased, runs_natively: false }, needs_copy))
     }
 }

@@ -1,13 +1,13 @@
 //! Native code that the patcher has not seen: a JIT compiler's, or a program's that unpacks itself.
 //! The pages of a file that the patcher has left in doubt are treated in the same way.
 //!
-//! Nothing says which of its bytes are instructions, so none can be given a trap. Its pages are mapped as not
-//! executable. The shim opens those that it has scanned and found clean, and runs the rest from the translator's
-//! cache. Neither takes virtual time or leaves a record.
+//! Nothing says which of its bytes are instructions, so none can be given a trap. Its pages are really
+//! not executable, and the shim runs them from the translator's cache. That takes no virtual time and
+//! leaves no record.
 
 use core::ops::Range;
 
-use tidelock_protocol::counted::{CodePage, Writer};
+use tidelock_protocol::counted::CodePage;
 use tidelock_protocol::layout::PAGE_BYTES;
 
 use super::mapping::Mapping;
@@ -34,6 +34,11 @@ impl Kernel {
         self.executable_at(address).filter(|it| {
             it.generated_parts(self.platform, page..page + PAGE_BYTES).next().is_some()
         })
+    }
+
+    /// Whether the whole mapping at `address` is generated code, and not just some pages of a file.
+    pub fn is_all_generated(&self, address: u64) -> bool {
+        self.executable_at(address).is_some_and(Mapping::is_all_generated)
     }
 
     pub fn is_generated(&self, address: u64) -> bool {
@@ -84,36 +89,6 @@ impl Kernel {
             is_writable: mapping.protection.contains(Protection::WRITE),
             is_aliased: mapping.extent().is_some() && is_generated && !is_copy,
             runs_natively: !is_generated,
-            may_be_opened: mapping.is_all_generated(),
-            ..CodePage::default()
         })
-    }
-
-    /// For an aliased page of code: the part of the memory file that it is in, and the mapping that can write it,
-    /// if there is one. `None` if there are more, or if that one is executable or belongs to another process.
-    pub fn only_writer(&self, page: u64) -> Option<(Range<u64>, Option<Writer>)> {
-        let code =
-            self.executable_at(page).filter(|code| !code.protection.contains(Protection::WRITE))?;
-        let (extent, offset, mut writer) = (code.extent()?, code.offset_at(page), None);
-        for (id, space) in self.spaces.in_use() {
-            for (pages, mapping) in space.iter().filter(|(_, mapping)| mapping.writes_through()) {
-                let alias =
-                    pages.start.wrapping_add(offset.wrapping_sub(mapping.offset_at(pages.start)));
-                let is_here = id == self.spaces.here();
-                if !mapping.extent().is_some_and(|other| Rc::ptr_eq(other, extent))
-                    || !pages.contains(&alias)
-                    || is_here && alias == page
-                {
-                    continue;
-                }
-                if !is_here || writer.is_some() || mapping.protection.contains(Protection::EXECUTE)
-                {
-                    return None;
-                }
-                let writable = space.freely_writable(&(alias..alias + PAGE_BYTES), mapping);
-                writer = Some(Writer { page: alias, is_writable: !writable.is_empty() });
-            }
-        }
-        Some((extent.place()?, writer))
     }
 }

@@ -39,7 +39,7 @@ pub use program::{Program, StringRoom, prepare};
 pub use remap::{Destination, remap};
 pub use shared::{attach, attachments, detach, share_object, share_zeros};
 pub use space::AddressSpace;
-pub use traps::{Traps, is_trap, plant_saves};
+pub use traps::{Traps, is_trap};
 pub use watch::{admit_access, populate};
 
 pub use crate::page::{page_down, page_up};

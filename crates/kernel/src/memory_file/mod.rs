@@ -172,11 +172,6 @@ impl Extent {
         Backing::MemoryFile { offset: self.contents.borrow_mut().place_for(offset), shared }
     }
 
-    /// Its offsets in the memory file, unless it has been spilled.
-    pub fn place(&self) -> Option<Range<u64>> {
-        (self.contiguous_bytes(0) == u64::MAX).then(|| self.start..self.start + self.bytes)
-    }
-
     /// How many bytes from `offset` on have one [`Self::backing`].
     pub fn contiguous_bytes(&self, offset: u64) -> u64 {
         self.contents.borrow().end_of_run(offset) - offset

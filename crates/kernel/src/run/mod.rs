@@ -133,7 +133,6 @@ impl Kernel {
         self.user.begin_call(Default::default());
         match self.admitting_stores(|kernel| cpu::emulate(kernel, &exception, memory::is_trap)) {
             Some(Emulated::Inert) => return self.consider_rest(Vain::Instruction),
-            Some(Emulated::Save) => memory::plant_saves(self, registers.rip),
             Some(Emulated::Other) => {}
             None if memory::undo_detour_at(self, registers.rip) => {}
             None => {

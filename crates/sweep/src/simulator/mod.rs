@@ -56,8 +56,6 @@ pub enum Width {
 pub struct Manner {
     /// Whether it must be the first run of its process, so that no earlier one can bear on it.
     pub is_cold: bool,
-    /// Whether no generated code runs in place, which checks the scan that has let an earlier run do so.
-    pub translates_all: bool,
     pub pack_mode: PackMode,
     pub keep: Keep,
 }

@@ -108,7 +108,6 @@ impl Server {
             workers: Some(workers_for(spec.width, attempt.resolved().world().host_count())),
             keeps_payloads: spec.definition.keeps_payloads,
             pack_mode,
-            runs_in_place: !spec.manner.translates_all,
             max_unpacked_hosts: pack_mode.is_packed().then_some(spec.max_unpacked_hosts),
             detail: match keep {
                 Keep::Trace => Detail::Full,

@@ -187,7 +187,7 @@ unsafe impl Process for Machine {
         CODE.contains(&page).then_some(CodePage {
             is_writable: true,
             is_aliased: self.is_aliased,
-            ..CodePage::default()
+            runs_natively: false,
         })
     }
 
@@ -196,16 +196,6 @@ unsafe impl Process for Machine {
         // SAFETY: the page is the guest's.
         assert_eq!(unsafe { mprotect(page as _, 4096, protection) }, 0);
     }
-
-    fn let_run(&mut self, _: u64) {
-        unreachable!("no page may be opened")
-    }
-
-    fn traps_cpuid(&mut self) -> bool {
-        false
-    }
-
-    fn count(&mut self, _: tidelock_protocol::profile::Cost) {}
 
     fn read(&mut self, address: u64, into: &mut [u8]) -> bool {
         let end = address.saturating_add(into.len() as u64);

@@ -6,6 +6,17 @@
 use libtest_mimic::{Arguments, Failed, Trial};
 use tidelock_tests::{Bench, counted, examples};
 
+/// The most traps and faults that a calm run may take, which is twice the usual count or more.
+/// Translated blocks have no bound, since real time decides when a process is metered.
+const MAX_SIGNALS: &[(&str, [u64; 2])] = &[
+    ("address-sanitizer bash busybox go iperf3 musl overload", [2_000, 1_000]),
+    ("postgresql python-asyncio quic redis tokio", [2_000, 1_000]),
+    ("etcd", [3_000, 4_000]),
+    ("java", [12_000, 150_000]),
+    ("nginx", [7_000, 6_000]),
+    ("node", [2_000, 75_000]),
+];
+
 fn main() {
     let trials =
         examples().into_iter().map(|name| Trial::test(name.clone(), move || passes(&name)));
@@ -21,6 +32,14 @@ fn passes(example: &str) -> Result<(), Failed> {
         + &std::fs::read_to_string(bench.path("calm.yaml")).unwrap_or_default();
     bench.write("scenario.yaml", &scenario);
     bench.tidelock("run scenario.yaml --workers 1 --out first").expect(0);
+    let bounds = MAX_SIGNALS.iter().find(|(names, _)| names.split(' ').any(|name| name == example));
+    if let Some(&(_, bounds)) = bounds {
+        let stats = bench.json("first/stats.json");
+        for (kind, most) in ["traps", "faults"].into_iter().zip(bounds) {
+            let count = stats[kind].as_u64().expect("a count");
+            assert!(count <= most, "{count} {kind}, and at most {most} are expected");
+        }
+    }
     bench.tidelock("verify first").expect(0);
     bench.tidelock("replay first --workers 8").expect(0);
     bench.tidelock("replay first --workers 1 --pack").expect(0);

@@ -2,7 +2,6 @@
 # processor can do, and again when a fault slows the processor under a load that it had carried.
 general:
   stop_time: 20s
-  keep_times: [/usr/lib/*.py]
 
 hosts:
   server:

@@ -1,7 +1,6 @@
 # Python's asyncio: a server that hashes on a thread pool, and clients with many connections.
 general:
   stop_time: 1 min
-  keep_times: [/usr/lib/*.py]  # or Python finds its compiled modules stale, and compiles them on each host
 
 host_option_defaults: { latency: 5ms..40ms, bandwidth: 50Mbit, loss: 0.5%, cpus: 4 }
 

@@ -132,11 +132,10 @@ impl Ended {
 impl From<std::process::Output> for Ended {
     fn from(output: std::process::Output) -> Self {
         let text = |bytes: &[u8]| String::from_utf8_lossy(bytes).into_owned();
-        Self {
-            code: output.status.code(),
-            stdout: text(&output.stdout),
-            stderr: text(&output.stderr),
-        }
+        // Whether there are lines of progress depends on the machine's load.
+        let stderr = text(&output.stderr);
+        let stderr = stderr.split_inclusive('\n').filter(|line| !line.starts_with("progress: ["));
+        Self { code: output.status.code(), stdout: text(&output.stdout), stderr: stderr.collect() }
     }
 }
 

@@ -22,13 +22,32 @@ fn digest_of(bench: &Bench, run: &str, name: &str) -> String {
 fn packets_are_captured_once_and_the_run_stays_as_it_was() {
     let bench = Bench::default();
     bench.run(&unruly_network(), "run", "").expect(0);
-    for host in ["relay3", "client9"] {
-        let (replay, digest) =
-            (format!("replay run --host {host}"), digest_of(&bench, "run", host));
-        bench.tidelock(&replay).expect(0).says(CAPTURING).says(&digest);
-        assert_eq!(bench.tidelock(&replay).expect(0).says(&digest).stderr, "");
+    bench.tidelock("replay run --host relay3").expect(0).says(CAPTURING);
+    for host in ["relay3", "client9", "relay0"] {
+        let replay = bench.tidelock(&format!("replay run --host {host}"));
+        assert_eq!(replay.expect(0).says(&digest_of(&bench, "run", host)).stderr, "");
     }
     bench.tidelock("verify run").expect(0);
+}
+
+#[test]
+fn a_first_look_goes_only_as_far_as_it_must_and_serves_other_hosts() {
+    let bench = Bench::default();
+    bench.run(&unruly_network(), "run", "").expect(0);
+    let look = |host: &str, to: &str| {
+        let command = format!("trace syscalls run --host {host} --to {to}");
+        let [stored, replayed] =
+            ["", " --replay"].map(|how| bench.tidelock(&format!("{command}{how}")).expect(0));
+        let times = |text: &str| Vec::from_iter(text.lines().map(|line| line[..12].to_owned()));
+        assert!(!stored.stdout.is_empty());
+        assert_eq!(times(&replayed.stdout), times(&stored.stdout));
+        replayed.stderr.contains(CAPTURING)
+    };
+    assert!(look("relay3", "2s"));
+    assert!(!look("relay3", "2s") && !look("client9", "2s") && !look("relay0", "1234ms"));
+    assert!(look("relay0", "2001ms"));
+    bench.tidelock("replay run --host relay3").expect(0).says(CAPTURING);
+    assert!(!look("client9", "1h"));
 }
 
 #[test]
@@ -45,11 +64,12 @@ fn a_damaged_capture_is_made_again() {
     bench.run(&unruly_network(), "run", "").expect(0);
     bench.tidelock("replay run --host relay1").expect(0);
     let captures = fs::read_dir(bench.path(Bench::CACHE).join("tidelock/arrivals")).unwrap();
-    let capture = captures.flatten().next().unwrap().path();
-    let mut bytes = fs::read(&capture).unwrap();
-    let middle = bytes.len() / 2;
-    bytes[middle] ^= 1;
-    fs::write(&capture, bytes).unwrap();
+    for capture in captures.flatten().map(|entry| entry.path()) {
+        let mut bytes = fs::read(&capture).unwrap();
+        let middle = bytes.len() / 2;
+        bytes[middle] ^= 1;
+        fs::write(&capture, bytes).unwrap();
+    }
     bench.tidelock("replay run --host relay1").expect(0).says(CAPTURING);
 }
 

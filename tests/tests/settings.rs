@@ -340,7 +340,7 @@ fn an_attempt_with_no_result_shows_the_last_lines() {
     let mut child = bench.command(["run", "scenario.yaml"]).stderr(Stdio::piped()).spawn().unwrap();
     // The warning of a busy loop shows that all the lines have been printed.
     let (mut stderr, mut said) = (BufReader::new(child.stderr.take().unwrap()), String::new());
-    stderr.read_line(&mut said).unwrap();
+    while !said.contains("warning") && stderr.read_line(&mut said).unwrap() > 0 {}
     kill_process(Pid::from_child(&child), Signal::INT).unwrap();
     stderr.read_to_string(&mut said).unwrap();
     assert_eq!(child.wait().unwrap().code(), Some(4), "{said}");
@@ -349,8 +349,19 @@ fn an_attempt_with_no_result_shows_the_last_lines() {
 }
 
 #[test]
-fn compiling_python_suggests_a_cure_that_works() {
+fn python_compiles_nothing_that_is_installed_and_is_told_a_cure_for_the_rest() {
     let (bench, scenario) = (Bench::default(), alone("python3", "-c 'import asyncio, argparse'"));
+    bench.run(&scenario, "installed", "").expect(0);
+    let opened =
+        bench.tidelock("trace syscalls installed --call openat").expect(0).says("argparse.");
+    assert!(!opened.stdout.contains(".py\""), "{}", opened.stdout);
+    bench.tidelock("replay installed").expect(0);
+
+    bench.write("own/large.py", "x = 1\n".repeat(100_000));
+    let mut compiler = std::process::Command::new("/usr/bin/python3");
+    tidelock_tests::execute(compiler.args(["-m", "compileall"]).arg(bench.path("own"))).expect(0);
+    bench.write("own/main.py", "import large");
+    let scenario = alone("python3", "/scenario/own/main.py");
     bench.run(&scenario, "slow", "").expect(0).says("add `keep_times: ['*.py']`");
     let cured = bench.run(&scenario.replace("10 min", "10 min, keep_times: ['*.py']"), "fast", "");
     assert!(!cured.expect(0).stderr.contains("Python"));

@@ -199,7 +199,9 @@ impl<'a> Images<'a> {
         let name = if has_version { name.to_owned() } else { format!("{name}:latest") };
         for engine in ENGINES {
             let mut builder = tempfile::Builder::new();
-            let draft = builder.prefix(".tidelock-").tempfile_in(&self.options.out_directory);
+            let draft = tidelock_untrusted::drafts::track(|| {
+                builder.prefix(".tidelock-").tempfile_in(&self.options.out_directory)
+            });
             let draft = draft.map_err(failed)?;
             let mut save = Command::new(engine);
             save.args(["save", &name]).stdin(Stdio::null()).stdout(draft.reopen().map_err(failed)?);

@@ -66,6 +66,8 @@ pub struct Options {
     pub strict_lockstep: bool,
     /// Whether idle workers may start hosts ahead of their horizons, at the risk of [`Error::StartedEarly`].
     pub starts_early: bool,
+    /// The run ends here if that is before its stop time. Until then no host can tell.
+    pub until: Instant,
     pub keeps_payloads: bool,
     /// Hosts also record what calls read and write, which makes their streams no trace of the run.
     pub shows_accesses: bool,
@@ -108,13 +110,6 @@ pub struct Storage<'a> {
     pub scratch_folder: &'a Path,
 }
 
-/// Is given the packets that reach `host`, in order, framed as in a mailbox.
-#[derive(Clone, Copy)]
-pub struct Tap<'a> {
-    pub host: HostId,
-    pub sink: &'a Sink<'a>,
-}
-
 /// Is given pieces of guests' output: all of it if the run is followed, and otherwise each host's last,
 /// if the attempt ends with no result.
 pub type Echo<'a> = dyn Fn(echo::Header, &[u8]) + Sync + 'a;
@@ -122,7 +117,8 @@ pub type Echo<'a> = dyn Fn(echo::Header, &[u8]) + Sync + 'a;
 /// Those who look on, besides the sink.
 #[derive(Clone, Copy, Default)]
 pub struct Observers<'a> {
-    pub tap: Option<Tap<'a>>,
+    /// Is given the packets that reach each host, in order, framed as in a mailbox.
+    pub tap: Option<&'a Sink<'a>>,
     pub echo: Option<&'a Echo<'a>>,
 }
 

@@ -105,7 +105,7 @@ impl<'a> RunState<'a> {
         };
         let latencies: Vec<_> = world.hosts().map(latency).collect();
         let pack_of = |host| placement.pack_of(host);
-        let (end, workers) = (world.stop_time(), options.workers);
+        let (end, workers) = (world.stop_time().min(options.until), options.workers);
         let scheduler = Scheduler::new(&latencies, end, workers, pack_of, options.strict_lockstep);
         let early_starts = EarlyStarts::new(world, options);
         let host = |host| HostSlot {
@@ -223,8 +223,8 @@ impl<'a> RunState<'a> {
                 .add_packets(host, unwritten, frames)
                 .unwrap_or_else(|error| self.abort(error));
         }
-        if let Some(tap) = self.observers.tap.filter(|tap| tap.host == host)
-            && let Err(error) = (tap.sink)(host, mailbox.inbox.contents())
+        if let Some(tap) = self.observers.tap
+            && let Err(error) = tap(host, mailbox.inbox.contents())
         {
             self.abort(Error::Trace(error));
         }

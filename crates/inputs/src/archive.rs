@@ -79,11 +79,7 @@ impl Limits {
 
 impl Archive {
     pub fn open(path: &Path) -> io::Result<Self> {
-        // A stranger's run may name any path. To open a device can have an effect, and a pipe waits.
-        if !path.metadata()?.is_file() {
-            return Err(invalid("it is no regular file"));
-        }
-        let mut file = File::open(path)?;
+        let mut file = open_regular(path)?;
         let stored_bytes = budget::checked_length(&file)?;
         let limits = Limits::new(stored_bytes);
         if Compression::of(&mut BufReader::new(&file))? != Compression::None {
@@ -160,7 +156,7 @@ impl Archive {
     }
 
     /// As it is stored, and its length.
-    fn member(&self, name: &str) -> io::Result<(Box<dyn Read + '_>, u64)> {
+    pub fn member(&self, name: &str) -> io::Result<(Box<dyn Read + '_>, u64)> {
         let missing = || invalid(format!("it has no member {name:?}"));
         match &self.members {
             Members::Tar(file, places) => {
@@ -178,6 +174,15 @@ impl Archive {
     pub fn read_json<T: DeserializeOwned>(&self, name: &str) -> io::Result<T> {
         serde_json::from_slice(&self.read_whole(name)?)
             .map_err(|error| invalid(format!("{name}: {error}")))
+    }
+}
+
+/// A stranger's run may name any path. To open a device can have an effect, and a pipe waits.
+pub(crate) fn open_regular(path: &Path) -> io::Result<File> {
+    if path.metadata()?.is_file() {
+        File::open(path)
+    } else {
+        Err(invalid("it is no regular file"))
     }
 }
 

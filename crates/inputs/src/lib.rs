@@ -8,6 +8,7 @@
 mod accounts;
 mod archive;
 mod bundle;
+mod cache_folder;
 mod error;
 mod folder;
 mod hash;
@@ -19,6 +20,7 @@ mod memory;
 mod name;
 mod patch_cache;
 mod pool;
+mod python;
 mod recorded;
 mod source;
 mod symbols;
@@ -29,7 +31,9 @@ use std::sync::{Mutex, MutexGuard, PoisonError};
 pub use bundle::Bundle;
 pub use error::{Error, Result};
 pub use hash::Hash;
-pub use image::{HealthCheck, ImageBudget, ImageConfig, Reference, StoredImage, is_oci_layout};
+pub use image::{
+    HealthCheck, ImageBudget, ImageCache, ImageConfig, Reference, StoredImage, is_oci_layout,
+};
 pub use inputs::Inputs;
 pub use listing::{Change, Fact, Listing};
 pub use name::Name;

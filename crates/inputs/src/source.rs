@@ -12,8 +12,9 @@ use tidelock_protocol::lower::{Kind, Question, REVEALED, SCRATCH_DIRS, split_ima
 
 use crate::accounts::WithAccounts;
 use crate::folder::{Folder, Links};
-use crate::image::{Image, ImageBudget, is_oci_layout};
+use crate::image::{Image, ImageBudget, ImageCache, is_oci_layout};
 use crate::linker::{self, WithLinker};
+use crate::python::Installation;
 use crate::recorded::Recorded;
 use crate::unlisted::Unlisted;
 use crate::{Change, Contents, Error, Fact, Hash, Listing, Name, Result, Unchecked};
@@ -62,6 +63,8 @@ pub struct Source {
     given_entries: BTreeMap<Name, Fact>,
     distrusted: Vec<PathBuf>,
     times: Times,
+    /// This machine's Pythons, if the base is this machine.
+    python: Option<Arc<Installation>>,
 }
 
 /// Which files show when they were modified.
@@ -75,7 +78,8 @@ enum Times {
 impl Source {
     /// This machine's own files.
     pub fn machine() -> Self {
-        Self::over(WithLinker::new(WithAccounts::new(Folder::machine())))
+        let python = Some(Installation::at("/usr").into());
+        Self { python, ..Self::over(WithLinker::new(WithAccounts::new(Folder::machine()))) }
     }
 
     /// A folder that guests see as `/`.
@@ -83,15 +87,10 @@ impl Source {
         Ok(Self::over(WithLinker::new(Folder::new(root, Links::AsWritten)?)))
     }
 
-    /// A folder, or the archive of a container image, that guests see as `/`.
-    pub fn root(root: &Path) -> Result<Self> {
-        Ok(Self { times: Times::Of(Vec::new()), ..Self::image(root, None)? })
-    }
-
     /// An image with its own times, from an archive or an OCI layout. `name` is needed if that holds
     /// several. Any other folder is taken for an unpacked root.
     pub fn image(path: &Path, name: Option<&str>) -> Result<Self> {
-        Self::one_of_many_images(path, name, &ImageBudget::default())
+        Self::one_of_many_images(path, name, &ImageBudget::default(), None)
     }
 
     /// The same, for an image that is held at the same time as the others of `budget`.
@@ -99,13 +98,14 @@ impl Source {
         path: &Path,
         name: Option<&str>,
         budget: &ImageBudget,
+        cache: Option<&ImageCache>,
     ) -> Result<Self> {
         if path.is_dir() && !is_oci_layout(path) {
             return Self::folder(path);
         }
         Ok(Self {
             times: Times::AsGiven,
-            ..Self::over(WithLinker::new(Image::open(path, name, budget)?))
+            ..Self::over(WithLinker::new(Image::open(path, name, budget, cache)?))
         })
     }
 
@@ -151,11 +151,16 @@ impl Source {
             given_entries: BTreeMap::new(),
             distrusted: Vec::new(),
             times: Times::Of(Vec::new()),
+            python: None,
         }
     }
 
     /// Lets guests see when the files at these of their paths were modified.
-    pub fn keep_times(self, paths: Vec<Pattern>) -> Self {
+    /// An image's times are part of its bytes, so those of its Python modules are always kept.
+    pub fn keep_times(self, mut paths: Vec<Pattern>) -> Self {
+        if matches!(self.times, Times::AsGiven) {
+            paths.extend(Pattern::new("/usr/*.py"));
+        }
         Self { times: Times::Of(paths), ..self }
     }
 
@@ -218,7 +223,13 @@ impl Source {
 
     /// The answer for a run that has `listed` one. A file of Tidelock's own making has the form that it had then.
     fn look_for(&self, question: Question, path: &Name, listed: &Fact) -> Result<Found> {
-        let found = self.look(question, path)?;
+        let mut found = self.look(question, path)?;
+        // A run that saw no time doesn't depend on one.
+        if let (Fact::File { modified, .. }, Fact::File { modified: None, .. }) =
+            (&mut found.fact, listed)
+        {
+            *modified = None;
+        }
         Ok(linker::as_in_format_3(path, &found).filter(|old| old.fact == *listed).unwrap_or(found))
     }
 
@@ -252,8 +263,14 @@ impl Source {
         let mut below = self.mounts.keys().filter_map(|guest| guest.strip_prefix(path).ok());
         if !below.any(|rest| rest.iter().next().is_some()) {
             let mut found = self.look_in_tree(question, path)?;
-            if let (Fact::File { modified, .. }, Times::Of(kept)) = (&mut found.fact, &self.times) {
-                modified.take_if(|_| !kept.iter().any(|pattern| pattern.matches_path(path)));
+            if let Fact::File { size, modified, .. } = &mut found.fact
+                && let (Some(real_time), Times::Of(kept)) = (*modified, &self.times)
+                && !kept.iter().any(|pattern| pattern.matches_path(path))
+            {
+                let is_mounted = self.mounts.keys().any(|guest| path.starts_with(guest));
+                let python = self.python.as_ref().filter(|_| !is_mounted);
+                *modified =
+                    python.map_or(Ok(None), |python| python.time_of(path, *size, real_time))?;
             }
             return Ok(found);
         }

@@ -5,7 +5,7 @@ use std::ops::ControlFlow;
 use std::path::Path;
 use std::sync::{Mutex, PoisonError};
 
-use tidelock_engine::{Listener, Observers, SingleHost, Tap, TurnEnd};
+use tidelock_engine::{Listener, Observers, SingleHost, TurnEnd};
 use tidelock_inputs::{Calls, Inputs, Source};
 use tidelock_protocol::world::World;
 use tidelock_protocol::{HostId, Instant, Span};
@@ -59,13 +59,21 @@ pub struct Alone<'a> {
     pub host: HostId,
     table: Vec<u8>,
     options: Options,
+    /// The host is run only up to this time, or to the end if it is [`Instant::NEVER`].
+    until: Instant,
     arrivals: Option<Arrivals>,
     /// A debugger starts the host again each time that it goes back.
     warm_state: Mutex<WarmState>,
 }
 
 impl<'a> Alone<'a> {
-    pub fn new(original: &'a Original, name: &str, options: Options) -> Result<Self> {
+    /// Nothing after `last` is computed. If that is before the end, only [`Self::run_showing_accesses`] may be used.
+    pub fn new(
+        original: &'a Original,
+        name: &str,
+        last: Instant,
+        options: Options,
+    ) -> Result<Self> {
         check_processor()?;
         let Original { recipe, source, .. } = original;
         // The kernel trusts its table, so it never gets the one that a stranger's run holds.
@@ -75,8 +83,12 @@ impl<'a> Alone<'a> {
         let host = host.filter(|host| host.index() < original.manifest().hosts.len());
         let host =
             host.ok_or(tidelock_trace::Error::Unknown { kind: "host", name: name.into() })?;
-        let arrivals = Arrivals::find(original.manifest(), host);
-        Ok(Self { original, host, table, options, arrivals, warm_state: Mutex::default() })
+        let end = original.manifest().ended_ns;
+        let until = Some(last.min(end) + Span::from_nanos(1))
+            .filter(|&until| until < end)
+            .unwrap_or(Instant::NEVER);
+        let arrivals = Arrivals::find(original.manifest(), host, until);
+        Ok(Self { original, host, table, options, until, arrivals, warm_state: Mutex::default() })
     }
 
     pub fn plan(&self) -> tidelock_protocol::world::HostPlan {
@@ -95,7 +107,7 @@ impl<'a> Alone<'a> {
     }
 
     pub fn end(&self) -> Instant {
-        self.original.manifest().ended_ns
+        self.original.manifest().ended_ns.min(self.until)
     }
 
     /// Whether [`Self::capture`] has to run all the hosts.
@@ -110,42 +122,61 @@ impl<'a> Alone<'a> {
     /// Finds the packets that reach the host, unless the cache has them.
     pub fn capture(&mut self, watch: &mut Watch) -> Result<()> {
         if self.arrivals.is_none() {
-            let mut capture = Capture::create(self.original.manifest(), self.host)?;
-            match self.trace_with_payloads() {
+            let capture = Capture::of_one(self.original.manifest(), self.host)?;
+            let until = match self.trace_with_payloads() {
                 Some(run) => {
                     // The capture is kept under the manifest, which a copy with another trace shares.
                     run.require_undamaged()?;
-                    capture.add_from(run, self.host)?;
+                    capture.add_from(run, self.host).map(|()| Instant::NEVER)?
                 }
-                None => self.capture_by_running(&mut capture, watch)?,
-            }
-            self.arrivals = Some(capture.keep()?);
+                None => self.capture_by_running(&capture, watch).map(|()| self.until)?,
+            };
+            self.arrivals = Some(capture.keep(until, |_| true).map_err(Error::Cache)?);
         }
         Ok(())
     }
 
-    fn capture_by_running(&self, capture: &mut Capture, watch: &mut Watch) -> Result<()> {
-        let (capture, hasher) = (Mutex::new(capture), Mutex::new(HostHasher::default()));
-        let tap = Tap { host: self.host, sink: &|_, frames| Ok(lock(&capture).add(frames)?) };
-        let sink = |host, records: &[u8]| {
-            (host == self.host).then(|| lock(&hasher).add(records));
+    /// Leaves the other hosts' packets in the cache too, if it has room for them.
+    fn capture_by_running(&self, capture: &Capture, watch: &mut Watch) -> Result<()> {
+        let manifest = self.original.manifest();
+        let others = Capture::of_all_but(manifest, self.host)?;
+        let hashers = Vec::from_iter(manifest.hosts.iter().map(|_| Mutex::<HostHasher>::default()));
+        let tap = |host, packets: &[u8]| {
+            let _only_costs_speed = others.add(host, packets);
+            Ok(capture.add(host, packets)?)
+        };
+        let sink = |host: HostId, records: &[u8]| {
+            hashers.get(host.index()).into_iter().for_each(|hasher| lock(hasher).add(records));
             Ok(())
         };
-        let (inputs, options) = (self.inputs(Calls::Direct)?, self.engine_options());
+        // A capture can't begin again, so it makes no bets.
+        let options = tidelock_engine::Options {
+            until: self.until,
+            starts_early: false,
+            ..self.engine_options()
+        };
         tidelock_engine::run(
             &self.table,
-            &inputs,
+            &self.inputs(Calls::Direct)?,
             tidelock_engine::Storage {
                 sink: &sink,
                 scratch_folder: &work_cache().map_err(Error::Cache)?,
             },
-            Observers { tap: Some(tap), echo: None },
+            Observers { tap: Some(&tap), echo: None },
             options,
             None,
             watch,
         )?;
-        let is_same = lock(&hasher).digest() == self.digest();
-        if is_same { Ok(()) } else { Err(Error::Diverged(self.name().into())) }
+        // A part of a run has no digest. Its replay is compared with the trace, record by record.
+        let is_right = |host: HostId| {
+            self.until != Instant::NEVER
+                || lock(&hashers[host.index()]).digest() == manifest.hosts[host.index()].digest
+        };
+        if !is_right(self.host) {
+            return Err(Error::Diverged(self.name().into()));
+        }
+        let _only_costs_speed = others.keep(self.until, is_right);
+        Ok(())
     }
 
     fn inputs(&self, calls: Calls) -> Result<Inputs> {
@@ -258,6 +289,6 @@ impl<'a> Alone<'a> {
     }
 }
 
-fn lock<T>(mutex: &Mutex<T>) -> std::sync::MutexGuard<'_, T> {
+pub(crate) fn lock<T>(mutex: &Mutex<T>) -> std::sync::MutexGuard<'_, T> {
     mutex.lock().unwrap_or_else(PoisonError::into_inner)
 }

@@ -3,8 +3,10 @@
 use std::path::Path;
 
 use rayon::prelude::*;
-use tidelock_inputs::{Fact, ImageBudget, Listing, Result, Source};
+use tidelock_inputs::{Fact, ImageBudget, ImageCache, Listing, Result, Source};
 use tidelock_scenario::{Found, Places, Scenario};
+
+use crate::{VERSION, user_cache};
 
 /// The scenario's root and mounts, as they are on this machine now.
 pub fn source_of(scenario: &Scenario) -> Result<Source> {
@@ -12,7 +14,8 @@ pub fn source_of(scenario: &Scenario) -> Result<Source> {
 }
 
 pub fn source_in(places: &Places) -> Result<Source> {
-    let root = places.root.as_deref().map_or_else(|| Ok(Source::machine()), Source::root)?;
+    let open_root = |root| open_image(root, None, &ImageBudget::default());
+    let root = places.root.as_deref().map_or_else(|| Ok(Source::machine()), open_root)?;
     let mut mounts = Vec::from_iter(&places.mounts);
     for mount in places.neighbours.iter().filter(|mount| mount.real.exists()) {
         // A neighbour called `lib` must not take the place of the system's.
@@ -32,10 +35,17 @@ pub fn source_in(places: &Places) -> Result<Source> {
 /// Each has to be unpacked, so they are opened side by side.
 fn open_images(places: &Places) -> Result<Vec<(&str, Source)>> {
     let budget = ImageBudget::default();
-    let images = places.images.par_iter().map(|it| {
-        Ok((it.lower.as_str(), Source::one_of_many_images(&it.real, it.name.as_deref(), &budget)?))
-    });
+    let images = places
+        .images
+        .par_iter()
+        .map(|it| Ok((it.lower.as_str(), open_image(&it.real, it.name.as_deref(), &budget)?)));
     images.collect()
+}
+
+fn open_image(path: &Path, name: Option<&str>, budget: &ImageBudget) -> Result<Source> {
+    let cache =
+        user_cache().and_then(|cache| ImageCache::open(&cache.join("images"), VERSION).ok());
+    Source::one_of_many_images(path, name, budget, cache.as_ref())
 }
 
 /// What a guest would find at `path`, following links. Each look is added to `listing`.

@@ -141,6 +141,7 @@ impl Options {
             strict_lockstep: self.strict_lockstep,
             keeps_payloads: self.keeps_payloads,
             starts_early: true,
+            until: Instant::NEVER,
             shows_accesses: false,
             follows_output: false,
             uses_fast_path: self.uses_fast_path,

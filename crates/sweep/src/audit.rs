@@ -2,13 +2,14 @@
 
 use std::collections::BTreeSet;
 use std::fs::File;
-use std::sync::Mutex;
+use std::sync::{LazyLock, Mutex};
 
 use futures_util::{StreamExt, TryStreamExt, stream};
 use tidelock_inputs::{Hash, Listing};
 use tidelock_ledger::{BlobCopy, Body, Held, Holding, Holdings, Standing};
 use tidelock_trace::Error::OtherBuild;
 use tidelock_untrusted::private::temporary_folder;
+use tokio::sync::Semaphore;
 use tracing::warn;
 
 use crate::error::cannot;
@@ -17,8 +18,14 @@ use crate::traces::{self, Packed};
 use crate::watch::loss_of;
 use crate::{Error, Result, RunName, State, Sweep, Watch, blocking, contents};
 
-/// Each takes as much temporary space as the blob and one of its runs have.
+/// Each takes as much temporary space as the blob has.
 const PARALLEL_BLOBS: usize = 4;
+/// The runs that are open at once take at most this much in their blobs, unless one alone takes more.
+/// That bounds the memory and the temporary space, however many runs there are.
+const OPEN_RUNS_BYTES: u64 = 64 << 20;
+
+static PROCESSORS: LazyLock<usize> =
+    LazyLock::new(|| std::thread::available_parallelism().map_or(1, usize::from));
 
 #[derive(Debug, Default)]
 pub struct Audit {
@@ -33,8 +40,6 @@ pub struct Audit {
     pub outage: Option<Error>,
     /// What the ledger doesn't know yet: copies that are lost, or are back.
     findings: Vec<Body>,
-    /// What the guests of each run saw, for one blob.
-    seen: Vec<(RunName, Listing)>,
 }
 
 /// One pass over all the copies.
@@ -43,6 +48,10 @@ struct Pass<'a> {
     holdings: &'a Holdings,
     /// Whether to unpack and verify each run, beyond the hash of its blob.
     opens_runs: bool,
+    /// What the runs' guests must have seen, if that can be read.
+    layers: tokio::sync::Mutex<Option<Layers>>,
+    /// What is left of [`OPEN_RUNS_BYTES`].
+    room: Semaphore,
     /// The shelves that didn't answer, and so are not waited for again.
     silent: Mutex<BTreeSet<String>>,
 }
@@ -52,7 +61,7 @@ impl Sweep {
     /// are lost, if the caller may write to it.
     pub async fn audit(&self, progress: &dyn Fn(usize, usize)) -> Result<Audit> {
         let mut audit = Audit { problems: self.doubts().await?, ..Audit::default() };
-        let mut layers = audit.unless_damaged(Layers::read(self).await)?;
+        let layers = audit.unless_damaged(Layers::read(self).await)?;
         for hash in layers.iter().flat_map(|layers| layers.contents(self)) {
             let checked = contents::check(&self.store, hash).await;
             audit.inputs += audit.unless_damaged(checked)?.iter().count();
@@ -66,17 +75,13 @@ impl Sweep {
                 sweep: self,
                 holdings: watch.holdings(),
                 opens_runs: true,
+                layers: layers.into(),
+                room: Semaphore::new(OPEN_RUNS_BYTES as usize),
                 silent: Mutex::default(),
             };
             let (mut blobs, count) = (pass.over_all(), watch.holdings().blobs().count());
             for done in 1..=count {
-                let mut found = blobs.try_next().await?.unwrap_or_default();
-                for (run, seen) in std::mem::take(&mut found.seen) {
-                    let Some(layers) = &mut layers else { break };
-                    let problem = audit.unless_damaged(layers.disagreement(&seen).await)?.flatten();
-                    audit.problems.extend(problem.map(|problem| format!("seed {run}: {problem}")));
-                }
-                audit.add(found);
+                audit.add(blobs.try_next().await?.unwrap_or_default());
                 progress(done, count);
             }
         }
@@ -108,6 +113,8 @@ impl Sweep {
             sweep: self,
             holdings: watch.holdings(),
             opens_runs: false,
+            layers: None.into(),
+            room: Semaphore::new(OPEN_RUNS_BYTES as usize),
             silent: Mutex::default(),
         };
         pass.over_all().map_ok(|found| audit.add(found)).try_collect::<()>().await?;
@@ -145,18 +152,26 @@ impl Pass<'_> {
             }
         }
         let Some((file, blob)) = file.zip(holding.blob.as_ref()) else { return Ok(audit) };
-        for held in &blob.runs {
-            let (run, mut found) = (RunName::from(held.run.clone()), Audit::default());
-            let verified = self.verify_run(&file, held, &mut found).await;
-            let seen = found.unless_damaged(verified)?;
-            found
-                .problems
-                .iter_mut()
-                .for_each(|problem| *problem = format!("seed {run}: {problem}"));
-            audit.seen.extend(seen.map(|seen| (run, seen)));
-            audit.add(found);
-        }
+        let runs =
+            stream::iter(0..blob.runs.len()).map(|place| self.audit_run(&file, &blob.runs[place]));
+        runs.buffered(*PROCESSORS).map_ok(|found| audit.add(found)).try_collect::<()>().await?;
         Ok(audit)
+    }
+
+    async fn audit_run(&self, blob: &File, held: &Held) -> Result<Audit> {
+        let bytes = held.range.end.saturating_sub(held.range.start);
+        let share = bytes.clamp(OPEN_RUNS_BYTES / *PROCESSORS as u64, OPEN_RUNS_BYTES);
+        let _room = self.room.acquire_many(share as u32).await.expect("nobody closes it");
+        let (run, mut found) = (RunName::from(held.run.clone()), Audit::default());
+        let verified = self.verify_run(blob, held, &mut found).await;
+        if let Some(seen) = found.unless_damaged(verified)?
+            && let Some(layers) = &mut *self.layers.lock().await
+        {
+            let problem = found.unless_damaged(layers.disagreement(&seen).await)?;
+            found.problems.extend(problem.flatten());
+        }
+        found.problems.iter_mut().for_each(|problem| *problem = format!("seed {run}: {problem}"));
+        Ok(found)
     }
 
     fn silent(&self) -> std::sync::MutexGuard<'_, BTreeSet<String>> {

@@ -4,6 +4,7 @@
 use std::fs::File;
 use std::io::{self, ErrorKind, Read, Seek, SeekFrom, Write};
 use std::ops::Range;
+use std::os::fd::AsRawFd;
 use std::path::{Path, PathBuf};
 
 use futures_util::TryStreamExt;
@@ -39,7 +40,9 @@ pub(crate) struct Packed {
 impl Packed {
     /// `file` is the whole blob.
     pub fn in_blob(file: &File, held: &Held) -> Result<Self> {
-        let file = file.try_clone().map_err(cannot("read in", &std::env::temp_dir()))?;
+        // A duplicate would share its position with the readers of the blob's other runs.
+        let file = File::open(format!("/proc/self/fd/{}", file.as_raw_fd()));
+        let file = file.map_err(cannot("read in", &std::env::temp_dir()))?;
         Ok(Self {
             file,
             range: held.range.clone(),
@@ -101,7 +104,9 @@ pub(crate) async fn deliver(
     let out = std::path::absolute(out).map_err(&failed)?;
     let parent = out.parent().unwrap_or(&out);
     tidelock_untrusted::create_directories(parent).map_err(&failed)?;
-    let draft = tempfile::Builder::new().prefix(".tidelock-unfinished-").tempdir_in(parent);
+    let draft = tidelock_untrusted::drafts::track(|| {
+        tempfile::TempDir::with_prefix_in(".tidelock-unfinished-", parent)
+    });
     let draft = draft.map_err(&failed)?;
     let manifest = get(draft.path()).await?.unpack(draft.path()).await?;
     Ok(blocking(move || commit(draft, &manifest, &out, Durability::Synced)).await?)

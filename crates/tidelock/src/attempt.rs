@@ -1,4 +1,4 @@
-//! What `run` and `replay` share: the options, the progress bar, Ctrl-C, and the summary.
+//! What `run` and `replay` share: the options, progress, Ctrl-C, and the summary.
 
 use std::collections::BTreeSet;
 use std::num::NonZeroUsize;
@@ -7,7 +7,6 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
-use indicatif::{ProgressBar, ProgressState, ProgressStyle};
 use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM};
 use tidelock_protocol::Instant;
 use tidelock_runner::{Finished, Options, PackMode, is_about_input};
@@ -17,7 +16,7 @@ use tidelock_trace::{Counted, Durability, Failure, Outcome, Verdict};
 
 use crate::error::{Exit, Result};
 use crate::output::note;
-use crate::verdicts;
+use crate::{attendant, verdicts};
 
 /// Of failures, spinners and other notes, this many of each are shown.
 const LISTED: usize = 10;
@@ -137,27 +136,24 @@ pub fn watched<T>(
     work: impl FnOnce(&mut dyn FnMut(Instant) -> ControlFlow<()>) -> tidelock_runner::Result<T>,
 ) -> Result<T> {
     let is_interrupted = interruption()?;
-    let bar = progress_bar(end.as_nanos());
+    let (heeding, started) = (attendant::heed(), std::time::Instant::now());
     let finished = work(&mut |now| {
-        bar.set_position(now.as_nanos());
+        heeding.show(describe_progress(now, end, started.elapsed()));
         match is_interrupted.load(Ordering::Relaxed) {
             true => ControlFlow::Break(()),
             false => ControlFlow::Continue(()),
         }
     });
-    bar.finish_and_clear();
     Ok(finished?)
 }
 
-fn progress_bar(stop_time_ns: u64) -> ProgressBar {
-    let time = |state: &ProgressState, out: &mut dyn std::fmt::Write| {
-        let seconds = |nanos| Duration::from_nanos(nanos).as_secs_f64();
-        let (now, end) = (seconds(state.pos()), seconds(state.len().unwrap_or(0)));
-        write!(out, "{now:.1} s of {end:.1} s, {:.2}x real time", state.per_sec() / 1e9).ok();
-    };
-    let style = ProgressStyle::with_template("{wide_bar} {time}, {eta} left");
-    let style = style.expect("the template is valid").with_key("time", time);
-    ProgressBar::new(stop_time_ns).with_style(style)
+fn describe_progress(now: Instant, end: Instant, wall: Duration) -> String {
+    let [now, end] = [now, end].map(|time| Duration::from_nanos(time.as_nanos()).as_secs_f64());
+    let (mut text, speed) = (format!("simulated {now:.1} of {end:.1} s"), now / wall.as_secs_f64());
+    if speed >= 0.005 && now < end {
+        text += &format!(", {speed:.2}x real time, {:.0} s left", (end - now) / speed);
+    }
+    text
 }
 
 /// Tells stderr what happened, and returns the exit status for it.

@@ -1,7 +1,6 @@
 //! Guests' output on the terminal: while a run goes on, or the last lines of one that gave no result.
 
 use std::collections::BTreeMap;
-use std::io::{self, IsTerminal};
 use std::sync::{Mutex, PoisonError};
 
 use tidelock_protocol::echo::Header;
@@ -63,10 +62,6 @@ impl Console {
     }
 
     fn show(&self, at: Instant, host: HostId, line: &[u8]) {
-        if io::stderr().is_terminal() {
-            // The progress bar is on this line, and will be drawn again on the next.
-            eprint!("\r\x1b[K");
-        }
         let name = self.names.get(host.index()).map_or("?", String::as_str);
         note(format_args!("{at} {name}: {}", String::from_utf8_lossy(line).trim_end_matches('\r')));
     }

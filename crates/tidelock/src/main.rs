@@ -4,6 +4,7 @@
 mod allocator;
 mod arguments;
 mod attempt;
+mod attendant;
 mod checkers;
 mod commands;
 mod console;
@@ -19,7 +20,6 @@ mod sweeping;
 mod variants;
 mod verdicts;
 
-use std::process::ExitCode;
 use std::sync::LazyLock;
 
 use clap::{Parser, Subcommand};
@@ -92,6 +92,24 @@ enum Command {
 }
 
 impl Command {
+    /// Returns what the attendant says that the command is doing. The others look after progress and signals
+    /// themselves, or take no time.
+    fn activity(&self) -> Option<&'static str> {
+        Some(match self {
+            Self::Import(_) => "importing",
+            Self::Run(_) => "preparing the run",
+            Self::Replay(_) => "checking the run and its inputs",
+            Self::Bundle(_) => "bundling",
+            Self::Results(_) => "reading the store",
+            Self::Fetch(_) => "fetching",
+            Self::Verify(_) => "verifying",
+            Self::Diff(_) => "comparing",
+            Self::Trace(_) => "reading the run",
+            Self::Report(_) => "making the report",
+            _ => return None,
+        })
+    }
+
     fn execute(self) -> Result<Exit> {
         match self {
             Self::Init(command) => command.execute(),
@@ -161,14 +179,16 @@ fn refuse(error: &clap::Error) -> ! {
     std::process::exit(Exit::BadInput as i32)
 }
 
-fn main() -> ExitCode {
+fn main() {
     allocator::never_purge();
     // A write past `ulimit -f` then fails like any other. This can fail only for another signal.
     signal_hook::flag::register(signal_hook::consts::SIGXFSZ, Default::default()).ok();
     let command = Arguments::try_parse().unwrap_or_else(|error| refuse(&error)).command;
-    let exit =
-        start_threads(&command).and_then(|()| command.execute()).unwrap_or_else(Error::report);
-    ExitCode::from(exit as u8)
+    let started =
+        start_threads(&command).and_then(|()| command.activity().map_or(Ok(()), attendant::start));
+    let ended = started.and_then(|()| command.execute());
+    attendant::leave_terminal();
+    tidelock_untrusted::drafts::remove_and_exit(|| ended.unwrap_or_else(Error::report) as i32)
 }
 
 #[test]

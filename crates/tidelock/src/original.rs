@@ -3,6 +3,7 @@
 use std::path::Path;
 
 use tidelock_inputs::{Change, Listing, Source};
+use tidelock_protocol::Instant;
 use tidelock_runner::{Alone, Bundled, Kept, Original, Recipe, VERSION, source_in};
 use tidelock_scenario::Places;
 use tidelock_trace::{Durability, Manifest, Run};
@@ -78,9 +79,14 @@ pub fn note_build(manifest: &Manifest) {
     }
 }
 
-/// One of a run's hosts, with the packets that reach it.
-pub fn single_out<'a>(original: &'a Original, name: &str, how: &RunOptions) -> Result<Alone<'a>> {
-    let mut alone = Alone::new(original, name, how.options(Durability::Synced))?;
+/// One of a run's hosts, with the packets that reach it up to the time `last`.
+pub fn single_out<'a>(
+    original: &'a Original,
+    name: &str,
+    last: Instant,
+    how: &RunOptions,
+) -> Result<Alone<'a>> {
+    let mut alone = Alone::new(original, name, last, how.options(Durability::Synced))?;
     require_recorded(original.manifest(), Some(alone.name()))?;
     if alone.needs_whole_run() {
         note(format_args!(

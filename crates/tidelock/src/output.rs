@@ -6,14 +6,16 @@ use std::fs::File;
 use std::io::{self, BufWriter, ErrorKind, Write};
 use std::os::unix::fs::FileTypeExt;
 use std::path::Path;
+use std::sync::Once;
 
 use tidelock_untrusted::{Escaped, Escaping, NewFile, create_directories, parent_of};
 
+use crate::attendant;
 use crate::error::{Error, Exit, Result};
 
 /// Gives `write` a buffer for text that goes to stdout.
 pub fn print(write: impl FnOnce(&mut dyn Write) -> Result<()>) -> Result<()> {
-    buffered(Escaping(io::stdout().lock()), write)
+    buffered(Escaping(Stdout), write)
 }
 
 /// Gives `write` a buffer for a new file at `path`, which appears only if all goes well. `-` is
@@ -22,13 +24,32 @@ pub fn write_file(path: &Path, write: impl FnOnce(&mut dyn Write) -> Result<()>)
     let failed = |error| cannot_create(path, &error);
     let kind = path.metadata().map(|metadata| metadata.file_type());
     if path == "-" {
-        buffered(io::stdout().lock(), write)
+        buffered(Stdout, write)
     } else if kind.is_ok_and(|kind| kind.is_fifo() || kind.is_char_device()) {
         buffered(File::options().write(true).open(path).map_err(failed)?, write)
     } else {
         let file = NewFile::create(path).map_err(failed)?;
         buffered(file.as_file(), write)?;
         file.publish().map_err(failed)
+    }
+}
+
+/// Stdout, which makes progress leave the terminal unless it is a file: a pipe may lead to a pager.
+struct Stdout;
+
+impl Write for Stdout {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        static FIRST: Once = Once::new();
+        FIRST.call_once(|| {
+            if !Path::new("/proc/self/fd/1").is_file() {
+                attendant::leave_terminal();
+            }
+        });
+        io::stdout().write(bytes)
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        io::stdout().flush()
     }
 }
 
@@ -64,7 +85,7 @@ fn cannot_create(path: &Path, error: &io::Error) -> Error {
 
 /// Prints a command's answer. The exit status still tells it if nobody is reading.
 pub fn conclude(exit: Exit, text: impl Display) -> Result<Exit> {
-    match writeln!(io::stdout(), "{}", Escaped::lines(text)) {
+    match Stdout.write_all(format!("{}\n", Escaped::lines(text)).as_bytes()) {
         Err(error) if error.kind() != ErrorKind::BrokenPipe => Err(error.into()),
         _ => Ok(exit),
     }
@@ -72,5 +93,5 @@ pub fn conclude(exit: Exit, text: impl Display) -> Result<Exit> {
 
 /// A message for stderr. With that gone, the exit status is all that can be said.
 pub fn note(text: impl Display) {
-    writeln!(io::stderr(), "{}", Escaped::message(text)).ok();
+    attendant::aside(|| writeln!(io::stderr(), "{}", Escaped::message(text)).ok());
 }

@@ -16,6 +16,7 @@ use tidelock_shrink::Launcher;
 use tidelock_trace::{Durability, FORMAT, Failure, Manifest, Run};
 use tidelock_untrusted::Escaped;
 
+use crate::attendant::QUIET_TIME;
 use crate::checkers::Checkers;
 use crate::error::{Error, Exit, Result};
 use crate::original::{JUDGE_AGAIN, for_this_build, note_build, require_recorded};
@@ -142,17 +143,17 @@ impl Case {
 /// A spinner on a terminal, and a line now and then in a log.
 pub struct Progress {
     bar: ProgressBar,
-    printed: Cell<Instant>,
+    due: Cell<Instant>,
 }
 
 impl Progress {
     pub fn new() -> Self {
-        Self { bar: ProgressBar::new_spinner(), printed: Cell::new(Instant::now()) }
+        Self { bar: ProgressBar::new_spinner(), due: Cell::new(Instant::now() + QUIET_TIME) }
     }
 
     pub fn set(&self, text: String) {
-        if self.bar.is_hidden() && self.printed.get().elapsed() >= PROGRESS_INTERVAL {
-            self.printed.set(Instant::now());
+        if self.bar.is_hidden() && Instant::now() >= self.due.get() {
+            self.due.set(Instant::now() + PROGRESS_INTERVAL);
             note(&text);
         }
         self.bar.set_message(text);

@@ -13,6 +13,7 @@
 mod allowance;
 pub mod budget;
 mod directory;
+pub mod drafts;
 mod new_file;
 pub mod private;
 mod sparse;

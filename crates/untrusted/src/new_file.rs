@@ -19,10 +19,9 @@ impl NewFile {
         if path.symlink_metadata().is_ok() {
             return Err(ErrorKind::AlreadyExists.into());
         }
-        let draft = tempfile::Builder::new()
-            .prefix(".tidelock-unfinished-")
-            .permissions(PermissionsExt::from_mode(0o666))
-            .tempfile_in(parent_of(path))?;
+        let mut builder = tempfile::Builder::new();
+        builder.prefix(".tidelock-unfinished-").permissions(PermissionsExt::from_mode(0o666));
+        let draft = crate::drafts::track(|| builder.tempfile_in(parent_of(path)))?;
         Ok(Self { draft, path: path.into() })
     }
 

@@ -237,6 +237,6 @@ fn idle(lab: &mut Lab) -> Result<Vec<f64>> {
 fn examples(lab: &mut Lab) -> Result<Vec<f64>> {
     let file = |name| lab.shell.current_dir().join(format!("examples/{name}/scenario.yaml"));
     let cost = |name| lab.cost_of_file(&file(name), 1);
-    let costs = [cost("tor")?, cost("go")?, lab.cost(&scenarios::python_with_stale_caches())?];
+    let costs = [cost("tor")?, cost("go")?, lab.cost(scenarios::PYTHON)?];
     Ok(costs.map(|cost| cost.cpu_s).into())
 }

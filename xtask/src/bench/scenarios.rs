@@ -7,7 +7,7 @@ use super::marks;
 pub const FULL: &str = include_str!("../../../examples/driftnet/full.yaml");
 pub const SMALL: &str = include_str!("../../../examples/driftnet/small.yaml");
 const GOSSIP: &str = include_str!("../../../bench/gossip.yaml");
-const PYTHON: &str = include_str!("../../../examples/python-asyncio/scenario.yaml");
+pub const PYTHON: &str = include_str!("../../../examples/python-asyncio/scenario.yaml");
 
 pub const BULK: &str = include_str!("../../../bench/bulk.yaml");
 pub const BULK_BYTES: f64 = 2e9;
@@ -106,11 +106,6 @@ pub fn small_driftnet(length: Duration) -> String {
 /// The events of [`IDLE_DAY`], in a millionth of the time.
 pub fn idle_moment() -> String {
     edit(IDLE_DAY, &[("24h", "87ms"), ("3600", "0.0036"), ("22h", "79ms")])
-}
-
-/// As it was at the baseline, which knows no `keep_times`.
-pub fn python_with_stale_caches() -> String {
-    edit(PYTHON, &[("keep_times:", "# keep_times:")])
 }
 
 pub fn one_process(program: &str, arguments: &str) -> String {

@@ -1,8 +1,9 @@
 //! A container image as a tree: an OCI layout or archive, or what `docker save` writes.
 //!
 //! Its layers are applied once, to a tree of names in memory. The files' bytes go end to end into
-//! one nameless temporary file.
+//! one file, which is in the cache or else has no name.
 
+mod cache;
 mod manifest;
 
 use std::collections::BTreeMap;
@@ -12,17 +13,19 @@ use std::ops::Range;
 use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Component, Path, PathBuf};
-use std::sync::{Mutex, PoisonError};
+use std::sync::{Mutex, OnceLock, PoisonError};
 
+use serde::{Deserialize, Serialize};
 use tar::EntryType;
 use tidelock_protocol::lower::Question;
 use tidelock_untrusted::{Sparse, budget, invalid};
 
+pub use self::cache::ImageCache;
 pub use self::manifest::{HealthCheck, ImageConfig, Reference, StoredImage, is_oci_layout};
-use crate::archive::{Archive, Limits, Part};
+use crate::archive::{Limits, Part};
 use crate::name::{MAX_LINKS, normalise};
 use crate::source::{Found, Tree};
-use crate::{Error, Fact, Name, Result};
+use crate::{Error, Fact, Hash, Name, Result};
 
 const WHITEOUT: &[u8] = b".wh.";
 const OPAQUE: &[u8] = b".wh..wh..opq";
@@ -30,25 +33,38 @@ const MAX_PATH: usize = 4096;
 
 pub(crate) struct Image {
     path: PathBuf,
+    selector: Option<String>,
+    unpacked: Unpacked,
+    entry: Option<cache::Entry>,
+    /// A new copy, once the first has proved to be damaged.
+    replacement: OnceLock<io::Result<Unpacked>>,
+}
+
+struct Unpacked {
     nodes: Nodes,
     bytes: File,
+    /// How much of that file the image's files take.
+    file_bytes: u64,
+    /// The size of the archive.
+    stored_bytes: u64,
 }
 
 /// Every path but `/`. A folder's descendants follow it directly in this order.
 #[derive(Default)]
 struct Nodes(BTreeMap<PathBuf, Node>);
 
-#[derive(Clone)]
+#[derive(Clone, Serialize, Deserialize)]
 struct Node {
     /// The answer to [`Question::Stat`].
     fact: Fact,
     bytes: Range<u64>,
+    hash: Option<Hash>,
     owner: Owner,
     /// The last layer to write this path or one below it. Whiteouts spare their own layer.
     layer: usize,
 }
 
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Serialize, Deserialize)]
 struct Owner {
     uid: u32,
     gid: u32,
@@ -82,13 +98,13 @@ impl ImageBudget {
     const MEMORY_FLOOR_BYTES: u64 = 64 << 20;
     const FILE_FLOOR_BYTES: u64 = 4 << 30;
 
-    fn charge(&self, image: &Image, archive: &Archive) -> io::Result<()> {
+    fn charge(&self, image: &Image) -> io::Result<()> {
         let metadata = image.path.metadata()?;
         let mut all = self.0.lock().unwrap_or_else(PoisonError::into_inner);
         let taken = all.entry((metadata.dev(), metadata.ino())).or_default();
-        taken.memory_bytes += image.nodes.memory_bytes();
-        taken.file_bytes += image.bytes.metadata()?.len();
-        let limit = |floor| budget::limit(floor, archive.stored_bytes);
+        taken.memory_bytes += image.unpacked.nodes.memory_bytes();
+        taken.file_bytes += image.unpacked.file_bytes;
+        let limit = |floor| budget::limit(floor, image.unpacked.stored_bytes);
         if taken.memory_bytes > limit(Self::MEMORY_FLOOR_BYTES)
             || taken.file_bytes > limit(Self::FILE_FLOOR_BYTES)
         {
@@ -99,27 +115,73 @@ impl ImageBudget {
 }
 
 impl Image {
-    pub fn open(path: &Path, name: Option<&str>, budget: &ImageBudget) -> Result<Self> {
-        let unpack = || {
-            let (archive, bytes) = (manifest::open_archive(path)?, tempfile::tempfile()?);
-            let (output, limits) =
-                (BufWriter::with_capacity(1 << 20, Sparse::new(&bytes)), &archive.limits());
-            let mut unpacker =
-                Unpacker { nodes: Nodes::default(), output, limits, length: 0, layer: 0 };
-            for name in StoredImage::choose(&archive, name)?.layers {
-                unpacker.apply_layer(archive.read(&name)?)?;
-            }
-            let nodes = unpacker.finish()?;
-            let image = Self { path: path.to_owned(), nodes, bytes };
-            budget.charge(&image, &archive).map(|()| image)
+    pub fn open(
+        path: &Path,
+        selector: Option<&str>,
+        budget: &ImageBudget,
+        cache: Option<&ImageCache>,
+    ) -> Result<Self> {
+        let open = || {
+            let entry = cache.map(|cache| cache.entry(path, selector)).transpose()?;
+            let unpacked = match entry.as_ref().map(|entry| entry.read_or_make(path, selector)) {
+                Some(Ok(unpacked)) => unpacked,
+                Some(Err(error)) if error.kind() == io::ErrorKind::InvalidData => {
+                    return Err(error);
+                }
+                // A cache that is full fails no run.
+                _ => Unpacked::new(path, selector, tempfile::tempfile()?)?,
+            };
+            let (path, selector) = (path.to_owned(), selector.map(String::from));
+            let image = Self { path, selector, unpacked, entry, replacement: OnceLock::new() };
+            budget.charge(&image).map(|()| image)
         };
-        unpack().map_err(Error::reading(path))
+        open().map_err(Error::reading(path))
+    }
+
+    fn content(&self, node: &Node) -> io::Result<Found> {
+        self.unpacked.content(node).or_else(|_| {
+            let replacement = self.replacement.get_or_init(|| {
+                let _another_was_quicker = self.entry.as_ref().map(cache::Entry::remove);
+                Unpacked::new(&self.path, self.selector.as_deref(), tempfile::tempfile()?)
+            });
+            replacement
+                .as_ref()
+                .map_err(|error| io::Error::new(error.kind(), error.to_string()))?
+                .content(node)
+        })
+    }
+}
+
+impl Unpacked {
+    /// Unpacks an image into the empty file `bytes`.
+    fn new(path: &Path, selector: Option<&str>, bytes: File) -> io::Result<Self> {
+        let archive = manifest::open_archive(path)?;
+        let (output, limits) =
+            (BufWriter::with_capacity(1 << 20, Sparse::new(&bytes)), &archive.limits());
+        let mut unpacker =
+            Unpacker { nodes: Nodes::default(), output, limits, length: 0, layer: 0 };
+        for name in StoredImage::choose(&archive, selector)?.layers {
+            unpacker.apply_layer(archive.read(&name)?)?;
+        }
+        let (file_bytes, nodes) = (unpacker.length, unpacker.finish()?);
+        Ok(Self { nodes, bytes, file_bytes, stored_bytes: archive.stored_bytes })
+    }
+
+    fn content(&self, node: &Node) -> io::Result<Found> {
+        let mut bytes = Vec::new();
+        Part { file: &self.bytes, bytes: node.bytes.clone() }.read_to_end(&mut bytes)?;
+        let is_whole =
+            |found: &Found| node.hash.is_some_and(|hash| found.fact == Fact::Blake3(hash));
+        Some(Found::content(bytes))
+            .filter(is_whole)
+            .ok_or_else(|| invalid("it changed while it was read"))
     }
 }
 
 impl Tree for Image {
     fn look(&self, question: Question, path: &Path) -> Result<Found> {
-        let node = self.nodes.0.get(path);
+        let nodes = &self.unpacked.nodes;
+        let node = nodes.0.get(path);
         let absent = if path == Path::new("/") { &Fact::Directory } else { &Fact::Missing };
         Ok(match (question, node.map_or(absent, |node| &node.fact), node) {
             (Question::Stat, fact, _) => fact.clone().into(),
@@ -128,16 +190,13 @@ impl Tree for Image {
                 Fact::Owner { names: format!("{uid}:{gid}"), mode }.into()
             }
             (Question::List, Fact::Directory, _) => {
-                let children = self.nodes.below(path).filter(|(at, _)| at.parent() == Some(path));
+                let children = nodes.below(path).filter(|(at, _)| at.parent() == Some(path));
                 let entries = children
                     .filter_map(|(at, node)| Some((at.file_name()?.into(), node.fact.kind()?)));
                 Fact::Entries(entries.collect()).into()
             }
             (Question::Content, Fact::File { .. }, Some(node)) => {
-                let mut bytes = Vec::new();
-                let mut part = Part { file: &self.bytes, bytes: node.bytes.clone() };
-                part.read_to_end(&mut bytes).map_err(Error::reading(&self.path))?;
-                Found::content(bytes)
+                self.content(node).map_err(Error::reading(&self.path))?
             }
             _ => Fact::Missing.into(),
         })
@@ -249,7 +308,8 @@ impl Unpacker<'_> {
         if path.parent().is_some() {
             let known = self.nodes.0.get(path).filter(|node| node.fact == Fact::Directory);
             let owner = owner.or(known.map(|node| node.owner)).unwrap_or(Owner::DEFAULT);
-            let node = Node { fact: Fact::Directory, bytes: 0..0, owner, layer: self.layer };
+            let node =
+                Node { fact: Fact::Directory, bytes: 0..0, hash: None, owner, layer: self.layer };
             if self.nodes.0.insert(path.to_owned(), node).is_none() {
                 self.limits.keep_name(path)?;
             }
@@ -259,12 +319,14 @@ impl Unpacker<'_> {
 
     /// `None` for a device or a pipe.
     fn leaf(&mut self, entry: &mut tar::Entry<impl Read>) -> io::Result<Option<Node>> {
-        let start = self.length;
+        let (start, mut hash) = (self.length, None);
         let target = Name::from(&*entry.link_name_bytes().unwrap_or_default());
         let fact = match entry.header().entry_type() {
             EntryType::Regular | EntryType::Continuous | EntryType::GNUSparse => {
-                let size = io::copy(entry, &mut self.output)?;
-                if size != entry.size() {
+                let size = entry.size();
+                let mut rest = entry.by_ref().take(size);
+                hash = Some(Hash::of_copy(&mut rest, &mut self.output)?);
+                if rest.limit() > 0 {
                     return Err(invalid("a layer is cut short"));
                 }
                 self.length += size;
@@ -278,7 +340,7 @@ impl Unpacker<'_> {
             _ => return Ok(None),
         };
         let owner = Owner::of(entry.header())?;
-        Ok(Some(Node { fact, bytes: start..self.length, owner, layer: self.layer }))
+        Ok(Some(Node { fact, bytes: start..self.length, hash, owner, layer: self.layer }))
     }
 
     fn finish(mut self) -> io::Result<Nodes> {

@@ -7,7 +7,7 @@ use std::path::Path;
 use proptest::collection::vec;
 use serde_json::json;
 use tar::EntryType::{self, Char, Directory, Link, Regular, Symlink};
-use tidelock_inputs::{ImageBudget, Listing, Result, Source, StoredImage};
+use tidelock_inputs::{ImageBudget, ImageCache, Listing, Result, Source, StoredImage};
 
 use crate::{Guest, damage, spoil};
 
@@ -76,7 +76,7 @@ fn layers() -> [Vec<u8>; 2] {
 fn open(archive: &[u8]) -> Result<Source> {
     let file = tempfile::NamedTempFile::new().unwrap();
     fs::write(&file, archive).unwrap();
-    Source::root(file.path())
+    Ok(Source::image(file.path(), None)?.keep_times(Vec::new()))
 }
 
 #[test]
@@ -105,6 +105,41 @@ fn layers_apply_in_every_packing() {
 }
 
 #[test]
+fn a_cached_image_follows_its_archive_and_survives_any_damage() {
+    use std::os::unix::fs::MetadataExt;
+
+    let folder = tempfile::tempdir().unwrap();
+    let (archive, entries) = (folder.path().join("image.tar"), folder.path().join("cache"));
+    let cache = ImageCache::open(&entries, "test").unwrap();
+    let write = |text| {
+        let [lower, _] = layers();
+        fs::write(&archive, oci([lower, tar(&[(Regular, "file", text)])])).unwrap();
+    };
+    let read = || {
+        let image =
+            Source::one_of_many_images(&archive, None, &ImageBudget::default(), Some(&cache));
+        Guest::new(image.unwrap()).show("/file")
+    };
+    write("first");
+    assert_eq!(read(), "first");
+    let entry =
+        fs::read_dir(&entries).unwrap().flatten().find(|entry| entry.file_name().len() == 64);
+    let entry = entry.unwrap().path();
+    let (held, whole) = (fs::File::open(&entry).unwrap(), fs::read(&entry).unwrap());
+    assert_eq!((read(), held.metadata().unwrap().nlink()), ("first".into(), 1));
+    for place in (0..whole.len()).step_by(3) {
+        let mut damaged = whole.clone();
+        damaged[place] ^= 1;
+        for bytes in [&damaged, &whole[..place]] {
+            fs::write(&entry, bytes).unwrap();
+            assert_eq!(read(), "first");
+        }
+    }
+    write("other");
+    assert_eq!(read(), "other");
+}
+
+#[test]
 fn a_time_that_only_a_pax_record_can_hold_is_kept() {
     let mut builder = tar::Builder::new(Vec::new());
     builder.append_pax_extensions([("mtime", &b"9000000000.5"[..])]).unwrap();
@@ -130,7 +165,7 @@ fn one_archive_cannot_be_held_any_number_of_times() {
     let file = tempfile::NamedTempFile::new().unwrap();
     fs::write(&file, oci([gzip(&layer.into_inner().unwrap()), layers()[0].clone()])).unwrap();
     let budget = ImageBudget::default();
-    let open = |_| Source::one_of_many_images(file.path(), None, &budget);
+    let open = |_| Source::one_of_many_images(file.path(), None, &budget, None);
     assert!((0..10).map(open).all(|image| image.is_ok()));
     let error = (0..20).map(open).find_map(Result::err).unwrap();
     assert!(error.to_string().contains("far too much"), "{error}");

@@ -59,7 +59,7 @@ pub struct Debug {
 impl Debug {
     pub fn execute(self) -> Result<Exit> {
         let original = open(&self.run)?;
-        let alone = single_out(&original, &self.host, &self.run_options)?;
+        let alone = single_out(&original, &self.host, Instant::NEVER, &self.run_options)?;
         let moment = self.at.map(Moment::Time).or(self.event.map(Moment::Event));
         let wish = SeekTarget { moment: moment.unwrap_or(Moment::Start), process: self.process };
         if self.serve {

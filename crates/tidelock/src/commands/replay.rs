@@ -4,6 +4,7 @@ use std::path::PathBuf;
 use tidelock_inputs::Error::Unrecorded;
 use tidelock_inputs::Listing;
 use tidelock_kernel::syscall::signature;
+use tidelock_protocol::Instant;
 use tidelock_runner::{Attempt, Error, Options, Original, Recipe, false_claim};
 use tidelock_trace::{Detail, Durability, Manifest, Run, layout};
 use tidelock_untrusted::Escaped;
@@ -93,7 +94,7 @@ impl Replay {
     }
 
     fn replay_alone(&self, original: &Original, name: &str) -> Result<Exit> {
-        let alone = single_out(original, name, &self.run_options)?;
+        let alone = single_out(original, name, Instant::NEVER, &self.run_options)?;
         let second = attempt::watched(alone.end(), |watch| match &self.out {
             Some(out) => alone.run_into(out, watch),
             None => alone.run(&mut |_| Ok(()), watch),

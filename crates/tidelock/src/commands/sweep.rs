@@ -187,9 +187,10 @@ impl Sweep {
 
 /// Names the bottleneck beside the bar, or in a line now and then, even while no seed is finished.
 async fn report(bar: ProgressBar, bottleneck: watch::Receiver<Option<Bottleneck>>) -> Infallible {
-    const LINE_PERIOD_S: u32 = 5;
+    const LINE_PERIOD_S: u64 = 5;
+    let mut until_line_s = crate::attendant::QUIET_TIME.as_secs();
     loop {
-        for _ in 0..LINE_PERIOD_S {
+        for _ in 0..std::mem::replace(&mut until_line_s, LINE_PERIOD_S) {
             tokio::time::sleep(Duration::from_secs(1)).await;
             bar.set_prefix(
                 bottleneck.borrow().map_or(String::new(), |it| format!("; bottleneck: {it}")),

@@ -213,7 +213,7 @@ fn replay_syscalls(run: &Run, filter: &Filter, style: Style) -> Result<Exit> {
         return Err(Error::new(Exit::BadInput, "--replay runs one host, so name only one"));
     };
     let original = original::open(run.folder())?;
-    let alone = original::single_out(&original, run.name(host), &RunOptions::default())?;
+    let alone = original::single_out(&original, run.name(host), filter.to, &RunOptions::default())?;
     let mut calls = show::Replayed::new(run, host, filter, signature, style);
     output::print(|out| Ok(alone.run_showing_accesses(&mut |frames| calls.add(frames, out))?))?;
     Ok(Exit::Passed)

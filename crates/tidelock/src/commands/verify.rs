@@ -1,14 +1,13 @@
 use std::fmt::Display;
 use std::path::{Path, PathBuf};
 
-use indicatif::ProgressBar;
 use tidelock_sweep::Audit;
 use tidelock_trace::Verification;
 use tidelock_untrusted::Escaped;
 
 use crate::error::{Exit, Result};
-use crate::output;
 use crate::sweeping::{StoreAddress, log_warnings};
+use crate::{attendant, output};
 
 const LISTED_PROBLEMS: usize = 20;
 
@@ -40,10 +39,9 @@ impl Verify {
 
 fn verify_store(address: &StoreAddress) -> Result<Exit> {
     log_warnings();
-    let bar = ProgressBar::no_length();
-    let progress = |done, all| (bar.set_length(all as u64), bar.set_position(done as u64)).1;
+    let heeding = attendant::heed();
+    let progress = |done, all| heeding.show(format!("verified {done} of {all} blobs"));
     let audit = address.with_sweep(async |sweep| Ok(sweep.audit(&progress).await?));
-    bar.finish_and_clear();
     let Audit { inputs, runs, packets, problems, other_build, outage, .. } = audit?;
     if !problems.is_empty() {
         return report_problems(&address.store, &problems);

@@ -71,6 +71,7 @@ pub fn default_cache() -> Result<PathBuf> {
 /// Runs `task` to its end. On a signal it is dropped, which ends what it has started, and this
 /// gives `None`.
 pub fn until_signal<T>(task: impl Future<Output = Result<T>>) -> Result<Option<T>> {
+    let _heeding = crate::attendant::heed();
     block_on(async {
         let signalled = signals()?;
         tokio::select! {

@@ -149,6 +149,8 @@ fn temporary_folder(destination: &Path) -> Result<(TempDir, PathBuf)> {
     let parent = absolute.parent().filter(|_| absolute.symlink_metadata().is_err());
     let parent = parent.ok_or_else(|| Error::Exists(destination.into()))?;
     create_directories(parent).trying_to("create", parent)?;
-    let folder = tempfile::Builder::new().prefix(".tidelock-unfinished-").tempdir_in(parent);
+    let folder = tidelock_untrusted::drafts::track(|| {
+        tempfile::TempDir::with_prefix_in(".tidelock-unfinished-", parent)
+    });
     Ok((folder.trying_to("create", destination)?, absolute))
 }

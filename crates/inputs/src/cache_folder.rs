@@ -1,0 +1,129 @@
+//! A folder of the user's cache whose entries are named by hashes, and which all jobs of the machine share.
+
+use std::fs::{self, File, TryLockError};
+use std::io;
+use std::path::{Path, PathBuf};
+use std::sync::Once;
+use std::time::{Duration, SystemTime};
+
+use tempfile::NamedTempFile;
+use tidelock_protocol::lower::MARKER;
+use tidelock_untrusted::{Directory, drafts};
+
+use crate::Hash;
+
+/// An entry's modification time says when it was last used, to within this.
+const USE_RESOLUTION: Duration = Duration::from_secs(60 * 60);
+const DRAFT_PREFIX: &str = ".tidelock-unfinished-";
+const LOOK_PERIOD: Duration = Duration::from_millis(5);
+
+#[derive(Debug)]
+pub(crate) struct CacheFolder {
+    path: PathBuf,
+    /// Beyond this, the entries that were used longest ago are removed.
+    max_bytes: u64,
+    eviction: Once,
+}
+
+impl CacheFolder {
+    /// The folder is hidden from guests.
+    pub fn open(path: &Path, max_bytes: u64) -> io::Result<Self> {
+        if !path.join(MARKER).exists() {
+            fs::create_dir_all(path)?;
+            File::create(path.join(MARKER))?;
+        }
+        Ok(Self { path: path.into(), max_bytes, eviction: Once::new() })
+    }
+
+    /// Returns what `read` finds in the entry, or else what `make` returns, which should [keep](Self::keep)
+    /// one. Of several jobs that lack an entry one makes it. The others wait for it, but no longer than
+    /// `patience`, since that job may have been stopped.
+    pub fn read_or_make<T>(
+        &self,
+        name: blake3::Hash,
+        patience: Duration,
+        read: impl Fn(File) -> Option<T>,
+        make: impl FnOnce() -> T,
+    ) -> T {
+        let find = || self.entry(name).ok().and_then(&read);
+        find().unwrap_or_else(|| {
+            let _turn = self.lock(name, patience);
+            find().unwrap_or_else(make)
+        })
+    }
+
+    pub fn draft(&self) -> io::Result<NamedTempFile> {
+        self.eviction.call_once(|| _ = self.evict());
+        drafts::track(|| NamedTempFile::with_prefix_in(DRAFT_PREFIX, &self.path))
+    }
+
+    /// Nothing is synced, so readers must check what they find.
+    pub fn keep(&self, name: blake3::Hash, draft: NamedTempFile) -> io::Result<File> {
+        Ok(draft.persist(self.path.join(name.to_string()))?)
+    }
+
+    pub fn remove(&self, name: blake3::Hash) -> io::Result<()> {
+        Directory::open(&self.path)?.remove_file(&name.to_hex())
+    }
+
+    fn entry(&self, name: blake3::Hash) -> io::Result<File> {
+        let file = Directory::open(&self.path)?.file(&name.to_hex())?;
+        if file.metadata()?.modified()?.elapsed().is_ok_and(|age| age > USE_RESOLUTION) {
+            let _may_be_removed_sooner = file.set_modified(SystemTime::now());
+        }
+        Ok(file)
+    }
+
+    /// Locks whatever the new entry will replace: a damaged one, or an empty file that holds its place.
+    fn lock(&self, name: blake3::Hash, mut patience: Duration) -> io::Result<File> {
+        let _another_was_quicker = Directory::open(&self.path)?.create_new(&name.to_hex());
+        let file = self.entry(name)?;
+        while matches!(file.try_lock(), Err(TryLockError::WouldBlock)) && !patience.is_zero() {
+            std::thread::sleep(LOOK_PERIOD);
+            patience = patience.saturating_sub(LOOK_PERIOD);
+        }
+        Ok(file)
+    }
+
+    fn evict(&self) -> io::Result<()> {
+        let folder = Directory::open(&self.path)?;
+        let mut entries = folder.entries()?;
+        entries.retain(|entry| {
+            entry.name.parse::<Hash>().is_ok() || entry.name.starts_with(DRAFT_PREFIX)
+        });
+        entries.sort_by_key(|entry| entry.modified);
+        let mut total_bytes = 0;
+        for entry in entries.iter().rev() {
+            // Small entries count for more, which bounds their number too.
+            total_bytes += entry.bytes.max(self.max_bytes / 1024);
+            if total_bytes > self.max_bytes {
+                let _another_was_quicker = folder.remove_file(&entry.name);
+            }
+        }
+        Ok(())
+    }
+}
+
+#[test]
+fn of_many_jobs_one_makes_an_entry_unless_it_is_stuck() {
+    use std::io::Write;
+
+    let (folder, name) = (tempfile::tempdir().unwrap(), blake3::hash(b"name"));
+    let cache = CacheFolder::open(folder.path(), 1 << 20).unwrap();
+    let read = |file| (io::read_to_string(file).ok()? == "entry").then_some(false);
+    let make = || {
+        std::thread::sleep(10 * LOOK_PERIOD);
+        let mut draft = cache.draft().unwrap();
+        draft.write_all(b"entry").unwrap();
+        cache.keep(name, draft).is_ok()
+    };
+    let makers = std::thread::scope(|scope| {
+        let job = || cache.read_or_make(name, Duration::MAX, read, make);
+        [(); 8].map(|()| scope.spawn(job)).map(|job| usize::from(job.join().unwrap()))
+    });
+    assert_eq!(makers.iter().sum::<usize>(), 1);
+
+    cache.remove(name).unwrap();
+    let _stuck = cache.lock(name, Duration::ZERO).unwrap();
+    assert!(cache.read_or_make(name, LOOK_PERIOD, read, make));
+}

@@ -1,0 +1,123 @@
+//! A thread that shows a command's progress and obeys Ctrl-C, whatever the command is busy with.
+//!
+//! Work that [heeds](heed) a signal gets a moment to end tidily. After that, or at once for any other
+//! work, the attendant removes the drafts and ends the process.
+
+use std::io::{self, IsTerminal, Write};
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicUsize};
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use std::time::{Duration, Instant};
+
+use signal_hook::consts::{SIGINT, SIGTERM};
+use tidelock_untrusted::drafts;
+
+use crate::error::{Error, Exit, Result};
+
+const TICK: Duration = Duration::from_millis(50);
+const GRACE: Duration = Duration::from_millis(700);
+/// A command that is quicker than this shows no progress.
+pub const QUIET_TIME: Duration = Duration::from_secs(2);
+const TERMINAL_PERIOD: Duration = Duration::from_millis(200);
+/// In a log each line comes a quarter of the time so far after the last, within these bounds.
+const LOG_PERIODS: [Duration; 2] = [Duration::from_secs(2), Duration::from_secs(30)];
+
+static HEEDING: AtomicUsize = AtomicUsize::new(0);
+static STATUS: Mutex<Status> = Mutex::new(Status { text: None, is_drawn: false, may_draw: true });
+
+struct Status {
+    /// What the work has said of itself.
+    text: Option<String>,
+    /// Whether the terminal's current line is the attendant's.
+    is_drawn: bool,
+    may_draw: bool,
+}
+
+/// For as long as this lives, some work looks out for signals itself, and may say how far it is.
+pub struct Heeding(());
+
+pub fn heed() -> Heeding {
+    HEEDING.fetch_add(1, Relaxed);
+    Heeding(())
+}
+
+impl Heeding {
+    pub fn show(&self, text: String) {
+        status().text = Some(text);
+    }
+}
+
+impl Drop for Heeding {
+    fn drop(&mut self) {
+        status().text = None;
+        HEEDING.fetch_sub(1, Relaxed);
+    }
+}
+
+/// Attends the process until it ends. `activity` is shown while the work says nothing of itself.
+pub fn start(activity: &'static str) -> Result<()> {
+    let is_interrupted = Arc::new(AtomicBool::new(false));
+    for signal in [SIGINT, SIGTERM] {
+        signal_hook::flag::register(signal, is_interrupted.clone())?;
+    }
+    let thread = std::thread::Builder::new().name("attendant".into());
+    thread.spawn(move || attend(activity, &is_interrupted)).map(drop).map_err(Error::no_thread)
+}
+
+/// Calls `write` with the terminal's line free of progress.
+pub fn aside<T>(write: impl FnOnce() -> T) -> T {
+    let mut status = status();
+    status.erase();
+    write()
+}
+
+/// Draws no more on the terminal, which the command's data may be about to reach.
+pub fn leave_terminal() {
+    let mut status = status();
+    status.erase();
+    status.may_draw = false;
+}
+
+fn attend(activity: &str, is_interrupted: &AtomicBool) {
+    let (started, is_terminal, mut due) = (Instant::now(), io::stderr().is_terminal(), QUIET_TIME);
+    while !is_interrupted.load(Relaxed) {
+        std::thread::sleep(TICK);
+        let elapsed = started.elapsed();
+        if elapsed >= due {
+            status().draw(activity, elapsed, is_terminal);
+            let log_period = (elapsed / 4).clamp(LOG_PERIODS[0], LOG_PERIODS[1]);
+            due = elapsed + if is_terminal { TERMINAL_PERIOD } else { log_period };
+        }
+    }
+    if HEEDING.load(Relaxed) > 0 {
+        std::thread::sleep(GRACE);
+    }
+    drafts::remove_and_exit(|| Error::new(Exit::NoResult, "interrupted").report() as i32)
+}
+
+impl Status {
+    fn draw(&mut self, activity: &str, elapsed: Duration, is_terminal: bool) {
+        let text = self.text.as_deref().unwrap_or(activity);
+        let mut line = format!("progress: [{} s] {text}", elapsed.as_secs());
+        if let (read, ahead @ 1..) = tidelock_trace::bytes_read_and_ahead() {
+            line += &format!(", read {} of {} kB of trace", read / 1000, (read + ahead) / 1000);
+        }
+        if !is_terminal {
+            io::stderr().write_all((line + "\n").as_bytes()).ok();
+        } else if self.may_draw {
+            // A line that had wrapped could not be erased.
+            io::stderr().write_all(format!("\r\x1b[?7l{line}\x1b[K\x1b[?7h").as_bytes()).ok();
+            self.is_drawn = true;
+        }
+    }
+
+    fn erase(&mut self) {
+        if std::mem::take(&mut self.is_drawn) {
+            io::stderr().write_all(b"\r\x1b[K").ok();
+        }
+    }
+}
+
+fn status() -> MutexGuard<'static, Status> {
+    STATUS.lock().unwrap_or_else(PoisonError::into_inner)
+}

@@ -13,6 +13,7 @@ use tidelock_protocol::layout::PAGE_BYTES;
 use tidelock_translate::revealing::is_rare;
 
 use crate::elf::{Code, Image};
+use crate::map_in_parallel;
 
 pub(crate) const PAGE: usize = PAGE_BYTES as usize;
 
@@ -33,7 +34,11 @@ pub(crate) fn native_pages(
     };
     let code = image.code.iter().map(Code::offsets);
     let pages = code.flat_map(|offsets| offsets.start / PAGE..offsets.end.div_ceil(PAGE));
-    pages.filter(|page| !doubted.contains(page) && !hides_rare(*page)).collect()
+    let pages = Vec::from_iter(pages.filter(|page| !doubted.contains(page)));
+    map_in_parallel(&pages, |&page| (!hides_rare(page)).then_some(page))
+        .into_iter()
+        .flatten()
+        .collect()
 }
 
 /// The offsets in the file of each run of `pages`.

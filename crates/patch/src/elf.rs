@@ -1,8 +1,8 @@
 //! What an ELF file says about where its code and its functions are. Any of it may be a lie or
 //! absent: addresses are bounded here, so that the rest of the crate can do plain arithmetic.
 
-use std::cell::OnceCell;
 use std::ops::Range;
+use std::sync::OnceLock;
 
 use gimli::{BaseAddresses, CieOrFde, EhFrame, UnwindSection};
 use object::LittleEndian as Little;
@@ -91,7 +91,7 @@ pub(crate) struct Image<'a> {
     /// The addresses of symbols that have no size, and don't say that they are data.
     labels: Vec<u64>,
     /// See [`Self::entries_in`].
-    entries: OnceCell<Vec<(u64, Option<u64>)>>,
+    entries: OnceLock<Vec<(u64, Option<u64>)>>,
 }
 
 impl<'a> Image<'a> {
@@ -124,7 +124,7 @@ impl<'a> Image<'a> {
             room_below,
             functions: functions(unwind_ranges, &sections, file),
             labels: labels(&sections, file),
-            entries: OnceCell::new(),
+            entries: OnceLock::new(),
         })
     }
 

@@ -49,8 +49,19 @@ fn is_fence(instruction: &Instruction) -> bool {
 /// Most are parts of other instructions, but they are few enough that the rest of a big file need
 /// never be decoded.
 pub(crate) fn candidates(code: &Code) -> Vec<u64> {
-    let bytes = code.bytes;
-    let could_be_site = |&at: &usize| match bytes[at..] {
+    const PIECE_BYTES: usize = 16 << 10;
+    let starts = Vec::from_iter((0..code.bytes.len()).step_by(PIECE_BYTES));
+    let within =
+        |&start: &usize| candidates_in(code, start..code.bytes.len().min(start + PIECE_BYTES));
+    crate::map_in_parallel(&starts, within).concat()
+}
+
+fn candidates_in(code: &Code, piece: std::ops::Range<usize>) -> Vec<u64> {
+    let (all_bytes, start) = (code.bytes, piece.start);
+    // One kind is found by the byte after it.
+    let shifted = &all_bytes[start + 1..all_bytes.len().min(piece.end + 1)];
+    let bytes = &all_bytes[piece];
+    let could_be_site = |&at: &usize| match all_bytes[start + at..] {
         [LOCK, ref rest @ ..] => could_be_fence(rest),
         [ESCAPE, 0x05, ..] => true,
         ref opcode => revealing::trap_for(opcode).is_some(),
@@ -58,17 +69,17 @@ pub(crate) fn candidates(code: &Code) -> Vec<u64> {
     let escaped = memchr::memchr2_iter(ESCAPE, LOCK, bytes);
     let floating = memchr::memchr3_iter(0xc4, 0xc5, 0xd9, bytes);
     let saving = memchr::memchr_iter(0xdd, bytes);
-    let transactional = memchr::memchr_iter(0xf8, bytes).filter_map(|at| at.checked_sub(1));
+    let transactional = memchr::memchr_iter(0xf8, shifted);
     // After the escape it is `jle`, which nearly every function has.
-    let selecting =
-        memchr::memchr_iter(0x8e, bytes).filter(|&at| !bytes[..at].ends_with(&[ESCAPE]));
+    let selecting = memchr::memchr_iter(0x8e, bytes)
+        .filter(|&at| !all_bytes[..start + at].ends_with(&[ESCAPE]));
     let all = escaped.chain(floating).chain(saving).chain(transactional).chain(selecting);
     let mut places = Vec::from_iter(all.filter(could_be_site));
     let prefixes = memchr::memchr3_iter(0x66, 0xf2, 0xf3, bytes);
-    places.extend(prefixes.filter(|&at| revealing::could_be_odd_branch(&bytes[at..])));
+    places.extend(prefixes.filter(|&at| revealing::could_be_odd_branch(&all_bytes[start + at..])));
     places.sort_unstable();
     places.dedup();
-    places.into_iter().map(|at| code.address + at as u64).collect()
+    places.into_iter().map(|at| code.address + (start + at) as u64).collect()
 }
 
 fn could_be_fence(after_lock: &[u8]) -> bool {

@@ -10,8 +10,10 @@ use tidelock_protocol::lower::exports;
 use tidelock_protocol::record::{Crossing, Dropped, Event, Received, Record};
 use tidelock_protocol::{HostId, Instant};
 
+use super::printer::print;
 use super::syscalls::is_wanted;
 use super::{Line, Signatures, call_name};
+use crate::read::Item;
 use crate::{Downlink, Entry, Filter, Result, Run};
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -22,9 +24,43 @@ enum Track {
     Thread(u32),
 }
 
+/// One element of the file's array, before it is formatted.
+struct Element {
+    is_first: bool,
+    host: HostId,
+    content: Content,
+}
+
+enum Content {
+    Metadata(Value),
+    Record(Shown),
+}
+
+struct Shown {
+    name: String,
+    start: Instant,
+    /// `None` for what takes no time.
+    end: Option<Instant>,
+    track: usize,
+    /// Which end of a packet's arrow is here, and the packet's source and number.
+    arrow: Option<(&'static str, HostId, u64)>,
+    detail: String,
+    number: u64,
+}
+
+impl Item for Element {
+    fn heap_bytes(&self) -> usize {
+        if let Content::Record(shown) = &self.content {
+            shown.name.len() + shown.detail.len()
+        } else {
+            0
+        }
+    }
+}
+
 struct Timeline<'a> {
     run: &'a Run,
-    out: &'a mut dyn Write,
+    emit: &'a mut dyn FnMut(Element) -> Result<()>,
     is_empty: bool,
     /// The present host's tracks, in the order of their numbers.
     tracks: Vec<Track>,
@@ -40,7 +76,16 @@ pub fn perfetto(
 ) -> Result<()> {
     out.write_all(exports::PERFETTO.as_bytes())?;
     out.write_all(br#""displayTimeUnit":"ns","traceEvents":["#)?;
-    let mut timeline = Timeline { run, out, is_empty: true, tracks: Vec::new(), earlier_tracks: 0 };
+    print(out, Element::format, |emit| {
+        let timeline =
+            Timeline { run, emit, is_empty: true, tracks: Vec::new(), earlier_tracks: 0 };
+        add_hosts(timeline, filter, signatures)
+    })?;
+    Ok(out.write_all(b"\n]}\n")?)
+}
+
+fn add_hosts(mut timeline: Timeline<'_>, filter: &Filter, signatures: Signatures) -> Result<()> {
+    let run = timeline.run;
     let hosts: BTreeSet<HostId> = run.cursors(filter).map(|(host, _)| host).collect();
     for (host, mut cursor) in run.cursors(filter) {
         timeline.begin_host(host)?;
@@ -62,7 +107,7 @@ pub fn perfetto(
             }
         }
     }
-    Ok(timeline.out.write_all(b"\n]}\n")?)
+    Ok(())
 }
 
 /// The packets that never crossed a host's downlink, by their source and number.
@@ -92,38 +137,63 @@ fn microseconds(nanos: u64) -> f64 {
     nanos as f64 / 1000.0
 }
 
-fn slice(name: &str, start: Instant, end: Instant) -> Value {
-    let (ts, dur) = (microseconds(start.as_nanos()), microseconds((end - start).as_nanos()));
-    json!({"ph": "X", "name": name, "ts": ts, "dur": dur})
+impl Element {
+    fn format(self, out: &mut Vec<u8>) -> io::Result<()> {
+        let mut event = match self.content {
+            Content::Metadata(event) => event,
+            Content::Record(shown) => shown.into_event(),
+        };
+        event["pid"] = (self.host.index() + 1).into();
+        out.write_all(if self.is_first { b"\n" } else { b",\n" })?;
+        Ok(serde_json::to_writer(out, &event)?)
+    }
 }
 
-fn instant(name: &str, at: Instant) -> Value {
-    json!({"ph": "i", "s": "t", "name": name, "ts": microseconds(at.as_nanos())})
+impl Shown {
+    fn into_event(self) -> Value {
+        let Self { name, start, end, track, arrow, detail, number } = self;
+        let ts = microseconds(start.as_nanos());
+        let mut event = match end.map(|end| microseconds((end - start).as_nanos())) {
+            Some(dur) => json!({"ph": "X", "name": name, "ts": ts, "dur": dur}),
+            None => json!({"ph": "i", "s": "t", "name": name, "ts": ts}),
+        };
+        if let Some((end, source, sequence)) = arrow {
+            event["bind_id"] = format!("{:#x}", (u64::from(source.0) + 1) << 40 ^ sequence).into();
+            event[end] = true.into();
+        }
+        event["args"] = json!({"detail": detail, "record": number});
+        event["tid"] = track.into();
+        event
+    }
 }
 
 impl Timeline<'_> {
-    fn begin_host(&mut self, host: HostId) -> io::Result<()> {
+    fn begin_host(&mut self, host: HostId) -> Result<()> {
         self.earlier_tracks += std::mem::take(&mut self.tracks).len();
         let name = self.run.name(host);
-        self.write(host, json!({"ph": "M", "name": "process_name", "args": {"name": name}}))
+        self.write(
+            host,
+            Content::Metadata(json!({"ph": "M", "name": "process_name", "args": {"name": name}})),
+        )
     }
 
-    fn add(&mut self, line: &Line<'_>, hosts: &BTreeSet<HostId>) -> io::Result<()> {
+    fn add(&mut self, line: &Line<'_>, hosts: &BTreeSet<HostId>) -> Result<()> {
         let (host, at, text) = (line.host, line.entry.at, format!("{line:#}"));
         let packet = |peer: HostId, crossing: Option<Crossing>, dropped: Option<Dropped>| {
             let name = dropped.map_or(line.run.name(peer), |reason| reason.name());
-            crossing.map_or_else(|| instant(name, at), |it| slice(name, it.start, it.end))
+            (name.to_owned(), crossing.map_or(at, |link| link.start), crossing.map(|link| link.end))
         };
-        let (track, mut event) = match line.entry.record {
-            Record::Call(call) => {
-                (Track::Thread(call.thread), slice(&call_name(call.number), call.started, at))
-            }
+        let (track, (name, start, end)) = match line.entry.record {
+            Record::Call(call) => (
+                Track::Thread(call.thread),
+                (call_name(call.number).into(), call.started, Some(at)),
+            ),
             Record::Event(Event::Waiting { thread, number, since, .. }) => {
-                (Track::Thread(thread), slice(&call_name(number), since, at))
+                (Track::Thread(thread), (call_name(number).into(), since, Some(at)))
             }
             Record::Sent(it) => (Track::Uplink, packet(it.destination, it.up, it.dropped)),
             Record::Received(it) => (Track::Downlink, packet(it.source, it.down, it.dropped)),
-            _ => (Track::Events, instant(&text, at)),
+            _ => (Track::Events, (text.clone(), at, None)),
         };
         let arrow = match line.entry.record {
             Record::Sent(it) if it.dropped.is_none() && hosts.contains(&it.destination) => {
@@ -134,17 +204,15 @@ impl Timeline<'_> {
             }
             _ => None,
         };
-        if let Some((end, source, sequence)) = arrow {
-            event["bind_id"] = format!("{:#x}", (u64::from(source.0) + 1) << 40 ^ sequence).into();
-            event[end] = true.into();
-        }
-        event["args"] = json!({"detail": text, "record": line.entry.number});
-        event["tid"] = self.number(host, track)?.into();
-        self.write(host, event)
+        let (track, number) = (self.number(host, track)?, line.entry.number);
+        self.write(
+            host,
+            Content::Record(Shown { name, start, end, track, arrow, detail: text, number }),
+        )
     }
 
     /// Names the track if it is new.
-    fn number(&mut self, host: HostId, track: Track) -> io::Result<usize> {
+    fn number(&mut self, host: HostId, track: Track) -> Result<usize> {
         let known = self.tracks.iter().rposition(|&it| it == track);
         let before = self.run.manifest().hosts.len() + self.earlier_tracks;
         let number = before + known.unwrap_or(self.tracks.len()) + 1;
@@ -159,15 +227,15 @@ impl Timeline<'_> {
             let args = json!({"name": name});
             self.write(
                 host,
-                json!({"ph": "M", "name": "thread_name", "tid": number, "args": args}),
+                Content::Metadata(
+                    json!({"ph": "M", "name": "thread_name", "tid": number, "args": args}),
+                ),
             )?;
         }
         Ok(number)
     }
 
-    fn write(&mut self, host: HostId, mut event: Value) -> io::Result<()> {
-        event["pid"] = (host.index() + 1).into();
-        let separator = if std::mem::take(&mut self.is_empty) { "" } else { "," };
-        write!(self.out, "{separator}\n{event}")
+    fn write(&mut self, host: HostId, content: Content) -> Result<()> {
+        (self.emit)(Element { is_first: std::mem::take(&mut self.is_empty), host, content })
     }
 }

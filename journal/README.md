@@ -105,6 +105,7 @@ To understand the design, begin with [catching calls](interception.md), [when ho
 
 ## Using it, and reading it
 
+- [Quick commands](commands.md): reading traces on all processors, paying once for each file, Python's times, and Ctrl-C.
 - [A newcomer's first hour](first-hour.md): what worked from a fresh clone, and what didn't.
 - [Does a stranger's system run at the first try?](first-try.md): a trial of twenty systems.
 - [Starting from a Compose file](compose.md): the importer, and scenarios with no wrapper scripts.

@@ -354,7 +354,9 @@ fn python_compiles_nothing_that_is_installed_and_is_told_a_cure_for_the_rest() {
     bench.run(&scenario, "installed", "").expect(0);
     let opened =
         bench.tidelock("trace syscalls installed --call openat").expect(0).says("argparse.");
-    assert!(!opened.stdout.contains(".py\""), "{}", opened.stdout);
+    // Debian's `sitecustomize.py` is a link into `/etc`.
+    let opened = opened.stdout.replace("sitecustomize.py", "");
+    assert!(!opened.contains(".py\""), "{opened}");
     bench.tidelock("replay installed").expect(0);
 
     bench.write("own/large.py", "x = 1\n".repeat(100_000));

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::fs::File;
-use std::sync::{LazyLock, Mutex};
+use std::sync::Mutex;
 
 use futures_util::{StreamExt, TryStreamExt, stream};
 use tidelock_inputs::{Hash, Listing};
@@ -20,12 +20,11 @@ use crate::{Error, Result, RunName, State, Sweep, Watch, blocking, contents};
 
 /// Each takes as much temporary space as the blob has.
 const PARALLEL_BLOBS: usize = 4;
+/// Each run is itself verified on all processors. More at once would only add threads, and their memory.
+const PARALLEL_RUNS: usize = 8;
 /// The runs that are open at once take at most this much in their blobs, unless one alone takes more.
 /// That bounds the memory and the temporary space, however many runs there are.
 const OPEN_RUNS_BYTES: u64 = 64 << 20;
-
-static PROCESSORS: LazyLock<usize> =
-    LazyLock::new(|| std::thread::available_parallelism().map_or(1, usize::from));
 
 #[derive(Debug, Default)]
 pub struct Audit {
@@ -154,13 +153,13 @@ impl Pass<'_> {
         let Some((file, blob)) = file.zip(holding.blob.as_ref()) else { return Ok(audit) };
         let runs =
             stream::iter(0..blob.runs.len()).map(|place| self.audit_run(&file, &blob.runs[place]));
-        runs.buffered(*PROCESSORS).map_ok(|found| audit.add(found)).try_collect::<()>().await?;
+        runs.buffered(PARALLEL_RUNS).map_ok(|found| audit.add(found)).try_collect::<()>().await?;
         Ok(audit)
     }
 
     async fn audit_run(&self, blob: &File, held: &Held) -> Result<Audit> {
         let bytes = held.range.end.saturating_sub(held.range.start);
-        let share = bytes.clamp(OPEN_RUNS_BYTES / *PROCESSORS as u64, OPEN_RUNS_BYTES);
+        let share = bytes.clamp(OPEN_RUNS_BYTES / PARALLEL_RUNS as u64, OPEN_RUNS_BYTES);
         let _room = self.room.acquire_many(share as u32).await.expect("nobody closes it");
         let (run, mut found) = (RunName::from(held.run.clone()), Audit::default());
         let verified = self.verify_run(blob, held, &mut found).await;

@@ -23,6 +23,7 @@ const TERMINAL_PERIOD: Duration = Duration::from_millis(200);
 const LOG_PERIODS: [Duration; 2] = [Duration::from_secs(2), Duration::from_secs(30)];
 
 static HEEDING: AtomicUsize = AtomicUsize::new(0);
+static IS_DISMISSED: AtomicBool = AtomicBool::new(false);
 static STATUS: Mutex<Status> = Mutex::new(Status { text: None, is_drawn: false, may_draw: true });
 
 struct Status {
@@ -54,7 +55,8 @@ impl Drop for Heeding {
     }
 }
 
-/// Attends the process until it ends. `activity` is shown while the work says nothing of itself.
+/// Attends the process until it ends, or until [`dismiss`].
+/// `activity` is shown while the work says nothing of itself.
 pub fn start(activity: &'static str) -> Result<()> {
     let is_interrupted = Arc::new(AtomicBool::new(false));
     for signal in [SIGINT, SIGTERM] {
@@ -62,6 +64,12 @@ pub fn start(activity: &'static str) -> Result<()> {
     }
     let thread = std::thread::Builder::new().name("attendant".into());
     thread.spawn(move || attend(activity, &is_interrupted)).map(drop).map_err(Error::no_thread)
+}
+
+/// For a command that is past its preparations, and now looks after progress and signals itself.
+pub fn dismiss() {
+    IS_DISMISSED.store(true, Relaxed);
+    leave_terminal();
 }
 
 /// Calls `write` with the terminal's line free of progress.
@@ -81,6 +89,9 @@ pub fn leave_terminal() {
 fn attend(activity: &str, is_interrupted: &AtomicBool) {
     let (started, is_terminal, mut due) = (Instant::now(), io::stderr().is_terminal(), QUIET_TIME);
     while !is_interrupted.load(Relaxed) {
+        if IS_DISMISSED.load(Relaxed) {
+            return;
+        }
         std::thread::sleep(TICK);
         let elapsed = started.elapsed();
         if elapsed >= due {

@@ -99,6 +99,7 @@ impl Command {
             Self::Import(_) => "importing",
             Self::Run(_) => "preparing the run",
             Self::Replay(_) => "checking the run and its inputs",
+            Self::Sweep(_) | Self::Hunt(_) => "reading the scenario's files",
             Self::Bundle(_) => "bundling",
             Self::Results(_) => "reading the store",
             Self::Fetch(_) => "fetching",

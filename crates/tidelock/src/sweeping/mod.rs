@@ -106,6 +106,10 @@ pub fn block_on<T>(task: impl Future<Output = Result<T>>) -> Result<T> {
 
 /// For work that the same command would go on with.
 pub fn until_interrupted<T>(task: impl Future<Output = Result<T>>) -> Result<T> {
+    let task = async {
+        crate::attendant::dismiss();
+        task.await
+    };
     until_signal(task)?.ok_or_else(|| {
         Error::new(Exit::NoResult, "interrupted").help("the same command goes on from here")
     })

@@ -38,7 +38,7 @@ use std::time::Duration;
 
 use tidelock_inputs::Inputs;
 use tidelock_protocol::mailbox::{Caveat, Doorbell, Mailbox};
-use tidelock_protocol::profile::Activity;
+use tidelock_protocol::profile::{Activity, Cost};
 use tidelock_protocol::world::World;
 use tidelock_protocol::{HostId, Instant, echo};
 
@@ -142,6 +142,8 @@ pub struct Summary {
     pub inputs_cpu: Duration,
     pub sink_cpu: Duration,
     pub idle_cpu: Duration,
+    /// How often the guests have taken each slow path, by [`Cost`].
+    pub costs: [u64; Cost::NAMES.len()],
     /// For each host of a profiled run, by [`tidelock_protocol::profile::Activity`].
     pub ticks: Vec<[u32; Activity::COUNT]>,
 }
@@ -287,6 +289,7 @@ pub fn run(
         }
         Ok::<_, Error>(reaper.join().expect("the reaper doesn't panic"))
     })?;
+    let costs = state.shared.costs();
     let is_dense = density::Sample::of(&state, guests_cpu).is_dense();
     let wakeups = state.wakeups.load(Relaxed);
     let [inputs_cpu, sink_cpu, idle_cpu] =
@@ -329,6 +332,7 @@ pub fn run(
         inputs_cpu,
         sink_cpu,
         idle_cpu,
+        costs,
         ticks,
     })
 }

@@ -57,7 +57,7 @@ pub use crate::listed_faults::fault_of_claim;
 pub use crate::moments::{MAX_MOMENTS, Moment, attached_moments, moments_of};
 pub use crate::packing::PackMode;
 use crate::packing::Packer;
-pub use crate::profile::{Activity, Profile, own_cpu};
+pub use crate::profile::{Activity, Cost, Profile, own_cpu};
 pub use crate::recipe::Recipe;
 use crate::simulator::{Simulated, Simulator};
 pub use crate::strikes::strikes_of;
@@ -367,7 +367,8 @@ fn costs_of(
     ];
     let pays =
         simulator.packer.as_ref().is_some_and(Packer::pays).then_some((PACKING_PAYS, json!(true)));
-    costs.into_iter().chain(pays).map(|(name, value)| (name.into(), value))
+    let slow_paths = std::iter::zip(Cost::NAMES, summary.costs.map(|count| json!(count)));
+    costs.into_iter().chain(slow_paths).chain(pays).map(|(name, value)| (name.into(), value))
 }
 
 /// The processor time of a run that was just made on this machine, with guests, controls and checkers.

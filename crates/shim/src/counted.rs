@@ -15,6 +15,7 @@ use tidelock_protocol::debug::Cause;
 use tidelock_protocol::layout::{
     CODE_CACHE, DECODER_TABLES, INSTRUCTION_ENTRY, PAGE_BYTES, SHIM, SYSCALL_ENTRY, USER_END,
 };
+use tidelock_protocol::profile::Cost;
 use tidelock_translate::{Process, REGION_BYTES, Stop, Translator};
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -23,7 +24,7 @@ use crate::place::PIECE_BYTES;
 use crate::platform::RealPlatform;
 use crate::process::this;
 use crate::trap::{self, SignalContext, SignalInfo};
-use crate::{cause, debug, disturb, gate, generated, heap, host, place};
+use crate::{cause, debug, disturb, gate, generated, heap, host, place, profiler};
 
 /// The piece after the translator's region holds this. Like the region it is private, so that a
 /// forked child has its own.
@@ -53,6 +54,11 @@ fn state() -> &'static State {
 
 pub fn translator() -> RefMut<'static, Translator> {
     state().translator.borrow_mut()
+}
+
+/// Whether a signal has interrupted the shim on its way into a native guest's cache, or out of it.
+pub fn is_translating() -> bool {
+    this().is_translated.get() && !is_on()
 }
 
 /// Builds the decoder's tables. Hosts that are forked afterwards all share that copy.
@@ -273,6 +279,10 @@ unsafe impl Process for RealPlatform {
         let protection = PROT_READ | if is_writable { PROT_WRITE } else { 0 };
         // SAFETY: the page is the guest's.
         unsafe { real!(mprotect, page, PAGE_BYTES, protection) };
+    }
+
+    fn count_block(&mut self) {
+        profiler::count(Cost::TranslatedBlocks);
     }
 
     fn read(&mut self, address: u64, into: &mut [u8]) -> bool {

@@ -142,6 +142,7 @@ impl Options {
             keeps_payloads: self.keeps_payloads,
             records_only_events: self.detail == Detail::VerdictOnly,
             starts_early: true,
+            until: Instant::NEVER,
             shows_accesses: false,
             follows_output: false,
             uses_fast_path: self.uses_fast_path,

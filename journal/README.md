@@ -11,6 +11,7 @@ To understand the design, begin with [catching calls](interception.md), [when ho
 
 - [Catching calls and running threads](interception.md): how every syscall and clock read reaches us, and what each way of doing that costs.
 - [Patching code](patching.md): changing instructions in a program whose code can't always be told from its data.
+- [Running code in place](in-place.md): how pages in doubt leave the translator, and why generated code stays there.
 - [Asking for files](inputs.md): how thousands of processes look up real files, and how each look-up is recorded.
 - [The linker's cache](linker-cache.md): why a run must not depend on libraries that it doesn't use.
 - [Parking loops that make no call](spins.md): proving that a spinning thread changes nothing.
@@ -105,6 +106,7 @@ To understand the design, begin with [catching calls](interception.md), [when ho
 
 ## Using it, and reading it
 
+- [Quick commands](commands.md): reading traces on all processors, paying once for each file, Python's times, and Ctrl-C.
 - [A newcomer's first hour](first-hour.md): what worked from a fresh clone, and what didn't.
 - [Does a stranger's system run at the first try?](first-try.md): a trial of twenty systems.
 - [Starting from a Compose file](compose.md): the importer, and scenarios with no wrapper scripts.

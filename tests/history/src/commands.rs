@@ -86,7 +86,15 @@ impl Client<'_> {
 
     pub fn verify_store(&self) -> Result<()> {
         let mut command = self.on_store("verify");
-        self.ask(command.arg(&self.plan.store), |_| Ok(Request::VerifyStore)).map(drop)
+        let harmed =
+            || String::from_iter(self.plan.while_exists.iter().flat_map(fs::read_to_string));
+        let before = harmed();
+        let request = |ended: &Ended| match names_only_losses(&ended.stdout, &(harmed() + &before))
+        {
+            true => Ok(Request::VerifyAfterLoss),
+            false => Ok(Request::VerifyStore),
+        };
+        self.ask(command.arg(&self.plan.store), request).map(drop)
     }
 
     fn make_run(
@@ -184,4 +192,24 @@ fn hash_tree(folder: &Path) -> Result<String> {
         }
     }
     Ok(hasher.finalize().to_string())
+}
+
+/// Whether each problem in a `report` of `verify` is a copy that is missing from one of the `shelves`, a name a line.
+/// Copies are listed last, so the problems that a long report only counts are copies too.
+fn names_only_losses(report: &str, shelves: &str) -> bool {
+    let is_loss = |line: &str| {
+        let end = |shelf| format!(" on shelf {shelf} is missing from the store");
+        line.starts_with("  the copy ") && shelves.lines().any(|shelf| line.ends_with(&end(shelf)))
+    };
+    let mut problems = report.lines().skip(1).filter(|line| !line.starts_with("  and ")).peekable();
+    problems.peek().is_some() && problems.all(is_loss)
+}
+
+#[test]
+fn only_a_copy_that_the_check_has_taken_may_be_missing() {
+    let report = "failed:\n  the copy a on shelf s2 is missing from the store\n";
+    assert!(names_only_losses(report, "s1\ns2\n"));
+    assert!(!names_only_losses(report, "s1\n"));
+    assert!(!names_only_losses(&format!("{report}  seed 1 is lost\n"), "s2\n"));
+    assert!(!names_only_losses("failed:\n", "s2\n"));
 }

@@ -67,6 +67,7 @@ impl Judge {
             Request::Run { .. } => ("plain run", true),
             Request::Collect => ("collect", false),
             Request::VerifyStore => ("verify of the store", false),
+            Request::VerifyAfterLoss => ("verify after a loss", !exchange.is_in_last_round),
         };
         let ending = exchange.exit.map_or("killed".into(), |code| format!("exit {code}"));
         self.count(format!("{name}: {ending}"));

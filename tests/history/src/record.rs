@@ -46,6 +46,8 @@ pub enum Request {
     },
     Collect,
     VerifyStore,
+    /// A `verify` that has named only copies that are missing from shelves which did lose files.
+    VerifyAfterLoss,
 }
 
 /// A line of `results --json --all`.

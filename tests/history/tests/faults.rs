@@ -2,6 +2,7 @@
 //! and paused, and servers come back with old and empty disks.
 
 use std::fs;
+use std::ops::RangeInclusive;
 use std::thread::sleep;
 use std::time::Duration;
 
@@ -26,12 +27,14 @@ fn clients_are_told_one_story_whatever_fails() {
     for node in 0..SERVERS {
         pause(&mut fleet, &[Node::Worker(node), Node::Keeper(node)]);
         start_worker(&mut fleet, node + 1);
+        announce_losses(&fleet, 0..=node);
         return_with_old_disk(&mut fleet, Node::Shelf(node));
         pause(&mut fleet, &[Node::Worker(node), Node::Shelf(node)]);
         return_with_old_disk(&mut fleet, Node::Keeper(node));
     }
     // A disk that was rolled back may have left some blobs on one shelf alone.
     fleet.wait_until_whole();
+    announce_losses(&fleet, 1..=1);
     crash(&mut fleet, &[Node::Shelf(1), Node::Keeper(1)], Fleet::wipe);
     // All lose their memory, and with it every lease, and one its disk too.
     fleet.wipe(Node::Keeper(2));
@@ -80,6 +83,12 @@ fn start_checker(bench: &Bench) -> Process {
         command.envs(["XDG_CACHE_HOME", "XDG_STATE_HOME"].map(|name| (name, bench.path("checker"))))
     });
     started.unwrap()
+}
+
+/// Tells the checker that `verify` may now find copies missing from these `shelves`, and from no others.
+fn announce_losses(fleet: &Fleet, shelves: RangeInclusive<usize>) {
+    let names = shelves.map(|index| format!("s{}\n", index + 1));
+    fleet.bench.write(FAULTS_REMAIN, String::from_iter(names));
 }
 
 fn pause(fleet: &mut Fleet, nodes: &[Node]) {

@@ -3,11 +3,14 @@
 # serves the line by which the others will know it.
 set -e
 role=$1 name=$(hostname) address=$(hostname -i)
+# What is outside the working directory is not stored with the run, and every node has a copy of the directory.
+cd /var/tmp
 mkdir -p -m 700 data data/keys
 
 cat > torrc <<END
 DataDirectory data
 TestingTorNetwork 1
+ConfluxEnabled 0
 Log notice stdout
 END
 [ "$role" = client ] || cat >> torrc <<END
@@ -18,6 +21,8 @@ ORPort 9001 IPv4Only
 SocksPort 0
 AssumeReachable 1
 END
+# Clients ask their guards for the directory, so other relays need not serve it.
+case $role in middle | exit) echo 'DirCache 0' >> torrc ;; esac
 [ "$role" != exit ] || cat >> torrc <<END
 ExitRelay 1
 ExitPolicy accept *:*
@@ -31,17 +36,20 @@ if [ "$role" = authority ]; then
     mkdir public
     echo "DirAuthority $name orport=9001 v3ident=$identity $address:9030 $(cut -d' ' -f2 data/fingerprint)" > public/line
     busybox httpd -p 8080 -h public
+    # The first consensus comes after 30 s, and the others hourly, as in the public network.
     cat >> torrc <<END
 DirPort 9030
 AuthoritativeDirectory 1
 V3AuthoritativeDirectory 1
-TestingV3AuthInitialVotingInterval 20
+TestingV3AuthInitialVotingInterval 30
 TestingV3AuthInitialVoteDelay 4
 TestingV3AuthInitialDistDelay 4
-V3AuthVotingInterval 20
+V3AuthVotingInterval 1 hour
 V3AuthVoteDelay 4
 V3AuthDistDelay 4
-TestingDirAuthVoteGuard *
+TestingDirAuthVoteGuard 11.1.0.0/16
+TestingDirAuthVoteGuardIsStrict 1
+TestingDirAuthVoteExit 11.3.0.0/16
 END
 fi
 

@@ -1,30 +1,45 @@
 # A private Tor network. Its authorities make their keys and vote, and clients fetch a file through it.
-general: { stop_time: 4 min }
-host_option_defaults: { latency: 5ms..50ms, bandwidth: 100Mbit }
+# `./resize` prints it at any size.
+general:
+  stop_time: 4 min
+host_option_defaults:
+  latency: 5ms..50ms
+  bandwidth: 100Mbit
+  execution: native # Making an RSA key can take so long that `auto` would count the host's instructions.
 hosts:
   authority:
     count: 3
+    bandwidth: 1Gbit
     processes:
       - { path: ./node.sh, args: authority, expected_final_state: running }
-  relay:
-    count: 4
+  guard:
+    count: 3
+    ip_addr: 11.1.0.1
     processes:
-      - { path: ./node.sh, args: relay, expected_final_state: running }
+      - { path: ./node.sh, args: guard, start_time: 10s..15s, expected_final_state: running }
+  middle:
+    count: 2
+    ip_addr: 11.2.0.1
+    processes:
+      - { path: ./node.sh, args: middle, start_time: 10s..15s, expected_final_state: running }
   exit:
-    ip_addr: 11.0.1.1
+    count: 1
+    ip_addr: 11.3.0.1
     processes:
-      - { path: ./node.sh, args: exit, expected_final_state: running }
+      - { path: ./node.sh, args: exit, start_time: 10s..15s, expected_final_state: running }
   client:
     count: 2
+    bandwidth: 10Mbit..100Mbit
     processes:
-      - { path: ./node.sh, args: client, start_time: 90s, expected_final_state: running }
-      - { path: ./fetch.sh, start_time: 2 min }
+      - { path: ./node.sh, args: client, start_time: 90s..140s, expected_final_state: running }
+      - { path: ./fetch.sh, start_time: 150s..180s }
   web:
+    bandwidth: 1Gbit
     processes:
       - path: sh
-        args: [-c, seq 200000 > numbers && exec busybox httpd -f -v -p 0.0.0.0:8080]
+        args: [-c, seq 50000 > numbers && exec busybox httpd -f -v -p 0.0.0.0:8080]
         expected_final_state: running
 checks:
   - { must_print: 'Bootstrapped 100%', hosts: client }
   - { must_print: '^the file came through intact$', hosts: client }
-  - { must_print: '^11\.0\.1\.1:\d+: response:200', hosts: web, name: requests come from the exit }
+  - { must_print: '^11\.3\.[\d.]+:\d+: response:200', hosts: web, name: requests come from an exit }

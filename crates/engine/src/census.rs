@@ -94,10 +94,14 @@ impl Census {
             }
             self.guests.insert(pid, guest);
         }
-        let (pid, engine) = &mut self.engine;
-        engine.read(*pid, cpu_of_process(*pid), 0, &mut self.file_bytes);
+        self.read_engine();
         self.look_at_sharing(harmless_bytes);
         self.total_bytes()
+    }
+
+    pub(crate) fn read_engine(&mut self) {
+        let (pid, engine) = &mut self.engine;
+        engine.read(*pid, cpu_of_process(*pid), 0, &mut self.file_bytes);
     }
 
     /// The same, at any cost.

@@ -183,7 +183,7 @@ impl<'a> Transcripts<'a> {
             }
             let mut guard = memory::Guard::new(options, None);
             while left.load(Relaxed) > 0 {
-                guard.check().unwrap_or_else(fail);
+                guard.check(|| ()).unwrap_or_else(fail);
                 watch(end).is_break().then(|| fail(Error::Interrupted));
                 if failure.lock().is_some() {
                     aborters.lock().iter().for_each(|abort| abort(Error::Interrupted));

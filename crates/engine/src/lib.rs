@@ -267,7 +267,7 @@ pub fn run(
         let mut guard = memory::Guard::new(options, Some((parking, guests.group)));
         let mut probe = weighs_packing.then(density::Probe::start);
         while !state.is_over() {
-            guard.check().unwrap_or_else(|error| state.abort(error));
+            guard.check(|| state.trim_mailboxes()).unwrap_or_else(|error| state.abort(error));
             if let Some(probe) = &mut probe
                 && probe.favours_packing(
                     state.time(),

@@ -114,8 +114,9 @@ impl Guard {
         self.period
     }
 
-    /// With room to spare, this only reads the machine's own figures.
-    pub fn check(&mut self) -> Result<(), Error> {
+    /// With room to spare, this only reads the machine's own figures. `trim` frees what the caller keeps
+    /// only for speed.
+    pub fn check(&mut self, trim: impl Fn()) -> Result<(), Error> {
         self.parking.iter().for_each(|(parking, _)| parking.tick());
         let Reading { spare_bytes, taken_bytes } = self.gauge.read();
         self.growth_bytes += taken_bytes.saturating_sub(self.everybodys_bytes);
@@ -124,21 +125,22 @@ impl Guard {
             self.take_census(spare_bytes);
             let limit = self.limit(spare_bytes);
             if self.used_bytes > limit.start_bytes.max(self.retry_bytes).min(limit.most_bytes) {
-                self.make_room(limit)?;
+                self.make_room(limit, &trim)?;
             }
         }
         let in_budget = self.budget().start_bytes.saturating_sub(self.used_bytes);
         let room_bytes = in_budget.min(spare_bytes.saturating_sub(self.margin_bytes()));
         self.period = if room_bytes < self.burst_bytes() { NEAR_PERIOD } else { WATCH_PERIOD };
-        if self.options.is_disturbed { self.disturb() } else { Ok(()) }
+        if self.options.is_disturbed { self.disturb(trim) } else { Ok(()) }
     }
 
-    fn disturb(&mut self) -> Result<(), Error> {
+    fn disturb(&mut self, trim: impl Fn()) -> Result<(), Error> {
         if let Some((parking, group)) =
             self.parking.as_ref().filter(|_| Instant::now() >= self.next_disturbance)
         {
             let spent = || thread_cpu() + parking.guests_cpu();
             let before = spent();
+            trim();
             parking.disturb(*group)?;
             self.next_disturbance =
                 Instant::now() + DISTURBED_PERIOD.max((spent() - before) * DISTURBED_SHARE);
@@ -209,8 +211,11 @@ impl Guard {
         (self.measured_at, self.growth_bytes) = (Instant::now(), 0);
     }
 
-    fn make_room(&mut self, limit: Limit) -> Result<(), Error> {
+    fn make_room(&mut self, limit: Limit, trim: impl Fn()) -> Result<(), Error> {
         let _hold = self.parking.as_ref().map(|(parking, _)| parking.hold());
+        trim();
+        self.census.read_engine();
+        self.used_bytes = self.census.total_bytes() + self.hidden_bytes();
         self.park(limit)?;
         // A guest may have grown after its visit and before it was held, so one failure proves nothing.
         for _ in 0..MAX_TRIES {

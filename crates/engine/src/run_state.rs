@@ -74,6 +74,8 @@ pub struct MailboxAccess {
     pub cpu: Option<u32>,
     /// Whether the host is among the [`Findings`] that could not have been packed.
     pub is_unpackable: bool,
+    /// Whether the host is between turns, and has had one since its mailbox was trimmed.
+    pub is_trimmable: bool,
     pub beats: Beats,
     /// The latest packets of a packed host, which its transcript doesn't have yet.
     pub unwritten: Unwritten,
@@ -114,6 +116,7 @@ impl<'a> RunState<'a> {
                 key: MailboxKey::new(placement.doorbell_of(host)),
                 cpu: None,
                 is_unpackable: false,
+                is_trimmable: false,
                 beats: Beats::default(),
                 unwritten: Unwritten::default(),
             }),
@@ -166,6 +169,17 @@ impl<'a> RunState<'a> {
             self.shared.ring(doorbell, doorbell);
         }
         self.parkers.iter().for_each(Parker::unpark);
+    }
+
+    /// A mailbox keeps the pages of its busiest turn. This frees them, except in packs, whose hosts share theirs.
+    pub fn trim_mailboxes(&self) {
+        for host in self.world.hosts().filter(|&host| self.placement.pack_of(host).is_none()) {
+            if let Some(mut access) = self.hosts[host.index()].access.try_lock()
+                && std::mem::take(&mut access.is_trimmable)
+            {
+                self.shared.trim_mailbox(&mut access.key);
+            }
+        }
     }
 
     pub fn is_over(&self) -> bool {

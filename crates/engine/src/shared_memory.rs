@@ -16,9 +16,9 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use rustix::fs::{MemfdFlags, ftruncate, memfd_create};
 use rustix::io::Errno;
-use rustix::mm::{MapFlags, ProtFlags, mmap, munmap};
+use rustix::mm::{Advice, MapFlags, ProtFlags, madvise, mmap, munmap};
 use rustix::thread::futex;
-use tidelock_protocol::layout::{CATALOG, CONTROL_BLOCK, MAILBOX, WORLD};
+use tidelock_protocol::layout::{CATALOG, CONTROL_BLOCK, MAILBOX, PAGE_BYTES, WORLD};
 use tidelock_protocol::lower::{Answer, Catalog, Question};
 use tidelock_protocol::mailbox::{ControlBlock, Doorbell, Mailbox, Processes, Setup, TurnReport};
 use tidelock_protocol::parking::Area;
@@ -158,6 +158,20 @@ impl SharedMemory {
         // SAFETY: it is in the mapping, and any bytes are a mailbox. The key keeps other workers
         // out, and the host sleeps.
         unsafe { &mut *self.in_mailbox(key.0, 0) }
+    }
+
+    /// Frees the pages that a mailbox's queues have used and don't use now.
+    pub fn trim_mailbox(&self, key: &mut MailboxKey) {
+        let Mailbox { inbox, outbox, records, echo, part, .. } = self.mailbox(key);
+        for room in [inbox.room(), outbox.room(), records.room(), echo.room(), part.room()] {
+            let page_bytes = PAGE_BYTES as usize;
+            let skipped = room.as_ptr().align_offset(page_bytes).min(room.len());
+            let pages = &mut room[skipped..];
+            let bytes = pages.len() - pages.len() % page_bytes;
+            // SAFETY: it only turns bytes of the slice into zeros.
+            let _only_costs_memory =
+                unsafe { madvise(pages.as_mut_ptr().cast(), bytes, Advice::LinuxRemove) };
+        }
     }
 
     /// The start of each of the mailbox's parts that every turn uses.

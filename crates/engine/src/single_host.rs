@@ -146,7 +146,7 @@ impl<I: Borrow<Inputs>> SingleHost<I> {
     fn keep(&mut self, mut guard: Guard) -> Result<(), Error> {
         let ((stop, stopped), abort) = (mpsc::channel(), self.aborter());
         let watch = move || {
-            while guard.check().map_err(&abort).is_ok()
+            while guard.check(|| ()).map_err(&abort).is_ok()
                 && stopped.recv_timeout(guard.period()) == Err(RecvTimeoutError::Timeout)
             {
             }

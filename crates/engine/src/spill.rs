@@ -23,6 +23,8 @@ use crate::{Error, Options, machine};
 /// writes can spill, so at worst they take twice that.
 const BUDGET_SHARE: u64 = 8;
 const MACHINE_SHARE: u64 = 32;
+/// They may take so many times less in a run that parks pages.
+const TIGHTENING: u64 = 8;
 /// A host that spilled less at a time would do so for each page that it appends to.
 const MIN_SHARE_BYTES: u64 = 64 << 10;
 
@@ -64,6 +66,14 @@ impl SpillFile {
         account.fd.store(self.store.file().as_raw_fd(), Relaxed);
         account.allowed_bytes.store(bytes, Relaxed);
         account.share_bytes.store((bytes / hosts.max(1) as u64).max(MIN_SHARE_BYTES), Relaxed);
+    }
+
+    /// Files give way to programs' pages, which cost a fault to bring back. This is done once, when parking begins.
+    pub fn tighten(account: &Account) {
+        account.allowed_bytes.update(Relaxed, Relaxed, |bytes| bytes / TIGHTENING);
+        account
+            .share_bytes
+            .update(Relaxed, Relaxed, |bytes| (bytes / TIGHTENING).max(MIN_SHARE_BYTES));
     }
 
     /// Answers the request in the mailbox of the host that is called `name`.

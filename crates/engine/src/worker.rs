@@ -298,7 +298,7 @@ impl<'a> Worker<'a> {
     ) {
         let state = self.state;
         let cpu = state.cores.of(self.index);
-        let MailboxAccess { key, cpu: host_cpu, beats, unwritten, .. } =
+        let MailboxAccess { key, cpu: host_cpu, is_trimmable, beats, unwritten, .. } =
             &mut *state.hosts[host.index()].access.lock();
         let last_cpu = match state.placement.processes.pack_at(mailbox) {
             None => host_cpu.replace(cpu as u32),
@@ -308,7 +308,7 @@ impl<'a> Worker<'a> {
             }
             Some(_) => Some(cpu as u32),
         };
-        *key = MailboxKey::new(mailbox);
+        (*key, *is_trimmable) = (MailboxKey::new(mailbox), false);
         let mailbox = state.shared.mailbox(key);
         if last_cpu != Some(cpu as u32) {
             cores::pin_guest(mailbox.report.pid, cpu);
@@ -372,6 +372,7 @@ impl<'a> Worker<'a> {
         let (state, host) = (self.state, turn.host);
         let access = &mut *state.hosts[host.index()].access.lock();
         access.beats.add(chain);
+        access.is_trimmable = true;
         let mailbox = state.shared.mailbox(&mut access.key);
         self.costs.push((host, COST_OF_A_TURN + COST_OF_A_RECORD * mailbox.report.records));
         self.collect(host, mailbox)?;

@@ -324,6 +324,11 @@ impl<const BYTES: usize> Queue<BYTES> {
         prefetch::lines(end, bytes / prefetch::LINE_BYTES + 1);
     }
 
+    /// The bytes after the contents. Nobody reads them before writing them.
+    pub fn room(&mut self) -> &mut [u8] {
+        self.bytes.get_mut(self.end as usize..).unwrap_or_default()
+    }
+
     pub fn clear(&mut self) {
         (self.start, self.end) = (0, 0);
     }

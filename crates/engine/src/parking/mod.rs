@@ -15,7 +15,7 @@ use std::os::fd::AsRawFd;
 use std::path::Path;
 use std::sync::atomic::Ordering::{Relaxed, Release};
 use std::sync::atomic::{AtomicU64, AtomicUsize};
-use std::sync::{Arc, LazyLock, OnceLock};
+use std::sync::{Arc, LazyLock, Once, OnceLock};
 use std::thread;
 use std::time::{Duration, Instant};
 
@@ -33,6 +33,7 @@ pub use self::store::{Key, PageStore};
 use self::visit::{Choice, Outcome};
 use crate::census::Census;
 use crate::shared_memory::SharedMemory;
+use crate::spill::SpillFile;
 use crate::{Error, cannot, machine};
 
 /// A visit costs about as much as parking this many bytes does.
@@ -74,6 +75,7 @@ pub struct Parking {
     lists: Mutex<Lists>,
     visited: FxHashMap<Part, Visited>,
     threads: usize,
+    first_hold: Once,
     max_mappings: LazyLock<u64>,
     /// When the run began, had it never been held.
     epoch: Arc<Mutex<Instant>>,
@@ -111,6 +113,7 @@ impl Parking {
             lists: Mutex::default(),
             visited: FxHashMap::default(),
             threads: threads.min(DESKS),
+            first_hold: Once::new(),
             max_mappings: LazyLock::new(machine::max_mappings),
             epoch: Arc::new(Mutex::new(Instant::now())),
             returned_pages: 0,
@@ -131,6 +134,7 @@ impl Parking {
     }
 
     pub fn hold(&self) -> Hold {
+        self.first_hold.call_once(|| SpillFile::tighten(&self.shared.control_block().spill));
         self.board().is_holding.store(1, Release);
         THRIFT.get().inspect(|set_thrift| set_thrift(true));
         Hold { shared: self.shared.clone(), epoch: self.epoch.clone(), since: Instant::now() }

@@ -5,7 +5,6 @@ general:
 host_option_defaults:
   latency: 5ms..50ms
   bandwidth: 100Mbit
-  execution: native # Making an RSA key can take so long that `auto` would count the host's instructions.
 hosts:
   authority:
     count: 3

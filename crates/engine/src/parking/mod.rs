@@ -55,6 +55,8 @@ struct Part {
 /// A part as its last visit left it.
 #[derive(Clone, Copy, Default)]
 struct Visited {
+    /// When that was, or when the part was first seen.
+    at_ms: u32,
     list: u32,
     resident_bytes: u64,
     mappings: u64,
@@ -141,7 +143,7 @@ impl Parking {
     }
 
     /// Parks about `wanted_bytes` of the pages that are expected to stay away for `stay_ms`, or all of them.
-    /// Guests' pages go before the hosts' heaps. Returns how many pages it has parked.
+    /// The parts that have been left alone longest go first. Returns how many pages it has parked.
     pub fn park(
         &mut self,
         group: Pid,
@@ -152,8 +154,10 @@ impl Parking {
         let (now_ms, lists) = (self.now_ms(), self.lists.get_mut());
         self.visited.retain(|part, _| census.guest(part.pid).is_some());
         let mut gains = Vec::from_iter(parts(census).filter_map(|part| {
-            let (resident_bytes, visited) =
-                (resident_bytes(census, part), self.visited.entry(part).or_default());
+            let (resident_bytes, visited) = (
+                resident_bytes(census, part),
+                self.visited.entry(part).or_insert(Visited { at_ms: now_ms, ..Visited::default() }),
+            );
             visited.resident_bytes = visited.resident_bytes.min(resident_bytes);
             let back = lists.get(visited.list).into_iter().flat_map(|history| &history.back);
             let cold_pages = back.filter(|back| back.expected_stay_ms(now_ms) >= stay_ms).count();
@@ -161,9 +165,9 @@ impl Parking {
                 resident_bytes - visited.resident_bytes + cold_pages as u64 * PAGE_BYTES;
             let least_bytes =
                 if stay_ms == 0 { PAGE_BYTES } else { MIN_GAIN_BYTES.max(resident_bytes / 16) };
-            (gain_bytes >= least_bytes).then_some((part, gain_bytes))
+            (gain_bytes >= least_bytes).then_some((part, (visited.at_ms, Reverse(gain_bytes))))
         }));
-        gains.sort_by_key(|&(part, gain_bytes)| (part.is_heap, Reverse(gain_bytes)));
+        gains.sort_by_key(|&(_, rank)| rank);
         let parts = Vec::from_iter(gains.into_iter().map(|(part, _)| part));
         let mut pages = 0;
         for (part, outcome) in
@@ -176,7 +180,7 @@ impl Parking {
             };
             census.read_again(part.pid);
             let resident_bytes = resident_bytes(census, part);
-            self.visited.insert(part, Visited { list, resident_bytes, mappings });
+            self.visited.insert(part, Visited { at_ms: now_ms, list, resident_bytes, mappings });
             self.returned_pages += returned_pages;
             pages += parked_pages;
         }

@@ -67,6 +67,8 @@ pub struct Options {
     /// Whether idle workers may start hosts ahead of their horizons, at the risk of [`Error::StartedEarly`].
     pub starts_early: bool,
     pub keeps_payloads: bool,
+    /// Hosts record no call and no packet, which leaves enough to tell whether the run passes.
+    pub records_only_events: bool,
     /// Hosts also record what calls read and write, which makes their streams no trace of the run.
     pub shows_accesses: bool,
     /// The [`Echo`] is given all output as it is written.
@@ -124,6 +126,8 @@ pub type Echo<'a> = dyn Fn(echo::Header, &[u8]) + Sync + 'a;
 pub struct Observers<'a> {
     pub tap: Option<Tap<'a>>,
     pub echo: Option<&'a Echo<'a>>,
+    /// Is called when the sink has had all records, while Linux is busy ending the guests.
+    pub on_end: Option<&'a (dyn Fn() -> Result<(), SinkError> + Sync)>,
 }
 
 #[derive(Clone, Debug)]
@@ -269,11 +273,7 @@ pub fn run(
         while !state.is_over() {
             guard.check(|| state.trim_mailboxes()).unwrap_or_else(|error| state.abort(error));
             if let Some(probe) = &mut probe
-                && probe.favours_packing(
-                    state.time(),
-                    world.stop_time(),
-                    state.wakeups.load(Relaxed),
-                )
+                && probe.favours_packing(&state)
                 && let unpackable = { state.findings.lock().unpackable.clone() }
                 && let Some(limits) = PackLimits::if_most_are_packable(world, options, &unpackable)
             {
@@ -286,14 +286,18 @@ pub fn run(
         }
         cpu_before_kill = options.is_profiled.then(guests::live_cpu).unwrap_or(Duration::MAX);
         drop(_kill);
+        if let (Ok(()), Some(on_end)) = (state.check(), observers.on_end) {
+            on_end().unwrap_or_else(|error| state.abort(Error::Trace(error)));
+        }
         Ok::<_, Error>(reaper.join().expect("the reaper doesn't panic"))
     })?;
+    let is_dense = density::Sample::of(&state, guests_cpu).is_dense();
     let wakeups = state.wakeups.load(Relaxed);
     let [inputs_cpu, sink_cpu, idle_cpu] =
         [&state.on_inputs, &state.in_sink, &state.idling].map(CpuMeter::total);
     let Findings { ticks, unpackable } = std::mem::take(&mut *state.findings.lock());
-    let life_cycle_cpu =
-        state.starting.total() + guests.killed_cpu().saturating_sub(cpu_before_kill);
+    let forking_cpu = Duration::from_nanos(shared.control_block().forking_ns.load(Relaxed));
+    let life_cycle_cpu = forking_cpu + guests.killed_cpu().saturating_sub(cpu_before_kill);
     let end = state.into_result().map_err(doubt).inspect_err(|error| {
         if observers.echo.is_some()
             && !matches!(
@@ -309,7 +313,7 @@ pub fn run(
             }
         }
     })?;
-    let better_packed = (weighs_packing && density::is_dense(wakeups, guests_cpu))
+    let better_packed = (weighs_packing && is_dense)
         .then(|| PackLimits::if_most_are_packable(world, options, &unpackable))
         .flatten();
     let packed_hosts = placement.packed_hosts();

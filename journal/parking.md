@@ -45,7 +45,7 @@ page tables, mappings and memory files. It leaves out the store, which Linux can
 | | 646 | 648 | 363 | 208 | 53 |
 
 Tor was run once at each size. At 646 MiB only 270 are left for the guests' pages: memory files take 235, the engine 78, and page tables and mappings 62.
-Inputs and mailboxes are never parked. The gains of compression, sharing, reading ahead and parking heaps were not measured one by one.
+[Larger networks](large-tor.md) later cut that. The gains of compression, sharing, reading ahead and parking heaps were not measured one by one.
 
 ## What failed
 

@@ -18,6 +18,7 @@ Each is one run, **on a shared machine with three to ten times more work than co
 | 90, 300 | 1,197 | 2 | 1,326 | 470 | 211 | 0.88 | 264 |
 | 300, 1,000 | none | 4 | 13,860 | | 628 | 2.6 | 486 |
 | 300, 1,000 | 6,144 | 8 | 6,678 | 2,300 | 711 | 3.0 | 459 |
+| its replay, with every process measured | 6,144 | 7 | 5,790 | | 698 | 2.9 | 412 |
 | 900, 3,000, before the changes, **stopped at 137 s** | 24,576 | 8 | 24,505 | 5,100 | 2,182 | 16 | 954 |
 
 Each size that finished had one digest under every budget and worker count. So did 18 relays and 30 clients under partitions, loss, crashes, restarts and pauses, on one worker with no budget and on six with 330 MiB.
@@ -35,6 +36,6 @@ At the full size, the hosts' heaps and files had 8.7 of 23 GiB, page tables 0.7,
 | Parts are visited in the order in which they were last visited, and heaps like any other. Going by size, with heaps last, picked the clients that were just starting, and seldom came to a heap | 211 |
 
 So 2.8 times less memory than `77cac5d` costs 45% more than room to spare, where 15% was wanted. At 1,300 hosts, 2.25 times less than with no budget costs 13%. A profile from before the changes was flat:
-two thirds were Linux's faults, switches and `/proc` walks or the engine's visits, and compression was 5%.
+two thirds were Linux's faults, switches and `/proc` walks or the engine's own work, and compression was 5%.
 
 *A wrong guess:* that inputs and mailboxes were the large memory files. Inputs take 46 to 60 MiB at any size.

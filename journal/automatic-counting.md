@@ -64,3 +64,19 @@ With a less optimised shim and both runs on one core, Java took 1.10, 1.11 and 1
 
 **Slow spinners pay most.** One that misses the cache in every round was still short of the limit after 100 s of CPU time, and with `cpu_budget: 20s` ended with exit status 4. `execution: counted` passes it in 1.1 s.
 A Go sort that is metered and never counted takes 3.3 s in place of 1.3, in a less optimised build.
+
+## An independent test
+
+Somebody who wrote none of this wrote seven new spinners, each of which prints its count of rounds. Each gave one digest unpinned, on a core that it shared with two busy loops, and with `--disturb`. The machine's load was over 100 throughout.
+
+| runtime | the loop, and what ends it | real seconds, unpinned and starved |
+|---|---|---|
+| C | `qsort`, `sinl` and `memcpy`, until a timer's handler jumps out | 3, 10 |
+| Go | two goroutines square big numbers until `AfterFunc` sets a flag | 1, 8 |
+| Java | searches a `TreeMap` until a `Timer` fills a queue | 5, 18 |
+| Node.js | matches a regular expression until a worker stores to shared memory | 4, 11 |
+| Python | `heapq` and `crc32`, until a child writes to a mapping | 4, 12 |
+| Rust | fills a `HashMap` between tries of a channel | 4, 12 |
+| Erlang | updates a map in `receive … after 0` | 5, 13 |
+
+Python's first run had another digest, because the test then wrote its logs into the scenario's folder, which Python lists. With the folder as it had been, that digest came back.

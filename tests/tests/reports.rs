@@ -85,6 +85,9 @@ fn go() {
             ("printf starting... >&2; ./fail dump", &["panic: two leaders"]),
             ("./fail unlock", &["fatal error: sync: unlock of unlocked mutex"]),
             ("./fail recover", &["runtime error: index out of range [N]"]),
+            ("./fail map", &["assignment to entry in nil map"]),
+            ("./fail convert", &["interface conversion: "]),
+            ("./fail format", &["two leaders"]),
             ("./fail serve", &["stale term (/"]),
             ("./fail refused", &[]),
         ],
@@ -99,6 +102,7 @@ fn java() {
             ("java -ea Fail assert", &["AssertionError: two leaders (Fail.work(Fail.java:9))"]),
             ("java Fail state", &[": java.lang.IllegalStateException: stale term (Fail.work("]),
             ("java Fail caught", &["java.lang.StringIndexOutOfBoundsException"]),
+            (r#"echo 'Exception in thread "peer "a"" StaleTerm'"#, &["StaleTerm"]),
             ("java Fail refused", &[]),
         ],
     );
@@ -241,6 +245,44 @@ fn a_link_belongs_to_its_own_chain_whatever_comes_between() {
             ),
         ],
     );
+}
+
+#[test]
+fn a_link_among_tracebacks_that_overlap_excuses_no_defect() {
+    let start = "Exception in thread a:\nTraceback (most recent call last):\n  frame\n";
+    let rest = "\nDuring handling of the above exception, another exception occurred:\n\n\
+                Traceback (most recent call last):\n  frame\nTimeoutError\n";
+    let mixed = |ends: &str| format!("echo '{start}{start}{ends}{rest}'");
+    check(
+        ":",
+        &[
+            (&mixed("OSError\nKeyError: 17\n"), &["KeyError"]),
+            (&mixed("OSError\nValueError: stale\n"), &["ValueError"]),
+            (&mixed("ValueError: stale\nOSError\n"), &["ValueError"]),
+            (&mixed(&format!("OSError\nKeyError: 17\n{rest}")), &[]),
+            (&mixed(&format!("KeyError: 17\nKeyError: 17\n{rest}")), &[]),
+        ],
+    );
+}
+
+#[test]
+fn a_worker_of_python_is_judged_by_its_exception_and_not_by_quoted_source() {
+    let ending = |worker: &str, exception: &str| {
+        format!(
+            "cat > /tmp/a.py <<'END'\nimport multiprocessing, threading\n\
+             def work(): raise {exception}\n{worker}(target=work).start()\nEND\n\
+             /usr/bin/python3 /tmp/a.py"
+        )
+    };
+    for worker in ["threading.Thread", "multiprocessing.Process"] {
+        check(
+            ":",
+            &[
+                (&ending(worker, r"ValueError(len('\nOSError: x'))"), &["ValueError"]),
+                (&ending(worker, r"BrokenPipeError(len('GET /\r\nHost: x'))"), &[]),
+            ],
+        );
+    }
 }
 
 #[test]

@@ -138,8 +138,12 @@ struct Findings {
 
 fn read<'a>(written: impl Iterator<Item = &'a Piece>, writers: Writers) -> Findings {
     let (mut text, mut times, mut has_main_thread) = (String::new(), Vec::new(), false);
+    let mut follows_frame = false;
     for line in written {
-        let lines = unescaped(&line.text);
+        // An escape in source code that a traceback quotes is no line break.
+        let is_source = follows_frame && line.text.starts_with(b"    ");
+        follows_frame = line.text.starts_with(b"  File \"");
+        let lines = if is_source { plain(&line.text) } else { unescaped(&line.text) };
         times.extend(lines.matches('\n').map(|_| line.at));
         text += &lines;
         has_main_thread |= line.thread == writers.main_thread;
@@ -214,13 +218,28 @@ fn exception_at<'a>(lines: &[&'a str], number: usize) -> Option<&'a str> {
 }
 
 /// Each line that links two exceptions takes the latest one. Other threads' lines may come between.
+/// Tracebacks that overlap form a tangle, in which nobody can tell whose a link is. There it takes an error
+/// of the system if it can, since that needs no excuse.
 fn links_in(lines: &[&str]) -> BTreeSet<usize> {
-    let (mut exceptions, mut links) = (Vec::new(), BTreeSet::new());
+    let (mut tangles, mut links) = (vec![Vec::<usize>::new()], BTreeSet::new());
+    let (mut open_tracebacks, mut promised_tracebacks) = (0_usize, 0_usize);
     for (number, line) in lines.iter().enumerate() {
         if CHAIN_LINKS.contains(&trimmed(line)) {
-            links.extend(exceptions.pop());
+            promised_tracebacks += 1;
+            if let Some(tangle) = tangles.iter_mut().rfind(|tangle| !tangle.is_empty()) {
+                let harmless =
+                    tangle.iter().rposition(|&number| is_system_error(trimmed(lines[number])));
+                links.insert(tangle.remove(harmless.unwrap_or(tangle.len() - 1)));
+            }
+        } else if line.ends_with(TRACEBACK) {
+            if open_tracebacks + promised_tracebacks == 0 {
+                tangles.push(Vec::new());
+            }
+            promised_tracebacks = promised_tracebacks.saturating_sub(1);
+            open_tracebacks += 1;
         } else if exception_at(lines, number).is_some() {
-            exceptions.push(number);
+            open_tracebacks = open_tracebacks.saturating_sub(1);
+            tangles.last_mut().expect("none is removed").push(number);
         }
     }
     links

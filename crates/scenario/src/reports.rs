@@ -88,8 +88,11 @@ pub const REPORTS: &[ReportKind] = &[
     ),
     kind(
         ("panic", "Go, recovered"),
-        r"\bruntime error: (invalid memory|index out|slice bounds|integer divide)",
-        &["runtime error: "],
+        concat!(
+            r"\bruntime error: (invalid memory|index out|slice bounds|integer divide)",
+            r"|\bassignment to entry in nil map|\binterface conversion: |\(PANIC=\w+ method: "
+        ),
+        &["runtime error: ", "entry in nil map", "interface conversion: ", "(PANIC="],
         ALONE,
     ),
     kind(
@@ -162,7 +165,7 @@ pub const REPORTS: &[ReportKind] = &[
     ),
     kind(
         ("end of a thread", "Java, Python"),
-        r#"(\bException in thread "[^"\n]*" )+|\bException (in thread .*:$|(ignored in thread|occurred during processing).*\nTraceback)"#,
+        r#"(\bException in thread ".*?" )+|\bException (in thread .*:$|(ignored in thread|occurred during processing).*\nTraceback)"#,
         &["Exception in thread ", "Exception ignored in thread", "Exception occurred during"],
         (24, Reading::Ending),
     ),
@@ -182,6 +185,12 @@ pub const REPORTS: &[ReportKind] = &[
         r#"\bFile ".*", line \d+, in (<module>|_run_module_as_main)$"#,
         &[", in <module>", "_run_module_as_main"],
         (1, Reading::Outermost),
+    ),
+    kind(
+        ("end of a process", "Python"),
+        r"\bProcess (Fork|ForkServer|Spawn)?(Process|PoolWorker)-(\d+:)+$",
+        &["Process Process-", "Process Fork", "Process Spawn"],
+        (24, Reading::Ending),
     ),
     kind(
         ("end of a process", "Erlang"),

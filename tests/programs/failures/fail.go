@@ -11,6 +11,10 @@ import (
 	"time"
 )
 
+type leader struct{}
+
+func (leader) String() string { panic("two leaders") }
+
 func main() {
 	switch os.Args[1] {
 	case "dump":
@@ -24,6 +28,14 @@ func main() {
 	case "recover":
 		defer func() { log.Printf("recovered: %v", recover()) }()
 		log.Print(os.Args[9])
+	case "map":
+		defer func() { log.Print(recover()) }()
+		map[int]int(nil)[1] = 1
+	case "convert":
+		defer func() { log.Print(recover()) }()
+		log.Print(interface{}(1).(string))
+	case "format":
+		log.Print(leader{})
 	case "serve":
 		listener, _ := net.Listen("tcp", ":80")
 		go http.Serve(listener, http.HandlerFunc(func(http.ResponseWriter, *http.Request) { panic("stale term") }))

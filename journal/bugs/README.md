@@ -237,6 +237,7 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [killed-call-not-traced](killed-call-not-traced.md): A call that waited when its thread was ended was missing from the trace
 - [killed-command-no-excuse](killed-command-no-excuse.md): A harmless assertion left its wrapper's run undecided
 - [known-hash-read](known-hash-read.md): Whoever knew the hash of a file could have it sent (K21)
+- [lag-forgotten](lag-forgotten.md): Time lost to slowed polls is forgotten, unless the same process still polls at the end
 - [landing-pad-in-doubt](landing-pad-in-doubt.md): Rust's landing pads put pages of ordinary programs in doubt
 - [large-sectors-cover-snapshot](large-sectors-cover-snapshot.md): A device with sectors of 4 KiB went back to a snapshot unnoticed
 - [large-seed-rounded](large-seed-rounded.md): The recipes for CI lost the failing run if the build's number was large
@@ -265,6 +266,7 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [line-appended-to-lent-page](line-appended-to-lent-page.md): A line that was appended into a spliced page made a hung server pass
 - [line-kept-in-names](line-kept-in-names.md): An old line that was kept in a name, a time or the environment made a server ready
 - [line-overwrites-lent-page](line-overwrites-lent-page.md): A line that overwrote a spliced page made a hung server pass
+- [link-excuses-other-thread](link-excuses-other-thread.md): One thread's chain of exceptions excused another thread's defect
 - [linked-copy-shares-queue](linked-copy-shares-queue.md): A copy of a store that was made of hard links shared the original's queue
 - [linked-write-sigpipe](linked-write-sigpipe.md): A write that was linked behind a worker's request raised `SIGPIPE`
 - [linked-write-unseen](linked-write-unseen.md): An io_uring request didn't see an earlier one's write in a mapping
@@ -493,6 +495,7 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [stack-mapped-whole](stack-mapped-whole.md): A lowered limit on the stack took back pages that had been touched
 - [stack-not-grown](stack-not-grown.md): A `read` below a stack stopped the run
 - [stale-disk-first-loses-group](stale-disk-first-loses-group.md): An old disk that meets two empty ones wins for good
+- [stale-stack-in-last-instant](stale-stack-in-last-instant.md): gdb shows a stale stack for a crash in the last instant of a `stop_after`
 - [stale-worker-mixes-files](stale-worker-mixes-files.md): A worker ran a new sweep with an old sweep's files
 - [stall-hides-last-words](stall-hides-last-words.md): A stall in a process's last line misled `explain`
 - [stalled-control-two-digests](stalled-control-two-digests.md): A control that ran out of real time gave a slow machine another digest

@@ -4,7 +4,10 @@
 
 **Cause.** Threads that share a buffer write each other's lines, and the line that links two exceptions took the latest one, whoever's it was.
 
-**Fix.** Among tracebacks that overlap, a link takes an error of the system if there is one.
+**Fix.** Among tracebacks that overlap, a link takes an error of the system, if there are more of those than links. To take one whenever there was any blamed 7 of 24 seeds in which two threads each turned a `KeyError` into a refused connection.
+
+**Still open.** A whole traceback that comes between another thread's exception and its link reads just like one thread's output. If only a relay's copy is searched, nothing tells them apart: `tests/known_bugs/false-pass/relayed-link-excuses`.
+The kernel would have to search what is written to a pipe that a relay copies. Nor does the rule help if the chains have too few errors of the system.
 
 The same tests found gaps in the table, which are closed: Go's recovered write to a nil map, failed type assertion and panic inside `fmt`, a Java thread with a quote in its name,
 and a child of `multiprocessing` with a default name. A `\n` in source code that a traceback quotes is no longer a line break, since what followed it was taken for the exception.

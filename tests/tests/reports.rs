@@ -250,8 +250,9 @@ fn a_link_belongs_to_its_own_chain_whatever_comes_between() {
 #[test]
 fn a_link_among_tracebacks_that_overlap_excuses_no_defect() {
     let start = "Exception in thread a:\nTraceback (most recent call last):\n  frame\n";
-    let rest = "\nDuring handling of the above exception, another exception occurred:\n\n\
-                Traceback (most recent call last):\n  frame\nTimeoutError\n";
+    let link = "\nDuring handling of the above exception, another exception occurred:\n\n";
+    let last = "Traceback (most recent call last):\n  frame\nTimeoutError\n";
+    let rest = format!("{link}{last}");
     let mixed = |ends: &str| format!("echo '{start}{start}{ends}{rest}'");
     check(
         ":",
@@ -259,8 +260,8 @@ fn a_link_among_tracebacks_that_overlap_excuses_no_defect() {
             (&mixed("OSError\nKeyError: 17\n"), &["KeyError"]),
             (&mixed("OSError\nValueError: stale\n"), &["ValueError"]),
             (&mixed("ValueError: stale\nOSError\n"), &["ValueError"]),
-            (&mixed(&format!("OSError\nKeyError: 17\n{rest}")), &[]),
-            (&mixed(&format!("KeyError: 17\nKeyError: 17\n{rest}")), &[]),
+            (&mixed(&format!("OSError\nKeyError: 17\n{rest}")), &["KeyError"]),
+            (&format!("echo '{start}{start}KeyError: 1\nKeyError: 1\n{link}{rest}{last}'"), &[]),
         ],
     );
 }

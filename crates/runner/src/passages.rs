@@ -1,6 +1,7 @@
 //! Finds the reports in a passage that a host has recorded, by the [table](tidelock_scenario::reports).
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::ops::Range;
 use std::sync::{LazyLock, OnceLock};
 
 use regex::{Regex, RegexBuilder};
@@ -217,29 +218,48 @@ fn exception_at<'a>(lines: &[&'a str], number: usize) -> Option<&'a str> {
     is_exception(text, number > 0 && is_indented(lines[number - 1])).then_some(text)
 }
 
-/// Each line that links two exceptions takes the latest one. Other threads' lines may come between.
-/// Tracebacks that overlap form a tangle, in which nobody can tell whose a link is. There it takes an error
-/// of the system if it can, since that needs no excuse.
-fn links_in(lines: &[&str]) -> BTreeSet<usize> {
-    let (mut tangles, mut links) = (vec![Vec::<usize>::new()], BTreeSet::new());
-    let (mut open_tracebacks, mut promised_tracebacks) = (0_usize, 0_usize);
+fn is_link(line: &str) -> bool {
+    CHAIN_LINKS.contains(&trimmed(line))
+}
+
+/// Cuts the `lines` before each traceback that begins while no other chain is unfinished.
+fn tangles_in(lines: &[&str]) -> Vec<Range<usize>> {
+    let (mut tangles, mut start, mut open, mut promised) = (Vec::new(), 0, 0_usize, 0_usize);
     for (number, line) in lines.iter().enumerate() {
-        if CHAIN_LINKS.contains(&trimmed(line)) {
-            promised_tracebacks += 1;
-            if let Some(tangle) = tangles.iter_mut().rfind(|tangle| !tangle.is_empty()) {
-                let harmless =
-                    tangle.iter().rposition(|&number| is_system_error(trimmed(lines[number])));
-                links.insert(tangle.remove(harmless.unwrap_or(tangle.len() - 1)));
-            }
+        if is_link(line) {
+            promised += 1;
         } else if line.ends_with(TRACEBACK) {
-            if open_tracebacks + promised_tracebacks == 0 {
-                tangles.push(Vec::new());
+            if open + promised == 0 {
+                tangles.push(std::mem::replace(&mut start, number)..number);
             }
-            promised_tracebacks = promised_tracebacks.saturating_sub(1);
-            open_tracebacks += 1;
+            (open, promised) = (open + 1, promised.saturating_sub(1));
         } else if exception_at(lines, number).is_some() {
-            open_tracebacks = open_tracebacks.saturating_sub(1);
-            tangles.last_mut().expect("none is removed").push(number);
+            open = open.saturating_sub(1);
+        }
+    }
+    tangles.push(start..lines.len());
+    tangles
+}
+
+/// Each line that links two exceptions takes the latest one. Other threads' lines may come between.
+/// In a tangle nobody can tell whose a link is. So if it has more errors of the system than links,
+/// enough for a chain of nothing else, those are taken first.
+fn links_in(lines: &[&str]) -> BTreeSet<usize> {
+    let (mut exceptions, mut links) = (Vec::new(), BTreeSet::new());
+    for tangle in tangles_in(lines) {
+        let is_harmless = |number: &usize| {
+            tangle.contains(number) && exception_at(lines, *number).is_some_and(is_system_error)
+        };
+        let link_count = lines[tangle.clone()].iter().filter(|line| is_link(line)).count();
+        let are_enough = link_count > 0 && tangle.clone().filter(is_harmless).count() > link_count;
+        for number in tangle.clone() {
+            if is_link(lines[number]) {
+                let harmless = are_enough.then(|| exceptions.iter().rposition(is_harmless));
+                let taken = harmless.flatten().or(exceptions.len().checked_sub(1));
+                links.extend(taken.map(|place| exceptions.remove(place)));
+            } else if exception_at(lines, number).is_some() {
+                exceptions.push(number);
+            }
         }
     }
     links

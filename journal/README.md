@@ -11,6 +11,7 @@ To understand the design, begin with [catching calls](interception.md), [when ho
 
 - [Catching calls and running threads](interception.md): how every syscall and clock read reaches us, and what each way of doing that costs.
 - [Patching code](patching.md): changing instructions in a program whose code can't always be told from its data.
+- [Running code in place](in-place.md): how pages in doubt leave the translator, and why generated code stays there.
 - [Asking for files](inputs.md): how thousands of processes look up real files, and how each look-up is recorded.
 - [The linker's cache](linker-cache.md): why a run must not depend on libraries that it doesn't use.
 - [Parking loops that make no call](spins.md): proving that a spinning thread changes nothing.
@@ -55,7 +56,10 @@ To understand the design, begin with [catching calls](interception.md), [when ho
 - [What a cold turn costs](cold-turns.md): measuring the memory that a host's turn touches.
 - [The hot path inside a host](hot-path.md): small cuts to calls, packets and text, and what is left.
 - [Starting processes](starting.md): what a start costs, and what real programs pay.
+- [Cheaper starts and ends](cheaper-starts.md): forkers, spare processes, and why there are no templates.
 - [Staying warm between seeds](staying-warm.md): what a sweep keeps from one run to the next.
+- [Filling a machine](filling-a-machine.md): runs at once, workers for each, when packing wins, and a real limit on core time.
+- [Screening](screening.md): the cheapest way to the seeds that fail.
 - [What the fixes cost](cost-of-fixes.md): speed, availability and formats, against `b49ecbf`.
 - [What changed in `77cac5d`](changes-of-77cac5d.md): its changelog, with every cost.
 - [Measuring, and what didn't help](performance.md): timing the steady state, the profiler, and the figures before packing.

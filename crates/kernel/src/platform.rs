@@ -34,7 +34,8 @@ pub trait Platform {
     /// Moves `pages`, which are all mapped, with their contents. Whatever was at the destination
     /// is replaced.
     fn move_pages(&self, pages: Range<u64>, to: u64);
-    /// Drops private changes, so that the pages read as their backing again.
+    /// Drops private changes, so that the pages read as their backing again. That must not be the inputs,
+    /// which the platform may have copied.
     fn discard(&self, pages: Range<u64>);
 
     /// The program in this address space, or the next if it is empty, is to be counted. That lasts until
@@ -84,6 +85,8 @@ pub trait Platform {
     /// Appends whole frames to the host's trace.
     fn record(&self, frames: &[u8]);
     fn wants_payloads(&self) -> bool;
+    /// Whether calls and packets are to leave no record.
+    fn wants_only_events(&self) -> bool;
     /// Whether to record [`Event::Accessed`](tidelock_protocol::record::Event::Accessed).
     fn wants_accesses(&self) -> bool;
 

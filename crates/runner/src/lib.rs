@@ -57,7 +57,7 @@ pub use crate::listed_faults::fault_of_claim;
 pub use crate::moments::{MAX_MOMENTS, Moment, attached_moments, moments_of};
 pub use crate::packing::PackMode;
 use crate::packing::Packer;
-pub use crate::profile::{Activity, Profile, own_cpu};
+pub use crate::profile::{Activity, Cost, Profile, own_cpu};
 pub use crate::recipe::Recipe;
 use crate::simulator::{Simulated, Simulator};
 pub use crate::strikes::strikes_of;
@@ -135,11 +135,12 @@ pub struct Options {
 
 impl Options {
     fn for_engine(self, scenario: &Scenario, hosts: usize) -> tidelock_engine::Options {
-        let processors = std::thread::available_parallelism().map_or(1, usize::from);
+        let processors = || std::thread::available_parallelism().map_or(1, usize::from);
         tidelock_engine::Options {
-            workers: self.workers.unwrap_or(processors.min(hosts).max(1)),
+            workers: self.workers.unwrap_or_else(|| processors().min(hosts).max(1)),
             strict_lockstep: self.strict_lockstep,
             keeps_payloads: self.keeps_payloads,
+            records_only_events: self.detail == Detail::VerdictOnly,
             starts_early: true,
             shows_accesses: false,
             follows_output: false,
@@ -365,7 +366,8 @@ fn costs_of(
     ];
     let pays =
         simulator.packer.as_ref().is_some_and(Packer::pays).then_some((PACKING_PAYS, json!(true)));
-    costs.into_iter().chain(pays).map(|(name, value)| (name.into(), value))
+    let slow_paths = std::iter::zip(Cost::NAMES, summary.costs.map(|count| json!(count)));
+    costs.into_iter().chain(slow_paths).chain(pays).map(|(name, value)| (name.into(), value))
 }
 
 /// The processor time of a run that was just made on this machine, with guests, controls and checkers.

@@ -45,6 +45,11 @@ const LARGE_PACKET_BYTES: usize = MTU - 100;
 pub trait Outside {
     fn send(&mut self, envelope: Envelope, packet: &[u8]);
     fn record(&mut self, record: &Record);
+
+    /// If this is false, packets needn't be hashed for their records.
+    fn records_packets(&self) -> bool {
+        true
+    }
 }
 
 #[derive(Clone, Copy)]
@@ -407,14 +412,16 @@ impl<'a> Node<'a> {
     ) -> bool {
         let path = self.path_to(destination, up.end);
         let (sequence, delay) = (self.next_sequence(), self.draw_delay(&path));
-        let (packet, dropped) = (Packet::new(bytes), delay.err());
-        outside.record(&Record::Sent(Sent {
-            destination,
-            sequence,
-            packet,
-            up: Some(up),
-            dropped,
-        }));
+        if outside.records_packets() {
+            let (packet, dropped) = (Packet::new(bytes), delay.err());
+            outside.record(&Record::Sent(Sent {
+                destination,
+                sequence,
+                packet,
+                up: Some(up),
+                dropped,
+            }));
+        }
         if let Ok(delay) = delay {
             self.recalls.note(now, Leaving { left_at: up.end, destination, sequence, path });
             outside.send(

@@ -71,6 +71,7 @@ pub fn default_cache() -> Result<PathBuf> {
 /// Runs `task` to its end. On a signal it is dropped, which ends what it has started, and this
 /// gives `None`.
 pub fn until_signal<T>(task: impl Future<Output = Result<T>>) -> Result<Option<T>> {
+    let _heeding = crate::attendant::heed();
     block_on(async {
         let signalled = signals()?;
         tokio::select! {
@@ -105,6 +106,10 @@ pub fn block_on<T>(task: impl Future<Output = Result<T>>) -> Result<T> {
 
 /// For work that the same command would go on with.
 pub fn until_interrupted<T>(task: impl Future<Output = Result<T>>) -> Result<T> {
+    let task = async {
+        crate::attendant::dismiss();
+        task.await
+    };
     until_signal(task)?.ok_or_else(|| {
         Error::new(Exit::NoResult, "interrupted").help("the same command goes on from here")
     })

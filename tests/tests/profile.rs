@@ -27,7 +27,7 @@ fn time_is_put_down_to_its_host_and_cause() {
         line.split_whitespace().map_while(|cell| cell.parse().ok()).collect()
     };
     let [caller, idler, thinker] = ["caller", "idler", "thinker"].map(seconds_of);
-    let (all, programs, kernel) = (0, 1, 2);
+    let (all, programs, kernel) = (0, 1, 4);
     assert!(caller[kernel] > caller[programs], "{report}");
     assert!(thinker[programs] > thinker[kernel], "{report}");
     assert!(idler[all] < caller[all].min(thinker[all]), "{report}");

@@ -1,8 +1,8 @@
 //! What an ELF file says about where its code and its functions are. Any of it may be a lie or
 //! absent: addresses are bounded here, so that the rest of the crate can do plain arithmetic.
 
-use std::cell::OnceCell;
 use std::ops::Range;
+use std::sync::OnceLock;
 
 use gimli::{BaseAddresses, CieOrFde, EhFrame, UnwindSection};
 use object::LittleEndian as Little;
@@ -90,8 +90,10 @@ pub(crate) struct Image<'a> {
     has_go_table: bool,
     /// The addresses of symbols that have no size, and don't say that they are data.
     labels: Vec<u64>,
+    /// The targets of [`Self::long_branches`], in order.
+    far_targets: OnceLock<Vec<u64>>,
     /// See [`Self::entries_in`].
-    entries: OnceCell<Vec<(u64, Option<u64>)>>,
+    entries: OnceLock<Vec<(u64, Option<u64>)>>,
 }
 
 impl<'a> Image<'a> {
@@ -124,7 +126,8 @@ impl<'a> Image<'a> {
             room_below,
             functions: functions(unwind_ranges, &sections, file),
             labels: labels(&sections, file),
-            entries: OnceCell::new(),
+            far_targets: OnceLock::new(),
+            entries: OnceLock::new(),
         })
     }
 
@@ -173,8 +176,15 @@ impl<'a> Image<'a> {
                 && targets
                     .contains(&(source + 2).wrapping_add_signed(bytes[1].cast_signed().into()))
         };
+        let far = self.far_targets.get_or_init(|| {
+            let all = self.long_branches().map(|(_, target)| target);
+            let mut far = Vec::from_iter(all.filter(|&target| self.holds_code(target)));
+            far.sort_unstable();
+            far
+        });
+        let next = far.get(far.partition_point(|&target| target < targets.start));
         code.slice(near.clone()).windows(2).zip(near).any(is_short_branch)
-            || self.long_branches().any(|(_, target)| targets.contains(&target))
+            || next.is_some_and(|target| targets.contains(target))
     }
 
     /// Where routines may start between the known functions, in order: at a label, or at the target of

@@ -209,6 +209,7 @@ impl Cache {
             least::cut(decoded, is_aliased);
         }
         let bytes = (decode::end_of(decoded) - guest) as usize;
+        process.count_block();
         let index = self.blocks.push(Block {
             guest,
             hash: xxh3_64(code(guest, bytes)),

@@ -141,13 +141,25 @@ fn only_verify_and_fetch_read_traces_and_a_key_that_can_read_is_enough() {
 fn a_bucket_that_has_lost_its_blobs_shows_their_seeds_as_lost_until_they_are_run_again() {
     let rig = Rig::new();
     rig.tidelock(&format!("{SWEEP} 1..5")).expect(0);
-    let before = rig.tidelock(&format!("results {STORE} --json")).stdout;
+    // Apart from each line, its cost, which includes that of any later run.
+    let results_and_costs = || -> (Vec<_>, Vec<_>) {
+        let lines = rig.tidelock(&format!("results {STORE} --json")).stdout;
+        let split = |line| {
+            let mut result: serde_json::Value = serde_json::from_str(line).unwrap();
+            let cpu_s = result["cpu_s"].take().as_f64().unwrap();
+            (result, cpu_s)
+        };
+        lines.lines().map(split).unzip()
+    };
+    let (before, first_costs) = results_and_costs();
     rig.bucket.state().objects.retain(|key, _| !key.contains("/blobs/"));
     assert!(rig.tidelock(&format!("results {STORE} --json")).expect(1).stdout.is_empty());
     rig.tidelock(&format!("results {STORE}")).expect(1).says("5 seeds: 5 lost");
     rig.tidelock(&format!("verify {STORE}")).expect(1).says("seed 5 is lost");
     rig.tidelock(&format!("{SWEEP} 1..5")).expect(0);
-    assert_eq!(rig.tidelock(&format!("results {STORE} --json")).stdout, before);
+    let (after, costs) = results_and_costs();
+    assert_eq!(after, before);
+    assert!(first_costs.iter().zip(&costs).all(|(first, both)| first < both));
     rig.tidelock(&format!("verify {STORE}")).expect(0).says("5 runs");
 }
 

@@ -11,7 +11,7 @@ use iced_x86::{Code as Opcode, Decoder, DecoderOptions, FlowControl, Instruction
 use tidelock_translate::may_fault;
 use tidelock_translate::revealing::prefix_count;
 
-use crate::elf::{Code, Image, RegionKind};
+use crate::elf::{Code, Image};
 use crate::sweep::LinearSweep;
 use crate::trampoline::{Assembler, BREAKPOINT, JUMP, JUMP_BYTES};
 use crate::{Edit, site::Site};
@@ -133,10 +133,7 @@ fn sealed_follower(image: &Image, sweep: &LinearSweep, first: &Instruction) -> O
     let is_sealed = first.flow_control() == FlowControl::Next
         && follower.len() < JUMP_BYTES
         && !may_fault(if follower.is_jcc_short() { first } else { &follower })
-        && sweep.region.kind == RegionKind::Function
-        && image.can_unwind(sweep.region.addresses.start)
-        && sweep.instructions.iter().all(|each| each.flow_control() != FlowControl::IndirectBranch)
-        && !image.may_branch_into(&sweep.code, &(follower.ip()..follower.ip() + 1));
+        && sweep.is_sealed(image, follower.ip()..follower.ip() + 1);
     is_sealed.then_some(follower)
 }
 

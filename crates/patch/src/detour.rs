@@ -130,7 +130,7 @@ fn is_sealed_entry(image: &Image, sweep: &LinearSweep, entry: usize) -> bool {
     };
     is_entry
         && sweep.instructions.iter().zip(sweep.reached_from(entry)).all(sealed)
-        && !image.may_branch_into(&sweep.code, &inside_jump)
+        && !image.may_branch_into(&sweep.code, &inside_jump, &(0..0))
 }
 
 /// Matches `mov eax, MASK; xor edx, edx`, any stores, and a site that addresses the stack.

@@ -78,6 +78,8 @@ pub(crate) enum RegionKind {
 pub(crate) struct Image<'a> {
     /// In order, and disjoint.
     pub code: Vec<Code<'a>>,
+    /// The address and the bytes of each segment.
+    segments: Vec<(u64, &'a [u8])>,
     /// From the page of the lowest address, to the highest.
     pub addresses: Range<u64>,
     /// How many bytes of trampolines there can be.
@@ -120,6 +122,10 @@ impl<'a> Image<'a> {
         let mut names = sections.iter().flat_map(|section| sections.section_name(Little, section));
         Some(Self {
             unwound,
+            segments: Vec::from_iter(
+                loads()
+                    .filter_map(|load| Some((load.p_vaddr(Little), load.data(Little, file).ok()?))),
+            ),
             has_go_table: names.any(|name| name.ends_with(b".gopclntab")),
             code: code_sections(executable, &sections),
             addresses: lowest..highest,
@@ -133,6 +139,14 @@ impl<'a> Image<'a> {
 
     pub fn holds_code(&self, address: u64) -> bool {
         self.code_at(address).is_some()
+    }
+
+    /// The rest of the segment that has `address`.
+    pub fn bytes_from(&self, address: u64) -> &'a [u8] {
+        let rest = |&(start, bytes): &(u64, &'a [u8])| {
+            bytes.get(address.checked_sub(start)? as usize..).filter(|rest| !rest.is_empty())
+        };
+        self.segments.iter().find_map(rest).unwrap_or_default()
     }
 
     pub fn holds_data(&self, address: u64) -> bool {
@@ -167,12 +181,14 @@ impl<'a> Image<'a> {
     }
 
     /// Whether any bytes of the file could be a direct branch into `targets`, which lie in `code`.
-    pub fn may_branch_into(&self, code: &Code, targets: &Range<u64>) -> bool {
+    /// The caller has seen to the short ones among the `known` addresses.
+    pub fn may_branch_into(&self, code: &Code, targets: &Range<u64>, known: &Range<u64>) -> bool {
         let bounds = code.addresses();
         let near = targets.start.saturating_sub(130).max(bounds.start)
             ..(targets.end + 130).min(bounds.end);
         let is_short_branch = |(bytes, source): (&[u8], u64)| {
             matches!(bytes[0], 0x70..=0x7f | 0xe0..=0xe3 | 0xeb)
+                && !known.contains(&source)
                 && targets
                     .contains(&(source + 2).wrapping_add_signed(bytes[1].cast_signed().into()))
         };

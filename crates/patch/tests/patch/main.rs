@@ -95,6 +95,28 @@ fn rare_bytes_in_an_operand_are_moved_aside_unless_the_code_could_be_copied() {
     }
 }
 
+/// `mov %rax, %r13` and this `jl` have the bytes of `vrsqrtps` between them.
+#[test]
+fn a_pair_is_moved_aside_unless_an_indirect_branch_could_part_it() {
+    let by_distance =
+        "lea table(%rip), %rcx; movslq (%rcx,%rax,4), %rax; add %rcx, %rax; jmp *%rax";
+    for (branch, entries, moves) in [
+        (by_distance, ".long last - table, first - table", 1),
+        (by_distance, ".long last - table, second - table", 0),
+        ("jmp *table(,%rax,8)", ".quad last, first", 1),
+        ("jmp *table(,%rax,8)", ".quad last, second", 0),
+        ("jmp *%rax", ".quad last, first", 0),
+    ] {
+        let text = format!(
+            ".globl _start; _start: .cfi_startproc; {branch}; first: mov %rax, %r13; second: jl last
+            .fill 0x52, 1, 0x90; last: ret; .cfi_endproc; .section .rodata; table: {entries}\n"
+        );
+        let patch = patch(&Sample::of(&text, "-static").file, Calls::Direct).unwrap();
+        assert_eq!(patch.native, []);
+        assert_eq!([patch.detours.len(), patch.native_with_detours.len()], [moves; 2], "{text}");
+    }
+}
+
 /// A second opinion. These two hold no data in their code, so a disassembler gets them right.
 #[test]
 fn agrees_with_objdump_on_the_c_library() {

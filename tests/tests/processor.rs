@@ -442,3 +442,15 @@ fn a_trapped_call_keeps_a_number_that_looks_like_a_restart() {
         ended.expect(3).says(&format!("syscall_{}", number.cast_unsigned()));
     }
 }
+
+#[test]
+fn a_hot_page_in_doubt_soon_costs_no_more_faults() {
+    let bench = Bench::default();
+    bench.write("main.c", include_str!("../programs/doubted.c"));
+    execute(Command::new("cc").args(["-O2", "main.c"]).current_dir(bench.path(""))).expect(0);
+    bench.run(&alone("./a.out", ""), "run", "").expect(0);
+    assert!(bench.output("run", "host", "stdout").starts_with("c3f0c70f\n"));
+    let faults = bench.json("run/stats.json")["faults"].as_u64().expect("they are counted");
+    assert!((1000..5000).contains(&faults), "{faults} faults");
+    bench.tidelock("replay run --disturb").expect(0);
+}

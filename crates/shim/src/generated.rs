@@ -16,7 +16,9 @@ use crate::platform::RealPlatform;
 use crate::process::this;
 use crate::stepper::{self, TRAP_FLAG};
 use crate::trap::{self, SignalContext, SignalInfo};
-use crate::{cause, counted, debug, disturb, doorbell, gate, host, meter, shared_code, watchdog};
+use crate::{
+    cause, counted, debug, disturb, doorbell, gate, host, meter, shared_code, stay, watchdog,
+};
 
 /// The work of a visit's first slice, which takes about as long as the fault that a longer stay might save.
 const MIN_VISIT_WORK: u32 = 1 << 9;
@@ -41,6 +43,7 @@ pub fn catch_entry(info: &SignalInfo, context: &mut SignalContext, is_for_debugg
         if this().page_to_open.take().is_some_and(opens) {
             return this().is_translated.set(false);
         }
+        stay::count_fault(rip);
         visit(MIN_VISIT_WORK);
         if this().is_entry_stepped.get() {
             counted::step_for_debugger();
@@ -73,18 +76,23 @@ pub fn catch_entry(info: &SignalInfo, context: &mut SignalContext, is_for_debugg
     trap::go_in(context, enter)
 }
 
-fn visit(work: u32) {
+pub fn visit(work: u32) {
     counted::start_translating();
     this().visit_work.set(work);
     counted::translator().start_visit(work);
 }
 
-/// A visit's slice is over. The watchdog can look only at a thread that is outside the cache.
+/// The watchdog can look only at a thread that is outside the cache.
+pub fn is_awaited() -> bool {
+    watchdog::has_late_ticks() || disturb::has_late_tick() || this().is_entry_stepped.get()
+}
+
+/// A visit's slice is over.
 fn prolong_visit() {
-    let is_awaited =
-        watchdog::has_late_ticks() || disturb::has_late_tick() || this().is_entry_stepped.get();
-    if !is_awaited && counted::translator().was_needed() {
+    if !is_awaited() && counted::translator().was_needed() {
         visit(MAX_VISIT_WORK.min(2 * this().visit_work.get()));
+    } else {
+        stay::go_on();
     }
 }
 
@@ -110,6 +118,8 @@ pub fn leave(registers: &Registers) {
     this().is_translated.set(false);
     if meter::is_on() {
         host::kernel().add_metered_work(work);
+    } else if counted::translator().was_needed() {
+        stay::earn();
     }
 }
 

@@ -120,6 +120,7 @@ pub extern "C" fn on_syscall() {
     }
     footprint::at_call();
     serve(Trap::Syscall);
+    crate::stay::go_on();
 }
 
 /// Has the guest run the instruction that its trampoline stood for.

@@ -44,6 +44,7 @@ mod profiler;
 mod saved_registers;
 mod shared_code;
 mod space;
+mod stay;
 mod stepper;
 mod trap;
 mod watchdog;

@@ -41,6 +41,7 @@ pub struct Process {
     pub calls_to_look_at: Cell<u8>,
     /// For `--no-fast-path`. The trampolines are as ever, since a guest can read them.
     pub wants_traps: Cell<bool>,
+    pub stay: crate::stay::Stay,
     /// See [`crate::filter`], whose seccomp filter is not enough on a newer Linux.
     pub needs_dispatch: Cell<bool>,
     pub spill_file: Cell<Option<i32>>,
@@ -99,6 +100,7 @@ static INITIAL: Process = Process {
     is_guest_cold: Cell::new(false),
     calls_to_look_at: Cell::new(0),
     wants_traps: Cell::new(false),
+    stay: crate::stay::Stay::new(),
     needs_dispatch: Cell::new(false),
     spill_file: Cell::new(None),
     ticks_in_shim: AtomicU32::new(0),

@@ -20,7 +20,7 @@ class Witness:
 
     def __init__(self, fleet, done):
         self.fleet, self.record, self.done, self.lock = fleet, fleet.record, done, threading.RLock()
-        self.keeper, self.before = 0, []
+        self.keeper, self.before, self.expiring = 0, [], set()
         self.forget()
 
     def forget(self):
@@ -57,9 +57,9 @@ class Witness:
         if fact["fact"] == "named":
             self.stores[sweep] = fact["name"]
         elif fact["fact"] == "result":
-            self.finished.add((self.stores[sweep], fact["seed"], fact["digest"]))
+            self.finished.add((self.stores[sweep], fact["name"], fact["digest"]))
         for held in fact.get("runs", []):
-            run = self.stores[sweep], held["seed"], held["digest"]
+            run = self.stores[sweep], held["name"], held["digest"]
             self.holders[run].add(fact["blob"])
             if held["has_failed"]:
                 self.failed.add(run)
@@ -81,11 +81,11 @@ class Witness:
 
         def is_short(run):
             shelves = {shelf for blob in self.holders[run] for shelf in places[blob]}
-            return len(shelves) < (copies_of_a_failure if run in self.failed else 2)
+            return len(shelves) < (copies_of_a_failure if run in self.failed else 0 if run[0] in self.expiring else 2)
 
         with self.lock:
             short = sorted(filter(is_short, self.finished)) if has_ledger and harms == self.fleet.harms else []
-        return [f"{store} {seed} {digest:.8} after harm {harms}" for store, seed, digest in short]
+        return [f"{store} {name} {digest:.8} after harm {harms}" for store, name, digest in short]
 
     def compare_status(self, rng):
         began = time.time()

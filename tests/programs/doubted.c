@@ -2,8 +2,9 @@
 #include <stdio.h>
 #include <unistd.h>
 
-unsigned doubted(void), hidden(void);
-__asm__(".text; .p2align 12; doubted: .byte 0xb8; hidden: rdrand %eax; ret; ret; .p2align 12");
+unsigned doubted(void);
+unsigned (*volatile hidden)(void) = (void *)doubted + 1;
+__asm__(".text; .p2align 12; doubted: .byte 0xb8; rdrand %eax; ret; ret; .p2align 12");
 
 int main(void) {
     unsigned long sum = 0;

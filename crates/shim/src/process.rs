@@ -41,7 +41,6 @@ pub struct Process {
     pub calls_to_look_at: Cell<u8>,
     /// For `--no-fast-path`. The trampolines are as ever, since a guest can read them.
     pub wants_traps: Cell<bool>,
-    pub stay: crate::stay::Stay,
     /// See [`crate::filter`], whose seccomp filter is not enough on a newer Linux.
     pub needs_dispatch: Cell<bool>,
     pub spill_file: Cell<Option<i32>>,
@@ -67,15 +66,10 @@ pub struct Process {
     /// Carries the cause of a trap past `enter_from_signal`, which resets the stack.
     pub cause: Cell<Trap>,
     pub generated_step: Cell<Option<generated::Step>>,
-    /// The work of the latest slice of a visit to the code cache.
-    pub visit_work: Cell<u32>,
-    /// Carries the address of a fetch that has faulted past the reset of the stack.
-    pub page_to_open: Cell<Option<u64>>,
-    /// The instruction outside the cache whose store has last ended a watch.
-    pub last_store: Cell<u64>,
-    /// How many of its host's revocations of [`crate::shared_code`] this process has followed.
-    pub revocations: Cell<u64>,
-    pub traps_cpuid: Cell<bool>,
+    /// The length of the last slice that began in a page of a file that the patcher has left in doubt.
+    pub work_in_doubt: Cell<u32>,
+    /// After how many more syscalls the guest goes back to the cache unasked.
+    pub calls_to_stay: Cell<u8>,
     /// Whether generated code was last entered by a step of the debugger's.
     pub is_entry_stepped: Cell<bool>,
     pub debugger_step: Cell<debug::Step>,
@@ -100,7 +94,6 @@ static INITIAL: Process = Process {
     is_guest_cold: Cell::new(false),
     calls_to_look_at: Cell::new(0),
     wants_traps: Cell::new(false),
-    stay: crate::stay::Stay::new(),
     needs_dispatch: Cell::new(false),
     spill_file: Cell::new(None),
     ticks_in_shim: AtomicU32::new(0),
@@ -117,11 +110,8 @@ static INITIAL: Process = Process {
     has_decoder_tables: Cell::new(false),
     cause: Cell::new(Trap::Syscall),
     generated_step: Cell::new(None),
-    visit_work: Cell::new(0),
-    page_to_open: Cell::new(None),
-    last_store: Cell::new(0),
-    revocations: Cell::new(0),
-    traps_cpuid: Cell::new(false),
+    calls_to_stay: Cell::new(0),
+    work_in_doubt: Cell::new(0),
     is_entry_stepped: Cell::new(false),
     debugger_step: Cell::new(debug::Step::None),
     stepper_waits_at: Cell::new(0),

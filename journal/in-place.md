@@ -13,6 +13,13 @@ I had guessed that relative addresses were nearly all of it. But the hot pages h
 to 69 pages, and from 127,000 page faults of all kinds to 94,000. The seconds that it saves were lost in the noise. A debugger gets a pair unmoved, since a breakpoint on its
 second instruction would spoil the jump.
 
+One page of `redis-benchmark` still cost 759,000 faults. Its `mov r13, rax; jl` has the bytes of `vrsqrtps`, and any indirect branch in a function kept its pairs in place.
+The patcher now reads the tables of `switch`es (`patch/src/switch.rs`), and only a branch of another kind does that. That leaves 300 faults, and 2.0 seconds of 5.9.
+Another encoding of the `mov` would have been simpler, but a jump to the hidden instruction would then have run something else.
+
+A page that stays in doubt faulted after every syscall, since each ends the stay in the cache. A stay now outlasts more calls the more faults the program has paid, up to 64.
+A design that asked the translator whether the page had been needed (`2fab1c04`) took 100,000 entries with 1,012 faults, but went with the scans below.
+
 ## Generated code
 
 The design was to scan a page when it is entered and, if it is clean, make it executable until it is written, with no byte changed. Control may then enter it anywhere unseen.

@@ -103,6 +103,7 @@ pub fn start_translating() {
 /// The address space is about to be emptied. Its cache may stay, for the next program.
 pub fn end_program() {
     this().work_in_doubt.set(0);
+    this().calls_to_stay.set(0);
     this().is_translated.set(false);
     if this().is_counted.take() && !translator().end_program(&mut RealPlatform) {
         discard_cache();

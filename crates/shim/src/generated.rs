@@ -121,6 +121,7 @@ pub fn serve(stop: Stop) {
         Stop::Syscall { next } => {
             counted::set_registers(counted::after_syscall(registers, next));
             host::serve_cold(Trap::Syscall);
+            stay_after_call();
         }
         // Other code must do just what it does outside the cache.
         Stop::NotExecutable { .. } if !may_be_generated() => {}

@@ -66,6 +66,8 @@ pub struct Options {
     pub strict_lockstep: bool,
     /// Whether idle workers may start hosts ahead of their horizons, at the risk of [`Error::StartedEarly`].
     pub starts_early: bool,
+    /// The run ends here if that is before its stop time. Until then no host can tell.
+    pub until: Instant,
     pub keeps_payloads: bool,
     /// Hosts record no call and no packet, which leaves enough to tell whether the run passes.
     pub records_only_events: bool,
@@ -110,13 +112,6 @@ pub struct Storage<'a> {
     pub scratch_folder: &'a Path,
 }
 
-/// Is given the packets that reach `host`, in order, framed as in a mailbox.
-#[derive(Clone, Copy)]
-pub struct Tap<'a> {
-    pub host: HostId,
-    pub sink: &'a Sink<'a>,
-}
-
 /// Is given pieces of guests' output: all of it if the run is followed, and otherwise each host's last,
 /// if the attempt ends with no result.
 pub type Echo<'a> = dyn Fn(echo::Header, &[u8]) + Sync + 'a;
@@ -124,7 +119,8 @@ pub type Echo<'a> = dyn Fn(echo::Header, &[u8]) + Sync + 'a;
 /// Those who look on, besides the sink.
 #[derive(Clone, Copy, Default)]
 pub struct Observers<'a> {
-    pub tap: Option<Tap<'a>>,
+    /// Is given the packets that reach each host, in order, framed as in a mailbox.
+    pub tap: Option<&'a Sink<'a>>,
     pub echo: Option<&'a Echo<'a>>,
     /// Is called when the sink has had all records, while Linux is busy ending the guests.
     pub on_end: Option<&'a (dyn Fn() -> Result<(), SinkError> + Sync)>,
@@ -273,7 +269,7 @@ pub fn run(
         let mut guard = memory::Guard::new(options, Some((parking, guests.group)));
         let mut probe = weighs_packing.then(density::Probe::start);
         while !state.is_over() {
-            guard.check().unwrap_or_else(|error| state.abort(error));
+            guard.check(|| state.trim_mailboxes()).unwrap_or_else(|error| state.abort(error));
             if let Some(probe) = &mut probe
                 && probe.favours_packing(&state)
                 && let unpackable = { state.findings.lock().unpackable.clone() }

@@ -74,6 +74,8 @@ pub struct MailboxAccess {
     pub cpu: Option<u32>,
     /// Whether the host is among the [`Findings`] that could not have been packed.
     pub is_unpackable: bool,
+    /// Whether the host is between turns, and has had one since its mailbox was trimmed.
+    pub is_trimmable: bool,
     pub beats: Beats,
     /// The latest packets of a packed host, which its transcript doesn't have yet.
     pub unwritten: Unwritten,
@@ -105,7 +107,7 @@ impl<'a> RunState<'a> {
         };
         let latencies: Vec<_> = world.hosts().map(latency).collect();
         let pack_of = |host| placement.pack_of(host);
-        let (end, workers) = (world.stop_time(), options.workers);
+        let (end, workers) = (world.stop_time().min(options.until), options.workers);
         let scheduler = Scheduler::new(&latencies, end, workers, pack_of, options.strict_lockstep);
         let early_starts = EarlyStarts::new(world, options);
         let host = |host| HostSlot {
@@ -114,6 +116,7 @@ impl<'a> RunState<'a> {
                 key: MailboxKey::new(placement.doorbell_of(host)),
                 cpu: None,
                 is_unpackable: false,
+                is_trimmable: false,
                 beats: Beats::default(),
                 unwritten: Unwritten::default(),
             }),
@@ -166,6 +169,17 @@ impl<'a> RunState<'a> {
             self.shared.ring(doorbell, doorbell);
         }
         self.parkers.iter().for_each(Parker::unpark);
+    }
+
+    /// A mailbox keeps the pages of its busiest turn. This frees them, except in packs, whose hosts share theirs.
+    pub fn trim_mailboxes(&self) {
+        for host in self.world.hosts().filter(|&host| self.placement.pack_of(host).is_none()) {
+            if let Some(mut access) = self.hosts[host.index()].access.try_lock()
+                && std::mem::take(&mut access.is_trimmable)
+            {
+                self.shared.trim_mailbox(&mut access.key);
+            }
+        }
     }
 
     pub fn is_over(&self) -> bool {
@@ -223,8 +237,8 @@ impl<'a> RunState<'a> {
                 .add_packets(host, unwritten, frames)
                 .unwrap_or_else(|error| self.abort(error));
         }
-        if let Some(tap) = self.observers.tap.filter(|tap| tap.host == host)
-            && let Err(error) = (tap.sink)(host, mailbox.inbox.contents())
+        if let Some(tap) = self.observers.tap
+            && let Err(error) = tap(host, mailbox.inbox.contents())
         {
             self.abort(Error::Trace(error));
         }

@@ -68,6 +68,8 @@ pub struct Process {
     pub generated_step: Cell<Option<generated::Step>>,
     /// The length of the last slice that began in a page of a file that the patcher has left in doubt.
     pub work_in_doubt: Cell<u32>,
+    /// After how many more syscalls the guest goes back to the cache unasked.
+    pub calls_to_stay: Cell<u8>,
     /// Whether generated code was last entered by a step of the debugger's.
     pub is_entry_stepped: Cell<bool>,
     pub debugger_step: Cell<debug::Step>,
@@ -108,6 +110,7 @@ static INITIAL: Process = Process {
     has_decoder_tables: Cell::new(false),
     cause: Cell::new(Trap::Syscall),
     generated_step: Cell::new(None),
+    calls_to_stay: Cell::new(0),
     work_in_doubt: Cell::new(0),
     is_entry_stepped: Cell::new(false),
     debugger_step: Cell::new(debug::Step::None),

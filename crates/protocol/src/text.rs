@@ -235,7 +235,12 @@ fn ends_narrow(line: &[u8]) -> bool {
 /// Adds such a `line` to `text`, with only its wide part decoded.
 fn decode_start(wide: Wide, line: &[u8], text: &mut Vec<u8>) {
     let narrow_bytes = 1 + line.iter().rev().skip(1).take_while(|byte| is_narrow(byte)).count();
-    let length = (line.len() - narrow_bytes).next_multiple_of(wide.unit_bytes());
+    let run = line.len() - narrow_bytes;
+    // The run's first byte stays in it, unless that completes a wide ASCII character.
+    let length = match wide.unit_around(line, run).is_some_and(is_ascii_text) {
+        true => run.next_multiple_of(wide.unit_bytes()),
+        false => wide.unit_start(run),
+    };
     wide.decode(&line[..length], text);
     text.extend_from_slice(&line[length..]);
 }

@@ -38,6 +38,14 @@ fn narrow_text_survives_wide_text_in_its_line() {
 }
 
 #[test]
+fn a_line_that_only_looks_wide_takes_nothing_from_the_next() {
+    for report in ["AssertionError: two leaders\n", "AssertionError: two leader\n"] {
+        let stream = format!("a\0b\0\n{report}");
+        assert_eq!(decode(stream.as_bytes().chunks(1)), format!("ab\n{report}").as_bytes());
+    }
+}
+
+#[test]
 fn wide_text_is_heard_after_a_narrow_prefix() {
     for (wide, end) in Wide::ALL.into_iter().flat_map(|wide| [(wide, "\n"), (wide, "")]) {
         let report = encode("AssertionError: lost", Some(wide));

@@ -2,7 +2,7 @@
 //!
 //! On a fleet, a run is finished only if a shelf that answers now has shown a copy of it since that shelf's
 //! start. The keepers' audit vouches for most blobs, and the command checks the sizes of the others itself.
-//! A run with no such copy is *unreachable*, until one is shown or the ledger says that it is lost.
+//! A run with no such copy is *unreachable*, until one is shown or it is known to be lost.
 
 use std::collections::BTreeSet;
 use std::sync::{Mutex, Once};
@@ -11,12 +11,13 @@ use std::time::Duration;
 use async_trait::async_trait;
 use futures_util::future::select_ok;
 use futures_util::{StreamExt, TryStreamExt, stream};
-use tidelock_ledger::{BlobCopy, Hash};
+use tidelock_ledger::{BlobCopy, Body, Fact, Hash};
 use tokio::time::{Instant, sleep, timeout};
 use tracing::warn;
 
 use crate::feed::{Feed, lock};
 use crate::store::RETRY_PAUSE;
+use crate::watch::loss_of;
 use crate::{Error, Result, RunName, State, Sweep};
 
 /// No keeper audits during an election.
@@ -31,6 +32,15 @@ pub trait Auditor: Send + Sync {
     async fn unvouched_blobs(&self, sweep: Hash) -> Result<Vec<Hash>>;
 }
 
+/// On whose word a copy is lost.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum LossKnownBy {
+    /// For a submitter, since workers make again only what the ledger calls lost.
+    Ledger,
+    /// Also its own shelf's, which the audit may take long to record.
+    Shelf,
+}
+
 impl Sweep {
     /// Marks the unreachable runs of `feed`, and waits up to `patience` while a run that `matters` is among
     /// them. Returns the outage if one still is.
@@ -39,10 +49,17 @@ impl Sweep {
         feed: &Feed,
         matters: impl Fn(&RunName) -> bool,
         patience: Duration,
+        known_by: LossKnownBy,
     ) -> Result<Option<Error>> {
         let Some(auditor) = &self.store.auditor else { return Ok(None) };
         let (give_up, mention) = (Instant::now() + patience, Once::new());
-        while let Some(cause) = self.mark_unreachable(&**auditor, feed).await {
+        while let Some((cause, losses)) = self.mark_unreachable(&**auditor, feed).await {
+            if known_by == LossKnownBy::Shelf && !losses.is_empty() {
+                // If a copy was deleted on an order, the ledger has those that replace it by now.
+                feed.catch_up().await?;
+                losses.into_iter().for_each(|loss| feed.fold.lock().apply(Fact::of_fleet(loss)));
+                continue;
+            }
             let count = (feed.fold.lock().survey.values())
                 .filter(|run| matches!(run.state(), State::Unreachable(_)) && matters(&run.name))
                 .count();
@@ -57,8 +74,12 @@ impl Sweep {
         Ok(None)
     }
 
-    /// Returns why some blob is unreachable, if one is.
-    async fn mark_unreachable(&self, auditor: &dyn Auditor, feed: &Feed) -> Option<Error> {
+    /// Returns why some blob is unreachable, if one is, and the losses that shelves have admitted.
+    async fn mark_unreachable(
+        &self,
+        auditor: &dyn Auditor,
+        feed: &Feed,
+    ) -> Option<(Error, Vec<Body>)> {
         let unvouched = timeout(AUDITOR_PATIENCE, auditor.unvouched_blobs(self.id)).await;
         let doubted = {
             let holdings = &feed.fold.lock().holdings;
@@ -67,9 +88,9 @@ impl Sweep {
             let copies = blobs.map(|blob| Vec::from_iter(holdings.sound_copies(blob).cloned()));
             Vec::from_iter(copies.filter(|copies| !copies.is_empty()))
         };
-        let silent = Mutex::default();
+        let (silent, losses) = (Mutex::default(), Mutex::default());
         let look = async |copies: Vec<BlobCopy>| {
-            let looks = copies.iter().map(|copy| Box::pin(self.check_size(copy, &silent)));
+            let looks = copies.iter().map(|copy| Box::pin(self.check_size(copy, &silent, &losses)));
             select_ok(looks).await.err().map(|error| (copies[0].blob, error))
         };
         let mut looks = stream::iter(doubted).map(&look).buffered(PARALLEL_LOOKS);
@@ -81,11 +102,17 @@ impl Sweep {
             }
         }
         feed.fold.lock().set_unreachable(unreachable);
-        cause.map(|cause| lock(&silent).first().map_or(cause, |shelf| Error::silent_shelf(shelf)))
+        let cause = lock(&silent).first().map_or(cause?, |shelf| Error::silent_shelf(shelf));
+        Some((cause, std::mem::take(&mut *lock(&losses))))
     }
 
     /// A shelf that is `silent` is not waited for again.
-    async fn check_size(&self, copy: &BlobCopy, silent: &Mutex<BTreeSet<String>>) -> Result<()> {
+    async fn check_size(
+        &self,
+        copy: &BlobCopy,
+        silent: &Mutex<BTreeSet<String>>,
+        losses: &Mutex<Vec<Body>>,
+    ) -> Result<()> {
         if lock(silent).contains(&copy.shelf) {
             return Err(Error::silent_shelf(&copy.shelf));
         }
@@ -96,6 +123,7 @@ impl Sweep {
         };
         read.await.inspect_err(|error: &Error| {
             lock(silent).extend(error.is_outage().then(|| copy.shelf.clone()));
+            lock(losses).extend(error.is_damage().then(|| loss_of(copy.id, error)));
         })
     }
 }

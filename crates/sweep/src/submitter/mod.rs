@@ -26,6 +26,7 @@ use crate::feed::{Feed, News};
 use crate::history::Need;
 use crate::job::{Job, OrderId, Policy, Purpose};
 use crate::local::Local;
+use crate::reach::LossKnownBy;
 use crate::receipt::Receipt;
 use crate::runner::Done;
 use crate::watch::Located;
@@ -154,7 +155,7 @@ impl Submitter {
                 (feed.clone(), Crew::Here(Local { desk, feed, runner: *runner }.into()))
             }
         };
-        sweep.reach(&feed, |_| false, Duration::ZERO).await?;
+        sweep.reach(&feed, |_| false, Duration::ZERO, LossKnownBy::Ledger).await?;
         Ok(Self {
             sweep: sweep.clone(),
             policy,
@@ -325,7 +326,10 @@ impl Submitter {
 
     /// Waits a while for those of its runs that are unreachable.
     async fn await_copies(&mut self) -> Result<()> {
-        self.outage = self.sweep.reach(&self.feed, |run| self.follows(run), REACH_PATIENCE).await?;
+        self.outage = self
+            .sweep
+            .reach(&self.feed, |run| self.follows(run), REACH_PATIENCE, LossKnownBy::Ledger)
+            .await?;
         Ok(())
     }
 

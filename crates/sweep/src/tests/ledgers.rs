@@ -1,13 +1,18 @@
 //! Ledgers that go back, merge, or are read in another order.
 
+use std::sync::Arc;
+use std::time::Duration;
+
 use async_trait::async_trait;
 use serde_json::{Value, json};
-use tidelock_ledger::{Ledger, MemoryLedger, Topic};
+use tidelock_ledger::{Hash, Ledger, MemoryLedger, Topic};
 
 use super::{Fake, Fixture, POLICY, job, steady, write_run_that_saw};
 use crate::admission::JobSlot;
 use crate::attempt::Event;
+use crate::feed::Feed;
 use crate::layers::Layer;
+use crate::reach::LossKnownBy;
 use crate::runner::Done;
 use crate::simulator::{Ending, RunSpec, Simulator};
 use crate::store::JOURNAL;
@@ -124,4 +129,31 @@ async fn histories_depend_on_neither_the_order_of_facts_nor_on_repeats() {
         };
         assert_eq!(told(watch.survey()), told(&expected));
     }
+}
+
+struct NobodyElected;
+
+#[async_trait]
+impl Auditor for NobodyElected {
+    async fn unvouched_blobs(&self, _sweep: Hash) -> Result<Vec<Hash>> {
+        Err(Error::Store("no keeper audits".into()))
+    }
+}
+
+#[tokio::test]
+async fn a_run_that_its_shelves_deny_is_lost_before_the_audit_records_that() {
+    let mut fixture = Fixture::current().await;
+    std::fs::remove_file(fixture.attempt(&job([1])).await).unwrap();
+    fixture.attempt(&job([2])).await;
+    fixture.sweep.store = fixture.sweep.store.clone().audited_by(Arc::new(NobodyElected));
+    let (follower, fold) = Watch::new(&fixture.sweep.store.ledger, fixture.sweep.id).into_parts();
+    let feed = Feed::new(follower, fold, drop);
+    feed.catch_up().await.unwrap();
+    let reach = |known_by| fixture.sweep.reach(&feed, |_| true, Duration::ZERO, known_by);
+    let history = |seed: u64| feed.fold.lock().survey.history(&seed.into());
+
+    assert!(reach(LossKnownBy::Ledger).await.unwrap().is_some());
+    assert!(matches!(history(1).state(), State::Unreachable(_)));
+    assert!(reach(LossKnownBy::Shelf).await.unwrap().is_none());
+    assert!(history(1).is_lost() && matches!(history(2).state(), State::Finished(_)));
 }

@@ -407,6 +407,7 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [repair-stops-early](repair-stops-early.md): A repair gave up on a file that this machine had
 - [replaced-working-directory](replaced-working-directory.md): A host that replaced its working directory lost what it then saved there
 - [replay-believes-forgery](replay-believes-forgery.md): `replay` called forged runs identical
+- [report-after-nuls-passes](report-after-nuls-passes.md): A report after a line that only looks wide is not heard (open)
 - [report-false-figures](report-false-figures.md): The report miscounted broadcasts and connections
 - [reports-excuse-each-other](reports-excuse-each-other.md): What excused one report could hide another
 - [rerun-waits-forever](rerun-waits-forever.md): A rerun that looked at a new path was queued for ever

@@ -1,6 +1,6 @@
 //! Checks all that a store holds: the bundle, every copy of every blob, and every run as `verify RUN` would.
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 use std::fs::File;
 use std::sync::Mutex;
 
@@ -43,8 +43,8 @@ struct Pass<'a> {
     holdings: &'a Holdings,
     /// Whether to unpack and verify each run, beyond the hash of its blob.
     opens_runs: bool,
-    /// The shelves that didn't answer, and so are not waited for again.
-    silent: Mutex<BTreeSet<String>>,
+    /// The shelves that didn't answer, and whether each was waited for. That is done once, for a sound copy.
+    silent: Mutex<BTreeMap<String, bool>>,
 }
 
 impl Sweep {
@@ -127,7 +127,7 @@ impl Pass<'_> {
         for copy in &holding.copies {
             let standing = self.holdings.standing(copy.id);
             if matches!(standing, Standing::Doomed(_) | Standing::Deleted(_))
-                || self.silent().contains(&copy.shelf) && standing != Standing::Sound
+                || self.silent().contains_key(&copy.shelf) && standing != Standing::Sound
             {
                 continue;
             }
@@ -159,14 +159,14 @@ impl Pass<'_> {
         Ok(audit)
     }
 
-    fn silent(&self) -> std::sync::MutexGuard<'_, BTreeSet<String>> {
+    fn silent(&self) -> std::sync::MutexGuard<'_, BTreeMap<String, bool>> {
         self.silent.lock().expect("no holder panics")
     }
 
     /// Reads all of `copy`. The first that is whole is left in `file`, if its runs are to be opened.
     async fn read(&self, hash: Hash, copy: &BlobCopy, file: &mut Option<File>) -> Result<()> {
         let shelves = &self.sweep.store.shelves;
-        if self.silent().contains(&copy.shelf) {
+        if self.silent().get(&copy.shelf) == Some(&true) {
             return Err(Error::silent_shelf(&copy.shelf));
         }
         let mut read = async || {
@@ -177,13 +177,12 @@ impl Pass<'_> {
             *file = Some(traces::spool(stream, &std::env::temp_dir()).await?);
             Ok(())
         };
-        let read = match self.holdings.standing(copy.id) {
-            Standing::Sound => self.sweep.store.patiently(read).await,
-            _ => read().await,
-        };
-        read.inspect_err(|error| {
-            self.silent().extend(error.is_outage().then(|| copy.shelf.clone()))
-        })
+        let waits = self.holdings.standing(copy.id) == Standing::Sound;
+        let read = if waits { self.sweep.store.patiently(read).await } else { read().await };
+        if read.as_ref().is_err_and(Error::is_outage) {
+            *self.silent().entry(copy.shelf.clone()).or_default() |= waits;
+        }
+        read
     }
 
     /// Returns what the run's guests saw.

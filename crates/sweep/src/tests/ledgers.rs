@@ -1,10 +1,13 @@
 //! Ledgers that go back, merge, or are read in another order.
 
+use std::ops::Range;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use async_trait::async_trait;
 use serde_json::{Value, json};
+use tidelock_ledger::{self as ledger, BlobCopy, ByteStream, Content, DeletionOrder, Shelves};
 use tidelock_ledger::{Hash, Ledger, MemoryLedger, Topic};
 
 use super::{Fake, Fixture, POLICY, job, steady, write_run_that_saw};
@@ -156,4 +159,39 @@ async fn a_run_that_its_shelves_deny_is_lost_before_the_audit_records_that() {
     assert!(matches!(history(1).state(), State::Unreachable(_)));
     assert!(reach(LossKnownBy::Shelf).await.unwrap().is_none());
     assert!(history(1).is_lost() && matches!(history(2).state(), State::Finished(_)));
+}
+
+/// Its first read gets no answer.
+struct Restarting(Arc<dyn Shelves>, AtomicBool);
+
+#[async_trait]
+impl Shelves for Restarting {
+    async fn store(&self, blob: Content, is_precious: bool) -> ledger::Result<Vec<BlobCopy>> {
+        self.0.store(blob, is_precious).await
+    }
+
+    async fn read(&self, copy: &BlobCopy, range: Option<Range<u64>>) -> ledger::Result<ByteStream> {
+        match self.1.swap(true, Relaxed) {
+            true => self.0.read(copy, range).await,
+            false => Err(ledger::Error::Unavailable("it is restarting".into())),
+        }
+    }
+
+    async fn delete(&self, order: &DeletionOrder) -> ledger::Result<()> {
+        self.0.delete(order).await
+    }
+}
+
+#[tokio::test]
+async fn a_shelf_that_was_silent_about_a_lost_copy_is_still_asked_for_a_sound_one() {
+    let mut fixture = Fixture::current().await;
+    fixture.attempt(&job([1])).await;
+    fixture.attempt(&job([2])).await;
+    let store = fixture.sweep.store.clone();
+    let copies = store.embedded().unwrap().shelved().await.unwrap();
+    let first = copies.iter().min_by_key(|copy| copy.blob).unwrap();
+    fixture.sweep.commit(vec![watch::loss_of(first.id, "it is missing")]).await.unwrap();
+    let shelves = Arc::new(Restarting(store.shelves, false.into()));
+    fixture.sweep.store = Store::on_fleet("", "plan".as_ref(), store.ledger, shelves);
+    fixture.sweep.check_copies().await.unwrap();
 }

@@ -520,7 +520,15 @@ Three of those excuses are now gone. P135's rule holds from the moment that the 
 Receipts are deleted in place again, for which a running client had to notice that its own file has lost its name. A seed may be `unreachable` only if the command waited for a shelf that it names.
 
 Seed 51 then ran with `shelf_two_disks`, `shelf_all_down`, `fleet_rollback` and `content_wiped`, and **exited with 1**: P31, for two seeds of the hunt. Four branches were shown as lost just after the check had destroyed both copies
-of the blobs that were stored when they finished. The judge knows a run only by its seed and digest, so it counted the copies of other branches with that digest. It must learn to tell branches apart, and hasn't yet. All else held.
+of the blobs that were stored when they finished. The judge knows a run only by its seed and digest, so it counted the copies of other branches with that digest. All else held.
+A second reader confirmed that from the record, and the judge now knows a run by its branches too. That record names no branch in a blob, so it can't be judged again.
+
+Seed 52 ran on `4b86a958` with all 75 kinds, for 2,012 s, with a load of 100 to 400 on 32 cores. **It was stopped in its last round, so nothing was compared with plain runs or with workers' logs.** Its record shows two broken promises, both mended since:
+
+- P31: `results` [called runs `unreachable`](bugs/passed-before-the-audit.md) whose shelves had come back empty, and said so.
+- P43: `sweep --verify` gave up on a dead shelf after 6 s. A lost copy is asked for only once, and its shelf was then taken for one that had been waited for.
+
+The new `content_expired` listed without `--all`, which leaves expired seeds out, so that step was wrong and has been changed. Its fetches gave the right digests.
 
 ### Promises that a new design has replaced
 

@@ -149,9 +149,9 @@ class ContentFaults(Faults):
         self.record.add("expiry", store=store[0])
         self.step("expire", "collect", *store, "--expire-after", "0s")
         scenario.with_name("edition").write_text("another\n")
-        states = lambda event: {str(row["seed"]): [row["state"], row.get("digest")] for row in map(json.loads, event["out"].splitlines())}
+        states = lambda event: {str(row["seed"]): [row["state"], *row.get("digests", [])] for row in map(json.loads, event["out"].splitlines())}
         expired = {seed: ["expired", digest] for seed, digest in plain.items()}
-        self.step("list what has expired", "results", *store, "--json", read=lambda event: {"digests": states(event), "plain": expired})
+        self.step("list what has expired", "results", *store, "--json", "--all", read=lambda event: {"digests": states(event), "plain": expired})
         for seed in self.random.sample(sorted(plain), 2):
             remade = lambda _, seed=seed: {"digests": (self.users.describe(out) or {}).get("digest"), "plain": plain[seed]}
             self.step("fetch what has expired", "fetch", *store, "--seed", seed, "--out", out, read=remade)

@@ -38,7 +38,7 @@ use std::time::Duration;
 
 use tidelock_inputs::Inputs;
 use tidelock_protocol::mailbox::{Caveat, Doorbell, Mailbox};
-use tidelock_protocol::profile::Activity;
+use tidelock_protocol::profile::{Activity, Cost};
 use tidelock_protocol::world::World;
 use tidelock_protocol::{HostId, Instant, echo};
 
@@ -66,6 +66,8 @@ pub struct Options {
     pub strict_lockstep: bool,
     /// Whether idle workers may start hosts ahead of their horizons, at the risk of [`Error::StartedEarly`].
     pub starts_early: bool,
+    /// The run ends here if that is before its stop time. Until then no host can tell.
+    pub until: Instant,
     pub keeps_payloads: bool,
     /// Hosts record no call and no packet, which leaves enough to tell whether the run passes.
     pub records_only_events: bool,
@@ -110,13 +112,6 @@ pub struct Storage<'a> {
     pub scratch_folder: &'a Path,
 }
 
-/// Is given the packets that reach `host`, in order, framed as in a mailbox.
-#[derive(Clone, Copy)]
-pub struct Tap<'a> {
-    pub host: HostId,
-    pub sink: &'a Sink<'a>,
-}
-
 /// Is given pieces of guests' output: all of it if the run is followed, and otherwise each host's last,
 /// if the attempt ends with no result.
 pub type Echo<'a> = dyn Fn(echo::Header, &[u8]) + Sync + 'a;
@@ -124,7 +119,8 @@ pub type Echo<'a> = dyn Fn(echo::Header, &[u8]) + Sync + 'a;
 /// Those who look on, besides the sink.
 #[derive(Clone, Copy, Default)]
 pub struct Observers<'a> {
-    pub tap: Option<Tap<'a>>,
+    /// Is given the packets that reach each host, in order, framed as in a mailbox.
+    pub tap: Option<&'a Sink<'a>>,
     pub echo: Option<&'a Echo<'a>>,
     /// Is called when the sink has had all records, while Linux is busy ending the guests.
     pub on_end: Option<&'a (dyn Fn() -> Result<(), SinkError> + Sync)>,
@@ -146,6 +142,8 @@ pub struct Summary {
     pub inputs_cpu: Duration,
     pub sink_cpu: Duration,
     pub idle_cpu: Duration,
+    /// How often the guests have taken each slow path, by [`Cost`].
+    pub costs: [u64; Cost::NAMES.len()],
     /// For each host of a profiled run, by [`tidelock_protocol::profile::Activity`].
     pub ticks: Vec<[u32; Activity::COUNT]>,
 }
@@ -291,6 +289,7 @@ pub fn run(
         }
         Ok::<_, Error>(reaper.join().expect("the reaper doesn't panic"))
     })?;
+    let costs = state.shared.costs();
     let is_dense = density::Sample::of(&state, guests_cpu).is_dense();
     let wakeups = state.wakeups.load(Relaxed);
     let [inputs_cpu, sink_cpu, idle_cpu] =
@@ -333,6 +332,7 @@ pub fn run(
         inputs_cpu,
         sink_cpu,
         idle_cpu,
+        costs,
         ticks,
     })
 }

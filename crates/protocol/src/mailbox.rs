@@ -34,6 +34,7 @@ use crate::{Envelope, HostId, Instant, Span, prefetch};
 #[repr(C)]
 pub struct ControlBlock {
     pub setup: Setup,
+    pub tallies: [crate::profile::Tally; 32],
     /// The processor time that the forkers have used.
     pub forking_ns: AtomicU64,
     /// How many of the [`Processes`] have been made. The forker that is asked for the last one becomes it,

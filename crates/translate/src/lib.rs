@@ -43,6 +43,8 @@ pub unsafe trait Process {
     fn code_page(&mut self, page: u64) -> Option<CodePage>;
     /// Takes the right to write a writable code page away, or gives it back.
     fn set_writable(&mut self, page: u64, is_writable: bool);
+    /// A block is about to be translated.
+    fn count_block(&mut self) {}
     /// Returns false if the memory can't be read.
     fn read(&mut self, address: u64, into: &mut [u8]) -> bool;
     /// The bases of `fs` and `gs`.

@@ -22,6 +22,11 @@ const SLICE: Slice = Slice::of(1 << 20);
 /// Around a file's page that is in doubt lies code that needs no translating, and much of it runs only once.
 /// So a stay that begins there is short, and grows by this much with each fault that the program has paid.
 const WORK_A_FAULT: u32 = 2;
+/// Such a stay also outlasts one syscall for so many faults, or a hot page would fault after every call.
+const FAULTS_A_CALL: u32 = 128;
+const MAX_CALLS: u32 = 64;
+/// The most that runs in the cache after each of those calls, which bounds the cost of a wrong guess.
+const WORK_AFTER_CALL: u32 = 1 << 12;
 
 /// An instruction that is being run alone.
 #[derive(Clone, Copy)]
@@ -38,7 +43,9 @@ pub fn catch_entry(info: &SignalInfo, context: &mut SignalContext, is_for_debugg
     }
     extern "C" fn enter_doubtful() {
         this().work_in_doubt.update(|work| (work + WORK_A_FAULT).min(SLICE.work));
-        enter(Slice::of(this().work_in_doubt.get()))
+        let work = this().work_in_doubt.get();
+        this().calls_to_stay.set(MAX_CALLS.min(work / (WORK_A_FAULT * FAULTS_A_CALL)) as u8);
+        enter(Slice::of(work))
     }
     fn enter(slice: Slice) {
         counted::start_translating();
@@ -72,6 +79,28 @@ pub fn catch_entry(info: &SignalInfo, context: &mut SignalContext, is_for_debugg
     trap::go_in(context, if is_doubtful { enter_doubtful } else { enter_generated })
 }
 
+/// The guest in the frame comes back from a syscall, and goes on in the cache if its stay still lasts.
+#[inline(always)]
+pub fn stay_after_call() {
+    #[cold]
+    fn stay() {
+        this().calls_to_stay.update(|calls| calls - 1);
+        let is_stepped = counted::registers().flags & TRAP_FLAG != 0
+            || debug::is_stepping()
+            || this().is_entry_stepped.get();
+        let is_awaited = watchdog::has_late_ticks() || disturb::has_late_tick();
+        let is_outside = this().has_code_cache.get() && !this().is_translated.get();
+        if is_outside && !is_stepped && !is_awaited {
+            counted::start_translating();
+            counted::translator()
+                .start_slice(Slice::of(WORK_AFTER_CALL.min(this().work_in_doubt.get())));
+        }
+    }
+    if this().calls_to_stay.get() != 0 {
+        stay();
+    }
+}
+
 /// The thread has left the cache, with these registers.
 pub fn leave(registers: &Registers) {
     let work = counted::translator().end_slice(registers);
@@ -92,6 +121,7 @@ pub fn serve(stop: Stop) {
         Stop::Syscall { next } => {
             counted::set_registers(counted::after_syscall(registers, next));
             host::serve_cold(Trap::Syscall);
+            stay_after_call();
         }
         // Other code must do just what it does outside the cache.
         Stop::NotExecutable { .. } if !may_be_generated() => {}

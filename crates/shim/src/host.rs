@@ -118,6 +118,7 @@ pub extern "C" fn on_syscall() {
     }
     footprint::at_call();
     serve(Trap::Syscall);
+    crate::generated::stay_after_call();
 }
 
 /// Has the guest run the instruction that its trampoline stood for.

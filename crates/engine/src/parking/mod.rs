@@ -15,7 +15,7 @@ use std::os::fd::AsRawFd;
 use std::path::Path;
 use std::sync::atomic::Ordering::{Relaxed, Release};
 use std::sync::atomic::{AtomicU64, AtomicUsize};
-use std::sync::{Arc, LazyLock, OnceLock};
+use std::sync::{Arc, LazyLock, Once, OnceLock};
 use std::thread;
 use std::time::{Duration, Instant};
 
@@ -33,6 +33,7 @@ pub use self::store::{Key, PageStore};
 use self::visit::{Choice, Outcome};
 use crate::census::Census;
 use crate::shared_memory::SharedMemory;
+use crate::spill::SpillFile;
 use crate::{Error, cannot, machine};
 
 /// A visit costs about as much as parking this many bytes does.
@@ -54,6 +55,8 @@ struct Part {
 /// A part as its last visit left it.
 #[derive(Clone, Copy, Default)]
 struct Visited {
+    /// When that was, or when the part was first seen.
+    at_ms: u32,
     list: u32,
     resident_bytes: u64,
     mappings: u64,
@@ -74,6 +77,7 @@ pub struct Parking {
     lists: Mutex<Lists>,
     visited: FxHashMap<Part, Visited>,
     threads: usize,
+    first_hold: Once,
     max_mappings: LazyLock<u64>,
     /// When the run began, had it never been held.
     epoch: Arc<Mutex<Instant>>,
@@ -111,6 +115,7 @@ impl Parking {
             lists: Mutex::default(),
             visited: FxHashMap::default(),
             threads: threads.min(DESKS),
+            first_hold: Once::new(),
             max_mappings: LazyLock::new(machine::max_mappings),
             epoch: Arc::new(Mutex::new(Instant::now())),
             returned_pages: 0,
@@ -131,13 +136,14 @@ impl Parking {
     }
 
     pub fn hold(&self) -> Hold {
+        self.first_hold.call_once(|| SpillFile::tighten(&self.shared.control_block().spill));
         self.board().is_holding.store(1, Release);
         THRIFT.get().inspect(|set_thrift| set_thrift(true));
         Hold { shared: self.shared.clone(), epoch: self.epoch.clone(), since: Instant::now() }
     }
 
     /// Parks about `wanted_bytes` of the pages that are expected to stay away for `stay_ms`, or all of them.
-    /// Guests' pages go before the hosts' heaps. Returns how many pages it has parked.
+    /// The parts that have been left alone longest go first. Returns how many pages it has parked.
     pub fn park(
         &mut self,
         group: Pid,
@@ -148,8 +154,10 @@ impl Parking {
         let (now_ms, lists) = (self.now_ms(), self.lists.get_mut());
         self.visited.retain(|part, _| census.guest(part.pid).is_some());
         let mut gains = Vec::from_iter(parts(census).filter_map(|part| {
-            let (resident_bytes, visited) =
-                (resident_bytes(census, part), self.visited.entry(part).or_default());
+            let (resident_bytes, visited) = (
+                resident_bytes(census, part),
+                self.visited.entry(part).or_insert(Visited { at_ms: now_ms, ..Visited::default() }),
+            );
             visited.resident_bytes = visited.resident_bytes.min(resident_bytes);
             let back = lists.get(visited.list).into_iter().flat_map(|history| &history.back);
             let cold_pages = back.filter(|back| back.expected_stay_ms(now_ms) >= stay_ms).count();
@@ -157,9 +165,9 @@ impl Parking {
                 resident_bytes - visited.resident_bytes + cold_pages as u64 * PAGE_BYTES;
             let least_bytes =
                 if stay_ms == 0 { PAGE_BYTES } else { MIN_GAIN_BYTES.max(resident_bytes / 16) };
-            (gain_bytes >= least_bytes).then_some((part, gain_bytes))
+            (gain_bytes >= least_bytes).then_some((part, (visited.at_ms, Reverse(gain_bytes))))
         }));
-        gains.sort_by_key(|&(part, gain_bytes)| (part.is_heap, Reverse(gain_bytes)));
+        gains.sort_by_key(|&(_, rank)| rank);
         let parts = Vec::from_iter(gains.into_iter().map(|(part, _)| part));
         let mut pages = 0;
         for (part, outcome) in
@@ -172,7 +180,7 @@ impl Parking {
             };
             census.read_again(part.pid);
             let resident_bytes = resident_bytes(census, part);
-            self.visited.insert(part, Visited { list, resident_bytes, mappings });
+            self.visited.insert(part, Visited { at_ms: now_ms, list, resident_bytes, mappings });
             self.returned_pages += returned_pages;
             pages += parked_pages;
         }

@@ -113,3 +113,99 @@ memory, which [Cold turns](cold-turns.md) had seen too. Two mistakes of ours cos
   30,000 processes came last and never finished. In the first round of `a0bb2d3` the memory row didn't finish either, and we didn't find out why.
   We later built that commit again, and ran the row with its own harness. It finished three times of three, in 44 to 52 s on a busy machine, with much the same figures. A round had only some 2 s to spare,
   so its limit very probably cut the row. That is not proved.
+
+## The tables at `4675285` and `a0bb2d3`
+
+Every figure here comes from an otherwise idle 32-processor AMD EPYC virtual machine, unless it says otherwise. The trace is stored, and
+guests' CPU is counted. Both tables compare with commit `5da14ae`, which is before packing, the chunked trace and the shim's profile.
+The builds took turns for three rounds, so that they met the same noise. The median decides whether a target is met.
+
+### Large runs and sweeps
+
+`bench/costs.py` measured these at `4675285`. The first column is the median for `5da14ae`. The others are shares of it, one for each round.
+Times are for a simulated second, and CPU is on one worker. That was before packed runs were [confirmed](../docs/packing.md#what-keeps-neighbours-apart), which
+[takes 1.4 to 2 times the CPU](bugs/pack-far-pointer.md) of the packed figures here. So today `--pack` misses its targets for time.
+
+| | `5da14ae` | with `--pack` | target | without | target |
+|---|---|---|---|---|---|
+| the full Driftnet: CPU | 1.19 s | 0.62, 0.65, 0.65 | 0.6, **missed** | 0.82, 0.86, 0.85 | 0.85, **missed** by 0.002 |
+| every latency at 5 ms: CPU | 2.88 s | 0.54, 0.54, 0.54 | 0.5, **missed** | 0.93, 0.90, 0.92 | 0.95, met |
+| the 12 regions: CPU | 4.51 s | 0.45, 0.46, 0.44 | 0.45, just met | 0.91, 0.90, 0.90 | 0.95, met |
+| `bench/gossip.yaml`: CPU | 3.87 s | 0.39, 0.36, 0.35 | 0.6, met | 0.97, 0.94, 0.95 | 0.95, just met |
+| the full Driftnet, `--strict-lockstep`: CPU | 4.10 s | | | 0.92, 0.88, 0.89 | 1, met |
+| 5 ms, `--strict-lockstep`: CPU | 4.40 s | | | 0.89, 0.87, 0.90 | 1, met |
+| the regions, `--strict-lockstep`: CPU | 5.18 s | | | 0.90, 0.88, 0.87 | 1, met |
+| 5 ms on 8 workers: wall time | 0.547 s | 0.70, 0.68, 0.67 | 0.75, met | 0.95, 0.93, 0.93 | 1, met |
+| 5 ms on 32 workers: wall time | 0.261 s | 0.92, 1.09, 0.93 | 0.75, **missed** | 1.06, 0.97, 1.00 | 1, **missed** by 0.003 |
+| the full Driftnet on 8 workers: wall time | 0.173 s | 0.81, 0.84, 0.81 | 1, met | 0.87, 0.84, 0.84 | 1, met |
+| the full Driftnet on 32 workers: wall time | 0.142 s | 0.73, 0.74, 0.80 | 1, met | 0.73, 0.72, 0.77 | 1, met |
+| starting and ending 3,900 processes: CPU in all | 4.21 s | 0.78, 0.83, 0.79 | 0.8, met | 1.05, 1.06, 1.06 | 1, **missed** |
+| a seed of `/bin/true` in a local sweep: CPU | 26.6 ms | 0.31, 0.34, 0.32 | 0.3, **missed** | 0.30, 0.34, 0.32 | 0.3, **missed** |
+| a seed of the small Driftnet: CPU | 208 ms | 0.66, 0.66, 0.64 | 0.5, **missed** | 0.78, 0.78, 0.76 | 0.6, **missed** |
+| the full Driftnet: memory after 15 s | 1.59 GiB | 0.82, 0.82, 0.82 | 1, met | 1.09, 1.09, 1.09 | 1, **missed** |
+
+Packed on one worker, the full Driftnet takes 8 process ids, against a target of 20; unpacked it takes 3,905. The trace of its first 15 s,
+the start included, takes 4.86 bytes for a syscall or packet, down from 9.65, against a target of 5. At `d3ac5ad` the steady state took 4.22, or
+3.77 at 5 ms, 3.80 in the regions and 5.63 for gossip.
+
+Starting and the seeds are each the best of three in a round. Gossip is 2,500 hosts that use UDP with latencies under 0.5 ms. Small versions
+of it and of Driftnet are among the runs that [guide the compiler](guided-shim.md).
+
+`--strict-lockstep` advances all hosts together, in windows of the smallest latency. That wakes a host for nearly every event, even one
+that nobody can hear for 300 ms, and costs 3.6 times the default on the full Driftnet. The default wakes a host only when it would hold
+the others up, and gives the same digest.
+
+A sweep of seeds 1 to 12 of `examples/driftnet/chaos.yaml`, with `--pack --jobs 6`, took 73 s at `d3ac5ad` on the same kind of machine. In 11 seeds a client failed, after
+a median of 22 core-seconds (19 to 32). The seed that passed took 33.
+
+### Single calls, idle time and memory
+
+`cargo xtask bench` measured these without `--pack`, and each round's figure is shown. **R** is one round trip to a central simulator, as
+`bench/handoff_model.c` measures it in the same round. It is a rough yardstick, which doesn't carry over to every machine.
+
+| | unit | `5da14ae` | `a0bb2d3` | target | change in the median |
+|---|---|---|---|---|---|
+| R, a round trip to a central simulator | µs | 9.48, 9.74, 9.04 | 9.32, 9.82, 9.13 |  |  |
+| `recv` giving `EAGAIN`, glibc | x native | 0.43, 0.40, 0.41 | 0.36, 0.41, 0.36 | ≤ 1 | better |
+| `recv` giving `EAGAIN`, musl | x native | 0.42, 0.44, 0.41 | 0.36, 0.37, 0.36 | ≤ 1 | better |
+| `recv` giving `EAGAIN`, Go | x native | 0.50, 0.48, 0.51 | 0.43, 0.45, 0.42 | ≤ 1 | better |
+| a clock read | x native | 1.68, 1.50, 1.62 | 1.35, 1.43, 1.36 | ≤ 2 | better |
+| a futex hand-over | R | 0.067, 0.062, 0.062 | 0.055, 0.055, 0.057 | ≤ 0.1 | better |
+| one TCP stream, scaled to R = 6 µs | GB/s | 1.27, 1.24, 1.23 | 1.61, 1.51, 1.59 | ≥ 1 | better |
+| the full Driftnet with a program that spins on the clock: wall time | x without | 0.97, 0.98, 0.98 | 1.01, 0.99, 1.00 | ≤ 1.1 | **worse** by 2% |
+| an idle day of 3,900 hosts: CPU | x the same events in 87 ms | 1.01, 1.05, 1.11 | 1.00, 1.14, 1.09 | ≤ 1.25 | **worse** by 4%, but the ranges overlap |
+| memory for a process, above the program's own | KiB | 213, 217, 216 | 236, 231 | ≤ 250 | **worse** by 8% |
+| the full Driftnet: most memory in the first 5 s | GiB | 1.51, 1.52, 1.51 | 1.59, 1.57 | ≤ 4 | **worse** by 4% |
+| the small Driftnet: memory after an hour | x after 6 min | 1.00, 1.00, 1.02 | 1.00, 1.00 | ≤ 1.05 | the same |
+
+Every round meets its target. Calls and TCP have become faster, but **memory has regressed**: a process takes about 17 KiB more than it did.
+The spinner's ratio is higher in every round too, although at 1.00 a spinner still costs no time that we can measure. The memory rows have two
+rounds at `a0bb2d3`, because the first didn't finish, and we don't know why. The samples are in `bench/results`.
+
+Two rows have no figure at `a0bb2d3`, so we can't say that they are no worse:
+
+- **30,000 processes.** At `81e91ad`, a syscall cost 0.97 (0.93 to 0.98) times as much as with 3,900, against a target of 1.5.
+- **The examples.** At `81e91ad`, the Tor example took 12.4 s of CPU, the Go example 0.94 s, and the Python example 1.74 s without `keep_times`.
+  A few commits before `4675285`, Tor took 0.97, 0.95 and 0.95 of `5da14ae`'s 15.5 s, with both builds sharing a processor of a busy Intel Xeon.
+
+## Against `77cac5d`, at `ccb4f7d`
+
+The builds took turns on an idle AMD EPYC of family 25, with 32 processors and 32,768 process ids. The shim's profile was stale. The steady rows ran three at a time, and are
+a long run less a short one, so they are noisy. A deadline cut off the third round of the sweeps and of the screened rows. **Every target was missed.**
+
+| | `77cac5d` | share, by round | target |
+|---|---|---|---|
+| 32 seeds of 20 s: wall time | 172.6, 168.9, 171.5 s | 0.31, 0.34 | 0.25 |
+| the same: CPU | 1,030, 1,009, 1,026 s | 1.47, 1.53 | |
+| the same with `--screen`: wall time | | 0.20, 0.20 | 0.17 |
+| one run on 32 workers: wall time | 4.32, 3.65, 4.05 s | 0.70, 0.84, 0.78 | 0.7 |
+| starting and ending: CPU | 5.58, 6.10, 5.80 s | 0.88, 0.82, 0.92 | 0.6 |
+| a steady second | 1.34, 1.16, 1.24 s | 0.88, 1.03, 0.97 | 0.75 |
+| at 5 ms | 3.70, 3.15, 3.32 s | 0.84, 0.95, 0.99 | 0.6 |
+| in the regions | 4.92, 4.69, 4.89 s | 0.91, 0.65, 0.61 | 0.6 |
+| screened | | 0.54, 0.68 | 0.55 |
+| screened, at 5 ms | | 0.41, 0.48 | 0.4 |
+| screened, in the regions | | 0.33, 0.37 | |
+
+Nearly all of the sweep's gain is from filling the machine. A seed on five workers takes 47 core-seconds, and on one 32, so a third of the sweep is now the cost of running in parallel.
+A steady second is still about 2.7 times its roofline of 0.37. Real programs can now be timed with `cargo xtask bench --against`, since timing only Driftnet had let their cost double unseen.

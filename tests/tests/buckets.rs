@@ -146,7 +146,7 @@ fn a_bucket_that_has_lost_its_blobs_shows_their_seeds_as_lost_until_they_are_run
         let lines = rig.tidelock(&format!("results {STORE} --json")).stdout;
         let split = |line| {
             let mut result: serde_json::Value = serde_json::from_str(line).unwrap();
-            let cpu_s = result["cpu_s"].take().as_f64().unwrap();
+            let cpu_s = result["cpu_total_s"].take().as_f64().unwrap();
             (result, cpu_s)
         };
         lines.lines().map(split).unzip()

@@ -120,7 +120,8 @@ fn it_ends_at_the_failure_that_is_asked_for_or_with_its_budget() {
     bench.tidelock(&hunt("--keep-going --runs 50")).expect(1);
     assert_eq!(results(&bench).len(), 50);
 
-    let spent = || results(&bench).iter().map(|it| it["cpu_s"].as_f64().unwrap()).sum::<f64>();
+    let spent =
+        || results(&bench).iter().map(|run| run["cpu_total_s"].as_f64().unwrap()).sum::<f64>();
     let budget = spent() * 2.0;
     bench.tidelock(&hunt(&format!("--keep-going --core-time {:.0}us", budget * 1e6))).expect(1);
     assert!(spent() >= budget * 0.999);

@@ -135,6 +135,8 @@ struct FinishedLine<'a> {
     cause: Option<&'a String>,
     confirmed: bool,
     cpu_s: f64,
+    /// With reruns, and attempts that gave no result.
+    cpu_total_s: f64,
     digest: Digest,
     failures: &'a [String],
     finished_ms: u64,
@@ -162,7 +164,8 @@ pub fn to_json(history: &History) -> String {
         branches,
         cause: failures.first(),
         confirmed: history.was_rerun(),
-        cpu_s: history.cost().as_secs_f64(),
+        cpu_s: result.cpu_us as f64 / 1e6,
+        cpu_total_s: history.cost().as_secs_f64(),
         digest: result.digest,
         failures: &failures,
         finished_ms: result.finished_ms,

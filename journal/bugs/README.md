@@ -170,6 +170,7 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [full-disk-overwrite](full-disk-overwrite.md): A full disk refused to overwrite an installed file
 - [full-file-system-loses-writes](full-file-system-loses-writes.md): A store on full file systems confirmed writes, and then lacked them
 - [full-keepers-block-reads](full-keepers-block-reads.md): Full keepers answered no read
+- [full-pipe-ends-catching-up](full-pipe-ends-catching-up.md): A poller that fills a pipe while it catches up stops the run
 - [full-restart-stuck](full-restart-stuck.md): A full store that was restarted never served again
 - [futex-wake-lost](futex-wake-lost.md): A futex in an installed file lost its wake-up
 - [future-stream-wins](future-stream-wins.md): A queue from a clock that was ahead could always win
@@ -409,7 +410,7 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [repair-stops-early](repair-stops-early.md): A repair gave up on a file that this machine had
 - [replaced-working-directory](replaced-working-directory.md): A host that replaced its working directory lost what it then saved there
 - [replay-believes-forgery](replay-believes-forgery.md): `replay` called forged runs identical
-- [report-after-nuls-passes](report-after-nuls-passes.md): A report after a line that only looks wide is not heard (open)
+- [report-after-nuls-passes](report-after-nuls-passes.md): A report after a line that only looks wide was not heard
 - [report-false-figures](report-false-figures.md): The report miscounted broadcasts and connections
 - [reports-excuse-each-other](reports-excuse-each-other.md): What excused one report could hide another
 - [rerun-waits-forever](rerun-waits-forever.md): A rerun that looked at a new path was queued for ever

@@ -77,3 +77,9 @@ are slower.
 
 The comparison with `objdump` is a test now. On all 2,583 programs and libraries of a Debian 12 machine, with 2,168 traps, it disputed
 two places. In both, zeros between functions had put `objdump` out of step, so the test asks again from the function's start.
+
+**The x87 unit's functions, `rcpps` and the `fnstenv` of `swapcontext`** cost a signal each. They spoil no register, so their trampoline saves `rax` in the shim, and a slice
+that ends on the way there is moved on to the site. Such code has few long instructions, so in a function whose branches are all known the jump covers the site and its
+short neighbours, and the kernel emulates a copy. 300,000 calls each of `logl` and `expl` went from 600,007 signals to 8, and from 2.5 s of CPU to 0.83, against 0.034 natively
+(single runs, under load). That includes dividing by 60 bits at a time instead of one, which was not timed by itself. The rest was not profiled; my guess is the series of 128 bits.
+A site with no room for a jump still traps, as one in glibc's `powl` does. So does one in code with no unwind table, which may be meant for copying.

@@ -205,6 +205,20 @@ fn so_are_the_transcendentals_of_the_x87_unit() {
     assert_eq!(reveal(&bench, "odd-transcendentals"), real.stdout);
 }
 
+#[test]
+fn the_c_librarys_computations_need_no_signal() {
+    let bench = Bench::default();
+    bench.write("main.c", include_str!("../programs/emulated_loop.c"));
+    execute(Command::new("cc").args(["-O2", "main.c", "-lm"]).current_dir(bench.path("")))
+        .expect(0);
+    bench.run(&alone("./a.out", ""), "run", "").expect(0);
+    let real = execute(&mut Command::new(bench.path("a.out"))).expect(0);
+    assert_eq!(bench.output("run", "host", "stdout"), real.stdout);
+    let traps = bench.json("run/stats.json")["traps"].as_u64().expect("they are counted");
+    assert!(traps < 1000, "{traps} traps");
+    bench.tidelock("replay run --no-fast-path --disturb").expect(0);
+}
+
 /// A real processor may forget those pointers at any interrupt, and `fegetenv` would show when.
 #[test]
 fn the_x87_unit_stores_no_pointer_to_its_last_instruction() {

@@ -1,12 +1,12 @@
 //! Chooses the bytes before a site that become the jump to its trampoline.
 //!
 //! No branch may land inside that jump, and we can't know every branch. So it takes the place of
-//! one whole instruction of five bytes or more. The one exception is the start of a small function
-//! whose branches we do know, for Go's `Syscall6`, which has only short instructions.
+//! one whole instruction of five bytes or more. The exception is a function whose branches we do know,
+//! for Go's `Syscall6` and for the x87 unit's code, which have only short instructions.
 
 use std::ops::Range;
 
-use iced_x86::{Code as Opcode, FlowControl, Instruction, Mnemonic, Register};
+use iced_x86::{Code as Opcode, FlowControl, Instruction, Mnemonic, OpKind, Register};
 use tidelock_protocol::xsave;
 use tidelock_translate::may_fault;
 
@@ -37,6 +37,11 @@ pub(crate) enum Work {
     Fence,
     Cpuid,
     ReadTime,
+    Computation,
+    /// The same, where the jump covers the site, and perhaps the `ret` after it. The kernel emulates a copy.
+    CopiedComputation {
+        returns: bool,
+    },
     /// A dynamic linker saves and restores the vector registers around each symbol that it binds,
     /// with a constant `mask` in `eax`, in an `area` at a fixed distance from `rsp`.
     SaveVectors {
@@ -55,6 +60,52 @@ impl<'a> Detour<'a> {
     }
 
     pub fn plan(image: &Image, sweep: &LinearSweep<'a>, index: usize, kind: Site) -> Option<Self> {
+        let lead_up = || Self::lead_up_to(image, sweep, index, kind);
+        match kind {
+            // Code with no table for unwinding may be meant for copying, as V8's is, and only a trap survives that.
+            Site::Computation if !image.can_unwind(sweep.region.addresses.start) => None,
+            Site::Computation => Self::cover(image, sweep, index).or_else(lead_up),
+            _ => lead_up(),
+        }
+    }
+
+    /// A jump over the site and its short neighbours, if no branch lands among them. Code for the x87 unit has no
+    /// long instruction for many a branch before the site.
+    fn cover(image: &Image, sweep: &LinearSweep<'a>, index: usize) -> Option<Self> {
+        let (all, site) = (&sweep.instructions, sweep.instructions[index]);
+        [false, true].into_iter().find_map(|returns| {
+            let last = index + usize::from(returns);
+            let end = all
+                .get(last)
+                .filter(|last| !returns || last.code() == Opcode::Retnq && last.len() == 1)?
+                .next_ip();
+            let first = (0..=index).rfind(|&first| end - all[first].ip() >= JUMP_BYTES as u64)?;
+            let displaced = all[first..index].to_vec();
+            // Nothing could go on after a page fault inside the jump.
+            let fits = sweep.is_code(first)
+                && !may_be_stepped(&all[..first])
+                && !has_memory_operand(&site)
+                && displaced.iter().all(|each| {
+                    is_movable(each) && !each.is_jcc_short_or_near() && !has_memory_operand(each)
+                })
+                && (first == last || sweep.is_sealed(image, all[first].ip() + 1..end));
+            let work = Work::CopiedComputation { returns };
+            fits.then_some(Self { code: sweep.code, displaced, site, work })
+        })
+    }
+
+    /// The end of what the trampoline stands for.
+    pub fn end(&self) -> u64 {
+        self.site.next_ip()
+            + u64::from(matches!(self.work, Work::CopiedComputation { returns: true }))
+    }
+
+    fn lead_up_to(
+        image: &Image,
+        sweep: &LinearSweep<'a>,
+        index: usize,
+        kind: Site,
+    ) -> Option<Self> {
         let site = sweep.instructions[index];
         if kind == Site::Fence {
             return Some(Self { code: sweep.code, displaced: Vec::new(), site, work: Work::Fence });
@@ -72,6 +123,7 @@ impl<'a> Detour<'a> {
             Site::Syscall => (plan_entry(image, sweep, earliest, before)?, Work::Syscall),
             Site::Cpuid => (plan_entry(image, sweep, earliest, before)?, Work::Cpuid),
             Site::ReadTime => (plan_entry(image, sweep, earliest, before)?, Work::ReadTime),
+            Site::Computation => (plan_entry(image, sweep, earliest, before)?, Work::Computation),
             Site::Xsave | Site::Xrstor => plan_vectors(before, &site, kind)?,
             Site::Fence | Site::Revealing => return None,
         };
@@ -82,7 +134,7 @@ impl<'a> Detour<'a> {
 
 /// Whether one of `detours`, which are in order, has a copy of an instruction in `addresses`.
 pub(crate) fn any_covers(detours: &[Detour], addresses: Range<u64>) -> bool {
-    let next = detours.partition_point(|detour| detour.site.next_ip() <= addresses.start);
+    let next = detours.partition_point(|detour| detour.end() <= addresses.start);
     detours.get(next).is_some_and(|detour| detour.start() < addresses.end)
 }
 
@@ -149,6 +201,12 @@ fn plan_vectors(before: &[Instruction], site: &Instruction, kind: Site) -> Optio
         Site::Xsave => Some((first, Work::SaveVectors { mask, area })),
         _ => Some((first, Work::RestoreVectors { mask })),
     }
+}
+
+fn has_memory_operand(instruction: &Instruction) -> bool {
+    instruction.is_stack_instruction()
+        || instruction.is_string_instruction()
+        || instruction.op_kinds().any(|kind| kind == OpKind::Memory)
 }
 
 fn is_on_stack(instruction: &Instruction) -> bool {

@@ -18,6 +18,8 @@ pub(crate) enum Site {
     Xrstor,
     /// A locked instruction that changes nothing on the stack, which is how compilers write a fence.
     Fence,
+    /// An approximation, a function of the x87 unit, or the `fnstenv` of each `swapcontext`.
+    Computation,
     /// Any other instruction whose result depends on the machine.
     Revealing,
 }
@@ -33,6 +35,10 @@ impl Site {
             Rdtscp if instruction.len() == 3 => Some(Self::ReadTime),
             Xsave | Xsave64 => Some(Self::Xsave),
             Xrstor | Xrstor64 => Some(Self::Xrstor),
+            Rcpps | Rcpss | Rsqrtps | Rsqrtss | Vrcpps | Vrcpss | Vrsqrtps | Vrsqrtss | F2xm1
+            | Fyl2x | Fyl2xp1 | Fptan | Fpatan | Fsin | Fcos | Fsincos | Fnstenv => {
+                Some(Self::Computation)
+            }
             Add | Or if is_fence(instruction) => Some(Self::Fence),
             _ => revealing::is_emulated(instruction).then_some(Self::Revealing),
         }

@@ -3,9 +3,11 @@
 
 use iced_x86::{Decoder, DecoderOptions, Instruction};
 use tidelock_protocol::layout::{
-    FENCE_COUNT, FENCE_SCRATCH, INSTRUCTION_ENTRY, PAGE_BYTES, SYSCALL_ENTRY, TRAP_OPCODE,
+    COMPUTATION_ENTRY, FENCE_COUNT, FENCE_SCRATCH, INSTRUCTION_ENTRY, PAGE_BYTES, SYSCALL_ENTRY,
+    TRAP_OPCODE,
 };
 use tidelock_protocol::xsave;
+use tidelock_translate::revealing::{prefix_count, trap_for};
 
 use crate::aside::{self, Move};
 use crate::detour::{Detour, VECTOR_COMPONENTS, Work};
@@ -15,6 +17,7 @@ use crate::{Calls, Patch};
 pub(crate) const JUMP_BYTES: usize = 5;
 
 pub(crate) const JUMP: &[u8] = &[0xe9];
+const RETURN: u8 = 0xc3;
 const LOAD_EAX: &[u8] = &[0xb8];
 pub(crate) const BREAKPOINT: u8 = 0xcc;
 
@@ -73,7 +76,8 @@ fn assemble_at(start: u64, detours: &[Detour], calls: Calls) -> Option<Patch> {
     for detour in detours {
         let mut jump = Assembler { start: detour.start(), bytes: Vec::new() };
         jump.relative(JUMP, output.address())?;
-        let is_for_shim = matches!(detour.work, Work::Syscall | Work::Cpuid | Work::ReadTime);
+        let is_for_shim =
+            matches!(detour.work, Work::Syscall | Work::Cpuid | Work::ReadTime | Work::Computation);
         if calls != Calls::InPlace || !is_for_shim {
             edits.push(detour.code.edit(jump.start, jump.bytes));
         }
@@ -97,6 +101,8 @@ impl Assembler {
             Work::Syscall => return self.call(&SYSCALL, site.next_ip()),
             Work::Cpuid => return self.call(&CPUID, site.ip()),
             Work::ReadTime => return self.call(&READ_TIME, site.ip()),
+            Work::Computation => return self.compute(Some(site.ip())),
+            Work::CopiedComputation { returns } => return self.compute_copy(code, site, returns),
             Work::SaveVectors { mask, area } => (mask, Some(area)),
             Work::RestoreVectors { mask } => (mask, None),
         };
@@ -113,6 +119,28 @@ impl Assembler {
         self.relative(way.load_address, address)?;
         self.bytes.extend([way.load_entry, &way.entry.to_le_bytes(), way.jump].concat());
         Some(())
+    }
+
+    /// Has the shim emulate the instruction at `site`, or else the one that is written next.
+    fn compute(&mut self, site: Option<u64>) -> Option<()> {
+        self.with_address(&[0x48, 0xa3], FENCE_SCRATCH); // mov [scratch], rax
+        // The pointer is aligned, since the guest may check that.
+        let offset = (self.bytes.len() + 7 + 6).next_multiple_of(8);
+        let pointer = self.start.wrapping_add(offset as u64);
+        self.relative(&[0x48, 0x8d, 0x05], site.unwrap_or(pointer.wrapping_add(8)))?; // lea rax, [site]
+        self.relative(&[0xff, 0x25], pointer)?; // jmp [pointer]
+        self.bytes.resize(offset, BREAKPOINT);
+        self.bytes.extend(COMPUTATION_ENTRY.to_le_bytes());
+        Some(())
+    }
+
+    fn compute_copy(&mut self, code: &Code, site: &Instruction, returns: bool) -> Option<()> {
+        self.compute(None)?;
+        let opcode = self.bytes.len() + prefix_count(code.slice(site.ip()..site.next_ip()));
+        self.copy(code, site)?;
+        self.bytes[opcode] = trap_for(&self.bytes[opcode..])?;
+        self.bytes.extend(returns.then_some(RETURN));
+        self.relative(JUMP, site.next_ip() + u64::from(returns))
     }
 
     /// The count may spoil the flags, because the fence itself then sets them all.

@@ -23,6 +23,10 @@ pub const SYSCALL_ENTRY: u64 = SHIM.start;
 /// jump may spoil any other register that the instruction only writes.
 pub const INSTRUCTION_ENTRY: u64 = SHIM.start + 0x400;
 
+/// The same for an instruction that leaves the general registers alone, such as `fsin`. Its address is in `rax`,
+/// and the guest's `rax` is in [`FENCE_SCRATCH`].
+pub const COMPUTATION_ENTRY: u64 = SHIM.start + 0x500;
+
 /// What the patcher writes over the `0F` of an instruction that the kernel must emulate. The bytes
 /// around it still say what the instruction was. It is `cli`, which no program may run. An invalid
 /// opcode would cost three times as much in a virtual machine, whose hypervisor looks at those.

@@ -13,7 +13,8 @@ use tidelock_kernel::{Platform, Trap};
 use tidelock_protocol::counted::CodePage;
 use tidelock_protocol::debug::Cause;
 use tidelock_protocol::layout::{
-    CODE_CACHE, DECODER_TABLES, INSTRUCTION_ENTRY, PAGE_BYTES, SHIM, SYSCALL_ENTRY, USER_END,
+    CODE_CACHE, COMPUTATION_ENTRY, DECODER_TABLES, INSTRUCTION_ENTRY, PAGE_BYTES, SHIM,
+    SYSCALL_ENTRY, USER_END,
 };
 use tidelock_protocol::profile::Cost;
 use tidelock_translate::{Process, REGION_BYTES, Stop, Translator};
@@ -201,8 +202,17 @@ fn site_of_jump(stop: Stop) -> Option<u64> {
 }
 
 fn serve(stop: Stop) {
+    if matches!(stop, Stop::SliceOver { .. }) {
+        crate::displaced::finish_way_to_computation();
+    }
     if !is_on() {
         return generated::serve(stop);
+    }
+    if stop == (Stop::NotExecutable { address: COMPUTATION_ENTRY }) {
+        crate::displaced::finish_way_to_computation();
+        if registers().rip != COMPUTATION_ENTRY {
+            return;
+        }
     }
     if let Some(rip) = site_of_jump(stop) {
         return set_registers(Registers { rip, ..registers() });

@@ -4,16 +4,23 @@
 use alloc::vec::Vec;
 
 use tidelock_kernel::Platform;
-use tidelock_protocol::layout::{INSTRUCTION_ENTRY, SYSCALL_ENTRY, TRAP_OPCODE};
-use tidelock_translate::revealing::instruction_bytes;
+use tidelock_kernel::platform::Registers;
+use tidelock_protocol::layout::{
+    COMPUTATION_ENTRY, FENCE_SCRATCH, INSTRUCTION_ENTRY, SHIM, SYSCALL_ENTRY, TRAP_LONG_VEX,
+    TRAP_OPCODE, TRAP_SHORT_VEX, TRAP_X87,
+};
+use tidelock_translate::revealing::{instruction_bytes, prefix_count};
 
 use crate::platform::RealPlatform;
 use crate::stepper::code_at;
-use crate::{counted, host};
+use crate::{counted, gate, host};
 
 const JUMP: u8 = 0xe9;
 const JUMP_BYTES: u64 = 5;
 const SYSCALL_BYTES: u64 = 2;
+/// Places on the way in for a computation.
+const AFTER_SAVE: u64 = 10;
+const AFTER_LOAD: u64 = 17;
 
 /// Where the instruction at `rip` was copied from, if it is in a trampoline that leads to the shim.
 pub fn original_of(rip: u64) -> Option<u64> {
@@ -23,11 +30,12 @@ pub fn original_of(rip: u64) -> Option<u64> {
     let (mut copies, mut at) = (Vec::new(), rip);
     let site = loop {
         if let Some(site) = site_of_call(at) {
-            break site;
+            // If the kernel emulates a copy, the jump covers the originals, so the thread must stay here.
+            break Some(site).filter(|&site| !host::kernel().is_in_trampolines(site))?;
         }
         // Other trampolines are the same under a debugger.
         let code = Vec::from_iter(code_at(at));
-        code.first().filter(|&&first| first != JUMP && first != TRAP_OPCODE)?;
+        code.first().filter(|&&first| first != JUMP && !is_trapped(at))?;
         counted::prepare();
         let next = at + instruction_bytes(&code);
         copies.push(at..next);
@@ -60,12 +68,47 @@ pub fn depth_in_jump(original: u64, rip: u64) -> Option<u64> {
 /// If the way into the shim begins at `at`, the instruction that it stands for. That way loads an address
 /// with `lea`, and then the entry as a constant.
 fn site_of_call(at: u64) -> Option<u64> {
+    if let Some(site) = site_of_computation(at) {
+        return Some(site);
+    }
     let [0x48, 0x8d, _, distance @ ..] = read::<7>(at)? else { return None };
     match u64::from_le_bytes(read(at + 9)?) {
         SYSCALL_ENTRY => Some(target(at + 7, distance) - SYSCALL_BYTES),
         INSTRUCTION_ENTRY => Some(target(at + 7, distance)),
         _ => None,
     }
+}
+
+/// The way in for a computation first saves `rax`, and then loads it with the site.
+fn site_of_computation(at: u64) -> Option<u64> {
+    let [0x48, 0xa3, address @ ..] = read::<10>(at)? else { return None };
+    let [0x48, 0x8d, _, distance @ ..] = read::<7>(at + AFTER_SAVE)? else { return None };
+    (u64::from_le_bytes(address) == FENCE_SCRATCH).then(|| target(at + AFTER_LOAD, distance))
+}
+
+/// If the guest in the frame is on that way, puts it at the site. All threads save `rax` in one place, so none may
+/// be switched out on the way.
+pub fn finish_way_to_computation() {
+    let registers = counted::registers();
+    let site = match registers.rip {
+        COMPUTATION_ENTRY => Some(registers.rax).filter(|site| !SHIM.contains(site)),
+        rip if host::kernel().is_in_trampolines(rip) => {
+            [AFTER_SAVE, AFTER_LOAD].into_iter().find_map(|done| site_of_computation(rip - done))
+        }
+        _ => None,
+    };
+    if let Some(rip) = site {
+        counted::set_registers(Registers { rip, rax: gate::saved_rax(), ..registers });
+    }
+}
+
+/// Whether the instruction at `rip`, in a trampoline, is one for the kernel to emulate.
+fn is_trapped(rip: u64) -> bool {
+    let code = Vec::from_iter(code_at(rip));
+    matches!(
+        code[prefix_count(&code)..],
+        [TRAP_OPCODE | TRAP_X87 | TRAP_SHORT_VEX | TRAP_LONG_VEX, ..]
+    )
 }
 
 fn target(end: u64, distance: [u8; 4]) -> u64 {
@@ -81,7 +124,7 @@ fn read<const COUNT: usize>(address: u64) -> Option<[u8; COUNT]> {
 /// `xrstor`. Before those it loads `eax` with our own mask, so the guest's is returned too.
 pub fn original_in_detour(rip: u64) -> Option<(u64, Option<u32>)> {
     const LOAD_EAX: u8 = 0xb8;
-    if !host::kernel().is_in_trampolines(rip) || read(rip)? == [TRAP_OPCODE] {
+    if !host::kernel().is_in_trampolines(rip) || is_trapped(rip) {
         return None;
     }
     counted::prepare();
@@ -90,6 +133,7 @@ pub fn original_in_detour(rip: u64) -> Option<(u64, Option<u32>)> {
     let end = loop {
         match read::<5>(at)? {
             [JUMP, distance @ ..] => break target(at + 5, distance),
+            _ if site_of_call(at).is_some() => return None,
             // A fence's trapped `mfence`.
             [TRAP_OPCODE, ..] => at += 3,
             [LOAD_EAX, mask @ ..] => {

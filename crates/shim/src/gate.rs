@@ -6,7 +6,7 @@
 //! | entry | reached from |
 //! |---|---|
 //! | `syscall_entry` | the trampoline of a patched `syscall` instruction, with the return address in `rcx` |
-//! | `INSTRUCTION_ENTRY` | the trampoline of an instruction that we emulate, such as `rdtsc` |
+//! | `INSTRUCTION_ENTRY`, `COMPUTATION_ENTRY` | the trampoline of an instruction that we emulate, such as `rdtsc` or `fsin` |
 //! | `cache_entry` | translated code that leaves the code cache |
 //! | `enter_from_signal` | the handler of a real signal: `SIGSYS` for an unpatched syscall, a fault, or the watchdog's timer |
 //!
@@ -37,7 +37,9 @@ use core::arch::{asm, global_asm};
 use core::mem::{MaybeUninit, offset_of};
 
 use tidelock_kernel::platform::{CpuState, Registers};
-use tidelock_protocol::layout::{FENCE_COUNT, INSTRUCTION_ENTRY, SYSCALL_ENTRY};
+use tidelock_protocol::layout::{
+    COMPUTATION_ENTRY, FENCE_COUNT, FENCE_SCRATCH, INSTRUCTION_ENTRY, SYSCALL_ENTRY,
+};
 use tidelock_protocol::xsave::{self, X87_REGISTERS, XMM, YMM_HIGH};
 
 use crate::extended_state;
@@ -184,6 +186,10 @@ global_asm!(
     "    ENTRY {on_instruction}",
     "cache_entry:",
     "    ENTRY {on_cache_exit}",
+    ".org {computation_entry}",
+    "    ENTRY {on_computation}",
+    computation_entry = const COMPUTATION_ENTRY - SYSCALL_ENTRY,
+    on_computation = sym crate::trap::on_computation,
     on_cache_exit = sym crate::counted::on_exit,
     resume_counted = sym crate::counted::resume,
     place = sym crate::place::shim_place,
@@ -352,4 +358,10 @@ pub fn set_fence_count(count: u32) {
 
 pub fn is_zero(bytes: &[u8]) -> bool {
     bytes.iter().fold(0, |all, byte| all | byte) == 0
+}
+
+/// The `rax` that a trampoline has saved on its way to [`COMPUTATION_ENTRY`].
+pub fn saved_rax() -> u64 {
+    // SAFETY: the linker script reserves it, and the guest, which writes it, isn't running.
+    unsafe { (FENCE_SCRATCH as *const u64).read_volatile() }
 }

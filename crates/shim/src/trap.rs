@@ -210,3 +210,9 @@ pub extern "C" fn on_instruction() {
         host::serve(Trap::Exception(Exception::PROTECTION_FAULT));
     }
 }
+
+pub extern "C" fn on_computation() {
+    let registers = counted::registers();
+    counted::set_registers(Registers { rip: registers.rax, rax: gate::saved_rax(), ..registers });
+    on_instruction();
+}

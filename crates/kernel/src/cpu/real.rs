@@ -186,11 +186,14 @@ impl Div for Real {
     type Output = Self;
 
     fn div(self, other: Self) -> Self {
-        let (mut rest, divisor, mut quotient) = (self.whole >> 1, other.whole >> 1, 0);
-        for _ in 0..128 {
-            let fits = rest >= divisor;
-            quotient = quotient << 1 | u128::from(fits);
-            rest = (rest - if fits { divisor } else { 0 }) << 1;
+        let (mut rest, divisor, mut quotient) = (self.whole >> 1, other.whole >> 1, 0_u128);
+        // Long division. The top halves give a digit that is right, or one too small.
+        for bits in [7, 60, 60] {
+            let guess = (rest >> (63 - bits)) / ((divisor >> 63) + 1);
+            rest = (rest << bits).wrapping_sub(guess.wrapping_mul(divisor));
+            let is_short = rest >= divisor;
+            rest -= if is_short { divisor } else { 0 };
+            quotient = (quotient << bits).wrapping_add(guess + u128::from(is_short));
         }
         Self::new(self.exponent - other.exponent, quotient)
             .signed(self.is_negative != other.is_negative)

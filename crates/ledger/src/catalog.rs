@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use crate::{Body, Fact, Hash, Id, Naming, Order, SkippedJournal};
+use crate::{Body, DamagedFact, Fact, Hash, Id, Naming, Order, SkippedJournal};
 
 #[derive(Clone, Debug, Default)]
 pub struct Catalog {
@@ -12,6 +12,7 @@ pub struct Catalog {
     withdrawn: BTreeSet<Id>,
     skipped: BTreeSet<SkippedJournal>,
     settled: BTreeSet<SkippedJournal>,
+    pub(crate) damage: Vec<DamagedFact>,
 }
 
 impl Catalog {
@@ -66,6 +67,11 @@ impl Catalog {
     pub fn standing(&self) -> impl Iterator<Item = (Hash, &Order)> {
         let all = self.orders.iter().map(|(&(sweep, _), order)| (sweep, order));
         all.filter(|(_, order)| !self.withdrawn.contains(&order.id))
+    }
+
+    /// The orders of `sweep` that could not be read.
+    pub fn damage_of(&self, sweep: Hash) -> impl Iterator<Item = DamagedFact> {
+        self.damage.iter().copied().filter(move |damaged| damaged.sweep == Some(sweep))
     }
 
     /// The journals that have been neither merged nor given up. While there is one, any sweep may have

@@ -8,7 +8,7 @@ use bytes::Bytes;
 use futures_util::stream::{self, BoxStream};
 use futures_util::{StreamExt, TryStreamExt};
 
-use crate::{Error, Hash, Result, blocking};
+use crate::{Error, Hash, Result, blocking, read_stored};
 
 const PIECE_BYTES: u64 = 1 << 20;
 
@@ -66,18 +66,16 @@ impl Content {
     pub fn stream(&self) -> ByteStream {
         match self.place.clone() {
             Place::Memory(bytes) => stream::iter([Ok(bytes)]).boxed(),
-            Place::File(file) => Self::stream_file(file, 0..self.bytes),
+            Place::File(file) => Self::stream_file(file, 0..self.bytes, &self.hash.to_string()),
         }
     }
 
-    /// That range of any file, which must be so long.
-    pub fn stream_file(file: Arc<File>, range: std::ops::Range<u64>) -> ByteStream {
-        let end = range.end;
+    /// That range of the stored file `name`, which must be so long.
+    pub fn stream_file(file: Arc<File>, range: std::ops::Range<u64>, name: &str) -> ByteStream {
+        let (end, name) = (range.end, Arc::<str>::from(name));
         let read = move |offset: u64| {
-            let file = file.clone();
-            blocking(move || {
-                read_piece(&file, offset, end).map_err(Error::io("read a stored file"))
-            })
+            let (file, name) = (file.clone(), name.clone());
+            blocking(move || read_stored(&name, || read_piece(&file, offset, end)))
         };
         stream::iter(range.step_by(PIECE_BYTES as usize)).then(read).boxed()
     }

@@ -16,6 +16,21 @@ pub struct Blob {
     pub runs: Vec<Held>,
 }
 
+impl Blob {
+    /// Adds what another fact says of the same blob. Only its bytes can tell which is right, so both are kept.
+    pub(crate) fn merge(&mut self, other: &Self) {
+        if self == other {
+            return;
+        }
+        self.bytes = self.bytes.max(other.bytes);
+        self.runs.extend_from_slice(&other.runs);
+        self.runs.sort_by_cached_key(|Held { run, digest, has_failed, range, hash }| {
+            (range.start, range.end, *hash, *digest, *has_failed, run.clone())
+        });
+        self.runs.dedup();
+    }
+}
+
 /// One run's archive in a blob.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Held {

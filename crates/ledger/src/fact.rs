@@ -93,6 +93,12 @@ pub enum Body {
         #[serde(with = "binary")]
         beginning: Hash,
     },
+    /// That [`Body::Large`] is damaged for good, and a repair has made up for it as far as it could.
+    LargeGivenUp {
+        #[serde(with = "binary")]
+        input: Hash,
+        topic: Topic,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -158,7 +164,7 @@ impl Fact {
 
     pub fn topic(&self) -> Topic {
         match (self.sweep, &self.body) {
-            (_, Body::Large { topic, .. }) => *topic,
+            (_, Body::Large { topic, .. } | Body::LargeGivenUp { topic, .. }) => *topic,
             (Some(sweep), Body::Order(Order { runs: Runs::Chosen(_), .. })) => Topic::Runs(sweep),
             (None, _) | (_, Body::Named(_) | Body::Order(_) | Body::Withdrawn { .. }) => {
                 Topic::Catalog

@@ -1,5 +1,6 @@
 //! The fold of one sweep's blobs and copies: what is where, and which copies count.
 
+use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
 
 use crate::{Blob, BlobCopy, Body, Fact, Hash, Id, Reason};
@@ -28,7 +29,7 @@ impl DeletionOrder {
 /// A blob, and all the copies that it has ever had.
 #[derive(Clone, Debug, Default)]
 pub struct Holding {
-    /// `None` if only a copy's fact has come so far.
+    /// With every run that any fact has placed in it, rightly or not. `None` if only a copy's fact has come so far.
     pub blob: Option<Blob>,
     pub copies: Vec<BlobCopy>,
 }
@@ -56,7 +57,10 @@ impl Holdings {
     pub fn apply(&mut self, fact: &Fact) -> Option<Hash> {
         let copy = match &fact.body {
             Body::Blob(blob) => {
-                self.blobs.entry(blob.hash).or_default().blob = Some(blob.clone());
+                match &mut self.blobs.entry(blob.hash).or_default().blob {
+                    Some(known) => known.merge(blob),
+                    unknown => *unknown = Some(blob.clone()),
+                }
                 return Some(blob.hash);
             }
             Body::Continues { blob, beginning } => {
@@ -64,7 +68,8 @@ impl Holdings {
                 return Some(*blob);
             }
             Body::Copy(copy) => {
-                if self.blob_of_copy.insert(copy.id, copy.blob).is_none() {
+                if let Entry::Vacant(unknown) = self.blob_of_copy.entry(copy.id) {
+                    unknown.insert(copy.blob);
                     let copies = &mut self.blobs.entry(copy.blob).or_default().copies;
                     copies.reserve_exact(1);
                     copies.insert(copies.partition_point(|other| other.id < copy.id), copy.clone());

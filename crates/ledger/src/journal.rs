@@ -4,19 +4,26 @@
 //! Bad bytes that some later seal covers are damage, and are named. Any others begin the torn tail of a
 //! write that nobody was told of, which readers ignore and the next writer cuts off.
 //!
+//! After a failed sync Linux keeps the bytes in its cache, and lets the next sync succeed without them. So a writer
+//! writes again whatever no seal covers, and a reader takes that from the disk.
+//!
 //! Any number of processes may read and append at once. A writer holds `flock` only while it writes, and
 //! not while it syncs. Readers take no lock.
 
 use std::fs::File;
+use std::io;
+use std::num::NonZero;
 use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::path::Path;
+use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 use std::sync::{Mutex, PoisonError};
 
 use bytes::Bytes;
+use rustix::fs::{Advice, fadvise};
 
 use crate::frame::{self, Frame, SEAL_BYTES};
-use crate::{Error, Fact, Result};
+use crate::{Error, Fact, Result, read_stored};
 
 const HEADER: &[u8] = b"tidelock journal 1\n";
 /// What the headers of all formats begin with.
@@ -24,14 +31,39 @@ const ANY_HEADER: &[u8] = b"tidelock journal ";
 const CHUNK_BYTES: u64 = 1 << 20;
 /// No frame is larger, so a damaged length takes no more memory than this.
 const MAX_FRAME_BYTES: usize = 256 << 20;
+/// Linux drops cached bytes only by whole folios, of which none is larger.
+const MAX_FOLIO_BYTES: u64 = 2 << 20;
+/// A bad sector makes at least this much of a file unreadable.
+const PAGE_BYTES: u64 = 4096;
 
 /// Every method blocks.
 #[derive(Debug)]
 pub struct Journal {
     file: File,
     name: String,
-    /// Where the frames that writers have checked end.
-    end: Mutex<u64>,
+    /// How far writers have checked the frames, and found them sealed.
+    sealed: Mutex<u64>,
+    /// Held during a sync, until its failure has been counted.
+    syncing: Mutex<()>,
+    /// Linux tells a failure to only one of the threads that share a file.
+    failed_syncs: AtomicU64,
+}
+
+/// What a pass over some frames has found.
+#[derive(Default)]
+struct Scan {
+    chunk: Chunk,
+    /// The most that a seal among them covers.
+    sealed: u64,
+    /// Where the last frame of records ends.
+    records_end: u64,
+}
+
+/// What becomes of bytes that the disk can't read.
+#[derive(Clone, Copy, PartialEq)]
+enum Unreadable {
+    Fails,
+    IsZeros,
 }
 
 #[derive(Debug, Default)]
@@ -72,7 +104,8 @@ impl Journal {
 
     /// `file` may be empty, and may be open only for reading. `name` is for errors.
     pub fn over(file: File, name: &str) -> Self {
-        Self { file, name: name.into(), end: Mutex::new(0) }
+        let (sealed, syncing, failed_syncs) = Default::default();
+        Self { file, name: name.into(), sealed, syncing, failed_syncs }
     }
 
     /// The bytes of a whole journal, for a file that is synced before anybody reads it. Each record has a
@@ -95,24 +128,46 @@ impl Journal {
         if frame.len() > MAX_FRAME_BYTES {
             return Err(Error::Refused(format!("{} can't take so much at once", self.name)));
         }
+        let failed_syncs = self.failed_syncs.load(SeqCst);
         let place = self.write(&frame)?;
-        self.file.sync_data().map_err(self.cannot("sync"))?;
-        self.write(&frame::seal(place.end))?;
+        self.sync().map_err(self.cannot("sync"))?;
+        if self.failed_syncs.load(SeqCst) != failed_syncs {
+            return Err(self.cannot("sync")(rustix::io::Errno::IO.into()));
+        }
+        self.at_end(|_, end| self.write_frame(end, &frame::seal(place.end)))?;
         Ok(place)
     }
 
-    fn write(&self, frame: &[u8]) -> Result<Range<u64>> {
-        let mut end = self.end.lock().unwrap_or_else(PoisonError::into_inner);
-        // Most of a long journal is checked before the lock is taken.
-        *end = self.end_after(*end)?;
-        self.file.lock().map_err(self.cannot("lock"))?;
-        let written = self.write_locked(*end, frame);
-        self.file.unlock().map_err(self.cannot("unlock"))?;
-        written.inspect(|place| *end = place.end)
+    fn sync(&self) -> io::Result<()> {
+        let _alone = self.syncing.lock().unwrap_or_else(PoisonError::into_inner);
+        self.file.sync_data().inspect_err(|_| _ = self.failed_syncs.fetch_add(1, SeqCst))
     }
 
-    fn write_locked(&self, known_end: u64, frame: &[u8]) -> Result<Range<u64>> {
-        let (end, failed) = (self.end_after(known_end)?, self.cannot("write"));
+    /// Adds `frame`, so that the next sync covers it and all before it.
+    fn write(&self, frame: &[u8]) -> Result<Range<u64>> {
+        self.at_end(|mut sealed, end| {
+            for start in (sealed..end).step_by(CHUNK_BYTES as usize) {
+                let bytes = self.bytes_at(start, CHUNK_BYTES.min(end - start) as usize)?;
+                self.file.write_all_at(&bytes, start).map_err(self.cannot("write"))?;
+            }
+            // The cache may have dropped those bytes since they were checked.
+            self.write_frame(self.end_after(&mut sealed)?, frame)
+        })
+    }
+
+    /// Calls `write` under the lock, with how much is sealed and where the last whole frame ends.
+    fn at_end<T>(&self, write: impl FnOnce(u64, u64) -> Result<T>) -> Result<T> {
+        let sealed = &mut *self.sealed.lock().unwrap_or_else(PoisonError::into_inner);
+        // Most of a long journal is checked before the lock is taken.
+        self.end_after(sealed)?;
+        self.file.lock().map_err(self.cannot("lock"))?;
+        let written = self.end_after(sealed).and_then(|end| write(*sealed, end));
+        self.file.unlock().map_err(self.cannot("unlock"))?;
+        written
+    }
+
+    fn write_frame(&self, end: u64, frame: &[u8]) -> Result<Range<u64>> {
+        let failed = self.cannot("write");
         if self.length()? > end {
             self.file.set_len(end).map_err(&failed)?;
         }
@@ -122,12 +177,13 @@ impl Journal {
         Ok(start..start + frame.len() as u64)
     }
 
-    /// Where the last whole frame ends.
-    fn end_after(&self, mut offset: u64) -> Result<u64> {
+    /// Returns where the last whole frame ends, and moves `sealed` on as far as the seals go.
+    fn end_after(&self, sealed: &mut u64) -> Result<u64> {
+        let mut offset = *sealed;
         loop {
-            let (chunk, _) = self.scan(offset, CHUNK_BYTES)?;
-            offset = chunk.next;
-            if chunk.is_last {
+            let scan = self.scan(offset, CHUNK_BYTES)?;
+            (offset, *sealed) = (scan.chunk.next, scan.sealed.max(*sealed));
+            if scan.chunk.is_last {
                 return Ok(offset);
             }
         }
@@ -136,26 +192,47 @@ impl Journal {
     /// The records of the frames from `offset` on, which is zero, or where a frame begins or ends. It reads
     /// `about_bytes`, or one frame if that is more. All that it returns has been synced.
     pub fn read(&self, offset: u64, about_bytes: u64) -> Result<Chunk> {
-        let (chunk, is_sealed) = self.scan(offset, about_bytes)?;
-        // Its writer may have been killed before it synced.
-        match if is_sealed { Ok(()) } else { self.file.sync_data() } {
-            Err(error) if !is_unwritable(&error) => Err(self.cannot("sync")(error)),
-            _ => Ok(chunk),
+        let Scan { chunk, sealed, records_end } = self.scan(offset, about_bytes)?;
+        if records_end <= sealed || self.has_seal_at(chunk.next, records_end) {
+            return Ok(chunk);
         }
+        // Its writer may have been killed before it synced, or its sync may have failed.
+        match self.sync() {
+            Err(error) if !is_unwritable(&error) => return Err(self.cannot("sync")(error)),
+            _ => self.drop_cached(offset.max(sealed)..records_end)?,
+        }
+        let stored = self.scan(offset, chunk.next - offset)?.chunk;
+        Ok(if stored.records == chunk.records { chunk } else { stored })
     }
 
-    /// Also says whether seals cover all the records.
-    fn scan(&self, from: u64, about_bytes: u64) -> Result<(Chunk, bool)> {
+    /// Whether the frame at `offset` is a seal that covers so many `bytes`.
+    fn has_seal_at(&self, offset: u64, bytes: u64) -> bool {
+        let frame = self.bytes_at(offset, SEAL_BYTES).unwrap_or_default();
+        matches!(frame::parse(&frame), Some((Frame::Seal(synced), _)) if synced >= bytes)
+    }
+
+    fn drop_cached(&self, range: Range<u64>) -> Result<()> {
+        let start = range.start - range.start % MAX_FOLIO_BYTES;
+        let length = NonZero::new(range.end.next_multiple_of(MAX_FOLIO_BYTES) - start);
+        let dropped = fadvise(&self.file, start, length, Advice::DontNeed);
+        dropped.map_err(|errno| self.cannot("read")(errno.into()))
+    }
+
+    fn scan(&self, from: u64, about_bytes: u64) -> Result<Scan> {
         let length = self.length()?;
         if from > length {
             return Err(Error::Replaced(self.name.clone()));
         }
         let Some(start) = self.skip_header(from)? else {
-            return Ok((Chunk { is_last: true, ..Chunk::default() }, true));
+            return Ok(Scan {
+                chunk: Chunk { is_last: true, ..Chunk::default() },
+                ..Scan::default()
+            });
         };
-        let bytes = self.frames_at(start, about_bytes.min(length.saturating_sub(start)))?;
+        let about_bytes = about_bytes.min(length.saturating_sub(start));
+        let bytes = self.frames_at(start, about_bytes, Unreadable::Fails)?;
         let (mut chunk, mut rest) = (Chunk { next: start, ..Chunk::default() }, &bytes[..]);
-        let (mut sealed, mut unsealed) = (0, 0);
+        let (mut sealed, mut records_end) = (0, 0);
         while let Some((frame, size)) = frame::parse(rest) {
             match frame {
                 // Whole frames have been cut out before it.
@@ -163,13 +240,13 @@ impl Journal {
                 Frame::Seal(synced) => sealed = sealed.max(synced),
                 Frame::Records(records) => {
                     chunk.records.extend(records.into_iter().map(|record| bytes.slice_ref(record)));
-                    unsealed = chunk.next + size as u64;
+                    records_end = chunk.next + size as u64;
                 }
             }
             (chunk.next, rest) = (chunk.next + size as u64, &rest[size..]);
         }
         chunk.is_last = chunk.next >= length || chunk.next == start && self.is_torn_at(start)?;
-        Ok((chunk, unsealed <= sealed))
+        Ok(Scan { chunk, sealed, records_end })
     }
 
     /// Where the frames begin. `None` if the first write has not been completed.
@@ -198,7 +275,7 @@ impl Journal {
         if !self.is_sealed_beyond(offset)? {
             return Ok(true);
         }
-        match frame::parse(&self.frames_at(offset, 0)?) {
+        match frame::parse(&self.frames_at(offset, 0, Unreadable::Fails)?) {
             Some(_) => Ok(false),
             None => Err(self.damage(offset)),
         }
@@ -222,10 +299,10 @@ impl Journal {
     /// All that can still be read, around any damage. It changes nothing.
     pub fn salvage(&self) -> Result<Salvage> {
         let (mut salvage, length) = (Salvage::default(), self.length()?);
-        let has_header = self.bytes_at(0, HEADER.len())? == HEADER;
+        let has_header = self.read_at(0, HEADER.len(), Unreadable::IsZeros)? == HEADER;
         let mut offset = if has_header { HEADER.len() as u64 } else { 0 };
         while offset < length {
-            let bytes = self.frames_at(offset, 0)?;
+            let bytes = self.frames_at(offset, 0, Unreadable::IsZeros)?;
             if let Some((frame, size)) = frame::parse(&bytes) {
                 if let Frame::Records(records) = frame {
                     salvage
@@ -238,7 +315,8 @@ impl Journal {
                 offset += size as u64;
                 continue;
             }
-            let ahead = self.bytes_at(offset + 1, CHUNK_BYTES as usize + frame::MARKER.len())?;
+            let count = CHUNK_BYTES as usize + frame::MARKER.len();
+            let ahead = self.read_at(offset + 1, count, Unreadable::IsZeros)?;
             let skipped = memchr::memmem::find(&ahead, frame::MARKER).map(|found| found as u64);
             let end = length.min(offset + 1 + skipped.unwrap_or(CHUNK_BYTES));
             let earlier = salvage.gaps.pop_if(|gap| gap.end == offset);
@@ -248,26 +326,46 @@ impl Journal {
         Ok(salvage)
     }
 
+    /// Fills the empty file `copy` with the journal's bytes. Zeros, and what the disk can't read, become holes.
+    pub fn copy_to(&self, copy: &File) -> Result<()> {
+        let (length, failed) = (self.length()?, self.cannot("keep a copy of"));
+        for start in (0..length).step_by(CHUNK_BYTES as usize) {
+            let bytes = self.read_at(start, CHUNK_BYTES as usize, Unreadable::IsZeros)?;
+            if bytes.iter().any(|&byte| byte != 0) {
+                copy.write_all_at(&bytes, start).map_err(&failed)?;
+            }
+        }
+        copy.set_len(length).map_err(failed)
+    }
+
     /// `about_bytes` from `offset`, or all that the first frame there claims if that is more.
-    fn frames_at(&self, offset: u64, about_bytes: u64) -> Result<Bytes> {
-        let bytes = self.bytes_at(offset, (about_bytes as usize).max(SEAL_BYTES))?;
+    fn frames_at(&self, offset: u64, about_bytes: u64, unreadable: Unreadable) -> Result<Bytes> {
+        let bytes = self.read_at(offset, (about_bytes as usize).max(SEAL_BYTES), unreadable)?;
         match frame::claimed_bytes(&bytes) {
             Some(size) if (bytes.len() + 1..=MAX_FRAME_BYTES).contains(&size) => {
-                self.bytes_at(offset, size)
+                self.read_at(offset, size, unreadable)
             }
             _ => Ok(bytes),
         }
     }
 
-    /// Fewer than `count` where the file ends.
     fn bytes_at(&self, offset: u64, count: usize) -> Result<Bytes> {
+        self.read_at(offset, count, Unreadable::Fails)
+    }
+
+    /// Fewer than `count` where the file ends.
+    fn read_at(&self, offset: u64, count: usize, unreadable: Unreadable) -> Result<Bytes> {
         let (mut bytes, mut filled) = (vec![0; count], 0);
         while filled < count {
-            let read = self.file.read_at(&mut bytes[filled..], offset + filled as u64);
-            match read.map_err(self.cannot("read"))? {
-                0 => break,
-                read => filled += read,
-            }
+            let place = offset + filled as u64;
+            filled +=
+                match read_stored(&self.name, || self.file.read_at(&mut bytes[filled..], place)) {
+                    Ok(0) => break,
+                    Err(Error::Damaged(_)) if unreadable == Unreadable::IsZeros => {
+                        (PAGE_BYTES - place % PAGE_BYTES) as usize
+                    }
+                    read => read?,
+                };
         }
         bytes.truncate(filled);
         Ok(bytes.into())

@@ -7,12 +7,10 @@ use async_trait::async_trait;
 use serde::{Deserialize, Serialize};
 
 use crate::{Body, ByteStream, Catalog, Content, Error, Fact, Hash, Result, Topic};
-use crate::{MAX_FACT_BYTES, checked, collect};
+use crate::{Follower, MAX_FACT_BYTES, OnDamage, checked, collect};
 
 /// For a definition or a large fact, which is read into memory.
 const MAX_DOCUMENT_BYTES: u64 = 1 << 30;
-/// How long one request waits for news.
-const LONG_WAIT: Duration = Duration::from_secs(20);
 
 /// A place in one topic. Only the ledger that gave it knows what it means. The default is the start.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -66,6 +64,7 @@ impl dyn Ledger {
     /// As [`append`](Ledger::append), for facts of any size.
     pub async fn commit(&self, mut facts: Vec<Fact>) -> Result<()> {
         for fact in &mut facts {
+            fact.check()?;
             let bytes = fact.encode();
             if bytes.len() > MAX_FACT_BYTES {
                 let content = Content::of_bytes(bytes);
@@ -89,57 +88,13 @@ impl dyn Ledger {
     /// Lists the sweeps, with their names and orders.
     pub async fn catalog(self: &Arc<Self>) -> Result<Catalog> {
         let mut catalog = Catalog::default();
-        self.follow(Topic::Catalog).catch_up(|fact| catalog.apply(&fact)).await?;
+        let mut follower = self.follow(Topic::Catalog).on_damage(OnDamage::GoOn);
+        follower.catch_up(|fact| catalog.apply(&fact)).await?;
+        catalog.damage.extend(follower.damage());
         Ok(catalog)
     }
 
     pub fn follow(self: &Arc<Self>, topic: Topic) -> Follower {
-        Follower { ledger: self.clone(), topic, cursor: Cursor::default() }
-    }
-}
-
-/// Reads one topic from its start, and then what is added. Facts may come more than once. Its futures
-/// may be dropped at any point, and lose nothing by that.
-#[derive(Clone)]
-pub struct Follower {
-    ledger: Arc<dyn Ledger>,
-    topic: Topic,
-    cursor: Cursor,
-}
-
-impl Follower {
-    /// Passes on every fact that has been committed, and that it has not passed on yet.
-    pub async fn catch_up(&mut self, mut each: impl FnMut(Fact)) -> Result<()> {
-        loop {
-            let Page { facts, is_last, .. } = self.page(Duration::ZERO).await?;
-            facts.into_iter().for_each(&mut each);
-            if is_last {
-                return Ok(());
-            }
-        }
-    }
-
-    /// Waits until there is at least one more fact.
-    pub async fn more(&mut self) -> Result<Vec<Fact>> {
-        loop {
-            let facts = self.page(LONG_WAIT).await?.facts;
-            if !facts.is_empty() {
-                return Ok(facts);
-            }
-        }
-    }
-
-    async fn page(&mut self, wait: Duration) -> Result<Page> {
-        let mut page = self.ledger.read(self.topic, self.cursor, wait).await?;
-        for fact in &mut page.facts {
-            if let Body::Large { input, .. } = fact.body {
-                *fact = Fact::decode(&self.ledger.document(input).await?)?;
-            }
-            if fact.topic() != self.topic {
-                return Err(Error::Damaged(format!("the fact {}", fact.id())));
-            }
-        }
-        self.cursor = page.next;
-        Ok(page)
+        Follower::new(self.clone(), topic)
     }
 }

@@ -14,29 +14,35 @@ mod catalog;
 mod content;
 mod copy;
 mod fact;
+mod follower;
 mod frame;
 mod holdings;
 mod id;
 mod journal;
 mod ledger;
 mod memory;
+mod reading;
 mod run;
 mod shelves;
 #[cfg(test)]
 mod tests;
+mod values;
 
 pub use catalog::Catalog;
 pub use content::{ByteStream, Content, checked, collect};
 pub use copy::{Blob, BlobCopy, Held, Reason};
 pub use fact::{Body, FORMAT, Fact, MAX_FACT_BYTES, Naming, Order, Runs, SkippedJournal, Topic};
+pub use follower::{DamagedFact, Follower, OnDamage};
 pub use holdings::{DeletionOrder, Holding, Holdings, Standing};
 pub use id::Id;
 pub use journal::{Chunk, Journal, Salvage};
-pub use ledger::{Cursor, Follower, Ledger, Page};
+pub use ledger::{Cursor, Ledger, Page};
 pub use memory::{MemoryLedger, MemoryShelves};
+pub use reading::{Reading, read_stored};
 pub use run::{Attempt, AttemptId, Event, Moment, Outcome, Ran, RunId, Tested};
 pub use shelves::Shelves;
 pub use tidelock_inputs::Hash;
+pub use values::MAX_TIME_NS;
 
 pub type Result<T> = std::result::Result<T, Error>;
 

@@ -22,7 +22,7 @@ mod text;
 pub use allowance::{Allowance, Metered};
 pub use directory::{Directory, Entry};
 pub use new_file::{NewFile, create_directories, parent_of};
-pub use sparse::{Sparse, copy_sparse, copy_sparse_file};
+pub use sparse::{Sparse, copy_sparse};
 pub use text::{Escaped, Escaping};
 
 use std::io;

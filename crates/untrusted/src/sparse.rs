@@ -55,7 +55,7 @@ pub fn copy_sparse(from: &Path, to: &Path) -> io::Result<()> {
 }
 
 /// The same between open files, of which `to` is empty.
-pub fn copy_sparse_file(mut from: &File, mut to: &File) -> io::Result<()> {
+fn copy_sparse_file(mut from: &File, mut to: &File) -> io::Result<()> {
     let metadata = from.metadata()?;
     let mut end = 0;
     while end < metadata.len() {

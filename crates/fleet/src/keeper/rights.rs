@@ -9,6 +9,8 @@ use crate::wire::refused;
 
 /// A large fact is read into a keeper's memory to be checked.
 const MAX_LARGE_FACT_BYTES: u64 = 256 << 20;
+/// A worker's is one result, which holds some 250,000 assertions at this size.
+const MAX_RESULT_BYTES: u64 = 16 << 20;
 
 /// Fails unless `encoded` is a well-formed fact that `role` may commit.
 pub async fn check(role: Role, encoded: &Bytes, inputs: &Inputs) -> Result<()> {
@@ -16,15 +18,20 @@ pub async fn check(role: Role, encoded: &Bytes, inputs: &Inputs) -> Result<()> {
         return Err(refused("a fact is too large"));
     }
     let mut fact = Fact::decode(encoded)?;
-    if let Body::Large { input, topic } = fact.body {
+    fact.check()?;
+    if let Body::Large { input, .. } = fact.body {
+        let max_bytes = match role {
+            Role::Keeper | Role::Owner => MAX_LARGE_FACT_BYTES,
+            Role::Worker => MAX_RESULT_BYTES,
+            Role::Reader | Role::Shelf => return Err(forbidden(role, "commit such a fact")),
+        };
         let content = inputs.obtain(input).await?;
-        if content.bytes > MAX_LARGE_FACT_BYTES {
+        if content.bytes > max_bytes {
             return Err(refused("a fact is too large"));
         }
-        fact = Fact::decode(&collect(content.stream(), content.bytes, "a large fact").await?)?;
-        if fact.topic() != topic || matches!(fact.body, Body::Large { .. }) {
-            return Err(refused("a large fact is not what it claims to be"));
-        }
+        let large = Fact::decode(&collect(content.stream(), content.bytes, "a large fact").await?)?;
+        large.check_against(&fact)?;
+        fact = large;
     }
     may_commit(role, &fact).then_some(()).ok_or_else(|| forbidden(role, "commit such a fact"))
 }

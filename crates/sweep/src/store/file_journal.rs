@@ -137,9 +137,9 @@ impl Shared {
             old.file().lock().map_err(self.cannot("lock"))?;
             self.require_current(old)?;
             records = old.salvage()?.records;
-            let keep = |copy| tidelock_untrusted::copy_sparse_file(old.file(), &copy);
+            let keep = |copy| old.copy_to(&copy).map_err(io::Error::other);
             let kept = format!("damaged/{JOURNAL}.{}", Id::random());
-            self.folder.write(&kept, keep).map_err(self.cannot("keep a copy of"))?;
+            self.folder.write(&kept, keep).map_err(self.cannot("mend"))?;
         }
         records.extend(additions.iter().map(|fact| fact.encode().into()));
         let fill = |mut file: File| io::Write::write_all(&mut file, &Journal::encode(&records));

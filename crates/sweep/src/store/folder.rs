@@ -12,7 +12,7 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use rustix::fs::renameat;
-use tidelock_ledger::{Content, Error, Result, blocking};
+use tidelock_ledger::{Content, Error, Result, blocking, read_stored};
 use tidelock_untrusted::{Directory, budget};
 
 use super::objects::{Found, Object, Objects};
@@ -112,15 +112,18 @@ impl Objects for Folder {
     }
 
     async fn get(&self, key: &str, range: Range<u64>) -> Result<Option<Found>> {
-        let open = |folder: &Self, key: &str| match folder.0.file(key) {
-            Err(error) if is_absence(&error) => Ok(None),
-            file => file.map(|file| Some((budget::checked_length(&file).ok(), file))),
+        let (folder, name) = (self.clone(), key.to_owned());
+        let open = move || {
+            read_stored(&name, || match folder.0.file(&name) {
+                Err(error) if is_absence(&error) => Ok(None),
+                file => file.map(|file| Some((budget::checked_length(&file).ok(), file))),
+            })
         };
-        let Some((bytes, file)) = self.on_a_thread("read", key, open).await? else {
+        let Some((bytes, file)) = blocking(open).await? else {
             return Ok(None);
         };
         let bytes = bytes.ok_or_else(|| Error::Damaged(key.into()))?;
-        let stream = Content::stream_file(file.into(), range.start..range.end.min(bytes));
+        let stream = Content::stream_file(file.into(), range.start..range.end.min(bytes), key);
         Ok(Some(Found { bytes, stream }))
     }
 

@@ -104,9 +104,9 @@ impl Ledger for Earlier {
                 .and_then(|plain| io::copy(&mut plain.take(limit), &mut file));
             let bytes = copied.map_err(|cause| match cause.raw_os_error() {
                 Some(_) => Error::Io { action: format!("unpack {key}"), cause },
-                None => Error::Damaged(key),
+                None => Error::Damaged(key.clone()),
             })?;
-            Ok(Content::stream_file(file.into(), 0..bytes))
+            Ok(Content::stream_file(file.into(), 0..bytes, &key))
         };
         blocking(unpack).await
     }

@@ -95,22 +95,43 @@ impl Folder {
                 None => metadata = real.metadata()?,
             }
         }
-        Ok(self.describe(real, &metadata))
+        self.describe(real, &metadata)
     }
 
-    fn describe(&self, real: &Path, metadata: &Metadata) -> Fact {
-        let is_mounted = matches!(self.links, Links::Mounted { .. });
-        let is_ours = || is_bundle(real, metadata.len()) || (is_mounted && is_export(real));
-        if metadata.is_file() && !is_ours() {
+    fn describe(&self, real: &Path, metadata: &Metadata) -> io::Result<Fact> {
+        Ok(if !(metadata.is_file() || metadata.is_dir()) || self.is_ours(real, metadata)? {
+            Fact::Missing
+        } else if metadata.is_dir() {
+            Fact::Directory
+        } else {
             Fact::File {
                 size: metadata.len(),
                 executable: metadata.mode() & 0o111 != 0,
                 modified: Some(metadata.mtime()),
             }
-        } else if metadata.is_dir() && (real == self.root || !real.join(MARKER).exists()) {
-            Fact::Directory
-        } else {
-            Fact::Missing
+        })
+    }
+
+    /// Whether Tidelock has made this file or folder. In a mount it fails if this user can't tell, since
+    /// either guess could show guests something else than another user's guests see.
+    fn is_ours(&self, real: &Path, metadata: &Metadata) -> io::Result<bool> {
+        let is_mounted = matches!(self.links, Links::Mounted { .. });
+        let answer = match metadata.is_dir() {
+            true if real == self.root || real.ends_with("lost+found") => Ok(false),
+            true => real.join(MARKER).try_exists(),
+            false if is_bundle(real, metadata.len()) => Ok(true),
+            false if is_mounted => is_export(real),
+            false => Ok(false),
+        };
+        match answer {
+            Err(error) if is_mounted && error.kind() == ErrorKind::PermissionDenied => {
+                Err(io::Error::other(format!(
+                    "you may not open {}, which may be a run or a report that guests mustn't see; \
+                     make it readable, or move it out of that folder",
+                    real.display()
+                )))
+            }
+            answer => Ok(answer.unwrap_or(false)),
         }
     }
 
@@ -224,11 +245,11 @@ fn is_hidden(name: &OsStr) -> bool {
     name.as_bytes().starts_with(HIDDEN_PREFIX)
 }
 
-fn is_export(path: &Path) -> bool {
+fn is_export(path: &Path) -> io::Result<bool> {
     let mut start = Vec::new();
     let longest = exports::ALL.iter().map(|it| it.len() as u64).max().unwrap_or(0);
-    File::open(path).and_then(|file| file.take(longest).read_to_end(&mut start)).is_ok()
-        && exports::ALL.iter().any(|export| start.starts_with(export))
+    File::open(path)?.take(longest).read_to_end(&mut start)?;
+    Ok(exports::ALL.iter().any(|export| start.starts_with(export)))
 }
 
 /// Tells the errors that describe the files from those that describe a failing machine.

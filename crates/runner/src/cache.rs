@@ -1,15 +1,25 @@
 //! Where work is kept from one command to the next. All of it can be deleted at any time.
 
+use std::fs::File;
 use std::io;
 use std::path::{Path, PathBuf};
 
+use tidelock_inputs::MARKER;
 use tidelock_untrusted::private;
 
 /// `tidelock` in the user's cache folder, if the environment names one and it is the user's alone.
 pub fn user_cache() -> Option<PathBuf> {
     let variable = |name| std::env::var_os(name).map(PathBuf::from).filter(|it| it.is_absolute());
     let caches = variable("XDG_CACHE_HOME").or_else(|| Some(variable("HOME")?.join(".cache")));
-    Some(caches?.join("tidelock")).filter(|cache| private::folder(cache, |_| true).is_ok())
+    Some(caches?.join("tidelock")).filter(|cache| make_hidden_folder(cache).is_ok())
+}
+
+/// Makes a folder that is the user's alone, and that guests don't see, or makes an existing one so.
+pub fn make_hidden_folder(path: &Path) -> io::Result<()> {
+    if private::folder(path, |_| true)?.file(MARKER).is_err() {
+        File::create(path.join(MARKER))?;
+    }
+    Ok(())
 }
 
 /// The [`user_cache`], or else a private folder among the temporary ones.

@@ -46,7 +46,7 @@ use std::sync::LazyLock;
 pub use crate::alone::{Alone, Kept, Original};
 pub use crate::attempt::{Attempt, Finished};
 pub use crate::bundle::Bundled;
-pub use crate::cache::{user_cache, work_cache};
+pub use crate::cache::{make_hidden_folder, user_cache, work_cache};
 pub use crate::checks::history::read as read_history;
 pub use crate::checks::is_about_input;
 pub use crate::claims::false_claim;

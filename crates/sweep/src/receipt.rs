@@ -24,7 +24,10 @@ pub fn receipts_folder() -> Option<PathBuf> {
         |name| std::env::var_os(name).map(PathBuf::from).filter(|path| path.is_absolute());
     let state =
         variable("XDG_STATE_HOME").or_else(|| Some(variable("HOME")?.join(".local/state")))?;
-    Some(state.join("tidelock/receipts"))
+    let ours = state.join("tidelock");
+    // A failure shows when a receipt is written there.
+    tidelock_runner::make_hidden_folder(&ours).ok();
+    Some(ours.join("receipts"))
 }
 
 pub(crate) struct Receipt {

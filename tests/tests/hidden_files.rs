@@ -1,0 +1,48 @@
+//! What Tidelock itself keeps beside a scenario changes no digest, for any user.
+
+use std::fs::{self, Permissions};
+use std::os::unix::fs::PermissionsExt;
+use std::process::Command;
+
+use tidelock_tests::{Bench, alone, binary, execute};
+
+#[test]
+fn the_cache_and_the_receipts_are_hidden_below_the_scenarios_folder() {
+    let bench = Bench::default();
+    bench.write("s.yaml", alone("/usr/bin/find", "/scenario"));
+    fs::create_dir(bench.path("home")).unwrap();
+    let tidelock = |arguments: &str, variable: &str| {
+        execute(bench.command(arguments.split(' ')).env(variable, bench.path("home"))).expect(0)
+    };
+    bench.tidelock("run s.yaml --out plain").expect(0);
+    for variable in ["XDG_CACHE_HOME", "XDG_STATE_HOME"] {
+        tidelock(&format!("sweep s.yaml --seeds 1..2 --store {variable}.store"), variable);
+        tidelock(&format!("run s.yaml --out {variable}"), variable);
+        assert_eq!(bench.digest(variable), bench.digest("plain"), "{variable}");
+        fs::remove_dir_all(bench.path("home/tidelock")).unwrap();
+    }
+}
+
+#[test]
+fn a_run_or_a_report_that_the_user_may_not_open_is_named_and_never_shown() {
+    let bench = Bench::default();
+    bench.write("s.yaml", alone("/bin/ls", "/scenario"));
+    bench.tidelock("run s.yaml --out old.run").expect(0);
+    bench.tidelock("report old.run --out old.html").expect(0);
+    // Root may open anything, unless it gives that up.
+    let is_root = execute(Command::new("id").arg("-u")).stdout.trim() == "0";
+    let run = || {
+        let mut command = Command::new("setpriv");
+        command.args(is_root.then_some("--bounding-set=-dac_override,-dac_read_search"));
+        command.arg(binary("tidelock")).args(["run", "s.yaml", "--out", "new.run"]);
+        execute(command.current_dir(bench.path("")).env("XDG_CACHE_HOME", bench.path(Bench::CACHE)))
+    };
+    for name in ["old.run", "old.html"] {
+        fs::set_permissions(bench.path(name), Permissions::from_mode(0o000)).unwrap();
+        let ended = run();
+        fs::set_permissions(bench.path(name), Permissions::from_mode(0o700)).unwrap();
+        ended.expect(2).says(name);
+    }
+    run().expect(0);
+    assert_eq!(bench.digest("new.run"), bench.digest("old.run"));
+}

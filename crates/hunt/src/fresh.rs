@@ -21,6 +21,11 @@ impl FreshSeeds {
         Self { before_first: seed.wrapping_mul(SEEDS_PER_HUNT), taken: 0, asked }
     }
 
+    /// Makes up for `seed`, which is not to be tried.
+    pub(crate) fn make_up_for(&self, seed: u64) {
+        self.asked.fetch_add(self.includes(seed).into(), Relaxed);
+    }
+
     pub(crate) fn first(&self) -> u64 {
         self.before_first.wrapping_add(1)
     }

@@ -21,7 +21,7 @@ pub trait Strategy {
     /// Whether a run that is found in the store counts as one of this hunt's.
     fn owns(&self, run: &RunName) -> bool;
 
-    /// The runs that it could come to make, whatever the store says.
+    /// The runs that it could come to make, whatever the store says. Only those count towards its budget.
     fn choice(&self) -> Choice;
 
     fn learn(&mut self, run: &RunName, moments: &[Moment]);

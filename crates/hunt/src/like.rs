@@ -28,6 +28,7 @@ impl Like {
     /// `has_chaos` tells whether the scenario of the trials begins with chaos.
     pub fn new(seeds: FreshSeeds, run: &Recipe, has_chaos: bool) -> Self {
         let (scenario, known_to_fail) = (&run.scenario, run.seed);
+        seeds.make_up_for(known_to_fail);
         let start = scenario.begins_with_chaos().then_some(chaos_of(run.seed));
         Self {
             branches: start.into_iter().chain(scenario.course().branches.clone()).collect(),

@@ -23,6 +23,8 @@ pub struct Comparison {
     pub undecided: u64,
     /// So many more gave no result, and may be the very ones that fail.
     pub lost: u64,
+    /// Whether the hunt exits with 0. Nothing is called fixed otherwise.
+    pub has_passed: bool,
 }
 
 /// The logarithm of the number of ways to choose `k` of `n`.
@@ -70,7 +72,7 @@ impl fmt::Display for Rate {
 
 impl fmt::Display for Comparison {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Self { before, now, failed_otherwise, undecided, lost } = *self;
+        let Self { before, now, failed_otherwise, undecided, lost, has_passed } = *self;
         let failures = now.failures + failed_otherwise + undecided + lost;
         let at_worst = Rate { failures, runs: now.runs + lost };
         match before {
@@ -91,12 +93,15 @@ impl fmt::Display for Comparison {
             _ if lost > 0 => {
                 writeln!(f, "not shown: {lost} more gave no result, and may be failures")?
             }
-            (false, true, _) => writeln!(f, "fixed, or at least rarer: {unchanged}")?,
-            (false, false, None) => writeln!(f, "not shown: the old programs may pass as often")?,
             _ if failed_otherwise > 0 => {
                 writeln!(f, "not shown: {failed_otherwise} failed in other ways")?
             }
             _ if undecided > 0 => writeln!(f, "not shown: {undecided} left a check undecided")?,
+            _ if !has_passed => {
+                writeln!(f, "not shown: the trials did not test all that they must")?
+            }
+            (false, true, _) => writeln!(f, "fixed, or at least rarer: {unchanged}")?,
+            (false, false, None) => writeln!(f, "not shown: the old programs may pass as often")?,
             (false, false, _) => writeln!(f, "not shown, so hunt for longer: {unchanged}")?,
         }
         let (confidence, runs) = (100.0 * (1.0 - DOUBT), (1.0 / at_worst.upper_bound()).floor());
@@ -129,8 +134,15 @@ mod tests {
         for (runs, failed_otherwise, undecided, lost) in
             [(70, 0, 0, 30), (100, 30, 0, 0), (100, 0, 30, 0)]
         {
-            let text = Comparison { before, now: rate(0, runs), failed_otherwise, undecided, lost }
-                .to_string();
+            let text = Comparison {
+                before,
+                now: rate(0, runs),
+                failed_otherwise,
+                undecided,
+                lost,
+                has_passed: false,
+            }
+            .to_string();
             assert!(text.contains("not shown") && text.contains("1 such run in 2 "), "{text}");
         }
     }
@@ -138,8 +150,15 @@ mod tests {
     #[test]
     fn too_few_runs_show_nothing() {
         let says = |before, now, words| {
-            let text =
-                Comparison { before, now, failed_otherwise: 0, undecided: 0, lost: 0 }.to_string();
+            let text = Comparison {
+                before,
+                now,
+                failed_otherwise: 0,
+                undecided: 0,
+                lost: 0,
+                has_passed: true,
+            }
+            .to_string();
             assert!(text.contains(words), "{text}");
         };
         says(Some(rate(1, 50)), rate(0, 100), "not shown");

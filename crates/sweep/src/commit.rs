@@ -9,7 +9,7 @@ use tempfile::TempDir;
 use tidelock_inputs::Hash;
 use tidelock_ledger::{Body, Fact};
 use tidelock_runner::{Moment, attached_moments, moments_of};
-use tidelock_trace::{Manifest, Run, Stored};
+use tidelock_trace::{Manifest, Outcome, Run, Stored};
 use tracing::error;
 
 use crate::attempt::{AttemptId, Entry, Event, NO_DIGEST};
@@ -66,8 +66,10 @@ impl<'a> PendingCommit<'a> {
         self.archives.iter().map(size).sum()
     }
 
-    pub fn is_full(&self) -> bool {
-        self.bytes() >= FULL_BYTES
+    /// Whether to store it before another run. A hunt may end during that run, and mustn't lose a failure.
+    pub fn is_due(&self) -> bool {
+        let has_failure = self.results.iter().any(|(_, result)| result.outcome.is_failure());
+        self.bytes() >= FULL_BYTES || has_failure && self.job.policy.notes_moments
     }
 
     pub async fn add(&mut self, finished: FinishedRun, manifest: Manifest) -> Result<()> {
@@ -108,8 +110,8 @@ impl<'a> PendingCommit<'a> {
             error!(seed, %digest, "NONDETERMINISM: an earlier run had another digest");
         }
         // The first run of a sampled seed is kept in case the second differs.
-        let has_failed = manifest.verdict.outcome.is_failure();
-        let is_wanted = policy.keeps_passing || has_failed || policy.samples(run);
+        let has_passed = manifest.verdict.outcome == Outcome::Passed;
+        let is_wanted = policy.keeps_passing || !has_passed || policy.samples(run);
         // A run that has had a digest is made again, other than to compare, only for its trace.
         differs || !finished.is_rerun && (is_wanted || digest.is_some())
     }

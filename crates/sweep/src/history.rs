@@ -175,13 +175,6 @@ impl History {
         self.set_aside().filter(|_| self.lack(policy).is_some())
     }
 
-    /// Whether it has been tried, and may have failed, but has no result that shows it.
-    pub fn is_in_doubt(&self) -> bool {
-        let may_fail = self.failed_attempts().any(|it| !it.is_machines_fault)
-            || self.results().any(|result| result.outcome.is_failure());
-        may_fail && matches!(self.state(), State::Pending | State::Waiting(_) | State::Lost(_))
-    }
-
     /// The processor time of all its runs, and of the attempts that gave no result.
     pub fn cost(&self) -> Duration {
         let results = self.entries.iter().filter_map(Entry::result);

@@ -270,7 +270,7 @@ impl Runner {
                 }
                 attempted => attempted?,
             }
-            let is_remade = |news: &History| news.name == history.name && news.was_rerun();
+            let is_remade = |news: &History| news.name == history.name && origin.has_view_of(news);
             let remade = watch.catch_up().await?.into_iter().find(is_remade).ok_or_else(|| {
                 Error::Machine {
                     action: format!("tell whether seed {} was run with these files", history.name),

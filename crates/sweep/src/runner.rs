@@ -182,8 +182,7 @@ impl Runner {
         let (began, is_rerun) = (Instant::now(), job.purpose == Purpose::Rerun);
         for (count, task) in job.tasks.iter().cloned().enumerate() {
             let is_broken = self.rest().is_some();
-            if count > 0
-                && (pending_commit.is_full() || is_broken || began.elapsed() > MAX_JOB_TIME)
+            if count > 0 && (pending_commit.is_due() || is_broken || began.elapsed() > MAX_JOB_TIME)
             {
                 break;
             }

@@ -124,6 +124,13 @@ impl Survey {
         self.whole.retain(|run, _| is_kept(run));
     }
 
+    /// Makes `run` pending, unless more is known of it.
+    pub(crate) fn owe(&mut self, run: RunName) {
+        if !self.contains(&run) {
+            self.update(run, |_| {});
+        }
+    }
+
     /// Changes the run's history, which is empty if there was none.
     pub(crate) fn update(&mut self, run: RunName, change: impl FnOnce(&mut History)) {
         if let Some(history) = self.whole.get_mut(&run) {

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use tidelock_inputs::Hash;
 use tidelock_ledger::{Attempt, BlobCopy, Body, Fact, Follower, Held, Holdings, Id, Ledger};
-use tidelock_ledger::{Reason, Standing, Topic};
+use tidelock_ledger::{Order, Reason, Runs, Standing, Topic};
 
 use crate::attempt::{Entry, digest_of};
 use crate::feed::Feed;
@@ -133,6 +133,9 @@ impl Fold {
                 let (Some(entry), run) = (Entry::of_fact(id, event), run.into()) else { return };
                 note(&mut self.changed, &run);
                 return self.survey.update(run, |history| history.add(entry));
+            }
+            Body::Order(Order { runs: Runs::Chosen(runs), .. }) => {
+                return runs.into_iter().for_each(|run| self.survey.owe(run.into()));
             }
             Body::Blob(ref mut blob) => {
                 for Held { run, digest, range, .. } in &blob.runs {

@@ -27,11 +27,17 @@ pub struct Error {
     exit: Exit,
     message: String,
     help: Option<String>,
+    is_closed_pipe: bool,
 }
 
 impl Error {
     pub fn new(exit: Exit, message: impl Display) -> Self {
-        Self { exit, message: Escaped::message(message).to_string(), help: None }
+        Self {
+            exit,
+            message: Escaped::message(message).to_string(),
+            help: None,
+            is_closed_pipe: false,
+        }
     }
 
     /// With all its causes.
@@ -49,27 +55,30 @@ impl Error {
         Self { help: Some(help.to_string()), ..self }
     }
 
+    /// Whether the reader of the command's output has gone.
+    pub fn is_closed_pipe(&self) -> bool {
+        self.is_closed_pipe
+    }
+
     /// Prints it to stderr.
     pub fn report(self) -> Exit {
         const ERROR: Style = AnsiColor::Red.on_default().bold();
         const HELP: Style = AnsiColor::Cyan.on_default().bold();
-        if self.exit != Exit::Passed {
-            let help =
-                self.help.map(|help| format!("  {HELP}help:{HELP:#} {}\n", Escaped::message(help)));
-            let (message, help) = (self.message, help.unwrap_or_default());
-            // With stderr gone, the exit status is all that can be said.
-            write!(anstream::stderr(), "{ERROR}error:{ERROR:#} {message}\n{help}").ok();
-        }
+        let help =
+            self.help.map(|help| format!("  {HELP}help:{HELP:#} {}\n", Escaped::message(help)));
+        let (message, help) = (self.message, help.unwrap_or_default());
+        // With stderr gone, the exit status is all that can be said.
+        write!(anstream::stderr(), "{ERROR}error:{ERROR:#} {message}\n{help}").ok();
         self.exit
     }
 }
 
-/// For writing the command's output. A reader that has seen enough, such as `head`, is no failure.
+/// For writing the command's output.
 impl From<io::Error> for Error {
     fn from(error: io::Error) -> Self {
-        match error.kind() {
-            io::ErrorKind::BrokenPipe => Self::new(Exit::Passed, error),
-            _ => Self::new(Exit::NoResult, format_args!("can't write the output: {error}")),
+        Self {
+            is_closed_pipe: error.kind() == io::ErrorKind::BrokenPipe,
+            ..Self::new(Exit::NoResult, format_args!("can't write the output: {error}"))
         }
     }
 }
@@ -108,8 +117,7 @@ impl From<tidelock_trace::Error> for Error {
 
 impl From<tidelock_scenario::Error> for Error {
     fn from(error: tidelock_scenario::Error) -> Self {
-        // It quotes the scenario, with line numbers in the margin.
-        Self { exit: Exit::BadInput, message: Escaped::message(error).to_string(), help: None }
+        Self::new(Exit::BadInput, error)
     }
 }
 

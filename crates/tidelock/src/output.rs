@@ -53,10 +53,13 @@ impl Write for Stdout {
     }
 }
 
+/// A reader that has seen enough, such as `head`, ends only the writing. The command goes on to its verdict.
 fn buffered(sink: impl Write, write: impl FnOnce(&mut dyn Write) -> Result<()>) -> Result<()> {
     let mut out = BufWriter::with_capacity(64 << 10, sink);
-    write(&mut out)?;
-    Ok(out.flush()?)
+    match write(&mut out).and_then(|()| Ok(out.flush()?)) {
+        Err(error) if error.is_closed_pipe() => Ok(()),
+        written => written,
+    }
 }
 
 /// Before work whose result is to go to `out`, so that a bad place is bad input and wastes nothing.
@@ -85,10 +88,7 @@ fn cannot_create(path: &Path, error: &io::Error) -> Error {
 
 /// Prints a command's answer. The exit status still tells it if nobody is reading.
 pub fn conclude(exit: Exit, text: impl Display) -> Result<Exit> {
-    match Stdout.write_all(format!("{}\n", Escaped::lines(text)).as_bytes()) {
-        Err(error) if error.kind() != ErrorKind::BrokenPipe => Err(error.into()),
-        _ => Ok(exit),
-    }
+    buffered(Stdout, |out| Ok(writeln!(out, "{}", Escaped::lines(text))?)).map(|()| exit)
 }
 
 /// A message for stderr. With that gone, the exit status is all that can be said.

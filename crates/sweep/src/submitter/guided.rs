@@ -1,4 +1,7 @@
 //! A submitter whose runs are not known in advance: a [`Guide`] chooses them from the results so far.
+//!
+//! A chosen run is in the ledger before it begins, and is *owed* until it needs nothing more. Every hunt in
+//! that store first takes up the runs that are owed, whatever is left of its budget.
 
 use std::cell::RefCell;
 use std::ops::ControlFlow;
@@ -6,9 +9,9 @@ use std::time::Duration;
 
 use tokio::time::Instant;
 
-use super::{Submitter, Workers, is_worth_waiting_for};
+use super::{Submitter, Workers, awaits_unpacked_rerun};
 use crate::job::Policy;
-use crate::{History, Result, RunName, Runner, State, Sweep};
+use crate::{History, Result, RunName, Runner, Sweep};
 
 /// How many runs the workers hold at once is measured over at least this long.
 const MEASURING_PERIOD: Duration = Duration::from_secs(1);
@@ -19,7 +22,7 @@ pub trait Guide {
     /// Is shown each run once it needs nothing more.
     fn learn(&mut self, history: &History);
 
-    /// Whether to stop now, without the runs that are outstanding.
+    /// Whether to stop now, without the runs that are outstanding, since they can't bring a pass.
     fn is_satisfied(&self) -> bool;
 
     fn job_size(&self) -> usize;
@@ -60,26 +63,22 @@ impl Submitter {
         guide: &RefCell<impl Guide>,
     ) -> Result<Self> {
         let mut submitter = Self::new(sweep, workers, local_runner, policy).await?;
-        submitter.forgive(History::is_postponed, false).await?;
+        submitter.forgive_machines_faults().await?;
         let fold = submitter.feed.fold.clone();
         let fold = fold.lock();
-        // The guide decides which of the others are still wanted. Those that were set aside stay so.
-        let (mut known, mut unfinished): (Vec<_>, Vec<_>) =
+        let (mut known, owed): (Vec<_>, Vec<_>) =
             fold.survey.values().partition(|history| history.need(&policy).is_none());
         known.sort_by_key(|history| history.entries.last().map(|entry| entry.attempt));
         known.iter().for_each(|history| guide.borrow_mut().learn(history));
-        submitter.has_found_a_failure = known.iter().any(|history| history.has_failed());
-        unfinished.retain(|history| !history.entries.is_empty());
-        submitter.outstanding = unfinished.iter().map(|history| history.name.clone()).collect();
+        submitter.outstanding = owed.iter().map(|history| history.name.clone()).collect();
+        submitter.chosen = known.iter().chain(&owed).map(|history| history.name.clone()).collect();
         Ok(submitter)
     }
 
     /// Follows `guide` until it wants no more. At least `jobs` jobs are outstanding meanwhile.
     pub async fn explore(&mut self, guide: &RefCell<impl Guide>, jobs: usize) -> Result<()> {
         if guide.borrow().is_satisfied() {
-            let is_awaited =
-                |history: &History| is_worth_waiting_for(history, self.has_found_a_failure);
-            self.outstanding.retain(|run| self.feed.fold.read(run, is_awaited));
+            self.outstanding.retain(|run| self.feed.fold.read(run, awaits_unpacked_rerun));
             self.is_stopping = true;
             if self.outstanding.is_empty() {
                 return self.await_copies().await;
@@ -118,10 +117,8 @@ impl Submitter {
             && let mut names = more(self.outstanding.len())
             && !names.is_empty()
         {
-            let is_new = |history: &History| matches!(history.state(), State::Pending);
-            names.retain(|run| {
-                self.feed.fold.read(run, is_new) && self.outstanding.insert(run.clone())
-            });
+            names.retain(|run| self.chosen.insert(run.clone()));
+            self.outstanding.extend(names.iter().cloned());
             groups.push(names);
         }
         groups

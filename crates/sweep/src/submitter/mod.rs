@@ -60,10 +60,11 @@ pub struct Submitter {
     /// `None` for a hunt, which speaks of all the store's runs.
     asked: Option<Asked>,
     outstanding: BTreeSet<RunName>,
+    /// All that a hunt's guide has been shown, or will be.
+    chosen: BTreeSet<RunName>,
     /// The runs that even a sweep that the watcher has stopped waits for.
     unchecked: BTreeSet<RunName>,
     is_stopping: bool,
-    has_found_a_failure: bool,
     postponed_in_a_row: u32,
     bottleneck: watch::Sender<Option<Bottleneck>>,
     receipt: Receipt,
@@ -116,8 +117,7 @@ impl Submitter {
             submitter.policy.notes_moments |= has_moments && (is_asked || repairs_all);
         }
         submitter.asked = Some(asked);
-        submitter.forgive(History::is_blamed_without_proof, true).await?;
-        submitter.forgive(History::is_postponed, false).await?;
+        submitter.forgive_machines_faults().await?;
         Ok(submitter)
     }
 
@@ -167,9 +167,9 @@ impl Submitter {
             news,
             asked: None,
             outstanding: BTreeSet::new(),
+            chosen: BTreeSet::new(),
             unchecked: BTreeSet::new(),
             is_stopping: false,
-            has_found_a_failure: false,
             postponed_in_a_row: 0,
             bottleneck: watch::Sender::new(None),
             receipt,
@@ -193,6 +193,12 @@ impl Submitter {
 
     pub async fn retry_set_aside(&self) -> Result<()> {
         self.forgive(History::has_failed_attempts, true).await
+    }
+
+    /// Gives another chance to each run that may have been given up only for a machine's fault.
+    async fn forgive_machines_faults(&self) -> Result<()> {
+        self.forgive(History::is_blamed_without_proof, true).await?;
+        self.forgive(History::is_postponed, false).await
     }
 
     /// Gives the runs that are `chosen` another chance, since the machines may have been mended. It
@@ -246,11 +252,8 @@ impl Submitter {
         let mut survey = std::mem::take(&mut *self.feed.fold.lock()).survey;
         self.receipt.renew(&survey);
         survey.retain(|run| self.follows(run));
-        for run in self.asked.iter().flat_map(Asked::runs) {
-            if !survey.contains(&run) {
-                survey.update(run, |_| {});
-            }
-        }
+        let asked = self.asked.iter().flat_map(Asked::runs);
+        asked.chain(std::mem::take(&mut self.chosen)).for_each(|run| survey.owe(run));
         let refusal = self.local_runner.confirm_results(&mut survey, self.policy).await?;
         Ok(Settled { survey, refusal: refusal.or(self.outage) })
     }
@@ -304,7 +307,14 @@ impl Submitter {
         let (mut check, mut receipt_due) = (self.inquire(), Instant::now());
         while !self.has_stopped() {
             let groups = self.extend(more);
+            let mut known = groups.concat();
+            known.retain(|run| self.feed.fold.lock().survey.contains(run));
             self.order_more(groups).await?;
+            // Somebody else has ordered these too, so their news may have come already.
+            if !known.is_empty() {
+                self.review_all(known, watcher).await?;
+                continue;
+            }
             if self.outstanding.is_empty() {
                 break;
             }
@@ -334,10 +344,8 @@ impl Submitter {
     }
 
     fn has_stopped(&mut self) -> bool {
-        let (fold, has_found_a_failure) = (&self.feed.fold, self.has_found_a_failure);
-        let is_awaited = |history: &History| is_worth_waiting_for(history, has_found_a_failure);
         self.is_stopping && {
-            self.unchecked.retain(|run| fold.read(run, is_awaited));
+            self.unchecked.retain(|run| self.feed.fold.read(run, awaits_unpacked_rerun));
             self.unchecked.is_empty()
         }
     }
@@ -363,12 +371,11 @@ impl Submitter {
         let can_go_on =
             !matches!(history.state(), State::Waiting(_)) || self.supply(&mut history).await?;
         if can_go_on && history.need(&self.policy).is_some() {
-            self.unchecked.extend(is_worth_waiting_for(&history, false).then(|| run.clone()));
+            self.unchecked.extend(awaits_unpacked_rerun(&history).then(|| run.clone()));
             return Ok(());
         }
         self.outstanding.remove(run);
         self.unchecked.remove(run);
-        self.has_found_a_failure |= history.has_failed();
         self.is_stopping |= watcher(&history).is_break();
         let reason = history.given_up(&self.policy).filter(|_| history.is_postponed());
         self.postponed_in_a_row = reason.map_or(0, |_| self.postponed_in_a_row + 1);
@@ -433,9 +440,7 @@ fn tolerate<T>(result: Result<T>, is_fleet: bool) -> Result<Option<T>> {
     Ok(None)
 }
 
-/// Whether a submitter that is stopping should still see the run through. A packed run that has failed
-/// awaits its unpacked rerun. A run that is in doubt may be the only one that fails.
-fn is_worth_waiting_for(history: &History, has_found_a_failure: bool) -> bool {
+/// Whether the run has failed in a pack. Even a submitter that is stopping sees its rerun through.
+fn awaits_unpacked_rerun(history: &History) -> bool {
     history.results().any(|result| result.wants_rerun)
-        || !has_found_a_failure && history.is_in_doubt()
 }

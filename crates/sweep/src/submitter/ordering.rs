@@ -1,5 +1,6 @@
 //! A submitter's dealings with whoever makes its runs: placing the order, asking how it fares, and
-//! withdrawing it. A fleet's dispatcher reads orders in the ledger. One in this process is just told.
+//! withdrawing it. A fleet's dispatcher reads orders in the ledger. One in this process is told directly,
+//! and its ledger gets only the runs that a hunt has chosen.
 
 use std::io;
 use std::sync::Arc;
@@ -150,7 +151,9 @@ impl Submitter {
         }
         let (seeds, runs) = if is_wanted { (seeds, runs) } else { Default::default() };
         let order = Order { id: self.order, seeds, runs: Vec::new(), terms: self.terms(None) };
-        self.send([order].into_iter().chain(self.additions(&runs, None)).collect()).await
+        // A run that a hunt still owes may be one that hangs, and must then hold up no other.
+        let additions = self.additions(&runs, self.asked.is_none().then_some(1));
+        self.send([order].into_iter().chain(additions).collect()).await
     }
 
     /// Adds runs to the order, in the groups in which a guide has chosen them.
@@ -171,9 +174,17 @@ impl Submitter {
     async fn send(&self, orders: Vec<Order>) -> Result<()> {
         match &self.crew {
             _ if orders.is_empty() => {}
-            Crew::Here(local) => local.desk.tell(|dispatcher, _| {
-                orders.into_iter().for_each(|order| dispatcher.place(self.sweep.id, order, false));
-            }),
+            Crew::Here(local) => {
+                let is_chosen = |order: &&Order| self.asked.is_none() && !order.runs.is_empty();
+                self.sweep
+                    .commit(orders.iter().filter(is_chosen).map(Order::to_body).collect())
+                    .await?;
+                local.desk.tell(|dispatcher, _| {
+                    orders
+                        .into_iter()
+                        .for_each(|order| dispatcher.place(self.sweep.id, order, false));
+                });
+            }
             Crew::Fleet(_) => {
                 let bodies = Vec::from_iter(orders.iter().map(Order::to_body));
                 while tolerate(self.sweep.commit(bodies.clone()).await, true)?.is_none() {}

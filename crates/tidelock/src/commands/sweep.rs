@@ -103,8 +103,8 @@ fn lease(text: &str) -> std::result::Result<Duration, &'static str> {
 
 impl Sweep {
     pub fn execute(self) -> Result<Exit> {
-        let proposal = self.scenario.as_deref().map(|path| self.propose(path)).transpose()?;
         self.junit.make_room()?;
+        let proposal = self.scenario.as_deref().map(|path| self.propose(path)).transpose()?;
         log_warnings();
         until_interrupted(self.sweep(proposal.as_ref()))
     }

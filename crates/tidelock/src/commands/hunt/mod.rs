@@ -1,4 +1,5 @@
 mod before;
+mod budget;
 mod tally;
 
 use std::cell::RefCell;
@@ -10,7 +11,7 @@ use std::time::Duration;
 use regex::Regex;
 use tidelock_hunt::{FreshSeeds, Like, Search, Strategy};
 use tidelock_scenario::{Course, Scenario};
-use tidelock_sweep::{Policy, Proposal, Settled, Submitter, cpu_of_family};
+use tidelock_sweep::{Policy, Proposal, Settled, Submitter};
 
 use self::before::Trials;
 use self::tally::{Goal, Tally};
@@ -79,9 +80,9 @@ Examples:
 
 impl Hunt {
     pub fn execute(self) -> Result<Exit> {
+        self.junit.make_room()?;
         let scenario = Scenario::load(&self.scenario)?;
         scenario.notices().iter().for_each(|notice| note(format_args!("note: {notice}")));
-        self.junit.make_room()?;
         log_warnings();
         match &self.like {
             Some(run) => self.check_fix(scenario, run),
@@ -129,7 +130,7 @@ impl Hunt {
                 "{}\nnot shown: the runs that are left out may be failures",
                 tally.summary()
             ),
-            false => format!("{}\n{}", tally.summary(), tally.compared_with(before)),
+            false => format!("{}\n{}", tally.summary(), tally.compared_with(before, exit)),
         };
         // A rebuilt program may show the same bug under another signature.
         if tally.has_found_only_others() {
@@ -167,11 +168,11 @@ impl Hunt {
         if tally.borrow().runs() > 0 {
             note(format_args!("resuming: {}", tally.borrow().status()));
         }
-        let allowance = tally.borrow().allowance();
+        let meter = tally.borrow_mut().begin();
         let exploring = submitter.explore(&tally, self.session.worker.jobs());
         tokio::select! {
             done = exploring => done?,
-            () = used_up(allowance) => note("note: the core time is used up, so the runs that were under way are dropped"),
+            () = meter.run_out() => note("note: the core time is used up, so the runs that were under way are dropped"),
             never = report(&tally) => match never {},
         }
         let Settled { survey, refusal } = submitter.settle().await?;
@@ -181,16 +182,6 @@ impl Hunt {
             (tally.runs_in(&survey), Vec::from_iter(refusal.iter().map(ToString::to_string)));
         self.junit.write(sweep, &|| Box::new(runs.iter().cloned()), &self.policy(), &problems)?;
         Ok((unless_refused(tally.conclude(&runs), refusal), tally))
-    }
-}
-
-/// Returns once this process and the runs that it makes have used so much more processor time.
-async fn used_up(allowance: Duration) {
-    const MIN_PAUSE: Duration = Duration::from_millis(100);
-    let processors = std::thread::available_parallelism().map_or(1, usize::from) as u32;
-    let limit = cpu_of_family().saturating_add(allowance);
-    while let Some(left) = limit.checked_sub(cpu_of_family()) {
-        tokio::time::sleep(MIN_PAUSE.max(left / processors)).await;
     }
 }
 

@@ -8,9 +8,10 @@ use std::time::Duration;
 use regex::Regex;
 use tidelock_hunt::{Comparison, Rate, Strategy};
 use tidelock_report::Tested;
-use tidelock_sweep::{Guide, History, Policy, RunName, State, Survey, Sweep};
+use tidelock_sweep::{Choice, Guide, History, Policy, RunName, Seeds, State, Survey, Sweep};
 use tidelock_trace::Outcome;
 
+use super::budget::{Budget, Meter};
 use crate::error::Exit;
 use crate::output::note;
 use crate::sweeping::findings::{self, Unmet};
@@ -22,11 +23,6 @@ const JOB_COST: Duration = Duration::from_millis(100);
 const MAX_JOB_RUNS: usize = 8;
 /// After this many runs in a row without a result, more would only be lost as well.
 const MAX_LOST_RUNS: u64 = 8;
-/// Runs that are under way may go past the core time by this share of it, or by the least time if that is more.
-const OVERRUN_SHARE: u32 = 20;
-const MIN_OVERRUN: Duration = Duration::from_secs(1);
-/// Until a run has ended, each is taken to cost this much. Many at once could use up the core time with no result.
-const UNKNOWN_COST: Duration = Duration::from_secs(600);
 
 pub struct Goal {
     pub core_time: Duration,
@@ -51,6 +47,11 @@ pub struct Tally {
     /// Whether some of the store's runs were left out, since they could not be confirmed.
     pub is_partial: bool,
     strategy: Box<dyn Strategy>,
+    /// The runs that count towards the budget. Other searches in the store have budgets of their own.
+    charged: Choice,
+    budget: Budget,
+    /// `None` until it has been shown all that the store has.
+    meter: Option<Meter>,
     sweep: Sweep,
     totals: Totals,
     lost_in_a_row: u64,
@@ -65,9 +66,11 @@ struct Totals {
     /// Those that had no failure, and yet did not pass.
     undecided: u64,
     branches: u64,
-    /// The processor time of all the runs in the store, including those of earlier invocations.
+    /// The processor time of the runs that are charged, including those of earlier invocations.
     spent: Duration,
     lost: u64,
+    /// The runs that were chosen, and of which the store knows no end.
+    unfinished: Vec<RunName>,
     /// By a word for the outcome, and the signature.
     finds: BTreeMap<(&'static str, String), Find>,
     /// These two are known once it has concluded.
@@ -84,6 +87,9 @@ struct Find {
 impl Tally {
     pub fn new(goal: Goal, policy: Policy, strategy: Box<dyn Strategy>, sweep: Sweep) -> Self {
         Self {
+            budget: Budget::new(goal.core_time, goal.runs),
+            meter: None,
+            charged: strategy.choice(),
             goal,
             policy,
             is_partial: false,
@@ -94,24 +100,29 @@ impl Tally {
         }
     }
 
-    pub fn compared_with(&self, before: Option<Rate>) -> Comparison {
-        let Totals { rate: now, failed_otherwise, undecided, lost, .. } = self.totals;
-        Comparison { before, now, failed_otherwise, undecided, lost }
+    /// Marks the end of earlier invocations' runs. Returns the meter for this one's.
+    pub fn begin(&mut self) -> Meter {
+        self.lost_in_a_row = 0;
+        *self.meter.insert(Meter::start(self.budget.allowance()))
+    }
+
+    pub fn compared_with(&self, before: Option<Rate>, exit: Exit) -> Comparison {
+        let Totals { rate: now, failed_otherwise, undecided, .. } = self.totals;
+        let (lost, has_passed) = (self.without_result(), exit == Exit::Passed);
+        Comparison { before, now, failed_otherwise, undecided, lost, has_passed }
+    }
+
+    fn without_result(&self) -> u64 {
+        self.totals.lost + self.totals.unfinished.len() as u64
+    }
+
+    fn has_found_enough(&self) -> bool {
+        self.totals.rate.failures >= self.goal.failures
     }
 
     /// With or without a result.
     pub fn runs(&self) -> u64 {
         self.totals.rate.runs + self.totals.lost
-    }
-
-    fn mean_cost(&self) -> Option<Duration> {
-        (self.runs() > 0).then(|| self.totals.spent.div_f64(self.runs() as f64))
-    }
-
-    /// Returns how much more processor time may be used before all runs are dropped.
-    pub fn allowance(&self) -> Duration {
-        let overrun = MIN_OVERRUN.max(self.goal.core_time / OVERRUN_SHARE);
-        self.goal.core_time.saturating_sub(self.totals.spent).saturating_add(overrun)
     }
 
     /// One line.
@@ -121,8 +132,10 @@ impl Tally {
         let mut text =
             format!("{runs} runs ({branches} branches) in {spent:.1} of {budget} core-s");
         write!(text, ", {failures} found").ok();
-        if self.totals.lost > 0 {
-            write!(text, ", and {} more without a result", self.totals.lost).ok();
+        let lacking =
+            if self.has_found_enough() { self.totals.lost } else { self.without_result() };
+        if lacking > 0 {
+            write!(text, ", and {lacking} more without a result").ok();
         }
         self.strategy.outlook().into_iter().fold(text, |text, outlook| text + "; " + &outlook)
     }
@@ -133,6 +146,12 @@ impl Tally {
             let noun = if *runs == 1 { "run" } else { "runs" };
             writeln!(text, "{status}: {cause}\n  {runs} {noun}").ok();
             command.iter().for_each(|command| _ = writeln!(text, "  {command}"));
+        }
+        if !self.totals.unfinished.is_empty() && !self.has_found_enough() {
+            let seeds = Seeds::from_iter(self.totals.unfinished.iter().map(|run| run.seed));
+            let noun = if seeds.len() == 1 { "seed" } else { "seeds" };
+            writeln!(text, "unfinished: {noun} {seeds:.20}, which may hang or fail").ok();
+            text += "  the same hunt with more --core-time takes them up first\n";
         }
         if self.totals.tested.faults.is_empty() && self.totals.tested.runs > 0 {
             text += "no fault struck in any run\n";
@@ -158,15 +177,9 @@ impl Tally {
         rate.failures == 0 && unmet.is_failure()
     }
 
-    /// Returns the hunt's own runs. One that gave no result may be the very one that fails, so it counts too.
+    /// Returns all the runs that the hunt has ever chosen. One with no result may be the very one that fails.
     pub fn runs_in(&self, survey: &Survey) -> Vec<Arc<History>> {
-        let was_made = |history: &Arc<History>| match history.state() {
-            State::Pending | State::Waiting(_) => history.is_in_doubt(),
-            _ => true,
-        };
-        let mut runs = Vec::from_iter(survey.values().filter(was_made));
-        runs.retain(|history| self.strategy.owns(&history.name));
-        runs
+        survey.values().filter(|history| self.strategy.owns(&history.name)).collect()
     }
 
     /// Counts afresh, from the store's final records, so that a hunt says the same however often it has been resumed.
@@ -185,7 +198,9 @@ impl Tally {
 
     fn count(&mut self, history: &History, announces: bool) {
         let (totals, state) = (&mut self.totals, history.state());
-        totals.spent = totals.spent.saturating_add(history.cost());
+        if self.charged.includes(&history.name) {
+            totals.spent = totals.spent.saturating_add(history.cost());
+        }
         if let Some(result) = findings::results(&state).first() {
             let is_wanted =
                 matches!(state, State::Diverged(_)) || self.goal.is_met_by(&result.failures);
@@ -195,6 +210,8 @@ impl Tally {
             let is_undecided = result.failures.is_empty() && result.outcome != Outcome::Passed;
             totals.undecided += u64::from(!is_wanted && is_undecided);
             totals.branches += u64::from(!history.name.branches.is_empty());
+        } else if matches!(state, State::Pending) {
+            totals.unfinished.push(history.name.clone());
         } else {
             totals.lost += 1;
         }
@@ -216,6 +233,9 @@ impl Guide for Tally {
             return;
         }
         self.count(history, true);
+        if self.charged.includes(&history.name) {
+            self.budget.charge(history.cost());
+        }
         if let Some(result) = findings::results(&history.state()).first() {
             self.lost_in_a_row = 0;
             self.strategy.learn(&history.name, &result.moments);
@@ -225,25 +245,20 @@ impl Guide for Tally {
     }
 
     fn is_satisfied(&self) -> bool {
-        self.totals.rate.failures >= self.goal.failures
-            || self.totals.spent >= self.goal.core_time
-            || self.lost_in_a_row >= MAX_LOST_RUNS
+        self.has_found_enough() || self.lost_in_a_row >= MAX_LOST_RUNS
     }
 
     fn job_size(&self) -> usize {
-        let size = self.mean_cost().map_or(1.0, |mean| JOB_COST.div_duration_f64(mean));
+        let size = self.budget.mean_cost().map_or(1.0, |mean| JOB_COST.div_duration_f64(mean));
         (size as usize).clamp(1, MAX_JOB_RUNS)
     }
 
     fn propose(&mut self, outstanding: usize) -> Vec<RunName> {
-        let mean = self.mean_cost().unwrap_or(UNKNOWN_COST.min(self.goal.core_time));
-        let under_way = mean.saturating_mul(outstanding as u32);
-        let is_affordable = self.totals.spent.saturating_add(under_way) < self.goal.core_time
-            && under_way.saturating_add(mean) <= self.allowance();
-        let runs_left = self.goal.runs.saturating_sub(self.runs() + outstanding as u64);
-        match runs_left.min(self.job_size() as u64) {
-            count @ 1.. if is_affordable => self.strategy.propose(count as usize),
-            _ => Vec::new(),
+        let wanted = self.job_size();
+        let left = || self.meter.as_mut().map_or(Duration::MAX, Meter::left);
+        match self.budget.affords(wanted, outstanding, left) {
+            0 => Vec::new(),
+            count => self.strategy.propose(count),
         }
     }
 }

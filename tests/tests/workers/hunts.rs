@@ -1,0 +1,43 @@
+//! A hunt whose workers go on while its submitter is away.
+
+use std::fs;
+
+use tidelock_tests::eventually;
+use tidelock_tests::sweeps::hooked_bench;
+
+use crate::rig::{HOLD, Rig, end};
+
+/// It fails for one random number. It then reads a file that no pass does, for which a worker must wait.
+const SCRIPT: &str = "drawn=$(od -An -N4 -tx4 /dev/urandom); echo $drawn; read bad < /scenario/bad
+[ $drawn != $bad ] || { read pin < /scenario/pin; exit 7; }";
+
+#[test]
+fn a_seed_that_came_to_wait_meanwhile_is_seen_through_whatever_the_budget() {
+    for (planted, budget) in [(3, "--core-time 1us"), (6, "--runs 1"), (7, "--runs 8")] {
+        let bench = hooked_bench("/bin/sh", "/scenario/app");
+        [("app", SCRIPT), ("bad", "00000000\n"), ("pin", "7\n")]
+            .iter()
+            .for_each(|(name, text)| bench.write(name, text));
+        bench.tidelock(&format!("run s.yaml --chaos --seed {planted} --out probe")).expect(0);
+        let output = bench
+            .files("probe/hosts")
+            .into_iter()
+            .find(|file| file.extension().is_some_and(|ending| ending == "stdout"));
+        bench.write("bad", fs::read(output.unwrap()).unwrap());
+        bench.write("gate", "");
+
+        let rig = Rig::with(bench);
+        let _worker = rig.worker("one", HOLD);
+        let first = rig.submit("hunt", "hunt s.yaml --store store --jobs 8 --runs 8");
+        eventually("the second seed is held", || rig.fleet.bench.path("held").exists());
+        drop(first);
+        fs::remove_file(rig.fleet.bench.path("gate")).unwrap();
+        let waits = || rig.fleet.as_reader("results store").stdout.contains("waiting");
+        eventually("the planted seed waits", waits);
+        let ended =
+            end(rig.submit("hunt", &format!("hunt s.yaml --store store --jobs 1 {budget}")));
+        // With no core time left, it may only be able to name the seed.
+        let is_named = ended.code == Some(4) && ended.stdout.contains("the core time is used up");
+        assert!(ended.code == Some(1) || is_named, "{budget}: {}", ended.stdout);
+    }
+}

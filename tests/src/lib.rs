@@ -14,6 +14,7 @@ pub mod networks;
 pub mod ourselves;
 mod python;
 pub mod samples;
+pub mod services;
 pub mod sweeps;
 
 use std::ffi::OsStr;

@@ -37,10 +37,10 @@ fn a_pause_freezes_a_process_and_its_children() {
 }
 
 #[test]
-fn a_kill_spares_the_children_until_the_restart() {
+fn a_kill_takes_the_children_too() {
     let bench = suffer("tick", "5200ms", "do: kill, at: 1500ms, for: 2s");
     assert_eq!(printed(&bench, "parent"), [0, 1, 3, 4]);
-    assert_eq!(printed(&bench, "child"), [0, 1, 2, 3, 3, 4]);
+    assert_eq!(printed(&bench, "child"), [0, 1, 3, 4]);
 }
 
 #[test]

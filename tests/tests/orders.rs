@@ -176,7 +176,8 @@ fn the_command_works_when_counted_and_in_an_empty_image() {
     let scenario = "general: { stop_time: 1s }\nhosts: { test: { image: image, processes: \
                     [{ path: sh, args: [-c, /dev/tidelock/order run test -- hostname], may_order: true }] } }";
     bench.run(scenario, "run", "").expect(0);
-    assert_eq!(bench.output("run", "test", "stdout"), "test\n");
+    // The command prints it, and so does `order`.
+    assert_eq!(bench.output("run", "test", "stdout"), "test\ntest\n");
 }
 
 #[test]

@@ -2,6 +2,7 @@
 //! verdict, are compared with a model for each form, fault, restart policy and ending.
 
 use serde_json::{Value, json};
+use tidelock_tests::services::lasting_states;
 use tidelock_tests::{Bench, Ended};
 
 /// Each begins in second 10, and those with a `for` end in second 14.
@@ -85,26 +86,12 @@ impl Case {
         let (end, fails) = match self.ending {
             "shutdown" if state != "is frozen" => (vec![(20, "is shut down")], false),
             _ if state != "is ready" || self.ending == "none" => (Vec::new(), false),
-            ending if self.is_daemon => (vec![(20, "has finished")], ending != "exit0"),
+            "exit0" if self.is_daemon => (vec![(20, "has finished")], false),
             "exit1" | "crash" if self.has_policy => (retry, true),
             _ => (vec![(20, "has failed")], true),
         };
         ([start(0), outage, end].concat(), fails)
     }
-}
-
-/// The states of a host's only service, without those that last less than 100 ms.
-fn states(bench: &Bench, host: &str) -> Vec<(u64, String)> {
-    let listed = bench.tidelock(&format!("trace syscalls run --host {host}")).expect(0).stdout;
-    let state = |line: &str| {
-        let text = line.split_once("supervisor of process 0: it ")?.1.strip_suffix(" +++")?;
-        let is_state = ["is ", "has ", "waits "].iter().any(|it| text.starts_with(it));
-        is_state.then(|| (line.split('s').next().unwrap().trim().parse().unwrap(), text.to_owned()))
-    };
-    let mut all: Vec<(f64, String)> = listed.lines().filter_map(state).collect();
-    all.push((f64::MAX, String::new()));
-    let lasting = all.array_windows().filter(|[state, next]| next.0 - state.0 > 0.1);
-    lasting.map(|[(at, text), _]| (*at as u64, text.clone())).collect()
 }
 
 #[test]
@@ -127,7 +114,7 @@ fn states_and_verdicts_agree_with_a_model() {
     for (name, case) in named() {
         let (expected, fails) = case.model();
         let expected = Vec::from_iter(expected.into_iter().map(|(at, text)| (at, text.to_owned())));
-        assert_eq!(states(&bench, &name), expected, "{case:?}");
+        assert_eq!(lasting_states(&bench, &name), expected, "{case:?}");
         let mut failures = manifest["failures"].as_array().unwrap().iter();
         assert_eq!(failures.any(|it| it["host"] == *name), fails, "{case:?}");
     }

@@ -30,7 +30,7 @@ pub enum Destination {
 pub trait Hooks {
     /// The place in the host's plan for which `pid` was started, unless it is only a descendant.
     fn place_in_plan(&self, pid: Pid) -> Option<u32>;
-    /// Whether the caller belongs to a readiness probe, whose output counts for nothing.
+    /// Whether the caller belongs to a readiness probe or to the user's shell, whose output counts for nothing.
     fn is_probe(&self) -> bool;
     /// Whether the caller's execution is counted by now.
     fn is_counted(&self) -> bool;

@@ -44,9 +44,23 @@ pub struct Order {
 /// `process` is a place in the plan of the host that gets the task.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Task {
-    Strike { fault: HostFault, lasts: Option<Span> },
-    AwaitReady { process: u32, timeout: Option<Span> },
-    Run { process: u32, timeout: Option<Span> },
+    Strike {
+        fault: HostFault,
+        lasts: Option<Span>,
+    },
+    AwaitReady {
+        process: u32,
+        timeout: Option<Span>,
+    },
+    Run {
+        process: u32,
+        timeout: Option<Span>,
+    },
+    /// As `AwaitReady`, but it doesn't wait for a step that has never yet got to its end.
+    AwaitUpgraded {
+        process: u32,
+        timeout: Option<Span>,
+    },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

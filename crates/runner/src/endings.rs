@@ -80,9 +80,8 @@ pub fn judge(
         let (service, is_cut_short) = (Service::of(summary, place), summary.early_end.is_some());
         let subject = Subject { host: &plan.name, planned };
         let mut failures = Vec::from_iter(still_running(subject, &service, run_end, is_cut_short));
-        if !is_cut_short {
-            failures.extend(never_stopped(subject, &service, run_end));
-        }
+        failures.extend(never_stopped(subject, &service, run_end));
+        failures.extend(never_succeeded(subject, &service, run_end));
         let is_due = planned.start < run_end.at && !run_end.not_due.contains(&(host, place));
         let lacks_sign = planned.lifecycle.ready.is_shown()
             && service.starts.iter().all(|start| start.ready_at.is_none());
@@ -147,7 +146,7 @@ pub fn slow_recovery(
     calm_since: &dyn Fn(Instant) -> Instant,
 ) -> Option<Failure> {
     let (started, ready) = service.starts.iter().find_map(|it| Some((it.started, it.ready_at?)))?;
-    let overruns = service.overruns(ready..run_end.at, recovery_time(planned, ready - started));
+    let overruns = service.overruns(run_end.at, recovery_time(planned, ready - started));
     let is_promised = planned.lifecycle.recovery_time.is_some();
     let Overrun { began, ran_out, ready_at } = overruns.into_iter().find_map(|overrun| {
         let Some(ready_at) = overrun.ready_at.filter(|_| !is_promised) else {
@@ -207,6 +206,19 @@ fn still_running(
         let text = wrong_state(&last.label(), status, planned);
         Failure::new(Some(host.into()), Some(at), text, signature)
     })
+}
+
+/// A process that is to end by itself has failed, and the run has ended before its next try.
+fn never_succeeded(
+    subject: Subject<'_>,
+    service: &Service<'_>,
+    run_end: &RunEnd,
+) -> Option<Failure> {
+    let planned = subject.planned;
+    service.awaits_retry(planned, run_end.at)?;
+    let is_to_end = planned.expected != Status::Running && planned.shutdown.is_none();
+    (is_to_end && !is_relaunching(planned, service, run_end.at))
+        .then(|| subject.failure(Some(run_end.at), "was still waiting for its next try", ""))
 }
 
 /// Whether a launcher or a step that has done its work before, and that a fault has made do it again,

@@ -3,8 +3,8 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 
-use tidelock_protocol::record::{State, Wait};
-use tidelock_protocol::world::{Conditions, World};
+use tidelock_protocol::record::{State, Status, Wait};
+use tidelock_protocol::world::{Conditions, ProcessPlan, World};
 use tidelock_protocol::{HostId, Instant, Span};
 use tidelock_trace::HostSummary;
 use tidelock_trace::summary::Process;
@@ -60,13 +60,13 @@ impl<'a> Service<'a> {
         parts.fold(Span::ZERO, |sum, part| sum + part)
     }
 
-    /// The recoveries from `time.start` on that took longer than `allowed`. The tries of a restart
+    /// The recoveries between its first readiness and `end` that took longer than `allowed`. The tries of a restart
     /// policy and the delays between them add up, and a fault that ends one begins the count anew.
-    pub fn overruns(&self, time: Range<Instant>, allowed: Span) -> Vec<Overrun> {
+    pub fn overruns(&self, end: Instant, allowed: Span) -> Vec<Overrun> {
         let mut overruns = Vec::<Overrun>::new();
         // When the recovery that is under way began, and how long it has taken.
         let mut recovery = None;
-        for (during, state) in self.intervals(time.end).filter(|(it, _)| it.start > time.start) {
+        for (during, state) in self.intervals(end).skip_while(|&(_, state)| !is_ready(state)) {
             if state == State::Starting {
                 recovery.get_or_insert((during.start, Span::ZERO));
             }
@@ -82,8 +82,7 @@ impl<'a> Service<'a> {
                 State::Frozen => {}
                 _ => {
                     if let Some(overrun) = overruns.last_mut().filter(|_| *taken > allowed) {
-                        let is_ready = matches!(state, State::Ready | State::Finished);
-                        overrun.ready_at = is_ready.then_some(during.start);
+                        overrun.ready_at = is_ready(state).then_some(during.start);
                     }
                     recovery = None;
                 }
@@ -108,8 +107,27 @@ impl<'a> Service<'a> {
     }
 
     fn first_ready(&self) -> Option<Instant> {
-        self.states.iter().find(|it| matches!(it.1, State::Ready | State::Finished)).map(|it| it.0)
+        self.states.iter().find(|&&(_, state)| is_ready(state)).map(|&(at, _)| at)
     }
+
+    /// The start whose own process has failed, if the service is waiting `at` that time to try it again.
+    pub fn awaits_retry(&self, planned: &ProcessPlan, at: Instant) -> Option<&'a Process> {
+        let (_, state) = self.states.iter().rfind(|&&(entered, _)| entered <= at)?;
+        let start = self.starts.iter().rfind(|start| start.started <= at)?;
+        let status = start.end.as_ref()?.status;
+        let has_failed = status != Status::Exited(0) && !planned.expects(status);
+        (*state == State::Waiting(Wait::Retry) && has_failed).then_some(start)
+    }
+
+    /// Whether the start that was under way `at` that time has failed, and was the last.
+    pub fn stays_down_after(&self, at: Instant) -> bool {
+        self.starts.last().is_some_and(|last| last.started < at)
+            && matches!(self.last_state(), State::Failed | State::Waiting(Wait::Retry))
+    }
+}
+
+fn is_ready(state: State) -> bool {
+    matches!(state, State::Ready | State::Finished)
 }
 
 /// Since when nothing has been wrong anywhere in the run, as seen from `at`: no fault in force, and no

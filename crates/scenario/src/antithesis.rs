@@ -9,18 +9,22 @@ pub const TEST_COMMANDS: &str = "/opt/antithesis/test/v1";
 /// In memory, so that no fault of the disk loses an assertion.
 const OUTPUT_FOLDER: &str = "/dev/shm/antithesis";
 
+/// The variables by which an SDK finds its file. They replace any of the scenario's own.
+pub fn variables() -> [(String, String); 2] {
+    [
+        ("ANTITHESIS_OUTPUT_DIR".into(), OUTPUT_FOLDER.into()),
+        ("ANTITHESIS_SDK_LOCAL_OUTPUT".into(), output_file()),
+    ]
+}
+
+fn output_file() -> String {
+    format!("{OUTPUT_FOLDER}/{ASSERTIONS_NAME}")
+}
+
 /// Has each way in which an SDK reports lead into the trace.
 pub fn hear_assertions(plan: &mut HostPlan) {
     plan.hears_assertions = true;
-    let output = format!("{OUTPUT_FOLDER}/{ASSERTIONS_NAME}");
-    for (name, value) in
-        [("ANTITHESIS_OUTPUT_DIR=", OUTPUT_FOLDER), ("ANTITHESIS_SDK_LOCAL_OUTPUT=", &output)]
-    {
-        for process in &mut plan.processes {
-            process.environment.retain(|variable| !variable.starts_with(name));
-            process.environment.push(format!("{name}{value}"));
-        }
-    }
+    let output = output_file();
     // Processes under all accounts write there.
     for (path, source, mode) in [
         (OUTPUT_FOLDER, FileSource::Directory, 0o777),

@@ -188,9 +188,9 @@ pub const REPORTS: &[ReportKind] = &[
     ),
     kind(
         ("end of a process", "Python"),
-        r"\bProcess (Fork|ForkServer|Spawn)?(Process|PoolWorker)-(\d+:)+$",
-        &["Process Process-", "Process Fork", "Process Spawn"],
-        (24, Reading::Ending),
+        r#"\bTraceback \(most recent call last\):\n[ |]*File ".*/multiprocessing/process\.py", line \d+, in _bootstrap$"#,
+        &[TRACEBACK],
+        (0, Reading::Ending),
     ),
     kind(
         ("end of a process", "Erlang"),

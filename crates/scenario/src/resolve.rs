@@ -109,9 +109,7 @@ pub fn resolve(
             &scenario.checks,
             &mut plan,
         );
-        if scenario.checks.iter().any(|check| is_about_assertions(check, id))
-            || plan.watches.iter().any(|watch| watch.reads_assertions)
-        {
+        if hears_assertions(scenario, id) {
             antithesis::hear_assertions(&mut plan);
         }
         builder.add_host(HostEntry {
@@ -144,8 +142,15 @@ pub fn normal_links(scenario: &Scenario, seed: u64) -> Vec<Conditions> {
     (0..).zip(&scenario.hosts.all).map(|(id, host)| resolver.conditions(HostId(id), host)).collect()
 }
 
-fn is_about_assertions(check: &Check, host: HostId) -> bool {
-    matches!(check.requirement, Requirement::Assertions) && check.hosts.binary_search(&host).is_ok()
+/// Whether a check or a sign of readiness needs what Antithesis's SDK says on `host`.
+fn hears_assertions(scenario: &Scenario, host: HostId) -> bool {
+    let is_about_them = |check: &Check| {
+        matches!(check.requirement, Requirement::Assertions)
+            && check.hosts.binary_search(&host).is_ok()
+    };
+    let processes = &scenario.hosts.all[host.index()].written(&scenario.document).processes;
+    let mut signs = processes.iter().filter_map(|process| process.ready.as_ref());
+    scenario.checks.iter().any(is_about_them) || signs.any(|sign| sign.setup_complete.is_some())
 }
 
 struct Resolver<'a> {
@@ -243,7 +248,7 @@ impl<'a> Resolver<'a> {
         let processes = processes.map(|(place, rank)| self.process(id, place, rank, &view));
         let processes = processes.collect::<Result<Vec<_>>>()?;
         view.bind_named(&processes, self.look);
-        let versions = self.versions(host, &processes, &mut view)?;
+        let versions = self.versions(id, &processes, &mut view)?;
         if self.setting(host, |given| given.ignore_test_commands) != Some(&true)
             && view.has_own(antithesis::TEST_COMMANDS, scenario.places.root.is_some(), self.look)
         {
@@ -327,17 +332,21 @@ impl<'a> Resolver<'a> {
     /// What the process at `place` runs, as it is written or as a `version` changes it.
     fn command(
         &mut self,
-        host: &'a HostInstance,
+        id: HostId,
         place: u32,
         version: Option<&document::Version>,
         view: &View,
     ) -> Result<Program> {
+        let host = &self.scenario.hosts.all[id.index()];
         let process = &host.written(&self.scenario.document).processes[place as usize];
         let commands = Commands { scenario: self.scenario, host };
         let mut environment = commands.environment(process, !view.image.is_empty())?;
         if let Some(version) = version {
             environment
                 .extend(commands.variables(&version.environment, commands.has_placeholders())?);
+        }
+        if hears_assertions(self.scenario, id) {
+            environment.extend(antithesis::variables());
         }
         let path = version.and_then(|version| version.path.as_ref()).unwrap_or(&process.path);
         let words = version.and_then(|version| version.args.as_ref()).unwrap_or(&process.args);
@@ -358,10 +367,11 @@ impl<'a> Resolver<'a> {
     /// Also adds to the `view` the binds that the versions' images need.
     fn versions(
         &mut self,
-        host: &'a HostInstance,
+        id: HostId,
         processes: &[ProcessPlan],
         view: &mut View,
     ) -> Result<Vec<Version>> {
+        let host = &self.scenario.hosts.all[id.index()];
         let (written, mut resolved) = (host.written(&self.scenario.document), Vec::new());
         for change in versions::changes(written) {
             let mut later = view.clone();
@@ -373,7 +383,7 @@ impl<'a> Resolver<'a> {
                 let own = change
                     .written
                     .filter(|version| versions::place_of(written, version) == Some(place));
-                let program = self.command(host, place, own, &later)?;
+                let program = self.command(id, place, own, &later)?;
                 let mut process = processes[place as usize].clone();
                 program.clone().put_in(&mut process);
                 later.bind_named(&[process], self.look);
@@ -390,8 +400,7 @@ impl<'a> Resolver<'a> {
         let host = &self.scenario.hosts.all[id.index()];
         let commands = Commands { scenario: self.scenario, host };
         let process = &host.written(&self.scenario.document).processes[place as usize];
-        let Program { arguments, environment, ready, .. } =
-            self.command(host, place, None, view)?;
+        let Program { arguments, environment, ready, .. } = self.command(id, place, None, view)?;
         let user = process.user.unwrap_or(commands.user());
         let start = process
             .start_time

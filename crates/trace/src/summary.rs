@@ -22,7 +22,7 @@ pub struct HostSummary {
     pub counts: Counts,
     /// Those that the scenario started, in the order in which they started.
     pub processes: Vec<Process>,
-    /// Their descendants that crashed, failed as daemons or gave up, in the order of their ends.
+    /// Their descendants that crashed, failed as daemons, broke a budget or gave up, in the order of their ends.
     pub descendants: Vec<Descendant>,
     /// For each place in the host's plan, the states that its service entered, and when.
     pub states: BTreeMap<u32, Vec<(Instant, State)>>,
@@ -99,6 +99,8 @@ pub struct End {
     pub excuse: Option<Excuse>,
     /// Its restart policy starts it again.
     pub is_restarted: bool,
+    /// It is killed for breaking a lasting limit on its memory.
+    pub breaks_budget: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -196,6 +198,7 @@ impl HostSummary {
             | Action::GaveUp
             | Action::FailsUnseen
             | Action::WillRestart
+            | Action::BreaksBudget
             | Action::LastSecondBegan(_) => {
                 self.remarks.push((id, action));
             }
@@ -262,6 +265,7 @@ impl HostSummary {
             backtrace: backtrace.into(),
             excuse,
             is_restarted,
+            breaks_budget: has(Action::BreaksBudget),
         };
         if let Some(process) = self.living(id) {
             process.end = Some(end);
@@ -271,7 +275,11 @@ impl HostSummary {
         if !is_daemon && matches!(status, Status::Exited(1..)) {
             self.failed_children.insert(id, descendant.clone());
         }
-        if status.is_crash() || is_daemon || excuse == Some(Excuse::GaveUp) {
+        if status.is_crash()
+            || is_daemon
+            || descendant.end.breaks_budget
+            || excuse == Some(Excuse::GaveUp)
+        {
             self.descendants.push(descendant);
         }
     }

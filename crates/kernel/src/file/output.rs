@@ -19,7 +19,7 @@ const MIN_WRITE_BYTES: usize = 64;
 pub struct Output {
     process: Pid,
     stream: Stream,
-    /// It is that of an ordered command, and goes to the host that gave the order.
+    /// It is that of an ordered command, and also goes to the host that gave the order.
     is_relayed: bool,
     channel: Channel,
     counted_bytes: Cell<usize>,
@@ -68,7 +68,6 @@ impl Object for Output {
             }
             if self.is_relayed {
                 kernel.relay_output(self.process, self.stream, &bytes);
-                continue;
             }
             kernel.record_event(Event::Output {
                 process: self.process.0,

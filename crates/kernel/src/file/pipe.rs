@@ -282,7 +282,7 @@ impl Pipe {
         }
     }
 
-    pub(super) fn has_writers(&self) -> bool {
+    pub fn has_writers(&self) -> bool {
         self.state.borrow().writers.open > 0
     }
 

@@ -142,7 +142,7 @@ fn inherit_process(kernel: &mut Kernel, request: &Request) -> Process {
         undo_list,
         left_terminal_of: caller.left_terminal_of,
         notes: caller.notes,
-        is_visitor: caller.is_visitor,
+        owner: caller.owner,
         limits: caller.limits.clone(),
         signals,
         parent,

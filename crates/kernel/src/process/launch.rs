@@ -8,7 +8,7 @@ use crate::filesystem::{self, OpenHow, Walk};
 use crate::platform::{CpuState, Registers};
 use crate::prelude::*;
 use crate::schedule::ThreadContext;
-use crate::task::{Change, Credentials, Descriptor, Ids, Name, Process, Thread};
+use crate::task::{Change, Credentials, Descriptor, Ids, Name, Owner, Process, Thread};
 use crate::{file, memory};
 
 /// Starting a program takes up to this long, so that hosts that start together read different
@@ -30,13 +30,13 @@ pub fn finish(kernel: &mut Kernel) {
 /// Starts the process at `origin` in the plan.
 pub fn launch(kernel: &mut Kernel, origin: u32) -> Pid {
     let arguments = kernel.plan.processes[origin as usize].arguments.clone();
-    spawn(kernel, origin, arguments, Role::Planned)
+    spawn(kernel, origin, arguments, |_| Owner::Service)
 }
 
 /// Runs another command with the user and the environment of the process at `origin`, as one of
 /// its family. The command's output is thrown away.
 pub fn launch_beside(kernel: &mut Kernel, origin: u32, arguments: Vec<String>) -> Pid {
-    spawn(kernel, origin, arguments, Role::Probe)
+    spawn(kernel, origin, arguments, Owner::Probe)
 }
 
 /// Runs a command with the user, the environment and the directory of the process at `origin`, but
@@ -45,29 +45,28 @@ pub fn launch_beside(kernel: &mut Kernel, origin: u32, arguments: Vec<String>) -
 pub fn launch_visitor(
     kernel: &mut Kernel,
     origin: u32,
+    owner: Owner,
     arguments: Vec<String>,
     streams: [Option<FileId>; 3],
 ) -> Pid {
-    let pid = spawn(kernel, origin, arguments, Role::Visitor);
+    let pid = spawn(kernel, origin, arguments, |_| owner);
     let process = kernel.process_of(pid);
-    (process.is_visitor, process.group) = (true, pid);
+    process.group = pid;
     for (fd, file) in (0..).zip(streams) {
         process.descriptors.set(Fd(fd), file.map(|file| Descriptor { file, close_on_exec: false }));
     }
     pid
 }
 
-#[derive(Clone, Copy, PartialEq, Eq)]
-enum Role {
-    Planned,
-    Probe,
-    Visitor,
-}
-
 /// The first of `arguments` is the program's path.
-fn spawn(kernel: &mut Kernel, origin: u32, arguments: Vec<String>, role: Role) -> Pid {
+fn spawn(
+    kernel: &mut Kernel,
+    origin: u32,
+    arguments: Vec<String>,
+    owner_of: impl FnOnce(Pid) -> Owner,
+) -> Pid {
     let id = kernel.tasks.unused_id();
-    let (pid, tid) = (Pid(id), Tid(id));
+    let (pid, tid, owner) = (Pid(id), Tid(id), owner_of(Pid(id)));
     let plan = &kernel.plan.processes[origin as usize];
     let credentials = Rc::new(Credentials {
         gid: Ids::all(plan.gid),
@@ -78,25 +77,25 @@ fn spawn(kernel: &mut Kernel, origin: u32, arguments: Vec<String>, role: Role) -
     let program = arguments[0].as_str().into();
     filesystem::start_context(kernel, pid);
     let fresh = Process::new(kernel, origin, credentials);
-    let process = Process { threads: vec![tid], program, has_execed: true, ..fresh };
+    let process = Process { threads: vec![tid], program, owner, has_execed: true, ..fresh };
     kernel.tasks.add_process(pid, process);
     kernel.tasks.add_thread(tid, thread);
-    exec::record_start(kernel, pid, (role == Role::Planned).then_some(origin));
+    exec::record_start(kernel, pid, (owner == Owner::Service).then_some(origin));
 
     let space = kernel.spaces.empty();
     let context = ThreadContext::new(pid, space, Registers::default(), CpuState::default());
     context::add(
         kernel,
         tid,
-        context.with_task_work(move |kernel| run_program(kernel, &arguments, role)),
+        context.with_task_work(move |kernel| run_program(kernel, &arguments, owner)),
     );
     let delay_ns = kernel.stream(&format!("start of {id}")).below(MAX_START_DELAY.as_nanos());
     kernel.scheduler.stay_busy_until(kernel.now + Span::from_nanos(delay_ns));
     pid
 }
 
-fn run_program(kernel: &mut Kernel, arguments: &[String], role: Role) {
-    let Err(error) = load_program(kernel, arguments, role) else { return };
+fn run_program(kernel: &mut Kernel, arguments: &[String], owner: Owner) {
+    let Err(error) = load_program(kernel, arguments, owner) else { return };
     let program = kernel.process().program.clone();
     let reason = match error {
         Error::Errno(errno) => errno.description().unwrap_or("unknown error").into(),
@@ -111,7 +110,7 @@ fn run_program(kernel: &mut Kernel, arguments: &[String], role: Role) {
     let message = format!("tidelock: cannot run {program}: {reason}\n");
     let (process, bytes) = (kernel.pid().0, message.as_bytes());
     match kernel.process().descriptors.get(Fd(2)) {
-        Ok(Descriptor { file, .. }) if role == Role::Visitor => {
+        Ok(Descriptor { file, .. }) if matches!(owner, Owner::Order | Owner::Shell) => {
             let buffer = Buffer::in_kernel(bytes.into(), Default::default());
             let transfer = &mut file::Transfer { buffer, offset: None, is_nonblocking: true };
             let _status_says_it_too =
@@ -127,7 +126,7 @@ fn run_program(kernel: &mut Kernel, arguments: &[String], role: Role) {
     super::end_process(kernel, Change::Exited(CANNOT_RUN));
 }
 
-fn load_program(kernel: &mut Kernel, arguments: &[String], role: Role) -> Result<()> {
+fn load_program(kernel: &mut Kernel, arguments: &[String], owner: Owner) -> Result<()> {
     for (fd, stream) in (0..).zip([None, Some(Stream::Stdout), Some(Stream::Stderr)]) {
         if let Ok(Descriptor { file, .. }) = kernel.process().descriptors.get(Fd(fd)) {
             // Only a process can look a terminal up, and `ttyname` needs its entry.
@@ -138,7 +137,7 @@ fn load_program(kernel: &mut Kernel, arguments: &[String], role: Role) -> Result
             continue;
         }
         let file = match stream {
-            Some(stream) if role == Role::Planned => {
+            Some(stream) if owner == Owner::Service => {
                 file::open_output(kernel, kernel.pid(), stream)
             }
             _ => OpenHow::with_flags(stream.map_or(O_RDONLY, |_| O_WRONLY)).open(

@@ -298,6 +298,7 @@ impl Kernel {
         self.record_parked_threads();
         self.record_unfinished_computation();
         supervisor::end_all_lines(self);
+        supervisor::judge_zombies(self);
         process::finish(self);
         filesystem::export(self);
         self.recorder.finish();

@@ -76,6 +76,11 @@ impl Info {
         Signal::new(self.number).expect("what a guest wrote has been through `with_signal`")
     }
 
+    /// The process that sent this, if one did.
+    pub fn sender(&self) -> Option<Pid> {
+        (self.code <= 0 && self.code != SI_TIMER).then_some(Pid(self.words[0] as u32))
+    }
+
     /// The id of the POSIX timer that sent this.
     pub fn timer(&self) -> Option<i32> {
         (self.code == SI_TIMER).then_some(self.words[0] as i32)

@@ -74,6 +74,8 @@ impl Action {
 pub struct ProcessSignals {
     actions: BTreeMap<Signal, Action>,
     pub pending: Pending,
+    /// Those that anybody but the process itself has ever sent it.
+    pub from_others: SignalSet,
 }
 
 impl ProcessSignals {
@@ -100,7 +102,7 @@ impl ProcessSignals {
     }
 
     pub fn inherit(&self) -> Self {
-        Self { actions: self.actions.clone(), pending: Pending::default() }
+        Self { actions: self.actions.clone(), ..Self::default() }
     }
 
     /// The handlers' code is gone, but what is ignored stays so.

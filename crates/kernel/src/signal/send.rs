@@ -71,6 +71,9 @@ fn generate(
     // A thread that has it blocked was chosen because it waits for it, and so takes it as it is.
     let actor = taker.filter(|&tid| !kernel.thread_of(tid).signals.mask.contains(signal));
     let process = kernel.process_of(pid);
+    if info.sender() != Some(pid) {
+        process.signals.from_others |= signal;
+    }
     let can_act = (actor.is_some() && !process.is_suspended()) || signal == Signal::SIGKILL;
     match process.signals.fate(signal) {
         Some(DefaultAction::Ignore) if actor.is_some() => return Ok(false),

@@ -3,8 +3,9 @@
 use tidelock_protocol::record::Event;
 use tidelock_protocol::world::{DiskFault, HostFault};
 
-use super::{ending, is_probe, service};
+use super::{ending, service};
 use crate::prelude::*;
+use crate::task::Owner;
 
 /// As a scenario writes it, if `fault` is one of the disk that stays in force.
 pub fn name_of(fault: HostFault) -> Option<&'static str> {
@@ -38,7 +39,7 @@ pub fn on_target_found(kernel: &mut Kernel, fault: HostFault) {
 pub fn note_disk_error(kernel: &mut Kernel, fault: DiskFault) {
     let (at, place) = (kernel.now, kernel.process().origin);
     kernel.supervisor.faults.has_lost_pages |= fault == DiskFault::FailedSync;
-    if is_probe(kernel) {
+    if kernel.process().owner != Owner::Service {
         return;
     }
     let is_related =

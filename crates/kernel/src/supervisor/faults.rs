@@ -6,7 +6,7 @@ use tidelock_protocol::world::strike::{Cue, Files, Strike};
 use tidelock_protocol::world::{HostFault, TimedFault};
 
 use super::orders::tasks::on_miss;
-use super::{healing, memory, notice, orders, service, upgrade};
+use super::{healing, memory, notice, orders, service, strikes, upgrade};
 use crate::filesystem::{self, damage, disk};
 use crate::prelude::*;
 use crate::{settime, time};
@@ -178,7 +178,7 @@ fn begin(kernel: &mut Kernel, strike @ Strike { cue, fault, .. }: Strike, until:
     match fault {
         HostFault::Kill { process, signal, .. } if service::is_in_service(kernel, process) => {
             record(kernel, &format!("kill {} with signal {signal}", name(kernel, process)));
-            service::kill(kernel, process, fault, until);
+            strikes::kill(kernel, process, fault, until);
         }
         HostFault::Kill { .. } => on_miss(kernel, strike),
         HostFault::Restart { process } | HostFault::GracefulRestart { process, .. }
@@ -193,7 +193,7 @@ fn begin(kernel: &mut Kernel, strike @ Strike { cue, fault, .. }: Strike, until:
         }
         HostFault::GracefulRestart { process, signal, grace } => {
             record(kernel, &format!("restart {} with signal {signal}", name(kernel, process)));
-            service::restart_gracefully(kernel, process, signal, grace);
+            strikes::restart_gracefully(kernel, process, signal, grace);
             if until < Instant::NEVER {
                 kernel.supervisor.faults.keep(HostFault::Kill { process, signal, grace }, until);
             }
@@ -300,7 +300,7 @@ fn end(kernel: &mut Kernel, fault: HostFault) {
     match fault {
         HostFault::Kill { process, signal, .. } => {
             record(kernel, &format!("end the kill of {}", name(kernel, process)));
-            service::undo_signal(kernel, process, signal);
+            strikes::undo_signal(kernel, process, signal);
         }
         HostFault::Pause { process } => follow_pauses(kernel, process),
         HostFault::Crash => {
@@ -401,13 +401,13 @@ fn repair(kernel: &mut Kernel) {
 fn restart(kernel: &mut Kernel, place: u32, ends_outage: bool) {
     if service::is_restartable(kernel, place) {
         record(kernel, &format!("restart {}", name(kernel, place)));
-        service::restart(kernel, place, ends_outage);
+        strikes::restart(kernel, place, ends_outage);
     }
 }
 
 fn follow_pauses(kernel: &mut Kernel, place: u32) {
     let is_paused = kernel.supervisor.faults.pause(place);
-    if service::set_paused(kernel, place, is_paused) {
+    if strikes::set_paused(kernel, place, is_paused) {
         let verb = if is_paused { "pause" } else { "resume" };
         record(kernel, &format!("{verb} {}", name(kernel, place)));
     }

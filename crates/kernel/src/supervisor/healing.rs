@@ -4,6 +4,7 @@ use tidelock_protocol::record::{Hold, State};
 use tidelock_protocol::world::HostFault;
 
 use super::service::{self, Phase};
+use super::strikes::{self, Strike};
 use crate::prelude::*;
 
 /// The caller goes on to end the faults whose time has come, which is now true of them all.
@@ -25,8 +26,8 @@ pub fn heal(kernel: &mut Kernel) {
             *not_before = now.min(*not_before);
         }
         // A stop that has no end is not among the faults in force.
-        if start.frozen_since.is_some() && start.strikes.iter().any(service::Strike::stops) {
-            service::undo_signal(kernel, place, crate::signal::Signal::SIGSTOP.number());
+        if start.frozen_since.is_some() && start.strikes.iter().any(Strike::freezes) {
+            strikes::undo_signal(kernel, place, crate::signal::Signal::SIGSTOP.number());
         }
     }
 }

@@ -6,7 +6,7 @@
 use tidelock_protocol::record::Event;
 use tidelock_protocol::world::HostFault;
 
-use super::service;
+use super::{family, service, strikes};
 use crate::prelude::*;
 use crate::signal::{self, Info, Signal};
 
@@ -28,7 +28,7 @@ pub fn enforce_on_all(kernel: &mut Kernel, place: u32) {
 pub fn kill_largest(kernel: &mut Kernel, place: u32, until: Instant) -> bool {
     let Some((bytes, pid)) = sizes(kernel, place).into_iter().max() else { return false };
     kernel.record_event(Event::TargetFound { fault: HostFault::OomKill { process: place } });
-    service::excuse_kill(kernel, place, pid, until);
+    strikes::excuse_kill(kernel, place, pid, until);
     kill(kernel, pid, bytes);
     true
 }
@@ -40,7 +40,7 @@ fn sizes(kernel: &Kernel, place: u32) -> Vec<(u64, Pid)> {
         let context = process.threads.iter().find_map(|&tid| kernel.scheduler.get(tid))?;
         Some((kernel.spaces.memory(context.space()).committed_bytes(), pid))
     };
-    service::survivors(kernel, place).into_iter().filter_map(with_size).collect()
+    family::survivors(kernel, place).into_iter().filter_map(with_size).collect()
 }
 
 /// A limit that ends is a shortage, for which no process is blamed. One that lasts is a budget.
@@ -50,10 +50,12 @@ fn enforce(kernel: &mut Kernel, pid: Pid, bytes: u64) {
         matches!(fault, HostFault::MemoryLimit { process, bytes: limit } if process == place && limit < bytes)
     });
     let Some(until) = exceeded.map(|(_, until)| until).max() else { return };
-    if kernel.process_of(pid).is_alive() && service::survivors(kernel, place).contains(&pid) {
+    if kernel.process_of(pid).is_alive() && family::survivors(kernel, place).contains(&pid) {
         if until < Instant::NEVER {
-            service::excuse_kill(kernel, place, pid, until);
+            strikes::excuse_kill(kernel, place, pid, until);
             super::wake_at(kernel, kernel.now);
+        } else {
+            service::service(kernel, place).start.over_budget.insert(pid);
         }
         kill(kernel, pid, bytes);
     }

@@ -11,8 +11,10 @@
 
 mod amendments;
 mod barrier;
+mod daemons;
 mod disk;
 mod ending;
+mod family;
 mod faults;
 mod fork;
 mod future;
@@ -24,15 +26,18 @@ mod memory;
 pub mod notice;
 pub mod orders;
 mod readiness;
+mod sequel;
 mod service;
 pub mod shell;
 mod state;
+mod strikes;
 mod upgrade;
 
 use tidelock_protocol::world::HostPlan;
 use tidelock_protocol::world::strike::Strike;
 
 pub use self::amendments::amend_plan;
+pub use self::daemons::judge_zombies;
 pub use self::disk::{disk_faults, note_disk_error, note_disk_wait, on_target_found};
 pub use self::ending::{on_exit, on_power_cut};
 use self::faults::Faults;
@@ -49,6 +54,7 @@ pub use self::readiness::{on_file_read, on_old_log_read, on_port};
 use self::service::Service;
 use crate::chaos;
 use crate::prelude::*;
+use crate::task::Owner;
 use crate::timers::TimerId;
 
 pub struct Supervisor {
@@ -147,13 +153,10 @@ pub fn strike_at(kernel: &mut Kernel, at: Instant, strike: Strike) {
     wake_at(kernel, at);
 }
 
-/// Whether the caller belongs to a readiness probe or to a visitor, which don't speak for a service.
+/// Whether the caller belongs to a readiness probe or to the user's shell, whose text counts for nothing.
 pub fn is_probe(kernel: &Kernel) -> bool {
-    kernel.tasks.process(kernel.pid()).is_some_and(|process| {
-        process.is_visitor
-            || kernel.supervisor.places().contains(&process.origin)
-                && readiness::is_probing(kernel, process.origin, kernel.pid())
-    })
+    let owner = kernel.tasks.process(kernel.pid()).map(|process| process.owner);
+    matches!(owner, Some(Owner::Probe(_) | Owner::Shell))
 }
 
 /// A fault keeps the calling thread from running `until` then.
@@ -212,6 +215,7 @@ fn arm(kernel: &mut Kernel) {
 fn reconcile(kernel: &mut Kernel) {
     fork::reconcile(kernel);
     faults::advance(kernel);
+    kernel.supervisor.places().for_each(|place| service::end_if_due(kernel, place));
     upgrade::reconcile(kernel);
     for place in kernel.supervisor.places() {
         service::reconcile(kernel, place);

@@ -13,6 +13,7 @@ use super::{Supervisor, barrier, state};
 use crate::prelude::*;
 use crate::process;
 use crate::signal::{self, Signal};
+use crate::task::Owner;
 
 /// For each file that has got a service's sign, by its inode number and that service's place: how often
 /// the service had then started.
@@ -41,10 +42,6 @@ enum Probing {
 }
 
 impl Progress {
-    pub fn probe_pid(&self) -> Option<Pid> {
-        if let Probing::Running { pid, .. } = self.probe { Some(pid) } else { None }
-    }
-
     pub fn next_event(&self) -> Instant {
         match self.probe {
             Probing::Idle => Instant::NEVER,
@@ -70,11 +67,20 @@ fn probe_of(kernel: &Kernel, place: u32) -> Option<&Probe> {
     }
 }
 
-/// Whether `pid` is the service's probe, or a descendant of that.
-pub fn is_probing(kernel: &Kernel, place: u32, pid: Pid) -> bool {
-    let parent = |&pid: &Pid| Some(kernel.tasks.process(pid).filter(|_| pid != Pid::INIT)?.parent);
-    let probe = view(kernel, place).0.progress.probe_pid();
-    probe.is_some_and(|probe| core::iter::successors(Some(pid), parent).any(|it| it == probe))
+/// Kills the probe's try, if one is under way. What that has put in a session of its own, as Erlang does
+/// with `epmd`, may serve the service too, and goes with that.
+pub fn end_try(kernel: &mut Kernel, place: u32) {
+    let Probing::Running { pid: first, deadline } = &mut progress(kernel, place).probe else {
+        return;
+    };
+    *deadline = Instant::NEVER;
+    let of_try = (Owner::Probe(*first), Pid::INIT);
+    for pid in kernel
+        .tasks
+        .select(|process| (process.owner, process.session) == of_try && process.is_alive())
+    {
+        signal::kill(kernel, pid, Signal::SIGKILL);
+    }
 }
 
 /// Whether some service has started, and has never yet shown its sign.
@@ -110,6 +116,12 @@ pub fn outcome_of_wait(kernel: &mut Kernel, place: u32) -> Option<Outcome> {
         _ => None,
     }
     .filter(|_| !super::upgrade::is_coming(kernel, place))
+}
+
+/// Whether the service is a step that has never yet got to its end, such as a workload. No upgrade waits for that.
+pub fn is_unfinished_step(kernel: &Kernel, place: u32) -> bool {
+    let (service, plan) = view(kernel, place);
+    plan.lifecycle.ready == Readiness::Finished && !service.progress.was_ever_ready
 }
 
 pub fn become_ready(kernel: &mut Kernel, place: u32) {
@@ -198,7 +210,7 @@ pub fn observe(kernel: &mut Kernel, place: u32, sign: &Readiness) {
 /// The caller has begun to listen on a TCP port, or has bound a UDP port.
 pub fn on_port(kernel: &mut Kernel, port: Port) {
     let place = kernel.process().origin;
-    if !kernel.process().is_visitor {
+    if kernel.process().owner == Owner::Service {
         observe(kernel, place, &Readiness::Port(port));
     }
 }
@@ -207,17 +219,15 @@ pub fn on_port(kernel: &mut Kernel, port: Port) {
 /// finished, since what it has set going may take longer.
 pub fn reconcile(kernel: &mut Kernel, place: u32) {
     let Some(&Probe { interval, timeout, .. }) = probe_of(kernel, place) else { return };
+    if matches!(view(kernel, place).0.progress.probe, Probing::Running { deadline, .. } if deadline <= kernel.now)
+    {
+        end_try(kernel, place);
+    }
     let (now, service) = (kernel.now, view(kernel, place).0);
     let is_over = service.phase == Phase::Finished && !service.is_paused && !service.is_shut_down;
     let is_wanted = (service.is_active() || is_over && kernel.supervisor.is_powered)
         && !service.progress.is_ready;
     progress(kernel, place).probe = match service.progress.probe {
-        Probing::Running { pid, deadline } if deadline <= now => {
-            if kernel.process_of(pid).is_alive() {
-                signal::kill(kernel, pid, Signal::SIGKILL);
-            }
-            Probing::Running { pid, deadline: Instant::NEVER }
-        }
         running @ Probing::Running { .. } => running,
         _ if !is_wanted => Probing::Idle,
         Probing::Idle => Probing::Due(now + interval),

@@ -13,6 +13,7 @@ use super::service::{Phase, Service};
 use crate::file::console::Console;
 use crate::prelude::*;
 use crate::process;
+use crate::task::Owner;
 use crate::wait::Watcher;
 
 /// The time between two looks doubles for as long as there is nothing to pass on.
@@ -94,7 +95,7 @@ fn start(kernel: &mut Kernel, plan: ProcessPlan, window: Option<Window>) -> Box<
     kernel.plan.processes.push(plan);
     let service = Service { phase: Phase::Finished, is_shut_down: true, ..Service::default() };
     kernel.supervisor.services.push(service);
-    let pid = process::launch_visitor(kernel, place, arguments, streams.map(Some));
+    let pid = process::launch_visitor(kernel, place, Owner::Shell, arguments, streams.map(Some));
     console.begin_session(kernel, pid);
     kernel.scheduler.disturb();
     let (period, next_look) = (MIN_PERIOD, kernel.now + MIN_PERIOD);

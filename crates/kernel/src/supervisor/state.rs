@@ -24,7 +24,7 @@ fn state_of(kernel: &Kernel, place: u32) -> State {
     let ((service, plan), now) = (view(kernel, place), kernel.now);
     let is_frozen = service.start.frozen_since.is_some();
     match service.phase {
-        Phase::Running(_) | Phase::Detached if is_frozen => State::Frozen,
+        _ if service.is_up() && is_frozen => State::Frozen,
         _ if !service.start.stopping.is_empty() => State::Stopping,
         _ if service.is_shut_down => State::ShutDown,
         Phase::Pending { .. } if now < plan.start => State::Waiting(Wait::StartTime),

@@ -38,7 +38,8 @@ pub fn on_exit(kernel: &mut Kernel) {
 pub fn reconcile(kernel: &mut Kernel) {
     while let Some(&version) = kernel.supervisor.coming_versions.front() {
         let places = Vec::from_iter(places_of(kernel, version));
-        if places.iter().any(|&place| service::view(kernel, place).0.is_up()) {
+        let mut services = places.iter().map(|&place| service::view(kernel, place).0);
+        if services.any(|service| service.is_up() || service.start.drain.is_some()) {
             return;
         }
         let has_image = kernel.plan.versions[version as usize].image.is_some();
@@ -54,12 +55,17 @@ pub fn reconcile(kernel: &mut Kernel) {
             return;
         }
         kernel.supervisor.coming_versions.pop_front();
+        let before = kernel.plan.processes.clone();
         amendments::install(kernel, version);
         let name = &kernel.plan.versions[version as usize].name;
         faults::record(kernel, &format!("install version {name}"));
         if has_image {
             crate::filesystem::replace_root(kernel);
-            places.into_iter().for_each(|place| service::repeat_if_at_each_boot(kernel, place));
+        }
+        for place in places {
+            if has_image || before[place as usize] != kernel.plan.processes[place as usize] {
+                service::renew(kernel, place);
+            }
         }
     }
 }

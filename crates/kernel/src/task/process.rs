@@ -30,9 +30,7 @@ pub struct Process {
     pub session: Pid,
     /// The place in the plan of the process from which this one descends.
     pub origin: u32,
-    /// It is a command that the scenario doesn't list, or a descendant of one. It has only the settings
-    /// of its `origin`, and is not paused, killed or judged with that process's family.
-    pub is_visitor: bool,
+    pub owner: Owner,
     /// What the parent gets when this process ends.
     pub exit_signal: Option<Signal>,
     /// What this process gets when `parent_thread` ends.
@@ -80,6 +78,19 @@ pub struct Process {
     pub barriers: u32,
 }
 
+/// For whom a process runs. It has that from its birth, and hands it down. All have the settings of their origin.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Owner {
+    /// The present start of a process of the scenario.
+    Service,
+    /// The try of a readiness probe that began with this process.
+    Probe(Pid),
+    /// A command that a guest has ordered.
+    Order,
+    /// The command of `tidelock shell`.
+    Shell,
+}
+
 /// Settings in `/proc/PID` that children inherit, and that change nothing on a host with no OOM
 /// killer, core files or auditing.
 #[derive(Clone, Copy)]
@@ -109,9 +120,9 @@ pub enum Change {
 }
 
 impl Process {
-    /// Whether it belongs to the family of the process at `place` in the plan.
+    /// Whether it is paused and killed with the process at `place` in the plan.
     pub fn is_of(&self, place: u32) -> bool {
-        self.origin == place && !self.is_visitor
+        self.origin == place && matches!(self.owner, Owner::Service | Owner::Probe(_))
     }
 
     /// A child of `init` with no threads, that leads neither its group nor its session.
@@ -134,7 +145,7 @@ impl Process {
             ),
             session: Pid::INIT,
             origin,
-            is_visitor: false,
+            owner: Owner::Service,
             exit_signal: Some(Signal::SIGCHLD),
             parent_death_signal: None,
             channel,

@@ -29,6 +29,8 @@ pub enum Action {
     LeavesDaemons(u32),
     /// The process ends next. Faults have held its service up, so its last second began as early as this.
     LastSecondBegan(Instant),
+    /// The process, whose end is recorded next, is killed for breaking a lasting limit on its memory.
+    BreaksBudget,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -112,6 +114,7 @@ impl fmt::Display for Action {
             Self::LastSecondBegan(at) => {
                 return write!(f, "was held up, so its last second began at {at}");
             }
+            Self::BreaksBudget => "loses a process to its budget of memory",
             Self::WillRestart => "will be restarted",
         })
     }

@@ -33,6 +33,12 @@ pub struct Lifecycle {
     pub may_order: bool,
 }
 
+impl Lifecycle {
+    pub fn always_restarts(&self) -> bool {
+        self.restart.is_some_and(|policy| policy.always)
+    }
+}
+
 /// What a host runs after an upgrade.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Version {

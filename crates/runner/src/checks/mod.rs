@@ -22,7 +22,7 @@ use tidelock_trace::summary::End;
 use tidelock_trace::{Draft, Failure, Verdict};
 
 pub use self::patterns::Patterns;
-use crate::service::Delays;
+use crate::service::{Delays, Service};
 use crate::{Error, Result};
 
 /// How the claims begin that checks make of their own accord.
@@ -176,5 +176,12 @@ fn late_process(evidence: &Evidence<'_>, host: HostId, deadline: Instant) -> Opt
         let is_to_end = expected.get(process.planned as usize) != Some(&FinalState::Running);
         is_held_to_it && is_to_end && process.end.as_ref().is_none_or(|end| end.at > deadline)
     });
-    late.map(|process| process.label())
+    let between_tries = || {
+        let (plan, summary) =
+            (evidence.resolved.world().plan(host), &evidence.draft.hosts[host.index()]);
+        let mut to_end =
+            (0..).zip(&plan.processes).filter(|(_, one)| one.expected != Status::Running);
+        to_end.find_map(|(place, one)| Service::of(summary, place).awaits_retry(one, deadline))
+    };
+    late.or_else(between_tries).map(|process| process.label())
 }

@@ -123,7 +123,7 @@ fn describe_end(contract: &Contract<'_>, bad: &BadEnd<'_>, reports: &[BadReport<
     allow.dedup();
     let stays_down = match role {
         Role::Leader { planned, .. } => planned.expected == Status::Running,
-        Role::Daemon => true,
+        Role::Daemon { .. } => true,
         Role::Child => false,
     };
     Finding {
@@ -146,10 +146,11 @@ fn headline(BadEnd { ending, objection, .. }: &BadEnd<'_>) -> String {
         Role::Leader { started_as, planned, .. } => {
             wrong_state(&format!("{started_as}.{id}"), end.status, planned)
         }
-        Role::Daemon => format!("the daemon {}.{id}: {}", end.program, end.status),
+        Role::Daemon { .. } => format!("the daemon {}.{id}: {}", end.program, end.status),
         Role::Child => format!("{}.{id}: {}", end.program, end.status),
     };
     what + match objection {
+        _ if end.breaks_budget => "; it has broken its `memory_limit`",
         Objection::NotAllowed => "",
         Objection::ErrorUnnamed => "; it had met an error of the disk, but didn't name that",
         Objection::Unprovoked => "; it had met an error of the disk, but ends alike without that",

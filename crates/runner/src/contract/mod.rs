@@ -58,7 +58,10 @@ enum Role<'a> {
         comes_back: bool,
     },
     /// It has outlived its parent, or that has exited without waiting for it.
-    Daemon,
+    Daemon {
+        /// Its service has gone down with it, and no start has followed.
+        is_final: bool,
+    },
     /// Its exit status is its parent's business.
     Child,
 }
@@ -143,7 +146,10 @@ impl Contract<'_> {
             })
         });
         let descendants = summary.descendants.iter().map(|process| {
-            let role = if process.is_daemon { Role::Daemon } else { Role::Child };
+            let service = process.planned.and_then(|place| services.get(place as usize));
+            let is_final = !self.is_interrupted
+                && service.is_some_and(|service| service.stays_down_after(process.end.at));
+            let role = if process.is_daemon { Role::Daemon { is_final } } else { Role::Child };
             Ending { id: process.id, place: process.planned, role, end: &process.end }
         });
         let mut endings =
@@ -199,14 +205,14 @@ impl Ending<'_> {
     fn is_judged(&self) -> bool {
         match self.role {
             Role::Leader { planned, .. } => {
-                let always_restarts = planned.lifecycle.restart.is_some_and(|policy| policy.always);
+                let always_restarts = planned.lifecycle.always_restarts();
                 let starts_again = self.end.is_restarted || self.follows_disk_error();
                 let is_routine =
                     self.end.status == Status::Exited(0) && always_restarts && starts_again;
                 !is_routine && !planned.expects(self.end.status)
             }
-            Role::Daemon => true,
-            Role::Child => self.end.status.is_crash(),
+            Role::Daemon { .. } => true,
+            Role::Child => self.end.status.is_crash() || self.end.breaks_budget,
         }
     }
 
@@ -251,7 +257,10 @@ impl<'a> Conduct<'a> {
             has_reported: reports.any(|report| {
                 report.process == id && (end.last_second..=end.at).contains(&report.at)
             }),
-            is_final_state: matches!(role, Role::Leader { comes_back: false, .. }),
+            is_final_state: matches!(
+                role,
+                Role::Leader { comes_back: false, .. } | Role::Daemon { is_final: true }
+            ),
             follows_disk_error,
         }
     }

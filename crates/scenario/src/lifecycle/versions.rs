@@ -100,7 +100,7 @@ pub fn rollout(
     let mut order = Order { hosts: hosts.select(fault.hosts.as_ref())?, ..Order::default() };
     for &id in &order.hosts {
         let host = &hosts.all[id.index()];
-        let (written, changes) = (host.written(document), changes(host.written(document)));
+        let changes = changes(host.written(document));
         let Some((version, change)) = (0..).zip(&changes).find(|(_, known)| known.name == **to)
         else {
             let known = changes.iter().map(|change| change.name);
@@ -112,11 +112,7 @@ pub fn rollout(
         };
         let upgrade =
             Task::Strike { fault: HostFault::Upgrade { version, signal, grace }, lasts: None };
-        let servers = change
-            .places
-            .iter()
-            .filter(|&&place| !super::is_step(&written.processes[place as usize]));
-        let waits = servers.map(|&process| Task::AwaitReady { process, timeout });
+        let waits = change.places.iter().map(|&process| Task::AwaitUpgraded { process, timeout });
         order.steps.push([upgrade].into_iter().chain(waits).map(|task| (id, task)).collect());
     }
     Ok(order)

@@ -236,7 +236,11 @@ impl fmt::Display for NoticeText<'_> {
             Notice::Task { order, task: Task::Strike { .. }, .. } => {
                 write!(f, "order {order} is for a fault")
             }
-            Notice::Task { order, task: Task::AwaitReady { process, .. }, .. } => {
+            Notice::Task {
+                order,
+                task: Task::AwaitReady { process, .. } | Task::AwaitUpgraded { process, .. },
+                ..
+            } => {
                 write!(f, "order {order} waits for process {process}")
             }
             Notice::Task { order, words, .. } => {

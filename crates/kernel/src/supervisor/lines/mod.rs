@@ -24,6 +24,7 @@ use super::{barrier, readiness, service};
 use crate::chaos;
 use crate::hooks::Destination;
 use crate::prelude::*;
+use crate::task::Owner;
 
 /// To record more different passages from outside the output would only fill the trace.
 const MAX_PASSAGES_BYTES: usize = 64 << 20;
@@ -137,7 +138,7 @@ pub fn on_last_line(kernel: &mut Kernel, status: Status) {
     let (service, plan) = service::view(kernel, place);
     let is_plain =
         status == Status::Exited(0) && plan.expects(status) && service.start.disk_error.is_none();
-    if status.is_crash() || !is_child && !is_plain && !super::is_probe(kernel) {
+    if status.is_crash() || !is_child && !is_plain && kernel.process().owner == Owner::Service {
         record_last_second(kernel, place, began);
         record_words(kernel, place, began..=kernel.now);
     }
@@ -206,7 +207,9 @@ fn act_on(kernel: &mut Kernel, finding: Finding) {
 
 fn set_off(kernel: &mut Kernel, meaning: Meaning) {
     match meaning {
-        Meaning::Ready(place) if place == kernel.process().origin => {
+        Meaning::Ready(place)
+            if (place, Owner::Service) == (kernel.process().origin, kernel.process().owner) =>
+        {
             readiness::on_line(kernel, place);
         }
         Meaning::Ready(_) => {}

@@ -10,6 +10,7 @@ use tidelock_protocol::world::strike::{Cue, Strike};
 use crate::prelude::*;
 use crate::signal::{self, Signal};
 use crate::supervisor::{self, faults, notice, readiness};
+use crate::task::Owner;
 use crate::{file, process};
 
 /// A command that writes more is killed, since the host that ordered it keeps it all in memory.
@@ -48,12 +49,19 @@ pub fn begin(kernel: &mut Kernel, source: HostId, order: u64, task: Task, words:
             );
             (Progress::Strikes(fault), None)
         }
-        Task::AwaitReady { process, .. } | Task::Run { process, .. }
+        Task::AwaitReady { process, .. }
+        | Task::AwaitUpgraded { process, .. }
+        | Task::Run { process, .. }
             if !kernel.supervisor.places().contains(&process) =>
         {
             kernel.platform.give_up("a notice from another host is damaged")
         }
-        Task::AwaitReady { process, timeout } => (Progress::AwaitsService(process), timeout),
+        Task::AwaitUpgraded { process, .. } if readiness::is_unfinished_step(kernel, process) => {
+            (Progress::Over(Outcome::Done), None)
+        }
+        Task::AwaitReady { process, timeout } | Task::AwaitUpgraded { process, timeout } => {
+            (Progress::AwaitsService(process), timeout)
+        }
         Task::Run { .. } if !kernel.supervisor.is_powered => {
             (Progress::Over(Outcome::HostDown), None)
         }
@@ -79,7 +87,7 @@ pub fn on_miss(kernel: &mut Kernel, strike: Strike) {
 
 fn start_command(kernel: &mut Kernel, place: u32, words: &str) -> Pid {
     let words = words.strip_suffix('\0').unwrap_or(words).split('\0').map(String::from);
-    let pid = process::launch_visitor(kernel, place, words.collect(), [None; 3]);
+    let pid = process::launch_visitor(kernel, place, Owner::Order, words.collect(), [None; 3]);
     for (fd, stream) in [(Fd(1), Stream::Stdout), (Fd(2), Stream::Stderr)] {
         let file = file::open_relayed_output(kernel, pid, stream);
         let descriptor = crate::task::Descriptor { file, close_on_exec: false };

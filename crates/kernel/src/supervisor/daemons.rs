@@ -1,0 +1,213 @@
+//! The failures that no parent sees: those of daemons, and of children that nobody waits for.
+
+use tidelock_protocol::record::{Action, Status};
+use tidelock_protocol::world::lifecycle::Runs;
+
+use super::ending::{Exit, may_be_allowed, recent_disk_error, report_failure};
+use super::sequel::Outcome;
+use super::service::{Phase, record, service, view};
+use super::strikes::dies_of;
+use super::{barrier, family, lines};
+use crate::prelude::*;
+use crate::process::heir_of;
+use crate::signal::Signal;
+use crate::task::{Change, Life};
+
+/// A process that one of the [`ORDERS`] ends this soon after its parent has gone with that, as after a
+/// script's `kill $!` or by `PR_SET_PDEATHSIG`. It has never been a daemon.
+const GOES_WITH_PARENT: Span = Span::from_secs(1);
+
+/// The signals with which one process ends another.
+const ORDERS: [Signal; 7] = [
+    Signal::SIGHUP,
+    Signal::SIGINT,
+    Signal::SIGQUIT,
+    Signal::SIGKILL,
+    Signal::SIGUSR1,
+    Signal::SIGUSR2,
+    Signal::SIGTERM,
+];
+
+/// A parent that has left a failed child alone for this long is not about to wait for it.
+const TIME_TO_WAIT: Span = Span::from_secs(1);
+
+/// A child that has exited with a failure. It was a daemon if its parent exits and has not waited for it.
+pub struct FailedChild {
+    parent: Pid,
+    status: Status,
+    at: Instant,
+    last_second: Instant,
+    /// Its parent ignores `SIGCHLD`, so it leaves no zombie.
+    is_discarded: bool,
+    may_end_run: bool,
+}
+
+impl FailedChild {
+    /// A parent that ignores its children, and lives on for more than a second, may have put up with the failure.
+    fn is_unseen(&self, kernel: &Kernel, pid: Pid) -> bool {
+        match kernel.tasks.process(pid) {
+            Some(process) => process.is_zombie(),
+            None => self.is_discarded && kernel.now <= self.at + TIME_TO_WAIT,
+        }
+    }
+}
+
+pub fn on_exit(kernel: &mut Kernel, exit @ Exit { place, pid, status, is_struck, .. }: Exit) {
+    if !is_struck && fails_unseen(kernel, exit) {
+        lose_daemon(kernel, place, pid);
+        if recent_disk_error(kernel, place, status).is_none() {
+            report_failure(kernel, pid, status);
+        }
+    }
+    let children = kernel.tasks.select(|child| child.parent == pid && !child.is_zombie());
+    let (now, start) = (kernel.now, &mut service(kernel, place).start);
+    start.orphaned.remove(&pid);
+    start.failed_children.remove(&pid);
+    start.orphaned.extend(children.into_iter().map(|child| (child, now)));
+    // A parent that is killed might still have waited.
+    if let (false, Status::Exited(code)) = (is_struck, status) {
+        if code > 0 {
+            note_failed_child(kernel, place, pid, status);
+        }
+        leave_failed_children(kernel, place, pid);
+    }
+}
+
+fn lose_daemon(kernel: &mut Kernel, place: u32, pid: Pid) {
+    record(kernel, place, Some(pid), Action::FailsUnseen);
+    spoil_start(kernel, place);
+}
+
+/// Has the start fail when a leader next ends. A step that `runs: once` doesn't answer for its daemons.
+fn spoil_start(kernel: &mut Kernel, place: u32) {
+    if view(kernel, place).1.lifecycle.runs != Runs::Once {
+        service(kernel, place).start.outcome = Outcome::Failure;
+    }
+}
+
+fn note_failed_child(kernel: &mut Kernel, place: u32, pid: Pid, status: Status) {
+    let (at, parent) = (kernel.now, kernel.process_of(pid).parent);
+    if parent == Pid::INIT {
+        return;
+    }
+    let child = FailedChild {
+        parent,
+        status,
+        at,
+        last_second: view(kernel, place).0.start.holds.last_second_began(at),
+        is_discarded: kernel.process_of(parent).signals.wants_no_zombies(),
+        may_end_run: recent_disk_error(kernel, place, status).is_none()
+            && !may_be_allowed(kernel, pid, status),
+    };
+    let mut children = core::mem::take(&mut service(kernel, place).start.failed_children);
+    // Of those that a parent has long put up with, one is enough to fail a start.
+    let first = children.iter().find(|(_, child)| child.is_discarded).map(|(&first, _)| first);
+    children.retain(|&other, child| child.is_unseen(kernel, other) || Some(other) == first);
+    let began = child.last_second;
+    lines::record_last_second(kernel, place, began);
+    children.insert(pid, child);
+    let mut seconds = Vec::from_iter(children.values().map(|child| (child.at, child.last_second)));
+    seconds.sort_unstable();
+    lines::set_words_aside(kernel, place, began).retain(|(written, ..)| {
+        let next = seconds.get(seconds.partition_point(|(ended, _)| ended < written));
+        next.is_some_and(|(_, began)| began <= written)
+    });
+    service(kernel, place).start.failed_children = children;
+}
+
+/// Judges each failed child that `parent` has not waited for as if it had failed just after that.
+fn leave_failed_children(kernel: &mut Kernel, place: u32, parent: Pid) {
+    let heir = heir_of(&kernel.tasks, parent);
+    let has_crashed = |life| match life {
+        Life::Zombie(Change::Killed(signal)) => Status::Signalled(signal.number()).is_crash(),
+        _ => false,
+    };
+    let crashed = kernel.tasks.select(|child| child.parent == parent && has_crashed(child.life));
+    if heir == Pid::INIT && !crashed.is_empty() {
+        spoil_start(kernel, place);
+    }
+    let children = &mut service(kernel, place).start.failed_children;
+    let mut left = Vec::from_iter(children.extract_if(.., |_, child| child.parent == parent));
+    left.retain(|(pid, child)| {
+        child.is_unseen(kernel, *pid)
+            || child.is_discarded && family::survivors(kernel, place) == [parent]
+    });
+    for (pid, child) in left {
+        if heir != Pid::INIT {
+            let child = FailedChild { parent: heir, ..child };
+            service(kernel, place).start.failed_children.insert(pid, child);
+        } else if judge_child(kernel, place, pid, &child) && child.may_end_run {
+            barrier::report_failure(kernel);
+        }
+    }
+}
+
+/// The run is over, so nobody will wait for the children that have long been zombies.
+pub fn judge_zombies(kernel: &mut Kernel) {
+    for place in kernel.supervisor.places() {
+        for (pid, child) in core::mem::take(&mut service(kernel, place).start.failed_children) {
+            if child.at + TIME_TO_WAIT < kernel.now && child.is_unseen(kernel, pid) {
+                judge_child(kernel, place, pid, &child);
+            }
+        }
+    }
+}
+
+/// Records a child that nobody has waited for as a lost daemon, if it is one. Returns whether it is.
+fn judge_child(kernel: &mut Kernel, place: u32, pid: Pid, child: &FailedChild) -> bool {
+    let is_failure = is_daemons_failure(kernel, place, pid, child.status, kernel.now);
+    if is_failure {
+        lines::record_words(kernel, place, child.last_second..=child.at);
+        lose_daemon(kernel, place, pid);
+    }
+    is_failure
+}
+
+/// Whether the process is a daemon, which no parent waits for, and this end is a failure of its own.
+fn fails_unseen(kernel: &Kernel, Exit { place, pid, status, .. }: Exit) -> bool {
+    let service = view(kernel, place).0;
+    let Some(&orphaned) = service.start.orphaned.get(&pid) else { return false };
+    kernel.tasks.process(pid).is_some_and(|process| process.parent == Pid::INIT)
+        && service.pid() != Some(pid)
+        && is_daemons_failure(kernel, place, pid, status, orphaned)
+}
+
+/// Whether it is a failure of its own if a daemon that was `orphaned` then ends like this now.
+fn is_daemons_failure(
+    kernel: &Kernel,
+    place: u32,
+    pid: Pid,
+    status: Status,
+    orphaned: Instant,
+) -> bool {
+    let (service, plan) = view(kernel, place);
+    let is_struck = service.start.strikes.iter().any(|strike| strike.explains(status, kernel.now));
+    let is_ordinary = status == Status::Exited(0)
+        || obeys(kernel, pid, status) && (is_struck || kernel.now <= orphaned + GOES_WITH_PARENT);
+    !(is_ordinary || is_left_over(kernel, place, pid, status) || plan.expects(status))
+}
+
+/// Whether `pid` dies of one of the [`ORDERS`] that it didn't send itself, or says that a child has died of one.
+fn obeys(kernel: &Kernel, pid: Pid, status: Status) -> bool {
+    let received = kernel.tasks.process(pid).map(|process| process.signals.from_others);
+    ORDERS.into_iter().any(|signal| {
+        let was_sent = received.is_some_and(|received| received.contains(signal));
+        dies_of(status, signal.number()) && (was_sent || matches!(status, Status::Exited(_)))
+    })
+}
+
+/// What is left of a start that is ending may well fail for want of the rest. Only those whom the shutdown
+/// or a fault has told to end must still do so properly.
+fn is_left_over(kernel: &Kernel, place: u32, pid: Pid, status: Status) -> bool {
+    let (service, plan) = view(kernel, place);
+    match (plan.shutdown.filter(|_| service.is_shut_down), service.phase) {
+        _ if service.is_down() => true,
+        (Some(shutdown), _) => {
+            !service.start.stopping.contains(&pid) || dies_of(status, shutdown.signal)
+        }
+        (None, Phase::Ending { .. }) => {
+            !service.start.strikes.iter().any(|strike| strike.told.contains(&pid))
+        }
+        (None, _) => false,
+    }
+}

@@ -1,0 +1,222 @@
+//! The signals and pauses with which faults strike a service, and which of its ends those account for.
+
+use tidelock_protocol::record::{Hold, State, Status};
+use tidelock_protocol::world::HostFault;
+
+use super::sequel::{self, Reason};
+use super::service::{Phase, service, view};
+use super::{family, state};
+use crate::prelude::*;
+use crate::signal::{Signal, SignalSet, job};
+
+/// How long a script may take to end because its child was killed.
+const GRACE_TO_RELAY: Span = Span::from_secs(1);
+
+/// A signal from a fault.
+#[derive(Clone)]
+pub struct Strike {
+    pub signal: u8,
+    sent: Instant,
+    /// A later end is the process's own doing.
+    pub deadline: Instant,
+    /// The processes to which it was delivered, and that have not ended. One that ignores it is not among them.
+    pub told: BTreeSet<Pid>,
+    /// The fault ends the outage by itself, so no restart delay follows. Otherwise the service would
+    /// still be down when chaos strikes the next host.
+    pub ends_outage: bool,
+    /// A kill with no end, which comes into force only if the service dies of it.
+    pub lasting: Option<HostFault>,
+    /// The signal went to a descendant, whose end a leader may pass on as its own.
+    pub is_relayed: bool,
+}
+
+/// Any other signal that can be caught may only ask a process to reload.
+pub fn asks_to_end(signal: u8) -> bool {
+    [Signal::SIGTERM, Signal::SIGINT, Signal::SIGQUIT].map(Signal::number).contains(&signal)
+}
+
+/// Whether a process with this `status` has died of `signal`, or says so of its child, as a shell does.
+pub fn dies_of(status: Status, signal: u8) -> bool {
+    [Status::Signalled(signal), Status::Exited(128 + signal)].contains(&status)
+}
+
+impl Strike {
+    fn new(signal: u8, sent: Instant, grace: Span, ends_outage: bool) -> Self {
+        let (deadline, told) = (sent + grace, BTreeSet::new());
+        Self { signal, sent, deadline, told, ends_outage, lasting: None, is_relayed: false }
+    }
+
+    fn kills(&self) -> bool {
+        self.signal == Signal::SIGKILL.number()
+    }
+
+    /// Whether an end like this is no failure. A process may also catch the signal, and leave in good order.
+    pub fn explains(&self, status: Status, now: Instant) -> bool {
+        match (self.is_relayed, self.kills() || self.freezes()) {
+            (true, _) => dies_of(status, self.signal) && now <= self.deadline,
+            (false, true) => status == Status::Signalled(self.signal),
+            (false, false) => {
+                (dies_of(status, self.signal) || status == Status::Exited(0))
+                    && now <= self.deadline
+            }
+        }
+    }
+
+    pub fn freezes(&self) -> bool {
+        self.signal == Signal::SIGSTOP.number()
+    }
+
+    /// Whether it means the service to end, and not to reload.
+    pub fn is_stop(&self) -> bool {
+        self.kills() || asks_to_end(self.signal)
+    }
+
+    /// Until when the service may take to end, if this is a stop.
+    pub fn end_by(&self) -> Option<Instant> {
+        let is_certain = self.kills() && !self.is_relayed;
+        self.is_stop().then_some(if is_certain { Instant::NEVER } else { self.deadline })
+    }
+}
+
+/// Has a kill hold the service down `until` then. Returns it if that is to happen only once the service dies of it.
+fn hold_down(
+    kernel: &mut Kernel,
+    place: u32,
+    fault: HostFault,
+    until: Instant,
+) -> Option<HostFault> {
+    let HostFault::Kill { signal, .. } = fault else { return None };
+    if until < Instant::NEVER {
+        kernel.supervisor.faults.keep(fault, until);
+        None
+    } else if view(kernel, place).1.lifecycle.restart.is_some() {
+        // The restart policy undoes it.
+        None
+    } else if signal == Signal::SIGKILL.number() {
+        kernel.supervisor.faults.keep(fault, until);
+        None
+    } else {
+        // A signal that may be survived, such as one to reload, mustn't hold anything down for ever.
+        Some(fault)
+    }
+}
+
+/// Carries out `fault`, which is a kill that ends at `until`.
+pub fn kill(kernel: &mut Kernel, place: u32, fault: HostFault, until: Instant) {
+    let HostFault::Kill { signal, grace, .. } = fault else { return };
+    let lasting = hold_down(kernel, place, fault, until);
+    let strike = Strike::new(signal, kernel.now, grace, until < Instant::NEVER);
+    deliver(kernel, place, Strike { lasting, ..strike });
+    follow_job_control(kernel, place, signal, until);
+}
+
+/// Signals the service, and kills it if it hasn't ended within `grace`. It starts again with no delay.
+pub fn restart_gracefully(kernel: &mut Kernel, place: u32, signal: u8, grace: Span) {
+    if !view(kernel, place).0.is_up() {
+        return restart(kernel, place, true);
+    }
+    lift_lasting_kills(kernel, place);
+    let (deadline, start) = (kernel.now + grace, &mut service(kernel, place).start);
+    start.forced_at = Some(start.forced_at.map_or(deadline, |earlier| earlier.min(deadline)));
+    // A stalled process dies of the signal only once the kill wakes it, so no answer comes too late.
+    deliver(kernel, place, Strike::new(signal, kernel.now, Span::MAX, true));
+    follow_job_control(kernel, place, signal, deadline);
+}
+
+/// With `ends_outage`, as at the end of a repair, the restart policy's delay doesn't apply.
+pub fn restart(kernel: &mut Kernel, place: u32, ends_outage: bool) {
+    lift_lasting_kills(kernel, place);
+    let strike = Strike::new(Signal::SIGKILL.number(), kernel.now, Span::ZERO, ends_outage);
+    deliver(kernel, place, strike);
+    let phase = view(kernel, place).0.phase;
+    if matches!(phase, Phase::Detached | Phase::Ending { .. } | Phase::Failed) {
+        sequel::end_start(kernel, place, Reason::Stop { ends_outage }, None);
+    }
+    if !matches!(phase, Phase::Running(_)) {
+        state::enter(kernel, place, State::HeldDown(Hold::Restart));
+    }
+}
+
+fn lift_lasting_kills(kernel: &mut Kernel, place: u32) {
+    kernel.supervisor.faults.lift_lasting_kills(place);
+    service(kernel, place).start.strikes.iter_mut().for_each(|strike| strike.lasting = None);
+}
+
+/// `pid`, of the service's family, is about to get `SIGKILL` from a fault that ends at `until`. If the service
+/// ends of that, it is down as after a kill.
+pub fn excuse_kill(kernel: &mut Kernel, place: u32, pid: Pid, until: Instant) {
+    let (signal, grace) = (Signal::SIGKILL.number(), GRACE_TO_RELAY);
+    let fault = HostFault::Kill { process: place, signal, grace };
+    let strike = Strike::new(signal, kernel.now, grace, until < Instant::NEVER);
+    let is_relayed = !view(kernel, place).0.is_led_by(pid);
+    let lasting = match is_relayed && !strike.ends_outage {
+        true => view(kernel, place).1.lifecycle.restart.is_none().then_some(fault),
+        false => hold_down(kernel, place, fault, until),
+    };
+    let strike = Strike { told: [pid].into(), lasting, is_relayed, ..strike };
+    service(kernel, place).start.strikes.push(strike);
+}
+
+/// Nobody can pass a `SIGKILL` on, so that goes to the whole family. Any other signal goes to the leaders.
+fn deliver(kernel: &mut Kernel, place: u32, mut strike: Strike) {
+    let elders = family::survivors(kernel, place);
+    let targets = if strike.kills() { elders.clone() } else { family::leaders(kernel, place) };
+    let signal = strike.signal;
+    strike.told.extend(targets.into_iter().filter(|&pid| family::send(kernel, pid, signal)));
+    if !strike.told.is_empty() {
+        let start = &mut service(kernel, place).start;
+        start.strikes.push(strike);
+        start.elders = elders;
+    }
+}
+
+/// A fault that lasts `until` then has sent `signal`, which may stop the service or let it go on.
+fn follow_job_control(kernel: &mut Kernel, place: u32, signal: u8, until: Instant) {
+    let (now, own) = (kernel.now, service(kernel, place));
+    match Signal::new(signal.into()) {
+        _ if !own.is_up() => {}
+        Ok(Signal::SIGSTOP) => own.start.stopped_until = own.start.stopped_until.max(until),
+        Ok(Signal::SIGCONT) => own.start.stopped_until = now,
+        _ => {}
+    }
+    follow_freezes(kernel, place);
+}
+
+/// A kill has ended. If its signal stopped the process, that goes on, unless another stop lasts longer.
+pub fn undo_signal(kernel: &mut Kernel, place: u32, number: u8) {
+    if Signal::new(number.into()).is_ok_and(|signal| SignalSet::STOPS.contains(signal))
+        && view(kernel, place).0.start.stopped_until <= kernel.now
+    {
+        for pid in family::leaders(kernel, place) {
+            family::send(kernel, pid, Signal::SIGCONT.number());
+        }
+        follow_freezes(kernel, place);
+    }
+}
+
+/// Returns whether that changes anything.
+pub fn set_paused(kernel: &mut Kernel, place: u32, is_paused: bool) -> bool {
+    if core::mem::replace(&mut service(kernel, place).is_paused, is_paused) == is_paused {
+        return false;
+    }
+    follow_freezes(kernel, place);
+    for pid in kernel.tasks.select(|process| process.is_of(place) && process.is_alive()) {
+        kernel.process_of(pid).is_paused = is_paused;
+        job::update_threads(kernel, pid);
+    }
+    view(kernel, place).0.phase != Phase::Finished
+}
+
+/// A frozen process can neither end nor answer a signal, so that time doesn't count against it.
+fn follow_freezes(kernel: &mut Kernel, place: u32) {
+    let (now, service) = (kernel.now, service(kernel, place));
+    let (is_paused, start) = (service.is_paused, &mut service.start);
+    let is_frozen = is_paused || now < start.stopped_until;
+    if start.frozen_since.is_some() != is_frozen
+        && let Some(since) = core::mem::replace(&mut start.frozen_since, is_frozen.then_some(now))
+    {
+        start.holds.add(since..now, now);
+        let open = start.strikes.iter_mut().filter(|strike| strike.deadline >= since);
+        open.for_each(|strike| strike.deadline += now - since.max(strike.sent));
+    }
+}

@@ -13,7 +13,9 @@ const SCRIPT: &str = "drawn=$(od -An -N4 -tx4 /dev/urandom); echo $drawn; read b
 
 #[test]
 fn a_seed_that_came_to_wait_meanwhile_is_seen_through_whatever_the_budget() {
-    for (planted, budget) in [(3, "--core-time 1us"), (6, "--runs 1"), (7, "--runs 8")] {
+    for (planted, budget) in
+        [(3, "--core-time 1us"), (6, "--runs 1 --allow-files"), (7, "--runs 8")]
+    {
         let bench = hooked_bench("/bin/sh", "/scenario/app");
         [("app", SCRIPT), ("bad", "00000000\n"), ("pin", "7\n")]
             .iter()

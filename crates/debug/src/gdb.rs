@@ -13,7 +13,6 @@ use tidelock_untrusted::private::temporary_folder;
 
 use crate::history::{self, Destination, History};
 use crate::relay::Relay;
-use crate::supplement::Records;
 use crate::{Error, Moment, Result, SeekTarget, bookmark, shortcut, sysroot};
 
 const COMMANDS: &str = include_str!("commands.gdb");
@@ -36,8 +35,8 @@ pub fn run_gdb(
     let folder = fs::canonicalize(std::env::temp_dir());
     let folder = folder.and_then(|it| temporary_folder(&it, ".tidelock-gdb-"));
     let folder = folder.map_err(cannot("make a folder for gdb"))?;
-    let (root, script) = (folder.path().join("root"), folder.path().join("commands"));
-    sysroot::fill(&root, alone.original, &alone.plan(), &Records::within(folder.path()))?;
+    let (root, script) = (sysroot::within(folder.path()), folder.path().join("commands"));
+    fs::create_dir(&root).map_err(cannot("make a folder for gdb"))?;
     fs::write(&script, COMMANDS).map_err(cannot("write gdb's commands"))?;
     let history_file = folder.path().join("history");
     fs::write(&history_file, encode(history)).map_err(cannot("write the host's history"))?;

@@ -46,9 +46,14 @@ fn plain_path_to(file: &Path, folder: &Path) -> io::Result<PathBuf> {
     Ok(fs::canonicalize("/proc/self")?.join(format!("fd/{descriptor}/{name}")))
 }
 
+/// Returns gdb's folder, in a process that gdb has started.
+pub fn folder() -> Option<PathBuf> {
+    std::env::var_os(FOLDER).map(PathBuf::from)
+}
+
 /// For a process that gdb has started.
 pub fn records() -> Option<Records> {
-    std::env::var_os(FOLDER).map(|it| Records::within(it.as_ref()))
+    folder().map(|folder| Records::within(&folder))
 }
 
 /// If the file of the standard input needs cleaning, writes a clean copy to that of the standard output.

@@ -7,14 +7,14 @@ use std::collections::VecDeque;
 
 use serde::de::DeserializeOwned;
 use tidelock_engine::TurnEnd;
-use tidelock_protocol::debug::{Process, Request};
+use tidelock_protocol::debug::{FILE_PIECE_BYTES, FileOf, MappedFile, Process, Request};
 use tidelock_protocol::record::Status;
 use tidelock_protocol::{Instant, Span};
 use tidelock_runner::Alone;
 
 use crate::history::{Delivery, Destination, End, Life};
 use crate::replay::{Goal, Leg, Position, Replay, Traps};
-use crate::{Error, Result, sysroot};
+use crate::{Error, Result};
 
 /// How far the host goes between two looks for Ctrl-C.
 const STRIDE: Span = Span::from_millis(50);
@@ -141,9 +141,16 @@ impl<'a> Session<'a> {
         Some(<[_; N]>::try_from(bytes.as_chunks().0).ok()?.map(u64::from_le_bytes))
     }
 
-    /// The program's file, if it is one of the run's inputs.
-    pub fn executable(&self) -> Option<Vec<u8>> {
-        sysroot::read(self.alone.original, &self.alone.plan(), self.process.executable.as_ref()?)
+    pub fn file(&self, file: FileOf) -> Option<MappedFile> {
+        self.ask(Request::DescribeFile { process: self.life.process, file }).ok()?
+    }
+
+    pub fn read_file(&self, file: FileOf) -> Option<Vec<u8>> {
+        let (process, mut bytes) = (self.life.process, Vec::new());
+        for offset in (0..self.file(file)?.bytes).step_by(FILE_PIECE_BYTES) {
+            bytes.extend(self.ask::<Vec<u8>>(Request::ReadFile { process, file, offset }).ok()??);
+        }
+        Some(bytes)
     }
 
     fn look(&mut self) -> Result<()> {

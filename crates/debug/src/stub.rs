@@ -26,7 +26,7 @@ use crate::reverse::Reverse;
 use crate::session::{Motion, Session, Stop};
 use crate::shortcut::Shortcut;
 use crate::spin::Spins;
-use crate::{Error, Result, libraries};
+use crate::{Error, Result, libraries, sysroot};
 
 pub type Reason = MultiThreadStopReason<u64>;
 
@@ -364,8 +364,7 @@ impl ExecFile for Stub<'_> {
         length: usize,
         into: &mut [u8],
     ) -> TargetResult<usize, Self> {
-        let path = self.session.process.executable.as_deref().unwrap_or_default();
-        Ok(part(&on_one_line(path), offset, length, into))
+        Ok(part(&sysroot::provide_program(&self.session), offset, length, into))
     }
 }
 
@@ -376,7 +375,11 @@ impl LibrariesSvr4 for Stub<'_> {
         length: usize,
         into: &mut [u8],
     ) -> TargetResult<usize, Self> {
-        Ok(part(libraries::list(&self.session).as_bytes(), offset, length, into))
+        let list = libraries::list(&self.session);
+        if offset == 0 {
+            list.provide(&self.session);
+        }
+        Ok(part(list.xml.as_bytes(), offset, length, into))
     }
 }
 

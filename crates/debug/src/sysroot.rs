@@ -1,86 +1,90 @@
-//! A folder in which gdb finds the programs and libraries that the guests read, under the guests'
-//! paths. They come from the run's inputs, so a bundle or an image needs nothing of this machine.
+//! A folder in which gdb finds the programs and libraries of the process that it is on.
+//!
+//! One path may stand for many files in the course of a run. So whenever gdb is told a file's name, the very
+//! file that the process has mapped is put under that name. The replayed host supplies it, so a bundle or an
+//! image needs nothing of this machine. The folder holds no symbolic link, so nothing is written through one.
 
-use std::collections::BTreeMap;
-use std::fs;
-use std::io;
+use std::ffi::OsStr;
+use std::os::unix::ffi::OsStrExt;
 use std::path::{Component, Path, PathBuf};
+use std::{fs, io};
 
-use tidelock_inputs::{Fact, Name};
-use tidelock_protocol::lower::split_image;
-use tidelock_protocol::world::{FileSource, HostPlan, SCENARIO_FOLDER};
-use tidelock_runner::Original;
+use linux_raw_sys::auxvec::AT_BASE;
+use tidelock_inputs::Hash;
+use tidelock_protocol::debug::FileOf;
 use tidelock_untrusted::Escaped;
 
+use crate::session::Session;
 use crate::supplement::Records;
-use crate::{Error, Result, names};
+use crate::{libraries, names, separate};
 
-pub fn fill(root: &Path, original: &Original, host: &HostPlan, records: &Records) -> Result<()> {
-    let cannot = |cause| Error::System { what: "copy the programs for gdb", cause };
-    let mut links = BTreeMap::new();
-    for (_, path, fact) in original.recipe.inputs.iter() {
-        let mut seen_at = paths_on(host, path);
-        let listed = seen_at.iter().map(|it| Name::from(names::in_xml(it.as_bytes()).as_bytes()));
-        seen_at.extend(Vec::from_iter(listed.filter(|it| !seen_at.contains(it))));
-        match fact {
-            Fact::Blake3(hash) if !seen_at.is_empty() => {
-                let mut bytes =
-                    original.source.read(path, *hash).map_err(tidelock_runner::Error::from)?;
-                if !bytes.starts_with(names::ELF_MAGIC) {
-                    continue;
-                }
-                names::clean(&mut bytes, Escaped::field(path), Some(records));
-                for path in &seen_at {
-                    make_way(root, path).and_then(|it| fs::write(it, &bytes)).map_err(cannot)?;
-                }
-            }
-            Fact::Symlink(target) => {
-                for path in &seen_at {
-                    links.insert(make_way(root, path).map_err(cannot)?, target);
-                }
-            }
-            _ => {}
+/// Where the root is in gdb's `folder`.
+pub fn within(folder: &Path) -> PathBuf {
+    folder.join("root")
+}
+
+/// Whether gdb looks for a file of this name below the root.
+pub fn can_hold(name: &[u8]) -> bool {
+    name.starts_with(b"/") && name.split(|&byte| byte == b'/').all(|part| part != b"..")
+}
+
+/// Provides the program and its dynamic linker. Returns the program's name for gdb.
+pub fn provide_program(session: &Session) -> Vec<u8> {
+    let name = names::on_one_line(session.process.executable.as_deref().unwrap_or_default());
+    provide(session, FileOf::Program, &name);
+    if let Some(linker) = libraries::linker_name(session)
+        && let Some(base) = libraries::auxiliary(session, AT_BASE)
+    {
+        provide(session, FileOf::Address(base), &names::on_one_line(&linker));
+    }
+    name
+}
+
+/// Has gdb find `file` under `name`, or else nothing.
+pub fn provide(session: &Session, file: FileOf, name: &[u8]) {
+    let (Some(folder), name) = (separate::folder(), Path::new(OsStr::from_bytes(name))) else {
+        return;
+    };
+    let provided = make_way(&within(&folder), name)
+        .and_then(|place| fs::hard_link(clean_copy(session, file, name, &folder)?, place));
+    if let Err(why) = provided {
+        eprintln!("note: gdb gets no symbols of {}: {why}", Escaped::field(name.display()));
+    }
+}
+
+/// Returns the path of a copy of `file` in gdb's `folder`. Each is made once.
+fn clean_copy(session: &Session, file: FileOf, name: &Path, folder: &Path) -> io::Result<PathBuf> {
+    let unmapped = || io::Error::other("the process has no such file");
+    let read = || session.read_file(file).ok_or_else(unmapped);
+    let copy = folder.join(match session.file(file).ok_or_else(unmapped)?.input {
+        Some(input) => format!("input-{}", Hash::of(&input)),
+        None => format!("written-{}", Hash::of(&read()?)),
+    });
+    if !copy.exists() {
+        let (mut bytes, draft) = (read()?, copy.with_extension("draft"));
+        if !bytes.starts_with(names::ELF_MAGIC) {
+            return Err(io::Error::other("it is no ELF file"));
+        }
+        names::clean(&mut bytes, Escaped::field(name.display()), Some(&Records::within(folder)));
+        fs::write(&draft, bytes)?;
+        fs::rename(draft, &copy)?;
+    }
+    Ok(copy)
+}
+
+/// Returns the place of `name` below `root`, with its folders made and nothing in it.
+fn make_way(root: &Path, name: &Path) -> io::Result<PathBuf> {
+    let mut place = root.to_owned();
+    name.file_name().ok_or(io::ErrorKind::InvalidFilename)?;
+    for part in name.components().filter(|part| matches!(part, Component::Normal(_))) {
+        fs::create_dir_all(&place)?;
+        place.push(part);
+        if place.is_file() {
+            fs::remove_file(&place)?;
         }
     }
-    // A bind may have taken a link's place, and two names may have become one.
-    links.retain(|place, _| !place.exists());
-    // Links come last, so that nothing is written through one.
-    links.into_iter().try_for_each(|(place, target)| {
-        let target = target.as_path();
-        let inside = target.strip_prefix("/").map_or(target.into(), |below| root.join(below));
-        std::os::unix::fs::symlink(inside, place).map_err(cannot)
-    })
-}
-
-/// The input that `host` finds at `path`.
-pub fn read(original: &Original, host: &HostPlan, path: &[u8]) -> Option<Vec<u8>> {
-    original.recipe.inputs.iter().find_map(|(_, lower, fact)| match fact {
-        Fact::Blake3(hash) if paths_on(host, lower).contains(&path.into()) => {
-            original.source.read(lower, *hash).ok()
-        }
-        _ => None,
-    })
-}
-
-/// Where `host` finds what lies at `lower` in the lower layer.
-fn paths_on(host: &HostPlan, lower: &Name) -> Vec<Name> {
-    let (image, path) = split_image(lower.as_bytes());
-    let is_scenarios =
-        [SCENARIO_FOLDER, "/outside"].iter().any(|it| lower.as_path().starts_with(it));
-    let direct = (image == host.image.as_bytes() || is_scenarios).then(|| Name::from(path));
-    let bound = host.files.iter().filter_map(|file| {
-        let FileSource::Bind(source) = &file.source else { return None };
-        let rest = lower.as_path().strip_prefix(source).ok()?;
-        Some(Name::from(&*PathBuf::from_iter(Path::new(&file.path).iter().chain(rest))))
-    });
-    direct.into_iter().chain(bound).collect()
-}
-
-/// Makes the folders above a guest's `path`, and returns its place below `root`.
-fn make_way(root: &Path, path: &Name) -> io::Result<PathBuf> {
-    let path = Name::from(&*names::on_one_line(path.as_bytes()));
-    let names = path.as_path().components().filter(|it| matches!(it, Component::Normal(_)));
-    let place = root.join(names.collect::<PathBuf>());
-    fs::create_dir_all(place.parent().filter(|_| place != root).unwrap_or(root))?;
+    if place.is_dir() {
+        fs::remove_dir_all(&place)?;
+    }
     Ok(place)
 }

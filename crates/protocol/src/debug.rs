@@ -10,6 +10,8 @@ use crate::Instant;
 
 /// How many pages of a process can be guarded at once.
 pub const MAX_GUARDS: usize = 16;
+/// So much of a file fits in one answer.
+pub const FILE_PIECE_BYTES: usize = crate::mailbox::PART_BYTES / 2;
 
 /// Each is answered with an `Option` of the type that it names, or else of `()`.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -31,6 +33,17 @@ pub enum Request {
     /// `Vec<u8>`: the text of `/proc/PID/maps`.
     Mappings {
         process: u32,
+    },
+    /// [`MappedFile`].
+    DescribeFile {
+        process: u32,
+        file: FileOf,
+    },
+    /// `Vec<u8>`: up to [`FILE_PIECE_BYTES`] of that file, without patches.
+    ReadFile {
+        process: u32,
+        file: FileOf,
+        offset: u64,
     },
     /// Sets a breakpoint. All must be in one address space.
     InsertBreakpoint {
@@ -60,6 +73,22 @@ pub enum Request {
         watched: Watched,
         steps: bool,
     },
+}
+
+/// Names one of the files that a process has mapped.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub enum FileOf {
+    Program,
+    Address(u64),
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct MappedFile {
+    /// As `/proc/PID/maps` has it.
+    pub path: Vec<u8>,
+    pub bytes: u64,
+    /// Its path in the lower layer, unless it was written or made up during the run.
+    pub input: Option<Vec<u8>>,
 }
 
 /// The threads that halt the host whenever they are about to leave the kernel.

@@ -87,6 +87,11 @@ impl Dentry {
         Ok(file.content.borrow_mut().image.read(platform, offset, into)?)
     }
 
+    /// The path in the lower layer of the input that this file still is, if it is one.
+    pub fn input(&self) -> Option<Vec<u8>> {
+        self.regular()?.content.borrow().image.input().map(Vec::from)
+    }
+
     pub fn is_zero_device(&self) -> bool {
         matches!(self.body, Body::Special(device::ZERO))
     }

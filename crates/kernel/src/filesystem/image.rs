@@ -46,7 +46,7 @@ enum Source {
     Zeros,
     /// Not asked for yet.
     Unread(Rc<Original>),
-    Input(Box<lower::Content>),
+    Input(Box<lower::Content>, Rc<Original>),
     Generated(Box<[u8]>),
     Stored(Stored),
 }
@@ -83,6 +83,14 @@ impl Image {
     /// Whether it is as it was at the start of the run.
     pub fn is_installed(&self) -> bool {
         !matches!(self.source, Source::Zeros | Source::Stored(_))
+    }
+
+    /// The path in the lower layer of the input that it still is, if it is one.
+    pub fn input(&self) -> Option<&[u8]> {
+        match &self.source {
+            Source::Unread(original) | Source::Input(_, original) => Some(&original.path),
+            _ => None,
+        }
     }
 
     /// Whether to read it would add it to the run's inputs.
@@ -151,11 +159,12 @@ impl Image {
     pub fn fetch(&mut self, platform: &dyn Platform) -> Result<Option<lower::Content>, Errno> {
         if let Source::Unread(original) = &self.source {
             let content = original.read(platform)?;
-            (self.size, self.source) = (content.original.length, Source::Input(Box::new(content)));
+            self.size = content.original.length;
+            self.source = Source::Input(Box::new(content), original.clone());
         } else if let Source::Stored(stored) = &mut self.source {
             stored.fetch(platform)?;
         }
-        Ok(if let Source::Input(content) = &self.source { Some(**content) } else { None })
+        Ok(if let Source::Input(content, _) = &self.source { Some(**content) } else { None })
     }
 
     /// Fetches the bytes if that is no secret any more: another image of the file has been read.
@@ -189,7 +198,9 @@ impl Image {
         match &self.source {
             _ if length == 0 => {}
             Source::Zeros | Source::Unread(_) => into.fill(0),
-            Source::Input(content) => platform.read_input(content.original.offset + offset, into),
+            Source::Input(content, _) => {
+                platform.read_input(content.original.offset + offset, into)
+            }
             Source::Generated(bytes) => into.copy_from_slice(&bytes[offset as usize..][..length]),
             Source::Stored(stored) => stored.extent.read(offset, into),
         }
@@ -319,7 +330,7 @@ impl Image {
         let source = match &self.source {
             Source::Zeros | Source::Stored(_) => Source::Zeros,
             Source::Unread(original) => Source::Unread(original.clone()),
-            Source::Input(content) => Source::Input(content.clone()),
+            Source::Input(content, original) => Source::Input(content.clone(), original.clone()),
             Source::Generated(bytes) => Source::Generated(bytes.clone()),
         };
         let mut copy = Self { source, size: self.size, ..Self::empty(place) };

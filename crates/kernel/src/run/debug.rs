@@ -3,10 +3,13 @@
 //! The shim calls this in whichever real process the answer needs, without the scheduler's knowing,
 //! so `here` is not [`crate::schedule::Spaces::here`].
 
-use tidelock_protocol::debug::{self, Cause, Halt, Process, Processor, Request, Thread, Watched};
+use tidelock_protocol::debug::{
+    self, Cause, FileOf, Halt, MappedFile, Process, Processor, Request, Thread, Watched,
+};
 use tidelock_protocol::layout::PAGE_BYTES;
 
 use super::Next;
+use crate::filesystem::Dentry;
 use crate::memory::{VmFlags, page_down};
 use crate::platform::{Protection, Registers};
 use crate::prelude::*;
@@ -74,7 +77,11 @@ impl Kernel {
                 let (space, _) = *self.debugger.breakpoints.get(&address)?;
                 self.spaces.in_use().any(|(id, _)| id == space).then_some(space)
             }
-            Request::Describe { .. } | Request::Mappings { .. } | Request::Direct { .. } => None,
+            Request::Describe { .. }
+            | Request::DescribeFile { .. }
+            | Request::ReadFile { .. }
+            | Request::Mappings { .. }
+            | Request::Direct { .. } => None,
         }
     }
 
@@ -89,6 +96,16 @@ impl Kernel {
             }
             Request::Mappings { process } => {
                 debug::encode(&self.space_of(process).map(|it| self.spaces.memory(it).listing()))
+            }
+            Request::DescribeFile { process, file } => {
+                debug::encode(&self.mapped_file(process, file).map(|dentry| MappedFile {
+                    path: dentry.path(),
+                    bytes: dentry.size(),
+                    input: dentry.input(),
+                }))
+            }
+            Request::ReadFile { process, file, offset } => {
+                debug::encode(&self.piece_of_file(process, file, offset))
             }
             Request::InsertBreakpoint { process, address } => debug::encode(
                 &self.space_of(process).and_then(|_| self.insert_breakpoint(here, address)),
@@ -165,6 +182,22 @@ impl Kernel {
     fn space_of(&self, process: u32) -> Option<SpaceId> {
         let threads = &self.tasks.process(Pid(process))?.threads;
         threads.iter().find_map(|&tid| Some(self.scheduler.get(tid)?.space()))
+    }
+
+    fn mapped_file(&self, process: u32, file: FileOf) -> Option<&Dentry> {
+        let memory = self.spaces.memory(self.space_of(process)?);
+        match file {
+            FileOf::Program => memory.executable.as_ref(),
+            FileOf::Address(address) => memory.at(address)?.1.dentry(),
+        }
+    }
+
+    fn piece_of_file(&self, process: u32, file: FileOf, offset: u64) -> Option<Vec<u8>> {
+        let (file, mut piece) =
+            (self.mapped_file(process, file)?, vec![0; debug::FILE_PIECE_BYTES]);
+        let length = file.read_at(self.platform, offset, &mut piece).ok()?;
+        piece.truncate(length);
+        Some(piece)
     }
 
     fn describe(&self, process: u32) -> Option<Process> {

@@ -188,3 +188,16 @@ fn the_judge_notices_when_syncs_are_skipped() {
     let verdicts = judge_random_calls(1, "fsync fdatasync");
     assert!(verdicts.contains("AssertionError: boot"), "{verdicts}");
 }
+
+#[test]
+fn a_new_address_changes_only_the_hosts_own_line_in_etc_hosts() {
+    let scenario = r#"
+general: { stop_time: 10s }
+hosts:
+  app:
+    processes:
+      - { path: sh, args: [-c, 'hostname -i > old; echo 12.0.0.9 ledger >> /etc/hosts; sync'], runs: once }
+      - { path: sh, args: [-ec, 'getent hosts ledger; test $(hostname -i) != $(cat old)'], start_time: 7s }
+faults: [{ do: crash, at: 2s, for: 1s, new_address: true }, { do: crash, at: 4s, for: 1s }]"#;
+    Bench::default().run(scenario, "run", "").expect(0);
+}

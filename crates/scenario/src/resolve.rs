@@ -94,6 +94,7 @@ pub fn resolve(
             watches,
             rollouts,
             chaos,
+            calm_from: document.general.calm_from.map(|from| from.instant()),
             ..resolver.plan(id, host)?
         };
         (plan.network, plan.fork) = (network.plans[id.index()], fork);

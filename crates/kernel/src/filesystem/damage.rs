@@ -106,6 +106,19 @@ fn corrupt(
     disk::write_and_commit(kernel, &file.inode(), bytes, None)
 }
 
+/// Gives a regular file other contents, which are on the disk at once.
+pub(super) fn rewrite(kernel: &mut Kernel, file: &Dentry, bytes: &[u8]) {
+    let size = bytes.len() as u64;
+    let outcome = truncate(kernel, file, size).and_then(|()| {
+        let regular = file.regular().ok_or(Errno::EINVAL)?;
+        regular.prepare_change(kernel, 0)?;
+        regular.edit(kernel, |kernel, image| image.write(kernel, 0, bytes))?;
+        disk::written(kernel, file, 0..size)?;
+        disk::write_and_commit(kernel, &file.inode(), 0..size, Some(Integrity::File))
+    });
+    give_up_on_error(kernel, outcome);
+}
+
 fn truncate(kernel: &mut Kernel, file: &Dentry, size: u64) -> Result<(), Errno> {
     let regular = file.regular().ok_or(Errno::EINVAL)?;
     regular.prepare_change(kernel, 0)?;

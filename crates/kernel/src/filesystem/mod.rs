@@ -39,6 +39,7 @@ pub mod room;
 pub mod status;
 mod stored;
 mod texts;
+mod unchanged;
 mod unread;
 mod walk;
 

@@ -6,7 +6,7 @@ use tidelock_protocol::record::{Event, FileKind};
 use super::dentry::Dentry;
 use super::inode::{Body, Volume};
 use super::unread::Part;
-use super::{Filesystem, context, disk, logs, mounts};
+use super::{Filesystem, context, disk, logs, mounts, unchanged};
 use crate::prelude::*;
 
 /// What is kept from outside the working directory is stored under this name in it. If a guest has
@@ -72,7 +72,13 @@ pub fn mount(kernel: &mut Kernel, old: Filesystem) {
 /// At the end of the run, records what the host wrote in its working directory, and what the plan keeps
 /// from elsewhere.
 pub fn export(kernel: &mut Kernel) {
-    let Some((root, _)) = kernel.filesystem.top.clone() else { return };
+    let Some((root, _)) = kernel.filesystem.top.clone() else {
+        if kernel.plan.has_checker {
+            let (_root, top) = mounts::build_root(kernel);
+            export_working_directory(kernel, top);
+        }
+        return;
+    };
     logs::flush(kernel);
     logs::record_unmatched(kernel);
     let top = context::working_directory(kernel);
@@ -93,18 +99,33 @@ pub fn export(kernel: &mut Kernel) {
             .platform
             .warn(&format!("it has a `rootfs` of its own, so kept files are in `{name}`"));
     }
-    let moved = load_moved_dirs(kernel, &root);
-    for dentry in descendants(&root).filter(|it| is_written(it) || is_in(it, &moved)) {
-        let is_named = |dentry: Dentry| {
-            let path = dentry.path();
-            kernel.plan.kept.iter().chain(&kernel.plan.logs).any(|it| logs::matches(it, &path))
-        };
+    export_kept(kernel, &root, top.as_ref(), &kept_dir);
+}
+
+/// Records below `kept_dir` what the plan keeps from outside the working directory, which is `top`. Of what is
+/// unchanged there, a checker gets what the scenario has put there or the host has looked up, since a pattern may
+/// fit the whole machine.
+fn export_kept(kernel: &mut Kernel, root: &Dentry, top: Option<&Dentry>, kept_dir: &[u8]) {
+    let patterns = [&kernel.plan.kept[..], &kernel.plan.logs].concat();
+    let is_named = |dentry: Dentry| {
         let path = dentry.path();
-        if path.len() <= PATH_MAX as usize
-            && top.as_ref().is_none_or(|top| dentry.ancestry().all(|it| it.number != top.number))
+        patterns.iter().any(|pattern| logs::matches(pattern, &path))
+    };
+    let is_kept = |dentry: &Dentry| {
+        dentry.path().len() <= PATH_MAX as usize
+            && top.is_none_or(|top| dentry.ancestry().all(|above| above.number != top.number))
             && dentry.ancestry().any(is_named)
-        {
-            export_node(kernel, &dentry, &[&kept_dir[..], &path].concat());
+    };
+    let (moved, has_checker) = (load_moved_dirs(kernel, root), kernel.plan.has_checker);
+    if has_checker {
+        let mounts = descendants(root).filter(|dentry| dentry.planned_mount.get().is_some());
+        mounts.filter(is_kept).for_each(|mount| unchanged::load_all(kernel, &mount));
+    }
+    for dentry in descendants(root) {
+        let is_stored = is_written(&dentry) || is_in(&dentry, &moved);
+        if (is_stored || has_checker && dentry.volume.stores_files()) && is_kept(&dentry) {
+            let record = if is_stored { export_node } else { unchanged::record };
+            record(kernel, &dentry, &[kept_dir, &dentry.path()].concat());
         }
     }
 }
@@ -114,15 +135,20 @@ fn export_working_directory(kernel: &mut Kernel, top: Dentry) {
     let mut exported_dirs = BTreeSet::from([top.number]);
     let has_path = |dentry: &Dentry| dentry.path_below(Some(&top)).len() <= PATH_MAX as usize;
     let moved = load_moved_dirs(kernel, &top);
-    for dentry in
-        descendants(&top).filter(|it| is_written(it) || is_in(it, &moved)).filter(has_path)
-    {
+    let is_stored = |dentry: &Dentry| is_written(dentry) || is_in(dentry, &moved);
+    for dentry in descendants(&top).filter(is_stored).filter(has_path) {
         let missing: Vec<Dentry> =
             dentry.ancestry().skip(1).take_while(|dir| exported_dirs.insert(dir.number)).collect();
         for dentry in missing.iter().rev().chain([&dentry]) {
             export_node(kernel, dentry, &dentry.path_below(Some(&top))[1..]);
         }
         exported_dirs.insert(dentry.number);
+    }
+    if kernel.plan.has_checker {
+        unchanged::load_all(kernel, &top);
+        for dentry in descendants(&top).filter(|dentry| !is_stored(dentry)).filter(has_path) {
+            unchanged::record(kernel, &dentry, &dentry.path_below(Some(&top))[1..]);
+        }
     }
 }
 

@@ -6,7 +6,7 @@ use tidelock_protocol::world::strike::{Cue, Files, Strike};
 use tidelock_protocol::world::{HostFault, TimedFault};
 
 use super::orders::tasks::on_miss;
-use super::{healing, memory, notice, orders, service, strikes, upgrade};
+use super::{calm, healing, memory, notice, orders, service, strikes, upgrade};
 use crate::filesystem::{self, damage, disk};
 use crate::prelude::*;
 use crate::{settime, time};
@@ -23,6 +23,7 @@ pub struct Faults {
     pub awaiting_files: Vec<HostFault>,
     /// How often the host has taken another address.
     moves: usize,
+    pub calm: calm::Calm,
 }
 
 impl Faults {
@@ -161,6 +162,9 @@ pub fn next_event(kernel: &Kernel) -> Instant {
 pub fn advance(kernel: &mut Kernel) {
     let now = kernel.now;
     while let Some((at, strike)) = kernel.supervisor.faults.coming.pop_front_if(|it| it.0 <= now) {
+        if !calm::admit(kernel, strike) {
+            continue;
+        }
         kernel.record_event(Event::Struck { strike, thread: None });
         begin(kernel, strike, strike.lasts.map_or(Instant::NEVER, |lasts| at + lasts));
     }
@@ -368,7 +372,7 @@ fn take_next_address(kernel: &mut Kernel) {
     let Some(address) = spares.nth(kernel.supervisor.faults.moves) else { return };
     kernel.supervisor.faults.moves += 1;
     record(kernel, &format!("move to {address}"));
-    filesystem::renew_hosts_file(kernel);
+    filesystem::renew_hosts_file(kernel, address);
     for host in kernel.world.hosts() {
         notice::send(kernel, host, Notice::Moved { address: address.to_bits() });
     }

@@ -34,6 +34,7 @@ pub fn past_of(world: World<'_>, at: Instant) -> Vec<u8> {
         chaos::cut_triggers(&mut plan.triggered, at);
         chaos::cut_rules(&mut plan.chaos.rules, at);
         plan.sound_disk_from.take_if(|from| *from >= at);
+        plan.calm_from.take_if(|from| *from >= at);
         if let Metering::From(_) = plan.metering {
             // It is only a hint, which no program can notice.
             plan.metering = Metering::default();

@@ -11,6 +11,7 @@
 
 mod amendments;
 mod barrier;
+mod calm;
 mod daemons;
 mod disk;
 mod ending;

@@ -366,6 +366,19 @@ pub enum Event<'a> {
         text: &'a [u8],
         refusal: Option<&'a str>,
     },
+    /// As [`Event::File`], for what the host has left as it was installed. Only a checker gets that.
+    Unchanged {
+        #[serde(serialize_with = "in_bulk")]
+        path: &'a [u8],
+        kind: FileKind,
+        mode: u16,
+        offset: u64,
+        #[serde(serialize_with = "in_bulk")]
+        bytes: &'a [u8],
+        /// Unless this is empty, the file's bytes before `offset` are those of this input.
+        #[serde(serialize_with = "in_bulk")]
+        input: &'a [u8],
+    },
 }
 
 /// Begins each line of a history of operations.

@@ -93,6 +93,10 @@ pub struct HostPlan {
     pub fork: Option<super::ForkPlan>,
     /// Only in a control: from when faults of the disk have no effect.
     pub sound_disk_from: Option<Instant>,
+    /// From when a strike begins only if it is set for a time, or ends an earlier one.
+    pub calm_from: Option<Instant>,
+    /// Whether a checker is to see its files.
+    pub has_checker: bool,
 }
 
 impl HostPlan {

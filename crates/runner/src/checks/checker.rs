@@ -241,11 +241,18 @@ impl Copies {
             let (copy, home) = (copies.outputs().join(name), format!("{HOSTS_FOLDER}/{name}"));
             copy_tree(&run.join(layout::HOSTS).join(name), &copy)?;
             let (outputs, left_out) = (copies.outputs(), &evidence.draft.left_out[host.index()]);
-            let lacking = left_out.restore(&copy, &home)?;
-            for (path, file) in &left_out.unread {
-                copies.watched.add(&outputs, format!("{name}/{path}"), file, evidence.inputs)?;
+            for left_out in [left_out, &left_out.add_unchanged(&copy)?] {
+                let lacking = left_out.restore(&copy, &home)?;
+                for (path, file) in &left_out.unread {
+                    copies.watched.add(
+                        &outputs,
+                        format!("{name}/{path}"),
+                        file,
+                        evidence.inputs,
+                    )?;
+                }
+                copies.lacking = copies.lacking.or(lacking.map(|path| format!("{name}/{path}")));
             }
-            copies.lacking = copies.lacking.or(lacking.map(|path| format!("{name}/{path}")));
         }
         fs::create_dir_all(copies.of(&checker.scenario_folder))?;
         for (original, name) in &checker.files {

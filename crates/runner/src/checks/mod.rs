@@ -48,9 +48,9 @@ pub struct Evidence<'a> {
 
 /// Adds to the run's inputs those that `check` would read. What it finds doesn't matter, or whether it ends.
 pub fn list_inputs(check: &Check, evidence: &mut Evidence<'_>) -> Result<()> {
-    let has_unread = |host: &HostId| !evidence.draft.left_out[host.index()].unread.is_empty();
+    let needs_inputs = |host: &HostId| evidence.draft.left_out[host.index()].needs_inputs();
     if let Requirement::Checker(checker) = &check.requirement
-        && check.hosts.iter().any(has_unread)
+        && check.hosts.iter().any(needs_inputs)
         && let Err(error) = checker::run(checker, &check.hosts, evidence)
         && !matches!(error, Error::Checker { .. })
     {

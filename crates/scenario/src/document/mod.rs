@@ -209,6 +209,10 @@ pub struct General {
     /// For this long before the stop time no fault begins, and those with a `for` are over.
     #[serde(default)]
     pub quiet_period: Time,
+    // `explain` sets it in its futures. See journal/futures-by-strikes.md.
+    /// From this time of the run on, a fault begins only if it is set for a time, or ends an earlier one.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub calm_from: Option<Time>,
     // Keeps faults off a system that is still starting. Off so that a fault's time means what it
     // says. Set it if the start varies in length. Gain not measured. See journal/supervisor.md.
     /// The times of faults count from when these hosts' processes are ready.

@@ -97,6 +97,8 @@ impl Lifecycles {
         let own_checks = checks.iter().filter(|check| check.hosts.binary_search(&host).is_ok());
         plan.has_history_check =
             own_checks.clone().any(|check| matches!(check.requirement, Requirement::History(_)));
+        plan.has_checker =
+            own_checks.clone().any(|check| matches!(check.requirement, Requirement::Checker(_)));
         let stops_early = plan.when_failed.is_some();
         for check in own_checks.filter(|_| stops_early) {
             match &check.requirement {

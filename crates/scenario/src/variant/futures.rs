@@ -11,8 +11,25 @@ use crate::document::{Branch, Direction, Fault, FaultKind};
 use crate::{Error, chaos};
 
 impl Variant<'_> {
-    /// No fault and no strike of chaos begins from `at` on, unless it ends an earlier one.
+    /// No fault begins from `at` on, whatever sets it off, unless it ends an earlier one.
     pub fn calm_from(&self, at: Instant, origin: Instant) -> Self {
+        let mut variant = self.with_no_cue_from(at, origin);
+        let lands_later = |drawn: &DrawnFault| {
+            let Fault { delay, on_hosts, kind, .. } = &drawn.fault;
+            delay.is_some() || on_hosts.is_some() || *kind == FaultKind::Upgrade
+        };
+        // Futures that can't differ keep one text, so that they are run once.
+        if self.chaos.is_some()
+            || self.scenario.has_orders()
+            || variant.faults.iter().any(lands_later)
+        {
+            variant.calm_from = Some(self.calm_from.map_or(at, |earlier| earlier.min(at)));
+        }
+        variant
+    }
+
+    /// Nothing that happens from `at` on sets off a listed fault or a strike of chaos, unless that ends an earlier one.
+    pub fn with_no_cue_from(&self, at: Instant, origin: Instant) -> Self {
         let since_origin = Instant::ZERO + (at.max(origin) - origin);
         let mut variant = self.with_faults(|_, drawn| drawn.fault.start() < since_origin);
         let remedies = variant.all_remedies();
@@ -80,6 +97,11 @@ impl Variant<'_> {
             let hosts = self.scenario.hosts.select(fault.hosts.as_ref()).unwrap_or_default();
             (fault.start(), hosts, super::write::flow(&json!(fault)))
         })
+    }
+
+    /// The times that are set for listed faults, one for each.
+    pub fn set_times(&self) -> impl Iterator<Item = Instant> {
+        self.faults.iter().filter(|drawn| !drawn.fault.is_triggered()).map(DrawnFault::start)
     }
 
     /// Returns the times at which a snapshot of this variant is likely to serve others of `all`, which it is among:

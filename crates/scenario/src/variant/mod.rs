@@ -41,6 +41,7 @@ pub struct Variant<'a> {
     pub faults: Vec<DrawnFault>,
     /// Until it is [written out](Self::with_strikes) as faults.
     chaos: Option<Chaos>,
+    calm_from: Option<Instant>,
     pub stops_at_first_failure: bool,
     /// Whether arguments [follow](Self::scaled_to) the counts of groups.
     follows_counts: bool,
@@ -91,6 +92,7 @@ impl<'a> Variant<'a> {
             hosts: (0..scenario.hosts.all.len() as u32).map(HostId).collect(),
             faults: drawn.into_iter().map(with_window).collect(),
             chaos: document.chaos.clone().map(|chaos| chaos::with_fixed_window(document, chaos)),
+            calm_from: document.general.calm_from.map(Time::instant),
             stops_at_first_failure: document.general.stop_at_first_failure == Some(true),
             follows_counts: false,
             refers_to_others: spell::refers_to_others(scenario),
@@ -150,6 +152,7 @@ impl<'a> Variant<'a> {
         if document.general.bootstrap_end_time.0 == 0 {
             general["bootstrap_end_time"] = Value::Null;
         }
+        general["calm_from"] = json!(self.calm_from.map(|from| Time(from.as_nanos())));
         general["stop_at_first_failure"] = json!(self.stops_at_first_failure.then_some(true));
         general["faults_after"] = self.references(document.general.faults_after.as_ref(), 0..0);
         general["stop_after"] = self.references(document.general.stop_after.as_ref(), 0..0);

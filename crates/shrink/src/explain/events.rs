@@ -6,7 +6,7 @@ use tidelock_protocol::record::{Event, Received, Record, Sent};
 use tidelock_protocol::world::HostFault;
 use tidelock_protocol::world::strike::Strike;
 use tidelock_protocol::{HostId, Instant, Span};
-use tidelock_scenario::Variant;
+use tidelock_scenario::{FaultKind, Variant, kind_of};
 use tidelock_trace::show::Described;
 use tidelock_trace::{Entry, Failure, Filter, Journey, Run};
 
@@ -24,6 +24,8 @@ pub struct Events<'a> {
     pub failing: Option<HostId>,
     failed_at: Instant,
     of_network: Vec<Begun>,
+    /// When each of the faults begins that are listed with a time.
+    set_times: Vec<Instant>,
     steps: Vec<Step>,
 }
 
@@ -56,7 +58,15 @@ impl<'a> Events<'a> {
             let host = failing.filter(|it| hosts.contains(it)).or(hosts.first().copied());
             Some(Begun { host: host?, at: origin + (start - Instant::ZERO), text })
         });
-        Self { run, failing, failed_at, of_network: of_network.collect(), steps: Vec::new() }
+        let set_times = whole.set_times().map(|start| origin + (start - Instant::ZERO)).collect();
+        Self {
+            run,
+            failing,
+            failed_at,
+            of_network: of_network.collect(),
+            set_times,
+            steps: Vec::new(),
+        }
     }
 
     /// The faults within `from..until`, and the packets too if they count, in order of time.
@@ -155,11 +165,27 @@ impl<'a> Events<'a> {
     pub fn describe_faults(&mut self, at: Instant, is_needed: bool) -> Result<Option<HostId>> {
         let strikes = self.strikes(&[], at, at + INSTANT)?;
         let mut faults = Vec::from_iter(strikes.iter().map(|struck| self.begun(struck)));
+        if self.are_one_fault(&strikes) {
+            let text = Vec::from_iter(faults.iter().map(|part| &*part.text)).join("; ");
+            faults = vec![Begun { text, ..faults[0] }];
+        }
         faults.extend(self.network_faults(at, at + INSTANT).cloned());
         faults.sort_by_key(|fault| Some(fault.host) != self.failing);
         let (is_needed, host) = (is_needed && faults.len() == 1, faults.first().map(|it| it.host));
         faults.into_iter().for_each(|fault| self.add_fault(fault, is_needed));
         Ok(host)
+    }
+
+    /// Whether the `strikes` of one instant are the parts of one fault, such as a wipe and its new address.
+    fn are_one_fault(&self, strikes: &[Struck]) -> bool {
+        let [first, rest @ ..] = strikes else { return false };
+        let kind = kind_of(first.strike.fault);
+        let is_part = |other: &Struck| {
+            let follows_wipe = kind == FaultKind::Wipe && other.strike.fault == HostFault::Move;
+            other.host == first.host && (kind_of(other.strike.fault) == kind || follows_wipe)
+        };
+        let listed = self.set_times.iter().filter(|&&at| at == first.at).count();
+        listed <= 1 && rest.iter().all(is_part)
     }
 
     /// In order of time, and each once.

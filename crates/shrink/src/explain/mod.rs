@@ -173,7 +173,7 @@ impl<'a, 'b> Explainer<'a, 'b> {
             }
         };
         if short_end < Instant::NEVER && latest + HOLD > quiet_from {
-            whole = whole.calm_from(quiet_from, origin);
+            whole = whole.with_no_cue_from(quiet_from, origin);
             whole.quiet_period = Span::ZERO;
         }
         whole.stops_at_first_failure = false;
@@ -201,7 +201,7 @@ impl<'a, 'b> Explainer<'a, 'b> {
         let mut narrowed = self.confirm(Future::Held, first)?;
         let is_first_shown = narrowed.conclusion == Conclusion::Shown;
         if !is_first_shown {
-            let last_fault = self.find_last_fault(self.latest)?;
+            let last_fault = self.find_last_fault(self.failed_at)?;
             if last_fault.conclusion == Conclusion::Shown {
                 narrowed = self.confirm(Future::Calm, last_fault)?;
             }
@@ -233,7 +233,8 @@ impl<'a, 'b> Explainer<'a, 'b> {
 
     /// Looks for the last fault before `latest` that the failure needs, and notes it.
     fn find_last_fault(&mut self, latest: Instant) -> Result<Narrowed> {
-        let found = self.search(Future::Calm, [self.origin, latest])?;
+        // An order may come before the scenario's own faults begin.
+        let found = self.search(Future::Calm, [Instant::ZERO, latest])?;
         self.found.may_lack_fault = found.conclusion == Conclusion::OutOfTime;
         if found.conclusion == Conclusion::Shown {
             self.events.describe_faults(found.between[0], true)?;

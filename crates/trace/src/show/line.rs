@@ -213,6 +213,14 @@ impl Line<'_> {
                     "left \"{path}\": Regular {mode:04o}, at {offset} {length} bytes #{hash:016x}"
                 )
             }
+            Event::Unchanged { path, kind, mode, offset, bytes, input } => {
+                let (path, bytes, input) =
+                    (path.escape_ascii(), Extent(bytes), input.escape_ascii());
+                write!(
+                    f,
+                    "left unchanged \"{path}\": {kind:?} {mode:04o}, \"{input}\", at {offset} {bytes}"
+                )
+            }
             Event::File { path, kind, mode, offset, bytes } => {
                 let path = path.escape_ascii();
                 write!(f, "left \"{path}\": {kind:?} {mode:04o}, at {offset} {}", Extent(bytes))

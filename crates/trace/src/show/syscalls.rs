@@ -224,6 +224,7 @@ pub(super) fn is_wanted(filter: &Filter, signatures: Signatures, record: &Record
             Event::Output { .. }
             | Event::File { .. }
             | Event::FileData { .. }
+            | Event::Unchanged { .. }
             | Event::Unread { .. }
             | Event::PowerCut { .. }
             | Event::Firewalled { .. }

@@ -115,7 +115,10 @@ impl HostWriter {
             if let Some(encoder) = &mut self.events
                 && !matches!(
                     event,
-                    Event::File { .. } | Event::FileData { .. } | Event::Unread { .. }
+                    Event::File { .. }
+                        | Event::FileData { .. }
+                        | Event::Unread { .. }
+                        | Event::Unchanged { .. }
                 )
             {
                 encoder.encode(at, &Record::Event(event), &mut frames);

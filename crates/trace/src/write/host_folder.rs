@@ -13,7 +13,7 @@ use std::path::{Path, PathBuf};
 use rustix::io::Errno;
 use tidelock_protocol::record::{Event, FileKind, Stream};
 
-use super::left_out::LeftOut;
+use super::left_out::{LeftOut, Unchanged, UnreadFile};
 use super::written::Written;
 use crate::error::IoContext;
 use crate::layout::stays_below;
@@ -68,9 +68,7 @@ impl HostFolder {
                 self.flush()?;
                 let name = as_text(path);
                 let path = self.create()?.join(&*name);
-                let is_usable = name.len() <= MAX_PATH_BYTES
-                    && stays_below(&name)
-                    && !is_output(&name, summary);
+                let is_usable = is_usable(&name, summary);
                 self.last_file = None;
                 match is_usable.then(|| self.export(&name, kind, mode, offset, bytes)) {
                     Some(Ok(())) => self.last_file = (kind == FileKind::Regular).then_some(name),
@@ -78,6 +76,21 @@ impl HostFolder {
                         return Err(error).trying_to("write", &path);
                     }
                     _ => _ = self.left_out.lost.get_or_insert(name),
+                }
+            }
+            Event::Unchanged { path, kind, mode, offset, bytes, input } => {
+                let (path, bytes, input) = (as_text(path), bytes.into(), input.into());
+                if is_usable(&path, summary) {
+                    self.left_out.unchanged.push(Unchanged {
+                        path,
+                        kind,
+                        mode,
+                        offset,
+                        bytes,
+                        input,
+                    });
+                } else if !is_output(&path, summary) {
+                    self.left_out.lost.get_or_insert(path);
                 }
             }
             Event::Unread { offset, length, input, input_offset } => {
@@ -90,6 +103,23 @@ impl HostFolder {
             _ => {}
         }
         Ok(())
+    }
+
+    /// Adds `unchanged` files to a `copy` of a host's folder. Returns what is still to be done for them.
+    pub fn add_to_copy(copy: &Path, unchanged: &[Unchanged]) -> io::Result<LeftOut> {
+        let mut folder = Self::new(copy.into());
+        for Unchanged { path, kind, mode, offset, bytes, input } in unchanged {
+            match folder.export(path, *kind, *mode, *offset, bytes) {
+                Err(error) if !is_bad_name(&error) => return Err(error),
+                Err(_) => _ = folder.left_out.lost.get_or_insert(path.clone()),
+                Ok(()) if input.is_empty() || *offset == 0 => {}
+                Ok(()) => {
+                    let file = UnreadFile { input: input.clone(), parts: vec![(0..*offset, 0)] };
+                    folder.left_out.unread.insert(path.clone(), file);
+                }
+            }
+        }
+        Ok(folder.left_out)
     }
 
     /// Whether the piece of a file that was just observed, and that has this `end`, was exported.
@@ -207,6 +237,10 @@ fn as_text(name: &[u8]) -> String {
         chunk.valid().replace(ESCAPE, &escaped(ESCAPE.as_bytes())) + &escaped(chunk.invalid())
     });
     chunks.collect()
+}
+
+fn is_usable(path: &str, summary: &HostSummary) -> bool {
+    path.len() <= MAX_PATH_BYTES && stays_below(path) && !is_output(path, summary)
 }
 
 fn is_output(path: &str, summary: &HostSummary) -> bool {

@@ -8,6 +8,10 @@ use std::ops::Range;
 use std::os::unix::fs::{FileExt, symlink};
 use std::path::Path;
 
+use tidelock_protocol::record::FileKind;
+
+use super::host_folder::HostFolder;
+
 #[derive(Default)]
 pub struct LeftOut {
     /// The path and the target of each link that doesn't simply lead downwards.
@@ -20,6 +24,17 @@ pub struct LeftOut {
     pub(super) lost: Option<String>,
     /// By path. [`Self::restore`] leaves these to whoever has the inputs.
     pub unread: BTreeMap<String, UnreadFile>,
+    pub(super) unchanged: Vec<Unchanged>,
+}
+
+/// The fields of an [`Event::Unchanged`](tidelock_protocol::record::Event::Unchanged).
+pub(super) struct Unchanged {
+    pub path: String,
+    pub kind: FileKind,
+    pub mode: u16,
+    pub offset: u64,
+    pub bytes: Vec<u8>,
+    pub input: Vec<u8>,
 }
 
 /// A file that is stored with zeros for what it still has from an input that its host has never read.
@@ -51,6 +66,17 @@ impl LeftOut {
         let (piece, link) =
             (self.pieces.first().map(|it| &it.0), self.links.first().map(|it| &it.0));
         self.lost.as_ref().or(piece).or(link).map(String::as_str)
+    }
+
+    /// Whether a checker's copy has bytes of inputs that the run may not have read.
+    pub fn needs_inputs(&self) -> bool {
+        !self.unread.is_empty() || self.unchanged.iter().any(|file| !file.input.is_empty())
+    }
+
+    /// Adds the files that the host hasn't changed to a `copy` of the folder, before it is
+    /// [restored](Self::restore). Returns what of those is left out in turn.
+    pub fn add_unchanged(&self, copy: &Path) -> io::Result<Self> {
+        HostFolder::add_to_copy(copy, &self.unchanged)
     }
 
     /// Completes a `copy` of the folder, which the host knew as `home`. Returns a path that it still lacks.

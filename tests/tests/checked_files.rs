@@ -1,0 +1,61 @@
+//! A checker sees the files that its hosts have left as they were.
+
+use tidelock_tests::Bench;
+
+/// Two replicas have `keys`, and only the first applies an update. The checker compares their `ledger`.
+fn replicas(keys: &str, ledger: &str, second_does: &str) -> String {
+    let copy = ledger.strip_prefix('/').map_or(ledger.into(), |path| format!("rootfs/{path}"));
+    format!(
+        "general: {{ stop_time: 1s, template_directory: template }}
+hosts:
+  db:
+    count: 2
+    {keys}
+    processes:
+      - {{ path: sh, args: [-c, 'f={ledger}; if [ {{index}} = 0 ]; then echo paid >> $f; else {second_does}; fi'] }}
+checks: [{{ run: [sh, -ec, 'for f in db*/{copy}; do diff db0/{copy} $f; done'] }}]"
+    )
+}
+
+fn with_ledgers() -> Bench {
+    let bench = Bench::default();
+    for folder in ["template/hosts/db0/deep", "template/hosts/db1/deep", "data"] {
+        bench.write(&format!("{folder}/ledger"), "opened\n");
+    }
+    bench
+}
+
+#[test]
+fn a_replica_that_has_applied_nothing_disagrees() {
+    for (keys, ledger) in [
+        ("", "deep/ledger"),
+        (r#"files: { ledger: { text: "opened\n" } }"#, "ledger"),
+        ("files: { bound: { bind: data } }", "bound/ledger"),
+        ("files: { /data: { bind: data } }\n    keep: [/data]", "/data/ledger"),
+    ] {
+        let bench = with_ledgers();
+        bench.run(&replicas(keys, ledger, "echo paid >> $f"), "sound", "").expect(0);
+        for (run, command) in [("untouched", "true"), ("read", "cat $f")] {
+            bench.run(&replicas(keys, ledger, command), run, "").expect(1).says("2d1");
+            bench.tidelock(&format!("replay {run} --allow-checkers")).expect(0);
+        }
+    }
+}
+
+#[test]
+fn a_sweep_shows_unchanged_files_and_stores_none() {
+    let bench = with_ledgers();
+    bench.write("s.yaml", replicas("", "deep/ledger", "true"));
+    bench.tidelock("sweep s.yaml --store store --jobs 1 --seeds 1..2").expect(1).says("2 failed");
+    bench.tidelock("fetch store --seed 2 --out run").expect(0);
+    assert!(!bench.path("run/hosts/db1/deep").exists());
+    std::fs::remove_dir_all(bench.path("template")).unwrap();
+    bench.tidelock("replay run --allow-checkers").expect(0).says("2d1");
+}
+
+#[test]
+fn a_file_that_was_removed_stays_away() {
+    let scenario = replicas("", "deep/ledger", "rm $f")
+        .replace("for f in", "test ! -e db1/deep/ledger; for f in");
+    with_ledgers().run(&scenario, "run", "").expect(0);
+}

@@ -626,14 +626,22 @@ forged'"
 
 /// What gdb prints of a run of `program`, whose last act is to sleep.
 fn shown_by_gdb(bench: &Bench, build: &str, program: &str, commands: &[&str]) -> String {
+    shown_with(bench, build, program, commands.iter().map(|command| format!("-ex={command}")))
+}
+
+fn shown_with(
+    bench: &Bench,
+    build: &str,
+    program: &str,
+    arguments: impl Iterator<Item = String>,
+) -> String {
     execute(Command::new("sh").args(["-c", build]).current_dir(bench.path(""))).expect(0);
     fs::remove_dir_all(bench.path("run")).ok();
     let scenario =
         format!("{{general: {{stop_time: 2s}}, hosts: {{a: {{processes: [{program}]}}}}}}");
     bench.run(&scenario, "run", "").expect(0);
     let mut debug = bench.command("debug run --host a --at 0.5s -- -nx -batch".split(' '));
-    commands.iter().for_each(|command| _ = debug.args(["-ex", command]));
-    let shown = execute(&mut debug);
+    let shown = execute(debug.args(arguments));
     shown.stdout + &shown.stderr
 }
 
@@ -887,9 +895,9 @@ fn nor_does_one_that_is_taken_from_a_supplement() {
         ([(macros, "0"), (name, "0")], ["shares with another file"; 2]),
     ];
     for (attributes, expected) in cases {
-        // The inputs are cleaned in the order of their names.
-        for (supplement, expected) in ["a", "z"].into_iter().zip(expected) {
+        for (is_first, expected) in [true, false].into_iter().zip(expected) {
             let bench = Bench::default();
+            let supplement = bench.path("shared").display().to_string();
             bench.write("shared.s", unit_with([LINE, (value, "6")]) + strings);
             let link = format!(
                 r#".section .gnu_debugaltlink; .asciz "{supplement}"; .quad 0x1111111111111111
@@ -897,14 +905,14 @@ fn nor_does_one_that_is_taken_from_a_supplement() {
                 "#
             );
             bench.write("p.s", unit_with(attributes) + &link);
-            let main =
-                format!(r#"int main(void) {{ open("/scenario/{supplement}", 0); sleep(1); }}"#);
-            bench.write("p.c", format!("#include <fcntl.h>\n#include <unistd.h>\n{main}"));
+            bench.write("p.c", "#include <unistd.h>\nint main(void) { sleep(1); }");
             let build = format!(
                 "cc -shared -nostdlib -Wl,--build-id=0x1111111111111111 shared.s -o {supplement} &&
                 cc -Wa,--noexecstack p.c p.s -o p"
             );
-            let text = shown_by_gdb(&bench, &build, "{path: ./p}", &["whatis variable"]);
+            let open_first = is_first.then(|| format!("-iex=symbol-file {supplement}"));
+            let arguments = open_first.into_iter().chain(["-ex=whatis variable".into()]);
+            let text = shown_with(&bench, &build, "{path: ./p}", arguments);
             assert!(text.contains(expected) && !text.contains("\nforged"), "{expected}\n{text}");
         }
     }

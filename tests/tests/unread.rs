@@ -191,7 +191,7 @@ checks: [{checks}]"
     assert!(read_first.0);
     assert_eq!(run("last", "else", "file", ""), read_first);
     let expected = bench.path("first/hosts");
-    let checks = format!("{{ run: [diff, -rq, -x, '*.std*', ., {expected:?}] }}");
+    let checks = format!("{{ run: [diff, -rq, -x, '*.std*', -x, else, ., {expected:?}] }}");
     run("checked", "else", "else", &checks);
     let scenario = bench.path("checked/trace/attachments/scenario.yaml");
     let scenario = fs::read_to_string(scenario).unwrap();

@@ -83,11 +83,6 @@ static void pair(void) {
     printf("%ld\n", *shared), kill(counter, SIGKILL);
 }
 
-// The translator lacks this instruction.
-static void return_far(void) {
-    __asm__ volatile("sub $128, %%rsp; mov %%cs, %%eax; push %%rax; lea 1f(%%rip), %%rax; push %%rax; lretq; 1: add $128, %%rsp" ::: "rax");
-}
-
 static void await_datagram(void) {
     int udp = socket(AF_INET, SOCK_DGRAM, 0);
     bind(udp, (void *)&(struct sockaddr_in){AF_INET, htons(7)}, sizeof(struct sockaddr_in));
@@ -99,7 +94,6 @@ int main(int count, char **arguments) {
     if (!strcmp(arguments[1], "jobs")) jobs();
     if (!strcmp(arguments[1], "parts")) job(atol(arguments[2]), atol(arguments[3]), arguments[4]);
     if (!strcmp(arguments[1], "beat")) beat(atol(arguments[2]));
-    if (!strcmp(arguments[1], "far")) return return_far(), 0;
     if (!strcmp(arguments[1], "await")) return await_datagram(), 0;
     if (!strcmp(arguments[1], "pair")) return pair(), 0;
     int timer = timerfd_create(CLOCK_MONOTONIC, TFD_NONBLOCK), step = strcmp(arguments[1], "still") != 0;

@@ -57,7 +57,14 @@ int main(int count, char **arguments) {
     if (!strcmp(way, "fill")) fill(atol(arguments[2]));
     if (!strcmp(way, "child")) return system("/scenario/worker threads 1");
     if (!strcmp(way, "trap-flag")) __asm__ volatile("pushf; orl $256, (%rsp); popf; nop; nop");
-    if (!strcmp(way, "far")) __asm__ volatile("push $0x33; lea 1f(%%rip), %%rax; push %%rax; lretq; 1:" ::: "rax");
+    if (!strcmp(way, "far")) __asm__ volatile("push $0x23; lea 1f(%%rip), %%rax; push %%rax; lretq; 1:" ::: "rax");
+    if (!strcmp(way, "far-returns")) {
+        char has_carry;
+        __asm__ volatile("push $0x33; lea 1f(%%rip), %%rax; push %%rax; lretq; ud2; 1:" ::: "rax");
+        __asm__ volatile("mov %%rsp, %%rax; push $0x2b; push %%rax; stc; pushfq; clc; push $0x33;"
+                         "lea 1f(%%rip), %%rax; push %%rax; iretq; ud2; 1: setc %0" : "=q"(has_carry) :: "rax");
+        return printf("carry %d\n", has_carry), 0;
+    }
     if (!strcmp(way, "shld")) __asm__ volatile("shld $17, %%dx, %%ax" ::: "rax");
     if (!strcmp(way, "shrd")) __asm__ volatile("shrd %%cl, %%dx, %%ax" :: "c"(63) : "rax");
     if (!strcmp(way, "profiled")) {

@@ -7,7 +7,7 @@ use std::time::Duration;
 use rustix::process::{Pid, Signal, kill_process};
 use rustix::thread::{CpuSet, sched_getaffinity};
 use tidelock_tests::sweeps::{by_seed, compare_with_plain_runs};
-use tidelock_tests::{Bench, alone, binary, counted, edited, execute};
+use tidelock_tests::{Bench, alone, binary, counted, edited, execute, native};
 
 const COUNTED: &str = "host is counted from";
 const BEGAN_AGAIN: &str = "the run began again";
@@ -224,20 +224,14 @@ fn the_limit_is_exact() {
 }
 
 #[test]
-fn a_computation_with_nobody_to_wait_for_stays_native() {
+fn a_computation_with_nobody_to_wait_for_is_counted_too_unless_it_is_native() {
     let bench = Bench::with_program("computer");
     let script = format!("/scenario/computer alone {}; true", 3 * LIMIT_TURNS);
-    let said = bench.run(&alone("sh", &format!("-c '{script}'")), "run", "").expect(0).stderr;
+    let scenario = alone("sh", &format!("-c '{script}'"));
+    assert_ne!(assert_is_counted_alike(&bench, &scenario), "done at 0 ms\n");
+    let said = bench.run(&native(&scenario), "native", "").expect(0).stderr;
     assert!(!said.contains(COUNTED) && !said.contains(BEGAN_AGAIN), "{said}");
-    assert_eq!(bench.output("run", "host", "stdout"), "done at 0 ms\n");
-    let timed =
-        "import time; start = time.time(); sum(range(150_000_000)); print(time.time() - start)";
-    for (name, program) in
-        [("bare", "-BSc 'sum(range(150_000_000))'".into()), ("timed", format!("-c '{timed}'"))]
-    {
-        let said = bench.run(&alone("python3", &program), name, "").expect(0).stderr;
-        assert!(!said.contains(COUNTED) && !said.contains(BEGAN_AGAIN), "{name}: {said}");
-    }
+    assert_eq!(bench.output("native", "host", "stdout"), "done at 0 ms\n");
 }
 
 #[test]

@@ -364,7 +364,8 @@ fn mistakes_are_refused_with_advice() {
 #[test]
 fn a_fault_that_is_never_set_off_changes_nothing() {
     let bench = Bench::with_program("poller");
-    let scenario = tidelock_tests::alone("./poller", "yield") + "faults:\n";
+    let scenario =
+        tidelock_tests::native(&tidelock_tests::alone("./poller", "yield")) + "faults:\n";
     let paused = scenario + "  - { do: pause, at: 1ms, for: 1ms }\n";
     bench.run(&paused, "without", "").expect(0);
     bench

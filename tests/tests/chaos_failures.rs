@@ -92,7 +92,6 @@ fn settings_that_could_strike_nothing_are_refused() {
         .says("may_fail");
 }
 
-/// A host looks ahead for listed signals when it decides whether a job can only compute.
 #[test]
 fn a_restart_that_is_written_out_changes_nothing_for_a_job_that_computes() {
     let bench = Bench::with_program("stoppable_job");

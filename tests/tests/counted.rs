@@ -171,6 +171,15 @@ fn what_cannot_be_translated_stops_the_run_by_name() {
     }
 }
 
+/// .NET goes on from a hardware exception with `iretq`.
+#[test]
+fn a_far_return_may_stay_in_its_segments() {
+    assert_eq!(
+        output(&Bench::with_program("worker"), &scenario("./worker", "far-returns", "")),
+        "carry 1\n"
+    );
+}
+
 /// Whether the program, in this many rounds of one run, meets its race.
 fn races(bench: &Bench, way: &str, settings: &str) -> bool {
     std::fs::remove_dir_all(bench.path("run")).ok();

@@ -81,6 +81,16 @@ fn an_interrupted_run_can_be_read_and_is_no_result() {
     }
 }
 
+/// At this speed, the host would take many minutes for its turn.
+#[test]
+fn while_a_counted_host_hardly_moves() {
+    let bench = Bench::default();
+    let run =
+        start_endless(&bench, "$i++", "counted, cpu_speed: 1000 GHz", "--out out/run --workers 1");
+    wait_for_log(&bench, "A lower `cpu_speed`");
+    interrupt(&bench, run, &["run"]);
+}
+
 #[test]
 fn the_next_run_removes_the_draft_of_one_that_was_killed_and_no_other() {
     let bench = Bench::default();

@@ -1,14 +1,14 @@
-//! Loops of calls see their event in time, cost little, and are named.
+//! Loops of calls see their event in time, and are named. Only `execution: native` slows them.
 
 use tidelock_tests::{Bench, alone, counted, native};
 
 /// Three seconds of calls at their least cost.
 const CHEAP_CALLS: u64 = 3_000_000;
 
-/// Returns how many calls the run made, and whether its summary names a spinner.
+/// Returns how many calls a native run made, and whether its summary names a spinner.
 fn poll(way: &str) -> (u64, bool) {
     let bench = Bench::with_program("poller");
-    let summary = bench.run(&alone("./poller", way), "run", "").expect(0).stderr;
+    let summary = bench.run(&native(&alone("./poller", way)), "run", "").expect(0).stderr;
     let late_us: u64 = bench.output("run", "host", "stdout").trim().parse().unwrap();
     assert!(late_us <= 1_000, "{way}: {late_us} µs late");
     let words = summary.split_once(" syscalls").expect("a count").0;
@@ -66,7 +66,7 @@ fn a_poller_that_finds_nothing_is_in_time_and_naps_if_it_only_waits() {
     {
         let scenario = alone("./relay", way)
             .replace(" }] }", &format!(", expected_final_state: {state} }}] }}"));
-        bench.run(&scenario, way, "").expect(0).says("was spinning");
+        bench.run(&native(&scenario), way, "").expect(0).says("was spinning");
         let calls = bench.json(&format!("{way}/stats.json"))["syscalls"].as_u64().unwrap();
         let output = bench.output(way, "host", "stdout");
         let in_time = output.lines().filter(|late_us| late_us.parse::<u64>().unwrap() <= 1_000);
@@ -74,6 +74,20 @@ fn a_poller_that_finds_nothing_is_in_time_and_naps_if_it_only_waits() {
         for options in ["--disturb --no-fast-path", "--strict-lockstep --pack"] {
             bench.tidelock(&format!("replay {way} {options}")).expect(0);
         }
+    }
+}
+
+/// Its forty seconds would be 400 million rounds.
+#[test]
+fn such_a_poller_naps_by_default_too_and_when_it_is_counted() {
+    let (bench, scenario) = (Bench::with_program("relay"), alone("./relay", "still"));
+    for (name, scenario) in [("auto", scenario.clone()), ("counted", counted(&scenario))] {
+        bench.run(&scenario, name, "").expect(0).says("was spinning");
+        let calls = bench.json(&format!("{name}/stats.json"))["syscalls"].as_u64().unwrap();
+        let output = bench.output(name, "host", "stdout");
+        let in_time = output.lines().filter(|late_us| late_us.parse::<u64>().unwrap() <= 1_000);
+        assert!(calls < 100_000 && in_time.count() == 2, "{name}: {calls} calls, {output}");
+        bench.tidelock(&format!("replay {name} --disturb")).expect(0);
     }
 }
 
@@ -125,7 +139,7 @@ fn signature(bench: &Bench, name: &str, scenario: &str) -> String {
     bench.json(&format!("{name}/manifest.json"))["signature"].as_str().unwrap().to_owned()
 }
 
-/// They take 30 s.
+/// Slowed, they would take 30 s.
 const LONG_JOB: &str = "parts 1200000 0";
 
 fn shell_daemon(script: &str, stop_time: &str, more: &str) -> String {
@@ -136,11 +150,13 @@ fn shell_daemon(script: &str, stop_time: &str, more: &str) -> String {
 #[test]
 fn a_daemons_job_is_in_time_whatever_it_then_does() {
     let bench = Bench::with_program("relay");
-    for (name, way) in
-        [("many", "200000 0 pause"), ("costly", "5000 100000 pause"), ("polls", "200000 0 poll")]
-    {
-        let scenario = daemon(&format!("parts {way}"), "20s", "");
-        bench.run(&(scenario + "checks: [{ must_print: done, by: 6s }]"), name, "").expect(0);
+    for (name, way, by) in [
+        ("many", "200000 0 pause", "25ms"),
+        ("costly", "5000 100000 pause", "6s"),
+        ("polls", "200000 0 poll", "25ms"),
+    ] {
+        let scenario = daemon(&format!("parts {way}"), by, "");
+        bench.run(&(scenario + "checks: [{ must_print: done }]"), name, "").expect(0);
     }
     bench.tidelock("replay polls --disturb").expect(0);
     let script = "(/scenario/relay jobs > out &); sleep 5; test $(wc -l < out) = 2 && sleep 999";
@@ -166,7 +182,7 @@ fn what_fails_at_the_end_of_a_daemons_job_is_reached() {
 
 /// Slowed, they would take 25 s and more.
 #[test]
-fn a_job_that_the_end_would_cut_short_catches_up() {
+fn the_end_cuts_no_job_short_that_linux_would_finish() {
     let bench = Bench::with_program("relay");
     let waiter = ", { path: ./relay, args: beat 1000000, expected_final_state: running }";
     let shut_down = daemon("parts 1000000 0 abort", "1 min", "").replace(
@@ -175,7 +191,7 @@ fn a_job_that_the_end_would_cut_short_catches_up() {
     );
     for (name, scenario) in [
         ("alone", daemon("parts 1000000 0 abort", "2s", "")),
-        ("beside", daemon("parts 1000000 0 abort", "2s", waiter)),
+        ("beside", daemon("parts 1000000 0 abort", "250ms", waiter)),
         ("counted", counted(&daemon("parts 1000000 0 abort", "2s", ""))),
         ("shut-down", shut_down),
     ] {
@@ -186,15 +202,15 @@ fn a_job_that_the_end_would_cut_short_catches_up() {
 }
 
 #[test]
-fn a_job_that_ends_only_by_catching_up_stops_the_run_by_name() {
+fn only_a_native_job_is_slowed_until_its_failure_is_past_the_end() {
     let (bench, job) = (Bench::with_program("relay"), daemon("parts 1000000 0 sleep", "2s", ""));
-    bench.run(&job, "run", "").expect(3).says("UnfinishedComputation").says("execution: native");
+    bench.run(&job, "run", "").expect(1).says("SIGABRT");
     bench.run(&native(&job), "waits", "").expect(0);
 }
 
 /// On Linux each of these aborts within 1.1 s.
 #[test]
-fn time_that_was_lost_is_owed_whatever_has_become_of_the_poller() {
+fn a_failure_after_a_job_is_reached_whatever_becomes_of_the_poller() {
     let bench = Bench::with_program("relay");
     let children = "for n in $(seq 50); do /scenario/relay parts 5000 0 exit; done; kill -ABRT $$";
     assert!(signature(&bench, "children", &shell_daemon(children, "2s", "")).contains("SIGABRT"));
@@ -215,14 +231,14 @@ fn time_that_was_lost_is_owed_whatever_has_become_of_the_poller() {
         ("paused", job.clone() + "faults: [{ do: pause, at: 1800ms }]"),
         ("crashed", job + "faults: [{ do: crash, at: 1800ms, for: 1s }]"),
     ] {
-        bench.run(&scenario, name, "").expect(3).says("UnfinishedComputation");
+        bench.run(&scenario, name, "").expect(1).says("SIGABRT");
     }
 }
 
 #[test]
-fn a_job_that_outlasts_its_credit_and_has_nothing_to_wait_for_is_no_wait() {
-    let scenario = daemon("parts 30000000 0 abort", "5s", "");
-    Bench::with_program("relay").run(&scenario, "run", "").expect(3).says("UnfinishedComputation");
+fn a_job_of_thirty_million_polls_is_no_wait() {
+    let scenario = daemon("f30000000 a", "5s", "").replace("relay", "scripted_job");
+    Bench::with_program("scripted_job").run(&scenario, "run", "").expect(1).says("SIGABRT");
 }
 
 /// On Linux each of these aborts after little more than 2 s. The stop times meet every phase of a burst.
@@ -233,7 +249,7 @@ fn a_job_that_sleeps_between_bursts_of_polls_is_no_wait() {
         for stop_ms in (4000..4200).step_by(25) {
             let scenario = daemon(way, &format!("{stop_ms}ms"), "").replace("relay", "bursts");
             let run = bench.run(&scenario, &format!("{number}-{stop_ms}"), "");
-            run.expect(3).says("UnfinishedComputation");
+            run.expect(1).says("SIGABRT");
         }
     }
 }
@@ -258,7 +274,7 @@ fn a_host_that_has_come_to_rest_for_good_needs_no_more_time() {
 }
 
 #[test]
-fn a_debugger_sees_where_a_poller_crashed_while_the_clock_was_held() {
+fn a_debugger_sees_where_a_poller_crashed() {
     let bench = Bench::with_program("relay");
     let client = "] }, client: { processes: [{ path: sleep, args: '0.7' }";
     bench
@@ -270,12 +286,12 @@ fn a_debugger_sees_where_a_poller_crashed_while_the_clock_was_held() {
 }
 
 #[test]
-fn pollers_catch_up_when_the_run_ends_early_too() {
+fn a_job_beside_a_poller_is_done_before_an_early_end_too() {
     let bench = Bench::with_program("relay");
     let others = ", { path: ./relay, args: counting, expected_final_state: running }] },
-  client: { processes: [{ path: sleep, args: '0.7' }";
-    for (then, status) in [("abort", 1), ("pause", 3), ("poll", 0)] {
-        let job = format!("parts 1000000 0 {then}");
+  client: { processes: [{ path: sleep, args: '0.014' }";
+    for (then, status) in [("abort", 1), ("pause", 0), ("poll", 0)] {
+        let job = format!("parts 20000 0 {then}");
         bench.run(&daemon(&job, "1 min, stop_after: client", others), then, "").expect(status);
         for options in ["--disturb", "--strict-lockstep", "--host host"] {
             bench.tidelock(&format!("replay {then} {options}")).says("identical");
@@ -285,7 +301,7 @@ fn pollers_catch_up_when_the_run_ends_early_too() {
 
 /// Linux would take over a second for these parts.
 #[test]
-fn a_poller_gets_back_no_more_than_it_lost() {
+fn polls_are_not_free() {
     let scenario = daemon("parts 10000000 0 abort", "400ms", "");
     Bench::with_program("relay").run(&scenario, "run", "").expect(0);
 }
@@ -304,8 +320,7 @@ assert False";
         daemon(&format!("/scenario/app.py {parts}"), "500ms", "").replace("./relay", "python3")
     };
     bench.run(&scenario("100000"), "job", "").expect(1).says("AssertionError");
-    let said = bench.run(&scenario("-1"), "wait", "").expect(0).stderr;
-    assert!(!said.contains("counted") && !said.contains("began again"), "{said}");
+    bench.run(&scenario("-1").replace("500ms", "50ms"), "wait", "").expect(0);
     for options in ["--disturb --no-fast-path", "--strict-lockstep --pack", "--host host"] {
         bench.tidelock(&format!("replay wait {options}")).expect(0).says("identical");
     }
@@ -335,7 +350,7 @@ fn a_poller_whose_rounds_are_long_is_counted() {
 fn a_job_of_many_short_loops_is_in_time_too() {
     let script =
         "/scenario/relay beat 1600 | { head -n 100 > /dev/null; echo done; cat > /dev/null; }";
-    let scenario = shell_daemon(script, "5s", "") + "checks: [{ must_print: done, by: 3s }]";
+    let scenario = shell_daemon(script, "100ms", "") + "checks: [{ must_print: done, by: 60ms }]";
     Bench::with_program("relay").run(&scenario, "run", "").expect(0);
 }
 
@@ -359,15 +374,6 @@ hosts: {{ host: {{ processes: [{{ path: bash, args: [-c, 'echo x > f && {ENDLESS
 faults: [{{ do: disk_full, at: 0s }}]"
     );
     Bench::default().run(&native(&scenario), "run", "").expect(4).says("That was in a control");
-}
-
-#[test]
-fn a_host_beside_a_poller_is_not_translated() {
-    let scenario = "general: { stop_time: 1s }
-hosts:
-  poller: { processes: [{ path: ./relay, args: counting, expected_final_state: running }] }
-  other: { processes: [{ path: ./relay, args: far }] }";
-    Bench::with_program("relay").run(scenario, "run", "").expect(0);
 }
 
 /// Each host's job begins when the one before has ended.
@@ -396,11 +402,11 @@ fn a_poller_sees_in_time_what_another_poller_stores() {
     assert!(rounds_late * 25 <= 1_000, "{rounds_late}");
 }
 
-/// The job takes 2.5 s. The chaos of the branch keeps it from ending until it catches up.
+/// The slowed job takes 2.5 s, and the chaos of the branch holds it up.
 #[test]
 fn what_a_branch_does_to_a_job_leaves_its_past_alone() {
     let bench = Bench::with_program("relay");
-    let scenario = daemon("parts 100000 0 pause", "3s", "");
+    let scenario = native(&daemon("parts 100000 0 pause", "10s", ""));
     let first_second = |name: &str, options: &str| {
         bench.run(&scenario, name, options);
         let records =
@@ -427,7 +433,7 @@ fn the_futures_of_an_explanation_begin_as_its_run_does() {
     let victim = ", { path: sh, args: [-c, 'sleep 0.2; test $(date +%H) = 00'] }";
     let scenario = daemon("parts 140000 0 pause", "4s", victim)
         + "faults: [{ do: clock_jump, by: 2h, after_call: sched_yield, nth: 6000 }]";
-    bench.run(&scenario, "run", "").expect(1);
+    bench.run(&native(&scenario), "run", "").expect(1);
     let found = bench.tidelock("explain run --json --jobs 2 --core-time 10s").expect(0).stdout;
     let found: serde_json::Value = serde_json::from_str(&found).unwrap();
     // A machine that is too slow may have had time for none.
@@ -454,7 +460,7 @@ fn chaos_that_chooses_no_strike_ends_no_nap() {
     {
         for seed in [1, 8, 10] {
             let (run, again) = (format!("{name}{seed}"), format!("{name}{seed}-again"));
-            bench.run(&daemon(way, "3s", ""), &run, &format!("--chaos --seed {seed}"));
+            bench.run(&native(&daemon(way, "3s", "")), &run, &format!("--chaos --seed {seed}"));
             bench.run(
                 &bench.tidelock(&format!("trace scenario {run}")).expect(0).stdout,
                 &again,
@@ -465,15 +471,14 @@ fn chaos_that_chooses_no_strike_ends_no_nap() {
     }
 }
 
-/// That chaos holds the job up until it must catch up.
+/// That chaos holds the slowed job up.
 #[test]
 fn chaos_that_is_written_out_does_the_same_to_a_job() {
     let bench = Bench::with_program("relay");
     bench
-        .run(&daemon("parts 100000 0 sleep", "3s", ""), "run", "--chaos --seed 14")
-        .expect(3)
-        .says("UnfinishedComputation");
-    bench.run(&bench.tidelock("trace scenario run").expect(0).stdout, "written", "").expect(3);
+        .run(&native(&daemon("parts 100000 0 sleep", "3s", "")), "run", "--chaos --seed 14")
+        .expect(0);
+    bench.run(&bench.tidelock("trace scenario run").expect(0).stdout, "written", "").expect(0);
     assert_eq!(bench.digest("written"), bench.digest("run"));
 }
 
@@ -481,7 +486,8 @@ fn chaos_that_is_written_out_does_the_same_to_a_job() {
 #[test]
 fn chaos_that_is_written_out_gives_the_same_failure_after_a_job() {
     let bench = Bench::with_program("relay");
-    let scenario = daemon("parts 1100000 0 fret", "60s", "") + "chaos: { without: [pause] }";
+    let scenario =
+        native(&daemon("parts 1100000 0 fret", "60s", "")) + "chaos: { without: [pause] }";
     let failure = signature(&bench, "run", &scenario);
     let written = bench.tidelock("trace scenario run").expect(0).stdout;
     assert_eq!(signature(&bench, "written", &written), failure);
@@ -515,6 +521,7 @@ for _ in range(9999):
 fn a_world_of_pollers_that_fits_only_packed_has_a_result() {
     let scenario = "general: { stop_time: 300ms, memory_budget: 260 MiB }
 hosts: { poller: { count: 300, processes: [{ path: ./relay, args: counting, expected_final_state: running }] } }";
-    let said = Bench::with_program("relay").run(scenario, "run", "--pack --workers 1").expect(0);
+    let said =
+        Bench::with_program("relay").run(&native(scenario), "run", "--pack --workers 1").expect(0);
     assert!(!said.stderr.contains("began again"), "{}", said.stderr);
 }

@@ -2,7 +2,7 @@
 
 use std::process::Command;
 
-use tidelock_tests::{Bench, alone, binary, driftnet, edited, execute};
+use tidelock_tests::{Bench, alone, binary, driftnet, edited, execute, native};
 
 const SCENARIO: &str = "
 general: { stop_time: 1h }
@@ -18,8 +18,8 @@ hosts:
 #[test]
 fn time_is_put_down_to_its_host_and_cause() {
     let bench = Bench::default();
-    bench.run(SCENARIO, "plain", "").expect(0);
-    let report = bench.run(SCENARIO, "profiled", "--profile").expect(0).stderr;
+    bench.run(&native(SCENARIO), "plain", "").expect(0);
+    let report = bench.run(&native(SCENARIO), "profiled", "--profile").expect(0).stderr;
     assert_eq!(bench.digest("profiled"), bench.digest("plain"));
 
     let seconds_of = |host| -> Vec<f64> {

@@ -82,7 +82,7 @@ impl Holder {
     fn give_beat(&self, shared: &SharedMemory) {
         shared.beats(self.mailbox).fetch_add(1, Relaxed);
         if let Some(pid) = guests::child(shared.running_process(self.process)) {
-            let _already_gone = kill_process(pid, Signal::VTALARM);
+            let _already_gone = kill_process(pid, Signal::PROF);
         }
     }
 }

@@ -60,6 +60,7 @@ impl Kernel {
             traps: Default::default(),
             debugger: run::Debugger::default(),
             meter: run::Meter::new(plan.metering),
+            early_end: run::EarlyEnd::Free,
             supervisor: Box::new(supervisor::Supervisor::new(&plan)),
             chaos: None,
 
@@ -94,7 +95,10 @@ impl Kernel {
         (self.now, self.memory_file, self.recorder) = (old.now, old.memory_file, old.recorder);
         (self.spaces, self.debugger, self.chaos) = (old.spaces, old.debugger, old.chaos);
         self.meter = old.meter.after_power_cut();
-        *self.scheduler.debts_mut() = old.scheduler.debts().after_power_cut();
+        if old.early_end == run::EarlyEnd::Held {
+            self.early_end = run::EarlyEnd::Held;
+            self.review_early_end_at(self.now);
+        }
         self.scheduler.stay_busy_until(old.scheduler.busy_until());
         old.scheduler.threads().for_each(|(tid, it)| self.spaces.leave(it.space(), tid));
         (self.supervisor, self.network, self.clocks) = (old.supervisor, old.network, old.clocks);

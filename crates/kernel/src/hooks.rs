@@ -62,11 +62,6 @@ pub trait Hooks {
     /// The caller has written `bytes` to a `stream` of a `command` that an order has started.
     fn relay_output(&mut self, command: Pid, stream: Stream, bytes: &[u8]);
 
-    /// The run will end at `end`, since the processes that it waits for have ended.
-    fn on_run_done(&mut self, end: Instant);
-
-    /// The current thread has been charged until `end` for an instruction that reads the clock.
-    fn on_time_stamp(&mut self, end: Instant);
     /// A thread has ended, or has become another program.
     fn on_thread_end(&mut self, tid: Tid);
     /// The caller's process is ending.

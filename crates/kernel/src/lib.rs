@@ -101,6 +101,7 @@ pub struct Kernel {
     spaces: schedule::Spaces<memory::AddressSpace>,
     debugger: run::Debugger,
     meter: run::Meter,
+    early_end: run::EarlyEnd,
     supervisor: Box<supervisor::Supervisor>,
     chaos: Option<Box<chaos::Chaos>>,
 

@@ -75,12 +75,6 @@ impl Timers {
         self.first_older.map_or(newest, |first| first.at.min(newest))
     }
 
-    /// The same, leaving out the timer of [`Self::arm_first`].
-    pub fn next_but_first(&self) -> Instant {
-        let ids = self.older.keys().copied().chain(self.newest.map(|(id, _)| id));
-        ids.filter(|id| id.serial != 0).map(|id| id.at).min().unwrap_or(Instant::NEVER)
-    }
-
     pub fn pop(&mut self) -> Option<(Callback, u64)> {
         self.remove(self.newest.map(|(id, _)| id).into_iter().chain(self.first_older).min()?)
     }

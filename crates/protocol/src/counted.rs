@@ -24,6 +24,9 @@ pub struct Slice {
     pub seek: u32,
     /// Whether it is then followed for a while, to see if it only goes round in a cycle.
     pub is_probed: bool,
+    /// Whether it has just been parked. It is then followed from its first instruction, and only for as long as it
+    /// changes no memory.
+    pub is_retry: bool,
     /// Whether `pause` weighs no more than any other instruction.
     pub hastens_pauses: bool,
 }
@@ -31,7 +34,7 @@ pub struct Slice {
 impl Slice {
     /// One that ends where a block starts, after at least this much `work`.
     pub const fn of(work: u32) -> Self {
-        Self { work, cut: 0, seek: 0, is_probed: false, hastens_pauses: false }
+        Self { work, cut: 0, seek: 0, is_probed: false, is_retry: false, hastens_pauses: false }
     }
 }
 

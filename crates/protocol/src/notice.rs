@@ -15,7 +15,7 @@ use crate::{Envelope, Instant, Span};
 
 /// Notices are numbered from here, which tells their envelopes from those of packets.
 pub const FIRST_SEQUENCE: u64 = 1 << 63;
-/// A run that is done ends this long after the last host has heard so. Slowed pollers catch up meanwhile.
+/// A run that is done ends this long after the last host has heard so.
 pub const LAST_MOMENT: Span = Span::from_micros(10);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -46,6 +46,8 @@ pub enum Notice<'a> {
     Outcome { order: u64, outcome: Outcome },
     /// The sender's name now stands for the IPv4 address with these bits.
     Moved { address: u32 },
+    /// To a barrier's collector: it must wait for one more arrival, which the sender will make.
+    Hold { barrier: u32 },
 }
 
 /// Why a run ends before its stop time.

@@ -9,7 +9,7 @@ const STALLED_SLOWDOWN: u64 = 20;
 /// One that does move new data is probably working. It may be slower, and for several budgets.
 const WORKING_SLOWDOWN: u64 = 200;
 const WORKING_BUDGETS: u64 = 5;
-/// The price of calls takes thousands of them to rise, so a host that makes any gets this long.
+/// The price of slowed calls takes thousands of them to rise, so a host that makes any gets this long.
 const MIN_BUDGET_WITH_CALLS: Span = Span::from_millis(10_000);
 /// A stall earns a warning after this long, or after a quarter of the budget.
 const MAX_PATIENCE: Span = Span::from_millis(4_000);

@@ -25,7 +25,7 @@ use crate::place::PIECE_BYTES;
 use crate::platform::RealPlatform;
 use crate::process::this;
 use crate::trap::{self, SignalContext, SignalInfo};
-use crate::{cause, debug, disturb, gate, generated, heap, host, place, profiler};
+use crate::{cause, debug, disturb, far_return, gate, generated, heap, host, place, profiler};
 
 /// The piece after the translator's region holds this. Like the region it is private, so that a
 /// forked child has its own.
@@ -230,17 +230,26 @@ fn serve(stop: Stop) {
             Trap::Syscall
         }
         Stop::Emulated | Stop::BadTarget => Trap::Exception(Exception::PROTECTION_FAULT),
-        Stop::FarBranch => Trap::Untranslatable("far branch"),
+        Stop::FarBranch => take_far_branch(&mut registers),
         Stop::TrapFlag => Trap::Untranslatable("trap flag"),
         Stop::OverlongShift => Trap::Untranslatable("16-bit shld or shrd by more than 16"),
         Stop::LongInvalid => cause::LONG_INVALID,
         Stop::Doubtful => unreachable!("a counted guest runs only in the cache"),
         Stop::NotExecutable { address } => cause::of_fetch(address, &mut registers),
         Stop::SliceOver { update } => Trap::SliceOver { update },
-        Stop::Cycle { identity } => Trap::Cycle { identity },
+        Stop::Cycle { is_still } => Trap::Cycle { is_still },
     };
     set_registers(registers);
     host::serve_cold(trap);
+}
+
+fn take_far_branch(registers: &mut Registers) -> Trap {
+    let Some(after) = far_return::emulate(*registers) else {
+        return Trap::Untranslatable("far branch");
+    };
+    *registers = after;
+    host::kernel().add_work(far_return::WORK);
+    Trap::SliceOver { update: None }
 }
 
 /// Makes a signal from the cache the guest's own. Returns true if the signal was a write to a page that the

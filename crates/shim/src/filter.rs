@@ -16,7 +16,7 @@ use tidelock_protocol::layout::{FIRST_MEMORY_FILE_FD, INPUTS_FD, MESSAGES_FD, RU
 use self::Values::{AtLeast, OneOf};
 use crate::gate;
 use crate::linux::{self, attempt, fail, real};
-use crate::missed_ticks::{CHARGED_CLOCK, TIMER_CLOCK};
+use crate::missed_ticks::CHARGED_CLOCK;
 use crate::process::this;
 
 /// An argument's place, and the values that it may have. Linux reads only the low half of each of these.
@@ -59,7 +59,7 @@ const RULES: &[(Sysno, &[Condition])] = {
         (fallocate, &[STORE, (1, OneOf(&[FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE]))]),
         (rt_sigreturn, &[]),
         (clone, &[(0, OneOf(&[CLONE_PARENT]))]),
-        (setitimer, &[(0, OneOf(&[ITIMER_VIRTUAL]))]),
+        (setitimer, &[(0, OneOf(&[ITIMER_PROF]))]),
         (prctl, &[(0, OneOf(&[PR_SET_PDEATHSIG])), (1, OneOf(&[SIGKILL]))]),
         (prctl, &[(0, OneOf(&[PR_SET_THP_DISABLE, PR_SET_SYSCALL_USER_DISPATCH]))]),
         (getppid, &[]),
@@ -71,10 +71,7 @@ const RULES: &[(Sysno, &[Condition])] = {
         (lseek, &[STORE]),
         (timer_create, &[(0, OneOf(&[CLOCK_THREAD_CPUTIME_ID, CLOCK_MONOTONIC]))]),
         (timer_settime, &[]),
-        (
-            clock_gettime,
-            &[(0, OneOf(&[CLOCK_THREAD_CPUTIME_ID, CHARGED_CLOCK as u32, TIMER_CLOCK as u32]))],
-        ),
+        (clock_gettime, &[(0, OneOf(&[CLOCK_THREAD_CPUTIME_ID, CHARGED_CLOCK as u32]))]),
     ]
 };
 

@@ -41,6 +41,8 @@ pub struct HostState {
     pub file_bytes: Cell<u64>,
     remote_call: Cell<Option<Box<RemoteCall>>>,
     pub debts: Cell<Debts>,
+    /// The same for its counted processes, which only earn a warning.
+    pub counted_debts: Cell<Debts>,
     /// Its processes are to exit.
     is_over: Cell<bool>,
     /// `None` while it boots.
@@ -96,6 +98,7 @@ pub fn boot(world: World<'static>, id: HostId) -> &'static HostState {
         file_bytes: Cell::new(0),
         remote_call: Cell::new(None),
         debts: Cell::default(),
+        counted_debts: Cell::default(),
         is_over: Cell::new(false),
         cut: Cell::new(disturb::first_cut()),
     }));
@@ -162,6 +165,7 @@ pub fn serve(trap: Trap) {
     if next != Next::Run {
         run(next);
     }
+    meter::leave_kernel();
 }
 
 /// As [`serve`], for rare callers that aren't worth an inlined copy of the kernel's entry path.
@@ -181,6 +185,7 @@ fn run(mut next: Next) {
             Next::Run | Next::Meter => {
                 footprint::before_running();
                 saved_registers::restore();
+                meter::leave_kernel();
                 if next == Next::Meter {
                     meter::begin();
                 }

@@ -23,6 +23,7 @@ mod displaced;
 mod disturb;
 mod doorbell;
 mod extended_state;
+mod far_return;
 mod filter;
 mod gate;
 mod generated;

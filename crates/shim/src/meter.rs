@@ -14,13 +14,15 @@ use tidelock_protocol::counted::Slice;
 use crate::process::this;
 use crate::stepper::{self, Stepper, TRAP_FLAG};
 use crate::trap::{self, SignalContext};
-use crate::{counted, disturb, doorbell, guard, host, watchdog};
+use crate::{counted, disturb, doorbell, guard, host, missed_ticks, watchdog};
 
 const SLICE: Slice = Slice::of(1 << 18);
 
 pub struct Meter {
     /// The ticks that have come while a guest ran unmetered, of which the kernel has yet to be told.
     ticks: AtomicU32,
+    /// The same for those that have found the shim running.
+    ticks_in_shim: AtomicU32,
     /// Whether the running thread is metered. While the shim has interrupted it, whether it is to go on so.
     is_on: Cell<bool>,
     /// Where the guest is while it is sent to [`look_here`].
@@ -29,7 +31,12 @@ pub struct Meter {
 
 impl Meter {
     pub const fn new() -> Self {
-        Self { ticks: AtomicU32::new(0), is_on: Cell::new(false), rip: Cell::new(0) }
+        Self {
+            ticks: AtomicU32::new(0),
+            ticks_in_shim: AtomicU32::new(0),
+            is_on: Cell::new(false),
+            rip: Cell::new(0),
+        }
     }
 }
 
@@ -58,12 +65,29 @@ pub fn count_ticks(ticks: u32) {
     this().meter.ticks.fetch_add(if is_on() { 0 } else { ticks }, Relaxed);
 }
 
+/// The shim has had so many more `ticks`. A guest may have run for nearly all the time before each.
+pub fn count_ticks_in_shim(ticks: u32) {
+    this().meter.ticks_in_shim.fetch_add(ticks, Relaxed);
+}
+
+/// The kernel lets a guest go on. No guest has run between the ticks that came during its stay, so they count as one.
+#[inline(always)]
+pub fn leave_kernel() {
+    let ticks = &this().meter.ticks_in_shim;
+    if ticks.load(Relaxed) > 1 {
+        ticks.store(1, Relaxed);
+    }
+}
+
 /// Tells the kernel of those ticks, before the thread's stretch can end. It may then want the thread metered.
 pub fn report_ticks() {
-    crate::missed_ticks::report_blindness();
-    if let ticks @ 1.. = this().meter.ticks.swap(0, Relaxed) {
+    let ticks = this().meter.ticks.swap(0, Relaxed) + this().meter.ticks_in_shim.swap(0, Relaxed);
+    // The kernel heeds no tick once the stretch is metered, so none may be found later for the time until now.
+    let missed = if ticks > 0 { missed_ticks::take() } else { 0 };
+    missed_ticks::report_blindness();
+    if ticks > 0 {
         let tick = watchdog::TICK.max(doorbell::control_block().setup.jiffy);
-        let is_suspicious = host::kernel().suspect(ticks, tick);
+        let is_suspicious = host::kernel().suspect(ticks + missed, tick);
         this().meter.is_on.update(|is_on| is_on || is_suspicious);
     }
 }

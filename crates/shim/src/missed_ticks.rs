@@ -17,10 +17,8 @@ use crate::linux::clock_ns;
 use crate::process::{host, space, this};
 use crate::{host, mailbox, pack, watchdog};
 
-/// The calling thread's `CPUCLOCK_PROF`: its user and system time, as Linux has charged them.
+/// The calling thread's `CPUCLOCK_PROF`: its user and system time, as Linux has charged them. The watchdog's timer runs on it.
 pub const CHARGED_CLOCK: i32 = -4;
-/// Its `CPUCLOCK_VIRT`: the user time alone, on which the watchdog's timer runs.
-pub const TIMER_CLOCK: i32 = -3;
 /// With the five ticks that raise no suspicion, fewer than this are too few for a stretch to reach its limit.
 const TOO_MANY_MISSED: i64 = 12;
 /// That many ticks last for at least so many beats.
@@ -31,7 +29,7 @@ pub struct MissedTicks {
     was_blind: AtomicBool,
     /// The lead of the exact clock over the charged one that has been made up for.
     lead_ns: AtomicI64,
-    /// When the last tick was due, on the [`TIMER_CLOCK`].
+    /// When the last tick was due, on the [`CHARGED_CLOCK`].
     last_due_ns: AtomicI64,
 }
 
@@ -52,7 +50,7 @@ fn state() -> &'static MissedTicks {
 /// Every new process calls this, before the engine can signal it.
 pub fn start() {
     state().lead_ns.store(lead_ns(), Relaxed);
-    state().last_due_ns.store(clock_ns(TIMER_CLOCK), Relaxed);
+    state().last_due_ns.store(clock_ns(CHARGED_CLOCK), Relaxed);
 }
 
 /// A guest is about to go on after others have run. A beat may have come meanwhile.
@@ -74,7 +72,7 @@ pub fn heed_beats() {
 /// Returns whether a tick has come due since the last call. Linux drops the timer's signal while a beat's is
 /// pending, as one is whenever the process has lost its core at a tick and has waited long for it.
 pub fn take_due_tick() -> bool {
-    let (now, last_due) = (clock_ns(TIMER_CLOCK), &state().last_due_ns);
+    let (now, last_due) = (clock_ns(CHARGED_CLOCK), &state().last_due_ns);
     let due = now - (now - last_due.load(Relaxed)) % watchdog::TICK.as_nanos() as i64;
     last_due.fetch_max(due, Relaxed) < due
 }

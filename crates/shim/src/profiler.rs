@@ -12,6 +12,8 @@ use tidelock_protocol::profile::{Activity, Cost, TICKS_AT, Ticks};
 use crate::trap::{self, SignalContext, SignalInfo};
 use crate::{counted, doorbell, linux, mailbox, watchdog};
 
+/// Linux delivers the lower number first, so this one's handler interrupts that of the watchdog's `SIGPROF`.
+pub const SIGNAL: u32 = SIGIO;
 const PERIOD_NS: i64 = 1_000;
 const SYSCALL_BYTES: u64 = 2;
 
@@ -19,7 +21,7 @@ const SYSCALL_BYTES: u64 = 2;
 /// a tick to its first period.
 pub fn start() {
     if doorbell::control_block().setup.is_profiled {
-        let timer = linux::create_timer(CLOCK_THREAD_CPUTIME_ID, SIGPROF);
+        let timer = linux::create_timer(CLOCK_THREAD_CPUTIME_ID, SIGNAL);
         linux::set_timer(timer, PERIOD_NS, PERIOD_NS);
     }
 }

@@ -95,8 +95,14 @@ pub fn install() {
         for signal in [SIGSYS, SIGSEGV, SIGBUS, SIGILL, SIGFPE, SIGTRAP] {
             real!(rt_sigaction, signal, &raw const action, 0, size_of_val(&no_signals));
         }
-        real!(rt_sigaction, SIGVTALRM, &raw const tick_action, 0, size_of_val(&no_signals));
-        real!(rt_sigaction, SIGPROF, &raw const sample_action, 0, size_of_val(&no_signals));
+        real!(rt_sigaction, SIGPROF, &raw const tick_action, 0, size_of_val(&no_signals));
+        real!(
+            rt_sigaction,
+            profiler::SIGNAL,
+            &raw const sample_action,
+            0,
+            size_of_val(&no_signals)
+        );
         real!(
             rt_sigaction,
             disturb::SIGNAL,

@@ -26,7 +26,7 @@ use alloc::vec::Vec;
 use core::cell::Cell;
 use core::sync::atomic::Ordering::Relaxed;
 
-use linux_raw_sys::general::{ITIMER_VIRTUAL, SI_USER, itimerval, timeval};
+use linux_raw_sys::general::{ITIMER_PROF, SI_USER, itimerval, timeval};
 use tidelock_kernel::platform::Registers;
 use tidelock_kernel::{Platform, Stall, Trap};
 use tidelock_protocol::layout::SHIM;
@@ -128,7 +128,7 @@ pub fn start() {
     let tick = timeval { tv_sec: 0, tv_usec: TICK.as_micros() as i64 };
     let setting = itimerval { it_interval: tick, it_value: tick };
     // SAFETY: it reads only the setting.
-    unsafe { real!(setitimer, ITIMER_VIRTUAL, &raw const setting) };
+    unsafe { real!(setitimer, ITIMER_PROF, &raw const setting) };
 }
 
 pub extern "C" fn on_tick(_: i32, info: &SignalInfo, context: &mut SignalContext) {
@@ -138,11 +138,10 @@ pub extern "C" fn on_tick(_: i32, info: &SignalInfo, context: &mut SignalContext
     let is_tick = missed_ticks::take_due_tick() || info.code != SI_USER as i32;
     let (charged, missed) = (u32::from(is_tick), missed_ticks::take());
     let ticks @ 1.. = charged + missed else { return };
-    let may_be_in_fault = parking::take_fault();
     if is_running_freely(context) {
         meter::count_ticks(ticks);
         look(context, ticks);
-    } else if may_be_in_fault || counted::is_in_cache(context.registers.rip) {
+    } else if counted::is_in_cache(context.registers.rip) {
         postpone(0, ticks);
     } else {
         postpone(charged, missed);
@@ -151,9 +150,10 @@ pub extern "C" fn on_tick(_: i32, info: &SignalInfo, context: &mut SignalContext
 
 /// Keeps ticks for when the kernel can be looked at: those that the shim has had, and those that the guest may have.
 pub fn postpone(shims: u32, guests: u32) {
-    if !counted::is_on() && !inspector().is_inspecting.get() {
+    if !inspector().is_inspecting.get() {
         this().ticks_in_shim.fetch_add(shims + guests, Relaxed);
         meter::count_ticks(guests);
+        meter::count_ticks_in_shim(shims);
     }
 }
 
@@ -241,6 +241,17 @@ fn charge(ticks: u32, silence: Span, nears_limit: bool) -> Option<Stall> {
     }
 }
 
+/// Counted work moves the clock, however slowly, so it has no budget.
+fn charge_counted(ticks: u32) {
+    let mut debts = host().counted_debts.get();
+    debts.charge(TICK * u64::from(ticks), host::kernel().achievements());
+    if let Some(Judgement::Warn(stall)) = debts.judge(Span::ZERO, Span::from_nanos(u64::MAX)) {
+        let warning = host::kernel().describe_slow_counting(stall);
+        crate::mailbox::warn(&warning);
+    }
+    host().counted_debts.set(debts);
+}
+
 /// A guest has entered the shim. A tick that interrupts the shim can't look at the kernel, so those are
 /// charged here. Otherwise a loop of costly calls would escape.
 #[inline(always)]
@@ -249,7 +260,10 @@ pub fn charge_for_shim() {
     fn settle() {
         heed_interruption();
         meter::report_ticks();
-        if let Some(stall) = charge(this().ticks_in_shim.swap(0, Relaxed), Span::ZERO, false) {
+        let ticks = this().ticks_in_shim.swap(0, Relaxed);
+        if counted::is_on() {
+            charge_counted(ticks);
+        } else if let Some(stall) = charge(ticks, Span::ZERO, false) {
             // SAFETY: the gate has just filled the frame.
             give_up(stall, &unsafe { *gate::registers() });
         }
@@ -382,15 +396,13 @@ fn park(stepper: &mut Stepper, effort: Effort) -> usize {
     let caught = catch_cycle(stepper, effort);
     inspector().is_inspecting.set(false);
     match caught {
-        Ok(identity) => trap::enter(Trap::Cycle { identity }, stepper.context()),
+        Ok(()) => trap::enter(Trap::Cycle { is_still: false }, stepper.context()),
         Err(steps) => steps,
     }
 }
 
-/// Steps the guest to the canonical point of its cycle, and returns the cycle's identity: its
-/// smallest sample, which doesn't depend on where stepping began. The error is the number of steps
-/// that were spent in vain.
-fn catch_cycle(stepper: &mut Stepper, effort: Effort) -> Result<u64, usize> {
+/// Steps the guest to the canonical point of its cycle. The error is the number of steps that were spent in vain.
+fn catch_cycle(stepper: &mut Stepper, effort: Effort) -> Result<(), usize> {
     let salt = host::kernel().times_parked();
     let writable = host::kernel().writable_memory();
     let mut states = Vec::new();
@@ -400,12 +412,10 @@ fn catch_cycle(stepper: &mut Stepper, effort: Effort) -> Result<u64, usize> {
     let spent = states.len();
     let written = written.ok_or(spent)?;
     let places = cycle::original_places(&Vec::from_iter(states.iter().map(|state| state.0.rip)));
-    let fingerprints = |salt_of: &dyn Fn(u64) -> u64| {
-        Vec::from_iter(states.iter().zip(&places).map(|(&(registers, frame), place)| {
-            place.map(|rip| Registers { rip, ..registers }.fingerprint(salt_of(frame)))
-        }))
-    };
-    let steps = cycle::fixed_point(&fingerprints(&|_| salt))
+    let fingerprints = states.iter().zip(&places).map(|(&(registers, _), place)| {
+        place.map(|rip| Registers { rip, ..registers }.fingerprint(salt))
+    });
+    let steps = cycle::fixed_point(&Vec::from_iter(fingerprints))
         .or_else(|| cycle::fixed_point(&cycle::full_fingerprints(stepper, written, &places, salt)?))
         .ok_or(spent)?;
     // If the guest enters this cycle again, the very first tick will recognize it.
@@ -415,7 +425,7 @@ fn catch_cycle(stepper: &mut Stepper, effort: Effort) -> Result<u64, usize> {
     space().watchdog.set(account().after_success(spent));
     let is_there = (0..steps).all(|_| matches!(stepper.step(), Step::Done));
     stepper.context().registers.rip = places[steps].filter(|_| is_there).ok_or(spent)?;
-    fingerprints(&|frame| frame).into_iter().flatten().min().ok_or(spent)
+    Ok(())
 }
 
 fn give_up(stall: Stall, registers: &Registers) {

@@ -191,6 +191,11 @@ pub fn summarise(finished: &Finished) -> Exit {
             })
         }),
     );
+    if hosts.iter().flat_map(|host| &host.spinners).any(|spinner| spinner.number.is_some()) {
+        note(format_args!(
+            "note: a loop that only waits takes far less real time with `execution: native`"
+        ));
+    }
     let outcome = manifest.verdict.outcome;
     list(
         "hosts on which a process gave up",

@@ -91,9 +91,9 @@ pub enum Stop {
     SliceOver {
         update: Option<Update>,
     },
-    /// The thread goes round in a cycle that changes nothing. `identity` is the same anywhere on it.
+    /// The thread goes round in a cycle that changes nothing. It `is_still` if it has changed no memory in all its slice.
     Cycle {
-        identity: u64,
+        is_still: bool,
     },
     /// These two are for a debugger. They don't end the slice, and they change nothing of the count.
     Breakpoint,

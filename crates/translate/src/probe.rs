@@ -20,10 +20,10 @@ const MAX_STORE_BYTES: usize = 64;
 
 pub struct Probe {
     steps: u32,
+    /// Whether it gives up at the first store that changes memory.
+    must_be_still: bool,
     registers: Registers,
     others: (u64, [u64; 2]),
-    /// The least fingerprint since `registers` were taken.
-    identity: u64,
     places: Table<Place>,
 }
 
@@ -37,18 +37,19 @@ struct Place {
 
 pub enum Finding {
     NotYet,
-    Cycle { identity: u64 },
+    Cycle { is_still: bool },
     NoCycle,
 }
 
 impl Probe {
     pub fn new(allocator: &mut RegionAllocator) -> Self {
-        let (steps, registers, others, identity) = Default::default();
-        Self { steps, registers, others, identity, places: allocator.table(MAX_PLACES) }
+        let (steps, must_be_still, registers, others) = Default::default();
+        Self { steps, must_be_still, registers, others, places: allocator.table(MAX_PLACES) }
     }
 
-    pub fn start(&mut self) {
-        self.steps = 0;
+    pub fn start(&mut self, must_be_still: bool) {
+        (self.steps, self.must_be_still) = (0, must_be_still);
+        self.places.truncate(0);
     }
 
     /// `instruction` is about to run with these registers.
@@ -58,15 +59,20 @@ impl Probe {
         registers: &Registers,
         process: &mut impl Process,
     ) -> Finding {
+        if self.must_be_still {
+            if !self.is_memory_back(process) {
+                return Finding::NoCycle;
+            }
+            self.places.truncate(0);
+        }
         if self.steps > 0 && *registers == self.registers && self.is_all_back(process) {
-            return Finding::Cycle { identity: self.identity };
+            return Finding::Cycle { is_still: self.must_be_still };
         }
         if self.steps == 0 || self.steps >= FIRST_ROUND_STEPS && self.steps.is_power_of_two() {
-            (self.registers, self.others, self.identity) = (*registers, others(process), u64::MAX);
+            (self.registers, self.others) = (*registers, others(process));
             self.places.truncate(0);
         }
         self.steps += 1;
-        self.identity = self.identity.min(registers.fingerprint(0));
         match self.note_stores(instruction, registers, process) {
             Some(()) if self.steps < MAX_STEPS => Finding::NotYet,
             _ => Finding::NoCycle,
@@ -74,11 +80,15 @@ impl Probe {
     }
 
     fn is_all_back(&self, process: &mut impl Process) -> bool {
+        self.is_memory_back(process) && others(process) == self.others
+    }
+
+    fn is_memory_back(&self, process: &mut impl Process) -> bool {
         let is_back = |place: &Place| {
             let now = &mut [0; MAX_STORE_BYTES][..place.length];
             process.read(place.address, now) && *now == place.bytes[..place.length]
         };
-        self.places.iter().all(is_back) && others(process) == self.others
+        self.places.iter().all(is_back)
     }
 
     /// `None` if we can't tell what the instruction may store to.

@@ -125,6 +125,10 @@ impl Translator {
         self.region.set_word(STRING_BYTES, 0);
         (self.slice, self.phase, self.stepped_work) = (Some(slice), Phase::Blocks, 0);
         (self.arrival, self.step) = ((Edge::Plain, None), None);
+        if slice.is_retry {
+            self.phase = Phase::Probing;
+            self.probe.start(true);
+        }
     }
 
     /// The thread has stopped or faulted, with these registers. Returns the work that it has done.
@@ -345,7 +349,7 @@ impl Translator {
         match (self.phase, self.slice) {
             (Phase::Cutting { steps_left: 0 }, Some(Slice { is_probed: true, .. })) => {
                 self.phase = Phase::Probing;
-                self.probe.start();
+                self.probe.start(false);
             }
             (Phase::Cutting { steps_left: 0 }, slice) => {
                 self.phase = Phase::Seeking { steps_left: slice.map_or(0, |slice| slice.seek) };
@@ -363,7 +367,7 @@ impl Translator {
             Phase::Cutting { steps_left } => *steps_left -= 1,
             _ => match self.probe.visit(&instruction, registers, process) {
                 Finding::NotYet => {}
-                Finding::Cycle { identity } => return Err(Stop::Cycle { identity }),
+                Finding::Cycle { is_still } => return Err(Stop::Cycle { is_still }),
                 Finding::NoCycle => return Err(Stop::SliceOver { update: None }),
             },
         }

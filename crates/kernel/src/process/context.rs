@@ -1,12 +1,15 @@
 //! Gives threads to the scheduler and takes them away, with their hold on an address space.
 
+use tidelock_protocol::counted::Execution;
+
 use crate::memory;
 use crate::prelude::*;
 use crate::schedule::ThreadContext;
 
 /// Adds a thread that is ready to run.
 pub fn add(kernel: &mut Kernel, tid: Tid, mut context: ThreadContext) {
-    context.service = kernel.tasks.process(context.pid()).expect("its process is live").origin;
+    let origin = kernel.tasks.process(context.pid()).expect("its process is live").origin;
+    context.may_be_slowed = kernel.plan.processes[origin as usize].execution == Execution::Native;
     kernel.spaces.join(context.space());
     kernel.scheduler.add(tid, context);
 }

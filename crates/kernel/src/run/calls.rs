@@ -32,7 +32,6 @@ impl Kernel {
             Some(_) => self.scheduler.charge_clock_read(Some(&call), self.now, &mut self.recorder),
             None => self.scheduler.charge(CALL_COST, Some(&call), self.now, &mut self.recorder),
         };
-        self.note_charge(started);
         if clock_read.is_some() {
             self.note_clock_read(registers.rsp);
         }

@@ -29,7 +29,6 @@ impl Kernel {
     /// The running thread has done this much since [`Self::start_slice`].
     pub fn add_work(&mut self, units: u64) {
         let processors = self.processors();
-        let units = self.scheduler.credit().map_or(units, |credit| credit.cover(units));
         self.context().add_work(units, processors);
     }
 
@@ -62,6 +61,7 @@ impl Kernel {
     pub(super) fn preempt(&mut self, registers: &Registers, update: Option<Update>) {
         self.context().interrupt(registers);
         self.user.begin_call(Default::default());
+        self.scheduler.end_polling();
         let update = update.filter(|_| self.plan.cpus > 1);
         self.scheduler.current().end_slice(registers, update, &self.user);
         if !self.stop_if_endless() {

@@ -79,14 +79,6 @@ impl Hooks for Kernel {
         supervisor::orders::tasks::relay(self, command, stream, bytes);
     }
 
-    fn on_run_done(&mut self, end: Instant) {
-        self.catch_up_by(end);
-    }
-
-    fn on_time_stamp(&mut self, end: Instant) {
-        self.note_charge(end);
-    }
-
     fn on_thread_end(&mut self, tid: Tid) {
         self.chaos.iter_mut().for_each(|chaos| chaos.forget_thread(tid));
         supervisor::on_thread_end(self, tid);

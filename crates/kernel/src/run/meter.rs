@@ -1,11 +1,12 @@
 //! `execution: auto`: a host is counted from the point at which one of its processes has done [`LIMIT`] units
 //! of work within one [`PERIOD`] of virtual time, without moving new data. That is a *stretch*. [Printing](is_printing)
-//! doesn't end one. Work that can only be a computation is left out, and a [`Doubling`] is counted sooner.
+//! doesn't end one. A [`Doubling`] is counted sooner, and so are [`MAX_PARKINGS`]. Only the host's past decides.
 //!
 //! Native code counts nothing, so the work is known only while the process is *metered*: it then runs from
 //! translations, which no guest can tell. Real time decides when that begins, and never the result:
 //!
-//! - The watchdog's ticks give the most work that any processor could have done natively. Once that is
+//! - The watchdog's ticks give the most work that any processor could have done natively. Each stands for all the
+//!   time since the one before, even if it lands in the shim or in Linux. Once that is
 //!   [`SUSPICIOUS`], the rest of the stretch is metered.
 //! - If the two together stay below the limit, so did the true work, and there is nothing to do.
 //! - Otherwise the attempt begins again, with the host metered from the start of that period. The count is then exact.
@@ -13,7 +14,7 @@
 use syscalls::Sysno;
 use tidelock_protocol::HostId;
 use tidelock_protocol::counted::{Execution, MAX_WORK_A_NANOSECOND, Metering, Onset};
-use tidelock_protocol::record::{Event, Record, Status};
+use tidelock_protocol::record::{Event, Record};
 use tidelock_protocol::world::{ProcessPlan, World};
 
 use super::Next;
@@ -24,7 +25,6 @@ use crate::platform::Registers;
 use crate::prelude::*;
 use crate::process::backtrace;
 use crate::schedule::Call;
-use crate::signal::Signal;
 
 /// About a second of native work. A host that stays just below it is some five times slower than real time.
 const LIMIT: u64 = 1 << 32;
@@ -34,6 +34,9 @@ const SUSPICIOUS: u64 = 1_200_000_000;
 /// A stretch whose count isn't exact is at its limit this much sooner. A cycle that is found there was
 /// certainly entered before the true limit.
 const MARGIN: u64 = 1 << 26;
+/// Catching so many native cycles takes about as much real time as the [`LIMIT`], so they too have a host counted
+/// if they come within one period.
+const MAX_PARKINGS: u32 = 64;
 /// So many frames name the loop.
 const FRAMES: usize = 3;
 
@@ -44,6 +47,8 @@ pub struct Meter {
     stretches: BTreeMap<SpaceId, Stretch>,
     /// The latest time at which work was metered, and how much.
     latest: (Instant, u64),
+    /// The latest period in which a thread was parked, and how often that was.
+    parkings: (Instant, u32),
     doubling: Option<Doubling>,
     /// The thread that was timing its work when the host came to be counted, until its next call.
     calibrating: Option<Tid>,
@@ -62,7 +67,8 @@ struct Stretch {
     /// The start of its period.
     since: Instant,
     metered: u64,
-    /// The most that was done natively up to the last tick, and the most between two ticks.
+    /// The most that was done natively up to the last tick, and the most that no tick stands for yet: a part of
+    /// one that Linux has charged, and a part of one that it has missed.
     native: u64,
     after_tick: u64,
 }
@@ -80,6 +86,7 @@ impl Meter {
             phase,
             stretches: BTreeMap::new(),
             latest: Default::default(),
+            parkings: Default::default(),
             doubling: None,
             calibrating: None,
         }
@@ -108,7 +115,7 @@ impl Meter {
         }
     }
 
-    /// The process in `space` has moved new data, has paid for its work from a credit, or has ended.
+    /// The process in `space` has moved new data or has ended.
     #[inline]
     pub(super) fn end_stretch(&mut self, space: SpaceId) {
         if !self.stretches.is_empty() {
@@ -190,47 +197,12 @@ impl Kernel {
     }
 
     /// Whether what the running thread does up to its next call belongs to a stretch.
-    fn is_in_stretch(&mut self) -> bool {
-        self.execution() == Execution::Auto && !self.can_only_compute()
-    }
-
-    /// Whether the running thread is expected to end, watches neither the clock nor a poll, and has nobody on
-    /// its host to wait for.
-    fn can_only_compute(&mut self) -> bool {
-        let plan = self.planned();
-        matches!(plan.expected, Status::Exited(_))
-            && plan.shutdown.is_none()
-            && !self.context().pace.is_timing_itself()
-            && !self.context().pace.is_spinning()
-            && self.is_alone(self.tid())
-            && !self.spaces.memory_here().has_shared_memory()
-            && !self.may_be_signalled()
-    }
-
-    /// Whether the host has no timer that sends a signal, and no thread but `tid` and those that wait for children.
-    pub(super) fn is_alone(&self, tid: Tid) -> bool {
-        let awaits_child = |call| call == Sysno::wait4 as u64 || call == Sysno::waitid as u64;
-        let mut threads = self.scheduler.threads();
-        threads
-            .all(|(other, context)| other == tid || context.blocked_in().is_some_and(awaits_child))
-            && !self.tasks.processes().any(|(_, process)| process.timers.is_any_armed())
-    }
-
-    /// Whether the scenario has a process start later, or a fault send a signal that the current process catches.
-    /// Only faults with a time count, since they alone stay as they are when a run's strikes are written out.
-    fn may_be_signalled(&self) -> bool {
-        let signals = &self.tasks.process(self.pid()).expect("the current process is live").signals;
-        let is_caught =
-            |number: u8| Signal::new(number.into()).is_ok_and(|one| signals.fate(one).is_none());
-        self.plan.processes.iter().any(|process| process.start > self.now)
-            || self.plan.faults.iter().filter_map(|timed| timed.foreseen_signal()).any(is_caught)
+    fn is_in_stretch(&self) -> bool {
+        self.execution() == Execution::Auto
     }
 
     /// Whether the running thread is to be metered.
     pub fn is_metered(&mut self) -> bool {
-        if self.scheduler.credit().is_some() {
-            return self.execution() == Execution::Auto;
-        }
         self.meter.is_metering()
             && (self.is_count_exact()
                 || self.doubling().is_some()
@@ -265,25 +237,38 @@ impl Kernel {
         self.doubling().is_some_and(|doubling| doubling.is_proved())
     }
 
-    /// The running thread is to be parked, after as many turns of its cycle as it took to notice that.
-    pub(super) fn forget_metered_work(&mut self) {
-        let tid = self.tid();
+    /// The running thread is to be parked. Real time has decided how many turns of its cycle it has made, so its
+    /// stretch is forgotten, and the parking counts in its place.
+    pub(super) fn meter_parking(&mut self) {
+        let (tid, period) = (self.tid(), self.period());
         self.meter.doubling.take_if(|doubling| doubling.tid == tid);
-        if let Some(credit) = self.scheduler.credit() {
-            credit.metered = 0;
-        }
         self.meter.end_stretch(self.spaces.here());
+        self.meter.latest = Default::default();
+        if self.is_in_stretch() && !self.has_parked_too_often() {
+            let (since, parkings) = self.meter.parkings;
+            self.meter.parkings = (period, if since == period { parkings + 1 } else { 1 });
+        }
+        if self.has_parked_too_often() {
+            self.meter.begin_metering();
+        }
     }
 
-    /// The running thread's process has had so many more `ticks` outside the shim, each of which stands
-    /// for this much real time. Returns whether the thread is to be metered for that reason.
+    fn has_parked_too_often(&self) -> bool {
+        self.meter.parkings.1 == MAX_PARKINGS
+    }
+
+    /// The running thread's process has had so many more `ticks`, each of which stands for this much real time.
+    /// They cover all its time until now. Returns whether the thread is to be metered for that reason.
     pub fn suspect(&mut self, ticks: u32, tick: Span) -> bool {
         if self.is_count_exact() || !self.is_in_stretch() {
             return false;
         }
         let (stretch, most) = (self.stretch(), tick.as_nanos() * MAX_WORK_A_NANOSECOND);
-        stretch.native += u64::from(ticks) * most;
-        stretch.after_tick = most;
+        // Once it is suspicious, all its work is metered.
+        if stretch.native < SUSPICIOUS {
+            stretch.native += u64::from(ticks) * most;
+            stretch.after_tick = 2 * most;
+        }
         let is_suspicious = stretch.native >= SUSPICIOUS;
         if is_suspicious {
             self.meter.phase = Phase::Metering;
@@ -305,9 +290,6 @@ impl Kernel {
     /// The running thread has been metered for so many `units`.
     pub fn add_metered_work(&mut self, units: u64) {
         self.meter.latest = (self.now, self.latest_work() + units);
-        if let Some(credit) = self.scheduler.credit() {
-            credit.metered += units;
-        }
         if self.doubling().is_some_and(|doubling| !doubling.add_work(units)) {
             self.meter.doubling = None;
         }
@@ -361,7 +343,9 @@ impl Kernel {
         self.meter.calibrating = is_calibrating.then_some(self.tid());
         (self.meter.phase, self.meter.doubling) = (Phase::Counted, None);
         self.meter.stretches.clear();
-        self.context().pace.computed = LONG_COMPUTATION;
+        if !self.has_parked_too_often() {
+            self.context().pace.computed = LONG_COMPUTATION;
+        }
         let frames = backtrace::capture(self);
         let backtrace = &String::from_iter(frames.split_inclusive('\n').take(FRAMES));
         let event = Event::Counted { process, thread, work, backtrace };
@@ -371,7 +355,7 @@ impl Kernel {
     /// The current thread is about to run its own code. Returns how, unless that is as usual.
     #[cold]
     pub(super) fn heed_meter(&mut self) -> Option<Next> {
-        if self.follow_doubling() {
+        if self.follow_doubling() || self.has_parked_too_often() && self.is_in_stretch() {
             self.begin_counting(0);
         } else if self.is_metered() && self.is_at_limit() && self.pass_limit() {
             self.begin_counting(self.latest_work());
@@ -387,7 +371,7 @@ impl Kernel {
             let since = self.period();
             let is_metered = |one: &Stretch| one.since == since && one.native >= SUSPICIOUS;
             if self.meter.doubling.is_none()
-                && self.scheduler.debts().credits.is_empty()
+                && !self.has_parked_too_often()
                 && !self.meter.stretches.values().any(is_metered)
             {
                 self.meter.phase = Phase::Native;

@@ -6,7 +6,6 @@
 //! then packets that arrive, and threads last.
 
 mod calls;
-mod catch_up;
 mod counted;
 mod debug;
 mod doubling;
@@ -30,6 +29,7 @@ use crate::task::rseq;
 use crate::{cpu, filesystem, network, process, signal, socket, supervisor};
 
 pub use self::meter::Meter;
+pub use self::unfinished::EarlyEnd;
 pub use self::watchdog::Stall;
 pub use debug::Debugger;
 
@@ -43,9 +43,9 @@ pub enum Trap {
     Unsupported(&'static str),
     Exception(Exception),
     /// The thread is in a cycle of states with no syscall in it, and has been stepped to the
-    /// cycle's canonical point. `identity` is the same wherever on the cycle it was caught.
+    /// cycle's canonical point. It `is_still` if it has provably changed no memory since it was last parked.
     Cycle {
-        identity: u64,
+        is_still: bool,
     },
     /// It is counted, and its slice is over. Its next instruction may be an unlocked update.
     SliceOver {
@@ -99,11 +99,11 @@ impl Kernel {
             Trap::Syscall => {}
             Trap::Syscall32 => self.refuse_32_bit_call(registers),
             Trap::Unsupported(what) => self.stop("UnsupportedInstruction", what),
-            Trap::Cycle { identity } => {
+            Trap::Cycle { is_still } => {
                 self.context().interrupt(registers);
                 self.scheduler.end_idleness();
-                self.forget_metered_work();
-                self.park(identity);
+                self.meter_parking();
+                self.scheduler.park(is_still, self.now, &mut self.recorder);
             }
             Trap::SliceOver { update } => self.preempt(registers, update),
             Trap::Limit => self.interrupt_at_limit(registers),

@@ -8,6 +8,7 @@ use tidelock_protocol::counted::{Execution, UNFINISHED_COMPUTATION};
 use tidelock_protocol::record::{Event, Record};
 
 use crate::prelude::*;
+use crate::supervisor::barrier;
 
 /// A loop that does less than this between its calls doesn't have its host counted, and is only polling.
 const POLLING_WORK: u64 = 400_000;
@@ -15,10 +16,19 @@ const POLLING_WORK: u64 = 400_000;
 pub(super) const LONG_COMPUTATION: Span = Span::from_millis(250);
 /// A `cpu_budget` may have been made small for the sake of real time.
 const MIN_BUDGET: Span = Span::from_millis(4_000);
+/// How often a host that holds the early end looks whether it still has to.
+const HOLD_PERIOD: Span = Span::from_millis(10);
 const STILL_COMPUTING: &str = "a thread was still computing when the run ended; \
     make the run longer, or give its host `execution: counted` if it need not finish";
-const LATE_JOB: &str = "a loop of polls was slowed, and its service was still too far behind at the end to show what follows; \
-    make the run longer, or give its host `execution: native` if the loop only waits";
+
+/// Whether the host keeps `stop_after` from ending the run. It outlasts a power cut.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum EarlyEnd {
+    Free,
+    /// A timer is about to tell the barrier's collector.
+    Wanted,
+    Held,
+}
 
 impl Kernel {
     /// The running thread, which is counted at this `speed`, has paid for its work and makes a call.
@@ -29,8 +39,11 @@ impl Kernel {
     }
 
     /// Returns whether the run has stopped, since the running thread has used up its budget. It might take hours
-    /// of real time to reach the stop time.
+    /// of real time to reach the stop time. Until then its computation holds an early end.
     pub(super) fn stop_if_endless(&mut self) -> bool {
+        if self.context().pace.computed >= LONG_COMPUTATION {
+            self.hold_early_end();
+        }
         let budget = self.plan.cpu_budget.max(MIN_BUDGET);
         let is_endless =
             self.context().pace.computed > budget && self.planned().execution == Execution::Auto;
@@ -42,22 +55,56 @@ impl Kernel {
         is_endless
     }
 
-    /// At the end of the run, names a thread that is in a long computation, unless something holds it up,
-    /// or else a [late job](Self::late_job).
-    pub(super) fn record_unfinished_computation(&mut self) {
-        let unfinished = self.scheduler.threads().find(|(_, context)| {
+    /// Has `stop_after` wait until the host is in no long computation.
+    fn hold_early_end(&mut self) {
+        if self.plan.early_end.is_some()
+            && self.early_end == EarlyEnd::Free
+            && self.long_computation().is_some()
+        {
+            self.early_end = EarlyEnd::Wanted;
+            self.review_early_end_at(self.now);
+            self.quiet_until = self.now;
+        }
+    }
+
+    pub(crate) fn review_early_end_at(&mut self, at: Instant) {
+        self.timers.arm(at, |kernel, _| kernel.review_early_end(), 0);
+    }
+
+    fn review_early_end(&mut self) {
+        let Some(end) = self.plan.early_end else { return };
+        let is_computing = self.long_computation().is_some();
+        match (self.early_end == EarlyEnd::Held, is_computing) {
+            (false, true) => barrier::hold(self, end),
+            (true, false) => barrier::arrive(self, end),
+            _ => {}
+        }
+        self.early_end = if is_computing { EarlyEnd::Held } else { EarlyEnd::Free };
+        if is_computing {
+            self.review_early_end_at(self.now + HOLD_PERIOD);
+        }
+    }
+
+    /// Returns a thread that is in a long computation, unless something holds it up.
+    fn long_computation(&self) -> Option<(Pid, Tid)> {
+        let (tid, context) = self.scheduler.threads().find(|(_, context)| {
             context.pace.computed >= LONG_COMPUTATION
                 && !context.is_suspended()
                 && self.plan_of(context.pid()).execution == Execution::Auto
-        });
-        let ((Pid(process), Tid(thread)), feature) = match (unfinished, self.late_job(|_| true)) {
-            (Some((tid, context)), _) => ((context.pid(), tid), STILL_COMPUTING),
-            (None, Some(owner)) => (owner, LATE_JOB),
-            (None, None) => return,
+        })?;
+        Some((context.pid(), tid))
+    }
+
+    /// At the stop time, names such a thread. An early end has waited for all that were long when it was decided.
+    pub(super) fn record_unfinished_computation(&mut self) {
+        let has_waited = self.plan.early_end.is_some() && self.scheduler.is_stopped();
+        let Some((Pid(process), Tid(thread))) = self.long_computation().filter(|_| !has_waited)
+        else {
+            return;
         };
         let event = Event::Stopped {
             name: UNFINISHED_COMPUTATION,
-            feature,
+            feature: STILL_COMPUTING,
             process,
             thread,
             number: None,

@@ -31,8 +31,7 @@ impl Stall {
 impl Kernel {
     /// Changes whenever a guest has entered the kernel.
     pub fn progress(&self) -> Instant {
-        // A poller that catches up may make calls that take no time.
-        self.scheduler.busy_until() + Span::from_nanos(self.scheduler.calls())
+        self.scheduler.busy_until()
     }
 
     /// Moves the running thread's point of parking, so that a loop that takes and drops a lock
@@ -49,12 +48,10 @@ impl Kernel {
         self.spaces.memory_here().at(address).is_some_and(|(_, it)| memory::is_trampolines(it))
     }
 
-    /// The virtual time, and a count that changes whenever a guest moves new data.
+    /// The virtual time that the host has to show, and a count that changes whenever a guest moves new data.
     pub fn achievements(&self) -> (Instant, u64) {
-        // Catching up has its own bound, so its calls count as if they had taken time.
-        let free_calls =
-            if self.scheduler.debts().credits.is_empty() { 0 } else { self.scheduler.calls() };
-        (self.now + CALL_COST * free_calls, self.scheduler.fresh_work())
+        // A poll takes as much real time as any other call, so each is credited with that price.
+        (self.now + CALL_COST * self.scheduler.calls(), self.scheduler.fresh_work())
     }
 
     fn describe_thread(&mut self) -> String {
@@ -82,6 +79,14 @@ impl Kernel {
     /// For the warning that comes long before the error.
     pub fn describe_long_loop(&mut self, stall: Stall) -> String {
         format!("{}. {}", self.describe_stall(stall), stall.advice())
+    }
+
+    /// The same for a thread that is counted.
+    pub fn describe_slow_counting(&mut self, stall: Stall) -> String {
+        format!(
+            "{}. A lower `cpu_speed` has its work take more simulated time",
+            self.describe_stall(stall)
+        )
     }
 
     /// For the error that ends the attempt.

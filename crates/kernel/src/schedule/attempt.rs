@@ -182,9 +182,6 @@ impl Scheduler {
             context.call = Some(Call { has_blocked: true, ..call });
         });
         self.attempt.wanted = channels;
-        if !self.debts.credits.is_empty() {
-            self.note_sleep_on_credit();
-        }
     }
 
     /// The caller's process is stopping. As on Linux, the call gives up all that it holds, and
@@ -215,7 +212,7 @@ impl Scheduler {
     ) -> bool {
         let (tid, file) = (self.tid(), self.first_file());
         let Some(context) = self.get_mut(tid) else { return false };
-        let (mut is_fresh_work, mut moved) = (false, None);
+        let mut is_fresh_work = false;
         context.call = None;
         match result {
             Returned::Value(value) => {
@@ -227,7 +224,6 @@ impl Scheduler {
                         false => {
                             let is_traffic = || file.is_some_and(is_socket);
                             is_fresh_work = context.pace.note_work(fingerprint, is_traffic);
-                            moved = Some(value);
                         }
                     }
                 }
@@ -237,11 +233,6 @@ impl Scheduler {
         }
         let may_be_idle = context.pace.is_spinning() || context.idleness.is_some();
         self.fresh_work += u64::from(is_fresh_work);
-        if let Some(bytes) = moved
-            && let Some(credit) = self.credit()
-        {
-            credit.cover_transfer(bytes);
-        }
         if self.running() == Some(tid) {
             self.count_against_turn();
         }

@@ -37,8 +37,8 @@ pub struct ThreadContext {
     /// It has entered the kernel by no call of its own, perhaps inside a restartable sequence.
     pub(super) is_interrupted: bool,
     pub(super) idleness: Option<Box<Idleness>>,
-    /// The place in the plan of the process from which its own descends.
-    pub service: u32,
+    /// Whether the scenario says that its loops only wait, which `execution: native` does.
+    pub may_be_slowed: bool,
     pub(super) slowdown: Slowdown,
     pub pace: CallPricing,
     pub parking: Parking,
@@ -91,7 +91,7 @@ impl ThreadContext {
             is_working: false,
             is_interrupted: false,
             idleness: None,
-            service: 0,
+            may_be_slowed: false,
             slowdown: Slowdown::default(),
             pace: CallPricing::default(),
             parking: Parking::default(),

@@ -50,8 +50,7 @@ impl Kernel {
     /// For an instruction that reads the clock.
     pub(crate) fn charge_for_time_stamp(&mut self) {
         self.recorder.count_clock_reads(self.tid(), 1, self.now);
-        let end = self.scheduler.charge_clock_read(None, self.now, &mut self.recorder);
-        self.on_time_stamp(end);
+        self.scheduler.charge_clock_read(None, self.now, &mut self.recorder);
     }
 
     /// Has a blocked thread try its call again. Harmless for any other thread.

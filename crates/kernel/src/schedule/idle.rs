@@ -1,8 +1,7 @@
 //! Recognises a thread that only waits, though it keeps entering the kernel: it polls and finds
 //! nothing, or passes fences, and its registers and innermost frames keep coming back.
 //!
-//! [`super::pace`] lets such a loop buy at most 25 µs with a call, so that it sees its event in time.
-//! If its rounds also compute, a simulated minute then takes hours. So a poller that provably
+//! A simulated second of such a loop is ten million calls ([`super::pace`]). So a poller that provably
 //! only waits *naps* between two rounds. Any *disturbance* ends the nap at once: a timer, a packet, or a step of a thread that isn't
 //! idle itself. The poller is thus no later than if it had gone on polling.
 
@@ -88,12 +87,6 @@ impl ThreadContext {
         self.idleness.get_or_insert_default()
     }
 
-    /// Whether it was suspended in a loop that had been proved to wait.
-    pub fn is_suspended_in_wait(&self) -> bool {
-        self.is_suspended()
-            && self.idleness.as_ref().is_some_and(|idleness| idleness.quiet.proof.is_some())
-    }
-
     pub(super) fn is_idle(&self) -> bool {
         self.idleness.as_ref().is_some_and(|idleness| idleness.is_repeating)
     }
@@ -149,6 +142,13 @@ impl Scheduler {
         }
     }
 
+    /// The current thread is preempted. If it was polling, it may have left its loop.
+    pub fn end_polling(&mut self) {
+        if self.current().idleness.as_ref().is_some_and(|idleness| idleness.has_polled) {
+            self.end_idleness();
+        }
+    }
+
     /// Something has happened that an idle thread may be waiting for.
     #[inline]
     pub fn disturb(&mut self) {
@@ -169,10 +169,6 @@ impl Scheduler {
             Some(_) => {}
             None => self.disturb(),
         }
-    }
-
-    pub fn is_napping(&self, tid: Tid) -> bool {
-        self.napping.iter().any(|&(napper, _)| napper == tid)
     }
 
     /// Blocks the current thread, which is between two calls, until `end` or the next disturbance.

@@ -1,17 +1,12 @@
 //! What a syscall costs in virtual time, and how busy-waiting is detected.
 //!
 //! Computation takes no virtual time. If syscalls were free too, a loop that polls the clock would
-//! stop the clock for ever. So each call costs a little. At that price alone, a thread that polls
-//! for one simulated second would make a million calls or more, so the price rises while a thread
-//! is *spinning*:
+//! stop the clock for ever. So each call costs a little.
 //!
-//! - A thread makes *progress* when it blocks, moves data or changes something ([`is_work`]). That
-//!   resets the price.
-//! - Until then, a call that repeats a recent one costs 1/256 of the time that the thread has spun
-//!   so far. The price thus grows exponentially, and the thread overshoots what it waits for by
-//!   only a small share of its wait.
-//! - The price is capped, and the cap is lower for a loop of many calls (a long [`Round`]), so that
-//!   the loop still checks its condition about once a millisecond.
+//! A thread makes *progress* when it blocks, moves data or changes something ([`is_work`]). Until then, a call
+//! that repeats a recent one is a *poll*, and a thread that keeps polling is *spinning*. Nothing can tell a loop
+//! that waits from a job that polls between its parts, so polls cost no more than on Linux, unless the scenario
+//! says that its loops only wait. See [`Tariff`].
 //!
 //! A loop may also wait by reading one file again and again, or by sleeping for almost no time. A
 //! little of that is ordinary, so it counts as progress until it has been repeated many times in a
@@ -32,6 +27,12 @@ use crate::prelude::*;
 
 pub const CALL_COST: Span = Span::from_nanos(1_000);
 pub const CLOCK_READ_COST: Span = Span::from_nanos(50);
+/// Linux is hardly ever quicker than these.
+const POLL_COST: Span = Span::from_nanos(100);
+const CLOCK_POLL_COST: Span = Span::from_nanos(25);
+/// So many polls after any progress cost what other calls do. Ordinary programs make a few, and the times in
+/// their traces then stay easy to compress.
+const ORDINARY_POLLS: u32 = 16;
 /// This many reads of the clock after any progress have no jitter. jitterentropy gives up after 30
 /// equal intervals.
 const STEADY_CLOCK_READS: u32 = 16;
@@ -59,6 +60,17 @@ const MIN_SLEEP: Span = Span::from_micros(10);
 /// How often in a row a thread may do the very same work, and have it count.
 const MAX_REPEATED_WORK: u32 = 10_000;
 
+/// How polls are priced.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Tariff {
+    /// At [`POLL_COST`] or [`CLOCK_POLL_COST`], however long the loop has run.
+    Fixed,
+    /// At 1/256 of the time that the thread has spun, so that it overshoots what it waits for by only a small
+    /// share of its wait. The price is capped, and the cap is lower for a loop of many calls (a long [`Round`]),
+    /// so that the loop still checks its condition about once a millisecond.
+    Rising,
+}
+
 #[derive(Default)]
 pub struct CallPricing {
     /// What the calls since the last progress have cost: `spun` for those that repeated a recent
@@ -66,6 +78,8 @@ pub struct CallPricing {
     spun: Span,
     searched: Span,
     repeated_work: u32,
+    /// Since it last blocked or did any work, new or not.
+    polls: u32,
     /// Since the last progress.
     clock_reads: u32,
     /// Since it last moved new data.
@@ -86,9 +100,9 @@ pub struct CallPricing {
 impl CallPricing {
     /// Returns the cost of a call whose base price is `least`. `subject` identifies the call: a
     /// hash of its number and of what it is about.
-    pub fn charge(&mut self, least: Span, subject: u64) -> Span {
-        self.round.count_call(least == CLOCK_READ_COST);
-        if least != CLOCK_READ_COST {
+    pub fn charge(&mut self, least: Span, subject: u64, tariff: Tariff) -> Span {
+        self.round.count_call(least <= CLOCK_READ_COST);
+        if least > CLOCK_READ_COST {
             self.reads_in_row.0 = 0;
         }
         if self.calls.insert(subject) {
@@ -99,31 +113,41 @@ impl CallPricing {
                 return least;
             }
         }
-        let cap = if self.spun < AGE_OF_SPIN { COST_CAP } else { AGED_COST_CAP };
-        let cost = match self.spun / SHARE_OF_SPIN {
-            share if share <= least => least,
-            share => share.min(cap).min(MAX_ROUND / self.round.length()).max(least),
+        self.polls = self.polls.saturating_add(1);
+        let cost = match tariff {
+            Tariff::Fixed if self.polls > ORDINARY_POLLS => least.min(POLL_COST),
+            Tariff::Fixed => least,
+            Tariff::Rising => self.risen_price(least),
         };
         self.spun += cost;
         self.total += cost;
         cost
     }
 
-    pub fn charge_clock_read(&mut self, subject: u64, jitter: &mut Random) -> Span {
+    fn risen_price(&self, least: Span) -> Span {
+        let cap = if self.spun < AGE_OF_SPIN { COST_CAP } else { AGED_COST_CAP };
+        match self.spun / SHARE_OF_SPIN {
+            share if share <= least => least,
+            share => share.min(cap).min(MAX_ROUND / self.round.length()).max(least),
+        }
+    }
+
+    pub fn charge_clock_read(&mut self, subject: u64, tariff: Tariff, jitter: &mut Random) -> Span {
         self.clock_reads = self.clock_reads.saturating_add(1);
         self.clock_reads_without_data = self.clock_reads_without_data.saturating_add(1);
         if self.clock_reads <= STEADY_CLOCK_READS {
-            return self.charge(CLOCK_READ_COST, subject);
+            return self.charge(CLOCK_READ_COST, subject, tariff);
         }
         let jitter = Span::from_nanos(jitter.below(MAX_JITTER_NS + 1));
         self.total += jitter;
+        let least = if tariff == Tariff::Fixed { CLOCK_POLL_COST } else { CLOCK_READ_COST };
         if self.cheap_reads == CHEAP_JITTERED_READS {
-            return self.charge(CLOCK_READ_COST, subject) + jitter;
+            return self.charge(least, subject, tariff) + jitter;
         }
         self.cheap_reads += 1;
         self.round.count_call(true);
-        self.total += CLOCK_READ_COST;
-        CLOCK_READ_COST + jitter
+        self.total += least;
+        least + jitter
     }
 
     pub fn add_to_total(&mut self, time: Span) {
@@ -152,20 +176,11 @@ impl CallPricing {
     }
 
     /// The thread has asked for memory. That is work, unless it keeps doing so between reads of the
-    /// clock, as a benchmark does that runs for a fixed time. Such a loop must get dearer.
+    /// clock, as a benchmark does that runs for a fixed time. Such a loop is spinning.
     pub fn note_allocation(&mut self, fingerprint: u64) {
         let is_fresh = self.work.insert(fingerprint);
         if self.clock_reads == 0 || self.cheap_reads < CHEAP_JITTERED_READS {
             self.note_progress(is_fresh && self.clock_reads == 0);
-        }
-    }
-
-    /// A counted thread has computed for this long. If that is more than a call costs, its calls
-    /// needn't get dearer for time to pass.
-    pub fn note_computation(&mut self, time: Span) {
-        self.computed += time;
-        if time >= CALL_COST {
-            self.note_progress(true);
         }
     }
 
@@ -180,6 +195,7 @@ impl CallPricing {
     }
 
     fn note_progress(&mut self, is_fresh: bool) {
+        self.polls = 0;
         self.repeated_work = if is_fresh { 0 } else { self.repeated_work.saturating_add(1) };
         if self.repeated_work <= MAX_REPEATED_WORK {
             (self.spun, self.searched, self.clock_reads, self.round) = Default::default();
@@ -226,7 +242,9 @@ pub fn is_work(call: Sysno, value: u64) -> bool {
     match call {
         read | readv | pread64 | preadv | preadv2 | recvfrom | recvmsg | recvmmsg | getdents64
         | write | writev | pwrite64 | pwritev | pwritev2 | sendto | sendmsg | sendmmsg
-        | sendfile | splice | getrandom | copy_file_range | io_uring_enter => value > 0,
+        | sendfile | splice | getrandom | copy_file_range | io_uring_enter | io_submit | tee
+        | vmsplice => value > 0,
+        msgsnd | msgrcv | mq_timedsend | mq_timedreceive => true,
         accept | accept4 | connect | mmap | mprotect | brk | clone | clone3 => true,
         mkdir | mkdirat | mknod | mknodat | link | linkat | symlink | symlinkat | unlink
         | unlinkat | rmdir | rename | renameat | renameat2 => true,

@@ -2,66 +2,35 @@
 //! it is in a cycle of states.
 //!
 //! Only a change from outside can end such a loop, so the thread is blocked until another thread
-//! has run, a signal arrives or a ring gets a completion. It is then retried. Catching it again costs real milliseconds, so
-//! retries that change nothing back off exponentially in virtual time.
-
-use core::ops::Range;
+//! has run, a signal arrives or a ring gets a completion. It is then retried. A retry that provably changes no memory is *still*,
+//! and is no reason to retry the others. So threads that all wait for each other come to rest.
 
 use super::pace::CALL_COST;
-use super::recent::RecentCalls;
 use super::{Scheduler, ThreadContext};
 use crate::prelude::*;
 use crate::recorder::Recorder;
 use crate::timers::Timers;
 
-const FIRST_DELAY: Span = Span::from_micros(100);
-/// The delay grows by this share, so a spinner sees its event late by no more than this share of
-/// its wait.
-const SHARE_OF_WAIT: u64 = 8;
-const MAX_CHANGES: usize = 1024;
+/// A thread stays parked for at least this long, since catching it again costs real time.
+const MIN_PARKING: Span = Span::from_micros(100);
 
-/// One thread's history of being parked.
 #[derive(Default)]
 pub struct Parking {
     times: u64,
-    delay: Span,
-    /// The thread's CPU time when it last went on. If it is still the same, the thread has made no call since.
-    cpu_time: Span,
     /// Set while it is parked.
     since: Option<Instant>,
-    /// The identities of the cycles in which it has been caught. A new one shows progress, as with
-    /// threads that hand work to each other without any syscall.
-    cycles: RecentCalls,
-    /// How often it has been caught in a known cycle since its memory was last looked at.
-    pub repeats: u64,
-    pub baseline: Option<Baseline>,
-    /// What it has done to memory between a retry and the next parking. A new change shows progress too.
-    changes: BTreeSet<u64>,
+    /// Whether it has yet to go back to its own code after that.
+    pub(super) is_retry_to_come: bool,
+    /// The host's [activity](Scheduler::activity) when it was parked.
+    activity: u64,
     /// How often in a row its whole state has been compared, and has differed.
     pub failed_proofs: u32,
-}
-
-/// Memory as a parked thread found it when it was retried.
-pub struct Baseline {
-    pub hash: u64,
-    /// The part of its stack that the hash leaves out.
-    pub scratch: Range<u64>,
-    /// The host's count of calls.
-    pub calls: u64,
 }
 
 impl Parking {
     /// A real spinner would be using the processor, and may be waiting for a CPU timer.
     pub(super) fn unpaid(&self, now: Instant) -> Span {
         self.since.map_or(Span::ZERO, |since| now - since)
-    }
-
-    /// A loop that takes and drops a lock changes memory too, but soon in no new way.
-    pub fn is_new_change(&mut self, change: u64) -> bool {
-        if self.changes.len() == MAX_CHANGES {
-            self.changes.clear();
-        }
-        change != 0 && self.changes.insert(change)
     }
 }
 
@@ -74,41 +43,25 @@ impl ThreadContext {
         self.parking.times
     }
 
-    /// What it has paid since it was retried was for fences, which are part of its wait.
-    pub fn overlook_fences(&mut self) {
-        self.parking.cpu_time = self.pace.total();
-    }
-
     fn unpark(&mut self, now: Instant) {
         let Self { parking, pace, .. } = self;
         pace.add_to_total(parking.unpaid(now));
         pace.computed = Span::ZERO;
-        (parking.since, parking.cpu_time) = (None, pace.total());
+        parking.since = None;
     }
 }
 
 impl Scheduler {
-    /// Parks the current thread. `cycle` tells its loop from others, and `has_worked` says that it has
-    /// been out of that loop since it was last parked. It runs `on_retry` when it goes on.
-    pub fn park(
-        &mut self,
-        (cycle, has_worked): (u64, bool),
-        now: Instant,
-        recorder: &mut Recorder,
-        on_retry: fn(&mut Kernel),
-    ) {
-        let (tid, cpu_time) = (self.tid(), self.current().pace.total());
+    /// The current thread is in a cycle, which only something outside it can end.
+    pub fn park(&mut self, is_still: bool, now: Instant, recorder: &mut Recorder) {
         self.charge(CALL_COST, None, now, recorder);
-        let context = self.current();
-        context.note_cycle();
-        let parking = &mut context.parking;
-        let is_repeat = !parking.cycles.insert(cycle) && cpu_time == parking.cpu_time;
-        parking.repeats = if is_repeat { parking.repeats + 1 } else { 0 };
-        let grown = parking.delay + parking.delay / SHARE_OF_WAIT;
-        let delay = if is_repeat && !has_worked { grown.max(FIRST_DELAY) } else { FIRST_DELAY };
-        (parking.times, parking.delay) = (parking.times + 1, delay);
-        self.rest(now, on_retry);
-        self.parked.push((tid, now + delay));
+        self.current().note_cycle();
+        self.steps += u64::from(!is_still);
+        let (activity, parking) = (self.activity(), &mut self.current().parking);
+        parking.times += 1;
+        (parking.activity, parking.is_retry_to_come) = (activity, true);
+        self.rest(now, |_| {});
+        self.parked.push((self.tid(), now + MIN_PARKING));
     }
 
     /// Blocks the current thread where a real one would spin. It runs `then` when it is woken.
@@ -122,11 +75,32 @@ impl Scheduler {
         });
     }
 
-    /// Guests' memory has changed or is about to, which may be what the parked threads wait for.
+    /// A count that changes whenever guests' memory may have.
+    fn activity(&self) -> u64 {
+        self.steps + self.calls()
+    }
+
+    /// The kernel has changed guests' memory, which may be what the parked threads wait for.
     #[cold]
     pub fn retry_parked(&mut self, timers: &mut Timers) {
+        self.steps += 1;
+        self.plan_retries(timers);
+    }
+
+    /// A thread is about to take a step.
+    #[cold]
+    pub(super) fn plan_retries(&mut self, timers: &mut Timers) {
         for (tid, earliest) in self.parked.drain(..) {
-            Self::wake_at(tid, earliest, timers);
+            let retry =
+                |kernel: &mut Kernel, tid| kernel.scheduler.retry(Tid(tid as u32), kernel.now);
+            timers.arm(earliest, retry, tid.0.into());
+        }
+    }
+
+    fn retry(&mut self, tid: Tid, now: Instant) {
+        match self.get(tid).is_some_and(|context| context.parking.activity == self.activity()) {
+            true => self.parked.push((tid, now)),
+            false => self.wake(tid),
         }
     }
 }

@@ -9,8 +9,7 @@ use tidelock_protocol::record::{Event, Record};
 
 use super::attempt::Attempt;
 use super::context::TaskWork;
-use super::debt::Debts;
-use super::pace::CallPricing;
+use super::pace::{CallPricing, Tariff};
 use super::work::Cpu;
 use super::{Call, ThreadContext};
 use crate::id_map::IdMap;
@@ -50,12 +49,13 @@ pub struct Scheduler {
     pub(super) napping: Vec<(Tid, Instant)>,
     /// The timers that were armed for naps, some of which have been cut short.
     pub(super) nap_ends: BTreeMap<Instant, Tid>,
-    pub(super) debts: Debts,
 
     pub(super) attempt: Attempt,
     /// Parked threads, none of which can make progress until another thread has run. Each has the
     /// earliest time at which it may be retried.
     pub(super) parked: Vec<(Tid, Instant)>,
+    /// How many steps may have changed guests' memory. See [`super::park`].
+    pub(super) steps: u64,
     /// Empty until counted work needs them.
     pub(super) cpus: Vec<Cpu>,
     /// Where counted threads are preempted.
@@ -92,9 +92,9 @@ impl Scheduler {
             disturbances: 0,
             napping: Vec::new(),
             nap_ends: BTreeMap::new(),
-            debts: Debts::default(),
             attempt: Attempt::default(),
             parked: Vec::new(),
+            steps: 0,
             cpus: Vec::new(),
             preemption: stream("preemption"),
         }
@@ -146,10 +146,6 @@ impl Scheduler {
     /// The host does nothing more.
     pub fn stop(&mut self) {
         self.is_stopped = true;
-    }
-
-    pub(super) fn cancel_cost(&mut self, now: Instant) {
-        self.busy_until = now;
     }
 
     /// No thread runs before `end`.
@@ -234,6 +230,7 @@ impl Scheduler {
             self.withdraw(tid);
         }
         self.disturb();
+        self.steps += 1;
         context
     }
 
@@ -260,7 +257,7 @@ impl Scheduler {
     #[inline]
     pub fn next_step(&mut self, here: SpaceId, timers: &mut Timers) -> Step {
         if !self.parked.is_empty() {
-            self.retry_parked(timers);
+            self.plan_retries(timers);
         }
         let tid = self.running.unwrap_or_else(|| self.start_turn());
         let context = self.contexts.get_mut(tid).expect("the thread is live");
@@ -274,6 +271,8 @@ impl Scheduler {
             None if context.call.is_some() => Step::Call,
             None => Step::Return,
         };
+        self.steps += u64::from(!context.parking.is_retry_to_come);
+        context.parking.is_retry_to_come &= !matches!(step, Step::Return);
         if !context.is_idle() {
             self.disturb();
         }
@@ -304,7 +303,9 @@ impl Scheduler {
         now: Instant,
         recorder: &mut Recorder,
     ) -> Instant {
-        self.charge_by(call, now, recorder, |pace, subject, _| pace.charge(least, subject))
+        self.charge_by(call, now, recorder, |pace, subject, tariff, _| {
+            pace.charge(least, subject, tariff)
+        })
     }
 
     #[inline]
@@ -324,19 +325,26 @@ impl Scheduler {
         call: Option<&Call>,
         now: Instant,
         recorder: &mut Recorder,
-        price: impl FnOnce(&mut CallPricing, u64, &mut Random) -> Span,
+        price: impl FnOnce(&mut CallPricing, u64, Tariff, &mut Random) -> Span,
     ) -> Instant {
-        let free =
-            if self.debts.credits.is_empty() { None } else { self.pay_from_credit(call, now) };
+        let tariff = self.tariff();
         let pace = &mut self.contexts.get_mut(self.current.1).expect("the thread is live").pace;
-        let cost =
-            free.unwrap_or_else(|| price(pace, call.map_or(0, Call::subject), &mut self.jitter));
+        let cost = price(pace, call.map_or(0, Call::subject), tariff, &mut self.jitter);
         if pace.take_report() {
             self.report_spinning(call.map(Call::short_number), now, recorder);
         }
         self.calls += u64::from(call.is_some());
         self.busy_until = now + cost;
         self.busy_until
+    }
+
+    /// A slowed call holds up every thread that is ready, so all of those must allow it.
+    #[inline]
+    fn tariff(&mut self) -> Tariff {
+        match self.current().may_be_slowed && self.other_ready().all(|other| other.may_be_slowed) {
+            true => Tariff::Rising,
+            false => Tariff::Fixed,
+        }
     }
 
     #[cold]
@@ -361,7 +369,6 @@ impl Scheduler {
     /// Lets another thread go first, if any is ready.
     pub fn end_turn(&mut self) {
         if !self.ready.is_empty()
-            && (self.debts.credits.is_empty() || !self.keeps_turn())
             && let Some(tid) = self.running.take()
         {
             self.start_turn();

@@ -168,10 +168,11 @@ impl ThreadContext {
         }
     }
 
-    /// It is about to be parked. It is probed again soon after it goes on.
+    /// It is about to be parked. It is probed again as soon as it goes on. The time that it is parked pays for its last slice.
     pub(super) fn note_cycle(&mut self) {
         if let Some(work) = &mut self.work {
-            (work.slice, work.repeats, work.failed_probes) = (None, MIN_REPEATS, 0);
+            work.slice = Some(Slice { is_retry: true, ..Slice::of(MIN_SLICE_WORK as u32) });
+            (work.debt, work.repeats, work.failed_probes) = (Span::ZERO, MIN_REPEATS, 0);
         }
     }
 }
@@ -243,7 +244,7 @@ impl Scheduler {
         let context = self.current();
         let debt = core::mem::take(&mut context.work().debt);
         context.work().paid += debt;
-        context.pace.note_computation(debt);
+        context.pace.computed += debt;
         debt
     }
 

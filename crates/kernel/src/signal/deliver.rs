@@ -60,9 +60,6 @@ fn is_alerted(kernel: &Kernel) -> bool {
 }
 
 fn deliver_one(kernel: &mut Kernel) -> bool {
-    if kernel.scheduler.leave_instant(kernel.now) {
-        return true;
-    }
     let signals = &mut kernel.thread().signals;
     if signals.claimed.is_none()
         && let Some(mask) = signals.saved_mask.take()

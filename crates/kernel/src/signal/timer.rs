@@ -65,10 +65,6 @@ impl Timers {
         self.all.get_mut(&key)
     }
 
-    pub fn is_any_armed(&self) -> bool {
-        self.all.values().any(|timer| timer.expiry.is_some())
-    }
-
     pub(super) fn posix_count(&self) -> usize {
         self.all.len() - self.all.range(..0).count()
     }

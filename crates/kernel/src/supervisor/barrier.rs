@@ -14,6 +14,16 @@ pub fn arrive(kernel: &mut Kernel, barrier: Barrier) {
     notice::send(kernel, barrier.collector, Notice::Arrive { barrier: barrier.id });
 }
 
+/// Keeps the `barrier` closed until this host [arrives](arrive) once more.
+pub fn hold(kernel: &mut Kernel, barrier: Barrier) {
+    notice::send(kernel, barrier.collector, Notice::Hold { barrier: barrier.id });
+}
+
+/// A host holds a barrier that this one collects.
+pub fn expect_another(kernel: &mut Kernel, barrier: u32) {
+    *kernel.supervisor.arrivals.entry(barrier).or_default() -= 1;
+}
+
 /// The host has met something that fails the run, which may have to end now.
 pub fn report_failure(kernel: &mut Kernel) {
     if let Some(barrier) = kernel.plan.when_failed
@@ -28,7 +38,8 @@ pub fn count(kernel: &mut Kernel, barrier: u32) {
     let arrived = kernel.supervisor.arrivals.entry(barrier).or_default();
     *arrived += 1;
     let mut collections = kernel.plan.collections.iter();
-    let Some(complete) = collections.find(|it| it.barrier == barrier && it.needed == *arrived)
+    let Some(complete) =
+        collections.find(|it| it.barrier == barrier && i64::from(it.needed) == *arrived)
     else {
         return;
     };

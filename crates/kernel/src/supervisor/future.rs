@@ -6,13 +6,11 @@
 //! lists that are cut short here must add what it learns to [`foreknowledge`].
 
 use tidelock_protocol::counted::Metering;
-use tidelock_protocol::record::Status;
 use tidelock_protocol::world::{DiskFault, HostPlan, World};
 
 use super::faults;
 use crate::chaos;
 use crate::prelude::*;
-use crate::signal::Signal;
 
 /// Returns bytes that are equal for two worlds only if their runs are the same before `at`.
 pub fn past_of(world: World<'_>, at: Instant) -> Vec<u8> {
@@ -57,20 +55,9 @@ pub fn past_of(world: World<'_>, at: Instant) -> Vec<u8> {
 fn foreknowledge(plan: &HostPlan) -> impl Iterator<Item = u8> + use<> {
     let may_fail_syncs =
         plan.possible_faults().any(|fault| fault.disk_fault() == Some(DiskFault::FailedSync));
-    // Only a process that is expected to exit asks whether it may be signalled.
-    let may_ask =
-        plan.processes.iter().any(|process| matches!(process.expected, Status::Exited(_)));
-    let signals = plan.faults.iter().filter_map(|timed| timed.foreseen_signal());
-    let catchable_signals = signals
-        .filter(|&signal| may_ask && signal != Signal::SIGKILL.number())
-        .fold(0_u128, |all, signal| all | 1 << signal);
     let may_lose_power = plan.may_lose_power();
     let answers = [may_lose_power, may_lose_power || may_fail_syncs, plan.chaos.rules.is_empty()];
-    answers
-        .into_iter()
-        .chain(chaos::counted_passes(&plan.triggered))
-        .map(u8::from)
-        .chain(catchable_signals.to_le_bytes())
+    answers.into_iter().chain(chaos::counted_passes(&plan.triggered)).map(u8::from)
 }
 
 impl Kernel {

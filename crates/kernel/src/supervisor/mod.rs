@@ -10,7 +10,7 @@
 //! and the supervisors of other hosts reach it by [`notice`]s.
 
 mod amendments;
-mod barrier;
+pub mod barrier;
 mod calm;
 mod daemons;
 mod disk;
@@ -73,8 +73,8 @@ pub struct Supervisor {
     coming_versions: VecDeque<u32>,
     amendments: Vec<amendments::Amendment>,
     notices_sent: u64,
-    /// How many have arrived at each barrier that this host collects.
-    arrivals: BTreeMap<u32, u32>,
+    /// How many have arrived at each barrier that this host collects, less those that have held it.
+    arrivals: BTreeMap<u32, i64>,
     open_barriers: BTreeSet<u32>,
     has_reported_failure: bool,
     has_forked: bool,
@@ -121,10 +121,6 @@ impl Supervisor {
     /// Whether the first timer of that time is the supervisor's.
     pub fn wakes_at(&self, at: Instant) -> bool {
         self.timer.is_some_and(|timer| timer.at == at)
-    }
-
-    pub fn notices_sent(&self) -> u64 {
-        self.notices_sent
     }
 
     pub fn is_open(&self, barrier: u32) -> bool {

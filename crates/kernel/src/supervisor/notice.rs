@@ -1,7 +1,7 @@
 //! Sends and receives [`Notice`]s: the one way in which a supervisor acts on another host.
 
 use tidelock_net::Recall;
-use tidelock_protocol::notice::{EndReason, FIRST_SEQUENCE, Notice};
+use tidelock_protocol::notice::{FIRST_SEQUENCE, Notice};
 use tidelock_protocol::record::Event;
 use tidelock_protocol::world::strike::Cue;
 use tidelock_protocol::{Envelope, HostId};
@@ -56,6 +56,7 @@ fn take(kernel: &mut Kernel, envelope: Envelope, notice: Notice<'_>, sent: Insta
     kernel.record_event(Event::NoticeReceived { source, sequence, sent, notice });
     match notice {
         Notice::Arrive { barrier } => barrier::count(kernel, barrier),
+        Notice::Hold { barrier } => return barrier::expect_another(kernel, barrier),
         Notice::Open { barrier } => {
             kernel.supervisor.open_barriers.insert(barrier);
             if kernel.plan.chaos.after_barrier == Some(barrier) {
@@ -81,10 +82,7 @@ fn take(kernel: &mut Kernel, envelope: Envelope, notice: Notice<'_>, sent: Insta
             return orders::on_output(kernel, order, stream, bytes);
         }
         Notice::Outcome { order, outcome } => orders::on_outcome(kernel, order, source, outcome),
-        Notice::EndRun { at, reason } => {
-            if reason == EndReason::Done {
-                kernel.on_run_done(at);
-            }
+        Notice::EndRun { at, .. } => {
             kernel.supervisor.run_ends = kernel.supervisor.run_ends.min(at)
         }
     }

@@ -413,10 +413,6 @@ impl<'a> Node<'a> {
         }));
     }
 
-    pub fn packets_sent(&self) -> u64 {
-        self.sent
-    }
-
     fn next_sequence(&mut self) -> u64 {
         self.sent += 1;
         self.sent - 1

@@ -90,6 +90,8 @@ pub struct HostPlan {
     pub metering: Metering,
     /// Where to report a failure, if the first one is to end the run.
     pub when_failed: Option<Barrier>,
+    /// What ends the run once its clients are done. A long computation holds it.
+    pub early_end: Option<Barrier>,
     pub fork: Option<super::ForkPlan>,
     /// Only in a control: from when faults of the disk have no effect.
     pub sound_disk_from: Option<Instant>,
@@ -234,18 +236,6 @@ pub struct TimedFault {
     /// The fault is undone after this long. With `None` it lasts.
     pub lasts: Option<Span>,
     pub fault: HostFault,
-}
-
-impl TimedFault {
-    /// The signal that it sends, if a host may know of that beforehand. It may not of a restart that
-    /// has a length: chaos draws those, and a run must stay the same when they are written out.
-    pub fn foreseen_signal(&self) -> Option<u8> {
-        match self.fault {
-            HostFault::Kill { signal, .. } => Some(signal),
-            HostFault::GracefulRestart { signal, .. } if self.lasts.is_none() => Some(signal),
-            _ => None,
-        }
-    }
 }
 
 /// `process` is a place in [`HostPlan::processes`]. The host's supervisor decides what faults that

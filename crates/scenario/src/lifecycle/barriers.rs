@@ -27,6 +27,7 @@ pub struct Barriers {
     when_started: BTreeMap<Member, Vec<Barrier>>,
     when_done: BTreeMap<Member, Barrier>,
     when_failed: Option<Barrier>,
+    early_end: Option<Barrier>,
     /// The barrier for which chaos waits.
     startup: Option<u32>,
 }
@@ -137,7 +138,8 @@ impl Barriers {
                 let help = "name the clients, or take `expected_final_state: running` from them";
                 return Err(words.mistake("none of these processes is expected to end", help));
             }
-            barriers.add_barrier(members, Effect::EndRun(EndReason::Done));
+            barriers.early_end =
+                Some(barriers.add_barrier(members, Effect::EndRun(EndReason::Done)));
         }
         if let Some(time) = document.general.startup_time {
             barriers.read_startup(&names, time.span());
@@ -284,6 +286,7 @@ impl Barriers {
     pub fn add_to(&self, host: HostId, plan: &mut HostPlan) {
         plan.collections = self.collections.get(&host).cloned().unwrap_or_default();
         (plan.when_failed, plan.chaos.after_barrier) = (self.when_failed, self.startup);
+        plan.early_end = self.early_end;
         for (place, process) in (0..).zip(&mut plan.processes) {
             let (member, lifecycle) = (&(host, place), &mut process.lifecycle);
             let wait = self.waits.get(member).cloned().unwrap_or_default();

@@ -31,8 +31,6 @@ pub struct Parking {
     is_busy: AtomicBool,
     /// Set while it waits for room. Were each tick to wait too, their frames would overflow the stack.
     is_waiting: AtomicBool,
-    /// Whether a page has come back since the watchdog's last tick.
-    has_faulted: AtomicBool,
     heap: shared_heap::View,
     /// The page store, which is open for reading only.
     store: Cell<Option<i32>>,
@@ -49,7 +47,6 @@ impl Parking {
         Self {
             is_busy: AtomicBool::new(false),
             is_waiting: AtomicBool::new(false),
-            has_faulted: AtomicBool::new(false),
             heap: shared_heap::View::new(),
             store: Cell::new(None),
             header: Cell::new(ListHeader::EMPTY),
@@ -123,16 +120,9 @@ pub fn catch(info: &SignalInfo, context: &SignalContext) -> bool {
     let is_fetch = context.error_code & Exception::FETCH != 0;
     let is_back = unvisited(|| List::own().fault(page) || !is_fetch && shared_heap::fault(page));
     if is_back {
-        state().has_faulted.store(true, Relaxed);
         wait_for_room();
     }
     is_back
-}
-
-/// Returns whether a page has come back since the last call. A tick that finds the shim running may then have
-/// come in the middle of a guest's computation.
-pub fn take_fault() -> bool {
-    state().has_faulted.swap(false, Relaxed)
 }
 
 /// Waits while the engine makes room. A process that grows soon calls this: at a tick, a fault or a new mapping.

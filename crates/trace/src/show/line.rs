@@ -234,6 +234,7 @@ struct NoticeText<'a>(Notice<'a>);
 impl fmt::Display for NoticeText<'_> {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self.0 {
+            Notice::Hold { barrier } => write!(f, "barrier {barrier} must wait for a computation"),
             Notice::Arrive { barrier } => write!(f, "a process has reached barrier {barrier}"),
             Notice::Open { barrier } => write!(f, "barrier {barrier} is open"),
             Notice::BeginFaults { origin } => write!(f, "faults count from {origin}"),

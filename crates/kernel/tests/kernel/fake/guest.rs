@@ -72,7 +72,7 @@ pub fn run(
             }
             let Some(call) = program.next_call(thread, machine) else {
                 registers.rip = IDLE;
-                return Trap::Cycle { identity: IDLE };
+                return Trap::Cycle { is_still: true };
             };
             let Registers { rdi, rsi, rdx, r10, r8, r9, .. } = registers;
             [*rdi, *rsi, *rdx, *r10, *r8, *r9] = call.arguments;

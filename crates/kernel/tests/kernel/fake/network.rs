@@ -41,7 +41,7 @@ pub fn plan(name: &str) -> HostPlan {
         may_exit: false,
         rank: 0,
         home: Home::FIRST,
-        execution: tidelock_protocol::counted::Execution::Auto,
+        execution: tidelock_protocol::counted::Execution::Native,
         start: Instant::ZERO,
         shutdown: None,
         expected: Status::Running,

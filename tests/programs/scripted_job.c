@@ -1,0 +1,85 @@
+// Does one step for each of its arguments, which is a letter and a count.
+#include "task.h"
+
+#include <netdb.h>
+#include <poll.h>
+
+static volatile long rounds, turn, is_signalled;
+
+static void note_signal(int signal) { is_signalled = 1; }
+
+static long nanoseconds(void) {
+    struct timespec now;
+    clock_gettime(CLOCK_MONOTONIC, &now);
+    return now.tv_sec * 1000000000 + now.tv_nsec;
+}
+
+// Each turn is 128 units of work.
+static void compute(long turns) {
+    __asm__ volatile("1: .rept 126; nop; .endr; dec %0; jnz 1b" : "+r"(turns));
+}
+
+static void *yield_for_ever(void *step) {
+    for (;; sched_yield()) rounds += (long)step;
+}
+
+static void *return_turns(void *unused) {
+    for (;; turn = 0)
+        while (!turn) {}
+}
+
+static void start(void *(*body)(void *), long argument) {
+    pthread_create(&(pthread_t){0}, 0, body, (void *)argument);
+}
+
+static int bound_socket(void) {
+    int udp = socket(AF_INET, SOCK_DGRAM, 0);
+    bind(udp, (void *)&(struct sockaddr_in){AF_INET, htons(7)}, sizeof(struct sockaddr_in));
+    return udp;
+}
+
+static void tell_peer(void) {
+    struct addrinfo *peer;
+    getaddrinfo("peer", "7", &(struct addrinfo){.ai_family = AF_INET}, &peer);
+    sendto(socket(AF_INET, SOCK_DGRAM, 0), "", 1, 0, peer->ai_addr, peer->ai_addrlen);
+}
+
+static void count_until_signal(void) {
+    int udp = bound_socket();
+    signal(SIGIO, note_signal), signal(SIGUSR1, note_signal);
+    fcntl(udp, F_SETOWN, getpid()), fcntl(udp, F_SETFL, O_ASYNC);
+    dprintf(1, "waiting\n");
+    while (!is_signalled) compute(1000);
+}
+
+static void take_step(char letter, long count) {
+    switch (letter) {
+    case 'a': abort();
+    case 'c': while (count--) nanoseconds(); break;
+    case 'd': for (long end = nanoseconds() + count * 1000; nanoseconds() < end; compute(100000)) dprintf(1, "%ld\n", rounds++); break;
+    case 'e': for (int udp = bound_socket(); recv(udp, &(char){0}, 1, MSG_DONTWAIT) < 0;) compute(count); break;
+    case 'f': for (volatile long left = count; left--;) access("/stop", F_OK); break;
+    case 'g': count_until_signal(); break;
+    case 'h': start(return_turns, 0), take_step('u', count); break;
+    case 'k': compute(count); break;
+    case 'm': tell_peer(); break;
+    case 'o': dprintf(1, "at %ld\n", nanoseconds()); break;
+    case 'p': for (volatile long left = count; left--;) poll(0, 0, 0); break;
+    case 'r': recv(bound_socket(), &(char){0}, 1, 0); break;
+    case 's': usleep(count); break;
+    case 't': start(yield_for_ever, count); break;
+    case 'u': while (count--) for (turn = 1; turn;) {} break;
+    case 'w': pause(); break;
+    case 'y': for (volatile long left = count; left--;) sched_yield(); break;
+    case 'z': {
+        static char zeros[1 << 20];
+        int file = open("/dev/zero", O_RDONLY);
+        while (count--) read(file, zeros, sizeof zeros);
+        close(file);
+    }
+    }
+}
+
+int main(int count, char **arguments) {
+    while (*++arguments) take_step(**arguments, atol(*arguments + 1));
+}

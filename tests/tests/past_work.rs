@@ -1,0 +1,135 @@
+//! Only a host's past work decides that it is counted: not its future, and not real time. The jobs are the
+//! steps of `scripted_job.c`.
+
+use fastrand::Rng;
+use tidelock_tests::{Bench, counted, edited};
+
+const COUNTED: &str = "is counted from";
+/// So many turns of the step `k` are as much work as the limit.
+const LIMIT_TURNS: u64 = (1 << 32) / 128;
+
+fn job(steps: &str) -> String {
+    format!("{{ path: ./scripted_job, args: {steps} }}")
+}
+
+fn daemon(steps: &str) -> String {
+    job(&format!("{steps} w, expected_final_state: running"))
+}
+
+/// After 50 ms, `client` sends a datagram to the host with the `processes`, and ends.
+fn scenario(processes: &str) -> String {
+    format!(
+        "general: {{ stop_time: 10s, cpu_budget: 20s }}
+hosts: {{ peer: {{ processes: [{processes}] }}, client: {{ processes: [{}] }} }}\n",
+        job("s50000 m")
+    )
+}
+
+/// Returns random steps with so many `turns` of work among them.
+fn draw_job(random: &mut Rng, turns: u64) -> String {
+    let parts = random.u64(1..60);
+    let part = |_| {
+        let between = random.choice(["c", "f", "o", "s", "y", "z"]).unwrap();
+        format!("k{} {between}{} ", turns / parts, random.u32(1..10))
+    };
+    // The first print and the first read of zeros move new data, and so does a read after many different lines.
+    let steps = String::from_iter((0..parts).map(part));
+    format!("o z1 {} o", steps.replace(if random.bool() { 'o' } else { 'z' }, "p"))
+}
+
+#[test]
+fn a_random_job_is_counted_by_its_work_whatever_comes_later() {
+    let bench = Bench::with_program("scripted_job");
+    for seed in 0..6 {
+        let (mut random, is_over) = (Rng::with_seed(seed), seed % 3 > 0);
+        let turns = LIMIT_TURNS * if is_over { 102 } else { 98 } / 100;
+        let job = job(&draw_job(&mut random, turns));
+        let with_late_process = format!("{job}, {{ path: 'true', start_time: 5s }}");
+        let pasts = [("alone", &job), ("beside", &with_late_process)].map(|(name, processes)| {
+            let run = format!("{name}{seed}");
+            let said = bench.run(&scenario(processes), &run, "").expect(0).stderr;
+            assert_eq!(said.contains(COUNTED), is_over, "{processes}\n{said}");
+            bench.tidelock(&format!("trace syscalls {run} --to 4s")).expect(0).stdout
+        });
+        assert!(!pasts[0].is_empty() && pasts[0] == pasts[1], "{job}");
+        bench.tidelock(&format!("replay alone{seed} --disturb")).expect(0).says("identical");
+    }
+}
+
+/// Else any amount of work could hide between ticks that all land in calls.
+#[test]
+fn a_process_is_metered_though_all_its_ticks_land_in_its_calls() {
+    let bench = Bench::with_program("scripted_job");
+    let said = bench.run(&scenario(&job("z9000")), "run", "--profile").expect(0).stderr;
+    let blocks = bench.json("run/stats.json")["translated_blocks"].as_u64();
+    assert!(blocks.unwrap() > 0 && !said.contains(COUNTED), "{said}");
+}
+
+#[test]
+fn a_loop_that_is_alone_is_counted_whatever_it_waits_for() {
+    let bench = Bench::with_program("scripted_job");
+    let cued =
+        "faults: [{ do: kill, hosts: peer, signal: SIGUSR1, on_output: waiting, delay: 10ms }]";
+    for (name, steps, faults) in [
+        ("printing-until-a-deadline", "d50000", ""),
+        ("polling-seldom", "e20000000", ""),
+        ("sigio", "g", ""),
+        ("cued-signal", "g", cued),
+    ] {
+        bench.run(&(scenario(&job(steps)) + faults), name, "").expect(0).says(COUNTED);
+    }
+}
+
+#[test]
+fn the_turns_of_a_parked_thread_leave_no_trace_in_the_onset() {
+    let bench = Bench::with_program("scripted_job");
+    let server = daemon(&format!("y100000 h1 k{}", LIMIT_TURNS * 11 / 10));
+    let run =
+        edited(&scenario(&server), &[("10s", "10s, stop_after: client"), ("s50000 ", "s999999 ")]);
+    bench.run(&run, "run", "").says(COUNTED);
+    for options in ["", "--disturb", "--host peer"] {
+        bench.tidelock(&format!("replay run {options}")).says("identical");
+    }
+}
+
+#[test]
+fn threads_that_hand_over_by_spinning_are_counted_and_get_no_later() {
+    let bench = Bench::with_program("scripted_job");
+    let run = edited(&scenario(&job("h10000")), &[("10s", "2100ms")]);
+    bench.run(&run, "run", "").expect(0).says(COUNTED);
+    for options in ["--disturb", "--host peer"] {
+        bench.tidelock(&format!("replay run {options}")).expect(0).says("identical");
+    }
+}
+
+#[test]
+fn a_thread_that_has_been_parked_for_long_still_sees_its_flag_in_time() {
+    let steps = format!("h0 {} u1 a", "s10000 ".repeat(300));
+    let run = edited(&scenario(&daemon(&steps)), &[("10s", "3003ms")]);
+    Bench::with_program("scripted_job").run(&run, "run", "").expect(1).says("SIGABRT");
+}
+
+/// If each retry of one were a reason to retry the other, this would take a thousand hours.
+#[test]
+fn threads_that_only_wait_for_each_other_come_to_rest() {
+    let bench = Bench::with_program("scripted_job");
+    let run = edited(&scenario(&daemon("h0 h0 h0")), &[("10s", "1000h")]);
+    bench.run(&run, "auto", "").expect(0).says("was spinning");
+    bench.run(&counted(&run), "counted", "").expect(0).says("was spinning");
+}
+
+#[test]
+fn an_early_end_waits_for_a_computation() {
+    let bench = Bench::with_program("scripted_job");
+    let crash = "faults: [{ do: crash, hosts: peer, at: 150ms, for: 1s }]";
+    for (name, then, faults, status) in
+        [("ends", "", "", 0), ("fails", "a", "", 1), ("crashes", "a", crash, 0)]
+    {
+        let server = daemon(&format!("k{} {then}", LIMIT_TURNS * 3 / 2));
+        let run = edited(&scenario(&server), &[("10s", "1h, stop_after: client")]) + faults;
+        bench.run(&run, name, "").expect(status).says(COUNTED);
+        let lasted_s = bench.json(&format!("{name}/stats.json"))["simulated_s"].as_f64().unwrap();
+        assert!((0.15..1.0).contains(&lasted_s), "{name}: {lasted_s}");
+        bench.tidelock(&format!("replay {name} --disturb")).says("identical");
+    }
+}

@@ -1,7 +1,7 @@
 //! How a run is judged: final states, each kind of check, and signatures.
 
 use serde_json::json;
-use tidelock_tests::{Bench, Ended, alone, cargo, execute, root};
+use tidelock_tests::{Bench, Ended, alone, cargo, execute, native, root};
 
 /// Runs a shell script on hosts `h0` and `h1`. `$0` is the host's index.
 fn judge(script: &str, rest: &str) -> (Bench, Ended) {
@@ -223,7 +223,7 @@ fn an_assertion_is_undecided_while_a_seed_has_no_result() {
     bench.compile("programs/lodger.c", &[]);
     let checks = "host_option_defaults: { logs: [log] }\nchecks: [{ must_not_print: oops }]";
     let scenario = alone("/bin/sh", script).replace("10 min", "10 min, cpu_budget: 1 s");
-    bench.write("s.yaml", scenario + checks);
+    bench.write("s.yaml", native(&(scenario + checks)));
     let swept = bench.tidelock("sweep s.yaml --seeds 1..4 --jobs 4 --store store").expect(4);
     bench.tidelock("report store --out page.html").expect(0);
     let page = std::fs::read_to_string(bench.path("page.html")).unwrap();

@@ -5,7 +5,7 @@ use std::io::{BufRead, BufReader, Read};
 use std::process::Stdio;
 
 use rustix::process::{Pid, Signal, kill_process};
-use tidelock_tests::{Bench, alone};
+use tidelock_tests::{Bench, alone, native};
 
 #[test]
 fn a_host_has_its_own_files_user_and_environment_at_every_boot() {
@@ -336,7 +336,7 @@ fn an_attempt_with_no_result_shows_the_last_lines() {
         "sh",
         "-c 'for i in $(seq 500); do echo line $i; done; i=0; while :; do i=$((i+1)); done'",
     );
-    bench.write("scenario.yaml", scenario.replace("10 min", "10 min, cpu_budget: 12s"));
+    bench.write("scenario.yaml", native(&scenario.replace("10 min", "10 min, cpu_budget: 12s")));
     let mut child = bench.command(["run", "scenario.yaml"]).stderr(Stdio::piped()).spawn().unwrap();
     // The warning of a busy loop shows that all the lines have been printed.
     let (mut stderr, mut said) = (BufReader::new(child.stderr.take().unwrap()), String::new());

@@ -535,8 +535,12 @@ fn a_run_that_is_lost_with_its_list_of_files_is_not_called_nondeterministic() {
         let resumed = bench.tidelock("sweep --store store --rerun-percent 0 --seeds 1 --verify");
         assert!(!resumed.expect(4).says("waiting").stdout.contains("NONDETERMINISTIC"));
         bench.write("a/conf", conf);
+        if conf == "other" {
+            bench.tidelock(&format!("{SWEEP} 1..2")).expect(2).says("other files");
+            bench.write("a/conf", "one");
+        }
         bench.tidelock(&format!("{SWEEP} 1..2")).expect(0).says("2 passed");
-        assert_eq!(digest() == before, conf == "one");
+        assert_eq!(digest(), before);
         bench.tidelock("verify store").expect(0).says("2 runs");
     }
 }

@@ -1,7 +1,7 @@
 //! The values that a fact may have. Others are refused when they are committed, and since a ledger may hold some
 //! already, they are left out when it is read.
 
-use crate::{Attempt, Body, Error, Event, Fact, Held, Order, Result, RunId, Runs, Topic};
+use crate::{Body, Error, Fact, Held, Order, Result, RunId, Runs, Topic};
 
 /// No scenario can name a later time.
 pub const MAX_TIME_NS: u64 = i64::MAX as u64;
@@ -9,7 +9,7 @@ pub const MAX_TIME_NS: u64 = i64::MAX as u64;
 impl Fact {
     pub fn check(&self) -> Result<()> {
         let is_possible = match &self.body {
-            Body::Attempt(attempt) => attempt.is_possible(),
+            Body::Attempt(attempt) => attempt.run.is_possible(),
             Body::Blob(blob) => blob.runs.iter().all(|Held { run, .. }| run.is_possible()),
             Body::Inputs { runs, .. } | Body::Order(Order { runs: Runs::Chosen(runs), .. }) => {
                 runs.iter().all(RunId::is_possible)
@@ -29,16 +29,6 @@ impl Fact {
             && !matches!(self.body, Body::Large { .. });
         require(is_as_claimed, "a large fact is not what it claims to be")?;
         self.check()
-    }
-}
-
-impl Attempt {
-    fn is_possible(&self) -> bool {
-        let moments = match &self.event {
-            Event::Ran(ran) | Event::Screened(ran) => &ran.moments[..],
-            _ => &[],
-        };
-        self.run.is_possible() && moments.iter().all(|moment| moment.at_ns <= MAX_TIME_NS)
     }
 }
 

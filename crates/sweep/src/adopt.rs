@@ -8,18 +8,16 @@ use std::collections::BTreeSet;
 use std::io::ErrorKind;
 use std::sync::Arc;
 
-use tidelock_inputs::{Hash, Listing};
-use tidelock_ledger::{Attempt, BlobCopy, Body, Event, Fact, Held, Ledger, MemoryLedger, Standing};
+use tidelock_ledger::{Attempt, BlobCopy, Body, Event, Fact, Holdings, Ledger, MemoryLedger};
+use tidelock_ledger::{OnDamage, Standing, Topic};
 use tracing::warn;
 
-use crate::attempt::{self, Entry, digest_of};
 use crate::blob::{self, Opened};
 use crate::error::cannot;
-use crate::layers::{Layer, Layers};
-use crate::origin::view_of;
+use crate::layers::Layers;
 use crate::store::{Draft, Salvaged, key_of};
 use crate::traces::{self, Packed};
-use crate::{Result, RunName, RunResult, Store, Sweep, Watch, blocking, identity};
+use crate::{Definition, Result, Store, Sweep, Watch, blocking, identity};
 
 /// The blob, and the file that holds it. `None` unless it has the hash that its name says.
 async fn open(store: &Store, copy: &BlobCopy) -> Result<Option<(Opened, std::fs::File)>> {
@@ -37,19 +35,10 @@ async fn open(store: &Store, copy: &BlobCopy) -> Result<Option<(Opened, std::fs:
     }
 }
 
-fn lacks_facts(copy: &BlobCopy, watch: &Watch) -> bool {
-    let has_result = |held: &Held| {
-        let (history, digest) =
-            (watch.survey().get(&held.run.clone().into()), digest_of(held.digest));
-        history.is_some_and(|history| {
-            history.results().any(|result| result.keeps_trace && result.digest == digest)
-        })
-    };
-    let is_known = watch.holdings().get(copy.blob).is_some_and(|holding| {
-        let has_copy = holding.copies.iter().any(|known| known.id == copy.id);
-        has_copy && holding.blob.as_ref().is_some_and(|blob| blob.runs.iter().all(has_result))
-    });
-    !is_known && watch.holdings().standing(copy.id) == Standing::Sound
+fn is_known(copy: &BlobCopy, holdings: &Holdings) -> bool {
+    holdings
+        .get(copy.blob)
+        .is_some_and(|holding| holding.copies.iter().any(|known| known.id == copy.id))
 }
 
 impl Store {
@@ -66,140 +55,117 @@ impl Store {
         draft.append(&facts).await?;
         let store = self.with_ledger(draft.clone());
         if store.ledger.catalog().await?.named("").is_empty() {
-            store.name_after_a_blob(embedded.shelved().await?).await?;
+            let naming = store.lost_naming(embedded.shelved().await?, &facts).await?;
+            store.ledger.commit(Vec::from_iter(naming)).await?;
         }
         if let Some(sweep) = Sweep::find(&store).await? {
             // The files of the results that are left come before those of any stray blob.
             sweep.restore_layers().await?;
-            sweep.adopt().await?;
-            sweep.forgive_unfounded(&facts[..unbroken], &sweep.restore_layers().await?).await?;
+            sweep.adopt_all().await?;
+            sweep.make_up_for_lost_layers(&facts[..unbroken]).await?;
         }
         Ok(embedded.mend(draft.facts.facts().split_off(facts.len())).await?)
     }
 
-    async fn name_after_a_blob(&self, copies: Vec<BlobCopy>) -> Result<()> {
+    /// The fact that names the sweep: that of one of `copies`, or else a new one for the sweep of the other `facts`.
+    async fn lost_naming(&self, copies: Vec<BlobCopy>, facts: &[Fact]) -> Result<Option<Fact>> {
         for copy in &copies {
-            let head = open(self, copy).await?.into_iter().flat_map(|(opened, _)| opened.head);
-            if let Some(naming) = head.into_iter().find(|fact| matches!(fact.body, Body::Named(_)))
-            {
-                return Ok(self.ledger.commit(vec![naming]).await?);
+            let mut head = open(self, copy).await?.into_iter().flat_map(|(opened, _)| opened.head);
+            if let Some(naming) = head.find(|fact| matches!(fact.body, Body::Named(_))) {
+                return Ok(Some(naming));
             }
         }
-        Ok(())
+        let naming = identity::naming(self, &Definition::default(), fastrand::u64(..));
+        Ok(facts.iter().find_map(|fact| fact.sweep).map(|sweep| Fact::of_sweep(sweep, naming)))
     }
 }
 
 impl Sweep {
-    /// The blobs on a folder's or a bucket's shelf of which the ledger lacks any fact.
+    /// The copies on a folder's or a bucket's shelf that the ledger doesn't know.
     pub(crate) async fn strays(&self) -> Result<Vec<BlobCopy>> {
-        let Some(embedded) = self.store.embedded() else { return Ok(Vec::new()) };
-        let (shelved, mut watch) =
-            (embedded.shelved().await?, Watch::new(&self.store.ledger, self.id));
+        let (mut copies, watch) = self.undeleted_copies().await?;
+        copies.retain(|copy| !is_known(copy, watch.holdings()));
+        Ok(copies)
+    }
+
+    /// Those on such a shelf whose deletion has not been ordered.
+    async fn undeleted_copies(&self) -> Result<(Vec<BlobCopy>, Watch)> {
+        let mut watch = Watch::new(&self.store.ledger, self.id);
+        let Some(embedded) = self.store.embedded() else { return Ok((Vec::new(), watch)) };
+        let mut copies = embedded.shelved().await?;
         watch.read().await?;
-        Ok(shelved.into_iter().filter(|copy| lacks_facts(copy, &watch)).collect())
+        copies.retain(|copy| {
+            matches!(watch.holdings().standing(copy.id), Standing::Sound | Standing::Lost(_))
+        });
+        Ok((copies, watch))
     }
 
     pub(crate) async fn adopt(&self) -> Result<()> {
-        let Some(embedded) = self.store.embedded() else { return Ok(()) };
-        let mut layers = Layers::unread(self);
-        for copy in self.strays().await? {
-            embedded.objects.sync(&key_of(&copy)).await?;
-            if !self.adopt_one(&copy, &mut layers).await? {
-                warn!(
-                    "{} is left alone: it is damaged, or not of this sweep and its files",
-                    key_of(&copy)
-                );
+        self.adopt_each(self.strays().await?, &Holdings::default(), OnDamage::Fail).await
+    }
+
+    /// For a repair, which can't tell which facts were lost, and so derives them all again.
+    pub(crate) async fn adopt_all(&self) -> Result<()> {
+        let (copies, watch) = self.undeleted_copies().await?;
+        self.adopt_each(copies, watch.holdings(), OnDamage::GoOn).await
+    }
+
+    /// Commits those facts of `copies` that the ledger lacks.
+    async fn adopt_each(
+        &self,
+        copies: Vec<BlobCopy>,
+        holdings: &Holdings,
+        on_damage: OnDamage,
+    ) -> Result<()> {
+        let Some(embedded) = self.store.embedded().filter(|_| !copies.is_empty()) else {
+            return Ok(());
+        };
+        let (mut layers, mut known) = (Layers::read_with(self, on_damage).await?, BTreeSet::new());
+        let mut follower = self.store.ledger.follow(Topic::Runs(self.id)).on_damage(on_damage);
+        follower.catch_up(|fact| _ = known.insert(fact.id())).await?;
+        for copy in copies {
+            let key = key_of(&copy);
+            let Some(mut bodies) = self.facts_of(&copy, &mut layers).await? else {
+                if !is_known(&copy, holdings) {
+                    warn!("{key} is left alone: it is damaged, or not of this sweep and its files");
+                }
+                continue;
+            };
+            bodies.retain(|body| known.insert(Fact::of_sweep(self.id, body.clone()).id()));
+            if !bodies.is_empty() {
+                embedded.objects.sync(&key).await?;
+                self.commit(bodies).await?;
             }
         }
         Ok(())
     }
 
-    async fn adopt_one(&self, copy: &BlobCopy, layers: &mut Layers) -> Result<bool> {
+    /// Returns all the facts that follow from `copy`, once `layers` have what its runs saw. `None` if it can't be adopted.
+    async fn facts_of(&self, copy: &BlobCopy, layers: &mut Layers) -> Result<Option<Vec<Body>>> {
         let Some((Opened { blob, head, .. }, file)) = open(&self.store, copy).await? else {
-            return Ok(false);
+            return Ok(None);
         };
         if head.iter().any(|fact| fact.sweep != Some(self.id)) {
-            return Ok(false);
+            return Ok(None);
         }
         layers.refresh().await?;
         let mut bodies = Vec::new();
         for held in &blob.runs {
             let (manifest, beginning) = match Packed::in_blob(&file, held)?.head().await {
-                Err(error) if error.is_damage() => return Ok(false),
+                Err(error) if error.is_damage() => return Ok(None),
                 head => head?,
             };
             bodies
                 .extend(beginning.map(|beginning| Body::Continues { blob: blob.hash, beginning }));
             let seen = traces::inputs_of(&manifest)?;
-            if !self.restore_layer(layers, held.run.clone().into(), &seen).await? {
-                return Ok(false);
+            if !layers.restore(vec![held.run.clone().into()], &seen, self).await? {
+                return Ok(None);
             }
         }
         let results = head.into_iter().map(|fact| fact.body);
         let results = results
             .filter(|body| matches!(body, Body::Attempt(Attempt { event: Event::Ran(_), .. })));
-        bodies.dedup();
         bodies.extend([Body::Blob(blob), Body::Copy(copy.clone())].into_iter().chain(results));
-        self.commit(bodies).await.map(|()| true)
-    }
-
-    /// Makes sure that the layers have all that `run` has `seen`. `false` if they say otherwise.
-    async fn restore_layer(
-        &self,
-        layers: &mut Layers,
-        run: RunName,
-        seen: &Listing,
-    ) -> Result<bool> {
-        let layer = Layer { runs: vec![run], listing: seen.beyond(&layers.listing) };
-        if Listing::clone(&layers.offered).merge(&layer.listing).is_err() {
-            return Ok(false);
-        }
-        Ok(layer.listing == Listing::default() || layers.push(&layer, self).await?.is_empty())
-    }
-
-    /// Reads one trace for each view, and adds what it has seen beyond the layers. Returns the views that the
-    /// layers are now known to cover.
-    pub(crate) async fn restore_layers(&self) -> Result<BTreeSet<Hash>> {
-        let (watch, mut layers, mut views) =
-            (self.watch().await?, Layers::read(self).await?, BTreeSet::new());
-        for history in watch.survey().values() {
-            if !history.results().all(|result| result.is_among(&views))
-                && let Some(seen) = self.seen_by(&history, &watch).await?
-                && self.restore_layer(&mut layers, history.name.clone(), &seen).await?
-            {
-                views.insert(view_of(&seen));
-            }
-        }
-        Ok(views)
-    }
-
-    /// A layer may have been lost with the damage, and other files could then take its place. So a result that
-    /// came after the `unbroken` facts is forgiven, unless it has one of those `views`.
-    async fn forgive_unfounded(&self, unbroken: &[Fact], views: &BTreeSet<Hash>) -> Result<()> {
-        let earlier = BTreeSet::from_iter(unbroken.iter().filter_map(|fact| match &fact.body {
-            Body::Attempt(attempt) => Some(attempt.id),
-            _ => None,
-        }));
-        let is_apart = |result: &RunResult| {
-            (result.keeps_trace || !result.is_rerun) && !result.is_among(views)
-        };
-        let is_unfounded = |entry: &&Entry| {
-            !earlier.contains(&entry.attempt) && entry.result().is_some_and(is_apart)
-        };
-        let survey = self.watch().await?.into_survey();
-        let pardons = survey.values().filter_map(|history| {
-            let void = Vec::from_iter(
-                history.entries.iter().filter(is_unfounded).map(|entry| entry.attempt),
-            );
-            (!void.is_empty())
-                .then(|| Entry::now(attempt::Event::Forgiven(void)).to_body(&history.name))
-        });
-        self.commit(pardons.collect()).await
-    }
-}
-
-impl RunResult {
-    fn is_among(&self, views: &BTreeSet<Hash>) -> bool {
-        self.view.is_some_and(|view| views.contains(&view))
+        Ok(Some(bodies))
     }
 }

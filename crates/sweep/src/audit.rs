@@ -70,6 +70,7 @@ impl Sweep {
         audit.unless_damaged(self.requested().await)?;
         let (mut receipt, mut watch) = (self.receipt(), Watch::new(&self.store.ledger, self.id));
         watch.read().await?;
+        audit.problems.extend(watch.damage().map(|damaged| damaged.error().to_string()));
         audit.problems.extend(receipt.renew(watch.survey()).map(|rollback| rollback.to_string()));
         {
             let pass = Pass {
@@ -155,6 +156,7 @@ impl Pass<'_> {
             }
         }
         let Some((file, blob)) = file.zip(holding.blob.as_ref()) else { return Ok(audit) };
+        let blob = crate::blob::settled(blob, &file).await;
         let beginning = match self.holdings.beginning_of(hash) {
             // If it can't be read, the audit of its own copies says so.
             Some(beginning) => match self.beginning(beginning).await? {

@@ -212,7 +212,8 @@ impl Sweep {
         let lost = all.filter(|copy| matches!(holdings.standing(copy.id), Standing::Lost(_)));
         for copy in Vec::from_iter(holdings.sound_copies(beginning).chain(lost)) {
             let stream = self.store.shelves.read_checked(copy, None, beginning);
-            match async { traces::spool(stream.await?, folder).await }.await {
+            let read = async { traces::spool(stream.await?, folder).await };
+            match self.noting_loss(copy, holdings, read.await).await {
                 Err(error) if error.may_pass() && failure.is_outage() => {}
                 Err(error) if error.may_pass() => failure = error,
                 file => return file.map(Arc::new),

@@ -14,6 +14,7 @@ use std::path::PathBuf;
 
 use tidelock_inputs::Hash;
 use tidelock_ledger::{Attempt, Blob, Body, Content, Event, Fact, Held, Outcome};
+use tidelock_ledger::{BlobCopy, Error, Ran, RunId, Shelves, collect};
 use tidelock_trace::{Manifest, Part};
 use tidelock_untrusted::{budget, invalid};
 
@@ -81,15 +82,39 @@ pub(crate) fn open(file: File) -> io::Result<Opened> {
     };
     let head = budget::read_at_most(section()?.1, content.bytes)?;
     let (head, mut runs) = (Fact::decode_all(&head, "its head").map_err(invalid)?, Vec::new());
-    for fact in &head {
-        if let Body::Attempt(Attempt { run, event: Event::Ran(ran), .. }) = &fact.body {
-            let (range, bytes) = section()?;
-            let has_failed = !matches!(ran.outcome, Outcome::Passed | Outcome::Undecided);
-            let (run, hash) = (run.clone(), Hash::of_stream(bytes)?);
-            runs.push(Held { run, digest: ran.digest, has_failed, range, hash });
-        }
+    for (run, ran) in results_in(&head) {
+        let (range, bytes) = section()?;
+        let has_failed = !matches!(ran.outcome, Outcome::Passed | Outcome::Undecided);
+        let (run, hash) = (run.clone(), Hash::of_stream(bytes)?);
+        runs.push(Held { run, digest: ran.digest, has_failed, range, hash });
     }
     Ok(Opened { blob: Blob { hash: content.hash, bytes: content.bytes, runs }, content, head })
+}
+
+/// Returns what the facts say of the blob in `file`, or if they contradict each other, what it says itself.
+pub(crate) async fn settled(said: &Blob, file: &File) -> Blob {
+    let is_in_order = said.runs.is_sorted_by(|one, next| one.range.end <= next.range.start);
+    let Some(file) = file.try_clone().ok().filter(|_| !is_in_order) else { return said.clone() };
+    crate::blocking(move || open(file)).await.map_or_else(|_| said.clone(), |opened| opened.blob)
+}
+
+pub(crate) fn results_in(head: &[Fact]) -> impl Iterator<Item = (&RunId, &Ran)> {
+    head.iter().filter_map(|fact| match &fact.body {
+        Body::Attempt(Attempt { run, event: Event::Ran(ran), .. }) => Some((run, ran)),
+        _ => None,
+    })
+}
+
+/// Reads only the facts with which `copy` begins. They have a checksum of their own.
+pub(crate) async fn read_head(shelves: &dyn Shelves, copy: &BlobCopy) -> Result<Vec<Fact>, Error> {
+    let name = &copy.key();
+    let read = |start: u64, bytes: u64| async move {
+        let end = start.checked_add(bytes).filter(|&end| start < end && end <= copy.bytes);
+        let range = start..end.ok_or_else(|| Error::Damaged(name.clone()))?;
+        collect(shelves.read(copy, Some(range)).await?, bytes, name).await
+    };
+    let length = read(HEADER.len() as u64, 8).await?.try_into().map_or(0, u64::from_le_bytes);
+    Fact::decode_all(&read(HEADER.len() as u64 + 8, length).await?, name)
 }
 
 #[test]

@@ -5,16 +5,21 @@
 //! collectors do. A copy is deleted only after the ledger has that order. Nothing is concluded from age, and a
 //! blob that the ledger doesn't know is not deleted but adopted (`adopt.rs`).
 //!
+//! Facts only say where to look, since any worker may have written them. What a copy holds is read from its head,
+//! and each of those runs is unpacked from the better blob, and verified.
+//!
 //! The beginning of a fork holds no runs. Workers that race may each store it, so its copies are ranked by their ids.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use tidelock_inputs::Hash;
-use tidelock_ledger::{Blob, BlobCopy, Body, Held, Reason, Standing};
+use tidelock_ledger::{Blob, BlobCopy, Body, Reading, Reason, RunId, Standing};
+use tidelock_untrusted::private::temporary_folder;
 
 use crate::attempt::digest_of;
+use crate::error::cannot;
 use crate::watch::Located;
-use crate::{Result, State, Sweep, Watch};
+use crate::{Error, Result, State, Sweep, Watch, blocking};
 
 /// All the runs of a fork rest on its beginning, so that stays on as many shelves as a failing run.
 const SHELVES_FOR_A_BEGINNING: usize = 3;
@@ -28,13 +33,12 @@ pub struct Collected {
 struct Collector<'a> {
     sweep: &'a Sweep,
     watch: &'a Watch,
-    /// For each blob that has been read, how many of its copies were whole.
-    whole_copies: BTreeMap<Hash, usize>,
+    /// For each blob that has been read, those of its copies that were whole.
+    whole_copies: BTreeMap<Hash, Vec<BlobCopy>>,
 }
 
-fn rank(blob: &Blob) -> (usize, Hash) {
-    (blob.runs.len(), blob.hash)
-}
+/// The number of a blob's runs, and its hash.
+type Rank = (usize, Hash);
 
 impl Sweep {
     /// On a fleet it only gives the orders, which the keepers carry out.
@@ -100,85 +104,118 @@ impl Collector<'_> {
                 spare.push(copy.clone());
             }
         }
-        Ok(spare)
+        let mut own = Vec::new();
+        for copy in spare {
+            let runs = self.sweep.runs_in(&copy, self.watch.holdings()).await;
+            own.extend(runs.is_some_and(|runs| runs.is_empty()).then_some(copy));
+        }
+        Ok(own)
     }
 
     async fn is_spare(&mut self, copy: &BlobCopy, blob: &Blob) -> Result<bool> {
         let holdings = self.watch.holdings();
-        match holdings.standing(copy.id) {
-            Standing::Sound => {
-                let copies = holdings.sound_copies(blob.hash).count();
-                self.is_held_by(blob, copies, |other| rank(other) > rank(blob)).await
-            }
-            // Any whole blob is better than one that is still not whole.
-            Standing::Lost(_) => Ok(self.is_held_by(blob, 1, |_| true).await?
-                && self.is_whole(copy).await? == Some(false)),
-            Standing::Doomed(_) | Standing::Deleted(_) => Ok(false),
-        }
-    }
-
-    /// Whether each run of `blob` lies in some blob that `will_do`, and that has so many whole `copies`. So
-    /// must its beginning, since two workers may have cut different ones.
-    async fn is_held_by(
-        &mut self,
-        blob: &Blob,
-        copies: usize,
-        will_do: impl Fn(&Blob) -> bool,
-    ) -> Result<bool> {
-        let holders = blob.runs.iter().map(|held| {
-            Vec::from_iter(
-                self.holders(held).filter(|other| will_do(other)).map(|other| other.hash),
-            )
-        });
-        let holders = Vec::from_iter(holders);
-        if holders.iter().any(Vec::is_empty) {
+        let is_lost = match holdings.standing(copy.id) {
+            Standing::Sound => false,
+            Standing::Lost(_) => true,
+            Standing::Doomed(_) | Standing::Deleted(_) => return Ok(false),
+        };
+        if !is_lost && blob.runs.iter().all(|held| self.holders(&held.run, held.digest).len() < 2) {
             return Ok(false);
         }
-        'runs: for blobs in holders {
-            for other in blobs {
-                let beginning = self.watch.holdings().beginning_of(other).unwrap_or(other);
-                if self.count_whole_copies(other).await? >= copies
-                    && self.count_whole_copies(beginning).await?
-                        >= copies.min(SHELVES_FOR_A_BEGINNING)
-                {
-                    continue 'runs;
-                }
-            }
+        let runs = self.sweep.runs_in(copy, holdings).await.unwrap_or_default();
+        // Any whole blob is better than one that is still not whole.
+        let (copies, rank) = match is_lost {
+            true => (1, None),
+            false => (holdings.sound_copies(blob.hash).count(), Some((runs.len(), blob.hash))),
+        };
+        if runs.is_empty() || is_lost && self.is_whole(copy).await? != Some(false) {
             return Ok(false);
+        }
+        for run in &runs {
+            if !self.is_held_above(run, rank, copies).await? {
+                return Ok(false);
+            }
         }
         Ok(true)
     }
 
-    /// The blobs that hold the same run with the same digest. None for a run that has diverged, all of whose
-    /// traces are evidence.
-    fn holders(&self, held: &Held) -> impl Iterator<Item = &Blob> {
-        let history = self.watch.survey().get(&held.run.clone().into());
-        let history = history.filter(|history| !matches!(history.state(), State::Diverged(_)));
-        let digest = digest_of(held.digest);
-        let traces = history
-            .into_iter()
-            .flat_map(|history| history.traces.clone())
-            .filter(move |trace| trace.digest == digest);
-        traces.filter_map(|trace| self.watch.holdings().get(trace.blob)?.blob.as_ref())
+    /// Whether the run with that digest lies in some blob of a higher `rank`, which has so many whole `copies`. So
+    /// must its beginning, since two workers may have cut different ones.
+    async fn is_held_above(
+        &mut self,
+        run: &(RunId, Hash),
+        rank: Option<Rank>,
+        copies: usize,
+    ) -> Result<bool> {
+        let holdings = self.watch.holdings();
+        for other in self.holders(&run.0, run.1) {
+            let beginning = holdings.beginning_of(other).unwrap_or(other);
+            let whole = self.whole_copies(other).await?;
+            if whole.len() >= copies
+                && self.whole_copies(beginning).await?.len() >= copies.min(SHELVES_FOR_A_BEGINNING)
+                && let Some(runs) = self.sweep.runs_in(&whole[0], holdings).await
+                && Some((runs.len(), other)) > rank
+                && runs.contains(run)
+                && self.gives(&whole[0], run).await?
+            {
+                return Ok(true);
+            }
+        }
+        Ok(false)
     }
 
-    async fn count_whole_copies(&mut self, blob: Hash) -> Result<usize> {
-        if let Some(&count) = self.whole_copies.get(&blob) {
-            return Ok(count);
+    /// The blobs that are said to hold `run` with that `digest`. None for a run that has diverged, all of whose
+    /// traces are evidence.
+    fn holders(&self, run: &RunId, digest: Hash) -> Vec<Hash> {
+        let history = self.watch.survey().history(&run.clone().into());
+        if let State::Diverged(_) = history.state() {
+            return Vec::new();
         }
-        let mut count = 0;
+        let traces = history.traces.iter().filter(|trace| trace.digest == digest_of(digest));
+        traces.map(|trace| trace.blob).collect()
+    }
+
+    /// Whether the run comes out of `copy` with a trace that has its digest.
+    async fn gives(&self, copy: &BlobCopy, (run, digest): &(RunId, Hash)) -> Result<bool> {
+        let (temporary, history) = (std::env::temp_dir(), self.watch.history(&run.clone().into()));
+        let mut places = self.watch.copies_of(&history);
+        places.retain(|(holder, held)| holder == copy && held.digest == *digest);
+        for place in places {
+            let folder = temporary_folder(&temporary, ".tidelock-")
+                .map_err(cannot("write in", &temporary))?;
+            let verify = async {
+                let packed = self.sweep.download_whole(&place, self.watch.holdings(), &temporary);
+                packed.await?.unpack(folder.path()).await?;
+                Ok::<_, Error>(blocking(move || tidelock_trace::verify(folder.path())).await)
+            };
+            match verify.await {
+                Ok(Ok(found)) if found.problems.is_empty() => return Ok(true),
+                Err(error) if !error.may_pass() => return Err(error),
+                _ => {}
+            }
+        }
+        Ok(false)
+    }
+
+    async fn whole_copies(&mut self, blob: Hash) -> Result<Vec<BlobCopy>> {
+        if let Some(whole) = self.whole_copies.get(&blob) {
+            return Ok(whole.clone());
+        }
+        let mut whole = Vec::new();
         for copy in self.watch.holdings().sound_copies(blob) {
-            count += usize::from(self.is_whole(copy).await? == Some(true));
+            whole.extend((self.is_whole(copy).await? == Some(true)).then(|| copy.clone()));
         }
-        self.whole_copies.insert(blob, count);
-        Ok(count)
+        self.whole_copies.insert(blob, whole.clone());
+        Ok(whole)
     }
 
     /// `None` if its shelf doesn't answer.
     async fn is_whole(&self, copy: &BlobCopy) -> Result<Option<bool>> {
-        match self.sweep.store.shelves.check(copy).await.map_err(crate::Error::from) {
-            Err(error) if error.may_pass() => Ok(error.is_damage().then_some(false)),
-            checked => checked.map(|()| Some(true)),
+        match self.sweep.examine(copy, self.watch.holdings()).await {
+            Reading::Sound(()) => Ok(Some(true)),
+            Reading::Damaged(_) => Ok(Some(false)),
+            Reading::Unknown(tidelock_ledger::Error::Unavailable(_)) => Ok(None),
+            Reading::Unknown(error) => Err(error.into()),
         }
     }
 }

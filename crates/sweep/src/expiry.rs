@@ -7,7 +7,7 @@
 use std::path::Path;
 use std::time::{Duration, Instant};
 
-use tidelock_ledger::{Body, Held, Reason, Standing};
+use tidelock_ledger::{Body, Reason, RunId, Standing};
 use tidelock_trace::{Manifest, Outcome};
 use tracing::warn;
 
@@ -46,20 +46,24 @@ impl Sweep {
             unix_time_ms().saturating_sub(age.as_millis().try_into().unwrap_or(u64::MAX));
         let watch = self.watch_noting_losses(Located::All).await?;
         let may_expire =
-            |held: &Held| may_expire(&watch.survey().history(&held.run.clone().into()), before_ms);
-        let (mut orders, mut runs) = (Vec::new(), 0);
-        for (_, holding) in watch.holdings().blobs() {
-            let copies = holding.copies.iter().map(|copy| copy.id).filter(|&copy| {
-                matches!(watch.holdings().standing(copy), Standing::Sound | Standing::Lost(_))
-            });
-            if let Some(blob) = &holding.blob
-                && copies.clone().next().is_some()
-                && !blob.runs.is_empty()
-                && blob.runs.iter().all(may_expire)
-            {
-                orders.extend(copies.map(|copy| Body::Delete { copy, reason: Reason::Expired }));
-                runs += blob.runs.len();
+            |run: &RunId| may_expire(&watch.survey().history(&run.clone().into()), before_ms);
+        let (holdings, mut orders, mut runs) = (watch.holdings(), Vec::new(), 0);
+        for (_, holding) in holdings.blobs() {
+            if !holding.blob.iter().flat_map(|blob| &blob.runs).any(|held| may_expire(&held.run)) {
+                continue;
             }
+            let mut expiring = 0;
+            for copy in &holding.copies {
+                if matches!(holdings.standing(copy.id), Standing::Sound | Standing::Lost(_))
+                    && let Some(held) = self.runs_in(copy, holdings).await
+                    && !held.is_empty()
+                    && held.iter().all(|(run, _)| may_expire(run))
+                {
+                    orders.push(Body::Delete { copy: copy.id, reason: Reason::Expired });
+                    expiring = held.len();
+                }
+            }
+            runs += expiring;
         }
         self.commit(orders).await.map(|()| runs)
     }

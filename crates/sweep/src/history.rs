@@ -98,9 +98,10 @@ impl History {
     }
 
     pub(crate) fn set_trace(&mut self, trace: Trace) {
-        self.traces.retain(|known| known.blob != trace.blob);
+        let key = |trace: &Trace| (trace.blob, trace.digest);
+        self.traces.retain(|known| key(known) != key(&trace));
         self.traces.reserve_exact(1);
-        self.traces.insert(self.traces.partition_point(|known| known.blob < trace.blob), trace);
+        self.traces.insert(self.traces.partition_point(|known| key(known) < key(&trace)), trace);
     }
 
     /// How much the attempt that gave `result` has stored of the run.
@@ -111,7 +112,10 @@ impl History {
     /// The best that any blob does for `result`.
     fn keeping(&self, result: &RunResult) -> &Keeping {
         let traces = self.traces.iter().filter(|trace| trace.digest == result.digest);
-        traces.map(|trace| &trace.keeping).min().unwrap_or(&Keeping::Gone)
+        let best = traces.map(|trace| &trace.keeping).min();
+        // An expired trace is only as safe as the list of its files.
+        best.filter(|best| **best != Keeping::Expired || !self.may_lack_files())
+            .unwrap_or(&Keeping::Gone)
     }
 
     pub fn state<'a>(&'a self) -> State<'a> {
@@ -156,7 +160,11 @@ impl History {
     pub fn loss(&self) -> Option<&str> {
         let State::Lost(result) = self.state() else { return None };
         Some(match self.keeping(result) {
+            _ if self.is_waiting() => {
+                "the list of its files is lost, so it is waiting for the scenario"
+            }
             Keeping::Lost(problem) => problem,
+            _ if self.may_lack_files() => "the list of its files may be damaged",
             _ => "the ledger knows no copy of its trace",
         })
     }
@@ -205,13 +213,12 @@ impl History {
 
     /// A trace that was lost is kept again, whatever is `asked`.
     pub(crate) fn policy(&self, asked: Policy) -> Policy {
-        let was_lost = self.is_lost() || self.entries.iter().any(|entry| self.is_unfounded(entry));
-        Policy { keeps_passing: asked.keeps_passing || was_lost, ..asked }
+        Policy { keeps_passing: asked.keeps_passing || self.is_lost(), ..asked }
     }
 
     pub(crate) fn task(&self) -> Task {
-        let founded = self.entries.iter().filter(|entry| !self.is_unfounded(entry));
-        let exact = founded.filter_map(Entry::result).find(|result| result.is_exact());
+        let mut results = self.entries.iter().filter_map(Entry::result);
+        let exact = results.find(|result| result.is_exact()).filter(|_| !self.is_unfounded());
         let digest = exact.map(|result| result.digest);
         Task { run: self.name.clone(), digest }
     }
@@ -265,29 +272,31 @@ impl History {
 
     /// A pass that is not exact counts only for as long as there is no result that is.
     pub(crate) fn results(&self) -> impl Iterator<Item = &RunResult> {
-        let all = || {
-            self.entries.iter().filter(|entry| !self.is_superseded(entry)).filter_map(Entry::result)
-        };
+        let all = || self.entries.iter().filter_map(Entry::result);
         all().filter(move |result| result.is_exact() || !all().any(RunResult::is_exact))
     }
 
-    /// A result whose trace is gone is *unfounded* if a repair has forgiven it, since the list of the
-    /// files that it saw may be lost too. Another run can't be held to its digest.
-    fn is_unfounded(&self, entry: &Entry) -> bool {
-        let is_lost =
-            |result: &RunResult| matches!(self.keeping(result), Keeping::Lost(_) | Keeping::Gone);
-        self.forgiven.contains(&entry.attempt) && entry.result().is_some_and(is_lost)
+    /// Whether a repair has forgiven each result that stored a trace, since the list of its files may be lost.
+    fn may_lack_files(&self) -> bool {
+        let keeps_trace = |entry: &&Entry| entry.result().is_some_and(|result| result.keeps_trace);
+        let mut stored = self.entries.iter().filter(keeps_trace);
+        !self.forgiven.is_empty() && stored.all(|entry| self.forgiven.contains(&entry.attempt))
     }
 
-    /// An unfounded result counts until a later run has lacked a file, or seen other files.
-    fn is_superseded(&self, entry: &Entry) -> bool {
-        let view = entry.result().map(|result| result.view);
-        let differs = |later: &Entry| match &later.event {
-            Event::Ran(result) => Some(result.view) != view,
-            event => matches!(event, Event::Waiting(_)),
-        };
-        let mut later = self.entries.iter().filter(|other| other.attempt > entry.attempt);
-        self.is_unfounded(entry) && later.any(differs)
+    /// Whether it has lost its trace, and perhaps its files (`unfounded.rs`). Another run may then lack one.
+    pub(crate) fn is_unfounded(&self) -> bool {
+        self.may_lack_files() && self.is_lost()
+    }
+
+    /// Whether it has looked at a path that the bundle lacked, and has got no further since.
+    pub(crate) fn is_waiting(&self) -> bool {
+        matches!(self.state(), State::Waiting(_))
+            || self.is_unfounded() && self.waits().next().is_some()
+    }
+
+    /// The hash of all that its guests saw of the files.
+    pub(crate) fn view(&self) -> Option<Hash> {
+        self.results().find_map(|result| result.view)
     }
 
     pub(crate) fn waits(&self) -> impl Iterator<Item = &InputRequest> {

@@ -86,7 +86,7 @@ impl Sweep {
     }
 }
 
-fn naming(store: &Store, definition: &Definition, start: u64) -> Body {
+pub(crate) fn naming(store: &Store, definition: &Definition, start: u64) -> Body {
     let scenario = definition.path.to_string_lossy().into();
     Body::Named(Naming { name: store.name().into(), scenario, start })
 }

@@ -12,7 +12,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use tidelock_inputs::{Change, Hash, Listing};
-use tidelock_ledger::{Body, Fact, Follower, Ledger, Topic};
+use tidelock_ledger::{Body, Fact, Follower, Ledger, OnDamage, Topic};
 
 use crate::{Error, InputRequest, Result, RunName, Sweep};
 
@@ -25,10 +25,11 @@ pub(crate) struct Layer {
 
 impl Layer {
     pub fn to_body(&self) -> Body {
-        Body::Inputs {
-            runs: self.runs.iter().map(Into::into).collect(),
-            listing: json(&self.listing),
-        }
+        self.spelled(json(&self.listing))
+    }
+
+    fn spelled(&self, listing: String) -> Body {
+        Body::Inputs { runs: self.runs.iter().map(Into::into).collect(), listing }
     }
 }
 
@@ -37,10 +38,10 @@ fn json(listing: &Listing) -> String {
 }
 
 impl Sweep {
-    /// The error that says so, if the sweep is split.
+    /// The error that says so, if the sweep is split, or one of its layers is damaged.
     pub async fn split(&self) -> Result<Option<Error>> {
         match Layers::read(self).await {
-            Err(split @ Error::Split(_)) => Ok(Some(split)),
+            Err(flaw @ (Error::Split(_) | Error::Damaged(_))) => Ok(Some(flaw)),
             read => read.map(|_| None),
         }
     }
@@ -48,7 +49,7 @@ impl Sweep {
 
 #[derive(Clone)]
 pub struct Layers {
-    follower: Follower,
+    pub(crate) follower: Follower,
     /// The definition's inputs, and all the layers so far.
     pub(crate) listing: Arc<Listing>,
     pub(crate) each: Vec<Arc<Layer>>,
@@ -79,7 +80,12 @@ impl Layers {
     }
 
     pub async fn read(sweep: &Sweep) -> Result<Self> {
+        Self::read_with(sweep, OnDamage::Fail).await
+    }
+
+    pub(crate) async fn read_with(sweep: &Sweep, on_damage: OnDamage) -> Result<Self> {
         let mut layers = Self::unread(sweep);
+        layers.follower = layers.follower.on_damage(on_damage);
         layers.refresh().await.map(|()| layers)
     }
 
@@ -134,15 +140,34 @@ impl Layers {
 
     /// Adds `layer`, unless another has offered other answers first. Returns how those differ.
     pub(crate) async fn push(&mut self, layer: &Layer, sweep: &Sweep) -> Result<Vec<Change>> {
-        sweep.commit(vec![Body::Offered { listing: json(&layer.listing) }]).await?;
+        // The spaces keep it apart from an equal fact that was given up, and for which nobody looks any more.
+        let listing = json(&layer.listing) + &" ".repeat(self.follower.given_up());
+        sweep.commit(vec![Body::Offered { listing: listing.clone() }]).await?;
         self.refresh().await?;
         let changes = self.offered.differences(&layer.listing);
         if changes.is_empty() {
             Listing::clone(&self.offered).merge(&layer.listing)?;
-            sweep.commit(vec![layer.to_body()]).await?;
+            sweep.commit(vec![layer.spelled(listing)]).await?;
             self.refresh().await?;
         }
         Ok(changes)
+    }
+
+    /// Makes sure that the layers have all that `runs` have `seen`. `false` if they say otherwise.
+    pub(crate) async fn restore(
+        &mut self,
+        runs: Vec<RunName>,
+        seen: &Listing,
+        sweep: &Sweep,
+    ) -> Result<bool> {
+        let layer = Layer { runs, listing: seen.beyond(&self.listing) };
+        if layer.listing == Listing::default() {
+            return Ok(true);
+        }
+        let admits = |known: &Listing| known.clone().merge(&layer.listing).is_ok();
+        Ok(admits(&self.offered)
+            && admits(&self.listing)
+            && self.push(&layer, sweep).await?.is_empty())
     }
 
     /// How the bundle differs from what the guests of a run have `seen`.

@@ -48,6 +48,7 @@ mod contents;
 mod definition;
 pub mod dispatch;
 mod error;
+mod examine;
 mod expiry;
 mod feed;
 mod history;
@@ -73,6 +74,7 @@ mod sweep;
 #[cfg(test)]
 mod tests;
 mod traces;
+mod unfounded;
 mod watch;
 mod worker;
 mod workplace;

@@ -22,7 +22,7 @@ use crate::{Error, Result, RunName, State, Sweep};
 
 /// No keeper audits during an election.
 const AUDITOR_PATIENCE: Duration = Duration::from_secs(3);
-const PARALLEL_LOOKS: usize = 32;
+pub(crate) const PARALLEL_LOOKS: usize = 32;
 
 /// A client's way to a fleet's audit.
 #[async_trait]

@@ -22,8 +22,9 @@ use crate::{Error, History, RunName, Seeds, State, Survey, Sweep};
 pub fn receipts_folder() -> Option<PathBuf> {
     let variable =
         |name| std::env::var_os(name).map(PathBuf::from).filter(|path| path.is_absolute());
-    let state =
-        variable("XDG_STATE_HOME").or_else(|| Some(variable("HOME")?.join(".local/state")))?;
+    let state = variable("XDG_STATE_HOME").or_else(|| {
+        Some(std::env::home_dir()?.join(".local/state")).filter(|path| path.is_absolute())
+    })?;
     let ours = state.join("tidelock");
     // A failure shows when a receipt is written there.
     tidelock_runner::make_hidden_folder(&ours).ok();
@@ -72,6 +73,9 @@ impl Sweep {
     /// It must be read before the ledger is, since other commands may add to both meanwhile.
     pub(crate) fn receipt(&self) -> Receipt {
         let folder = receipts_folder().filter(|_| self.store.embedded().is_some());
+        if folder.is_none() && self.store.embedded().is_some() {
+            warn!("can't keep a receipt, since the account has no home; set XDG_STATE_HOME");
+        }
         let folder = folder.map(|all| self.own_part_of(&all));
         let entries = folder.iter().flat_map(fs::read_dir).flatten().flatten();
         let (mut files, mut told) = (Vec::new(), Told::default());

@@ -1,9 +1,10 @@
-//! Restores the inputs that a store has lost: from this machine's cache, or else from the submitter's own
-//! files. A damaged run needs no repair: once the ledger says that it is lost, it is made again.
+//! Restores the large facts that a store has lost from its blobs, and other inputs from this machine's cache, or else
+//! from the submitter's own files. A damaged run needs no repair: once the ledger says that it is lost, it is made again.
 
 use std::collections::BTreeSet;
 
 use tidelock_inputs::{ContentFolder, Contents, Hash};
+use tidelock_ledger::{Body, DamagedFact, OnDamage};
 use tracing::warn;
 
 use crate::choice::ALLOW_FILES;
@@ -18,7 +19,8 @@ impl Sweep {
         self.definition.require_this_version()?;
         self.check_copies().await?;
         self.restore_layers().await?;
-        self.adopt().await?;
+        self.adopt_all().await?;
+        self.give_up_damaged_facts().await?;
         let survey = self.watch().await?.into_survey();
         if survey.has_expired_runs() {
             self.keep_this_build().await?;
@@ -49,6 +51,24 @@ impl Sweep {
                 "give the scenario too, on a machine that has the files that the sweep began with; and {ALLOW_FILES}"
             ),
         ))
+    }
+
+    /// Lets commands go on without the large facts that no blob has brought back.
+    async fn give_up_damaged_facts(&self) -> Result<()> {
+        let mut layers = Layers::read_with(self, OnDamage::GoOn).await?;
+        if layers.follower.damage().next().is_some() {
+            self.make_up_for_lost_layers(&[]).await?;
+            layers.refresh().await?;
+        }
+        let (watch, catalog) =
+            (self.watch_around_damage().await?, self.store.ledger.catalog().await?);
+        let damage =
+            layers.follower.damage().chain(watch.damage()).chain(catalog.damage_of(self.id));
+        let give_up = |damaged: DamagedFact| {
+            warn!("repairing the ledger, since {}", damaged.error());
+            Body::LargeGivenUp { input: damaged.input, topic: damaged.topic }
+        };
+        self.commit(damage.map(give_up).collect()).await
     }
 
     /// Fails if one of the sweep's inputs is missing or damaged.

@@ -80,6 +80,7 @@ impl Sweep {
                 journal.keeper
             )
         });
-        Ok(skipped.chain(self.store.unreadable().iter().cloned()).collect())
+        let damage = catalog.damage_of(self.id).map(|damaged| damaged.error().to_string());
+        Ok(skipped.chain(damage).chain(self.store.unreadable.iter().cloned()).collect())
     }
 }

@@ -11,7 +11,7 @@ use std::sync::Arc;
 use futures_util::TryStreamExt;
 use serde::{Deserialize, Serialize};
 use tidelock_inputs::{ContentFolder, Hash, Listing, Source};
-use tidelock_ledger::{BlobCopy, ByteStream, Held};
+use tidelock_ledger::{BlobCopy, ByteStream, Held, Holdings};
 use tidelock_trace::{Digest, Durability, Manifest, commit};
 
 use crate::attempt::digest_of;
@@ -74,12 +74,12 @@ impl Packed {
     }
 
     /// What the run's guests saw.
-    pub async fn inputs(self) -> Result<Listing> {
+    pub async fn inputs(&self) -> Result<Listing> {
         inputs_of(&self.head().await?.0)
     }
 
     /// Returns the run's manifest, and the hash of any beginning that it needs.
-    pub async fn head(self) -> Result<(Manifest, Option<Hash>)> {
+    pub async fn head(&self) -> Result<(Manifest, Option<Hash>)> {
         let read = |packed, bytes| {
             let (head, _) = archive::open(packed, bytes)?;
             Ok((head.manifest, head.gaps.map(|gaps| gaps.beginning)))
@@ -89,11 +89,12 @@ impl Packed {
 
     /// `read` is given the archive and its size, and puts it in `place`.
     async fn read_with<T: Send + 'static>(
-        self,
+        &self,
         place: &Path,
         read: impl FnOnce(io::Take<File>, u64) -> io::Result<(Manifest, T)> + Send + 'static,
     ) -> Result<(Manifest, T)> {
-        let Self { mut file, range, seed, digest, .. } = self;
+        let (range, seed, digest) = (self.range.clone(), self.seed, self.digest);
+        let mut file = self.file.try_clone().map_err(cannot("write in", place))?;
         let work = move || {
             // Only bytes that were really sent earn a budget, and none that a fact merely claims.
             let length = file.metadata()?.len();
@@ -132,10 +133,32 @@ pub(crate) fn inputs_of(manifest: &Manifest) -> Result<Listing> {
 
 impl Sweep {
     /// Reads one run from one copy, into `folder`.
-    async fn download(&self, copy: &BlobCopy, held: &Held, folder: &Path) -> Result<Packed> {
+    async fn download(
+        &self,
+        (copy, held): &(BlobCopy, Held),
+        holdings: &Holdings,
+        folder: &Path,
+    ) -> Result<Packed> {
         let stream = self.store.shelves.read_checked(copy, Some(held.range.clone()), held.hash);
-        let file = spool(stream.await?, folder).await?;
+        let read = async { spool(stream.await?, folder).await };
+        let file = self.noting_loss(copy, holdings, read.await).await?;
         Ok(Packed { range: 0..u64::MAX, ..Packed::in_blob(&file, held)? })
+    }
+
+    /// The same, with any beginning that the run's archive names.
+    pub(crate) async fn download_whole(
+        &self,
+        place: &(BlobCopy, Held),
+        holdings: &Holdings,
+        folder: &Path,
+    ) -> Result<Packed> {
+        let mut packed = self.download(place, holdings, folder).await?;
+        if self.definition.course.fork.is_some()
+            && let (_, Some(hash)) = packed.head().await?
+        {
+            packed.beginning = Some(self.download_beginning(hash, holdings, folder).await?);
+        }
+        Ok(packed)
     }
 
     /// What the run's guests saw. `None` if no copy of it can be read.
@@ -144,10 +167,11 @@ impl Sweep {
         history: &History,
         watch: &Watch,
     ) -> Result<Option<Listing>> {
-        for (copy, held) in watch.copies_of(history) {
-            match async { self.download(&copy, &held, &std::env::temp_dir()).await?.inputs().await }
-                .await
-            {
+        let folder = std::env::temp_dir();
+        for place in watch.copies_of(history) {
+            let read =
+                async { self.download(&place, watch.holdings(), &folder).await?.inputs().await };
+            match read.await {
                 Err(error) if error.may_pass() => {}
                 seen => return seen.map(Some),
             }
@@ -198,6 +222,7 @@ impl Sweep {
                 "sweep it again without --screen or --keep-failing-only, and with --retry if it was set aside",
             ),
             State::Lost(_) => Error::Missing(format!("the run of seed {seed}")),
+            _ if let Some(damaged) = watch.damage().next() => damaged.error().into(),
             _ => Error::refused(
                 format!("{} has no such run of seed {seed}", self.store),
                 format!("`tidelock results {}` lists what it has", self.store.words()),
@@ -207,27 +232,27 @@ impl Sweep {
         let runs = watch.survey().runs_of_seed(seed);
         let wanted =
             Vec::from_iter(runs.filter(|run| digest.is_some() || run.name.branches.is_empty()));
-        for (copy, held) in wanted.iter().flat_map(|history| watch.copies_of(history)) {
-            if is_wanted(digest_of(held.digest)) {
-                let get = async |draft: &Path| {
-                    let mut packed = self.download(&copy, &held, draft).await?;
-                    if let Some(hash) = watch.holdings().beginning_of(copy.blob) {
-                        packed.beginning =
-                            Some(self.download_beginning(hash, watch.holdings(), draft).await?);
-                    }
-                    Ok(packed)
-                };
+        for place in wanted.iter().flat_map(|history| watch.copies_of(history)) {
+            let its_digest = digest_of(place.1.digest);
+            if is_wanted(its_digest) {
+                let get =
+                    async |draft: &Path| self.download_whole(&place, watch.holdings(), draft).await;
                 match deliver(get, out).await {
                     // The copy that couldn't be read may be whole.
                     Err(error) if error.may_pass() && failure.is_outage() => {}
                     Err(error) if error.may_pass() => failure = error,
-                    fetched => return fetched.map(|()| digest_of(held.digest)),
+                    fetched => return fetched.map(|()| its_digest),
                 }
             }
         }
         for history in wanted {
             let mut results = history.expired().cloned();
             if let Some(result) = results.find(|result| is_wanted(result.digest)) {
+                // A run that then lacked a file would be taken for nondeterministic.
+                if result.view.is_some_and(|view| watch.survey().unfounded_views().contains(&view))
+                {
+                    return Err(Error::Missing(format!("the list of the files of seed {seed}")));
+                }
                 return Err(Error::Expired(
                     ExpiredRun { run: history.name.clone(), result }.into(),
                 ));

@@ -1,20 +1,22 @@
 //! Folds a sweep's facts into the [`History`] of each run, and follows the ledger for more.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
+use futures_util::{StreamExt, TryStreamExt, stream};
 use tidelock_inputs::Hash;
 use tidelock_ledger::{Attempt, BlobCopy, Body, Fact, Follower, Held, Holdings, Id, Ledger};
+use tidelock_ledger::{DamagedFact, OnDamage, Reading};
 use tidelock_ledger::{Order, Reason, Runs, Standing, Topic};
 
 use crate::attempt::{Entry, digest_of};
 use crate::feed::Feed;
 use crate::history::Keeping;
-use crate::reach::OnLoss;
-use crate::store::{SHELF_PATIENCE, key_of};
+use crate::reach::{OnLoss, PARALLEL_LOOKS};
+use crate::store::SHELF_PATIENCE;
 use crate::{Error, History, Result, RunName, Survey, Sweep};
 
-/// Its futures may be dropped at any point, and lose nothing by that.
+/// Its futures may be dropped at any point, and lose nothing by that. A new one reads around [`damage`](Self::damage).
 pub struct Watch {
     follower: Follower,
     fold: Fold,
@@ -49,9 +51,21 @@ impl Watch {
 
     pub(crate) fn locating(located: Located, ledger: &Arc<dyn Ledger>, sweep: Hash) -> Self {
         Self {
-            follower: ledger.follow(Topic::Runs(sweep)),
+            follower: ledger.follow(Topic::Runs(sweep)).on_damage(OnDamage::GoOn),
             fold: Fold { located, ..Fold::default() },
         }
+    }
+
+    pub fn damage(&self) -> impl Iterator<Item = DamagedFact> {
+        self.follower.damage()
+    }
+
+    /// For a command that gives a verdict or deletes, and so fails if any fact is damaged, now or later.
+    fn requiring_all_facts(self) -> Result<Self> {
+        if let Some(damaged) = self.damage().next() {
+            return Err(damaged.error().into());
+        }
+        Ok(Self { follower: self.follower.on_damage(OnDamage::Fail), ..self })
     }
 
     /// A seed that is only requested takes no memory, and is not among these.
@@ -108,10 +122,15 @@ impl Watch {
         let (holdings, run, mut found) = (self.holdings(), (&history.name).into(), Vec::new());
         for trace in &history.traces {
             let Some(holding) = holdings.get(trace.blob) else { continue };
-            let held = holding.blob.iter().flat_map(|blob| &blob.runs).find(|held| held.run == run);
-            found.extend(
-                holding.copies.iter().filter_map(|copy| Some((copy.clone(), held?.clone()))),
-            );
+            for held in
+                holding.blob.iter().flat_map(|blob| &blob.runs).filter(|held| held.run == run)
+            {
+                let has_room =
+                    |copy: &&BlobCopy| !held.range.is_empty() && held.range.end <= copy.bytes;
+                found.extend(
+                    holding.copies.iter().filter(has_room).map(|copy| (copy.clone(), held.clone())),
+                );
+            }
         }
         found.retain(|(copy, _)| {
             matches!(holdings.standing(copy.id), Standing::Sound | Standing::Lost(_))
@@ -199,26 +218,33 @@ pub(crate) fn loss_of(copy: Id, problem: impl ToString) -> Body {
 }
 
 impl Sweep {
-    /// What a user is to be told of each run. Also returns the store's rollback, or the outage that makes
+    /// What a user is to be told of each run. Also returns any damage to its facts, the store's rollback, or the outage that makes
     /// some runs unreachable.
     pub async fn survey(&self) -> Result<(Survey, Option<Error>)> {
         let mut receipt = self.receipt();
         let (follower, fold) = self.watch_with_losses(Located::None).await?.0.into_parts();
+        let damage = follower.damage().next().map(|damaged| damaged.error().into());
         let feed = Feed::new(follower, fold, drop);
         let outage = self.reach(&feed, |_| true, SHELF_PATIENCE, OnLoss::Remember).await?;
         let survey = std::mem::take(&mut feed.fold.lock().survey);
         let rollback = receipt.renew(&survey);
-        Ok((survey, rollback.or(outage)))
+        Ok((survey, damage.or(rollback).or(outage)))
     }
 
     /// Reads the ledger, and no trace. It writes nothing.
     pub async fn watch(&self) -> Result<Watch> {
+        self.watch_around_damage().await?.requiring_all_facts()
+    }
+
+    /// The same, for a repair.
+    pub(crate) async fn watch_around_damage(&self) -> Result<Watch> {
         Ok(self.watch_with_losses(Located::All).await?.0)
     }
 
     /// The same, for a command that makes lost runs again. It tells the ledger of any that it finds.
     pub(crate) async fn watch_noting_losses(&self, located: Located) -> Result<Watch> {
         let (watch, losses) = self.watch_with_losses(located).await?;
+        let watch = watch.requiring_all_facts()?;
         self.commit(losses).await.map(|()| watch)
     }
 
@@ -228,18 +254,14 @@ impl Sweep {
         let mut watch = Watch::locating(located, &self.store.ledger, self.id);
         watch.read().await?;
         let Some(embedded) = self.store.embedded() else { return Ok((watch, Vec::new())) };
-        let sizes = BTreeMap::from_iter(
-            embedded.shelved().await?.into_iter().map(|copy| ((copy.id, copy.blob), copy.bytes)),
-        );
-        let flawed =
-            watch.holdings().copies().filter_map(|copy| match sizes.get(&(copy.id, copy.blob)) {
-                Some(&bytes) if bytes == copy.bytes => None,
-                Some(_) => Some((copy.id, Error::Damaged(key_of(copy)))),
-                None => Some((copy.id, Error::Missing(key_of(copy)))),
-            });
-        let mut flawed = Vec::from_iter(flawed);
+        let identity = |copy: &BlobCopy| (copy.id, copy.blob, copy.bytes);
+        let listed = BTreeSet::from_iter(embedded.shelved().await?.iter().map(identity));
         let is_sound = |watch: &Watch, copy| watch.holdings().standing(copy) == Standing::Sound;
-        if flawed.iter().any(|(copy, _)| is_sound(&watch, *copy)) {
+        let is_doubted =
+            |copy: &&BlobCopy| is_sound(&watch, copy.id) && !listed.contains(&identity(copy));
+        let doubted = watch.holdings().copies().filter(is_doubted).cloned().collect();
+        let mut flawed = self.flaws_among(doubted).await?;
+        if !flawed.is_empty() {
             // A deletion may have been ordered, and carried out, while the shelf was listed.
             watch.read().await?;
         }
@@ -248,6 +270,23 @@ impl Sweep {
             Vec::from_iter(flawed.into_iter().map(|(copy, problem)| loss_of(copy, problem)));
         watch.assume(&losses);
         Ok((watch, losses))
+    }
+
+    /// Asks for each of `copies` by name, since a listing may end early. Returns those that are missing, or of another size.
+    async fn flaws_among(
+        &self,
+        copies: Vec<BlobCopy>,
+    ) -> Result<Vec<(Id, tidelock_ledger::Error)>> {
+        let look = |copy: BlobCopy| async move {
+            match self.store.shelves.read(&copy, Some(0..1)).await.into() {
+                Reading::Sound(_) => Ok(None),
+                Reading::Damaged(problem) => Ok(Some((copy.id, problem))),
+                Reading::Unknown(error) => Err(error),
+            }
+        };
+        let looks: Vec<_> =
+            stream::iter(copies).map(look).buffered(PARALLEL_LOOKS).try_collect().await?;
+        Ok(looks.into_iter().flatten().collect())
     }
 
     /// It reads all the sweep's facts, so a caller that wants several histories keeps a [`Watch`].

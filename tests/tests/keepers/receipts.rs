@@ -221,3 +221,19 @@ fn after_a_rollback_of_keepers_and_shelves_verify_names_it_and_fails_until_the_r
     tidelock_tests::eventually("it is mended", || fleet.as_reader("verify s").code == Some(0));
     assert_eq!((before.len(), digests(&fleet)), (50, before));
 }
+
+#[test]
+fn a_large_fact_that_all_keepers_lack_comes_back_from_receipts() {
+    let fleet = started(1);
+    let large = fact_with(7, Event::SetAside("x".repeat(200_000)));
+    let writer = ledger(&with_receipts(&fleet, Role::Worker, "kept"));
+    block_on(writer.commit(vec![large.clone()])).unwrap();
+    let mut files = fleet.bench.files("");
+    files.retain(|file| {
+        file.ends_with(large.id().to_string()) && !file.starts_with(fleet.bench.path("kept"))
+    });
+    files.into_iter().for_each(|file| fs::remove_file(file).unwrap());
+    assert!(read(&fleet.client(Role::Reader)).unwrap_err().is_damage());
+    assert_eq!(read(&with_receipts(&fleet, Role::Reader, "kept")).unwrap(), [7].into());
+    fleet.expect(&[A], 7..8);
+}

@@ -61,13 +61,11 @@ impl Ledger for Client {
     }
 
     async fn get_input(&self, hash: Hash) -> Result<ByteStream> {
-        let download = Download {
-            client: self.clone(),
-            hash,
-            bytes: self.open_input_or_mirror(hash).await?,
-            given: 0,
-            received: 0,
+        let bytes = match self.open_input_or_mirror(hash).await {
+            Err(missing @ Error::Missing(_)) => return self.bring_back(hash).await.ok_or(missing),
+            opened => opened?,
         };
+        let download = Download { client: self.clone(), hash, bytes, given: 0, received: 0 };
         let next = async |mut download: Download| {
             Ok(download.next().await?.map(|piece| (piece, download)))
         };
@@ -157,6 +155,20 @@ impl Client {
             }
             spread => spread.map(drop),
         }
+    }
+
+    /// Returns the receipts' copy of an input that the keepers lack, and offers it to them.
+    async fn bring_back(&self, hash: Hash) -> Option<ByteStream> {
+        if self.receipts.lacks_input(hash) {
+            return None;
+        }
+        let mut kept = self.receipts.inputs();
+        let content =
+            tidelock_ledger::blocking(move || kept.find(|input| input.hash == hash)).await?;
+        if let Err(error) = self.put_input(content.clone()).await {
+            warn!("can't give the keepers back the input {hash}: {error}");
+        }
+        Some(content.stream())
     }
 
     /// Returns those of the inputs that the receipts lack. One that can't be had is for its user to report.

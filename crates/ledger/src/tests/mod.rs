@@ -1,3 +1,4 @@
 mod folds;
+mod follower;
 mod format;
 mod journal;

@@ -12,9 +12,9 @@ use crate::blame::SUSPECT_AFTER;
 use crate::feed::SharedFold;
 use crate::history::Need;
 use crate::job::{Job, Order, OrderId, Terms, runs_of};
-use crate::{History, RunName, State};
+use crate::{History, RunName};
 
-/// The order that nobody has placed: to make again every run whose copies are all lost.
+/// The order that nobody has placed: to make again every run that was once ordered, and whose copies are all lost.
 pub(super) const REPAIRS: OrderId = tidelock_ledger::Id([0; 16]);
 /// When a dispatcher takes over, so many runs are taken to have been with workers that died.
 const SUSPECTED_RUNS: usize = 16;
@@ -30,6 +30,9 @@ pub(super) struct Agenda {
     pub lanes: BTreeMap<OrderId, Lane>,
     /// An order may be learnt after its withdrawal.
     pub withdrawn: BTreeSet<OrderId>,
+    /// All that was ever asked for, withdrawn or not. Any worker can give a result for another run.
+    pub ordered_seeds: BTreeSet<(u64, u64)>,
+    ordered_runs: BTreeSet<RunName>,
     /// How many jobs have each run.
     held: BTreeMap<RunName, u32>,
     pub abandoned: BTreeMap<RunName, Abandoned>,
@@ -102,9 +105,15 @@ impl Agenda {
     pub fn need(&self, order: OrderId, run: &RunName) -> Option<Need> {
         let is_free = !self.held.contains_key(run) && !self.waiting.contains(run);
         self.fold.read(run, |history| {
-            let is_wanted = order != REPAIRS || history.is_lost();
+            let is_wanted = order != REPAIRS || history.is_lost() && self.was_ordered(run);
             history.need(&self.lanes[&order].terms.policy).filter(|_| is_free && is_wanted)
         })
+    }
+
+    fn was_ordered(&self, run: &RunName) -> bool {
+        let has_it = |&(first, last): &(u64, u64)| (first..=last).contains(&run.seed);
+        run.branches.is_empty() && self.ordered_seeds.iter().any(has_it)
+            || self.ordered_runs.contains(run)
     }
 
     pub fn wake(&mut self, fold: SharedFold, now: Instant) {
@@ -112,7 +121,7 @@ impl Agenda {
         let mut stuck = Vec::new();
         for history in fold.lock().survey.values() {
             self.note_results(&history);
-            let is_stuck = history.is_postponed() || matches!(history.state(), State::Waiting(_));
+            let is_stuck = history.is_postponed() || history.is_waiting();
             stuck.extend(is_stuck.then(|| history.name.clone()));
         }
         self.fold = fold;
@@ -128,6 +137,7 @@ impl Agenda {
             && self.lanes.values().all(is_done);
         if is_idle {
             (self.fold, self.awake_since, self.inputs, self.abandoned) = Default::default();
+            self.ordered_runs.clear();
             self.lanes
                 .values_mut()
                 .for_each(|lane| (lane.state, lane.runs, lane.fresh) = Default::default());
@@ -143,6 +153,8 @@ impl Agenda {
         if order.terms.memory_bytes > 0 && self.costs.memory_bytes.value == 0.0 {
             self.costs.memory_bytes.add(order.terms.memory_bytes as f64);
         }
+        self.ordered_seeds.extend(&order.seeds);
+        self.ordered_runs.extend(order.runs.iter().cloned());
         if self.withdrawn.contains(&order.id) || order.id == REPAIRS {
             return;
         }
@@ -237,7 +249,7 @@ impl Agenda {
         let (is_waiting, is_postponed) = self.fold.read(run, |history| {
             let lacks_input =
                 history.waits().any(|input| self.inputs.get(input.question, &input.path).is_none());
-            (lacks_input && matches!(history.state(), State::Waiting(_)), history.is_postponed())
+            (lacks_input && history.is_waiting(), history.is_postponed())
         });
         match is_waiting {
             true => _ = self.waiting.insert(run.clone()),

@@ -8,7 +8,7 @@ use std::convert::Infallible;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
-use tidelock_ledger::{Body, Fact, Follower, Hash, Ledger, Topic};
+use tidelock_ledger::{Body, Fact, Follower, Hash, Ledger, OnDamage, Runs, Topic};
 use tokio::sync::{Notify, SetOnce};
 use tokio::task::JoinSet;
 use tokio::time::sleep;
@@ -79,6 +79,11 @@ impl Office {
         }
     }
 
+    /// A damaged fact can cost a run, or have it made again, and must hold up no other.
+    fn follow(&self, topic: Topic) -> Follower {
+        self.ledger.follow(topic).on_damage(OnDamage::GoOn)
+    }
+
     async fn commit_pardons(&self) -> Infallible {
         loop {
             sleep(LOOK_PERIOD).await;
@@ -90,7 +95,7 @@ impl Office {
     }
 
     async fn follow_catalog(self: &Arc<Self>) -> Infallible {
-        let (mut catalog, mut facts) = (self.ledger.follow(Topic::Catalog), Vec::new());
+        let (mut catalog, mut facts) = (self.follow(Topic::Catalog), Vec::new());
         while let Err(error) = catalog.catch_up(|fact| facts.push(fact)).await {
             pause_after(error).await;
         }
@@ -127,6 +132,9 @@ impl Office {
                     (Some(sweep), Body::Named(naming)) => dispatcher.name(sweep, naming.name),
                     (Some(sweep), Body::Order(order)) => {
                         ordered.push(sweep);
+                        if let Runs::Seeds(ranges) = &order.runs {
+                            dispatcher.agenda(sweep).ordered_seeds.extend(ranges);
+                        }
                         Order::of_fact(&order)
                             .into_iter()
                             .for_each(|order| dispatcher.place(sweep, order, is_inherited));
@@ -143,7 +151,7 @@ impl Office {
 
     /// Lets one sweep wake and sleep. `alarm` rings for each of its orders.
     async fn tend(self: Arc<Self>, sweep: Hash, alarm: Arc<Notify>) -> Infallible {
-        let mut follower = self.ledger.follow(Topic::Runs(sweep));
+        let mut follower = self.follow(Topic::Runs(sweep));
         loop {
             let has_order = async {
                 alarm.notified().await;
@@ -166,7 +174,7 @@ impl Office {
     }
 
     async fn wake(&self, sweep: Hash) -> Arc<Feed> {
-        let (mut follower, mut fold) = (self.ledger.follow(Topic::Runs(sweep)), Fold::default());
+        let (mut follower, mut fold) = (self.follow(Topic::Runs(sweep)), Fold::default());
         let mut take_in = |fact: Fact| match &fact.body {
             Body::Order(order) => {
                 let news =

@@ -426,3 +426,28 @@ async fn short_jobs_get_as_much_of_one_workers_time_as_long_ones() {
     sleep(7 * SECOND).await;
     assert_eq!(fleet.outcome("bob").await.1, 11);
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_lost_run_is_made_again_only_if_somebody_has_asked_for_it() {
+    let fleet = Fleet::new(PLAIN, 1).await;
+    fleet.order("ann", 0, SECOND).await;
+    let lost = [7, 8].map(|seed| {
+        let mut body = result(seed, "worker", SECOND, false);
+        if let Body::Attempt(tidelock_ledger::Attempt {
+            event: tidelock_ledger::Event::Ran(ran),
+            ..
+        }) = &mut body
+        {
+            ran.keeps_trace = true;
+        }
+        body
+    });
+    fleet.commit(sweep("ann"), crate::sweep::request_of(vec![(7, 7)], None).into()).await;
+    sleep(SECOND).await;
+    fleet.commit(sweep("ann"), lost.into()).await;
+    sleep(20 * SECOND).await;
+    let begun = lock(&fleet.begun);
+    let seeds = begun.iter().flat_map(|(.., assignment)| assignment.job.runs()).map(|run| run.seed);
+    assert_eq!(BTreeSet::from_iter(seeds), [7].into());
+    fleet.end();
+}

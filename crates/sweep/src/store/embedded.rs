@@ -28,6 +28,9 @@ const SHELF: &str = "";
 /// A journal, whether a file or objects. All its readers see its facts in one order.
 #[async_trait]
 pub(crate) trait Log: Send + Sync {
+    /// Whether anything of it is there, whole or not.
+    async fn exists(&self) -> Result<bool>;
+
     /// All or nothing.
     async fn append(&self, facts: &[Fact]) -> Result<()>;
 

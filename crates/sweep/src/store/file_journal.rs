@@ -151,6 +151,10 @@ impl Shared {
 
 #[async_trait]
 impl Log for FileJournal {
+    async fn exists(&self) -> Result<bool> {
+        self.on_a_thread(|shared| Ok(shared.unchecked()?.is_some())).await
+    }
+
     async fn append(&self, facts: &[Fact]) -> Result<()> {
         let records = Vec::from_iter(facts.iter().map(Fact::encode));
         self.on_a_thread(move |shared| {

@@ -46,12 +46,14 @@ pub struct Store {
     pub(crate) auditor: Option<Arc<dyn Auditor>>,
     kind: Kind,
     folder: Option<PathBuf>,
+    /// What can't be read of an earlier version's objects, and can't be shown as a lost copy.
+    pub(crate) unreadable: Arc<[String]>,
 }
 
 #[derive(Clone)]
 enum Kind {
     Embedded(Arc<Embedded>),
-    Earlier(Arc<Earlier>),
+    Earlier,
     /// With the path of the file that leads to the fleet.
     Fleet(Arc<Path>),
 }
@@ -71,6 +73,7 @@ impl Store {
             auditor: None,
             kind: Kind::Fleet(plan.into()),
             folder: None,
+            unreadable: Arc::default(),
         }
     }
 
@@ -102,15 +105,21 @@ impl Store {
     }
 
     async fn over(location: &str, objects: Arc<dyn Objects>, log: Arc<dyn Log>) -> Result<Self> {
-        let (ledger, shelves, kind): (Arc<dyn Ledger>, Arc<dyn Shelves>, _) =
-            match Earlier::find(location, &objects).await?.map(Arc::new) {
-                Some(earlier) => (earlier.clone(), earlier.clone(), Kind::Earlier(earlier)),
-                None => {
-                    let embedded = Arc::new(Embedded::new(objects, log));
-                    (embedded.clone(), embedded.clone(), Kind::Embedded(embedded))
-                }
+        let has_earlier = Earlier::is_among(&*objects).await?;
+        let (ledger, shelves, kind, unreadable): (Arc<dyn Ledger>, Arc<dyn Shelves>, _, _) =
+            if has_earlier && !log.exists().await? {
+                let earlier = Arc::new(Earlier::open(location, &objects).await?);
+                (earlier.clone(), earlier.clone(), Kind::Earlier, earlier.problems.clone())
+            } else {
+                let mixed = format!(
+                    "{location} also holds an earlier Tidelock's sweep, which is left out; move its files elsewhere, {HEAD} and {DEFINITIONS}/ among them"
+                );
+                let embedded = Arc::new(Embedded::new(objects, log));
+                let unreadable = Vec::from_iter(has_earlier.then_some(mixed));
+                (embedded.clone(), embedded.clone(), Kind::Embedded(embedded), unreadable)
             };
-        Ok(Self { location: location.into(), ledger, shelves, auditor: None, kind, folder: None })
+        let (location, unreadable) = (location.into(), unreadable.into());
+        Ok(Self { location, ledger, shelves, auditor: None, kind, folder: None, unreadable })
     }
 
     /// The same shelves under another ledger.
@@ -154,11 +163,6 @@ impl Store {
     /// Its journal and its shelf, if no keeper looks after them.
     pub(crate) fn embedded(&self) -> Option<&Embedded> {
         if let Kind::Embedded(embedded) = &self.kind { Some(embedded) } else { None }
-    }
-
-    /// What is damaged in a store of an earlier version, and can't be shown as a lost copy.
-    pub(crate) fn unreadable(&self) -> &[String] {
-        if let Kind::Earlier(earlier) = &self.kind { &earlier.problems } else { &[] }
     }
 
     /// Where it is, as seen from this machine.

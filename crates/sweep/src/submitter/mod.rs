@@ -30,9 +30,7 @@ use crate::reach::OnLoss;
 use crate::receipt::Receipt;
 use crate::runner::Done;
 use crate::watch::Located;
-use crate::{
-    Bottleneck, Error, History, Result, RunName, Runner, Seeds, State, Survey, Sweep, blame,
-};
+use crate::{Bottleneck, Error, History, Result, RunName, Runner, Seeds, Survey, Sweep, blame};
 
 /// After so many runs in a row for which no machine was fit, the rest would fare no better.
 const MAX_POSTPONED_RUNS: u32 = 3;
@@ -64,6 +62,8 @@ pub struct Submitter {
     chosen: BTreeSet<RunName>,
     /// The runs that even a sweep that the watcher has stopped waits for.
     unchecked: BTreeSet<RunName>,
+    /// The run that it made before it placed an order. A fleet makes that again only if the order names it.
+    first_run: Option<RunName>,
     is_stopping: bool,
     postponed_in_a_row: u32,
     bottleneck: watch::Sender<Option<Bottleneck>>,
@@ -138,6 +138,7 @@ impl Submitter {
         if let Some(rollback) = receipt.renew(&fold.survey) {
             warn!("{rollback}");
         }
+        local_runner.restore_unfounded_views(&fold.survey).await?;
         let ((sender, news), id) = (mpsc::unbounded_channel(), sweep.id);
         let tell_submitter = move |news: News| _ = sender.send(news.runs);
         let (feed, crew): (Arc<Feed>, _) = match workers {
@@ -169,6 +170,7 @@ impl Submitter {
             outstanding: BTreeSet::new(),
             chosen: BTreeSet::new(),
             unchecked: BTreeSet::new(),
+            first_run: None,
             is_stopping: false,
             postponed_in_a_row: 0,
             bottleneck: watch::Sender::new(None),
@@ -239,7 +241,8 @@ impl Submitter {
 
     fn has_lost_a_run(&self) -> bool {
         self.feed.fold.lock().survey.values().any(|history| {
-            history.is_lost() && self.follows(&history.name) && history.need(&self.policy).is_some()
+            let can_be_made = history.need(&self.policy).is_some() && !history.is_waiting();
+            history.is_lost() && self.follows(&history.name) && can_be_made
         })
     }
 
@@ -269,6 +272,7 @@ impl Submitter {
             .filter(|run| self.crew.is_fleet() && self.local_runner.sees_origin(run) && is_new())
         {
             self.run_here(&first).await?;
+            self.first_run = Some(first);
         }
         let asked = self.asked.as_ref().map(Asked::runs).into_iter().flatten();
         for run in self.outstanding.clone().into_iter().chain(asked) {
@@ -368,8 +372,7 @@ impl Submitter {
     /// Acts on what is known of an outstanding run.
     async fn review(&mut self, run: &RunName, watcher: &mut Watcher<'_>) -> Result<()> {
         let mut history = self.feed.fold.history(run);
-        let can_go_on =
-            !matches!(history.state(), State::Waiting(_)) || self.supply(&mut history).await?;
+        let can_go_on = !history.is_waiting() || self.supply(&mut history).await?;
         if can_go_on && history.need(&self.policy).is_some() {
             self.unchecked.extend(awaits_unpacked_rerun(&history).then(|| run.clone()));
             return Ok(());
@@ -398,6 +401,8 @@ impl Submitter {
         if !self.local_runner.sees_origin(&run) {
             if self.local_runner.origin.is_some() {
                 warn!("you didn't ask for seed {run}, which is waiting; {ALLOW_FILES}");
+            } else if let Some(loss) = history.loss() {
+                warn!("seed {run} can't be run again: {loss}");
             }
             return Ok(false);
         }

@@ -149,7 +149,8 @@ impl Submitter {
             }
             Crew::Fleet(_) => {}
         }
-        let (seeds, runs) = if is_wanted { (seeds, runs) } else { Default::default() };
+        let (seeds, mut runs) = if is_wanted { (seeds, runs) } else { Default::default() };
+        runs.extend(self.first_run.take().filter(|_| self.asked.is_none()));
         let order = Order { id: self.order, seeds, runs: Vec::new(), terms: self.terms(None) };
         // A run that a hunt still owes may be one that hangs, and must then hold up no other.
         let additions = self.additions(&runs, self.asked.is_none().then_some(1));

@@ -1,6 +1,7 @@
 //! The store's logic, with a made-up simulator.
 
 mod batches;
+mod claims;
 mod hostile;
 mod ledgers;
 mod waits;

@@ -13,20 +13,23 @@ use crate::{Error, Result};
 const HELP: &str = "write s3://BUCKET/PREFIX, and set AWS_ACCESS_KEY_ID, AWS_SECRET_ACCESS_KEY, \
                     AWS_REGION and, unless the store is Amazon's, AWS_ENDPOINT";
 
-const CREDENTIAL_SOURCES: [&str; 6] = [
-    "AWS_ACCESS_KEY_ID",
-    "AWS_WEB_IDENTITY_TOKEN_FILE",
-    "AWS_CONTAINER_CREDENTIALS_RELATIVE_URI",
-    "AWS_CONTAINER_CREDENTIALS_FULL_URI",
-    "AWS_METADATA_ENDPOINT",
-    "AWS_SKIP_SIGNATURE",
+/// The client uses a source only if all of its variables are set.
+const CREDENTIAL_SOURCES: [&[&str]; 5] = [
+    &["AWS_ACCESS_KEY_ID", "AWS_SECRET_ACCESS_KEY"],
+    &["AWS_WEB_IDENTITY_TOKEN_FILE", "AWS_ROLE_ARN"],
+    &["AWS_CONTAINER_CREDENTIALS_RELATIVE_URI"],
+    &["AWS_CONTAINER_CREDENTIALS_FULL_URI", "AWS_CONTAINER_AUTHORIZATION_TOKEN_FILE"],
+    &["AWS_METADATA_ENDPOINT"],
 ];
+/// What the client takes for true.
+const YES: [&str; 5] = ["1", "true", "on", "yes", "y"];
 
 /// One for each of the addresses that are listed, with commas between them.
 pub fn endpoints(location: &str) -> Result<Vec<StoreEndpoint>> {
     let url =
         Url::parse(location).ok().filter(|url| url.scheme() == "s3" && is_free_of_secrets(url));
     let url = url.ok_or_else(|| Error::refused("the store's address is malformed", HELP))?;
+    require_whole_prefix(location)?;
     #[expect(deprecated, reason = "it lacks post-quantum key exchange, but builds far quicker")]
     rustls::crypto::ring::default_provider().install_default().ok();
 
@@ -40,7 +43,7 @@ pub fn endpoints(location: &str) -> Result<Vec<StoreEndpoint>> {
         None => vec![builder],
         Some(list) => list.split(',').map(|it| at(builder.clone(), it)).collect::<Result<_>>()?,
     };
-    require_credentials(|name| std::env::var_os(name).is_some())?;
+    require_credentials(|name| std::env::var(name).ok())?;
     let build = |builder: AmazonS3Builder| -> Result<StoreEndpoint> {
         let bucket = Arc::new(builder.build().map_err(|error| Error::refused(error, HELP))?);
         Ok(StoreEndpoint::below(bucket, url.path().into()))
@@ -48,12 +51,31 @@ pub fn endpoints(location: &str) -> Result<Vec<StoreEndpoint>> {
     builders.into_iter().map(build).collect()
 }
 
-/// With none of the variables the client would keep asking a cloud's metadata service, wherever it runs.
-fn require_credentials(is_set: impl Fn(&str) -> bool) -> Result<()> {
-    match CREDENTIAL_SOURCES.into_iter().any(is_set) {
-        true => Ok(()),
-        false => Err(Error::refused("there are no credentials for the store", HELP)),
+/// Fails if a URL would drop a part of `location`, which would then be another's store.
+fn require_whole_prefix(location: &str) -> Result<()> {
+    let is_dots = |part: &str| [".", ".."].contains(&&*part.to_lowercase().replace("%2e", "."));
+    if location.contains(|letter: char| letter == '#' || letter.is_control())
+        || location.ends_with(' ')
+        || location.split('/').any(is_dots)
+    {
+        let problem = "the store's prefix has a #, a control character, a space at its end, or . or .. as a part";
+        return Err(Error::refused(problem, "choose a prefix without those"));
     }
+    Ok(())
+}
+
+/// With no whole source the client would keep asking a cloud's metadata service, wherever it runs.
+fn require_credentials(variable: impl Fn(&str) -> Option<String>) -> Result<()> {
+    let is_set = |name: &&str| variable(name).is_some_and(|value| !value.is_empty());
+    let needs_none =
+        variable("AWS_SKIP_SIGNATURE").is_some_and(|value| YES.contains(&&*value.to_lowercase()));
+    if needs_none || CREDENTIAL_SOURCES.iter().any(|source| source.iter().all(is_set)) {
+        return Ok(());
+    }
+    let begun = CREDENTIAL_SOURCES.iter().find(|source| source.iter().any(is_set));
+    let cause = begun.map(|source| format!(": it takes both {}", source.join(" and ")));
+    let problem = format!("there are no credentials for the store{}", cause.unwrap_or_default());
+    Err(Error::refused(problem, HELP))
 }
 
 fn at(builder: AmazonS3Builder, endpoint: &str) -> Result<AmazonS3Builder> {
@@ -74,10 +96,36 @@ fn is_free_of_secrets(url: &Url) -> bool {
 }
 
 #[test]
-fn a_store_with_no_credentials_is_refused() {
-    let refusal = require_credentials(|name| ["AWS_ENDPOINT", "AWS_REGION"].contains(&name));
-    assert!(
-        matches!(refusal, Err(Error::Refused { problem, .. }) if problem.contains("no credentials"))
-    );
-    assert!(require_credentials(|name| name == "AWS_ACCESS_KEY_ID").is_ok());
+fn a_store_with_no_whole_credentials_is_refused() {
+    let with = |settings: &str| {
+        require_credentials(|name| {
+            let mut pairs = settings.split(' ').filter_map(|setting| setting.split_once('='));
+            pairs.find(|pair| pair.0 == name).map(|pair| pair.1.into())
+        })
+    };
+    for incomplete in [
+        "AWS_ENDPOINT=x AWS_REGION=x",
+        "AWS_ACCESS_KEY_ID=x",
+        "AWS_WEB_IDENTITY_TOKEN_FILE=x",
+        "AWS_CONTAINER_CREDENTIALS_FULL_URI=x",
+        "AWS_SKIP_SIGNATURE=false",
+        "AWS_METADATA_ENDPOINT=",
+    ] {
+        assert!(with(incomplete).unwrap_err().to_string().contains("no credentials"));
+    }
+    for whole in [
+        "AWS_ACCESS_KEY_ID=x AWS_SECRET_ACCESS_KEY=x",
+        "AWS_WEB_IDENTITY_TOKEN_FILE=x AWS_ROLE_ARN=x",
+        "AWS_SKIP_SIGNATURE=True",
+    ] {
+        with(whole).unwrap();
+    }
+}
+
+#[test]
+fn a_prefix_that_a_url_would_shorten_is_refused() {
+    for prefix in ["build#41", "a/../b", "a/%2E", "a\tb", "a "] {
+        assert!(require_whole_prefix(&format!("s3://bucket/{prefix}")).is_err(), "{prefix}");
+    }
+    require_whole_prefix("s3://my.bucket/v1.2/a..b/").unwrap();
 }

@@ -20,6 +20,14 @@ const PING_KEY: &str = "ping";
 const PART_BYTES: u64 = 32 << 20;
 /// S3 takes no more parts for one object.
 const MAX_PARTS: u64 = 10_000;
+/// S3's codes for a key that it won't take. Some come with the status 400, and in a deletion even with 200.
+const REFUSED_KEY_CODES: [&str; 5] = [
+    "AccessDenied",
+    "AuthorizationHeaderMalformed",
+    "ExpiredToken",
+    "InvalidToken",
+    "TokenRefreshRequired",
+];
 
 pub type Try<T> = Result<T, Failure>;
 
@@ -42,14 +50,21 @@ impl From<object_store::Error> for Failure {
     fn from(error: object_store::Error) -> Self {
         let problem = error.to_string();
         let refused = |what| Self::Refused(format!("{what}: {problem}"));
+        let has_code = |code: &str| {
+            problem.contains(&format!("<Code>{code}<"))
+                || problem.contains(&format!("(code: {code})"))
+        };
         match http_status(&error) {
             Some(429 | 503) => Self::Busy,
             // A request that was long on its way gets this too.
             Some(403) if problem.contains("RequestTimeTooSkewed") => Self::Other(problem),
-            Some(401 | 403) => refused("it refuses the key, which is wrong or may not do this"),
-            Some(404) if problem.contains("<Code>NoSuchBucket") => {
-                refused("there is no such bucket")
+            status
+                if matches!(status, Some(401 | 403))
+                    || REFUSED_KEY_CODES.into_iter().any(has_code) =>
+            {
+                refused("it refuses the key, which is wrong or may not do this")
             }
+            Some(404) if has_code("NoSuchBucket") => refused("there is no such bucket"),
             Some(501) => refused("it doesn't implement a request that we need"),
             _ => Self::Other(problem),
         }
@@ -212,4 +227,20 @@ fn unless_absent<T>(answer: object_store::Result<T>) -> Try<Option<T>> {
         }
         answer => Ok(Some(answer?)),
     }
+}
+
+#[test]
+fn a_refused_key_is_known_by_its_code() {
+    let failure = |text: &str| {
+        Failure::from(object_store::Error::Generic { store: "S3", source: text.into() })
+    };
+    assert!(matches!(
+        failure("400: <Error><Code>ExpiredToken</Code></Error>"),
+        Failure::Refused(_)
+    ));
+    assert!(matches!(failure("failed for key a: no (code: AccessDenied)"), Failure::Refused(_)));
+    assert!(matches!(
+        failure("400: <Error><Code>RequestTimeout</Code></Error>"),
+        Failure::Other(_)
+    ));
 }

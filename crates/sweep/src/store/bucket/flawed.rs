@@ -1,4 +1,4 @@
-//! Objects in memory, which count their writes and can ignore conditions.
+//! Objects in memory, which count their writes and can ignore conditions or list nothing.
 
 use std::fmt;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
@@ -13,6 +13,7 @@ use object_store::*;
 pub struct Flawed {
     pub objects: InMemory,
     pub ignores_conditions: bool,
+    pub lists_nothing: bool,
     pub writes: AtomicUsize,
 }
 
@@ -35,7 +36,11 @@ impl ObjectStore for Flawed {
     }
 
     fn list(&self, prefix: Option<&Path>) -> BoxStream<'static, Result<ObjectMeta>> {
-        self.objects.list(prefix)
+        if self.lists_nothing {
+            Box::pin(futures_util::stream::empty())
+        } else {
+            self.objects.list(prefix)
+        }
     }
 
     fn delete_stream(

@@ -112,7 +112,12 @@ impl Shared {
             let number = object.key.rsplit('/').next()?.parse().ok()?;
             (key(number) == object.key && number < usize::MAX).then_some(number + 1)
         });
-        Ok(numbers.fold(known, usize::max))
+        let mut count = numbers.fold(known, usize::max);
+        // A listing may end early, as when a server sends an error with the status of success.
+        while self.objects().get(&key(count), 0..1).await?.is_some() && count < usize::MAX {
+            count += 1;
+        }
+        Ok(count)
     }
 
     /// Reads the objects that others have added.
@@ -212,6 +217,10 @@ impl Shared {
 
 #[async_trait]
 impl Log for ObjectJournal {
+    async fn exists(&self) -> Result<bool> {
+        Ok(self.0.count(0).await? > 0)
+    }
+
     async fn append(&self, facts: &[Fact]) -> Result<()> {
         loop {
             let ((stored, is_stored), shared) = (oneshot::channel(), self.0.clone());

@@ -208,3 +208,21 @@ async fn only_the_buckets_own_404_says_that_an_object_is_absent() {
     assert_eq!(find(&[ABSENT]).await, None);
     assert_eq!(find(&[BARE, STRAY, ABSENT]).await, None);
 }
+
+#[tokio::test]
+async fn a_listing_that_ends_early_loses_neither_facts_nor_copies() {
+    let bucket = bucket_over([Arc::new(Flawed { lists_nothing: true, ..Flawed::default() })]);
+    let open = || {
+        crate::Store::over(
+            "memory",
+            Arc::new(bucket.clone()),
+            Arc::new(ObjectJournal::new(bucket.clone())),
+        )
+    };
+    let (store, blob) = (open().await.unwrap(), Content::of_bytes("blob"));
+    let sweep = crate::Sweep { store, id: blob.hash, start: 1, definition: Arc::default() };
+    let copy = sweep.store.shelves.store(blob, false).await.unwrap().remove(0);
+    sweep.commit(vec![Body::Copy(copy.clone())]).await.unwrap();
+    let watch = crate::Sweep { store: open().await.unwrap(), ..sweep }.watch().await.unwrap();
+    assert!(watch.holdings().sound_copies(copy.blob).eq([&copy]));
+}

@@ -38,14 +38,20 @@ pub(super) struct Earlier {
 }
 
 impl Earlier {
-    /// `None` unless the objects are those of such a store.
-    pub async fn find(location: &str, objects: &Arc<dyn Objects>) -> Result<Option<Self>> {
+    /// Whether there are objects of such a store.
+    pub async fn is_among(objects: &dyn Objects) -> Result<bool> {
+        Ok(!Self::sweeps(objects).await?.is_empty() || objects.get(HEAD, 0..1).await?.is_some())
+    }
+
+    async fn sweeps(objects: &dyn Objects) -> Result<Vec<Hash>> {
         let definitions = objects.list(DEFINITIONS, "").await?;
-        let ids =
-            Vec::from_iter(definitions.iter().filter_map(|object| layout::hash_in(&object.key)));
+        Ok(definitions.iter().filter_map(|object| layout::hash_in(&object.key)).collect())
+    }
+
+    pub async fn open(location: &str, objects: &Arc<dyn Objects>) -> Result<Self> {
+        let ids = Self::sweeps(&**objects).await?;
         let mut problems = Vec::new();
         let head = match (layout::sealed::<Head>(&**objects, HEAD).await, &ids[..]) {
-            (Err(Error::Missing(_)), []) => return Ok(None),
             (Err(error), &[sweep]) if error.is_damage() => {
                 problems.push(error.to_string());
                 let starts = objects.list("starts", "").await?;
@@ -61,7 +67,7 @@ impl Earlier {
         let facts: Arc<dyn Ledger> = Arc::new(MemoryLedger::default());
         facts.commit(bodies.into_iter().map(|body| Fact::of_sweep(sweep, body)).collect()).await?;
         let (location, objects) = (location.into(), objects.clone());
-        Ok(Some(Self { location, objects, sweep, facts, archives, problems }))
+        Ok(Self { location, objects, sweep, facts, archives, problems })
     }
 
     fn refusal(&self) -> Error {

@@ -1,0 +1,128 @@
+//! What follows when damage may have taken a layer, so that other files could take its place.
+//!
+//! The layers are restored from the traces and the offers that are left. A result whose view no trace shows is then
+//! *unfounded*: it counts as lost, and is never replaced. Until a run has had that view again, no submitter may add files.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use tidelock_inputs::Hash;
+use tidelock_ledger::{Body, Fact, OnDamage};
+
+use crate::attempt::{Entry, Event};
+use crate::choice::ALLOW_FILES;
+use crate::identity::USE_ANOTHER;
+use crate::layers::Layers;
+use crate::origin::view_of;
+use crate::{Error, Result, RunName, RunResult, Runner, State, Survey, Sweep};
+
+impl Sweep {
+    /// Reads one trace for each view, and adds what it has seen beyond the layers. Returns the views that the
+    /// layers are now known to cover.
+    pub(crate) async fn restore_layers(&self) -> Result<BTreeSet<Hash>> {
+        let (watch, mut views) = (self.watch_around_damage().await?, BTreeSet::new());
+        let mut layers = Layers::read_with(self, OnDamage::GoOn).await?;
+        for history in watch.survey().values() {
+            if !history.results().all(|result| result.is_among(&views))
+                && let Some(seen) = self.seen_by(&history, &watch).await?
+                && layers.restore(vec![history.name.clone()], &seen, self).await?
+            {
+                views.insert(view_of(&seen));
+            }
+        }
+        Ok(views)
+    }
+
+    /// The results among the `unbroken` facts came before any damage, and so did their layers.
+    pub(crate) async fn make_up_for_lost_layers(&self, unbroken: &[Fact]) -> Result<()> {
+        let views = self.restore_layers().await?;
+        let mut layers = Layers::read_with(self, OnDamage::GoOn).await?;
+        let offered = layers.offered.clone();
+        layers.restore(Vec::new(), &offered, self).await?;
+
+        let earlier = BTreeSet::from_iter(unbroken.iter().filter_map(|fact| match &fact.body {
+            Body::Attempt(attempt) => Some(attempt.id),
+            _ => None,
+        }));
+        let is_apart = |result: &RunResult| {
+            (result.keeps_trace || !result.is_rerun) && !result.is_among(&views)
+        };
+        let is_unfounded = |entry: &&Entry| {
+            !earlier.contains(&entry.attempt) && entry.result().is_some_and(is_apart)
+        };
+        let (mut pardons, mut expired_views) = (Vec::new(), BTreeSet::new());
+        for history in self.watch_around_damage().await?.survey().values() {
+            let unfounded = history.entries.iter().filter(is_unfounded);
+            let attempts = Vec::from_iter(unfounded.map(|entry| entry.attempt));
+            // One expired run stands for all that have its view, or a repair would make them all again.
+            let is_due = match history.state() {
+                _ if attempts.is_empty() => false,
+                State::Expired(result) => expired_views.insert(result.view),
+                _ => true,
+            };
+            pardons.extend(
+                is_due.then(|| Entry::now(Event::Forgiven(attempts)).to_body(&history.name)),
+            );
+        }
+        self.commit(pardons).await
+    }
+}
+
+impl Survey {
+    /// The views of unfounded results that no finished run has.
+    pub(crate) fn unfounded_views(&self) -> BTreeSet<Hash> {
+        let unfounded = self.values().filter(|history| history.is_unfounded());
+        let mut views = BTreeSet::from_iter(unfounded.filter_map(|history| history.view()));
+        if !views.is_empty() {
+            let finished = self.values().filter(|run| matches!(run.state(), State::Finished(_)));
+            finished.filter_map(|history| history.view()).for_each(|view| _ = views.remove(&view));
+        }
+        views
+    }
+}
+
+impl Runner {
+    /// Makes one run for each unfounded view, and adds its files to the bundle. Fails unless it has that view again.
+    pub(crate) async fn restore_unfounded_views(&self, survey: &Survey) -> Result<()> {
+        let Some(origin) = &self.origin else { return Ok(()) };
+        let (views, mut runs) = (survey.unfounded_views(), BTreeMap::<Hash, RunName>::new());
+        for history in survey.values().take_while(|_| !views.is_empty()) {
+            if let Some(view) = history.view().filter(|view| views.contains(view))
+                && runs.get(&view).is_none_or(|run| !origin.choice.includes(run))
+            {
+                runs.insert(view, history.name.clone());
+            }
+        }
+        // The others can look only where the chosen runs have.
+        let mut runs = Vec::from_iter(runs);
+        runs.sort_by_key(|(_, run)| !origin.choice.includes(run));
+        for (view, run) in runs {
+            let seen = self.dry_run(run.clone(), self.bundle.listing().await?).await?;
+            if view_of(&seen) != view {
+                return Err(self.other_files(&run));
+            }
+            self.bundle.add(&run, &seen, origin).await?;
+        }
+        Ok(())
+    }
+
+    fn other_files(&self, run: &RunName) -> Error {
+        let loss =
+            format!("{} has lost the list of the files that seed {run} saw", self.sweep.store);
+        match self.sees_origin(run) {
+            true => Error::refused(
+                format!("{loss}, and that seed sees other files here"),
+                format!("put back the files that the sweep was started with, or {USE_ANOTHER}"),
+            ),
+            false => Error::Unasked {
+                problem: loss,
+                help: format!("ask for that seed too; or, {ALLOW_FILES}"),
+            },
+        }
+    }
+}
+
+impl RunResult {
+    fn is_among(&self, views: &BTreeSet<Hash>) -> bool {
+        self.view.is_some_and(|view| views.contains(&view))
+    }
+}

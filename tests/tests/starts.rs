@@ -126,3 +126,37 @@ fn a_failure_that_nobody_ever_sees_fails_the_run() {
     Script { process: RUNS_ON, ..recent }.run().expect(0);
     Script::of("(sleep 0.5; kill -KILL $BASHPID) &").run().expect(1).says("killed by signal 9");
 }
+
+#[test]
+fn a_command_whose_output_was_all_that_mattered_may_stay_a_zombie() {
+    Script { process: RUNS_ON, ..Script::of("exec sleep 1d < <(sleep 1; exit 1)") }.run().expect(0);
+}
+
+#[test]
+fn a_helper_that_may_fail_leaves_the_server_alone() {
+    let text = "(echo up; sleep 9; echo alive; sleep 1d) & (sleep 1; exit 1) &";
+    let (process, host) = ("ready: { prints: up }, restart: on_failure", "allow: [{ exit: 1 }]");
+    assert_eq!(Script { process, host, ..Script::of(text) }.prints(0), "up alive");
+}
+
+#[test]
+fn a_server_has_its_grace_and_is_judged_however_the_signal_reaches_it() {
+    let rest = "faults: [{ do: kill, signal: SIGTERM, at: 10s }]";
+    let server = |code| {
+        format!("(trap 'sleep 1; echo saved; exit {code}' TERM; while sleep 0.1; do :; done)")
+    };
+    let forwarded = &format!("trap 'kill $!' TERM; {} & wait", server(0));
+    assert_eq!(Script { process: RUNS_ON, rest, ..Script::of(forwarded) }.prints(0), "saved");
+    for (shape, code) in ["sleep 1d | SERVER &", "(SERVER; exit) &"]
+        .into_iter()
+        .flat_map(|shape| [(shape, 0), (shape, 1)])
+    {
+        let text = &shape.replace("SERVER", &server(code));
+        assert_eq!(Script { rest, ..Script::of(text) }.prints(code), "saved", "{text}");
+        assert_eq!(
+            Script { process: "shutdown_time: 10s", ..Script::of(text) }.prints(code),
+            "saved",
+            "{text}"
+        );
+    }
+}

@@ -172,10 +172,13 @@ impl Printed {
         };
         let opens_object =
             |at: &usize| line[at + PREFIX.len()..].trim_ascii_start().starts_with(b"{");
+        // A logger that quotes its message escapes the quotes in that, once for each level.
+        let ends_name =
+            |at: usize| line[at + 2..].iter().find(|&&byte| byte != b'\\') == Some(&b'"');
         line.starts_with(PREFIX)
             || places(PREFIX)
                 .find(opens_object)
-                .is_some_and(|start| places(b"\"f\"").any(|field| field > start))
+                .is_some_and(|start| places(b"\"f").any(|field| field > start && ends_name(field)))
     }
 
     /// Whether nothing is missing from the last operation on a line, whatever is around it.

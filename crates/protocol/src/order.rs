@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::record::Status;
 use crate::world::HostFault;
-use crate::{HostId, Span};
+use crate::{HostId, Instant, Span};
 
 /// The longest text of an order.
 pub const MAX_BYTES: usize = 32 << 10;
@@ -39,6 +39,8 @@ pub struct Order {
     pub prints_hosts: bool,
     /// A command's words, or the patterns of a fault's files, with a NUL after each.
     pub words: String,
+    /// For an upgrade that the scenario lists, the start of the quiet period. No step begins from then on.
+    pub over_by: Option<Instant>,
 }
 
 /// `process` is a place in the plan of the host that gets the task.

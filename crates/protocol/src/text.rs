@@ -1,4 +1,4 @@
-//! Turns the lines of a stream that are in UTF-16 or UTF-32 into UTF-8.
+//! Turns the lines of a stream that are in UTF-16 or UTF-32 into UTF-8, and takes the colours out of a line.
 //!
 //! Several programs may share a stream, so each line is judged by its own beginning. It is *wide* if that
 //! has a byte order mark or two wide ASCII characters in a row, or if it is no UTF-8 and follows a wide line.
@@ -14,6 +14,7 @@ const HEAD_BYTES: usize = 256;
 /// So many printable ASCII bytes in a row are seldom a part of wide text.
 const NARROW_RUN_BYTES: usize = 8;
 pub const BYTE_ORDER_MARK: u32 = 0xfeff;
+pub const ESCAPE: u8 = 0x1b;
 const NEWLINE: u32 = b'\n' as u32;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -22,6 +23,22 @@ pub enum Wide {
     Utf32Be,
     Utf16Le,
     Utf16Be,
+}
+
+/// Returns `line` without the sequences that colour it on a terminal, unless it has none.
+pub fn without_colours(line: &[u8]) -> Option<Vec<u8>> {
+    finder(ESCAPE).find(line)?;
+    let mut parts = line.split(|&byte| byte == ESCAPE);
+    let mut plain = Vec::from(parts.next()?);
+    for part in parts {
+        let is_parameter = |byte: &&u8| matches!(byte, b'0'..=b';');
+        let length = 2 + part.iter().skip(1).take_while(is_parameter).count();
+        match part.split_at_checked(length) {
+            Some(([b'[', .., b'm' | b'K'] | b"(B", rest)) => plain.extend(rest),
+            _ => plain.extend([ESCAPE].iter().chain(part)),
+        }
+    }
+    (plain.len() < line.len()).then_some(plain)
 }
 
 /// Returns a search for `byte` by SSE2, which is all that the shim may use of the vector unit.

@@ -7,7 +7,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use tidelock_protocol::notice::Notice;
-use tidelock_protocol::record::{Event, Hold, Record, State, Wait};
+use tidelock_protocol::record::{Event, Record};
+use tidelock_protocol::text::without_colours;
 use tidelock_protocol::world::strike::{Cue, Strike, Trigger, TriggeredFault};
 use tidelock_protocol::world::{HostFault, TimedFault};
 use tidelock_protocol::{HostId, Instant};
@@ -33,17 +34,17 @@ pub fn judge(
 ) -> Result<()> {
     let world = resolved.world();
     let origin = world.fault_origin().or(draft.hosts.iter().find_map(|host| host.fault_origin));
-    let in_run = |at: Instant| Some(origin? + (at - Instant::ZERO)).filter(|&at| at < end);
+    let in_run = |at: Instant| {
+        Some(origin? + (at - Instant::ZERO)).filter(|&at| at < end.min(world.calm_from()))
+    };
     let mut hosts = BTreeMap::<HostId, Strikes>::new();
     for fault in &resolved.listed_faults {
         let hits = |&(host, TimedFault { at, lasts, fault }): &(HostId, _)| {
             let strike = Strike { cue: Cue::Time, fault, lasts };
             in_run(at).is_some_and(|at| finds_target(&draft.hosts[host.index()], at, strike))
         };
-        let mut has_struck = match fault.timed.is_empty() {
-            true => fault.first_at.and_then(in_run).is_some(),
-            false => fault.timed.iter().any(hits),
-        };
+        let mut has_struck =
+            fault.laid_out_from.and_then(in_run).is_some() || fault.timed.iter().any(hits);
         for (host, trigger) in &fault.triggers {
             if !has_struck && !hosts.contains_key(host) {
                 hosts.insert(*host, Strikes::read(resolved, draft, *host, end)?);
@@ -82,42 +83,24 @@ fn is_unfinished_upgrade(
     Ok(!last_hosts.is_empty())
 }
 
-/// A kill, a restart or a pause needs a service that has started and is not over, or one whose start it delays.
+/// Whether a strike that began `at` that time has had an effect while it lasted.
 pub fn finds_target(
     summary: &HostSummary,
     at: Instant,
-    Strike { cue, fault, lasts }: Strike,
+    Strike { fault, lasts, .. }: Strike,
 ) -> bool {
-    let until = lasts.map_or(Instant::NEVER, |lasts| at + lasts);
-    if fault.may_miss() {
-        let last = match fault {
-            HostFault::Reset { .. } | HostFault::Damage { .. } | HostFault::OomKill { .. } => at,
-            _ => until,
-        };
-        let found = &summary.faults_on_target;
-        let later = found[found.partition_point(|&(when, _)| when < at)..].iter();
-        return later.take_while(|&&(when, _)| when <= last).any(|&(_, other)| other == fault);
-    }
-    let (HostFault::Kill { process, .. }
-    | HostFault::GracefulRestart { process, .. }
-    | HostFault::Restart { process }
-    | HostFault::Pause { process }) = fault
-    else {
-        return true;
+    use HostFault::{Damage, GracefulRestart, Kill, OomKill, Reset, Restart, Throttle, Wipe};
+    let last = match fault {
+        Kill { .. } | Restart { .. } | GracefulRestart { .. } | OomKill { .. } => at,
+        Reset { .. } | Damage { .. } | Wipe { .. } => at,
+        _ => lasts.map_or(Instant::NEVER, |lasts| at + lasts),
     };
-    let states = summary.states.get(&process).map_or(&[][..], Vec::as_slice);
-    let (before, after) = states.split_at(states.partition_point(|&(entered, _)| entered < at));
-    let is_in_service = |state| {
-        use State::{Failed, Finished, ShutDown, Waiting};
-        !matches!(state, Waiting(Wait::StartTime | Wait::Others) | Finished | Failed | ShutDown)
-    };
-    let is_met = |&(entered, state): &(Instant, State)| match state {
-        State::HeldDown(Hold::Pause) if fault == (HostFault::Pause { process }) => entered < until,
-        State::HeldDown(_) => entered == at,
-        // A timed fault comes before the starts of its instant, and any other after them.
-        _ => entered == at && cue != Cue::Time && is_in_service(state),
-    };
-    before.last().is_some_and(|&(_, state)| is_in_service(state)) || after.iter().any(is_met)
+    let found = &summary.faults_on_target;
+    let later = found[found.partition_point(|&(when, _)| when < at)..].iter();
+    let is_counted = || summary.counted.as_ref().is_some_and(|counted| counted.onset.at < last);
+    !fault.needs_target()
+        || later.take_while(|&&(when, _)| when <= last).any(|&(_, other)| other == fault)
+        || matches!(fault, Throttle { .. }) && is_counted()
 }
 
 /// The strikes on one host that a call or a line has set off.
@@ -157,7 +140,10 @@ impl Strikes {
         }
         if !strikes.lines.is_empty() {
             lines::find(streams.records(host, name), |line| {
-                strikes.lines.get_mut(&line.at)?.push(line.text);
+                strikes
+                    .lines
+                    .get_mut(&line.at)?
+                    .extend(without_colours(&line.text).into_iter().chain([line.text]));
                 None::<()>
             })?;
         }

@@ -53,6 +53,9 @@ pub fn judge(
         }
     } else {
         verdict.failures.extend(faults_that_could_not_strike(evidence.scenario, world, hosts));
+        if let Some(fork) = evidence.scenario.fork() {
+            verdict.sometimes.insert(checks::FORK_CLAIM.into(), fork.at() < run_end.at);
+        }
         crate::listed_faults::judge(evidence.resolved, evidence.draft, run_end.at, &mut verdict)?;
         crate::named_targets::judge_orders(world, evidence.draft, &mut verdict)?;
         crate::named_targets::judge_chaos(evidence.scenario, evidence.draft, &mut verdict);

@@ -5,7 +5,7 @@
 use std::collections::BTreeSet;
 use std::sync::LazyLock;
 
-use regex::Regex;
+use regex::{Captures, Regex};
 use tidelock_protocol::HostId;
 use tidelock_protocol::record::Status;
 use tidelock_protocol::world::AllowedEnd;
@@ -135,8 +135,22 @@ impl ProgramName {
     }
 }
 
-/// The line with `N` for each number, and one space for each gap.
+/// The line with `N` for each number, its sign, fraction and exponent included, and one space for each gap.
 pub fn without_numbers(line: &str) -> String {
+    static DECIMAL: LazyLock<Regex> = LazyLock::new(|| {
+        Regex::new(r"(^|[\s(\[{=,])[-+]?[0-9]+(?:\.[0-9]+)?(?:[eE][-+]?[0-9]+)?(\.[0-9])?")
+            .expect("valid")
+    });
+    // One with a second point is an address or a version.
+    let shortened = |found: &Captures<'_>| match found.get(2) {
+        Some(_) => found[0].to_owned(),
+        None => format!("{}0", &found[1]),
+    };
+    without_digits(&DECIMAL.replace_all(line, shortened))
+}
+
+/// The same, but it keeps signs and points.
+fn without_digits(line: &str) -> String {
     static NUMBER: LazyLock<Regex> =
         LazyLock::new(|| Regex::new(r"\b(0x)?[0-9a-f]*\d[0-9a-f]*\b|\d+").expect("valid"));
     with_plain_gaps(&NUMBER.replace_all(line, "N"))
@@ -149,7 +163,7 @@ fn with_plain_gaps(text: &str) -> String {
 
 fn has_part(line: &str, part: &LinePart) -> bool {
     let part = with_plain_gaps(&part.0);
-    with_plain_gaps(line).contains(&part) || without_numbers(line).contains(&part)
+    [with_plain_gaps, without_numbers, without_digits].iter().any(|form| form(line).contains(&part))
 }
 
 fn quote(line: &str) -> Option<LinePart> {

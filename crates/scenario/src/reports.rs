@@ -220,6 +220,8 @@ pub fn cues<'a>(quotes: impl IntoIterator<Item = &'a str>) -> Vec<Cue<'a>> {
     let mut cues = Vec::from_iter(words.filter(Cue::is_quotation));
     cues.extend(beginnings.chain(sequels));
     cues.push(Cue { text: TRACEBACK, begins: true, takes: 0, is_shared: true });
+    // The traceback with which a process ends needs its exception.
+    cues.push(Cue { text: "multiprocessing/process.py", begins: true, takes: 1, is_shared: true });
     // Behind a margin, seven lines lead from a frame to the next traceback of its chain.
     let frames = ["  File \"", "  File \\\""];
     cues.extend(frames.map(|text| Cue { text, begins: true, takes: 7, is_shared: false }));

@@ -30,7 +30,7 @@ pub struct HostSummary {
     pub faults_in_force: Vec<Range<Instant>>,
     /// Its strikes. Of each kind of delay, which may strike at every call, only the first is here.
     pub strikes: Vec<(Instant, Strike)>,
-    /// When each fault that might have missed its port, connection, file or process found it.
+    /// When each fault that needs a target first met one.
     pub faults_on_target: Vec<(Instant, HostFault)>,
     /// What the times of faults count from, if the run decided that.
     pub fault_origin: Option<Instant>,
@@ -101,6 +101,10 @@ pub struct End {
     pub is_restarted: bool,
     /// It is killed for breaking a lasting limit on its memory.
     pub breaks_budget: bool,
+    /// It gives up for a full disk, before any call has failed.
+    pub sees_no_room: bool,
+    /// It gives up before it is ready, and only reads have failed.
+    pub refuses_to_start: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -199,6 +203,8 @@ impl HostSummary {
             | Action::FailsUnseen
             | Action::WillRestart
             | Action::BreaksBudget
+            | Action::SeesNoRoom
+            | Action::RefusesToStart
             | Action::LastSecondBegan(_) => {
                 self.remarks.push((id, action));
             }
@@ -266,6 +272,8 @@ impl HostSummary {
             excuse,
             is_restarted,
             breaks_budget: has(Action::BreaksBudget),
+            sees_no_room: has(Action::SeesNoRoom),
+            refuses_to_start: has(Action::RefusesToStart),
         };
         if let Some(process) = self.living(id) {
             process.end = Some(end);

@@ -41,7 +41,7 @@ pub fn check_transactions(
 }
 
 fn check(history: &History, isolation: Isolation, budget: &mut Budget<'_>) -> Result<(), Anomaly> {
-    let versions = Versions::of(history)?;
+    let versions = Versions::of(history, isolation)?;
     let dependencies = Dependencies::of(&versions, isolation);
     if let Some(edges) = cycle::smallest(&dependencies.graph) {
         return Err(describe_cycle(&versions, dependencies.along(&edges), isolation));

@@ -2,6 +2,7 @@
 
 use std::collections::HashMap;
 
+use super::Isolation;
 use crate::history::{Function, History, Operation, Type};
 use crate::step::{Atom, Step, end_of};
 use crate::{Anomaly, AnomalyKind};
@@ -20,6 +21,8 @@ pub struct Versions<'a> {
     appends: Vec<Append<'a>>,
     pub lists: Vec<List<'a>>,
     list_numbers: HashMap<&'a Atom, u32>,
+    /// Others may commit between a transaction's read and its commit, and so come before its own appends.
+    may_be_overtaken: bool,
 }
 
 struct Append<'a> {
@@ -49,8 +52,9 @@ pub struct Read {
 }
 
 impl<'a> Versions<'a> {
-    pub fn of(history: &'a History) -> Result<Self, Anomaly> {
-        let mut versions = Self::default();
+    pub fn of(history: &'a History, isolation: Isolation) -> Result<Self, Anomaly> {
+        let mut versions =
+            Self { may_be_overtaken: isolation == Isolation::ReadCommitted, ..Self::default() };
         for operation in &history.operations {
             if operation.function == Function::Txn {
                 versions.add(operation)?;
@@ -191,6 +195,7 @@ impl<'a> Versions<'a> {
                 );
             }
         }
+        let elements = if self.may_be_overtaken { others } else { elements };
         let List { key, longest_read, longest_reader, .. } = self.lists[list as usize];
         if let Some(place) = longest_read.iter().zip(elements).position(|(old, new)| old != new) {
             let [old, new] = [longest_read, elements].map(|read| end_of(&read[..=place]));

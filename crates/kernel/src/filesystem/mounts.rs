@@ -130,6 +130,8 @@ pub fn replace_root(kernel: &mut Kernel) {
             kernel.filesystem.mounts.volatile.push(place);
         }
     }
+    let prefix = format!("/replaced-at-{}", kernel.now);
+    super::persistence::export_root(kernel, &old_root, Some(working_directory.clone()), &prefix);
     super::persistence::discard(kernel, super::persistence::descendants(&old_root).collect());
     kernel.filesystem.libraries = Default::default();
     kernel.filesystem.top = Some((root, working_directory));

@@ -86,6 +86,12 @@ pub fn export(kernel: &mut Kernel) {
         Some(top) => export_working_directory(kernel, top),
         None => kernel.platform.warn("its working directory is gone, so none of that is stored"),
     }
+    export_root(kernel, &root, top, "");
+}
+
+/// Stores the logs and kept files below `root`, but for those in the working directory, which is `top`.
+/// Their paths get this `prefix`.
+pub(super) fn export_root(kernel: &mut Kernel, root: &Dentry, top: Option<Dentry>, prefix: &str) {
     if kernel.plan.kept.is_empty() && kernel.plan.logs.is_empty() {
         return;
     }
@@ -99,7 +105,8 @@ pub fn export(kernel: &mut Kernel) {
             .platform
             .warn(&format!("it has a `rootfs` of its own, so kept files are in `{name}`"));
     }
-    export_kept(kernel, &root, top.as_ref(), &kept_dir);
+    kept_dir.extend(prefix.bytes());
+    export_kept(kernel, root, top.as_ref(), &kept_dir);
 }
 
 /// Records below `kept_dir` what the plan keeps from outside the working directory, which is `top`. Of what is

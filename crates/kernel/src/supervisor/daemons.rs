@@ -40,6 +40,8 @@ pub struct FailedChild {
     /// Its parent ignores `SIGCHLD`, so it leaves no zombie.
     is_discarded: bool,
     may_end_run: bool,
+    /// Its output went to a pipe, as in `<(grep …)`, so that was all that anybody wanted of it.
+    is_piped: bool,
 }
 
 impl FailedChild {
@@ -75,13 +77,30 @@ pub fn on_exit(kernel: &mut Kernel, exit @ Exit { place, pid, status, is_struck,
 
 fn lose_daemon(kernel: &mut Kernel, place: u32, pid: Pid) {
     record(kernel, place, Some(pid), Action::FailsUnseen);
-    spoil_start(kernel, place);
+    spoil_start(kernel, place, pid);
 }
 
-/// Has the start fail when a leader next ends. A step that `runs: once` doesn't answer for its daemons.
-fn spoil_start(kernel: &mut Kernel, place: u32) {
+/// The caller listens on a port, or prints the sign of readiness. A `tee` only passes another's sign on.
+pub fn note_server(kernel: &mut Kernel, place: u32) {
+    if family::is_downstream(kernel, kernel.pid()) {
+        return;
+    }
+    let parent = |&pid: &Pid| Some(kernel.tasks.process(pid)?.parent);
+    let lineage = Vec::from_iter(core::iter::successors(Some(kernel.pid()), parent));
+    let start = &mut service(kernel, place).start;
+    start.servers.extend(lineage);
+    start.has_lost_daemon = false;
+}
+
+/// `pid` has failed unseen. If it was a server, the start fails when a leader next ends. Otherwise it may have
+/// been a helper, so the start fails only when the last does. A step that `runs: once` doesn't answer for its daemons.
+fn spoil_start(kernel: &mut Kernel, place: u32, pid: Pid) {
     if view(kernel, place).1.lifecycle.runs != Runs::Once {
-        service(kernel, place).start.outcome = Outcome::Failure;
+        let start = &mut service(kernel, place).start;
+        start.has_lost_daemon = true;
+        if start.servers.contains(&pid) {
+            start.outcome = Outcome::Failure;
+        }
     }
 }
 
@@ -96,6 +115,7 @@ fn note_failed_child(kernel: &mut Kernel, place: u32, pid: Pid, status: Status) 
         at,
         last_second: view(kernel, place).0.start.holds.last_second_began(at),
         is_discarded: kernel.process_of(parent).signals.wants_no_zombies(),
+        is_piped: family::pipe_at(kernel, pid, Fd(1)).is_some(),
         may_end_run: recent_disk_error(kernel, place, status).is_none()
             && !may_be_allowed(kernel, pid, status),
     };
@@ -123,8 +143,8 @@ fn leave_failed_children(kernel: &mut Kernel, place: u32, parent: Pid) {
         _ => false,
     };
     let crashed = kernel.tasks.select(|child| child.parent == parent && has_crashed(child.life));
-    if heir == Pid::INIT && !crashed.is_empty() {
-        spoil_start(kernel, place);
+    if heir == Pid::INIT {
+        crashed.into_iter().for_each(|child| spoil_start(kernel, place, child));
     }
     let children = &mut service(kernel, place).start.failed_children;
     let mut left = Vec::from_iter(children.extract_if(.., |_, child| child.parent == parent));
@@ -146,7 +166,10 @@ fn leave_failed_children(kernel: &mut Kernel, place: u32, parent: Pid) {
 pub fn judge_zombies(kernel: &mut Kernel) {
     for place in kernel.supervisor.places() {
         for (pid, child) in core::mem::take(&mut service(kernel, place).start.failed_children) {
-            if child.at + TIME_TO_WAIT < kernel.now && child.is_unseen(kernel, pid) {
+            if !child.is_piped
+                && child.at + TIME_TO_WAIT < kernel.now
+                && child.is_unseen(kernel, pid)
+            {
                 judge_child(kernel, place, pid, &child);
             }
         }

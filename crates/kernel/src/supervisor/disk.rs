@@ -1,9 +1,10 @@
 //! The supervisor's side of the faults of a disk: which are in force, and what they have done to whom.
 
-use tidelock_protocol::record::Event;
+use linux_raw_sys::general as linux;
 use tidelock_protocol::world::{DiskFault, HostFault};
 
-use super::{ending, service};
+use super::ending::{DiskError, Harm};
+use super::service;
 use crate::prelude::*;
 use crate::task::Owner;
 
@@ -26,14 +27,6 @@ pub fn disk_faults(kernel: &Kernel) -> impl Iterator<Item = HostFault> {
     })
 }
 
-pub fn on_target_found(kernel: &mut Kernel, fault: HostFault) {
-    let waiting = &mut kernel.supervisor.faults.awaiting_files;
-    if waiting.contains(&fault) {
-        waiting.retain(|&other| other != fault);
-        kernel.record_event(Event::TargetFound { fault });
-    }
-}
-
 /// The calling process gets an error from `fault`, which it may answer by exiting. An error that
 /// a readiness probe gets is no excuse for the service that it probes.
 pub fn note_disk_error(kernel: &mut Kernel, fault: DiskFault) {
@@ -46,7 +39,24 @@ pub fn note_disk_error(kernel: &mut Kernel, fault: DiskFault) {
         |other: HostFault| other == HostFault::Repair || other.disk_fault() == Some(fault);
     let related = kernel.supervisor.faults.in_force().filter(|&(other, _)| is_related(other));
     let fault_ends = related.fold(at, |latest, (_, until)| latest.max(until));
-    service::service(kernel, place).start.disk_error = Some(ending::DiskError { at, fault_ends });
+    let (harm, latest) =
+        (harm_of_call(kernel), &mut service::service(kernel, place).start.disk_error);
+    let harm = latest.map_or(harm, |earlier| earlier.harm.max(harm));
+    *latest = Some(DiskError { at, fault_ends, harm });
+}
+
+fn harm_of_call(kernel: &mut Kernel) -> Harm {
+    match kernel.context().call().map(|call| call.number as u32) {
+        Some(linux::__NR_statfs | linux::__NR_fstatfs) => Harm::SawNoRoom,
+        Some(
+            linux::__NR_read
+            | linux::__NR_pread64
+            | linux::__NR_readv
+            | linux::__NR_preadv
+            | linux::__NR_preadv2,
+        ) => Harm::FailedRead,
+        _ => Harm::FailedChange,
+    }
 }
 
 /// A slow or hung disk has kept the calling thread waiting `since` then.

@@ -16,6 +16,16 @@ pub struct DiskError {
     pub at: Instant,
     /// The end of that fault, or of a repair that is under way if that comes later.
     pub fault_ends: Instant,
+    /// The worst of this error, and of those that its start has had before.
+    pub harm: Harm,
+}
+
+/// What an error of the disk has done, the least first. Only the last can have left anything half written.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Harm {
+    SawNoRoom,
+    FailedRead,
+    FailedChange,
 }
 
 /// The power fails while `pid` lives.
@@ -108,8 +118,27 @@ fn account_for(kernel: &mut Kernel, exit @ Exit { place, pid, status, .. }: Exit
     } else if exit.gives_up.is_some() || lost_to.is_some() && matches!(status, Status::Exited(1..))
     {
         record(kernel, place, Some(pid), Action::GaveUp);
+        if let Some(action) = harmless_reason(kernel, exit) {
+            record(kernel, place, Some(pid), action);
+        }
     } else if is_wrong {
         report_failure(kernel, pid, status);
+    }
+}
+
+/// Why a process that gives up can have done no harm, whatever it says: none of its service's calls has failed,
+/// or only reads have, before it was ready and so before it had served anybody.
+fn harmless_reason(kernel: &Kernel, Exit { place, status, .. }: Exit) -> Option<Action> {
+    let (own, plan) = view(kernel, place);
+    let error = own.start.disk_error.filter(|_| matches!(status, Status::Exited(_)))?;
+    // Otherwise it has gone on, with a disk that works.
+    let is_prompt =
+        kernel.now <= error.fault_ends || own.start.holds.last_second_began(kernel.now) <= error.at;
+    let is_starting = plan.lifecycle.ready.is_shown() && !own.progress.is_ready;
+    match error.harm {
+        Harm::SawNoRoom if is_prompt => Some(Action::SeesNoRoom),
+        Harm::FailedRead if is_prompt && is_starting => Some(Action::RefusesToStart),
+        _ => None,
     }
 }
 

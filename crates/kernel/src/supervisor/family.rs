@@ -39,9 +39,12 @@ pub fn left_by(kernel: &Kernel, place: u32, pid: Pid) -> Vec<Pid> {
 
 /// Whether `pid` is a later stage of a pipeline, which ends when its input does.
 pub fn is_downstream(kernel: &Kernel, pid: Pid) -> bool {
-    let input = kernel.tasks.process(pid).and_then(|process| process.descriptors.get(Fd(0)).ok());
-    let pipe = input.and_then(|input| kernel.files[input.file].object_as::<Pipe>());
-    pipe.is_some_and(|pipe| pipe.has_writers())
+    pipe_at(kernel, pid, Fd(0)).is_some_and(|pipe| pipe.has_writers())
+}
+
+pub fn pipe_at(kernel: &Kernel, pid: Pid, fd: Fd) -> Option<Rc<Pipe>> {
+    let descriptor = kernel.tasks.process(pid)?.descriptors.get(fd).ok()?;
+    kernel.files[descriptor.file].object_as::<Pipe>()
 }
 
 /// The process that was started or, once that has ended, the daemons that it has left. Of a pipeline, that is
@@ -94,5 +97,7 @@ pub fn reconcile(kernel: &mut Kernel, place: u32) {
     service(kernel, place).start.drain = goes_on.then_some(Drain { since, next_look });
     if !goes_on && view(kernel, place).0.is_down() {
         kill_all(kernel, place);
+    } else if !goes_on {
+        super::stops::tell_deferred(kernel, place);
     }
 }

@@ -6,7 +6,7 @@ use tidelock_protocol::world::strike::{Cue, Files, Strike};
 use tidelock_protocol::world::{HostFault, TimedFault};
 
 use super::orders::tasks::on_miss;
-use super::{calm, healing, memory, notice, orders, service, strikes, upgrade};
+use super::{calm, healing, memory, notice, orders, service, strikes, targets, upgrade};
 use crate::filesystem::{self, damage, disk};
 use crate::prelude::*;
 use crate::{settime, time};
@@ -19,8 +19,8 @@ pub struct Faults {
     in_force: Vec<(HostFault, Instant)>,
     /// A sync has failed since the last boot, so the page cache may show what the disk lacks.
     pub has_lost_pages: bool,
-    /// The faults that are aimed at some files, and have met none yet.
-    pub awaiting_files: Vec<HostFault>,
+    /// The faults that have begun, and have met no [target](targets) yet.
+    pub awaiting_targets: Vec<HostFault>,
     /// How often the host has taken another address.
     moves: usize,
     pub calm: calm::Calm,
@@ -183,6 +183,7 @@ fn begin(kernel: &mut Kernel, strike @ Strike { cue, fault, .. }: Strike, until:
         HostFault::Kill { process, signal, .. } if service::is_in_service(kernel, process) => {
             record(kernel, &format!("kill {} with signal {signal}", name(kernel, process)));
             strikes::kill(kernel, process, fault, until);
+            targets::hit_service(kernel, process, fault);
         }
         HostFault::Kill { .. } => on_miss(kernel, strike),
         HostFault::Restart { process } | HostFault::GracefulRestart { process, .. }
@@ -190,10 +191,14 @@ fn begin(kernel: &mut Kernel, strike @ Strike { cue, fault, .. }: Strike, until:
         {
             on_miss(kernel, strike)
         }
-        HostFault::Restart { process } => restart(kernel, process, false),
+        HostFault::Restart { process } => {
+            restart(kernel, process, false);
+            targets::hit_service(kernel, process, fault);
+        }
         HostFault::Pause { process } => {
             kernel.supervisor.faults.keep(fault, until);
             follow_pauses(kernel, process);
+            targets::aim_at_service(kernel, process, strike);
         }
         HostFault::GracefulRestart { process, signal, grace } => {
             record(kernel, &format!("restart {} with signal {signal}", name(kernel, process)));
@@ -201,10 +206,12 @@ fn begin(kernel: &mut Kernel, strike @ Strike { cue, fault, .. }: Strike, until:
             if until < Instant::NEVER {
                 kernel.supervisor.faults.keep(HostFault::Kill { process, signal, grace }, until);
             }
+            targets::hit_service(kernel, process, fault);
         }
         HostFault::MemoryLimit { process, bytes } => {
             kernel.supervisor.faults.keep(fault, until);
             record(kernel, &format!("limit {} to {} KiB", name(kernel, process), bytes >> 10));
+            targets::aim_at_service(kernel, process, strike);
             memory::enforce_on_all(kernel, process);
         }
         HostFault::OomKill { process } => {
@@ -238,13 +245,14 @@ fn begin(kernel: &mut Kernel, strike @ Strike { cue, fault, .. }: Strike, until:
         HostFault::Throttle { cpu_speed } => {
             kernel.supervisor.faults.keep(fault, until);
             record(kernel, &format!("throttle to {cpu_speed} Hz begins"));
+            targets::aim_at_processors(kernel, fault);
         }
         HostFault::Firewall { flows, .. }
         | HostFault::Clog { flows, .. }
         | HostFault::Impair { flows, .. }
         | HostFault::Reset { flows, .. } => {
             if kernel.network.strike(kernel.now, fault, until) {
-                kernel.record_event(Event::TargetFound { fault });
+                targets::hit(kernel, fault);
             } else if flows.connection.is_some() || matches!(fault, HostFault::Reset { .. }) {
                 on_miss(kernel, strike);
             }
@@ -258,16 +266,13 @@ fn begin(kernel: &mut Kernel, strike @ Strike { cue, fault, .. }: Strike, until:
         | HostFault::FileFault { .. }
         | HostFault::SlowDisk { .. }
         | HostFault::HungDisk { .. } => {
-            let faults = &mut kernel.supervisor.faults;
-            faults.keep(fault, until);
-            if fault.may_miss() && !faults.awaiting_files.contains(&fault) {
-                faults.awaiting_files.push(fault);
-            }
+            kernel.supervisor.faults.keep(fault, until);
+            targets::expect(kernel, fault);
             record_disk_fault(kernel, fault, "begins");
         }
         HostFault::Damage { .. } => {
             if let Some(text) = damage::strike(kernel, fault) {
-                kernel.record_event(Event::TargetFound { fault });
+                targets::hit(kernel, fault);
                 record(kernel, &text);
             } else {
                 on_miss(kernel, strike);
@@ -360,7 +365,7 @@ fn wipe(kernel: &mut Kernel, strike: Strike, files: Files) {
         damage::wipe_disk(kernel);
         kernel.supervisor.places().for_each(|place| service::lose_disk(kernel, place));
     } else if damage::wipe_files(kernel, files) {
-        kernel.record_event(Event::TargetFound { fault: HostFault::Wipe { files } });
+        targets::hit(kernel, strike.fault);
         record(kernel, &format!("wipe {}", kernel.plan.patterns_of(files).join(", ")));
     } else {
         on_miss(kernel, strike);

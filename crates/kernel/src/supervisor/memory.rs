@@ -6,7 +6,7 @@
 use tidelock_protocol::record::Event;
 use tidelock_protocol::world::HostFault;
 
-use super::{family, service, strikes};
+use super::{family, service, strikes, targets};
 use crate::prelude::*;
 use crate::signal::{self, Info, Signal};
 
@@ -27,7 +27,7 @@ pub fn enforce_on_all(kernel: &mut Kernel, place: u32) {
 /// Returns whether there was any.
 pub fn kill_largest(kernel: &mut Kernel, place: u32, until: Instant) -> bool {
     let Some((bytes, pid)) = sizes(kernel, place).into_iter().max() else { return false };
-    kernel.record_event(Event::TargetFound { fault: HostFault::OomKill { process: place } });
+    targets::hit(kernel, HostFault::OomKill { process: place });
     strikes::excuse_kill(kernel, place, pid, until);
     kill(kernel, pid, bytes);
     true

@@ -31,7 +31,9 @@ mod sequel;
 mod service;
 pub mod shell;
 mod state;
+mod stops;
 mod strikes;
+mod targets;
 mod upgrade;
 
 use tidelock_protocol::world::HostPlan;
@@ -39,7 +41,7 @@ use tidelock_protocol::world::strike::Strike;
 
 pub use self::amendments::amend_plan;
 pub use self::daemons::judge_zombies;
-pub use self::disk::{disk_faults, note_disk_error, note_disk_wait, on_target_found};
+pub use self::disk::{disk_faults, note_disk_error, note_disk_wait};
 pub use self::ending::{on_exit, on_power_cut};
 use self::faults::Faults;
 pub use self::faults::enqueue;
@@ -53,6 +55,7 @@ pub use self::memory::on_memory_growth;
 pub use self::notice::receive;
 pub use self::readiness::{on_file_read, on_old_log_read, on_port};
 use self::service::Service;
+pub use self::targets::meet as on_target_found;
 use crate::chaos;
 use crate::prelude::*;
 use crate::task::Owner;

@@ -147,6 +147,7 @@ pub fn become_ready(kernel: &mut Kernel, place: u32) {
 
 /// The caller has printed the sign of its service.
 pub fn on_line(kernel: &mut Kernel, place: u32) {
+    super::daemons::note_server(kernel, place);
     if !progress(kernel, place).is_ready && may_repeat_sign(kernel, place) {
         service::record(kernel, place, Some(kernel.pid()), Action::MayRepeatSign);
     }
@@ -211,6 +212,7 @@ pub fn observe(kernel: &mut Kernel, place: u32, sign: &Readiness) {
 pub fn on_port(kernel: &mut Kernel, port: Port) {
     let place = kernel.process().origin;
     if kernel.process().owner == Owner::Service {
+        super::daemons::note_server(kernel, place);
         observe(kernel, place, &Readiness::Port(port));
     }
 }

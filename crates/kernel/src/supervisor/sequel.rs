@@ -9,8 +9,8 @@ use tidelock_protocol::world::lifecycle::{Readiness, Runs};
 
 use super::ending::{DiskError, Exit, recent_disk_error};
 use super::service::{Phase, record, service, view};
-use super::strikes::{Strike, asks_to_end};
-use super::{family, readiness};
+use super::strikes::Strike;
+use super::{family, readiness, stops};
 use crate::filesystem::disk;
 use crate::prelude::*;
 
@@ -21,7 +21,7 @@ pub enum Outcome {
     Expected,
     /// The process that was started has exited with 0, which the scenario doesn't expect.
     Unexpected,
-    /// It has ended in another way that isn't expected, or a daemon has failed.
+    /// It has ended in another way that isn't expected, or a server among its daemons has failed.
     Failure,
 }
 
@@ -42,14 +42,14 @@ pub fn on_exit(kernel: &mut Kernel, exit: Exit) {
     let may_reload =
         status == Status::Exited(0) && !strikes.is_empty() && !strikes.iter().any(Strike::is_stop);
     if own.start.awaited.contains(&pid) {
-        stop(kernel, exit, &strikes);
+        stops::on_answer(kernel, exit, &strikes);
     } else if !exit.leads {
     } else if let Some(error) = exit.gives_up {
         end_start(kernel, place, Reason::Disk(error), Some(pid));
     } else if let Some(heir) = successor(kernel, place, pid).filter(|_| may_reload) {
         hand_over(kernel, exit, heir);
     } else if !strikes.is_empty() || own.start.stopping.contains(&pid) {
-        stop(kernel, exit, &strikes);
+        stops::on_answer(kernel, exit, &strikes);
     } else {
         end_by_itself(kernel, exit);
     }
@@ -89,45 +89,6 @@ fn hand_over(kernel: &mut Kernel, exit @ Exit { place, pid, status, .. }: Exit, 
     }
 }
 
-/// The process ends in answer to `strikes`, or to the shutdown. The start does once all who were told have.
-fn stop(kernel: &mut Kernel, exit @ Exit { place, pid, .. }: Exit, strikes: &[Strike]) {
-    for fault in strikes.iter().filter_map(|strike| strike.lasting) {
-        kernel.supervisor.faults.keep(fault, Instant::NEVER);
-    }
-    let (own, plan) = view(kernel, place);
-    let (mut until, mut ends_outage) = match own.phase {
-        Phase::Ending { until, ends_outage } => (until, ends_outage),
-        _ if own.is_shut_down => (Instant::NEVER, false),
-        _ => (kernel.now, false),
-    };
-    let of_shutdown = plan.shutdown.filter(|_| own.is_shut_down).map(|shutdown| shutdown.signal);
-    let signals = strikes.iter().map(|strike| strike.signal).chain(of_shutdown);
-    let children = pass_on(kernel, exit, signals);
-    let own = service(kernel, place);
-    for strike in strikes {
-        own.start.awaited.extend(&strike.told);
-        (until, ends_outage) = (until.max(strike.deadline), ends_outage || strike.ends_outage);
-    }
-    own.start.awaited.extend(own.start.stopping.iter().chain(&children));
-    own.start.awaited.remove(&pid);
-    own.phase = Phase::Ending { until, ends_outage };
-    if own.start.awaited.is_empty() {
-        end_start(kernel, place, Reason::Stop { ends_outage }, Some(pid));
-    }
-}
-
-/// A start script that dies of a request to end has had no chance to tell its server. So its children get that
-/// one of the `signals` too. Returns those that heed it.
-fn pass_on(kernel: &mut Kernel, exit: Exit, mut signals: impl Iterator<Item = u8>) -> Vec<Pid> {
-    let is_fatal = |&signal: &u8| asks_to_end(signal) && exit.status == Status::Signalled(signal);
-    let Some(signal) = signals.find(is_fatal) else { return Vec::new() };
-    let mut children = kernel.tasks.select(|child| child.parent == exit.pid && child.is_alive());
-    children.retain(|&child| {
-        !family::is_downstream(kernel, child) && family::send(kernel, child, signal)
-    });
-    children
-}
-
 /// A leader ends, and nobody has asked it to. Unless something has failed, the daemons that it leaves go on.
 fn end_by_itself(kernel: &mut Kernel, Exit { place, pid, status, .. }: Exit) {
     let (own, plan) = view(kernel, place);
@@ -156,6 +117,8 @@ fn end_by_itself(kernel: &mut Kernel, Exit { place, pid, status, .. }: Exit) {
         record(kernel, place, Some(pid), Action::LeavesDaemons(daemons.len() as u32));
     }
     if daemons.is_empty() {
+        let outcome =
+            if view(kernel, place).0.start.has_lost_daemon { Outcome::Failure } else { outcome };
         end_start(kernel, place, Reason::Own(outcome), Some(pid));
     } else {
         let own = service(kernel, place);
@@ -180,6 +143,7 @@ pub fn end_start(kernel: &mut Kernel, place: u32, reason: Reason, ending: Option
     let own = service(kernel, place);
     (own.phase, own.start.forced_at) = (phase, None);
     own.start.awaited.clear();
+    own.start.deferred.clear();
     if own.is_down() {
         readiness::end_try(kernel, place);
     }
@@ -195,10 +159,10 @@ fn next_phase(kernel: &Kernel, place: u32, reason: Reason) -> Phase {
         |outcome| policy.is_some_and(|policy| policy.always || outcome == Outcome::Failure);
     match reason {
         Reason::Disk(error) => held(error.fault_ends, Hold::Disk),
+        _ if own.start.forced_at.is_some() => held(now, Hold::Restart),
         Reason::Stop { ends_outage } => {
             held(if ends_outage { now } else { delayed }, Hold::Restart)
         }
-        Reason::Own(_) if own.start.forced_at.is_some() => held(now, Hold::Restart),
         Reason::Own(outcome) if is_retried(outcome) && !own.is_shut_down => {
             Phase::Pending { not_before: delayed, reason: State::Waiting(Wait::Retry) }
         }

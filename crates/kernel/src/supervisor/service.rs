@@ -48,6 +48,12 @@ pub struct Start {
     pub forced_at: Option<Instant>,
     /// Those whose ends it waits for while it is [`Phase::Ending`].
     pub awaited: BTreeSet<Pid>,
+    /// Those of them that read a pipe, and get this signal only once the others have ended.
+    pub deferred: BTreeMap<Pid, u8>,
+    /// Those that have listened on a port or printed the sign of readiness, and their ancestors.
+    pub servers: BTreeSet<Pid>,
+    /// A daemon has failed, and no server has come up since.
+    pub has_lost_daemon: bool,
     pub drain: Option<Drain>,
     /// The worst that has happened so far.
     pub outcome: Outcome,

@@ -16,6 +16,7 @@ pub fn enter(kernel: &mut Kernel, place: u32, state: State) {
     if service.recorded.replace(state).unwrap_or(State::INITIAL) != state {
         let pid = service.pid();
         service::record(kernel, place, pid, Action::Enters(state));
+        super::targets::on_new_state(kernel, place, state);
         super::orders::tasks::on_new_state(kernel, place);
     }
 }

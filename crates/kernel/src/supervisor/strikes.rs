@@ -31,8 +31,10 @@ pub struct Strike {
 }
 
 /// Any other signal that can be caught may only ask a process to reload.
+pub const REQUESTS_TO_END: [Signal; 3] = [Signal::SIGTERM, Signal::SIGINT, Signal::SIGQUIT];
+
 pub fn asks_to_end(signal: u8) -> bool {
-    [Signal::SIGTERM, Signal::SIGINT, Signal::SIGQUIT].map(Signal::number).contains(&signal)
+    REQUESTS_TO_END.map(Signal::number).contains(&signal)
 }
 
 /// Whether a process with this `status` has died of `signal`, or says so of its child, as a shell does.
@@ -128,11 +130,10 @@ pub fn restart(kernel: &mut Kernel, place: u32, ends_outage: bool) {
     lift_lasting_kills(kernel, place);
     let strike = Strike::new(Signal::SIGKILL.number(), kernel.now, Span::ZERO, ends_outage);
     deliver(kernel, place, strike);
-    let phase = view(kernel, place).0.phase;
-    if matches!(phase, Phase::Detached | Phase::Ending { .. } | Phase::Failed) {
+    if view(kernel, place).0.phase == Phase::Failed {
         sequel::end_start(kernel, place, Reason::Stop { ends_outage }, None);
     }
-    if !matches!(phase, Phase::Running(_)) {
+    if !view(kernel, place).0.is_up() {
         state::enter(kernel, place, State::HeldDown(Hold::Restart));
     }
 }

@@ -54,7 +54,7 @@ impl Node<'_> {
             Some(Some(OpenConnection { local, remote, .. })) => Some((local.port(), remote)),
             None => None,
         };
-        let awaits_target = fault.may_miss() && connection.is_none();
+        let awaits_target = connection.is_none();
         let rule = Rule { fault, connection, until, awaits_target };
         self.filter.get_or_insert_default().add_rule(now, rule);
         connection.is_some()
@@ -115,7 +115,7 @@ impl Node<'_> {
         rules.filter(move |rule| now < rule.until && self.fits(rule, peer, packet, way))
     }
 
-    /// Tells the trace of each fault for which this is the first packet on its ports.
+    /// Tells the trace of each fault for which this is the first packet.
     fn note_targets(
         &mut self,
         now: Instant,

@@ -346,7 +346,7 @@ pub enum Event<'a> {
         /// Their whole [`DataHash`].
         hash: u64,
     },
-    /// A fault that [may miss](HostFault::may_miss) has first met a packet, a connection or a file that it is aimed at.
+    /// A fault that [needs a target](HostFault::needs_target) has first met a process, a packet, a connection or a file.
     TargetFound {
         fault: HostFault,
     },

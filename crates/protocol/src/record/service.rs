@@ -31,6 +31,10 @@ pub enum Action {
     LastSecondBegan(Instant),
     /// The process, whose end is recorded next, is killed for breaking a lasting limit on its memory.
     BreaksBudget,
+    /// The process that gives up has only been shown a full disk. No call of its start has failed.
+    SeesNoRoom,
+    /// The process that gives up is not ready yet, and only reads of its start have failed.
+    RefusesToStart,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -115,6 +119,8 @@ impl fmt::Display for Action {
                 return write!(f, "was held up, so its last second began at {at}");
             }
             Self::BreaksBudget => "loses a process to its budget of memory",
+            Self::SeesNoRoom => "gives up before any call has failed",
+            Self::RefusesToStart => "gives up before it is ready, and only reads have failed",
             Self::WillRestart => "will be restarted",
         })
     }

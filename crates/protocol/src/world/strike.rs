@@ -206,3 +206,29 @@ mod tests {
         assert_eq!(after(&[7, 450, 0, 1]).last(2), after(&[0, 1]));
     }
 }
+
+impl HostFault {
+    /// Whether it has had no effect until [`Event::TargetFound`](crate::record::Event::TargetFound) says so.
+    pub fn needs_target(self) -> bool {
+        use HostFault::*;
+        match self {
+            Kill { .. } | Restart { .. } | GracefulRestart { .. } | Pause { .. } => true,
+            OomKill { .. } | MemoryLimit { .. } | Throttle { .. } => true,
+            Firewall { .. } | Clog { .. } | Impair { .. } | Reset { .. } => true,
+            Disk(_) | FileFault { .. } | SlowDisk { .. } | HungDisk { .. } | Damage { .. } => true,
+            Wipe { files } => files != Files::ALL,
+            // These are recorded by the thread that they strike.
+            Stall | Starve | ShortRead { .. } | ShortWrite { .. } => false,
+            // These change the host as a whole.
+            Crash
+            | Move
+            | ClockJump { .. }
+            | ClockSkew { .. }
+            | Upgrade { .. }
+            | Rollout { .. } => false,
+            DnsFailure | HoldIn | HoldOut { .. } => false,
+            // These mend, and are welcome to find nothing wrong.
+            Repair | DropCache | Heal | Quiet | Sync => false,
+        }
+    }
+}

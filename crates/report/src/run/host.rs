@@ -6,7 +6,7 @@ use std::net::{Ipv4Addr, SocketAddr};
 use serde::Serialize;
 use tidelock_protocol::record::{Crossing, Dropped, Event, Received, Record, Sent, Status, Stream};
 use tidelock_protocol::{HostId, Instant, Span};
-use tidelock_runner::{faults_of_link, finds_target};
+use tidelock_runner::faults_of_link;
 use tidelock_trace::headers::{Headers, Transport};
 use tidelock_trace::show::{Described, Line, Signatures, link_changes};
 use tidelock_trace::{Downlink, Entry, HostSummary, Result, Run};
@@ -14,6 +14,7 @@ use tidelock_trace::{Downlink, Entry, HostSummary, Result, Run};
 use super::flow::Flow;
 use super::lane::Lane;
 use super::output::Output;
+use super::shown_strikes::is_shown;
 use super::timeline::{Sampler, Traffic};
 
 const MAX_WAITING: usize = 8;
@@ -120,7 +121,7 @@ impl Scan {
         scan.describe_processes();
         scan.host.output.append(later_output);
         scan.host.lane.add_services(&scan.summary, ended);
-        strikes.retain(|&(at, strike)| finds_target(&scan.summary, at, strike));
+        strikes.retain(|&(at, strike)| is_shown(&scan.summary, at, strike));
         scan.host.lane.add_faults(faults_of_link(run.world_of(id), id, ended), &strikes, ended);
         Ok(scan)
     }

@@ -8,6 +8,7 @@ mod lane;
 mod operations;
 mod output;
 mod partitions;
+mod shown_strikes;
 mod timeline;
 
 use std::collections::BTreeMap;

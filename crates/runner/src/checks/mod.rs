@@ -28,11 +28,13 @@ use crate::{Error, Result};
 /// How the claims begin that checks make of their own accord.
 const SDK_CLAIM: &str = "the SDK writes something for check";
 const LOG_CLAIM: &str = "a program writes to the log";
+/// Until then all seeds make the same run.
+pub const FORK_CLAIM: &str = "the run lasts until its fork";
 
 /// Whether `claim`, of a verdict's `sometimes`, is that a check has its input. Until some run meets
 /// it, the check is undecided.
 pub fn is_about_input(claim: &str) -> bool {
-    claim.starts_with(SDK_CLAIM) || claim.starts_with(LOG_CLAIM)
+    claim.starts_with(SDK_CLAIM) || claim.starts_with(LOG_CLAIM) || claim == FORK_CLAIM
 }
 
 /// A run that is being judged.
@@ -97,6 +99,12 @@ pub fn evaluate(check: &Check, evidence: &mut Evidence<'_>, verdict: &mut Verdic
         }
         // An SDK may write nothing until an assertion is reached, so one silent run is no failure.
         let claim = format!("{SDK_CLAIM} `{}`", check.name);
+        let namesakes = verdict.sometimes.keys().filter(|other| other.starts_with(&claim)).count();
+        let claim = if namesakes == 0 {
+            claim
+        } else {
+            format!("{claim} (number {} of that name)", namesakes + 1)
+        };
         verdict.sometimes.insert(claim, has_written);
         return Ok(());
     }

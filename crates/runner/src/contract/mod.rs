@@ -29,6 +29,10 @@ const DISK_ERRORS: &str = concat!(
     r"|short write|input/output error|i/o error|\bE(NOSPC|IO)\b|\b(errno|os error)\W{1,3}(5|28)\b",
 );
 
+/// Words of the panics with which Go's runtime reports a mistake.
+const RUNTIME_PANICS: [&str; 5] =
+    ["runtime error: ", "nil map", "interface conversion: ", " channel", "sync: "];
+
 /// The terms that a host is held to.
 pub struct Contract<'a> {
     pub host: HostId,
@@ -104,6 +108,7 @@ impl Contract<'_> {
                 (true, false) => Objection::Unprovoked,
                 _ if facts.last_lines.iter().any(|line| names_disk_error(line)) => continue,
                 _ if is_permitted(&|entry| entry.permits_end(&facts)) => continue,
+                _ if ending.end.sees_no_room || ending.end.refuses_to_start => continue,
                 _ => Objection::ErrorUnnamed,
             };
             let last_words = conduct.transcript.last_words(ending.id, ending.end);
@@ -115,11 +120,16 @@ impl Contract<'_> {
             let mut next_ends = conduct.ends_soon_after(report);
             let is_expected =
                 next_ends.clone().any(|end| end.id == report.process && end.is_expected_failure());
+            let is_refusal = is_deliberate_panic(report)
+                && next_ends.clone().any(|ending| {
+                    ending.id == report.process && ending.end.refuses_to_start && gives_up(ending)
+                });
             let follows_disk_error =
                 next_ends.any(|end| gives_up(end) && (end.is_judged() || end.id == report.process));
             let (programs, text) = (conduct.programs_of(report), with_place(report));
             let facts = ReportFacts { programs, text: &text, follows_disk_error };
-            let is_excused = is_expected || follows_disk_error && names_disk_error(&report.line);
+            let is_excused =
+                is_expected || is_refusal || follows_disk_error && names_disk_error(&report.line);
             if !is_excused && !is_permitted(&|entry| entry.permits_report(&facts)) {
                 bad_reports.push(BadReport::new(report, &facts));
             }
@@ -282,6 +292,13 @@ impl<'a> Conduct<'a> {
 fn names_disk_error(line: &str) -> bool {
     static NAMES: LazyLock<Regex> = LazyLock::new(|| Regex::new(DISK_ERRORS).expect("valid"));
     NAMES.is_match(line)
+}
+
+/// Whether a Go program has called `panic` itself, which is how many of them give up.
+fn is_deliberate_panic(report: &Report) -> bool {
+    (report.kind.name, report.kind.origin) == ("panic", "Go")
+        && report.line.contains("panic: ")
+        && !RUNTIME_PANICS.iter().any(|words| report.line.contains(words))
 }
 
 fn with_place(report: &Report) -> String {

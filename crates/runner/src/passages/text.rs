@@ -5,6 +5,7 @@ use std::sync::LazyLock;
 
 use regex::Regex;
 use tidelock_protocol::Instant;
+use tidelock_protocol::text::without_colours;
 
 use super::{Piece, compile, first_match};
 
@@ -13,12 +14,8 @@ const MAX_MARGINS: usize = 16;
 
 /// `text` with no colours and no carriage returns.
 pub fn plain(text: &[u8]) -> String {
-    static DECORATION: LazyLock<Regex> = LazyLock::new(|| compile(r"\x1b\[[0-9;]*[mK]|\x1b\(B|\r"));
-    let text = String::from_utf8_lossy(text);
-    match text.contains(['\x1b', '\r']) {
-        true => DECORATION.replace_all(&text, "").into_owned(),
-        false => text.into_owned(),
-    }
+    let uncoloured = without_colours(text);
+    String::from_utf8_lossy(uncoloured.as_deref().unwrap_or(text)).replace('\r', "")
 }
 
 /// JSON, however deeply nested, and syslog each keep a whole stack on one line, and so does a list of its

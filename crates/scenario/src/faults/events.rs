@@ -61,7 +61,7 @@ pub fn host_events(
         {
             let rollouts = &mut events[first.index()].rollouts;
             parts.push((first, HostFault::Rollout { order: rollouts.len() as u32 }));
-            rollouts.push(order);
+            rollouts.push(Order { over_by: Some(over_by), ..order });
         }
         for (host, fault) in parts {
             let own = &mut events[host.index()];

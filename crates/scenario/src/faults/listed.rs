@@ -15,8 +15,8 @@ use crate::document::{Document, Fault, Located};
 pub struct ListedFault {
     /// Its place in the list and its kind, as in "fault 2 (`do: kill`)".
     pub name: String,
-    /// The first of the times that were drawn for it, counted from the origin of faults.
-    pub first_at: Option<Instant>,
+    /// When the links' timelines first have it, if they do, counted from the origin of faults.
+    pub laid_out_from: Option<Instant>,
     /// What hosts carry out at a time. The network's faults have no such parts.
     pub timed: Vec<(HostId, TimedFault)>,
     /// What waits for its call or its line.
@@ -46,7 +46,7 @@ pub fn listed(
             let kind = serde_json::json!(fault.kind);
             listed.push(ListedFault {
                 name: format!("fault {number} (`do: {}`)", kind.as_str().unwrap_or_default()),
-                first_at: None,
+                laid_out_from: None,
                 timed: Vec::new(),
                 triggers: Vec::new(),
                 on_output: fault.on_output.clone(),
@@ -55,8 +55,8 @@ pub fn listed(
             listed.len() - 1
         });
     }
-    for fault in drawn.iter().filter(|fault| !fault.is_triggered()) {
-        listed[places[&fault.bytes.start]].first_at.get_or_insert(fault.start());
+    for fault in drawn.iter().filter(|fault| fault.is_laid_out()) {
+        listed[places[&fault.bytes.start]].laid_out_from.get_or_insert(fault.start());
     }
     for (host, events) in (0..).map(HostId).zip(events) {
         for (&timed, written_at) in events.timed.iter().zip(&events.timed_written_at) {

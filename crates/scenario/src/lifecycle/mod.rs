@@ -95,8 +95,9 @@ impl Lifecycles {
             plan.watches.extend(of_sdk.map(|_| watch(&SETUP_COMPLETE, true, meaning)));
         }
         let own_checks = checks.iter().filter(|check| check.hosts.binary_search(&host).is_ok());
-        plan.has_history_check =
-            own_checks.clone().any(|check| matches!(check.requirement, Requirement::History(_)));
+        plan.has_history_check = own_checks.clone().any(|check| {
+            matches!(check.requirement, Requirement::History(_) | Requirement::Checker(_))
+        });
         plan.has_checker =
             own_checks.clone().any(|check| matches!(check.requirement, Requirement::Checker(_)));
         let stops_early = plan.when_failed.is_some();

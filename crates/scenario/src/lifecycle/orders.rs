@@ -178,7 +178,13 @@ fn read_errand(document: &Document, hosts: &Hosts, errand: Errand) -> Result<Ord
         _ => Vec::new(),
     };
     let words = words.into_iter().map(|word| word + "\0").collect();
-    Ok(Order { steps: vec![tasks], hosts: chosen, prints_hosts: kind == "list", words })
+    Ok(Order {
+        steps: vec![tasks],
+        hosts: chosen,
+        prints_hosts: kind == "list",
+        words,
+        over_by: None,
+    })
 }
 
 /// Returns the YAML for a command line, which has a NUL before each word.

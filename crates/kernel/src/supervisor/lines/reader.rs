@@ -4,6 +4,7 @@ use alloc::collections::btree_map::Entry;
 use core::ops::Range;
 
 use tidelock_protocol::record::{HISTORY_PREFIX, Stream};
+use tidelock_protocol::text::{ESCAPE, finder};
 use tidelock_protocol::world::Cue;
 use tidelock_protocol::world::lifecycle::{LAST_WORDS_SPAN, LineWatch, Meaning};
 
@@ -319,7 +320,10 @@ impl Matcher {
         let text = &lines.text[lines.range.clone()];
         let hits = self.sieve.find(text);
         let mut unsieved = self.unsieved.iter().filter_map(|&it| lines.watches.get(it as usize));
-        let is_watched = unsieved.any(|watch| lines.source.finding_for(watch).is_some());
+        // Colours may cut a watch's cue in two.
+        let is_coloured = !lines.watches.is_empty() && finder(ESCAPE).find(text).is_some();
+        let is_watched =
+            is_coloured || unsieved.any(|watch| lines.source.finding_for(watch).is_some());
         let (mut start, mut hits) = (0, &hits[..]);
         while start < text.len() {
             if !is_watched && self.open_passage(lines).is_none() {
@@ -329,7 +333,7 @@ impl Matcher {
             let end = first_newline(&text[start..]).map_or(text.len(), |length| start + length);
             let own;
             (own, hits) = hits.split_at(hits.partition_point(|hit| hit.at < end));
-            self.watch(lines, &text[start..end], own);
+            self.watch(lines, &text[start..end], own, is_coloured);
             // A report begins a line of its own, though another process has left one unfinished.
             let is_at_seam = |hit: &Hit<Needle>| {
                 hit.at == lines.seam && matches!(hit.meaning, Needle::Report(_))
@@ -345,8 +349,8 @@ impl Matcher {
         }
     }
 
-    fn watch(&mut self, lines: &Lines<'_>, line: &[u8], hits: &[Hit<Needle>]) {
-        let mut places = Vec::new();
+    fn watch(&mut self, lines: &Lines<'_>, line: &[u8], hits: &[Hit<Needle>], asks_all: bool) {
+        let mut places = Vec::from_iter(0..if asks_all { lines.watches.len() as u32 } else { 0 });
         for hit in hits {
             if let Needle::Watch(place) = hit.meaning {
                 places.push(place);

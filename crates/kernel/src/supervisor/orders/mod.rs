@@ -29,6 +29,8 @@ pub struct Orders {
 struct OpenOrder {
     steps: VecDeque<Vec<(HostId, Task)>>,
     words: Rc<str>,
+    /// No step begins from then on.
+    over_by: Instant,
     /// How many outcomes of the present step are still to come.
     awaited: usize,
     reply: Reply,
@@ -43,9 +45,11 @@ pub fn roll_out(kernel: &mut Kernel, place: u32) {
 
 fn give(kernel: &mut Kernel, reading: Reading, channel: Option<Rc<OrderChannel>>) {
     let error = reading.as_ref().err().cloned();
-    let Order { steps, hosts, prints_hosts, words } = reading.unwrap_or_default();
+    let Order { steps, hosts, prints_hosts, words, over_by } = reading.unwrap_or_default();
+    let over_by = over_by.unwrap_or(Instant::NEVER);
     let reply = Reply { hosts, prints_hosts, error, ..Reply::default() };
-    let order = OpenOrder { steps: steps.into(), words: words.into(), awaited: 0, reply, channel };
+    let order =
+        OpenOrder { steps: steps.into(), words: words.into(), over_by, awaited: 0, reply, channel };
     let orders = &mut kernel.supervisor.orders;
     orders.given += 1;
     orders.open.insert(orders.given, order);
@@ -75,7 +79,10 @@ fn advance(kernel: &mut Kernel, number: u64) -> bool {
             break;
         };
         order.awaited = step.len();
-        let words = &*order.words.clone();
+        let (words, over_by) = (&*order.words.clone(), order.over_by);
+        if step.iter().any(|&(host, _)| over_by <= kernel.now + notice::latency_to(kernel, host)) {
+            break;
+        }
         for (host, task) in step {
             notice::send(kernel, host, Notice::Task { order: number, task, words });
         }

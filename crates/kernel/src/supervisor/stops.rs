@@ -1,0 +1,93 @@
+//! Whom a start still waits for once a leader has ended in answer to a fault's signal, or to the shutdown.
+
+use tidelock_protocol::record::Status;
+
+use super::ending::Exit;
+use super::family;
+use super::sequel::{Reason, end_start};
+use super::service::{Phase, service, view};
+use super::strikes::{REQUESTS_TO_END, Strike, asks_to_end};
+use crate::prelude::*;
+
+/// The process ends in answer to `strikes`, or to the shutdown. The start does once all who were told have.
+pub fn on_answer(kernel: &mut Kernel, exit @ Exit { place, pid, .. }: Exit, strikes: &[Strike]) {
+    for fault in strikes.iter().filter_map(|strike| strike.lasting) {
+        kernel.supervisor.faults.keep(fault, Instant::NEVER);
+    }
+    let (own, plan) = view(kernel, place);
+    let (mut until, mut ends_outage) = match own.phase {
+        Phase::Ending { until, ends_outage } => (until, ends_outage),
+        _ if own.is_shut_down => (Instant::NEVER, false),
+        _ => (kernel.now, false),
+    };
+    let of_shutdown = plan.shutdown.filter(|_| own.is_shut_down).map(|shutdown| shutdown.signal);
+    let start = &mut service(kernel, place).start;
+    start.awaited.extend(&start.stopping);
+    for strike in strikes {
+        start.awaited.extend(&strike.told);
+        (until, ends_outage) = (until.max(strike.deadline), ends_outage || strike.ends_outage);
+    }
+    let mut signals = strikes.iter().map(|strike| strike.signal).chain(of_shutdown);
+    if let Some(signal) = signals.rfind(|&signal| asks_to_end(signal)) {
+        pass_on(kernel, exit, signal);
+    }
+    let own = service(kernel, place);
+    own.start.awaited.remove(&pid);
+    own.start.deferred.remove(&pid);
+    own.phase = Phase::Ending { until, ends_outage };
+    if own.start.awaited.is_empty() {
+        end_start(kernel, place, Reason::Stop { ends_outage }, Some(pid));
+    } else if own.start.awaited.iter().eq(own.start.deferred.keys()) {
+        family::begin_drain(kernel, place, Some(pid));
+    }
+}
+
+/// Sees to those whom the process leaves without a parent. A start script may have told its server to end, or
+/// may have died of the `signal` with no chance to. A later stage of a pipeline is told only after the earlier.
+fn pass_on(kernel: &mut Kernel, Exit { place, pid, status, .. }: Exit, signal: u8) {
+    for orphan in family::left_by(kernel, place, pid) {
+        let process = kernel.process_of(orphan);
+        let (is_child, received) = (process.parent == pid, process.signals.from_others);
+        let is_downstream = family::is_downstream(kernel, orphan);
+        let start = &mut service(kernel, place).start;
+        let is_owed = is_child && status == Status::Signalled(signal)
+            || start.daemons.contains(&orphan) && is_downstream;
+        if start.awaited.contains(&orphan) {
+            continue;
+        } else if is_owed && is_downstream {
+            start.awaited.insert(orphan);
+            start.deferred.insert(orphan, signal);
+        } else if is_owed {
+            tell(kernel, place, orphan, signal);
+        } else if REQUESTS_TO_END.into_iter().any(|request| {
+            received.contains(request) && !kernel.process_of(orphan).signals.ignores(request)
+        }) {
+            service(kernel, place).start.awaited.insert(orphan);
+        }
+    }
+}
+
+/// Sends `pid` the `signal` of the shutdown or of a fault, as if it were a leader.
+fn tell(kernel: &mut Kernel, place: u32, pid: Pid, signal: u8) {
+    let (is_heeded, own) = (family::send(kernel, pid, signal), service(kernel, place));
+    if !is_heeded {
+        own.start.awaited.remove(&pid);
+        return;
+    }
+    own.start.awaited.insert(pid);
+    own.start.stopping.extend(own.is_shut_down.then_some(pid));
+    if let Some(strike) = own.start.strikes.iter_mut().rfind(|strike| strike.signal == signal) {
+        strike.told.insert(pid);
+    }
+}
+
+/// The family has drained. So the later stages of pipelines that are left don't end with their input.
+pub fn tell_deferred(kernel: &mut Kernel, place: u32) {
+    for (pid, signal) in core::mem::take(&mut service(kernel, place).start.deferred) {
+        tell(kernel, place, pid, signal);
+    }
+    let own = view(kernel, place).0;
+    if let (Phase::Ending { ends_outage, .. }, true) = (own.phase, own.start.awaited.is_empty()) {
+        end_start(kernel, place, Reason::Stop { ends_outage }, None);
+    }
+}

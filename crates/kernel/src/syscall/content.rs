@@ -124,7 +124,7 @@ pub(super) fn sync_range(
     if matches!(dentry.body, Body::Pseudo(_)) || !matches!(dentry.kind(), S_IFREG | S_IFDIR) {
         return Err(Errno::EINVAL.into());
     }
-    disk::delays::wait_for(kernel, &dentry)?;
+    let _submitted = disk::delays::wait_to_sync(kernel, core::slice::from_ref(&dentry))?;
     match kernel.object_at::<filesystem::RegularHandle>(fd) {
         Ok((_, handle)) => handle.sync(kernel, bytes, integrity)?,
         Err(_) => disk::sync(kernel, &dentry, bytes, integrity)?,
@@ -186,7 +186,7 @@ fn sync_file_range(
         0 => {}
         SYNC_FILE_RANGE_WRITE => disk::start_write_back(kernel, &dentry, span(offset, length)),
         _ => {
-            disk::delays::wait_for(kernel, &dentry)?;
+            let _submitted = disk::delays::wait_to_sync(kernel, core::slice::from_ref(&dentry))?;
             let written = disk::write_back(kernel, &dentry, span(offset, length));
             match kernel.object_at::<filesystem::RegularHandle>(fd) {
                 Ok((_, handle)) => handle.errors_seen.report(kernel, &dentry, written)?,

@@ -289,10 +289,11 @@ fn msync(kernel: &mut Kernel, address: u64, length: usize, flags: u32) -> Syscal
         return Err(Errno::EINVAL.into());
     }
     let pieces = kernel.spaces.memory_here().pieces(pages.clone());
+    let _submitted;
     if flags & MS_SYNC != 0 {
         let written = pieces.iter().filter(|(_, mapping)| mapping.writes_through());
         let files = Vec::from_iter(written.filter_map(|(_, mapping)| mapping.dentry().cloned()));
-        crate::filesystem::disk::delays::wait(kernel, Some(&files))?;
+        _submitted = crate::filesystem::disk::delays::wait_to_sync(kernel, &files)?;
     }
     for (part, mapping) in pieces {
         if flags & MS_INVALIDATE != 0 && mapping.vm_flags.contains(VmFlags::LOCKED) {

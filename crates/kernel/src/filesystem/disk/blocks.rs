@@ -5,6 +5,7 @@
 //! [`FileSnapshot`] goes to the journal, to take it back if its transaction never commits. Since a block
 //! is filled before its allocation is recorded, no file can show another's old bytes.
 
+use core::cell::RefCell;
 use core::ops::Range;
 
 use rangemap::{RangeMap, RangeSet};
@@ -12,6 +13,7 @@ use tidelock_protocol::layout::PAGE_BYTES;
 
 use super::WHOLE_FILE;
 use super::journal::{self, Undo};
+use super::submitted::{Submission, Submissions};
 use crate::filesystem::content::Content;
 use crate::filesystem::image::{Image, PIECE_BYTES, Place, overlap, pages_around};
 use crate::filesystem::inode::{Body, Inode};
@@ -32,6 +34,8 @@ pub struct Blocks {
     is_cache_stale: bool,
     /// What the present [`edit`] has to tell the journal.
     changes: Vec<FileSnapshot>,
+    /// They are forgotten when pages are freed or lost, and their syncs then write all that is dirty.
+    submissions: Submissions,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -86,6 +90,7 @@ impl Blocks {
             is_rewritten: false,
             is_cache_stale: false,
             changes: Vec::new(),
+            submissions: Submissions::default(),
         })
     }
 
@@ -114,6 +119,7 @@ impl Blocks {
         bytes: Range<u64>,
     ) -> Result<(), Errno> {
         self.dirty.insert(pages_around(bytes.clone()));
+        self.submissions.on_dirtied(&pages_around(bytes.clone()));
         match self.extents.get(&(bytes.end - 1)) {
             Some(State::Written) => self.extend(kernel, bytes.end),
             _ => Ok(()),
@@ -164,8 +170,51 @@ impl Blocks {
             self.image.copy(kernel, cache, bytes)?;
         }
         cache.lost().into_iter().for_each(|lost| lost.remove(pages.clone()));
+        self.submissions.on_written(&pages);
         self.dirty.remove(pages);
         Ok(())
+    }
+
+    /// Hands the dirty pages to a device that takes its time.
+    pub(super) fn submit(
+        &mut self,
+        kernel: &mut Kernel,
+        cache: &mut Image,
+    ) -> Result<Rc<RefCell<Submission>>, Errno> {
+        self.find_mapped_writes(kernel, cache, WHOLE_FILE)?;
+        let (pages, mut image) = (self.dirty.clone(), Image::empty(Place::Device));
+        image.resize(kernel, cache.size())?;
+        pages.iter().try_for_each(|run| image.copy(kernel, cache, run.clone()))?;
+        Ok(self.submissions.add(Submission {
+            pages,
+            image,
+            rewritten: RangeSet::new(),
+            is_due: false,
+        }))
+    }
+
+    /// Writes the dirty pages within `bytes`, or those that the caller had submitted before it waited.
+    pub(super) fn write_dirty(
+        &mut self,
+        kernel: &mut Kernel,
+        cache: &mut Image,
+        bytes: Range<u64>,
+    ) -> Result<(), Errno> {
+        let Some((due, newer)) = self.submissions.split_at_due() else {
+            self.find_mapped_writes(kernel, cache, bytes.clone())?;
+            return self
+                .dirty_within(bytes)
+                .into_iter()
+                .try_for_each(|pages| self.write(kernel, cache, pages));
+        };
+        let Submission { pages, image, rewritten, .. } = &mut *due.borrow_mut();
+        let asked = pages_around(bytes.clone());
+        for run in pages.overlapping(&asked).filter_map(|run| overlap(run, &asked)) {
+            self.write(kernel, image, run.clone())?;
+            self.dirty.extend(rewritten.overlapping(&run).filter_map(|again| overlap(again, &run)));
+        }
+        self.submissions.append(newer);
+        self.find_mapped_writes(kernel, cache, bytes)
     }
 
     /// Writeback of the dirty pages within `bytes` has failed. Their blocks keep what they held, and
@@ -176,6 +225,7 @@ impl Blocks {
         cache: &mut Image,
         bytes: Range<u64>,
     ) -> Result<(), Errno> {
+        self.submissions = Submissions::default();
         for pages in self.dirty_within(bytes) {
             self.extend(kernel, pages.end.min(cache.size()))?;
             self.dirty.remove(pages.clone());
@@ -253,6 +303,7 @@ impl Blocks {
     ) -> Result<(), Errno> {
         let pages = pages_around(bytes.clone());
         let mut saved = Image::empty(Place::Device);
+        self.submissions = Submissions::default();
         if bytes == WHOLE_FILE {
             saved.resize(kernel, self.size())?;
             core::mem::swap(&mut saved, &mut self.image);
@@ -307,6 +358,7 @@ impl Blocks {
 
     /// The file has no name and isn't open, so its dirty pages will never be written.
     pub(in crate::filesystem) fn forget_cache(&mut self) {
+        self.submissions = Submissions::default();
         self.dirty.clear();
         self.is_cache_stale = true;
     }
@@ -330,6 +382,7 @@ impl Blocks {
             }
         }
         self.dirty.clear();
+        self.submissions = Submissions::default();
         (self.is_cache_stale, self.is_rewritten) = (false, false);
         Ok(())
     }

@@ -2,10 +2,13 @@
 //! transfers. All else is served by the page cache, and goes on.
 //!
 //! A call waits first and has its effect afterwards, so a power cut in the wait finds nothing of it done.
+//! But a sync of some files covers only what it had [submitted](super::submitted) when it began.
 
 use tidelock_protocol::world::HostFault;
 
+use super::blocks;
 use super::faults::is_among;
+use super::submitted::Submitted;
 use crate::filesystem::dentry::Dentry;
 use crate::prelude::*;
 
@@ -14,26 +17,46 @@ struct DeviceWait {
     since: Instant,
     /// When a slow disk has done its work.
     until: Instant,
+    submitted: Submitted,
 }
 
 /// Blocks for as long as the device takes over `files`. With `None`, the call is for the whole disk.
 #[inline]
 pub fn wait(kernel: &mut Kernel, files: Option<&[Dentry]>) -> Result<()> {
-    // A call that has begun to wait outlasts the fault, but then there is a channel.
-    if kernel.filesystem.device_channel.is_none() && kernel.disk_faults().next().is_none() {
-        return Ok(());
-    }
-    wait_for_faults(kernel, files)
+    submit_and_wait(kernel, files, &[]).map(drop)
 }
 
-/// The same for one file.
+/// The same for a sync of `files`. The caller holds the result until it has synced them.
+#[inline]
+pub fn wait_to_sync(kernel: &mut Kernel, files: &[Dentry]) -> Result<Submitted> {
+    submit_and_wait(kernel, Some(files), files)
+}
+
+#[inline]
+fn submit_and_wait(
+    kernel: &mut Kernel,
+    files: Option<&[Dentry]>,
+    synced: &[Dentry],
+) -> Result<Submitted> {
+    // A call that has begun to wait outlasts the fault, but then there is a channel.
+    if kernel.filesystem.device_channel.is_none() && kernel.disk_faults().next().is_none() {
+        return Ok(Submitted::default());
+    }
+    wait_for_faults(kernel, files, synced)
+}
+
+/// As [`wait`], for one file.
 #[inline]
 pub fn wait_for(kernel: &mut Kernel, file: &Dentry) -> Result<()> {
     wait(kernel, Some(core::slice::from_ref(file)))
 }
 
 #[inline(never)]
-fn wait_for_faults(kernel: &mut Kernel, files: Option<&[Dentry]>) -> Result<()> {
+fn wait_for_faults(
+    kernel: &mut Kernel,
+    files: Option<&[Dentry]>,
+    synced: &[Dentry],
+) -> Result<Submitted> {
     let faults = Vec::from_iter(kernel.disk_faults().filter(|fault| {
         let is_target = |file| is_among(&kernel.plan, file, fault.files());
         fault.disk_fault().is_none() && files.is_none_or(|files| files.iter().any(is_target))
@@ -41,6 +64,7 @@ fn wait_for_faults(kernel: &mut Kernel, files: Option<&[Dentry]>) -> Result<()> 
     if files.is_some() {
         faults.iter().for_each(|&fault| kernel.on_target_found(fault));
     }
+    let is_hung = faults.iter().any(|fault| matches!(fault, HostFault::HungDisk { .. }));
     let begin = |kernel: &mut Kernel| {
         let latencies = faults.iter().filter_map(|fault| match *fault {
             HostFault::SlowDisk { latency, .. } => Some(latency),
@@ -50,12 +74,11 @@ fn wait_for_faults(kernel: &mut Kernel, files: Option<&[Dentry]>) -> Result<()> 
         if since < until {
             kernel.timers.arm(until, |kernel, _| wake_waiters(kernel), 0);
         }
-        Ok(DeviceWait { since, until })
+        let submitted = submit(kernel, if since < until || is_hung { synced } else { &[] })?;
+        Ok(DeviceWait { since, until, submitted })
     };
-    kernel.with_state(begin, |kernel, &mut DeviceWait { since, until }| {
-        if kernel.now < until
-            || faults.iter().any(|fault| matches!(fault, HostFault::HungDisk { .. }))
-        {
+    kernel.with_state(begin, |kernel, &mut DeviceWait { since, until, ref mut submitted }| {
+        if kernel.now < until || is_hung {
             let channel =
                 *kernel.filesystem.device_channel.get_or_insert_with(|| kernel.waits.channel());
             kernel.wait_on(channel, Events::OUT);
@@ -64,8 +87,18 @@ fn wait_for_faults(kernel: &mut Kernel, files: Option<&[Dentry]>) -> Result<()> 
         if since < kernel.now {
             kernel.on_disk_wait(since);
         }
-        Ok(())
+        Ok(core::mem::take(submitted).into_due())
     })
+}
+
+fn submit(kernel: &mut Kernel, files: &[Dentry]) -> Result<Submitted, Errno> {
+    let mut submitted = Submitted::default();
+    for file in files {
+        blocks::edit(kernel, &file.inode(), |kernel, blocks, cache| {
+            blocks.submit(kernel, cache).map(|submission| submitted.0.push(submission))
+        })?;
+    }
+    Ok(submitted)
 }
 
 /// Has each waiting call see whether its wait is over.

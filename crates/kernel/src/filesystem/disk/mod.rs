@@ -19,6 +19,7 @@ mod cut;
 pub mod delays;
 pub mod faults;
 mod journal;
+mod submitted;
 mod writeback;
 
 use alloc::rc::Weak;

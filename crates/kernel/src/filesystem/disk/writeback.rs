@@ -95,10 +95,7 @@ pub fn write(kernel: &mut Kernel, inode: &Rc<Inode>, bytes: Range<u64>) -> Resul
     let is_whole = bytes == WHOLE_FILE;
     let (mut is_dirty, mut is_mapped) = (false, false);
     blocks::edit(kernel, inode, |kernel, blocks, cache| {
-        blocks.find_mapped_writes(kernel, cache, bytes.clone())?;
-        for pages in blocks.dirty_within(bytes) {
-            blocks.write(kernel, cache, pages)?;
-        }
+        blocks.write_dirty(kernel, cache, bytes)?;
         is_dirty = blocks.is_dirty() || cache.is_exposed() && !is_whole;
         is_mapped = cache.may_be_written_through_mapping();
         Ok(())

@@ -1,0 +1,78 @@
+//! A sync that waits for the disk makes safe what was written before it began, and need not save more.
+
+use tidelock_tests::Bench;
+
+/// Appends a record at each of 0, 0.3 and 0.6 s, and syncs after the first two. Each sync takes a second.
+const LOG: &str = "
+import os, sys, threading, time
+size = int(sys.argv[1])
+if time.time() % 60 > 2:
+    data = open('log', 'rb').read()
+    print(sum(data[n * size:][:size] == bytes([n + 1]) * size for n in range(3)))
+    sys.exit()
+log = os.open('log', os.O_CREAT | os.O_WRONLY | os.O_APPEND)
+for n in range(3):
+    os.write(log, bytes([n + 1]) * size)
+    if n < 2:
+        threading.Thread(target=os.fdatasync, args=[log]).start()
+    time.sleep(0.3)
+time.sleep(99)";
+
+#[test]
+fn what_is_written_while_a_sync_waits_may_be_lost() {
+    for (size, fault) in [(100, "slow_disk, latency: 1s"), (4096, "hung_disk, for: 1s")] {
+        let bench = Bench::default();
+        bench.write("log.py", LOG);
+        let scenario = format!(
+            "general: {{ stop_time: 9s }}
+hosts: {{ db: {{ processes: [{{ path: python3, args: -I /scenario/log.py {size} }}] }} }}
+faults: [{{ at: 0s, do: {fault} }}, {{ do: crash, at: 2s, for: 1s }}]"
+        );
+        let records_left = |seed: u32| {
+            bench.run(&scenario, &seed.to_string(), &format!("--seed {seed}")).expect(0);
+            bench.output(&seed.to_string(), "db", "stdout").trim().parse::<u32>().unwrap()
+        };
+        assert_eq!((1..=12).map(records_left).min(), Some(2), "{fault}");
+    }
+}
+
+/// Threads count up in slots that share pages, by calls and through a mapping, and confirm each number once it
+/// is synced. After a power cut it prints what the slots have.
+const COUNTERS: &str = "
+import mmap, os, random, threading, time
+file = os.open('slots', os.O_CREAT | os.O_RDWR)
+if time.time() % 60 > 3:
+    for slot in range(6):
+        print('has', slot, int.from_bytes(os.pread(file, 2, slot * 1500), 'little'))
+    exit()
+os.ftruncate(file, 9000)
+memory = mmap.mmap(file, 9000) if random.random() < 0.5 else None
+def count(slot):
+    for number in range(1, 999):
+        if memory and slot % 2:
+            memory[slot * 1500 : slot * 1500 + 2] = number.to_bytes(2, 'little')
+        else:
+            os.pwrite(file, number.to_bytes(2, 'little'), slot * 1500)
+        random.choice([os.fsync, os.fdatasync])(file)
+        os.write(1, b'confirmed %d %d\\n' % (slot, number))
+        time.sleep(random.random() / 5)
+for slot in range(6):
+    threading.Thread(target=count, args=[slot]).start()";
+
+#[test]
+fn syncs_that_overtake_each_other_lose_nothing_that_they_confirm() {
+    let bench = Bench::default();
+    bench.write("counters.py", COUNTERS);
+    let scenario = r#"
+general: { stop_time: 9s }
+hosts: { db: { processes: [{ path: python3, args: -I /scenario/counters.py }] } }
+faults:
+  - { do: slow_disk, at: 0s, latency: 20ms }
+  - { do: slow_disk, at: 1s..2s, for: 100ms, latency: 600ms }
+  - { do: hung_disk, at: 1s..2s, for: 200ms }
+  - { do: crash, at: 1500ms..2900ms, for: 2s }
+checks:
+  - run: [sh, -c, "awk '/^conf/ { owed[$2] = $3 } /^has/ && $3 >= owed[$2] { kept++ } END { exit kept != 6 }' db/*.stdout"]"#;
+    bench.write("s.yaml", scenario);
+    bench.tidelock("sweep s.yaml --store store --jobs 2 --seeds 1..100").expect(0);
+}

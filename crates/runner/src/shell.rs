@@ -17,7 +17,7 @@ use tidelock_protocol::shell::{Ending, MAX_PIECE_BYTES, Message, Reply, Window};
 use tidelock_protocol::world::{ProcessPlan, World};
 use tidelock_protocol::{HostId, Instant, Span};
 use tidelock_scenario::SEARCH_PATH;
-use tidelock_trace::PastCheck;
+use tidelock_trace::{Outcome, PastCheck};
 
 use crate::alone::lock;
 use crate::{Error, Options, Original, Result, WarmState, work_cache};
@@ -78,10 +78,18 @@ impl<'a> Shell<'a> {
         if at > end {
             return Err(Error::BadShell(format!("the run ends at {end}")));
         }
-        // A run that has ended early has had nothing to do since its hosts stopped.
+        // A run that has ended early, and not by a named error, has had nothing to do since its hosts stopped.
         let uplinks = world.hosts().map(|host| world.min_latency_out(host));
         let idle = stop_delay(uplinks, world.hosts().map(|host| world.min_latency_in(host)));
         let stopped = Instant::from_nanos(end.as_nanos().saturating_sub(idle.as_nanos()));
+        if at > stopped
+            && end < world.stop_time()
+            && original.manifest().verdict.outcome == Outcome::Stopped
+        {
+            return Err(Error::BadShell(format!(
+                "an error stopped the run; the latest time for a shell is {stopped}"
+            )));
+        }
         let at = if end < world.stop_time() { at.min(stopped) } else { at };
         let command = command.on(world, host);
         if tidelock_protocol::debug::encode(&command).len() > MAX_PIECE_BYTES {
@@ -153,22 +161,16 @@ impl<'a> Shell<'a> {
 }
 
 impl ShellCommand {
-    /// It has the user, the environment and the directory of the host's first process.
+    /// It has the user and the directory of the host's first process. The host adds the variables which that has by then.
     fn on(self, world: World<'_>, host: HostId) -> ProcessPlan {
         let plan = world.plan(host);
         let first = plan.processes.into_iter().next();
         let ids = first.as_ref().map_or((plan.uid, plan.uid), |first| (first.uid, first.gid));
         let (uid, gid) = if self.is_root { (0, 0) } else { ids };
-        let (mut environment, directory) =
-            first.map(|first| (first.environment, first.directory)).unwrap_or_default();
+        let directory = first.map(|first| first.directory).unwrap_or_default();
         let usual =
             [format!("PATH={}", SEARCH_PATH.join(":")), format!("HOME={}", plan.working_directory)];
-        for variable in self.variables.into_iter().chain(usual) {
-            let name = variable.split('=').next();
-            if !environment.iter().any(|set| set.split('=').next() == name) {
-                environment.push(variable);
-            }
-        }
+        let environment = self.variables.into_iter().chain(usual).collect();
         ProcessPlan {
             path: self.arguments[0].clone(),
             arguments: self.arguments,

@@ -11,6 +11,7 @@ use super::{Chaos, rules, short, triggers};
 use crate::prelude::*;
 use crate::schedule::{self, Call, ThreadContext};
 use crate::syscall;
+use crate::task::Owner;
 
 #[derive(Default)]
 pub struct ThreadState {
@@ -79,6 +80,10 @@ fn counted(call: &Call) -> Option<Sysno> {
 }
 
 fn pass(kernel: &mut Kernel, phase: Phase, number: Sysno) {
+    // The user's shell is no part of the run, whose faults go on as they did.
+    if kernel.process().owner == Owner::Shell {
+        return;
+    }
     let calls = Chaos::thread(kernel).history;
     let shorter = if Chaos::of(kernel).triggers.has_short_sites { Calls::MAX_LENGTH } else { 0 };
     for length in 1..shorter.min(calls.length() + 1) {

@@ -89,7 +89,8 @@ fn arrive(kernel: &mut Kernel) -> Option<Box<Command>> {
 }
 
 /// The command takes its settings from a place of its own in the plan, whose service never starts.
-fn start(kernel: &mut Kernel, plan: ProcessPlan, window: Option<Window>) -> Box<Command> {
+fn start(kernel: &mut Kernel, mut plan: ProcessPlan, window: Option<Window>) -> Box<Command> {
+    plan.environment = environment(kernel, plan.environment);
     let (place, arguments) = (kernel.supervisor.places().end, plan.arguments.clone());
     let (console, streams) = Console::open(kernel, plan.uid, window);
     kernel.plan.processes.push(plan);
@@ -100,6 +101,19 @@ fn start(kernel: &mut Kernel, plan: ProcessPlan, window: Option<Window>) -> Box<
     kernel.scheduler.disturb();
     let (period, next_look) = (MIN_PERIOD, kernel.now + MIN_PERIOD);
     Box::new(Command { pid, console, status: None, period, next_look })
+}
+
+/// Returns the variables of the host's first process in its present version, and those of `defaults` that it lacks.
+fn environment(kernel: &Kernel, defaults: Vec<String>) -> Vec<String> {
+    let first = kernel.plan.processes.first();
+    let mut environment = first.map(|first| first.environment.clone()).unwrap_or_default();
+    for variable in defaults {
+        let name = variable.split('=').next();
+        if !environment.iter().any(|set| set.split('=').next() == name) {
+            environment.push(variable);
+        }
+    }
+    environment
 }
 
 fn look(kernel: &mut Kernel, mut command: Box<Command>) -> Option<Box<Command>> {

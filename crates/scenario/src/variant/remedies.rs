@@ -1,5 +1,6 @@
 //! Some entries of `faults` do no harm, and a correct program needs them: the `restart` that ends a
-//! `kill`, or the `clock_jump` that sets the date. A variant without them would fail whatever the program.
+//! `kill`, the `sync` before a `crash`, or the `clock_jump` that sets the date.
+//! A variant without them would fail whatever the program.
 
 use std::collections::BTreeSet;
 
@@ -81,7 +82,23 @@ impl Variant<'_> {
                 is_wanted && !heals(harm) && !harm.sets_date() && may_be_in_force
             });
         }
+        for (place, sync) in
+            self.faults.iter().enumerate().filter(|(_, drawn)| drawn.fault.kind == Sync)
+        {
+            let mut kept =
+                (0..self.faults.len()).filter(|&other| is_wanted[other] || remedies[other]);
+            remedies[place] = kept.any(|other| self.guards_against(sync, &self.faults[other]));
+        }
         remedies
+    }
+
+    /// Whether `harm` may take back what `sync` has put on the disk, if that is left out.
+    fn guards_against(&self, sync: &DrawnFault, harm: &DrawnFault) -> bool {
+        use FaultKind::*;
+
+        matches!(harm.fault.kind, Crash | Wipe | FailedSync)
+            && (harm.fault.is_triggered() || sync.start() <= harm.start())
+            && !self.targets(&sync.fault).is_disjoint(&self.targets(&harm.fault))
     }
 
     /// The hosts that a fault may strike, each with the place of a process if it strikes those.

@@ -21,14 +21,14 @@ const EMPTY_BY_DEFAULT: &[&str] = &[
 ];
 
 pub fn yaml(document: &Value) -> String {
-    document.as_object().map(|sections| block(sections, "")).unwrap_or_default()
+    pruned(document, &[]).as_object().map(|sections| block(sections, "")).unwrap_or_default()
 }
 
 fn block(map: &Map<String, Value>, indent: &str) -> String {
     let deeper = &format!("{indent}  ");
     let line = |(key, value): (&String, &Value)| {
         let value = match value {
-            Value::Object(map) if !entries(map).is_empty() => format!("\n{}", block(map, deeper)),
+            Value::Object(map) if !map.is_empty() => format!("\n{}", block(map, deeper)),
             Value::Array(items) if items.iter().any(Value::is_object) => {
                 let lines = items.iter().map(|item| format!("\n{deeper}- {}", flow(item)));
                 lines.collect::<String>() + "\n"
@@ -57,20 +57,35 @@ pub fn flow(value: &Value) -> String {
 }
 
 fn entries(map: &Map<String, Value>) -> Vec<(&String, &Value)> {
-    let mut entries: Vec<_> =
-        map.iter().filter(|(key, value)| says_something(key, value)).collect();
+    let mut entries: Vec<_> = map.iter().filter(|(_, value)| !value.is_null()).collect();
     entries.sort_by_key(|(key, _)| KEY_ORDER.iter().position(|it| it == key).unwrap_or(usize::MAX));
     entries
 }
 
-fn says_something(key: &str, value: &Value) -> bool {
+/// Returns `value` without the keys that say nothing. The keys in `above` lead to it.
+fn pruned(value: &Value, above: &[&str]) -> Value {
+    let entry = |(key, value): (&String, &Value)| {
+        let value = pruned(value, &[above, &[key]].concat());
+        says_something(above, key, &value).then(|| (key.clone(), value))
+    };
+    match value {
+        Value::Array(items) => items.iter().map(|item| pruned(item, above)).collect(),
+        Value::Object(map) => Value::Object(map.iter().filter_map(entry).collect()),
+        other => other.clone(),
+    }
+}
+
+fn says_something(above: &[&str], key: &str, value: &Value) -> bool {
     let is_empty = match value {
         Value::Null => return false,
         Value::Array(items) => items.is_empty(),
-        Value::Object(map) => !map.iter().any(|(key, value)| says_something(key, value)),
+        Value::Object(map) => map.is_empty(),
         _ => false,
     };
-    !is_empty || !EMPTY_BY_DEFAULT.contains(&key)
+    // A host may have any name, and a version's arguments replace the process's.
+    let has_no_default =
+        matches!((above, key), (["hosts"], _) | (["hosts", _, "versions", _], "args"));
+    !is_empty || has_no_default || !EMPTY_BY_DEFAULT.contains(&key)
 }
 
 fn fits_literal_block(text: &str) -> bool {

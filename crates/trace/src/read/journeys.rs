@@ -102,7 +102,8 @@ impl Journey {
 
 impl Run {
     /// Gives `take` each packet that was sent in the filter's time, to or from one of its hosts,
-    /// on its connection. A packet that was in flight when the run ended has no `down`.
+    /// on its connection. A packet that was in flight when the run ended has no `down`, and one that was
+    /// still queued has no `up`.
     pub fn journeys(
         &self,
         filter: &Filter,
@@ -134,8 +135,9 @@ impl Run {
         let reach = Filter { hosts, from: filter.from, ..Filter::default() };
 
         let mut take = |mut journey: Journey| {
-            let end = Cutoff::EndOfRun(self.manifest().ended_ns);
-            end.apply(&mut journey.down, &mut journey.dropped);
+            let end = self.manifest().ended_ns;
+            journey.up.take_if(|up| up.start > end);
+            Cutoff::EndOfRun(end).apply(&mut journey.down, &mut journey.dropped);
             take(journey)
         };
         let mut waiting = VecDeque::new();

@@ -35,7 +35,7 @@ fn in_order_seen(
         let now = journey.sent;
         let seen = match filter.hosts[..] {
             [host] if host == journey.destination => journey.down.map(|down| down.end),
-            _ => journey.up.map(|up| up.start).filter(|&start| start <= run.manifest().ended_ns),
+            _ => journey.up.map(|up| up.start),
         };
         // An answer leaves at the very instant at which its cause has arrived, and must follow it.
         let is_leaving = filter.hosts != [journey.destination];

@@ -74,6 +74,15 @@ impl<'a> Replayed<'a> {
                     _ => Vec::new(),
                 };
                 let entry = self.stored.read()?;
+                // The replay's early end has cut short a series of clock reads, which has the time of its last.
+                if let Record::ClockReads { .. } = record
+                    && entry.is_some_and(|stored| {
+                        stored.at > self.filter.to
+                            && matches!(stored.record, Record::ClockReads { .. })
+                    })
+                {
+                    return Ok(ControlFlow::Break(()));
+                }
                 let entry = entry.filter(|it| (it.at, it.record.stored()) == (at, record.stored()));
                 let entry =
                     &entry.ok_or_else(|| Error::Diverged { host: run.name(host).into(), at })?;

@@ -1,5 +1,5 @@
-//! Whether acknowledged writes last. Only the final read of each key is judged, so a store that is
-//! merely eventually consistent passes, provided that it has settled by then. If that read
+//! Whether acknowledged writes last. Only the final reads of each key are judged, so a store that is
+//! merely eventually consistent passes, provided that it has settled by then. If the last read
 //! failed, or came too early to show every acknowledged write, the check is undecided.
 
 use std::collections::BTreeSet;
@@ -36,13 +36,29 @@ fn check_key(operations: &[&Operation]) -> Result<(), Anomaly> {
         let text = format!("the final read, {failed}, did not succeed; try it again until it does");
         return Err(failed.anomaly(AnomalyKind::Undecided, text));
     }
+    // Nothing orders the reads that were still under way when that one began, so they are as final as it is.
+    let is_final = |other: &&&Operation| {
+        other.is_successful_read()
+            && read.invoked <= other.completed
+            && owed.iter().all(|write| write.completed < other.invoked)
+    };
+    let mut final_reads = operations.iter().rev().filter(is_final);
+    final_reads.try_for_each(|read| check_read(read, &owed, writes.clone()))
+}
+
+/// The writes that are `owed` were acknowledged before `read` began.
+fn check_read<'a>(
+    read: &Operation,
+    owed: &[&Operation],
+    writes: impl Iterator<Item = &'a Operation>,
+) -> Result<(), Anomaly> {
     let possible = Vec::from_iter(writes.filter(|write| write.invoked <= read.completed));
     let problem = if possible.iter().any(|write| write.function == Function::Add) {
-        missing_from_set(read, &owed)
+        missing_from_set(read, owed)
     } else if possible.is_empty() && read.value == Value::Array(Vec::new()) {
         None
     } else {
-        overwritten_in_register(read, &owed, &possible)
+        overwritten_in_register(read, owed, &possible)
     };
     problem.map_or(Ok(()), |text| Err(read.anomaly(AnomalyKind::Violation, text)))
 }

@@ -76,6 +76,8 @@ impl Scenario {
     pub fn load(path: &Path) -> Result<Self, Error> {
         let text = fs::read_to_string(path).map_err(|error| Error::unreadable(path, &error))?;
         let scenario = Self::build(text, path, Course::default(), places::read_side_file)?;
+        checks::refuse_slips(&scenario.document, &scenario.text)
+            .map_err(|mistake| mistake.in_file(path, &scenario.text))?;
         // A run names its folder in text, and could not find it again.
         for folder in [&places::folder_of(path), scenario.folder()] {
             folder.to_str().ok_or_else(|| Error::folder_is_no_text(folder))?;

@@ -6,11 +6,9 @@
 
 use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
-use std::sync::LazyLock;
 use std::time::Duration;
 
-use regex::Regex;
-
+use super::mentions;
 use crate::ReadSideFile;
 use crate::document::{self, Located, Words};
 use crate::error::Result;
@@ -50,7 +48,7 @@ impl Checker {
             files: BTreeMap::new(),
             timeout: timeout.unwrap_or(DEFAULT_TIMEOUT),
         };
-        let mut wanted = mentions(&arguments.join(" "), "");
+        let mut wanted = mentioned(&arguments.join(" "), "", read);
         wanted.extend((!checker.is_installed()).then(|| name.clone()));
         for entry in &check.files {
             wanted.extend(expand(entry, read)?);
@@ -77,7 +75,7 @@ impl Checker {
                 || path.extension().is_some_and(|it| it == "py" || it == "sh");
             if is_script {
                 let beside = &name[..name.rfind('/').map_or(0, |slash| slash + 1)];
-                wanted.extend(mentions(&String::from_utf8_lossy(&bytes), beside));
+                wanted.extend(mentioned(&String::from_utf8_lossy(&bytes), beside, read));
             }
             self.files.insert(path, name);
         }
@@ -87,9 +85,8 @@ impl Checker {
 /// The file that an entry of `files` names, or all the files below the folder that it names.
 fn expand(entry: &Located<String>, read: &mut ReadSideFile<'_>) -> Result<Vec<String>> {
     let name = entry.trim_end_matches('/');
-    if let Ok(listing) = read(&format!("{name}{WHOLE_FOLDER}")) {
-        let listing = String::from_utf8_lossy(&listing);
-        return Ok(listing.lines().map(|file| format!("{name}/{file}")).collect());
+    if let Some(files) = files_below(name, read) {
+        return Ok(files);
     }
     read(name).map(|_| vec![name.to_owned()]).map_err(|error| {
         let help = "name a file or a folder, relative to the scenario";
@@ -97,18 +94,15 @@ fn expand(entry: &Located<String>, read: &mut ReadSideFile<'_>) -> Result<Vec<St
     })
 }
 
-/// What might be files in a command or a script: words with a dot or a slash, and Python's imports.
-/// Each is tried in the scenario's folder, and `beside` the script.
-fn mentions(text: &str, beside: &str) -> Vec<String> {
-    static WORD: LazyLock<Regex> = LazyLock::new(|| {
-        let word = r"(?m)^\s*#.*|\b(?:import|from) +(?<module>[\w.]+)|\$\w+|(?<path>[\w.+/-]+)";
-        Regex::new(word).expect("it is valid")
-    });
-    let names = WORD.captures_iter(text).filter_map(|word| {
-        let module = word.name("module").map(|it| it.as_str().replace('.', "/") + ".py");
-        let path = word.name("path").map(|it| it.as_str()).filter(|it| it.contains(['.', '/']));
-        Some(module.as_deref().or(path)?.trim_start_matches('/').to_owned())
-    });
-    let names = names.filter(|name| !name.is_empty() && !name.ends_with('/'));
-    names.flat_map(|name| [format!("{beside}{name}"), name]).collect()
+fn files_below(folder: &str, read: &mut ReadSideFile<'_>) -> Option<Vec<String>> {
+    let listing = read(&format!("{folder}{WHOLE_FOLDER}")).ok()?;
+    Some(String::from_utf8_lossy(&listing).lines().map(|file| format!("{folder}/{file}")).collect())
+}
+
+/// The files that a command or a script may mean. Each name is tried in the scenario's folder, and `beside` the script.
+fn mentioned(text: &str, beside: &str, read: &mut ReadSideFile<'_>) -> Vec<String> {
+    let in_both = |name: String| [format!("{beside}{name}"), name];
+    let folders = mentions::folders(text).into_iter().flat_map(in_both);
+    let below = folders.filter_map(|folder| files_below(&folder, read)).flatten();
+    below.chain(mentions::files(text).into_iter().flat_map(in_both)).collect()
 }

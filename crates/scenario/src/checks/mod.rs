@@ -2,12 +2,15 @@
 //! judged after the run.
 
 mod checker;
+mod mentions;
 pub(crate) mod pattern;
+mod slips;
 
 use tidelock_protocol::{HostId, Instant};
 
 pub use self::checker::Checker;
 pub use self::pattern::{Pattern, refuse_impossible};
+pub use self::slips::refuse_slips;
 use crate::ReadSideFile;
 use crate::document::{self, Consistency, Document, FinalState, Located};
 use crate::error::Result;

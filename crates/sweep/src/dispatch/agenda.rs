@@ -1,17 +1,18 @@
 //! What is still to do in one sweep. It follows from the sweep's facts and from the jobs that
 //! workers have, and each fact or job changes it only for the runs that it names.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use tidelock_inputs::Listing;
 use tokio::time::Instant;
 
+use super::queue::RunQueue;
 use super::size::Costs;
 use crate::blame::SUSPECT_AFTER;
 use crate::feed::SharedFold;
 use crate::history::Need;
-use crate::job::{Job, Order, OrderId, Terms, runs_of};
+use crate::job::{Job, Order, OrderId, Terms};
 use crate::{History, RunName};
 
 /// The order that nobody has placed: to make again every run that was once ordered, and whose copies are all lost.
@@ -60,7 +61,7 @@ pub(super) struct Lane {
     runs: BTreeSet<RunName>,
     pub state: LaneState,
     /// The runs that this order has not handed out yet.
-    pub fresh: VecDeque<RunName>,
+    pub fresh: RunQueue,
     /// How many those were at first.
     pub ordered: usize,
     /// The runs that have had a turn and need another, each with the time since when. They come first.
@@ -182,23 +183,28 @@ impl Agenda {
         }
     }
 
-    /// Finds what the order lacks. This is the only work that grows with a sweep, and is done once.
+    /// Finds what the order lacks. This is the only work that grows with a sweep's results, and is done
+    /// once. A seed of which nothing is known yet costs nothing.
     pub fn open(&mut self, order: OrderId) {
         let lane = &self.lanes[&order];
-        let mut lost = Vec::new();
-        if order == REPAIRS {
-            let fold = self.fold.lock();
-            lost.extend(
-                fold.survey
-                    .values()
-                    .filter(|history| history.is_lost())
-                    .map(|history| history.name.clone()),
-            );
+        let (mut known, mut lost) =
+            (Vec::from_iter(self.held.keys().map(|run| run.seed)), Vec::new());
+        if order == REPAIRS || !lane.seeds.is_empty() {
+            for history in self.fold.lock().survey.values() {
+                known.extend(lane.includes(&history.name).then_some(history.name.seed));
+                lost.extend((order == REPAIRS && history.is_lost()).then(|| history.name.clone()));
+            }
         }
-        let runs = runs_of(&lane.seeds).chain(lane.runs.iter().cloned()).chain(lost);
-        let fresh = VecDeque::from_iter(runs.filter(|run| self.need(order, run).is_some()));
+        known.sort_unstable();
+        let is_needed = |run: &RunName| self.need(order, run).is_some();
+        let (tried, settled): (Vec<_>, Vec<_>) =
+            known.iter().partition(|&&seed| is_needed(&seed.into()));
+        let runs = Vec::from_iter(lane.runs.iter().cloned().chain(lost).filter(is_needed));
+        let mut fresh = RunQueue::of_seeds(&lane.seeds, &settled);
+        fresh.extend(runs.clone());
         if lane.state == LaneState::Inherited {
-            self.suspect(&fresh);
+            let first = fresh.iter().take(SUSPECTED_RUNS);
+            self.suspect(first.chain(tried.into_iter().map(RunName::from)).chain(runs));
         }
         let lane = self.lanes.get_mut(&order).expect("it was there above");
         (lane.ordered, lane.fresh, lane.state) = (fresh.len(), fresh, LaneState::Open);
@@ -207,12 +213,11 @@ impl Agenda {
     /// The count of the workers that died of each run was lost with the last dispatcher. A run that
     /// kills workers is among the first, or soon will be. So those are handed out as abandoned, which
     /// makes their workers leave a record, and from then on the ledger keeps the count.
-    fn suspect(&mut self, runs: &VecDeque<RunName>) {
-        for (place, run) in runs.iter().enumerate() {
-            let takeovers = self.fold.read(run, History::takeovers);
+    fn suspect(&mut self, runs: impl Iterator<Item = RunName>) {
+        for (place, run) in runs.enumerate() {
+            let takeovers = self.fold.read(&run, History::takeovers);
             if takeovers > 0 || place < SUSPECTED_RUNS {
-                self.abandoned
-                    .insert(run.clone(), Abandoned { times: takeovers + 1, is_alone: true });
+                self.abandoned.insert(run, Abandoned { times: takeovers + 1, is_alone: true });
             }
         }
     }

@@ -16,6 +16,7 @@ mod choose;
 mod desk;
 mod messages;
 mod office;
+mod queue;
 mod roster;
 mod share;
 mod size;

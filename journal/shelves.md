@@ -4,6 +4,8 @@
 It couldn't grow, and didn't replace a dead node's copies. With 45 of 50 confirmed runs gone, `verify` exited with 0, since a loss looked like a seed that was never run.
 **`77cac5d` is the last commit with Ceph.**
 
+nginx has since been replaced too: see [the entry on that](shelves-sync-for-themselves.md).
+
 Once a ledger says which copies there are, the place that holds traces needs only PUT, GET and DELETE: no listing, no conditional write, no vote.
 
 ## What holds the bytes

@@ -367,12 +367,17 @@ class KeeperFaults(RoleFaults):
 
 
 class ShelfFaults(RoleFaults):
-    DAEMON = "nginx"
     KINDS = "restart old_disk empty_disk torn_disk rot stall cut_off bridge daemon two_down two_disks all_down power_cut power_cut_of_all retired"
     ALONE = "power_cut_after_restore fail_after_return replace_on_status one_link hung_disk full_disk lost"
 
     def nodes(self):
         return self.fleet.shelves
+
+    def daemon(self):
+        """A shelf is one process, which is paused and then killed."""
+        self.pause(node := self.pick(1)[0], 5, 15)
+        self.kill(node)
+        self.start(node)
 
     def cut_off(self):
         self.cut(self.pick(1), self.fleet.keepers + self.clients(), 8, 20)

@@ -1,6 +1,6 @@
 //! A fleet's certificate authority, and how its certificates name a member.
 //!
-//! A certificate says its member twice: for nginx in the subject, as `CN=NAME,OU=ROLE`, and for
+//! A certificate says its member twice: for people in the subject, as `CN=NAME,OU=ROLE`, and for
 //! rustls in its first DNS name. None expires, since nothing would renew it.
 
 use std::io;
@@ -75,7 +75,7 @@ fn own_parameters(name: &str) -> CertificateParams {
 }
 
 impl Member {
-    /// Whom `certificate` names. TLS must have verified it.
+    /// Whom `certificate` names, which is only a claim until TLS has verified it.
     pub fn of(certificate: &CertificateDer) -> Option<Self> {
         let certificate = webpki::EndEntityCert::try_from(certificate).ok()?;
         let first = certificate.valid_dns_names().next()?;
@@ -97,6 +97,6 @@ fn a_certificate_names_its_member() {
         let certificate = CertificateDer::from_pem_slice(issued.certificate.as_bytes()).unwrap();
         assert_eq!(Member::of(&certificate), Some(member));
         issued.server_config().unwrap();
-        issued.http_client().unwrap().build().unwrap();
+        issued.client_config().unwrap();
     }
 }

@@ -6,8 +6,10 @@ mod address;
 pub mod audit;
 mod authority;
 mod client;
+mod disk;
 pub mod jobs;
 pub mod keeper;
+mod listener;
 mod local;
 mod plan;
 mod planner;
@@ -15,7 +17,10 @@ mod process;
 pub mod shelf;
 mod shelves;
 mod tls;
+mod upload;
 mod wire;
+
+use std::sync::{Mutex, MutexGuard};
 
 pub use crate::address::Address;
 pub use crate::client::Client;
@@ -30,4 +35,13 @@ pub fn random_hex<const BYTES: usize>() -> std::io::Result<String> {
     let mut bytes = [0; BYTES];
     getrandom::fill(&mut bytes).map_err(|error| std::io::Error::other(error.to_string()))?;
     Ok(bytes.iter().map(|byte| format!("{byte:02x}")).collect())
+}
+
+/// Whether [`random_hex`] could have given `text`.
+fn is_hex<const BYTES: usize>(text: &str) -> bool {
+    text.len() == 2 * BYTES && text.bytes().all(|byte| matches!(byte, b'0'..=b'9' | b'a'..=b'f'))
+}
+
+fn locked<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+    mutex.lock().expect("what has panicked is not used again")
 }

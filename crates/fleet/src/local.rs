@@ -2,15 +2,19 @@
 //! server has a loopback address of its own, and so counts as a machine.
 
 use std::fmt::{self, Display};
-use std::io;
+use std::fs::File;
+use std::io::{self, Read, Seek, SeekFrom};
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
 use tidelock_untrusted::{Directory, invalid, private};
 
+use crate::listener::LISTENING;
 use crate::{Layout, Plan, Process, Role, Server, plan_file, write_plans};
 
 const PLANS: &str = "plans";
 const OWNERS_PLAN: &str = "fleet.json";
+const POLL_INTERVAL: Duration = Duration::from_millis(10);
 
 /// One process of a local fleet. Each role is numbered from 0.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -83,6 +87,18 @@ impl LocalFleet {
 
     pub fn log(&self, node: Node) -> PathBuf {
         self.disk(node).with_extension("log")
+    }
+
+    /// Returns when the server `node` says that it has its port, after the first `earlier_bytes` of its log.
+    /// An answer at its address doesn't show that, as it may come from a copy of this fleet.
+    pub async fn until_listening(&self, node: Node, earlier_bytes: u64) -> io::Result<()> {
+        let (mut log, mut news) = (File::open(self.log(node))?, Vec::new());
+        log.seek(SeekFrom::Start(earlier_bytes))?;
+        while memchr::memmem::find(&news, LISTENING.as_bytes()).is_none() {
+            tokio::time::sleep(POLL_INTERVAL).await;
+            log.read_to_end(&mut news)?;
+        }
+        Ok(())
     }
 
     /// What follows `tidelock` in the command of `node`.

@@ -1,5 +1,6 @@
 //! The file that each member of a fleet is given: where the servers are, and who it is itself.
 
+use std::collections::BTreeSet;
 use std::fmt::{self, Display};
 use std::fs::File;
 use std::io::{self, ErrorKind, Read};
@@ -10,16 +11,17 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tidelock_untrusted::invalid;
 
-use crate::Address;
+use crate::{Address, is_hex};
 
 pub(crate) const FORMAT: u32 = 1;
+pub(crate) const ID_BYTES: usize = 8;
 const MAX_FILE_BYTES: u64 = 16 << 20;
 
 /// Holds secrets, and so has no `Debug`.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Plan {
     pub format: u32,
-    /// Random, so that a folder of one fleet is never taken for another's.
+    /// Random, so that a folder of one fleet is never taken for another's by mistake. It proves nothing.
     pub fleet: String,
     pub keepers: Vec<Server>,
     /// Those that were planned when this file was written. The keepers know of any that joined later.
@@ -83,9 +85,43 @@ pub struct KeeperSecrets {
 }
 
 impl Plan {
-    /// Refuses a file that other users can read or change.
+    /// Refuses a file that other users can read or change, or that `fleet plan` can't have written.
     pub fn read(path: &Path) -> io::Result<Self> {
-        read_secret(path)
+        let plan: Self = read_secret(path)?;
+        plan.check().map(|()| plan).map_err(unusable(path))
+    }
+
+    /// A plan may be a stranger's, and its fields end up in paths, URLs and messages.
+    fn check(&self) -> io::Result<()> {
+        let Self {
+            format: _,
+            fleet,
+            keepers,
+            shelves,
+            bucket,
+            member,
+            credentials,
+            keeper_secrets,
+        } = self;
+        let are_named = |servers: &[Server]| {
+            let mut names = BTreeSet::new();
+            servers.iter().all(|server| is_name(&server.name) && names.insert(&server.name))
+        };
+        let have_two_ports = keepers.iter().all(|keeper| keeper.address.port < u16::MAX);
+        let fields = [
+            ("fleet", is_hex::<ID_BYTES>(fleet)),
+            ("keepers", (1..=5).contains(&keepers.len()) && are_named(keepers) && have_two_ports),
+            ("shelves", are_named(shelves)),
+            ("bucket", bucket.as_deref().is_none_or(is_bucket)),
+            ("member", is_name(&member.name) && credentials.holder()?.as_ref() == Some(member)),
+            ("keeper_secrets", keeper_secrets.is_some() == (member.role == Role::Keeper)),
+        ];
+        match fields.into_iter().find(|(_, is_sound)| !is_sound) {
+            None => Ok(()),
+            Some((field, _)) => {
+                Err(invalid(format_args!("its `{field}` isn't what `tidelock fleet plan` wrote")))
+            }
+        }
     }
 
     /// Refuses the plan unless it is for one of `roles`.
@@ -134,9 +170,23 @@ pub(crate) fn read_secret<T: DeserializeOwned>(path: &Path) -> io::Result<T> {
         }
         serde_json::from_slice(text).map_err(malformed)
     };
-    read().map_err(|error: io::Error| {
-        io::Error::new(error.kind(), format!("can't use {}: {error}", path.display()))
-    })
+    read().map_err(unusable(path))
+}
+
+fn unusable(path: &Path) -> impl Fn(io::Error) -> io::Error {
+    move |error| io::Error::new(error.kind(), format!("can't use {}: {error}", path.display()))
+}
+
+/// Whether a member may be called `name`, which becomes a label of DNS in its certificate.
+pub(crate) fn is_name(name: &str) -> bool {
+    let is_allowed = |byte| matches!(byte, b'a'..=b'z' | b'0'..=b'9' | b'-');
+    name.bytes().all(is_allowed) && name.trim_matches('-') == name && (1..=32).contains(&name.len())
+}
+
+pub(crate) fn is_bucket(location: &str) -> bool {
+    let names_one =
+        url::Url::parse(location).is_ok_and(|url| url.scheme() == "s3" && url.has_host());
+    names_one && !location.contains(['@', '?'])
 }
 
 impl Server {

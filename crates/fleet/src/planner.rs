@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use tidelock_untrusted::{invalid, private};
 
 use crate::authority::Authority;
-use crate::plan::{FORMAT, read_secret};
+use crate::plan::{FORMAT, ID_BYTES, is_bucket, is_name, read_secret};
 use crate::{Address, KeeperSecrets, Member, Plan, Role, Server, random_hex};
 
 pub const KEEPER_PORT: u16 = 7400;
@@ -84,19 +84,13 @@ pub fn write_plans(folder: &Path, layout: &Layout) -> io::Result<Vec<PathBuf>> {
     Ok(written)
 }
 
-fn is_bucket(location: &str) -> bool {
-    let names_one =
-        url::Url::parse(location).is_ok_and(|url| url.scheme() == "s3" && url.has_host());
-    names_one && !location.contains(['@', '?'])
-}
-
 fn write_json(path: &Path, value: &impl Serialize) -> io::Result<()> {
     private::write(path, serde_json::to_string_pretty(value)? + "\n")
 }
 
 impl Founding {
     fn new(layout: &Layout) -> io::Result<Self> {
-        let fleet = random_hex::<8>()?;
+        let fleet = random_hex::<ID_BYTES>()?;
         let mut receipt_key = [0; 32];
         getrandom::fill(&mut receipt_key).map_err(|error| io::Error::other(error.to_string()))?;
         Ok(Self {
@@ -222,9 +216,7 @@ impl FromStr for Site {
         let Some((name, address)) = text.split_once('=') else {
             return Ok(Self { name: None, address: text.into() });
         };
-        let is_allowed = |byte| matches!(byte, b'a'..=b'z' | b'0'..=b'9' | b'-');
-        let is_label = name.bytes().all(is_allowed) && name.trim_matches('-') == name;
-        if !is_label || !(1..=32).contains(&name.len()) {
+        if !is_name(name) {
             return Err("a name is 1 to 32 small letters and digits, with hyphens inside".into());
         }
         Ok(Self { name: Some(name.into()), address: address.into() })

@@ -30,7 +30,15 @@ impl Process {
         log: Option<&Path>,
         prepare: impl FnOnce(&mut Command) -> &mut Command,
     ) -> io::Result<Self> {
-        Self::start_with_last_signal("KILL", program.as_ref(), log, prepare)
+        let mut command = Command::new("setpriv");
+        command.args(["--pdeathsig", "KILL"]).arg(&program).stdin(Stdio::null());
+        let mut label = program.as_ref().display().to_string();
+        if let Some(log) = log {
+            let file = File::options().create(true).append(true).open(log)?;
+            command.stdout(file.try_clone()?).stderr(file);
+            label = format!("the process that logs to {}", log.display());
+        }
+        Ok(Self { child: prepare(&mut command).spawn()?, label, leads_group: false })
     }
 
     /// As [`start`](Self::start), for a whole role, which leads a process group of its own.
@@ -43,24 +51,6 @@ impl Process {
             Self::start(program, Some(log), |command| prepare(command.process_group(0)))?;
         process.leads_group = true;
         Ok(process)
-    }
-
-    /// The child gets `signal` when the calling thread ends.
-    pub(crate) fn start_with_last_signal(
-        signal: &str,
-        program: &OsStr,
-        log: Option<&Path>,
-        prepare: impl FnOnce(&mut Command) -> &mut Command,
-    ) -> io::Result<Self> {
-        let mut command = Command::new("setpriv");
-        command.args(["--pdeathsig", signal]).arg(program).stdin(Stdio::null());
-        let mut label = program.display().to_string();
-        if let Some(log) = log {
-            let file = File::options().create(true).append(true).open(log)?;
-            command.stdout(file.try_clone()?).stderr(file);
-            label = format!("the process that logs to {}", log.display());
-        }
-        Ok(Self { child: prepare(&mut command).spawn()?, label, leads_group: false })
     }
 
     pub fn pause(&mut self) -> io::Result<()> {

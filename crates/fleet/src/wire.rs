@@ -17,8 +17,12 @@ pub const STATUS: &str = "/status";
 pub const APPEND: &str = "/ledger/append";
 pub const READ: &str = "/ledger/read";
 pub const RECEIPTS: &str = "/ledger/receipts";
+/// Takes a receipt's facts and ties, and gives the [`proof_of`] its signature.
+pub const PROOF: &str = "/ledger/proof";
 /// Followed by a hash. GET reads the input, PUT brings it, and POST spreads one that a keeper has.
 pub const INPUTS: &str = "/ledger/inputs";
+/// Takes an owner's demand, and says whether this keeper has read all its inputs since that first came.
+pub const READ_INPUTS: &str = "/ledger/read-inputs";
 pub const LACKING_INPUTS: &str = "/ledger/lacking";
 
 /// A header with the [`Position`]s that a client has been told of, with commas between them.
@@ -149,6 +153,12 @@ pub fn needed_input(fact: &Fact) -> Option<Hash> {
     }
 }
 
+/// Shows that a keeper of that `authority` knows `signature`, which it doesn't give away. It is of no use
+/// to a keeper of another authority that has asked for it.
+pub fn proof_of(signature: &Signature, authority: Hash) -> Bytes {
+    Bytes::copy_from_slice(blake3::keyed_hash(signature, &encode(&authority)).as_bytes())
+}
+
 pub fn encode(message: &impl Serialize) -> Bytes {
     postcard::to_allocvec(message).expect("a message is plain data").into()
 }
@@ -225,6 +235,7 @@ pub fn byte_stream(response: Response) -> ByteStream {
 /// A certificate that either end rejects is a refusal. All else that befalls a connection may pass.
 pub fn transport(error: reqwest::Error) -> Error {
     use rustls::AlertDescription::{BadCertificate, CertificateRequired, DecryptError, UnknownCA};
+    use rustls::CertificateError::ApplicationVerificationFailure;
     let mut cause: &(dyn std::error::Error + 'static) = &error;
     // The `source` of an `io::Error` skips the error that it wraps.
     while let Some(next) = match cause.downcast_ref::<std::io::Error>() {
@@ -234,6 +245,9 @@ pub fn transport(error: reqwest::Error) -> Error {
         cause = next;
     }
     match cause.downcast_ref() {
+        Some(rustls::Error::InvalidCertificate(ApplicationVerificationFailure)) => {
+            refused("another server of this fleet answers in its place")
+        }
         Some(rustls::Error::InvalidCertificate(_)) => {
             refused("its certificate is not of this fleet")
         }

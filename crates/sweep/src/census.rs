@@ -1,11 +1,13 @@
-//! Compares the inputs that a fleet's sweeps need with those that its keepers have.
+//! Says which inputs a fleet's sweeps need, and compares those with what its keepers have.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use std::time::Duration;
 
 use futures_util::{StreamExt, TryStreamExt, stream};
 use tidelock_inputs::{Hash, Listing};
-use tidelock_ledger::{Body, Catalog, Error, Follower, Ledger, Result, Topic};
+use tidelock_ledger::{Body, Catalog, Cursor, Fact, Follower, Ledger, OnDamage, Reading};
+use tidelock_ledger::{Reason, Result, Topic};
 use tokio::sync::Mutex;
 
 use crate::Definition;
@@ -18,67 +20,137 @@ pub struct InputCensus {
     state: Mutex<State>,
 }
 
+/// What an [`InputCensus`] has found.
+pub struct InputCount {
+    /// The names of the sweeps that need an input which no keeper has.
+    pub incomplete_sweeps: BTreeSet<String>,
+    /// All other inputs that are needed. Every keeper should have them.
+    pub kept: BTreeSet<Hash>,
+}
+
 struct State {
     follower: Follower,
     catalog: Catalog,
     sweeps: BTreeMap<Hash, Needs>,
 }
 
+/// The inputs that one sweep's facts name.
 struct Needs {
-    layers: Follower,
-    /// It has the sweep's id once the definition has been read.
+    sweep: Hash,
+    /// A [`Follower`] would hide which facts are inputs themselves.
+    cursors: [(Topic, Cursor); 2],
+    /// Its definition, its files and its large facts.
     inputs: BTreeSet<Hash>,
+    /// Those of them that name others, and are still to be read.
+    unread: BTreeSet<Hash>,
+    given_up: BTreeSet<Hash>,
+    has_expired_runs: bool,
 }
 
 impl InputCensus {
     pub fn new(ledger: Arc<dyn Ledger>) -> Self {
-        let (follower, (catalog, sweeps)) = (ledger.follow(Topic::Catalog), Default::default());
+        let follower = ledger.follow(Topic::Catalog).on_damage(OnDamage::GoOn);
+        let (catalog, sweeps) = Default::default();
         Self { ledger, state: State { follower, catalog, sweeps }.into() }
     }
 
-    /// The names of the sweeps of which an input is missing.
-    pub async fn incomplete_sweeps(&self) -> Result<BTreeSet<String>> {
-        let State { follower, catalog, sweeps } = &mut *self.state.lock().await;
+    pub async fn count(&self) -> Result<InputCount> {
+        let state = &mut *self.state.lock().await;
+        state.catch_up(&self.ledger).await?;
+        let State { follower, catalog, sweeps } = &*state;
+        let builds =
+            |sweep| Vec::from_iter(catalog.orders_of(sweep).filter_map(|order| order.build));
+        let of_sweep = |needs: &Needs| Vec::from_iter(needs.each().chain(builds(needs.sweep)));
+        let needed = BTreeSet::from_iter(sweeps.values().flat_map(of_sweep));
+        let lacking = self.ledger.lacking_inputs(needed.iter().copied().collect()).await?;
+        let kept = &needed - &lacking.into_iter().collect();
+
+        // Any one of a sweep's builds can make its expired runs again.
+        let is_incomplete = |needs: &&Needs| {
+            let has_build = builds(needs.sweep).iter().any(|build| kept.contains(build));
+            needs.each().any(|input| !kept.contains(&input)) || needs.has_expired_runs && !has_build
+        };
+        let incomplete = sweeps.values().filter(is_incomplete).map(|needs| needs.sweep);
+        let incomplete = incomplete.chain(follower.damage().filter_map(|fact| fact.sweep));
+        let names = incomplete.filter_map(|sweep| Some(catalog.naming_of(sweep)?.name.clone()));
+        Ok(InputCount { incomplete_sweeps: names.collect(), kept })
+    }
+}
+
+impl State {
+    async fn catch_up(&mut self, ledger: &Arc<dyn Ledger>) -> Result<()> {
+        let Self { follower, catalog, sweeps } = self;
         follower.catch_up(|fact| catalog.apply(&fact)).await?;
         let is_ordered = |sweep: &Hash| catalog.orders_of(*sweep).next().is_some();
         for sweep in catalog.sweeps().into_iter().filter(is_ordered) {
-            let layers = self.ledger.follow(Topic::Inputs(sweep));
-            sweeps.entry(sweep).or_insert(Needs { layers, inputs: BTreeSet::new() });
+            sweeps.entry(sweep).or_insert_with(|| Needs::new(sweep));
         }
-        let reads = sweeps.iter_mut().map(|(&sweep, needs)| needs.catch_up(sweep, &self.ledger));
-        let reads = stream::iter(Vec::from_iter(reads)).buffer_unordered(SWEEPS_AT_ONCE);
-        reads.try_collect::<()>().await?;
-
-        let needed = sweeps.values().flat_map(|needs| &needs.inputs).copied();
-        let needed = BTreeSet::from_iter(needed).into_iter().collect();
-        let lacking = BTreeSet::from_iter(self.ledger.lacking_inputs(needed).await?);
-        let is_incomplete = |(sweep, needs): &(&Hash, &Needs)| {
-            !needs.inputs.contains(sweep) || !needs.inputs.is_disjoint(&lacking)
-        };
-        let namings = sweeps.iter().filter(is_incomplete).map(|(id, _)| catalog.naming_of(*id));
-        Ok(namings.flatten().map(|naming| naming.name.clone()).collect())
+        let reads = Vec::from_iter(sweeps.values_mut().map(|needs| needs.catch_up(ledger)));
+        stream::iter(reads).buffer_unordered(SWEEPS_AT_ONCE).try_collect().await
     }
 }
 
 impl Needs {
-    /// What this version can't parse names no input. The sweep's own commands report that.
-    async fn catch_up(&mut self, sweep: Hash, ledger: &Arc<dyn Ledger>) -> Result<()> {
-        let Self { layers, inputs } = self;
-        if !inputs.contains(&sweep) {
-            let document = match ledger.document(sweep).await {
-                Err(Error::Missing(_)) => return Ok(()),
-                document => document?,
-            };
-            let definition: Definition = serde_json::from_slice(&document).unwrap_or_default();
-            inputs.extend(definition.inputs.contents().into_keys());
-            inputs.extend(definition.files().chain([sweep]));
+    fn new(sweep: Hash) -> Self {
+        Self {
+            sweep,
+            cursors: [Topic::Inputs(sweep), Topic::Runs(sweep)]
+                .map(|topic| (topic, Cursor::default())),
+            inputs: [sweep].into(),
+            unread: [sweep].into(),
+            given_up: BTreeSet::new(),
+            has_expired_runs: false,
         }
-        let note = |fact: tidelock_ledger::Fact| {
-            if let Body::Inputs { listing, .. } = fact.body {
-                let listing: Listing = serde_json::from_str(&listing).unwrap_or_default();
-                inputs.extend(listing.contents().into_keys());
+    }
+
+    fn each(&self) -> impl Iterator<Item = Hash> {
+        self.inputs.difference(&self.given_up).copied()
+    }
+
+    async fn catch_up(&mut self, ledger: &Arc<dyn Ledger>) -> Result<()> {
+        for place in 0..self.cursors.len() {
+            let mut is_last = false;
+            while !is_last {
+                let (topic, cursor) = &mut self.cursors[place];
+                let page = ledger.read(*topic, *cursor, Duration::ZERO).await?;
+                (*cursor, is_last) = (page.next, page.is_last);
+                page.facts.into_iter().for_each(|fact| self.note(fact));
             }
-        };
-        layers.catch_up(note).await
+        }
+        for input in self.unread.clone() {
+            match ledger.document(input).await.into() {
+                Reading::Sound(document) => self.note_document(input, &document),
+                Reading::Damaged(_) => {}
+                Reading::Unknown(error) => return Err(error),
+            }
+        }
+        Ok(())
+    }
+
+    /// What this version can't parse names no input. The sweep's own commands report that.
+    fn note_document(&mut self, input: Hash, document: &[u8]) {
+        self.unread.remove(&input);
+        if input == self.sweep {
+            let definition: Definition = serde_json::from_slice(document).unwrap_or_default();
+            self.inputs.extend(definition.inputs.contents().into_keys().chain(definition.files()));
+        } else if let Ok(fact) = Fact::decode(document) {
+            self.note(fact);
+        }
+    }
+
+    fn note(&mut self, fact: Fact) {
+        match fact.body {
+            Body::Inputs { listing, .. } => {
+                let listing: Listing = serde_json::from_str(&listing).unwrap_or_default();
+                self.inputs.extend(listing.contents().into_keys());
+            }
+            Body::Large { input, topic } => {
+                self.inputs.insert(input);
+                self.unread.extend(matches!(topic, Topic::Inputs(_)).then_some(input));
+            }
+            Body::LargeGivenUp { input, .. } => _ = self.given_up.insert(input),
+            Body::Delete { reason: Reason::Expired, .. } => self.has_expired_runs = true,
+            _ => {}
+        }
     }
 }

@@ -87,7 +87,7 @@ pub use audit::Audit;
 pub use backpressure::{Activity, Bottleneck};
 pub use builds::fetch_build;
 pub use bundle::InputRequest;
-pub use census::InputCensus;
+pub use census::{InputCensus, InputCount};
 pub use choice::Choice;
 pub use collect::Collected;
 pub use definition::{Definition, Proposal};

@@ -1,6 +1,7 @@
 //! Sweeps through real keepers and shelves, while things break. Faults are tied to the
 //! workers' progress and never to the clock, so that a slow machine runs the same test.
 
+mod cluster;
 mod network;
 mod rig;
 mod security;

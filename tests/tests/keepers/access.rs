@@ -95,7 +95,7 @@ fn wrong_credentials_are_refused_and_not_retried() {
 }
 
 /// Asks keeper A, or with `port` 1 its etcd.
-fn curl(
+pub fn curl(
     fleet: &Fleet,
     credentials: Option<&Credentials>,
     port: u16,

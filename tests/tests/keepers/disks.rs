@@ -1,7 +1,7 @@
 //! Power cuts, full disks, damaged files and an etcd that fails.
 
 use std::fs::{self, File};
-use std::os::unix::fs::FileExt;
+use std::os::unix::fs::{FileExt, PermissionsExt};
 use std::time::Duration;
 
 use rustix::process::{Pid, Signal, kill_process};
@@ -144,7 +144,7 @@ fn while_most_disks_are_full_reads_go_on_and_stay_right() {
 #[test]
 fn results_are_listed_by_a_lone_keeper_that_starts_on_a_full_disk() {
     let fleet = planned(1);
-    let _disk = LoopDisk::new(&fleet.local.disk(A), "256M");
+    let _disk = LoopDisk::new(&fleet.local.disk(A), "400M");
     let mut fleet = fleet.started();
     fleet.bench.write("tiny.yaml", tidelock_tests::alone("od", "-N8 /dev/urandom"));
     fleet.start_with(Node::Worker(0), |command| command.arg("--jobs=2"));
@@ -245,4 +245,18 @@ fn a_keeper_replaces_an_etcd_that_dies_or_hangs() {
         fleet.commit(turn..turn + 1);
         fleet.expect(&[B], 0..turn + 1);
     }
+}
+
+#[test]
+fn a_keeper_steps_over_a_bad_sector_in_its_journal() {
+    let mut fleet = started(3);
+    (0..8).for_each(|turn| fleet.commit(turn * 100..turn * 100 + 100));
+    fleet.expect(&[C], 0..800);
+    fleet.kill(C);
+    fleet.bench.compile("programs/stores/bad_disk.c", &["-shared", "-fPIC"]);
+    let bad_disk = fleet.bench.path("bad_disk");
+    fs::set_permissions(fleet.journal(C), PermissionsExt::from_mode(0o646)).unwrap();
+    fleet.start_with(C, |command| command.env("LD_PRELOAD", bad_disk));
+    fleet.expect(&[C], 0..800);
+    assert_eq!(fleet.count(C, "fill the gap"), 1);
 }

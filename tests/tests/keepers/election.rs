@@ -42,7 +42,7 @@ fn a_paused_keeper_is_replaced_and_knows_it_when_it_wakes() {
 }
 
 /// Commits the seed that is its keeper's number, and tells a caller its keeper's name and the caller's role.
-fn duty(Term { keeper, ledger }: Term) -> Duty {
+fn duty(Term { keeper, ledger, .. }: Term) -> Duty {
     let seed = u64::from(keeper.as_bytes()[0] - b'a');
     let who = move |Extension(role): Extension<Role>| async move { Json((keeper, role)) };
     let task = async move {

@@ -4,6 +4,8 @@
 mod access;
 mod disks;
 mod election;
+mod impostors;
+mod inputs;
 mod load;
 mod receipts;
 mod rig;
@@ -11,3 +13,4 @@ mod serving;
 mod simulated;
 mod snapshots;
 mod starts;
+mod upgrade;

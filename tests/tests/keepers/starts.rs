@@ -2,11 +2,12 @@
 //! keepers have replaced; those name their entry in `journal/bugs`.
 
 use std::fs;
+use std::process::Command;
 use std::time::Duration;
 
 use tidelock_fleet::keeper::Standing;
-use tidelock_tests::eventually;
 use tidelock_tests::fleet::{Fleet, Node};
+use tidelock_tests::{eventually, execute};
 
 use crate::rig::*;
 
@@ -198,6 +199,48 @@ fn readers_are_told_of_a_skipped_journal_until_it_is_merged_or_given_up() {
     fleet.restore(A, "late");
     fleet.start(A);
     fleet.expect(&[A, B, C], 0..20);
+}
+
+#[test]
+fn a_backup_of_a_skipped_journal_does_not_end_the_warning() {
+    for is_restored_in_place in [false, true] {
+        let mut fleet = with_c_dead_and_behind();
+        fleet.commit(20..21);
+        fleet.kill(A);
+        fleet.restore(B, "old");
+        fleet.start(B);
+        fleet.start_with(C, |command| command.args(["--without", "a"]));
+        fleet.expect(&[B, C], 0..10);
+        let backup = fleet.local.disk(A).with_extension("old").join("journal");
+        match is_restored_in_place {
+            true => _ = fs::copy(backup, fleet.journal(A)).unwrap(),
+            false => fleet.restore(A, "old"),
+        }
+        fleet.start(A);
+        fleet.expect(&[A], 0..10);
+        assert_eq!(fleet.skipped(), ["a"]);
+    }
+}
+
+#[test]
+fn a_keeper_whose_etcd_cannot_join_says_why() {
+    let mut fleet = started(3);
+    let path = format!("{}:/usr/bin", fleet.bench.path("bin").display());
+    let start_with_etcd = |fleet: &mut Fleet, version| {
+        fleet.kill(C);
+        fleet.bench.write("etcd", format!("#!/bin/sh\necho etcd Version: {version}"));
+        // A file that we wrote ourselves could be open in another test's new child, and so too busy to run.
+        let mut install = Command::new("install");
+        execute(install.args(["-D", "etcd", "bin/etcd"]).current_dir(fleet.bench.path("")))
+            .expect(0);
+        fleet.start_with(C, |command| command.env("PATH", &path));
+    };
+    start_with_etcd(&mut fleet, "2.3.8");
+    eventually("it ends", || fleet.process(C).check().is_err());
+    assert_eq!(fleet.process(C).child.wait().unwrap().code(), Some(2));
+    assert!(fleet.log(C).contains("is etcd 2.3, which can't join"));
+    start_with_etcd(&mut fleet, "9.0.0");
+    eventually("the status says why", || fleet.status().stdout.contains("etcd has stopped"));
 }
 
 #[test]

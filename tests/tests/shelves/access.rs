@@ -100,14 +100,13 @@ fn nobody_replaces_a_copy_and_only_a_keeper_deletes_one() {
     assert_eq!(ask(&fleet, KEEPER, &name, "-T second"), "405");
     assert_eq!(ask(&fleet, KEEPER, &name, ""), "200");
     assert_eq!(fs::read_to_string(fleet.bench.path("answer")).unwrap(), "first");
-    for path in ["/", "/blobs/", &name[..10], "/shelf.json", "/has-room", "/uploads/0000000001"] {
+    for path in ["/", "/blobs/", &name[..10], "/shelf.json", "/uploads/0000000001"] {
         assert_eq!(["", "-X DELETE"].map(|options| ask(&fleet, KEEPER, path, options)), ["400"; 2]);
     }
     assert_eq!(ask(&fleet, KEEPER, &name, "-X DELETE"), "204");
     assert_eq!(fleet.copies(0).len(), 2);
 }
 
-/// nginx renames a file when its last byte has come, over whatever has that name by then.
 #[test]
 fn a_write_that_began_earlier_cannot_replace_one_that_was_confirmed() {
     let (fleet, name) = (lone_shelf(), new_name());
@@ -126,11 +125,12 @@ fn a_shelf_admits_only_its_own_fleets_certificates() {
         .tidelock("fleet plan other --keepers 127.0.0.1 --shelves 127.0.0.1,127.0.0.2")
         .expect(0);
     for options in ["", "-T second", "-X DELETE"] {
-        assert_eq!(execute(&mut curl(&fleet, None, &name, options)).stdout, "400");
-        assert_eq!(ask(&fleet, "other/keeper-a.json", &name, options), "400");
+        assert_eq!(execute(&mut curl(&fleet, None, &name, options)).stdout, "000");
+        assert_eq!(ask(&fleet, "other/keeper-a.json", &name, options), "000");
     }
     let plain = fleet.local.shelves[0].address.url(&name).replace("https", "http");
-    execute(Command::new("curl").args(["-s", "--noproxy", "*", &plain])).says("400");
+    let plain = execute(Command::new("curl").args(["-s", "--noproxy", "*", &plain]));
+    assert!(plain.code != Some(0) && plain.stdout.is_empty(), "{plain:?}");
     assert_eq!(fs::read_to_string(&fleet.copies(0)[0]).unwrap(), "first");
 }
 

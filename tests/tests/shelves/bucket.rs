@@ -2,6 +2,7 @@
 
 use std::fs;
 
+use tidelock_tests::bucket::Bucket;
 use tidelock_tests::fleet::{Fleet, Layout, LocalFleet, Node, OWNER, Process};
 use tidelock_tests::{Ended, eventually, execute, root};
 
@@ -52,4 +53,64 @@ fn a_bucket_gets_each_blob_once_and_what_it_loses_is_run_again() {
     drop(server);
     eventually("the outage shows", || fleet.status().expect(1).stdout.contains("the bucket"));
     assert_eq!(report(&fleet)["lost_runs"], 0);
+}
+
+/// A fleet with no worker, whose bucket has a blob for each of two seeds. Both have just been audited.
+struct Audited {
+    fleet: Fleet,
+    bucket: Bucket,
+}
+
+impl Audited {
+    fn new() -> Self {
+        let layout =
+            Layout { bucket: Some("s3://b/fleet".into()), ..LocalFleet::loopback_layout(1, 0) };
+        let mut this = Self { fleet: Fleet::plan_as(bench(), &layout), bucket: Bucket::start() };
+        [Node::Keeper(0), Node::Worker(0)].into_iter().for_each(|node| this.start(node));
+        this.run("sweep scenario/s.yaml --seeds 1 --rerun-percent 0 --store test").expect(0);
+        this.run("sweep scenario/s.yaml --seeds 2 --rerun-percent 0 --store test").expect(0);
+        this.fleet.kill(Node::Worker(0));
+        eventually("an audit passes", || audit(&this.fleet).code == Some(0));
+        this
+    }
+
+    fn start(&mut self, node: Node) {
+        self.fleet.start_with(node, |command| {
+            self.bucket.admit(command);
+            command
+        });
+    }
+
+    fn run(&self, arguments: &str) -> Ended {
+        let mut command = self.fleet.bench.command(arguments.split(' '));
+        self.bucket.admit(&mut command);
+        execute(command.args(["--fleet", OWNER]))
+    }
+}
+
+#[test]
+fn no_seed_is_called_finished_once_its_bucket_has_been_emptied() {
+    let mut audited = Audited::new();
+    audited.bucket.state().objects.clear();
+    audited.run("results test").expect(1).says("lost");
+    audited.start(Node::Worker(0));
+    eventually("the seeds are made again", || audited.run("results test").code == Some(0));
+    audited.run("fetch test --seed 2 --out run").expect(0);
+}
+
+#[test]
+fn an_object_that_cannot_be_read_is_lost_only_if_another_can() {
+    let audited = Audited::new();
+    let refuse = |keys: Vec<String>| {
+        audited.bucket.state().hook =
+            Box::new(move |request| keys.contains(&request.key).then_some((403, "AccessDenied")));
+    };
+    let keys = Vec::from_iter(audited.bucket.state().objects.keys().cloned());
+    refuse(keys.clone());
+    audit(&audited.fleet).expect(1);
+    eventually("both are in doubt", || report(&audited.fleet)["short_blobs"] == 2);
+
+    refuse(keys[..1].to_vec());
+    eventually("one is lost", || report(&audited.fleet)["lost_runs"] == 1);
+    audited.run("results test").expect(1).says("1 passed");
 }

@@ -3,6 +3,7 @@
 
 mod access;
 mod bucket;
+mod disks;
 mod mending;
 mod mirrors;
 mod starting;

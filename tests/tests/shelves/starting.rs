@@ -26,7 +26,7 @@ fn a_shelf_refuses_a_folder_that_could_lose_runs_or_is_not_its_own() {
     start(&fleet, 1, &disk).says("is that of shelf s1");
     start(&fleet, 1, &fleet.bench.path("")).says("is not empty");
     let in_memory = tempfile::tempdir_in("/dev/shm").unwrap();
-    start(&fleet, 1, in_memory.path()).says("no synchronous folders");
+    start(&fleet, 1, in_memory.path()).says("is in memory");
     fleet.bench.tidelock(&format!("fleet shelf {WORKER} new")).expect(2).says("needs shelf");
 }
 
@@ -54,32 +54,22 @@ fn a_shelf_needs_no_root_and_leaves_no_key_in_its_folder() {
     assert_eq!(ask(&fleet, WORKER, &new_name(), "-T first"), "201");
     let files = fleet.bench.files("home/a folder; with \"odd\" $name");
     assert!(files.iter().all(|file| !fs::read_to_string(file).unwrap().contains("KEY")));
-    assert_eq!(files.len(), 3);
+    assert_eq!(files.len(), 2);
 }
 
 #[test]
-fn a_shelf_revives_a_killed_nginx_and_ends_with_one_that_exits() {
+fn a_shelf_that_is_killed_leaves_its_port_and_comes_back_as_another_start() {
     let mut fleet = lone_shelf();
-    let ours = fleet.process(SHELF).child.id();
-    let signal_master = |signal| {
-        let master = fs::read_to_string(format!("/proc/{ours}/task/{ours}/children")).unwrap();
-        execute(Command::new("kill").args([signal, master.trim()])).expect(0);
-    };
     let start = |fleet: &Fleet| {
         wait_for_shelf(fleet);
         let state = fs::read(fleet.bench.path("answer")).unwrap();
         serde_json::from_slice::<serde_json::Value>(&state).unwrap()["start"].take()
     };
     let first = start(&fleet);
-    signal_master("-KILL");
-    eventually("another nginx serves", || start(&fleet) != first);
-    signal_master("-TERM");
-    assert_eq!(fleet.process(SHELF).child.wait().unwrap().code(), Some(4));
-    fleet.start(SHELF);
-    wait_for_shelf(&fleet);
-
     fleet.process(SHELF).child.kill().unwrap();
-    eventually("nginx has ended", || ask(&fleet, READER, "/state", "") == "000");
+    eventually("nothing answers", || ask(&fleet, READER, "/state", "") == "000");
+    fleet.start(SHELF);
+    assert_ne!(start(&fleet), first);
 }
 
 #[test]

@@ -122,7 +122,7 @@ fn a_power_cut_of_every_shelf_loses_no_copy_that_was_confirmed() {
         disks.iter().for_each(LoopDisk::restore_power);
         assert!(witnesses.iter().all(|witness| fs::read(witness).unwrap_or_default().is_empty()));
         assert!(rig.holdings().copies().all(|copy| rig.is_intact(copy)));
-        // A backup has no attributes, so the shelf must set them again.
+        // A backup has no attributes, and the shelf must need none.
         if round == 1 {
             for shelf in shelves {
                 let mut strip = std::process::Command::new("chattr");

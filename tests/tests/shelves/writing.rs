@@ -5,7 +5,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use futures_util::TryStreamExt;
 use tidelock_ledger::Error;
 use tidelock_tests::eventually;
-use tidelock_tests::fleet::{Node, Plan, READER, WORKER};
+use tidelock_tests::fleet::{Node, OWNER, Plan, READER, WORKER};
 
 use crate::access::{ask, begin_write, lone_shelf, new_name, uploads, wait_for_shelf};
 use crate::{Rig, audit, report, retire};
@@ -94,7 +94,7 @@ fn a_write_whose_shelf_or_client_died_leaves_nothing() {
     let mut client = begin_write(&fleet, &name);
     client.kill().and_then(|()| client.wait()).unwrap();
     eventually("the upload is gone", || uploads(&fleet).is_empty());
-    // nginx frees the name after the file. It refuses a PUT with a range by 501, unless the name is held.
+    // A shelf frees the name after the file. It refuses a PUT with a range by 501, unless the name is held.
     let ranged_write = || ask(&fleet, WORKER, &name, "-T first -H Content-Range:bytes");
     eventually("the name is free", || ranged_write() == "501");
 
@@ -130,6 +130,16 @@ fn questions_end_no_server_while_shelves_restart() {
     });
     rig.local.servers().for_each(|server| rig.process(server).check().unwrap());
     rig.assert_all_are_there(90);
+}
+
+#[test]
+fn of_retirements_at_once_only_those_succeed_that_leave_two_machines() {
+    let rig = Rig::with_shelves(3);
+    let keepers = crate::keepers(&rig, OWNER);
+    let calls = ["s1", "s2", "s3"].map(|name| tidelock_fleet::audit::retire(&keepers, name));
+    let outcomes = rig.runtime.block_on(futures_util::future::join_all(calls));
+    assert_eq!(outcomes.iter().flatten().count(), 1, "{outcomes:?}");
+    rig.store_seeds(0..2);
 }
 
 #[test]

@@ -40,6 +40,8 @@ const POLL: Duration = Duration::from_millis(10);
 const VOUCHING_WAIT: Duration = Duration::from_secs(1);
 /// A report first looks at the sizes of this many copies, which in a small fleet are all.
 const REPORT_SAMPLE: u32 = 1000;
+/// The same for any command that lists results from a bucket.
+const BUCKET_SAMPLE: u32 = 32;
 
 type Answer<T> = std::result::Result<Json<T>, Refusal>;
 type Refusal = (StatusCode, String);
@@ -69,7 +71,7 @@ pub async fn report(keepers: &Client) -> Result<Report> {
 }
 
 /// Has every byte read that was stored before the first call with this `demand`. Returns for how many
-/// of those blobs something is still to be done.
+/// of those blobs something can still be done.
 pub async fn read_everything(keepers: &Client, demand: Id) -> Result<usize> {
     keepers.call(READ_EVERYTHING, &demand, CALL_PATIENCE).await
 }
@@ -139,6 +141,7 @@ async fn on_retire(
     Json(name): Json<String>,
 ) -> Answer<()> {
     admit(&caller, &[Role::Owner])?;
+    let _retiring = audit.retiring.lock().await;
     audit.catch_up(Topic::Catalog).await.map_err(try_again)?;
     let mut others = audit.inventory().list();
     if !others.iter().any(|shelf| shelf.server.name == name) {
@@ -172,7 +175,18 @@ async fn on_unvouched(
     Json(sweep): Json<Hash>,
 ) -> Answer<Vec<Hash>> {
     admit(&caller, &CLIENTS)?;
+    // The audit keeps a follower for each topic that it has read.
+    let is_known = || audit.topics().contains(&Topic::Runs(sweep));
+    if !is_known()
+        && audit.catch_up(Topic::Catalog).await.map(|_| !is_known()).map_err(try_again)?
+    {
+        return Err(refuse("the fleet has no such sweep".into()));
+    }
     let asked_at = Instant::now();
+    if audit.bucket.is_some() {
+        // The caller will look for itself, but only the audit can record what a reader would miss.
+        Rotation::sample(&mut audit.inventory(), BUCKET_SAMPLE, asked_at);
+    }
     let probed = timeout(VOUCHING_WAIT, until_probed(&audit, asked_at));
     let (read, bucket_problem, _) =
         tokio::join!(audit.catch_up(Topic::Runs(sweep)), bucket_problem(&audit), probed);
@@ -203,7 +217,7 @@ async fn on_read_everything(
     let asked_at = *audit.inventory().demands.entry(demand).or_insert(now);
     // A shelf that has not been probed yet would seem to need nothing.
     until_probed(&audit, asked_at).await;
-    let needy = audit.needy_blobs(Instant::now());
+    let needy = audit.needy_blobs(Instant::now(), |case| case.promising_step());
     let inventory = audit.inventory();
     Ok(Json(needy.into_iter().filter(|key| inventory.knew(*key, asked_at)).count()))
 }
@@ -237,6 +251,7 @@ async fn until_looked_at(audit: &Audit, time: Instant) {
         record.known_at <= time
             && inventory.sweeps[&sweep].standing(copy.id) == Standing::Sound
             && matches!(inventory.reach(&copy.shelf, time), Reach::Answers { .. })
+            && inventory.failure(sweep, copy).is_none()
             && inventory.finding(sweep, copy).is_none_or(is_stale)
     };
     until_probed(audit, time).await;

@@ -1,16 +1,17 @@
 //! Carries out the audit's steps for one blob. Each is harmless if it is repeated, or cut short.
 
 use std::ops::Range;
+use std::pin::pin;
 
 use futures_util::TryStreamExt;
 use tidelock_ledger::{BlobCopy, Body, Content, Error, Fact, Reason, Result};
-use tidelock_ledger::{ByteStream, DeletionOrder, Id, Topic, checked};
-use tokio::time::Instant;
+use tidelock_ledger::{ByteStream, DeletionOrder, Hash, Id, Topic, checked};
+use tokio::time::{Instant, timeout};
 use tracing::info;
 
-use super::inventory::{BlobKey, Depth, Verdict, lost};
+use super::inventory::{Blame, BlobKey, Depth, Verdict, lost};
 use super::steps::{Case, Step};
-use super::{Audit, locked};
+use super::{Audit, PROBE_PATIENCE, locked};
 use crate::Server;
 use crate::shelves::place;
 
@@ -54,16 +55,43 @@ impl Audit {
     }
 
     async fn examine(&self, key: BlobKey, copy: &BlobCopy, depth: Depth) -> Result<()> {
-        let began = Instant::now();
-        let look = async {
-            let bytes = match depth {
-                Depth::Bytes => checked(self.read(copy, None).await?, copy.blob, &copy.key()),
-                // Any read fails unless the copy has its size.
-                Depth::Size => self.read(copy, (copy.bytes > 0).then_some(0..1)).await?,
-            };
-            bytes.try_for_each(async |_| Ok(())).await
+        let (began, mut look) = (Instant::now(), pin!(self.look(copy, depth)));
+        let seen = match timeout(PROBE_PATIENCE, &mut look).await {
+            Ok(seen) => seen,
+            Err(_) => {
+                // Bytes take their time, but a size that is so late leaves the copy in doubt.
+                if depth == Depth::Size {
+                    self.inventory().revoke(key.sweep, copy, depth);
+                }
+                look.await
+            }
         };
-        self.judge(key, copy, depth, began, look.await).await.map(drop)
+        self.judge(key, copy, depth, began, seen).await.map(drop)
+    }
+
+    async fn look(&self, copy: &BlobCopy, depth: Depth) -> Result<()> {
+        let bytes = match depth {
+            Depth::Bytes => checked(self.read(copy, None).await?, copy.blob, &copy.key()),
+            // Any read fails unless the copy has its size.
+            Depth::Size => self.read(copy, (copy.bytes > 0).then_some(0..1)).await?,
+        };
+        bytes.try_for_each(async |_| Ok(())).await
+    }
+
+    /// Notes that a look at `copy` has failed. Once that has gone on, it reads another from that shelf.
+    async fn doubt(&self, sweep: Hash, copy: &BlobCopy, depth: Depth, began: Instant) {
+        self.inventory().revoke(sweep, copy, depth);
+        if !self.inventory().failed(sweep, copy, began, Instant::now()) {
+            return;
+        }
+        let (neighbour, mut blame) = (self.inventory().neighbour(sweep, copy), Blame::Unknown);
+        if let Some((its_sweep, neighbour)) = neighbour {
+            match self.look(&neighbour, Depth::Bytes).await {
+                Ok(()) => blame = Blame::Copy,
+                Err(_) => self.inventory().revoke(its_sweep, &neighbour, Depth::Bytes),
+            }
+        }
+        self.inventory().blame(sweep, copy, blame);
     }
 
     async fn read(&self, copy: &BlobCopy, range: Option<Range<u64>>) -> Result<ByteStream> {
@@ -123,16 +151,21 @@ impl Audit {
         began: Instant,
         seen: Result<T>,
     ) -> Result<Option<T>> {
+        let blame = self.inventory().failure(key.sweep, copy).map(|failure| failure.blame);
         let (verdict, problem) = match &seen {
             Ok(_) => (Verdict::Present, ""),
-            Err(Error::Missing(_)) => (Verdict::Absent, "it is missing"),
-            Err(Error::Damaged(_)) => (Verdict::Damaged, "it doesn't match its checksum"),
-            Err(Error::Unavailable(_))
-                if self.inventory().keeps_failing(key.sweep, copy, began, Instant::now()) =>
-            {
-                (Verdict::Damaged, "its shelf can't read it")
+            Err(Error::Missing(_)) => {
+                self.inventory().missed(key.sweep, copy, began);
+                (Verdict::Absent, "it is missing")
             }
-            Err(_) => return seen.map(Some),
+            Err(Error::Damaged(_)) => (Verdict::Damaged, "it doesn't match its checksum"),
+            // This keeper's own disk has failed.
+            Err(Error::Io { .. }) => return seen.map(Some),
+            Err(_) if blame == Some(Blame::Copy) => (Verdict::Damaged, "its shelf can't read it"),
+            Err(_) => {
+                self.doubt(key.sweep, copy, depth, began).await;
+                return seen.map(Some);
+            }
         };
         let news = self.inventory().news(key.sweep, copy, depth, verdict, problem);
         self.record(key, news).await?;

@@ -14,8 +14,10 @@ use crate::shelves::{COPIES, Listed, PRECIOUS_COPIES};
 /// A shelf that is silent for this long has its blobs copied elsewhere. That is done early, since a
 /// copy is given up only when it has been replaced: a shelf that returns keeps the rest.
 pub const DEAD_AFTER: Duration = Duration::from_secs(30);
-/// A copy is taken for damaged if its shelf answers all this while, but fails to serve it.
-const UNREADABLE_AFTER: Duration = Duration::from_secs(10);
+/// When looks at a copy have failed for this long, another is read to learn whose fault that is.
+const BLAME_AFTER: Duration = Duration::from_secs(10);
+/// That other copy is sought among so many.
+const CANDIDATES: usize = 1000;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct BlobKey {
@@ -35,6 +37,8 @@ pub struct Inventory {
     pub records: BTreeMap<(Id, Hash), Record>,
     /// When each demand of an owner came, that every byte be read.
     pub demands: HashMap<Id, Instant>,
+    /// When a copy that had been seen on each shelf was last found to be gone.
+    shaken: BTreeMap<String, Instant>,
 }
 
 pub struct Shelf {
@@ -70,8 +74,26 @@ pub struct Record {
     pub finding: Option<Finding>,
     /// Set when its turn has come in the rotation.
     pub due: Option<Depth>,
-    /// Since when every look at it has ended in an error.
-    pub failing_since: Option<Instant>,
+    failure: Option<Failure>,
+}
+
+/// Looks at one copy that have all ended with no verdict.
+#[derive(Clone, Copy, Debug)]
+pub struct Failure {
+    /// When the first began.
+    pub since: Instant,
+    pub blame: Blame,
+}
+
+/// Whether such failures lie with the copy, or with its shelf and the way there.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Blame {
+    /// They may still pass by themselves.
+    Early,
+    /// No other copy has come by that way either, so nothing is known of this one.
+    Unknown,
+    /// Another has come whole since the last failure. If the next look fails too, the copy is damaged.
+    Copy,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -106,6 +128,7 @@ impl Inventory {
             retired: BTreeMap::new(),
             records: BTreeMap::new(),
             demands: HashMap::new(),
+            shaken: BTreeMap::new(),
         };
         planned.iter().for_each(|server| inventory.add_shelf(server.clone(), now));
         inventory
@@ -142,7 +165,7 @@ impl Inventory {
                     known_at: now,
                     finding: None,
                     due: None,
-                    failing_since: None,
+                    failure: None,
                 };
                 self.records.entry((copy.id, sweep)).or_insert(new);
             }
@@ -203,26 +226,64 @@ impl Inventory {
     ) {
         let earlier = self.finding(sweep, copy).and_then(|finding| finding.read_at);
         let read_at = if depth == Depth::Bytes { Some(at) } else { earlier };
-        let record = self.records.get_mut(&(copy.id, sweep)).expect("no copy is ever forgotten");
+        let record = self.record(sweep, copy);
         record.finding = Some(Finding { verdict, at, read_at });
         record.due = record.due.filter(|due| *due > depth && verdict == Verdict::Present);
-        record.failing_since = None;
+        record.failure = None;
     }
 
-    /// Notes that a look at `copy` has failed, and says whether the fault must be the copy's own.
-    pub fn keeps_failing(
-        &mut self,
-        sweep: Hash,
-        copy: &BlobCopy,
-        began: Instant,
-        now: Instant,
-    ) -> bool {
-        let Reach::Answers { since } = self.reach(&copy.shelf, now) else { return false };
-        let record = self.records.get_mut(&(copy.id, sweep)).expect("no copy is ever forgotten");
-        let first = record.failing_since.filter(|first| *first >= since).unwrap_or(now);
-        record.failing_since = Some(first);
-        // Nothing probes a bucket, so its outage would look the same.
-        !self.is_bucket && began >= first + UNREADABLE_AFTER
+    /// Takes the news that a look which began `at` that time has missed `copy`. What takes one copy that
+    /// was there may have taken any, so none on that shelf counts until it has been looked at again.
+    pub fn missed(&mut self, sweep: Hash, copy: &BlobCopy, at: Instant) {
+        let was_seen = self.finding(sweep, copy).is_some();
+        if was_seen && self.sweeps[&sweep].standing(copy.id) == Standing::Sound {
+            self.shaken.insert(copy.shelf.clone(), at);
+        }
+    }
+
+    /// Takes back what was seen of `copy`, until a look as deep as `depth` has a verdict.
+    pub fn revoke(&mut self, sweep: Hash, copy: &BlobCopy, depth: Depth) {
+        let record = self.record(sweep, copy);
+        (record.finding, record.due) = (None, record.due.max(Some(depth)));
+    }
+
+    /// Notes that a look at `copy` has had no verdict. Returns whether it is time to [`blame`](Self::blame).
+    pub fn failed(&mut self, sweep: Hash, copy: &BlobCopy, began: Instant, now: Instant) -> bool {
+        let first = Failure { since: began, blame: Blame::Early };
+        let failure = self.failure(sweep, copy).unwrap_or(first);
+        self.record(sweep, copy).failure = Some(failure);
+        now >= failure.since + BLAME_AFTER
+    }
+
+    pub fn blame(&mut self, sweep: Hash, copy: &BlobCopy, blame: Blame) {
+        self.record(sweep, copy).failure.iter_mut().for_each(|failure| failure.blame = blame);
+    }
+
+    /// The failures of `copy`, if its shelf has answered without a break since they began.
+    pub fn failure(&self, sweep: Hash, copy: &BlobCopy) -> Option<Failure> {
+        let failure = self.records[&(copy.id, sweep)].failure?;
+        let reach = self.reach(&copy.shelf, self.began);
+        matches!(reach, Reach::Answers { since } if failure.since >= since).then_some(failure)
+    }
+
+    /// Returns another sound copy on the shelf of `copy`, with its sweep: one that isn't failing if there is
+    /// any, and of a like size.
+    pub fn neighbour(&self, sweep: Hash, copy: &BlobCopy) -> Option<(Hash, BlobCopy)> {
+        let round =
+            self.records.range((copy.id, sweep)..).chain(self.records.range(..(copy.id, sweep)));
+        let neighbours = round.take(CANDIDATES).filter_map(|(&(id, sweep), record)| {
+            let other =
+                self.sweeps[&sweep].sound_copies(record.blob).find(|other| other.id == id)?;
+            (other.shelf == copy.shelf && id != copy.id).then_some((sweep, other))
+        });
+        let rank = |&(sweep, other): &(Hash, &BlobCopy)| {
+            (self.failure(sweep, other).is_some(), other.bytes.abs_diff(copy.bytes))
+        };
+        neighbours.min_by_key(rank).map(|(sweep, other)| (sweep, other.clone()))
+    }
+
+    fn record(&mut self, sweep: Hash, copy: &BlobCopy) -> &mut Record {
+        self.records.get_mut(&(copy.id, sweep)).expect("no copy is ever forgotten")
     }
 
     pub fn reach(&self, shelf: &str, now: Instant) -> Reach {
@@ -237,10 +298,11 @@ impl Inventory {
         if now >= silent_since + DEAD_AFTER { Reach::Dead } else { Reach::Silent }
     }
 
-    /// What was seen of `copy` since its shelf last began to answer. An earlier finding is worth
-    /// nothing, since the disk may have been another.
+    /// What was seen of `copy` since its shelf last began to answer, or was shaken. An earlier
+    /// finding is worth nothing, since the disk may have been another.
     pub fn finding(&self, sweep: Hash, copy: &BlobCopy) -> Option<Finding> {
         let Reach::Answers { since } = self.reach(&copy.shelf, self.began) else { return None };
+        let since = self.shaken.get(&copy.shelf).map_or(since, |&shaken| since.max(shaken));
         self.records[&(copy.id, sweep)].finding.filter(|finding| finding.at >= since)
     }
 

@@ -19,7 +19,7 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
 use futures_util::FutureExt;
-use tidelock_ledger::{Catalog, Fact, Follower, Ledger, Result, Shelves, Topic};
+use tidelock_ledger::{Catalog, Fact, Follower, Ledger, OnDamage, Result, Shelves, Topic};
 use tokio::sync::{Notify, Semaphore};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
@@ -31,10 +31,10 @@ use self::inventory::{BlobKey, Inventory};
 use self::mirrors::Mirrors;
 pub use self::report::{Condition, Report, ShelfReport};
 use self::rotation::Rotation;
-use self::steps::Case;
+use self::steps::{Case, Step};
 use crate::keeper::{Duty, MakeDuty, Term};
 use crate::shelves::Wire;
-use crate::{Plan, Server};
+use crate::{Plan, Server, locked};
 
 const PROBE_INTERVAL: Duration = Duration::from_millis(500);
 const PROBE_PATIENCE: Duration = Duration::from_secs(3);
@@ -58,6 +58,8 @@ struct Audit {
     mirrors: Mirrors,
     /// Has each shelf probed again at once.
     probe_now: Notify,
+    /// Held from the check that a shelf can be spared until it is retired.
+    retiring: tokio::sync::Mutex<()>,
 }
 
 /// The audit of the fleet of `plan`, which is a keeper's. `bucket` is the one that it names, if any.
@@ -74,13 +76,10 @@ pub fn duty(plan: &Plan, bucket: Option<Arc<dyn Shelves>>) -> std::io::Result<Ma
             followers: Mutex::default(),
             transfers: Semaphore::new(TRANSFERS_AT_ONCE),
             probe_now: Notify::new(),
+            retiring: tokio::sync::Mutex::default(),
         });
         Duty { routes: calls::routes(audit.clone()), task: audit.run().boxed() }
     }))
-}
-
-fn locked<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
-    mutex.lock().expect("a panic ends the term")
 }
 
 impl Audit {
@@ -129,7 +128,8 @@ impl Audit {
     /// Applies every fact of `topic` that has been committed by now.
     async fn catch_up(&self, topic: Topic) -> Result<Follower> {
         let known = locked(&self.followers).get(&topic).cloned();
-        let mut follower = known.unwrap_or_else(|| self.ledger.follow(topic));
+        let mut follower =
+            known.unwrap_or_else(|| self.ledger.follow(topic).on_damage(OnDamage::GoOn));
         follower.catch_up(|fact| self.apply(&[fact])).await?;
         locked(&self.followers).insert(topic, follower.clone());
         Ok(follower)
@@ -173,7 +173,7 @@ impl Audit {
                 rotations
                     .iter_mut()
                     .for_each(|rotation| rotation.turn(&mut self.inventory(), began));
-                waiting = self.needy_blobs(began).into();
+                waiting = self.needy_blobs(began, |case| case.next_step()).into();
                 next_search = Instant::now() + SEARCH_INTERVAL.max(20 * began.elapsed());
             }
             while chores.len() < BLOBS_AT_ONCE
@@ -203,13 +203,13 @@ impl Audit {
 
     /// The blobs for which there is something to do. They are shuffled, so that neither a long repair
     /// nor some that keep failing hold up the others.
-    fn needy_blobs(&self, now: Instant) -> Vec<BlobKey> {
+    fn needy_blobs(&self, now: Instant, step_of: impl Fn(&Case) -> Option<Step>) -> Vec<BlobKey> {
         let known = BTreeSet::from_iter(locked(&self.followers).keys().copied());
         let inventory = self.inventory();
         let capacity = inventory.capacity();
         let is_needy = |key: &BlobKey| {
             known.contains(&Topic::Runs(key.sweep))
-                && Case::new(&inventory, &capacity, *key, now).next_step().is_some()
+                && step_of(&Case::new(&inventory, &capacity, *key, now)).is_some()
         };
         let mut needy = Vec::from_iter(inventory.blobs().filter(is_needy));
         fastrand::shuffle(&mut needy);

@@ -38,6 +38,9 @@ pub struct ShelfReport {
     pub condition: Condition,
     /// Why it doesn't answer.
     pub problem: Option<String>,
+    /// Why its disk takes no writes.
+    #[serde(default)]
+    pub disk_problem: Option<String>,
     pub free_bytes: Option<u64>,
     /// What the ledger says that it has.
     pub copies: u64,
@@ -127,12 +130,12 @@ impl Report {
 }
 
 /// The blobs of `sweep` that are wanted, and of which no copy has been seen on a shelf that has answered since
-/// `asked_at` with no restart in between.
+/// `asked_at` with no restart in between. Nothing watches a bucket so closely, so there those are all.
 pub(super) fn unvouched_blobs(inventory: &Inventory, sweep: Hash, asked_at: Instant) -> Vec<Hash> {
     let (capacity, holdings) = (inventory.capacity(), inventory.sweeps.get(&sweep));
     let counts = |seen: &Seen| {
         let shelf = inventory.shelves.get(&seen.copy.shelf);
-        let has_answered = shelf.is_none_or(|shelf| shelf.probed_at >= Some(asked_at));
+        let has_answered = shelf.is_some_and(|shelf| shelf.probed_at >= Some(asked_at));
         seen.is_sound() && seen.is(Verdict::Present) && has_answered
     };
     let is_unvouched = |&blob: &Hash| {
@@ -145,11 +148,11 @@ pub(super) fn unvouched_blobs(inventory: &Inventory, sweep: Hash, asked_at: Inst
 
 impl ShelfReport {
     fn new(inventory: &Inventory, Shelf { server, contact, .. }: &Shelf) -> Self {
-        let (condition, problem, free_bytes) = match contact {
+        let (condition, problem, state) = match contact {
             Contact::Silent { problem, .. } => (Condition::Silent, Some(problem.clone()), None),
             Contact::Answers { state, .. } => {
                 let condition = if state.has_room { Condition::Serving } else { Condition::Full };
-                (condition, None, Some(state.free_bytes))
+                (condition, None, Some(state))
             }
         };
         let is_retired = inventory.retired.contains_key(&server.name);
@@ -158,7 +161,8 @@ impl ShelfReport {
             address: server.address.clone(),
             condition: if is_retired { Condition::Retired } else { condition },
             problem,
-            free_bytes,
+            disk_problem: state.and_then(|state| state.disk_problem.clone()),
+            free_bytes: state.map(|state| state.free_bytes),
             copies: 0,
             bytes: 0,
             unaudited_copies: 0,

@@ -5,11 +5,17 @@
 //! 2. A blob that is short of copies is copied from any sound one. Copies on a dead or a retired
 //!    shelf don't count towards that, and are given up only when they have been replaced.
 //! 3. A copy is deleted only after those that stay have been read again.
+//! 4. A look that fails shows nothing, but the copy stops counting. It is lost only if another copy
+//!    comes whole from its shelf meanwhile. Otherwise it gets a stand-in, as on a dead shelf, and is kept.
+
+use std::time::Duration;
 
 use tidelock_ledger::{BlobCopy, DeletionOrder, Hash, Holdings, Reason, Standing};
 use tokio::time::Instant;
 
-use super::inventory::{BlobKey, Capacity, Depth, Finding, Inventory, Reach, Verdict};
+use super::inventory::{
+    Blame, BlobKey, Capacity, DEAD_AFTER, Depth, Finding, Inventory, Reach, Verdict,
+};
 use crate::Server;
 
 #[derive(Debug)]
@@ -44,6 +50,8 @@ pub struct Seen<'a> {
     pub reach: Reach,
     pub finding: Option<Finding>,
     pub retired_at: Option<Instant>,
+    /// For how long looks at it have failed, if nothing shows why.
+    pub stuck_for: Option<Duration>,
 }
 
 impl Seen<'_> {
@@ -66,13 +74,20 @@ impl Seen<'_> {
         matches!(self.reach, Reach::Answers { .. })
     }
 
+    fn may_be_read(&self) -> bool {
+        self.answers() && self.stuck_for.is_none()
+    }
+
     pub fn is(&self, verdict: Verdict) -> bool {
         self.finding.is_some_and(|finding| finding.verdict == verdict)
     }
 
     /// Whether it is sound, and is expected to remain where it is.
     pub fn stays(&self) -> bool {
-        self.is_sound() && self.reach != Reach::Dead && self.retired_at.is_none()
+        self.is_sound()
+            && self.reach != Reach::Dead
+            && self.retired_at.is_none()
+            && self.stuck_for < Some(DEAD_AFTER)
     }
 
     fn was_read_since(&self, time: Instant) -> bool {
@@ -95,6 +110,9 @@ impl<'a> Case<'a> {
             reach: inventory.reach(&copy.shelf, now),
             finding: inventory.finding(key.sweep, copy),
             retired_at: inventory.retired.get(&copy.shelf).copied(),
+            stuck_for: (inventory.failure(key.sweep, copy))
+                .filter(|failure| failure.blame == Blame::Unknown)
+                .map(|failure| now - failure.since),
         };
         // A blob with no runs is the beginning of a fork, on which its failing runs rest too.
         let is_precious = (holding.blob.iter())
@@ -111,8 +129,17 @@ impl<'a> Case<'a> {
     }
 
     pub fn next_step(&self) -> Option<Step> {
-        let reachable = || self.copies.iter().filter(|seen| seen.answers());
-        if let Some(step) = reachable().find_map(|seen| self.routine(seen)) {
+        let retry = || {
+            let stuck = self.copies.iter().filter(|seen| seen.stuck_for.is_some());
+            self.routine(fastrand::choice(Vec::from_iter(stuck))?)
+        };
+        self.promising_step().or_else(retry)
+    }
+
+    /// The next step, unless all that is left is to try again a copy that is stuck.
+    pub fn promising_step(&self) -> Option<Step> {
+        let mut readable = self.copies.iter().filter(|seen| seen.may_be_read());
+        if let Some(step) = readable.find_map(|seen| self.routine(seen)) {
             return Some(step);
         }
         match self.wanted.saturating_sub(self.machines_with(Seen::stays)) {
@@ -148,14 +175,15 @@ impl<'a> Case<'a> {
         }
         let sound = || self.copies.iter().filter(|seen| seen.is_sound());
         // A copy that stays must be read before another is deleted, and to copy it does that too.
-        let Some(source) = sound().filter(|seen| seen.answers()).max_by_key(|seen| seen.stays())
+        let Some(source) =
+            sound().filter(|seen| seen.may_be_read()).max_by_key(|seen| seen.stays())
         else {
             // With every copy given up, the blob's runs are made again, which needs shelves.
             let is_hopeless = sound().all(|seen| seen.reach == Reach::Dead);
             let copy = sound().next().filter(|_| is_hopeless && self.capacity.takes_runs)?.copy;
             return Some(Step::GiveUp(copy.clone()));
         };
-        let staying = self.copies.iter().filter(|seen| seen.stays());
+        let staying = self.copies.iter().filter(|seen| seen.stays() || seen.stuck_for.is_some());
         let holders: Vec<_> =
             staying.filter_map(|seen| self.inventory.shelves.get(&seen.copy.shelf)).collect();
         let mut shelves = self.capacity.open.clone();
@@ -180,7 +208,9 @@ impl<'a> Case<'a> {
         })?;
         match self.copies.iter().find(|seen| seen.stays() && !seen.was_read_since(spare_since)) {
             None => Some(Step::OrderDeletion(spare.clone())),
-            Some(seen) => seen.answers().then(|| Step::Examine(seen.copy.clone(), Depth::Bytes)),
+            Some(seen) => {
+                seen.may_be_read().then(|| Step::Examine(seen.copy.clone(), Depth::Bytes))
+            }
         }
     }
 }

@@ -6,7 +6,7 @@ use std::time::Duration;
 use tidelock_ledger::{Blob, BlobCopy, Body, Fact, Hash, Held, Id, Reason, Standing};
 use tokio::time::Instant;
 
-use super::inventory::{BlobKey, DEAD_AFTER, Depth, Inventory, Verdict};
+use super::inventory::{Blame, BlobKey, DEAD_AFTER, Depth, Inventory, Verdict};
 use super::report::unvouched_blobs;
 use super::rotation::Rotation;
 use super::steps::{Case, Step};
@@ -60,7 +60,8 @@ impl World {
 
     fn start(&mut self, shelf: &str) {
         let (start, now) = (Id::random().to_string(), self.tick());
-        let state = State { name: shelf.into(), start, free_bytes: 1, has_room: true };
+        let state =
+            State { name: shelf.into(), start, free_bytes: 1, has_room: true, disk_problem: None };
         self.inventory.probed(shelf, Ok(state), now, now);
     }
 
@@ -97,6 +98,9 @@ impl World {
             Some(_) => Verdict::Present,
         };
         let began = self.tick();
+        if verdict == Verdict::Absent {
+            self.inventory.missed(self.key.sweep, copy, began);
+        }
         let news = self.inventory.news(self.key.sweep, copy, depth, verdict, "lost");
         news.into_iter().for_each(|body| self.commit(body));
         self.inventory.examined(self.key.sweep, copy, depth, verdict, began);
@@ -279,13 +283,56 @@ fn errors_count_against_a_copy_only_while_its_shelf_answers() {
     let copy = world.inventory.sweeps[&world.key.sweep].copies().next().unwrap().clone();
     let fails_again = |world: &mut World| {
         world.now += Duration::from_secs(6);
-        world.inventory.keeps_failing(world.key.sweep, &copy, world.now, world.now)
+        world.inventory.failed(world.key.sweep, &copy, world.now, world.now)
     };
     assert_eq!([(); 3].map(|()| fails_again(&mut world)), [false, false, true]);
     world.stop("a");
     assert!(!fails_again(&mut world));
     world.start("a");
     assert_eq!([(); 3].map(|()| fails_again(&mut world)), [false, false, true]);
+}
+
+#[test]
+fn copies_that_cannot_be_looked_at_neither_count_nor_are_lost() {
+    let mut world = World::with_copies_on(&["a", "b"], false);
+    world.settle();
+    let (sweep, now) = (world.key.sweep, world.tick());
+    let copies = Vec::from_iter(world.inventory.sweeps[&sweep].copies().cloned());
+    for copy in &copies {
+        world.inventory.revoke(sweep, copy, Depth::Bytes);
+        world.inventory.failed(sweep, copy, now, now);
+        world.inventory.blame(sweep, copy, Blame::Unknown);
+    }
+    world.now += DEAD_AFTER;
+    let promising_step = |world: &World| {
+        Case::new(&world.inventory, &world.inventory.capacity(), world.key, world.now)
+            .promising_step()
+    };
+    let report = world.report();
+    assert_eq!((report.is_whole(), report.copies, report.lost_runs), (false, 0, 0));
+    assert!(promising_step(&world).is_none());
+
+    world.look(&copies[0], Depth::Bytes);
+    while promising_step(&world).is_some() {
+        world.step();
+    }
+    assert_eq!((world.sound(), world.report().copies), ("abc".into(), 2));
+    world.settle();
+    assert!(world.report().is_whole());
+}
+
+#[test]
+fn a_copy_that_vanishes_puts_all_on_its_shelf_in_doubt() {
+    let mut world = World::with_copies_on(&["a", "a", "b"], false);
+    world.settle();
+    let mut copies = world.inventory.sweeps[&world.key.sweep].copies();
+    let gone = copies.find(|copy| copy.shelf == "a").unwrap().clone();
+    drop(copies);
+    world.files.remove(&gone.id);
+    world.look(&gone, Depth::Size);
+    assert_eq!(world.report().copies, 1);
+    world.settle();
+    assert_eq!(world.report().copies, 2);
 }
 
 #[test]

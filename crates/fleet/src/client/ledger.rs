@@ -6,6 +6,7 @@ use std::time::Duration;
 use async_trait::async_trait;
 use bytes::Bytes;
 use futures_util::{StreamExt, TryStreamExt, stream};
+use reqwest::header::CONTENT_LENGTH;
 use reqwest::{Body, Method, RequestBuilder, Response};
 use tidelock_ledger::{
     ByteStream, Content, Cursor, Error, Event, Fact, Hash, Ledger, Page, Result, Topic,
@@ -148,7 +149,9 @@ impl Client {
     /// Uploads `content` unless `keeper` has it. No rollback bears on that, so no position is sent.
     pub(super) async fn bring_input(&self, keeper: &Server, content: &Content) -> Attempt<()> {
         let path = &input_path(content.hash);
-        let upload = |request: RequestBuilder| request.body(Body::wrap_stream(content.stream()));
+        let upload = |request: RequestBuilder| {
+            request.header(CONTENT_LENGTH, content.bytes).body(Body::wrap_stream(content.stream()))
+        };
         match self.send_once(keeper, Method::POST, path, &[], &|request| request).await {
             Err(Miss::Final(Error::Missing(_))) => {
                 self.send_once(keeper, Method::PUT, path, &[], &upload).await.map(drop)

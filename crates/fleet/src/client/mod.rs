@@ -1,6 +1,7 @@
 //! The keepers' client. It tries one keeper after another until one serves, keeps a receipt for
 //! every fact that it is told, and offers those if the ledger turns out to lack any.
 
+mod adoption;
 mod ledger;
 mod receipts;
 
@@ -19,14 +20,16 @@ use reqwest::header::CONTENT_TYPE;
 use reqwest::{Method, RequestBuilder, Response};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-use tidelock_ledger::{Error, Result, blocking};
+use tidelock_ledger::{Error, Id, Result, blocking};
 use tokio::sync::{Mutex, OnceCell};
 use tokio::time::{Instant, sleep};
 use tracing::warn;
 
+use self::adoption::Adoption;
 use self::receipts::Receipts;
 use crate::keeper::{Standing, Status};
 use crate::shelves::Wire;
+use crate::tls::Dialer;
 use crate::wire::{self, Position, Restored, refused, unavailable};
 use crate::{Plan, Role, Server};
 
@@ -51,13 +54,14 @@ const CALL_TIMEOUT: Duration = Duration::from_secs(30);
 pub struct Client {
     shared: Arc<Shared>,
     receipts: Arc<Receipts>,
+    adoption: Option<Arc<Adoption>>,
     patience: Duration,
     /// If set, it fails once the count of rollbacks is another.
     era: Option<u64>,
 }
 
 struct Shared {
-    http: reqwest::Client,
+    dialer: Dialer,
     keepers: Vec<Server>,
     /// A worker's way to the shelves that mirror large inputs.
     mirrors: Option<Wire>,
@@ -100,7 +104,7 @@ impl Client {
     /// Sends nothing yet.
     pub fn new(plan: &Plan) -> io::Result<Self> {
         let shared = Shared {
-            http: plan.credentials.http_client()?.build().map_err(io::Error::other)?,
+            dialer: Dialer::new(&plan.credentials, Role::Keeper)?,
             keepers: plan.keepers.clone(),
             mirrors: (plan.member.role == Role::Worker)
                 .then(|| Wire::new(&plan.credentials))
@@ -114,11 +118,12 @@ impl Client {
             rollbacks: AtomicU64::new(0),
         };
         // A shelf is told no facts, and may offer none.
-        let folder =
-            receipts::default_folder(&plan.fleet).filter(|_| plan.member.role != Role::Shelf);
+        let all = tidelock_sweep::receipts_folder().filter(|_| plan.member.role != Role::Shelf);
+        let authority = plan.credentials.authority_hash()?;
         Ok(Self {
             shared: Arc::new(shared),
-            receipts: Receipts::new(folder),
+            adoption: all.as_ref().and_then(|all| Adoption::of(all.join(&plan.fleet), authority)),
+            receipts: Receipts::new(all.map(|all| all.join(format!("fleet-{authority}")))),
             patience: PATIENCE,
             era: None,
         })
@@ -131,7 +136,7 @@ impl Client {
 
     /// Keeps receipts in `folder`, and not in the user's own.
     pub fn with_receipts_in(self, folder: PathBuf) -> Self {
-        Self { receipts: Receipts::new(Some(folder)), ..self }
+        Self { receipts: Receipts::new(Some(folder)), adoption: None, ..self }
     }
 
     /// A client for whoever remembers what it reads. If the ledger goes back, receipts may not restore
@@ -154,6 +159,22 @@ impl Client {
     pub async fn keepers(&self) -> Vec<(String, Result<Status>)> {
         let ask = async |keeper: &Server| (keeper.name.clone(), self.status(keeper).await);
         join_all(self.shared.keepers.iter().map(ask)).await
+    }
+
+    /// Has every keeper read and mend all its inputs, once for this `demand`. Returns for each whether it has.
+    pub async fn read_inputs(&self, demand: Id) -> Vec<(String, Result<bool>)> {
+        let ask = async |keeper: &Server| {
+            let request = self.shared.dialer.request(Method::POST, keeper, wire::READ_INPUTS);
+            let request = request.body(wire::encode(&demand)).timeout(CALL_TIMEOUT);
+            wire::decode(&wire::bytes(wire::send(request).await?).await?)
+        };
+        let unless_silent = async |(index, keeper): (usize, &Server)| {
+            tokio::select! {
+                answer = ask(keeper) => (keeper.name.clone(), answer),
+                error = self.stops_serving(index) => (keeper.name.clone(), Err(error)),
+            }
+        };
+        join_all(self.shared.keepers.iter().enumerate().map(unless_silent)).await
     }
 
     /// Posts `question` as JSON to a duty of the elected keeper, which has `timeout` to answer. It is
@@ -276,7 +297,8 @@ impl Client {
     }
 
     async fn status(&self, keeper: &Server) -> Result<Status> {
-        let request = self.shared.http.get(keeper.address.url(wire::STATUS)).timeout(PROBE_TIMEOUT);
+        let request =
+            self.shared.dialer.request(Method::GET, keeper, wire::STATUS).timeout(PROBE_TIMEOUT);
         serde_json::from_slice(&wire::bytes(wire::send(request).await?).await?).map_err(refused)
     }
 
@@ -310,6 +332,7 @@ impl Client {
         path: &str,
         fill: &Fill<'_>,
     ) -> Attempt<(Response, Vec<Position>)> {
+        self.adopt_receipts(keeper).await?;
         loop {
             let told = self.receipts.told();
             // A rollback is counted before the positions move on, so either this or the keeper sees it.
@@ -333,8 +356,7 @@ impl Client {
         fill: &Fill<'_>,
     ) -> Attempt<Option<Response>> {
         let told = Vec::from_iter(told.iter().map(Position::to_string)).join(",");
-        let request =
-            self.shared.http.request(method, keeper.address.url(path)).header(wire::TOLD, told);
+        let request = self.shared.dialer.request(method, keeper, path).header(wire::TOLD, told);
         match fill(request).send().await.map_err(wire::transport) {
             Ok(response) if response.status() == wire::RECEIPTS_WANTED => Ok(None),
             Ok(response) => Ok(Some(wire::successful(response).await?)),

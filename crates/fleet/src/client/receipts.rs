@@ -1,6 +1,7 @@
 //! What a client has been told, kept so that it can notice and mend a ledger that has gone back.
 //!
-//! All of a user's processes share one folder for a fleet, and take no lock in it:
+//! All of a user's processes share one folder for a fleet, which is named by the fleet's authority, since
+//! that is what keepers prove. They take no lock in it:
 //!
 //! | file | holds |
 //! |---|---|
@@ -14,15 +15,17 @@
 use std::collections::BTreeSet;
 use std::fs::{self, File};
 use std::io;
+use std::io::ErrorKind::{AlreadyExists, NotFound};
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
-use std::sync::{Arc, Mutex, MutexGuard, Once};
+use std::sync::{Arc, Mutex, Once};
 
 use bytes::Bytes;
 use tidelock_ledger::{Content, Cursor, Hash, Id, Journal, Result, Topic, blocking};
 use tidelock_untrusted::{invalid, private};
 use tracing::warn;
 
+use crate::locked;
 use crate::wire::{self, BATCH_BYTES, Position, Receipt, Ties};
 
 /// A request names no more positions than this. Later ones take care of the rest.
@@ -47,17 +50,39 @@ pub struct Proof {
     pub inputs: Vec<Vec<u8>>,
 }
 
-/// The folder for a user's receipts from the fleet with that id.
-pub fn default_folder(fleet: &str) -> Option<PathBuf> {
-    Some(tidelock_sweep::receipts_folder()?.join(fleet))
-}
-
 impl Receipts {
     pub fn new(folder: Option<PathBuf>) -> Arc<Self> {
         let this =
             Self { folder, told: Mutex::default(), own: Mutex::new(None), complaint: Once::new() };
-        let told = this.files("told").filter_map(|file| file.file_name().to_str()?.parse().ok());
-        Arc::new(Self { told: Mutex::new(told.collect()), ..this })
+        this.load_told();
+        Arc::new(this)
+    }
+
+    /// Adds the positions that are in the folder by now.
+    pub fn load_told(&self) {
+        let position = |file: fs::DirEntry| file.file_name().to_str()?.parse::<Position>().ok();
+        locked(&self.told).extend(self.files("told").filter_map(position));
+    }
+
+    /// Moves all that `other` has into this folder. It blocks.
+    pub fn take_over(&self, other: &Self) -> io::Result<()> {
+        let folder = self.prepared()?;
+        let mut linked = Vec::new();
+        // Positions come last, and nothing is removed before, so a move may be cut short anywhere.
+        for part in PARTS {
+            for file in other.files(part) {
+                match fs::hard_link(file.path(), folder.join(part).join(file.file_name())) {
+                    // Another process was quicker.
+                    Err(error) if matches!(error.kind(), AlreadyExists | NotFound) => {}
+                    made => made?,
+                }
+                linked.push(file.path());
+            }
+            File::open(folder.join(part))?.sync_all()?;
+        }
+        self.load_told();
+        linked.into_iter().rev().for_each(|path| _ = fs::remove_file(path));
+        Ok(())
     }
 
     fn files(&self, part: &str) -> impl Iterator<Item = fs::DirEntry> + use<> {
@@ -190,7 +215,12 @@ impl Receipts {
 
     /// Returns all other receipts, in batches. Each step blocks.
     pub fn of_the_rest(&self) -> impl Iterator<Item = Vec<Receipt>> + Send + use<> {
-        batches(self.all().filter(|receipt| receipt.voucher.ties.follows.is_none()))
+        batches(self.all_but_layers())
+    }
+
+    /// Each step blocks.
+    pub fn all_but_layers(&self) -> impl Iterator<Item = Receipt> + Send + use<> {
+        self.all().filter(|receipt| receipt.voucher.ties.follows.is_none())
     }
 
     fn all(&self) -> impl Iterator<Item = Receipt> + Send + use<> {
@@ -232,10 +262,6 @@ fn records(path: &Path) -> impl Iterator<Item = Bytes> + use<> {
         Some(chunk.records)
     };
     std::iter::from_fn(next_chunk).flatten()
-}
-
-fn locked<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
-    mutex.lock().expect("nothing panics with these locks")
 }
 
 fn make_folders(folder: &Path) -> io::Result<()> {

@@ -1,6 +1,6 @@
 //! The dispatcher of the elected keeper, behind its routes.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use axum::extract::State;
@@ -11,8 +11,8 @@ use tidelock_ledger::Hash;
 use tidelock_sweep::dispatch::{Answer, Call, Office, Overview, Standing};
 use tidelock_sweep::{InputCensus, OrderId, Terms};
 
-use super::{CALL, INCOMPLETE, OVERVIEW, STANDING};
-use crate::keeper::{Duty, MakeDuty, Term};
+use super::{CALL, INCOMPLETE, OVERVIEW, SHORT_KEEPERS, STANDING};
+use crate::keeper::{Duty, Inputs, MakeDuty, Term};
 use crate::{Plan, Role};
 
 const CLIENTS: [Role; 4] = [Role::Owner, Role::Worker, Role::Reader, Role::Keeper];
@@ -30,7 +30,8 @@ fn begin(term: Term, planned_shelves: usize) -> Duty {
     let office = Office::new(term.ledger, planned_shelves);
     let routes = Router::new().route(CALL, post(call)).route(STANDING, post(standing));
     let routes = routes.route(OVERVIEW, post(overview)).with_state(office.clone());
-    let routes = routes.route(INCOMPLETE, post(incomplete_sweeps).with_state(census));
+    let routes = routes.route(INCOMPLETE, post(incomplete_sweeps).with_state(census.clone()));
+    let routes = routes.route(SHORT_KEEPERS, post(short_keepers).with_state((census, term.inputs)));
     Duty { routes, task: Box::pin(async move { match office.run().await {} }) }
 }
 
@@ -65,7 +66,15 @@ async fn incomplete_sweeps(
     Extension(role): Extension<Role>,
 ) -> Reply<BTreeSet<String>> {
     require(role, &CLIENTS)?;
-    census.incomplete_sweeps().await.map(Json).map_err(try_again)
+    Ok(Json(census.count().await.map_err(try_again)?.incomplete_sweeps))
+}
+
+async fn short_keepers(
+    State((census, inputs)): State<(Arc<InputCensus>, Inputs)>,
+    Extension(role): Extension<Role>,
+) -> Reply<BTreeMap<String, usize>> {
+    require(role, &CLIENTS)?;
+    Ok(Json(inputs.short_keepers(&census.count().await.map_err(try_again)?.kept).await))
 }
 
 fn try_again(error: impl ToString) -> (StatusCode, String) {

@@ -1,5 +1,6 @@
 //! How workers and submitters reach the dispatcher, whichever keeper has it.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use async_trait::async_trait;
@@ -9,7 +10,7 @@ use tidelock_sweep::dispatch::{Answer, Call, Overview, Standing};
 use tidelock_sweep::{Inquiry, Line, OrderId, Result, Terms};
 use tracing::warn;
 
-use super::{CALL, INCOMPLETE, OVERVIEW, STANDING};
+use super::{CALL, INCOMPLETE, OVERVIEW, SHORT_KEEPERS, STANDING};
 use crate::Client;
 
 /// A keeper whose answer is this late is taken to be gone, and the others are asked.
@@ -26,6 +27,11 @@ impl Keepers {
     /// The names of the sweeps of which the keepers lack an input.
     pub async fn incomplete_sweeps(&self) -> tidelock_ledger::Result<Vec<String>> {
         self.0.call(INCOMPLETE, &(), 2 * PATIENCE).await
+    }
+
+    /// The keepers that haven't shown every needed input that another has, each with how many it hasn't.
+    pub async fn short_keepers(&self) -> tidelock_ledger::Result<BTreeMap<String, usize>> {
+        self.0.call(SHORT_KEEPERS, &(), 4 * PATIENCE).await
     }
 }
 

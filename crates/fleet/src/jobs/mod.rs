@@ -14,4 +14,5 @@ pub use self::worker::{WorkerOptions, serve};
 const CALL: &str = "/jobs/call";
 const STANDING: &str = "/jobs/standing";
 const INCOMPLETE: &str = "/jobs/incomplete";
+const SHORT_KEEPERS: &str = "/jobs/short-keepers";
 const OVERVIEW: &str = "/jobs/overview";

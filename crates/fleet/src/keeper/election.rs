@@ -11,10 +11,10 @@ use tokio::sync::{Notify, watch};
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 use tracing::info;
 
-use super::Keeper;
 use super::etcd::Claim;
 use super::ledger::OwnLedger;
 use super::voter::Voter;
+use super::{Inputs, Keeper};
 
 const ELECTED_KEY: &str = "elected";
 /// Longer than etcd takes to replace its own leader, which is one or two seconds.
@@ -30,6 +30,7 @@ pub struct Term {
     pub keeper: String,
     /// In the keeper's own process, and with its rights.
     pub ledger: Arc<dyn Ledger>,
+    pub(crate) inputs: Inputs,
 }
 
 /// Work that only the elected keeper does. It is made anew for each term, and dropped with all
@@ -103,8 +104,8 @@ pub async fn stand(keeper: &Arc<Keeper>, voter: &Arc<Voter>) -> Error {
 async fn serve_term(keeper: &Arc<Keeper>, voter: &Arc<Voter>, claim: Claim, asked: Instant) {
     let (mut routes, mut tasks) = (Router::new(), vec![trim(voter).boxed()]);
     for make in &keeper.duties {
-        let name = keeper.peers.name(keeper.peers.me).into();
-        let duty = make(Term { keeper: name, ledger: OwnLedger::of(keeper, voter) });
+        let (ledger, inputs) = (OwnLedger::of(keeper, voter), keeper.inputs.clone());
+        let duty = make(Term { keeper: keeper.name().into(), ledger, inputs });
         routes = routes.merge(duty.routes);
         // A task of its own, so that a busy duty doesn't hold up the journal.
         let mut own = tokio::task::JoinSet::new();

@@ -1,28 +1,57 @@
 //! A keeper's own etcd: its process, and the few calls that are made to it, through the JSON
 //! gateway on a Unix socket that only the keeper's user can reach.
 
+use std::fmt::{self, Display};
 use std::fs::{self, DirBuilder, File};
 use std::io;
 use std::net::SocketAddr;
 use std::os::fd::AsRawFd;
 use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
+use std::process::Command;
 use std::time::Duration;
 
 use base64::prelude::{BASE64_STANDARD, Engine};
 use futures_util::{Stream, stream};
+use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 use tidelock_ledger::{Error, Result};
 
 use crate::wire::{self, unavailable};
 use crate::{Credentials, Process};
 
+/// In the keeper's folder.
+pub const FOLDER: &str = "etcd";
 /// etcd takes a socket's name from a URL's host and port.
 const SOCKET: &str = "socket:0";
 const CALL_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// etcd's count of the changes to its keys.
 pub type Revision = u64;
+
+/// The first two numbers of a version of etcd.
+#[derive(Clone, Copy, PartialEq, PartialOrd, Serialize, Deserialize)]
+pub struct Version(u32, u32);
+
+impl Version {
+    pub fn of(program: &Path) -> io::Result<Self> {
+        let said = Command::new(program).arg("--version").output()?.stdout;
+        let version = String::from_utf8_lossy(&said).split_whitespace().find_map(Self::parse);
+        let problem = || format!("`{} --version` names no version", program.display());
+        version.ok_or_else(|| io::Error::other(problem()))
+    }
+
+    fn parse(text: &str) -> Option<Self> {
+        let mut numbers = text.split('.').map(str::parse);
+        Some(Self(numbers.next()?.ok()?, numbers.next()?.ok()?))
+    }
+}
+
+impl Display for Version {
+    fn fmt(&self, out: &mut fmt::Formatter) -> fmt::Result {
+        write!(out, "{}.{}", self.0, self.1)
+    }
+}
 
 /// What etcd needs to know to start as a member of one cluster.
 pub struct Membership {
@@ -69,6 +98,10 @@ impl EtcdProcess {
     /// Gives back the room that an etcd which has ended took in `folder`. Its log stays.
     pub fn clear(folder: &Path) {
         fs::remove_dir_all(folder.join("data")).ok();
+    }
+
+    pub fn has_data(folder: &Path) -> bool {
+        folder.join("data").exists()
     }
 
     /// Returns when etcd has ended, with its last words.
@@ -154,7 +187,8 @@ impl Etcd {
     fn connect(folder: &Path, tls: &Credentials) -> io::Result<Self> {
         let folder = File::open(folder)?;
         let socket = format!("/proc/self/fd/{}/{SOCKET}", folder.as_raw_fd());
-        let http = tls.http_client()?.https_only(false).unix_socket(socket).build();
+        let http = reqwest::Client::builder().tls_backend_preconfigured(tls.client_config()?);
+        let http = http.no_proxy().unix_socket(socket).build();
         Ok(Self { http: http.map_err(io::Error::other)?, _folder: folder })
     }
 
@@ -166,6 +200,14 @@ impl Etcd {
         let request = self.request(call, &body).timeout(CALL_TIMEOUT);
         let answer = async { parse(&wire::bytes(wire::send(request).await?).await?) }.await;
         answer.map_err(|error| unavailable(format_args!("etcd's {call} failed: {error}")))
+    }
+
+    /// The oldest version among the members. None that is older can join them.
+    pub async fn cluster_version(&self) -> Result<Version> {
+        let request = self.http.get("http://etcd/version").timeout(CALL_TIMEOUT);
+        let versions = parse(&wire::bytes(wire::send(request).await?).await?)?;
+        let version = versions["etcdcluster"].as_str().and_then(Version::parse);
+        version.ok_or_else(|| unavailable("etcd's members have not agreed on a version yet"))
     }
 
     pub async fn put(&self, key: &str, value: &[u8]) -> Result<Revision> {

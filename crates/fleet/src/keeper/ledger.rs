@@ -88,7 +88,7 @@ impl OwnLedger {
         Ok(Voucher { signature: self.signature(facts, &ties).into(), ties })
     }
 
-    fn signature(&self, facts: &[Bytes], ties: &Ties) -> blake3::Hash {
+    pub fn signature(&self, facts: &[Bytes], ties: &Ties) -> blake3::Hash {
         let key = self.keeper.derive_key("Tidelock 2027 signatures of receipts");
         let is_untied = *ties == Ties::default();
         blake3::keyed_hash(

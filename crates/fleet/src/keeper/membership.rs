@@ -1,25 +1,31 @@
 //! A keeper's life: it opens its journal, waits, founds or joins a cluster, votes until it must
-//! leave, and begins again. Every failure leads back to the beginning, and none ends the process.
+//! leave, and begins again. Every failure leads back to the beginning, and only an
+//! etcd that is too old ends the process.
 
 use std::convert::Infallible;
+use std::io;
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
 use tidelock_ledger::{Body, Error, Fact, Hash, Id, Result, SkippedJournal, blocking};
+use tidelock_untrusted::invalid;
+use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep};
-use tracing::{info, warn};
+use tracing::info;
 
 use super::decision::{
     Founding, KeeperIndex, Phase, Start, Ticket, decide_start, has_room_for, is_full, must_leave,
     readable,
 };
-use super::etcd::{Etcd, EtcdProcess, Membership};
+use super::etcd::{self, Etcd, EtcdProcess, Membership};
 use super::facts::{Facts, RESERVE_BYTES};
 use super::ledger::OwnLedger;
 use super::merge::Merge;
-use super::peers::{Admission, Admit, Mark, Promote, WhatAreYouDoing};
+use super::peers::{Admission, Admit, Mark, OldestEtcd, Promote, WhatAreYouDoing};
 use super::voter::Voter;
+use super::witness::Witness;
 use super::{Folder, Keeper, State, election};
 use crate::wire::{self, unavailable};
 
@@ -34,10 +40,11 @@ const SCRUBBED_FACTS: u64 = 2000;
 pub struct Life {
     pub keeper: Arc<Keeper>,
     pub folder: Folder,
-    /// Whether the journal is the one that this keeper had as a voter, and not a new or damaged one.
-    pub is_witness: bool,
+    pub journal: PathBuf,
     /// The keepers whose skipped journals are still to be given up.
     pub to_give_up: Vec<String>,
+    /// Takes what only the keeper's owner can put right.
+    pub refusals: mpsc::UnboundedSender<io::Error>,
 }
 
 /// What it takes to vote.
@@ -54,7 +61,7 @@ impl Life {
             self.keeper.state.send_replace(State::Opening);
             match self.open().await {
                 Ok(facts) => self.use_journal(&facts).await,
-                Err(error) => warn!("{error}"),
+                Err(error) => self.keeper.note_failure(error.to_string()),
             }
             sleep(RETRY_PAUSE).await;
         }
@@ -63,12 +70,9 @@ impl Life {
     async fn open(&mut self) -> Result<Arc<Facts>> {
         let failed = Error::io(format!("use {}", self.folder.path.display()));
         self.folder.take_again().and_then(|()| self.keeper.inputs.prepare()).map_err(failed)?;
-        let (path, key) = (
-            self.folder.path.join("journal"),
-            self.keeper.derive_key("Tidelock 2027 ids of facts"),
-        );
-        let (facts, was_whole) = blocking(move || Facts::open(&path, key)).await?;
-        self.is_witness &= was_whole && facts.position().count > 0;
+        let (path, key) =
+            (self.journal.clone(), self.keeper.derive_key("Tidelock 2027 ids of facts"));
+        let (facts, _) = blocking(move || Facts::open(&path, key)).await?;
         info!(facts = facts.position().count, "opened the journal");
         Ok(facts)
     }
@@ -82,7 +86,7 @@ impl Life {
                 error = scrub(facts) => Err(error),
             };
             self.keeper.state.send_replace(State::Opening);
-            warn!("starting again: {error}");
+            self.keeper.note_failure(format!("starting again: {error}"));
             sleep(RETRY_PAUSE).await;
         }
         facts.settled_position().await;
@@ -91,13 +95,16 @@ impl Life {
     async fn take_part(&mut self, facts: &Arc<Facts>) -> Result<Infallible> {
         let Seat { cluster, mut process, etcd, mark } = self.find_seat(facts).await?;
         facts.make_room(&[], RESERVE_BYTES).await?;
-        let keeper = self.keeper.clone();
+        let (keeper, journal) = (self.keeper.clone(), self.journal.clone());
+        let witness = Witness { keeper: keeper.name(), journal: &journal, facts };
+        let stamped = witness.stamp().await?;
         let (voter, requests) =
             Voter::new(cluster, etcd, facts.clone(), keeper.peers.clone(), mark);
         keeper.state.send_replace(State::Voting(voter.clone()));
-        self.is_witness = true;
+        keeper.failure.send_replace(None);
         Err(tokio::select! {
             error = voter.run(requests) => error,
+            error = witness.keep_stamping(&voter, stamped) => error,
             error = process.ended() => error,
             error = watch_the_others(&keeper, &voter) => error,
             error = election::stand(&keeper, &voter) => error,
@@ -106,11 +113,16 @@ impl Life {
         })
     }
 
+    fn is_witness(&self, facts: &Facts) -> bool {
+        Witness { keeper: self.keeper.name(), journal: &self.journal, facts }
+            .has_voted_with_journal()
+    }
+
     async fn find_seat(&self, facts: &Arc<Facts>) -> Result<Seat> {
         let (keeper, peers) = (&self.keeper, &self.keeper.peers);
         let nonce = u128::from_le_bytes(Id::random().0) as u64;
         let (mut awaited, mut is_read_only) = (Vec::new(), false);
-        EtcdProcess::clear(&self.folder.path.join("etcd"));
+        EtcdProcess::clear(&self.folder.path.join(etcd::FOLDER));
         loop {
             let ticket = Ticket { nonce, journal: facts.settled_position().await };
             keeper.state.send_replace(State::Waiting {
@@ -136,7 +148,7 @@ impl Life {
                 Start::Merge(others) => {
                     for other in others {
                         let mut merge =
-                            Merge::new(peers, other, facts).with_witness(self.is_witness);
+                            Merge::new(peers, other, facts).with_witness(self.is_witness(facts));
                         match merge.pull().await {
                             // The others can be read only while this keeper waits with them.
                             Err(Error::Io { .. }) if is_full(peers.me, &reports) => {}
@@ -185,9 +197,10 @@ impl Life {
         let (keeper, peers) = (&self.keeper, &self.keeper.peers);
         keeper.state.send_replace(State::Joining(facts.clone()));
         info!(cluster = name_of(cluster), sponsor = peers.name(sponsor), "joining");
+        self.require_recent_etcd(sponsor).await?;
         keeper.inputs.catch_up(peers.majority()).await?;
         let mark = Merge::new(peers, sponsor, facts)
-            .with_witness(self.is_witness)
+            .with_witness(self.is_witness(facts))
             .equalize(cluster)
             .await?;
         let admission = peers.ask(sponsor, &Admit(peers.me)).await?;
@@ -200,6 +213,21 @@ impl Life {
             error = process.ended() => return Err(error),
         }
         Ok(Seat { cluster: admission.cluster, process, etcd, mark })
+    }
+
+    /// Ends the keeper if its etcd is too old to join. If the sponsor can't tell, etcd is left to try.
+    async fn require_recent_etcd(&self, sponsor: KeeperIndex) -> Result<()> {
+        let Keeper { peers, etcd_program, etcd_version, .. } = &*self.keeper;
+        let oldest = peers.ask(sponsor, &OldestEtcd).await.unwrap_or(*etcd_version);
+        if *etcd_version >= oldest {
+            return Ok(());
+        }
+        let problem = format!(
+            "{} is etcd {etcd_version}, which can't join the other keepers; install etcd {oldest}",
+            etcd_program.display()
+        );
+        self.refusals.send(invalid(&problem)).ok();
+        Err(unavailable(problem))
     }
 
     /// Returns when the learner has caught up, and has been given its vote.
@@ -239,7 +267,7 @@ impl Life {
             token: name_of(cluster),
             is_founder,
         };
-        let folder = self.folder.path.join("etcd");
+        let folder = self.folder.path.join(etcd::FOLDER);
         EtcdProcess::start(&keeper.etcd_program, &folder, &membership, &keeper.secrets.etcd)
             .map_err(Error::io("start etcd"))
     }

@@ -12,7 +12,6 @@ mod etcd;
 mod facts;
 mod inputs;
 mod ledger;
-mod listener;
 mod membership;
 mod merge;
 #[cfg(test)]
@@ -23,6 +22,7 @@ mod rights;
 mod routes;
 mod sponsor;
 mod voter;
+mod witness;
 
 use std::convert::Infallible;
 use std::fs::{File, TryLockError};
@@ -31,22 +31,21 @@ use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use serde::{Deserialize, Serialize};
-use tidelock_ledger::Result;
+use tidelock_ledger::{Hash, Result};
 use tidelock_untrusted::{Directory, invalid, private};
-use tokio::net::TcpListener;
-use tokio::sync::watch;
+use tokio::sync::{mpsc, watch};
+use tracing::warn;
 
 use self::decision::{KeeperIndex, Phase, Report, Ticket};
 use self::election::Office;
 pub use self::election::{Duty, MakeDuty, Term};
 use self::facts::Facts;
-use self::inputs::Inputs;
+pub(crate) use self::inputs::Inputs;
 use self::membership::Life;
 use self::peers::Peers;
 use self::voter::Voter;
-use crate::{KeeperSecrets, Plan, find_program, wire};
+use crate::{KeeperSecrets, Plan, find_program, listener, wire};
 
 #[derive(Default)]
 pub struct Options {
@@ -64,9 +63,21 @@ pub struct Status {
     pub standing: Standing,
     /// In its own journal.
     pub facts: u64,
-    /// Whether it doesn't serve, and its disk has too little room to start etcd.
+    /// Whether its disk has less room than a keeper needs to start.
     #[serde(default)]
     pub is_full: bool,
+    /// Why its disk takes no writes.
+    #[serde(default)]
+    pub disk_problem: Option<String>,
+    /// Why its last try to take part has failed, unless it votes by now.
+    #[serde(default)]
+    pub last_failure: Option<String>,
+}
+
+impl Status {
+    pub fn is_well(&self) -> bool {
+        self.standing.is_serving() && !self.is_full && self.disk_problem.is_none()
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -109,7 +120,7 @@ impl std::fmt::Display for Standing {
     }
 }
 
-/// Runs a keeper until it is dropped. It fails only at its start, for what its owner must put right.
+/// Runs a keeper until it is dropped. It fails only for what its owner must put right.
 /// Call it on a thread that lasts, as etcd ends with the thread that has started it.
 pub async fn serve(
     plan: &Plan,
@@ -130,37 +141,36 @@ pub async fn serve(
     let (etcd_program, tls) =
         (find_program("etcd", "etcd-server")?, plan.credentials.server_config()?);
     let folder = Folder::take(folder, &plan.fleet)?;
-    let address = options
-        .listen
-        .map_or_else(|| peers.all[peers.me].address.to_string(), |address| address.to_string());
-    let listener = TcpListener::bind(&address)
-        .await
-        .map_err(|error| invalid(format_args!("can't listen on {address}: {error}")))?;
+    let listener = listener::bind(&peers.all[peers.me].address, options.listen).await?;
     let mut etcd_address = listener.local_addr()?;
     etcd_address.set_port(
         etcd_address.port().checked_add(1).ok_or_else(|| invalid("etcd needs the next port"))?,
     );
-    // Each worker holds a few connections.
-    let most = getrlimit(Resource::Nofile).maximum;
-    setrlimit(Resource::Nofile, Rlimit { current: most, maximum: most })?;
 
     let keeper = Arc::new(Keeper {
         inputs: Inputs::new(&folder.path, peers.clone()),
         state: watch::Sender::new(State::Opening),
         office: watch::Sender::new(None),
+        failure: watch::Sender::new(None),
+        authority: plan.credentials.authority_hash()?,
         peers,
         secrets,
+        etcd_version: etcd::Version::of(&etcd_program)?,
         etcd_program,
         etcd_address,
         without,
         duties,
     });
     let routes = routes::all(&keeper);
-    let life = Life { keeper, folder, is_witness: true, to_give_up: options.give_up };
-    Ok(tokio::select! {
-        never = listener::serve(listener, tls, routes) => never,
-        never = life.run() => never,
-    })
+    let (disk, (refusals, mut refused)) = (keeper.inputs.disk.clone(), mpsc::unbounded_channel());
+    let journal = folder.path.join("journal");
+    let life = Life { keeper, folder, journal, to_give_up: options.give_up, refusals };
+    tokio::select! {
+        never = listener::serve(listener, tls, routes) => Ok(never),
+        never = life.run() => Ok(never),
+        never = disk.keep_trying() => Ok(never),
+        Some(refusal) = refused.recv() => Err(refusal),
+    }
 }
 
 fn other_keepers(peers: &Peers, names: &[String]) -> io::Result<Vec<KeeperIndex>> {
@@ -221,8 +231,10 @@ impl Folder {
 /// All that a keeper's routes and its main loop share.
 struct Keeper {
     peers: Peers,
+    authority: Hash,
     secrets: KeeperSecrets,
     etcd_program: PathBuf,
+    etcd_version: etcd::Version,
     etcd_address: SocketAddr,
     without: Vec<KeeperIndex>,
     duties: Vec<MakeDuty>,
@@ -230,6 +242,8 @@ struct Keeper {
     state: watch::Sender<State>,
     /// While it is elected.
     office: watch::Sender<Option<Arc<Office>>>,
+    /// As [`Status::last_failure`].
+    failure: watch::Sender<Option<String>>,
 }
 
 #[derive(Clone)]
@@ -255,6 +269,15 @@ impl State {
 }
 
 impl Keeper {
+    fn name(&self) -> &str {
+        self.peers.name(self.peers.me)
+    }
+
+    fn note_failure(&self, failure: String) {
+        warn!("{failure}");
+        self.failure.send_replace(Some(failure));
+    }
+
     fn derive_key(&self, purpose: &str) -> [u8; 32] {
         blake3::derive_key(purpose, &self.secrets.receipt_key)
     }
@@ -294,7 +317,12 @@ impl Keeper {
             State::Voting(_) if is_elected => Standing::Elected,
             State::Voting(_) => Standing::Serving,
         };
-        let is_full = !standing.is_serving() && self.inputs.is_disk_full();
-        Status { standing, facts: state.facts().map_or(0, |facts| facts.position().count), is_full }
+        Status {
+            standing,
+            facts: state.facts().map_or(0, |facts| facts.position().count),
+            is_full: self.inputs.is_disk_full(),
+            disk_problem: self.inputs.disk.problem(),
+            last_failure: self.failure.borrow().clone(),
+        }
     }
 }

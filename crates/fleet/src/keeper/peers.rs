@@ -6,13 +6,15 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures_util::future::join_all;
+use reqwest::{Method, RequestBuilder, Response};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-use tidelock_ledger::{ByteStream, Hash, Result};
+use tidelock_ledger::{Hash, Result};
 
 use super::clocks::{self, Clocks};
 use super::decision::{Founding, KeeperIndex, Report, majority};
-use super::etcd::Revision;
+use super::etcd::{Revision, Version};
+use crate::tls::Dialer;
 use crate::wire::{self, Position};
 use crate::{Plan, Role, Server};
 
@@ -127,6 +129,24 @@ impl Call for ListInputs {
     type Answer = Vec<Hash>;
 }
 
+/// Has the keeper begin to fetch the inputs that it has missed.
+#[derive(Serialize, Deserialize)]
+pub struct CatchUp;
+
+impl Call for CatchUp {
+    const PATH: &str = "/peer/catch-up";
+    type Answer = ();
+}
+
+/// Asks a voter for the oldest version of etcd that can join its cluster.
+#[derive(Serialize, Deserialize)]
+pub struct OldestEtcd;
+
+impl Call for OldestEtcd {
+    const PATH: &str = "/peer/oldest-etcd";
+    type Answer = Version;
+}
+
 /// Succeeds once the keeper has synced this input, which it takes from another if it must.
 #[derive(Serialize, Deserialize)]
 pub struct KeepInput(pub Hash);
@@ -139,7 +159,7 @@ impl Call for KeepInput {
 
 #[derive(Clone)]
 pub struct Peers {
-    pub http: reqwest::Client,
+    dialer: Dialer,
     pub all: Vec<Server>,
     pub me: KeeperIndex,
     pub clocks: Arc<Clocks>,
@@ -149,9 +169,9 @@ impl Peers {
     pub fn new(plan: &Plan) -> io::Result<Self> {
         let own = plan.own_server(Role::Keeper)?;
         let me = plan.keepers.iter().position(|keeper| keeper == own).expect("it is one of them");
-        let http = plan.credentials.http_client()?.build().map_err(io::Error::other)?;
+        let dialer = Dialer::new(&plan.credentials, Role::Keeper)?;
         let clocks = Arc::new(Clocks::new(me, plan.keepers.len()));
-        Ok(Self { http, all: plan.keepers.clone(), me, clocks })
+        Ok(Self { dialer, all: plan.keepers.clone(), me, clocks })
     }
 
     pub fn majority(&self) -> usize {
@@ -177,8 +197,12 @@ impl Peers {
         address.with_port(address.port + 1).url("")
     }
 
+    pub fn request(&self, method: Method, keeper: KeeperIndex, path: &str) -> RequestBuilder {
+        self.dialer.request(method, &self.all[keeper], path)
+    }
+
     pub async fn ask<C: Call>(&self, keeper: KeeperIndex, question: &C) -> Result<C::Answer> {
-        let request = self.http.post(self.all[keeper].address.url(C::PATH)).timeout(C::TIMEOUT);
+        let request = self.request(Method::POST, keeper, C::PATH).timeout(C::TIMEOUT);
         let request = request.header(clocks::HEADER, self.clocks.id).body(wire::encode(question));
         let answer = async {
             let sent_ms = self.clocks.now_ms();
@@ -206,10 +230,8 @@ impl Peers {
         reports
     }
 
-    pub async fn input(&self, keeper: KeeperIndex, hash: Hash) -> Result<ByteStream> {
-        let request = self.http.get(self.all[keeper].address.url(&format!("{OWN_INPUTS}/{hash}")));
-        wire::within(FIRST_BYTE_TIMEOUT, "another keeper", wire::send(request))
-            .await
-            .map(wire::byte_stream)
+    pub async fn input(&self, keeper: KeeperIndex, hash: Hash) -> Result<Response> {
+        let request = self.request(Method::GET, keeper, &format!("{OWN_INPUTS}/{hash}"));
+        wire::within(FIRST_BYTE_TIMEOUT, "another keeper", wire::send(request)).await
     }
 }

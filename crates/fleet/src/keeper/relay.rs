@@ -2,6 +2,7 @@
 //! it. Those ask any keeper to *relay* their calls to its duties.
 
 use axum::extract::Request;
+use axum::http::Method;
 use axum::http::header::CONTENT_TYPE;
 use axum::response::{IntoResponse, Response};
 use futures_util::FutureExt;
@@ -25,12 +26,11 @@ pub async fn pass_on(
     limit_bytes: usize,
 ) -> Result<Response> {
     let keeper = elected(peers).await?;
-    let url = peers.all[keeper].address.url(request.uri().path());
+    let onward = peers.request(Method::POST, keeper, request.uri().path());
     let body = axum::body::to_bytes(request.into_body(), limit_bytes).await.map_err(unavailable)?;
     let caller = serde_json::to_vec(caller).expect("it is plain data");
     let caller = String::from_iter(url::form_urlencoded::byte_serialize(&caller));
-    let request =
-        peers.http.post(url).header(CONTENT_TYPE, "application/json").header(CALLER, caller);
+    let request = onward.header(CONTENT_TYPE, "application/json").header(CALLER, caller);
     // The client watches only this keeper, and would wait out its whole timeout for a paused one.
     let replaced = async {
         tokio::time::sleep(REPORT_TIMEOUT).await;
@@ -62,8 +62,7 @@ pub fn unwrap_caller(mut request: Request, sender: Role) -> Result<Request> {
 async fn elected(peers: &Peers) -> Result<KeeperIndex> {
     let nobody = || unavailable("it knows of no elected keeper");
     let ask = async |keeper: KeeperIndex| {
-        let request =
-            peers.http.get(peers.all[keeper].address.url(wire::STATUS)).timeout(REPORT_TIMEOUT);
+        let request = peers.request(Method::GET, keeper, wire::STATUS).timeout(REPORT_TIMEOUT);
         let status: Status =
             serde_json::from_slice(&wire::bytes(wire::send(request).await?).await?)
                 .map_err(refused)?;

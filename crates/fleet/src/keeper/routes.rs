@@ -2,32 +2,36 @@
 
 use std::sync::Arc;
 
-use axum::body::Body;
+use axum::body::{Body, HttpBody};
 use axum::extract::{DefaultBodyLimit, Path, Request, State};
+use axum::http::header::CONTENT_LENGTH;
 use axum::http::{HeaderMap, StatusCode};
 use axum::middleware::{self, Next};
 use axum::response::{IntoResponse, Response};
 use axum::routing::{get, post};
 use axum::{Extension, Json, Router};
 use bytes::Bytes;
-use futures_util::{StreamExt, TryStreamExt};
 use tidelock_ledger::{Error, Hash, Result};
 use tower::ServiceExt;
 use tracing::warn;
 
 use super::ledger::OwnLedger;
 use super::peers::{
-    Admit, Call, Confirm, Contribute, KeepInput, ListInputs, OWN_INPUTS, Promote, ReadJournal,
-    WhatAreYouDoing,
+    Admit, Call, CatchUp, Confirm, Contribute, KeepInput, ListInputs, OWN_INPUTS, OldestEtcd,
+    Promote, ReadJournal, WhatAreYouDoing,
 };
 use super::rights::{self, forbidden};
 use super::{Keeper, clocks, merge, relay, sponsor};
 use crate::wire::{self, Appended, Position, Voucher, refused, unavailable};
-use crate::{Member, Role};
+use crate::{Member, Role, upload};
 
 const MAX_MESSAGE_BYTES: usize = 16 << 20;
+/// A client sends a batch of facts or of receipts, and at most one more receipt.
+const MAX_LEDGER_MESSAGE_BYTES: usize = 4 * wire::BATCH_BYTES;
 /// To send a smaller input costs a keeper little more than to name a mirror.
 const MAX_SMALL_INPUT_BYTES: u64 = 256 << 10;
+/// A reader only brings back a definition or a large fact, and no fact is larger than this.
+const MAX_READERS_INPUT_BYTES: u64 = 256 << 20;
 
 type Answer<T> = std::result::Result<T, Failure>;
 
@@ -61,11 +65,14 @@ pub fn all(keeper: &Arc<Keeper>) -> Router {
         .route(wire::APPEND, post(append))
         .route(wire::READ, post(read))
         .route(wire::RECEIPTS, post(restore))
+        .route(wire::PROOF, post(prove))
+        .route(wire::READ_INPUTS, post(read_inputs))
         .route(wire::LACKING_INPUTS, post(lacking_inputs))
         .route(
             &format!("{}/{{hash}}", wire::INPUTS),
             get(get_input).put(put_input).post(spread_input),
         )
+        .route_layer(DefaultBodyLimit::max(MAX_LEDGER_MESSAGE_BYTES))
         .route_layer(middleware::from_fn_with_state(keeper.clone(), with_ledger));
     let status = async |State(keeper): State<Arc<Keeper>>| Json(keeper.status());
     let as_caller = async |Extension(sender): Extension<Role>, request: Request| {
@@ -116,6 +123,9 @@ async fn append(
     Extension(role): Extension<Role>,
     body: Bytes,
 ) -> Answer<Bytes> {
+    if role == Role::Reader {
+        return Err(forbidden(role, "commit a fact").into());
+    }
     let facts: Vec<Bytes> = wire::decode(&body)?;
     for fact in &facts {
         rights::check(role, fact, &ledger.keeper.inputs).await?;
@@ -141,6 +151,11 @@ async fn restore(
     Ok(wire::encode(&restored))
 }
 
+async fn prove(Extension(ledger): Extension<OwnLedger>, body: Bytes) -> Answer<Bytes> {
+    let (facts, ties): (Vec<Bytes>, _) = wire::decode(&body)?;
+    Ok(wire::proof_of(ledger.signature(&facts, &ties).as_bytes(), ledger.keeper.authority))
+}
+
 async fn get_input(
     Extension(ledger): Extension<OwnLedger>,
     Path(hash): Path<Hash>,
@@ -158,6 +173,17 @@ async fn lacking_inputs(Extension(ledger): Extension<OwnLedger>, body: Bytes) ->
     Ok(wire::encode(&ledger.keeper.inputs.lacking(&hashes).await?))
 }
 
+async fn read_inputs(
+    Extension(ledger): Extension<OwnLedger>,
+    Extension(role): Extension<Role>,
+    body: Bytes,
+) -> Answer<Bytes> {
+    if role != Role::Owner {
+        return Err(forbidden(role, "have all inputs read").into());
+    }
+    Ok(wire::encode(&ledger.keeper.inputs.read_all(wire::decode(&body)?).await?))
+}
+
 fn may_store(ledger: &OwnLedger, role: Role, hash: Hash) -> Result<()> {
     let may = role != Role::Reader || ledger.facts.needs_input(hash);
     may.then_some(()).ok_or_else(|| forbidden(role, "store an input"))
@@ -170,12 +196,16 @@ async fn put_input(
     body: Body,
 ) -> Answer<()> {
     may_store(&ledger, role, hash)?;
-    let bytes = body.into_data_stream().map_err(unavailable).boxed();
-    match ledger.keeper.inputs.receive(hash, bytes).await {
-        Err(damage @ Error::Damaged(_)) => Err(refused(damage))?,
-        received => received?,
-    };
-    Ok(ledger.keeper.inputs.spread(hash).await?)
+    let inputs = &ledger.keeper.inputs;
+    let limit_bytes = if role == Role::Reader { MAX_READERS_INPUT_BYTES } else { u64::MAX };
+    if inputs.own(hash).await.is_err() {
+        inputs.require_room(body.size_hint().lower())?;
+        match inputs.receive(hash, upload::receive(body, limit_bytes)).await {
+            Err(damage @ Error::Damaged(_)) => Err(refused(damage))?,
+            received => received?,
+        };
+    }
+    Ok(inputs.spread(hash).await?)
 }
 
 async fn spread_input(
@@ -222,7 +252,8 @@ where
 
 fn peer_routes() -> Router<Arc<Keeper>> {
     let own_input = async |State(keeper): State<Arc<Keeper>>, Path(hash)| {
-        Answer::Ok(Body::from_stream(keeper.inputs.own(hash).await?.stream()))
+        let content = keeper.inputs.own(hash).await?;
+        Answer::Ok(([(CONTENT_LENGTH, content.bytes)], Body::from_stream(content.stream())))
     };
     let read_journal = async |keeper: Arc<Keeper>, ReadJournal(known)| {
         let state = keeper.state.borrow().clone();
@@ -245,6 +276,13 @@ fn peer_routes() -> Router<Arc<Keeper>> {
         }))
         .merge(call(async |keeper: Arc<Keeper>, Promote(learner)| {
             sponsor::promote(&*keeper.voter()?, learner).await
+        }))
+        .merge(call(async |keeper: Arc<Keeper>, OldestEtcd| {
+            keeper.voter()?.etcd.cluster_version().await
+        }))
+        .merge(call(async |keeper: Arc<Keeper>, CatchUp| {
+            keeper.inputs.catch_up_soon();
+            Ok(())
         }))
         .merge(call(async |keeper: Arc<Keeper>, ListInputs| keeper.inputs.list().await))
         .merge(call(async |keeper: Arc<Keeper>, KeepInput(hash)| keeper.inputs.keep(hash).await))

@@ -1,23 +1,21 @@
-//! A shelf's folder. nginx never calls `fsync`, so the folders that it writes to are synchronous, as
-//! after `chattr +S +D`. What is made in them inherits that.
+//! A shelf's folder: whose it is, and that it stays the same while the shelf runs.
 
-use std::fs::{self, File, TryLockError};
+use std::fs::{self, TryLockError};
 use std::io::{self, ErrorKind};
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
-use rustix::fs::{IFlags, StatVfsMountFlags, fstatvfs, ioctl_getflags, ioctl_setflags, syncfs};
+use rustix::fs::{FsWord, fstatfs, syncfs};
 use serde::{Deserialize, Serialize};
 use tidelock_untrusted::{Directory, invalid, private};
 
 use crate::Plan;
 
 const LABEL: &str = "shelf.json";
-const BLOBS: &str = "blobs";
-const UPLOADS: &str = "uploads";
-/// nginx takes writes only while this file exists. To remove it needs no room.
-const HAS_ROOM: &str = "has-room";
-const SYNCHRONOUS: IFlags = IFlags::SYNC.union(IFlags::DIRSYNC);
+pub const BLOBS: &str = "blobs";
+pub const UPLOADS: &str = "uploads";
+const TMPFS_MAGIC: FsWord = 0x0102_1994;
+const RAMFS_MAGIC: FsWord = 0x8584_58f6;
 const FORMAT: u32 = 1;
 
 pub struct Folder {
@@ -25,7 +23,7 @@ pub struct Folder {
     /// Locked, so that no second shelf uses it.
     top: Directory,
     /// Held open, so that no other folder can get their inodes' numbers.
-    synchronous: [(&'static str, Directory); 2],
+    parts: [(&'static str, Directory); 2],
 }
 
 #[derive(PartialEq, Serialize, Deserialize)]
@@ -44,57 +42,39 @@ impl Folder {
             TryLockError::WouldBlock => invalid("another shelf is running in that folder"),
             TryLockError::Error(error) => error,
         })?;
+        if [TMPFS_MAGIC, RAMFS_MAGIC].contains(&fstatfs(top.as_file())?.f_type) {
+            return Err(invalid(
+                "its file system is in memory, so a power cut would lose confirmed runs; use a folder on a disk",
+            ));
+        }
         claim(&top, &path, plan)?;
         top.remove_tree(UPLOADS).or_else(unless_missing)?;
-        let make = |name| top.make_directory(name).and_then(made_synchronous);
-        let synchronous = [(BLOBS, make(BLOBS)?), (UPLOADS, make(UPLOADS)?)];
-        // A folder that was restored from a backup has lost its attributes.
-        let blobs = &synchronous[0].1;
-        let entries = blobs.entries()?;
-        for entry in entries.iter().filter(|entry| entry.is_directory) {
-            made_synchronous(blobs.directory(&entry.name)?)?;
-        }
+        let parts = [(BLOBS, top.make_directory(BLOBS)?), (UPLOADS, top.make_directory(UPLOADS)?)];
+        let folder = Self { path, top, parts };
         // Its copies are about to count, and whatever restored them need not have synced them.
-        if !entries.is_empty() {
-            syncfs(top.as_file())?;
+        if !folder.blobs().entries()?.is_empty() {
+            syncfs(folder.top.as_file())?;
         }
-        top.as_file().sync_all()?;
-        Ok(Self { path, top, synchronous })
+        folder.top.as_file().sync_all()?;
+        Ok(folder)
     }
 
-    /// Fails if a folder has been replaced, or is no longer synchronous.
+    pub fn blobs(&self) -> &Directory {
+        &self.parts[0].1
+    }
+
+    /// Fails if a folder has been replaced.
     pub fn check(&self) -> io::Result<()> {
-        for (name, held) in &self.synchronous {
+        for (name, held) in &self.parts {
             let (path, held) = (self.path.join(name), held.as_file());
             let identity = |metadata: fs::Metadata| (metadata.dev(), metadata.ino());
             let is_same = path.metadata().map(identity).ok() == Some(identity(held.metadata()?));
-            if !is_same || !is_synchronous(held)? {
+            if !is_same {
                 let problem = format!("{} was changed while the shelf ran", path.display());
                 return Err(io::Error::other(problem));
             }
         }
         Ok(())
-    }
-
-    /// None are free on a file system that an error has made read-only.
-    pub fn free_bytes(&self) -> io::Result<u64> {
-        let disk = fstatvfs(self.top.as_file())?;
-        let is_writable = !disk.f_flag.contains(StatVfsMountFlags::RDONLY);
-        Ok(if is_writable { disk.f_bavail * disk.f_frsize } else { 0 })
-    }
-
-    /// Has nginx take writes, or refuse them. Returns whether it takes them now.
-    pub fn set_has_room(&self, has_room: bool) -> bool {
-        let marker = self.path.join(HAS_ROOM);
-        match (has_room, marker.exists()) {
-            (true, false) => File::create(marker).is_ok(),
-            (false, true) => {
-                // If that fails, so will nginx's writes.
-                fs::remove_file(marker).ok();
-                false
-            }
-            _ => has_room,
-        }
     }
 }
 
@@ -111,29 +91,6 @@ fn claim(top: &Directory, path: &Path, plan: &Plan) -> io::Result<()> {
             ours.shelf, ours.fleet
         ))),
     }
-}
-
-fn made_synchronous(folder: Directory) -> io::Result<Directory> {
-    let file = folder.as_file();
-    let set = || {
-        if !is_synchronous(file)? {
-            ioctl_setflags(file, ioctl_getflags(file)? | SYNCHRONOUS)?;
-        }
-        is_synchronous(file)
-    };
-    let cause = match set() {
-        Ok(true) => return Ok(folder),
-        Ok(false) => "the attributes don't stay".into(),
-        Err(error) => error.to_string(),
-    };
-    Err(invalid(format_args!(
-        "its file system has no synchronous folders (`chattr +S +D`: {cause}), so a power cut \
-         would lose confirmed runs; use a folder on ext4"
-    )))
-}
-
-fn is_synchronous(folder: &File) -> io::Result<bool> {
-    Ok(ioctl_getflags(folder)?.contains(SYNCHRONOUS))
 }
 
 fn unless_missing(error: io::Error) -> io::Result<()> {

@@ -4,33 +4,31 @@ use std::ops::Range;
 use std::time::Duration;
 
 use futures_util::{StreamExt, stream};
-use reqwest::header::{CONTENT_LENGTH, CONTENT_RANGE, RANGE};
-use reqwest::{Body, RequestBuilder, Response, StatusCode};
+use reqwest::header::{CONTENT_RANGE, RANGE};
+use reqwest::{Method, RequestBuilder, Response, StatusCode};
 use tidelock_ledger::{BlobCopy, ByteStream, Content, Error, Result, collect};
 use tokio::time::timeout;
 
-use crate::shelf::State;
-use crate::{Credentials, Server};
+use crate::shelf::{State, UNREADABLE};
+use crate::tls::Dialer;
+use crate::{Credentials, Role, Server, upload};
 
 /// The longest that a shelf may say nothing, other than while it is being written to.
 const SILENCE: Duration = Duration::from_secs(10);
-/// A write may take this long, and a second for each megabyte. Others overtake a slow one far sooner.
-const WRITE_TIME: Duration = Duration::from_secs(20);
 const MAX_STATE_BYTES: u64 = 4096;
 
 #[derive(Clone)]
-pub(crate) struct Wire(reqwest::Client);
+pub(crate) struct Wire(Dialer);
 
 impl Wire {
     pub fn new(credentials: &Credentials) -> std::io::Result<Self> {
-        // nginx closes an idle connection after 75 s.
-        let client = credentials.http_client()?.pool_idle_timeout(Duration::from_secs(30));
-        client.build().map(Self).map_err(std::io::Error::other)
+        Dialer::new(credentials, Role::Shelf).map(Self)
     }
 
     pub async fn state(&self, shelf: &Server, patience: Duration) -> Result<State> {
         let ask = async {
-            let response = send(shelf, self.0.get(shelf.address.url("/state")), patience).await?;
+            let response =
+                send(shelf, self.0.request(Method::GET, shelf, "/state"), patience).await?;
             let body = body(shelf, expect(shelf, response, StatusCode::OK)?);
             let state = serde_json::from_slice(&collect(body, MAX_STATE_BYTES, "a state").await?);
             let state = state.ok().filter(|state: &State| state.name == shelf.name);
@@ -42,10 +40,9 @@ impl Wire {
     /// Returns once the new copy is synced. Each call writes another name, so none is ever repeated.
     pub async fn put(&self, shelf: &Server, blob: &Content) -> Result<BlobCopy> {
         let copy = BlobCopy::new(&shelf.name, blob.hash, blob.bytes);
-        let request = self.0.put(url(shelf, &copy)).header(CONTENT_LENGTH, blob.bytes);
-        let patience = WRITE_TIME + Duration::from_micros(blob.bytes);
+        let sent = upload::send(self.request(Method::PUT, shelf, &copy), blob).await;
         let response =
-            send(shelf, request.body(Body::wrap_stream(blob.stream())), patience).await?;
+            sent.ok_or_else(|| silent(shelf))?.map_err(|error| unreachable(shelf, &error))?;
         expect(shelf, response, StatusCode::CREATED).map(|_| copy)
     }
 
@@ -56,7 +53,7 @@ impl Wire {
         copy: &BlobCopy,
         range: Option<Range<u64>>,
     ) -> Result<ByteStream> {
-        let mut request = self.0.get(url(shelf, copy));
+        let mut request = self.request(Method::GET, shelf, copy);
         if let Some(Range { start, end }) = range {
             if start >= end {
                 return Ok(stream::empty().boxed());
@@ -67,7 +64,9 @@ impl Wire {
         let name = || format!("the copy {} on shelf {}", copy.id, shelf.name);
         let (whole_bytes, wanted_bytes) = match (response.status(), range) {
             (StatusCode::NOT_FOUND, _) => return Err(Error::Missing(name())),
-            (StatusCode::RANGE_NOT_SATISFIABLE, _) => return Err(Error::Damaged(name())),
+            (StatusCode::RANGE_NOT_SATISFIABLE | UNREADABLE, _) => {
+                return Err(Error::Damaged(name()));
+            }
             (StatusCode::PARTIAL_CONTENT, Some(range)) => {
                 (size_in_range(&response), range.end - range.start)
             }
@@ -81,16 +80,16 @@ impl Wire {
     }
 
     pub async fn delete(&self, shelf: &Server, copy: &BlobCopy) -> Result<()> {
-        let response = send(shelf, self.0.delete(url(shelf, copy)), SILENCE).await?;
+        let response = send(shelf, self.request(Method::DELETE, shelf, copy), SILENCE).await?;
         match response.status() {
             StatusCode::NO_CONTENT | StatusCode::NOT_FOUND => Ok(()),
             _ => Err(unexpected(shelf, &response)),
         }
     }
-}
 
-fn url(shelf: &Server, copy: &BlobCopy) -> String {
-    shelf.address.url(&format!("/blobs/{}", copy.key()))
+    fn request(&self, method: Method, shelf: &Server, copy: &BlobCopy) -> RequestBuilder {
+        self.0.request(method, shelf, &format!("/blobs/{}", copy.key()))
+    }
 }
 
 fn size_in_range(response: &Response) -> Option<u64> {

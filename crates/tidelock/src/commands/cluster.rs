@@ -23,13 +23,13 @@ const POLL_INTERVAL: Duration = Duration::from_millis(100);
 /// Start a whole fleet on this machine, each keeper, shelf and worker as a process, until stopped
 #[derive(clap::Args)]
 #[command(after_help = "\
-It needs Debian's etcd-server and nginx-light, but no root. It writes FOLDER/fleet.json, and prints
+It needs Debian's etcd-server, but no root. It writes FOLDER/fleet.json, and prints
 the command that gives it work. Started again with the same folder, it still has its results.
 
 Example:
   tidelock cluster rehearsal --workers 8")]
 pub struct Cluster {
-    /// For the plans, the servers' disks and everybody's logs; on ext4, and empty at first
+    /// For the plans, the servers' disks and everybody's logs; on a disk, and empty at first
     folder: PathBuf,
     /// Worker processes, each of which runs one seed at a time
     #[arg(long, value_name = "N", default_value_t = 4)]
@@ -42,9 +42,7 @@ type Processes = BTreeMap<Node, Process>;
 
 impl Cluster {
     pub fn execute(self) -> Result<Exit> {
-        find_program("etcd", "etcd-server")
-            .and(find_program("nginx", "nginx-light"))
-            .map_err(bad_input)?;
+        find_program("etcd", "etcd-server").map_err(bad_input)?;
         let open = || {
             let fleet =
                 LocalFleet::open(&self.folder, &LocalFleet::loopback_layout(KEEPERS, SHELVES))?;
@@ -61,13 +59,23 @@ impl Cluster {
 
     async fn serve(&self, fleet: &LocalFleet, processes: &mut Processes) -> Result<Infallible> {
         let tidelock = std::env::current_exe().map_err(failed)?;
+        let mut listening = Vec::new();
         for server in fleet.servers() {
+            let earlier_bytes = fleet.log(server).metadata().map_or(0, |log| log.len());
+            listening.push(fleet.until_listening(server, earlier_bytes));
             processes.insert(server, fleet.start(server, &tidelock, &[]).map_err(failed)?);
         }
         let keepers = Plan::read(&fleet.owners_plan()).and_then(|plan| Client::new(&plan));
         let keepers = keepers.map_err(failed)?;
+        let ready = async {
+            for server in listening {
+                server.await.map_err(failed)?;
+            }
+            until_ready(&keepers).await;
+            Result::Ok(())
+        };
         tokio::select! {
-            () = until_ready(&keepers) => {}
+            ready = ready => ready?,
             node = first_to_end(processes) => return Err(last_words(fleet, node)),
             () = sleep(START_TIMEOUT) => {
                 return Err(failed(format_args!("see the logs in {}", self.folder.display())));
@@ -85,12 +93,12 @@ impl Cluster {
             format_args!("tidelock sweep SCENARIO --seeds 1..1000 --fleet {plan} --store NAME"),
         )?;
         note("ready; Ctrl-C stops it all");
-        while !processes.is_empty() {
+        while fleet.servers().any(|server| processes.contains_key(&server)) {
             let node = first_to_end(processes).await;
             processes.remove(&node);
             note(format_args!("{node} has ended; see {}", fleet.log(node).display()));
         }
-        Err(failed("all its processes have ended"))
+        Err(failed("all its servers have ended"))
     }
 }
 

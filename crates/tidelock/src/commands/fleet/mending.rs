@@ -10,14 +10,14 @@ use tokio::time::{Instant, sleep};
 
 use super::status::Overview;
 use super::{bad_input, unanswered};
-use crate::error::{Exit, Result};
+use crate::error::{Error, Exit, Result};
 use crate::output::{conclude, note};
 use crate::sweeping::until_interrupted;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(500);
 const NOTE_INTERVAL: Duration = Duration::from_secs(10);
 
-/// Have every byte on the shelves read now, wait until all is mended that can be, and print the status
+/// Have every copy and every input read now, wait until all is mended that can be, and print the status
 #[derive(clap::Args)]
 pub struct Audit {
     /// The owner's fleet.json
@@ -44,10 +44,27 @@ impl Audit {
                 Ok((blobs > 0).then(|| format!("{blobs} blobs are still to be read or mended")))
             })
             .await?;
-            Overview::of(&plan).await
+            let unread = read_inputs(&keepers, demand).await?;
+            let overview = Overview::of(&plan).await?;
+            unread.filter(|_| overview.is_whole).map_or(Ok(overview), Err)
         })?;
         conclude(overview.exit(), overview)
     }
+}
+
+/// Returns when each keeper has read its inputs or has failed to, with the error of one that has failed.
+async fn read_inputs(keepers: &Client, demand: Id) -> Result<Option<Error>> {
+    let mut answers = Vec::new();
+    until_done(async || {
+        answers = keepers.read_inputs(demand).await;
+        let busy = answers.iter().find(|(_, is_done)| matches!(is_done, Ok(false)));
+        Ok(busy.map(|(name, _)| format!("keeper {name} is still reading its inputs")))
+    })
+    .await?;
+    Ok(answers.into_iter().find_map(|(name, answer)| {
+        let problem = format!("keeper {name} hasn't read its inputs: {}", answer.err()?);
+        Some(Error::new(Exit::NoResult, problem).help("run the audit again"))
+    }))
 }
 
 impl Retire {
@@ -92,7 +109,7 @@ fn as_owner(path: &Path) -> Result<(Plan, Client)> {
 
 /// Asks `what_is_left` until nothing is, and now and then prints the answer.
 async fn until_done(
-    what_is_left: impl AsyncFn() -> tidelock_ledger::Result<Option<String>>,
+    mut what_is_left: impl AsyncFnMut() -> tidelock_ledger::Result<Option<String>>,
 ) -> Result<()> {
     let mut noted_at = Instant::now();
     while let Some(left) = what_is_left().await.map_err(unanswered)? {

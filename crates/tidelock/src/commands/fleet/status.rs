@@ -1,3 +1,4 @@
+use std::collections::BTreeMap;
 use std::fmt::{self, Display};
 use std::net::SocketAddr;
 use std::path::PathBuf;
@@ -11,6 +12,7 @@ use tidelock_fleet::jobs::Keepers;
 use tidelock_fleet::{Address, Client, Plan, Role, keeper};
 use tidelock_ledger::Ledger;
 use tidelock_sweep::dispatch::{self, Share};
+use tidelock_untrusted::Escaped;
 
 use super::{bad_input, unanswered};
 use crate::error::{Exit, Result};
@@ -23,7 +25,7 @@ const PATIENCE: Duration = Duration::from_secs(6);
 /// Print how keepers, shelves and copies are doing. Exits with 1 unless all is whole
 #[derive(clap::Args)]
 #[command(after_help = "\
-A fleet is whole if every keeper serves, every shelf answers and has room, every sweep has its inputs,
+A fleet is whole if every server serves, has room and can write, every keeper has every sweep's inputs,
 and every run has all its copies. A copy counts once its size has been checked since its shelf's
 start. Its bytes are read in rotation, or by `tidelock fleet audit`.")]
 pub struct Status {
@@ -40,7 +42,7 @@ pub struct Status {
 }
 
 /// All that is printed.
-#[derive(Serialize)]
+#[derive(Default, Serialize)]
 pub struct Overview {
     pub is_whole: bool,
     keepers: Vec<KeeperLine>,
@@ -48,6 +50,8 @@ pub struct Overview {
     skipped_journals: Vec<String>,
     /// The sweeps of which the keepers lack an input.
     incomplete_sweeps: Vec<String>,
+    /// The keepers that haven't shown inputs which others have, each with how many.
+    short_keepers: BTreeMap<String, usize>,
     pub audit: Option<Report>,
     pub work: Option<dispatch::Overview>,
     /// Why there is no audit.
@@ -85,17 +89,27 @@ impl Overview {
         let client = Client::new(plan).map_err(bad_input)?.with_patience(PATIENCE);
         let ledger: Arc<dyn Ledger> = Arc::new(client.clone());
         let duties = Keepers(client.clone());
-        let (skipped_journals, incomplete_sweeps, audit, problem) = match tokio::try_join!(
+        let mut overview = match tokio::try_join!(
             ledger.catalog(),
             duties.incomplete_sweeps(),
+            duties.short_keepers(),
             audit::report(&client)
         ) {
-            Ok((catalog, incomplete, report)) => {
+            Ok((catalog, incomplete_sweeps, short_keepers, report)) => {
                 let skipped = catalog.skipped_journals().map(|journal| journal.keeper.clone());
-                (skipped.collect(), incomplete, Some(report), None)
+                let (skipped_journals, audit) = (skipped.collect(), Some(report));
+                let work = duties.overview().await.ok();
+                Self {
+                    skipped_journals,
+                    incomplete_sweeps,
+                    short_keepers,
+                    audit,
+                    work,
+                    ..Self::default()
+                }
             }
             Err(tidelock_ledger::Error::Unavailable(problem)) => {
-                (vec![], vec![], None, Some(problem))
+                Self { problem: Some(problem), ..Self::default() }
             }
             Err(error) => return Err(unanswered(error)),
         };
@@ -106,19 +120,17 @@ impl Overview {
             let problem = status.as_ref().err().map(ToString::to_string);
             KeeperLine { name, address: server.address.clone(), status: status.ok(), problem }
         };
-        let keepers = Vec::from_iter(plan.keepers.iter().zip(client.keepers().await).map(line));
-        let work = match audit {
-            Some(_) => duties.overview().await.ok(),
-            None => None,
-        };
-        let serves = |line: &KeeperLine| {
-            line.status.as_ref().is_some_and(|status| status.standing.is_serving())
-        };
-        let is_whole = keepers.iter().all(serves)
-            && skipped_journals.is_empty()
-            && incomplete_sweeps.is_empty()
-            && audit.as_ref().is_some_and(Report::is_whole);
-        Ok(Self { is_whole, keepers, skipped_journals, incomplete_sweeps, audit, work, problem })
+        overview.keepers = plan.keepers.iter().zip(client.keepers().await).map(line).collect();
+        Ok(Self { is_whole: overview.shows_no_flaw(), ..overview })
+    }
+
+    fn shows_no_flaw(&self) -> bool {
+        let is_well = |line: &KeeperLine| line.status.as_ref().is_some_and(keeper::Status::is_well);
+        self.keepers.iter().all(is_well)
+            && self.skipped_journals.is_empty()
+            && self.incomplete_sweeps.is_empty()
+            && self.short_keepers.is_empty()
+            && self.audit.as_ref().is_some_and(Report::is_whole)
     }
 
     pub fn exit(&self) -> Exit {
@@ -128,15 +140,8 @@ impl Overview {
 
 impl Display for Overview {
     fn fmt(&self, out: &mut fmt::Formatter) -> fmt::Result {
-        for KeeperLine { name, address, status, problem } in &self.keepers {
-            write!(out, "keeper {name:<4} {address:<21} ")?;
-            match status {
-                Some(keeper::Status { standing, facts, is_full }) => {
-                    let full = if *is_full { "; its disk is full" } else { "" };
-                    writeln!(out, "{standing}; {facts} facts{full}")?
-                }
-                None => writeln!(out, "silent: {}", problem.as_deref().unwrap_or_default())?,
-            }
+        for line in &self.keepers {
+            write_keeper(out, line, self.short_keepers.get(&line.name))?;
         }
         for keeper in &self.skipped_journals {
             writeln!(
@@ -145,7 +150,7 @@ impl Display for Overview {
             )?;
         }
         for sweep in &self.incomplete_sweeps {
-            let sweep = tidelock_untrusted::Escaped::field(sweep);
+            let sweep = Escaped::field(sweep);
             writeln!(out, "sweep  {sweep} lacks inputs; submit it again with its scenario")?;
         }
         match &self.audit {
@@ -161,7 +166,7 @@ impl Display for Overview {
         if let Some(dispatch::Overview { workers, window, shares }) = &self.work {
             writeln!(out, "{workers} workers, which may have {window} jobs at a time")?;
             for Share { user, jobs, queued_runs } in shares {
-                let user = tidelock_untrusted::Escaped::field(user);
+                let user = Escaped::field(user);
                 writeln!(
                     out,
                     "user   {user} has {jobs} jobs, and about {queued_runs} runs queued"
@@ -172,10 +177,37 @@ impl Display for Overview {
     }
 }
 
+fn write_keeper(
+    out: &mut fmt::Formatter,
+    line: &KeeperLine,
+    shortage: Option<&usize>,
+) -> fmt::Result {
+    let KeeperLine { name, address, status, problem } = line;
+    write!(out, "keeper {name:<4} {address:<21} ")?;
+    let Some(keeper::Status { standing, facts, is_full, disk_problem, last_failure }) = status
+    else {
+        return writeln!(out, "silent: {}", problem.as_deref().unwrap_or_default());
+    };
+    write!(out, "{standing}; {facts} facts")?;
+    if *is_full {
+        write!(out, "; its disk is full")?;
+    } else if let Some(problem) = disk_problem {
+        write!(out, "; its disk fails: {}", Escaped::field(problem))?;
+    }
+    if let Some(count) = shortage {
+        write!(out, "; it hasn't shown {count} inputs that others have")?;
+    }
+    if let Some(failure) = last_failure {
+        write!(out, "; {}", Escaped::field(failure))?;
+    }
+    writeln!(out)
+}
+
 fn write_shelf(out: &mut fmt::Formatter, shelf: &ShelfReport) -> fmt::Result {
     let ShelfReport { name, address, copies, unaudited_copies, .. } = shelf;
     let condition = match shelf.condition {
         Condition::Serving => "serving",
+        Condition::Full if shelf.disk_problem.is_some() => "full or failing",
         Condition::Full => "full, so it refuses writes",
         Condition::Silent => "silent",
         Condition::Emptying => "being emptied",
@@ -186,8 +218,8 @@ fn write_shelf(out: &mut fmt::Formatter, shelf: &ShelfReport) -> fmt::Result {
     if let Some(free_bytes) = shelf.free_bytes {
         write!(out, "; {} free", DecimalBytes(free_bytes))?;
     }
-    match &shelf.problem {
-        Some(problem) => writeln!(out, "; {problem}"),
+    match shelf.problem.as_ref().or(shelf.disk_problem.as_ref()) {
+        Some(problem) => writeln!(out, "; {}", Escaped::field(problem)),
         None if *unaudited_copies > 0 => {
             writeln!(out, "; {unaudited_copies} don't count until they are audited")
         }

@@ -1,6 +1,8 @@
 //! Accepts connections over mutual TLS, and tells the routes who is calling.
 
 use std::convert::Infallible;
+use std::io;
+use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -9,19 +11,36 @@ use hyper::body::Incoming;
 use hyper::server::conn::http1;
 use hyper::service::service_fn;
 use hyper_util::rt::{TokioIo, TokioTimer};
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use tidelock_untrusted::invalid;
 use tokio::io::AsyncWriteExt;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 use tokio_rustls::TlsAcceptor;
 use tower::ServiceExt;
-use tracing::warn;
+use tracing::{info, warn};
 
-use crate::Member;
+use crate::{Address, Member};
 
+/// What a server logs once its port is its own.
+pub const LISTENING: &str = "listening for the fleet";
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
 /// Longer than a client keeps a connection that it doesn't use.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(120);
+
+/// Listens at `instead`, or else at the `planned` address.
+pub async fn bind(planned: &Address, instead: Option<SocketAddr>) -> io::Result<TcpListener> {
+    let address = instead.map_or_else(|| planned.to_string(), |address| address.to_string());
+    let listener = TcpListener::bind(&address)
+        .await
+        .map_err(|error| invalid(format_args!("can't listen on {address}: {error}")))?;
+    // Each worker holds a few connections.
+    let most = getrlimit(Resource::Nofile).maximum;
+    setrlimit(Resource::Nofile, Rlimit { current: most, maximum: most })?;
+    info!(address, "{LISTENING}");
+    Ok(listener)
+}
 
 pub async fn serve(listener: TcpListener, tls: rustls::ServerConfig, routes: Router) -> Infallible {
     let (acceptor, mut connections) = (TlsAcceptor::from(Arc::new(tls)), JoinSet::new());
@@ -41,7 +60,7 @@ pub async fn serve(listener: TcpListener, tls: rustls::ServerConfig, routes: Rou
 
 async fn converse(stream: TcpStream, acceptor: TlsAcceptor, routes: Router) -> Option<()> {
     stream.set_nodelay(true).ok()?;
-    let stream =
+    let mut stream =
         match timeout(HANDSHAKE_TIMEOUT, acceptor.accept(stream).into_fallible()).await.ok()? {
             Ok(stream) => stream,
             Err((_, stream)) => return linger(stream).await,
@@ -54,7 +73,8 @@ async fn converse(stream: TcpStream, acceptor: TlsAcceptor, routes: Router) -> O
     });
     let mut http = http1::Builder::new();
     http.timer(TokioTimer::new()).header_read_timeout(IDLE_TIMEOUT);
-    http.serve_connection(TokioIo::new(stream), service).await.ok()
+    http.serve_connection(TokioIo::new(&mut stream), service).await.ok()?;
+    linger(stream.into_inner().0).await
 }
 
 /// Lets a rejected client read why. To close with its request unread would reset the connection,

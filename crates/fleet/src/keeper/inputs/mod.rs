@@ -1,0 +1,241 @@
+//! A keeper's plain copy of each input, in a file that is named by its hash. A copy is checked
+//! whenever it is used, and one that is missing or damaged is taken from another keeper. A damaged
+//! copy is put aside, so that the list of files says what the keeper has.
+
+mod upkeep;
+
+use std::collections::BTreeSet;
+use std::fs::{self, File};
+use std::io::{self, ErrorKind};
+use std::os::unix::fs::MetadataExt;
+use std::path::{Path, PathBuf};
+use std::sync::{Arc, Mutex};
+
+use futures_util::stream::{self, FuturesUnordered};
+use futures_util::{StreamExt, TryStreamExt};
+use tempfile::NamedTempFile;
+use tidelock_ledger::{ByteStream, Content, Error, Hash, Result, blocking, read_stored};
+use tracing::warn;
+
+use self::upkeep::Upkeep;
+use super::etcd::{self, EtcdProcess};
+use super::peers::{KeepInput, Peers};
+use crate::disk::Disk;
+use crate::{locked, wire};
+
+/// Room for etcd's log, and for its database and the journal to grow.
+const MIN_FREE_BYTES: u64 = 160_000_000;
+/// What a running etcd has surely set aside of that, and gives back when it ends: two files of 64 MB.
+const ETCD_BYTES: u64 = 128_000_000;
+const FETCHES_AT_ONCE: usize = 8;
+
+#[derive(Clone)]
+pub struct Inputs {
+    folder: PathBuf,
+    drafts: PathBuf,
+    etcd_folder: PathBuf,
+    pub(super) disk: Arc<Disk>,
+    peers: Peers,
+    /// Held while a copy gets or loses its name.
+    naming: Arc<Mutex<()>>,
+    upkeep: Arc<Upkeep>,
+}
+
+impl Inputs {
+    pub(super) fn new(top: &Path, peers: Peers) -> Self {
+        let [folder, drafts, etcd_folder] =
+            ["inputs", "drafts", etcd::FOLDER].map(|name| top.join(name));
+        let (disk, (naming, upkeep)) = (Disk::new(top).into(), Default::default());
+        Self { folder, drafts, etcd_folder, disk, peers, naming, upkeep }
+    }
+
+    fn path(&self, hash: Hash) -> PathBuf {
+        self.folder.join(hash.to_string())
+    }
+
+    fn aside(&self, hash: Hash) -> PathBuf {
+        self.path(hash).with_extension("damaged")
+    }
+
+    /// Makes the folders, and deletes what uploads left when they were cut short. Syncs the inputs,
+    /// which may just have been restored from a backup.
+    pub fn prepare(&self) -> io::Result<()> {
+        tidelock_untrusted::create_directories(&self.folder)?;
+        for input in fs::read_dir(&self.folder)? {
+            let path = input?.path();
+            // One bad file is no reason for a keeper to stay away.
+            if let Err(error) = File::open(&path).and_then(|file| file.sync_all()) {
+                warn!("can't sync {}: {error}", path.display());
+            }
+        }
+        File::open(&self.folder)?.sync_all()?;
+        fs::create_dir_all(&self.drafts)?;
+        fs::read_dir(&self.drafts)?.try_for_each(|draft| fs::remove_file(draft?.path()))
+    }
+
+    pub fn is_disk_full(&self) -> bool {
+        self.disk.free_bytes().is_ok_and(|free_bytes| free_bytes < MIN_FREE_BYTES)
+    }
+
+    /// Fails if the keeper couldn't start again with so many `bytes` more on its disk.
+    pub fn require_room(&self, bytes: u64) -> Result<()> {
+        let failed = Error::io("keep an input");
+        let lent_bytes = if EtcdProcess::has_data(&self.etcd_folder) { ETCD_BYTES } else { 0 };
+        let room = self.disk.free_bytes().map_err(&failed)? + lent_bytes;
+        match room.saturating_sub(bytes) >= MIN_FREE_BYTES {
+            true => Ok(()),
+            false => Err(failed(rustix::io::Errno::NOSPC.into())),
+        }
+    }
+
+    pub async fn list(&self) -> Result<Vec<Hash>> {
+        let folder = self.folder.clone();
+        let names = blocking(|| {
+            fs::read_dir(folder)?
+                .map(|entry| Ok(entry?.file_name()))
+                .collect::<io::Result<Vec<_>>>()
+        });
+        let names = names.await.map_err(Error::io("list the inputs"))?;
+        Ok(names.iter().filter_map(|name| name.to_str()?.parse().ok()).collect())
+    }
+
+    /// Returns this keeper's own copy. One that is damaged counts as missing.
+    pub async fn own(&self, hash: Hash) -> Result<Content> {
+        let this = self.clone();
+        blocking(move || {
+            let path = this.path(hash);
+            let inode = || path.metadata().ok().map(|file| file.ino());
+            let (inode_read, read) = (inode(), read_checked(&path, hash));
+            let Err(damage @ Error::Damaged(_)) = read else { return read };
+            warn!("{damage}, and is put aside");
+            let _naming = locked(&this.naming);
+            // A sound copy may have taken its place meanwhile.
+            if inode() == inode_read {
+                fs::rename(&path, this.aside(hash)).map_err(Error::io("put an input aside"))?;
+            }
+            Err(missing(hash))
+        })
+        .await
+    }
+
+    /// Takes back a copy that was put aside, if its disk can read it after all.
+    async fn reclaim(&self, hash: Hash) -> Result<Content> {
+        let aside = self.aside(hash);
+        let content = blocking(move || read_checked(&aside, hash)).await;
+        self.receive(hash, content.map_err(|_| missing(hash))?.stream()).await
+    }
+
+    /// Keeps `bytes` durably, if they have that `hash`.
+    pub async fn receive(&self, hash: Hash, bytes: ByteStream) -> Result<Content> {
+        let name = format!("the input {hash}");
+        let failed = Error::io(format!("keep {name}"));
+        let (file, draft) = NamedTempFile::new_in(&self.drafts).map_err(&failed)?.into_parts();
+        let this = self.clone();
+        let bytes = bytes.and_then(move |piece| {
+            std::future::ready(this.require_room(piece.len() as u64).map(|()| piece))
+        });
+        let content =
+            Content::receive(bytes.boxed(), hash, file.try_clone().map_err(&failed)?, &name)
+                .await?;
+        let this = self.clone();
+        let give_name = move || {
+            file.sync_all()?;
+            let _naming = locked(&this.naming);
+            draft.persist(this.path(hash))?;
+            fs::remove_file(this.aside(hash)).ok();
+            Ok(())
+        };
+        blocking(give_name).await.map_err(&failed)?;
+        Ok(content)
+    }
+
+    /// Returns a sound copy, which comes from another keeper if this one has none. [`Error::Io`] means
+    /// that there is one, which this keeper can't keep.
+    pub async fn obtain(&self, hash: Hash) -> Result<Content> {
+        let mut denials = match self.own(hash).await {
+            Ok(content) => return Ok(content),
+            Err(error) => usize::from(matches!(error, Error::Missing(_))),
+        };
+        let ask = |keeper| self.peers.input(keeper, hash);
+        let (mut offers, mut failure) =
+            (FuturesUnordered::from_iter(self.peers.others().map(ask)), None);
+        while let Some(offer) = offers.next().await {
+            match offer {
+                Ok(offer) => match self.accept(hash, offer).await {
+                    Ok(content) => return Ok(content),
+                    Err(error) => failure = Some(error),
+                },
+                Err(error) => denials += usize::from(matches!(error, Error::Missing(_))),
+            }
+        }
+        match failure {
+            Some(own @ Error::Io { .. }) => Err(own),
+            Some(failure) => Err(wire::unavailable(failure)),
+            None if denials >= self.peers.majority() => self.reclaim(hash).await,
+            None => Err(wire::unavailable("no keeper that answers has the input")),
+        }
+    }
+
+    async fn accept(&self, hash: Hash, offer: reqwest::Response) -> Result<Content> {
+        self.require_room(offer.content_length().unwrap_or(0))?;
+        self.receive(hash, wire::byte_stream(offer)).await
+    }
+
+    /// Those of `hashes` of which neither this keeper has a file, nor another that answers.
+    pub async fn lacking(&self, hashes: &[Hash]) -> Result<Vec<Hash>> {
+        let own = BTreeSet::from_iter(self.list().await?);
+        let absent = Vec::from_iter(hashes.iter().copied().filter(|hash| !own.contains(hash)));
+        let look = |hash| async move {
+            match self.obtain(hash).await {
+                Err(Error::Missing(_)) => Ok(Some(hash)),
+                Err(Error::Io { .. }) => Ok(None),
+                obtained => obtained.map(|_| None),
+            }
+        };
+        let looks = stream::iter(absent).map(look).buffered(FETCHES_AT_ONCE);
+        Ok(looks.try_collect::<Vec<_>>().await?.into_iter().flatten().collect())
+    }
+
+    /// Returns once this keeper has the input, and a power cut can't take it.
+    pub async fn keep(&self, hash: Hash) -> Result<()> {
+        self.obtain(hash).await?;
+        let folder = self.folder.clone();
+        blocking(|| File::open(folder)?.sync_all()).await.map_err(Error::io("sync the inputs"))
+    }
+
+    /// Returns once a majority keeps an input that this keeper has. The others go on fetching it.
+    pub async fn spread(&self, hash: Hash) -> Result<()> {
+        self.keep(hash).await?;
+        let ask = |keeper| {
+            let peers = self.peers.clone();
+            tidelock_ledger::joined(tokio::spawn(async move {
+                peers.ask(keeper, &KeepInput(hash)).await
+            }))
+        };
+        let mut answers: FuturesUnordered<_> = self.peers.others().map(ask).collect();
+        let mut failure = wire::unavailable("too few keepers answer");
+        let mut holders = 1;
+        while holders < self.peers.majority() {
+            match answers.next().await {
+                Some(Ok(())) => holders += 1,
+                Some(Err(error)) => failure = error,
+                None => return Err(failure),
+            }
+        }
+        Ok(())
+    }
+}
+
+/// Reads all of the file at `path`, and so blocks.
+fn read_checked(path: &Path, hash: Hash) -> Result<Content> {
+    let name = format!("the copy of the input {hash}");
+    match read_stored(&name, || Content::of_file(File::open(path)?)) {
+        Ok(content) if content.hash != hash => Err(Error::Damaged(name)),
+        Err(Error::Io { cause, .. }) if cause.kind() == ErrorKind::NotFound => Err(missing(hash)),
+        read => read,
+    }
+}
+
+fn missing(hash: Hash) -> Error {
+    Error::Missing(format!("the input {hash}"))
+}

@@ -1,0 +1,165 @@
+//! The files of a shelf's copies. A write is confirmed only when the file, and each folder on the
+//! way to it, has been synced. No copy is ever replaced.
+
+use std::collections::{HashMap, HashSet};
+use std::fs::File;
+use std::io::{self, Write};
+use std::ops::Range;
+use std::os::unix::fs::FileExt;
+use std::sync::{Arc, Mutex};
+
+use bytes::Bytes;
+use futures_util::{Stream, StreamExt, TryStreamExt, stream};
+use serde::Deserialize;
+use tempfile::NamedTempFile;
+use tidelock_ledger::{ByteStream, Error, Result, blocking, read_stored};
+use tokio::sync::Semaphore;
+
+use super::folder::{BLOBS, Folder, UPLOADS};
+use crate::{is_hex, locked};
+
+const PIECE_BYTES: u64 = 256 << 10;
+/// So many threads may wait for reads, and as many for writes.
+const THREADS: usize = 32;
+
+/// A [`BlobCopy::key`](tidelock_ledger::BlobCopy::key).
+#[derive(Clone, PartialEq, Eq, Hash, Deserialize)]
+#[serde(try_from = "String")]
+pub struct CopyName(String);
+
+pub struct Copies {
+    pub folder: Folder,
+    being_written: Mutex<HashSet<CopyName>>,
+    /// For each copy of which a read has failed, the piece at which it did.
+    bad_pieces: Mutex<HashMap<CopyName, Range<u64>>>,
+    readers: Arc<Semaphore>,
+    writers: Arc<Semaphore>,
+}
+
+pub struct OpenCopy {
+    name: CopyName,
+    file: File,
+    pub bytes: u64,
+}
+
+/// The sole right to write one name.
+pub struct Claim {
+    copies: Arc<Copies>,
+    name: CopyName,
+}
+
+impl Copies {
+    pub fn new(folder: Folder) -> Arc<Self> {
+        let (being_written, bad_pieces) = Default::default();
+        let [readers, writers] = [THREADS; 2].map(Semaphore::new).map(Arc::new);
+        Arc::new(Self { folder, being_written, bad_pieces, readers, writers })
+    }
+
+    /// Returns `None` while another write has that name.
+    pub fn claim(self: &Arc<Self>, name: CopyName) -> Option<Claim> {
+        let is_free = locked(&self.being_written).insert(name.clone());
+        is_free.then(|| Claim { copies: self.clone(), name })
+    }
+
+    pub async fn open(self: &Arc<Self>, name: CopyName) -> Result<OpenCopy> {
+        let this = self.clone();
+        in_turn(&self.readers, move || {
+            let open = || {
+                let file = this.folder.blobs().file(&name.0)?;
+                Ok(OpenCopy { bytes: file.metadata()?.len(), name: name.clone(), file })
+            };
+            read_stored(&name.0, open)
+        })
+        .await
+    }
+
+    /// A stream that breaks off looks like a fault of the network. So the piece at which it did is
+    /// remembered, and the next call fails at once if that piece fails again.
+    pub async fn read(
+        self: &Arc<Self>,
+        copy: OpenCopy,
+        range: Range<u64>,
+    ) -> Result<impl Stream<Item = Result<Bytes>> + use<>> {
+        let bad = locked(&self.bad_pieces).get(&copy.name).cloned().unwrap_or_default();
+        let suspect = bad.start.max(range.start)..bad.end.min(range.end);
+        let (this, copy, end) = (self.clone(), Arc::new(copy), range.end);
+        let read = move |piece| this.clone().read_piece(copy.clone(), piece);
+        if !suspect.is_empty() {
+            read(suspect).await?;
+        }
+        let starts = stream::iter(range.step_by(PIECE_BYTES as usize));
+        Ok(starts.then(move |start| read(start..end.min(start + PIECE_BYTES))))
+    }
+
+    async fn read_piece(self: Arc<Self>, copy: Arc<OpenCopy>, piece: Range<u64>) -> Result<Bytes> {
+        let this = self.clone();
+        in_turn(&self.readers, move || {
+            let mut bytes = vec![0; (piece.end - piece.start) as usize];
+            let read =
+                read_stored(&copy.name.0, || copy.file.read_exact_at(&mut bytes, piece.start));
+            if read.is_err() {
+                locked(&this.bad_pieces).insert(copy.name.clone(), piece);
+            }
+            read.map(|()| bytes.into())
+        })
+        .await
+    }
+
+    pub async fn delete(self: &Arc<Self>, name: CopyName) -> Result<()> {
+        let this = self.clone();
+        in_turn(&self.writers, move || this.folder.blobs().remove_file(&name.0))
+            .await
+            .map_err(Error::io("delete a copy"))
+    }
+}
+
+impl Claim {
+    /// Returns once a power cut can't take the copy. Fails with `AlreadyExists` if there is one.
+    pub async fn write(self, mut bytes: ByteStream) -> io::Result<()> {
+        let (writers, uploads) =
+            (self.copies.writers.clone(), self.copies.folder.path.join(UPLOADS));
+        let mut draft = in_turn(&writers, || NamedTempFile::new_in(uploads)).await?;
+        while let Some(piece) = bytes.try_next().await.map_err(io::Error::other)? {
+            draft = in_turn(&writers, move || draft.write_all(&piece).map(|()| draft)).await?;
+        }
+        in_turn(&writers, move || self.keep(draft)).await
+    }
+
+    fn keep(&self, draft: NamedTempFile) -> io::Result<()> {
+        let (folder, CopyName(name)) = (&self.copies.folder, &self.name);
+        draft.as_file().sync_all()?;
+        // Linux reports a failed sync once to each descriptor, so this write opens its own.
+        let blobs = File::open(folder.path.join(BLOBS))?;
+        let subfolder = folder.blobs().make_directory(&name[..2])?;
+        draft.persist_noclobber(folder.path.join(BLOBS).join(name))?;
+        subfolder.as_file().sync_all()?;
+        blobs.sync_all()?;
+        folder.check()
+    }
+}
+
+impl Drop for Claim {
+    fn drop(&mut self) {
+        locked(&self.copies.being_written).remove(&self.name);
+    }
+}
+
+impl TryFrom<String> for CopyName {
+    type Error = &'static str;
+
+    fn try_from(text: String) -> std::result::Result<Self, Self::Error> {
+        let (subfolder, file) = text.split_once('/').unwrap_or_default();
+        let (blob, id) = file.split_once('.').unwrap_or_default();
+        let is_name = is_hex::<1>(subfolder) && is_hex::<32>(blob) && is_hex::<16>(id);
+        if is_name { Ok(Self(text)) } else { Err("that is no name of a copy") }
+    }
+}
+
+/// Does `work` on one of the `threads`, which stays taken even if the client hangs up meanwhile.
+async fn in_turn<T: Send + 'static>(
+    threads: &Arc<Semaphore>,
+    work: impl FnOnce() -> T + Send + 'static,
+) -> T {
+    let turn = threads.clone().acquire_owned().await;
+    blocking(move || (work(), turn)).await.0
+}

@@ -1,0 +1,116 @@
+//! A shelf's HTTP routes, and which role may use each.
+
+use std::io::ErrorKind;
+use std::ops::Range;
+use std::sync::Arc;
+
+use axum::body::Body;
+use axum::extract::{Path, Request, State};
+use axum::http::header::{CONTENT_LENGTH, CONTENT_RANGE, RANGE};
+use axum::http::{HeaderMap, Method, StatusCode};
+use axum::response::Response;
+use axum::routing::get;
+use axum::{Extension, Json, Router, middleware};
+use tidelock_ledger::{Error, blocking};
+use tracing::warn;
+
+use super::Shared;
+use super::copies::CopyName;
+use crate::{Role, upload};
+
+/// The answer for a copy that is there, and that the shelf's disk has failed to read again and again.
+pub const UNREADABLE: StatusCode = StatusCode::GONE;
+
+type Answer<T> = Result<T, StatusCode>;
+
+pub(super) fn all(shelf: Arc<Shared>) -> Router {
+    let state =
+        async |State(shelf): State<Arc<Shared>>| Json(blocking(move || shelf.state()).await);
+    Router::new()
+        .route("/state", get(state))
+        .route("/blobs/{*name}", get(read).put(write).delete(delete))
+        .fallback(StatusCode::BAD_REQUEST)
+        .layer(middleware::map_request(admit))
+        .with_state(shelf)
+}
+
+async fn admit(Extension(role): Extension<Role>, request: Request) -> Answer<Request> {
+    let roles: &[Role] = match *request.method() {
+        Method::GET | Method::HEAD => &[Role::Keeper, Role::Owner, Role::Worker, Role::Reader],
+        Method::PUT => &[Role::Keeper, Role::Owner, Role::Worker],
+        Method::DELETE => &[Role::Keeper],
+        _ => &[],
+    };
+    if roles.contains(&role) { Ok(request) } else { Err(StatusCode::FORBIDDEN) }
+}
+
+async fn read(
+    State(shelf): State<Arc<Shared>>,
+    Path(name): Path<CopyName>,
+    headers: HeaderMap,
+) -> Answer<Response> {
+    let copy = shelf.copies.open(name).await.map_err(status_of)?;
+    let (whole, mut response) = (copy.bytes, Response::builder());
+    let range = match asked_range(&headers) {
+        None => 0..whole,
+        Some(range) if range.start >= whole => return Err(StatusCode::RANGE_NOT_SATISFIABLE),
+        Some(Range { start, end }) => {
+            let part = format!("bytes {start}-{}/{whole}", end.min(whole) - 1);
+            response = response.status(StatusCode::PARTIAL_CONTENT).header(CONTENT_RANGE, part);
+            start..end.min(whole)
+        }
+    };
+    let response = response.header(CONTENT_LENGTH, range.end - range.start);
+    let bytes = shelf.copies.read(copy, range).await.map_err(status_of)?;
+    Ok(response.body(Body::from_stream(bytes)).expect("the headers are numbers"))
+}
+
+/// Reads `bytes=FIRST-LAST`. RFC 9110, 14.2, lets a server ignore any other form.
+fn asked_range(headers: &HeaderMap) -> Option<Range<u64>> {
+    let (first, last) =
+        headers.get(RANGE)?.to_str().ok()?.strip_prefix("bytes=")?.split_once('-')?;
+    let range = first.parse().ok()?..last.parse::<u64>().ok()?.saturating_add(1);
+    (!range.is_empty()).then_some(range)
+}
+
+async fn write(
+    State(shelf): State<Arc<Shared>>,
+    Path(name): Path<CopyName>,
+    headers: HeaderMap,
+    body: Body,
+) -> Answer<StatusCode> {
+    let claim = shelf.copies.claim(name).ok_or(StatusCode::CONFLICT)?;
+    if headers.contains_key(CONTENT_RANGE) {
+        return Err(StatusCode::NOT_IMPLEMENTED);
+    }
+    if !blocking(move || shelf.state().free_bytes > shelf.keep_free_bytes).await {
+        return Err(StatusCode::INSUFFICIENT_STORAGE);
+    }
+    claim
+        .write(upload::receive(body, u64::MAX))
+        .await
+        .map_err(Error::io("write a copy"))
+        .map_err(status_of)?;
+    Ok(StatusCode::CREATED)
+}
+
+async fn delete(State(shelf): State<Arc<Shared>>, Path(name): Path<CopyName>) -> StatusCode {
+    shelf.copies.delete(name).await.map_or_else(status_of, |()| StatusCode::NO_CONTENT)
+}
+
+fn status_of(error: Error) -> StatusCode {
+    let status = match &error {
+        Error::Damaged(_) => UNREADABLE,
+        Error::Io { cause, .. } => match cause.kind() {
+            ErrorKind::NotFound | ErrorKind::NotADirectory => return StatusCode::NOT_FOUND,
+            ErrorKind::AlreadyExists => StatusCode::METHOD_NOT_ALLOWED,
+            ErrorKind::StorageFull | ErrorKind::QuotaExceeded => StatusCode::INSUFFICIENT_STORAGE,
+            // Something other than a regular file has the copy's name.
+            ErrorKind::InvalidData | ErrorKind::IsADirectory => StatusCode::NOT_FOUND,
+            _ => StatusCode::INTERNAL_SERVER_ERROR,
+        },
+        _ => StatusCode::INTERNAL_SERVER_ERROR,
+    };
+    warn!(%error, "a request has failed");
+    status
+}

@@ -1,0 +1,67 @@
+//! A fleet that the first release has left behind.
+//!
+//! The sample has its plans, its keeper's and its two shelves' folders, its user's receipts, and what
+//! `results --json` then printed. Of its inputs it has only the sweep's definition. Its keys were made for
+//! this test, and are good only on loopback.
+
+use std::fs::{self, File};
+
+use serde_json::{Value, json};
+use tidelock_tests::fleet::{Fleet, Layout, OWNER, Role};
+use tidelock_tests::{Bench, root};
+
+use crate::impostors::forge;
+use crate::rig::*;
+
+fn released_fleet() -> Fleet {
+    let bench = Bench::default();
+    let sample = File::open(root().join("tests/tests/keepers/fleet-0.1.0.tar.zst")).unwrap();
+    tar::Archive::new(zstd::Decoder::new(sample).unwrap()).unpack(bench.path("")).unwrap();
+    fs::create_dir_all(bench.path(Bench::CACHE)).unwrap();
+    fs::rename(bench.path("state"), bench.path(Bench::CACHE).join("state")).unwrap();
+    // Its certificates fix the hosts, so tests keep apart by their ports.
+    let prefix = format!(":{}", fastrand::u16(1000..3200));
+    for path in bench.files(".tidelock-fleet/plans") {
+        let plan = fs::read_to_string(&path).unwrap();
+        let plan =
+            plan.replace(":7400", &format!("{prefix}0")).replace(":7410", &format!("{prefix}5"));
+        fs::write(path, plan).unwrap();
+    }
+    Fleet::plan_as(bench, &Layout::default())
+}
+
+#[track_caller]
+fn start_and_expect_the_old_results(fleet: &mut Fleet) {
+    fleet.local.servers().for_each(|server| fleet.start(server));
+    let essence = |lines: &str| {
+        let results = lines.lines().map(|line| serde_json::from_str::<Value>(line).unwrap());
+        Vec::from_iter(
+            results.map(|result| ["digest", "seed", "outcome"].map(|key| result[key].clone())),
+        )
+    };
+    let old = essence(&fs::read_to_string(fleet.bench.path("results.json")).unwrap());
+    assert_eq!(essence(&fleet.as_reader("results test --json").expect(0).stdout), old);
+    fleet.as_reader("fetch test --seed 3 --out run").expect(0);
+    assert_eq!(old[2][0], fleet.bench.digest("run"));
+}
+
+#[test]
+fn a_released_fleet_keeps_its_results_and_takes_more() {
+    let mut fleet = released_fleet();
+    fs::remove_dir_all(fleet.bench.path(Bench::CACHE).join("state")).unwrap();
+    start_and_expect_the_old_results(&mut fleet);
+    fleet.commit(0..5);
+    fleet.expect(&[A], 0..5);
+}
+
+#[test]
+fn released_receipts_mend_their_own_fleet_and_reach_no_other() {
+    let (mut fleet, strangers) = (released_fleet(), started(1));
+    forge(&strangers, OWNER, "fleet", json!(fleet.plan_of(Role::Owner).fleet));
+    let plan = strangers.bench.path(OWNER);
+    fleet.bench.tidelock(&format!("results test --fleet {}", plan.display())).expect(2);
+    assert_eq!(fs::read_dir(strangers.local.disk(A).join("inputs")).unwrap().count(), 0);
+
+    fleet.wipe(A);
+    start_and_expect_the_old_results(&mut fleet);
+}

@@ -4,7 +4,7 @@
 
 **Cause.** The shelf looked for `ST_RDONLY`, which newer kernels don't set in that case.
 
-**Fix.** Each shelf and keeper writes, syncs and reads back a file every 2 s, and is well only if that has succeeded within 30 s (`fleet/src/disk.rs`).
+**Fix.** Each shelf and keeper writes, syncs and reads back a file every 2 s, and is well only while that succeeds within 10 s (`fleet/src/disk.rs`).
 
 **Test.** `a_fleet_is_not_whole_while_a_shelf_has_no_inodes_or_its_disk_is_dead` in `tests/tests/shelves/disks.rs`.
 

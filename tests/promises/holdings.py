@@ -1,6 +1,7 @@
 """What a record shows of each copy of each run: when the ledger had it, and what the check itself did to it."""
 
 import re
+from bisect import bisect_right
 from collections import defaultdict
 
 FOREVER = float("inf")
@@ -18,6 +19,9 @@ class Holdings:
     def __init__(self, of):
         self.of, self.copies, self.runs_in, self.results, self.continues = of, {}, {}, {}, {}
         self.deletions, self.losses, self.harms, self.copies_of = {}, defaultdict(list), defaultdict(list), defaultdict(list)
+        self.reads_began: dict[str, list[float]] = defaultdict(list)
+        for event in sorted(of["facts"], key=lambda event: event["began"]):
+            self.reads_began[event["store"]].append(event["began"])
         facts = [(event, fact) for event in of["facts"] for fact in event["facts"]]
         for place, (event, fact) in enumerate(facts):
             self.learn({**fact, "store": event["store"], "seen": event["began"], "began": event["began"], "place": place})
@@ -48,8 +52,9 @@ class Holdings:
 
     def seen_by(self, store, event):
         """Returns when the witness had every fact of the store that was committed before `event` ended."""
-        later = (news["began"] for news in self.of["facts"] if news["store"] == store and news["began"] > event["ended"] + READ_S)
-        return min(later, default=FOREVER)
+        times = self.reads_began[store]
+        later = bisect_right(times, event["ended"] + READ_S)
+        return times[later] if later < len(times) else FOREVER
 
     def was_deleted(self, copy, event):
         """Whether the ledger may have ordered that before `event` ended. A later order excuses nothing."""

@@ -1,37 +1,38 @@
 //! Whether a server's disk takes writes. No flag shows that, so the server keeps trying one.
 
 use std::convert::Infallible;
+use std::fs::File;
 use std::io;
+use std::mem::replace;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
+use std::pin::pin;
 use std::time::Duration;
 
 use rustix::fs::{Advice, fadvise, statvfs};
 use tidelock_ledger::{Id, blocking};
 use tokio::sync::watch;
-use tokio::time::{Instant, sleep};
+use tokio::time::{sleep, timeout};
 use tracing::{info, warn};
 
 const TRIAL_INTERVAL: Duration = Duration::from_secs(2);
-/// A trial shows nothing once it is this old. That is as long as a shelf may be silent.
-const TRIAL_LIFE: Duration = Duration::from_secs(30);
+/// A disk hangs if a trial takes this long. A keeper's journal gets only 3 s for a sync.
+const HANG: Duration = Duration::from_secs(10);
 /// More files than a server makes at once.
 const SPARE_INODES: u64 = 100;
 
 pub struct Disk {
     folder: PathBuf,
-    last_trial: watch::Sender<Trial>,
-}
-
-struct Trial {
-    ended: Instant,
-    failure: Option<String>,
+    /// Why the last trial that has ended failed.
+    failure: watch::Sender<Option<String>>,
+    hangs: watch::Sender<bool>,
 }
 
 impl Disk {
     /// The disk that holds `folder`. Blocks for a first trial.
     pub fn new(folder: &Path) -> Self {
-        Self { folder: folder.into(), last_trial: watch::Sender::new(Trial::make(folder)) }
+        let (failure, hangs) = (watch::Sender::new(trial(folder)), watch::Sender::new(false));
+        Self { folder: folder.into(), failure, hangs }
     }
 
     /// What new files may take, which is nothing if no inode is left for them.
@@ -44,30 +45,47 @@ impl Disk {
 
     /// Returns `None` if a file has lately been written, synced and read back.
     pub fn problem(&self) -> Option<String> {
-        let Trial { ended, failure } = &*self.last_trial.borrow();
-        failure.clone().or_else(|| (ended.elapsed() > TRIAL_LIFE).then(|| "a write hangs".into()))
+        if *self.hangs.borrow() {
+            Some("a write hangs".into())
+        } else {
+            self.failure.borrow().clone()
+        }
+    }
+
+    pub async fn until_hung(&self) {
+        self.hangs.subscribe().wait_for(|hangs| *hangs).await.expect("the sender is in `self`");
     }
 
     pub async fn keep_trying(&self) -> Infallible {
         loop {
             sleep(TRIAL_INTERVAL).await;
             let folder = self.folder.clone();
-            let trial = blocking(move || Trial::make(&folder)).await;
-            match (&self.last_trial.borrow().failure, &trial.failure) {
+            let mut outcome = pin!(blocking(move || trial(&folder)));
+            let failure = loop {
+                let ended = timeout(HANG, &mut outcome).await;
+                self.hangs.send_if_modified(|hangs| replace(hangs, ended.is_err()) != *hangs);
+                match ended {
+                    Ok(failure) => break failure,
+                    Err(_) => warn!("the disk hangs"),
+                }
+            };
+            match (self.failure.send_replace(failure.clone()), failure) {
                 (None, Some(problem)) => warn!(problem, "the disk takes no writes"),
                 (Some(_), None) => info!("the disk takes writes again"),
                 _ => {}
             }
-            self.last_trial.send_replace(trial);
         }
     }
 }
 
-impl Trial {
-    fn make(folder: &Path) -> Self {
-        let failure = write_and_read_back(folder).err().map(|error| error.to_string());
-        Self { ended: Instant::now(), failure }
-    }
+/// Has the next read of `file` come from its disk. Linux's cache may hold bytes that have rotted there.
+pub fn uncache(file: &File) -> io::Result<()> {
+    Ok(fadvise(file, 0, None, Advice::DontNeed)?)
+}
+
+/// Returns why it has failed, if it has.
+fn trial(folder: &Path) -> Option<String> {
+    write_and_read_back(folder).err().map(|error| error.to_string())
 }
 
 /// The file has no name, so a backup never meets it.
@@ -75,7 +93,7 @@ fn write_and_read_back(folder: &Path) -> io::Result<()> {
     let (file, Id(written), mut read) = (tempfile::tempfile_in(folder)?, Id::random(), [0; 16]);
     file.write_all_at(&written, 0)?;
     file.sync_all()?;
-    fadvise(&file, 0, None, Advice::DontNeed)?;
+    uncache(&file)?;
     file.read_exact_at(&mut read, 0)?;
     if read == written { Ok(()) } else { Err(io::Error::other("a file reads back differently")) }
 }

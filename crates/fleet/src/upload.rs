@@ -6,7 +6,7 @@ use bytes::{Bytes, BytesMut};
 use futures_util::{StreamExt, TryStreamExt, stream};
 use reqwest::header::CONTENT_LENGTH;
 use reqwest::{RequestBuilder, Response};
-use tidelock_ledger::{ByteStream, Content, Result};
+use tidelock_ledger::{ByteStream, Result};
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout};
 
@@ -18,10 +18,14 @@ const STEP_BYTES: usize = 64 << 10;
 /// A receiver gathers so much for each write to its disk.
 const WRITE_BYTES: usize = 256 << 10;
 
-/// Sends `content` as the body of `request`. Returns `None` if the server has fallen silent.
-pub async fn send(request: RequestBuilder, content: &Content) -> Option<reqwest::Result<Response>> {
-    let (body, silence) = watched(content);
-    let request = request.header(CONTENT_LENGTH, content.bytes);
+/// Sends a `body` of so many `bytes` as that of `request`. Returns `None` if the server has fallen silent.
+pub async fn send(
+    request: RequestBuilder,
+    body: ByteStream,
+    bytes: u64,
+) -> Option<reqwest::Result<Response>> {
+    let (body, silence) = watched(body, bytes);
+    let request = request.header(CONTENT_LENGTH, bytes);
     tokio::select! {
         response = request.body(reqwest::Body::wrap_stream(body)).send() => Some(response),
         () = silence => None,
@@ -29,10 +33,10 @@ pub async fn send(request: RequestBuilder, content: &Content) -> Option<reqwest:
 }
 
 /// Returns the bytes, and a future that ends when their reader has stalled, or is late with its answer.
-fn watched(content: &Content) -> (ByteStream, impl Future<Output = ()>) {
-    let (began, (counter, mut left)) = (Instant::now(), watch::channel(content.bytes));
+fn watched(body: ByteStream, bytes: u64) -> (ByteStream, impl Future<Output = ()>) {
+    let (began, (counter, mut left)) = (Instant::now(), watch::channel(bytes));
     let count = move |step: &Bytes| counter.send_modify(|left| *left -= step.len() as u64);
-    let body = content.stream().map_ok(steps_of).try_flatten().inspect_ok(count);
+    let body = body.map_ok(steps_of).try_flatten().inspect_ok(count);
     let silence = async move {
         while *left.borrow_and_update() > 0 {
             match timeout(STALL, left.changed()).await {
@@ -42,7 +46,7 @@ fn watched(content: &Content) -> (ByteStream, impl Future<Output = ()>) {
             }
         }
         // Sockets may still hold as much as the link has carried, and a sync gets a second for each megabyte.
-        sleep(STALL + began.elapsed() + Duration::from_micros(content.bytes)).await;
+        sleep(STALL + began.elapsed() + Duration::from_micros(bytes)).await;
     };
     (body.boxed(), silence)
 }
@@ -71,9 +75,10 @@ pub fn receive(body: axum::body::Body, limit_bytes: u64) -> ByteStream {
 
 #[tokio::test(start_paused = true)]
 async fn an_upload_is_given_up_only_when_it_stands_still() {
-    let content = Content::of_bytes(vec![0; 100 * STEP_BYTES]);
+    let content = tidelock_ledger::Content::of_bytes(vec![0; 100 * STEP_BYTES]);
     for steps in [0, 1, 50, 99] {
-        let (began, (mut body, silence)) = (Instant::now(), watched(&content));
+        let (began, (mut body, silence)) =
+            (Instant::now(), watched(content.stream(), content.bytes));
         let crawl = body.by_ref().take(steps).for_each(|_| sleep(STALL / 2));
         tokio::join!(crawl, silence);
         let last_step = STALL / 2 * steps.saturating_sub(1) as u32;

@@ -8,7 +8,7 @@ use rustix::process::{Pid, Signal, kill_process};
 use tidelock_fleet::keeper::Standing;
 use tidelock_ledger::{Content, Error, Journal};
 use tidelock_tests::eventually;
-use tidelock_tests::fleet::{Fleet, Node, Role};
+use tidelock_tests::fleet::{Fleet, Node, Process, Role};
 use tidelock_tests::loop_disk::LoopDisk;
 
 use crate::rig::*;
@@ -259,4 +259,35 @@ fn a_keeper_steps_over_a_bad_sector_in_its_journal() {
     fleet.start_with(C, |command| command.env("LD_PRELOAD", bad_disk));
     fleet.expect(&[C], 0..800);
     assert_eq!(fleet.count(C, "fill the gap"), 1);
+}
+
+#[test]
+fn two_keepers_found_a_cluster_beside_a_full_one_that_cannot_catch_up() {
+    let mut fleet = planned(3);
+    let _disk = LoopDisk::new(&fleet.local.disk(C), "16M");
+    fleet.restart(&[A, B, C]);
+    let large = |seed| fact_with(seed, tidelock_ledger::Event::SetAside("x".repeat(100_000)));
+    block_on(ledger(&fleet.client(Role::Worker)).commit((0..170).map(large).collect())).unwrap();
+    fleet.restart(&[A]);
+    fleet.commit(170..171);
+    fleet.expect(&[A, B], 0..171);
+    assert!(fleet.skipped().is_empty());
+    fleet.kill(C);
+}
+
+#[test]
+fn an_upload_leaves_a_keeper_whose_disk_hangs() {
+    let mut fleet = started(3);
+    let (client, input) = (fleet.client_of(A), Content::of_bytes("an input"));
+    block_on(ledger(&client).put_input(input.clone())).unwrap();
+    let keeper = fleet.process(A).child.id().to_string();
+    let _slow_syncs = Process::start("strace", Some(&fleet.bench.path("calls")), |command| {
+        command.args(["-f", "-efsync", "--inject=fsync:delay_enter=600s", "-p", &keeper])
+    });
+    eventually("the status says so", || fleet.status().stdout.contains("a write hangs"));
+    let impatient = ledger(&client.with_patience(Duration::ZERO));
+    eventually("the client is sent away", || {
+        block_on(impatient.put_input(input.clone())).unwrap_err().to_string().contains("disk hangs")
+    });
+    block_on(ledger(&fleet.client(Role::Owner)).put_input(Content::of_bytes("another"))).unwrap();
 }

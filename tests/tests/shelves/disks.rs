@@ -1,6 +1,7 @@
 //! What a shelf does to make a write last, and what it says when its disk takes none.
 
 use std::fs::{self, File};
+use std::os::unix::fs::FileExt;
 use std::process::Command;
 
 use tidelock_tests::fleet::{Fleet, Node, WORKER};
@@ -8,7 +9,7 @@ use tidelock_tests::loop_disk::LoopDisk;
 use tidelock_tests::{Bench, eventually, execute};
 
 use crate::access::{ask, new_name, wait_for_shelf};
-use crate::{Rig, audit, report};
+use crate::{Rig, audit, report, retire};
 
 const SHELF: Node = Node::Shelf(0);
 
@@ -98,4 +99,45 @@ fn a_shelf_that_serves_no_bytes_loses_no_copy_but_a_bad_sector_does() {
     rig.start(other);
     rig.wait_until_whole();
     rig.assert_all_are_there(1);
+}
+
+#[test]
+fn an_audit_reads_the_disk_and_not_its_cache() {
+    let fleet = Fleet::plan(Bench::default(), 1, 2);
+    let (disk, mut fleet) = (LoopDisk::new(&fleet.local.disk(SHELF), "8M"), fleet);
+    [Node::Keeper(0), Node::Shelf(1)].into_iter().for_each(|server| fleet.start(server));
+    fleet.start_with(SHELF, |command| command.arg("--keep-free-mib=1"));
+    let rig = Rig::around(fleet);
+    rig.store_seeds(0..1);
+    eventually("an audit passes", || audit(&rig).code == Some(0));
+    let copy = rig.sound_copies().concat().into_iter().find(|copy| copy.shelf == "s1").unwrap();
+    let (bytes, image) =
+        (fs::read(rig.file(&copy)).unwrap(), rig.local.disk(SHELF).with_extension("image"));
+    let sector = fs::read(&image).unwrap().chunks(512).position(|sector| *sector == bytes[..512]);
+    let image = File::options().write(true).open(image).unwrap();
+    image.write_all_at(b"rot", 512 * sector.unwrap() as u64).unwrap();
+    eventually("another passes", || audit(&rig).code == Some(0));
+    assert!(!rig.sound_copies()[0].contains(&copy));
+    drop((rig, disk));
+}
+
+#[test]
+fn a_keeper_needs_no_room_to_move_copies_and_none_waits_for_a_deletion_that_fails() {
+    let mut rig = Rig::with_shelves(3);
+    rig.kill(Node::Shelf(2));
+    rig.store_seeds(0..5);
+    rig.start(Node::Shelf(2));
+    rig.start_with(Node::Keeper(0), |command| command.env("TMPDIR", "/nonexistent"));
+    let mut strace = Vec::from(
+        ["strace", "-fqq", "-o/dev/null", "--inject=unlinkat:error=EROFS"].map(String::from),
+    );
+    strace
+        .extend(rig.copies(0).iter().map(|file| format!("-P{}", file.parent().unwrap().display())));
+    rig.start_below(&Vec::from_iter(strace.iter().map(String::as_str)), SHELF, |command| command);
+    rig.wait_until_whole();
+    retire(&rig, "s1").expect(0).says("can't delete");
+    rig.wipe(Node::Shelf(1));
+    rig.start(Node::Shelf(1));
+    rig.wait_until_whole();
+    rig.assert_all_are_there(5);
 }

@@ -217,7 +217,7 @@ async fn on_read_everything(
     let asked_at = *audit.inventory().demands.entry(demand).or_insert(now);
     // A shelf that has not been probed yet would seem to need nothing.
     until_probed(&audit, asked_at).await;
-    let needy = audit.needy_blobs(Instant::now(), |case| case.promising_step());
+    let [needy, _] = audit.needy_blobs(Instant::now());
     let inventory = audit.inventory();
     Ok(Json(needy.into_iter().filter(|key| inventory.knew(*key, asked_at)).count()))
 }

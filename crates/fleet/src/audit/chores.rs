@@ -4,7 +4,7 @@ use std::ops::Range;
 use std::pin::pin;
 
 use futures_util::TryStreamExt;
-use tidelock_ledger::{BlobCopy, Body, Content, Error, Fact, Reason, Result};
+use tidelock_ledger::{BlobCopy, Body, Error, Fact, Reason, Result};
 use tidelock_ledger::{ByteStream, DeletionOrder, Hash, Id, Topic, checked};
 use tokio::time::{Instant, timeout};
 use tracing::info;
@@ -20,7 +20,7 @@ impl Audit {
     pub(super) async fn tend(&self, key: BlobKey) -> Result<()> {
         while let Some(step) = self.next_step(key) {
             match step {
-                Step::Examine(copy, depth) => self.examine(key, &copy, depth).await?,
+                Step::Examine(copy, depth) => _ = self.examine(key, &copy, depth).await?,
                 Step::Copy { source, shelves, count } => {
                     self.copy(key, &source, shelves, count).await?;
                 }
@@ -32,7 +32,9 @@ impl Audit {
                     self.record(key, vec![Body::Delete { copy, reason: Reason::Spare }]).await?;
                 }
                 Step::Delete(order) => {
-                    self.delete(&order).await?;
+                    let note =
+                        |_: &Error| self.inventory().kept_despite_order(key.sweep, order.copy());
+                    self.delete(&order).await.inspect_err(note)?;
                     self.record(key, vec![Body::Deleted { copy: order.copy().id }]).await?;
                 }
             }
@@ -54,7 +56,7 @@ impl Audit {
         Case::new(&inventory, &inventory.capacity(), key, Instant::now()).next_step()
     }
 
-    async fn examine(&self, key: BlobKey, copy: &BlobCopy, depth: Depth) -> Result<()> {
+    async fn examine(&self, key: BlobKey, copy: &BlobCopy, depth: Depth) -> Result<Verdict> {
         let (began, mut look) = (Instant::now(), pin!(self.look(copy, depth)));
         let seen = match timeout(PROBE_PATIENCE, &mut look).await {
             Ok(seen) => seen,
@@ -66,7 +68,7 @@ impl Audit {
                 look.await
             }
         };
-        self.judge(key, copy, depth, began, seen).await.map(drop)
+        self.judge(key, copy, depth, began, seen).await
     }
 
     async fn look(&self, copy: &BlobCopy, depth: Depth) -> Result<()> {
@@ -121,16 +123,14 @@ impl Audit {
         count: usize,
     ) -> Result<()> {
         let _turn = self.transfers.acquire().await;
-        let file = tempfile::tempfile().map_err(Error::io("make a temporary file"))?;
-        let (began, name) = (Instant::now(), source.key());
-        let read = async {
-            Content::receive(self.read(source, None).await?, source.blob, file, &name).await
-        };
-        let Some(blob) = self.judge(key, source, Depth::Bytes, began, read.await).await? else {
+        // A relay that fails doesn't show which end is at fault.
+        if self.examine(key, source, Depth::Bytes).await? != Verdict::Present {
             return Ok(());
-        };
+        }
         fastrand::shuffle(&mut shelves);
-        let placed = place(&shelves, (1, count), blob.bytes, |shelf| self.wire.put(shelf, &blob));
+        let from = self.shelf_of(source);
+        let placed =
+            place(&shelves, (1, count), source.bytes, |to| self.wire.relay(&from, source, to));
         let mut placed = placed.await;
         if placed.copies.is_empty() {
             return Err(placed.errors.pop().expect("a shelf was tried"));
@@ -142,35 +142,33 @@ impl Audit {
             .await
     }
 
-    /// Records what a look at `copy` has `seen`, and returns that if the copy was in order.
-    async fn judge<T>(
+    /// Records what a look at `copy` has `seen`. Fails if that is no verdict.
+    async fn judge(
         &self,
         key: BlobKey,
         copy: &BlobCopy,
         depth: Depth,
         began: Instant,
-        seen: Result<T>,
-    ) -> Result<Option<T>> {
+        seen: Result<()>,
+    ) -> Result<Verdict> {
         let blame = self.inventory().failure(key.sweep, copy).map(|failure| failure.blame);
-        let (verdict, problem) = match &seen {
-            Ok(_) => (Verdict::Present, ""),
+        let (verdict, problem) = match seen {
+            Ok(()) => (Verdict::Present, ""),
             Err(Error::Missing(_)) => {
                 self.inventory().missed(key.sweep, copy, began);
                 (Verdict::Absent, "it is missing")
             }
             Err(Error::Damaged(_)) => (Verdict::Damaged, "it doesn't match its checksum"),
-            // This keeper's own disk has failed.
-            Err(Error::Io { .. }) => return seen.map(Some),
             Err(_) if blame == Some(Blame::Copy) => (Verdict::Damaged, "its shelf can't read it"),
-            Err(_) => {
+            Err(error) => {
                 self.doubt(key.sweep, copy, depth, began).await;
-                return seen.map(Some);
+                return Err(error);
             }
         };
         let news = self.inventory().news(key.sweep, copy, depth, verdict, problem);
         self.record(key, news).await?;
         self.inventory().examined(key.sweep, copy, depth, verdict, began);
-        Ok(seen.ok())
+        Ok(verdict)
     }
 
     async fn record(&self, key: BlobKey, bodies: Vec<Body>) -> Result<()> {

@@ -75,6 +75,7 @@ pub struct Record {
     /// Set when its turn has come in the rotation.
     pub due: Option<Depth>,
     failure: Option<Failure>,
+    pub failed_deletions: u8,
 }
 
 /// Looks at one copy that have all ended with no verdict.
@@ -166,6 +167,7 @@ impl Inventory {
                     finding: None,
                     due: None,
                     failure: None,
+                    failed_deletions: 0,
                 };
                 self.records.entry((copy.id, sweep)).or_insert(new);
             }
@@ -253,6 +255,11 @@ impl Inventory {
         let failure = self.failure(sweep, copy).unwrap_or(first);
         self.record(sweep, copy).failure = Some(failure);
         now >= failure.since + BLAME_AFTER
+    }
+
+    pub fn kept_despite_order(&mut self, sweep: Hash, copy: &BlobCopy) {
+        let record = self.record(sweep, copy);
+        record.failed_deletions = record.failed_deletions.saturating_add(1);
     }
 
     pub fn blame(&mut self, sweep: Hash, copy: &BlobCopy, blame: Blame) {

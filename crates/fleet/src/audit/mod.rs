@@ -31,7 +31,7 @@ use self::inventory::{BlobKey, Inventory};
 use self::mirrors::Mirrors;
 pub use self::report::{Condition, Report, ShelfReport};
 use self::rotation::Rotation;
-use self::steps::{Case, Step};
+use self::steps::Case;
 use crate::keeper::{Duty, MakeDuty, Term};
 use crate::shelves::Wire;
 use crate::{Plan, Server, locked};
@@ -42,7 +42,6 @@ const PROBE_PATIENCE: Duration = Duration::from_secs(3);
 const SEARCH_INTERVAL: Duration = Duration::from_millis(200);
 const RETRY_PAUSE: Duration = Duration::from_secs(1);
 const BLOBS_AT_ONCE: usize = 32;
-/// Each holds a whole blob in a temporary file.
 const TRANSFERS_AT_ONCE: usize = 4;
 
 struct Audit {
@@ -173,7 +172,7 @@ impl Audit {
                 rotations
                     .iter_mut()
                     .for_each(|rotation| rotation.turn(&mut self.inventory(), began));
-                waiting = self.needy_blobs(began, |case| case.next_step()).into();
+                waiting = self.needy_blobs(began).concat().into();
                 next_search = Instant::now() + SEARCH_INTERVAL.max(20 * began.elapsed());
             }
             while chores.len() < BLOBS_AT_ONCE
@@ -201,18 +200,18 @@ impl Audit {
         key
     }
 
-    /// The blobs for which there is something to do. They are shuffled, so that neither a long repair
-    /// nor some that keep failing hold up the others.
-    fn needy_blobs(&self, now: Instant, step_of: impl Fn(&Case) -> Option<Step>) -> Vec<BlobKey> {
+    /// The blobs for which there is a promising step, and those for which there is only another try. Both are
+    /// shuffled, so that neither a long repair nor some that keep failing hold up the others.
+    fn needy_blobs(&self, now: Instant) -> [Vec<BlobKey>; 2] {
         let known = BTreeSet::from_iter(locked(&self.followers).keys().copied());
         let inventory = self.inventory();
         let capacity = inventory.capacity();
+        let case = |key: &BlobKey| Case::new(&inventory, &capacity, *key, now);
         let is_needy = |key: &BlobKey| {
-            known.contains(&Topic::Runs(key.sweep))
-                && step_of(&Case::new(&inventory, &capacity, *key, now)).is_some()
+            known.contains(&Topic::Runs(key.sweep)) && case(key).next_step().is_some()
         };
         let mut needy = Vec::from_iter(inventory.blobs().filter(is_needy));
         fastrand::shuffle(&mut needy);
-        needy
+        needy.into_iter().partition(|key| case(key).promising_step().is_some()).into()
     }
 }

@@ -47,6 +47,9 @@ pub struct ShelfReport {
     pub bytes: u64,
     /// Those that have not been looked at since its start, and so don't count.
     pub unaudited_copies: u64,
+    /// Those that the fleet has given up, and that the shelf fails to delete.
+    #[serde(default)]
+    pub undeletable_copies: u64,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -166,6 +169,7 @@ impl ShelfReport {
             copies: 0,
             bytes: 0,
             unaudited_copies: 0,
+            undeletable_copies: 0,
         }
     }
 
@@ -174,13 +178,14 @@ impl ShelfReport {
         let may_be_there = match seen.standing {
             Standing::Sound => true,
             _ if seen.reach == Reach::Dead => false,
-            Standing::Doomed(_) => true,
+            Standing::Doomed(_) => !seen.is_undeletable(),
             Standing::Lost(_) => seen.finding.is_none() || seen.is(Verdict::Present),
             Standing::Deleted(_) => false,
         };
         if self.condition == Condition::Retired && may_be_there {
             self.condition = Condition::Emptying;
         }
+        self.undeletable_copies += u64::from(seen.is_undeletable());
         if seen.is_sound() {
             self.copies += 1;
             self.bytes = self.bytes.saturating_add(seen.copy.bytes);

@@ -18,6 +18,9 @@ use super::inventory::{
 };
 use crate::Server;
 
+/// A deletion that has failed so often is still tried, but nobody waits for it.
+const DELETION_TRIES: u8 = 3;
+
 #[derive(Debug)]
 pub enum Step {
     Examine(BlobCopy, Depth),
@@ -52,6 +55,7 @@ pub struct Seen<'a> {
     pub retired_at: Option<Instant>,
     /// For how long looks at it have failed, if nothing shows why.
     pub stuck_for: Option<Duration>,
+    failed_deletions: u8,
 }
 
 impl Seen<'_> {
@@ -72,6 +76,13 @@ impl Seen<'_> {
 
     pub fn answers(&self) -> bool {
         matches!(self.reach, Reach::Answers { .. })
+    }
+
+    /// Whether its shelf answers, and yet doesn't carry out the order to delete it.
+    pub fn is_undeletable(&self) -> bool {
+        matches!(self.standing, Standing::Doomed(_))
+            && self.answers()
+            && self.failed_deletions >= DELETION_TRIES
     }
 
     fn may_be_read(&self) -> bool {
@@ -110,6 +121,7 @@ impl<'a> Case<'a> {
             reach: inventory.reach(&copy.shelf, now),
             finding: inventory.finding(key.sweep, copy),
             retired_at: inventory.retired.get(&copy.shelf).copied(),
+            failed_deletions: inventory.records[&(copy.id, key.sweep)].failed_deletions,
             stuck_for: (inventory.failure(key.sweep, copy))
                 .filter(|failure| failure.blame == Blame::Unknown)
                 .map(|failure| now - failure.since),
@@ -130,22 +142,27 @@ impl<'a> Case<'a> {
 
     pub fn next_step(&self) -> Option<Step> {
         let retry = || {
-            let stuck = self.copies.iter().filter(|seen| seen.stuck_for.is_some());
-            self.routine(fastrand::choice(Vec::from_iter(stuck))?)
+            let stuck =
+                self.copies.iter().filter(|seen| seen.stuck_for.is_some() || seen.is_undeletable());
+            let seen = fastrand::choice(Vec::from_iter(stuck))?;
+            self.due_look(seen).or_else(|| self.deletion(seen))
         };
         self.promising_step().or_else(retry)
     }
 
-    /// The next step, unless all that is left is to try again a copy that is stuck.
+    /// The next step, unless all that is left is to try again what keeps failing. Deletions come last.
     pub fn promising_step(&self) -> Option<Step> {
         let mut readable = self.copies.iter().filter(|seen| seen.may_be_read());
-        if let Some(step) = readable.find_map(|seen| self.routine(seen)) {
+        if let Some(step) = readable.find_map(|seen| self.due_look(seen)) {
             return Some(step);
         }
-        match self.wanted.saturating_sub(self.machines_with(Seen::stays)) {
+        let mut deletable =
+            self.copies.iter().filter(|seen| seen.answers() && !seen.is_undeletable());
+        let step = match self.wanted.saturating_sub(self.machines_with(Seen::stays)) {
             0 => self.tidy(),
             lacking => self.mend(lacking),
-        }
+        };
+        step.or_else(|| deletable.find_map(|seen| self.deletion(seen)))
     }
 
     /// How many machines have a copy that is `chosen`.
@@ -154,10 +171,14 @@ impl<'a> Case<'a> {
             .machines(self.copies.iter().filter(|seen| chosen(seen)).map(|seen| seen.copy))
     }
 
-    /// What is to be done with a copy whose shelf answers, whatever the others are like.
-    fn routine(&self, seen: &Seen) -> Option<Step> {
+    fn deletion(&self, seen: &Seen) -> Option<Step> {
+        self.holdings.deletion_order(seen.copy).map(Step::Delete)
+    }
+
+    /// The look that a copy whose shelf answers is due, whatever the others are like.
+    fn due_look(&self, seen: &Seen) -> Option<Step> {
         if !seen.is_sound() && !seen.is_lost() {
-            return self.holdings.deletion_order(seen.copy).map(Step::Delete);
+            return None;
         }
         let record = &self.inventory.records[&(seen.copy.id, self.sweep)];
         let demand =

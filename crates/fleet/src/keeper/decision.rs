@@ -103,6 +103,23 @@ pub fn decide_start(me: KeeperIndex, reports: &[Option<Report>]) -> Start {
     }
 }
 
+/// Has each full keeper count as having merged the journal `mine`, if that includes all of its own. It has
+/// nothing to add, and can't vote. To the others that is as if it had merged and then gone back, which is safe.
+pub fn excuse_full_keepers(
+    reports: &mut [Option<Report>],
+    mine: Position,
+    has_been_at: impl Fn(Position) -> bool,
+) {
+    for report in reports.iter_mut().flatten().filter(|report| report.is_full) {
+        if let Phase::Waiting(ticket) = &mut report.phase
+            && ticket.journal.count <= mine.count
+            && has_been_at(ticket.journal)
+        {
+            ticket.journal = mine;
+        }
+    }
+}
+
 /// Whether the keeper `me` has room for the step `start`, and with it a majority of any cluster that it founds.
 pub fn has_room_for(start: &Start, me: KeeperIndex, reports: &[Option<Report>]) -> bool {
     match start {

@@ -16,8 +16,8 @@ use tokio::time::{Instant, sleep};
 use tracing::info;
 
 use super::decision::{
-    Founding, KeeperIndex, Phase, Start, Ticket, decide_start, has_room_for, is_full, must_leave,
-    readable,
+    Founding, KeeperIndex, Phase, Start, Ticket, decide_start, excuse_full_keepers, has_room_for,
+    is_full, must_leave, readable,
 };
 use super::etcd::{self, Etcd, EtcdProcess, Membership};
 use super::facts::{Facts, RESERVE_BYTES};
@@ -131,9 +131,12 @@ impl Life {
                 awaited: awaited.clone(),
                 is_read_only,
             });
-            let reports = peers.reports(keeper.report()).await;
+            let mut reports = peers.reports(keeper.report()).await;
             is_read_only = (0..reports.len()).any(|keeper| is_full(keeper, &reports))
                 && readable(peers.me, &reports, |position| facts.has_been_at(position)).is_some();
+            excuse_full_keepers(&mut reports, ticket.journal, |position| {
+                facts.has_been_at(position)
+            });
             match decide_start(peers.me, &reports) {
                 start if !has_room_for(&start, peers.me, &reports) => awaited.clear(),
                 Start::Found(cluster) => return self.found(cluster, facts).await,

@@ -115,7 +115,11 @@ async fn with_ledger(
     }
     let ledger = ledger_for(&keeper, request.headers()).await?;
     request.extensions_mut().insert(ledger);
-    Ok(next.run(request).await)
+    // An idle keeper's rounds touch no disk, so it goes on serving, and its client would go on waiting.
+    tokio::select! {
+        response = next.run(request) => Ok(response),
+        () = keeper.inputs.disk.until_hung() => Err(unavailable("its disk hangs").into()),
+    }
 }
 
 async fn append(

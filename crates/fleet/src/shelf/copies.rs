@@ -16,6 +16,7 @@ use tidelock_ledger::{ByteStream, Error, Result, blocking, read_stored};
 use tokio::sync::Semaphore;
 
 use super::folder::{BLOBS, Folder, UPLOADS};
+use crate::disk::uncache;
 use crate::{is_hex, locked};
 
 const PIECE_BYTES: u64 = 256 << 10;
@@ -61,11 +62,14 @@ impl Copies {
         is_free.then(|| Claim { copies: self.clone(), name })
     }
 
-    pub async fn open(self: &Arc<Self>, name: CopyName) -> Result<OpenCopy> {
+    pub async fn open(self: &Arc<Self>, name: CopyName, skips_cache: bool) -> Result<OpenCopy> {
         let this = self.clone();
         in_turn(&self.readers, move || {
             let open = || {
                 let file = this.folder.blobs().file(&name.0)?;
+                if skips_cache {
+                    uncache(&file)?;
+                }
                 Ok(OpenCopy { bytes: file.metadata()?.len(), name: name.clone(), file })
             };
             read_stored(&name.0, open)

@@ -47,9 +47,12 @@ async fn admit(Extension(role): Extension<Role>, request: Request) -> Answer<Req
 async fn read(
     State(shelf): State<Arc<Shared>>,
     Path(name): Path<CopyName>,
+    Extension(role): Extension<Role>,
     headers: HeaderMap,
 ) -> Answer<Response> {
-    let copy = shelf.copies.open(name).await.map_err(status_of)?;
+    // An audit or `verify` reads a whole copy to check it. Workers do so for mirrors, many at once.
+    let is_check = role != Role::Worker && !headers.contains_key(RANGE);
+    let copy = shelf.copies.open(name, is_check).await.map_err(status_of)?;
     let (whole, mut response) = (copy.bytes, Response::builder());
     let range = match asked_range(&headers) {
         None => 0..whole,

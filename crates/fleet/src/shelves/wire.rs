@@ -1,12 +1,13 @@
 //! One request to one shelf, tried once.
 
+use std::future::ready;
 use std::ops::Range;
 use std::time::Duration;
 
 use futures_util::{StreamExt, stream};
 use reqwest::header::{CONTENT_RANGE, RANGE};
 use reqwest::{Method, RequestBuilder, Response, StatusCode};
-use tidelock_ledger::{BlobCopy, ByteStream, Content, Error, Result, collect};
+use tidelock_ledger::{BlobCopy, ByteStream, Content, Error, Result, checked, collect};
 use tokio::time::timeout;
 
 use crate::shelf::{State, UNREADABLE};
@@ -39,8 +40,18 @@ impl Wire {
 
     /// Returns once the new copy is synced. Each call writes another name, so none is ever repeated.
     pub async fn put(&self, shelf: &Server, blob: &Content) -> Result<BlobCopy> {
-        let copy = BlobCopy::new(&shelf.name, blob.hash, blob.bytes);
-        let sent = upload::send(self.request(Method::PUT, shelf, &copy), blob).await;
+        self.write(shelf, BlobCopy::new(&shelf.name, blob.hash, blob.bytes), blob.stream()).await
+    }
+
+    /// The same for the blob of `source`, which flows from the shelf `from` through no disk of ours.
+    pub async fn relay(&self, from: &Server, source: &BlobCopy, to: &Server) -> Result<BlobCopy> {
+        let bytes = self.get(from, source, Some(0..source.bytes)).await?;
+        let bytes = one_piece_behind(checked(bytes, source.blob, &source.key()));
+        self.write(to, BlobCopy::new(&to.name, source.blob, source.bytes), bytes).await
+    }
+
+    async fn write(&self, shelf: &Server, copy: BlobCopy, bytes: ByteStream) -> Result<BlobCopy> {
+        let sent = upload::send(self.request(Method::PUT, shelf, &copy), bytes, copy.bytes).await;
         let response =
             sent.ok_or_else(|| silent(shelf))?.map_err(|error| unreachable(shelf, &error))?;
         expect(shelf, response, StatusCode::CREATED).map(|_| copy)
@@ -92,6 +103,21 @@ impl Wire {
     }
 }
 
+/// Gives no piece until the next has come, or the end. So a write never completes if its source ends in an error.
+fn one_piece_behind(bytes: ByteStream) -> ByteStream {
+    let with_end = bytes.map(Some).chain(stream::iter([None]));
+    let earlier = with_end.scan(None, |held, next| {
+        ready(Some(match next {
+            Some(Err(error)) => {
+                *held = None;
+                Some(Err(error))
+            }
+            next => std::mem::replace(held, next),
+        }))
+    });
+    earlier.filter_map(ready).boxed()
+}
+
 fn size_in_range(response: &Response) -> Option<u64> {
     response.headers().get(CONTENT_RANGE)?.to_str().ok()?.rsplit_once('/')?.1.parse().ok()
 }
@@ -132,4 +158,15 @@ pub(super) fn silent(shelf: &Server) -> Error {
 
 fn unavailable(shelf: &Server, problem: impl std::fmt::Display) -> Error {
     Error::Unavailable(format!("shelf {} at {} {problem}", shelf.name, shelf.address))
+}
+
+#[tokio::test]
+async fn a_relay_withholds_the_last_piece_of_a_rotten_source() {
+    let lengths = async |hash| {
+        let pieces = stream::iter(["ab", "c"].map(|piece| Ok(piece.into()))).boxed();
+        let relayed = one_piece_behind(checked(pieces, hash, "it"));
+        relayed.map(|piece| Some(piece.ok()?.len())).collect::<Vec<_>>().await
+    };
+    assert_eq!(lengths(Content::of_bytes("abc").hash).await, [Some(2), Some(1)]);
+    assert_eq!(lengths(Content::of_bytes("abd").hash).await, [Some(2), None]);
 }

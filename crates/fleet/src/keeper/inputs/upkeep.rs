@@ -1,18 +1,20 @@
 //! How a keeper gets the inputs that it has missed, reads those that it has, and learns what the others lack.
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::fs::File;
 use std::sync::Mutex;
 use std::time::Duration;
 
 use futures_util::future::join_all;
 use futures_util::stream::{self, FuturesUnordered};
 use futures_util::{StreamExt, TryStreamExt};
-use tidelock_ledger::{Error, Hash, Id, Result};
+use tidelock_ledger::{Error, Hash, Id, Result, blocking};
 use tokio::sync::{Notify, watch};
 use tokio::time::{sleep, timeout};
 use tracing::warn;
 
 use super::{FETCHES_AT_ONCE, Inputs};
+use crate::disk::uncache;
 use crate::keeper::decision::KeeperIndex;
 use crate::keeper::peers::{Call, CatchUp, ListInputs};
 use crate::{locked, wire};
@@ -55,6 +57,9 @@ impl Inputs {
     /// status shows it if it is needed.
     async fn mend(&self, hashes: BTreeSet<Hash>) -> Result<()> {
         let mend = |hash| async move {
+            let path = self.path(hash);
+            // A file that can't be opened fails in the next step.
+            blocking(move || uncache(&File::open(path)?)).await.ok();
             match self.keep(hash).await {
                 Err(error @ (Error::Missing(_) | Error::Io { .. }))
                     if !self.path(hash).exists() =>

@@ -87,8 +87,14 @@ impl Retire {
         let report =
             until_interrupted(async { audit::report(&keepers).await.map_err(unanswered) })?;
         let mut done = format!("the fleet no longer needs shelf {name}");
-        if report.shelves.iter().any(|shelf| shelf.name == *name && shelf.problem.is_some()) {
-            done += ", which is silent and may still have files";
+        match report.shelves.iter().find(|shelf| shelf.name == *name) {
+            Some(shelf) if shelf.problem.is_some() => {
+                done += ", which is silent and may still have files"
+            }
+            Some(shelf) if shelf.undeletable_copies > 0 => {
+                done += ", which has files that it can't delete"
+            }
+            _ => {}
         }
         match report.lost_runs {
             0 => conclude(Exit::Passed, done),

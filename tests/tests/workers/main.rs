@@ -93,8 +93,9 @@ fn a_damaged_input_that_workers_need_ends_the_sweep_by_its_name() {
     let files = rig.fleet.bench.files(&rig.fleet.local.disk(Node::Keeper(0)).to_string_lossy());
     flip_a_bit(files.iter().find(|path| path.to_string_lossy().contains(&hash[2..])).unwrap());
     let _worker = rig.worker("one", "");
-    // A keeper takes a damaged copy for a missing one.
-    end(rig.sweep("1..2")).expect(4).says(&hash).says("--verify");
+    // A keeper takes a damaged copy for a missing one, which a submitter with the scenario would supply.
+    let resumed = rig.fleet.as_owner("sweep --store store --seeds 1..2 --allow-checkers");
+    resumed.expect(4).says(&hash).says("--verify");
     end(rig.sweep("1..2 --verify")).expect(0);
 }
 

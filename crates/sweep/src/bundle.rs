@@ -144,7 +144,8 @@ impl Bundle {
     }
 
     /// Adds what `run` on this machine has seen of the origin. That is the only way by
-    /// which a file leaves this machine once the sweep has begun. Fails if it contradicts the store.
+    /// which a file leaves this machine once the sweep has begun. Fails if it contradicts the store,
+    /// or may be of another build than the rest.
     pub async fn add(&self, run: &RunName, seen: &Listing, origin: &Origin) -> Result<()> {
         origin.remember(&seen.beyond(&origin.seen()), &self.sweep);
         origin.saw(seen)?;
@@ -157,6 +158,8 @@ impl Bundle {
         }
         if let Some(listing) = beyond(layers) {
             confirmed(&layers.offered, seen, &self.sweep)?;
+            let (ours, reader) = (origin.clone(), run.clone());
+            blocking(move || ours.require_unchanged(&reader)).await?;
             contents::put_all(&self.sweep.store, &listing, &origin.source).await?;
             let layer = Layer { runs: vec![run.clone()], listing };
             refuse(&layers.push(&layer, &self.sweep).await?, &self.sweep)?;

@@ -15,7 +15,7 @@ use std::fs;
 use std::path::PathBuf;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
-use tidelock_inputs::{Change, Hash, Listing, Source};
+use tidelock_inputs::{Change, Fact, Hash, Listing, Source};
 use tidelock_runner::user_cache;
 use tracing::warn;
 
@@ -90,6 +90,23 @@ impl Origin {
         Ok(())
     }
 
+    /// Fails if a file that guests have seen here has changed since. What `run` is the first to read may
+    /// then be of another build, and no plain run would see the two together.
+    pub fn require_unchanged(&self, run: &RunName) -> Result<()> {
+        let mut changes = self.seen().changes(&self.source)?;
+        changes.retain(|change| !is_addition(change));
+        if changes.is_empty() {
+            return Ok(());
+        }
+        Err(Error::refused(
+            format!(
+                "seed {run} needs a file that the sweep doesn't have yet, and others have changed since it began:{}",
+                listed(&changes)
+            ),
+            format!("{USE_ANOTHER}, or put the old files back"),
+        ))
+    }
+
     fn has_made(&self, run: &RunName) -> bool {
         self.memory().runs.contains(run)
     }
@@ -142,13 +159,26 @@ pub(crate) fn confirmed(stored: &Listing, seen: &Listing, sweep: &Sweep) -> Resu
     Ok(stored.beyond(&stored.beyond(seen)))
 }
 
+/// Whether files have only been added, such as a report beside the scenario. The sweep goes on without them.
+fn is_addition(change: &Change) -> bool {
+    match (&change.before, &change.now) {
+        (Fact::Entries(before), Fact::Entries(now)) => {
+            before.iter().all(|(name, kind)| now.get(name) == Some(kind))
+        }
+        (before, _) => *before == Fact::Missing,
+    }
+}
+
+fn listed(changes: &[Change]) -> String {
+    changes.iter().take(20).map(|change| format!("\n  {change}")).collect()
+}
+
 pub(crate) fn refuse(changes: &[Change], sweep: &Sweep) -> Result<()> {
     if changes.is_empty() {
         return Ok(());
     }
-    let listed: String = changes.iter().take(20).map(|it| format!("\n  {it}")).collect();
     Err(Error::refused(
-        format!("the sweep in {} was started with other files:{listed}", sweep.store),
+        format!("the sweep in {} was started with other files:{}", sweep.store, listed(changes)),
         format!("{USE_ANOTHER}, or leave out the scenario to go on with the stored files"),
     ))
 }

@@ -210,8 +210,8 @@ impl Source {
         }
     }
 
-    /// What [`Self::look`] would read, if that is a real file.
-    pub(crate) fn open(&self, path: &Name) -> Option<Take<File>> {
+    /// What a guest would read at `path`, if that is a real file.
+    pub fn open(&self, path: &Name) -> Option<Take<File>> {
         let (root, rest) = split_image(path.as_bytes());
         if let Some(image) = self.images.get(&root.into()) {
             return image.open(&rest.into());

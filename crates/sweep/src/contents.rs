@@ -1,13 +1,18 @@
 //! The files that a sweep needs, as the ledger's inputs.
 
+use std::io::{self, Read};
+
 use futures_util::{StreamExt, TryStreamExt, stream};
-use tidelock_inputs::{ContentFolder, Hash, Listing, Name, Source};
+use tidelock_inputs::{Change, ContentFolder, Fact, Hash, Listing, Name, Source};
 use tidelock_ledger::Content;
+use tidelock_runner::work_cache;
 
 use crate::error::cannot;
 use crate::{Result, Store, blocking, traces};
 
 pub const PARALLEL_FILES: usize = 8;
+/// A larger file goes to the store by way of the disk.
+const MAX_BYTES_IN_MEMORY: u64 = 8 << 20;
 
 pub async fn put(store: &Store, bytes: &[u8]) -> Result<()> {
     let bytes = bytes.to_vec();
@@ -18,9 +23,31 @@ pub async fn put(store: &Store, bytes: &[u8]) -> Result<()> {
 pub async fn put_all(store: &Store, listing: &Listing, source: &Source) -> Result<()> {
     let contents: Vec<(Hash, Name)> =
         listing.contents().into_iter().map(|(hash, path)| (hash, path.clone())).collect();
-    let uploads = stream::iter(contents)
-        .map(|(hash, path)| async move { put(store, &source.read(&path, hash)?).await });
+    let uploads = stream::iter(contents).map(|(hash, path)| async move {
+        let source = source.clone();
+        let content = blocking(move || content_of(&source, path, hash)).await?;
+        Ok(store.ledger.put_input(content).await?)
+    });
     uploads.buffer_unordered(PARALLEL_FILES).try_collect().await
+}
+
+/// Returns a copy of the file, which no rebuild can change. Fails unless it has that `hash`.
+fn content_of(source: &Source, path: Name, hash: Hash) -> Result<Content> {
+    let Some(file) = source.open(&path).filter(|file| file.limit() > MAX_BYTES_IN_MEMORY) else {
+        return Ok(Content::of_bytes(source.read(&path, hash)?));
+    };
+    let copy = copy_in_cache(file).map_err(cannot("make a copy of", path.as_path()))?;
+    if copy.hash != hash {
+        let change = Change { path, before: Fact::Blake3(hash), now: Fact::Blake3(copy.hash) };
+        return Err(tidelock_inputs::Error::from(change).into());
+    }
+    Ok(copy)
+}
+
+fn copy_in_cache(mut file: impl Read) -> io::Result<Content> {
+    let mut copy = tempfile::tempfile_in(work_cache()?)?;
+    io::copy(&mut file, &mut copy)?;
+    Content::of_file(copy)
 }
 
 /// Fails if the file is missing or damaged.

@@ -123,3 +123,15 @@ fn sigterm_acquits_a_seed_that_is_on_trial() {
     end(sweep).expect(0).says("2 passed");
     assert!(log(&worker).contains("Control"));
 }
+
+/// A file is in the way, which ends a job as a cleaning of the cache does.
+#[test]
+fn a_workers_first_error_is_not_taken_to_last() {
+    let rig = Rig::start();
+    let bench = &rig.fleet.bench;
+    bench.write(".tidelock-one/contents", "");
+    let worker = rig.worker("one", "");
+    let sweep = rig.submit("sweep", "sweep s.yaml --lease 1h --store store --seeds 1..4");
+    end(sweep).expect(4).says("a worker says");
+    assert!(log(&worker).matches("putting the job back").count() > 1);
+}

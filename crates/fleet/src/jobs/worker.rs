@@ -3,7 +3,7 @@
 
 use std::collections::BTreeMap;
 use std::path::PathBuf;
-use std::sync::{Arc, Mutex, PoisonError};
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::Duration;
 
 use async_trait::async_trait;
@@ -23,9 +23,11 @@ use crate::Client;
 
 /// What is known of a sweep is dropped when it has had no job here for this long.
 const MEMORY: Duration = Duration::from_secs(600);
-/// How long a worker leaves a sweep to others after a server has failed it, or after any other error.
+/// How long a worker leaves a sweep to others after an error that may pass, or after one that lasts.
 const OUTAGE_REST: Duration = Duration::from_millis(500);
 const MAX_ERROR_REST: Duration = Duration::from_secs(10);
+/// An error lasts if it still ends a job that began this long after the first. One mishap may end several.
+const PASSING_TIME: Duration = Duration::from_secs(1);
 
 pub struct WorkerOptions {
     /// The path of this worker's plan.
@@ -43,6 +45,8 @@ pub(super) struct Generalist {
     shelves: Arc<dyn Shelves>,
     runners: Mutex<BTreeMap<Hash, Known>>,
     deputies: Deputies,
+    /// Since when all jobs of each sweep have ended with an error.
+    troubled_since: Mutex<BTreeMap<Hash, Instant>>,
 }
 
 /// A runner remembers a sweep's files, which may be others once the ledger has gone back.
@@ -71,7 +75,27 @@ pub async fn serve(
 
 impl Generalist {
     pub fn new(client: Client, shelves: Arc<dyn Shelves>, options: WorkerOptions) -> Self {
-        Self { options, client, shelves, runners: Mutex::default(), deputies: Deputies::default() }
+        let (runners, deputies, troubled_since) = Default::default();
+        Self { options, client, shelves, runners, deputies, troubled_since }
+    }
+
+    fn troubled_since(&self) -> MutexGuard<'_, BTreeMap<Hash, Instant>> {
+        self.troubled_since.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+
+    /// Returns what the dispatcher is to know of the `error` of a job of that `sweep`, which `began` then.
+    fn obstacle(&self, error: &Error, sweep: Hash, began: Instant) -> Option<Obstacle> {
+        let lasts = match error {
+            error if error.is_outage() => false,
+            error if error.is_damage() => return Some(Obstacle::Damage),
+            Error::Refused { .. } | Error::Denied(_) | Error::Split(_) => true,
+            _ => {
+                began
+                    > *self.troubled_since().entry(sweep).or_insert_with(Instant::now)
+                        + PASSING_TIME
+            }
+        };
+        lasts.then(|| Obstacle::Lasting(error.to_string()))
     }
 
     /// The dispatcher sends no job that is not allowed here, but its word is not enough.
@@ -143,16 +167,16 @@ impl Executor for Generalist {
     /// No sweep's trouble ends the worker, which has other sweeps to serve.
     async fn execute(&self, assignment: &Assignment, slot: JobSlot) -> Result<Report> {
         let span = info_span!("job", store = assignment.store);
+        let began = Instant::now();
         let error = match self.try_to_execute(assignment, slot).instrument(span.clone()).await {
-            Ok(report) => return Ok(report),
+            Ok(report) => {
+                self.troubled_since().remove(&assignment.sweep);
+                return Ok(report);
+            }
             Err(error) => error,
         };
         warn!(parent: span, seed = assignment.job.first_seed(), %error, "putting the job back");
-        let obstacle = match &error {
-            error if error.is_outage() => None,
-            error if error.is_damage() => Some(Obstacle::Damage),
-            error => Some(Obstacle::Lasting(error.to_string())),
-        };
+        let obstacle = self.obstacle(&error, assignment.sweep, began);
         let rest = obstacle
             .as_ref()
             .map_or(OUTAGE_REST, |_| MAX_ERROR_REST.min(assignment.job.policy.lease));

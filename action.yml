@@ -32,7 +32,13 @@ runs:
         CORE_TIME: ${{ inputs.core-time }}
         ARGUMENTS: ${{ inputs.arguments }}
         OUT: ${{ runner.temp }}/${{ inputs.artifact }}
-      run: '"$GITHUB_ACTION_PATH/docs/deploy/hunt.sh" "$SCENARIO" "$OUT" --core-time "$CORE_TIME" $ARGUMENTS'
+      # xargs heeds quotes, and expands nothing.
+      run: |
+        words=$(mktemp)
+        xargs --no-run-if-empty printf '%s\0' <<< "$ARGUMENTS" > "$words" || exit 2
+        mapfile -d '' arguments < "$words"
+        rm "$words"
+        "$GITHUB_ACTION_PATH/docs/deploy/hunt.sh" "$SCENARIO" "$OUT" --core-time "$CORE_TIME" "${arguments[@]}"
     - if: always()
       uses: actions/upload-artifact@v4
       with:

@@ -2,6 +2,7 @@
 # hunt.sh SCENARIO OUT [ARGUMENTS OF `tidelock hunt`...]
 #
 # A hunt as a step of any CI. It leaves OUT/report.html, OUT/results.xml and, if a run failed, OUT/failure.html and OUT/failure.bundle.
+# Each further kind of failure gets an OUT/seed-N.bundle.
 # Its exit status is the hunt's.
 set -euo pipefail
 tidelock=${TIDELOCK:-tidelock} scenario=$1 out=$2
@@ -23,14 +24,35 @@ if [ "$status" = 2 ]; then exit 2; fi
 trap 'trap - EXIT; echo "The store is kept in $work/store" >&2; exit $((status ? status : 4))' ERR
 "$tidelock" report "$work/store" --out "$out/report.html"
 "$tidelock" results "$work/store" --json --junit "$out/results.xml" > "$out/results.jsonl" || true
+if [ "$status" = 0 ]; then exit 0; fi
+
 # A seed is quoted first, since jq rounds large numbers.
-read -r seed digest < <(
-    sed -E 's/"seed":([0-9]+)/"seed":"\1"/' "$out/results.jsonl" |
-        jq --slurp --raw-output 'map(select(.outcome != "passed")) | sort_by(.undecided)[0] // {} | "\(.seed // "") \(.digest // "")"'
+read -r seed digest branches < <(
+    sed -E 's/"seed":([0-9]+)/"seed":"\1"/' "$out/results.jsonl" | jq --slurp --raw-output '
+        map(select(.outcome != "passed")) | sort_by(.undecided == true, .outcome != "failed")[0] // {} |
+        "\(.seed // "") \(.digest // "") \(.branches // [] | map("+") | join(""))"'
 )
 if [ -n "$seed" ]; then
     "$tidelock" fetch "$work/store" --seed "$seed" --digest "$digest" --out "$work/run" --bundle "$out/failure.bundle"
     "$tidelock" report "$work/run" --out "$out/failure.html"
     echo "To see it again on any machine: tidelock replay failure.bundle"
 fi
+
+# The commands in results.xml need the store. So each case gets one that replays a bundle of its first run.
+command='^(.*>)?tidelock fetch .* --seed ([0-9]+)( --digest ([0-9a-f]+))? --out [^ ]+ &amp;&amp; tidelock replay [^<]+(.*)$'
+while IFS= read -r line; do
+    if ! [[ $line =~ $command ]]; then printf '%s\n' "$line"; continue; fi
+    opening=${BASH_REMATCH[1]} its_seed=${BASH_REMATCH[2]} its_digest=${BASH_REMATCH[4]} closing=${BASH_REMATCH[5]}
+    if [ -z "$opening" ]; then printf '%s' "${closing:+$closing$'\n'}"; continue; fi
+    bundle=seed-$its_seed${its_digest:+-$its_digest}.bundle
+    # Only the command for a branch has a digest.
+    if [ "$its_seed $its_digest" = "$seed ${branches:+${digest:0:12}}" ]; then bundle=failure.bundle; fi
+    if [ ! -e "$work/$bundle.run" ] && [ "$bundle" != failure.bundle ]; then
+        "$tidelock" fetch "$work/store" --seed "$its_seed" ${its_digest:+--digest "$its_digest"} --out "$work/$bundle.run" --bundle "$out/$bundle" >&2
+    fi
+    printf '%s\n' "${opening}tidelock replay $bundle$closing"
+done < "$out/results.xml" > "$work/results.xml"
+cp "$work/results.xml" "$out/results.xml"
+# Two runs of one seed that differ are compared in the store.
+if grep -q 'tidelock fetch ' "$out/results.xml"; then trap - EXIT; echo "The store is kept in $work/store" >&2; fi
 exit "$status"

@@ -1,0 +1,62 @@
+//! What the action and its script leave for a CI to keep.
+
+use std::fs;
+use std::process::Command;
+
+use tidelock_tests::{Bench, Ended, alone, binary, execute, root};
+
+/// Runs the action's own step on `s.yaml`, into the folder `out`.
+fn act(bench: &Bench, arguments: &str) -> Ended {
+    let action = fs::read_to_string(root().join("action.yml")).unwrap();
+    let step = action.split_once("run: |\n").unwrap().1.split_once("    - ").unwrap().0;
+    let mut bash = Command::new("bash");
+    bash.args(["-eo", "pipefail", "-c", step]).current_dir(bench.path(""));
+    bash.envs([
+        ("SCENARIO", "s.yaml"),
+        ("OUT", "out"),
+        ("CORE_TIME", "1h"),
+        ("ARGUMENTS", arguments),
+    ]);
+    bash.env("GITHUB_ACTION_PATH", root()).env("TIDELOCK", binary("tidelock"));
+    execute(bash.env("XDG_CACHE_HOME", bench.path(Bench::CACHE)))
+}
+
+#[test]
+fn the_failure_is_bundled_and_each_case_replays_without_the_store() {
+    // Whichever the first seed draws, it is stopped in one of the two.
+    for comparison in ["<", ">="] {
+        let bench = Bench::default();
+        bench.write("s.yaml", alone("perl", "/scenario/draw.pl"));
+        bench.write(
+            "draw.pl",
+            format!("syscall(101, 0, 0, 0, 0) if rand() {comparison} 0.5; exit 1"),
+        );
+        act(&bench, "--runs 12 --jobs 1 --keep-going").expect(1);
+        bench.tidelock("replay out/failure.bundle").expect(0).says("exited with");
+        let xml = fs::read_to_string(bench.path("out/results.xml")).unwrap();
+        let commands = Vec::from_iter(xml.split(">tidelock replay ").skip(1));
+        assert!(commands.len() == 2 && !xml.contains("fetch"), "{xml}");
+        for command in commands {
+            let bundle = command.split(['\n', '<']).next().unwrap();
+            bench.tidelock(&format!("replay out/{bundle}")).expect(0).says("identical");
+        }
+    }
+}
+
+#[test]
+fn a_hunt_that_passes_leaves_no_failure() {
+    let bench = Bench::default();
+    let hosts = alone("sh", "/scenario/log.sh").replace("processes", "logs: [x.log], processes");
+    bench.write("s.yaml", hosts + "checks: [{ must_not_print: bad }]");
+    bench.write("log.sh", "[ $(od -An -N1 -tu1 /dev/urandom) -lt 128 ] || echo a > x.log");
+    act(&bench, "--runs 16 --jobs 1").expect(0).says("undecided");
+    assert_eq!(bench.files("out").len(), 3);
+}
+
+#[test]
+fn the_actions_arguments_may_be_quoted() {
+    let bench = Bench::default();
+    bench.write("s.yaml", alone("false", ""));
+    act(&bench, "--runs 2 --until 'exited").expect(2).says("quote");
+    act(&bench, r#"--runs '2' --jobs 1 --until "exited with 1""#).expect(1).says(" 1 found");
+}

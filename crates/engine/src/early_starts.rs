@@ -200,7 +200,13 @@ impl EarlyStarts {
     /// open, the error may come from a turn that the true run doesn't have.
     pub fn doubt(&self, error: Error, now: Instant) -> Error {
         match error {
-            Error::Guest(_) | Error::Input(_) | Error::Machine(_) if self.furthest.get() > now => {
+            Error::Guest(_)
+            | Error::GuestLost(_)
+            | Error::Input(_)
+            | Error::Machine(_)
+            | Error::OverBudget(_)
+                if self.furthest.get() > now =>
+            {
                 Error::StartedEarly
             }
             _ => error,

@@ -16,7 +16,7 @@ use parking_lot::Mutex;
 use rustix::fs::{MemfdFlags, memfd_create};
 use rustix::process::{Pid, Signal, WaitId, WaitIdOptions, kill_process_group, waitid};
 use tidelock_inputs::Inputs;
-use tidelock_protocol::layout::{INPUTS_FD, RUN_FD};
+use tidelock_protocol::layout::{EXIT_MACHINES_FAULT, INPUTS_FD, RUN_FD};
 
 use crate::cores::{self, Cores};
 use crate::shared_memory::SharedMemory;
@@ -69,7 +69,7 @@ impl Guests {
                     } else if *self.is_ending.lock() {
                         *self.killed_cpu.lock() += used;
                     } else {
-                        abort(Error::Guest(self.cause_of(status)));
+                        abort(self.cause_of(status));
                     }
                 }
                 Err(error) if error.kind() == io::ErrorKind::Interrupted => {}
@@ -94,19 +94,22 @@ impl Guests {
         *self.killed_cpu.lock()
     }
 
-    fn cause_of(&self, status: ExitStatus) -> String {
+    fn cause_of(&self, status: ExitStatus) -> Error {
         let mut message = [0; 4096];
         match (status.signal(), (&self.messages).read(&mut message)) {
             (None, Ok(1..)) => {
                 let first = message.split(|&byte| byte == 0).next().unwrap_or_default();
-                String::from_utf8_lossy(first).into_owned()
+                let is_machines_fault = status.code() == Some(EXIT_MACHINES_FAULT);
+                let error = if is_machines_fault { Error::GuestLost } else { Error::Guest };
+                error(String::from_utf8_lossy(first).into_owned())
             }
-            (Some(libc::SIGSYS), _) => {
-                "a guest jumped into the shim, and tried a real call that the filter forbids".into()
-            }
-            _ => {
-                format!("a guest process was killed from outside, or for lack of memory ({status})")
-            }
+            (Some(libc::SIGSYS), _) => Error::Guest(
+                "a guest jumped into the shim, and tried a real call that the filter forbids"
+                    .into(),
+            ),
+            _ => Error::GuestLost(format!(
+                "a guest process was killed from outside, or for lack of memory ({status})"
+            )),
         }
     }
 }

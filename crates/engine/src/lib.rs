@@ -193,6 +193,12 @@ pub enum Error {
     Machine(String),
     #[error("{0}")]
     Guest(String),
+    /// A guest's process has ended because the machine killed it, or refused it something.
+    #[error("{0}")]
+    GuestLost(String),
+    /// The run needs more memory than its scenario allows.
+    #[error("{0}")]
+    OverBudget(String),
     #[error("{0}")]
     CannotPack(PackFailure),
     #[error("its hosts wake so often that packing them costs less")]

@@ -304,7 +304,8 @@ impl Guard {
             true => format!("its `memory_budget` is {} MiB", limit.most_bytes >> 20),
             false => "this machine has hardly any left".into(),
         };
-        Error::Machine(format!(
+        let error = if limit.is_budget { Error::OverBudget } else { Error::Machine };
+        error(format!(
             "out of memory: the run needs about {} MiB in {} processes ({} MiB with no page parked), and {problem}{takers}; \
              look for a program that grows without end, or allow the run more",
             needed_bytes >> 20,

@@ -99,6 +99,11 @@ pub const CODE_CACHE: u64 = 66 << 30;
 pub const RUN_FD: i32 = 0;
 pub const INPUTS_FD: i32 = 1;
 pub const MESSAGES_FD: i32 = 2;
+
+/// The exit status of a shim that can't go on because of what its guests did.
+pub const EXIT_GUESTS_FAULT: i32 = 1;
+/// The exit status of a shim that this machine has failed.
+pub const EXIT_MACHINES_FAULT: i32 = 2;
 /// The shim closes all other descriptors, and opens only hosts' memory files, which get the numbers
 /// from this one on.
 pub const FIRST_MEMORY_FILE_FD: i32 = 3;

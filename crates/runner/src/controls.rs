@@ -1,7 +1,7 @@
 //! The *control*: the same run, but for one host's disk, which works. A process that gives up after an
 //! error of the disk, and ends alike in the control, has not ended for that error.
 
-use tidelock_engine::Error::{Guest, Machine};
+use tidelock_engine::Error::{Guest, GuestLost, Machine, OverBudget};
 use tidelock_protocol::world::World;
 use tidelock_protocol::world::lifecycle::GRACE_AFTER_DISK_ERROR;
 use tidelock_protocol::{HostId, Instant};
@@ -23,7 +23,9 @@ pub type Simulate<'a> = dyn FnMut(Control<'_>) -> Result<Draft> + 'a;
 /// A guest may do in a control what it never came to in the run, and be too much for the machine.
 /// No other control may stand in then: a faster machine would have had this one's answer.
 pub fn blame_control(mut error: Error) -> Error {
-    if let Error::Engine(Guest(text) | Machine(text)) = &mut error {
+    if let Error::Engine(Guest(text) | GuestLost(text) | Machine(text) | OverBudget(text)) =
+        &mut error
+    {
         text.push_str("\nThat was in a control: the seed, run again with one thing changed.");
     }
     error
@@ -104,7 +106,9 @@ impl<'a> SoundDisk<'a> {
             save_at,
         }) {
             // A shorter one has all that the first end needs, so a faster machine has the same answer.
-            Err(Error::Engine(Guest(_) | Machine(_))) if stop_time > needs(first) => {
+            Err(Error::Engine(Guest(_) | GuestLost(_) | Machine(_) | OverBudget(_)))
+                if stop_time > needs(first) =>
+            {
                 self.has_overreached = true;
                 self.run(host, summary, ends)
             }

@@ -15,7 +15,7 @@ use tidelock_protocol::layout::{FIRST_MEMORY_FILE_FD, INPUTS_FD, MESSAGES_FD, RU
 
 use self::Values::{AtLeast, OneOf};
 use crate::gate;
-use crate::linux::{self, attempt, fail, real};
+use crate::linux::{self, attempt, blame_machine, real};
 use crate::missed_ticks::CHARGED_CLOCK;
 use crate::process::this;
 
@@ -162,7 +162,7 @@ fn dispatch() -> Result<usize, Errno> {
 /// Unlike the filter, this is not inherited.
 pub fn dispatch_guests_calls() {
     if let Some(errno) = dispatch().err().filter(|_| this().needs_dispatch.get()) {
-        fail(format_args!(
+        blame_machine(format_args!(
             "this machine refused syscall user dispatch: {errno}; allow its `prctl` in the \
              container, or run `sysctl kernel.syscall_user_dispatch=1`"
         ));

@@ -11,7 +11,9 @@ use linux_raw_sys::general::{
 };
 use linux_raw_sys::prctl::PR_SET_PDEATHSIG;
 use syscalls::{Errno, Sysno};
-use tidelock_protocol::layout::{MESSAGES_FD, SHIM, USER_END};
+use tidelock_protocol::layout::{
+    EXIT_GUESTS_FAULT, EXIT_MACHINES_FAULT, MESSAGES_FD, SHIM, USER_END,
+};
 use tidelock_protocol::mailbox::Obstacle;
 
 use crate::parking;
@@ -83,17 +85,17 @@ pub fn must(number: Sysno, result: Result<usize, Errno>) -> usize {
             (_, Errno::ENOSPC | Errno::EDQUOT) => "; make room for the hosts' files",
             _ => "",
         };
-        fail(format_args!("this machine refused `{}`: {errno}{advice}", number.name()))
+        blame_machine(format_args!("this machine refused `{}`: {errno}{advice}", number.name()))
     })
 }
 
-/// As [`fail`], for when there is no [`crate::process::Process`] yet.
+/// As [`blame_machine`], for when there is no [`crate::process::Process`] yet.
 #[cold]
 pub fn fail_to_start() -> ! {
     const MESSAGE: &str = "this machine refused the shim its first memory\0";
     // SAFETY: it reads only the message.
     let _nobody_to_tell = unsafe { attempt!(write, MESSAGES_FD, MESSAGE.as_ptr(), MESSAGE.len()) };
-    exit(1)
+    exit(EXIT_MACHINES_FAULT)
 }
 
 /// Text that is not on the heap, which may be broken or not exist yet.
@@ -120,12 +122,22 @@ impl<const BYTES: usize> Write for Line<BYTES> {
 /// Ends this process with a message for the engine, which then ends the attempt.
 #[cold]
 pub fn fail(message: fmt::Arguments<'_>) -> ! {
+    exit_saying(EXIT_GUESTS_FAULT, message)
+}
+
+/// As [`fail`], for what might not happen on another machine.
+#[cold]
+pub fn blame_machine(message: fmt::Arguments<'_>) -> ! {
+    exit_saying(EXIT_MACHINES_FAULT, message)
+}
+
+fn exit_saying(status: i32, message: fmt::Arguments<'_>) -> ! {
     // One write, so that messages don't mix.
     let mut line = Line::<4096>::new();
     let _what_fits = write!(line, "{}{message}\0", crate::host::Label);
     // SAFETY: it reads only the line.
     let _nobody_to_tell = unsafe { attempt!(write, MESSAGES_FD, line.bytes.as_ptr(), line.length) };
-    exit(1)
+    exit(status)
 }
 
 pub fn exit(code: i32) -> ! {
@@ -184,7 +196,7 @@ pub fn create_memory_file() -> i32 {
 /// hears of every death.
 pub fn fork() -> Option<u32> {
     if crate::doorbell::control_block().spare_processes.fetch_sub(1, Relaxed) as i32 <= 0 {
-        fail(format_args!(
+        blame_machine(format_args!(
             "out of processes: the run has nearly all that this machine allows; \
              look for a program that forks without end, or raise `ulimit -u` or kernel.pid_max"
         ));

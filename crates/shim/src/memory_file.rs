@@ -12,7 +12,7 @@ use tidelock_protocol::spill::{Account, BATCH_PAGES, MEMORY_FILE_BYTES, Request,
 use xxhash_rust::xxh3::xxh3_64;
 use zerocopy::IntoBytes;
 
-use crate::linux::{self, attempt, fail, real};
+use crate::linux::{self, attempt, blame_machine, real};
 use crate::process::{host, this};
 use crate::{disturb, doorbell, mailbox};
 
@@ -91,7 +91,9 @@ pub fn read_spilled(spilled: SpilledPage, offset: usize, into: &mut [u8]) {
     let stored = &mut stored[..spilled.slot().bytes.into()];
     linux::read_file(spill_file(), spilled.slot().offset(), stored);
     if !Slot::decode(stored, &mut page) || xxh3_64(&page) != spilled.hash {
-        fail(format_args!("a page of a file came back damaged; check this machine's disk"));
+        blame_machine(format_args!(
+            "a page of a file came back damaged; check this machine's disk"
+        ));
     }
     into.copy_from_slice(&page[offset..][..into.len()]);
 }

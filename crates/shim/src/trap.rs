@@ -13,7 +13,7 @@ use tidelock_protocol::parking::SUMMONS;
 use tidelock_protocol::profile::Cost;
 use tidelock_protocol::xsave;
 
-use crate::linux::{fail, real};
+use crate::linux::{blame_machine, real};
 use crate::process::this;
 use crate::{
     bytes, cause, counted, debug, displaced, disturb, gate, generated, guard, host, meter, parking,
@@ -123,13 +123,13 @@ extern "C" fn sigreturn() {
 pub extern "C" fn on_signal(signal: i32, info: &mut SignalInfo, context: &mut SignalContext) {
     gate::allow_unaligned_access();
     if info.code <= 0 {
-        fail(format_args!("a guest was sent signal {signal} from outside"));
+        blame_machine(format_args!("a guest was sent signal {signal} from outside"));
     }
     // Pages past the end of a guest's file are inaccessible, so this is never the guest's doing.
     if signal as u32 == SIGBUS
         && matches!(info.code as u32, BUS_ADRERR | BUS_MCEERR_AR | BUS_MCEERR_AO)
     {
-        fail(format_args!(
+        blame_machine(format_args!(
             "this machine could not provide a page of a mapped file; free memory or disk space"
         ));
     }

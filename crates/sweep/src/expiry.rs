@@ -70,8 +70,8 @@ impl Sweep {
 }
 
 impl Runner {
-    /// Makes the run again, and leaves it at `out` if it has its old digest and verdict. Otherwise the ledger is
-    /// told, if the caller may write to it.
+    /// Makes the run again, and leaves it at `out` if it has its old digest and verdict. The ledger is told of another
+    /// digest, if the caller may write to it. Another verdict alone may be this machine's doing.
     pub async fn remake(mut self, expired: ExpiredRun, out: &Path) -> Result<()> {
         self.is_alone = true;
         let (ExpiredRun { run, result }, folder) = (expired, self.scratch_folder()?);
@@ -91,13 +91,24 @@ impl Runner {
                     let pack = async |draft: &Path| Packed::of_run(made, manifest, draft).await;
                     return deliver(pack, out).await;
                 }
+                if manifest.digest == result.digest {
+                    let texts = manifest
+                        .verdict
+                        .failures
+                        .iter()
+                        .map(|failure| format!("\n{}", failure.text));
+                    let texts = String::from_iter(texts);
+                    return Err(no_result(format!(
+                        "it has its old digest, but not its verdict on this machine{texts}"
+                    )));
+                }
                 let task = Task { run: run.clone(), digest: Some(result.digest) };
                 let finished =
                     FinishedRun { task, is_rerun: true, took, cpu: took, out: made, folder };
                 self.record_rerun(finished, manifest).await
             }
             Ending::Unrecorded(input) => self.sweep.add_event(&run, Event::Strayed(input)).await,
-            Ending::Failed(reason) | Ending::Unfit(reason) => return Err(no_result(reason)),
+            Ending::Failed(reason) | Ending::Unfit(_, reason) => return Err(no_result(reason)),
             Ending::GaveWay | Ending::NeedsProcesses(_) => {
                 return Err(no_result("it lacks memory or process ids".into()));
             }

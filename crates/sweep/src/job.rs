@@ -79,6 +79,26 @@ pub struct Job {
     pub abandonments: u64,
     /// A run that has had a result, by which a worker can try its own health.
     pub control: Option<RunName>,
+    #[serde(default)]
+    pub passes: Passes,
+}
+
+/// The last runs that are known to have passed, by which a worker can try its checkers. There are two,
+/// so that no run need be its own control.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Passes(Vec<RunName>);
+
+impl Passes {
+    pub(crate) fn add(&mut self, run: &RunName) {
+        if !self.0.contains(run) {
+            self.0.truncate(1);
+            self.0.insert(0, run.clone());
+        }
+    }
+
+    pub(crate) fn iter(&self) -> impl Iterator<Item = &RunName> {
+        self.0.iter()
+    }
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -150,6 +170,7 @@ impl Job {
             is_backup: false,
             abandonments: 0,
             control: None,
+            passes: Passes::default(),
         }
     }
 

@@ -1,13 +1,14 @@
 //! A worker's part in packing: which runs are packed. Unpacked runs remain the reference, so reruns
-//! never are. Under `--pack` or `--fork-at`, each new kind of failure gets one.
+//! are packed only where no other run fits. Under `--pack` or `--fork-at`, each new kind of failure gets one.
 
 use std::collections::BTreeMap;
 use std::path::Path;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
-use std::sync::{Mutex, PoisonError};
+use std::sync::{Mutex, Once, PoisonError};
 
 use tidelock_engine::MANY_HOSTS;
 use tidelock_runner::{PackMode, packing_pays};
+use tracing::warn;
 
 use crate::Definition;
 use crate::admission::Admission;
@@ -15,6 +16,7 @@ use crate::job::{Job, Purpose};
 
 pub(crate) struct Packing {
     pub asked: PackMode,
+    processes: u64,
     has_many_hosts: bool,
     reruns_failures: bool,
     /// Whether a run has found that packing costs less.
@@ -29,6 +31,7 @@ impl Packing {
         let reruns_failures = asked == PackMode::Confirmed || definition.course.fork.is_some();
         Self {
             asked,
+            processes: definition.processes,
             has_many_hosts: definition.processes >= MANY_HOSTS as u64,
             reruns_failures,
             pays,
@@ -38,10 +41,26 @@ impl Packing {
 
     pub fn mode_for(&self, job: &Job, admission: &Admission) -> PackMode {
         match self.asked {
-            _ if job.purpose == Purpose::Rerun => PackMode::Never,
+            _ if job.purpose == Purpose::Rerun => self.reference_mode(admission),
             PackMode::Auto | PackMode::Confirmed if job.screens() => PackMode::Unconfirmed,
             _ => self.exact_mode(admission),
         }
+    }
+
+    pub fn fits_unpacked(&self, admission: &Admission) -> bool {
+        admission.has_ids_for(self.processes)
+    }
+
+    /// Returns how to make a run that checks an earlier one.
+    pub fn reference_mode(&self, admission: &Admission) -> PackMode {
+        static NOTICE: Once = Once::new();
+        if self.asked == PackMode::Never || self.fits_unpacked(admission) {
+            return PackMode::Never;
+        }
+        NOTICE.call_once(|| {
+            warn!("second runs are packed and confirmed, since this machine lacks the process ids for unpacked ones");
+        });
+        PackMode::Confirmed
     }
 
     /// Returns how to make a first run that is to be a result.

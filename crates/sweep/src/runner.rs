@@ -5,15 +5,15 @@
 use std::io;
 use std::path::Path;
 use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
-use std::sync::{Arc, OnceLock};
+use std::sync::{Arc, Mutex, OnceLock};
 use std::time::Duration;
 
 use metrics::histogram;
-use rustix::io::Errno;
 use tempfile::TempDir;
 use tidelock_inputs::Listing;
 use tidelock_runner::PackMode;
 use tidelock_trace::{Manifest, Outcome};
+use tokio::sync::OnceCell;
 use tokio::time::{Instant, sleep};
 use tracing::info;
 
@@ -21,15 +21,16 @@ use crate::admission::{Admission, Allotment, JobSlot};
 use crate::attempt::{Event, FailedAttempt, new_attempt};
 use crate::backpressure::{Activity, JobCost};
 use crate::beginning::OwnBeginning;
+use crate::blame::{Made, Making};
 use crate::bundle::Bundle;
 use crate::commit::{FinishedRun, PendingCommit};
 use crate::dispatch::JOB_TIME;
 use crate::error::cannot;
-use crate::job::{Job, Purpose, Task, WorkerId};
+use crate::job::{Job, Passes, Purpose, Task, WorkerId};
 use crate::origin::Origin;
 use crate::packing::Packing;
 use crate::scratch::Scratch;
-use crate::simulator::{Ending, Keep, Manner, RunSpec, Simulator, Width};
+use crate::simulator::{Ending, Keep, Lack, Manner, RunSpec, Simulator, Width};
 use crate::workplace::Workplace;
 use crate::{Error, Proposal, Result, RunName, Sweep, blocking, choice, traces};
 
@@ -51,6 +52,9 @@ pub struct Runner {
     scratch: Scratch,
     /// A run that is known to leave its worker alive.
     pub(crate) control: OnceLock<RunName>,
+    pub(crate) passes: Mutex<Passes>,
+    /// Those with which the scenario's checkers fail a run.
+    pub(crate) checker_signatures: OnceCell<Vec<String>>,
     simulator: Box<dyn Simulator>,
     /// The scenario and its files, if this is the submitter's machine.
     pub(crate) origin: Option<Origin>,
@@ -99,6 +103,8 @@ impl Runner {
             workplace: setup.workplace,
             scratch: scratch.map_err(unwritable)?,
             control: OnceLock::new(),
+            passes: Mutex::default(),
+            checker_signatures: OnceCell::new(),
             simulator: setup.simulator,
             origin,
             is_alone: false,
@@ -134,6 +140,7 @@ impl Runner {
         let (attempt, started) = (new_attempt(), Instant::now());
         let can_run = |run: &&RunName| self.origin.is_none() || self.sees_origin(run);
         job.control.iter().filter(can_run).for_each(|run| _ = self.control.set(run.clone()));
+        job.passes.iter().filter(can_run).for_each(|run| self.passes().add(run));
         let waiting = self.workplace.backpressure.doing(Activity::Store);
         if self.has_peers {
             // This fails if a fleet's ledgers have merged since the last job, and split the sweep.
@@ -192,18 +199,22 @@ impl Runner {
             // retry, in case reuse was what made the first attempt fail.
             let is_cold = is_rerun || job.is_retry;
             let started = Instant::now();
-            let made = self.make_run(job, &task, is_cold, &out, slot).await?;
+            let making = Making { job, run: &task.run, out: &out, slot };
+            let made = self.make_fairly(making, is_cold).await?;
             let took = started.elapsed();
             match made {
                 Ok(manifest) => {
                     self.failures_in_a_row.store(0, Relaxed);
                     self.control.get_or_init(|| task.run.clone());
+                    if manifest.verdict.failures.is_empty() {
+                        self.passes().add(&task.run);
+                    }
                     let finished =
                         FinishedRun { task, is_rerun, took, cpu: slot.take_cpu(), out, folder };
                     pending_commit.add(finished, manifest).await?;
                 }
                 Err(ending) => {
-                    let has_failed = matches!(ending, Ending::Failed(_) | Ending::Unfit(_));
+                    let has_failed = matches!(ending, Ending::Failed(_) | Ending::Unfit(..));
                     let took = if has_failed { took.max(slot.take_cpu()) } else { took };
                     blocking(move || drop(folder)).await;
                     let ending = self.blame(&task.run, ending, slot).await?;
@@ -216,14 +227,8 @@ impl Runner {
 
     /// Returns the manifest of the run that it leaves at `out`, or else why there is none. A screened run
     /// that doesn't pass is made again in real processes, and only that second run counts.
-    async fn make_run(
-        &self,
-        job: &Job,
-        task: &Task,
-        is_cold: bool,
-        out: &Path,
-        slot: &JobSlot,
-    ) -> Result<std::result::Result<Manifest, Ending>> {
+    pub(crate) async fn make_run(&self, making: Making<'_>, is_cold: bool) -> Result<Made> {
+        let Making { job, run, out, slot } = making;
         let keep = match job.policy.notes_moments {
             _ if !job.screens() => Keep::Trace,
             true => Keep::VerdictAndMoments,
@@ -236,7 +241,7 @@ impl Runner {
             gives_advice: job.policy.notes_moments,
         };
         loop {
-            match self.simulate(&task.run, manner, out, slot).await? {
+            match self.simulate(run, manner, out, slot).await? {
                 Ending::Ran => {}
                 ending => return Ok(Err(ending)),
             }
@@ -249,7 +254,8 @@ impl Runner {
             blocking(move || std::fs::remove_dir_all(folder))
                 .await
                 .map_err(cannot("delete", out))?;
-            manner = Manner { is_cold, ..Manner::default() };
+            let pack_mode = self.packing.reference_mode(&self.admission);
+            manner = Manner { is_cold, pack_mode, ..Manner::default() };
         }
     }
 
@@ -259,20 +265,18 @@ impl Runner {
         ending: Ending,
         took: Duration,
     ) -> Result<()> {
-        let is_unfit = matches!(ending, Ending::Unfit(_));
+        let is_unfit = matches!(ending, Ending::Unfit(..));
         let event = match ending {
             Ending::Ran | Ending::GaveWay | Ending::NeedsProcesses(_) => None,
             // The bundle gains all that a run looks at before the run has a result.
             Ending::Unrecorded(input) if task.digest.is_some() => Some(Event::Strayed(input)),
             Ending::Unrecorded(input) => Some(Event::Waiting(input)),
             // A full disk is no fault of the seed's, and here no other machine can take over.
-            Ending::Failed(reason) | Ending::Unfit(reason)
-                if !self.has_peers && tells_of_a_full_disk(&reason) =>
-            {
+            Ending::Unfit(Lack::Disk, reason) if !self.has_peers => {
                 let action = format!("run seed {}", task.run);
                 return Err(Error::Machine { action, cause: io::Error::other(reason) });
             }
-            Ending::Failed(reason) | Ending::Unfit(reason) => {
+            Ending::Failed(reason) | Ending::Unfit(_, reason) => {
                 self.failed_attempt(&task.run, reason, is_unfit, took).map(Event::NoResult)
             }
         };
@@ -325,7 +329,7 @@ impl Runner {
     }
 
     /// Makes one run. Starts it again if it asked for a file that the bundle lacked and has since
-    /// gained, or if the cache had lost one. A packed run that gives no result is tried again unpacked.
+    /// gained, or if the cache had lost one. A packed run that gives no result is tried again unpacked, if that fits.
     pub(crate) async fn simulate(
         &self,
         run: &RunName,
@@ -349,10 +353,13 @@ impl Runner {
                         return Err(choice::refusal(run, input.path));
                     }
                 }
-                Ending::Failed(_) | Ending::Unfit(_)
+                Ending::Failed(_) | Ending::Unfit(..)
                     if std::mem::take(&mut trusts_cache)
                         && self.bundle.has_lost_files().await? => {}
-                Ending::Failed(_) | Ending::Unfit(_) if manner.pack_mode.is_packed() => {
+                Ending::Failed(_) | Ending::Unfit(..)
+                    if manner.pack_mode.is_packed()
+                        && self.packing.fits_unpacked(&self.admission) =>
+                {
                     manner.pack_mode = PackMode::Never
                 }
                 Ending::Ran => {
@@ -365,15 +372,18 @@ impl Runner {
         }
     }
 
-    /// Makes a run, and stores nothing. Returns whether it gave a result.
-    pub(crate) async fn rehearse(&self, run: &RunName, slot: &JobSlot) -> Result<bool> {
+    /// Makes a run, and stores nothing.
+    pub(crate) async fn rehearse(&self, run: &RunName, slot: &JobSlot) -> Result<Made> {
         let folder = self.scratch_folder()?;
         let out = folder.path().join("run");
         let manner =
             Manner { pack_mode: self.packing.exact_mode(&self.admission), ..Manner::default() };
         let ending = self.simulate(run, manner, &out, slot).await?;
-        blocking(move || drop(folder)).await;
-        Ok(matches!(ending, Ending::Ran))
+        blocking(move || {
+            let _deleted_afterwards = folder;
+            Ok(if let Ending::Ran = ending { Ok(Manifest::read(&out)?) } else { Err(ending) })
+        })
+        .await
     }
 
     pub(crate) fn scratch_folder(&self) -> Result<TempDir> {
@@ -417,9 +427,4 @@ impl Runner {
             _ => Ok(Listing::default()),
         }
     }
-}
-
-/// The error may have been met by the run's process or by a checker, so only its text is known.
-fn tells_of_a_full_disk(reason: &str) -> bool {
-    [Errno::NOSPC, Errno::DQUOT].iter().any(|errno| reason.contains(&errno.to_string()))
 }

@@ -121,7 +121,7 @@ fn a_new_keeper_goes_on_with_a_detached_sweep_but_not_with_one_that_was_stopped_
     let mut rig = Rig::start();
     end(rig.sweep("1")).expect(0);
     let stopped = rig.sweep("1001..2000 --stop-at-first-failure");
-    let worker = rig.worker("one", "false");
+    let worker = rig.worker("one", "[ $TIDELOCK_SEED = 1 ]");
     end(stopped).expect(1);
     drop(worker);
     end(rig.sweep("3001..4000 --detach")).expect(0);
@@ -149,8 +149,10 @@ fn a_hunt_that_ends_leaves_the_jobs_of_a_detached_sweep() {
     let bench = &rig.fleet.bench;
     bench.write("gate", "");
     end(rig.sweep("500 --chaos")).expect(0);
-    // The hunt's first seed fails once the sweep has been ordered, and the sweep's seeds are held.
-    let hook = format!("{HOLD}; [ $TIDELOCK_SEED != 1 ] || {{ touch $BENCH/gate; false; }}");
+    // The hunt's first seed fails once the sweep has been ordered, and the sweep's new seeds are held.
+    let hook = format!(
+        "[ $TIDELOCK_SEED = 500 ] || {HOLD}; [ $TIDELOCK_SEED != 1 ] || {{ touch $BENCH/gate; false; }}"
+    );
     let _worker = rig.worker("one", &hook);
     let hunt = rig.submit("hunt", "hunt s.yaml --store store --jobs 1");
     eventually("the hunt's first seed is held", || bench.path("held").exists());
@@ -174,7 +176,7 @@ fn a_late_result_that_disagrees_is_in_the_verdict() {
     eventually("the last seed is held", || bench.path("held").exists());
 
     // The first sweep has long been content with seed 2.
-    let _other = rig.worker("other", "false");
+    let _other = rig.worker("other", "[ $TIDELOCK_SEED != 2 ]");
     end(rig.submit("late", &format!("{patient} 100 --seeds 2"))).expect(1);
     fs::remove_file(bench.path("gate")).unwrap();
     end(sweep).expect(1).says("NONDETERMINISTIC");

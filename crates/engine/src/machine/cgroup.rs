@@ -21,6 +21,14 @@ pub fn spare_processes() -> Option<u64> {
     PROCESS_LIMITS.iter().filter_map(room).min()
 }
 
+/// A count that rises whenever a group's limit refuses a fork. Some versions of Linux count that in the
+/// group that forked, and others in the one that has the limit.
+pub fn refused_forks() -> u64 {
+    let above = PROCESS_LIMITS.iter().skip(1).filter(|limit| number(limit).is_some());
+    let limits = PROCESS_LIMITS.first().into_iter().chain(above);
+    limits.filter_map(|limit| field(limit.with_file_name("pids.events"), "max")).sum()
+}
+
 pub fn memory_bytes() -> Option<u64> {
     MEMORY_LIMITS.iter().filter_map(|file| memory_limit(file)).min()
 }

@@ -10,6 +10,7 @@ use rustix::process::{Resource, Rlimit, getrlimit, getuid, setrlimit};
 use rustix::time::{ClockId, clock_getres};
 use tidelock_protocol::Span;
 
+pub use self::cgroup::refused_forks;
 pub use self::cpu::cpu_of_family;
 use crate::Error;
 
@@ -166,8 +167,18 @@ pub(crate) fn memory_bytes() -> Option<u64> {
     Some(cgroup::memory_bytes().map_or(total, |limit| limit.min(total)))
 }
 
+/// How many process ids must be free before a run starts so many `real_processes`.
+pub fn ids_for(real_processes: u64) -> u64 {
+    real_processes.saturating_add(SPARE_PROCESSES.min(real_processes.saturating_add(8)))
+}
+
+/// How many processes Linux has killed for lack of memory, on the whole machine.
+pub fn memory_kills() -> u64 {
+    field("/proc/vmstat", "oom_kill").unwrap_or(0)
+}
+
 fn processes(hosts: u64, real_processes: u64) -> Option<String> {
-    let needed = real_processes + SPARE_PROCESSES.min(real_processes + 8);
+    let needed = ids_for(real_processes);
     process_limits().into_iter().find_map(|(name, remedy, room)| {
         let room = room.filter(|&room| room < needed)?;
         Some(format!(

@@ -205,9 +205,11 @@ impl<'a> RunSnapshots<'a> {
     /// Returns what to report of an `error` that has ended the attempt.
     pub fn blame(&self, error: Error) -> Error {
         match (error, &*self.found.read()) {
-            (Error::Machine(cause), _) if self.is_in_use => Error::BetterWithoutSnapshots(cause),
+            (Error::Machine(cause) | Error::OverBudget(cause), _) if self.is_in_use => {
+                Error::BetterWithoutSnapshots(cause)
+            }
             (error, Some(found)) => found.blame(error, self.wanted.cache),
-            (Error::Guest(cause), None) if self.doubts_guests => {
+            (Error::Guest(cause) | Error::GuestLost(cause), None) if self.doubts_guests => {
                 Error::BetterWithoutSnapshots(cause)
             }
             (error, None) => error,

@@ -11,7 +11,7 @@ use tidelock_protocol::parking::{ListHeader, OWN_LIST, Page, ParkedPage, Slot, S
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::{board, charged, state};
-use crate::linux::{self, fail};
+use crate::linux::{self, blame_machine};
 use crate::place;
 
 pub const READ_WRITE: u32 = PROT_READ | PROT_WRITE;
@@ -173,6 +173,8 @@ fn read(slot: Slot, page: &mut Page) {
         linux::must(Sysno::pread64, unsafe { linux::direct(Sysno::pread64, &arguments) });
     }
     if !Slot::decode(stored, page) || xxh3_64(page) as u16 != slot.check {
-        fail(format_args!("a parked page came back damaged; check this machine's disk and memory"));
+        blame_machine(format_args!(
+            "a parked page came back damaged; check this machine's disk and memory"
+        ));
     }
 }

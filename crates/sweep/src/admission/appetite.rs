@@ -1,5 +1,6 @@
 //! What the runs of one sweep take of a machine, as far as that is known.
 
+use std::sync::atomic::AtomicUsize;
 use std::sync::{Mutex, MutexGuard, PoisonError};
 use std::time::Duration;
 
@@ -26,6 +27,8 @@ pub(super) struct Appetite {
     /// Those that the scenario itself starts.
     planned_processes: usize,
     pub max_workers: usize,
+    /// The most runs that may be under way, if one of these is among them.
+    pub max_crowd: AtomicUsize,
     estimate: Mutex<Estimate>,
 }
 
@@ -74,7 +77,12 @@ impl Appetite {
 
     pub fn new(planned_processes: usize, guess: Usage) -> Self {
         let estimate = Estimate { peak: Usage::default(), guess, last_run: None }.into();
-        Self { planned_processes, max_workers: planned_processes.max(1), estimate }
+        Self {
+            planned_processes,
+            max_workers: planned_processes.max(1),
+            max_crowd: usize::MAX.into(),
+            estimate,
+        }
     }
 
     fn estimate(&self) -> MutexGuard<'_, Estimate> {

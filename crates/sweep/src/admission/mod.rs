@@ -11,6 +11,7 @@
 
 mod appetite;
 mod room;
+mod solitude;
 #[cfg(test)]
 mod tests;
 
@@ -19,6 +20,7 @@ use std::sync::atomic::{AtomicU64, AtomicUsize};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
+use tidelock_engine::machine::{ids_for, spare_memory_bytes};
 use tidelock_runner::PackMode;
 use tokio::time::Instant;
 
@@ -102,6 +104,28 @@ impl Admission {
         needed <= self.room.budget.processes / 7 * 6 && self.room.usable_processes() < needed
     }
 
+    /// Whether a run of so many real `processes` could start here, if it were alone.
+    pub fn has_ids_for(&self, processes: u64) -> bool {
+        ids_for(processes) <= self.room.budget.processes
+    }
+
+    /// Returns each run's share of the process ids, if as many run as may.
+    pub fn ids_per_run(&self) -> u64 {
+        self.room.budget.processes / self.room.parallelism.jobs as u64
+    }
+
+    /// Returns how many runs may be under way now.
+    pub fn crowd(&self) -> usize {
+        self.room.slots.borrow().len().min(self.unpacked.max_crowd.load(Relaxed))
+    }
+
+    /// A run has failed in such a `crowd`, and not alone. It takes more than was measured, so fewer are admitted.
+    pub fn thin_out(&self, crowd: usize) {
+        for appetite in [&self.unpacked, &self.packed].into_iter().filter(|_| crowd > 1) {
+            appetite.max_crowd.fetch_min(crowd * 2 / 3, Relaxed);
+        }
+    }
+
     /// Waits until a run of this sweep fits beside those that are running. A slot keeps what it was
     /// allotted for its next run, if that is alike.
     pub async fn allot(&self, slot: &JobSlot, mode: PackMode) -> Allotment {
@@ -129,7 +153,7 @@ impl Admission {
 
 impl JobSlot {
     /// Reports what the slot's run is using now. Returns `false` if it must be aborted, to make room
-    /// for older runs, or to begin again on the cores that younger ones have left.
+    /// for older runs or a lone one, or to begin again on the cores that younger ones have left.
     pub fn may_use(&self, usage: Usage) -> bool {
         self.peak_bytes.fetch_max(usage.memory_bytes, Relaxed);
         let mut is_too_narrow = None;
@@ -145,8 +169,15 @@ impl JobSlot {
             Occupant::Finishing { memory_bytes } => *memory_bytes = usage.memory_bytes,
             Occupant::Waiting => {}
         });
-        is_too_narrow
-            .is_none_or(|is_too_narrow| !is_too_narrow && self.room.holds_up_to(self.number))
+        !self.room.claims.evict(self.number)
+            && is_too_narrow
+                .is_none_or(|is_too_narrow| !is_too_narrow && self.room.holds_up_to(self.number))
+    }
+
+    /// Whether its run is to be alone, or memory is so short that none may lie idle.
+    pub(crate) fn needs_all_room(&self) -> bool {
+        self.room.claims.first() == Some(self.number)
+            || spare_memory_bytes() < self.room.budget.memory_bytes
     }
 
     /// A measurement of its run that is too high does no harm, up to this.

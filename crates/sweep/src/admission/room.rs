@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::sync::atomic::AtomicU64;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use tidelock_engine::machine::{spare_memory_bytes, spare_processes};
@@ -11,6 +11,7 @@ use tokio::time::Instant;
 
 use super::JobSlot;
 use super::appetite::{Appetite, Usage};
+use super::solitude::Claims;
 
 /// How much of a machine's processors to use.
 #[derive(Clone, Copy)]
@@ -28,6 +29,7 @@ pub(crate) struct Room {
     /// How many more process ids the machine has now.
     spare_processes: fn() -> u64,
     pub(super) slots: watch::Sender<Slots>,
+    pub(super) claims: Claims,
     /// The processor time of runs that left no record, such as those that gave way.
     pub unbilled_cpu_us: AtomicU64,
 }
@@ -104,8 +106,8 @@ impl Room {
         spare_processes: fn() -> u64,
     ) -> Arc<Self> {
         let budget = Usage { memory_bytes, processes: spare_processes() / 8 * 7 };
-        let (slots, unbilled_cpu_us) = Default::default();
-        Arc::new(Self { parallelism, budget, spare_processes, slots, unbilled_cpu_us })
+        let (slots, claims, unbilled_cpu_us) = Default::default();
+        Arc::new(Self { parallelism, budget, spare_processes, slots, claims, unbilled_cpu_us })
     }
 
     /// The most that a run can have which is alone.
@@ -176,6 +178,16 @@ impl Room {
             && self.usable_processes() >= needed.processes.saturating_sub(seen)
     }
 
+    /// Whether the slot with that `number` has little enough company, and no other is to be alone first.
+    fn has_turn(&self, slots: &Slots, number: u64, appetite: &Appetite) -> bool {
+        let others = slots.iter().filter(|(other, _)| **other != number);
+        let company = others.filter(|(_, occupant)| !matches!(occupant, Occupant::Waiting)).count();
+        match self.claims.first() {
+            Some(lone) => lone == number && company == 0,
+            None => company < appetite.max_crowd.load(Relaxed),
+        }
+    }
+
     /// Begins a run in the slot with that `number`, if it need wait no longer. Returns its workers.
     pub(super) fn seat(
         &self,
@@ -186,8 +198,9 @@ impl Room {
     ) -> Option<usize> {
         let mut seated = None;
         self.slots.send_if_modified(|slots| {
-            let since = Instant::now();
+            let (since, has_turn) = (Instant::now(), self.has_turn(slots, number, appetite));
             if let Some(Occupant::Simulating(last)) = slots.get_mut(&number)
+                && has_turn
                 && Arc::ptr_eq(&last.appetite, appetite)
             {
                 (last.since, seated) = (since, Some(last.workers));
@@ -197,7 +210,7 @@ impl Room {
                 matches!(slots.insert(number, Occupant::Waiting), Some(Occupant::Waiting));
             seated = self
                 .workers_for(slots, appetite, jobs_left, waited)
-                .filter(|_| self.takes(slots, appetite.per_run()));
+                .filter(|_| has_turn && self.takes(slots, appetite.per_run()));
             if let Some(workers) = seated {
                 let (fair_workers, appetite) = (self.fair_workers(appetite), appetite.clone());
                 let run = Simulation { appetite, workers, fair_workers, since, processes: 0 };

@@ -12,7 +12,7 @@ use super::size::Costs;
 use crate::blame::SUSPECT_AFTER;
 use crate::feed::SharedFold;
 use crate::history::Need;
-use crate::job::{Job, Order, OrderId, Terms};
+use crate::job::{Job, Order, OrderId, Passes, Terms};
 use crate::{History, RunName};
 
 /// The order that nobody has placed: to make again every run that was once ordered, and whose copies are all lost.
@@ -44,6 +44,7 @@ pub(super) struct Agenda {
     pub costs: Costs,
     /// A run that has had a result.
     pub control: Option<RunName>,
+    pub passes: Passes,
 }
 
 /// What workers that went silent have left of a run.
@@ -233,13 +234,19 @@ impl Agenda {
         self.costs.add(result, history.stored_bytes(result));
         self.abandoned.remove(&history.name);
         // A submitter's own worker may make only the runs that were ordered.
-        let is_ordered = |run| self.lanes.values().any(|lane| lane.includes(run));
+        let is_ordered = |run: &RunName| self.lanes.values().any(|lane| lane.includes(run));
         if self
             .control
             .as_ref()
             .is_none_or(|control| !is_ordered(control) && is_ordered(&history.name))
         {
             self.control = Some(history.name.clone());
+        }
+        if history.results().any(|result| result.failures.is_empty())
+            && !history.has_failed()
+            && (is_ordered(&history.name) || !self.passes.iter().any(is_ordered))
+        {
+            self.passes.add(&history.name);
         }
     }
 

@@ -120,6 +120,7 @@ impl Agenda {
             is_retry: history.has_failed_attempts(),
             abandonments,
             control: self.control.clone(),
+            passes: self.passes.clone(),
             ..Job::new(vec![history.task()], purpose, history.policy(policy))
         })
     }

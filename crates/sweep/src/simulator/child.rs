@@ -3,13 +3,15 @@
 //! read and patched. A child whose run has failed is never used again.
 
 use std::io;
+use std::os::unix::process::ExitStatusExt;
 use std::process::Stdio;
-use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError, Weak};
 use std::time::Duration;
 
 use async_trait::async_trait;
-use rustix::process::{Pid, WaitId, WaitIdOptions, waitid};
+use rustix::process::{Pid, Signal, WaitId, WaitIdOptions, waitid};
 use rustix::time::{ClockId, clock_gettime};
+use tidelock_engine::machine::memory_kills;
 use tidelock_engine::memory::Census;
 use tidelock_inputs::Listing;
 use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader};
@@ -18,7 +20,7 @@ use tokio::sync::Notify;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::serve::{Message, Request};
-use super::{Ending, RunSpec, Simulator};
+use super::{Ending, Lack, RunSpec, Simulator};
 use crate::admission::{JobSlot, Usage};
 use crate::{Definition, blocking};
 
@@ -34,6 +36,9 @@ const MAX_IDLE_TIME: Duration = Duration::from_secs(5);
 const LAST_WORDS_BYTES: u64 = 500;
 /// A checker's output goes into the manifest, so it must not be able to print these.
 const SECRET_PREFIX: &str = "AWS_";
+
+/// The idle children of all this process's sweeps, which take memory and ids that no slot accounts for.
+static ALL_IDLE: Mutex<Vec<Weak<Idle>>> = Mutex::new(Vec::new());
 
 pub struct ChildProcess {
     allows_checkers: bool,
@@ -82,17 +87,27 @@ impl Gauge {
 impl Simulator for ChildProcess {
     async fn run(&self, spec: &RunSpec, slot: &JobSlot) -> Ending {
         let ending = self.supervise(spec, slot).await;
-        ending.unwrap_or_else(|error| Ending::Unfit(format!("can't start the run: {error}")))
+        ending.unwrap_or_else(|error| {
+            Ending::Unfit((&error).into(), format!("can't start the run: {error}"))
+        })
     }
 }
 
 impl ChildProcess {
     /// `allows_checkers` is whether the user lets the sweep's checkers run on this machine.
     pub fn new(allows_checkers: bool) -> Self {
-        Self { allows_checkers, idle: Arc::default() }
+        let idle = Arc::default();
+        let mut all_idle = ALL_IDLE.lock().unwrap_or_else(PoisonError::into_inner);
+        all_idle.retain(|idle| idle.strong_count() > 0);
+        all_idle.push(Arc::downgrade(&idle));
+        Self { allows_checkers, idle }
     }
 
     async fn supervise(&self, spec: &RunSpec, slot: &JobSlot) -> io::Result<Ending> {
+        let needs_new_child = spec.manner.is_cold || self.idle.lock().is_empty();
+        if needs_new_child && slot.needs_all_room() {
+            end_idle_children().await;
+        }
         let waiting = self.idle.lock().pop().and_then(|(_, child)| child.if_fit_for(spec));
         let mut child = waiting.map_or_else(|| Child::spawn(spec, self.allows_checkers), Ok)?;
         let (mut gauge, started) =
@@ -124,7 +139,7 @@ impl ChildProcess {
                 // Its processors stay claimed for as long as it lives.
                 child.process.kill().await?;
             }
-            Ending::Failed(_) | Ending::Unfit(_) => {}
+            Ending::Failed(_) | Ending::Unfit(..) => {}
         }
         Ok(ending)
     }
@@ -137,6 +152,16 @@ impl ChildProcess {
             idle.upgrade()?.lock().retain(|(since, _)| since.elapsed() < MAX_IDLE_TIME);
             Some(())
         });
+    }
+}
+
+async fn end_idle_children() {
+    let all_idle = ALL_IDLE.lock().unwrap_or_else(PoisonError::into_inner).clone();
+    for idle in all_idle {
+        let children = idle.upgrade().map(|idle| std::mem::take(&mut *idle.lock()));
+        for (_, mut child) in children.unwrap_or_default() {
+            child.process.kill().await.ok();
+        }
     }
 }
 
@@ -191,6 +216,7 @@ impl Child {
             spec,
         })?;
         request.push(b'\n');
+        let kills_before = memory_kills();
         // If the child has died already, its status says more than this error would.
         self.requests.write_all(&request).await.ok();
 
@@ -223,19 +249,24 @@ impl Child {
         };
         match ended {
             Some(ended) => Ok(ended),
-            None => Ok((self.death(said).await?, None)),
+            None => Ok((self.death(said, kills_before).await?, None)),
         }
     }
 
     /// `said` is what has been read of its stderr during this run.
-    async fn death(&mut self, mut said: Vec<u8>) -> io::Result<Ending> {
+    async fn death(&mut self, mut said: Vec<u8>, kills_before: u64) -> io::Result<Ending> {
         // A child that closes its stdout is exiting already, and this doesn't change its status.
         self.process.start_kill()?;
         let status = self.process.wait().await?;
         let room = LAST_WORDS_BYTES - said.len() as u64;
         (&mut self.messages).take(room).read_to_end(&mut said).await?;
         let said = String::from_utf8_lossy(&said);
-        Ok(Ending::Failed(format!("the run died with {status} {said}").trim_end().into()))
+        let reason = format!("the run died with {status} {said}").trim_end().into();
+        let was_killed = status.signal() == Some(Signal::KILL.as_raw());
+        Ok(match was_killed && memory_kills() > kills_before {
+            true => Ending::Unfit(Lack::Room, reason),
+            false => Ending::Failed(reason),
+        })
     }
 }
 

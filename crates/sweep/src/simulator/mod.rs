@@ -1,6 +1,7 @@
 //! What a worker needs in order to turn a seed into a run.
 
 mod child;
+mod lack;
 mod serve;
 
 use std::path::PathBuf;
@@ -12,6 +13,7 @@ use tidelock_inputs::{ContentFolder, Listing};
 use tidelock_runner::PackMode;
 
 pub use self::child::{CHILD_COMMAND, ChildProcess};
+pub use self::lack::Lack;
 pub use self::serve::serve_parent;
 use crate::admission::JobSlot;
 use crate::{Definition, InputRequest, RunName};
@@ -89,5 +91,5 @@ pub enum Ending {
     GaveWay,
     Failed(String),
     /// It failed for want of something that another machine may have.
-    Unfit(String),
+    Unfit(Lack, String),
 }

@@ -3,13 +3,12 @@
 //! What outlives a run is the parsed scenario and the listing, which are immutable, and a pool of
 //! files by their hash. Each run gets new guests, new workers and new shared memory.
 
-use std::io::{self, BufRead, ErrorKind, Write};
+use std::io::{self, BufRead, Write};
 use std::ops::ControlFlow;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
-use rustix::io::Errno;
 use rustix::process::{Signal, set_parent_process_death_signal};
 use serde::{Deserialize, Serialize};
 use tidelock_engine::Error::NeedsProcesses;
@@ -19,7 +18,7 @@ use tidelock_runner::{Attempt, Options, Pace, WarmState, own_cpu, source_of};
 use tidelock_scenario::{Branch, Scenario};
 use tidelock_trace::{Detail, Durability};
 
-use super::{Ending, Keep, Manner, RunSpec, Width};
+use super::{Ending, Keep, Lack, Manner, RunSpec, Width};
 use crate::{Definition, Error, InputRequest, Result};
 
 /// A run spec. Its two large parts are left out if they are the same as in the last one.
@@ -184,35 +183,10 @@ fn ending_of(result: Result<()>) -> Ending {
             let first: &dyn std::error::Error = &error;
             let causes = std::iter::successors(Some(first), |error| error.source());
             let reason = causes.map(ToString::to_string).collect::<Vec<_>>().join(": ");
-            if is_machines_fault(&error, &reason) {
-                Ending::Unfit(reason)
-            } else {
-                Ending::Failed(reason)
+            match Lack::of(&error) {
+                Some(lack) => Ending::Unfit(lack, reason),
+                None => Ending::Failed(reason),
             }
         }
     }
-}
-
-/// Some errors were met by another process, so that only their text is known.
-fn is_machines_fault(error: &Error, reason: &str) -> bool {
-    use tidelock_inputs::Error as Input;
-    use tidelock_runner::Error as Run;
-    const ERRNOS: [Errno; 8] = [
-        Errno::AGAIN,
-        Errno::DQUOT,
-        Errno::IO,
-        Errno::MFILE,
-        Errno::NFILE,
-        Errno::NOMEM,
-        Errno::NOSPC,
-        Errno::ROFS,
-    ];
-    let is_by_its_kind = match error {
-        Error::Runner(Run::Checker { cause, .. }) => {
-            matches!(cause.kind(), ErrorKind::NotFound | ErrorKind::PermissionDenied)
-        }
-        Error::Runner(Run::Input(error)) => matches!(error, Input::Read { .. } | Input::Damaged(_)),
-        error => matches!(error, Error::Runner(Run::NoChecker(_) | Run::Processor(_))),
-    };
-    is_by_its_kind || ERRNOS.iter().any(|errno| reason.contains(&errno.to_string()))
 }

@@ -5,11 +5,16 @@
 //! counts against the run, nor does one after which a control run fails too. If no machine is fit for
 //! it, it is *postponed* until the next submitter, or the next new worker.
 //!
+//! **Checkers and crowds.** What may be the doing of the machine or of its other runs gets a [`second_try`]
+//! before anything is recorded.
+//!
 //! **Deaths.** Workers die for many reasons, and hardly ever of a run. So a worker that takes over
 //! a suspect first makes a *control run*, which is known to be harmless, and then waits for a while.
 //! Whatever else is killing workers will as a rule strike in that time. Only a death after it counts.
 //!
 //! The dispatcher [rules](rule), from the records that workers leave.
+
+mod second_try;
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -18,12 +23,13 @@ use tidelock_ledger::Fact;
 use tokio::time::sleep;
 use tracing::info;
 
+pub(crate) use self::second_try::{Made, Making};
 use crate::admission::JobSlot;
 use crate::attempt::{Entry, Event};
 use crate::dispatch::{Assignment, Member};
 use crate::job::{Job, Purpose, WorkerId};
 use crate::runner::MAX_TRIES;
-use crate::simulator::Ending;
+use crate::simulator::{Ending, Lack};
 use crate::{History, Result, RunName, Runner};
 
 /// A job that has been abandoned this often may be what kills the workers. It is split into single
@@ -128,7 +134,7 @@ impl Runner {
         let Ending::Failed(reason) = &ending else { return Ok(ending) };
         if self.control.get() != Some(run) && self.fails_control(slot).await? {
             let reason = format!("{reason}; a run that has had a result gave none either");
-            return Ok(Ending::Unfit(reason));
+            return Ok(Ending::Unfit(Lack::Fitness, reason));
         }
         Ok(ending)
     }
@@ -145,7 +151,7 @@ impl Runner {
     async fn fails_control(&self, slot: &JobSlot) -> Result<bool> {
         let Some(control) = self.control.get() else { return Ok(false) };
         info!(seed = control.seed, runs = 1, purpose = "Control", "started");
-        Ok(!self.rehearse(control, slot).await?)
+        Ok(self.rehearse(control, slot).await?.is_err())
     }
 }
 

@@ -196,20 +196,18 @@ impl Txn {
         }
     }
 
-    /// Under read committed, a key that it has not appended to may be read from any of the `past` states.
+    /// A read shows a committed list and then its own appends. Under read committed that may be of any `past` state.
     fn reads_fit(&self, past: &[Database], level: Isolation) -> bool {
-        let (mut own, mut locked) = (past[past.len() - 1].clone(), Vec::new());
+        let states = if level == ReadCommitted { past } else { &past[past.len() - 1..] };
+        let mut own = Database::new();
         self.steps.iter().all(|step| match step {
             &Step::Append(key, value) => {
                 own.entry(key).or_default().push(value);
-                locked.push(key);
                 true
             }
-            Step::Read(key, list) => {
-                let has_it = |state: &Database| state.get(key).map_or(&[][..], |list| list) == list;
-                has_it(&own)
-                    || level == ReadCommitted && !locked.contains(key) && past.iter().any(has_it)
-            }
+            Step::Read(key, list) => states.iter().any(|state| {
+                [state, &own].into_iter().flat_map(|part| part.get(key)).flatten().eq(list)
+            }),
         })
     }
 

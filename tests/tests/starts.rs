@@ -129,7 +129,10 @@ fn a_failure_that_nobody_ever_sees_fails_the_run() {
 
 #[test]
 fn a_command_whose_output_was_all_that_mattered_may_stay_a_zombie() {
-    Script { process: RUNS_ON, ..Script::of("exec sleep 1d < <(sleep 1; exit 1)") }.run().expect(0);
+    for end in ["exit 1", "exec grep word /dev/null"] {
+        let text = &format!("exec sleep 1d < <(sleep 1; {end})");
+        Script { process: RUNS_ON, ..Script::of(text) }.run().expect(0);
+    }
 }
 
 #[test]

@@ -40,8 +40,8 @@ pub struct FailedChild {
     /// Its parent ignores `SIGCHLD`, so it leaves no zombie.
     is_discarded: bool,
     may_end_run: bool,
-    /// Its output went to a pipe, as in `<(grep …)`, so that was all that anybody wanted of it.
-    is_piped: bool,
+    /// Its stdout is a pipe, or it has closed that, as GNU's filters do. So its output was all that was wanted.
+    is_filter: bool,
 }
 
 impl FailedChild {
@@ -115,7 +115,8 @@ fn note_failed_child(kernel: &mut Kernel, place: u32, pid: Pid, status: Status) 
         at,
         last_second: view(kernel, place).0.start.holds.last_second_began(at),
         is_discarded: kernel.process_of(parent).signals.wants_no_zombies(),
-        is_piped: family::pipe_at(kernel, pid, Fd(1)).is_some(),
+        is_filter: family::pipe_at(kernel, pid, Fd(1)).is_some()
+            || kernel.process_of(pid).descriptors.get(Fd(1)).is_err(),
         may_end_run: recent_disk_error(kernel, place, status).is_none()
             && !may_be_allowed(kernel, pid, status),
     };
@@ -166,7 +167,7 @@ fn leave_failed_children(kernel: &mut Kernel, place: u32, parent: Pid) {
 pub fn judge_zombies(kernel: &mut Kernel) {
     for place in kernel.supervisor.places() {
         for (pid, child) in core::mem::take(&mut service(kernel, place).start.failed_children) {
-            if !child.is_piped
+            if !child.is_filter
                 && child.at + TIME_TO_WAIT < kernel.now
                 && child.is_unseen(kernel, pid)
             {

@@ -4,11 +4,15 @@
 
 **Cause.** A refusal to look for the marker was taken for its absence. So was a refusal to read the start of a report.
 
-**Fix.** In the scenario's folder or a `bind`, such an entry refuses the run by its name, once a guest lists or names it. `lost+found` is known to be no run.
-To hide it would only have moved the bug, since an ordinary private folder would then give the second digest. Nothing that shows from outside tells the two apart.
+**Fix.** Runs, stores, bundles, reports and the cache get an extended attribute, whose name anybody may list. An entry that can't be opened is hidden if it has that.
 
-**Test.** `a_run_or_a_report_that_the_user_may_not_open_is_named_and_never_shown` in `hidden_files.rs`.
+**Still open.** A closed run with no such attribute is shown: one of an earlier release, a copy by plain `cp`, or one on a file system that has none. Nothing else that shows from outside tells it from an ordinary folder.
 
-**Cost.** A scenario whose guests list a folder with somebody else's private entry, such as `/tmp`, now exits with 2. It needs a folder of its own.
+**What failed.** The first fix refused the run at any closed entry. An independent test of it found that a container's private data folder then refused every Python script beside it.
+To hide all closed entries would only have moved the bug, since an ordinary private folder would then give the second digest.
+
+**Test.** `entries_that_the_user_may_not_open_change_no_digest` in `hidden_files.rs`.
+
+**Cost.** One more call for each run.
 
 **Found by:** an independent test of the core.

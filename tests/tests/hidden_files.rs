@@ -24,25 +24,29 @@ fn the_cache_and_the_receipts_are_hidden_below_the_scenarios_folder() {
 }
 
 #[test]
-fn a_run_or_a_report_that_the_user_may_not_open_is_named_and_never_shown() {
+fn entries_that_the_user_may_not_open_change_no_digest() {
     let bench = Bench::default();
     bench.write("s.yaml", alone("/bin/ls", "/scenario"));
+    bench.write("private/key", "");
     bench.tidelock("run s.yaml --out old.run").expect(0);
+    bench.tidelock("sweep s.yaml --seeds 1 --store store").expect(0);
+    bench.tidelock("fetch store --seed 1 --out fetched --bundle bundle").expect(0);
     bench.tidelock("report old.run --out old.html").expect(0);
     // Root may open anything, unless it gives that up.
     let is_root = execute(Command::new("id").arg("-u")).stdout.trim() == "0";
-    let run = || {
-        let mut command = Command::new("setpriv");
-        command.args(is_root.then_some("--bounding-set=-dac_override,-dac_read_search"));
-        command.arg(binary("tidelock")).args(["run", "s.yaml", "--out", "new.run"]);
-        execute(command.current_dir(bench.path("")).env("XDG_CACHE_HOME", bench.path(Bench::CACHE)))
+    let mut command = Command::new("setpriv");
+    command.args(is_root.then_some("--bounding-set=-dac_override,-dac_read_search"));
+    command.arg(binary("tidelock")).args(["run", "s.yaml", "--out", "new.run"]);
+    let set_modes = |mode| {
+        for name in ["old.run", "old.html", "store", "fetched", "bundle", "private"] {
+            fs::set_permissions(bench.path(name), Permissions::from_mode(mode)).unwrap();
+        }
     };
-    for name in ["old.run", "old.html"] {
-        fs::set_permissions(bench.path(name), Permissions::from_mode(0o000)).unwrap();
-        let ended = run();
-        fs::set_permissions(bench.path(name), Permissions::from_mode(0o700)).unwrap();
-        ended.expect(2).says(name);
-    }
-    run().expect(0);
+    set_modes(0o000);
+    let ended = execute(
+        command.current_dir(bench.path("")).env("XDG_CACHE_HOME", bench.path(Bench::CACHE)),
+    );
+    set_modes(0o700);
+    ended.expect(0);
     assert_eq!(bench.digest("new.run"), bench.digest("old.run"));
 }

@@ -57,6 +57,7 @@ impl Bundle {
     ) -> Result<()> {
         let failed = Error::writing(path);
         let file = NewFile::create(path).map_err(&failed)?;
+        tidelock_untrusted::label::put_on(file.as_file());
         let mut writer = Writer::new(BufWriter::new(file.as_file()));
         let hashes = attachments.iter().map(|(name, bytes)| (name.clone(), Hash::of(bytes)));
         let index = Index { attachments: hashes.collect(), listing: listing.clone() };

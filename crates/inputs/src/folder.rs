@@ -12,6 +12,7 @@ use std::sync::{Arc, Mutex};
 use rustix::fs::{FsWord, PROC_SUPER_MAGIC, SeekFrom, major, seek, statfs};
 use rustix::io::Errno;
 use tidelock_protocol::lower::{MARKER, Question, SCRATCH_DIRS, exports};
+use tidelock_untrusted::label;
 
 use crate::bundle::is_bundle;
 use crate::source::{Found, Tree};
@@ -95,11 +96,11 @@ impl Folder {
                 None => metadata = real.metadata()?,
             }
         }
-        self.describe(real, &metadata)
+        Ok(self.describe(real, &metadata))
     }
 
-    fn describe(&self, real: &Path, metadata: &Metadata) -> io::Result<Fact> {
-        Ok(if !(metadata.is_file() || metadata.is_dir()) || self.is_ours(real, metadata)? {
+    fn describe(&self, real: &Path, metadata: &Metadata) -> Fact {
+        if !(metadata.is_file() || metadata.is_dir()) || self.is_ours(real, metadata) {
             Fact::Missing
         } else if metadata.is_dir() {
             Fact::Directory
@@ -109,30 +110,19 @@ impl Folder {
                 executable: metadata.mode() & 0o111 != 0,
                 modified: Some(metadata.mtime()),
             }
-        })
+        }
     }
 
-    /// Whether Tidelock has made this file or folder. In a mount it fails if this user can't tell, since
-    /// either guess could show guests something else than another user's guests see.
-    fn is_ours(&self, real: &Path, metadata: &Metadata) -> io::Result<bool> {
-        let is_mounted = matches!(self.links, Links::Mounted { .. });
-        let answer = match metadata.is_dir() {
-            true if real == self.root || real.ends_with("lost+found") => Ok(false),
+    /// Whether Tidelock has made this file or folder. One that this user may not open is known by its label.
+    fn is_ours(&self, real: &Path, metadata: &Metadata) -> bool {
+        let by_content = match metadata.is_dir() {
+            true if real == self.root => Ok(false),
             true => real.join(MARKER).try_exists(),
             false if is_bundle(real, metadata.len()) => Ok(true),
-            false if is_mounted => is_export(real),
+            false if matches!(self.links, Links::Mounted { .. }) => is_export(real),
             false => Ok(false),
         };
-        match answer {
-            Err(error) if is_mounted && error.kind() == ErrorKind::PermissionDenied => {
-                Err(io::Error::other(format!(
-                    "you may not open {}, which may be a run or a report that guests mustn't see; \
-                     make it readable, or move it out of that folder",
-                    real.display()
-                )))
-            }
-            answer => Ok(answer.unwrap_or(false)),
-        }
+        by_content.unwrap_or_else(|_| label::is_on(real))
     }
 
     /// `None` for a relative link that leaves a mount. No target could lead there without showing
@@ -245,7 +235,8 @@ fn is_hidden(name: &OsStr) -> bool {
     name.as_bytes().starts_with(HIDDEN_PREFIX)
 }
 
-fn is_export(path: &Path) -> io::Result<bool> {
+/// Whether the file is a report, a capture or the like that Tidelock has written.
+pub fn is_export(path: &Path) -> io::Result<bool> {
     let mut start = Vec::new();
     let longest = exports::ALL.iter().map(|it| it.len() as u64).max().unwrap_or(0);
     File::open(path)?.take(longest).read_to_end(&mut start)?;

@@ -32,6 +32,7 @@ use std::sync::{Mutex, MutexGuard, PoisonError};
 pub use bundle::Bundle;
 pub use coverage::Covered;
 pub use error::{Error, Result};
+pub use folder::is_export;
 pub use hash::Hash;
 pub use image::{
     HealthCheck, ImageBudget, ImageCache, ImageConfig, Reference, StoredImage, is_oci_layout,

@@ -5,7 +5,7 @@ use std::io;
 use std::path::{Path, PathBuf};
 
 use tidelock_inputs::MARKER;
-use tidelock_untrusted::private;
+use tidelock_untrusted::{label, private};
 
 /// `tidelock` in the user's cache folder, if the environment names one and it is the user's alone.
 pub fn user_cache() -> Option<PathBuf> {
@@ -16,7 +16,9 @@ pub fn user_cache() -> Option<PathBuf> {
 
 /// Makes a folder that is the user's alone, and that guests don't see, or makes an existing one so.
 pub fn make_hidden_folder(path: &Path) -> io::Result<()> {
-    if private::folder(path, |_| true)?.file(MARKER).is_err() {
+    let folder = private::folder(path, |_| true)?;
+    if folder.file(MARKER).is_err() {
+        label::put_on(folder.as_file());
         File::create(path.join(MARKER))?;
     }
     Ok(())

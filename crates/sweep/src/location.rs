@@ -82,6 +82,7 @@ fn create_folder(path: &Path) -> Result<()> {
     let create = || {
         create_directories(path)?;
         let root = Directory::open(path)?;
+        tidelock_untrusted::label::put_on(root.as_file());
         // The marker hides the store from guests, and must be there before anything else is.
         match root.create_new(MARKER) {
             Err(error) if error.kind() != ErrorKind::AlreadyExists => return Err(error),

@@ -30,7 +30,11 @@ pub fn write_file(path: &Path, write: impl FnOnce(&mut dyn Write) -> Result<()>)
     } else {
         let file = NewFile::create(path).map_err(failed)?;
         buffered(file.as_file(), write)?;
-        file.publish().map_err(failed)
+        file.publish().map_err(failed)?;
+        if tidelock_inputs::is_export(path)? {
+            tidelock_untrusted::label::put_on(File::open(path)?);
+        }
+        Ok(())
     }
 }
 

@@ -50,9 +50,11 @@ pub fn track<T: AsRef<Path>>(create: impl FnOnce() -> io::Result<T>) -> io::Resu
     create().inspect(|draft| drafts.add(draft.as_ref(), None))
 }
 
-/// Makes a hidden folder that is to be renamed when it is whole.
+/// Makes a hidden folder for a run, which is to be renamed when it is whole.
 pub fn folder_in(parent: &Path) -> io::Result<TempDir> {
-    locked(parent, |builder| builder.prefix(UNFINISHED).tempdir_in(parent))
+    let folder = locked(parent, |builder| builder.prefix(UNFINISHED).tempdir_in(parent))?;
+    crate::label::put_on(std::fs::File::open(&folder)?);
+    Ok(folder)
 }
 
 /// The same for a file, which only its owner can read.

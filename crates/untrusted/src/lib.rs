@@ -14,6 +14,7 @@ mod allowance;
 pub mod budget;
 mod directory;
 pub mod drafts;
+pub mod label;
 mod new_file;
 pub mod private;
 mod sparse;

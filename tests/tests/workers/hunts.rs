@@ -36,6 +36,9 @@ fn a_seed_that_came_to_wait_meanwhile_is_seen_through_whatever_the_budget() {
         fs::remove_file(rig.fleet.bench.path("gate")).unwrap();
         let waits = || rig.fleet.as_reader("results store").stdout.contains("waiting");
         eventually("the planted seed waits", waits);
+        // A seed beyond `--runs` may be shown no file, so it can only be named.
+        let short = end(rig.submit("hunt", "hunt s.yaml --store store --runs 1"));
+        short.expect(4).says(&format!("run {planted} waiting"));
         let ended =
             end(rig.submit("hunt", &format!("hunt s.yaml --store store --jobs 1 {budget}")));
         // With no core time left, it may only be able to name the seed.

@@ -1,3 +1,3 @@
 general: { stop_time: 2s, root: ./root }
 hosts:
-  host: { processes: [{ path: /bin/guest, args: poll, may_exit: true, expected_final_state: running }] }
+  host: { execution: native, processes: [{ path: /bin/guest, args: poll, may_exit: true, expected_final_state: running }] }

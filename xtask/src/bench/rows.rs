@@ -77,7 +77,7 @@ pub const ROWS: &[Row] = rows! {
         "8-cores" "Driftnet on 8 cores: speed" "x one worker" AtLeast(6.5),
         "32-cores" "Driftnet on 32 cores: speed" "x one worker" AtLeast(16.0),
     }
-    "spinner" spinner { "spinner" "Driftnet with a spinner: wall time" "x without" AtMost(1.1), }
+    "spinner" spinner { "spinner" "Driftnet with a native spinner: wall time" "x without" AtMost(1.1), }
     "calls" calls {
         "glibc" "recv giving EAGAIN, glibc" "x native" AtMost(1.0),
         "musl" "recv giving EAGAIN, musl" "x native" AtMost(1.0),

@@ -82,7 +82,7 @@ pub fn driftnet_with_spinner_on_and_off() -> String {
         format!("{{ path: ./calls-glibc, args: clock {}, {times}, {end} }}", i64::MAX)
     };
     let spins: Vec<_> = marks_ms.chunks_exact(2).map(spin).collect();
-    let spinner = format!("latency: 5ms, processes: [{}]", spins.join(", "));
+    let spinner = format!("latency: 5ms, execution: native, processes: [{}]", spins.join(", "));
     let marked = with_marks(&with_host(FULL, "spinner", &spinner), &marks_ms);
     stop_at(&marked, Duration::from_millis(marks_ms[2 * SPINS] + 200))
 }

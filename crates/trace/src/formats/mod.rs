@@ -16,7 +16,7 @@ use self::value::Value;
 use crate::{Error, Manifest, Result};
 
 /// The format that this build writes.
-pub const FORMAT: u64 = 7;
+pub const FORMAT: u64 = 8;
 /// The checksums of this format hash zeros like any other bytes.
 pub(crate) const PLAIN_FORMAT: u64 = 3;
 
@@ -32,7 +32,7 @@ pub(crate) struct OldFormat {
     upgrade: fn(&mut Value<'_>),
 }
 
-static OLD_FORMATS: [OldFormat; 4] = [
+static OLD_FORMATS: [OldFormat; 5] = [
     OldFormat {
         number: 3,
         release: ("0.1.0+7f01fb6bf3b8", "b49ecbf"),
@@ -59,6 +59,13 @@ static OLD_FORMATS: [OldFormat; 4] = [
         release: ("0.1.0+d6502edbdc2c", "578acf2"),
         protocol: "",
         types: LazyLock::new(|| types(include_str!("6.json"))),
+        upgrade: |_| {},
+    },
+    OldFormat {
+        number: 7,
+        release: ("0.1.0+6bcc33d19dd2", "d0bfdee"),
+        protocol: "",
+        types: LazyLock::new(|| types(include_str!("7.json"))),
         upgrade: |_| {},
     },
 ];

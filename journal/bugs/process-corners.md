@@ -11,7 +11,7 @@ small ways, with no named error. None changed or lost a byte of a transfer.
 |---|---|
 | which files can be spliced, take `RWF_NOWAIT`, or can be read by `io_submit` (`Facility`) | `files_facilities` |
 | a written `timerslack_ns`; `fsync` in `/sys` | `files_facilities` |
-| the owners and modes in `/proc/PID`; its files for a zombie and for a reaped process; a title that has been unmapped | `files_facilities` |
+| the owners and modes in `/proc/PID`; its files for a zombie and for a reaped process; a title that has been unmapped | `files_facilities`, `files_of_zombies` |
 | waiters in `/proc/locks`; a lease or a late watch on a file that is mapped; a message queue's size and mode | `files_facilities` |
 | `RLIMIT_SIGPENDING` counts a user's signals and timers; a forged timer's signal is left alone | `programs/root_corners.c` |
 | `AT_SECURE` when `execve` changes the effective id; a length for `mlock` that wraps round | `programs/root_corners.c` |

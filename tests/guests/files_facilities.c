@@ -1,6 +1,6 @@
 // Which files can be spliced, or read by `io_submit` or without waiting, and what /proc shows of a process
-// that is guarded or has ended, and of those that wait for locks.
-#include "files.h"
+// that is guarded, and of those that wait for locks.
+#include "entries.h"
 #include "task.h"
 #include <linux/aio_abi.h>
 #include <mqueue.h>
@@ -10,12 +10,6 @@
 #include <sys/sendfile.h>
 #include <sys/sysmacros.h>
 #include <sys/uio.h>
-
-static char text[1 << 16], path[64];
-
-#define EACH(name, list) for (char *name = strtok(strdup(list), " "); name; name = strtok(0, " "))
-static const char *outcome(long result) { return result < 0 ? strerrorname_np(errno) : result ? "some" : "none"; }
-static char *entry(pid_t pid, const char *name) { return sprintf(path, "/proc/%d/%s", pid, name), path; }
 
 static void transfers(void) {
     aio_context_t context = 0;
@@ -33,20 +27,6 @@ static void transfers(void) {
     SHOW(pwritev2(eventfd(0, 0), &(struct iovec){&(long){1}, 8}, 1, -1, RWF_NOWAIT));
     SHOW(preadv2(memfd_create("file", 0), &(struct iovec){text, 1}, 1, 0, RWF_NOWAIT));
     SHOW(pwritev2(memfd_create("file", 0), &(struct iovec){text, 1}, 1, 0, RWF_NOWAIT));
-}
-
-static void ended(void) {
-    EACH(name, "cmdline environ maps smaps status cgroup io mounts net/dev auxv uid_map coredump_filter fdinfo/0 cwd") {
-        int ends[2];
-        MUST(pipe(ends));
-        pid_t child = MUST(fork());
-        if (child == 0) close(ends[1]), _exit(read(ends[0], text, 1));
-        int early = MUST(open(entry(child, name), O_RDONLY));
-        close(ends[1]), MUST(waitid(P_PID, child, &(siginfo_t){0}, WEXITED | WNOWAIT));
-        int late = open(path, O_RDONLY);
-        printf("%s: of a zombie %s", name, outcome(late < 0 ? -1 : read(late, text, 9)));
-        wait(0), printf(", reaped %s\n", outcome(read(early, text, 9)));
-    }
 }
 
 static void owners(void) {
@@ -138,6 +118,6 @@ static void queue(void) {
 int main(int count, char **arguments) {
     title = arguments[0];
     become_ordinary_user(), prctl(PR_SET_DUMPABLE, 1);
-    void (*parts[])(void) = {transfers, ended, owners, unmapped_title, waiters, lease_of_a_mapped_file, watch_of_a_mapped_file, queue};
+    void (*parts[])(void) = {transfers, owners, unmapped_title, waiters, lease_of_a_mapped_file, watch_of_a_mapped_file, queue};
     for (size_t part = 0; part < sizeof parts / sizeof *parts; part++) IN_CHILD(parts[part]());
 }

@@ -196,7 +196,9 @@ impl PseudoEntry {
             _ => (dir.volume, Body::Pseudo(pseudo)),
         };
         // What a process that is not dumpable has is root's, but for its public directories.
-        let is_dumpable = kernel.tasks.process(pseudo.subject.pid).is_some_and(|it| it.is_dumpable);
+        // Linux keeps that flag with the memory, which a thread gives up when it ends.
+        let is_dumpable = kernel.tasks.thread(pseudo.subject.tid).is_some()
+            && kernel.tasks.process(pseudo.subject.pid).is_some_and(|process| process.is_dumpable);
         let is_owned = mode == S_IFDIR | 0o555 || is_dumpable && &*dir.name() != b"net";
         let owner = kernel.tasks.thread_or_zombie(pseudo.subject.tid).filter(|_| is_owned);
         let (uid, gid) =

@@ -19,6 +19,7 @@ use super::unread::Part;
 use super::{Mappings, device, inotify, logs, room};
 use crate::lent_page::LentPage;
 use crate::memory_file::Extent;
+use crate::page::page_down;
 use crate::platform::Platform;
 use crate::prelude::*;
 use crate::signal::{self, Signal};
@@ -233,6 +234,17 @@ impl Regular<'_> {
             signal::raise(kernel, Signal::SIGXFSZ);
         }
         Some(limit.min(Extent::BYTES)).filter(|&limit| needed <= limit).ok_or(Errno::EFBIG)
+    }
+
+    /// The part of a write to attempt. Linux checks `F_SEAL_GROW` a page at a time, so a write that
+    /// passes the end stops before the page in which it would, and fails only if that is its first.
+    pub(super) fn cut_at_seal(self, wanted: Range<u64>) -> Range<u64> {
+        let is_sealed = self.content.borrow().seals & F_SEAL_GROW != 0;
+        if !is_sealed || wanted.end <= self.dentry.size() {
+            return wanted;
+        }
+        let allowed = wanted.start..page_down(self.dentry.size());
+        if allowed.is_empty() { wanted } else { allowed }
     }
 
     /// The caller keeps within [`Regular::limit`], and calls [`Regular::finish_change`].

@@ -151,6 +151,7 @@ impl RegularHandle {
         let room = Regular::limit(kernel, start.saturating_add(1))? - start;
         self.check_alignment(flags, start, &transfer.buffer)?;
         let wanted = start..start + room.min(transfer.buffer.remaining() as u64);
+        let wanted = self.regular().cut_at_seal(wanted);
         let end = disk::faults::end_of_write(kernel, &self.dentry, wanted);
         if self.is_direct(flags) {
             let pages = page_down(start)..end;

@@ -46,6 +46,14 @@ impl Suite for CPython {
             "socket:IPPROTO_UDPLITE",
         ]
     }
+
+    fn native_launcher(&self, bench: &Bench) -> Vec<&str> {
+        bench.compile("programs/without_sockets.c", &["-lseccomp"]);
+        let words = [&["./without_sockets"], self.absent(), &["--"]].concat();
+        // A launcher that can't start would fail every case natively, and so excuse them all.
+        execute(Command::new(bench.path(words[0])).args(&words[1..]).arg("true")).expect(0);
+        words
+    }
 }
 
 #[test]

@@ -40,6 +40,11 @@ pub trait Suite: Sync {
 
     /// Features that the suite probes for, and does without.
     fn absent(&self) -> &[&str];
+
+    /// The words before the command on real Linux, which make it lack what is absent inside.
+    fn native_launcher(&self, _bench: &Bench) -> Vec<&str> {
+        Vec::new()
+    }
 }
 
 /// The cases that did not pass, each with the diagnostics of its run.
@@ -145,7 +150,8 @@ fn run_natively(suite: &dyn Suite, cases: &[String]) -> Ended {
     let home = bench.path("");
     let folder = home.to_str().expect("a plain path");
     let mut command = Command::new("timeout");
-    command.args(["--signal=KILL", "300"]).args(suite.command(cases)).current_dir(&home);
+    command.args(["--signal=KILL", "300"]).args(suite.native_launcher(&bench));
+    command.args(suite.command(cases)).current_dir(&home);
     command.env_clear().envs(environment(folder, folder));
     if fs::metadata(&home).expect("the folder exists").uid() == 0 {
         fs::set_permissions(&home, fs::Permissions::from_mode(0o777)).expect("the folder is ours");

@@ -110,7 +110,10 @@ static void elsewhere(unsigned flags) {
     SHOW(epoll_wait(epoll, &event, 1, 0));
 
     queue_read(&ring), write_soon();
-    while (epoll_wait(epoll, &event, 1, -1) != 1) {}
+    int found, is_deferred = flags & IORING_SETUP_DEFER_TASKRUN;
+    while ((found = epoll_wait(epoll, &event, 1, is_deferred ? 2000 : -1)) < 0) {}
+    // Linux 6.18 doesn't wake this wait for deferred work, as 6.1 does.
+    NEEDS(found == 1);
     expect(&ring, "in epoll_wait", 1);
 
     SHOW(enroll(&ring, IORING_REGISTER_EVENTFD, &counter, 1));

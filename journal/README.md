@@ -22,6 +22,8 @@ To understand the design, begin with [catching calls](interception.md), [when ho
 - [How fast a counted processor is](counted-time.md): the default speed, against a real core.
 - [Jitter in the clock](clock-jitter.md): why entropy sources need a clock that doesn't tick in equal steps.
 - [Keys of random streams](random-streams.md): how neighbouring seeds came to share their hosts' random numbers.
+- [A poll has one fixed price](fixed-prices.md): why slowing and catching up gave way, and what that costs.
+- [Only past work decides that a host is counted](past-work.md): no exemptions, and ticks as a true bound.
 
 ## The simulated kernel
 
@@ -88,6 +90,9 @@ To understand the design, begin with [catching calls](interception.md), [when ho
 - [Shrinking](shrinking.md): making a failure small without turning it into another.
 - [Finding the moment at which a run went wrong](explaining.md): how `explain` spends its few runs.
 - [A debugger that can't disturb](debugging.md): gdb on a replay, forwards and backwards.
+- [A service has one life cycle](one-life-cycle.md): when a start ends, who gets a signal, and what becomes of the rest of its family.
+- [The runs that a hunt owes](owed-runs.md): where a chosen run is recorded, and when to stop choosing.
+- [Futures by strikes](futures-by-strikes.md): how `explain` leaves out a fault, whatever set it off.
 
 ## Many machines
 
@@ -102,6 +107,11 @@ To understand the design, begin with [catching calls](interception.md), [when ho
 - [The window](window.md): giving a store no more work than it can take.
 - [The history check, and the real hunt](hunt.md): the first sweeps on real machines under faults.
 - [Results of the history check](history-check-results.md): the tables of those runs, and of later ones.
+- [A machine's trouble is never a seed's result](machines-trouble.md): typed faults, and when a checker is believed.
+- [Damage in a store](damage-in-a-store.md): a read is sound, damaged or unknown, and a repair replaces no result.
+- [Shelves sync for themselves](shelves-sync-for-themselves.md): why a shelf serves its own requests in place of nginx.
+- [Whose receipts](whose-receipts.md): receipts belong to an authority, and how earlier ones are proved.
+- [What is whole](what-is-whole.md): "whole" as evidence, and whose fault a failed read is.
 
 ## Testing Tidelock
 

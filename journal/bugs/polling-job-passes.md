@@ -8,6 +8,6 @@
 
 **Test.** `a_job_that_the_end_would_cut_short_catches_up`, and the four tests after it in `polling.rs`.
 
-**Cost.** A daemon that polls to the end, and isn't proved to wait, takes some real seconds more. A job that outlasts the credit [is a limit](../../tests/limits/job-outlasts-credit/run.sh).
+**Cost.** A daemon that polls to the end, and isn't proved to wait, takes some real seconds more. A job that outlasts the credit [was a limit](job-outlasts-credit.md).
 
 **Found by:** an independent test of `execution: auto`, which compared verdicts with Linux.

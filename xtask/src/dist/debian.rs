@@ -29,7 +29,7 @@ Version: {VERSION}
 Architecture: amd64
 Maintainer: The Tidelock maintainers
 Installed-Size: {size_kib}
-Suggests: gdb, etcd-server, nginx-light
+Suggests: gdb, etcd-server
 Section: devel
 Priority: optional
 Description: deterministic simulator for networked Linux programs

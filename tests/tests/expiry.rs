@@ -36,7 +36,7 @@ fn an_expired_run_is_shown_so_and_is_fetched_as_it_was_without_the_scenario() {
 
     bench.write("conf", "new");
     fs::remove_file(bench.path("s.yaml")).unwrap();
-    ["store/cache", Bench::CACHE]
+    ["store/cache", &format!("{}/tidelock", Bench::CACHE)]
         .iter()
         .for_each(|name| fs::remove_dir_all(bench.path(name)).unwrap());
     bench.tidelock("fetch store --seed 2 --out after --digest x").expect(2);
@@ -129,4 +129,22 @@ fn on_a_fleet_only_the_owner_lets_traces_expire_and_the_fleet_stays_whole() {
     fleet.as_reader("verify store").expect(0);
     fleet.as_reader("fetch store --seed 4 --out run").expect(0);
     assert_eq!(before[&4]["digest"], fleet.bench.digest("run"));
+}
+
+#[test]
+fn another_user_makes_an_expired_run_again_only_by_leave() {
+    let bench = Bench::default();
+    bench.write("s.yaml", tidelock_tests::alone("/bin/echo", "hello"));
+    bench.tidelock("sweep s.yaml --seeds 1 --store store").expect(0);
+    bench.tidelock("collect store --expire-after 0s").expect(0);
+    let as_other = |arguments: &str| {
+        let mut command = bench.command(arguments.split(' '));
+        tidelock_tests::execute(command.env("XDG_STATE_HOME", bench.path(".tidelock-other")))
+    };
+    // To have read the store doesn't make it theirs.
+    as_other("results store").expect(0);
+    as_other("fetch store --seed 1 --out theirs").expect(2).says("--allow-guests");
+    as_other("fetch store --seed 1 --out theirs --allow-guests").expect(0);
+    bench.copy("store", "moved");
+    bench.tidelock("fetch moved --seed 1 --out ours").expect(0);
 }

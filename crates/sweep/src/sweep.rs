@@ -15,7 +15,7 @@ pub struct Sweep {
     /// The hash of the definition.
     pub id: Hash,
     /// Differs each time that the same sweep is started in an empty store. Copies share it.
-    pub(crate) start: u64,
+    pub start: u64,
     pub definition: Arc<Definition>,
 }
 

@@ -7,7 +7,7 @@ use std::time::UNIX_EPOCH;
 
 use tidelock_inputs::Source;
 use tidelock_runner::{Recipe, user_cache, work_cache};
-use tidelock_sweep::{CopiedInputs, Sweep};
+use tidelock_sweep::{CopiedInputs, Sweep, receipts_folder};
 use tidelock_trace::{Digest, Manifest};
 use tidelock_untrusted::private;
 
@@ -90,6 +90,23 @@ pub fn note_own(manifest: &Manifest) {
 
 pub fn is_own(manifest: &Manifest) -> bool {
     read(OWN, manifest).is_some()
+}
+
+/// The empty file that says that the user has swept this store's scenario. It outlives the cache.
+fn sweep_record(sweep: &Sweep) -> Option<PathBuf> {
+    Some(receipts_folder()?.with_file_name("sweeps").join(format!("{}-{}", sweep.id, sweep.start)))
+}
+
+/// If this fails, `fetch` only asks for leave that it need not have.
+pub fn note_own_sweep(sweep: &Sweep) {
+    if let Some(path) = sweep_record(sweep) {
+        path.parent().map(fs::create_dir_all);
+        fs::write(path, "").ok();
+    }
+}
+
+pub fn is_own_sweep(sweep: &Sweep) -> bool {
+    sweep_record(sweep).is_some_and(|path| path.exists())
 }
 
 pub fn note_fetched(manifest: &Manifest, address: &StoreAddress) {

@@ -34,6 +34,11 @@ pub struct Fetch {
     /// Also make a bundle, which replays on a machine that lacks the programs
     #[arg(long, value_name = "FILE")]
     bundle: Option<PathBuf>,
+    // Off because a stranger's programs run natively, with no sandbox. Turn it on if you would replay
+    // that store's runs. See journal/bugs/fetch-runs-programs.md.
+    /// Run the programs of a store that you haven't swept, if the run has expired
+    #[arg(long)]
+    allow_guests: bool,
     #[command(flatten)]
     checkers: Checkers,
     #[command(flatten)]
@@ -60,6 +65,18 @@ impl Fetch {
         conclude(Exit::Passed, format_args!("digest {digest}"))
     }
 
+    /// Leave for a store's checkers or its build is far more than leave for its guests.
+    fn admit_guests(&self, sweep: &Sweep) -> Result<()> {
+        let is_trusted = self.checkers.allow_checkers || self.other_build.is_allowed();
+        if self.allow_guests || is_trusted || provenance::is_own_sweep(sweep) {
+            return Ok(());
+        }
+        let problem =
+            "that would run the programs of a store that you haven't swept on this machine";
+        Err(crate::error::Error::new(Exit::BadInput, problem)
+            .help("if you trust them, give --allow-guests"))
+    }
+
     async fn remake(&self, sweep: &Sweep, expired: ExpiredRun) -> Result<()> {
         log_warnings();
         note(format_args!(
@@ -68,6 +85,7 @@ impl Fetch {
         ));
         self.other_build.become_version_of(sweep).await?;
         self.checkers.admit(&sweep.definition.text)?;
+        self.admit_guests(sweep)?;
         let setup = Setup {
             workplace: Workplace::new(1),
             pack_mode: PackMode::Auto,

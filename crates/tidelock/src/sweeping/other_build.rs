@@ -20,6 +20,10 @@ pub struct OtherBuild {
 }
 
 impl OtherBuild {
+    pub fn is_allowed(self) -> bool {
+        self.allow_build.is_some()
+    }
+
     /// Returns if this is the sweep's version. Otherwise that version takes over this process, with its arguments.
     pub async fn become_version_of(self, sweep: &Sweep) -> Result<()> {
         let folder = default_cache()?.join("builds");

@@ -13,6 +13,7 @@ use tidelock_sweep::{
 use super::{StoreAddress, WorkerOptions, default_cache};
 use crate::error::Result;
 use crate::forking::Forking;
+use crate::provenance;
 
 #[derive(clap::Args)]
 pub struct SessionOptions {
@@ -88,7 +89,9 @@ impl SessionOptions {
             store.repair_journal().await?;
         }
         let sweep = match proposal {
-            Some(proposal) => Sweep::propose(&store, proposal).await?,
+            Some(proposal) => {
+                Sweep::propose(&store, proposal).await.inspect(provenance::note_own_sweep)?
+            }
             None => Sweep::open(&store).await?,
         };
         // With a proposal, the store's checkers are those of a scenario that the user has named.

@@ -163,3 +163,21 @@ fn a_server_has_its_grace_and_is_judged_however_the_signal_reaches_it() {
         );
     }
 }
+
+#[test]
+fn a_pipeline_whose_reader_a_stop_has_ended_is_not_blamed() {
+    let bench = Bench::default();
+    bench.write("app", "line=$(trap 'echo late; exit' TERM; sleep 9 > /dev/null & wait)");
+    let stops = [
+        ("expected_final_state: running", "{ do: kill, signal: SIGTERM, at: 1s, for: 1s }"),
+        ("shutdown_time: 1s, expected_final_state: { signaled: SIGTERM }", ""),
+    ];
+    for (number, (end, fault)) in stops.into_iter().enumerate() {
+        let scenario = format!(
+            "general: {{ stop_time: 5s }}
+hosts: {{ h: {{ processes: [{{ path: sh, args: /scenario/app, {end} }}] }} }}
+faults: [{fault}]"
+        );
+        bench.run(&scenario, &format!("run{number}"), "").expect(0);
+    }
+}

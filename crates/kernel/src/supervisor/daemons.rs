@@ -221,11 +221,14 @@ fn obeys(kernel: &Kernel, pid: Pid, status: Status) -> bool {
 }
 
 /// What is left of a start that is ending may well fail for want of the rest. Only those whom the shutdown
-/// or a fault has told to end must still do so properly.
+/// or a fault has told to end must still do so properly, unless it has taken the reader of their output.
 fn is_left_over(kernel: &Kernel, place: u32, pid: Pid, status: Status) -> bool {
     let (service, plan) = view(kernel, place);
+    let is_cut_off =
+        dies_of(status, Signal::SIGPIPE.number()) && family::pipe_at(kernel, pid, Fd(1)).is_some();
     match (plan.shutdown.filter(|_| service.is_shut_down), service.phase) {
         _ if service.is_down() => true,
+        (Some(_), _) | (_, Phase::Ending { .. }) if is_cut_off => true,
         (Some(shutdown), _) => {
             !service.start.stopping.contains(&pid) || dies_of(status, shutdown.signal)
         }

@@ -895,9 +895,11 @@ fn nor_does_one_that_is_taken_from_a_supplement() {
         ([(macros, "0"), (name, "0")], ["shares with another file"; 2]),
     ];
     for (attributes, expected) in cases {
-        for (is_first, expected) in [true, false].into_iter().zip(expected) {
+        // Inputs are cleaned in the order of their names, and any other file when gdb opens it.
+        let routes = [(Some("a"), false), (Some("z"), false), (None, true), (None, false)];
+        for ((input, is_first), expected) in routes.into_iter().zip(expected.repeat(2)) {
             let bench = Bench::default();
-            let supplement = bench.path("shared").display().to_string();
+            let supplement = input.map_or(bench.path("shared").display().to_string(), String::from);
             bench.write("shared.s", unit_with([LINE, (value, "6")]) + strings);
             let link = format!(
                 r#".section .gnu_debugaltlink; .asciz "{supplement}"; .quad 0x1111111111111111
@@ -905,14 +907,20 @@ fn nor_does_one_that_is_taken_from_a_supplement() {
                 "#
             );
             bench.write("p.s", unit_with(attributes) + &link);
-            bench.write("p.c", "#include <unistd.h>\nint main(void) { sleep(1); }");
+            let open = input.map(|name| format!(r#"open("/scenario/{name}", 0);"#));
+            let main = format!("int main(void) {{ {} sleep(1); }}", open.unwrap_or_default());
+            bench.write("p.c", format!("#include <fcntl.h>\n#include <unistd.h>\n{main}"));
             let build = format!(
                 "cc -shared -nostdlib -Wl,--build-id=0x1111111111111111 shared.s -o {supplement} &&
                 cc -Wa,--noexecstack p.c p.s -o p"
             );
             let open_first = is_first.then(|| format!("-iex=symbol-file {supplement}"));
             let arguments = open_first.into_iter().chain(["-ex=whatis variable".into()]);
-            let text = shown_with(&bench, &build, "{path: ./p}", arguments);
+            // Only a program that is no input is cleaned after gdb has started.
+            let unpacked =
+                "{path: sh, args: [-c, 'gzip -dc /scenario/p.gz > p; chmod +x p; exec ./p']}";
+            let program = if is_first { unpacked } else { "{path: ./p}" };
+            let text = shown_with(&bench, &(build + " && gzip -k p"), program, arguments);
             assert!(text.contains(expected) && !text.contains("\nforged"), "{expected}\n{text}");
         }
     }

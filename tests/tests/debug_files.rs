@@ -78,3 +78,14 @@ fn each_image_of_an_upgraded_host_has_its_own_symbols() {
         ["200", "100", "200"]
     );
 }
+
+#[test]
+fn a_debug_file_that_the_guest_has_read_gives_the_symbols() {
+    let bench = with_versions("");
+    shell(
+        &bench,
+        "objcopy --only-keep-debug app1 split; objcopy -S --add-gnu-debuglink=split app1",
+    );
+    let host = script("cd /scenario; read line < split; exec ./app1");
+    assert_eq!(balances(&bench, "app1", &host, RESTART), ["100"; 3]);
+}

@@ -36,7 +36,7 @@ pub fn run_gdb(
     let folder = folder.and_then(|it| temporary_folder(&it, ".tidelock-gdb-"));
     let folder = folder.map_err(cannot("make a folder for gdb"))?;
     let (root, script) = (sysroot::within(folder.path()), folder.path().join("commands"));
-    fs::create_dir(&root).map_err(cannot("make a folder for gdb"))?;
+    sysroot::fill(folder.path(), alone.original, &alone.plan())?;
     fs::write(&script, COMMANDS).map_err(cannot("write gdb's commands"))?;
     let history_file = folder.path().join("history");
     fs::write(&history_file, encode(history)).map_err(cannot("write the host's history"))?;

@@ -10,17 +10,64 @@ use std::path::{Component, Path, PathBuf};
 use std::{fs, io};
 
 use linux_raw_sys::auxvec::AT_BASE;
-use tidelock_inputs::Hash;
+use tidelock_inputs::{Fact, Hash, Name};
 use tidelock_protocol::debug::FileOf;
+use tidelock_protocol::lower::split_image;
+use tidelock_protocol::world::{FileSource, HostPlan, SCENARIO_FOLDER};
+use tidelock_runner::Original;
 use tidelock_untrusted::Escaped;
 
 use crate::session::Session;
 use crate::supplement::Records;
-use crate::{libraries, names, separate};
+use crate::{Error, Result, libraries, names, separate};
 
 /// Where the root is in gdb's `folder`.
 pub fn within(folder: &Path) -> PathBuf {
     folder.join("root")
+}
+
+/// Makes the root, with the ELF files among the run's inputs. gdb looks for some that no process maps, such as
+/// a split program's debug file, or a supplement.
+pub fn fill(folder: &Path, original: &Original, host: &HostPlan) -> Result<()> {
+    let cannot = |cause| Error::System { what: "copy the programs for gdb", cause };
+    let root = within(folder);
+    fs::create_dir(&root).map_err(cannot)?;
+    for (_, input, fact) in original.recipe.inputs.iter() {
+        let seen_at = paths_on(host, input);
+        let (Fact::Blake3(hash), false) = (fact, seen_at.is_empty()) else { continue };
+        let mut bytes = original.source.read(input, *hash).map_err(tidelock_runner::Error::from)?;
+        if !bytes.starts_with(names::ELF_MAGIC) {
+            continue;
+        }
+        names::clean(&mut bytes, Escaped::field(input), Some(&Records::within(folder)));
+        let copy = folder.join(name_of_copy(input.as_bytes()));
+        fs::write(&copy, bytes).map_err(cannot)?;
+        for path in seen_at {
+            let path = Name::from(&*names::on_one_line(path.as_bytes()));
+            make_way(&root, path.as_path())
+                .and_then(|place| fs::hard_link(&copy, place))
+                .map_err(cannot)?;
+        }
+    }
+    Ok(())
+}
+
+fn name_of_copy(input: &[u8]) -> String {
+    format!("input-{}", Hash::of(input))
+}
+
+/// Where `host` finds what lies at `lower` in the lower layer.
+fn paths_on(host: &HostPlan, lower: &Name) -> Vec<Name> {
+    let (image, path) = split_image(lower.as_bytes());
+    let is_scenarios =
+        [SCENARIO_FOLDER, "/outside"].iter().any(|top| lower.as_path().starts_with(top));
+    let direct = (image == host.image.as_bytes() || is_scenarios).then(|| Name::from(path));
+    let bound = host.files.iter().filter_map(|file| {
+        let FileSource::Bind(source) = &file.source else { return None };
+        let rest = lower.as_path().strip_prefix(source).ok()?;
+        Some(Name::from(&*PathBuf::from_iter(Path::new(&file.path).iter().chain(rest))))
+    });
+    direct.into_iter().chain(bound).collect()
 }
 
 /// Whether gdb looks for a file of this name below the root.
@@ -57,7 +104,7 @@ fn clean_copy(session: &Session, file: FileOf, name: &Path, folder: &Path) -> io
     let unmapped = || io::Error::other("the process has no such file");
     let read = || session.read_file(file).ok_or_else(unmapped);
     let copy = folder.join(match session.file(file).ok_or_else(unmapped)?.input {
-        Some(input) => format!("input-{}", Hash::of(&input)),
+        Some(input) => name_of_copy(&input),
         None => format!("written-{}", Hash::of(&read()?)),
     });
     if !copy.exists() {

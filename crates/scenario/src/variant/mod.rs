@@ -141,6 +141,10 @@ impl<'a> Variant<'a> {
         let document = &self.scenario.document;
         let mut general = json!(document.general);
         general["seed"] = json!(self.seed);
+        let time_cut = self.stop_time..self.scenario.stop_time();
+        if let Some(fork) = self.scenario.fork().filter(|fork| time_cut.contains(&fork.at())) {
+            (general["seed"], general["fork"]) = (json!(fork.seed), Value::Null);
+        }
         general["stop_time"] = json!(Time(self.stop_time.as_nanos()));
         general["folder"] = json!(self.scenario.folder().to_string_lossy());
         // With fewer hosts, the scenario might look like one for Shadow.

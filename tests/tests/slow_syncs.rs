@@ -76,3 +76,30 @@ checks:
     bench.write("s.yaml", scenario);
     bench.tidelock("sweep s.yaml --store store --jobs 2 --seeds 1..100").expect(0);
 }
+
+/// Syncs pages of a large mapping one by one. After a power cut it prints how many have their byte.
+const PAGES: &str = "
+import mmap, os, time
+file = os.open('/var/tmp/pages', os.O_CREAT | os.O_RDWR)
+if time.time() % 60 > 20:
+    print(os.read(file, 64 << 20).count(2))
+    exit()
+os.write(file, bytes([1]) * (64 << 20))
+memory = mmap.mmap(file, 0)
+os.fsync(file)
+for start in range(0, 5000 * 4096, 4096):
+    memory[start] = 2
+    memory.flush(start, 4096)
+time.sleep(99)";
+
+/// To compare the whole file for each page would take several times the budget.
+#[test]
+fn a_slow_msync_submits_only_its_range() {
+    let bench = Bench::default();
+    bench.write("pages.py", PAGES);
+    let scenario = "general: { stop_time: 30s, cpu_budget: 60s }
+hosts: { db: { processes: [{ path: python3, args: -I /scenario/pages.py }] } }
+faults: [{ do: slow_disk, at: 0s, latency: 1ms }, { do: crash, at: 20s, for: 1s }]";
+    bench.run(scenario, "run", "").expect(0);
+    assert_eq!(bench.output("run", "db", "stdout").trim(), "5000");
+}

@@ -175,14 +175,16 @@ impl Blocks {
         Ok(())
     }
 
-    /// Hands the dirty pages to a device that takes its time.
+    /// Hands the dirty pages within `bytes` to a device that takes its time.
     pub(super) fn submit(
         &mut self,
         kernel: &mut Kernel,
         cache: &mut Image,
+        bytes: Range<u64>,
     ) -> Result<Rc<RefCell<Submission>>, Errno> {
-        self.find_mapped_writes(kernel, cache, WHOLE_FILE)?;
-        let (pages, mut image) = (self.dirty.clone(), Image::empty(Place::Device));
+        self.find_mapped_writes(kernel, cache, bytes.clone())?;
+        let pages = RangeSet::from_iter(self.dirty_within(bytes));
+        let mut image = Image::empty(Place::Device);
         image.resize(kernel, cache.size())?;
         pages.iter().try_for_each(|run| image.copy(kernel, cache, run.clone()))?;
         Ok(self.submissions.add(Submission {

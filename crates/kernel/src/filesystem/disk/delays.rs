@@ -4,11 +4,14 @@
 //! A call waits first and has its effect afterwards, so a power cut in the wait finds nothing of it done.
 //! But a sync of some files covers only what it had [submitted](super::submitted) when it began.
 
-use tidelock_protocol::world::HostFault;
+use core::ops::Range;
 
-use super::blocks;
+use tidelock_protocol::world::HostFault;
+use tidelock_protocol::world::strike::Files;
+
 use super::faults::is_among;
 use super::submitted::Submitted;
+use super::{WHOLE_FILE, blocks};
 use crate::filesystem::dentry::Dentry;
 use crate::prelude::*;
 
@@ -23,13 +26,23 @@ struct DeviceWait {
 /// Blocks for as long as the device takes over `files`. With `None`, the call is for the whole disk.
 #[inline]
 pub fn wait(kernel: &mut Kernel, files: Option<&[Dentry]>) -> Result<()> {
-    submit_and_wait(kernel, files, &[]).map(drop)
+    submit_and_wait(kernel, files, &[], 0..0).map(drop)
 }
 
 /// The same for a sync of `files`. The caller holds the result until it has synced them.
 #[inline]
 pub fn wait_to_sync(kernel: &mut Kernel, files: &[Dentry]) -> Result<Submitted> {
-    submit_and_wait(kernel, Some(files), files)
+    wait_to_sync_range(kernel, files, WHOLE_FILE)
+}
+
+/// The same for a sync that reaches no further than `bytes` in any of `files`.
+#[inline]
+pub fn wait_to_sync_range(
+    kernel: &mut Kernel,
+    files: &[Dentry],
+    bytes: Range<u64>,
+) -> Result<Submitted> {
+    submit_and_wait(kernel, Some(files), files, bytes)
 }
 
 #[inline]
@@ -37,12 +50,13 @@ fn submit_and_wait(
     kernel: &mut Kernel,
     files: Option<&[Dentry]>,
     synced: &[Dentry],
+    bytes: Range<u64>,
 ) -> Result<Submitted> {
     // A call that has begun to wait outlasts the fault, but then there is a channel.
     if kernel.filesystem.device_channel.is_none() && kernel.disk_faults().next().is_none() {
         return Ok(Submitted::default());
     }
-    wait_for_faults(kernel, files, synced)
+    wait_for_faults(kernel, files, synced, bytes)
 }
 
 /// As [`wait`], for one file.
@@ -56,14 +70,15 @@ fn wait_for_faults(
     kernel: &mut Kernel,
     files: Option<&[Dentry]>,
     synced: &[Dentry],
+    bytes: Range<u64>,
 ) -> Result<Submitted> {
     let faults = Vec::from_iter(kernel.disk_faults().filter(|fault| {
         let is_target = |file| is_among(&kernel.plan, file, fault.files());
         fault.disk_fault().is_none() && files.is_none_or(|files| files.iter().any(is_target))
     }));
-    if files.is_some() {
-        faults.iter().for_each(|&fault| kernel.on_target_found(fault));
-    }
+    // A call for the whole disk doesn't show that a fault's patterns fit any file.
+    let found = faults.iter().filter(|fault| files.is_some() || fault.files() == Files::ALL);
+    found.for_each(|&fault| kernel.on_target_found(fault));
     let is_hung = faults.iter().any(|fault| matches!(fault, HostFault::HungDisk { .. }));
     let begin = |kernel: &mut Kernel| {
         let latencies = faults.iter().filter_map(|fault| match *fault {
@@ -74,7 +89,8 @@ fn wait_for_faults(
         if since < until {
             kernel.timers.arm(until, |kernel, _| wake_waiters(kernel), 0);
         }
-        let submitted = submit(kernel, if since < until || is_hung { synced } else { &[] })?;
+        let submitted =
+            submit(kernel, if since < until || is_hung { synced } else { &[] }, &bytes)?;
         Ok(DeviceWait { since, until, submitted })
     };
     kernel.with_state(begin, |kernel, &mut DeviceWait { since, until, ref mut submitted }| {
@@ -91,11 +107,13 @@ fn wait_for_faults(
     })
 }
 
-fn submit(kernel: &mut Kernel, files: &[Dentry]) -> Result<Submitted, Errno> {
+fn submit(kernel: &mut Kernel, files: &[Dentry], bytes: &Range<u64>) -> Result<Submitted, Errno> {
     let mut submitted = Submitted::default();
     for file in files {
         blocks::edit(kernel, &file.inode(), |kernel, blocks, cache| {
-            blocks.submit(kernel, cache).map(|submission| submitted.0.push(submission))
+            blocks
+                .submit(kernel, cache, bytes.clone())
+                .map(|submission| submitted.0.push(submission))
         })?;
     }
     Ok(submitted)

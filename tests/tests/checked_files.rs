@@ -59,3 +59,15 @@ fn a_file_that_was_removed_stays_away() {
         .replace("for f in", "test ! -e db1/deep/ledger; for f in");
     with_ledgers().run(&scenario, "run", "").expect(0);
 }
+
+#[test]
+fn a_bind_of_the_project_makes_no_input_of_what_nobody_looks_up() {
+    let scenario = "general: { stop_time: 1s }
+hosts: { db: { files: { app: { bind: . } }, processes: [{ path: cat, args: app/data/ledger }] } }
+checks: [{ run: grep -q opened db/app/data/ledger }]";
+    let bench = with_ledgers();
+    bench.write("data/notes", "one");
+    bench.run(scenario, "run", "").expect(0);
+    bench.write("data/notes", "one, two");
+    bench.tidelock("replay run --allow-checkers").expect(0);
+}

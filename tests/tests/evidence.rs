@@ -221,3 +221,30 @@ fn a_server_may_refuse_to_start_in_its_own_words_if_only_reads_have_failed() {
         Script { process, rest, ..Script::of(text) }.run().expect(code);
     }
 }
+
+#[test]
+fn a_withheld_history_leaves_only_a_checker_that_wants_it_undecided() {
+    let text = &format!("{INVOKE}; {INVOKE} >> log; {OK} >> log");
+    let judged = |command: &str| {
+        let rest = &format!("checks: [{{ run: [sh, -c, '{command}'] }}]");
+        Script { rest, ..Script::of(text) }.scenario()
+    };
+    for command in [
+        "! grep ok $TIDELOCK_HISTORY",
+        "! test -f $TIDELOCK_HISTORY",
+        "what=HISTORY; ! grep ok $(printenv TIDELOCK_$what)",
+    ] {
+        let bench = Bench::default();
+        bench.run(&judged(command), "run", "").expect(1).says("there was no $TIDELOCK_HISTORY");
+        assert!(bench.json("run/manifest.json").to_string().contains("could not be decided"));
+    }
+    Bench::default().run(&judged("true"), "run", "").expect(0);
+}
+
+#[test]
+fn a_fault_that_holds_up_a_sync_of_the_whole_disk_has_struck() {
+    for fault in ["slow_disk, latency: 1ms", "hung_disk"] {
+        let rest = &format!("faults: [{{ at: 1s, for: 1s, do: {fault} }}]");
+        assert!(strikes(Script { rest, ..Script::of("sleep 1.5; echo x > f; sync") }), "{fault}");
+    }
+}

@@ -106,3 +106,34 @@ fn seeds_with_a_comma_for_thousands_are_refused() {
         .expect(2)
         .says("a comma separates");
 }
+
+#[test]
+fn so_are_those_that_begin_with_zero() {
+    let bench = Bench::default();
+    bench.write("s.yaml", alone("true", ""));
+    bench
+        .tidelock("sweep s.yaml --store store --seeds 0..2,000")
+        .expect(2)
+        .says("a comma separates");
+}
+
+#[test]
+fn a_variable_pins_only_what_it_reaches_of_the_checkers_folder() {
+    for line in [
+        r#"for host in h*; do awk '{ print $0 }' "$host/data"; done"#,
+        "bin=$(dirname \"$0\")/data\ncat \"$bin\"/tool $bin/tool",
+    ] {
+        let bench = Bench::default();
+        ["data/secret", "data/tool"].iter().for_each(|name| bench.write(name, ""));
+        let script =
+            format!("#!/bin/sh -e\n{line}\n! find $TIDELOCK_SCENARIO_FOLDER | grep secret");
+        bench.write("check", script);
+        judged(&bench, "echo ok > data", "run: ./check").expect(0);
+    }
+}
+
+#[test]
+fn a_program_that_starts_a_shell_may_be_given_a_substitution() {
+    let check = r#"run: flock lock -c "test $(cat host/ledger) = sound""#;
+    judged(&Bench::default(), "echo sound > ledger", check).expect(0);
+}

@@ -97,7 +97,7 @@ impl FromStr for Seeds {
         let is_thousands = |part: &str| {
             part.starts_with('0') && part.bytes().take_while(u8::is_ascii_digit).count() == 3
         };
-        if !text.starts_with('0') && text.split(',').any(is_thousands) {
+        if text.split(',').skip(1).any(is_thousands) {
             return Err("a comma separates seeds; write 2000, and not 2,000".into());
         }
         Self::of_ranges(text.split(',').map(Self::range).collect::<Result<_, _>>()?)

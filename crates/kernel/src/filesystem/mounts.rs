@@ -67,6 +67,20 @@ impl Dentry {
     }
 }
 
+/// Whether `dentry` is in a bind of the scenario's folder, or of one above that.
+pub(super) fn is_in_project(kernel: &Kernel, dentry: &Dentry) -> bool {
+    let place = dentry.mount_id().checked_sub(FIRST_MOUNT_ID);
+    match place.and_then(|place| kernel.plan.files.get(place as usize)) {
+        Some(PlannedFile { source: FileSource::Bind(source), .. }) => {
+            let source = source.trim_end_matches('/');
+            let levels_up = source.strip_prefix("/outside/");
+            source == SCENARIO_FOLDER
+                || levels_up.is_some_and(|levels| levels.parse::<u32>().is_ok())
+        }
+        _ => false,
+    }
+}
+
 /// Makes the root and the working directory.
 pub fn build_root(kernel: &mut Kernel) -> (Dentry, Dentry) {
     kernel.filesystem.disk = Disk::if_needed(kernel);

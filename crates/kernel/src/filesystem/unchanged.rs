@@ -6,16 +6,20 @@ use tidelock_protocol::record::{Event, FileKind};
 
 use super::dentry::Dentry;
 use super::inode::Body;
+use super::mounts;
 use crate::prelude::*;
 
 /// So much of a made-up file goes into one record.
 const RECORD_BYTES: usize = 4096;
 
-/// Looks up all that is below `top`, but for what nobody may read.
+/// Looks up all that is below `top`, but for what nobody may read. A bind of the project's own folder keeps
+/// to what the host has looked up: its notes, logs and earlier runs must not become inputs.
 pub(super) fn load_all(kernel: &mut Kernel, top: &Dentry) {
     let mut pending = vec![top.clone()];
     while let Some(dir) = pending.pop() {
-        if let Body::Dir(_) = dir.body {
+        if mounts::is_in_project(kernel, &dir) {
+            pending.extend(dir.loaded_children());
+        } else if let Body::Dir(_) = dir.body {
             let entries = dir.list(kernel).unwrap_or_default();
             pending.extend(entries.iter().filter_map(|entry| dir.child(kernel, &entry.name).ok()?));
         }

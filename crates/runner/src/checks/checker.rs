@@ -26,6 +26,7 @@ use tidelock_trace::{FORMAT, layout};
 use tidelock_untrusted::private::temporary_folder;
 
 use super::unread::{Completed, Watched};
+use super::withheld::{HISTORY_VARIABLE, Withheld};
 use super::{Evidence, excerpt, history};
 use crate::{Error, Result};
 
@@ -74,11 +75,9 @@ pub fn run(
 ) -> Result<Option<Anomaly>> {
     let failed = |cause| Error::Checker { program: checker.program.clone(), cause };
     let copies = Copies::make(checker, hosts, evidence).map_err(failed)?;
-    let malformed = match history_of(hosts, evidence)? {
+    let withheld = match history_of(hosts, evidence)? {
         Ok(history) => copies.write_history(&history).map(|()| None).map_err(failed)?,
-        Err(anomaly) => {
-            Some(format!("\n  there was no $TIDELOCK_HISTORY: {}", excerpt(&anomaly.text)))
-        }
+        Err(anomaly) => Some(Withheld::at(&copies.history(), &anomaly.text).map_err(failed)?),
     };
     let group = ProcessGroup::create().map_err(failed)?;
     let (mut child, said) = start(checker, &copies, &group, evidence).map_err(failed)?;
@@ -114,9 +113,16 @@ pub fn run(
         return Err(failed(io::Error::new(io::ErrorKind::NotFound, problem)));
     }
     let lack = lacking.map(|path| format!("the checker could not be shown {:?}", excerpt(path)));
-    let found = complaint
-        .map(|text| (AnomalyKind::Violation, text + &malformed.unwrap_or_default()))
-        .or(lack.map(|text| (AnomalyKind::Undecided, text)));
+    let found = match (complaint, withheld) {
+        (complaint, Some(history))
+            if history.was_wanted(checker, evidence.scenario).map_err(failed)? =>
+        {
+            let said = complaint.map(|text| text + "\n  ").unwrap_or_default();
+            Some((AnomalyKind::Undecided, said + &history.reason))
+        }
+        (Some(text), _) => Some((AnomalyKind::Violation, text)),
+        (None, _) => lack.map(|text| (AnomalyKind::Undecided, text)),
+    };
     Ok(found.map(|(kind, text)| Anomaly { kind, place: None, text }))
 }
 
@@ -181,7 +187,7 @@ fn start(
         .current_dir(copies.outputs())
         .env("TIDELOCK_SEED", evidence.resolved.world().seed().to_string())
         .env("TIDELOCK_SCENARIO_FOLDER", copies.of(&checker.scenario_folder))
-        .env("TIDELOCK_HISTORY", copies.history())
+        .env(HISTORY_VARIABLE, copies.history())
         .stdin(Stdio::null())
         .stdout(writer.try_clone()?)
         .stderr(writer)

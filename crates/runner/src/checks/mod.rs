@@ -8,6 +8,7 @@ mod patterns;
 pub mod readiness;
 mod relays;
 pub mod unread;
+mod withheld;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::ControlFlow;

@@ -103,6 +103,6 @@ fn files_below(folder: &str, read: &mut ReadSideFile<'_>) -> Option<Vec<String>>
 fn mentioned(text: &str, beside: &str, read: &mut ReadSideFile<'_>) -> Vec<String> {
     let in_both = |name: String| [format!("{beside}{name}"), name];
     let folders = mentions::folders(text).into_iter().flat_map(in_both);
-    let below = folders.filter_map(|folder| files_below(&folder, read)).flatten();
+    let below = folders.flat_map(|name| files_below(&name, read).unwrap_or_else(|| vec![name]));
     below.chain(mentions::files(text).into_iter().flat_map(in_both)).collect()
 }

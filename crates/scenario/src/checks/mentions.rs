@@ -11,8 +11,17 @@ static IMPORT: LazyLock<Regex> = LazyLock::new(|| {
     regex(r"(?:\bfrom +(?<package>[\w.]+) +|\b)import\b *(?<names>\([^)]*\)|(?:[\w., *]|\\\n)+)")
 });
 /// The ways in which a script learns where its own files are.
-static OWN_FOLDER: LazyLock<Regex> =
-    LazyLock::new(|| regex(r"TIDELOCK_SCENARIO_FOLDER|__file__|argv\[0\]|BASH_SOURCE|\$\{?0"));
+/// A bare `$0` may be awk's.
+static OWN_FOLDER: LazyLock<Regex> = LazyLock::new(|| {
+    regex(
+        r#"TIDELOCK_SCENARIO_FOLDER|__file__|argv\[0\]|BASH_SOURCE|\$\{0|((dirname|realpath|readlink)[ \w-]*|=)"?\$0"#,
+    )
+});
+static ASSIGNMENT: LazyLock<Regex> = LazyLock::new(|| regex(r"\b(?<name>\w+)(?:=| in )"));
+static VARIABLE: LazyLock<Regex> = LazyLock::new(|| regex(r#"\$\{?(?<name>\w+)\}?"?"#));
+/// The rest of a path, with no pattern or variable in it.
+static PLAIN_REST: LazyLock<Regex> =
+    LazyLock::new(|| regex(r#"^(?<rest>/[\w.+/-]*\w)"?(?:[\s;|&)]|$)"#));
 
 fn regex(text: &str) -> Regex {
     Regex::new(text).expect("it is valid")
@@ -50,16 +59,58 @@ fn imported(text: &str) -> Vec<String> {
     files
 }
 
-/// Returns the folders that `text` may join to its own. A plain `db/*.stdout` is a host's, and must not pin a
+/// Returns the folders and files that `text` may join to its own. A plain `db/*.stdout` is a host's, and must not pin a
 /// folder of that name, which may hold all the sources.
 pub fn folders(text: &str) -> BTreeSet<String> {
     let text = COMMENT.replace_all(text, "");
     if !OWN_FOLDER.is_match(&text) {
         return BTreeSet::new();
     }
-    let joined = text.lines().flat_map(words).filter(|(before, word)| is_joined(before, word));
-    let names = joined.map(|(_, word)| word.trim_matches('/'));
-    names.filter(|name| !name.is_empty() && !name.ends_with('.')).map(String::from).collect()
+    let foreign = foreign_variables(&text);
+    let follows_foreign = |before: &str| {
+        let last = VARIABLE.captures_iter(before).last();
+        last.is_some_and(|last| before.ends_with(&last[0]) && foreign.contains(&last["name"]))
+    };
+    let joined = (text.lines().flat_map(words))
+        .filter(|(before, word)| is_joined(before, word) && !follows_foreign(before))
+        .map(|(before, word)| (before, word.trim_matches('/')))
+        .filter(|(_, name)| !name.is_empty() && !name.ends_with('.'));
+    let used = joined.flat_map(|(before, name)| {
+        let parts = parts_used(&text, before).unwrap_or_else(|| vec![""]);
+        parts.into_iter().map(move |part| format!("{name}{part}"))
+    });
+    used.collect()
+}
+
+/// The shell's variables that `text` sets, and never from anything that may be its own folder.
+fn foreign_variables(text: &str) -> BTreeSet<&str> {
+    let assignments = Vec::from_iter(ASSIGNMENT.captures_iter(text).filter_map(|found| {
+        let value = text[found.get(0)?.end()..].split([';', '\n']).next()?;
+        Some((found.name("name")?.as_str(), value))
+    }));
+    let mut foreign = BTreeSet::from_iter(assignments.iter().map(|(name, _)| *name));
+    let may_be_own = |value: &str, foreign: &BTreeSet<&str>| {
+        OWN_FOLDER.is_match(value)
+            || value.contains("pwd")
+            || VARIABLE.captures_iter(value).any(|used| !foreign.contains(&used["name"]))
+    };
+    while let Some((name, _)) = assignments
+        .iter()
+        .find(|(name, value)| foreign.contains(name) && may_be_own(value, &foreign))
+    {
+        foreign.remove(name);
+    }
+    foreign
+}
+
+/// If `line` sets a variable that `text` uses only as in `$bin/tool`, returns each such `/tool`.
+fn parts_used<'a>(text: &'a str, line: &str) -> Option<Vec<&'a str>> {
+    let (name, _) =
+        line.trim_start().split_once('=').filter(|(_, value)| !value.contains([';', '=']))?;
+    let uses = VARIABLE.captures_iter(text).filter(|used| &used["name"] == name);
+    let parts = uses
+        .map(|used| Some(PLAIN_REST.captures(&text[used.get(0)?.end()..])?.name("rest")?.as_str()));
+    parts.collect::<Option<Vec<_>>>().filter(|parts| !parts.is_empty())
 }
 
 /// Whether `word` continues a path, as in `$here/word`, `here / "word"` or `join(here, "word")`.

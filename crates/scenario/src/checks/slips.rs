@@ -11,6 +11,8 @@ use crate::error::{Mistake, Result};
 
 /// `!exited 0` is another way to write `{exited: 0}`.
 const MEANINGFUL_TAGS: [&str; 2] = ["exited", "signaled"];
+/// These hand what follows their `-c` to a shell.
+const SHELL_STARTERS: [&str; 5] = ["flock", "runuser", "script", "sg", "su"];
 
 pub fn refuse_slips(document: &Document, text: &str) -> Result<()> {
     let processes = document.hosts.0.iter().flat_map(|(_, host)| &host.processes);
@@ -58,12 +60,17 @@ fn dropped_tag(bytes: Range<usize>, tag: &str) -> Mistake {
 /// A shell that the command starts with `-c` does the substitution itself.
 fn refuse_substitution(command: &Located<Words>) -> Result<()> {
     let before = command.0.iter().take_while(|word| !word.contains("$(") && !word.contains('`'));
-    let mut from_shell = before.skip_while(|word| !word.ends_with("sh"));
+    let mut from_shell = before.skip_while(|word| !starts_shell(word));
     if from_shell.any(|word| word.starts_with('-') && word.contains('c')) {
         return Ok(());
     }
     let help = "write `[sh, -ec, '...']`, or put it in single quotes if it is plain text";
     Err(command.mistake("no shell runs this, so no command's output would be put in", help))
+}
+
+fn starts_shell(program: &str) -> bool {
+    let name = program.rsplit('/').next().unwrap_or(program);
+    name.ends_with("sh") || SHELL_STARTERS.contains(&name)
 }
 
 /// Whether `line` has `$(` or a backquote where a shell would act on it.

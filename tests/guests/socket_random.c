@@ -56,8 +56,15 @@ static int has_name(int fd) {
     return kind.family == AF_UNIX || (is_tcp() ? get(fd, SOL_SOCKET, SO_ACCEPTCONN) : port_of(fd) >= FIRST_PORT);
 }
 
+static void send_held(int fd) {
+    int is_corked = get(fd, SOL_UDP, UDP_CORK);
+    set(fd, SOL_UDP, UDP_CORK, 0), set(fd, SOL_UDP, UDP_CORK, is_corked);
+}
+
 static long join(int fd, int other) {
     struct address name = name_of(other);
+    // Linux's versions differ on whether `connect` redirects a datagram that is held back. `socket_corked_connect` has that case.
+    if (is_udp() && has_name(other)) send_held(fd);
     return has_name(other) && takes(fd, CONNECTS) ? connect(fd, ADDRESS(name)) : 0;
 }
 

@@ -120,6 +120,15 @@ impl Stack {
             socket.local.set_ip(source);
         }
         socket.remote = Some(remote);
+        // Linux routes IPv4's `connect` in the place where it keeps the ends of a corked datagram.
+        if socket.protocol == Protocol::Udp
+            && remote.is_ipv4()
+            && let Some((envelope, ..)) = &mut socket.receive_queue()?.0.corked
+            && envelope.header.destination.is_ipv4()
+        {
+            (envelope.header.source, envelope.header.destination) = (source, remote.ip());
+            envelope.port = remote.port();
+        }
         Ok(())
     }
 
@@ -206,7 +215,7 @@ impl Stack {
         if outgoing.more { Ok(()) } else { self.uncork(now, id) }
     }
 
-    /// Where the datagram that is being held back will go, whatever a later call says.
+    /// Where the datagram that is being held back will go, whatever a later send says.
     pub fn corked_destination(&self, id: SocketId) -> Option<SocketAddr> {
         let Kind::Datagram(receive_queue) = &self.sockets[id].kind else { return None };
         receive_queue

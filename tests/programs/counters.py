@@ -57,4 +57,4 @@ clients[0].setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 
 clients[0].close(), wait_for(server)
 show_table("/proc/net/snmp", {"Tcp:": "MaxConn ActiveOpens PassiveOpens AttemptFails EstabResets CurrEstab InSegs OutSegs RetransSegs OutRsts"})
 print("waiting", [line.split()[4] for line in open("/proc/net/tcp") if line.split()[3] == "0A"])
-print([line.split()[:3] for line in open("/proc/net/sockstat") if line[:3] in ("TCP", "UDP")])
+print([line.split()[:3] for line in open("/proc/net/sockstat") if line[:4] in ("TCP:", "UDP:")])

@@ -5,6 +5,7 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use rustix::fs::{FallocateFlags, fallocate, statvfs};
+use tidelock_fleet::keeper::Standing;
 use tidelock_ledger::{Content, Hash};
 use tidelock_tests::fleet::{Fleet, Node, OWNER, Role};
 use tidelock_tests::loop_disk::LoopDisk;
@@ -101,6 +102,22 @@ fn an_input_that_does_not_fit_keeps_no_keeper_out_and_a_full_one_is_named() {
     fleet.expect(&[A], 0..10);
     fleet.kill(A);
     drop(disk);
+}
+
+#[test]
+fn an_elected_keeper_does_its_duties_with_inputs_that_it_has_no_room_for() {
+    let fleet = planned(3);
+    let disks = [A, B, C].map(|keeper| LoopDisk::new(&fleet.local.disk(keeper), "700M"));
+    let fleet = with_a_sweep(fleet);
+    let elected = || {
+        [A, B, C].into_iter().filter(|&keeper| fleet.standing(keeper) == Some(Standing::Elected))
+    };
+    let tighten = |keeper| leave_free(&fleet, keeper, 25_000_000);
+    eventually("a keeper is elected", || elected().next().map(tighten).is_some());
+    fleet.bench.write("scenario/s.yaml", alone("wc", "/scenario/table"));
+    fleet.as_owner("sweep scenario/s.yaml --seeds 1..5 --store tight --detach").expect(0);
+    eventually("the order is open", || fleet.status().stdout.contains("runs queued"));
+    drop((fleet, disks));
 }
 
 #[test]

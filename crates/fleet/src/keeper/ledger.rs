@@ -192,7 +192,7 @@ impl Ledger for OwnLedger {
     }
 
     async fn get_input(&self, hash: Hash) -> Result<ByteStream> {
-        Ok(patiently(|| self.keeper.inputs.obtain(hash)).await?.stream())
+        patiently(|| self.keeper.inputs.read(hash)).await
     }
 
     async fn lacking_inputs(&self, hashes: Vec<Hash>) -> Result<Vec<Hash>> {

@@ -14,7 +14,7 @@ use std::sync::{Arc, Mutex};
 use futures_util::stream::{self, FuturesUnordered};
 use futures_util::{StreamExt, TryStreamExt};
 use tempfile::NamedTempFile;
-use tidelock_ledger::{ByteStream, Content, Error, Hash, Result, blocking, read_stored};
+use tidelock_ledger::{ByteStream, Content, Error, Hash, Result, blocking, checked, read_stored};
 use tracing::warn;
 
 use self::upkeep::Upkeep;
@@ -174,6 +174,18 @@ impl Inputs {
             None if denials >= self.peers.majority() => self.reclaim(hash).await,
             None => Err(wire::unavailable("no keeper that answers has the input")),
         }
+    }
+
+    /// The bytes of an input. One that this keeper can't keep flows from another, through no disk of ours.
+    pub async fn read(&self, hash: Hash) -> Result<ByteStream> {
+        let failure = match self.obtain(hash).await {
+            Err(failure @ Error::Io { .. }) => failure,
+            obtained => return Ok(obtained?.stream()),
+        };
+        let ask = |keeper| self.peers.input(keeper, hash);
+        let offers = FuturesUnordered::from_iter(self.peers.others().map(ask));
+        let offer = offers.filter_map(|offer| std::future::ready(offer.ok())).next().await;
+        Ok(checked(wire::byte_stream(offer.ok_or(failure)?), hash, &format!("the input {hash}")))
     }
 
     async fn accept(&self, hash: Hash, offer: reqwest::Response) -> Result<Content> {

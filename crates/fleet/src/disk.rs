@@ -18,6 +18,8 @@ use tracing::{info, warn};
 const TRIAL_INTERVAL: Duration = Duration::from_secs(2);
 /// A disk hangs if a trial takes this long. A keeper's journal gets only 3 s for a sync.
 const HANG: Duration = Duration::from_secs(10);
+/// The problem of such a disk. Keepers know a hung shelf by these words, so they must not change.
+pub const HUNG: &str = "a write hangs";
 /// More files than a server makes at once.
 const SPARE_INODES: u64 = 100;
 
@@ -45,11 +47,7 @@ impl Disk {
 
     /// Returns `None` if a file has lately been written, synced and read back.
     pub fn problem(&self) -> Option<String> {
-        if *self.hangs.borrow() {
-            Some("a write hangs".into())
-        } else {
-            self.failure.borrow().clone()
-        }
+        if *self.hangs.borrow() { Some(HUNG.into()) } else { self.failure.borrow().clone() }
     }
 
     pub async fn until_hung(&self) {

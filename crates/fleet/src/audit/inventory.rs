@@ -8,6 +8,7 @@ use tidelock_ledger::{BlobCopy, Body, Fact, Hash, Holdings, Id, Standing};
 use tokio::time::Instant;
 
 use crate::Server;
+use crate::disk::HUNG;
 use crate::shelf::State;
 use crate::shelves::{COPIES, Listed, PRECIOUS_COPIES};
 
@@ -187,7 +188,7 @@ impl Inventory {
     pub fn probed(&mut self, name: &str, answer: Result<State, String>, at: Instant, now: Instant) {
         let shelf = self.shelves.get_mut(name).expect("no shelf is ever forgotten");
         shelf.probed_at = Some(at);
-        shelf.contact = match (answer, &shelf.contact) {
+        shelf.contact = match (answer.and_then(unless_hung), &shelf.contact) {
             (Ok(state), Contact::Answers { since, state: last }) if last.start == state.start => {
                 Contact::Answers { since: *since, state }
             }
@@ -372,6 +373,14 @@ impl Inventory {
         self.sweeps.iter().flat_map(|(&sweep, holdings)| {
             holdings.blobs().map(move |(blob, _)| BlobKey { sweep, blob })
         })
+    }
+}
+
+/// A shelf whose disk hangs counts as silent. Otherwise each of its copies would have to time out by itself.
+fn unless_hung(state: State) -> Result<State, String> {
+    match state.disk_problem.as_deref() {
+        Some(HUNG) => Err("its disk hangs".into()),
+        _ => Ok(state),
     }
 }
 

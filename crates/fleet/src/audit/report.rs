@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 use tidelock_ledger::{Hash, Standing};
 use tokio::time::Instant;
 
-use super::inventory::{BlobKey, Contact, Inventory, Reach, Shelf, Verdict};
+use super::inventory::{BlobKey, Contact, Inventory, Shelf, Verdict};
 use super::steps::{Case, Seen};
 use crate::Address;
 
@@ -177,7 +177,7 @@ impl ShelfReport {
         // Silence shows nothing, until it has lasted so long that the shelf is taken for dead.
         let may_be_there = match seen.standing {
             Standing::Sound => true,
-            _ if seen.reach == Reach::Dead => false,
+            _ if seen.is_beyond_reach() => false,
             Standing::Doomed(_) => !seen.is_undeletable(),
             Standing::Lost(_) => seen.finding.is_none() || seen.is(Verdict::Present),
             Standing::Deleted(_) => false,

@@ -6,7 +6,8 @@
 //!    shelf don't count towards that, and are given up only when they have been replaced.
 //! 3. A copy is deleted only after those that stay have been read again.
 //! 4. A look that fails shows nothing, but the copy stops counting. It is lost only if another copy
-//!    comes whole from its shelf meanwhile. Otherwise it gets a stand-in, as on a dead shelf, and is kept.
+//!    comes whole from its shelf meanwhile. Otherwise it gets a stand-in, as on a dead shelf, and is kept
+//!    unless its shelf is retired.
 
 use std::time::Duration;
 
@@ -30,7 +31,7 @@ pub enum Step {
         shelves: Vec<Server>,
         count: usize,
     },
-    /// Record as lost a copy whose shelf is dead.
+    /// Record as lost a copy that is beyond reach.
     GiveUp(BlobCopy),
     OrderDeletion(BlobCopy),
     Delete(DeletionOrder),
@@ -83,6 +84,11 @@ impl Seen<'_> {
         matches!(self.standing, Standing::Doomed(_))
             && self.answers()
             && self.failed_deletions >= DELETION_TRIES
+    }
+
+    /// Whether nobody waits for it any more: its shelf is dead, or is retired and has as long failed to read it.
+    pub fn is_beyond_reach(&self) -> bool {
+        self.reach == Reach::Dead || self.retired_at.is_some() && self.stuck_for >= Some(DEAD_AFTER)
     }
 
     fn may_be_read(&self) -> bool {
@@ -217,7 +223,7 @@ impl<'a> Case<'a> {
     /// For a blob with enough copies that stay.
     fn tidy(&self) -> Option<Step> {
         if let Some(seen) =
-            self.copies.iter().find(|seen| seen.is_sound() && seen.reach == Reach::Dead)
+            self.copies.iter().find(|seen| seen.is_sound() && seen.is_beyond_reach())
         {
             return Some(Step::GiveUp(seen.copy.clone()));
         }

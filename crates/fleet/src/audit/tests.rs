@@ -12,6 +12,7 @@ use super::rotation::Rotation;
 use super::steps::{Case, Step};
 use super::{Condition, Report};
 use crate::Server;
+use crate::disk::HUNG;
 use crate::shelf::State;
 
 const SHELVES: [&str; 4] = ["a", "b", "c", "d"];
@@ -319,6 +320,46 @@ fn copies_that_cannot_be_looked_at_neither_count_nor_are_lost() {
     assert_eq!((world.sound(), world.report().copies), ("abc".into(), 2));
     world.settle();
     assert!(world.report().is_whole());
+}
+
+#[test]
+fn a_shelf_whose_disk_hangs_is_replaced_but_one_that_only_refuses_writes_is_not() {
+    for (problem, holders) in [(HUNG, "bc"), ("Read-only file system", "ab")] {
+        let mut world = World::with_copies_on(&["a", "b"], false);
+        world.settle();
+        let (name, start, disk_problem) = ("a".into(), String::new(), Some(problem.into()));
+        let state = State { name, start, free_bytes: 1, has_room: false, disk_problem };
+        world.inventory.probed("a", Ok(state), world.now, world.now);
+        world.settle();
+        assert_eq!(world.sound(), "ab");
+        world.now += DEAD_AFTER;
+        world.settle();
+        assert_eq!(world.sound(), holders);
+    }
+}
+
+#[test]
+fn a_retired_shelf_that_can_read_nothing_is_done_with_once_its_copies_are_replaced() {
+    let cases = [(&["a", "b"][..], "bc", Condition::Retired), (&["a"], "a", Condition::Emptying)];
+    for (shelves, holders, condition) in cases {
+        let mut world = World::with_copies_on(shelves, false);
+        let (sweep, now) = (world.key.sweep, world.tick());
+        let copy =
+            world.inventory.sweeps[&sweep].copies().find(|copy| copy.shelf == "a").unwrap().clone();
+        world.inventory.failed(sweep, &copy, now, now);
+        world.inventory.blame(sweep, &copy, Blame::Unknown);
+        world.retire("a");
+        world.now += DEAD_AFTER;
+        let has_promising_step = |world: &World| {
+            let capacity = world.inventory.capacity();
+            Case::new(&world.inventory, &capacity, world.key, world.now).promising_step().is_some()
+        };
+        while has_promising_step(&world) {
+            world.step();
+        }
+        assert_eq!((&*world.sound(), world.report().shelves[0].condition), (holders, condition));
+        assert!(world.files.contains_key(&copy.id));
+    }
 }
 
 #[test]

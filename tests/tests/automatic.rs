@@ -232,6 +232,16 @@ fn a_computation_with_nobody_to_wait_for_is_counted_too_unless_it_is_native() {
     let said = bench.run(&native(&scenario), "native", "").expect(0).stderr;
     assert!(!said.contains(COUNTED) && !said.contains(BEGAN_AGAIN), "{said}");
     assert_eq!(bench.output("native", "host", "stdout"), "done at 0 ms\n");
+    let timed =
+        "import time; start = time.time(); sum(range(150_000_000)); print(time.time() - start)";
+    for (name, program) in
+        [("bare", "-BSc 'sum(range(150_000_000))'".into()), ("timed", format!("-c '{timed}'"))]
+    {
+        bench.run(&alone("python3", &program), name, "").expect(0);
+        let scenario = native(&alone("python3", &program));
+        let said = bench.run(&scenario, &format!("{name}-native"), "").expect(0).stderr;
+        assert!(!said.contains(COUNTED) && !said.contains(BEGAN_AGAIN), "{name}: {said}");
+    }
 }
 
 #[test]

@@ -229,6 +229,8 @@ fn a_failure_after_a_job_is_reached_whatever_becomes_of_the_poller() {
         ("shut-down", shut_down),
         ("told", shell_daemon(tell, "2s", peer)),
         ("paused", job.clone() + "faults: [{ do: pause, at: 1800ms }]"),
+        ("paused-midway", job.clone() + "faults: [{ do: pause, at: 5ms, for: 100ms }]"),
+        ("crashed-midway", job.clone() + "faults: [{ do: crash, at: 5ms, for: 100ms }]"),
         ("crashed", job + "faults: [{ do: crash, at: 1800ms, for: 1s }]"),
     ] {
         bench.run(&scenario, name, "").expect(1).says("SIGABRT");
@@ -293,6 +295,7 @@ fn a_job_beside_a_poller_is_done_before_an_early_end_too() {
     for (then, status) in [("abort", 1), ("pause", 0), ("poll", 0)] {
         let job = format!("parts 20000 0 {then}");
         bench.run(&daemon(&job, "1 min, stop_after: client", others), then, "").expect(status);
+        assert!(status == 1 || bench.output(then, "host", "stdout").contains("done"), "{then}");
         for options in ["--disturb", "--strict-lockstep", "--host host"] {
             bench.tidelock(&format!("replay {then} {options}")).says("identical");
         }

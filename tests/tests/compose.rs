@@ -128,7 +128,9 @@ fn build_shop(bench: &Bench) {
         &[&base, &redis.finish()],
         &["user=redis", "workingdir=/data"],
     );
-    bench.convert_image("oci:.built/all:redis docker-archive:saved.tar:redis:latest");
+    bench.convert_image(
+        "oci:.built/all:redis docker-archive:saved.tar:registry.example/library/redis:latest",
+    );
 
     let mut nginx = Layer::default();
     nginx.programs(&["/usr/sbin/nginx"]).link("var/log/nginx/error.log", "/dev/stderr");

@@ -124,6 +124,33 @@ fn an_image_is_pulled_with_dockers_login_and_stays_pinned() {
 }
 
 #[test]
+fn a_pin_outranks_what_lies_nearby_and_its_archive_is_checked() {
+    let bench = Bench::default();
+    let registry = Registry::start(&bench);
+    let digest = registry.push(&bench, "new", "oci --dest-compress-format=zstd");
+    registry.log_in(&bench, LOGIN);
+    let name = format!("{}/app:1", registry.address);
+    bench.write("input.yaml", json!({ "services": { "a": { "image": name } } }).to_string());
+    let old =
+        |name| save(name, &[Layer::base().finish()], json!({ "Cmd": ["sh", "-c", "echo old"] }));
+    bench.write("images/saved.tar", old("app:1"));
+    import(&bench, "none", "--pull never").expect(2).says("found no image");
+    bench.write("images/saved.tar", old(&name));
+    assert_eq!(output_after_import(&bench, "nearby", ""), "old\n");
+
+    let boot = fs::read_to_string("/proc/sys/kernel/random/boot_id").unwrap();
+    let abandoned = format!("images/sha256/.tidelock-unfinished-x-locked-{}/part", &boot[..8]);
+    bench.write(&abandoned, "");
+    assert_eq!(output_after_import(&bench, "always", "--pull always"), "new\n");
+    assert!(!bench.path(&abandoned).exists());
+    assert_eq!(output_after_import(&bench, "pinned", "--pull never"), "new\n");
+
+    bench.write(&format!("images/{}.tar", digest.replace(':', "/")), old(&name));
+    import(&bench, "none", "--pull never").expect(2).says("has its digest");
+    assert_eq!(output_after_import(&bench, "mended", ""), "new\n");
+}
+
+#[test]
 fn a_damaged_image_is_not_kept_and_a_built_one_is_not_pulled() {
     let bench = Bench::default();
     let registry = Registry::start(&bench);

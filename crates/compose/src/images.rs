@@ -9,6 +9,7 @@ use std::rc::Rc;
 
 use tidelock_inputs::{Fact, ImageConfig, Listing, Reference, Source, StoredImage, is_oci_layout};
 use tidelock_scenario::antithesis;
+use tidelock_untrusted::drafts;
 
 use crate::accounts::Accounts;
 use crate::omissions::Omissions;
@@ -118,7 +119,13 @@ impl<'a> Images<'a> {
                 || format!("{} has several images, and none is {}", path.display(), names[0]);
             return chosen.cloned().map(Some).ok_or_else(|| Error::new(problem()));
         }
-        if let Some(candidate) = choose(self.nearby()?, service, &references).cloned() {
+        let pull = self.options.pull;
+        let mut pulled = Pulled::open(self.options.out_directory.join(SUBDIRECTORY))?;
+        // What merely lies nearby may be an old build, which an engine once saved.
+        let is_registrys = !is_built && (pull == Pull::Always || pulled.is_pinned(&names[0]));
+        let mut nearby = self.nearby()?.to_vec();
+        nearby.retain(|candidate| !is_registrys || self.is_given(&candidate.path));
+        if let Some(candidate) = choose(&nearby, service, &references).cloned() {
             self.require_no_rival(&candidate, &references)?;
             // With no service's name to go by, this asks whether the file is named after the image.
             if !references
@@ -137,9 +144,7 @@ impl<'a> Images<'a> {
             return Ok(Some(candidate));
         }
         names.iter().try_for_each(|name| require_plain(name))?;
-        let pull = self.options.pull;
-        let mut pulled = Pulled::open(self.options.out_directory.join(SUBDIRECTORY))?;
-        if *is_built || pull != Pull::Always && !pulled.is_pinned(&names[0]) {
+        if !is_registrys {
             let saved = self.find_in_engines(service, names, omissions)?;
             if saved.is_some() || *is_built {
                 return Ok(saved);
@@ -176,18 +181,20 @@ impl<'a> Images<'a> {
         Ok(candidate)
     }
 
+    /// Whether an `--image` with no name stands for `path`, or for its folder.
+    fn is_given(&self, path: &Path) -> bool {
+        let given = self.options.images.iter().filter(|(name, _)| name.is_none());
+        let mut given = given.filter_map(|(_, path)| path.canonicalize().ok());
+        given.any(|given| path == given || path.parent() == Some(&given))
+    }
+
     /// Any image can claim any name, and would then be given another's secrets.
     fn require_no_rival(&self, chosen: &Candidate, references: &[Reference]) -> Result<()> {
-        let is_given = |path: &Path| {
-            let given = self.options.images.iter().filter(|(name, _)| name.is_none());
-            let mut given = given.filter_map(|it| it.1.canonicalize().ok());
-            given.any(|it| path == it || path.parent() == Some(&it))
-        };
         let is_rival = |other: &&Rc<Candidate>| {
             other.path != chosen.path
                 && references.iter().any(|it| chosen.is_called(it))
                 && references.iter().any(|it| other.is_called(it) || other.is_filed_under("", it))
-                && is_given(&other.path) == is_given(&chosen.path)
+                && self.is_given(&other.path) == self.is_given(&chosen.path)
         };
         let Some(rival) = self.nearby.iter().flatten().find(is_rival) else { return Ok(()) };
         let [first, second] = [&chosen.path, &rival.path].map(|it| it.display());
@@ -231,11 +238,7 @@ impl<'a> Images<'a> {
         let has_version = name.rsplit('/').next().is_some_and(|last| last.contains([':', '@']));
         let name = if has_version { name.to_owned() } else { format!("{name}:latest") };
         for engine in ENGINES {
-            let mut builder = tempfile::Builder::new();
-            let draft = tidelock_untrusted::drafts::track(|| {
-                builder.prefix(".tidelock-").tempfile_in(&self.options.out_directory)
-            });
-            let draft = draft.map_err(failed)?;
+            let draft = drafts::file_in(&self.options.out_directory).map_err(failed)?;
             let mut save = Command::new(engine);
             save.args(["save", &name]).stdin(Stdio::null()).stdout(draft.reopen().map_err(failed)?);
             let Ok(output) = save.output() else { continue };
@@ -285,7 +288,7 @@ impl Candidate {
 
     /// An OCI layout often gives an image just a tag, or no name at all. Then the name of the file counts.
     fn is_filed_under(&self, service: &str, reference: &Reference) -> bool {
-        let Reference { repository, tag } = reference;
+        let Reference { repository, tag, .. } = reference;
         let (tag, names) = (tag.as_deref().unwrap_or("latest"), &self.image.names);
         let short = repository.rsplit('/').next().unwrap_or(repository);
         let stem = file_stem_for(stem_of(&self.path));

@@ -3,14 +3,16 @@
 //! A tag is resolved once, and its digest is written to a file of pins. Everything after that goes by
 //! the digest, so a tag that moves changes no scenario.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
-use std::io::ErrorKind;
+use std::io::{self, ErrorKind};
 use std::net::Ipv4Addr;
 use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
 use std::str::FromStr;
 
+use serde_json::{Value, json};
+use tidelock_inputs::{StoredImage, digest_of};
 use tidelock_untrusted::drafts;
 
 use crate::{Error, Result, read_text};
@@ -78,27 +80,13 @@ impl Pulled {
         let hex = hex.ok_or_else(|| Error::new(format!("`{digest}` is no SHA-256 digest")))?;
         let folder = self.directory.join("sha256");
         let archive = folder.join(format!("{hex}.tar"));
-        if !archive.is_file() {
-            let mut copy = skopeo(pull)?;
-            fs::create_dir_all(&folder).map_err(Error::new)?;
-            let draft = draft_in(&folder)?;
-            // An OCI archive would lose the image's health check.
-            output_of(
-                copy.current_dir(draft.path())
-                    .args([
-                        "--tmpdir=.",
-                        "copy",
-                        "--quiet",
-                        "--remove-signatures",
-                        "--retry-times=2",
-                    ])
-                    .args([
-                        format!("--src-tls-verify={verifies}"),
-                        format!("docker://{repository}@{digest}"),
-                    ])
-                    .arg("docker-archive:image"),
-            )?;
-            publish(&draft.path().join("image"), &archive)?;
+        if !holds(&archive, &digest) {
+            if archive.exists() && pull == Pull::Never {
+                let path = archive.display();
+                return Err(Error::new(format!("nothing shows that {path} has its digest")));
+            }
+            let source = Remote { url: format!("docker://{repository}@{digest}"), verifies, pull };
+            source.copy(&digest, &folder, &archive)?;
         }
         if self.pins.get(name) != Some(&digest) {
             self.pin(name, digest)?;
@@ -114,14 +102,72 @@ impl Pulled {
         self.pins.insert(name.into(), digest);
         let draft = draft_in(&self.directory)?;
         let path = draft.path().join(PINS);
-        fs::write(&path, format!("{:#}\n", serde_json::json!(self.pins))).map_err(Error::new)?;
+        fs::write(&path, format!("{:#}\n", json!(self.pins))).map_err(Error::new)?;
         publish(&path, &self.directory.join(PINS))
     }
 }
 
+/// Whether `archive` has one image, whose manifest or index has this digest. Its layers are checked when
+/// they are unpacked.
+fn holds(archive: &Path, digest: &String) -> bool {
+    let images = StoredImage::all_in(archive);
+    matches!(images.as_deref(), Ok([image]) if image.digests.contains(digest))
+}
+
+/// An image in a registry.
+struct Remote {
+    url: String,
+    verifies: bool,
+    pull: Pull,
+}
+
+impl Remote {
+    /// Makes `archive`, in `folder`, an OCI archive of the registry's own bytes. Any conversion would
+    /// change their digests.
+    fn copy(&self, digest: &str, folder: &Path, archive: &Path) -> Result<()> {
+        let (Self { url, verifies, pull }, mut copy) = (self, skopeo(self.pull)?);
+        fs::create_dir_all(folder).map_err(Error::new)?;
+        let draft = draft_in(folder)?;
+        copy.args(["--tmpdir=.", "copy", "--quiet", "--remove-signatures", "--retry-times=2"]);
+        copy.args([&format!("--src-tls-verify={verifies}"), url, "dir:parts"]);
+        bytes_of(copy.current_dir(draft.path()))?;
+        // Of a multi-platform image, the copy has one platform's manifest, and not the index.
+        let inspection = ["inspect", "--raw", &format!("--tls-verify={verifies}"), url];
+        let top = bytes_of(skopeo(*pull)?.args(inspection))?;
+        let packed = draft.path().join("image");
+        pack(&draft.path().join("parts"), (digest, &top), &packed).map_err(Error::new)?;
+        publish(&packed, archive)
+    }
+}
+
+/// `parts` is in skopeo's `dir` format. `top` is the manifest or the index that has the `digest`.
+fn pack(parts: &Path, (digest, top): (&str, &[u8]), archive: &Path) -> io::Result<()> {
+    for document in [top, &fs::read(parts.join("manifest.json"))?] {
+        fs::write(parts.join(digest_of(document).trim_start_matches("sha256:")), document)?;
+    }
+    let kind = serde_json::from_slice::<Value>(top)?.get("mediaType").cloned();
+    let kind = kind.unwrap_or("application/vnd.oci.image.manifest.v1+json".into());
+    let manifest = json!({ "mediaType": kind, "digest": digest, "size": top.len() });
+    let index = json!({ "schemaVersion": 2, "manifests": [manifest] });
+    fs::write(parts.join("index.json"), index.to_string())?;
+    fs::write(parts.join("oci-layout"), json!({ "imageLayoutVersion": "1.0.0" }).to_string())?;
+    let mut tar = tar::Builder::new(fs::File::create(archive)?);
+    tar.mode(tar::HeaderMode::Deterministic);
+    tar.sparse(false);
+    let names = fs::read_dir(parts)?.map(|entry| Ok(entry?.file_name()));
+    for name in names.collect::<io::Result<BTreeSet<_>>>()? {
+        let folder = match name.to_str() {
+            Some("manifest.json" | "version") => continue,
+            Some("index.json" | "oci-layout") => "",
+            _ => "blobs/sha256",
+        };
+        tar.append_path_with_name(parts.join(&name), Path::new(folder).join(name))?;
+    }
+    tar.finish()
+}
+
 fn draft_in(folder: &Path) -> Result<tempfile::TempDir> {
-    drafts::track(|| tempfile::Builder::new().prefix(".tidelock-").tempdir_in(folder))
-        .map_err(Error::new)
+    drafts::folder_in(folder).map_err(Error::new)
 }
 
 /// A file has its name only once it is whole.
@@ -142,12 +188,16 @@ fn skopeo(pull: Pull) -> Result<Command> {
 }
 
 fn output_of(skopeo: &mut Command) -> Result<String> {
+    Ok(String::from_utf8_lossy(&bytes_of(skopeo)?).trim().into())
+}
+
+fn bytes_of(skopeo: &mut Command) -> Result<Vec<u8>> {
     let output = skopeo.output().map_err(|cause| match cause.kind() {
         ErrorKind::NotFound => Error::new("install skopeo, which does the pulling"),
         _ => Error::new(cause).within("skopeo"),
     })?;
     match output.status.success() {
-        true => Ok(String::from_utf8_lossy(&output.stdout).trim().into()),
+        true => Ok(output.stdout),
         false => Err(Error::new(String::from_utf8_lossy(&output.stderr).trim()).within("skopeo")),
     }
 }

@@ -215,7 +215,8 @@ impl Compression {
     fn of(reader: &mut impl BufRead) -> io::Result<Self> {
         Ok(match reader.fill_buf()? {
             [0x1f, 0x8b, ..] => Self::Gzip,
-            [0x28, 0xb5, 0x2f, 0xfd, ..] => Self::Zstd,
+            // The second is a skippable frame: RFC 8878, 3.1.2.
+            [0x28, 0xb5, 0x2f, 0xfd, ..] | [0x50..=0x5f, 0x2a, 0x4d, 0x18, ..] => Self::Zstd,
             _ => Self::None,
         })
     }

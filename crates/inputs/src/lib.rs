@@ -35,7 +35,8 @@ pub use error::{Error, Result};
 pub use folder::is_export;
 pub use hash::Hash;
 pub use image::{
-    HealthCheck, ImageBudget, ImageCache, ImageConfig, Reference, StoredImage, is_oci_layout,
+    HealthCheck, ImageBudget, ImageCache, ImageConfig, Reference, StoredImage, digest_of,
+    is_oci_layout,
 };
 pub use inputs::{Inputs, Refuted, SavedInputs};
 pub use listing::{Change, Fact, Listing};

@@ -56,11 +56,13 @@ impl ImageCache {
     ) -> io::Result<blake3::Hash> {
         let hashes: io::Result<Vec<Hash>> = if path.is_dir() {
             let archive = manifest::open_archive(path)?;
-            let layers = StoredImage::choose(&archive, selector)?.layers;
+            let StoredImage { layers, diff_ids, .. } = StoredImage::choose(&archive, selector)?;
             layers
                 .par_iter()
                 .with_min_len(min_pieces)
-                .map(|layer| Hash::of_stream(archive.member(layer)?.0))
+                .map(|layer| {
+                    Hash::of_stream(archive.member(layer)?.0.chain(diff_ids.concat().as_bytes()))
+                })
                 .collect()
         } else {
             let file = &open_regular(path)?;

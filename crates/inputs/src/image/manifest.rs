@@ -8,6 +8,7 @@ use serde::Deserialize;
 use serde::de::IgnoredAny;
 use tidelock_untrusted::{Allowance, budget, invalid};
 
+use super::digest::{digest_in_name, digest_of};
 use crate::archive::Archive;
 use crate::{Error, Result};
 
@@ -17,6 +18,8 @@ const OCI_INDEX: &str = "index.json";
 const MAX_DOCUMENTS: usize = 256;
 /// What all of them together may unpack to, however small the archive. Many images can name one configuration.
 const DOCUMENTS_FLOOR_BYTES: u64 = 16 << 20;
+/// Guests have a processor of the level x86-64-v3.
+const GUESTS_LEVEL: u32 = 3;
 /// The first has a whole reference. The second often has just a tag.
 const NAME_ANNOTATIONS: [&str; 2] =
     ["io.containerd.image.name", "org.opencontainers.image.ref.name"];
@@ -28,6 +31,10 @@ pub struct StoredImage {
     pub config: ImageConfig,
     /// The members that hold the layers, lowest first.
     pub(super) layers: Vec<String>,
+    /// The digest of each when it is not compressed, unless the configuration lists none.
+    pub(super) diff_ids: Vec<String>,
+    /// Those of its manifest and of the indexes that lead there, each checked. A registry knows it by these.
+    pub digests: Vec<String>,
     /// The member that holds the configuration, which is named by its hash.
     id: String,
 }
@@ -44,6 +51,7 @@ pub struct ImageConfig {
     pub volumes: Option<BTreeMap<String, IgnoredAny>>,
     pub healthcheck: Option<HealthCheck>,
     pub shell: Option<Vec<String>>,
+    pub stop_signal: Option<String>,
 }
 
 /// Times are in nanoseconds, and zero if they aren't given.
@@ -54,6 +62,8 @@ pub struct HealthCheck {
     pub interval: u64,
     pub timeout: u64,
     pub start_interval: u64,
+    pub start_period: u64,
+    pub retries: u32,
 }
 
 #[derive(Default, Deserialize)]
@@ -61,6 +71,12 @@ struct ConfigFile {
     #[serde(flatten)]
     platform: Platform,
     config: Option<ImageConfig>,
+    rootfs: Option<Rootfs>,
+}
+
+#[derive(Deserialize)]
+struct Rootfs {
+    diff_ids: Option<Vec<String>>,
 }
 
 #[derive(Deserialize)]
@@ -90,12 +106,19 @@ struct Descriptor {
 struct Platform {
     os: Option<String>,
     architecture: Option<String>,
+    variant: Option<String>,
 }
 
 impl Platform {
     fn suits_guests(&self) -> bool {
         self.os.as_ref().is_none_or(|it| it == "linux")
             && self.architecture.as_ref().is_none_or(|it| it == "amd64")
+            && self.level() <= GUESTS_LEVEL
+    }
+
+    /// Returns the level of x86-64 that the image needs.
+    fn level(&self) -> u32 {
+        self.variant.as_ref().and_then(|text| text.strip_prefix('v')?.parse().ok()).unwrap_or(1)
     }
 }
 
@@ -151,7 +174,7 @@ impl StoredImage {
             budget::limit(DOCUMENTS_FLOOR_BYTES, archive.stored_bytes),
             "its manifests and configurations together are far too long for its size",
         );
-        let mut found = Finder { archive, images: Vec::new(), documents: 0, text };
+        let mut found = Finder { archive, images: Vec::new(), documents: 0, text, way: Vec::new() };
         if archive.contains(OCI_INDEX) {
             found.walk(OCI_INDEX, None)?;
         } else if archive.contains(DOCKER_MANIFEST) {
@@ -173,6 +196,8 @@ struct Finder<'a> {
     images: Vec<StoredImage>,
     documents: usize,
     text: Allowance,
+    /// The members from the outermost index to the document that is being read.
+    way: Vec<String>,
 }
 
 impl Finder<'_> {
@@ -183,6 +208,9 @@ impl Finder<'_> {
         }
         let text = self.archive.read_whole(member)?;
         self.text.spend(text.len() as u64)?;
+        if digest_in_name(member).is_some_and(|named| named != digest_of(&text)) {
+            return Err(invalid(format!("its member {member:?} is damaged: the digest differs")));
+        }
         serde_json::from_slice(&text).map_err(|error| invalid(format!("{member}: {error}")))
     }
 
@@ -203,14 +231,19 @@ impl Finder<'_> {
             it.platform.as_ref().is_none_or(Platform::suits_guests)
                 && archive.contains(&it.member())
         });
-        // Of several variants of amd64, the first asks least of the processor.
-        let is_multi_platform = |it: &Descriptor| it.platform.is_some() && it.name().is_none();
-        let mut has_variant = false;
-        let chosen = suitable
-            .filter(|it| !is_multi_platform(it) || !std::mem::replace(&mut has_variant, true));
-        let chosen =
-            BTreeSet::from_iter(chosen.take(MAX_DOCUMENTS).map(|it| (it.member(), it.name())));
-        chosen.iter().try_for_each(|(member, own)| self.walk(member, name.or(own.as_deref())))
+        // Of several variants of amd64, a pull takes the one that asks least of the processor.
+        let (variants, others): (Vec<_>, Vec<_>) =
+            suitable.partition(|entry| entry.platform.is_some() && entry.name().is_none());
+        let plainest =
+            variants.into_iter().min_by_key(|entry| entry.platform.as_ref().map(Platform::level));
+        let chosen = plainest.into_iter().chain(others).take(MAX_DOCUMENTS);
+        for (member, own) in BTreeSet::from_iter(chosen.map(|entry| (entry.member(), entry.name())))
+        {
+            self.way.push(member.clone());
+            self.walk(&member, name.or(own.as_deref()))?;
+            self.way.pop();
+        }
+        Ok(())
     }
 
     fn add(
@@ -221,14 +254,22 @@ impl Finder<'_> {
     ) -> io::Result<()> {
         let file: ConfigFile = id.as_ref().map(|id| self.read(id)).transpose()?.unwrap_or_default();
         let id = id.unwrap_or_default();
+        let diff_ids = file.rootfs.and_then(|rootfs| rootfs.diff_ids).unwrap_or_default();
+        let digests = Vec::from_iter(self.way.iter().filter_map(|member| digest_in_name(member)));
         // One image under two tags is listed twice.
         if let Some(known) = self.images.iter_mut().find(|it| it.id == id && it.layers == layers) {
             known.names.extend(names);
+            known.digests.extend(digests);
         } else if file.platform.suits_guests() {
+            if !diff_ids.is_empty() && diff_ids.len() != layers.len() {
+                return Err(invalid("its manifest and its configuration list different layers"));
+            }
             self.images.push(StoredImage {
                 names,
                 config: file.config.unwrap_or_default(),
                 layers,
+                diff_ids,
+                digests,
                 id,
             });
         }
@@ -236,9 +277,11 @@ impl Finder<'_> {
     }
 }
 
-/// The name of an image, without its registry and its digest.
+/// The name of an image, without its digest.
 #[derive(Debug, PartialEq, Eq)]
 pub struct Reference {
+    /// Empty for Docker Hub, and for `localhost`, which Podman puts before the names of what it builds.
+    registry: String,
     pub repository: String,
     /// `None` if there was only a digest, which a saved image doesn't keep.
     pub tag: Option<String>,
@@ -248,26 +291,33 @@ impl Reference {
     pub fn parse(text: &str) -> Self {
         let (name, digest) = text.split_once('@').unwrap_or((text, ""));
         let is_registry = |first: &str| first.contains(['.', ':']) || first == "localhost";
-        let name = name.split_once('/').filter(|it| is_registry(it.0)).map_or(name, |it| it.1);
-        let name = name.strip_prefix("library/").unwrap_or(name);
+        let (registry, name) = match name.split_once('/').filter(|(first, _)| is_registry(first)) {
+            Some(("docker.io" | "index.docker.io" | "localhost", rest)) => ("", rest),
+            other => other.unwrap_or(("", name)),
+        };
+        let name = name.strip_prefix("library/").filter(|_| registry.is_empty()).unwrap_or(name);
         let (repository, tag) = match name.split_once(':') {
             Some((repository, tag)) => (repository, Some(tag)),
             None => (name, digest.is_empty().then_some("latest")),
         };
-        Self { repository: repository.into(), tag: tag.map(String::from) }
+        Self {
+            registry: registry.into(),
+            repository: repository.into(),
+            tag: tag.map(String::from),
+        }
     }
 
     pub fn matches(&self, stored: &Self) -> bool {
-        self.repository == stored.repository && (self.tag.is_none() || self.tag == stored.tag)
+        (&self.registry, &self.repository) == (&stored.registry, &stored.repository)
+            && (self.tag.is_none() || self.tag == stored.tag)
     }
 }
 
 #[test]
-fn a_registry_and_the_default_tag_make_no_difference() {
+fn a_name_has_a_default_registry_and_a_default_tag() {
     let matches = |wanted, stored| Reference::parse(wanted).matches(&Reference::parse(stored));
-    assert!(matches("web", "registry.example/library/web:latest"));
-    assert!(
-        matches("localhost:5000/a/web:1@sha256:0", "a/web:1") && matches("web@sha256:0", "web:2")
-    );
+    assert!(matches("web", "docker.io/library/web:latest") && matches("web", "localhost/web"));
+    assert!(matches("a/web:1@sha256:0", "a/web:1") && matches("web@sha256:0", "web:2"));
     assert!(!matches("web", "web:1") && !matches("a/web", "b/web"));
+    assert!(!matches("web", "registry.example/web") && !matches("localhost:5000/web", "web"));
 }

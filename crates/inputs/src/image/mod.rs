@@ -4,6 +4,7 @@
 //! one file, which is in the cache or else has no name.
 
 mod cache;
+mod digest;
 mod manifest;
 
 use std::collections::BTreeMap;
@@ -21,6 +22,8 @@ use tidelock_protocol::lower::Question;
 use tidelock_untrusted::{Sparse, budget, invalid};
 
 pub use self::cache::ImageCache;
+use self::digest::Digesting;
+pub use self::digest::digest_of;
 pub use self::manifest::{HealthCheck, ImageConfig, Reference, StoredImage, is_oci_layout};
 use crate::archive::{Limits, Part};
 use crate::name::{MAX_LINKS, normalise};
@@ -30,6 +33,8 @@ use crate::{Error, Fact, Hash, Name, Result};
 const WHITEOUT: &[u8] = b".wh.";
 const OPAQUE: &[u8] = b".wh..wh..opq";
 const MAX_PATH: usize = 4096;
+/// Stands in for the padding and the end marker, which `umoci insert` leaves out.
+const END_OF_TAR: &[u8] = &[0; 1024];
 
 pub(crate) struct Image {
     path: PathBuf,
@@ -160,8 +165,12 @@ impl Unpacked {
             (BufWriter::with_capacity(1 << 20, Sparse::new(&bytes)), &archive.limits());
         let mut unpacker =
             Unpacker { nodes: Nodes::default(), output, limits, length: 0, layer: 0 };
-        for name in StoredImage::choose(&archive, selector)?.layers {
-            unpacker.apply_layer(archive.read(&name)?)?;
+        let StoredImage { layers, diff_ids, .. } = StoredImage::choose(&archive, selector)?;
+        for (place, name) in layers.iter().enumerate() {
+            let digest = unpacker.apply_layer(archive.read(name)?)?;
+            if diff_ids.get(place).is_some_and(|listed| *listed != digest) {
+                return Err(invalid(format!("its layer {name:?} is damaged: the digest differs")));
+            }
         }
         let (file_bytes, nodes) = (unpacker.length, unpacker.finish()?);
         Ok(Self { nodes, bytes, file_bytes, stored_bytes: archive.stored_bytes })
@@ -262,27 +271,49 @@ struct Unpacker<'a> {
 }
 
 impl Unpacker<'_> {
-    fn apply_layer(&mut self, layer: impl Read) -> io::Result<()> {
-        let limits = self.limits;
-        let mut layer = limits.tar(limits.unpacked.meter(layer));
-        let mut entries = layer.entries()?;
+    /// Returns the layer's digest.
+    fn apply_layer(&mut self, layer: impl Read) -> io::Result<String> {
+        let (limits, mut needed_bytes) = (self.limits, 0);
+        let mut layer = Digesting::new(limits.unpacked.meter(layer));
+        let mut tar = limits.tar(layer.by_ref().chain(END_OF_TAR));
+        let mut entries = tar.entries()?;
         while let Some(mut entry) = limits.next(&mut entries)? {
+            let mut stored_bytes = entry.size();
             if entry.header().entry_type().is_gnu_sparse() {
                 // Its holes are not read from the layer.
                 limits.unpacked.spend(entry.size())?;
+                stored_bytes = entry.header().entry_size()?;
             }
+            needed_bytes = entry.raw_file_position().saturating_add(stored_bytes);
+            refuse_pax_sparse(&mut entry)?;
             self.apply(&mut entry)?;
             io::copy(&mut entry, &mut io::sink())?;
         }
         // A compressed layer's checksum comes last.
-        io::copy(&mut layer.into_inner(), &mut io::sink())?;
+        io::copy(&mut layer, &mut io::sink())?;
+        if layer.read_bytes < needed_bytes {
+            return Err(invalid("a layer is cut short"));
+        }
         self.layer += 1;
-        Ok(())
+        Ok(layer.finish())
+    }
+
+    /// Whether `path` is a whiteout in a folder that its own layer has replaced by a file or a link.
+    fn is_void_whiteout(&self, path: &Path) -> bool {
+        let is_replaced = |folder: &Path| {
+            let node = self.nodes.resolve(folder).ok().and_then(|real| self.nodes.0.get(&real));
+            node.is_some_and(|node| node.layer == self.layer && node.fact != Fact::Directory)
+        };
+        path.file_name().is_some_and(|name| name.as_bytes().starts_with(WHITEOUT))
+            && path.ancestors().skip(1).any(is_replaced)
     }
 
     fn apply(&mut self, entry: &mut tar::Entry<impl Read>) -> io::Result<()> {
         let path = self.nodes.resolve(&entry.path()?)?;
         let (Some(parent), Some(name)) = (path.parent(), path.file_name()) else { return Ok(()) };
+        if self.is_void_whiteout(&normalise(&entry.path()?)) {
+            return Ok(());
+        }
         let layer = self.layer;
         parent.ancestors().try_for_each(|folder| self.make_folder(folder, None))?;
         if let Some(hidden) = name.as_bytes().strip_prefix(WHITEOUT) {
@@ -346,6 +377,16 @@ impl Unpacker<'_> {
     fn finish(mut self) -> io::Result<Nodes> {
         self.output.flush()?;
         Ok(self.nodes)
+    }
+}
+
+/// The `tar` crate would give such a file another name, and its encoded bytes.
+fn refuse_pax_sparse(entry: &mut tar::Entry<impl Read>) -> io::Result<()> {
+    let is_sparse = |record: tar::PaxExtension| record.key_bytes().starts_with(b"GNU.sparse.");
+    let is_file = entry.header().entry_type().is_file();
+    match is_file && entry.pax_extensions()?.into_iter().flatten().flatten().any(is_sparse) {
+        true => Err(invalid("a layer has a sparse file in PAX format; make it without `--sparse`")),
+        false => Ok(()),
     }
 }
 

@@ -80,6 +80,48 @@ def test_xfail_hides_no_test_that_could_not_run(pytester: pytest.Pytester, marke
     assert result.ret == pytest.ExitCode.TESTS_FAILED
 
 
+def test_the_driver_passes_only_by_its_own_word(pytester: pytest.Pytester) -> None:
+    pytester.makefile(".yaml", twice="general: {stop_time: 9s}\nhosts: {db: {}}\nchecks: [{must_print: absent}]\nchecks: []")
+    tests = """
+@pytest.mark.tidelock({**SCENARIO, "host_option_defaults": {"allow": [{"exit": 1}]}}, seeds=1)
+def test_allowed(): assert 1 == 2
+
+@pytest.mark.tidelock({**SCENARIO, "faults": ({"do": "kill", "at": "5s"},), "checks": ({"must_not_print": "corrupt"},)}, seeds=1)
+def test_tuples(): time.sleep(10); assert 3 == 4
+
+@pytest.mark.tidelock("twice.yaml", seeds=1)
+def test_repeated_key(): pass
+
+@pytest.mark.xfail(strict=True)
+@pytest.mark.tidelock({**SCENARIO, "hosts": {"db": {"processes": [{"path": "false", "ready": {"port": 1}}]}}}, seeds=1)
+def test_never_begun(): pass
+"""
+    result = run(pytester, tests)
+    result.assert_outcomes(failed=4)
+    result.stdout.fnmatch_lines(["*assert 1 == 2", "*assert 3 == 4", "*twice.yaml:4*"])
+
+
+def test_the_driver_changes_no_other_host_and_shares_their_date(pytester: pytest.Pytester) -> None:
+    test = """
+import pathlib
+SHADOWS = {
+    "general": {"stop_time": "1 min"},
+    "network": {"graph": {"type": "1_gbit_switch"}},
+    "hosts": {"server": {"network_node_id": 0, "processes": [SLEEPER, {"path": pathlib.Path("/bin/true")}]}},
+    "faults": [{"do": "clock_jump", "at": 0, "by": "10000d"}],
+    "checks": [{"deadline": "10s"}],
+}
+
+@pytest.mark.tidelock(SHADOWS, seeds=1)
+def test_one(cluster):
+    assert socket.gethostbyname("server") == "11.0.0.1"
+    assert cluster.run("server", [pathlib.Path("/usr/bin/env"), "A=\\x7f"]).stdout == "A=\\x7f\\n"
+    assert time.strftime("%Y") == "2027"
+    time.sleep(20)
+"""
+    run(pytester, test).assert_outcomes(passed=1)
+
+
 def test_the_projects_own_options_reach_the_test(pytester: pytest.Pytester) -> None:
     pytester.makeconftest("def pytest_addoption(parser): parser.getgroup('own').addoption('--rounds', type=int, default=1)")
     test = "@pytest.mark.tidelock(SCENARIO, seeds=1)\ndef test_one(request): assert request.config.getoption('--rounds') == 7"

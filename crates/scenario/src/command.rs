@@ -6,7 +6,7 @@ use tidelock_protocol::world::HOSTS_FOLDER;
 
 use crate::Scenario;
 use crate::document::values::User;
-use crate::document::{Defaults, Entries, Located, Process, Words};
+use crate::document::{Defaults, Entries, Located, Process, Role, Words};
 use crate::error::Result;
 use crate::hosts::HostInstance;
 use crate::placeholders::Filler;
@@ -81,7 +81,8 @@ impl Commands<'_> {
     /// name or home that we know of.
     pub fn environment(&self, process: &Process, has_image: bool) -> Result<Environment> {
         let mut all = Environment::new();
-        if self.scenario.defaults == Defaults::Tidelock {
+        let is_driver = self.host.written(&self.scenario.document).role == Some(Role::Driver);
+        if self.scenario.defaults == Defaults::Tidelock || is_driver {
             all.insert("PATH".into(), SEARCH_PATH.join(":"));
             all.insert("HOME".into(), format!("{HOSTS_FOLDER}/{}", self.host.name));
             let name = match process.user.unwrap_or(self.user()).uid {

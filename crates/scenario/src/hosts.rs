@@ -1,7 +1,7 @@
 //! Expands groups into hosts, and gives each a name, an id and an address.
 //!
 //! Ids and addresses follow the alphabetical order of the keys, as Shadow's do, so that the order
-//! in which a file lists its hosts changes nothing.
+//! in which a file lists its hosts changes nothing. A test's driver comes last.
 
 use std::collections::{BTreeMap, HashMap};
 use std::iter::successors;
@@ -11,7 +11,7 @@ use std::ops::{Range, RangeInclusive};
 use tidelock_protocol::HostId;
 
 use crate::document::values::Address;
-use crate::document::{self, Defaults, Document, Entries, Located, Process, Words};
+use crate::document::{self, Defaults, Document, Entries, Located, Process, Role, Words};
 use crate::error::{Mistake, Result};
 
 const MAX_HOSTS: u64 = 1_000_000;
@@ -61,7 +61,7 @@ pub struct Hosts {
 impl Hosts {
     pub fn expand(document: &Document) -> Result<Self> {
         let mut entries: Vec<_> = document.hosts.0.iter().enumerate().collect();
-        entries.sort_by_key(|(_, (key, _))| key.as_str());
+        entries.sort_by_key(|(_, (key, host))| (host.role == Some(Role::Driver), key.as_str()));
 
         let mut hosts = Self { all: Vec::new(), named: HashMap::new() };
         for (entry, (key, written)) in entries {

@@ -11,6 +11,7 @@ mod checks;
 mod command;
 mod dns;
 mod document;
+mod driver;
 mod error;
 mod faults;
 mod files;
@@ -40,6 +41,7 @@ pub use crate::document::{
     Allow, Branch, Consistency, Fault, FaultKind, FinalState, Signal, json_schema,
 };
 use crate::document::{Defaults, Document};
+pub use crate::driver::with_driver;
 pub use crate::error::Error;
 use crate::error::Result;
 pub use crate::faults::{ListedFault, kind_of};

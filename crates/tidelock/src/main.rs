@@ -87,6 +87,8 @@ enum Command {
     Schema(commands::schema::Schema),
     Completions(commands::completions::Completions),
 
+    #[command(hide = true)]
+    WithDriver(commands::with_driver::WithDriver),
     #[command(name = tidelock_sweep::CHILD_COMMAND, hide = true)]
     RunForWorker(checkers::Checkers),
     #[command(name = commands::coverage::CHILD_COMMAND, hide = true)]
@@ -122,6 +124,7 @@ impl Command {
         match self {
             Self::Init(command) => command.execute(),
             Self::Import(command) => command.execute(),
+            Self::WithDriver(command) => command.execute(),
             Self::Hunt(command) => command.execute(),
             Self::Run(command) => command.execute(),
             Self::Replay(command) => command.execute(),

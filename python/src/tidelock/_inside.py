@@ -1,5 +1,6 @@
 """Runs pytest inside a simulation. Its arguments are percent-encoded, so that a scenario finds no placeholder in them."""
 
+import os
 import pickle
 import sys
 from collections.abc import Generator
@@ -15,6 +16,9 @@ class Inside:
 
     def __init__(self, pickled_options: bytes) -> None:
         self.pickled_options = pickled_options
+        self.has_passed = False
+        # A fixture such as `capfd` redirects the first descriptor.
+        self.stdout = os.dup(sys.stdout.fileno())
 
     @pytest.hookimpl(tryfirst=True)
     def pytest_configure(self, config: pytest.Config) -> None:
@@ -30,9 +34,13 @@ class Inside:
             report.longrepr = f"a test can't be skipped inside a simulation; use `pytest.mark.skipif`: {report.longrepr}"
         return report
 
-    def pytest_runtest_logfinish(self) -> None:
-        """Prints what the scenario's check looks for. A test that calls `pytest.exit` never gets here."""
-        print(" The test is over.", end="")
+    @pytest.hookimpl(tryfirst=True)
+    def pytest_runtest_call(self) -> None:
+        """Tells the outer pytest that a failure from here on may be the one that an `xfail` expects."""
+        os.write(self.stdout, b"The test has begun.\n")
+
+    def pytest_runtest_logreport(self, report: pytest.TestReport) -> None:
+        self.has_passed |= report.when == "call" and report.passed
 
     def pytest_collection_modifyitems(self, items: list[pytest.Item]) -> None:
         """Drops `skipif`, which the outer pytest has judged already, and with the user's environment."""
@@ -40,5 +48,14 @@ class Inside:
             node.own_markers = [marker for marker in node.own_markers if marker.name != "skipif"]
 
 
+def main() -> int:
+    inside = Inside(bytes.fromhex(sys.argv[1]))
+    status = pytest.main([unquote(argument) for argument in sys.argv[2:]], plugins=[inside])
+    if status == pytest.ExitCode.OK and inside.has_passed:
+        # The scenario's check looks for this line. An exit with 0 is not enough: `pytest.exit` can give that.
+        os.write(inside.stdout, b"\nThe test has passed.\n")
+    return status
+
+
 if __name__ == "__main__":
-    sys.exit(pytest.main([unquote(argument) for argument in sys.argv[2:]], plugins=[Inside(bytes.fromhex(sys.argv[1]))]))
+    sys.exit(main())

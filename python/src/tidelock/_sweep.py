@@ -4,11 +4,12 @@ import json
 import shlex
 import shutil
 import subprocess
+from collections.abc import Mapping
 from dataclasses import dataclass
 from pathlib import Path
 
-from tidelock._scenario import DRIVER
-
+#: `_inside.py` prints this when it calls the test.
+BEGUN = "The test has begun.\n"
 #: So much of the end of the test's output is shown. The run's folder has all of it.
 SHOWN_CHARACTERS = 20_000
 
@@ -16,7 +17,7 @@ SHOWN_CHARACTERS = 20_000
 @dataclass(frozen=True)
 class Report:
     text: str
-    #: Whether some seed has run and failed, as an `xfail` expects. Otherwise the test could not be run.
+    #: Whether a seed has failed in which the test had begun, as an `xfail` expects. Otherwise the test could not be run.
     has_failed_seed: bool = False
 
 
@@ -28,10 +29,17 @@ class Sweep:
     seeds: str
     options: list[str]
 
-    def run(self, scenario: str) -> Report | None:
-        """Returns a report unless every seed has passed. If all have, the folder is deleted."""
+    def run(self, scenario: str, origin: Path, driver: Mapping[str, object]) -> Report | None:
+        """Returns a report unless every seed has passed. If all have, the folder is deleted.
+
+        `scenario` is the user's text, from the file `origin`. `driver` is the process that runs the test.
+        """
+        whole = self._tidelock("with-driver", str(origin), json.dumps(driver), stdin=scenario)
+        if whole.returncode != 0:
+            shutil.rmtree(self.folder)
+            return Report(whole.stderr.strip())
         path, store = self.folder / "scenario.yaml", str(self.folder / "store")
-        path.write_text(scenario, encoding="utf-8")
+        path.write_text(whole.stdout, encoding="utf-8")
         sweep = self._tidelock("sweep", str(path), "--seeds", self.seeds, "--store", store, "--keep-failing-only", *self.options)
         if sweep.returncode == 0:
             shutil.rmtree(self.folder)
@@ -45,12 +53,14 @@ class Sweep:
         fetch = self._tidelock("fetch", store, "--seed", str(seed), "--out", str(run))
         if not run.exists():
             return Report(f"{summary}\n\nseed {seed} failed, and its run could not be fetched:\n{fetch.stderr}")
-        files = [file for stream in ("stderr", "stdout") for file in sorted(run.glob(f"hosts/{DRIVER}/*.{stream}"))]
-        output = "".join(file.read_text(encoding="utf-8", errors="replace") for file in files)[-SHOWN_CHARACTERS:].strip()
+        files = [file for stream in ("stderr", "stdout") for file in sorted(run.glob(f"hosts/driver/*.{stream}"))]
+        printed = "".join(file.read_text(encoding="utf-8", errors="replace") for file in files)
+        output = printed.replace(BEGUN, "", 1)[-SHOWN_CHARACTERS:].strip()
         summary = "\n".join(line for line in sweep.stdout.splitlines() if not line.lstrip().startswith("tidelock fetch"))
         replay = shlex.join([self.program, "replay", str(run)])
         text = f"seed {seed} failed. The test printed:\n{output or '(nothing)'}\n\n{summary}\n\nTo replay seed {seed}:\n  {replay}"
-        return Report(text, has_failed_seed=any(result["outcome"] == "failed" for result in results))
+        return Report(text, has_failed_seed=BEGUN in printed and any(result["outcome"] == "failed" for result in results))
 
-    def _tidelock(self, *arguments: str) -> subprocess.CompletedProcess[str]:
-        return subprocess.run([self.program, *arguments], capture_output=True, encoding="utf-8", errors="replace", check=False)
+    def _tidelock(self, *arguments: str, stdin: str = "") -> subprocess.CompletedProcess[str]:
+        command = [self.program, *arguments]
+        return subprocess.run(command, input=stdin, capture_output=True, encoding="utf-8", errors="replace", check=False)

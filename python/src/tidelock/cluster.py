@@ -6,6 +6,8 @@ from collections.abc import Iterable, Sequence
 from datetime import timedelta
 from typing import Any
 
+from tidelock._json import to_json
+
 # pytest then shows a failed order at the line of the test that gave it.
 __tracebackhide__ = True
 
@@ -111,7 +113,7 @@ def _time(duration: Duration | None) -> str | None:
 
 
 def _ask(keys: dict[str, object]) -> dict[str, Any]:
-    order = json.dumps({key: value for key, value in keys.items() if value is not None}, ensure_ascii=False)
+    order = to_json({key: value for key, value in keys.items() if value is not None})
     try:
         with open(CHANNEL, "r+b", buffering=0) as channel:
             channel.write(order.encode() + b"\n")

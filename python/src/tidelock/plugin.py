@@ -18,6 +18,7 @@ from urllib.parse import quote
 
 import pytest
 
+from tidelock._json import to_json
 from tidelock.cluster import Cluster
 
 if TYPE_CHECKING:
@@ -98,8 +99,7 @@ class SimulatedTest(pytest.Item):
 
     def _sweep(self) -> "Report | None":
         """Returns a report unless every seed has passed."""
-        # Each simulated pytest loads this plugin too, and would pay for these imports in every seed.
-        from tidelock._scenario import ScenarioError, with_driver
+        # Each simulated pytest loads this plugin too, and would pay for this import in every seed.
         from tidelock._sweep import Report, Sweep
 
         marker, option = next(self.iter_markers("tidelock")), self.config.option
@@ -109,11 +109,11 @@ class SimulatedTest(pytest.Item):
             return Report(f"write `pytest.mark.tidelock(scenario, seeds=10, chaos=False)`: {error}")
         if shutil.which(option.tidelock) is None:
             return Report(f"`{option.tidelock}` was not found; put Tidelock's binary in PATH, or name it with --tidelock")
-        source = marked.scenario if isinstance(marked.scenario, Mapping) else self.path.parent / marked.scenario
+        origin = self.path if isinstance(marked.scenario, Mapping) else self.path.parent / marked.scenario
         try:
-            scenario = with_driver(source, (source if isinstance(source, Path) else self.path).parent, self._process())
-        except ScenarioError as error:
-            return Report(str(error))
+            scenario = to_json(marked.scenario, indent=1) if isinstance(marked.scenario, Mapping) else origin.read_text(encoding="utf-8")
+        except (OSError, TypeError, ValueError) as error:
+            return Report(f"can't read the scenario in {origin}: {error}")
 
         runs = self.config.rootpath / RUNS
         runs.mkdir(exist_ok=True)
@@ -124,7 +124,8 @@ class SimulatedTest(pytest.Item):
         folder = tempfile.mkdtemp(prefix=re.sub(r"\W+", "-", self.name, flags=re.ASCII)[:80] + "-", dir=runs)
         options = ["--chaos"] if marked.chaos or option.tidelock_chaos else []
         options += ["--jobs", str(option.tidelock_jobs)] if option.tidelock_jobs is not None else []
-        return Sweep(option.tidelock, Path(folder), option.tidelock_seeds or _seeds(marked.seeds), options).run(scenario)
+        sweep = Sweep(option.tidelock, Path(folder), option.tidelock_seeds or _seeds(marked.seeds), options)
+        return sweep.run(scenario, origin, self._process())
 
     def _process(self) -> dict[str, object]:
         """Returns the scenario's entry for a pytest that runs only this test."""

@@ -148,7 +148,10 @@ impl Document {
 
     /// All the settings that apply to a host, its own first.
     pub fn layers<'a>(&'a self, host: &'a Host) -> impl Iterator<Item = Settings<'a>> {
-        let defaults = self.host_option_defaults.iter().map(|options| options.settings());
+        let defaults = self.host_option_defaults.iter().map(|options| match host.role {
+            Some(Role::Driver) => options.settings().for_driver(),
+            _ => options.settings(),
+        });
         self.own_layers(host).chain(defaults)
     }
 
@@ -411,6 +414,8 @@ with_settings! {
     struct Host {
         /// Makes this many hosts, named NAME0, NAME1 and so on.
         pub count: Option<u32>,
+        /// What the host stands for, if it is no plain machine.
+        pub role: Option<Role>,
         /// With `count`, the first host's.
         pub ip_addr: Option<Located<Address>>,
         /// A second address on the same interface, such as a STUN server needs. Not for a group.
@@ -435,6 +440,22 @@ with_settings! {
         log_level: Ignored,
         pcap_enabled: Ignored,
         pcap_capture_size: Ignored,
+    }
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum Role {
+    /// It runs a test of the others. It gets the last address, and none of the defaults' allowances, image, names and logs.
+    Driver,
+}
+
+impl Settings<'_> {
+    /// Returns the defaults without those that describe or excuse the system under test.
+    fn for_driver(self) -> Self {
+        let (allow, may_crash, harmless_reports) = (None, None, None);
+        let (image, hostname, aliases, logs) = (None, None, None, None);
+        Self { allow, may_crash, harmless_reports, image, hostname, aliases, logs, ..self }
     }
 }
 

@@ -26,5 +26,6 @@ pub mod shrink;
 pub mod sweep;
 pub mod trace;
 pub mod verify;
+pub mod with_driver;
 #[cfg(feature = "fleet")]
 pub mod worker;

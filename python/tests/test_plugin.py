@@ -101,6 +101,19 @@ def test_never_begun(): pass
     result.stdout.fnmatch_lines(["*assert 1 == 2", "*assert 3 == 4", "*twice.yaml:4*"])
 
 
+def test_the_verdict_hears_what_the_test_logs_and_its_threads(pytester: pytest.Pytester) -> None:
+    tests = """
+import logging, threading
+
+@pytest.mark.tidelock({**SCENARIO, "checks": [{"must_not_print": "corrupt"}]}, seeds=1)
+def test_logged(): logging.getLogger("client").error("corrupt")
+
+@pytest.mark.tidelock(SCENARIO, seeds=1)
+def test_thread(): threading.Thread(target={}.pop, args=["key"]).start(); time.sleep(1)
+"""
+    run(pytester, tests).assert_outcomes(failed=2)
+
+
 def test_the_driver_changes_no_other_host_and_shares_their_date(pytester: pytest.Pytester) -> None:
     test = """
 import pathlib

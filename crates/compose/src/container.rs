@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 
+use serde_json::{Value, json};
 use tidelock_scenario::escape_placeholders;
 
 use crate::images::Image;
@@ -32,6 +33,11 @@ impl Image {
 
     pub fn working_directory(&self, own: Option<String>) -> String {
         absolute_in_image(&own.or(self.config.working_dir.clone()).unwrap_or_default())
+    }
+
+    /// Returns the entry of `files` for a working directory. A runtime makes a missing one as root.
+    pub fn directory(&self, path: &str) -> Value {
+        json!({ "type": "directory", "owner": (!self.has(path)).then_some("0:0") })
     }
 
     /// Returns the path of a common tool, if the image has it.

@@ -52,6 +52,14 @@ pub struct Wanted {
     pub is_built: bool,
 }
 
+impl Wanted {
+    /// Whether `--image NAME=PATH` is meant for it.
+    fn answers_to(&self, name: &str) -> bool {
+        let is_image = |own: &String| Reference::parse(own).matches(&Reference::parse(name));
+        self.user == name || self.names.iter().any(is_image)
+    }
+}
+
 /// By [`Wanted::user`].
 pub type Found = BTreeMap<String, Rc<Image>>;
 
@@ -80,6 +88,12 @@ impl<'a> Images<'a> {
 
     /// If any are missing, the error names them all.
     pub fn find_all(&mut self, all: &[Wanted], omissions: &mut Omissions) -> Result<Found> {
+        let mut given = self.options.images.iter().filter_map(|(name, _)| name.as_ref());
+        let unknown = given.find(|name| !all.iter().any(|wanted| wanted.answers_to(name)));
+        if let Some(name) = unknown.filter(|_| !all.is_empty()) {
+            return Err(Error::new(format!("--image names `{name}`, which nothing runs"))
+                .help("name a service or a workload, or an image with its registry and its tag"));
+        }
         let (mut found, mut missing) = (BTreeMap::new(), Vec::new());
         for wanted @ Wanted { user: service, names, .. } in all {
             match self.find(wanted, omissions)? {
@@ -103,15 +117,14 @@ impl<'a> Images<'a> {
 
     fn find(
         &mut self,
-        Wanted { user: service, names, is_built }: &Wanted,
+        wanted @ Wanted { user: service, names, is_built }: &Wanted,
         omissions: &mut Omissions,
     ) -> Result<Option<Rc<Candidate>>> {
         let references = Vec::from_iter(names.iter().map(|name| Reference::parse(name)));
-        let is_meant = |name: &String| {
-            name == service || references.iter().any(|it| it.matches(&Reference::parse(name)))
-        };
         let mut given = self.options.images.iter();
-        if let Some((_, path)) = given.rfind(|(name, _)| name.as_ref().is_some_and(is_meant)) {
+        if let Some((_, path)) =
+            given.rfind(|(name, _)| name.as_ref().is_some_and(|name| wanted.answers_to(name)))
+        {
             let all = candidates_in(path)?;
             let chosen =
                 choose(&all, service, &references).or(all.first().filter(|it| it.is_alone));

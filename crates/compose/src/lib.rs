@@ -30,7 +30,7 @@ pub use crate::registry::Pull;
 use crate::service::{Roles, Translator};
 
 /// Long enough for a chain of several health checks at Docker's default interval of 30 s.
-const STOP_TIME: &str = "5 min";
+const LEAST_MINUTES: u64 = 5;
 /// Docker's own name server, which proxies' configurations often name.
 const RESOLVER: &str = "127.0.0.11";
 
@@ -55,7 +55,7 @@ impl Error {
     }
 
     /// Says where the problem is.
-    fn within(self, place: impl std::fmt::Display) -> Self {
+    pub fn within(self, place: impl std::fmt::Display) -> Self {
         Self { problem: format!("{place}: {}", self.problem), ..self }
     }
 }
@@ -112,7 +112,7 @@ fn import_compose(options: &Options) -> Result<Imported> {
     let wanted = services.iter_mut().map(|(name, keys)| service::image_of(&project, name, keys));
     let wanted = wanted.collect::<Result<Vec<_>>>()?;
     let images = Images::new(options, &project.directory).find_all(&wanted, &mut omissions)?;
-    let roles = Roles::of(&services, &images)?;
+    let roles = Roles::of(&services, &images, &options.scales)?;
     let addresses = network::Addresses::of(&mut project, &services, &mut omissions);
 
     let mut hosts = Map::new();
@@ -125,7 +125,7 @@ fn import_compose(options: &Options) -> Result<Imported> {
     mounts::report_shared(&services, &hosts, &project.volumes, &mut omissions);
     omissions.leftovers("the top level", &project.rest);
     let document = json!({
-        "general": { "first_address": addresses.first },
+        "general": { "first_address": addresses.first, "stop_time": stop_time(0) },
         "dns": { "resolver": RESOLVER, "ipv6": addresses.has_ipv6 },
         "hosts": Value::Object(hosts),
     });
@@ -148,7 +148,6 @@ fn finish(
     let out_directory = absolute(&options.out_directory)?;
     let folder = Some(relative_to(&out_directory, directory)).filter(|way| way != ".");
     document["general"]["folder"] = json!(folder);
-    document["general"]["stop_time"] = json!(STOP_TIME);
     let mut checks = tree::list(document["checks"].take());
     checks.extend(uses_sdk.then(|| json!({ "assertions": "antithesis" })));
     document["checks"] = checks.into();
@@ -157,6 +156,11 @@ fn finish(
         scenario: heading(&omissions) + &tidelock_scenario::to_yaml(&document),
         omissions,
     })
+}
+
+/// Returns the length of a run in which so many seconds go by before the last probe is first tried.
+fn stop_time(delays_s: u64) -> String {
+    format!("{} min", LEAST_MINUTES + delays_s / 60)
 }
 
 fn heading(omissions: &[String]) -> String {
@@ -174,8 +178,16 @@ fn heading(omissions: &[String]) -> String {
 /// A Compose file may name a device, which would never end.
 fn read_text(path: &Path) -> Result<String> {
     match path.metadata().map_err(Error::new)?.is_file() {
-        true => std::fs::read_to_string(path).map_err(Error::new),
+        true => decode(&std::fs::read(path).map_err(Error::new)?),
         false => Err(Error::new("it is no regular file")),
+    }
+}
+
+/// Returns the text of a file in UTF-8, or in the encoding that its byte order mark says.
+pub fn decode(bytes: &[u8]) -> Result<String> {
+    match encoding_rs::UTF_8.decode(bytes) {
+        (text, _, false) => Ok(text.into()),
+        (_, encoding, true) => Err(Error::new(format!("it is not valid {}", encoding.name()))),
     }
 }
 

@@ -1,6 +1,6 @@
 //! Volumes, bind mounts, tmpfs, configs and secrets, as a host's `files`.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 
@@ -71,23 +71,29 @@ pub fn report_shared(services: &Services, hosts: &Keys, volumes: &Keys, omission
 }
 
 impl Translator<'_> {
-    /// By the guest's path. Of two entries for one path, the later wins.
-    pub(crate) fn files(&mut self) -> Result<Keys> {
-        let mut files = Keys::new();
-        let mut add = |target: &str, file| files.insert(absolute_in_image(target), file);
+    /// Returns the files by the guest's paths, and those of the paths that are read-only. Of two entries for
+    /// one path, the later wins.
+    pub(crate) fn files(&mut self) -> Result<(Keys, BTreeSet<String>)> {
+        let (mut files, mut read_only) = (Keys::new(), BTreeSet::new());
+        let mut add = |target: &str, file, is_read_only| {
+            let path = absolute_in_image(target);
+            _ = if is_read_only { read_only.insert(path.clone()) } else { read_only.remove(&path) };
+            files.insert(path, file)
+        };
         for target in self.image.config.volumes.iter().flat_map(BTreeMap::keys) {
-            add(target, json!({ "type": "volume" }));
+            add(target, json!({ "type": "volume" }), false);
         }
         for volume in tree::list(self.keys.take("volumes")) {
             let mut volume = tree::mapping(volume)?;
             let target = volume.take_text("target")?;
             let target = target.ok_or_else(|| Error::new("a volume has no `target`"))?;
-            self.volume(&mut volume)?.map(|file| add(&target, file));
+            let is_read_only = volume.take_flag("read_only")? == Some(true);
+            self.volume(&mut volume)?.map(|file| add(&target, file, is_read_only));
             self.omissions.leftovers_below(self.name, "volumes.", &volume);
         }
         for mount in self.keys.take_texts("tmpfs")? {
             let (target, options) = mount.split_once(':').unwrap_or((&mount, ""));
-            add(target, self.tmpfs(mount_options(options)));
+            add(target, self.tmpfs(mount_options(options)), false);
         }
         let project = self.project;
         for (kind, definitions, directory) in
@@ -102,19 +108,18 @@ impl Translator<'_> {
                     || Error::new(format!("`{source}` is not among the top-level `{kind}`"));
                 let definition = definitions.get(&source).ok_or_else(missing)?;
                 match self.granted(definition, &mut grant)? {
-                    Some(file) => _ = add(&target.to_string_lossy(), file),
+                    Some(file) => {
+                        _ = add(&target.to_string_lossy(), file, definition["file"].is_string())
+                    }
                     None => self.omit(kind, format!("`{source}` is external; add it to `files`")),
                 }
             }
         }
-        Ok(files)
+        Ok((files, read_only))
     }
 
     fn volume(&mut self, volume: &mut Keys) -> Result<Option<Value>> {
         let source = volume.take_text("source")?.unwrap_or_default();
-        if volume.take_flag("read_only")? == Some(true) {
-            self.omit("volumes", "one that is read-only can be written, in the host's own layer");
-        }
         Ok(match volume.take_text("type")?.as_deref() {
             Some("bind") => self.bind(&source),
             Some("tmpfs") => {

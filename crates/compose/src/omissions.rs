@@ -25,8 +25,8 @@ const REASONS: &[(&str, &[&str])] = &[
     (NEEDS_API_SERVER, &["serviceAccountName", "serviceAccount", "automountServiceAccountToken"]),
     ("the image is used as it was built", &["build"]),
     ("nothing is stopped before the run ends, unless you give it a `shutdown_time`",
-        &["stop_signal", "stop_grace_period", "pre_stop", "lifecycle.preStop",
-          "terminationGracePeriodSeconds"]),
+        &["stop_signal", "stop_grace_period", "pre_stop"]),
+    ("no pod is deleted, and a probe ends a container with its signal alone", &["lifecycle.preStop"]),
     ("resources are not limited",
         &["cpus", "cpu_count", "cpu_percent", "cpu_shares", "cpu_period", "cpu_quota", "cpuset",
           "mem_limit", "mem_reservation", "mem_swappiness", "memswap_limit", "oom_kill_disable",
@@ -40,12 +40,8 @@ const REASONS: &[(&str, &[&str])] = &[
         &["dns", "dns_opt", "dns_search", "dnsPolicy", "dnsConfig.nameservers", "dnsConfig.options"]),
     ("stdin is /dev/null, and the output goes to no terminal", &["tty", "stdin_open"]),
     ("the host has an init process anyway", &["init"]),
-    ("a host can write anywhere, to a layer of its own",
-        &["read_only", "securityContext.readOnlyRootFilesystem", "volumeMounts.readOnly"]),
     ("the host has Linux's default values", &["ulimits", "sysctls", "securityContext.sysctls"]),
     ("hosts share nothing but the network", &["volumes_from", "pid", "ipc", "uts", "cgroup"]),
-    ("a health check only decides when the service is first ready, and is tried until then",
-        &["healthcheck.retries", "healthcheck.start_period"]),
 ];
 
 #[derive(Default)]

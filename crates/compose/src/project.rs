@@ -85,7 +85,8 @@ fn with_env_files(mut given: Variables, directory: &Path, files: &[PathBuf]) -> 
 }
 
 fn project_name(file: &Path, directory: &Path, variables: &mut Variables) -> Result<String> {
-    let mut written = read(file)?.take("name");
+    let mut written =
+        read(file)?.into_iter().rev().find_map(|mut top| top.remove("name")).unwrap_or_default();
     variables.apply(&mut written)?;
     let of_directory = directory.file_name().unwrap_or_default().to_string_lossy();
     let given = variables.values.get("COMPOSE_PROJECT_NAME").map(String::as_str);
@@ -94,7 +95,7 @@ fn project_name(file: &Path, directory: &Path, variables: &mut Variables) -> Res
     Ok(name.trim_start_matches(['-', '_']).into())
 }
 
-fn read(file: &Path) -> Result<Keys> {
+fn read(file: &Path) -> Result<Vec<Keys>> {
     let parsed = crate::read_text(file).and_then(|text| tree::parse(&text));
     parsed.map_err(|error| error.within(file.display()))
 }
@@ -148,10 +149,11 @@ impl Loader<'_> {
     fn load_all(&mut self, files: &[PathBuf], directory: &Path) -> Result<Keys> {
         let mut merged = Keys::new();
         for file in files {
-            let mut top = self.load(file, directory)?;
-            let complete = self.complete(&mut top, directory);
-            merge(&mut merged, complete.map_err(|error| error.within(file.display()))?);
-            merge(&mut merged, top);
+            for mut top in self.load(file, directory)? {
+                let complete = self.complete(&mut top, directory);
+                merge(&mut merged, complete.map_err(|error| error.within(file.display()))?);
+                merge(&mut merged, top);
+            }
         }
         let services = merged.get_mut("services").and_then(Value::as_object_mut);
         for (name, service) in services.into_iter().flatten().filter(|it| it.1.is_object()) {
@@ -212,12 +214,13 @@ impl Loader<'_> {
         Ok(included)
     }
 
-    fn load(&mut self, file: &Path, directory: &Path) -> Result<Keys> {
+    /// Returns each document of the file. They are merged as files are.
+    fn load(&mut self, file: &Path, directory: &Path) -> Result<Vec<Keys>> {
         if self.loads.replace(self.loads.get() + 1) > MAX_LOADS {
             return Err(Error::new("`include` or `extends` goes round in a circle"));
         }
-        let top = read(file)?;
-        self.normalise(top, directory).map_err(|error| error.within(file.display()))
+        let documents = read(file)?.into_iter().map(|top| self.normalise(top, directory));
+        documents.collect::<Result<_>>().map_err(|error| error.within(file.display()))
     }
 
     fn normalise(&mut self, mut top: Keys, directory: &Path) -> Result<Keys> {
@@ -268,6 +271,12 @@ impl Loader<'_> {
             let entries = as_entries(service.take(key), separators).map_err(|it| it.within(key))?;
             service.insert(key.into(), entries.into_iter().collect());
         }
+        // A bare name is short for a condition, and so replaces that of an earlier file.
+        for (_, dependency) in service["depends_on"].as_object_mut().into_iter().flatten() {
+            if dependency.is_null() {
+                *dependency = json!({ "condition": "service_started", "required": "true" });
+            }
+        }
         // A bare name takes its value from the project that this file belongs to.
         for (name, value) in service["environment"].as_object_mut().into_iter().flatten() {
             if value.is_null() {
@@ -297,7 +306,11 @@ impl Loader<'_> {
             Some(file) => {
                 let file = PathBuf::from(self.path(directory, &file));
                 let directory = directory_of(&file)?;
-                let all = self.load(&file, &directory)?.take_mapping("services")?;
+                let mut top = Keys::new();
+                self.load(&file, &directory)?
+                    .into_iter()
+                    .for_each(|document| merge(&mut top, document));
+                let all = top.take_mapping("services")?;
                 self.extended(&base, &all, &directory, depth + 1)?
             }
         };

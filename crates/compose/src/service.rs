@@ -15,6 +15,7 @@ use crate::{Error, Result};
 
 /// Docker's default for both the interval and the timeout of a health check.
 const DEFAULT_HEALTH_NS: u64 = 30_000_000_000;
+const DEFAULT_RETRIES: u32 = 3;
 /// Docker's delay doubles from 100 ms to a minute. Ours is constant.
 const RESTART_DELAY: &str = "1s";
 
@@ -25,19 +26,36 @@ pub struct Roles {
     /// Some service waits for these to complete.
     steps: BTreeSet<String>,
     with_health_check: BTreeSet<String>,
+    /// Some service waits for these to be healthy, and so fails if they turn out unhealthy first.
+    awaited: BTreeSet<String>,
+    without_replicas: BTreeSet<String>,
     /// The other names that `links` give to each service.
     linked_as: BTreeMap<String, Vec<String>>,
 }
 
 impl Roles {
-    pub fn of(services: &Services, images: &BTreeMap<String, Rc<Image>>) -> Result<Self> {
+    pub fn of(
+        services: &Services,
+        images: &BTreeMap<String, Rc<Image>>,
+        scales: &BTreeMap<String, u32>,
+    ) -> Result<Self> {
         let mut roles = Self { all: services.keys().cloned().collect(), ..Self::default() };
         for (name, service) in services {
             let dependencies = service["depends_on"].as_object().into_iter().flatten();
-            let steps =
-                dependencies.filter(|it| it.1["condition"] == "service_completed_successfully");
-            roles.steps.extend(steps.map(|(name, _)| name.clone()));
+            for (other, dependency) in dependencies {
+                match dependency["condition"].as_str() {
+                    Some("service_completed_successfully") => _ = roles.steps.insert(other.clone()),
+                    Some("service_healthy") if dependency["required"] != "false" => {
+                        _ = roles.awaited.insert(other.clone())
+                    }
+                    _ => {}
+                }
+            }
             let mut service = service.clone();
+            let mut deploy = service.take_mapping("deploy")?;
+            if replicas(&mut service, &mut deploy, scales.get(name).copied())? == Some(0) {
+                roles.without_replicas.insert(name.clone());
+            }
             if health_command(&mut service.take_mapping("healthcheck")?, &images[name])?.is_some() {
                 roles.with_health_check.insert(name.clone());
             }
@@ -84,18 +102,20 @@ impl Translator<'_> {
         let identity = self.image.accounts.identify(&user.unwrap_or_default(), &added_groups)?;
 
         let directory = self.image.working_directory(self.take_unless_empty("working_dir")?);
-        let mut files = self.files()?;
+        let (mut files, mut read_only) = self.files()?;
+        read_only.extend((self.keys.take_flag("read_only")? == Some(true)).then(|| "/".into()));
         let is_bound = |(path, file): (&String, &Value)| {
             file["bind"].is_string() && std::path::Path::new(&directory).starts_with(path)
         };
         if directory != "/" && !files.iter().any(is_bound) {
-            files.entry(&directory).or_insert(json!({ "type": "directory" }));
+            files.entry(&directory).or_insert(self.image.directory(&directory));
         }
         files.extend(
             self.hosts_file(&hostname)?.map(|it| ("/etc/hosts".into(), json!({ "text": it }))),
         );
 
-        host["count"] = json!(self.replicas(&mut deploy, scale)?.filter(|&count| count != 1));
+        host["count"] =
+            json!(replicas(&mut self.keys, &mut deploy, scale)?.filter(|&count| count != 1));
         host["image"] = json!(self.image.location);
         // The image has written much of the command and the environment.
         host["bind_named"] = json!(false);
@@ -105,6 +125,8 @@ impl Translator<'_> {
         host["files"] =
             files.into_iter().map(|(path, file)| (escape_placeholders(&path), file)).collect();
         host["processes"] = json!([self.process(roles, &mut deploy, &directory)?]);
+        host["processes"][0]["container"]["read_only"] =
+            read_only.iter().map(|path| escape_placeholders(path)).collect();
         self.omissions.leftovers_below(self.name, "deploy.", &deploy);
         self.omissions.leftovers(self.name, &self.keys);
         Ok(host)
@@ -117,14 +139,6 @@ impl Translator<'_> {
 
     pub fn omit(&mut self, key: &str, reason: impl Into<String>) {
         self.omissions.add(self.name, key, reason);
-    }
-
-    fn replicas(&mut self, deploy: &mut Keys, scale: Option<u32>) -> Result<Option<u32>> {
-        // On one machine, a global service has one replica too.
-        deploy.remove("mode");
-        let written = self.keys.take_text("scale")?.or(deploy.take_text("replicas")?);
-        let parse = |it: String| it.parse().map_err(|_| Error::new(format!("`{it}` is no count")));
-        Ok(scale.or(written.map(parse).transpose()?))
     }
 
     /// `hostname` may be a placeholder.
@@ -151,7 +165,7 @@ impl Translator<'_> {
         let path =
             words.next().ok_or_else(|| Error::new("neither it nor its image has a command"))?;
         let is_step = roles.steps.contains(self.name);
-        let ready = self.readiness(directory)?;
+        let ready = self.health_check(roles)?;
         let (restart, delay) = self.restart_policy(deploy)?;
         if is_step && (ready.is_some() || restart == Some("always")) {
             let reason =
@@ -169,7 +183,8 @@ impl Translator<'_> {
             "args": Vec::from_iter(words),
             "working_directory": escape_placeholders(directory),
             "after": self.dependencies(roles)?,
-            "ready": ready.filter(|_| !is_step),
+            "ready": (ready.is_some() && !is_step).then(|| json!({ "probes": true })),
+            "container": { "probes": Vec::from_iter(ready.filter(|_| !is_step)) },
             "restart": restart.map(|policy| if is_step { "on_failure" } else { policy }),
             "restart_delay": restart.map(|_| delay),
             "expected_final_state": (!is_step).then_some("running"),
@@ -201,7 +216,7 @@ impl Translator<'_> {
         }
     }
 
-    fn readiness(&mut self, directory: &str) -> Result<Option<Value>> {
+    fn health_check(&mut self, roles: &Roles) -> Result<Option<Value>> {
         let mut check = self.keys.take_mapping("healthcheck")?;
         let Some(command) = health_command(&mut check, self.image)? else { return Ok(None) };
         let inherited = self.image.config.healthcheck.clone().unwrap_or_default();
@@ -209,16 +224,20 @@ impl Translator<'_> {
             let own = check.take_text(key)?.map(|it| duration_ns(&it)).transpose()?;
             Ok(own.into_iter().chain([of_image]).find(|&nanos| nanos > 0))
         };
-        let (at_start, later) = (
-            time("start_interval", inherited.start_interval)?,
-            time("interval", inherited.interval)?,
-        );
-        let [every, timeout] = [at_start.or(later), time("timeout", inherited.timeout)?]
-            .map(|nanos| duration_text(nanos.unwrap_or(DEFAULT_HEALTH_NS)));
+        let mut probe = json!({
+            "type": "health",
+            "run": Vec::from_iter(command.iter().map(|word| escape_placeholders(word))),
+            "delay": time("start_period", inherited.start_period)?.map(duration_text),
+            "first_every": time("start_interval", inherited.start_interval)?.map(duration_text),
+            "every": duration_text(time("interval", inherited.interval)?.unwrap_or(DEFAULT_HEALTH_NS)),
+            "timeout": duration_text(time("timeout", inherited.timeout)?.unwrap_or(DEFAULT_HEALTH_NS)),
+        });
+        let mut retries = check.take_number("retries")?.into_iter().chain([inherited.retries]);
+        let retries = retries.find(|&count| count > 0).unwrap_or(DEFAULT_RETRIES);
+        probe["failures"] =
+            json!(if roles.awaited.contains(self.name) { retries } else { u32::MAX });
         self.omissions.leftovers_below(self.name, "healthcheck.", &check);
-        Ok(Some(
-            json!({ "run": in_scenario(command, directory), "every": every, "timeout": timeout }),
-        ))
+        Ok(Some(probe))
     }
 
     /// The policy as a scenario writes it, and its delay.
@@ -265,6 +284,7 @@ impl Translator<'_> {
                 "service_healthy" if !roles.with_health_check.contains(&other) => {
                     return refuse("has no health check, and so can't become healthy");
                 }
+                _ if roles.without_replicas.contains(&other) => {}
                 "service_started" if is_ready_later => after.push(format!("{other}:started")),
                 "service_started" | "service_healthy" | "service_completed_successfully" => {
                     after.push(other);
@@ -274,6 +294,15 @@ impl Translator<'_> {
         }
         Ok(after)
     }
+}
+
+fn replicas(service: &mut Keys, deploy: &mut Keys, scale: Option<u32>) -> Result<Option<u32>> {
+    // On one machine, a global service has one replica too.
+    deploy.remove("mode");
+    let written = service.take_text("scale")?.or(deploy.take_text("replicas")?);
+    let parse =
+        |text: String| text.parse().map_err(|_| Error::new(format!("`{text}` is no count")));
+    Ok(scale.or(written.map(parse).transpose()?))
 }
 
 /// The service's own health check, or else its image's, unless it is disabled.

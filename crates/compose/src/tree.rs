@@ -34,22 +34,32 @@ fn options() -> serde_saphyr::Options {
     }
 }
 
-/// Anchors and merge keys are resolved.
-pub fn parse(text: &str) -> Result<Keys> {
-    let top = serde_saphyr::from_str_with_options(text, options()).map_err(Error::new)?;
-    mapping(to_value(top, text))
+/// Returns each document of a Compose file that isn't empty. Anchors and merge keys are resolved.
+pub fn parse(text: &str) -> Result<Vec<Keys>> {
+    documents(text, options())?.into_iter().map(mapping).collect()
 }
 
-/// Returns each document that isn't empty. Charts often repeat a key, and then the last counts.
+/// The same for manifests. Charts often repeat a key, and then the last counts.
 pub fn parse_all(text: &str) -> Result<Vec<Value>> {
-    let (text, mut options) = (text.trim_start_matches('\u{feff}'), options());
+    let mut options = options();
     options.duplicate_keys = serde_saphyr::DuplicateKeyPolicy::LastWins;
+    documents(text, options)
+}
+
+fn documents(text: &str, options: serde_saphyr::Options) -> Result<Vec<Value>> {
     let all: Vec<_> =
         serde_saphyr::from_str_multiple_with_options(text, options).map_err(Error::new)?;
-    Ok(all.into_iter().map(|top| to_value(top, text)).filter(|top| !top.is_null()).collect())
+    Ok(all.into_iter().map(|top| to_value(top, text, false)).filter(|top| !top.is_null()).collect())
 }
 
-fn to_value(node: Spanned<Node>, text: &str) -> Value {
+/// Returns what Compose makes of a variable's number, given the `parsed` one of YAML 1.2.
+fn as_variable(written: &str, parsed: &str) -> String {
+    let is_octal = written.trim_start_matches(['+', '-']).starts_with('0');
+    let octal = i64::from_str_radix(written, 8).ok().filter(|_| is_octal);
+    octal.map_or(parsed.into(), |number| number.to_string())
+}
+
+fn to_value(node: Spanned<Node>, text: &str, is_variable: bool) -> Value {
     match node.value {
         Node::Null => Value::Null,
         Node::Text(text) => text.into(),
@@ -58,12 +68,12 @@ fn to_value(node: Spanned<Node>, text: &str) -> Value {
             let start = span.byte_offset().unwrap_or(0) as usize;
             let written = text.get(start..start + span.byte_len().unwrap_or(0) as usize);
             let is_plain = |it: char| it.is_ascii_alphanumeric() || "+-._".contains(it);
-            written
-                .filter(|it| !it.is_empty() && it.chars().all(is_plain))
-                .unwrap_or(&number)
-                .into()
+            match written.filter(|it| !it.is_empty() && it.chars().all(is_plain)) {
+                Some(written) if is_variable => as_variable(written, &number).into(),
+                written => written.unwrap_or(&number).into(),
+            }
         }
-        Node::List(items) => items.into_iter().map(|item| to_value(item, text)).collect(),
+        Node::List(items) => items.into_iter().map(|item| to_value(item, text, false)).collect(),
         Node::Mapping(entries) => {
             let mut keys = Keys::new();
             for (key, Tagged(value, tag)) in entries {
@@ -71,7 +81,9 @@ fn to_value(node: Spanned<Node>, text: &str) -> Value {
                     keys.insert(format!("{REPLACES}{key}"), Value::Null);
                 }
                 if tag.as_deref() != Some("!reset") {
-                    keys.insert(key, to_value(value, text));
+                    let has_variables =
+                        key == "environment" && matches!(value.value, Node::Mapping(_));
+                    keys.insert(key, to_value(value, text, is_variable || has_variables));
                 }
             }
             keys.into()
@@ -215,6 +227,6 @@ fn scalars_keep_their_spelling_through_anchors_and_merge_keys() {
     let keys = parse("a: &a {mode: 0440, v: 1.10, r: no, t: true, n: ~}\nb: {<<: *a, v: 0x1f}");
     let expected =
         serde_json::json!({"mode": "0440", "v": "0x1f", "r": "no", "t": "true", "n": null});
-    assert_eq!(keys.as_ref().unwrap()["b"], expected);
-    assert_eq!(keys.unwrap()["a"]["v"], "1.10");
+    assert_eq!(keys.as_ref().unwrap()[0]["b"], expected);
+    assert_eq!(keys.unwrap()[0]["a"]["v"], "1.10");
 }

@@ -40,16 +40,15 @@ fn import(manifests: &str, without: &[&str]) -> Result<Imported, String> {
 #[test]
 fn what_a_scenario_cannot_express_is_refused_until_it_is_left_out() {
     for (old, new, part) in [
-        ("{ port: 80 }", "{ port: 80, targetPort: 8080 }", "web:80"),
-        ("ports: [{ port: 80 }]", "clusterIP: 10.96.0.7", "web/clusterIP"),
-        ("clusterIP: None", "type: ClusterIP", "kv/proxy"),
+        ("port: 80, path", "scheme: HTTPS, port: 80, path", "web/web/readinessProbe.HTTPS"),
+        ("port: 80, path", "host: far, port: 80, path", "web/web/readinessProbe.host"),
         ("emptyDir: {}", "hostPath: { path: /home }", "web/volumes/site"),
         (
             "configMap: { name: kv, defaultMode: 0755 }",
             "persistentVolumeClaim: { claimName: one }",
             "kv/volumes/scripts",
         ),
-        ("mountPath: /work", "mountPath: /elsewhere", "kv/volumes/data"),
+        ("mountPath: /work", "mountPath: /scripts/inner", "kv/volumes/data"),
         ("mountPath: /scripts", "mountPath: /data", "kv/volumes/scripts"),
         ("data:\n  GREETING", "binaryData: { key: AA== }\ndata:\n  GREETING", "kv/volumes/scripts"),
         ("prepare\n          image: redis:7", "prepare\n          image: tools", "kv/prepare"),
@@ -83,11 +82,7 @@ fn mistakes_and_unknown_keys_are_named() {
     assert!(import(CHART, &["Job/typo"]).err().unwrap().contains("`Job/typo` names no part"));
     assert!(import("# nothing\n---\n", &[]).err().unwrap().contains("no Deployment"));
     let said = import(&CHART.replace("lifecycle:", "novelty:"), &[]).unwrap().omissions.join("\n");
-    for text in [
-        "`novelty` of web/web",
-        "`livenessProbe` of kv/redis",
-        "`ServiceAccount` of kv: this needs an API server",
-    ] {
+    for text in ["`novelty` of web/web", "`ServiceAccount` of kv: this needs an API server"] {
         assert!(said.contains(text), "{said}");
     }
 }

@@ -11,6 +11,7 @@ use serde::{Deserialize, Serialize};
 use crate::order::{Outcome, Task};
 use crate::record::{Dropped, Stream, in_bulk};
 use crate::world::TimedFault;
+use crate::world::container::PodState;
 use crate::{Envelope, Instant, Span};
 
 /// Notices are numbered from here, which tells their envelopes from those of packets.
@@ -46,6 +47,8 @@ pub enum Notice<'a> {
     Outcome { order: u64, outcome: Outcome },
     /// The sender's name now stands for the IPv4 address with these bits.
     Moved { address: u32 },
+    /// The sender is a pod, and has entered this state.
+    Pod(PodState),
     /// To a barrier's collector: it must wait for one more arrival, which the sender will make.
     Hold { barrier: u32 },
 }

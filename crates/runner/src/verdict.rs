@@ -35,6 +35,7 @@ pub fn judge(
     }
     verdict.failures = findings::fold(findings, hosts);
     verdict.failures.extend(evidence.resolved.with_test_commands.iter().map(|host| untested(host)));
+    verdict.failures.extend(checks::probes::failures(world, hosts));
     verdict.failures.extend(checks::readiness::doubts(world, hosts));
 
     let full_disk = crate::full_disk::explain(world, hosts, &mut verdict.failures);

@@ -1,11 +1,15 @@
 //! The names that a scenario adds to those of its hosts: groups, aliases, and records of its own.
 
-use std::net::{Ipv4Addr, Ipv6Addr};
+use std::net::{Ipv4Addr, Ipv6Addr, SocketAddrV4};
+use std::ops::Range;
 
 use tidelock_protocol::HostId;
-use tidelock_protocol::world::zone::{DEFAULT_RESOLVER, Data, Entry, Zone, encode_name};
+use tidelock_protocol::world::container::PodState;
+use tidelock_protocol::world::zone::{
+    DEFAULT_RESOLVER, Data, Endpoint, Entry, Forward, Zone, encode_name,
+};
 
-use crate::document::{Document, Located, Record, RecordKind};
+use crate::document::{self, Document, Located, Record, RecordKind, Role, While};
 use crate::error::Result;
 use crate::hosts::{HostInstance, Hosts};
 use crate::placeholders::Filler;
@@ -39,19 +43,27 @@ pub fn entries(document: &Document, hosts: &Hosts) -> Result<Vec<u8>> {
     let mut add =
         |name: &str, data| Entry { name: &name.to_ascii_lowercase(), data }.append_to(&mut entries);
     for (id, host) in (0..).zip(&hosts.all) {
-        if host.index == Some(0) {
-            let ids = hosts.named(host.group());
-            add(host.group(), Data::Hosts { first: ids.start, end: ids.end });
+        let is_pod = host.written(document).role == Some(Role::Pod);
+        let own = |Range { start: first, end }| match is_pod {
+            true => Data::Pods { first, end },
+            false => Data::Hosts { first, end },
+        };
+        if host.index.map_or(is_pod, |index| index == 0) {
+            add(host.group(), own(hosts.named(host.group())));
         }
-        for alias in
-            aliases(document, hosts, host)?.into_iter().chain(hostname(document, hosts, host)?)
-        {
+        for alias in aliases(document, hosts, host)? {
             add(&alias, Data::Hosts { first: id, end: id + 1 });
+        }
+        hostname(document, hosts, host)?.inspect(|name| add(name, own(id..id + 1)));
+    }
+    for written in document.dns.iter().flat_map(|dns| &dns.forwards) {
+        for forward in forwards(document, hosts, written)? {
+            add(&written.from, Data::Forward(forward));
         }
     }
     let mut sizes = std::collections::HashMap::<String, usize>::new();
     for record in document.dns.iter().flat_map(|dns| &dns.records) {
-        for (name, value) in spelt_out(record, hosts)? {
+        for (host, name, value) in spelt_out(record, hosts)? {
             let name = checked(&record.name, name)?.to_ascii_lowercase();
             let rdata = rdata(record.kind, &value).ok_or_else(|| malformed(record, &value))?;
             let size = sizes.entry(name.clone()).or_default();
@@ -61,14 +73,63 @@ pub fn entries(document: &Document, hosts: &Hosts) -> Result<Vec<u8>> {
                 return Err(record.name.mistake(message, "spread them over several names"));
             }
             let canonical = value.trim_end_matches('.').to_ascii_lowercase();
-            let data = match record.kind {
-                RecordKind::Cname => Data::CanonicalName(&canonical),
-                kind => Data::Record { kind: kind as u16, rdata: &rdata },
+            let data = match (record.kind, record.condition) {
+                (kind, Some(condition)) => {
+                    let endpoint = endpoint(document, hosts, (host, condition), &record.name)?;
+                    // The pod's own address follows it when it moves.
+                    let is_own =
+                        kind == RecordKind::A && rdata == hosts.all[host.index()].address.octets();
+                    Data::OfEndpoint {
+                        endpoint,
+                        record: (!is_own).then_some((kind as u16, &rdata)),
+                    }
+                }
+                (RecordKind::Cname, None) => Data::CanonicalName(&canonical),
+                (kind, None) => Data::Record { kind: kind as u16, rdata: &rdata },
             };
             Entry { name: &name, data }.append_to(&mut entries);
         }
     }
     Ok(entries)
+}
+
+fn forwards(
+    document: &Document,
+    hosts: &Hosts,
+    written: &document::Forward,
+) -> Result<Vec<Forward>> {
+    let malformed =
+        |_| written.from.mistake("this is no address and port", "write one such as 10.96.0.7:80");
+    let from: SocketAddrV4 = written.from.parse().map_err(malformed)?;
+    let [is_udp, is_sticky] = [written.udp, written.sticky].map(Option::unwrap_or_default);
+    let nowhere = Forward { from, is_udp, to: None, is_sticky };
+    let Some(names) = &written.hosts else { return Ok(vec![nowhere]) };
+    let to_pod = |pod| {
+        let condition = written.condition.unwrap_or(While::Ready);
+        let endpoint = endpoint(document, hosts, (pod, condition), &written.from)?;
+        Ok(Forward { to: Some((endpoint, written.port.unwrap_or(from.port()))), ..nowhere })
+    };
+    hosts.select(Some(names))?.into_iter().map(to_pod).chain([Ok(nowhere)]).collect()
+}
+
+/// A mistake is shown at `entry`.
+fn endpoint(
+    document: &Document,
+    hosts: &Hosts,
+    (pod, condition): (HostId, While),
+    entry: &Located<String>,
+) -> Result<Endpoint> {
+    let host = &hosts.all[pod.index()];
+    if host.written(document).role != Some(Role::Pod) {
+        let help = "name only hosts that have `role: pod` in its `hosts`";
+        return Err(entry.mistake(format!("{} is no pod", host.name), help));
+    }
+    let least = match condition {
+        While::Listed => PodState::Absent,
+        While::Present => PodState::Present,
+        While::Ready => PodState::Ready,
+    };
+    Ok(Endpoint { pod, least })
 }
 
 pub fn aliases(document: &Document, hosts: &Hosts, host: &HostInstance) -> Result<Vec<String>> {
@@ -91,13 +152,13 @@ fn name_for(written: &Located<String>, hosts: &Hosts, host: &HostInstance) -> Re
     checked(written, Filler::new(hosts, host, &written.bytes).text(written)?)
 }
 
-/// The name and the value of each record that one entry stands for.
-pub fn spelt_out(record: &Record, hosts: &Hosts) -> Result<Vec<(String, String)>> {
+/// The host, the name and the value of each record that one entry stands for.
+pub fn spelt_out(record: &Record, hosts: &Hosts) -> Result<Vec<(HostId, String, String)>> {
     let chosen = record.hosts.as_ref().map(|names| hosts.select(Some(names))).transpose()?;
     let for_host = |id: HostId| {
         let fill =
             |it: &Located<String>| Filler::new(hosts, &hosts.all[id.index()], &it.bytes).text(it);
-        Ok((fill(&record.name)?, fill(&record.value)?))
+        Ok((id, fill(&record.name)?, fill(&record.value)?))
     };
     let is_personal = |text: &str| {
         ["{name}", "{index", "{address}", "{address6}"].iter().any(|it| text.contains(it))

@@ -9,6 +9,7 @@ pub mod antithesis;
 mod chaos;
 mod checks;
 mod command;
+mod container;
 mod dns;
 mod document;
 mod driver;

@@ -5,7 +5,7 @@ use std::collections::{BTreeSet, HashMap};
 
 use tidelock_protocol::home::Home;
 use tidelock_protocol::random::Random;
-use tidelock_protocol::world::lifecycle::{Program, Version};
+use tidelock_protocol::world::lifecycle::{Lifecycle, Program, Version};
 use tidelock_protocol::world::{
     Chance, Conditions, HOSTS_FOLDER, HostEntry, HostPlan, Link, ProcessPlan, Shutdown, World,
     WorldBuilder,
@@ -265,6 +265,7 @@ impl<'a> Resolver<'a> {
             name: host.name.clone(),
             template: scenario.places.template_for(&working_directory, self.look),
             working_directory,
+            is_pod: host.written(&scenario.document).role == Some(document::Role::Pod),
             has_own_root: scenario.places.root.is_some(),
             cpu_budget: scenario
                 .cpu_budget()
@@ -423,7 +424,10 @@ impl<'a> Resolver<'a> {
             execution: document.execution(host.written(document), process).into(),
             start,
             expected: process.expected().into(),
-            lifecycle: lifecycle::of(process, ready),
+            lifecycle: Lifecycle {
+                container: commands.container(process)?,
+                ..lifecycle::of(process, ready)
+            },
             shutdown: process
                 .shutdown_time
                 .as_ref()

@@ -10,6 +10,7 @@ use tidelock_protocol::record::{
     Action, Arguments, Counts, Dropped, Event, HISTORY_PREFIX, Record, State, Status,
 };
 use tidelock_protocol::world::HostFault;
+use tidelock_protocol::world::container::ProbeRole;
 use tidelock_protocol::world::lifecycle::LAST_WORDS_SPAN;
 use tidelock_protocol::world::strike::Strike;
 use tidelock_protocol::{HostId, Instant};
@@ -57,6 +58,8 @@ pub struct HostSummary {
     pub unopened_logs: BTreeSet<u32>,
     /// When its disk first had no room.
     pub disk_filled: Option<Instant>,
+    /// For each container's place and probe: when that passed or failed, and whether it passed.
+    pub probes: BTreeMap<(u32, ProbeRole), Vec<(Instant, bool)>>,
     /// Whom it sent packets to.
     pub destinations: BTreeSet<HostId>,
 }
@@ -196,6 +199,10 @@ impl HostSummary {
                 latest.into_iter().for_each(|it| _ = it.ready_at.get_or_insert(at))
             }
             Action::MayRepeatSign => latest.into_iter().for_each(|it| it.may_repeat_sign = true),
+            Action::PassesProbe(role) | Action::FailsProbe(role) => {
+                let has_passed = matches!(action, Action::PassesProbe(_));
+                self.probes.entry((planned, role)).or_default().push((at, has_passed));
+            }
             Action::TakesOver => latest.into_iter().for_each(|it| it.leader = id),
             Action::FailsUnseen if self.failed_children.contains_key(&id) => self.note_daemon(id),
             Action::EndedByFault

@@ -1,5 +1,6 @@
 """Runs pytest inside a simulation. Its arguments are percent-encoded, so that a scenario finds no placeholder in them."""
 
+import logging
 import os
 import pickle
 import sys
@@ -50,6 +51,8 @@ class Inside:
 
 def main() -> int:
     inside = Inside(bytes.fromhex(sys.argv[1]))
+    # pytest's own handlers would keep what is logged from the verdict.
+    logging.root.addHandler(logging.lastResort or logging.StreamHandler())
     status = pytest.main([unquote(argument) for argument in sys.argv[2:]], plugins=[inside])
     if status == pytest.ExitCode.OK and inside.has_passed:
         # The scenario's check looks for this line. An exit with 0 is not enough: `pytest.exit` can give that.

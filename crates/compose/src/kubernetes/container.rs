@@ -1,10 +1,14 @@
 //! One container as a process: its command, its user, its probes and its hook.
 
+use std::collections::BTreeMap;
 use std::path::Path;
 
 use serde_json::{Value, json};
+use tidelock_scenario::Signal;
 
-use super::environment::{self, ADDRESS, Variables, expand, fill_in, spell};
+use super::environment::{self, Variables, expand, fill_in, spell, spell_all};
+use super::objects::Stage;
+use super::volumes::Mounted;
 use super::workload::{Container, Role, Workload};
 use super::{Cluster, Report, volumes};
 use crate::accounts::Identity;
@@ -13,45 +17,45 @@ use crate::images::Image;
 use crate::tree::{Keys, Take};
 use crate::{Error, Result};
 
-/// The kubelet's defaults.
-const PROBE_PERIOD_S: u32 = 10;
-const PROBE_TIMEOUT_S: u32 = 1;
 /// The kubelet restarts at once, and then backs off from 10 s to 5 min. Our delay is constant.
 const RESTART_DELAY: &str = "1s";
+/// Helm looks this often whether all is ready, and no test is made sooner.
+const TIME_TO_NOTICE: &str = "2s";
+const READ_ONLY_ROOT: &str = "readOnlyRootFilesystem";
 /// These keys of a pod's `securityContext` are the defaults of its containers'.
 pub const INHERITED: [&str; 3] = ["runAsUser", "runAsGroup", "runAsNonRoot"];
 
 pub struct Translated {
     pub process: Value,
-    /// The process of its `postStart`.
-    pub hook: Option<Value>,
     pub groups: Vec<u32>,
 }
 
-struct Translator<'a, 'r> {
-    container: &'a Container,
+pub(super) struct Translator<'a, 'r> {
+    pub container: &'a Container,
     /// Those of the container's keys that have not been translated yet.
-    keys: Keys,
-    image: &'a Image,
+    pub keys: Keys,
+    pub image: &'a Image,
     directory: String,
     written_paths: Vec<&'a str>,
     variables: Variables,
-    report: &'a mut Report<'r>,
+    pub report: &'a mut Report<'r>,
 }
 
 impl Container {
     /// Returns the number of a port that is given by its name or its number.
-    pub fn port(&self, port: &str) -> Option<u32> {
+    pub fn port(&self, port: &str, protocol: &str) -> Option<u32> {
         port.parse().ok().or_else(|| {
-            let named =
-                self.keys.get("ports")?.as_array()?.iter().find(|entry| entry["name"] == port)?;
+            let named = self.keys.get("ports")?.as_array()?.iter().find(|entry| {
+                let own = entry["protocol"].as_str().unwrap_or("tcp");
+                entry["name"] == port && own.eq_ignore_ascii_case(protocol)
+            })?;
             named["containerPort"].as_str()?.parse().ok()
         })
     }
 
     pub fn translate(
         &self,
-        image: &Image,
+        (image, mounted): (&Image, &Mounted),
         workload: &Workload,
         cluster: &Cluster,
         report: &mut Report<'_>,
@@ -70,24 +74,29 @@ impl Container {
             image.working_directory(keys.take_text("workingDir")?.filter(|path| !path.is_empty()));
         let written_paths = volumes::written_paths(self, workload);
         Translator { written_paths, container: self, keys, image, directory, variables, report }
-            .translate(workload)
+            .translate(workload, mounted)
     }
 }
 
 impl Translator<'_, '_> {
-    fn translate(mut self, workload: &Workload) -> Result<Translated> {
+    fn translate(mut self, workload: &Workload, mounted: &Mounted) -> Result<Translated> {
         let identity = self.identity(workload)?;
         let mut environment = self.image.environment(&identity.home);
         environment.insert("HOSTNAME".into(), workload.hostname.clone());
         environment.extend(self.variables.clone());
         let spelt = environment.into_iter().map(|(name, value)| Ok((name, spell(&value)?)));
-        let common = json!({
+        let (entrypoint, arguments) = (self.take_words("command")?, self.take_words("args")?);
+        let words = self.spelt(self.image.command(entrypoint, arguments))?;
+        let missing = || Error::new("neither it nor its image has a command");
+        let (path, arguments) = words.split_first().ok_or_else(missing)?;
+        let mut process = json!({
+            "path": path,
+            "args": arguments,
             "environment": spelt.collect::<Result<Variables>>()?,
             "user": format!("{}:{}", identity.uid, identity.gid),
             "working_directory": spell(&self.directory)?,
         });
-        let (entrypoint, arguments) = (self.take_words("command")?, self.take_words("args")?);
-        let mut process = self.process(&common, self.image.command(entrypoint, arguments))?;
+        let probes = self.probes()?;
         let restart = match self.container.role {
             Role::Main => workload.restart,
             Role::Sidecar => Some("always"),
@@ -97,20 +106,40 @@ impl Translator<'_, '_> {
         process["restart_delay"] = json!(restart.and(Some(RESTART_DELAY)));
         if restart == Some("always") {
             process["expected_final_state"] = json!("running");
-            process["ready"] = self.readiness()?;
+            let has_sign = probes.iter().any(|probe| probe["type"] != "liveness");
+            process["ready"] = json!(has_sign.then(|| json!({ "probes": true })));
         } else if self.container.role == Role::Init && !workload.is_finite() {
             process["runs"] = json!("at_each_boot");
         }
-        let hook = self.hook()?.map(|words| self.process(&common, words)).transpose()?;
+        process["container"] = self.settings(workload, probes, mounted)?;
         self.report.omissions.used_leftovers(&self.container.title, "", self.keys);
-        Ok(Translated { process, hook, groups: identity.groups })
+        Ok(Translated { process, groups: identity.groups })
     }
 
-    fn omit(&mut self, key: &str, reason: &str) {
-        self.report.omissions.add(&self.container.title, key, reason);
+    /// Returns the process's `container`.
+    fn settings(
+        &self,
+        workload: &Workload,
+        probes: Vec<Value>,
+        mounted: &Mounted,
+    ) -> Result<Value> {
+        let mut context = self.container.keys.clone().take_mapping("securityContext")?;
+        let root = (context.take_flag(READ_ONLY_ROOT)? == Some(true)).then(|| String::from("/"));
+        // The runtime mounts a directory at each of the image's volumes, and drops that with the container.
+        let of_image = self.image.config.volumes.iter().filter(|_| root.is_some());
+        let grace = workload.spec.clone().take_number("terminationGracePeriodSeconds")?;
+        Ok(json!({
+            "probes": probes,
+            "stop_signal": self.image.config.stop_signal.as_ref().filter(|name| name.parse::<Signal>().is_ok()),
+            "grace": grace.map(|seconds| format!("{seconds}s")),
+            "creation_time": (workload.stage == Stage::Test).then_some(TIME_TO_NOTICE),
+            "without": spell_all(&mounted.without)?,
+            "read_only": spell_all(mounted.read_only.iter().chain(&root))?,
+            "writable": spell_all(of_image.flat_map(BTreeMap::keys))?,
+        }))
     }
 
-    fn expanded(&self, words: &[String]) -> Vec<String> {
+    pub(super) fn expanded(&self, words: &[String]) -> Vec<String> {
         words.iter().map(|word| expand(word, &self.variables)).collect()
     }
 
@@ -131,20 +160,10 @@ impl Translator<'_, '_> {
         words.iter().map(|word| fill_in(word)).collect()
     }
 
-    fn process(&self, common: &Value, words: Vec<String>) -> Result<Value> {
-        let (mut process, words) = (common.clone(), self.spelt(words)?);
-        let (path, arguments) = words
-            .split_first()
-            .ok_or_else(|| Error::new("neither it nor its image has a command"))?;
-        process["path"] = json!(path);
-        process["args"] = json!(arguments);
-        Ok(process)
-    }
-
     fn identity(&mut self, workload: &Workload) -> Result<Identity> {
         let mut context = self.keys.take_mapping("securityContext")?;
         let of_pod = workload.spec.get("securityContext").unwrap_or(&Value::Null);
-        context.retain(|_, value| !value.is_null());
+        context.retain(|key, value| !value.is_null() && key != READ_ONLY_ROOT);
         for key in INHERITED {
             context.entry(key).or_insert(of_pod[key].clone());
         }
@@ -156,100 +175,5 @@ impl Translator<'_, '_> {
         }
         self.report.omissions.used_leftovers(&self.container.title, "securityContext.", context);
         Ok(identity)
-    }
-
-    /// A process has one sign of being ready, so the probe that says most about that is used.
-    fn readiness(&mut self) -> Result<Value> {
-        let mut ready = Value::Null;
-        for key in ["readinessProbe", "startupProbe", "livenessProbe"] {
-            let probe = self.keys.take_mapping(key)?;
-            if probe.is_empty() {
-                continue;
-            }
-            if key == "livenessProbe" || !ready.is_null() {
-                self.omit(
-                    key,
-                    "one probe is tried until the container is ready, and none restarts it",
-                );
-            }
-            if ready.is_null() {
-                ready = self.sign(key, probe).map_err(|error| error.within(key))?;
-            }
-        }
-        Ok(ready)
-    }
-
-    fn sign(&mut self, key: &str, mut probe: Keys) -> Result<Value> {
-        let mut seconds = |key, default| {
-            let written = probe.take_number(key)?.filter(|&seconds| seconds > 0);
-            Ok::<_, Error>(format!("{}s", written.unwrap_or(default)))
-        };
-        let every = seconds("periodSeconds", PROBE_PERIOD_S)?;
-        let timeout = seconds("timeoutSeconds", PROBE_TIMEOUT_S)?;
-        let kind = ["exec", "httpGet", "tcpSocket", "grpc"]
-            .into_iter()
-            .find(|kind| probe.get(*kind).is_some_and(Value::is_object));
-        let kind =
-            kind.ok_or_else(|| Error::new("it has no `exec`, `httpGet`, `tcpSocket` or `grpc`"))?;
-        let mut action = probe.take_mapping(kind)?;
-        for setting in probe.keys() {
-            self.omit(setting, "a probe is tried from the start, until it first succeeds");
-        }
-        let command = if kind == "exec" {
-            self.expanded(&action.take_texts("command")?)
-        } else {
-            let port = action.take_required("port")?;
-            let port = self
-                .container
-                .port(&port)
-                .ok_or_else(|| Error::new(format!("there is no port `{port}`")))?;
-            let request = if kind == "httpGet" { self.request(port, action)? } else { None };
-            let Some(command) = request else {
-                if kind != "tcpSocket" {
-                    self.omit(
-                        &format!("{key}.{kind}"),
-                        "the image has no client for it, so an open port counts as ready",
-                    );
-                }
-                return Ok(json!({ "port": port }));
-            };
-            command
-        };
-        Ok(json!({ "run": self.spelt(command)?, "every": every, "timeout": timeout }))
-    }
-
-    /// Returns a command of the image that makes the request, if it has one.
-    fn request(&self, port: u32, mut get: Keys) -> Result<Option<Vec<String>>> {
-        let scheme = if get.take("scheme") == "HTTPS" { "https" } else { "http" };
-        let (program, options) = match (self.image.tool("curl"), self.image.tool("wget")) {
-            (Some(curl), _) => (curl, "-fgks"),
-            (None, Some(wget)) if scheme == "http" => (wget, "-qO-"),
-            _ => return Ok(None),
-        };
-        let mut words = vec![program, options.into()];
-        for mut header in get.take_mappings("httpHeaders")? {
-            let (name, value) = (header.take_required("name")?, header.take_text("value")?);
-            words.extend(["--header".into(), format!("{name}: {}", value.unwrap_or_default())]);
-        }
-        let host = get.take_text("host")?.filter(|host| !host.is_empty()).unwrap_or(ADDRESS.into());
-        let path = get.take_text("path")?.unwrap_or_default();
-        words.push(format!("{scheme}://{host}:{port}/{}", path.trim_start_matches('/')));
-        Ok(Some(words))
-    }
-
-    fn hook(&mut self) -> Result<Option<Vec<String>>> {
-        let (title, mut hooks) = (&self.container.title, self.keys.take_mapping("lifecycle")?);
-        let mut hook = hooks.take_mapping("postStart")?;
-        self.report.omissions.used_leftovers(title, "lifecycle.", hooks);
-        let command = hook.take_mapping("exec")?.take_texts("command")?;
-        if !hook.is_empty() {
-            self.report.refuse(&format!("{title}/postStart"), "only a hook with `exec` can run");
-        } else if !command.is_empty() {
-            self.omit(
-                "lifecycle.postStart",
-                "it runs at each boot, but not when only the process restarts",
-            );
-        }
-        Ok(Some(command).filter(|words| !words.is_empty()))
     }
 }

@@ -24,7 +24,11 @@ pub fn spell(text: &str) -> Result<String> {
     fill_in(&escape_placeholders(text))
 }
 
-/// The same for a text that is escaped already.
+pub fn spell_all<'a>(texts: impl IntoIterator<Item = &'a String>) -> Result<Vec<String>> {
+    texts.into_iter().map(|text| spell(text)).collect()
+}
+
+/// As [`spell`], for a text that is escaped already.
 pub fn fill_in(escaped: &str) -> Result<String> {
     // A scenario leaves a placeholder alone after `$`, `%` or `{`, and between doubled braces.
     let is_hidden = |(place, _): (usize, &str)| {
@@ -67,9 +71,9 @@ pub fn variables(
     workload: &Workload,
     cluster: &Cluster,
 ) -> Result<Variables> {
-    let (mut all, namespace) = (Variables::new(), &workload.namespace);
+    let mut all = Variables::new();
     if workload.spec.get("enableServiceLinks").is_none_or(|flag| flag != "false") {
-        all.extend(cluster.services.iter().flat_map(|service| service.links(namespace)).flatten());
+        all.extend(cluster.services.iter().flat_map(|service| service.links(workload)));
     }
     if workload.annotations.contains_key(COMPLETION_INDEX) {
         all.insert("JOB_COMPLETION_INDEX".into(), INDEX.into());
@@ -82,7 +86,7 @@ pub fn variables(
         let prefix = source.take_text("prefix")?.unwrap_or_default();
         let (kind, mut reference) = only_entry(source)?;
         for (key, bytes) in
-            cluster.stores.entries(store_kind(&kind)?, namespace, &mut reference, &[])?
+            cluster.stores.entries(store_kind(&kind)?, workload, &mut reference, &[])?
         {
             all.insert(format!("{prefix}{key}"), text(&key, &bytes)?);
         }
@@ -97,7 +101,7 @@ pub fn variables(
             let (kind, mut reference) = only_entry(source)?;
             let wanted = [reference.take_required("key")?];
             let entries =
-                cluster.stores.entries(store_kind(&kind)?, namespace, &mut reference, &wanted)?;
+                cluster.stores.entries(store_kind(&kind)?, workload, &mut reference, &wanted)?;
             entries.get(&wanted[0]).map(|bytes| text(&name, bytes)).transpose()?
         };
         all.extend(value.map(|value| (name, value)));
@@ -115,6 +119,9 @@ fn store_kind(reference: &str) -> Result<&'static str> {
 
 /// Kubernetes writes a choice as a mapping with one key. Returns that key, and its settings.
 pub fn only_entry(mut choice: Keys) -> Result<(String, Keys)> {
+    if choice.len() > 1 {
+        choice.retain(|_, settings| !settings.is_null());
+    }
     let names = Vec::from_iter(choice.keys().cloned());
     match &names[..] {
         [name] => Ok((name.clone(), choice.take_mapping(name)?)),

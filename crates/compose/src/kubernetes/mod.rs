@@ -7,6 +7,7 @@ mod container;
 mod environment;
 mod objects;
 mod pod;
+mod probes;
 mod services;
 mod volumes;
 mod workload;
@@ -123,11 +124,10 @@ pub fn import(options: &Options) -> Result<Imported> {
             }
         }
     }
-    let records = cluster
-        .services
-        .iter()
-        .flat_map(|service| service.records(&cluster.workloads, &mut report));
-    let records = Vec::from_iter(records);
+    let (services, workloads) = (cluster.services.iter(), &cluster.workloads);
+    let records = Vec::from_iter(services.clone().flat_map(|service| service.records(workloads)));
+    let forwards = Vec::from_iter(services.flat_map(|service| service.forwards(workloads)));
+    let delays_s = probes::longest_delays_s(workloads);
     let deadlines = cluster
         .workloads
         .iter()
@@ -140,8 +140,8 @@ pub fn import(options: &Options) -> Result<Imported> {
         ));
     }
     let document = json!({
-        "general": { "first_address": FIRST_ADDRESS },
-        "dns": { "resolver": RESOLVER, "ipv6": false, "records": records },
+        "general": { "first_address": FIRST_ADDRESS, "stop_time": crate::stop_time(delays_s) },
+        "dns": { "resolver": RESOLVER, "ipv6": false, "records": records, "forwards": forwards },
         "hosts": hosts,
         "checks": checks,
     });
@@ -159,7 +159,9 @@ impl Cluster {
                 omit("all hosts reach each other; to keep some apart, add a `partition` fault")
             }
             "ConfigMap" | "Secret" if object.is_built_in => self.stores.add(object)?,
-            "Service" if object.is_built_in => self.services.push(Service::read(object, report)?),
+            "Service" if object.is_built_in => {
+                self.services.push(Service::read(object, &self.services, report)?)
+            }
             "Deployment"
             | "ReplicaSet"
             | "ReplicationController"

@@ -1,6 +1,6 @@
 //! Reads manifests into objects, and keeps the contents of ConfigMaps and Secrets.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
 
 use base64::Engine;
@@ -8,11 +8,12 @@ use base64::prelude::BASE64_STANDARD;
 use serde_json::Value;
 use tidelock_scenario::is_dns_name;
 
+use super::workload::Workload;
 use crate::tree::{self, Keys, Take};
 use crate::{Error, Options, Result, STDIN, read_text};
 
 /// When Helm makes an object.
-#[derive(Clone, Copy, PartialEq, PartialOrd)]
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Stage {
     PreInstall,
     Install,
@@ -20,6 +21,7 @@ pub enum Stage {
     Test,
 }
 
+#[derive(Clone)]
 pub struct Object {
     pub kind: String,
     /// A custom resource may have the same kind as one of Kubernetes's own.
@@ -56,6 +58,9 @@ pub fn read_all(options: &Options) -> Result<Vec<Object>> {
                 .map_err(|error| error.within(format!("{place}, manifest {number}")))?;
         }
     }
+    // `kubectl get` also lists what controllers have made of other objects.
+    let titles = BTreeSet::from_iter(objects.iter().map(Object::title));
+    objects.retain(|object| !object.is_made_by_one_of(&titles));
     Ok(objects)
 }
 
@@ -67,25 +72,35 @@ fn add(document: Value, objects: &mut Vec<Object>) -> Result<()> {
     }
     let mut metadata = rest.take_mapping("metadata")?;
     if let Some(prefix) = metadata.take_text("generateName")? {
-        metadata.entry("name").or_insert(prefix.trim_end_matches('-').into());
+        let stem = prefix.trim_end_matches('-');
+        let mut names = [stem.to_owned()]
+            .into_iter()
+            .chain((2..).map(|number: u32| format!("{stem:.57}-{number}")));
+        let free = names.find(|name| objects.iter().all(|other| other.name != *name));
+        metadata.entry("name").or_insert(free.into());
+        metadata.insert("generateName".into(), prefix.into());
     }
     let name = metadata.take_required("name")?;
     let namespace = metadata.take_text("namespace")?.filter(|name| !name.is_empty());
     let namespace = dns_name(namespace.unwrap_or("default".into()))?;
     let annotation = |key: &str| metadata.get("annotations").and_then(|all| all[key].as_str());
-    let stage = annotation("helm.sh/hook").map_or(Some(Stage::Install), |hooks| {
-        hooks.split(',').find_map(|hook| match hook.trim() {
+    let stages = annotation("helm.sh/hook").map_or(BTreeSet::from([Stage::Install]), |hooks| {
+        BTreeSet::from_iter(hooks.split(',').filter_map(|hook| match hook.trim() {
             "pre-install" => Some(Stage::PreInstall),
             "post-install" => Some(Stage::PostInstall),
             "test" | "test-success" => Some(Stage::Test),
             _ => None,
-        })
+        }))
     });
+    let stage = stages.first().copied();
     let weight = annotation("helm.sh/hook-weight").and_then(|text| text.parse().ok()).unwrap_or(0);
     let is_built_in = !version.contains('.');
     let object = Object { kind, is_built_in, name, namespace, stage, weight, metadata, rest };
     objects.retain(|earlier| earlier.identity() != object.identity());
-    objects.push(object);
+    // A hook that runs does so at each of its stages.
+    let later = stages.into_iter().skip(1).filter(|_| matches!(&*object.kind, "Job" | "Pod"));
+    let again = Vec::from_iter(later.map(|stage| Object { stage: Some(stage), ..object.clone() }));
+    objects.extend([object].into_iter().chain(again));
     Ok(())
 }
 
@@ -102,7 +117,28 @@ impl Object {
     }
 
     fn identity(&self) -> impl PartialEq {
-        (&self.kind, self.is_built_in, &self.namespace, &self.name, self.stage)
+        let prefix = self.metadata.get("generateName");
+        (&self.kind, self.is_built_in, &self.namespace, &self.name, prefix, self.stage)
+    }
+
+    fn is_made_by_one_of(&self, titles: &BTreeSet<String>) -> bool {
+        const CONTROLLERS: [&str; 6] = [
+            "Deployment",
+            "ReplicaSet",
+            "ReplicationController",
+            "StatefulSet",
+            "DaemonSet",
+            "Job",
+        ];
+        let owners = self.metadata.get("ownerReferences").and_then(Value::as_array);
+        let mut owners = owners
+            .into_iter()
+            .flatten()
+            .filter_map(|owner| owner["kind"].as_str().zip(owner["name"].as_str()));
+        matches!(&*self.kind, "Pod" | "ReplicaSet")
+            && owners.any(|(kind, name)| {
+                CONTROLLERS.contains(&kind) && titles.contains(&format!("{kind}/{name}"))
+            })
     }
 
     /// Whether it has a template for pods, as a CronJob and many custom resources do.
@@ -114,9 +150,9 @@ impl Object {
 
 pub type Entries = BTreeMap<String, Vec<u8>>;
 
-/// ConfigMaps and Secrets, by kind, namespace and name.
+/// ConfigMaps and Secrets, by kind, namespace and name, and then by when they are made.
 #[derive(Default)]
-pub struct Stores(BTreeMap<[String; 3], Entries>);
+pub struct Stores(BTreeMap<[String; 3], BTreeMap<Option<Stage>, Entries>>);
 
 impl Stores {
     pub fn add(&mut self, mut object: Object) -> Result<()> {
@@ -135,7 +171,10 @@ impl Stores {
                 entries.insert(key, bytes);
             }
         }
-        self.0.insert([object.kind, object.namespace, object.name], entries);
+        self.0
+            .entry([object.kind, object.namespace, object.name])
+            .or_default()
+            .insert(object.stage, entries);
         Ok(())
     }
 
@@ -144,7 +183,7 @@ impl Stores {
     pub fn entries(
         &self,
         kind: &str,
-        namespace: &str,
+        Workload { namespace, stage, .. }: &Workload,
         reference: &mut Keys,
         keys: &[String],
     ) -> Result<Entries> {
@@ -152,12 +191,16 @@ impl Stores {
             .take_text("secretName")?
             .map_or_else(|| reference.take_required("name"), Ok)?;
         let found = self.0.get(&[kind, namespace, &name].map(String::from));
+        // What is installed waits for the stores of `post-install` hooks. No later stage begins while a hook waits.
+        let latest = if *stage == Stage::Install { Stage::PostInstall } else { *stage };
+        let when = found.map_or("", |_| ", at the stage at which Helm makes this pod");
+        let found = found.and_then(|made| Some(made.range(..=Some(latest)).next_back()?.1));
         if reference.take_flag("optional")? == Some(true) {
             return Ok(found.cloned().unwrap_or_default());
         }
         let entries = found.ok_or_else(|| {
             Error::new(format!(
-                "the manifests have no {kind} `{name}` in the namespace `{namespace}`"
+                "the manifests have no {kind} `{name}` in the namespace `{namespace}`{when}"
             ))
             .help("write a manifest for it, and import that file too")
         })?;

@@ -1,6 +1,6 @@
 //! A workload's pods as hosts: their names, and the order in which their containers start.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use serde_json::{Value, json};
 
@@ -8,7 +8,8 @@ use super::container::{INHERITED, Translated};
 use super::environment::{ADDRESS, spell};
 use super::objects::Stage;
 use super::services::DOMAIN;
-use super::workload::{Container, Role, Workload};
+use super::volumes::Mounted;
+use super::workload::{Container, Role, Workload, host_name};
 use super::{Cluster, RESOLVER, Report, volumes};
 use crate::images::Image;
 use crate::tree::{Keys, Take};
@@ -28,7 +29,9 @@ pub struct Pod<'a> {
 /// A host in the making.
 struct Host<'a> {
     image: &'a Image,
-    containers: Vec<&'a Container>,
+    files: Keys,
+    /// By the containers' titles.
+    mounted: BTreeMap<String, Mounted>,
     processes: Vec<Value>,
     /// The user and the supplementary groups of its first main container.
     identity: Option<(Value, Vec<u32>)>,
@@ -41,53 +44,45 @@ pub fn hosts_of(
     report: &mut Report<'_>,
 ) -> Result<Vec<(String, Value)>> {
     let pod = Pod::read(workload, cluster, report)?;
-    let new_host = |user: &String| Host {
-        image: &cluster.images[user],
-        containers: Vec::new(),
-        processes: Vec::new(),
-        identity: None,
-    };
-    let (mut hosts, mut own) = (Vec::new(), new_host(&workload.host));
-    own.containers
-        .extend(workload.containers.iter().filter(|container| container.role != Role::InitApart));
-    let (files, links) = volumes::lay_out(&pod, &own.containers, own.image, report)?;
-    own.processes = links;
+    let inside = workload.containers.iter().filter(|container| container.role != Role::InitApart);
+    let mut own = Host::new(&workload.host, &Vec::from_iter(inside), &pod, report)?;
+    let mut hosts = Vec::new();
     let member = if workload.count == 1 { "" } else { "{index}" };
     let mut after = predecessors(workload, cluster);
     if workload.is_ordered && workload.count > 1 {
         after.push(format!("{}{{index-1}}", workload.host));
     }
-    after.extend((0..own.processes.len()).map(|place| format!("./{place}")));
     for container in &workload.containers {
         if container.role == Role::InitApart {
-            let mut apart = new_host(&container.title);
-            let (files, _) = volumes::lay_out(&pod, &[container], apart.image, report)?;
+            let mut apart = Host::new(&container.title, &[container], &pod, report)?;
             let from_afar =
                 after.iter().map(|word| word.replace("./", &format!("{}{member}/", workload.host)));
             apart.add(container, from_afar.collect(), &pod, report)?;
-            let name = container.title.replace(['/', '.'], "-");
+            let name = host_name(&container.title);
             after.push(format!("{name}{member}"));
-            hosts.push((name, apart.finish(files, &pod)));
+            hosts.push((name, apart.finish(&pod)));
         } else {
             let place = own.processes.len();
             own.add(container, after.clone(), &pod, report)?;
-            after.extend((container.role != Role::Main).then(|| format!("./{place}")));
+            after.extend((container.role == Role::Init).then(|| format!("./{place}")));
         }
     }
-    let mut host = own.finish(files, &pod);
+    let mut host = own.finish(&pod);
     host["hostname"] = json!(spell(&workload.hostname)?);
-    host["aliases"] =
-        cluster.services.iter().flat_map(|service| service.aliases(workload)).collect();
     hosts.push((workload.host.clone(), host));
     Ok(hosts)
 }
 
 /// Returns what Helm would wait for before it makes the workload.
 fn predecessors(workload: &Workload, cluster: &Cluster) -> Vec<String> {
-    let earlier = cluster.workloads.iter().filter(|other| other.rank < workload.rank);
-    // What is installed may need a `post-install` hook in order to start.
-    let awaited = earlier
-        .filter(|other| (other.rank.0, workload.rank.0) != (Stage::Install, Stage::PostInstall));
+    let earlier = cluster
+        .workloads
+        .iter()
+        .filter(|other| (other.stage, &other.turn) < (workload.stage, &workload.turn));
+    // What is installed may need a `post-install` hook in order to start. Helm waits for no hook but one that ends.
+    let awaited = earlier.filter(|other| {
+        workload.stage == Stage::Test || other.stage != Stage::Install && other.is_finite()
+    });
     awaited.map(|other| other.host.clone()).collect()
 }
 
@@ -124,7 +119,8 @@ impl<'a> Pod<'a> {
             .collect::<Result<_>>()?;
         let name_files = name_files(workload, &mut spec)?;
         spec.retain(|key, value| {
-            !["enableServiceLinks", "activeDeadlineSeconds"].contains(&&**key)
+            !["enableServiceLinks", "activeDeadlineSeconds", "terminationGracePeriodSeconds"]
+                .contains(&&**key)
                 && (key != "dnsPolicy" || value != "ClusterFirst")
         });
         report.omissions.used_leftovers(&workload.host, "securityContext.", context);
@@ -159,7 +155,24 @@ fn name_files(workload: &Workload, spec: &mut Keys) -> Result<Keys> {
     [("/etc/hosts", hosts), ("/etc/resolv.conf", resolver)].into_iter().map(file).collect()
 }
 
-impl Host<'_> {
+impl<'a> Host<'a> {
+    /// `user` is the one for whom its image was found.
+    fn new(
+        user: &str,
+        containers: &[&Container],
+        pod: &Pod<'a>,
+        report: &mut Report<'_>,
+    ) -> Result<Self> {
+        let (files, mounted) = volumes::lay_out(pod, containers, report)?;
+        Ok(Self {
+            image: &pod.cluster.images[user],
+            files,
+            mounted,
+            processes: Vec::new(),
+            identity: None,
+        })
+    }
+
     fn add(
         &mut self,
         container: &Container,
@@ -167,23 +180,24 @@ impl Host<'_> {
         pod: &Pod<'_>,
         report: &mut Report<'_>,
     ) -> Result<()> {
-        let translated = container.translate(self.image, pod.workload, pod.cluster, report);
-        let Translated { mut process, hook, groups } =
+        let translated = container.translate(
+            (self.image, &self.mounted[&container.title]),
+            pod.workload,
+            pod.cluster,
+            report,
+        );
+        let Translated { mut process, groups } =
             translated.map_err(|error| error.within(&container.title))?;
         if matches!(container.role, Role::Main | Role::InitApart) {
             self.identity.get_or_insert((process["user"].clone(), groups));
         }
         process["after"] = json!(after);
         self.processes.push(process);
-        if let Some(mut hook) = hook {
-            hook["after"] = json!(after);
-            hook["runs"] = json!("at_each_boot");
-            self.processes.push(hook);
-        }
         Ok(())
     }
 
-    fn finish(mut self, mut files: Keys, pod: &Pod<'_>) -> Value {
+    fn finish(mut self, pod: &Pod<'_>) -> Value {
+        let mut files = self.files;
         for (path, file) in &pod.name_files {
             files.entry(path).or_insert(file.clone());
         }
@@ -204,12 +218,13 @@ impl Host<'_> {
             if let Some(directory) =
                 process["working_directory"].as_str().filter(|path| *path != "/")
             {
-                files.entry(directory).or_insert(json!({ "type": "directory" }));
+                files.entry(directory).or_insert(self.image.directory(directory));
             }
         }
         let (user, groups) = self.identity.unwrap_or_default();
         json!({
             "count": Some(pod.workload.count).filter(|&count| count != 1),
+            "role": "pod",
             "image": self.image.location,
             // A stranger has written the commands and the environment.
             "bind_named": false,

@@ -11,7 +11,6 @@ use super::environment::{self, downward, expand, only_entry, spell};
 use super::objects::as_text;
 use super::pod::Pod;
 use super::workload::{Container, Role, Workload};
-use crate::images::Image;
 use crate::mounts::{absolute_in_image, octal};
 use crate::omissions::NEEDS_API_SERVER;
 use crate::tree::{self, Keys, Take};
@@ -20,7 +19,7 @@ use crate::{Error, Result};
 /// The kinds of volume whose files come from the manifests, and that no container can write.
 const PROJECTED: [&str; 4] = ["configMap", "secret", "downwardAPI", "projected"];
 
-#[derive(PartialEq)]
+#[derive(Clone, PartialEq)]
 struct Mount {
     volume: String,
     /// The part of the volume that is mounted, as an absolute path.
@@ -43,36 +42,94 @@ pub fn written_paths<'a>(container: &'a Container, workload: &Workload) -> Vec<&
     written.filter_map(|mount| mount["mountPath"].as_str()).collect()
 }
 
-/// Returns the host's `files`, and the processes that must run first to make links.
+/// How one container's mounts differ from those of its host, by their paths.
+pub struct Mounted {
+    pub without: Vec<String>,
+    pub read_only: Vec<String>,
+}
+
+/// Returns the host's `files`, and what each container has of them, by its title.
 pub fn lay_out(
     pod: &Pod<'_>,
     containers: &[&Container],
-    image: &Image,
     report: &mut Report<'_>,
-) -> Result<(Keys, Vec<Value>)> {
-    let mut layout = Layout { pod, image, report, files: Keys::new() };
-    let mounts = layout.mounts(containers)?;
-    let links = layout.links(&mounts);
-    for mount in mounts.iter().filter(|mount| !links.contains_key(&mount.path)) {
-        layout.mount(mount).map_err(|error| error.within(format!("volume `{}`", mount.volume)))?;
+) -> Result<(Keys, BTreeMap<String, Mounted>)> {
+    let (mut layout, mut containers) =
+        (Layout { pod, report, files: Keys::new() }, containers.to_vec());
+    containers.sort_by_key(|container| container.role != Role::Main);
+    let uses =
+        containers.iter().map(|container| layout.uses(container)).collect::<Result<Vec<_>>>()?;
+    let all = layout.one_for_each_path(uses.iter().flatten().map(|(mount, _)| mount));
+    let mounts = Mounts { all, workload: pod.workload };
+    for &mount in &mounts.all {
+        layout
+            .place(mount, &mounts)
+            .map_err(|error| error.within(format!("volume `{}`", mount.volume)))?;
     }
-    let mut steps = Vec::new();
-    for (link, target) in links {
-        let parent = link.rsplit_once('/').map_or("", |(parent, _)| parent);
-        if !parent.is_empty() && !image.has(parent) {
-            layout.files.entry(spell(parent)?).or_insert(json!({ "type": "directory" }));
+    let titles = containers.iter().map(|container| container.title.clone());
+    Ok((layout.files, titles.zip(uses.iter().map(|own| mounts.seen_with(own))).collect()))
+}
+
+/// A container's mount, and whether it is read-only.
+type Use = (Mount, bool);
+
+/// The mounts of all of a host's containers, those of the main ones first.
+struct Mounts<'a> {
+    all: Vec<&'a Mount>,
+    workload: &'a Workload,
+}
+
+impl<'a> Mounts<'a> {
+    /// Files that are written can be in only one place, which is the widest mount that has them.
+    fn home_of(&self, mount: &'a Mount) -> &'a Mount {
+        let holds_it = |other: &&Mount| {
+            other.volume == mount.volume
+                && Path::new(&mount.part).starts_with(&other.part)
+                && !is_projected(self.workload, &mount.volume)
+        };
+        let holders = self.all.iter().copied().filter(holds_it);
+        holders.min_by_key(|other| other.part.len()).unwrap_or(mount)
+    }
+
+    /// Returns where the files of `mount` are, unless it is their home.
+    fn source_of(&self, mount: &'a Mount) -> Option<String> {
+        let home = Some(self.home_of(mount)).filter(|home| *home != mount)?;
+        moved(&mount.part, &home.part, &home.path)
+    }
+
+    /// A container keeps the home of each of its mounts, since `getcwd` gives paths there.
+    fn seen_with(&self, uses: &'a [Use]) -> Mounted {
+        let is_used =
+            |mount: &Mount| uses.iter().any(|(own, _)| own == mount || self.home_of(own) == mount);
+        let is_written = |mount: &Mount| {
+            let mut written = uses
+                .iter()
+                .filter(|(own, is_read_only)| !is_read_only && own.volume == mount.volume);
+            written.any(|(own, _)| {
+                Path::new(&own.part).starts_with(&mount.part)
+                    || Path::new(&mount.part).starts_with(&own.part)
+            })
+        };
+        let path = |mount: &Mount| mount.path.clone();
+        Mounted {
+            without: self.all.iter().copied().filter(|mount| !is_used(mount)).map(path).collect(),
+            read_only: uses
+                .iter()
+                .map(|(mount, _)| mount)
+                .filter(|mount| !is_written(mount))
+                .map(path)
+                .collect(),
         }
-        // The empty entry keeps a working directory from being made in the link's place.
-        layout.files.insert(spell(&link)?, Value::Null);
-        let arguments = ["-sfn".into(), spell(&target)?, spell(&link)?];
-        steps.push(json!({ "path": image.tool("ln"), "args": arguments, "user": "0:0", "runs": "at_each_boot" }));
     }
-    Ok((layout.files, steps))
+}
+
+/// Returns where `path` comes to be if the directory `from` is moved `to`, unless it lies outside that.
+fn moved(path: &str, from: &str, to: &str) -> Option<String> {
+    Some(absolute_in_image(&format!("{to}/{}", Path::new(path).strip_prefix(from).ok()?.display())))
 }
 
 struct Layout<'a, 'r> {
     pod: &'a Pod<'a>,
-    image: &'a Image,
     report: &'a mut Report<'r>,
     files: Keys,
 }
@@ -90,68 +147,70 @@ impl Layout<'_, '_> {
         );
     }
 
-    /// Returns one mount for each path, beginning with those of the main containers.
-    fn mounts(&mut self, containers: &[&Container]) -> Result<Vec<Mount>> {
-        let (Pod { workload, cluster, .. }, mut containers) = (self.pod, containers.to_vec());
-        containers.sort_by_key(|container| container.role != Role::Main);
-        let mut all = Vec::<Mount>::new();
-        for container in containers {
-            let mut keys = container.keys.clone();
-            let variables = environment::variables(&mut keys, container, workload, cluster)?;
-            for mut written in keys.take_mappings("volumeMounts")? {
-                let expanded =
-                    written.take_text("subPathExpr")?.map(|part| expand(&part, &variables));
-                let mount = Mount {
-                    volume: written.take_required("name")?,
-                    part: absolute_in_image(
-                        &expanded.or(written.take_text("subPath")?).unwrap_or_default(),
-                    ),
-                    path: absolute_in_image(&written.take_required("mountPath")?),
-                };
-                if !workload.volumes.contains_key(&mount.volume) {
-                    return Err(Error::new(format!("it has no volume `{}`", mount.volume)));
-                }
-                self.report.omissions.used_leftovers(&container.title, "volumeMounts.", written);
-                match all.iter().find(|other| other.path == mount.path) {
-                    None => all.push(mount),
-                    Some(other) if *other == mount => {}
-                    Some(Mount { volume, path, .. }) => {
-                        self.refuse(&mount, format!("a pod's containers see the same files, and another has `{volume}` at {path}"));
-                    }
-                }
-            }
-        }
-        Ok(all)
+    fn uses(&mut self, container: &Container) -> Result<Vec<Use>> {
+        let (Pod { workload, cluster, .. }, mut keys) = (self.pod, container.keys.clone());
+        let variables = environment::variables(&mut keys, container, workload, cluster)?;
+        let read = |mut written: Keys| {
+            let expression = written.take_text("subPathExpr")?.filter(|part| !part.is_empty());
+            let part =
+                expression.map(|part| expand(&part, &variables)).or(written.take_text("subPath")?);
+            let mount = Mount {
+                volume: written.take_required("name")?,
+                part: absolute_in_image(&part.unwrap_or_default()),
+                path: absolute_in_image(&written.take_required("mountPath")?),
+            };
+            let missing = || Error::new(format!("it has no volume `{}`", mount.volume));
+            let source = workload.volumes.get(&mount.volume).ok_or_else(missing)?;
+            let is_read_only = written.take_flag("readOnly")? == Some(true)
+                || source["persistentVolumeClaim"]["readOnly"] == "true"
+                || is_projected(workload, &mount.volume);
+            self.report.omissions.used_leftovers(&container.title, "volumeMounts.", written);
+            Ok((mount, is_read_only))
+        };
+        keys.take_mappings("volumeMounts")?.into_iter().map(read).collect()
     }
 
-    /// A directory that is written can be in only one place, so its other places are links to that one.
-    /// Returns the target of each link.
-    fn links(&mut self, mounts: &[Mount]) -> BTreeMap<String, String> {
-        let mut links = BTreeMap::new();
-        let workload = self.pod.workload;
-        for real in mounts.iter().filter(|mount| !is_projected(workload, &mount.volume)) {
-            if links.contains_key(&real.path) {
-                continue;
-            }
-            for other in mounts.iter().filter(|other| other.volume == real.volume && *other != real)
-            {
-                let Ok(way) = Path::new(&real.part).strip_prefix(&other.part) else { continue };
-                let link = absolute_in_image(&format!("{}/{}", other.path, way.display()));
-                if link == real.path {
-                    continue;
-                }
-                let holds_mount = mounts
-                    .iter()
-                    .any(|mount| mount != other && Path::new(&mount.path).starts_with(&link));
-                if self.image.has(&link) || holds_mount || self.image.tool("ln").is_none() {
-                    self.refuse(other, format!("it is at both {} and {link}, and the second can't be made a link in this image", real.path));
-                } else {
-                    self.omit(other, "where it is mounted a second time, there is a symbolic link");
-                    links.insert(link, real.path.clone());
+    fn one_for_each_path<'m>(&mut self, mounts: impl Iterator<Item = &'m Mount>) -> Vec<&'m Mount> {
+        let mut all = Vec::<&Mount>::new();
+        for mount in mounts {
+            match all.iter().copied().find(|other| other.path == mount.path) {
+                None => all.push(mount),
+                Some(other) if other == mount => {}
+                Some(Mount { volume, path, .. }) => {
+                    self.refuse(mount, format!("a pod has one volume at each path, and another container has `{volume}` at {path}"));
                 }
             }
         }
-        links
+        all
+    }
+
+    fn place(&mut self, mount: &Mount, mounts: &Mounts<'_>) -> Result<()> {
+        let others = mounts.all.iter().copied().filter(|other| *other != mount);
+        let around = others.filter(|other| Path::new(&mount.path).starts_with(&other.path));
+        let outer = around.max_by_key(|other| other.path.len());
+        let in_home =
+            outer.and_then(|outer| moved(&mount.path, &outer.path, &mounts.source_of(outer)?));
+        match mounts.source_of(mount) {
+            None => {
+                return self.mount(&Mount {
+                    path: in_home.unwrap_or(mount.path.clone()),
+                    ..mount.clone()
+                });
+            }
+            Some(source) if outer.is_some() && source != mount.path => {
+                self.refuse(
+                    mount,
+                    format!(
+                        "it is at {source}, and can't be inside a mount, at {}, too",
+                        mount.path
+                    ),
+                );
+            }
+            Some(source) => {
+                _ = self.files.insert(spell(&mount.path)?, json!({ "same_as": spell(&source)? }))
+            }
+        }
+        Ok(())
     }
 
     fn owner(&self) -> String {
@@ -200,9 +259,6 @@ impl Layout<'_, '_> {
                 );
                 return Ok(());
             }
-        }
-        if self.image.has(&mount.path) {
-            self.omit(mount, "it starts with whatever the image has in its place");
         }
         self.add_directory(&mount.path, "volume", "777")
     }
@@ -286,7 +342,7 @@ impl Layout<'_, '_> {
         };
         let keys =
             items.iter_mut().map(|item| item.take_required("key")).collect::<Result<Vec<_>>>()?;
-        let entries = cluster.stores.entries(store, &workload.namespace, &mut source, &keys)?;
+        let entries = cluster.stores.entries(store, workload, &mut source, &keys)?;
         if items.is_empty() {
             let file =
                 |(key, bytes)| (Keys::from_iter([("path".into(), Value::String(key))]), bytes);

@@ -1,6 +1,7 @@
 //! A Deployment, a StatefulSet, a Job or the like: how many pods it has, and which containers.
 
 use serde_json::json;
+use tidelock_inputs::digest_of;
 
 use super::Report;
 use super::environment::INDEX;
@@ -34,12 +35,15 @@ pub struct Workload {
     /// The name of its host, or of its group of hosts.
     pub host: String,
     pub namespace: String,
-    /// Workloads with a lower rank are started first.
-    pub rank: (Stage, i64),
+    pub stage: Stage,
+    /// Helm runs the hooks of one stage one at a time, by weight and then by name.
+    pub turn: Option<(i64, String)>,
     pub count: u32,
     /// This and the following may hold [`INDEX`].
     pub pod_name: String,
     pub hostname: String,
+    /// Only then can its hostname be in DNS.
+    pub names_its_host: bool,
     pub subdomain: Option<String>,
     pub labels: Keys,
     pub annotations: Keys,
@@ -56,6 +60,9 @@ pub struct Workload {
 }
 
 pub const COMPLETION_INDEX: &str = "batch.kubernetes.io/job-completion-index";
+const MAX_LABEL_BYTES: usize = 63;
+/// A name of this length leaves room in a label for an index.
+const MAX_STEM_BYTES: usize = 57;
 
 impl Workload {
     /// Returns `None` if it has no pods.
@@ -65,7 +72,7 @@ impl Workload {
         report: &mut Report<'_>,
     ) -> Result<Option<Self>> {
         let name = dns_name(object.name.clone())?.replace('.', "-");
-        let host = match earlier.iter().find(|other| other.host == name) {
+        let host = match earlier.iter().find(|other| other.host == host_name(&name)) {
             None => name.clone(),
             Some(other) if other.namespace != object.namespace => {
                 format!("{name}-{}", object.namespace)
@@ -78,14 +85,21 @@ impl Workload {
             "Pod" => (object.metadata.clone(), std::mem::take(&mut outer)),
             _ => (template.take_mapping("metadata")?, template.take_mapping("spec")?),
         };
-        let pod_name = if object.kind == "Pod" { name } else { format!("{name}-{INDEX}") };
+        let pod_name = match object.kind.as_str() {
+            "Pod" => format!("{name:.MAX_LABEL_BYTES$}"),
+            _ => format!("{name:.MAX_STEM_BYTES$}-{INDEX}"),
+        };
+        let (stage, hostname) =
+            (object.stage.unwrap_or(Stage::Install), take_name(&mut spec, "hostname")?);
         let mut workload = Self {
             title: object.title(),
-            host,
+            host: host_name(&host),
             namespace: object.namespace,
-            rank: (object.stage.unwrap_or(Stage::Install), object.weight),
+            stage,
+            turn: (stage != Stage::Install).then_some((object.weight, object.name)),
             count: outer.take_number("replicas")?.unwrap_or(1),
-            hostname: take_name(&mut spec, "hostname")?.unwrap_or(pod_name.clone()),
+            names_its_host: hostname.is_some(),
+            hostname: hostname.unwrap_or(pod_name.clone()),
             pod_name,
             subdomain: take_name(&mut spec, "subdomain")?,
             labels: metadata.take_mapping("labels")?,
@@ -119,17 +133,27 @@ impl Workload {
             report.omissions.add(&workload.host, &object.kind, "it has no replicas");
             return Ok(None);
         }
-        outer.remove("selector");
+        workload.require_selected(outer.take_mapping("selector")?)?;
         report.omissions.used_leftovers(&workload.host, "", outer);
         workload.read_containers(report)?;
         Ok(Some(workload))
+    }
+
+    fn require_selected(&self, mut selector: Keys) -> Result<()> {
+        let wanted = selector.take_mapping("matchLabels")?;
+        match wanted.iter().find(|&(key, value)| self.labels.get(key) != Some(value)) {
+            Some((key, _)) => {
+                Err(Error::new(format!("its selector and its pods differ in the label `{key}`")))
+            }
+            None => Ok(()),
+        }
     }
 
     fn read_stateful_set(&mut self, outer: &mut Keys) -> Result<()> {
         if outer.take_mapping("ordinals")?.take_number("start")?.is_some_and(|start| start > 0) {
             return Err(Error::new("a scenario can't express `ordinals` that don't start at 0"));
         }
-        self.hostname = self.pod_name.clone();
+        (self.hostname, self.names_its_host) = (self.pod_name.clone(), true);
         self.subdomain = take_name(outer, "serviceName")?;
         self.is_ordered = outer.take("podManagementPolicy") != "Parallel";
         self.labels.insert("statefulset.kubernetes.io/pod-name".into(), json!(self.pod_name));
@@ -228,6 +252,17 @@ impl Workload {
 
     pub fn host_of(&self, index: u32) -> String {
         if self.count == 1 { self.host.clone() } else { format!("{}{index}", self.host) }
+    }
+}
+
+/// Returns a name for a group of hosts. One that would be too long ends with a hash of the whole.
+pub fn host_name(title: &str) -> String {
+    let name = title.replace(['/', '.'], "-");
+    match name.len() <= MAX_STEM_BYTES {
+        true => name,
+        false => {
+            format!("{name:.48}-{:.8}", digest_of(title.as_bytes()).trim_start_matches("sha256:"))
+        }
     }
 }
 

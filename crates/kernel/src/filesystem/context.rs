@@ -15,11 +15,17 @@ pub struct FsContext {
 /// `CLONE_FS` has several processes share one.
 pub(super) type SharedContext = Rc<RefCell<FsContext>>;
 
-/// Gives `pid` the context in which the scenario's processes start.
-pub fn start_context(kernel: &mut Kernel, pid: Pid) {
+/// Returns the host's root and its working directory, which are made at the first call.
+pub(super) fn top(kernel: &mut Kernel) -> (Dentry, Dentry) {
     let (root, first) = kernel.filesystem.top.take().unwrap_or_else(|| mounts::build_root(kernel));
     kernel.filesystem.top = Some((root.clone(), first.clone()));
-    let directory = working_directory(kernel).unwrap_or(first);
+    (root, working_directory(kernel).unwrap_or(first))
+}
+
+/// Gives `pid` the context in which the process at `origin` in the plan starts.
+pub fn start_context(kernel: &mut Kernel, pid: Pid, origin: u32) {
+    let (root, directory) = top(kernel);
+    let root = kernel.filesystem.own_root(origin).cloned().unwrap_or(root);
     let context = FsContext { root, directory, umask: 0o022 };
     kernel.filesystem.contexts.insert(pid, Rc::new(RefCell::new(context)));
 }

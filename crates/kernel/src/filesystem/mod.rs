@@ -7,6 +7,7 @@
 
 mod accounts;
 pub mod assertions;
+pub mod containers;
 mod content;
 mod context;
 pub mod damage;
@@ -83,6 +84,8 @@ pub struct Filesystem {
     /// number.
     settings: BTreeMap<u64, Vec<u8>>,
     mounts: mounts::Mounts,
+    /// By their places in the plan, from their first starts on.
+    containers: BTreeMap<u32, containers::ContainerFiles>,
     logs: logs::Logs,
     libraries: linker::Libraries,
     kept_open: mapped::KeptOpen,

@@ -19,12 +19,14 @@ use crate::prelude::*;
 
 /// The plan's mounts have ids from here on, by their places in it.
 const FIRST_MOUNT_ID: u32 = 100;
+/// The inode number of the root, as in ext4.
+const ROOT_NUMBER: u64 = 2;
 
 /// What the plan has laid over the root. It outlasts a power cut.
 #[derive(Default)]
 pub struct Mounts {
     /// The root of each mount, by its place in the plan.
-    roots: BTreeMap<usize, Dentry>,
+    pub(super) roots: BTreeMap<usize, Dentry>,
     /// The places of the mounts and of the files in memory, in the order in which each boot lays them.
     volatile: Vec<usize>,
 }
@@ -84,7 +86,7 @@ pub(super) fn is_in_project(kernel: &Kernel, dentry: &Dentry) -> bool {
 /// Makes the root and the working directory.
 pub fn build_root(kernel: &mut Kernel) -> (Dentry, Dentry) {
     kernel.filesystem.disk = Disk::if_needed(kernel);
-    let root = bare_root(kernel);
+    let root = bare_root(kernel, ROOT_NUMBER);
     let path = kernel.plan.working_directory.clone();
     let (above, name) = path.rsplit_once('/').unwrap_or_default();
     let (parent, template) = (make_dirs(kernel, &root, above), template(kernel));
@@ -102,8 +104,8 @@ pub fn build_root(kernel: &mut Kernel) -> (Dentry, Dentry) {
     (root, working_directory)
 }
 
-fn bare_root(kernel: &mut Kernel) -> Dentry {
-    let root = root_at(kernel, &kernel.plan.image);
+pub(super) fn bare_root(kernel: &mut Kernel, number: u64) -> Dentry {
+    let root = root_at(kernel, &kernel.plan.image, number);
     if !kernel.plan.image.is_empty() {
         // An image sees none of the scenario's files but those that the plan binds.
         add(kernel, &root, &SCENARIO_FOLDER[1..], S_IFDIR | 0o755, Volume::Disk, Dir::body(None));
@@ -116,7 +118,7 @@ fn bare_root(kernel: &mut Kernel) -> Dentry {
 pub fn replace_root(kernel: &mut Kernel) {
     let Some((old_root, first)) = kernel.filesystem.top.clone() else { return };
     let working_directory = super::context::working_directory(kernel).unwrap_or(first);
-    let (root, path) = (bare_root(kernel), kernel.plan.working_directory.clone());
+    let (root, path) = (bare_root(kernel, ROOT_NUMBER), kernel.plan.working_directory.clone());
     let (above, name) = path.rsplit_once('/').unwrap_or_default();
     transplant(&working_directory, &make_dirs(kernel, &root, above), name);
     make_runtime_directories(kernel, &root);
@@ -158,7 +160,7 @@ fn transplant(file: &Dentry, dir: &Dentry, name: &str) {
 }
 
 /// The first of `pending`, unless links make another a mount above it, which would hide it.
-fn next_to_lay(kernel: &mut Kernel, root: &Dentry, pending: &[usize]) -> usize {
+pub(super) fn next_to_lay(kernel: &mut Kernel, root: &Dentry, pending: &[usize]) -> usize {
     let (mut next, mut path) = (0, resolved(kernel, root, pending[0]));
     for (index, &place) in pending.iter().enumerate().skip(1) {
         if is_mount(&kernel.plan.files[place].source) {
@@ -171,7 +173,7 @@ fn next_to_lay(kernel: &mut Kernel, root: &Dentry, pending: &[usize]) -> usize {
     next
 }
 
-fn is_mount(source: &FileSource) -> bool {
+pub(super) fn is_mount(source: &FileSource) -> bool {
     matches!(source, FileSource::Bind(_) | FileSource::Volume | FileSource::Tmpfs)
 }
 
@@ -228,7 +230,7 @@ fn make_runtime_directories(kernel: &mut Kernel, root: &Dentry) {
     }
 }
 
-fn assign(file: &Dentry, permissions: Option<u16>, owner: Option<(u32, u32)>) {
+pub(super) fn assign(file: &Dentry, permissions: Option<u16>, owner: Option<(u32, u32)>) {
     let mut attributes = file.attributes.get();
     attributes.mode = permissions.map_or(attributes.mode, |it| file.kind() | u32::from(it));
     (attributes.uid, attributes.gid) = owner.unwrap_or(file.owner());
@@ -236,13 +238,13 @@ fn assign(file: &Dentry, permissions: Option<u16>, owner: Option<(u32, u32)>) {
 }
 
 /// A new tree that shows the lower layer from `path` on.
-fn root_at(kernel: &Kernel, path: &str) -> Dentry {
+fn root_at(kernel: &Kernel, path: &str, number: u64) -> Dentry {
     let attributes = match path {
         "" => Attributes::installed(S_IFDIR | 0o755, kernel.plan.uid),
         _ => accounts::attributes_of(kernel, path.as_bytes(), S_IFDIR | 0o755),
     };
     let origin = Origin { path: path.as_bytes().into(), reach: LowerVisibility::All, withheld: 0 };
-    Dentry::new(None, b"", Inode::new(2, Volume::Disk, attributes, Dir::body(Some(origin))))
+    Dentry::new(None, b"", Inode::new(number, Volume::Disk, attributes, Dir::body(Some(origin))))
 }
 
 /// The entry counts as one of the lower layer's: no journal has it, and it isn't stored at the end.
@@ -270,7 +272,7 @@ fn cover(dir: &Dentry, name: &str, inode: Rc<Inode>) -> Dentry {
 }
 
 /// Follows links, and makes each directory that is missing.
-fn make_dirs(kernel: &mut Kernel, root: &Dentry, path: &str) -> Dentry {
+pub(super) fn make_dirs(kernel: &mut Kernel, root: &Dentry, path: &str) -> Dentry {
     path.split('/').filter(|name| !name.is_empty()).fold(root.clone(), |dir, name| {
         let found = Walk::unchecked(kernel, root).dentry(dir.clone(), name.as_bytes(), true);
         let found = found.ok().filter(|dentry| dentry.is_dir());
@@ -281,14 +283,18 @@ fn make_dirs(kernel: &mut Kernel, root: &Dentry, path: &str) -> Dentry {
 }
 
 /// The directory in which the file at `place` in the plan lies, and its name there.
-fn mount_point(kernel: &mut Kernel, root: &Dentry, place: usize) -> Option<(Dentry, String)> {
+pub(super) fn mount_point(
+    kernel: &mut Kernel,
+    root: &Dentry,
+    place: usize,
+) -> Option<(Dentry, String)> {
     let path = String::from_utf8(resolved(kernel, root, place)).ok()?;
     let (above, name) = path.rsplit_once('/').filter(|(_, name)| !name.is_empty())?;
     Some((make_dirs(kernel, root, above), name.into()))
 }
 
 /// Lays the file at `place` in the plan over the tree.
-fn lay(kernel: &mut Kernel, root: &Dentry, place: usize) -> Option<Dentry> {
+pub(super) fn lay(kernel: &mut Kernel, root: &Dentry, place: usize) -> Option<Dentry> {
     let PlannedFile { source, mode, owner, .. } = kernel.plan.files[place].clone();
     let (dir, name) = &mount_point(kernel, root, place)?;
     let file = match &source {
@@ -300,6 +306,10 @@ fn lay(kernel: &mut Kernel, root: &Dentry, place: usize) -> Option<Dentry> {
         FileSource::AssertionLibrary => {
             let body = Content::body(Image::generated(&super::assertions::library()));
             add(kernel, dir, name, S_IFREG | 0o755, dir.volume, body)
+        }
+        FileSource::SameAs(_) => return None,
+        FileSource::Volume if kernel.plan.is_pod => {
+            add(kernel, dir, name, S_IFDIR | 0o755, Volume::Disk, Dir::body(None))
         }
         FileSource::Directory | FileSource::Volume => own_directory(kernel, place, dir, name),
         FileSource::Tmpfs => add(kernel, dir, name, S_IFDIR | 0o1777, Volume::Run, Dir::body(None)),
@@ -355,7 +365,7 @@ fn bind(
     name: &str,
     volume: Volume,
 ) -> Option<Dentry> {
-    let top = root_at(kernel, image);
+    let top = root_at(kernel, image, ROOT_NUMBER);
     kernel.filesystem.scratch_targets.insert(source.into());
     let mut walk = Walk::unchecked(kernel, &top);
     let found = walk.dentry(top.clone(), source.as_bytes(), true).ok()?;
@@ -375,7 +385,7 @@ fn template(kernel: &mut Kernel) -> Option<Origin> {
     let user = kernel.plan.uid;
     let is_alone = user != 0 && kernel.plan.processes.iter().all(|process| process.uid == user);
     kernel.filesystem.scratch_targets.insert(path.clone());
-    let top = root_at(kernel, "");
+    let top = root_at(kernel, "", ROOT_NUMBER);
     let dir = Walk::unchecked(kernel, &top).dentry(top.clone(), &path, true).ok()?;
     let (path, withheld) = (dir.path().into(), if is_alone { 0o077 } else { 0 });
     dir.is_dir().then_some(Origin { path, reach: LowerVisibility::All, withheld })

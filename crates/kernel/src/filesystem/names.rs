@@ -13,7 +13,6 @@ use super::walk::{Last, Walk};
 use super::{Filesystem, disk, inotify, logs};
 use crate::file::Pipe;
 use crate::prelude::*;
-use crate::task::Credentials;
 
 /// What to create.
 pub enum Shape {
@@ -31,7 +30,7 @@ impl Shape {
 
 pub fn create(kernel: &mut Kernel, last: &Last, shape: Shape, permissions: u32) -> Result<Dentry> {
     require_vacant(kernel, last, matches!(shape, Shape::Dir))?;
-    require_writable(kernel.credentials(), &last.dir)?;
+    require_writable(kernel, &last.dir)?;
     if matches!(shape, Shape::Special(S_IFCHR, 1..) | Shape::Special(S_IFBLK, _))
         && !kernel.credentials().can(CAP_MKNOD)
     {
@@ -50,7 +49,7 @@ pub(super) fn create_nameless(
     if !matches!(dir.body, Body::Dir(_)) {
         return Err(Errno::EOPNOTSUPP.into());
     }
-    require_writable(kernel.credentials(), dir)?;
+    require_writable(kernel, dir)?;
     let inode = new_inode(kernel, dir, Shape::Regular, permissions);
     Ok(orphan(kernel, Some(dir), format!("#{}", inode.number).as_bytes(), inode))
 }
@@ -99,7 +98,7 @@ pub fn link(kernel: &mut Kernel, old: &Dentry, last: &Last) -> Result<()> {
     if old.mount_id() != last.dir.mount_id() {
         return Err(Errno::EXDEV.into());
     }
-    require_writable(kernel.credentials(), &last.dir)?;
+    require_writable(kernel, &last.dir)?;
     if old.is_dir() {
         return Err(Errno::EPERM.into());
     }
@@ -143,7 +142,7 @@ pub fn rename(kernel: &mut Kernel, from: &Last, to: &Last, flags: u32) -> Result
     require_removable(kernel, &from.dir, &dentry, dentry.is_dir())?;
     let last_moved = target.as_ref().filter(|_| exchanges).unwrap_or(&dentry);
     match &target {
-        None => require_writable(kernel.credentials(), &to.dir)?,
+        None => require_writable(kernel, &to.dir)?,
         Some(target) => require_removable(kernel, &to.dir, target, last_moved.is_dir())?,
     }
     if !from.dir.is_same_file(&to.dir) {
@@ -279,11 +278,12 @@ fn require_vacant(kernel: &mut Kernel, last: &Last, is_for_dir: bool) -> Result<
     Ok(disk::faults::meet(kernel, &last.dir, DiskFault::Full)?)
 }
 
-fn require_writable(credentials: &Credentials, dir: &Dentry) -> Result<(), Errno> {
+fn require_writable(kernel: &Kernel, dir: &Dentry) -> Result<(), Errno> {
     if dir.is_removed() {
         return Err(Errno::ENOENT);
     }
-    dir.require(credentials, Access::WRITE | Access::EXECUTE)?;
+    dir.require_writable_mount(kernel)?;
+    dir.require(kernel.credentials(), Access::WRITE | Access::EXECUTE)?;
     if matches!(dir.body, Body::Dir(_)) { Ok(()) } else { Err(Errno::EPERM) }
 }
 
@@ -293,14 +293,14 @@ fn require_removable(
     dentry: &Dentry,
     wants_dir: bool,
 ) -> Result<(), Errno> {
-    require_writable(kernel.credentials(), dir)?;
+    require_writable(kernel, dir)?;
     if dir.mode() & S_ISVTX != 0 && !dentry.is_callers(kernel) && !dir.is_callers(kernel) {
         return Err(Errno::EPERM);
     }
     match (wants_dir, dentry.is_dir()) {
         (true, false) => Err(Errno::ENOTDIR),
         (false, true) => Err(Errno::EISDIR),
-        _ if dentry.is_mount_root() => Err(Errno::EBUSY),
+        _ if dentry.is_mount_root() || !dentry.is_child_of(dir) => Err(Errno::EBUSY),
         _ => Ok(()),
     }
 }

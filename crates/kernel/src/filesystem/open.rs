@@ -156,6 +156,9 @@ impl OpenHow {
             return Err(Errno::EPERM);
         }
         let may_write = self.has(O_TRUNC) || Access::of_flags(self.flags).contains(Access::WRITE);
+        if may_write {
+            dentry.require_writable_mount(kernel)?;
+        }
         if may_write && dentry.is_running(kernel) {
             return Err(Errno::ETXTBSY);
         }

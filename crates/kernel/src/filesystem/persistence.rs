@@ -6,7 +6,7 @@ use tidelock_protocol::record::{Event, FileKind};
 use super::dentry::Dentry;
 use super::inode::{Body, Volume};
 use super::unread::Part;
-use super::{Filesystem, context, disk, logs, mounts, unchanged};
+use super::{Filesystem, containers, context, disk, logs, mounts, unchanged};
 use crate::prelude::*;
 
 /// What is kept from outside the working directory is stored under this name in it. If a guest has
@@ -24,13 +24,15 @@ pub(super) fn descendants(top: &Dentry) -> impl Iterator<Item = Dentry> + use<> 
 }
 
 pub(super) fn all_dentries(filesystem: &Filesystem) -> Vec<Dentry> {
-    filesystem.top.iter().flat_map(|(root, _)| descendants(root)).collect()
+    let of_host = filesystem.top.iter().flat_map(|(root, _)| descendants(root));
+    of_host.chain(filesystem.files_of_containers()).collect()
 }
 
 /// Leaves what a power cut would: what [`disk`] has kept, and nothing of the file systems that live
 /// in memory. No process runs again in this kernel.
 pub fn crash(kernel: &mut Kernel) {
     logs::flush(kernel);
+    (0..kernel.plan.processes.len() as u32).for_each(|place| containers::discard(kernel, place));
     if disk::cut_power(kernel).is_err() {
         kernel.platform.give_up("a file that a guest had changed could no longer be read");
     }
@@ -128,7 +130,13 @@ fn export_kept(kernel: &mut Kernel, root: &Dentry, top: Option<&Dentry>, kept_di
         let mounts = descendants(root).filter(|dentry| dentry.planned_mount.get().is_some());
         mounts.filter(is_kept).for_each(|mount| unchanged::load_all(kernel, &mount));
     }
-    for dentry in descendants(root) {
+    // Of the files that a pod's trees have at one path, one is stored, and a written one comes first.
+    let mut all = Vec::from_iter(descendants(root).chain(kernel.filesystem.files_of_containers()));
+    if kernel.plan.is_pod {
+        all.sort_by_cached_key(|dentry| (dentry.path(), !is_written(dentry)));
+        all.dedup_by_key(|dentry| dentry.path());
+    }
+    for dentry in all {
         let is_stored = is_written(&dentry) || is_in(&dentry, &moved);
         if (is_stored || has_checker && dentry.volume.stores_files()) && is_kept(&dentry) {
             let record = if is_stored { export_node } else { unchanged::record };

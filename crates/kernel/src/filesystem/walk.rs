@@ -142,7 +142,9 @@ impl<'a> Walk<'a> {
                 self.forbid(RESOLVE_BENEATH, Errno::EXDEV)?;
                 Some(dir.clone())
             }
-            b".." => dir.parent().or_else(|| Some(dir.clone())),
+            b".." => {
+                self.kernel.filesystem.parent_in(&self.root, dir).or_else(|| Some(dir.clone()))
+            }
             _ if self.finds_only_known => dir.known_child(name),
             // What `/proc` holds depends on who asks.
             _ if !self.checks_permissions && matches!(dir.body, Body::Pseudo(_)) => None,

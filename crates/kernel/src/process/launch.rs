@@ -29,6 +29,7 @@ pub fn finish(kernel: &mut Kernel) {
 
 /// Starts the process at `origin` in the plan.
 pub fn launch(kernel: &mut Kernel, origin: u32) -> Pid {
+    filesystem::containers::prepare(kernel, origin);
     let arguments = kernel.plan.processes[origin as usize].arguments.clone();
     spawn(kernel, origin, arguments, |_| Owner::Service)
 }
@@ -75,7 +76,7 @@ fn spawn(
     });
     let thread = Thread::new(pid, Name::of_program(arguments[0].as_bytes()), credentials.clone());
     let program = arguments[0].as_str().into();
-    filesystem::start_context(kernel, pid);
+    filesystem::start_context(kernel, pid, origin);
     let fresh = Process::new(kernel, origin, credentials);
     let process = Process { threads: vec![tid], program, owner, has_execed: true, ..fresh };
     kernel.tasks.add_process(pid, process);

@@ -78,7 +78,7 @@ pub fn on_exit(kernel: &mut Kernel, pid: Pid, status: Status) {
                 report_failure(kernel, pid, status);
             }
             if pid == first {
-                readiness::on_probe_exit(kernel, place, status);
+                readiness::on_probe_exit(kernel, place, pid, status);
             }
         }
         Owner::Service => {

@@ -12,6 +12,7 @@
 mod amendments;
 pub mod barrier;
 mod calm;
+mod container;
 mod daemons;
 mod disk;
 mod ending;
@@ -66,6 +67,7 @@ pub struct Supervisor {
     services: Vec<Service>,
     faults: Faults,
     is_powered: bool,
+    pod: container::pod::Pod,
     timer: Option<TimerId>,
     /// When it next has something to do, apart from faults. Its timer may fire sooner, for chaos to choose.
     due: Instant,
@@ -98,6 +100,7 @@ impl Supervisor {
             services: plan.processes.iter().map(|_| Service::default()).collect(),
             faults: Faults::default(),
             is_powered: true,
+            pod: container::pod::Pod::default(),
             timer: None,
             due: Instant::NEVER,
             lines: lines::Lines::default(),
@@ -220,6 +223,7 @@ fn reconcile(kernel: &mut Kernel) {
     for place in kernel.supervisor.places() {
         service::reconcile(kernel, place);
         readiness::reconcile(kernel, place);
+        container::reconcile(kernel, place);
         state::settle(kernel, place);
     }
     orders::reconcile(kernel);
@@ -230,5 +234,5 @@ fn next_event(kernel: &Kernel) -> Instant {
     let of_services = kernel.supervisor.places().map(|place| service::next_event(kernel, place));
     let own =
         [fork::next_event(kernel), orders::tasks::next_event(kernel), kernel.supervisor.run_ends];
-    of_services.chain(own).fold(Instant::NEVER, Instant::min)
+    of_services.chain(own).fold(kernel.supervisor.pod.next_event(), Instant::min)
 }

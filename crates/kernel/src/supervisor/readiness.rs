@@ -9,7 +9,7 @@ use tidelock_protocol::record::{Action, State, Status};
 use tidelock_protocol::world::lifecycle::{Meaning, Port, Probe, Readiness};
 
 use super::service::{self, Phase, view};
-use super::{Supervisor, barrier, state};
+use super::{Supervisor, barrier, container, state};
 use crate::prelude::*;
 use crate::process;
 use crate::signal::{self, Signal};
@@ -23,7 +23,7 @@ pub type SignedFiles = BTreeMap<(u64, u32), u32>;
 pub struct Progress {
     /// A power cut takes it back, so that a host's processes start in order at each boot.
     pub is_ready: bool,
-    was_ever_ready: bool,
+    pub was_ever_ready: bool,
     starts: u32,
     /// The earliest of them whose sign somebody has read from a file, or 0 for one from before the run.
     first_read_sign: Option<u32>,
@@ -74,7 +74,13 @@ pub fn end_try(kernel: &mut Kernel, place: u32) {
         return;
     };
     *deadline = Instant::NEVER;
-    let of_try = (Owner::Probe(*first), Pid::INIT);
+    let first = *first;
+    kill_try(kernel, first);
+}
+
+/// Kills the try that began with the process `first`.
+pub fn kill_try(kernel: &mut Kernel, first: Pid) {
+    let of_try = (Owner::Probe(first), Pid::INIT);
     for pid in kernel
         .tasks
         .select(|process| (process.owner, process.session) == of_try && process.is_alive())
@@ -99,6 +105,7 @@ pub fn may_start(kernel: &Kernel, place: u32) -> bool {
     let lifecycle = &view(kernel, place).1.lifecycle;
     lifecycle.after_barrier.is_none_or(|it| kernel.supervisor.is_open(it))
         && lifecycle.after_own.iter().all(is_passed)
+        && container::may_start(kernel, place)
 }
 
 /// Returns what an order that waits for the service is told now, unless it is to wait on. A service that
@@ -242,10 +249,13 @@ pub fn reconcile(kernel: &mut Kernel, place: u32) {
     };
 }
 
-pub fn on_probe_exit(kernel: &mut Kernel, place: u32, status: Status) {
-    progress(kernel, place).probe = Probing::Idle;
-    if status == Status::Exited(0) {
-        become_ready(kernel, place);
+pub fn on_probe_exit(kernel: &mut Kernel, place: u32, ended: Pid, status: Status) {
+    container::on_probe_exit(kernel, place, ended, status);
+    if matches!(progress(kernel, place).probe, Probing::Running { pid, .. } if pid == ended) {
+        progress(kernel, place).probe = Probing::Idle;
+        if status == Status::Exited(0) {
+            become_ready(kernel, place);
+        }
     }
     super::wake_at(kernel, kernel.now);
 }

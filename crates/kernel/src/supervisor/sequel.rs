@@ -109,7 +109,8 @@ fn end_by_itself(kernel: &mut Kernel, Exit { place, pid, status, .. }: Exit) {
     let outcome = own.start.outcome.max(its_outcome);
     // A server that is always to run again is no launcher, whatever it leaves behind.
     let is_server = is_main && plan.lifecycle.always_restarts() && plan.expected == Status::Running;
-    let daemons = match runs_once || is_server || outcome == Outcome::Failure {
+    let is_container = plan.lifecycle.container.is_some();
+    let daemons = match runs_once || is_server || is_container || outcome == Outcome::Failure {
         true => Vec::new(),
         false => family::left_by(kernel, place, pid),
     };

@@ -23,6 +23,7 @@ pub struct Service {
     /// What the trace was last told.
     pub recorded: Option<State>,
     pub progress: Progress,
+    pub container: super::container::Watch,
     pub start: Start,
     pub has_started: bool,
     pub restarted_at: Option<Instant>,
@@ -114,6 +115,7 @@ impl Service {
     /// Whether none of its processes is to live on. Those of a step that `runs: once` do.
     pub fn is_down(&self) -> bool {
         matches!(self.phase, Phase::Pending { .. } | Phase::Failed)
+            || self.phase == Phase::Finished && self.container.started_at.is_some()
     }
 
     /// Whether the start stands and falls with `pid`.
@@ -179,6 +181,7 @@ pub fn next_event(kernel: &Kernel, place: u32) -> Instant {
         .into_iter()
         .chain(shutdown)
         .chain(service.start.forced_at)
+        .chain([service.container.next_event(kernel.now)])
         .chain(service.ending_until())
         .chain(service.start.drain.map(|drain| drain.next_look))
         .fold(service.progress.next_event(), Instant::min)
@@ -236,6 +239,7 @@ fn try_to_start(kernel: &mut Kernel, place: u32) {
         let service = service(kernel, place);
         (service.phase, service.start) = (Phase::Running(pid), Start::default());
         service.restarted_at = core::mem::replace(&mut service.has_started, true).then_some(now);
+        super::container::on_start(kernel, place);
         readiness::on_start(kernel, place);
     }
 }
@@ -284,6 +288,7 @@ pub fn lose_power(kernel: &mut Kernel, place: u32) {
     let service = service(kernel, place);
     let starts_again = service.phase != Phase::Finished || at_each_boot;
     service.progress.lose_power(starts_again);
+    service.container.lose_power();
     service.start.stopping.clear();
     (service.start.forced_at, service.start.drain) = (None, None);
     if starts_again && service.has_started {

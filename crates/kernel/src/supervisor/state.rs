@@ -9,6 +9,7 @@ use crate::prelude::*;
 /// Call it after anything has happened to the service.
 pub fn settle(kernel: &mut Kernel, place: u32) {
     enter(kernel, place, state_of(kernel, place));
+    super::container::pod::publish(kernel);
 }
 
 pub fn enter(kernel: &mut Kernel, place: u32, state: State) {

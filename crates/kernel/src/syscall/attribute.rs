@@ -116,6 +116,7 @@ fn change(
     dentry: &Dentry,
     edit: impl FnOnce(&mut Attributes),
 ) -> SyscallResult {
+    dentry.require_writable_mount(kernel)?;
     dentry.change(kernel, edit);
     inotify::happened(kernel, dentry, IN_ATTRIB);
     Ok(0)
@@ -266,6 +267,7 @@ fn set_times(
         }
         dentry.require(kernel.credentials(), Access::WRITE)?;
     }
+    dentry.require_writable_mount(kernel)?;
     dentry.end_unseen_stores(kernel);
     dentry.change(kernel, |attributes| {
         for (stamp, time) in

@@ -37,6 +37,7 @@ fn truncate(kernel: &mut Kernel, path: Text, size: i64) -> SyscallResult {
         let file =
             dentry.regular().ok_or(if dentry.is_dir() { Errno::EISDIR } else { Errno::EINVAL })?;
         dentry.require(kernel.credentials(), Access::WRITE)?;
+        dentry.require_writable_mount(kernel)?;
         if dentry.is_running(kernel) {
             return Err(Errno::ETXTBSY.into());
         }

@@ -110,11 +110,11 @@ fn faccessat(kernel: &mut Kernel, fd: Fd, path: Text, mode: u32) -> SyscallResul
 fn faccessat2(kernel: &mut Kernel, fd: Fd, path: Text, mode: u32, flags: u32) -> SyscallResult {
     let access = Access::from_bits(mode).ok_or(Errno::EINVAL)?;
     super::allow_only(flags, AT_EACCESS | AT_SYMLINK_NOFOLLOW | AT_EMPTY_PATH)?;
-    Walk::find_text(kernel, fd, path, flags)?.require_as(
-        kernel.credentials(),
-        access,
-        flags & AT_EACCESS == 0,
-    )?;
+    let dentry = Walk::find_text(kernel, fd, path, flags)?;
+    if access.contains(Access::WRITE) {
+        dentry.require_writable_mount(kernel)?;
+    }
+    dentry.require_as(kernel.credentials(), access, flags & AT_EACCESS == 0)?;
     Ok(0)
 }
 

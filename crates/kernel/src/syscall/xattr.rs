@@ -126,6 +126,7 @@ fn change(
     name: Vec<u8>,
     value: Option<Vec<u8>>,
 ) -> SyscallResult {
+    dentry.require_writable_mount(kernel)?;
     dentry.set_extended(kernel, name, value);
     inotify::happened(kernel, dentry, IN_ATTRIB);
     Ok(0)

@@ -7,9 +7,10 @@ use core::net::{IpAddr, Ipv4Addr, Ipv6Addr};
 use core::ops::RangeInclusive;
 
 use tidelock_protocol::HostId;
-use tidelock_protocol::world::zone::{Data, Entry, encode_name};
+use tidelock_protocol::world::zone::{Data, Endpoint, Entry, encode_name};
 use tidelock_protocol::world::{World, ipv6_for};
 
+use crate::node::Pods;
 use crate::wire::u16_at;
 
 const HEADER_BYTES: usize = 12;
@@ -102,6 +103,7 @@ pub struct Zone<'a> {
     pub world: World<'a>,
     /// The hosts whose addresses are no longer those of the world.
     pub moved: &'a BTreeMap<HostId, Ipv4Addr>,
+    pub pods: Option<&'a Pods>,
     /// The host that asks.
     pub host: HostId,
     pub is_failing: bool,
@@ -195,12 +197,21 @@ impl<'a> Zone<'a> {
     }
 
     fn records_of(&self, name: &str) -> Option<Vec<Record>> {
-        let (mut hosts, mut records) = (Vec::from_iter(self.world.resolve(name)), Vec::new());
+        let named = self.world.resolve(name).filter(|&host| !self.hides_name_of(host));
+        let (mut hosts, mut records) = (Vec::from_iter(named), Vec::new());
         for data in self.entries_for(name) {
             match data {
-                Data::Hosts { first, end } => hosts.extend((first..end).map(HostId)),
-                Data::Record { kind, rdata } => records.push((kind, rdata.to_vec())),
-                Data::CanonicalName(_) => {}
+                Data::Pods { first, .. } if self.hides_name_of(HostId(first)) => {}
+                Data::OfEndpoint { endpoint, .. } if !self.has(endpoint) => {}
+                Data::OfEndpoint { endpoint, record: None } => hosts.push(endpoint.pod),
+                Data::Hosts { first, end } | Data::Pods { first, end } => {
+                    hosts.extend((first..end).map(HostId))
+                }
+                Data::Record { kind, rdata }
+                | Data::OfEndpoint { record: Some((kind, rdata)), .. } => {
+                    records.push((kind, rdata.to_vec()))
+                }
+                Data::CanonicalName(_) | Data::Forward(_) => {}
             }
         }
         if hosts.is_empty() && records.is_empty() {
@@ -222,10 +233,38 @@ impl<'a> Zone<'a> {
         Some(records)
     }
 
+    fn has(&self, endpoint: Endpoint) -> bool {
+        self.pods.is_some_and(|pods| pods.has(endpoint))
+    }
+
+    /// Pods know each other only by the names that their cluster gives them.
+    fn hides_name_of(&self, host: HostId) -> bool {
+        let is_pod = |HostId(id)| {
+            self.world.zone().entries().any(
+                |entry| matches!(entry.data, Data::Pods { first, end } if (first..end).contains(&id)),
+            )
+        };
+        self.pods.is_some() && is_pod(self.host) && is_pod(host)
+    }
+
+    /// Of an endpoint's names the longest is its own, if it has one.
+    fn name_of(&self, host: HostId) -> Option<&'a str> {
+        if !self.hides_name_of(host) {
+            return Some(self.world.name(host));
+        }
+        let own = self.world.zone().entries().filter(|entry| match entry.data {
+            Data::OfEndpoint { endpoint, record: None } => {
+                endpoint.pod == host && self.has(endpoint)
+            }
+            _ => false,
+        });
+        own.map(|entry| entry.name).max_by_key(|name| name.len())
+    }
+
     /// The reverse of hosts' addresses, and `localhost`: RFC 6761, 6.3.
     fn implied_records(&self, name: &str) -> Option<Vec<Record>> {
         if let Some(address) = reversed_address(name) {
-            let host = self.world.host_at(address).map(|host| self.world.name(host));
+            let host = self.world.host_at(address).and_then(|host| self.name_of(host));
             let name = host.or(address.is_loopback().then_some("localhost"))?;
             return Some(Vec::from([(PTR, encode_name(name))]));
         }

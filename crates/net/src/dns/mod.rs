@@ -14,6 +14,7 @@ use tidelock_protocol::{HostId, Instant, Span};
 
 use self::message::{Transport, Zone};
 use crate::collections::PacketQueue;
+use crate::node::Pods;
 use crate::{
     Error, Family, Outgoing, Protocol, Room, SendFlags, SocketId, Stack, drain_into, fill_from,
 };
@@ -69,10 +70,12 @@ impl Resolver {
         now: Instant,
         world: World,
         moved: &BTreeMap<HostId, Ipv4Addr>,
+        pods: Option<&Pods>,
         is_failing: bool,
         host: &mut Stack,
     ) {
-        let (zone, mut packet) = (Zone { world, moved, host: self.host, is_failing }, Vec::new());
+        let (zone, mut packet) =
+            (Zone { world, moved, pods, host: self.host, is_failing }, Vec::new());
         while self.next_deadline() <= now {
             if self.inbound.label().is_some_and(|&arrival| arrival <= now) {
                 self.inbound.pop_into(&mut packet);

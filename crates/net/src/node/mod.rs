@@ -7,6 +7,7 @@
 mod faults;
 mod flood;
 mod moves;
+mod pods;
 mod recall;
 mod steady;
 
@@ -24,6 +25,7 @@ use tidelock_protocol::world::strike::Direction;
 use tidelock_protocol::world::{Link, Path, World};
 use tidelock_protocol::{Envelope, HostId, Instant, Span};
 
+pub(crate) use self::pods::Pods;
 pub use self::recall::Recall;
 use self::recall::{Leaving, Recalls};
 use self::steady::Steady;
@@ -80,6 +82,8 @@ pub struct Node<'a> {
     resolver: Option<Box<Resolver>>,
     /// The addresses of the hosts that no longer have the one that the world gives them.
     moved: BTreeMap<HostId, Ipv4Addr>,
+    /// Only a host of a scenario with pods has this.
+    pods: Option<Box<Pods>>,
     /// Decides loss, jitter, duplication and reordering.
     fate: Random,
     sent: u64,
@@ -112,6 +116,7 @@ impl<'a> Node<'a> {
             recent_peer: None,
             resolver: None,
             moved: BTreeMap::new(),
+            pods: plan.follows_pods.then(Box::default),
             fate: random("packets"),
             sent: 0,
             packet: Vec::new(),
@@ -144,6 +149,7 @@ impl<'a> Node<'a> {
     /// how many the downlink has, with those that a hold-up kept in the host.
     pub fn crash(&mut self, now: Instant) -> u32 {
         self.stack.crash();
+        self.pods.iter_mut().for_each(|pods| pods.forget_sockets());
         self.nat.iter_mut().for_each(|nat| nat.crash());
         (self.is_down, self.resolver, self.moderated_until) = (true, None, Instant::ZERO);
         let inbound = core::iter::from_fn(|| self.inbound.pop()).filter(|it| it.crossed > now);
@@ -247,7 +253,14 @@ impl<'a> Node<'a> {
         if let Some(resolver) = &mut self.resolver {
             let is_failing =
                 self.filter.as_ref().is_some_and(|filter| now < filter.dns_fails_until);
-            resolver.advance(now, self.world, &self.moved, is_failing, &mut self.stack);
+            resolver.advance(
+                now,
+                self.world,
+                &self.moved,
+                self.pods.as_deref(),
+                is_failing,
+                &mut self.stack,
+            );
         }
         self.stack.handle_timeout(now);
         while self.filter.is_some()

@@ -6,6 +6,7 @@ use core::fmt;
 use serde::{Deserialize, Serialize};
 
 use crate::Instant;
+use crate::world::container::ProbeRole;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Action {
@@ -35,6 +36,10 @@ pub enum Action {
     SeesNoRoom,
     /// The process that gives up is not ready yet, and only reads of its start have failed.
     RefusesToStart,
+    /// A container's probe has succeeded, for the first time in this start.
+    PassesProbe(ProbeRole),
+    /// It has failed so often that the container's engine gives this start up.
+    FailsProbe(ProbeRole),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -121,6 +126,8 @@ impl fmt::Display for Action {
             Self::BreaksBudget => "loses a process to its budget of memory",
             Self::SeesNoRoom => "gives up before any call has failed",
             Self::RefusesToStart => "gives up before it is ready, and only reads have failed",
+            Self::PassesProbe(role) => return write!(f, "passes its {}", role.name()),
+            Self::FailsProbe(role) => return write!(f, "fails its {}", role.name()),
             Self::WillRestart => "will be restarted",
         })
     }

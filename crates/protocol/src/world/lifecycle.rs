@@ -31,6 +31,7 @@ pub struct Lifecycle {
     pub when_started: Vec<Barrier>,
     /// Whether it and its descendants may give [orders](crate::order).
     pub may_order: bool,
+    pub container: Option<alloc::boxed::Box<super::container::Container>>,
 }
 
 impl Lifecycle {
@@ -95,6 +96,8 @@ pub enum Readiness {
     Line,
     Port(Port),
     Probe(Probe),
+    /// Its container's probes have succeeded.
+    Container,
 }
 
 impl Readiness {

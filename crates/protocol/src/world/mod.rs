@@ -9,6 +9,7 @@
 mod builder;
 pub mod chaos;
 mod conditions;
+pub mod container;
 mod cue;
 mod fork;
 pub mod lifecycle;

@@ -17,6 +17,8 @@ pub struct NetworkPlan {
     pub nat: Option<NatPlan>,
     pub queue: Qdisc,
     pub congestion_control: CongestionControl,
+    /// Whether some names or addresses lead to pods by their states.
+    pub follows_pods: bool,
 }
 
 /// A broadcast domain: the hosts that have the same one hear each other's multicasts and broadcasts.

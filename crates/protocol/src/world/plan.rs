@@ -38,6 +38,8 @@ pub struct HostPlan {
     pub template: Option<String>,
     /// The scenario names a root folder or an image, whose accounts are no part of the machine.
     pub has_own_root: bool,
+    /// Each start of a container gets a new root, and all hosts are told whether this one is ready.
+    pub is_pod: bool,
     pub cpus: u32,
     /// The units of counted work that each of them does in a second. Not zero.
     pub cpu_speed: u64,
@@ -152,6 +154,8 @@ pub enum FileSource {
     Volume,
     /// A shared library through which programs report assertions.
     AssertionLibrary,
+    /// In a pod's containers: what the host has at this path as each starts, or else a new directory there.
+    SameAs(String),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

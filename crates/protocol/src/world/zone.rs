@@ -3,9 +3,12 @@
 //! There is one entry for a whole group, so the list is short. Resolvers read it where it lies in the
 //! table, and keep no copy.
 
-use core::net::Ipv4Addr;
+use core::net::{Ipv4Addr, SocketAddrV4};
 
 use serde::{Deserialize, Serialize};
+
+use super::container::PodState;
+use crate::HostId;
 
 /// It is link-local, so no host has it.
 pub const DEFAULT_RESOLVER: Ipv4Addr = Ipv4Addr::new(169, 254, 0, 53);
@@ -21,11 +24,46 @@ pub struct Entry<'a> {
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub enum Data<'a> {
     /// The addresses of the hosts with the ids `first..end`.
-    Hosts { first: u32, end: u32 },
+    Hosts {
+        first: u32,
+        end: u32,
+    },
     /// A CNAME record.
     CanonicalName(&'a str),
     /// The TYPE and RDATA of any other record: RFC 1035, 3.2.1.
-    Record { kind: u16, rdata: &'a [u8] },
+    Record {
+        kind: u16,
+        rdata: &'a [u8],
+    },
+    /// As `Hosts`, for a name that the scenario gives to pods. A cluster has none such, so no pod finds it.
+    Pods {
+        first: u32,
+        end: u32,
+    },
+    /// A `Record`, or else the pod's address, for as long as that is an endpoint.
+    OfEndpoint {
+        endpoint: Endpoint,
+        record: Option<(u16, &'a [u8])>,
+    },
+    Forward(Forward),
+}
+
+/// A pod, while its state is no lower than `least`.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Endpoint {
+    pub pod: HostId,
+    pub least: PodState,
+}
+
+/// One of the places to which an address leads that no host has.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Forward {
+    pub from: SocketAddrV4,
+    pub is_udp: bool,
+    /// With its port. An address that leads nowhere refuses.
+    pub to: Option<(Endpoint, u16)>,
+    /// All of a host's sockets are led to one place, for as long as that is an endpoint.
+    pub is_sticky: bool,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]

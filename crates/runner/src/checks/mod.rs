@@ -5,6 +5,7 @@ pub mod checker;
 pub mod history;
 pub mod lines;
 mod patterns;
+pub mod probes;
 pub mod readiness;
 mod relays;
 pub mod unread;

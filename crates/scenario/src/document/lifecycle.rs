@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 use super::units::Time;
 use super::{AssertionLibrary, Entries, Located, Words};
 
-/// Has one of `prints`, `port`, `udp_port`, `run` and `setup_complete`.
+/// Has one of `prints`, `port`, `udp_port`, `run`, `setup_complete` and `probes`.
 #[derive(Serialize, Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields)]
 pub struct Ready {
@@ -25,6 +25,8 @@ pub struct Ready {
     pub timeout: Option<Time>,
     /// It says so through this library.
     pub setup_complete: Option<AssertionLibrary>,
+    /// The probes of its `container` have succeeded.
+    pub probes: Option<bool>,
     /// A process that has started again, and is still not ready at the end of the run, fails it if it
     /// has had this long. By default a minute, and twice what it first took.
     pub recovery_time: Option<Time>,

@@ -4,6 +4,7 @@
 mod allow;
 pub mod attachment;
 mod chaos;
+pub mod container;
 mod dns;
 mod fault;
 mod files;
@@ -27,7 +28,7 @@ pub use self::allow::{After, Allow};
 use self::attachment::{CongestionControl, Nat, NatKind, OrType, Queue, QueueKind};
 use self::chaos::ChaosSection;
 pub use self::chaos::{Branch, Chaos, Preset};
-pub use self::dns::{Dns, Record, RecordKind};
+pub use self::dns::{Dns, Forward, Record, RecordKind, While};
 pub use self::fault::{Direction, Fault, FaultKind};
 pub use self::files::{DirectoryKind, File};
 pub use self::lifecycle::{Ready, RestartPolicy, Runs, Version};
@@ -96,6 +97,10 @@ impl Document {
     /// Whether some process may give orders.
     pub fn has_orders(&self) -> bool {
         self.hosts.0.iter().flat_map(|(_, host)| &host.processes).any(Process::may_order)
+    }
+
+    pub fn has_pods(&self) -> bool {
+        self.hosts.0.iter().any(|(_, host)| host.role == Some(Role::Pod))
     }
 
     /// Every set of settings that is written anywhere.
@@ -448,6 +453,8 @@ with_settings! {
 pub enum Role {
     /// It runs a test of the others. It gets the last address, and none of the defaults' allowances, image, names and logs.
     Driver,
+    /// Each start of a `container` gets a new root, volumes start empty, and other pods find it only by `aliases` and `dns`.
+    Pod,
 }
 
 impl Settings<'_> {
@@ -509,6 +516,8 @@ pub struct Process {
     // unsynced writes. Turn it on for the process that drives the test. See journal/orders.md.
     /// Lets it and its descendants order faults and commands on any host, through /dev/tidelock.
     pub may_order: Option<bool>,
+    /// Makes it the command of a container, as `import` does.
+    pub container: Option<Located<container::Container>>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]

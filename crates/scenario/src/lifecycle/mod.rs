@@ -135,6 +135,7 @@ pub fn readiness(process: &Process, probe: Option<Vec<String>>) -> Readiness {
             interval: ready.every.map_or(PROBE_INTERVAL, Time::span),
             timeout: ready.timeout.map_or(PROBE_TIMEOUT, Time::span),
         }),
+        (Some(Ready { probes: Some(true), .. }), None) => Readiness::Container,
         (Some(ready), None) => {
             let port = ready.port.map(Port::Tcp).or(ready.udp_port.map(Port::Udp));
             port.map_or(Readiness::Line, Readiness::Port)
@@ -182,6 +183,11 @@ fn check_process(process: &Process) -> Result<()> {
         let help = "remove it: a process that should be running comes back after a reboot anyway";
         return Err(runs.mistake("`runs` is for a step that exits by itself and stays ended", help));
     }
+    if let Some(ready) = process.ready.as_ref().filter(|ready| ready.probes.is_some())
+        && process.container.is_none()
+    {
+        return Err(ready.mistake("only a `container` has probes", "choose another sign"));
+    }
     process.ready.as_ref().map_or(Ok(()), check_ready)
 }
 
@@ -193,11 +199,12 @@ fn check_ready(ready: &Located<Ready>) -> Result<()> {
         udp_port.is_some(),
         run.is_some(),
         setup_complete.is_some(),
+        ready.probes == Some(true),
     ];
     let (message, help) = if signs.iter().filter(|&&is_given| is_given).count() != 1 {
         (
             "readiness has exactly one sign",
-            "give it one of `prints`, `port`, `udp_port`, `run` and `setup_complete`",
+            "give it one of `prints`, `port`, `udp_port`, `run`, `setup_complete` and `probes`",
         )
     } else if run.is_none() && (every.is_some() || timeout.is_some()) {
         ("`every` and `timeout` go with `run`", "remove them: other signs are seen at once")

@@ -26,7 +26,7 @@ const CODEL_TARGET: Span = Span::from_millis(5);
 /// A plan for each host.
 pub fn plans(document: &Document, hosts: &Hosts) -> Result<Vec<NetworkPlan>> {
     // A LAN is a name, and the NAT that its hosts are behind.
-    let mut lans = BTreeMap::new();
+    let (mut lans, follows_pods) = (BTreeMap::new(), document.has_pods());
     let plans = hosts.all.iter().map(|host| {
         let entry = host.written(document);
         if let Some(nat) = entry.nat.as_ref().filter(|_| !entry.processes.is_empty()) {
@@ -41,6 +41,7 @@ pub fn plans(document: &Document, hosts: &Hosts) -> Result<Vec<NetworkPlan>> {
                 false => *lans.entry((name, host.gateway)).or_insert(next),
             },
             gateway: host.gateway,
+            follows_pods,
             nat: entry.nat.as_ref().map(nat).transpose()?,
             queue: document.setting(entry, |given| given.queue).map_or(Ok(Qdisc::Fair), qdisc)?,
             congestion_control: match document.setting(entry, |given| given.congestion_control) {

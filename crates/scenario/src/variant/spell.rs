@@ -8,7 +8,7 @@ use tidelock_protocol::HostId;
 
 use super::Variant;
 use crate::command::{Commands, Environment};
-use crate::document::{Host, HostOptions};
+use crate::document::{Host, HostOptions, Role};
 use crate::error::Result;
 use crate::placeholders::{Filler, escape, may_refer_to_others};
 use crate::{Scenario, dns, files};
@@ -63,9 +63,22 @@ impl Variant<'_> {
         }
         let records = section.records.iter().flat_map(|record| {
             let all = dns::spelt_out(record, &self.scenario.hosts).unwrap_or_default().into_iter();
-            all.map(|(name, value)| json!({ "name": name, "type": record.kind, "value": escape(&value) }))
+            all.filter_map(|(host, name, value)| {
+                let pod = record.condition.map(|_| &self.host(host).name);
+                let is_kept = pod.is_none() || self.hosts.binary_search(&host).is_ok();
+                let (kind, value) = (record.kind, escape(&value));
+                is_kept.then(|| json!({
+                    "name": name, "type": kind, "value": value, "hosts": pod, "while": record.condition,
+                }))
+            })
         });
-        json!({ "resolver": section.resolver, "ipv6": section.ipv6, "records": Vec::from_iter(records) })
+        let forwards = section.forwards.iter().map(|forward| {
+            let left = self.with_hosts(json!(forward), "hosts", forward.hosts.as_ref());
+            left.unwrap_or_else(|| json!({ "from": forward.from, "udp": forward.udp }))
+        });
+        let mut whole = json!(section);
+        (whole["records"], whole["forwards"]) = (records.collect(), forwards.collect());
+        whole
     }
 
     /// A host that is in no group, with all its placeholders spelt out. A mistake in one of them stays
@@ -93,7 +106,9 @@ fn spell_settings(commands: Commands<'_>, entry: &mut Value) -> Result<()> {
     let Scenario { document, hosts, .. } = scenario;
     entry["environment"] = escaped(commands.shared_variables()?, escape);
     entry["hostname"] = json!(dns::hostname(document, hosts, host)?);
-    let group = host.index.map(|_| host.group().to_owned());
+    // An alias would let pods find a name that is hidden from them.
+    let is_pod = host.written(document).role == Some(Role::Pod);
+    let group = host.index.filter(|_| !is_pod).map(|_| host.group().to_owned());
     entry["aliases"] = dns::aliases(document, hosts, host)?.into_iter().chain(group).collect();
     entry["files"] = json!({});
     for (path, file) in files::written_for(scenario, host)? {
@@ -102,6 +117,7 @@ fn spell_settings(commands: Commands<'_>, entry: &mut Value) -> Result<()> {
         written["bind"] = json!(bind.transpose()?.as_deref().map(escape));
         written["text"] = json!(files::text_of(scenario, host, file)?.as_deref().map(escape));
         written["template"] = Value::Null;
+        written["same_as"] = json!(files::same_as(scenario, host, file)?.as_deref().map(escape));
         entry["files"][escape(&path)] = written;
     }
     entry["logs"] =
@@ -119,6 +135,7 @@ fn spell_processes(commands: Commands<'_>, entry: &mut Value) -> Result<()> {
         process["args"] = commands.words(&written.args, 0)?.iter().map(|it| protect(it)).collect();
         process["environment"] = escaped(commands.own_variables(written)?, protect);
         process["working_directory"] = json!(commands.directory(written)?.as_deref().map(escape));
+        process["container"] = json!(commands.filled_container(written, escape)?);
         if let Some(probe) = written.ready.as_ref().and_then(|ready| ready.run.as_ref()) {
             let arguments = commands.words(probe, 1)?.into_iter().map(|it| protect(&it));
             process["ready"]["run"] = probe.0.iter().take(1).cloned().chain(arguments).collect();

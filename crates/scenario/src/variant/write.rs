@@ -17,7 +17,8 @@ const KEY_ORDER: &[&str] = &[
 const EMPTY_BY_DEFAULT: &[&str] = &[
     "accounts", "after", "args", "behind", "branches", "checks", "environment", "experimental",
     "faults", "faults_after", "files", "host_option_defaults", "host_options", "include", "keep",
-    "keep_times", "logs", "records", "stop_after", "without",
+    "keep_times", "logs", "records", "stop_after", "without", "forwards", "headers", "probes",
+    "read_only", "writable",
 ];
 
 pub fn yaml(document: &Value) -> String {

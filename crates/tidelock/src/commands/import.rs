@@ -1,3 +1,4 @@
+use std::io::Read;
 use std::path::{Path, PathBuf};
 
 use tidelock_compose::{Imported, Options, Pull, STDIN};
@@ -69,10 +70,11 @@ impl Import {
             .map(|it| Some((it.0.into_string().ok()?, it.1.into_string().ok()?)));
         allocator::limit_to(MAX_MEMORY_BYTES);
         let reads_stdin = self.files.iter().any(|file| file == Path::new(STDIN));
-        let stdin = reads_stdin.then(|| std::io::read_to_string(std::io::stdin())).transpose();
-        let stdin = stdin.map_err(|cause| Error::new(Exit::BadInput, format!("stdin: {cause}")))?;
+        let mut stdin = Vec::new();
+        let read = reads_stdin.then(|| std::io::stdin().read_to_end(&mut stdin)).transpose();
+        read.map_err(|cause| Error::new(Exit::BadInput, format!("stdin: {cause}")))?;
         let options = Options {
-            stdin: stdin.unwrap_or_default(),
+            stdin: tidelock_compose::decode(&stdin).map_err(|error| error.within("stdin"))?,
             pull: self.pull,
             without: self.without,
             in_main_image: self.in_main_image,

@@ -266,6 +266,7 @@ impl fmt::Display for NoticeText<'_> {
             Notice::Outcome { order, outcome } => {
                 write!(f, "outcome of order {order}: {outcome:?}")
             }
+            Notice::Pod(state) => write!(f, "state of the pod: {state:?}"),
             Notice::Moved { address } => {
                 write!(f, "the sender has moved to {}", std::net::Ipv4Addr::from_bits(address))
             }

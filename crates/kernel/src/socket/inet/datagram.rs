@@ -26,6 +26,7 @@ pub fn send(
         bytes if inet.family == Family::V6 && family_of(bytes)? == AF_UNSPEC => None,
         bytes => Some(address::decode_destination(inet.family, bytes)?),
     };
+    let destination = inet.forward_datagram(kernel, destination)?;
     let peer =
         |kernel: &Kernel| destination.or_else(|| kernel.network.stack.peer_address(inet.id).ok());
     // Linux's UDP over IPv6 doesn't look at the flag.
@@ -126,7 +127,7 @@ pub fn receive(
     let Some(datagram) = kernel.network.stack.receive_datagram(inet.id, peek, drain)? else {
         return message.end_of_datagrams();
     };
-    message.source = address::encode(datagram.source);
+    message.source = address::encode(kernel.network.as_asked(inet.id, datagram.source));
     ancillary::describe(kernel, inet, &socket.settings.borrow(), &datagram, &mut message.control);
     Ok(reported)
 }

@@ -125,6 +125,30 @@ impl Inet {
         Error::unsupported(format!("{call}:{feature}"), Errno::ENETUNREACH)
     }
 
+    /// Returns the peer that `connect` gives the socket if it names `asked`.
+    fn forward_anew(&self, kernel: &mut Kernel, asked: SocketAddr) -> SocketAddr {
+        kernel.network.forget_forwards(self.id);
+        kernel.network.forward(self.id, self.protocol, asked)
+    }
+
+    /// Returns where a datagram for `destination` goes. Without one, the socket is connected to another
+    /// pod if its peer has ceased to be an endpoint.
+    fn forward_datagram(
+        &self,
+        kernel: &mut Kernel,
+        destination: Option<SocketAddr>,
+    ) -> Result<Option<SocketAddr>> {
+        let network = &mut kernel.network;
+        if kernel.plan.network.follows_pods
+            && let (None, Ok(peer)) = (destination, network.stack.peer_address(self.id))
+            && let next = network.forward(self.id, self.protocol, network.as_asked(self.id, peer))
+            && next != peer
+        {
+            network.stack.connect(kernel.now, self.id, next)?;
+        }
+        Ok(destination.map(|asked| network.forward(self.id, self.protocol, asked)))
+    }
+
     /// A server may offer SCTP, but a run in which anybody would take up the offer stops.
     fn refuse_sctp(&self, feature: &str) -> Result<()> {
         match self.protocol {
@@ -174,8 +198,8 @@ impl Endpoint for Inet {
             true if kernel.network.stack.state(self.id) != State::Closed => {
                 kernel.network.stack.local_address(self.id)
             }
-            true => address::decode(self.family, address)?,
-            false => address::decode_destination(self.family, address)?,
+            true => self.forward_anew(kernel, address::decode(self.family, address)?),
+            false => self.forward_anew(kernel, address::decode_destination(self.family, address)?),
         };
         let has_default = peer.ip().is_multicast()
             && kernel.network.stack.options(self.id).multicast_interface.v6 != 0;
@@ -221,7 +245,8 @@ impl Endpoint for Inet {
     }
 
     fn peer_name(&self, kernel: &Kernel) -> Result<Address> {
-        Ok(address::encode(kernel.network.stack.peer_address(self.id)?))
+        let peer = kernel.network.stack.peer_address(self.id)?;
+        Ok(address::encode(kernel.network.as_asked(self.id, peer)))
     }
 
     fn send(&self, kernel: &mut Kernel, socket: &Socket, message: &mut Outgoing) -> Result<usize> {
@@ -286,6 +311,7 @@ impl Endpoint for Inet {
 
     fn close(&self, kernel: &mut Kernel) {
         kernel.sockets.inet.set(self.id, None);
+        kernel.network.forget_forwards(self.id);
         kernel.network.stack.close(kernel.now, self.id);
     }
 }

@@ -1,0 +1,121 @@
+//! A container's probes and its `postStart` hook, with the kubelet's defaults filled in.
+
+use serde_json::{Value, json};
+
+use super::container::Translator;
+use super::environment::{ADDRESS, spell, spell_all};
+use super::workload::Workload;
+use crate::tree::{Keys, Take};
+use crate::{Error, Result};
+
+/// The key of each in a manifest, and its type in a scenario.
+const PROBES: [(&str, &str); 3] =
+    [("startupProbe", "startup"), ("readinessProbe", "readiness"), ("livenessProbe", "liveness")];
+const PERIOD_S: u32 = 10;
+const TIMEOUT_S: u32 = 1;
+const FAILURE_THRESHOLD: u32 = 3;
+
+/// Returns how many seconds of `initialDelaySeconds` the slowest workload waits through.
+pub fn longest_delays_s(workloads: &[Workload]) -> u64 {
+    let of_workload = |workload: &Workload| {
+        let probes = workload
+            .containers
+            .iter()
+            .flat_map(|container| PROBES.map(|(key, _)| container.keys.get(key)));
+        let delays =
+            probes.filter_map(|probe| probe?["initialDelaySeconds"].as_str()?.parse::<u32>().ok());
+        let turns = if workload.is_ordered { workload.count } else { 1 };
+        Some(u64::from(delays.max()?) * u64::from(turns))
+    };
+    workloads.iter().filter_map(of_workload).max().unwrap_or(0)
+}
+
+impl Translator<'_, '_> {
+    pub(super) fn probes(&mut self) -> Result<Vec<Value>> {
+        let mut all = Vec::from_iter(self.post_start()?);
+        for (key, kind) in PROBES {
+            let written = self.keys.take_mapping(key)?;
+            if !written.is_empty() {
+                all.push(self.probe(key, kind, written).map_err(|error| error.within(key))?);
+            }
+        }
+        Ok(all)
+    }
+
+    fn post_start(&mut self) -> Result<Option<Value>> {
+        let (title, mut hooks) = (&self.container.title, self.keys.take_mapping("lifecycle")?);
+        let mut hook = hooks.take_mapping("postStart")?;
+        self.report.omissions.used_leftovers(title, "lifecycle.", hooks);
+        let command = spell_all(&hook.take_mapping("exec")?.take_texts("command")?)?;
+        if !hook.is_empty() {
+            self.report.refuse(&format!("{title}/postStart"), "only a hook with `exec` can run");
+        }
+        Ok((!command.is_empty()).then(|| json!({ "type": "post_start", "run": command })))
+    }
+
+    fn probe(&mut self, key: &str, kind: &str, mut written: Keys) -> Result<Value> {
+        let mut probe = self.action(key, &mut written)?;
+        let mut number =
+            |key| Ok::<_, Error>(written.take_number(key)?.filter(|&number| number > 0));
+        let time = |seconds: u32| format!("{seconds}s");
+        probe["type"] = json!(kind);
+        probe["delay"] = json!(number("initialDelaySeconds")?.map(time));
+        probe["every"] = json!(time(number("periodSeconds")?.unwrap_or(PERIOD_S)));
+        probe["timeout"] = json!(time(number("timeoutSeconds")?.unwrap_or(TIMEOUT_S)));
+        probe["failures"] = json!(number("failureThreshold")?.unwrap_or(FAILURE_THRESHOLD));
+        probe["successes"] = json!(number("successThreshold")?);
+        self.report.omissions.used_leftovers(&self.container.title, &format!("{key}."), written);
+        Ok(probe)
+    }
+
+    fn action(&mut self, key: &str, probe: &mut Keys) -> Result<Value> {
+        let mut kinds = ["exec", "httpGet", "tcpSocket", "grpc"].into_iter();
+        let kind = kinds.find(|kind| probe.get(*kind).is_some_and(Value::is_object));
+        let kind =
+            kind.ok_or_else(|| Error::new("it has no `exec`, `httpGet`, `tcpSocket` or `grpc`"))?;
+        let (mut action, part) =
+            (probe.take_mapping(kind)?, format!("{}/{key}", self.container.title));
+        if kind == "exec" {
+            return Ok(
+                json!({ "run": spell_all(&self.expanded(&action.take_texts("command")?))? }),
+            );
+        }
+        if action.take_text("host")?.is_some_and(|host| !host.is_empty()) {
+            self.report.refuse(&format!("{part}.host"), "a probe connects to its pod's address");
+        }
+        let port = action.take_required("port")?;
+        let unknown = || Error::new(format!("there is no port `{port}`"));
+        let port = self.container.port(&port, "tcp").ok_or_else(unknown)?;
+        match kind {
+            "httpGet" => self.request(&part, port, action),
+            "grpc" => {
+                let service = spell(&action.take_text("service")?.unwrap_or_default())?;
+                Ok(json!({ "port": port, "grpc": service }))
+            }
+            _ => Ok(json!({ "port": port })),
+        }
+    }
+
+    fn request(&mut self, part: &str, port: u32, mut get: Keys) -> Result<Value> {
+        let header = |mut header: Keys| {
+            let (name, value) = (header.take_required("name")?, header.take_text("value")?);
+            spell(&format!("{name}: {}", value.unwrap_or_default()))
+        };
+        let headers = get.take_mappings("httpHeaders")?.into_iter().map(header);
+        let headers = headers.collect::<Result<Vec<_>>>()?;
+        let path = get.take_text("path")?.unwrap_or_default().replace(' ', "%20");
+        let path = format!("/{}", path.strip_prefix('/').unwrap_or(&path));
+        if get.take("scheme") != "HTTPS" {
+            return Ok(json!({ "port": port, "get": spell(&path)?, "headers": headers }));
+        }
+        let Some(curl) = self.image.tool("curl") else {
+            let reason = "only the image's curl could make this request, and it has none; without HTTPS, a connection counts";
+            self.report.refuse(&format!("{part}.HTTPS"), reason);
+            return Ok(json!({ "port": port }));
+        };
+        let url = spell(&format!("https://{ADDRESS}:{port}{path}"))?;
+        let mut words = vec![curl, "-qfgksL".into(), "--noproxy".into(), "*".into(), url];
+        words.extend(headers.into_iter().flat_map(|header| ["--header".into(), header]));
+        Ok(json!({ "run": words }))
+    }
+}

@@ -1,0 +1,96 @@
+//! A process's `container`, for one host.
+
+use std::num::NonZeroU32;
+
+use tidelock_protocol::Span;
+use tidelock_protocol::world::container::{
+    Container, ContainerProbe, ProbeAction, ProbeRole, ProbeRules,
+};
+
+use crate::command::Commands;
+use crate::document::container::{self as written, Probe, ProbeKind};
+use crate::document::units::Time;
+use crate::document::{Located, Process, Signal};
+use crate::error::Result;
+use crate::placeholders::Filler;
+
+/// The first two are the kubelet's defaults, and the third is Docker's.
+const GRACE: Span = Span::from_secs(30);
+const PERIOD: Span = Span::from_secs(10);
+const FIRST_PERIOD: Span = Span::from_secs(5);
+const MAX_GRPC_SERVICE_BYTES: usize = 120;
+
+impl Commands<'_> {
+    /// Returns the process's `container` with its placeholders filled in, and each text then `finished`.
+    pub fn filled_container(
+        &self,
+        process: &Process,
+        finished: fn(&str) -> String,
+    ) -> Result<Option<written::Container>> {
+        let Some(Located { mut value, bytes }) = process.container.clone() else { return Ok(None) };
+        let of_probes = value.probes.iter_mut().flat_map(|probe| {
+            let Probe { run, get, headers, grpc, .. } = &mut probe.value;
+            run.iter_mut().flatten().chain(get).chain(headers).chain(grpc)
+        });
+        let paths = [&mut value.without, &mut value.read_only, &mut value.writable];
+        for text in paths.into_iter().flatten().chain(of_probes) {
+            *text = finished(&Filler::new(&self.scenario.hosts, self.host, &bytes).text(text)?);
+        }
+        Ok(Some(value))
+    }
+
+    pub fn container(&self, process: &Process) -> Result<Option<Box<Container>>> {
+        let Some(written) = self.filled_container(process, str::to_owned)? else { return Ok(None) };
+        let planned = |probe| Ok(ContainerProbe { action: action(probe)?, rules: rules(probe)? });
+        let mut probes = written.probes.iter().map(planned).collect::<Result<Vec<_>>>()?;
+        probes.sort_by_key(|probe| probe.rules.role);
+        Ok(Some(Box::new(Container {
+            probes,
+            stop_signal: written.stop_signal.unwrap_or(Signal::TERMINATE).0,
+            grace: written.grace.map_or(GRACE, Time::span),
+            creation_time: written.creation_time.map_or(Span::ZERO, Time::span),
+            without: written.without,
+            read_only: written.read_only,
+            writable: written.writable,
+        })))
+    }
+}
+
+fn action(probe: &Located<Probe>) -> Result<ProbeAction> {
+    let Probe { run, port, get, headers, grpc, .. } = probe.value.clone();
+    match (run, port, get, grpc) {
+        (Some(words), None, None, None) if !words.is_empty() => Ok(ProbeAction::Run(words)),
+        (None, Some(port), None, None) => Ok(ProbeAction::Connect { port }),
+        (None, Some(port), Some(path), None) => Ok(ProbeAction::Get { port, path, headers }),
+        (None, Some(port), None, Some(service)) if service.len() <= MAX_GRPC_SERVICE_BYTES => {
+            Ok(ProbeAction::Grpc { port, service })
+        }
+        _ => {
+            let help =
+                "give it a command in `run`, or a `port` and perhaps `get` or a short `grpc`";
+            Err(probe.mistake("a probe does exactly one thing", help))
+        }
+    }
+}
+
+fn rules(probe: &Located<Probe>) -> Result<ProbeRules> {
+    if [probe.every, probe.first_every, probe.timeout].contains(&Some(Time(0))) {
+        let help = "give a time, such as `1s`";
+        return Err(probe.mistake("a probe's period and timeout can't be zero", help));
+    }
+    Ok(ProbeRules {
+        role: match probe.kind {
+            ProbeKind::PostStart => ProbeRole::PostStart,
+            ProbeKind::Startup => ProbeRole::Startup,
+            ProbeKind::Readiness => ProbeRole::Readiness,
+            ProbeKind::Liveness => ProbeRole::Liveness,
+            ProbeKind::Health => ProbeRole::Health,
+        },
+        delay: probe.delay.map_or(Span::ZERO, Time::span),
+        period: probe.every.map_or(PERIOD, Time::span),
+        first_period: probe.first_every.map_or(FIRST_PERIOD, Time::span),
+        timeout: probe.timeout.map_or(Span::MAX, Time::span),
+        failures: probe.failures.map_or(1, NonZeroU32::get),
+        successes: probe.successes.map_or(1, NonZeroU32::get),
+    })
+}

@@ -1,0 +1,78 @@
+//! A process's `container`, as it is written.
+
+use std::num::NonZeroU32;
+
+use schemars::JsonSchema;
+use serde::{Deserialize, Serialize};
+
+use super::units::Time;
+use super::{Located, Signal};
+
+/// Its descendants end with it. All texts may have placeholders.
+#[derive(Clone, Serialize, Deserialize, JsonSchema)]
+#[serde(deny_unknown_fields)]
+pub struct Container {
+    #[serde(default)]
+    pub probes: Vec<Located<Probe>>,
+    /// What a probe ends it with. SIGTERM by default.
+    pub stop_signal: Option<Signal>,
+    /// From that signal to SIGKILL. 30 s by default.
+    pub grace: Option<Time>,
+    /// It first starts this long after the other hosts of its `after` let it.
+    pub creation_time: Option<Time>,
+    /// In a pod: the paths of the host's `files` that it doesn't get.
+    #[serde(default)]
+    pub without: Vec<String>,
+    /// It can change nothing at or below these paths, down to the next mount.
+    #[serde(default)]
+    pub read_only: Vec<String>,
+    /// Exceptions to `read_only`.
+    #[serde(default)]
+    pub writable: Vec<String>,
+}
+
+/// Has either `run` or `port`.
+#[derive(Clone, Serialize, Deserialize, JsonSchema)]
+#[serde(deny_unknown_fields)]
+pub struct Probe {
+    #[serde(rename = "type")]
+    pub kind: ProbeKind,
+    /// This command exits with 0.
+    pub run: Option<Vec<String>>,
+    /// The host's own address accepts a connection at this TCP port.
+    pub port: Option<u16>,
+    /// With `port`: an HTTP request for this path gets a status from 200 to 399.
+    pub get: Option<String>,
+    /// With `get`: each is `NAME: value`.
+    #[serde(default)]
+    pub headers: Vec<String>,
+    /// With `port`: gRPC's health check says that the service of this name is serving.
+    pub grpc: Option<String>,
+    /// Until this long after each start, no failure counts.
+    pub delay: Option<Time>,
+    /// 10 s by default.
+    pub every: Option<Time>,
+    /// For `health`: takes the place of `every` within the `delay`. 5 s by default.
+    pub first_every: Option<Time>,
+    /// A try that takes longer has failed. There is no limit by default.
+    pub timeout: Option<Time>,
+    /// So many tries in a row must fail for the probe to. 1 by default.
+    pub failures: Option<NonZeroU32>,
+    /// The same for a success.
+    pub successes: Option<NonZeroU32>,
+}
+
+#[derive(Clone, Copy, Serialize, Deserialize, JsonSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum ProbeKind {
+    /// As `startup`, but tried at once, and before that.
+    PostStart,
+    /// Other probes and the pod's next container wait for its success. Its failure ends the container.
+    Startup,
+    /// Its pod is ready only while it succeeds.
+    Readiness,
+    /// Its failure ends the container.
+    Liveness,
+    /// Docker's, which is tried until it has succeeded or failed.
+    Health,
+}

@@ -192,21 +192,6 @@ pub enum Trigger {
     },
 }
 
-#[cfg(test)]
-mod tests {
-    use alloc::vec::Vec;
-
-    use super::Calls;
-
-    #[test]
-    fn a_site_keeps_the_last_three_calls() {
-        let after = |numbers: &[u16]| numbers.iter().fold(Calls::default(), |it, &n| it.then(n));
-        assert_eq!(Vec::from_iter(after(&[0]).numbers()), [0]);
-        assert_eq!(Vec::from_iter(after(&[7, 450, 0, 1]).numbers()), [450, 0, 1]);
-        assert_eq!(after(&[7, 450, 0, 1]).last(2), after(&[0, 1]));
-    }
-}
-
 impl HostFault {
     /// Whether it has had no effect until [`Event::TargetFound`](crate::record::Event::TargetFound) says so.
     pub fn needs_target(self) -> bool {
@@ -230,5 +215,20 @@ impl HostFault {
             // These mend, and are welcome to find nothing wrong.
             Repair | DropCache | Heal | Quiet | Sync => false,
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use alloc::vec::Vec;
+
+    use super::Calls;
+
+    #[test]
+    fn a_site_keeps_the_last_three_calls() {
+        let after = |numbers: &[u16]| numbers.iter().fold(Calls::default(), |it, &n| it.then(n));
+        assert_eq!(Vec::from_iter(after(&[0]).numbers()), [0]);
+        assert_eq!(Vec::from_iter(after(&[7, 450, 0, 1]).numbers()), [450, 0, 1]);
+        assert_eq!(after(&[7, 450, 0, 1]).last(2), after(&[0, 1]));
     }
 }

@@ -212,9 +212,12 @@ impl<'a, 'b> Explainer<'a, 'b> {
                 return Err(Error::NotReproduced(self.trials.signature));
             }
         }
-        let Narrowed { conclusion, between, suspects } = narrowed;
+        let Narrowed { conclusion, between, mut suspects } = narrowed;
         self.found.conclusion = conclusion;
         let is_shown = conclusion == Conclusion::Shown;
+        if is_shown {
+            self.acquit_strikes(&mut suspects, between[0])?;
+        }
         let by_weight = |left: &&Suspect, right: &&Suspect| left.weight.total_cmp(&right.weight);
         if let Some(likeliest) = suspects.iter().max_by(by_weight) {
             self.found.place = self.events.describe(&likeliest.event, is_shown)?;
@@ -229,6 +232,21 @@ impl<'a, 'b> Explainer<'a, 'b> {
         self.sample_odds(end, MAX_SAMPLES)?;
         self.found.steps = self.events.into_steps();
         Ok(self.found)
+    }
+
+    /// No bisection parts a strike from a packet of the same instant, `at`. This leaves only the packets among the
+    /// `suspects`, if the failure comes without the strikes.
+    fn acquit_strikes(&mut self, suspects: &mut Vec<Suspect>, at: Instant) -> Result<()> {
+        let is_packet = |suspect: &Suspect| suspect.event.kind != suspects::Kind::Strike;
+        let calm = self.future(Future::Calm, &self.whole, at);
+        if suspects.iter().any(is_packet)
+            && !suspects.iter().all(is_packet)
+            && self.may_run(&calm)
+            && has_failure(&self.run_once(&calm, None)?)
+        {
+            suspects.retain(is_packet);
+        }
+        Ok(())
     }
 
     /// Looks for the last fault before `latest` that the failure needs, and notes it.

@@ -1,0 +1,13 @@
+# `explain` points at a harmless strike beside the packet that matters
+
+**How it shows.** For one stall of Driftnet, the place for gdb was a client, though the race is in the relay that its packet reaches.
+
+**Cause.** Chaos had starved the client's thread at the very call that sent that packet. Bisection can't part events of one instant, so their weights chose between them, which are only a guess.
+
+**Fix.** One more future leaves out the strikes of that instant, and holds no packet. If it still fails, only the packets remain suspects.
+
+**Test.** `of_four_races_among_many_hosts_one_is_found_in_an_excerpt` in `explain.rs`, unchanged.
+
+**Cost.** One more run, only for such an instant.
+
+**Found by:** CI.

@@ -28,4 +28,4 @@ A packed host is run again alone, and judged there. Linux's `no_hz` document say
 
 Catching a native cycle takes some 12 ms, so 64 parkings in a quarter second have the host counted. They have a count of their own, which is exact, so the run needn't begin again.
 
-With no growth, two parked threads would retry each other for ever. A counted retry is therefore followed from its first instruction. If it reaches a cycle and has changed no memory, it is no reason to retry another. Cycles that keep writing, such as a backoff with its counter in memory, still retry each other.
+With no growth, two parked threads would retry each other for ever. A counted retry is therefore followed from its first instruction. If it reaches a cycle and has changed no memory, it is no reason to retry another. Cycles that keep writing, such as a backoff with its counter in memory, [retry each other ever more seldom](bugs/backoff-spinners-never-rest.md).

@@ -4,7 +4,7 @@
 
 **Cause.** An early end was judged like the stop time, though time was left.
 
-**Fix.** A host in a long computation holds the barrier of `stop_after`, and releases it afterwards. One that becomes long after the end has been decided stops nothing. Asking all hosts before each end would have covered that too, but would have moved every early end by two latencies.
+**Fix.** A host in a long computation holds the barrier of `stop_after`, and releases it afterwards. One that becomes long after the end has been decided [stops the run](stop-after-outruns-hold.md). Asking all hosts before each end would have covered that too, but would have moved every early end by two latencies.
 
 **Test.** `an_early_end_waits_for_a_computation` in `past_work.rs`.
 

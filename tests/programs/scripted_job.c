@@ -28,6 +28,26 @@ static void *return_turns(void *unused) {
         while (!turn) {}
 }
 
+static volatile int boxes[4096], is_locked;
+
+static void *scan_boxes(void *count) {
+    for (;;)
+        for (long box = 0; box < (long)count; box++) boxes[box] = 0;
+}
+
+static void *back_off(void *delay) {
+    while (!turn)
+        for (volatile long left = (long)delay; left--;) {}
+    abort();
+}
+
+static void *hold_lock_mostly(void *delay) {
+    for (;; is_locked = 0) {
+        is_locked = 1;
+        for (volatile long left = (long)delay; left--;) {}
+    }
+}
+
 static void start(void *(*body)(void *), long argument) {
     pthread_create(&(pthread_t){0}, 0, body, (void *)argument);
 }
@@ -55,20 +75,26 @@ static void count_until_signal(void) {
 static void take_step(char letter, long count) {
     switch (letter) {
     case 'a': abort();
+    case 'b': start(back_off, count); break;
     case 'c': while (count--) nanoseconds(); break;
     case 'd': for (long end = nanoseconds() + count * 1000; nanoseconds() < end; compute(100000)) dprintf(1, "%ld\n", rounds++); break;
     case 'e': for (int udp = bound_socket(); recv(udp, &(char){0}, 1, MSG_DONTWAIT) < 0;) compute(count); break;
     case 'f': for (volatile long left = count; left--;) access("/stop", F_OK); break;
     case 'g': count_until_signal(); break;
     case 'h': start(return_turns, 0), take_step('u', count); break;
+    case 'i': start(scan_boxes, count); break;
+    case 'j': while (is_locked) {} break;
     case 'k': compute(count); break;
+    case 'l': start(hold_lock_mostly, count); break;
     case 'm': tell_peer(); break;
+    case 'n': for (; count; count--) for (turn = count; turn;) {} break;
     case 'o': dprintf(1, "at %ld\n", nanoseconds()); break;
     case 'p': for (volatile long left = count; left--;) poll(0, 0, 0); break;
     case 'r': recv(bound_socket(), &(char){0}, 1, 0); break;
     case 's': usleep(count); break;
     case 't': start(yield_for_ever, count); break;
     case 'u': while (count--) for (turn = 1; turn;) {} break;
+    case 'v': is_locked = 1; break;
     case 'w': pause(); break;
     case 'y': for (volatile long left = count; left--;) sched_yield(); break;
     case 'z': {

@@ -88,6 +88,7 @@ fn while_a_counted_host_hardly_moves() {
     let run =
         start_endless(&bench, "$i++", "counted, cpu_speed: 1000 GHz", "--out out/run --workers 1");
     wait_for_log(&bench, "A lower `cpu_speed`");
+    wait_for_log(&bench, "`execution: native`");
     interrupt(&bench, run, &["run"]);
 }
 

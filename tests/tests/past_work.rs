@@ -133,3 +133,47 @@ fn an_early_end_waits_for_a_computation() {
         bench.tidelock(&format!("replay {name} --disturb")).says("identical");
     }
 }
+
+#[test]
+fn an_early_end_does_not_pass_in_a_computation_that_the_last_message_began() {
+    let server = daemon(&format!("r k{} a", LIMIT_TURNS * 3));
+    let run = edited(&scenario(&server), &[("10s", "10s, stop_after: client")]);
+    Bench::with_program("scripted_job")
+        .run(&run, "run", "")
+        .expect(3)
+        .says("UnfinishedComputation");
+}
+
+#[test]
+fn a_long_cycle_is_still_parked_once_parkings_have_its_host_counted() {
+    let run = edited(&scenario(&daemon("h70 i1021")), &[("10s", "1s")]);
+    Bench::with_program("scripted_job").run(&run, "run", "").expect(0).says(COUNTED);
+}
+
+/// At one retry in 100 µs, the half hour would take ten real hours.
+#[test]
+fn threads_that_wait_with_delay_loops_come_to_rest_and_see_their_flag_in_time() {
+    let bench = Bench::with_program("scripted_job");
+    let run = edited(&scenario(&daemon("b100 b100 s1800000000 u1")), &[("10s", "1800010ms")]);
+    bench.run(&run, "run", "").expect(1).says("SIGABRT");
+    bench.tidelock("replay run --disturb").says("identical");
+}
+
+#[test]
+fn a_parked_thread_gets_to_see_a_lock_that_a_cycle_drops() {
+    let run = counted(&scenario(&job(&format!("l1 {}", "s5000 j ".repeat(20)))));
+    Bench::with_program("scripted_job").run(&run, "run", "").expect(0);
+}
+
+#[test]
+fn a_thread_that_is_parked_after_a_long_task_is_not_computing() {
+    let steps = format!("h70 v k{} j", LIMIT_TURNS * 2 / 3);
+    let bench = Bench::with_program("scripted_job");
+    bench.run(&scenario(&daemon(&steps)), "run", "").expect(0).says(COUNTED);
+}
+
+#[test]
+fn a_job_that_hands_over_by_spinning_fails_in_time() {
+    let run = edited(&scenario(&daemon("h0 n10000 a")), &[("10s", "200ms")]);
+    Bench::with_program("scripted_job").run(&run, "run", "").expect(1).says("SIGABRT");
+}

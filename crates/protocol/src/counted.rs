@@ -25,8 +25,10 @@ pub struct Slice {
     /// Whether it is then followed for a while, to see if it only goes round in a cycle.
     pub is_probed: bool,
     /// Whether it has just been parked. It is then followed from its first instruction, and only for as long as it
-    /// changes no memory.
+    /// changes no memory, or else for one `period`. If that brings it back, it runs `cut` instructions more.
     pub is_retry: bool,
+    /// That of the [`Cycle`] in which it was parked.
+    pub period: u32,
     /// Whether `pause` weighs no more than any other instruction.
     pub hastens_pauses: bool,
 }
@@ -34,8 +36,34 @@ pub struct Slice {
 impl Slice {
     /// One that ends where a block starts, after at least this much `work`.
     pub const fn of(work: u32) -> Self {
-        Self { work, cut: 0, seek: 0, is_probed: false, is_retry: false, hastens_pauses: false }
+        Self {
+            work,
+            cut: 0,
+            seek: 0,
+            is_probed: false,
+            is_retry: false,
+            period: 0,
+            hastens_pauses: false,
+        }
     }
+}
+
+/// A loop of states that only something outside its thread can end.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Cycle {
+    /// Its instructions, or zero if they weren't counted.
+    pub period: u32,
+    pub changes: Changes,
+}
+
+/// What a thread in a [`Cycle`] has done to memory since it was last parked.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Changes {
+    None,
+    /// It has never left the cycle, which undoes its own stores.
+    Cyclic,
+    #[default]
+    Unknown,
 }
 
 /// No processor does more of the work that a native guest's translations count: 12 units in a cycle, at 5 GHz.

@@ -237,7 +237,7 @@ fn serve(stop: Stop) {
         Stop::Doubtful => unreachable!("a counted guest runs only in the cache"),
         Stop::NotExecutable { address } => cause::of_fetch(address, &mut registers),
         Stop::SliceOver { update } => Trap::SliceOver { update },
-        Stop::Cycle { is_still } => Trap::Cycle { is_still },
+        Stop::Cycle(cycle) => Trap::Cycle(cycle),
     };
     set_registers(registers);
     host::serve_cold(trap);

@@ -29,6 +29,7 @@ use core::sync::atomic::Ordering::Relaxed;
 use linux_raw_sys::general::{ITIMER_PROF, SI_USER, itimerval, timeval};
 use tidelock_kernel::platform::Registers;
 use tidelock_kernel::{Platform, Stall, Trap};
+use tidelock_protocol::counted::Cycle;
 use tidelock_protocol::layout::SHIM;
 use tidelock_protocol::{Instant, Span};
 use xxhash_rust::xxh3::xxh3_64;
@@ -396,7 +397,7 @@ fn park(stepper: &mut Stepper, effort: Effort) -> usize {
     let caught = catch_cycle(stepper, effort);
     inspector().is_inspecting.set(false);
     match caught {
-        Ok(()) => trap::enter(Trap::Cycle { is_still: false }, stepper.context()),
+        Ok(()) => trap::enter(Trap::Cycle(Cycle::default()), stepper.context()),
         Err(steps) => steps,
     }
 }

@@ -27,7 +27,7 @@ mod rewrite;
 mod run;
 mod undefined;
 
-use tidelock_protocol::counted::{CodePage, Update};
+use tidelock_protocol::counted::{CodePage, Cycle, Update};
 
 pub use decode::{build_decoder_tables, may_fault, repeated_store};
 pub use region::REGION_BYTES;
@@ -91,10 +91,8 @@ pub enum Stop {
     SliceOver {
         update: Option<Update>,
     },
-    /// The thread goes round in a cycle that changes nothing. It `is_still` if it has changed no memory in all its slice.
-    Cycle {
-        is_still: bool,
-    },
+    /// The thread goes round in a cycle that changes nothing.
+    Cycle(Cycle),
     /// These two are for a debugger. They don't end the slice, and they change nothing of the count.
     Breakpoint,
     Stepped,

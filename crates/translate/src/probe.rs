@@ -4,6 +4,7 @@
 //! all that was stored in between holds its old value again, the thread will do the same for ever.
 
 use iced_x86::{Instruction, Mnemonic, OpKind};
+use tidelock_protocol::counted::{Changes, Cycle, Slice};
 use tidelock_protocol::registers::Registers;
 
 use crate::Process;
@@ -13,18 +14,42 @@ use crate::region::{RegionAllocator, Table};
 /// The state to come back to is taken anew after this many steps, and after each doubling of it,
 /// as in Brent's algorithm.
 const FIRST_ROUND_STEPS: u32 = 32;
-const MAX_STEPS: u32 = 1 << 13;
-/// A loop that stores in more places is doing work.
-const MAX_PLACES: usize = 128;
+/// No less than for native code, whose host may come to be counted for being parked in that cycle.
+const MAX_PERIOD: u32 = 1 << 14;
+const MAX_PLACES: usize = MAX_PERIOD as usize;
+const SLOTS: usize = 2 * MAX_PLACES;
 const MAX_STORE_BYTES: usize = 64;
 
 pub struct Probe {
     steps: u32,
-    /// Whether it gives up at the first store that changes memory.
-    must_be_still: bool,
+    goal: Goal,
+    /// The state to come back to.
+    anchor: State,
+    first: State,
+    places: Table<Place>,
+    /// A hash table of indices into `places`. A slot is free unless its place names it, so none is ever cleared.
+    slots: Table<u16>,
+}
+
+#[derive(Clone, Copy)]
+enum Goal {
+    AnyCycle,
+    /// The retry with this slice has changed no memory so far.
+    StillCycle(Slice),
+    /// It has, and may yet come back to its first state.
+    SameCycle(Slice),
+    /// It has come back, and goes on to this step, so that it isn't always parked holding a lock.
+    Step {
+        last: u32,
+        period: u32,
+    },
+}
+
+#[derive(Clone, Copy, Default)]
+struct State {
+    step: u32,
     registers: Registers,
     others: (u64, [u64; 2]),
-    places: Table<Place>,
 }
 
 /// Memory as it was before the thread first stored to it.
@@ -32,24 +57,34 @@ pub struct Probe {
 struct Place {
     address: u64,
     length: usize,
+    slot: usize,
     bytes: [u8; MAX_STORE_BYTES],
 }
 
 pub enum Finding {
     NotYet,
-    Cycle { is_still: bool },
+    Cycle(Cycle),
     NoCycle,
 }
 
 impl Probe {
     pub fn new(allocator: &mut RegionAllocator) -> Self {
-        let (steps, must_be_still, registers, others) = Default::default();
-        Self { steps, must_be_still, registers, others, places: allocator.table(MAX_PLACES) }
+        let (steps, anchor, first) = Default::default();
+        let (places, slots) = (allocator.table(MAX_PLACES), allocator.table(SLOTS));
+        Self { steps, goal: Goal::AnyCycle, anchor, first, places, slots }
     }
 
-    pub fn start(&mut self, must_be_still: bool) {
-        (self.steps, self.must_be_still) = (0, must_be_still);
+    pub fn start(&mut self) {
+        (self.steps, self.goal) = (0, Goal::AnyCycle);
         self.places.truncate(0);
+        while self.slots.room() > 0 {
+            self.slots.push(0);
+        }
+    }
+
+    pub fn start_retry(&mut self, slice: Slice) {
+        self.start();
+        self.goal = Goal::StillCycle(slice);
     }
 
     /// `instruction` is about to run with these registers.
@@ -59,28 +94,61 @@ impl Probe {
         registers: &Registers,
         process: &mut impl Process,
     ) -> Finding {
-        if self.must_be_still {
-            if !self.is_memory_back(process) {
-                return Finding::NoCycle;
+        if let Goal::StillCycle(slice) = self.goal {
+            match self.is_memory_back(process) {
+                true => self.places.truncate(0),
+                false => (self.goal, self.anchor) = (Goal::SameCycle(slice), self.first),
             }
-            self.places.truncate(0);
         }
-        if self.steps > 0 && *registers == self.registers && self.is_all_back(process) {
-            return Finding::Cycle { is_still: self.must_be_still };
-        }
-        if self.steps == 0 || self.steps >= FIRST_ROUND_STEPS && self.steps.is_power_of_two() {
-            (self.registers, self.others) = (*registers, others(process));
-            self.places.truncate(0);
-        }
+        let finding = self.pursue_goal(registers, process);
         self.steps += 1;
-        match self.note_stores(instruction, registers, process) {
-            Some(()) if self.steps < MAX_STEPS => Finding::NotYet,
-            _ => Finding::NoCycle,
+        match finding {
+            Finding::NotYet if self.note_stores(instruction, registers, process).is_none() => {
+                Finding::NoCycle
+            }
+            finding => finding,
         }
     }
 
-    fn is_all_back(&self, process: &mut impl Process) -> bool {
-        self.is_memory_back(process) && others(process) == self.others
+    fn pursue_goal(&mut self, registers: &Registers, process: &mut impl Process) -> Finding {
+        match self.goal {
+            Goal::AnyCycle => self.seek_cycle(Changes::Unknown, registers, process),
+            Goal::StillCycle(_) => self.seek_cycle(Changes::None, registers, process),
+            Goal::SameCycle(slice) if self.steps < slice.period => Finding::NotYet,
+            Goal::SameCycle(slice) if self.is_all_back(registers, process) => {
+                self.goal = Goal::Step { last: self.steps + slice.cut, period: self.steps };
+                Finding::NotYet
+            }
+            Goal::SameCycle(_) => Finding::NoCycle,
+            Goal::Step { last, .. } if self.steps < last => Finding::NotYet,
+            Goal::Step { period, .. } => Finding::Cycle(Cycle { period, changes: Changes::Cyclic }),
+        }
+    }
+
+    fn seek_cycle(
+        &mut self,
+        changes: Changes,
+        registers: &Registers,
+        process: &mut impl Process,
+    ) -> Finding {
+        let step = self.steps;
+        if step > 0 && self.is_all_back(registers, process) {
+            return Finding::Cycle(Cycle { period: step - self.anchor.step, changes });
+        }
+        if step == 0 || step >= FIRST_ROUND_STEPS && step.is_power_of_two() {
+            self.anchor = State { step, registers: *registers, others: others(process) };
+            self.places.truncate(0);
+        }
+        if step == 0 {
+            self.first = self.anchor;
+        }
+        if step < 2 * MAX_PERIOD { Finding::NotYet } else { Finding::NoCycle }
+    }
+
+    fn is_all_back(&self, registers: &Registers, process: &mut impl Process) -> bool {
+        *registers == self.anchor.registers
+            && self.is_memory_back(process)
+            && others(process) == self.anchor.others
     }
 
     fn is_memory_back(&self, process: &mut impl Process) -> bool {
@@ -121,13 +189,21 @@ impl Probe {
     }
 
     fn note(&mut self, address: u64, length: usize, process: &mut impl Process) -> Option<()> {
-        if self.places.iter().any(|place| (place.address, place.length) == (address, length)) {
-            return Some(());
+        let mut slot =
+            (address.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> (64 - SLOTS.ilog2())) as usize;
+        while let Some(place) = self.places.get(usize::from(self.slots[slot]))
+            && place.slot == slot
+        {
+            if (place.address, place.length) == (address, length) {
+                return Some(());
+            }
+            slot = (slot + 1) % SLOTS;
         }
+        self.slots[slot] = self.places.len() as u16;
         let mut bytes = [0; MAX_STORE_BYTES];
         let is_known = length > 0 && process.read(address, bytes.get_mut(..length)?);
         (is_known && self.places.room() > 0)
-            .then(|| _ = self.places.push(Place { address, length, bytes }))
+            .then(|| _ = self.places.push(Place { address, length, slot, bytes }))
     }
 }
 

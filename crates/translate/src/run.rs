@@ -127,7 +127,7 @@ impl Translator {
         (self.arrival, self.step) = ((Edge::Plain, None), None);
         if slice.is_retry {
             self.phase = Phase::Probing;
-            self.probe.start(true);
+            self.probe.start_retry(slice);
         }
     }
 
@@ -349,7 +349,7 @@ impl Translator {
         match (self.phase, self.slice) {
             (Phase::Cutting { steps_left: 0 }, Some(Slice { is_probed: true, .. })) => {
                 self.phase = Phase::Probing;
-                self.probe.start(false);
+                self.probe.start();
             }
             (Phase::Cutting { steps_left: 0 }, slice) => {
                 self.phase = Phase::Seeking { steps_left: slice.map_or(0, |slice| slice.seek) };
@@ -367,7 +367,7 @@ impl Translator {
             Phase::Cutting { steps_left } => *steps_left -= 1,
             _ => match self.probe.visit(&instruction, registers, process) {
                 Finding::NotYet => {}
-                Finding::Cycle { is_still } => return Err(Stop::Cycle { is_still }),
+                Finding::Cycle(cycle) => return Err(Stop::Cycle(cycle)),
                 Finding::NoCycle => return Err(Stop::SliceOver { update: None }),
             },
         }

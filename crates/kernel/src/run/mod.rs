@@ -18,7 +18,7 @@ mod spin;
 mod unfinished;
 mod watchdog;
 
-use tidelock_protocol::counted::Update;
+use tidelock_protocol::counted::{Cycle, Update};
 
 use crate::cpu::Emulated;
 use crate::memory::{self, Fault};
@@ -43,10 +43,8 @@ pub enum Trap {
     Unsupported(&'static str),
     Exception(Exception),
     /// The thread is in a cycle of states with no syscall in it, and has been stepped to the
-    /// cycle's canonical point. It `is_still` if it has provably changed no memory since it was last parked.
-    Cycle {
-        is_still: bool,
-    },
+    /// cycle's canonical point.
+    Cycle(Cycle),
     /// It is counted, and its slice is over. Its next instruction may be an unlocked update.
     SliceOver {
         update: Option<Update>,
@@ -99,11 +97,11 @@ impl Kernel {
             Trap::Syscall => {}
             Trap::Syscall32 => self.refuse_32_bit_call(registers),
             Trap::Unsupported(what) => self.stop("UnsupportedInstruction", what),
-            Trap::Cycle { is_still } => {
+            Trap::Cycle(cycle) => {
                 self.context().interrupt(registers);
                 self.scheduler.end_idleness();
                 self.meter_parking();
-                self.scheduler.park(is_still, self.now, &mut self.recorder);
+                self.scheduler.park(cycle, self.now, &mut self.recorder, &mut self.timers);
             }
             Trap::SliceOver { update } => self.preempt(registers, update),
             Trap::Limit => self.interrupt_at_limit(registers),

@@ -4,6 +4,7 @@
 
 use core::ops::Range;
 
+use tidelock_protocol::counted::Cycle;
 use tidelock_protocol::layout::PAGE_BYTES;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
@@ -39,7 +40,7 @@ impl Kernel {
         // A loop whose memory changes may be a job that polls between the parts of its work.
         let Some(proof) = self.prove_idle() else { return };
         if !self.context().idleness().has_polled {
-            self.scheduler.park(false, self.now, &mut self.recorder);
+            self.scheduler.park(Cycle::default(), self.now, &mut self.recorder, &mut self.timers);
         } else if self.scheduler.do_neighbours_agree(proof) {
             self.scheduler.nap(self.now, self.now + NAP, &mut self.timers);
         }

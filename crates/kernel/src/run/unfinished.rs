@@ -95,11 +95,9 @@ impl Kernel {
         Some((context.pid(), tid))
     }
 
-    /// At the stop time, names such a thread. An early end has waited for all that were long when it was decided.
+    /// At the end of the run, names such a thread. Its hold may have come too late for an early end.
     pub(super) fn record_unfinished_computation(&mut self) {
-        let has_waited = self.plan.early_end.is_some() && self.scheduler.is_stopped();
-        let Some((Pid(process), Tid(thread))) = self.long_computation().filter(|_| !has_waited)
-        else {
+        let Some((Pid(process), Tid(thread))) = self.long_computation() else {
             return;
         };
         let event = Event::Stopped {

@@ -84,7 +84,8 @@ impl Kernel {
     /// The same for a thread that is counted.
     pub fn describe_slow_counting(&mut self, stall: Stall) -> String {
         format!(
-            "{}. A lower `cpu_speed` has its work take more simulated time",
+            "{}. A lower `cpu_speed` has its work take more simulated time. \
+             If that work waits for nothing, give its host `execution: native`",
             self.describe_stall(stall)
         )
     }

@@ -4,6 +4,11 @@
 //! Only a change from outside can end such a loop, so the thread is blocked until another thread
 //! has run, a signal arrives or a ring gets a completion. It is then retried. A retry that provably changes no memory is *still*,
 //! and is no reason to retry the others. So threads that all wait for each other come to rest.
+//!
+//! A retry that only goes round its cycle may still stop with a lock released. So the others are retried after it,
+//! but ever more seldom while nothing else happens.
+
+use tidelock_protocol::counted::{Changes, Cycle};
 
 use super::pace::CALL_COST;
 use super::{Scheduler, ThreadContext};
@@ -11,8 +16,22 @@ use crate::prelude::*;
 use crate::recorder::Recorder;
 use crate::timers::Timers;
 
-/// A thread stays parked for at least this long, since catching it again costs real time.
-const MIN_PARKING: Span = Span::from_micros(100);
+/// A thread stays parked for this long unless it is getting on, since catching it again costs real time.
+const IDLE_PARKING: Span = Span::from_micros(100);
+const MAX_STATES: usize = 1 << 14;
+/// A lock that is seldom free takes many tries, so a [`Lull`] slows no retry until it is this long.
+const SHORT_LULL: Span = Span::from_millis(10);
+/// Retries are then apart by this share of its length so far.
+const SHARE_OF_LULL: u64 = 8;
+
+/// A time in which the host's threads have provably only gone round their cycles.
+#[derive(Default)]
+pub(super) struct Lull {
+    since: Instant,
+    /// The lull is over once the host's [activity](Scheduler::activity) differs from this.
+    activity: u64,
+    next_retries: Option<Instant>,
+}
 
 #[derive(Default)]
 pub struct Parking {
@@ -23,6 +42,8 @@ pub struct Parking {
     pub(super) is_retry_to_come: bool,
     /// The host's [activity](Scheduler::activity) when it was parked.
     activity: u64,
+    /// Fingerprints of the registers with which it has been parked while it was counted.
+    states: BTreeSet<u64>,
     /// How often in a row its whole state has been compared, and has differed.
     pub failed_proofs: u32,
 }
@@ -43,31 +64,88 @@ impl ThreadContext {
         self.parking.times
     }
 
+    /// Returns whether the thread has never been parked with these registers.
+    fn note_parked_state(&mut self) -> bool {
+        let states = &mut self.parking.states;
+        if states.len() == MAX_STATES {
+            states.clear();
+        }
+        states.insert(self.registers.fingerprint(0))
+    }
+
     fn unpark(&mut self, now: Instant) {
         let Self { parking, pace, .. } = self;
         pace.add_to_total(parking.unpaid(now));
-        pace.computed = Span::ZERO;
         parking.since = None;
     }
 }
 
 impl Scheduler {
     /// The current thread is in a cycle, which only something outside it can end.
-    pub fn park(&mut self, is_still: bool, now: Instant, recorder: &mut Recorder) {
+    pub fn park(
+        &mut self,
+        cycle: Cycle,
+        now: Instant,
+        recorder: &mut Recorder,
+        timers: &mut Timers,
+    ) {
         self.charge(CALL_COST, None, now, recorder);
-        self.current().note_cycle();
-        self.steps += u64::from(!is_still);
+        let delay = self.parking_delay(cycle, now);
+        self.current().note_cycle(cycle.period);
+        self.steps += u64::from(cycle.changes == Changes::Unknown);
+        if cycle.changes != Changes::None && cycle.period > 0 {
+            self.prolong_lull(now, timers);
+        }
         let (activity, parking) = (self.activity(), &mut self.current().parking);
         parking.times += 1;
         (parking.activity, parking.is_retry_to_come) = (activity, true);
         self.rest(now, |_| {});
-        self.parked.push((self.tid(), now + MIN_PARKING));
+        self.parked.push((self.tid(), now + delay));
+    }
+
+    /// Returns how long the current thread must stay parked. While some counted thread keeps coming to new states,
+    /// work may be being handed over, so each only pays for its last slice.
+    fn parking_delay(&mut self, cycle: Cycle, now: Instant) -> Span {
+        if cycle.period == 0 || cycle.changes != Changes::Unknown {
+            return IDLE_PARKING;
+        }
+        if self.current().note_parked_state() {
+            self.handing_over_until = now + IDLE_PARKING;
+        }
+        match now < self.handing_over_until {
+            true => self.current().unpaid_work().min(IDLE_PARKING),
+            false => IDLE_PARKING,
+        }
+    }
+
+    /// The current thread may be parked with a lock, which other parked threads must get to see free.
+    fn prolong_lull(&mut self, now: Instant, timers: &mut Timers) {
+        if self.lull.activity != self.activity() {
+            self.lull = Lull { since: now, activity: self.activity(), next_retries: None };
+        }
+        if self.lull.next_retries.is_none() && self.threads().any(|(_, other)| other.is_parked()) {
+            let length = now - self.lull.since;
+            let delay = if length < SHORT_LULL { IDLE_PARKING } else { length / SHARE_OF_LULL };
+            self.lull.next_retries = Some(now + delay);
+            let retry = |kernel: &mut Kernel, _| {
+                kernel.scheduler.retry_in_lull(kernel.now, &mut kernel.timers)
+            };
+            timers.arm(now + delay, retry, 0);
+        }
+    }
+
+    fn retry_in_lull(&mut self, now: Instant, timers: &mut Timers) {
+        if self.lull.next_retries.take_if(|due| *due <= now).is_some() {
+            self.lull.activity += 1;
+            self.retry_parked(timers);
+        }
     }
 
     /// Blocks the current thread where a real one would spin. It runs `then` when it is woken.
     pub(super) fn rest(&mut self, now: Instant, then: impl FnOnce(&mut Kernel) + 'static) {
         self.change(self.tid(), |context| {
             (context.parking.since, context.is_blocked) = (Some(now), true);
+            context.pace.computed = Span::ZERO;
             context.task_work = Some(Box::new(|kernel| {
                 kernel.scheduler.current().unpark(kernel.now);
                 then(kernel);

@@ -56,6 +56,9 @@ pub struct Scheduler {
     pub(super) parked: Vec<(Tid, Instant)>,
     /// How many steps may have changed guests' memory. See [`super::park`].
     pub(super) steps: u64,
+    pub(super) lull: super::park::Lull,
+    /// Parkings are short until then.
+    pub(super) handing_over_until: Instant,
     /// Empty until counted work needs them.
     pub(super) cpus: Vec<Cpu>,
     /// Where counted threads are preempted.
@@ -95,6 +98,8 @@ impl Scheduler {
             attempt: Attempt::default(),
             parked: Vec::new(),
             steps: 0,
+            lull: Default::default(),
+            handing_over_until: Instant::ZERO,
             cpus: Vec::new(),
             preemption: stream("preemption"),
         }

@@ -7,6 +7,7 @@
 
 use tidelock_protocol::counted::{Slice, Update};
 use tidelock_protocol::random::Random;
+use xxhash_rust::xxh3::xxh3_64;
 
 use super::pace::CALL_COST;
 use super::recent::RecentCalls;
@@ -82,6 +83,10 @@ pub struct Work {
     early_load: Option<EarlyLoad>,
     /// The states in which slices have ended.
     seen: RecentCalls,
+    /// A long loop has too many states for `seen`. So one is kept at each doubling of the `slices` since the
+    /// last call or parking, as in Brent's algorithm.
+    kept_state: u64,
+    slices: u64,
     repeats: u32,
     failed_probes: u32,
     failed_seeks: u32,
@@ -107,6 +112,10 @@ impl ThreadContext {
     /// The part of its CPU time that was counted.
     pub(super) fn counted_time(&self) -> Span {
         self.work.as_ref().map_or(Span::ZERO, |work| work.paid)
+    }
+
+    pub(super) fn unpaid_work(&self) -> Span {
+        self.work.as_ref().map_or(Span::ZERO, |work| work.debt)
     }
 
     /// It has done this much since its slice started.
@@ -137,10 +146,17 @@ impl ThreadContext {
             work.failed_seeks =
                 if update.is_some() { 0 } else { MAX_FAILED_SEEKS.min(work.failed_seeks + 1) };
         }
+        let state = registers.fingerprint(0);
         if work.slice.take().is_some_and(|slice| slice.is_probed) {
             (work.repeats, work.failed_probes) = (0, MAX_FAILED_PROBES.min(work.failed_probes + 1));
-        } else if !work.seen.insert(registers.fingerprint(0)) {
+        } else if !work.seen.insert(state) {
             work.repeats += 1;
+        } else if work.slices > 0 && state == work.kept_state {
+            work.repeats += MIN_REPEATS;
+        }
+        work.slices += 1;
+        if work.slices.is_power_of_two() {
+            work.kept_state = state;
         }
     }
 
@@ -169,9 +185,13 @@ impl ThreadContext {
     }
 
     /// It is about to be parked. It is probed again as soon as it goes on. The time that it is parked pays for its last slice.
-    pub(super) fn note_cycle(&mut self) {
+    pub(super) fn note_cycle(&mut self, period: u32) {
+        let times_parked = self.times_parked();
         if let Some(work) = &mut self.work {
-            work.slice = Some(Slice { is_retry: true, ..Slice::of(MIN_SLICE_WORK as u32) });
+            let cut = 1 + xxh3_64(&times_parked.to_le_bytes()) as u32 % period.max(1);
+            work.slices = 0;
+            work.slice =
+                Some(Slice { is_retry: true, period, cut, ..Slice::of(MIN_SLICE_WORK as u32) });
             (work.debt, work.repeats, work.failed_probes) = (Span::ZERO, MIN_REPEATS, 0);
         }
     }
@@ -236,7 +256,7 @@ impl Scheduler {
             self.stay_busy_until(now + debt);
         }
         let work = self.current().work();
-        (work.slice, work.postponed_call, work.repeats) = (None, None, 0);
+        (work.slice, work.postponed_call, work.repeats, work.slices) = (None, None, 0, 0);
         Some(now + debt)
     }
 

@@ -58,6 +58,7 @@ fn run_translated(program: &Program, seed: u64, is_disturbed: bool) -> (Outcome,
             seek: schedule.u32(..4),
             is_probed: schedule.u8(..32) == 0,
             is_retry: schedule.u8(..32) == 0,
+            period: 16,
             hastens_pauses: schedule.u8(..32) == 0,
         });
         let fault = run_slice(machine, translator, |machine, translator, is_halted| {

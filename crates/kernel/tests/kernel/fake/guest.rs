@@ -14,6 +14,7 @@ use std::ops::Range;
 use syscalls::{Errno, Sysno};
 use tidelock_kernel::platform::Registers;
 use tidelock_kernel::{Tid, Trap};
+use tidelock_protocol::counted::{Changes, Cycle};
 
 use super::Machine;
 
@@ -72,7 +73,7 @@ pub fn run(
             }
             let Some(call) = program.next_call(thread, machine) else {
                 registers.rip = IDLE;
-                return Trap::Cycle { is_still: true };
+                return Trap::Cycle(Cycle { period: 0, changes: Changes::None });
             };
             let Registers { rdi, rsi, rdx, r10, r8, r9, .. } = registers;
             [*rdi, *rsi, *rdx, *r10, *r8, *r9] = call.arguments;

@@ -15,7 +15,7 @@ services:
     volumes: ['state:/state']
     healthcheck: { test: 'wget -qO- http://127.0.0.1/hosts', interval: 1s }
   web: { image: tools, command: busybox httpd -h /etc -f }
-  unused: { image: tools, scale: 0 }
+  unused: { image: tools, command: id, scale: 0 }
 ---
 services:
   test:

@@ -166,7 +166,7 @@ fn a_server_has_its_grace_and_is_judged_however_the_signal_reaches_it() {
 
 #[test]
 fn a_pipeline_whose_reader_a_stop_has_ended_is_not_blamed() {
-    let bench = Bench::default();
+    let bench = tidelock_tests::Bench::default();
     bench.write("app", "line=$(trap 'echo late; exit' TERM; sleep 9 > /dev/null & wait)");
     let stops = [
         ("expected_final_state: running", "{ do: kill, signal: SIGTERM, at: 1s, for: 1s }"),

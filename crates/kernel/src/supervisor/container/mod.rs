@@ -15,11 +15,14 @@ use super::service::{self, Phase, view};
 use super::{family, readiness, strikes};
 use crate::prelude::*;
 
+/// The kubelet's first back-off. A start that a probe has ended is followed by no other for this long from its beginning.
+const BACK_OFF: Span = Span::from_secs(10);
+
 #[derive(Default)]
 pub struct Watch {
     /// Only a container has this, from its first start on.
     pub started_at: Option<Instant>,
-    /// The end of its `creation_time`, once that has begun.
+    /// The end of its `creation_time`, once that has begun, or of its latest back-off.
     created_at: Option<Instant>,
     /// One for each probe of the plan.
     probers: Vec<Prober>,
@@ -85,8 +88,8 @@ fn watch(kernel: &mut Kernel, place: u32) -> &mut Watch {
 /// Whether the container has been made, and the one before it in its pod has got going.
 pub fn may_start(kernel: &Kernel, place: u32) -> bool {
     let Some(plan) = plan_of(kernel, place) else { return true };
-    let is_created = plan.creation_time == Span::ZERO
-        || view(kernel, place).0.container.created_at.is_some_and(|at| at <= kernel.now);
+    let created_at = view(kernel, place).0.container.created_at;
+    let is_created = created_at.map_or(plan.creation_time == Span::ZERO, |at| at <= kernel.now);
     let earlier = (0..place).rfind(|&other| kernel.plan.is_pod && plan_of(kernel, other).is_some());
     is_created
         && earlier.map(|other| view(kernel, other).0).is_none_or(|other| {
@@ -245,6 +248,8 @@ fn end_start(kernel: &mut Kernel, place: u32) {
     stop_probing(kernel, place, |_| true);
     match (plan_of(kernel, place), view(kernel, place).1.lifecycle.restart) {
         (Some(&Container { stop_signal, grace, .. }), Some(_)) => {
+            let own = watch(kernel, place);
+            own.created_at = own.started_at.map(|at| at + BACK_OFF);
             strikes::restart_gracefully(kernel, place, stop_signal, grace);
         }
         _ => family::kill_all(kernel, place),

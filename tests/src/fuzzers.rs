@@ -15,9 +15,12 @@ pub fn conformance_guests() -> Vec<String> {
     names
 }
 
-/// The setting that lets a fuzzer's orphans exit with whatever status they have drawn.
+/// The setting that lets a fuzzer's orphans exit with whatever status they have drawn, or crash.
 pub fn allow_any_exit() -> String {
-    let entries = Vec::from_iter((1..=255).map(|status| format!("{{ exit: {status} }}")));
+    let exits = (1..=255).map(|status| format!("{{ exit: {status} }}"));
+    let crashes = ["ILL", "TRAP", "ABRT", "BUS", "FPE", "SEGV", "SYS"];
+    let entries =
+        Vec::from_iter(exits.chain(crashes.map(|name| format!("{{ signal: SIG{name} }}"))));
     format!("allow: [{}]", entries.join(", "))
 }
 

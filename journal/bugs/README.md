@@ -12,17 +12,27 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [abandoned-run-restarts-job](abandoned-run-restarts-job.md): A run that was abandoned could make a launcher start again
 - [absent-flag-ignored](absent-flag-ignored.md): An entry of `absent` for a working or misspelt flag did nothing
 - [acks-starve-uplink](acks-starve-uplink.md): Acknowledgments could take a whole uplink
+- [action-splits-quoted-argument](action-splits-quoted-argument.md): The action split a quoted argument
 - [admitted-corners](admitted-corners.md): Fourteen wrong answers that the limits only admitted
 - [allocated-pages-forgotten](allocated-pages-forgotten.md): A full disk refused to overwrite pages that had blocks
 - [allocating-spin-silent](allocating-spin-silent.md): A loop that caused calls now and then escaped `cpu_budget`
+- [allowed-exit-passes-failed-test](allowed-exit-passes-failed-test.md): Allowed exit passes failed test
+- [allowed-exit-stays-down](allowed-exit-stays-down.md): A server that may answer `SIGTERM` with 1 stayed down
+- [allowed-helper-kills-server](allowed-helper-kills-server.md): A helper's allowed failure killed the server beside it
 - [allowed-number-hides-others](allowed-number-hides-others.md): An allowed report hid those with other numbers
 - [any-disk-error-excuses](any-disk-error-excuses.md): An error of the disk excused a failure that had nothing to do with it
 - [any-text-excuses-traceback](any-text-excuses-traceback.md): Any text at a Python program's end excused its traceback
 - [append-uploads-file](append-uploads-file.md): A sweep uploaded a file that a guest had only appended to
 - [argument-test-flaky](argument-test-flaky.md): A property test failed 4 runs in 2,000
 - [assertion-unheard](assertion-unheard.md): A broken Antithesis assertion could pass unheard
+- [audit-reads-no-input](audit-reads-no-input.md): `fleet audit` read no input
+- [audit-reads-page-cache](audit-reads-page-cache.md): The audit vouched for a copy that had rotted on its disk
+- [backoff-spinners-never-rest](backoff-spinners-never-rest.md): Idle threads with delay loops retried each other for ever
+- [backup-blinds-fleet-status](backup-blinds-fleet-status.md): A restored backup that lacked one large fact blinded `fleet status`
 - [bad-buffer-searched-whole](bad-buffer-searched-whole.md): A huge write from a bad address nearly hung the run
 - [bad-page-loses-all](bad-page-loses-all.md): A transfer that met a bad page gave up the bytes before it
+- [bad-sector-stays-finished](bad-sector-stays-finished.md): One bad sector stopped `verify` and every repair
+- [bad-sector-stops-keeper](bad-sector-stops-keeper.md): One bad sector kept a keeper out for ever
 - [batch-half-repaired](batch-half-repaired.md): `sweep --verify` made again only the first seed of a batch whose index was damaged
 - [batch-loses-bytes-to-reset](batch-loses-bytes-to-reset.md): `recvmmsg` lost the bytes that it had taken, when a reset came while it waited
 - [beat-hides-tick](beat-hides-tick.md): A crowded core gives a second digest
@@ -34,6 +44,7 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [branch-not-repaired](branch-not-repaired.md): No command repaired a hunt's branch
 - [branch-replay-unchecked](branch-replay-unchecked.md): A test let a branch replay to another digest
 - [breakpoint-after-dlclose](breakpoint-after-dlclose.md): A breakpoint in a library stopped only until the library was closed
+- [btrfs-shelf-unsynced](btrfs-shelf-unsynced.md): A shelf on Btrfs synced nothing
 - [buffered-traceback-blamed](buffered-traceback-blamed.md): A handled traceback was blamed if stderr was buffered
 - [bundle-alias-bomb](bundle-alias-bomb.md): `bundle` took 2.5 GB for 53 kB of YAML aliases
 - [bundle-poses-as-own](bundle-poses-as-own.md): A returned bundle with a swapped checker counted as the user's own
@@ -45,53 +56,83 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [bystander-translated](bystander-translated.md): The control of naps translated hosts that had never napped
 - [cache-never-refilled](cache-never-refilled.md): A worker never filled its cache again
 - [cache-outgrows-padding](cache-outgrows-padding.md): A host that had opened some hundreds of libraries stopped with `TooManyLibraries`
+- [cache-shown-to-guests](cache-shown-to-guests.md): Guests see a cache that lies below the scenario's folder
 - [call-number-taken-for-restart](call-number-taken-for-restart.md): A trapped syscall with the number -514 became another
 - [calls-past-seccomp](calls-past-seccomp.md): Two syscalls reached the real kernel
+- [careful-server-blamed](careful-server-blamed.md): A server that looked before it wrote was blamed
 - [chain-loses-completion](chain-loses-completion.md): A cancelled member of a chain hid the rest
 - [chaos-ends-naps](chaos-ends-naps.md): Chaos that struck nothing still ended a poller's nap
 - [chaos-hid-lost-commit](chaos-hid-lost-commit.md): Chaos hid a real way to lose a commit
 - [chaos-line-before-branch](chaos-line-before-branch.md): A branch could change the half second before it
 - [checked-line-makes-ready](checked-line-makes-ready.md): An old line that a server both checked for and packed away made it ready
+- [checker-folder-not-pinned](checker-folder-not-pinned.md): A checker looped over a folder that was missing
+- [checker-gets-empty-history](checker-gets-empty-history.md): A checker was given an empty history
+- [checker-imports-not-pinned](checker-imports-not-pinned.md): A Python checker lost its modules
+- [checker-loses-negation](checker-loses-negation.md): A checker lost its `!`
+- [checker-misses-stuck-replica](checker-misses-stuck-replica.md): A checker never saw a replica that had applied nothing
 - [checker-not-installed](checker-not-installed.md): A missing interpreter was stored as a seed's failure
 - [checker-operator-passes](checker-operator-passes.md): A check with `run: ./a && ./b` passed without running `./b`
+- [checker-pins-hosts-folder-name](checker-pins-hosts-folder-name.md): A checker pinned a folder that it never used
+- [checker-pins-unread-binds](checker-pins-unread-binds.md): A checker made inputs of a whole project
 - [checker-sees-less](checker-sees-less.md): A checker's copy silently lacked links and data behind large holes
+- [checker-substitution-passes](checker-substitution-passes.md): A checker with `$(…)` could never fail
 - [checker-swapped](checker-swapped.md): A store's writers could replace the submitter's checker
 - [child-defect-unseen](child-defect-unseen.md): A child's crash passed if its runtime turned it into an exit
 - [child-reason-lost](child-reason-lost.md): A descendant's crash had no reason in its signature
+- [ci-bundles-stopped-run](ci-bundles-stopped-run.md): The script for CI bundled a stopped run in place of the failure
 - [clean-page-hides-race](clean-page-hides-race.md): A clean page hid a race inside an update
+- [cleaned-cache-ends-sweep](cleaned-cache-ends-sweep.md): One cleaning of a worker's cache ended the sweep
 - [cleanup-hides-assertion](cleanup-hides-assertion.md): A failed cleanup hid a server's assertion
 - [cleanup-replaces-assertion](cleanup-replaces-assertion.md): A cleanup that raised an exception, or was slow, hid an assertion
 - [client-excuses-server](client-excuses-server.md): A failed client excused its server's assertion
+- [clock-reads-time-out](clock-reads-time-out.md): A Redis script timed out because it read the clock
 - [clone-ids-below-stack](clone-ids-below-stack.md): `clone` stored no id below what a stack had grown to
+- [closed-folder-refuses-python](closed-folder-refuses-python.md): A private folder refuses the scenario beside it
+- [closed-pipe-passes](closed-pipe-passes.md): A closed pipe turns a failure into exit status 0
+- [closed-run-shown](closed-run-shown.md): A run that the user may not enter is shown to guests
 - [closed-sockets-queue](closed-sockets-queue.md): Closed sockets queued datagrams without bound
 - [cluster-overwrites](cluster-overwrites.md): `tidelock cluster` deleted and replaced files in any folder
 - [collect-hides-lost-batch](collect-hides-lost-batch.md): `collect` deleted a damaged batch for its first seed's sake, and so hid the loss of the others
 - [collect-takes-hunt-for-sweep](collect-takes-hunt-for-sweep.md): `collect` could take a hunt's damaged batch for a sweep's
 - [collected-report-passes](collected-report-passes.md): A defect passed under a restart policy if it was only sent to a collector, or written through a ring
+- [coloured-line-passes](coloured-line-passes.md): A coloured line escaped `must_not_print`
 - [commit-overtakes-writeback](commit-overtakes-writeback.md): A commit may overtake the writeback of a rewritten file
+- [compose-files-refused](compose-files-refused.md): Compose files refused
 - [compose-network-names](compose-network-names.md): Docker's names with a network's name appended didn't resolve
+- [compose-numbers-differ](compose-numbers-differ.md): Compose numbers differ
 - [compressed-report-passes](compressed-report-passes.md): A defect passed under a restart policy if it was only sent compressed, or to Sentry
 - [computing-job-passes](computing-job-passes.md): A run passed while a daemon was still computing
+- [config-map-is-writable](config-map-is-writable.md): Config map is writable
+- [container-outlives-command](container-outlives-command.md): Container outlives command
 - [control-error-unnamed](control-error-unnamed.md): An error in the control of naps looked like the run's own
 - [control-for-each-instant](control-for-each-instant.md): Processes that gave up one after another still had a control each
 - [control-for-each-quitter](control-for-each-quitter.md): Each process that gave up had the same control again
 - [control-keeps-trigger](control-keeps-trigger.md): A fault with `on_output` left a launcher's run without a result
 - [controls-cost-nothing](controls-cost-nothing.md): A run's `cpu_s` left out the guests of its controls
+- [copied-cluster-uses-original](copied-cluster-uses-original.md): A copy of a running cluster said "ready", and led to the original
 - [copied-half-line](copied-half-line.md): Half a line that was copied into a log was never matched whole
 - [copied-pair-breaks](copied-pair-breaks.md): A copy of a function with a moved pair of instructions crashed
 - [copy-completes-line](copy-completes-line.md): Copied bytes that completed a new line were left out of it
 - [copy-verified-unread](copy-verified-unread.md): Workers vouched for a copy of their store without reading it
+- [corked-datagram-ignored-connect](corked-datagram-ignored-connect.md): A corked datagram kept its destination through `connect`
 - [counted-emulated-spin](counted-emulated-spin.md): A counted spin with an emulated instruction crawled in silence
 - [counted-fault-flags](counted-fault-flags.md): A counted fault's handler saw spoilt flags
+- [counted-ignores-sigterm](counted-ignores-sigterm.md): A counted host ignored SIGTERM, and gave no warning
 - [counted-splits-mappings](counted-splits-mappings.md): Scattered generated code ran out of real mappings when counted
 - [counted-string-whole](counted-string-whole.md): Nothing interrupted a long string instruction
 - [counted-undecodable](counted-undecodable.md): Counted, two kinds of bad instruction gave the wrong signal (K84)
 - [counted-undefined-flags](counted-undefined-flags.md): A counted program saw the real processor's undefined flags
 - [counted-undefined-results](counted-undefined-results.md): A counted program saw the real processor's undefined results
+- [counters-test-counted-udp-lite](counters-test-counted-udp-lite.md): The test of the network's counters failed on a kernel with UDP-Lite
 - [counters-test-races-igmp](counters-test-races-igmp.md): The test of the network's counters failed on a busy machine
+- [cpython-share-depended-on-kernel](cpython-share-depended-on-kernel.md): The share of CPython's cases that pass depended on the host's kernel
+- [crash-doubles-history](crash-doubles-history.md): A crash between two copies of a line doubled a history
+- [crashed-daemon-called-finished](crashed-daemon-called-finished.md): A crashed daemon counted as finished
+- [crowded-checker-fails-seed](crowded-checker-fails-seed.md): A sweep's runs took the process ids of each other's checkers
 - [cut-at-a-call-loses-answer](cut-at-a-call-loses-answer.md): No power cut could fall between an answer and the sync after it
 - [cut-destroys-large-object](cut-destroys-large-object.md): A store's node that was cut off can destroy another client's object of over 64 MiB
 - [cut-gateway-destroys-run](cut-gateway-destroys-run.md): A store's node that had been cut off came back, and destroyed a finished run
+- [cut-replay-claims-divergence](cut-replay-claims-divergence.md): A replay that was cut short was said to diverge
 - [daemon-defect-unseen](daemon-defect-unseen.md): A daemon's failed assertion passed
 - [daemon-fails-before-launcher](daemon-fails-before-launcher.md): A daemon that failed just before its launcher exited passed
 - [daemon-job-slowed](daemon-job-slowed.md): A daemon's job was taken for a wait
@@ -102,13 +143,16 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [damaged-osd-loops](damaged-osd-loops.md): An OSD whose disk is damaged fails for ever
 - [database-tests-lenient](database-tests-lenient.md): Two tests of databases excused too much
 - [datagram-hashes-differ](datagram-hashes-differ.md): One datagram had three hashes in the trace
+- [dead-disk-called-serving](dead-disk-called-serving.md): A shelf whose disk had turned read-only was called serving
 - [dead-nat-receives](dead-nat-receives.md): Fragments were shown as delivered to a NAT that had lost its power
 - [dead-node-not-replaced](dead-node-not-replaced.md): A dead store node's copies are not made again, and a node that restarts waits for it (K15)
 - [dead-write-lists-folder](dead-write-lists-folder.md): A write whose gateway died leaves its folder in listings
+- [deadline-blames-driver](deadline-blames-driver.md): Deadline blames driver
 - [debug-parks-elsewhere](debug-parks-elsewhere.md): `debug` parked a spin at another place than the run had
 - [debugger-sees-stack-grow](debugger-sees-stack-grow.md): `debug` stopped twice at an instruction that made the stack grow
 - [defect-quotes-error](defect-quotes-error.md): A defect passed if its message quoted an error of the system
 - [defect-shares-excuse](defect-shares-excuse.md): A defect shared the excuse of one like it
+- [deferred-ring-guest-hung](deferred-ring-guest-hung.md): The guest `io_uring_rings` hung on Linux 6.18
 - [detach-trusts-layer](detach-trusts-layer.md): A sweep that detached didn't notice a changed file
 - [detached-queue-lost](detached-queue-lost.md): A detached sweep stopped for good when its queue was lost
 - [dht-hosts-alone](dht-hosts-alone.md): Three of twelve libtorrent hosts never learnt of a node: not our bug
@@ -118,34 +162,48 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [disconnect-owes-nothing](disconnect-owes-nothing.md): `SIOCOUTQ` was 0 after a disconnect
 - [disguised-instruction](disguised-instruction.md): A disguised instruction in generated code reached the real processor
 - [disguised-line-makes-ready](disguised-line-makes-ready.md): A process that repeated its old line, and would have said the same anew, was taken to be ready
+- [disk-errors-blame-servers](disk-errors-blame-servers.md): Servers were blamed for refusing to start on a failing disk
 - [disk-warning-excuses](disk-warning-excuses.md): A warning about the disk excused an unrelated end
 - [dlopen-wrong-origin](dlopen-wrong-origin.md): A library that was opened by its name was told a false path
 - [dns-same-order](dns-same-order.md): Every host was given the same server first
 - [doctor-dies-silently](doctor-dies-silently.md): `doctor` died of SIGXFSZ
+- [dotnet-iret-stops-auto](dotnet-iret-stops-auto.md): A caught NullReferenceException stopped a counted .NET
 - [double-free-excused](double-free-excused.md): A double free after a disk error passed
+- [driver-stays-in-2000](driver-stays-in-2000.md): Driver stays in 2000
+- [dropped-strike-called-struck](dropped-strike-called-struck.md): A strike that the quiet period had dropped counted as struck
 - [earlier-command-blamed](earlier-command-blamed.md): A script was blamed for the assertion of an earlier command
 - [early-daemon-loses-words](early-daemon-loses-words.md): A daemon that failed long before its launcher exited lost its last words
 - [echo-made-too-early](echo-made-too-early.md): A terminal's echo was made too early, and lost its column
+- [emptied-bucket-stays-finished](emptied-bucket-stays-finished.md): Seeds stayed finished after their fleet's bucket was emptied
 - [empty-cache-variable](empty-cache-variable.md): An empty `XDG_CACHE_HOME` made `./tidelock` the trusted cache
+- [empty-version-args-dropped](empty-version-args-dropped.md): A written-out version lost its `args: []`
 - [emulated-timer-check](emulated-timer-check.md): The emulated Linux didn't boot on a busy machine
 - [emulator-refuses-iret](emulator-refuses-iret.md): The test on an emulated processor failed by chance
 - [env-files-unchained](env-files-unchained.md): A service's later `env_file` didn't see the variables of an earlier one
 - [erlang-stepped](erlang-stepped.md): Most of Erlang's code was stepped
 - [errno-of-zero](errno-of-zero.md): A filter's errno of zero was traced as a failure
+- [error-taken-for-listing](error-taken-for-listing.md): A failed listing made every seed lost
 - [errors-beside-two-mistakes](errors-beside-two-mistakes.md): Three more calls gave another error than Linux
 - [escaped-quote-passes](escaped-quote-passes.md): A worker's assertion passed inside another exception's message
 - [excused-by-earlier-words](excused-by-earlier-words.md): An end was excused by words that were not its own
 - [exec-forgets-defect](exec-forgets-defect.md): A wrapper that execed after a defect hid it
+- [expired-key-is-outage](expired-key-is-outage.md): An expired key was taken for an outage
+- [expired-loses-its-files](expired-loses-its-files.md): Expired runs became nondeterministic after a repair
 - [explain-blames-its-own-hold](explain-blames-its-own-hold.md): `explain` starred an innocent packet, when its own trials set off the bug
+- [explain-blames-strike-beside-packet](explain-blames-strike-beside-packet.md): `explain` points at a harmless strike beside the packet that matters
+- [explain-blind-to-orders](explain-blind-to-orders.md): `explain` could not take away an ordered fault
 - [explain-denies-failure](explain-denies-failure.md): `explain` said that a run no longer fails, though it replays
+- [explain-misses-delayed-fault](explain-misses-delayed-fault.md): `explain` missed a fault that landed after its cue
 - [explain-never-held](explain-never-held.md): `explain` spoke of late packets that it had never held
 - [explain-silent-on-time](explain-silent-on-time.md): `explain` left out a needed fault without a word
 - [explain-stars-bystander](explain-stars-bystander.md): `explain` starred a host that had nothing to do with the failure
 - [explain-stops-early](explain-stops-early.md): `explain` took a failure that was put off for a rescue
 - [explain-unproven-answers](explain-unproven-answers.md): `explain` and `shrink` named causes that no run had shown (K23)
 - [failed-flush-hides-traceback](failed-flush-hides-traceback.md): Python's status 120 hid its traceback
+- [failed-hook-restarts-without-end](failed-hook-restarts-without-end.md): A failing `postStart` hook restarts its container without a pause
 - [failed-read-passes](failed-read-passes.md): `no_lost_writes` passed when the final read failed
 - [failed-sync-frees-code](failed-sync-frees-code.md): A failed sync let code run unswept
+- [failed-sync-sealed](failed-sync-sealed.md): A frame whose sync had failed was sealed as durable
 - [failed-write-unseen](failed-write-unseen.md): A run with many files could be called stored after a write had failed
 - [far-neighbour-stops](far-neighbour-stops.md): A constructor that opened its neighbour in a directory with a long name stopped the run
 - [fault-in-fence](fault-in-fence.md): A fault in a fence was reported in the trampolines
@@ -154,35 +212,48 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [faults-never-strike](faults-never-strike.md): An unrelated slow queue put all faults off past the end
 - [fence-stops-unwinding](fence-stops-unwinding.md): A signal found a fenced loop in a trampoline
 - [fenced-spin-freezes](fenced-spin-freezes.md): A spin with a fence was never parked
+- [fetch-brands-expired-seed](fetch-brands-expired-seed.md): A reader's `fetch` made an expired seed nondeterministic
 - [fetch-past-end-of-file](fetch-past-end-of-file.md): A jump past the end of a file raised the wrong signal
+- [fetch-runs-programs](fetch-runs-programs.md): `fetch` runs a stranger's programs
 - [fetched-run-tests-guess](fetched-run-tests-guess.md): A fetched run told its store whether a guess at a file was right
 - [file-code-unlike-in-cache](file-code-unlike-in-cache.md): Code from a file did something else when generated code had called it
 - [filter-misses-clock](filter-misses-clock.md): A `seccomp` filter never saw a read of the clock (K27)
+- [final-reads-disagree-passes](final-reads-disagree-passes.md): Of two final reads at once, only one was judged
 - [finally-hides-lookup](finally-hides-lookup.md): A cleanup that failed hid the failed lookup beside it
 - [finished-before-synced](finished-before-synced.md): A seed was reported before its record was synced
 - [finished-job-reruns-step](finished-job-reruns-step.md): A step was run again for a background job that had done its work
 - [firewall-leaks](firewall-leaks.md): A firewall let in what was already queued
 - [firewall-stalls-store](firewall-stalls-store.md): A firewall on only Ceph's ports between two nodes stalled writes
+- [first-variant-taken](first-variant-taken.md): First variant taken
 - [fnstenv-taken-for-number](fnstenv-taken-for-number.md): An `fnstenv` whose displacement was a multiple of 65,536 ran natively
 - [foreign-disk-wins](foreign-disk-wins.md): A disk from an earlier store of the same plan could replace the present store
 - [foreign-worker-cache](foreign-worker-cache.md): Another user could own a worker's scratch folder
 - [forged-output-lines](forged-output-lines.md): A stranger's names could forge lines of output
+- [fork-after-the-end](fork-after-the-end.md): A sweep passed whose runs all ended before their fork
 - [forked-store-dies](forked-store-dies.md): Five store nodes forked their history, and never answered again
 - [forks-order-alike](forks-order-alike.md): All the seeds of a fork ordered the same faults
+- [forwarded-signal-loses-grace](forwarded-signal-loses-grace.md): A server to which its script forwarded `SIGTERM` lost its grace
 - [fourth-outcome](fourth-outcome.md): `results --json` gave an outcome that scripts don't know
 - [full-blocks-reads](full-blocks-reads.md): Writes that waited on a full store stopped all reads
 - [full-disk-blamed](full-disk-blamed.md): A server that saw no room and stopped was blamed
 - [full-disk-overwrite](full-disk-overwrite.md): A full disk refused to overwrite an installed file
 - [full-file-system-loses-writes](full-file-system-loses-writes.md): A store on full file systems confirmed writes, and then lacked them
+- [full-keeper-stops-repairs](full-keeper-stops-repairs.md): An elected keeper with a full disk mended no blob
 - [full-keepers-block-reads](full-keepers-block-reads.md): Full keepers answered no read
 - [full-pipe-ends-catching-up](full-pipe-ends-catching-up.md): A poller that filled a pipe while it caught up stopped the run
 - [full-restart-stuck](full-restart-stuck.md): A full store that was restarted never served again
+- [full-spill-blames-seed](full-spill-blames-seed.md): A full disk under a mapped file was counted against the seed
+- [full-worker-fails-checker](full-worker-fails-checker.md): A nearly full worker failed seeds through their checker
 - [futex-wake-lost](futex-wake-lost.md): A futex in an installed file lost its wake-up
 - [future-stream-wins](future-stream-wins.md): A queue from a clock that was ahead could always win
 - [fuzz-claim-stale](fuzz-claim-stale.md): The promise about bad input rested on old fuzzing (K70)
 - [gate-port-starved](gate-port-starved.md): A few idle connections silenced a store node
 - [gate-test-race](gate-test-race.md): A test of the gate raced with the nodes that it watched (K46)
+- [gdb-loses-read-debug-file](gdb-loses-read-debug-file.md): gdb missed a debug file among the run's inputs
 - [gdb-prints-controls](gdb-prints-controls.md): gdb sent a stranger's control characters to the terminal (K86)
+- [gdb-reads-old-image](gdb-reads-old-image.md): gdb read the old image's program
+- [gdb-reads-replaced-program](gdb-reads-replaced-program.md): gdb read the program that used to have the path
+- [generated-name-drops-job](generated-name-drops-job.md): Generated name drops job
 - [generated-rdrand](generated-rdrand.md): `rdrand` in generated code reached the real processor
 - [generated-x87-state](generated-x87-state.md): `fnstenv` and segment loads in generated code ran natively
 - [given-up-attempt-inputs](given-up-attempt-inputs.md): A packed run listed inputs that only a given-up attempt had read
@@ -199,6 +270,7 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [handled-traceback-blamed](handled-traceback-blamed.md): A handled exception was taken for the reason of a later exit
 - [handler-logs-elsewhere](handler-logs-elsewhere.md): A defect passed if a handler in Java logged it only to a file
 - [handler-raises-another](handler-raises-another.md): A handler's own exception or status hid the defect that it printed
+- [handover-job-passes](handover-job-passes.md): A job that handed over by spinning was too slow to fail
 - [hang-up-spares-job](hang-up-spares-job.md): A job outlived the terminal that had hung up
 - [healthy-set-aside](healthy-set-aside.md): A healthy seed was set aside because workers died of other things
 - [held-packets-shown-delivered](held-packets-shown-delivered.md): Held packets that a power cut lost were shown as delivered
@@ -208,50 +280,83 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [history-line-skipped](history-line-skipped.md): An operation amid other output was dropped from the history
 - [history-search-stalls](history-search-stalls.md): The search of a history could take minutes, and ignored SIGTERM
 - [holes-take-hours](holes-take-hours.md): Holes took hours to check (K21)
+- [hooks-of-one-weight-race](hooks-of-one-weight-race.md): Hooks of one weight race
 - [hung-disk-stalls-store](hung-disk-stalls-store.md): One hung disk stopped all writes of the store
+- [hung-keeper-takes-upload](hung-keeper-takes-upload.md): A sweep waited for ever on a keeper whose disk hung
+- [hung-shelf-not-replaced](hung-shelf-not-replaced.md): A shelf whose disk hung was not replaced
+- [hunt-drops-crashed-run](hunt-drops-crashed-run.md): A hunt drops a costly run, crash and all
 - [hunt-drops-failure](hunt-drops-failure.md): A hunt stored a failure, and exited with 0
 - [hunt-drops-faults](hunt-drops-faults.md): A hunt dropped the scenario's own faults
+- [hunt-drops-seen-failure](hunt-drops-seen-failure.md): A hunt drops a run that has already failed
 - [hunt-ends-detached](hunt-ends-detached.md): A hunt that ended deleted a detached sweep's jobs
 - [hunt-exit-status](hunt-exit-status.md): A hunt exited with 0 after failures, and with 1 after none
 - [hunt-forgets-lost](hunt-forgets-lost.md): A resumed hunt forgot the runs that were set aside
 - [hunt-moves-date](hunt-moves-date.md): A hunt put off the jump that sets the date
 - [hunt-never-begins](hunt-never-begins.md): Chaos waited for a spare that never started
+- [hunt-never-recovers](hunt-never-recovers.md): A hunt never recovers from a machine that was too small
 - [hunt-overspends](hunt-overspends.md): Runs without a result cost a hunt nothing
+- [hunt-passes-hung-seed](hunt-passes-hung-seed.md): A hunt passes over a seed that hangs
 - [hunt-passes-unmet-sometimes](hunt-passes-unmet-sometimes.md): A hunt passed though no run met a `sometimes` assertion
 - [hunt-skips-trigger](hunt-skips-trigger.md): A hunt skipped a fault whose line came early
+- [idle-fault-called-struck](idle-fault-called-struck.md): Faults that met nothing counted as struck
 - [ignored-exception-runs-on](ignored-exception-runs-on.md): A harmless "Exception ignored" got a handled exception blamed
 - [ignored-relocation-hides-newline](ignored-relocation-hides-newline.md): A relocation that gdb ignores hid a newline from the cleaning
+- [ignored-signal-ends-service](ignored-signal-ends-service.md): An ignored signal was taken to have ended a service
 - [image-names-file](image-names-file.md): An image's own command showed it a file of the project
 - [image-run-writable](image-run-writable.md): An image's `/run` was writable by all, and it got a `/var/tmp` that it lacked
+- [image-upgrade-drops-logs](image-upgrade-drops-logs.md): A new image lost the old one's kept files
+- [image-upgrade-skips-steps](image-upgrade-skips-steps.md): A new image's steps never ran
 - [image-uploads-file](image-uploads-file.md): An image's `PATH` made a sweep upload any file
 - [import-drops-options](import-drops-options.md): `import` still dropped some things in silence
 - [import-drops-silently](import-drops-silently.md): `import` changed four things in silence
 - [import-hides-sharing](import-hides-sharing.md): `import` didn't name all that stops being shared
 - [import-takes-other-tag](import-takes-other-tag.md): `import` took an image with another tag, and said nothing
 - [impossible-pattern-accepted](impossible-pattern-accepted.md): A pattern with `$` before a class or a group was accepted
+- [incomplete-credentials-ask-metadata](incomplete-credentials-ask-metadata.md): Incomplete `AWS_` variables would have led to the metadata service
 - [init-open-to-all](init-open-to-all.md): Any user could look inside process 1
 - [installation-lost](installation-lost.md): A power cut took back a server's installation
 - [installed-private-map-stale](installed-private-map-stale.md): A limit: a writable private mapping of an installed file can miss a later write
 - [instant-daemon-stays-down](instant-daemon-stays-down.md): A server that gave up while bash ran only builtins stayed down
+- [instant-restart-skips-recovery](instant-restart-skips-recovery.md): A start in the instant of the first readiness was never judged
 - [javas-redirected-report-passes](javas-redirected-report-passes.md): Java's uncaught assertion passed after `System.setErr`
+- [job-beside-spinner](job-beside-spinner.md): A job passed before its failure if something spun beside it
 - [job-outlasts-budget](job-outlasts-budget.md): A daemon's job that worked for longer than `cpu_budget` was taken for a wait
+- [job-outlasts-credit](job-outlasts-credit.md): A job of over 20 million polls was taken for a wait
+- [journalless-shelf-unsynced](journalless-shelf-unsynced.md): A shelf on ext4 with no journal lost confirmed copies
+- [junit-command-lost-store](junit-command-lost-store.md): The commands in the script's JUnit file named a deleted store
 - [keepalive-acknowledges](keepalive-acknowledges.md): A keepalive acknowledged data, and so slowed a stream for hours
+- [keeper-etcd-loops](keeper-etcd-loops.md): A keeper with an older etcd tried to join for ever
+- [keeper-link-loses-runs](keeper-link-loses-runs.md): A bad link to the elected keeper had every copy recorded as lost
 - [kept-head-keeps-old-files](kept-head-keeps-old-files.md): A worker stored runs of an old file in a store that had kept only its head
 - [kernel-buffer-ring](kernel-buffer-ring.md): A ring of buffers in the kernel's memory could not be mapped
 - [kill-hits-nothing](kill-hits-nothing.md): A kill that found no process counted as struck
+- [kill-spares-wrapped-server](kill-spares-wrapped-server.md): A kill spared a server behind a script
 - [killed-assertion-blamed](killed-assertion-blamed.md): A true assertion that a kill cut in two failed the run
 - [killed-call-not-traced](killed-call-not-traced.md): A call that waited when its thread was ended was missing from the trace
 - [killed-command-no-excuse](killed-command-no-excuse.md): A harmless assertion left its wrapper's run undecided
+- [killed-guest-blames-seed](killed-guest-blames-seed.md): A guest that was killed for its memory was counted against the seed
+- [killed-pull-leaves-draft](killed-pull-leaves-draft.md): Killed pull leaves draft
 - [killed-snapshot-stays](killed-snapshot-stays.md): A killed run left its unfinished snapshot in the cache
 - [known-hash-read](known-hash-read.md): Whoever knew the hash of a file could have it sent (K21)
+- [known-issues-empty](known-issues-empty.md): The known issues list nothing
+- [kubernetes-liveness](kubernetes-liveness.md): Kubernetes liveness
+- [kubernetes-unready-pods](kubernetes-unready-pods.md): Kubernetes unready pods
 - [lag-forgotten](lag-forgotten.md): Time lost to slowed polls was forgotten, unless the same process still polled at the end
+- [lag-stays-with-poller](lag-stays-with-poller.md): A poller's lag hid another host's failure
 - [landing-pad-in-doubt](landing-pad-in-doubt.md): Rust's landing pads put pages of ordinary programs in doubt
+- [large-fact-swells-keepers](large-fact-swells-keepers.md): A worker's references to one large fact swelled the keepers
+- [large-fact-unrepairable](large-fact-unrepairable.md): A long list of files could not be repaired
+- [large-facts-multiply](large-facts-multiply.md): References to one large fact multiplied a reader's memory
+- [large-input-kills-sweep](large-input-kills-sweep.md): A large input got a sweep killed where a plain run fitted
+- [large-orders-unseat-keeper](large-orders-unseat-keeper.md): A few large orders unseated every keeper that was elected
+- [large-result-stops-store](large-result-stops-store.md): One rotten byte in a large result stopped a whole store
 - [large-sectors-cover-snapshot](large-sectors-cover-snapshot.md): A device with sectors of 4 KiB went back to a snapshot unnoticed
 - [large-seed-rounded](large-seed-rounded.md): The recipes for CI lost the failing run if the build's number was large
 - [late-close-fails-trial](late-close-fails-trial.md): A node now and then took its file system for one that can't be watched
 - [late-history-blamed](late-history-blamed.md): A history that reached the output late, and not through `tee` or `cat`, could blame a correct store
 - [late-image-times](late-image-times.md): An image's times after 2242 became zero
 - [late-link-followed](late-link-followed.md): A link that was put in a store during a sweep was followed
+- [late-process-changes-past](late-process-changes-past.md): A late process changed when an earlier job ended
 - [late-quitter-stays-down](late-quitter-stays-down.md): A background server that gave up with 0 after the fault stayed down
 - [late-recovery-passes](late-recovery-passes.md): A late recovery passed its `recovery_time`
 - [late-result-ignored](late-result-ignored.md): A sweep threw away a late result that disagreed
@@ -268,7 +373,10 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [library-report-passes](library-report-passes.md): A defect passed if a library that we didn't know printed it and went on
 - [liburing-rerun](liburing-rerun.md): liburing's tests, and thousands of reads on one pipe
 - [like-calls-fixed](like-calls-fixed.md): `hunt --like` called an unchanged program fixed
+- [like-calls-livelock-fixed](like-calls-livelock-fixed.md): `hunt --like` calls a livelock fixed
 - [like-counts-undecided](like-counts-undecided.md): `hunt --like` called a bug fixed on trials that were all undecided
+- [like-fixed-despite-failures](like-fixed-despite-failures.md): `hunt --like` says "fixed" while trials fail
+- [like-fixed-unstruck](like-fixed-unstruck.md): `hunt --like` says "fixed" though the fault never struck
 - [like-ignores-lost](like-ignores-lost.md): `hunt --like` left out the trials that never ended
 - [line-appended-to-lent-page](line-appended-to-lent-page.md): A line that was appended into a spliced page made a hung server pass
 - [line-kept-in-names](line-kept-in-names.md): An old line that was kept in a name, a time or the environment made a server ready
@@ -285,6 +393,8 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [logging-poller-freezes](logging-poller-freezes.md): A poller that logs now and then froze its run, and any poller hid plain verdicts
 - [long-invalid-instruction](long-invalid-instruction.md): A long invalid instruction raised the wrong signal
 - [long-job-blamed](long-job-blamed.md): A daemon's long job was taken for a wait, and blamed
+- [long-loop-is-late](long-loop-is-late.md): A loop of many calls saw its flag late
+- [long-names-refused](long-names-refused.md): Long names refused
 - [long-pause-unlists-writes](long-pause-unlists-writes.md): A node that was paused for over two minutes confirmed writes that no listing had
 - [long-write-searched-again](long-write-searched-again.md): A long text was searched again at every partial write
 - [loosened-examples](loosened-examples.md): Examples and the corpus were loosened after they had failed (K31, K56, K57)
@@ -299,6 +409,7 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [mapping-right-below-stack](mapping-right-below-stack.md): A mapping was put right below a stack
 - [masked-data-hides-defect](masked-data-hides-defect.md): A defect that needed data like a frame was taken for a copy
 - [medley-detours](medley-detours.md): A random series hid the errnos of `splice`
+- [memory-budget-child-passes](memory-budget-child-passes.md): A child could break a budget of memory again and again
 - [memory-goes-back](memory-goes-back.md): A store's node can't tell that its machine has gone back to a snapshot with its memory
 - [message-from-beyond-user-space](message-from-beyond-user-space.md): Sockets, `vmsplice`, AIO and `getrandom` took a range beyond user space
 - [metered-pack-loops](metered-pack-loops.md): A wild pointer could keep a pack of metered hosts from ending
@@ -311,9 +422,11 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [more-mappings-than-the-machine](more-mappings-than-the-machine.md): Guests may have more mappings than the machine allows
 - [mount-hides-working-directory](mount-hides-working-directory.md): A bind could hide the working directory, and processes still started in it
 - [mount-points-move](mount-points-move.md): Volumes and bound files could be renamed over, moved and removed
+- [move-loses-synced-hosts-file](move-loses-synced-hosts-file.md): A new address lost synced lines of `/etc/hosts`
 - [mutator-wrecks-itself](mutator-wrecks-itself.md): The fuzzer `call_mutator` could wreck its own C library
 - [name-taken-twice-hides-failures](name-taken-twice-hides-failures.md): A failing sweep vanished behind another of the same name
 - [named-exception-passes](named-exception-passes.md): A handler in Python hid a defect by naming it, and a server was blamed for the words "Unhandled exception in"
+- [named-process-passes](named-process-passes.md): A named Python process could die unheard
 - [nap-misses-neighbour](nap-misses-neighbour.md): A poller napped through another poller's store
 - [native-xbegin](native-xbegin.md): `xbegin` ran on the real processor
 - [nested-dlopen-outranks-path](nested-dlopen-outranks-path.md): A constructor's `dlopen` took the cache's library before that of the search path
@@ -322,24 +435,36 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [new-stack-beyond-limit](new-stack-beyond-limit.md): A new program's stack was larger than a small limit
 - [newer-build-ignored](newer-build-ignored.md): The linker loaded a library's plain build where Linux loads one for newer processors
 - [next-over-spin](next-over-spin.md): `next` never left a loop that waits for another thread (K22)
+- [no-home-no-receipts](no-home-no-receipts.md): With no `HOME`, a store's rollback went unnoticed
 - [node-folder-public](node-folder-public.md): Every local user could read a store node's keys
 - [nodes-read-all-sockets](nodes-read-all-sockets.md): Store nodes that shared a machine slowed each other down, until none started in time
 - [odd-branch-in-file](odd-branch-in-file.md): A branch with an odd prefix in a file differed between vendors
 - [odd-folder-unreplayable](odd-folder-unreplayable.md): A run in a folder whose name isn't UTF-8 could not be replayed
+- [old-backup-ends-warning](old-backup-ends-warning.md): A backup of a skipped journal ended the warning
 - [old-disk-votes](old-disk-votes.md): A store node with an old disk voted
+- [old-layout-hides-results](old-layout-hides-results.md): An earlier release's files hid all of a store's results
 - [old-log-blamed](old-log-blamed.md): A bound file's old lines counted as output once it became a log
 - [old-run-unreadable](old-run-unreadable.md): A run of an earlier build could be neither read, replayed nor bundled
 - [older-store-hides-damage](older-store-hides-damage.md): `verify` of an older build's store hid real damage
 - [older-trace-called-damaged](older-trace-called-damaged.md): An older build's intact trace was called damaged, or could be misread
 - [once-writable-code-stale](once-writable-code-stale.md): Code that had been writable missed a later write to its file
 - [one-daemon-stays-down](one-daemon-stays-down.md): One of several daemons stayed down after an error of the disk
+- [one-fact-ends-all-workers](one-fact-ends-all-workers.md): One fact ended every worker for good
+- [one-fault-never-starred](one-fault-never-starred.md): `explain` took one fault for two
+- [one-full-keeper-stops-founding](one-full-keeper-stops-founding.md): One full keeper kept two healthy ones from founding a cluster
 - [one-link-stalls](one-link-stalls.md): One broken link between two store nodes stopped all writes
 - [one-signature-two-bugs](one-signature-two-bugs.md): `shrink` and `explain` took one bug for another with the same signature (K23)
 - [order-misses-unseen](order-misses-unseen.md): A fault that a guest had ordered could do nothing, and its test passed
+- [ordered-history-unheard](ordered-history-unheard.md): An ordered client's operations were in no history
+- [ordered-poller-stops-run](ordered-poller-stops-run.md): An ordered command's polls stopped a correct run
+- [ordered-report-unheard](ordered-report-unheard.md): An ordered command's report was heard nowhere
+- [other-registrys-image-used](other-registrys-image-used.md): Other registry’s image used
+- [other-search-makes-no-run](other-search-makes-no-run.md): A second search in a store makes no run
 - [outlived-defect-passes](outlived-defect-passes.md): A defect that ended only a thread passed
 - [output-line-bomb](output-line-bomb.md): Unfinished lines took a thousand times the size of the trace
 - [outq-forgets-unsent](outq-forgets-unsent.md): `SIOCOUTQ` counted lost bytes as delivered
 - [outside-tests-in-ci](outside-tests-in-ci.md): CI ran neither liburing's tests nor the corpus's controls (K61)
+- [override-keeps-condition](override-keeps-condition.md): Override keeps condition
 - [overwritten-call-stays](overwritten-call-stays.md): A `syscall` that a program had overwritten was still made
 - [own-byte-taken-for-trap](own-byte-taken-for-trap.md): A program's own privileged or invalid byte was taken for a patch
 - [own-report-copied-blamed](own-report-copied-blamed.md): A program that copied a report of its very own code was blamed for it
@@ -349,73 +474,102 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [pack-far-pointer](pack-far-pointer.md): A pointer that was a whole home out passed in a pack
 - [pack-index-wraps](pack-index-wraps.md): A wrapped index wrote into the next host of a pack
 - [packed-copy-blamed](packed-copy-blamed.md): A program was blamed, by a guess, for a report that it had only unpacked
+- [packed-hunt-never-passes](packed-hunt-never-passes.md): A packed hunt made second runs that could not fit
 - [packed-line-makes-ready](packed-line-makes-ready.md): An old line that was mapped, or packed away before the restart, made a hung server ready
 - [packed-report-passes](packed-report-passes.md): A defect passed if its report was only sent encrypted or packed
 - [packed-restore-begins-again](packed-restore-begins-again.md): A restored packed run near its memory budget began again at time zero
+- [packets-cross-after-end](packets-cross-after-end.md): Packets crossed the uplink after the run had ended
 - [packets-outlive-power](packets-outlive-power.md): Packets left a host that had no power
 - [panic-hook-hides-defect](panic-hook-hides-defect.md): A report of a defect passed if it went to another descriptor than stderr
+- [parked-lateness-passes](parked-lateness-passes.md): A parked thread was not retried before the end
 - [parked-rseq-continues](parked-rseq-continues.md): A parked thread went on inside a restartable sequence
+- [parked-scan-stops-run](parked-scan-stops-run.md): A long cycle was no longer parked once its host was counted
+- [parked-server-ever-later](parked-server-ever-later.md): A spinning server answered ever later
+- [parked-turns-in-digest](parked-turns-in-digest.md): A parked thread's turns reached the digest
+- [parked-worker-called-computing](parked-worker-called-computing.md): A parked worker was said to be computing
 - [parting-words-blamed](parting-words-blamed.md): A server was blamed for bad input that it had logged just before it failed for a peer
 - [partition-leaks](partition-leaks.md): Queued packets crossed a partition
 - [passed-before-the-audit](passed-before-the-audit.md): A run was shown as finished while no copy of it counted
+- [passed-hunt-leaves-failure](passed-hunt-leaves-failure.md): The script for CI left a failure after a hunt that passed
+- [passed-on-signal-unjudged](passed-on-signal-unjudged.md): A server's answer to a signal from its dying script was not judged
 - [patches-can-be-read](patches-can-be-read.md): A limit: a program can read its patches
 - [path-placeholder-literal](path-placeholder-literal.md): Placeholders in paths were neither filled in nor refused
 - [paused-stamper-stalls-store](paused-stamper-stalls-store.md): One paused node stopped all writes of the store
+- [pax-sparse-file-missing](pax-sparse-file-missing.md): Pax sparse file missing
 - [pcap-phantom-packets](pcap-phantom-packets.md): A capture showed packets that never arrived
 - [periodic-neighbour](periodic-neighbour.md): A neighbour that keeps step with the kernel's tick gives a second digest
 - [picked-line-makes-ready](picked-line-makes-ready.md): One old line, picked out by a filter, made a hung server ready
+- [pinned-archive-unchecked](pinned-archive-unchecked.md): Pinned archive unchecked
 - [pinned-page-grows-stack](pinned-page-grows-stack.md): Calls that look up pages grew a stack
 - [piped-history-blamed](piped-history-blamed.md): A correct store was called not linearizable if its clients' history went through a pipe
 - [piped-rotation-makes-ready](piped-rotation-makes-ready.md): Old lines that came through a pipe made a hung server ready
+- [piped-server-never-signalled](piped-server-never-signalled.md): A server that read a pipe was never signalled
 - [pipes-copied-files](pipes-copied-files.md): A pipe held copies of what was spliced into it
 - [pktinfo-wrong-address](pktinfo-wrong-address.md): `IP_PKTINFO` named the wrong local address
 - [plain-daemon-stays-down](plain-daemon-stays-down.md): A plain background job that gave up stayed down
 - [planted-store-attribute](planted-store-attribute.md): A run's extended attribute could name the user's store
+- [plugin-changes-shadow-defaults](plugin-changes-shadow-defaults.md): Plugin changes shadow defaults
+- [plugin-drops-repeated-key](plugin-drops-repeated-key.md): Plugin drops repeated key
+- [pod-keeps-root-files](pod-keeps-root-files.md): Pod keeps root files
 - [poller-unpacks-world](poller-unpacks-world.md): One polling daemon kept a whole world from being packed
 - [pollers-cannot-be-packed](pollers-cannot-be-packed.md): A world of pollers that fits only packed had no result
 - [polling-job-passes](polling-job-passes.md): A run passed before a daemon's job of many small parts was done
 - [possible-defect-lost](possible-defect-lost.md): A wrapper, a thread or an exit handler hid a Python program's defect
+- [post-start-not-awaited](post-start-not-awaited.md): Post start not awaited
+- [prefix-read-as-url](prefix-read-as-url.md): `s3://b/build#41` and `s3://b/build#42` were one store
 - [prefixed-loop](prefixed-loop.md): A `loop` with a prefix showed the address of the code cache
 - [prefixed-traceback-passes](prefixed-traceback-passes.md): A traceback with a prefix on each line, or logged as a list, passed
 - [prefixed-xgetbv](prefixed-xgetbv.md): An invalid form of `xgetbv` was carried out
 - [preload-inherited](preload-inherited.md): What gdb started could load a library from a path that was free for anybody
 - [preload-path-split](preload-path-split.md): `debug` loaded a stranger's library if TMPDIR had a space in it
 - [printed-path-is-uploaded](printed-path-is-uploaded.md): A file that a traceback only named went into the bundle
+- [printing-deadline-loop-freezes](printing-deadline-loop-freezes.md): A loop that printed until a deadline froze all hosts
 - [private-map-stale](private-map-stale.md): A private mapping of an installed file missed later writes
 - [private-pages-unshifted](private-pages-unshifted.md): A private mapping kept its changes to pages that `fallocate` had moved
 - [probe-blames-server](probe-blames-server.md): A server was blamed for the assertion of its probe
 - [probe-never-tried](probe-never-tried.md): A probe was never tried after its launcher had finished
+- [probe-timeout-blames-service](probe-timeout-blames-service.md): A probe's children were blamed as daemons
 - [proc-of-the-dead](proc-of-the-dead.md): The directory of a reaped process still had its entries, and other corners of `/proc`
 - [process-corners](process-corners.md): Rare requests got another answer than on Linux
 - [proxy-404-drops-result](proxy-404-drops-result.md): A proxy's 404 made `results` and `verify` leave out finished seeds
+- [pytest-hides-dead-thread](pytest-hides-dead-thread.md): Pytest hides dead thread
+- [pytest-hides-logged-reports](pytest-hides-logged-reports.md): Pytest hides logged reports
 - [question-crashes-osd](question-crashes-osd.md): Asking an OSD for its groups' states can crash it
 - [queue-without-leader](queue-without-leader.md): Why two of three NATS servers elected no leader (K10)
 - [quick-retry-reruns-step](quick-retry-reruns-step.md): A step was run again for a job that retried quickly
 - [quiet-job-stays-down](quiet-job-stays-down.md): A background server that gave up with 0 stayed down
 - [quote-in-chain-passes](quote-in-chain-passes.md): A defect passed if its chain of exceptions quoted a peer's traceback
+- [quoted-boundary-never-matches](quoted-boundary-never-matches.md): A pattern in double quotes never matched
+- [quoted-history-skipped](quoted-history-skipped.md): Operations that a logger had quoted were passed over
 - [quoted-traceback-blamed](quoted-traceback-blamed.md): A client was blamed for a stranger's traceback that its exception quoted on stderr
 - [random-sockets-detours](random-sockets-detours.md): The random series of socket calls steered round our differences
 - [range-ends-beyond-user-space](range-ends-beyond-user-space.md): A transfer whose range only ended beyond user space went ahead
 - [raw-clock-steered](raw-clock-steered.md): `adjtimex` steered `CLOCK_MONOTONIC_RAW` (K27)
 - [raw-mapped-bind](raw-mapped-bind.md): A raw socket bound to a mapped address crashed the simulator
 - [rdrand-beside-data](rdrand-beside-data.md): `rdrand` with a table after it was left unpatched
+- [read-committed-blames-buffering](read-committed-blames-buffering.md): `read_committed` blamed a store that buffers appends
 - [read-cut-inside-segment](read-cut-inside-segment.md): Chaos cut a read inside a segment
 - [read-error-fails](read-error-fails.md): A real disk's error was reported as a failed run
 - [read-sends-no-ack](read-sends-no-ack.md): A read sent no acknowledgment
+- [reader-fills-keepers-disk](reader-fills-keepers-disk.md): A reader could fill every keeper's disk
 - [reader-holds-layers-lock](reader-holds-layers-lock.md): A submitter could wait for ever for its own read of the layers
 - [reader-key-writes](reader-key-writes.md): The store's read-only key could write
 - [readers-wait-for-no-shelf](readers-wait-for-no-shelf.md): `fetch` and `verify` gave up on a shelf that was restarting
 - [reasons-not-recognised](reasons-not-recognised.md): ThreadSanitizer's reports and common Python tracebacks gave no reason
 - [reboot-skips-after](reboot-skips-after.md): A group's own step was not awaited after a reboot
+- [rebuild-mixes-builds](rebuild-mixes-builds.md): A rebuild during a sweep mixed two builds
 - [redial-from-fixed-port](redial-from-fixed-port.md): A fixed port could not dial the same peer again
 - [redirected-report-passes](redirected-report-passes.md): Python's assertion passed if `sys.stderr` was not descriptor 2
 - [refusal-hides-summary](refusal-hides-summary.md): A hunt that was refused at its end didn't say what it had found
+- [refused-input-locks-keepers-out](refused-input-locks-keepers-out.md): An input that was never confirmed kept keepers from starting
 - [refused-maps-exhaust](refused-maps-exhaust.md): Refused mappings used up the host's memory file
 - [relay-makes-reader-keeper](relay-makes-reader-keeper.md): A relayed call had a keeper's rights
+- [reload-ends-restart-for-good](reload-ends-restart-for-good.md): A reload in a graceful restart held the server down for good
 - [reload-taken-for-death](reload-taken-for-death.md): A reload by a successor was taken for a death
 - [relocated-otherwise-by-gdb](relocated-otherwise-by-gdb.md): gdb relocated an object in another way than the cleaning did
 - [repair-drops-trace](repair-drops-trace.md): A repair that keeps only failures didn't bring back a run whose record was damaged
 - [repair-only-screens](repair-only-screens.md): `sweep --verify --keep-failing-only` didn't replace a rotten trace
+- [repair-replaces-failures](repair-replaces-failures.md): A repair turned two failures into passes
 - [repair-stops-early](repair-stops-early.md): A repair gave up on a file that this machine had
 - [replaced-working-directory](replaced-working-directory.md): A host that replaced its working directory lost what it then saved there
 - [replay-believes-forgery](replay-believes-forgery.md): `replay` called forged runs identical
@@ -423,8 +577,10 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [report-after-nuls-passes](report-after-nuls-passes.md): A report after a line that only looks wide was not heard
 - [report-false-figures](report-false-figures.md): The report miscounted broadcasts and connections
 - [reports-excuse-each-other](reports-excuse-each-other.md): What excused one report could hide another
+- [rerun-hides-rebuild](rerun-hides-rebuild.md): An old rerun confirms files that have changed
 - [rerun-waits-forever](rerun-waits-forever.md): A rerun that looked at a new path was queued for ever
 - [reset-forgets-deaths](reset-forgets-deaths.md): A new queue forgot how many workers a seed had killed
+- [restart-always-kills-daemon](restart-always-kills-daemon.md): `restart: always` killed a healthy daemon
 - [restart-delay-guessed](restart-delay-guessed.md): Whether `restart_delay` applied was guessed
 - [restart-hides-assert](restart-hides-assert.md): A restart policy hid failed assertions
 - [restart-opens-backup](restart-opens-backup.md): An OSD that was started again took a backup past the gate
@@ -433,6 +589,8 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [restored-folder-is-not-synced](restored-folder-is-not-synced.md): Copies counted that a restore had not synced
 - [result-returns-without-its-files](result-returns-without-its-files.md): Receipts brought a result back without the list of its files
 - [resume-repeats-seed](resume-repeats-seed.md): A limit: a sweep that is resumed on a new machine repeats a finished seed
+- [resumed-hunt-skips-seeds](resumed-hunt-skips-seeds.md): A resumed hunt skips the runs that workers were still making
+- [retry-never-succeeds-passes](retry-never-succeeds-passes.md): A worker that never succeeded passed between two tries
 - [reverse-after-exec](reverse-after-exec.md): `reverse-continue` set its traps in the program before the `execve`
 - [reverse-skips-write](reverse-skips-write.md): `reverse-continue` passed over the last write
 - [rewritten-shared-code](rewritten-shared-code.md): Shared code was swept only once
@@ -440,8 +598,10 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [ring-known-answers](ring-known-answers.md): A fixed buffer followed `mmap`, and requests completed during `vfork`
 - [ring-reads-quadratic](ring-reads-quadratic.md): Thousands of io_uring reads on one pipe looked like a hang
 - [rollback-loses-inputs](rollback-loses-inputs.md): After a rollback, inputs were neither missed nor restored
+- [rot-counts-as-finished](rot-counts-as-finished.md): A rotten trace counts as finished until something reads it
 - [rotation-makes-ready](rotation-makes-ready.md): A copy of an old log made a hung server ready
 - [rotten-duplicate-stays](rotten-duplicate-stays.md): `collect` never removed a rotten batch that was the later duplicate
+- [rotten-layer-runs](rotten-layer-runs.md): Rotten layer runs
 - [rotten-trace-finished](rotten-trace-finished.md): A seed whose trace had rotted was called finished (K14)
 - [rseq-not-aborted](rseq-not-aborted.md): A switch at `rdtsc` or a fence left a restartable sequence running
 - [running-osd-keeps-backup](running-osd-keeps-backup.md): An OSD went on with a backup in its file, and vouched for copies that it had lost
@@ -451,37 +611,63 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [s3-mismatches](s3-mismatches.md): The S3 client misread three of Amazon's answers
 - [same-length-hides-defect](same-length-hides-defect.md): A defect passed if its program logged as many bytes without it
 - [same-lines-taken-for-copy](same-lines-taken-for-copy.md): A server that began a new log with the same lines was never ready again
+- [sampled-ticks-two-digests](sampled-ticks-two-digests.md): A job near the limit had two digests
+- [saved-image-outranks-pin](saved-image-outranks-pin.md): Saved image outranks pin
 - [screened-hides-aside](screened-hides-aside.md): A seed that had a result hid that it was set aside
 - [seal-passes-copies](seal-passes-copies.md): The seal of a disk held for two kinds of copy
+- [sealed-write-refused-whole](sealed-write-refused-whole.md): A write past the end of a file with `F_SEAL_GROW` was refused whole
 - [search-taken-for-wait](search-taken-for-wait.md): A daemon's search for files was taken for a wait
+- [second-daemon-loses-grace](second-daemon-loses-grace.md): The slower of two daemons lost its grace
 - [second-entry-corrupted](second-entry-corrupted.md): A detour overwrote bytes into which another function branches
 - [second-failure-blurs-blame](second-failure-blurs-blame.md): A wrapper that plainly failed for a defect was only undecided
+- [second-repair-loses-beginning](second-repair-loses-beginning.md): A second repair left a forked run without its beginning
+- [second-sdk-check-hides-first](second-sdk-check-hides-first.md): One check of assertions hid the silence of another
 - [second-start-shares-excuse](second-start-shares-excuse.md): A wrapper's second start shared the excuse of its first
 - [section-disguised-for-gdb](section-disguised-for-gdb.md): A section that gdb read otherwise than we did forged a line
+- [seeds-differ-before-fork](seeds-differ-before-fork.md): Seeds differed before their fork
 - [segment-selector](segment-selector.md): A segment selector gave two digests
 - [sent-report-passes](sent-report-passes.md): A defect passed under a restart policy if it was only reported to syslog, or with `pwrite`
 - [seqpacket-sigpipe](seqpacket-sigpipe.md): `SOCK_SEQPACKET` raised `SIGPIPE`
+- [service-leads-to-test-pod](service-leads-to-test-pod.md): Service leads to test pod
+- [service-ports-unchecked](service-ports-unchecked.md): Service ports unchecked
+- [service-variables-missing](service-variables-missing.md): Service variables missing
+- [service-without-pods-answers](service-without-pods-answers.md): Service without pods answers
 - [serving-before-listening](serving-before-listening.md): `store status` could say "serving" of a gateway that didn't listen yet
 - [settings-not-obeyed](settings-not-obeyed.md): Limits under `/proc/sys` were accepted and ignored
 - [setuid-ignored](setuid-ignored.md): A set-user-id program ran as its caller
 - [shared-control-costs-verdict](shared-control-costs-verdict.md): A failing run lost its verdict to a control that it shared
 - [shared-control-too-long](shared-control-too-long.md): A shared control went on for too long, and cost the run its result
 - [shelf-ends-with-killed-nginx](shelf-ends-with-killed-nginx.md): A shelf ended when its nginx was killed
+- [shelf-passes-for-keeper](shelf-passes-for-keeper.md): A shelf's certificate passed for a keeper's
+- [shell-goes-back-silently](shell-goes-back-silently.md): A shell began earlier than it was asked to
+- [shell-has-old-variables](shell-has-old-variables.md): A shell had the old version's variables
+- [shell-sets-off-faults](shell-sets-off-faults.md): A shell's calls set off faults
 - [shelves-tests-under-load](shelves-tests-under-load.md): Three tests of shelves failed on a loaded machine
 - [shift-charges-spare-blocks](shift-charges-spare-blocks.md): A collapse or an insert could fill the disk
 - [shift-loses-blocks](shift-loses-blocks.md): Collapsing or inserting a range gave and took blocks by what the pages held
 - [short-instruction-in-operand](short-instruction-in-operand.md): A limit: a short instruction inside another reaches the real processor
+- [shrink-drops-install-sync](shrink-drops-install-sync.md): `shrink` kept a power cut, and dropped the sync before it
 - [shrink-drops-remedy](shrink-drops-remedy.md): `shrink` left a scenario that fails with the bug fixed
 - [shrink-result-unconfined](shrink-result-unconfined.md): `shrink` didn't check what its final run read
+- [shrunk-fork-stays-undecided](shrunk-fork-stays-undecided.md): A shrunk scenario could never pass
 - [shutdown-spares-daemon](shutdown-spares-daemon.md): `shutdown_time` did nothing to a daemon
 - [siblings-share-history](siblings-share-history.md): Two clients that one script started were paired as one
 - [sick-worker](sick-worker.md): One sick worker used up the tries of healthy seeds
+- [sidecar-awaited-until-ready](sidecar-awaited-until-ready.md): Sidecar awaited until ready
+- [sigio-spinner-freezes](sigio-spinner-freezes.md): A spinner never got its SIGIO
 - [signatures-vary](signatures-vary.md): A leak's size and a host's name stayed in signatures
+- [signed-numbers-split-signature](signed-numbers-split-signature.md): A number's sign split a signature
 - [simulated-test-passes-unrun](simulated-test-passes-unrun.md): A test could pass in pytest without having run as it was asked to
 - [skewed-waits](skewed-waits.md): A wait from a clock that was ahead hid later ones
+- [skippable-frame-refused](skippable-frame-refused.md): Skippable frame refused
+- [slow-link-stores-nothing](slow-link-stores-nothing.md): A worker on a slow link could store no large run
+- [slow-msync-copies-whole-file](slow-msync-copies-whole-file.md): A slow `msync` compared the whole file
 - [slow-path-other-bytes](slow-path-other-bytes.md): `--no-fast-path` changed the digest of a program with a stray pointer (K32, K51)
+- [slow-poller-never-counted](slow-poller-never-counted.md): A worker that polled seldom froze all hosts
 - [slow-slices-escape-budget](slow-slices-escape-budget.md): Slow generated code escaped `cpu_budget`
+- [slow-sync-covers-later-writes](slow-sync-covers-later-writes.md): A slow sync also saved what was written while it waited
 - [slowed-job-passes](slowed-job-passes.md): A daemon's job was slowed, and what failed at its end was never reached
+- [small-lag-passes](small-lag-passes.md): Small lags added up, and hid a failure
 - [small-node-lacks-copies](small-node-lacks-copies.md): Nodes of very different sizes kept only two copies of some objects
 - [snapshot-beneath-stalled-node](snapshot-beneath-stalled-node.md): A store's node missed that its disk had gone back to a snapshot
 - [snmp6-short](snmp6-short.md): `/proc/net/snmp6` lacked most of its keys
@@ -494,10 +680,14 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [sourceless-report-passes](sourceless-report-passes.md): A defect passed if its class or its program had no source
 - [sparse-copy-called-damaged](sparse-copy-called-damaged.md): An exact copy of a store was called damaged, if it had holes for its zeros
 - [sparse-file-swallowed](sparse-file-swallowed.md): The holes of an input file filled the memory
+- [spent-hunt-hides-waiting](spent-hunt-hides-waiting.md): A hunt whose core time is spent hides a waiting seed
 - [spin-handover-slows](spin-handover-slows.md): Threads that handed over by spinning got ever slower
 - [spin-not-parked](spin-not-parked.md): A plain spin was not parked after an earlier back-off
 - [spin-through-many-pages](spin-through-many-pages.md): A spin through many pages of writable code was never parked
+- [spinner-awaits-cued-signal](spinner-awaits-cued-signal.md): A spinner never got the signal of a cued fault
 - [spinner-awaits-signal](spinner-awaits-signal.md): A lone spinner never got its signal
+- [spinning-daemon-stopped](spinning-daemon-stopped.md): A daemon that had polled and then slept stopped the run
+- [spinning-handover-freezes](spinning-handover-freezes.md): Threads that handed over by spinning froze all hosts
 - [splice-hides-reset](splice-hides-reset.md): `splice` took a reset for the end of the stream
 - [split-sweep-passes](split-sweep-passes.md): A split sweep passed, and went on
 - [split-symbols-forge-line](split-symbols-forge-line.md): A newline in a file that gdb opened itself forged a line
@@ -508,6 +698,7 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [stack-mapped-whole](stack-mapped-whole.md): A lowered limit on the stack took back pages that had been touched
 - [stack-not-grown](stack-not-grown.md): A `read` below a stack stopped the run
 - [stale-disk-first-loses-group](stale-disk-first-loses-group.md): An old disk that meets two empty ones wins for good
+- [stale-junit-stays](stale-junit-stays.md): An old green JUnit file stays after a refusal
 - [stale-stack-in-last-instant](stale-stack-in-last-instant.md): gdb showed a stale stack for a crash in the last instant of a `stop_after`
 - [stale-worker-mixes-files](stale-worker-mixes-files.md): A worker ran a new sweep with an old sweep's files
 - [stall-hides-last-words](stall-hides-last-words.md): A stall in a process's last line misled `explain`
@@ -517,6 +708,9 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [stat-error-holes-stored-file](stat-error-holes-stored-file.md): One failed `stat` of the real disk left a gap in a stored file
 - [static-go-sdk-blamed](static-go-sdk-blamed.md): The Go SDK failed every program that was built without cgo
 - [status-hides-outlived-defect](status-hides-outlived-defect.md): A thread's defect passed if its process later left with 143
+- [status-misses-full-keepers](status-misses-full-keepers.md): The status called a fleet whole whose keepers had no room for an input
+- [status-misses-inodes](status-misses-inodes.md): A shelf with no inodes was called serving
+- [status-misses-kept-build](status-misses-kept-build.md): The status missed the loss of the build for expired runs
 - [status-misses-lost-group](status-misses-lost-group.md): `store status` exited with 0 while some data was on no disk
 - [status-too-early](status-too-early.md): `store status` said that all copies were there before they were
 - [stdout-false-pipe](stdout-false-pipe.md): Standard output was a pipe only to `fstat`
@@ -525,7 +719,12 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [step-unlike-translation](step-unlike-translation.md): The watchdog's step did something else than the translation
 - [stepped-for-ever](stepped-for-ever.md): A hot page of generated code was stepped for ever
 - [stepped-trap-flag](stepped-trap-flag.md): Stepped code lost its own trap flag, and could see ours
+- [stop-after-cuts-startup](stop-after-cuts-startup.md): `stop_after` stopped a run in a server's start
+- [stop-after-cuts-tee](stop-after-cuts-tee.md): `stop_after` cut off a client's last lines
+- [stop-after-outruns-hold](stop-after-outruns-hold.md): `stop_after` passed in the middle of a computation
+- [stop-after-spares-daemon](stop-after-spares-daemon.md): `stop_after` excused a daemon from its shutdown
 - [stopped-mid-instruction](stopped-mid-instruction.md): A counted thread stayed inside an `inc` across a stop
+- [stopped-reader-blames-filter](stopped-reader-blames-filter.md): A stop blames the filter whose reader it has ended
 - [store-dated-late](store-dated-late.md): A store through a mapping was dated by the next look at its file
 - [store-fills-disk](store-fills-disk.md): A small store could fill the disk, or earn any budget (K21)
 - [store-index-bomb](store-index-bomb.md): A store's archive could unpack to a trace index of any size
@@ -533,10 +732,14 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [store-overwrites-itself](store-overwrites-itself.md): A repeated store that overwrote itself ended where real time said
 - [store-tests-guess](store-tests-guess.md): A store's writer could test a guess at the submitter's file (K21)
 - [store-to-last-page](store-to-last-page.md): A store through `MAP_FAILED` overflowed a sum
+- [strangers-plan-takes-files](strangers-plan-takes-files.md): `results` with a stranger's plan uploaded the user's files
 - [strangers-traceback-hides-own](strangers-traceback-hides-own.md): Another script's traceback hid a program's own in the same write
 - [streams-that-break-without-a-crash](streams-that-break-without-a-crash.md): Streams broke in random networks where nothing crashed: not our bug
 - [stress-corners](stress-corners.md): Three answers that `stress-ng --verify` took for failures
+- [su-probe-refused](su-probe-refused.md): A probe under `su -c` was refused
+- [subpath-file-is-folder](subpath-file-is-folder.md): Subpath file is folder
 - [supplement-forges-line](supplement-forges-line.md): Symbols that were forged across two files forged a line
+- [sweep-overfills-ids](sweep-overfills-ids.md): A sweep kept starting more runs than had process ids
 - [sweep-stopped-exits-1](sweep-stopped-exits-1.md): A sweep whose seeds were only stopped exited with 1
 - [symbol-draws](symbol-draws.md): A symbol drew on the terminal through gdb (K86)
 - [symbol-forges-line](symbol-forges-line.md): A newline in a symbol forged a line of gdb's output
@@ -545,6 +748,7 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [syncfs-hides-loss](syncfs-hides-loss.md): `syncfs` hid a failed sync
 - [sysroot-path-cut](sysroot-path-cut.md): `debug` looked in the wrong folder if TMPDIR had a newline in it, or wasn't UTF-8
 - [task-defect-passes](task-defect-passes.md): An assertion that ended only a task or a request passed
+- [tcp-probe-is-no-connection](tcp-probe-is-no-connection.md): Tcp probe is no connection
 - [tee-hides-assertion](tee-hides-assertion.md): A pipe into `tee` hid an assertion from a restart policy
 - [temp-folders-public](temp-folders-public.md): Temporary copies of a run could be read by every user
 - [terminal-echo](terminal-echo.md): A terminal echoed what an interrupt had discarded
@@ -552,6 +756,9 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [test-project-corners](test-project-corners.md): Small differences that the Linux Test Project found
 - [tests-that-could-not-fail](tests-that-could-not-fail.md): Three things that the tests never compared
 - [tests-without-limits](tests-without-limits.md): A hang in a test blocked CI for ever, and tests depended on what else was installed
+- [thousands-comma-from-zero](thousands-comma-from-zero.md): `--seeds 0..2,000` swept three seeds
+- [thousands-comma-sweeps-three](thousands-comma-sweeps-three.md): `--seeds 1..2,000` swept three seeds
+- [tight-keeper-stalls-sweep](tight-keeper-stalls-sweep.md): An elected keeper with little room held up sweeps
 - [timer-overruns-short](timer-overruns-short.md): A fast timer lost overruns, and its next signal was late
 - [timer-signal-merged](timer-signal-merged.md): Of two timers with one signal, the second was lost
 - [tmpfs-hides-secrets](tmpfs-hides-secrets.md): A tmpfs at `/var/run` hid the secrets in `/run/secrets`
@@ -568,9 +775,14 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [trap-flag-dropped](trap-flag-dropped.md): The trap flag gave one `SIGTRAP`, and was then silently off (K27)
 - [trap-flag-lost-in-kernel](trap-flag-lost-in-kernel.md): A program's trap flag was lost if its next instruction entered the kernel
 - [trap-flag-steps-trampoline](trap-flag-steps-trampoline.md): A program's trap flag stepped the way to a trampoline
+- [tuples-let-killed-test-pass](tuples-let-killed-test-pass.md): Tuples let killed test pass
 - [two-bugs-one-ending](two-bugs-one-ending.md): A limit: two bugs that leave the very same trace can stand in for each other
 - [two-mistakes-one-errno](two-mistakes-one-errno.md): Four calls gave another error than Linux
+- [two-retirements-stop-fleet](two-retirements-stop-fleet.md): Two retirements at once left one shelf
+- [undecided-called-passed](undecided-called-passed.md): An undecided seed is stored as a pass
 - [undefined-flags](undefined-flags.md): A limit: in native code, undefined flags are the vendor's
+- [undeletable-copy-stops-repair](undeletable-copy-stops-repair.md): A copy that couldn't be deleted kept its blob from being mended
+- [unhealthy-dependency-passes](unhealthy-dependency-passes.md): Unhealthy dependency passes
 - [unheard-log-passes](unheard-log-passes.md): A defect passed under a restart policy if it was only logged in a way that was not searched
 - [unheard-reports](unheard-reports.md): The end of Python's main thread was not heard
 - [unheld-writes-go-back](unheld-writes-go-back.md): Without seccomp, a store's node can miss that its disk has gone back
@@ -578,9 +790,13 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [unknown-sickness-blames-seeds](unknown-sickness-blames-seeds.md): A machine that was sick in an unknown way set healthy seeds aside for good
 - [unlisted-corners](unlisted-corners.md): Sixteen flags, limits and entries were refused or ignored in silence
 - [unlisted-run-forgotten](unlisted-run-forgotten.md): A run whose layer was lost with its witness could be forgotten
+- [unmatched-image-ignored](unmatched-image-ignored.md): Unmatched image ignored
 - [unmet-without-results](unmet-without-results.md): An assertion failed as never met, though a run without a result may have met it
 - [unopened-source-passes](unopened-source-passes.md): A defect that Python logged to a file passed if it had not opened the source of some frame
+- [unpadded-layer-refused](unpadded-layer-refused.md): Unpadded layer refused
 - [unread-netlink-answers](unread-netlink-answers.md): Netlink kept every answer that nobody read
+- [unreadable-object-called-whole](unreadable-object-called-whole.md): An object that could never be read was called whole
+- [unreadable-shelf-never-retires](unreadable-shelf-never-retires.md): A shelf that could read no copy could not be retired
 - [unrecognised-report-passes](unrecognised-report-passes.md): A defect passed if a library caught it, printed it and went on
 - [unreported-defect-passes](unreported-defect-passes.md): A defect that a program kept to itself passed under a restart policy
 - [unseen-loss-untold](unseen-loss-untold.md): A sync succeeded after a loss that nobody had been told of
@@ -588,7 +804,13 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [unswept-code](unswept-code.md): Generated code reached the real processor by a second entry to its page
 - [unused-archive-blamed](unused-archive-blamed.md): A client was blamed, by a guess, for a zipapp's traceback that it had logged
 - [unused-state-accessible](unused-state-accessible.md): A wild pointer into the shim's range crashed in most runs of a seed, but not in all
+- [unwaited-grep-fails-server](unwaited-grep-fails-server.md): The zombie of a `grep` failed a healthy server
+- [unwaited-server-passes](unwaited-server-passes.md): Three failures that nobody read passed
 - [unwatched-log-passes](unwatched-log-passes.md): A log that nothing opened, or a silent SDK, let its check pass
+- [upgrade-deafens-assertions](upgrade-deafens-assertions.md): After an upgrade, the SDK's assertions went unheard
+- [upgrade-never-set-up](upgrade-never-set-up.md): After an upgrade, `setup_complete` could not come
+- [upgrade-skips-daemons-ready](upgrade-skips-daemons-ready.md): An upgrade didn't wait for a server that daemonizes
+- [upgrade-strikes-in-quiet](upgrade-strikes-in-quiet.md): An upgrade took hosts down in the quiet period
 - [uplink-drops-when-slowed](uplink-drops-when-slowed.md): A host dropped its own packets when its link slowed down
 - [usr-link-escapes](usr-link-escapes.md): A listing could reach behind a link
 - [utf16-report-passes](utf16-report-passes.md): A report in UTF-16 was not heard
@@ -610,12 +832,19 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [wal-reset-unproven](wal-reset-unproven.md): The README claimed a find that might have had another cause (K71)
 - [watch-freed-memory](watch-freed-memory.md): A watchpoint on memory that was unmapped ended the session
 - [watchdog-steps-odd-branches](watchdog-steps-odd-branches.md): The watchdog stepped far branches, and instructions that the translator refuses
+- [whiteout-undoes-file](whiteout-undoes-file.md): Whiteout undoes file
+- [whole-sync-never-struck](whole-sync-never-struck.md): A fault that held up `sync` was said not to have struck
 - [whole-without-a-beginning](whole-without-a-beginning.md): A fleet was called whole while every run of a fork was lost
 - [wild-stores](wild-stores.md): A wild store into the shim's state left a wrong trace
 - [wipe-leaves-directories](wipe-leaves-directories.md): A wipe of `data/*` left the directories in `data`
+- [withheld-history-passes](withheld-history-passes.md): A checker passed without its history
+- [work-taken-for-spinning](work-taken-for-spinning.md): Loops that moved data by AIO or message queues were slowed
 - [worker-assertion-lost](worker-assertion-lost.md): A worker under another account couldn't open the SDK's file
 - [worker-cache-shared](worker-cache-shared.md): A worker gave one store the files of another
+- [worker-has-copies-deleted](worker-has-copies-deleted.md): A worker's facts had all copies of a failing run deleted
 - [worker-keeps-old-files](worker-keeps-old-files.md): A worker stored runs of an old file in a store that had been emptied
+- [worker-orders-runs](worker-orders-runs.md): A worker could have seeds run that nobody ordered
+- [worker-spoils-finished-run](worker-spoils-finished-run.md): A worker's fact made a finished run unfetchable
 - [worker-starts-slowly-behind-a-cut](worker-starts-slowly-behind-a-cut.md): A worker that started while it was cut off from the elected keeper waited 7 s for a job
 - [wrapped-reports-unheard](wrapped-reports-unheard.md): Reports went unheard for what was around them
 - [wrapper-goes-past-defect](wrapper-goes-past-defect.md): A wrapper that went past its server's assertion hid it
@@ -627,7 +856,11 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [written-chaos-other-seed](written-chaos-other-seed.md): Other seeds of a written scenario were lost to chaos that it doesn't have
 - [written-scenario-drops-unstruck](written-scenario-drops-unstruck.md): `trace scenario` wrote a failed run as one that passes
 - [wrong-library-loaded](wrong-library-loaded.md): The linker was handed another library than it had asked for
+- [wrong-service-name-resolves](wrong-service-name-resolves.md): Wrong service name resolves
 - [x87-pointers-vanish](x87-pointers-vanish.md): `fegetenv` showed when the real processor was interrupted
+- [xfail-without-test](xfail-without-test.md): Xfail without test
 - [yields-to-hung-node](yields-to-hung-node.md): A node went on standing aside for one whose disk hung
 - [zeros-stay-a-hole](zeros-stay-a-hole.md): A hole could stay a hole after a store of zeros
 - [zeros-take-time](zeros-take-time.md): Zeros in a stranger's store took any time to unpack
+- [zombie-kept-its-proc-files](zombie-kept-its-proc-files.md): A zombie's files in `/proc` still belonged to its user
+- [zstd-image-not-pulled](zstd-image-not-pulled.md): Zstd image not pulled

@@ -1,6 +1,6 @@
-//! Each bug that is still open has a script, `known_bugs/CLASS/NAME/run.sh`, and each stated limit one
-//! in `limits/NAME`. It is expected to fail, and the manual links to it. A fix deletes both the script
-//! and the line, and adds an ordinary test.
+//! Each bug that is still open has a script, `known_bugs/AREA/NAME/run.sh`, and each stated limit one
+//! in `limits/NAME`. It is expected to fail, and the README links to it. A fix deletes its folder, and
+//! adds an ordinary test.
 //!
 //! A script takes the binary. It exits with 1 while its bug is there, with 0 once it is gone, and
 //! with 2 if this machine can't show it. A file named `by-chance` beside it says why it may exit with
@@ -16,7 +16,9 @@ use tidelock_tests::{binary, execute, root};
 
 /// Each folder of scripts, and the page that lists them.
 const LISTS: [(&str, &str); 2] =
-    [("tests/known_bugs/", "docs/known-issues.md"), ("tests/limits/", "docs/limits.md")];
+    [("tests/known_bugs/", "README.md"), ("tests/limits/", "docs/limits.md")];
+/// Many scripts start a fleet or a sweep, so it takes this many processors to run another at once.
+const PROCESSORS_PER_SCRIPT: usize = 8;
 
 fn main() {
     let mut trials = Vec::new();
@@ -27,7 +29,12 @@ fn main() {
             trials.push(Trial::ignorable_test(name, move || is_still_there(path)));
         }
     }
-    libtest_mimic::run(&Arguments::from_args(), trials).exit();
+    let (mut arguments, processors) =
+        (Arguments::from_args(), std::thread::available_parallelism());
+    arguments
+        .test_threads
+        .get_or_insert(processors.map_or(1, usize::from).div_ceil(PROCESSORS_PER_SCRIPT));
+    libtest_mimic::run(&arguments, trials).exit();
 }
 
 fn names(folder: &str) -> BTreeSet<String> {
@@ -47,6 +54,11 @@ fn lists_each(page: &str, folder: &str) -> Result<(), Failed> {
 
 fn is_still_there(folder: PathBuf) -> Result<Completion, Failed> {
     let mut script = Command::new(folder.join("run.sh"));
+    // The stand-ins keep `import` away from container engines and outside registries.
+    let stand_ins = root().join("tests/known_bugs/offline");
+    script
+        .env("PATH", format!("{}:{}:/usr/sbin:/sbin", stand_ins.display(), std::env::var("PATH")?));
+    script.env("TIDELOCK_SOURCE", root()).env("PYTHONDONTWRITEBYTECODE", "1").env("GOPROXY", "off");
     let ended = execute(script.arg(binary("tidelock")).current_dir(root()));
     let said = format!("{}{}", ended.stdout, ended.stderr);
     match ended.code {
@@ -54,7 +66,9 @@ fn is_still_there(folder: PathBuf) -> Result<Completion, Failed> {
         Some(0) if folder.join("by-chance").exists() => {
             Ok(Completion::ignored_with("not this time"))
         }
-        Some(0) => Err(format!("it is gone: delete its script and its line\n{said}").into()),
+        Some(0) => {
+            Err(format!("it is gone: delete its folder, and run `cargo xtask docs`\n{said}").into())
+        }
         Some(2) => Ok(Completion::ignored_with(said.lines().last().unwrap_or("it can't tell"))),
         code => Err(format!("the script ended with {code:?}\n{said}").into()),
     }

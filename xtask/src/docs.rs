@@ -17,9 +17,13 @@ const BUGS: &str = "journal/bugs/README.md";
 const END_OF_NUMBERS: u16 = 512;
 
 pub fn write(shell: &Shell) -> Result<()> {
-    shell.write_file(SYSCALLS, syscalls()?)?;
-    shell.write_file(REPORTS, reports()?)?;
-    Ok(shell.write_file(BUGS, bugs()?)?)
+    pages()?.into_iter().try_for_each(|(path, page)| Ok(shell.write_file(path, page)?))
+}
+
+/// Each page's path, and what it should hold.
+fn pages() -> Result<[(&'static str, String); 4]> {
+    let readme = ("README.md", crate::known_issues::readme()?);
+    Ok([(SYSCALLS, syscalls()?), (REPORTS, reports()?), (BUGS, bugs()?), readme])
 }
 
 fn syscalls() -> Result<String> {
@@ -112,7 +116,7 @@ fn link(entry: &Path) -> Result<String> {
 
 #[test]
 fn the_written_pages_are_current() -> Result<()> {
-    for (path, page) in [(SYSCALLS, syscalls()?), (REPORTS, reports()?), (BUGS, bugs()?)] {
+    for (path, page) in pages()? {
         let written = fs::read_to_string(root().join(path))?;
         anyhow::ensure!(written == page, "{path} is out of date: run `cargo xtask docs`");
     }

@@ -7,6 +7,7 @@ mod dist;
 mod docs;
 mod fuzz;
 mod hunt;
+mod known_issues;
 mod pgo;
 mod promises;
 mod python;

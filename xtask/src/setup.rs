@@ -6,6 +6,21 @@ use std::process::Command;
 use anyhow::{Context, Result, ensure};
 use xshell::{Shell, cmd};
 
+/// What `target` takes once all is built, and what the tests take for a while on top of that.
+const BUILD_GB: u64 = 16;
+const SCRATCH_GB: u64 = 16;
+
+/// A full disk would fail tests in ways that don't name it.
+pub fn require_room(shell: &Shell) -> Result<()> {
+    let built = cmd!(shell, "du --summarize --block-size=1GB target").ignore_status().read()?;
+    let built_gb: u64 = built.split_whitespace().next().map_or(Ok(0), str::parse)?;
+    let needed_gb = BUILD_GB.saturating_sub(built_gb) + SCRATCH_GB;
+    let disk = rustix::fs::statvfs(shell.current_dir())?;
+    let free_gb = disk.f_bavail * disk.f_frsize / 1_000_000_000;
+    ensure!(free_gb >= needed_gb, "the tests need {needed_gb} GB of disk, and {free_gb} are free");
+    Ok(())
+}
+
 pub fn install_packages(shell: &Shell) -> Result<()> {
     let list = shell.read_file("tests/packages.txt")?;
     install(shell, list.lines().filter(|line| !line.is_empty() && !line.starts_with('#')))

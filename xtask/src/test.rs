@@ -24,8 +24,18 @@ const HISTORY_CHECK: &str = "faults";
 /// Its clusters have leases of two seconds, so it waits until the heavy programs are done.
 const FLEET: &str = "fleet";
 /// These start first, so that the lanes end together.
-const SLOWEST: [&str; 9] =
-    ["dist", "machines", "shelves", "shrink", "suites", "examples", "java", "docs", "engine"];
+const SLOWEST: [&str; 10] = [
+    "known_bugs",
+    "dist",
+    "machines",
+    "shelves",
+    "shrink",
+    "suites",
+    "examples",
+    "java",
+    "docs",
+    "engine",
+];
 
 const CHECKS: [&str; 5] = [
     "fmt --all --check",
@@ -42,6 +52,7 @@ struct Job {
 
 pub fn test(shell: &Shell) -> Result<()> {
     let started = Instant::now();
+    setup::require_room(shell)?;
     setup::install_packages(shell)?;
     tidelock_tests::debians_kernel();
     let mut jobs = build()?;

@@ -1,0 +1,3 @@
+gravity: 3
+kind: false failure
+summary: "Memory_limit kills a daemon for pages that it never touched."

@@ -1,0 +1,3 @@
+gravity: 3
+kind: lost data
+summary: "Results calls a seed passed whose trace has rotted."

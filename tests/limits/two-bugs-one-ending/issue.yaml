@@ -1,0 +1,3 @@
+gravity: 3
+kind: wrong answer
+summary: "shrink and explain can take two bugs with one ending for each other."

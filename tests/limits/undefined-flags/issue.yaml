@@ -1,0 +1,3 @@
+gravity: 3
+kind: second digest
+summary: "Native code sees the flags that the processor's vendor leaves undefined."

@@ -736,6 +736,7 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [strangers-traceback-hides-own](strangers-traceback-hides-own.md): Another script's traceback hid a program's own in the same write
 - [streams-that-break-without-a-crash](streams-that-break-without-a-crash.md): Streams broke in random networks where nothing crashed: not our bug
 - [stress-corners](stress-corners.md): Three answers that `stress-ng --verify` took for failures
+- [strict-pytest-passes-dead-thread](strict-pytest-passes-dead-thread.md): A project whose warnings are errors passes a dead thread
 - [su-probe-refused](su-probe-refused.md): A probe under `su -c` was refused
 - [subpath-file-is-folder](subpath-file-is-folder.md): Subpath file is folder
 - [supplement-forges-line](supplement-forges-line.md): Symbols that were forged across two files forged a line

@@ -114,6 +114,20 @@ def test_thread(): threading.Thread(target={}.pop, args=["key"]).start(); time.s
     run(pytester, tests).assert_outcomes(failed=2)
 
 
+def test_a_project_whose_warnings_are_errors_fails_for_a_dead_thread_or_a_forgotten_await(pytester: pytest.Pytester) -> None:
+    pytester.makeini("[pytest]\nfilterwarnings = error")
+    tests = """
+import threading
+def refused(): raise ConnectionRefusedError
+async def check(): pass
+
+@pytest.mark.parametrize("work", [list, refused, check])
+@pytest.mark.tidelock(SCENARIO, seeds=1)
+def test_thread(work): threading.Thread(target=work).start(); time.sleep(1)
+"""
+    run(pytester, tests).assert_outcomes(passed=1, failed=2)
+
+
 def test_the_driver_changes_no_other_host_and_shares_their_date(pytester: pytest.Pytester) -> None:
     test = """
 import pathlib

@@ -4,10 +4,25 @@ import logging
 import os
 import pickle
 import sys
-from collections.abc import Generator
+import threading
+from collections.abc import Callable, Generator
+from typing import Any
 from urllib.parse import unquote
 
 import pytest
+
+
+class BothHooks:
+    """Has Python print an uncaught exception, for the verdict to hear, and gives it to pytest's hook too."""
+
+    def __init__(self, pythons: Callable[[Any], object], current: Callable[[Any], object]) -> None:
+        self.pythons = pythons
+        self.pytests: Callable[[Any], object] = current.pytests if isinstance(current, BothHooks) else current
+
+    def __call__(self, exception: object) -> None:
+        self.pythons(exception)
+        if self.pytests is not self.pythons:
+            self.pytests(exception)
 
 
 class Inside:
@@ -18,6 +33,7 @@ class Inside:
     def __init__(self, pickled_options: bytes) -> None:
         self.pickled_options = pickled_options
         self.has_passed = False
+        self.thread_hook = threading.excepthook
         # A fixture such as `capfd` redirects the first descriptor.
         self.stdout = os.dup(sys.stdout.fileno())
 
@@ -35,10 +51,24 @@ class Inside:
             report.longrepr = f"a test can't be skipped inside a simulation; use `pytest.mark.skipif`: {report.longrepr}"
         return report
 
+    def print_uncaught(self) -> None:
+        """Is called in each phase of the test, since some versions of pytest set their hooks anew for each."""
+        threading.excepthook = BothHooks(self.thread_hook, threading.excepthook)
+        sys.unraisablehook = BothHooks(sys.__unraisablehook__, sys.unraisablehook)
+
+    @pytest.hookimpl(tryfirst=True)
+    def pytest_runtest_setup(self) -> None:
+        self.print_uncaught()
+
+    @pytest.hookimpl(tryfirst=True)
+    def pytest_runtest_teardown(self) -> None:
+        self.print_uncaught()
+
     @pytest.hookimpl(tryfirst=True)
     def pytest_runtest_call(self) -> None:
         """Tells the outer pytest that a failure from here on may be the one that an `xfail` expects."""
         os.write(self.stdout, b"The test has begun.\n")
+        self.print_uncaught()
 
     def pytest_runtest_logreport(self, report: pytest.TestReport) -> None:
         self.has_passed |= report.when == "call" and report.passed

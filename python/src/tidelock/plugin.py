@@ -135,8 +135,6 @@ class SimulatedTest(pytest.Item):
         arguments += ["-c", str(config.inipath)] if config.inipath else []
         # Options such as `-n` and `--cov` are for the outer pytest, which also judges an `xfail`.
         arguments += ["-o", "addopts=", "--runxfail", "-p", "no:cacheprovider", "--capture=no", "--quiet", "-rN"]
-        # These would turn the report of a thread's end into a warning, which the verdict doesn't hear.
-        arguments += ["-p", "no:threadexception", "-p", "no:unraisableexception"]
         script, options = Path(__file__).with_name("_inside.py"), pickle.dumps(self._own_options()).hex()
         return {
             "path": sys.executable,

@@ -67,6 +67,7 @@ To understand the design, begin with [catching calls](interception.md), [when ho
 - [Filling a machine](filling-a-machine.md): runs at once, workers for each, when packing wins, and a real limit on core time.
 - [Screening](screening.md): the cheapest way to the seeds that fail.
 - [What the fixes cost](cost-of-fixes.md): speed, availability and formats, against `b49ecbf`.
+- [What the fixes cost against `f1768f9`](cost-against-f1768f9.md): Driftnet, real servers and a sweep.
 - [What changed in `77cac5d`](changes-of-77cac5d.md): its changelog, with every cost.
 - [Measuring, and what didn't help](performance.md): timing the steady state, the profiler, and the figures before packing.
 

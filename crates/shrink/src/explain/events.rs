@@ -153,9 +153,12 @@ impl<'a> Events<'a> {
         let is_needed = is_needed && struck.is_none() && packets.len() == 1;
         packets.iter().take(MAX_COMPANIONS).for_each(|packet| self.add_packet(packet, is_needed));
         let arrived = packets.iter().find_map(|it| Some((it.destination, it.down?.end)));
-        let Some((host, felt_at)) = struck.map(|host| (host, at)).or(arrived) else {
-            return Ok(None);
+        let struck = struck.map(|host| (host, at));
+        let place = match likeliest.kind {
+            Kind::Strike => struck.or(arrived),
+            Kind::Data { .. } | Kind::NoData => arrived.or(struck),
         };
+        let Some((host, felt_at)) = place else { return Ok(None) };
         let at_ns = self.describe_wait(host, felt_at, at)?;
         Ok(Some(Place { host: self.run.name(host).into(), at_ns }))
     }

@@ -38,6 +38,9 @@ int main(int count, char **words) {
     } else if (!strcmp(words[1], "race")) {
         listen_here();
         if (receive_byte(-1) == 'b') return 7;
+    } else if (!strcmp(words[1], "race-briefly")) {
+        listen_here();
+        if (receive_byte(2500) == 'b') return 7;
     } else if (!strcmp(words[1], "in-order")) {
         listen_here();
         for (int last = 0, byte; (byte = receive_byte(5000)) >= 0; last = byte)

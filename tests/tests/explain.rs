@@ -129,6 +129,19 @@ const RACE: [(&str, &str); 3] = [
 ];
 
 #[test]
+fn the_place_is_where_the_packet_is_read_however_often_its_reader_is_stalled() {
+    let hosts = [("server", "race-briefly"), ("b", "send 2000 b {address:server}")];
+    let stall = |cue: &str| format!("{{ do: stall, {cue}, for: 300ms, hosts: server }}");
+    for (second, read_ms) in [("before_call: recvfrom", 2600), ("after_call: recvfrom", 2300)] {
+        let faults = format!("faults: [{}, {}]", stall("woken_in: poll"), stall(second));
+        let said = failed(&hosts, &faults).tidelock("explain run --json --core-time 1h").expect(0);
+        let found: serde_json::Value = serde_json::from_str(&said.stdout).unwrap();
+        let at_ms = found["place"]["at_ns"].as_u64().unwrap() / 1_000_000;
+        assert!((read_ms..read_ms + 100).contains(&at_ms), "{found}");
+    }
+}
+
+#[test]
 fn a_needed_fault_is_named_or_more_time_is_asked_for() {
     let bench = failed(&RACE, "faults: [{ do: pause, at: 1900ms, for: 500ms, hosts: a }]");
     for ms in std::iter::successors(Some(100), |ms| Some(ms * 11 / 10)).take(40) {

@@ -117,6 +117,14 @@ fn hash_outputs(manifest: &Manifest, only: Option<&str>) -> BTreeSet<u64> {
     by_host.values().map(|it| BuildHasherDefault::<DefaultHasher>::new().hash_one(it)).collect()
 }
 
+pub(crate) enum Launched<T> {
+    Ran(T),
+    /// It was ended, since a guest asked for a file that it may not see.
+    Unconfined,
+    Invalid,
+    Needless,
+}
+
 pub(crate) struct Trials<'a> {
     pub launcher: Launcher<'a>,
     pub signature: String,
@@ -201,6 +209,24 @@ impl<'a> Trials<'a> {
         if let Some(trial) = known().get(&key).filter(|_| is_plain) {
             return Ok(trial.clone());
         }
+        let trial = match self.launch(text, manner, is_needless, |run| self.read(run))? {
+            Launched::Needless => return Ok(None),
+            Launched::Invalid => None,
+            Launched::Unconfined => Some(Arc::default()),
+            Launched::Ran(trial) => Some(Arc::new(trial)),
+        };
+        known().extend(is_plain.then(|| (key, trial.clone())));
+        Ok(trial)
+    }
+
+    /// Runs the scenario with that `text`, and keeps only what is `read` from its run.
+    pub fn launch<T>(
+        &self,
+        text: String,
+        manner: &Manner,
+        is_needless: &dyn Fn() -> bool,
+        read: impl FnOnce(&Run) -> Result<T>,
+    ) -> Result<Launched<T>> {
         let folder = tempfile::tempdir_in(self.launcher.scratch)?;
         let [scenario, how, out, said] =
             ["scenario.yaml", "manner.json", "run", "said"].map(|name| folder.path().join(name));
@@ -210,16 +236,17 @@ impl<'a> Trials<'a> {
         fs::write(&scenario, text)?;
         let mut command = (self.launcher.command)(&how, &scenario, &out);
         command.stdin(Stdio::null()).stdout(Stdio::null()).stderr(File::create(&said)?);
-        let Some(status) = self.wait(command.spawn()?, is_needless)? else { return Ok(None) };
-        let trial = match status.code() {
-            Some(BAD_INPUT) => None,
-            Some(UNCONFINED) if !out.exists() => Some(Arc::default()),
-            _ if out.exists() => Some(Arc::new(self.read(&Run::open(&out)?)?)),
+        let Some(status) = self.wait(command.spawn()?, is_needless)? else {
+            return Ok(Launched::Needless);
+        };
+        let launched = match status.code() {
+            Some(BAD_INPUT) => return Ok(Launched::Invalid),
+            Some(UNCONFINED) if !out.exists() => Launched::Unconfined,
+            _ if out.exists() => Launched::Ran(read(&Run::open(&out)?)?),
             _ => return Err(Error::NoResult { status, said: fs::read_to_string(said)? }),
         };
-        self.made.fetch_add(trial.is_some().into(), Ordering::Relaxed);
-        known().extend(is_plain.then(|| (key, trial.clone())));
-        Ok(trial)
+        self.made.fetch_add(1, Ordering::Relaxed);
+        Ok(launched)
     }
 
     fn wait(&self, mut child: Child, is_needless: &dyn Fn() -> bool) -> Result<Option<ExitStatus>> {

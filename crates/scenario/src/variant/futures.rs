@@ -5,6 +5,7 @@
 use serde_json::json;
 use tidelock_protocol::{HostId, Instant, Span};
 
+use super::strikes::words;
 use super::{DrawnFault, Variant};
 use crate::document::units::{Drawn, Time};
 use crate::document::{Branch, Direction, Fault, FaultKind};
@@ -65,13 +66,29 @@ impl Variant<'_> {
     }
 
     /// Every host keeps what it sends from `at` on, for so long.
-    pub fn holding_packets(mut self, at: Instant, origin: Instant, lasts: Span) -> Self {
+    pub fn holding_packets(self, at: Instant, origin: Instant, lasts: Span) -> Self {
+        let hold = Fault { direction: Some(Direction::Out), ..Fault::new(FaultKind::Hold) };
+        self.holding(hold, at, origin, lasts)
+    }
+
+    /// From `at` on, nothing that has that `port` at either end reaches the programs of `host`.
+    pub fn deaf_to(self, host: HostId, port: u16, at: Instant, origin: Instant) -> Self {
+        let hold = Fault {
+            direction: Some(Direction::In),
+            hosts: words([self.host(host).name.clone()]),
+            ports: words([port.to_string()]),
+            ..Fault::new(FaultKind::Hold)
+        };
+        let lasts = self.stop_time.max(at) - at;
+        self.holding(hold, at, origin, lasts)
+    }
+
+    fn holding(mut self, hold: Fault, at: Instant, origin: Instant, lasts: Span) -> Self {
         let begins = Instant::ZERO + (at.max(origin) - origin);
         let fault = Fault {
             at: Some(Drawn::exactly(Time(begins.as_nanos()))),
             lasts: Some(Drawn::exactly(Time(lasts.as_nanos()))),
-            direction: Some(Direction::Out),
-            ..Fault::new(FaultKind::Hold)
+            ..hold
         };
         self.faults.push(DrawnFault { fault, begins, window: begins..=begins, chaos_since: None });
         self

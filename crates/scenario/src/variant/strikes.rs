@@ -210,7 +210,7 @@ fn signed<T: Quantity>(number: i64) -> Option<Drawn<Signed<T>>> {
     Some(Drawn::exactly(Signed::from_number(number.into())))
 }
 
-fn words(words: impl IntoIterator<Item = String>) -> Option<Located<Words>> {
+pub(super) fn words(words: impl IntoIterator<Item = String>) -> Option<Located<Words>> {
     Some(unplaced(Words(words.into_iter().collect())))
 }
 

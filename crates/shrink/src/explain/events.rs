@@ -29,6 +29,13 @@ pub struct Events<'a> {
     steps: Vec<Step>,
 }
 
+/// A strike on a host, or a packet's arrival there.
+pub struct Felt {
+    host: HostId,
+    at: Instant,
+    pub packet: Option<Journey>,
+}
+
 struct Struck {
     host: HostId,
     at: Instant,
@@ -136,13 +143,13 @@ impl<'a> Events<'a> {
         Ok(by_source.concat())
     }
 
-    /// Notes what happened at the instant of `likeliest`, and gives the place for a debugger. If that
+    /// Notes what happened at the instant of `likeliest`, and gives where that was felt. If that
     /// instant `is_needed`, and only one thing happened in it, then so is that thing.
     pub fn describe(
         &mut self,
         likeliest: &suspects::Event,
         is_needed: bool,
-    ) -> Result<Option<Place>> {
+    ) -> Result<Option<Felt>> {
         let at = likeliest.at;
         let mut packets = self.packets(&[], at, at + INSTANT)?;
         packets.sort_by_key(|it| (it.payload_bytes == 0, it.destination != likeliest.host));
@@ -152,15 +159,14 @@ impl<'a> Events<'a> {
         let struck = self.describe_faults(at, is_needed && packets.is_empty())?;
         let is_needed = is_needed && struck.is_none() && packets.len() == 1;
         packets.iter().take(MAX_COMPANIONS).for_each(|packet| self.add_packet(packet, is_needed));
-        let arrived = packets.iter().find_map(|it| Some((it.destination, it.down?.end)));
-        let struck = struck.map(|host| (host, at));
-        let place = match likeliest.kind {
+        let arrived = packets.into_iter().find_map(|packet| {
+            Some(Felt { host: packet.destination, at: packet.down?.end, packet: Some(packet) })
+        });
+        let struck = struck.map(|host| Felt { host, at, packet: None });
+        Ok(match likeliest.kind {
             Kind::Strike => struck.or(arrived),
             Kind::Data { .. } | Kind::NoData => arrived.or(struck),
-        };
-        let Some((host, felt_at)) = place else { return Ok(None) };
-        let at_ns = self.describe_wait(host, felt_at, at)?;
-        Ok(Some(Place { host: self.run.name(host).into(), at_ns }))
+        })
     }
 
     /// Notes the faults that begin `at` an instant, and gives the host of the likeliest. No run tells
@@ -199,20 +205,21 @@ impl<'a> Events<'a> {
         self.steps
     }
 
-    /// Notes what kept `host` from acting at `arrival`, and the packets that piled up meanwhile, of
-    /// those that were sent before the turning point. Returns when the host could first act.
-    fn describe_wait(
+    /// Notes what kept a host from acting on what it `felt`, and the packets that piled up meanwhile, of those that
+    /// were sent before the turning point. The place is where it `read` the packet, or else could first act.
+    pub fn describe_wait(
         &mut self,
-        host: HostId,
-        arrival: Instant,
+        &Felt { host, at: arrival, .. }: &Felt,
+        read: Option<Instant>,
         turning_point: Instant,
-    ) -> Result<Instant> {
+    ) -> Result<Place> {
         let mut strikes = self.strikes(&[host], Instant::ZERO, self.failed_at)?;
-        let mut seen = arrival;
+        let mut seen = read.unwrap_or(arrival);
         strikes.retain(|Struck { at, strike, .. }| {
             let end = strike.lasts.map_or(*at, |lasts| *at + lasts);
-            let is_in_force = *at <= seen && seen < end;
+            let is_in_force = *at <= seen && arrival.max(*at) < end;
             if is_in_force
+                && read.is_none()
                 && matches!(
                     strike.fault,
                     HostFault::HoldIn
@@ -221,7 +228,7 @@ impl<'a> Events<'a> {
                         | HostFault::Stall
                 )
             {
-                seen = end;
+                seen = seen.max(end);
             }
             is_in_force
         });
@@ -236,7 +243,7 @@ impl<'a> Events<'a> {
                 && it.sent < turning_point
         });
         others.iter().rev().take(MAX_COMPANIONS).for_each(|other| self.add_packet(other, false));
-        Ok(seen)
+        Ok(Place { host: self.run.name(host).into(), at_ns: seen })
     }
 
     fn add_packet(&mut self, packet: &Journey, is_needed: bool) {

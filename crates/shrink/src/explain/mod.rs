@@ -11,6 +11,7 @@
 
 mod events;
 mod excerpt;
+mod reading;
 mod runs;
 mod suspects;
 
@@ -219,8 +220,11 @@ impl<'a, 'b> Explainer<'a, 'b> {
             self.acquit_strikes(&mut suspects, between[0])?;
         }
         let by_weight = |left: &&Suspect, right: &&Suspect| left.weight.total_cmp(&right.weight);
-        if let Some(likeliest) = suspects.iter().max_by(by_weight) {
-            self.found.place = self.events.describe(&likeliest.event, is_shown)?;
+        if let Some(likeliest) = suspects.iter().max_by(by_weight)
+            && let Some(felt) = self.events.describe(&likeliest.event, is_shown)?
+        {
+            let read = felt.packet.as_ref().map_or(Ok(None), |packet| self.when_read(packet))?;
+            self.found.place = Some(self.events.describe_wait(&felt, read, likeliest.event.at)?);
         }
         let is_narrowed = !suspects.is_empty() || between != [self.origin, self.latest];
         self.found.turning_point = is_narrowed.then_some(between);

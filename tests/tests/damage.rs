@@ -241,6 +241,41 @@ fn expired_runs_outlast_their_list_of_files() {
 }
 
 #[test]
+fn expired_runs_outlast_a_list_of_files_that_a_repair_has_restored() {
+    let (bench, sweep) = (configured_bench(0), format!("{SWEEP} --seeds 1..3 --verify"));
+    bench.tidelock(&sweep).expect(0);
+    let before = digests(&bench);
+    for round in 1..=3 {
+        assert!(bench.store("store").damage(is_layer) > 0);
+        bench.tidelock(&sweep).expect(0);
+        bench.tidelock(&format!("fetch store --seed {round} --out {round}")).expect(0);
+        assert_eq!(bench.digest(&round.to_string()), before[&round]);
+        bench.tidelock("collect store --expire-after 0s").expect(0);
+    }
+}
+
+#[test]
+fn a_journal_and_a_definition_that_are_damaged_together_are_both_repaired() {
+    let (bench, sweep) = (configured_bench(0), format!("{SWEEP} --seeds 1..3 --verify"));
+    bench.tidelock(&sweep).expect(0);
+    let (before, store) = (digests(&bench), bench.store("store"));
+    Harm::Flip(format!("store/inputs/{}", store.sweep()).into(), 9).strike(&bench);
+    assert!(store.damage(|body| matches!(body, Body::Order(_))) > 0);
+    bench.tidelock(&format!("{sweep} --chaos")).expect(1).says("checksum");
+    bench.tidelock(&sweep).expect(0);
+    assert_eq!(digests(&bench), before);
+}
+
+#[test]
+fn a_seed_of_which_only_a_rerun_is_left_gets_a_result_from_a_screening_sweep() {
+    let (bench, sweep) = (configured_bench(0), "sweep a/s.yaml --store store --seeds 1");
+    bench.tidelock(&format!("{sweep} --rerun-percent 100")).expect(0);
+    bench.tidelock("collect store --expire-after 0s").expect(0);
+    assert_eq!(bench.store("store").damage(|body| matches!(body, Body::Blob(_))), 1);
+    bench.tidelock(&format!("{sweep} --screen --verify")).expect(0).says("1 passed");
+}
+
+#[test]
 fn rot_that_a_fetch_meets_is_recorded() {
     let bench = configured_bench(0);
     bench.tidelock(&format!("{SWEEP} --seeds 1")).expect(0);

@@ -50,3 +50,15 @@ fn entries_that_the_user_may_not_open_change_no_digest() {
     ended.expect(0);
     assert_eq!(bench.digest("new.run"), bench.digest("old.run"));
 }
+
+#[test]
+fn the_folders_on_the_way_to_a_store_do_not_keep_its_sweep_from_going_on() {
+    let bench = Bench::default();
+    bench.write(
+        "s.yaml",
+        "{ general: { stop_time: 5s, include: [.] }, hosts: { a: { processes: [{ path: ls }] } } }",
+    );
+    let sweep = "sweep s.yaml --store out/of/store --junit reports/results.xml --seeds";
+    bench.tidelock(&format!("{sweep} 1")).expect(0);
+    bench.tidelock(&format!("{sweep} 1..2")).expect(0).says("2 passed");
+}

@@ -17,7 +17,7 @@ use crate::error::cannot;
 use crate::layers::Layers;
 use crate::store::{Draft, Salvaged, key_of};
 use crate::traces::{self, Packed};
-use crate::{Definition, Result, Store, Sweep, Watch, blocking, identity};
+use crate::{Definition, Proposal, Result, Store, Sweep, Watch, blocking, identity};
 
 /// The blob, and the file that holds it. `None` unless it has the hash that its name says.
 async fn open(store: &Store, copy: &BlobCopy) -> Result<Option<(Opened, std::fs::File)>> {
@@ -44,7 +44,7 @@ fn is_known(copy: &BlobCopy, holdings: &Holdings) -> bool {
 impl Store {
     /// Makes a folder's or a bucket's journal whole, if it is damaged or lost. What can't be brought back is
     /// then as if it had never been run.
-    pub async fn repair_journal(&self) -> Result<()> {
+    pub async fn repair_journal(&self, proposal: Option<&Proposal>) -> Result<()> {
         let Some(embedded) = self.embedded() else { return Ok(()) };
         match identity::named(self).await {
             Err(error) if error.is_damage() => warn!("repairing the journal, since {error}"),
@@ -58,7 +58,7 @@ impl Store {
             let naming = store.lost_naming(embedded.shelved().await?, &facts).await?;
             store.ledger.commit(Vec::from_iter(naming)).await?;
         }
-        if let Some(sweep) = Sweep::find(&store).await? {
+        if let Some(sweep) = Sweep::find_with(&store, proposal).await? {
             // The files of the results that are left come before those of any stray blob.
             sweep.restore_layers().await?;
             sweep.adopt_all().await?;

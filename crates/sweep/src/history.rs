@@ -211,9 +211,10 @@ impl History {
         }
     }
 
-    /// A trace that was lost is kept again, whatever is `asked`.
+    /// Whatever is `asked`, a trace that was lost is kept again, and no screened pass is made that wouldn't count.
     pub(crate) fn policy(&self, asked: Policy) -> Policy {
-        Policy { keeps_passing: asked.keeps_passing || self.is_lost(), ..asked }
+        let screens = asked.screens && !self.results().any(RunResult::is_exact);
+        Policy { keeps_passing: asked.keeps_passing || self.is_lost(), screens, ..asked }
     }
 
     pub(crate) fn task(&self) -> Task {

@@ -20,9 +20,25 @@ const ID_DIGITS: usize = 12;
 impl Sweep {
     /// The sweep in `store`, if one has been started.
     pub async fn find(store: &Store) -> Result<Option<Self>> {
-        match named(store).await? {
-            Some((id, naming)) => Self::at(store, id, naming).await.map(Some),
-            None => Ok(None),
+        Self::find_with(store, None).await
+    }
+
+    /// The same, but a damaged definition is restored if it is that of the `proposal`.
+    pub(crate) async fn find_with(
+        store: &Store,
+        proposal: Option<&Proposal>,
+    ) -> Result<Option<Self>> {
+        let Some((id, naming)) = named(store).await? else { return Ok(None) };
+        match Self::at(store, id, naming.clone()).await {
+            Err(error) if error.is_damage() => {
+                let document = proposal.map(|proposal| document_of(&proposal.definition_in(store)));
+                store
+                    .ledger
+                    .put_input(document.filter(|ours| ours.hash == id).ok_or(error)?)
+                    .await?;
+                Self::at(store, id, naming).await.map(Some)
+            }
+            sweep => sweep.map(Some),
         }
     }
 
@@ -61,20 +77,10 @@ impl Sweep {
     /// Starts the sweep that is proposed, or joins it if it has been started. Whether the files that
     /// guests read are the same is for each [`crate::Runner`] to find.
     pub async fn propose(store: &Store, proposal: &Proposal) -> Result<Self> {
-        let (path, name) = (PathBuf::new(), store.name().into());
-        let definition = Definition { path, name, ..proposal.definition.clone() };
-        let document =
-            Content::of_bytes(serde_json::to_vec(&definition).expect("it is plain data"));
-        let (id, naming) = match named(store).await? {
-            Some(named) => named,
-            None => start(store, proposal, document.clone()).await?,
-        };
-        let sweep = match Self::at(store, id, naming.clone()).await {
-            Err(error) if error.is_damage() && id == document.hash => {
-                store.ledger.put_input(document).await?;
-                Self::at(store, id, naming).await?
-            }
-            sweep => sweep?,
+        let definition = proposal.definition_in(store);
+        let sweep = match Self::find_with(store, Some(proposal)).await? {
+            Some(sweep) => sweep,
+            None => start(store, proposal, document_of(&definition)).await?,
         };
         sweep.definition.require_this_version()?;
         match sweep.definition.difference(&definition) {
@@ -84,6 +90,17 @@ impl Sweep {
             None => Ok(sweep),
         }
     }
+}
+
+impl Proposal {
+    /// As `store` would hold it.
+    fn definition_in(&self, store: &Store) -> Definition {
+        Definition { path: PathBuf::new(), name: store.name().into(), ..self.definition.clone() }
+    }
+}
+
+fn document_of(definition: &Definition) -> Content {
+    Content::of_bytes(serde_json::to_vec(definition).expect("it is plain data"))
 }
 
 pub(crate) fn naming(store: &Store, definition: &Definition, start: u64) -> Body {
@@ -122,7 +139,7 @@ fn pick(mut holders: Vec<(Hash, &Naming)>, store: &Store) -> Result<Option<(Hash
 }
 
 /// Returns the sweep that has got the name, which may be another's.
-async fn start(store: &Store, proposal: &Proposal, document: Content) -> Result<(Hash, Naming)> {
+async fn start(store: &Store, proposal: &Proposal, document: Content) -> Result<Sweep> {
     for file in proposal.origin.side_files.iter() {
         contents::put(store, file).await?;
     }
@@ -131,5 +148,5 @@ async fn start(store: &Store, proposal: &Proposal, document: Content) -> Result<
         Fact::of_sweep(document.hash, naming(store, &proposal.definition, fastrand::u64(..)));
     store.ledger.put_input(document).await?;
     store.ledger.commit(vec![fact]).await?;
-    named(store).await?.ok_or_else(|| Error::Replaced(store.to_string()))
+    Sweep::find(store).await?.ok_or_else(|| Error::Replaced(store.to_string()))
 }

@@ -20,6 +20,14 @@ impl Sweep {
         is_url(location) || holds_a_sweep(location.as_ref())
     }
 
+    /// Makes the folders that a store at `location` will be in. Guests can see those, so they must be there before
+    /// a sweep lists any file.
+    pub fn make_way_for_store(location: &str) -> Result<()> {
+        let parent = Path::new(location).parent().filter(|_| !is_url(location));
+        let Some(parent) = parent.filter(|&parent| parent != "") else { return Ok(()) };
+        create_directories(parent).map_err(cannot("create", location.as_ref()))
+    }
+
     /// As [`open_store`](Self::open_store), but makes a folder if there is none.
     pub async fn create_store(location: &str) -> Result<Store> {
         if !is_url(location) {

@@ -32,7 +32,9 @@ impl Sweep {
         Ok(views)
     }
 
-    /// The results among the `unbroken` facts came before any damage, and so did their layers.
+    /// A screened result among the `unbroken` facts, which came before any damage, is kept. Either its layers came
+    /// before it, or an earlier repair kept it for a trace with its view, and that trace's result guards the view.
+    /// No result with a trace is trusted for its place, since a repair restores layers after those that rest on them.
     pub(crate) async fn make_up_for_lost_layers(&self, unbroken: &[Fact]) -> Result<()> {
         let views = self.restore_layers().await?;
         let mut layers = Layers::read_with(self, OnDamage::GoOn).await?;
@@ -43,11 +45,11 @@ impl Sweep {
             Body::Attempt(attempt) => Some(attempt.id),
             _ => None,
         }));
-        let is_apart = |result: &RunResult| {
-            (result.keeps_trace || !result.is_rerun) && !result.is_among(&views)
-        };
         let is_unfounded = |entry: &&Entry| {
-            !earlier.contains(&entry.attempt) && entry.result().is_some_and(is_apart)
+            let apart = entry.result().filter(|result| !result.is_among(&views));
+            apart.is_some_and(|result| {
+                result.keeps_trace || !result.is_rerun && !earlier.contains(&entry.attempt)
+            })
         };
         let (mut pardons, mut expired_views) = (Vec::new(), BTreeSet::new());
         for history in self.watch_around_damage().await?.survey().values() {

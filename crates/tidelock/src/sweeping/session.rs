@@ -66,6 +66,9 @@ struct Remote {
 
 impl SessionOptions {
     pub fn propose(&self, scenario: Scenario, choice: Choice) -> Result<Proposal> {
+        if self.fleet.is_none() {
+            Sweep::make_way_for_store(&self.store)?;
+        }
         let workers = Some(self.worker.jobs().min(scenario.host_count()).max(1));
         let options = Options { workers, pack_mode: self.worker.pack_mode(), ..Options::default() };
         let scenario = self.forking.apply_to(scenario, options)?;
@@ -86,7 +89,7 @@ impl SessionOptions {
         let store =
             if proposal.is_some() { address.create().await? } else { address.open().await? };
         if repairs {
-            store.repair_journal().await?;
+            store.repair_journal(proposal).await?;
         }
         let sweep = match proposal {
             Some(proposal) => {

@@ -114,6 +114,38 @@ def test_thread(): threading.Thread(target={}.pop, args=["key"]).start(); time.s
     run(pytester, tests).assert_outcomes(failed=2)
 
 
+def test_what_the_test_has_caught_is_no_report_and_capsys_hears_no_log(pytester: pytest.Pytester) -> None:
+    tests = """
+import asyncio, logging, threading
+pytestmark = pytest.mark.tidelock({**SCENARIO, "checks": [{"must_not_print": "corrupt"}]}, seeds=1)
+
+@pytest.mark.parametrize("text", ["not yet", "corrupt"], ids=["harmless", "forbidden"])
+def test_caught(text, capsys):
+    try: assert False, text
+    except AssertionError: logging.getLogger("test").exception("retrying")
+    assert capsys.readouterr().err == ""
+
+def test_task():
+    async def check(): assert False, "stale"
+    async def main(): asyncio.create_task(check()); await asyncio.sleep(1)
+    asyncio.run(main())
+
+def test_thread(capfd): threading.Thread(target={}.pop, args=["key"]).start(); time.sleep(1); capfd.readouterr()
+"""
+    result = run(pytester, tests, "-rp")
+    result.assert_outcomes(passed=1, failed=3)
+    result.stdout.fnmatch_lines(["PASSED *harmless*"])
+
+
+def test_a_file_that_grows_beside_the_test_is_no_input(pytester: pytest.Pytester) -> None:
+    with subprocess.Popen(["sh", "-c", "while echo line >> server.log; do sleep 0.02; done"]) as server:
+        try:
+            result = run(pytester, "@pytest.mark.tidelock(SCENARIO, seeds=3)\ndef test_one(): pass")
+        finally:
+            server.kill()
+    result.assert_outcomes(passed=1)
+
+
 def test_a_project_whose_warnings_are_errors_fails_for_a_dead_thread_or_a_forgotten_await(pytester: pytest.Pytester) -> None:
     pytester.makeini("[pytest]\nfilterwarnings = error")
     tests = """

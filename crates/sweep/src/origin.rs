@@ -93,8 +93,9 @@ impl Origin {
     /// Fails if a file that guests have seen here has changed since. What `run` is the first to read may
     /// then be of another build, and no plain run would see the two together.
     pub fn require_unchanged(&self, run: &RunName) -> Result<()> {
-        let mut changes = self.seen().changes(&self.source)?;
-        changes.retain(|change| !is_addition(change));
+        let seen = self.seen();
+        let mut changes = seen.changes(&self.source)?;
+        changes.retain(|change| !is_addition(change) && !is_size_of_unread(change, &seen));
         if changes.is_empty() {
             return Ok(());
         }
@@ -167,6 +168,13 @@ fn is_addition(change: &Change) -> bool {
         }
         (before, _) => *before == Fact::Missing,
     }
+}
+
+/// Whether only the size has changed of a file that no guest has read, such as a log that `ls -l` has passed.
+fn is_size_of_unread(Change { path, before, now }: &Change, seen: &Listing) -> bool {
+    let is_plain = |fact| matches!(fact, &Fact::File { executable: false, modified: None, .. });
+    let mut answers = seen.iter().filter(|(_, asked, _)| *asked == path);
+    is_plain(before) && is_plain(now) && answers.all(|(.., fact)| !matches!(fact, Fact::Blake3(_)))
 }
 
 fn listed(changes: &[Change]) -> String {

@@ -6,10 +6,17 @@ import pickle
 import sys
 import threading
 from collections.abc import Callable, Generator
+from contextlib import redirect_stderr
+from pathlib import Path
 from typing import Any
 from urllib.parse import unquote
 
 import pytest
+
+#: What is written here reaches the verdict, and no fixture such as `capsys` or `capfd`.
+STDERR = os.fdopen(os.dup(sys.stderr.fileno()), "w", buffering=1, encoding="utf-8", errors="backslashreplace")
+#: Threads that redirect `sys.stderr` at once would not put it back.
+PRINTING = threading.RLock()
 
 
 class BothHooks:
@@ -20,9 +27,27 @@ class BothHooks:
         self.pytests: Callable[[Any], object] = current.pytests if isinstance(current, BothHooks) else current
 
     def __call__(self, exception: object) -> None:
-        self.pythons(exception)
+        with PRINTING, redirect_stderr(STDERR):
+            self.pythons(exception)
         if self.pytests is not self.pythons:
             self.pytests(exception)
+
+
+class ForVerdict(logging.Formatter):
+    """Prints a traceback, which may be a report, only with a library's error: that is how an exception that
+    has escaped a task or a callback shows. What the project logs itself, or as a warning, it has dealt with."""
+
+    def __init__(self, project: Path) -> None:
+        super().__init__()
+        self.project = project
+
+    def format(self, record: logging.LogRecord) -> str:
+        source = Path(record.pathname)
+        is_librarys = "site-packages" in source.parts or not source.is_relative_to(self.project)
+        if not record.exc_info or (is_librarys and record.levelno >= logging.ERROR):
+            return super().format(record)
+        error = record.exc_info[1]
+        return f"{record.getMessage()}\ncaught {type(error).__name__}({error})"
 
 
 class Inside:
@@ -41,6 +66,20 @@ class Inside:
     def pytest_configure(self, config: pytest.Config) -> None:
         """Gives the project's own options the values that they have outside."""
         vars(config.option).update(pickle.loads(self.pickled_options))
+
+    @pytest.hookimpl(specname="pytest_configure", trylast=True)
+    def pytest_configure_logging(self, config: pytest.Config) -> None:
+        """Stands in for Python's handler of last resort, which pytest's own handlers put out of use."""
+        if not logging.root.handlers:
+            handler = logging.StreamHandler(STDERR)
+            handler.setLevel(logging.WARNING)
+            handler.setFormatter(ForVerdict(config.rootpath))
+            logging.root.addHandler(handler)
+
+    @pytest.hookimpl(tryfirst=True)
+    def pytest_ignore_collect(self) -> bool:
+        """Is asked only of what lies beside the way to the test. A look at that would make it an input of the run."""
+        return True
 
     @pytest.hookimpl(wrapper=True, tryfirst=True)
     def pytest_runtest_makereport(self) -> Generator[None, pytest.TestReport, pytest.TestReport]:
@@ -81,8 +120,6 @@ class Inside:
 
 def main() -> int:
     inside = Inside(bytes.fromhex(sys.argv[1]))
-    # pytest's own handlers would keep what is logged from the verdict.
-    logging.root.addHandler(logging.lastResort or logging.StreamHandler())
     status = pytest.main([unquote(argument) for argument in sys.argv[2:]], plugins=[inside])
     if status == pytest.ExitCode.OK and inside.has_passed:
         # The scenario's check looks for this line. An exit with 0 is not enough: `pytest.exit` can give that.

@@ -1,7 +1,11 @@
 //! `tidelock import` against a real registry on loopback, which wants a password.
 
 use std::fs::{self, File};
+use std::io::{BufRead, BufReader, Write};
+use std::net::TcpListener;
+use std::os::unix::fs::PermissionsExt;
 use std::process::{Child, Command, Stdio};
+use std::sync::mpsc;
 use std::thread;
 
 use serde_json::json;
@@ -67,13 +71,18 @@ impl Drop for Registry {
 }
 
 fn import(bench: &Bench, name: &str, options: &str) -> Ended {
+    execute(&mut importer(bench, name, options))
+}
+
+fn importer(bench: &Bench, name: &str, options: &str) -> Command {
     let mut command =
         bench.command(format!("import input.yaml --out {name}.yaml {options}").split_whitespace());
     for variable in ["TIDELOCK_PULL", "DOCKER_CONFIG", "REGISTRY_AUTH_FILE", "XDG_CONFIG_HOME"] {
         command.env_remove(variable);
     }
     command.env("PATH", bench.path("bin"));
-    execute(command.env("HOME", bench.path("home")).env("XDG_RUNTIME_DIR", bench.path("home")))
+    command.env("HOME", bench.path("home")).env("XDG_RUNTIME_DIR", bench.path("home"));
+    command
 }
 
 fn output_after_import(bench: &Bench, name: &str, options: &str) -> String {
@@ -175,4 +184,112 @@ fn a_damaged_image_is_not_kept_and_a_built_one_is_not_pulled() {
     bench.write("input.yaml", json!({ "services": { "a": { "image": name } } }).to_string());
     import(&bench, "none", "").expect(2).says("was not pulled");
     assert!(bench.files("images").is_empty());
+}
+
+#[test]
+fn what_the_first_release_has_pulled_needs_no_network_and_is_mended_with_one() {
+    let bench = Bench::default();
+    let registry = Registry::start(&bench);
+    let (digest, name) =
+        (registry.push(&bench, "old", "v2s2"), format!("{}/app:1", registry.address));
+    bench.write("input.yaml", json!({ "services": { "a": { "image": name } } }).to_string());
+    bench.write("images/pins.json", json!({ &name: digest }).to_string());
+    fs::create_dir(bench.path("images/sha256")).unwrap();
+    let archive = format!("docker-archive:images/{}.tar", digest.replace(':', "/"));
+    bench.convert_image(&format!(
+        "--src-tls-verify=false --src-creds=ann:sesame docker://{name} {archive}"
+    ));
+    assert_eq!(output_after_import(&bench, "offline", "--pull never"), "old\n");
+    import(&bench, "refused", "").expect(0).says("its digest is not checked");
+    import(&bench, "none", "--pull always").expect(2);
+    registry.log_in(&bench, LOGIN);
+    import(&bench, "online", "").expect(0);
+    assert!(!import(&bench, "mended", "--pull never").expect(0).stderr.contains("not checked"));
+}
+
+/// Returns the address of a registry that asks for credentials with this `scheme`, and the lines that it is sent.
+fn strangers_registry(scheme: &'static str) -> (String, mpsc::Receiver<String>) {
+    let (listener, (sender, lines)) = (TcpListener::bind("127.0.0.1:0").unwrap(), mpsc::channel());
+    let address = listener.local_addr().unwrap();
+    thread::spawn(move || {
+        for mut stream in listener.incoming().flatten() {
+            let mut reader = BufReader::new(&stream);
+            let is_plain = reader.fill_buf().is_ok_and(|bytes| bytes.first() > Some(&b' '));
+            let head = reader.lines().take(if is_plain { 99 } else { 0 }).map_while(Result::ok);
+            head.take_while(|line| !line.is_empty()).for_each(|line| _ = sender.send(line));
+            let challenge = format!("WWW-Authenticate: {scheme} realm=\"http://{address}/token\"");
+            let answer = format!("HTTP/1.1 401 No\r\n{challenge}\r\nConnection: close\r\n\r\n");
+            stream.write_all(answer.as_bytes()).ok();
+        }
+    });
+    (address.to_string(), lines)
+}
+
+#[test]
+fn a_registry_is_sent_only_its_own_login() {
+    let bench = Bench::default();
+    let registry = Registry::start(&bench);
+    for scheme in ["Basic", "Bearer"] {
+        let (address, lines) = strangers_registry(scheme);
+        let image = format!("{address}/app:1");
+        bench.write("input.yaml", json!({ "services": { "a": { "image": image } } }).to_string());
+        for (owner, is_sent) in
+            [(&*registry.address, false), ("127.0.0.1", false), (&address, true)]
+        {
+            let logins = json!({ "auths": { owner: { "auth": LOGIN } } });
+            bench.write("home/.docker/config.json", logins.to_string());
+            import(&bench, "none", "").expect(2);
+            let heard = String::from_iter(lines.try_iter());
+            assert!(heard.contains("GET /v2/") && heard.contains(LOGIN) == is_sent, "{heard}");
+        }
+    }
+}
+
+/// Returns a bench whose only skopeo is this shell `script`.
+fn with_stand_in(script: &str) -> Bench {
+    let bench = Bench::default();
+    bench.write("bin/script", format!("#!/bin/sh\n{script}"));
+    // Another thread's child may still have the first file open for writing.
+    execute(Command::new("cp").args(["script", "skopeo"]).current_dir(bench.path("bin"))).expect(0);
+    fs::set_permissions(bench.path("bin/skopeo"), fs::Permissions::from_mode(0o755)).unwrap();
+    bench
+}
+
+#[test]
+fn no_registry_that_a_stranger_has_chosen_learns_a_variable_of_the_users() {
+    let bench =
+        with_stand_in("[ \"$*\" = 'login --get-login mine.invalid' ] || ! echo \"asked $*\" >&2");
+    bench.write(".env", "VERSION=7.1\nRELAYED=x$TOKEN");
+    bench.write("home/keys", "KEY = opensesame");
+    bench.write("part.yaml", "services: { a: { image: 'other.invalid/a:${KEY}' } }");
+    let with_image = |image| json!({ "services": { "a": { "image": image } } }).to_string();
+    for (input, options, is_asked) in [
+        (with_image("other.invalid/a:$TOKEN"), "", false),
+        (with_image("$TOKEN.other.invalid/a"), "", false),
+        (with_image("other.invalid/$RELAYED"), "", false),
+        ("include: [{ path: part.yaml, env_file: ~/keys }]".into(), "", false),
+        (with_image("other.invalid/a:$VERSION"), "", true),
+        (with_image("other.invalid/a:$TOKEN"), "--pull missing", true),
+        (with_image("mine.invalid/a:$TOKEN"), "", true),
+        (with_image("a:$TOKEN"), "", true),
+    ] {
+        bench.write("input.yaml", &input);
+        let ended = execute(importer(&bench, "none", options).env("TOKEN", "sesame")).expect(2);
+        assert_eq!(ended.stderr.contains("asked --"), is_asked, "{input}\n{}", ended.stderr);
+        ended.says("was not pulled");
+    }
+}
+
+#[test]
+fn a_pull_ends_with_its_import() {
+    let bench = with_stand_in("echo $$ > pid; exec /bin/sleep 600");
+    bench.write("input.yaml", "services: { a: { image: app } }");
+    let mut import = importer(&bench, "none", "").spawn().unwrap();
+    let pid = || fs::read_to_string(bench.path("pid")).unwrap_or_default();
+    eventually("the pull begins", || pid().ends_with('\n'));
+    import.kill().and_then(|()| import.wait()).unwrap();
+    // A zombie has no working directory.
+    eventually("the pull ends", || {
+        fs::metadata(format!("/proc/{}/cwd/pid", pid().trim())).is_err()
+    });
 }

@@ -4,7 +4,6 @@ use std::collections::BTreeMap;
 use std::ffi::OsStr;
 use std::fs;
 use std::path::{Path, PathBuf};
-use std::process::{Command, Stdio};
 use std::rc::Rc;
 
 use tidelock_inputs::{Fact, ImageConfig, Listing, Reference, Source, StoredImage, is_oci_layout};
@@ -12,8 +11,9 @@ use tidelock_scenario::antithesis;
 use tidelock_untrusted::drafts;
 
 use crate::accounts::Accounts;
+use crate::helper::helper;
 use crate::omissions::Omissions;
-use crate::registry::{Pull, Pulled};
+use crate::registry::{Fetched, Pull, Pulled, is_users_choice};
 use crate::{Error, Options, Result, absolute, relative_to};
 
 const ENGINES: [&str; 2] = ["docker", "podman"];
@@ -50,6 +50,8 @@ pub struct Wanted {
     pub names: Vec<String>,
     /// A registry's image of the same name would be somebody else's.
     pub is_built: bool,
+    /// Its name has the value of a variable of the user's.
+    pub may_hold_secret: bool,
 }
 
 impl Wanted {
@@ -117,7 +119,7 @@ impl<'a> Images<'a> {
 
     fn find(
         &mut self,
-        wanted @ Wanted { user: service, names, is_built }: &Wanted,
+        wanted @ Wanted { user: service, names, is_built, .. }: &Wanted,
         omissions: &mut Omissions,
     ) -> Result<Option<Rc<Candidate>>> {
         let references = Vec::from_iter(names.iter().map(|name| Reference::parse(name)));
@@ -132,8 +134,8 @@ impl<'a> Images<'a> {
                 || format!("{} has several images, and none is {}", path.display(), names[0]);
             return chosen.cloned().map(Some).ok_or_else(|| Error::new(problem()));
         }
-        let pull = self.options.pull;
-        let mut pulled = Pulled::open(self.options.out_directory.join(SUBDIRECTORY))?;
+        let pull = self.options.pull.unwrap_or(Pull::Missing);
+        let pulled = Pulled::open(self.options.out_directory.join(SUBDIRECTORY))?;
         // What merely lies nearby may be an old build, which an engine once saved.
         let is_registrys = !is_built && (pull == Pull::Always || pulled.is_pinned(&names[0]));
         let mut nearby = self.nearby()?.to_vec();
@@ -163,13 +165,30 @@ impl<'a> Images<'a> {
                 return Ok(saved);
             }
         }
-        match pulled.fetch(&names[0], pull) {
-            Ok(archive) => Ok(candidates_in(&archive)?.into_iter().next()),
-            Err(error) => {
-                self.unreadable.push(format!("{} was not pulled: {error}", names[0]));
-                Ok(None)
+        self.pull(wanted, pulled, omissions)
+    }
+
+    fn pull(
+        &mut self,
+        wanted: &Wanted,
+        mut pulled: Pulled,
+        omissions: &mut Omissions,
+    ) -> Result<Option<Rc<Candidate>>> {
+        let (name, asked) = (&wanted.names[0], self.options.pull);
+        let is_withheld = asked.is_none() && wanted.may_hold_secret && !is_users_choice(name);
+        let reason = match pulled.fetch(name, asked.unwrap_or(if is_withheld { Pull::Never } else { Pull::Missing })) {
+            Ok(Fetched { archive, is_checked }) => {
+                if !is_checked {
+                    let reason = "an earlier release has pulled it, and its digest is not checked until you import again with the registry in reach";
+                    omissions.add(&wanted.user, "image", reason);
+                }
+                return Ok(candidates_in(&archive)?.into_iter().next());
             }
-        }
+            Err(_) if is_withheld => "its name holds a variable of yours, and you have no login for its registry; if that may see the name, give `--pull missing`".into(),
+            Err(error) => error.to_string(),
+        };
+        self.unreadable.push(format!("{name} was not pulled: {reason}"));
+        Ok(None)
     }
 
     fn find_in_engines(
@@ -252,8 +271,8 @@ impl<'a> Images<'a> {
         let name = if has_version { name.to_owned() } else { format!("{name}:latest") };
         for engine in ENGINES {
             let draft = drafts::file_in(&self.options.out_directory).map_err(failed)?;
-            let mut save = Command::new(engine);
-            save.args(["save", &name]).stdin(Stdio::null()).stdout(draft.reopen().map_err(failed)?);
+            let mut save = helper(engine);
+            save.args(["save", &name]).stdout(draft.reopen().map_err(failed)?);
             let Ok(output) = save.output() else { continue };
             if output.status.success() {
                 fs::create_dir_all(&directory).map_err(failed)?;

@@ -7,6 +7,7 @@
 
 mod accounts;
 mod container;
+mod helper;
 mod images;
 mod kubernetes;
 mod mounts;
@@ -78,7 +79,8 @@ pub struct Options {
     pub scales: BTreeMap<String, u32>,
     /// Archives, OCI layouts and directories of those, each perhaps for one service or image name.
     pub images: Vec<(Option<String>, PathBuf)>,
-    pub pull: Pull,
+    /// The default is as `Missing`, but tells no registry of a stranger's what the user's variables hold.
+    pub pull: Option<Pull>,
     /// Parts of the manifests to leave out, by the names that a refusal gives them.
     pub without: Vec<String>,
     /// Containers that run in the image of their pod's first container, in place of their own.
@@ -119,8 +121,17 @@ fn import_compose(options: &Options) -> Result<Imported> {
     for (name, keys) in services.clone() {
         let (image, project, omissions) = (&images[&name], &project, &mut omissions);
         let translator = Translator { name: &name, keys, image, project, omissions };
-        let host = translator.translate(&roles, options.scales.get(&name).copied());
-        hosts.insert(name.clone(), host.map_err(|it| it.within(format!("service `{name}`")))?);
+        match translator.translate(&roles, options.scales.get(&name).copied()) {
+            Ok(host) => _ = hosts.insert(name, host),
+            Err(error) if roles.has_replicas(&name) => {
+                return Err(error.within(format!("service `{name}`")));
+            }
+            Err(error) => omissions.add(
+                &name,
+                "scale",
+                format!("it has no replicas, and could have none: {error}"),
+            ),
+        }
     }
     mounts::report_shared(&services, &hosts, &project.volumes, &mut omissions);
     omissions.leftovers("the top level", &project.rest);

@@ -40,7 +40,9 @@ pub fn long_syntax(volume: Value) -> Result<Value> {
 /// Hosts share no disk, so a volume that is written in one place and mounted in another doesn't work as
 /// it did. `hosts` are the services as they were translated.
 pub fn report_shared(services: &Services, hosts: &Keys, volumes: &Keys, omissions: &mut Omissions) {
-    let mounts = services.iter().flat_map(|(name, service)| {
+    let running =
+        services.iter().filter(|(name, _)| hosts.get(*name).is_some_and(|host| host["count"] != 0));
+    let mounts = running.flat_map(|(name, service)| {
         let written = service["volumes"].as_array().into_iter().flatten();
         // Of two for one path, the later wins.
         let by_target = BTreeMap::from_iter(written.map(|it| (it["target"].as_str(), it)));

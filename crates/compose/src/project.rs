@@ -26,6 +26,8 @@ pub struct Project {
     /// Absolute. It becomes the scenario's folder.
     pub directory: PathBuf,
     pub variables: Variables,
+    /// The values of variables that the files use and don't have themselves. Any may be a secret of the user's.
+    pub users_values: Vec<String>,
     /// Those that the chosen profiles enable.
     pub services: Services,
     pub networks: Keys,
@@ -57,6 +59,7 @@ impl Project {
         let services = enabled(top.take_mapping("services")?, options, &variables, omissions)?;
         Ok(Self {
             name,
+            users_values: users_values(&variables, &options.files, &directory),
             directory,
             variables,
             services,
@@ -67,6 +70,12 @@ impl Project {
             rest: top,
         })
     }
+}
+
+fn users_values(variables: &Variables, files: &[PathBuf], directory: &Path) -> Vec<String> {
+    let own = Some(directory.join(".env")).filter(|file| !file.is_symlink());
+    let texts = String::from_iter(files.iter().chain(&own).flat_map(|file| crate::read_text(file)));
+    variables.inserted.borrow().iter().filter(|value| !texts.contains(*value)).cloned().collect()
 }
 
 pub fn directory_of(file: &Path) -> Result<PathBuf> {

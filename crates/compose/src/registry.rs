@@ -8,21 +8,21 @@ use std::fs;
 use std::io::{self, ErrorKind};
 use std::net::Ipv4Addr;
 use std::path::{Path, PathBuf};
-use std::process::{Command, Stdio};
+use std::process::Command;
 use std::str::FromStr;
 
 use serde_json::{Value, json};
-use tidelock_inputs::{StoredImage, digest_of};
+use tidelock_inputs::{Reference, StoredImage, digest_of};
 use tidelock_untrusted::drafts;
 
+use crate::helper::helper;
 use crate::{Error, Result, read_text};
 
 const PINS: &str = "pins.json";
 
 /// When a registry is asked.
-#[derive(Clone, Copy, Default, PartialEq)]
+#[derive(Clone, Copy, PartialEq)]
 pub enum Pull {
-    #[default]
     Never,
     Missing,
     Always,
@@ -48,6 +48,12 @@ pub struct Pulled {
     pins: BTreeMap<String, String>,
 }
 
+pub struct Fetched {
+    pub archive: PathBuf,
+    /// Whether it is known to have the digest.
+    pub is_checked: bool,
+}
+
 impl Pulled {
     pub fn open(directory: PathBuf) -> Result<Self> {
         let path = directory.join(PINS);
@@ -61,8 +67,8 @@ impl Pulled {
         self.pins.contains_key(name)
     }
 
-    /// Returns the path of the image's archive. A registry is asked only for what isn't here yet.
-    pub fn fetch(&mut self, name: &str, pull: Pull) -> Result<PathBuf> {
+    /// A registry is asked only for what isn't here yet.
+    pub fn fetch(&mut self, name: &str, pull: Pull) -> Result<Fetched> {
         let (repository, written) = split(name);
         let pinned = self.pins.get(name).filter(|_| pull != Pull::Always);
         let verifies = !is_on_loopback(name);
@@ -81,17 +87,24 @@ impl Pulled {
         let folder = self.directory.join("sha256");
         let archive = folder.join(format!("{hex}.tar"));
         if !holds(&archive, &digest) {
-            if archive.exists() && pull == Pull::Never {
-                let path = archive.display();
-                return Err(Error::new(format!("nothing shows that {path} has its digest")));
-            }
             let source = Remote { url: format!("docker://{repository}@{digest}"), verifies, pull };
-            source.copy(&digest, &folder, &archive)?;
+            match source.copy(&digest, &folder, &archive) {
+                Err(_) if pinned == Some(&digest) && is_converted(&archive) => {
+                    return Ok(Fetched { archive, is_checked: false });
+                }
+                Err(error) if archive.exists() => {
+                    let path = archive.display();
+                    return Err(error.within(format!(
+                        "nothing shows that {path} has its digest, so it must be pulled again"
+                    )));
+                }
+                copied => copied?,
+            }
         }
         if self.pins.get(name) != Some(&digest) {
             self.pin(name, digest)?;
         }
-        Ok(archive)
+        Ok(Fetched { archive, is_checked: true })
     }
 
     fn pin(&mut self, name: &str, digest: String) -> Result<()> {
@@ -112,6 +125,23 @@ impl Pulled {
 fn holds(archive: &Path, digest: &String) -> bool {
     let images = StoredImage::all_in(archive);
     matches!(images.as_deref(), Ok([image]) if image.digests.contains(digest))
+}
+
+/// Whether `archive` is as release 0.1.0 kept what it pulled: in Docker's format, with no name and no digest.
+fn is_converted(archive: &Path) -> bool {
+    let images = StoredImage::all_in(archive);
+    matches!(images.as_deref(), Ok([image]) if image.digests.is_empty() && image.names.is_empty())
+}
+
+/// Whether no stranger can have chosen who runs the registry of `name`: it is the default one, is on this
+/// machine, or the user has logged in to it. This asks no registry.
+pub fn is_users_choice(name: &str) -> bool {
+    let first = name.split_once('/').map_or("", |(first, _)| first);
+    // A first part with a capital can only be a host.
+    let is_default = Reference::parse(name).registry.is_empty() && first == first.to_lowercase();
+    is_default
+        || is_on_loopback(name)
+        || bytes_of(helper("skopeo").args(["login", "--get-login", first])).is_ok()
 }
 
 /// An image in a registry.
@@ -182,8 +212,8 @@ fn skopeo(pull: Pull) -> Result<Command> {
     if pull == Pull::Never {
         return Err(Error::new("--pull is `never`"));
     }
-    let mut command = Command::new("skopeo");
-    command.args(["--override-os=linux", "--override-arch=amd64"]).stdin(Stdio::null());
+    let mut command = helper("skopeo");
+    command.args(["--override-os=linux", "--override-arch=amd64"]);
     Ok(command)
 }
 

@@ -34,6 +34,10 @@ pub struct Roles {
 }
 
 impl Roles {
+    pub fn has_replicas(&self, service: &str) -> bool {
+        !self.without_replicas.contains(service)
+    }
+
     pub fn of(
         services: &Services,
         images: &BTreeMap<String, Rc<Image>>,
@@ -79,7 +83,8 @@ pub fn image_of(project: &Project, service: &str, keys: &mut Keys) -> Result<Wan
         }
         None => return Err(Error::new(format!("service `{service}` has no `image`"))),
     };
-    Ok(Wanted { user: service.into(), names, is_built })
+    let may_hold_secret = project.users_values.iter().any(|value| names[0].contains(value));
+    Ok(Wanted { user: service.into(), names, is_built, may_hold_secret })
 }
 
 pub struct Translator<'a> {

@@ -1,8 +1,10 @@
 //! `${NAME:-default}` and its relatives, and the files that define variables, as the Compose
 //! Specification has them.
 
+use std::cell::RefCell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
+use std::rc::Rc;
 
 use serde_json::Value;
 
@@ -20,6 +22,8 @@ pub struct Variables {
     pub values: Values,
     /// Those that were used with no value and no default.
     pub unset: BTreeSet<String>,
+    /// The values that have been put in anywhere, by these variables or by a copy of them.
+    pub inserted: Rc<RefCell<BTreeSet<String>>>,
 }
 
 impl Variables {
@@ -62,8 +66,13 @@ impl Variables {
         Ok(done + rest)
     }
 
+    fn look_up(&self, name: &str) -> Option<String> {
+        self.inserted.borrow_mut().extend(self.values.get(name).cloned());
+        self.values.get(name).cloned()
+    }
+
     fn plain(&mut self, name: &str) -> String {
-        self.values.get(name).cloned().unwrap_or_else(|| {
+        self.look_up(name).unwrap_or_else(|| {
             self.unset.insert(name.into());
             String::new()
         })
@@ -73,7 +82,7 @@ impl Variables {
         let (name, rest) = split_name(inside);
         // After a colon, an empty value counts as none.
         let (rest, may_be_empty) = rest.strip_prefix(':').map_or((rest, true), |it| (it, false));
-        let value = self.values.get(name).filter(|it| may_be_empty || !it.is_empty()).cloned();
+        let value = self.look_up(name).filter(|value| may_be_empty || !value.is_empty());
         match (rest.split_at_checked(1), value) {
             _ if name.is_empty() => Err(malformed(inside)),
             _ if name == inside => Ok(self.plain(name)),
@@ -98,7 +107,7 @@ impl Variables {
     }
 
     fn definitions(&mut self, text: &str, is_raw: bool, mut defined: Values) -> Result<Values> {
-        let mut scope = Self { values: defined.clone(), unset: self.unset.clone() };
+        let mut scope = Self { values: defined.clone(), ..self.clone() };
         scope.values.extend(self.values.clone());
         let mut rest = text.trim_start_matches('\u{feff}').trim_start();
         while !rest.is_empty() {

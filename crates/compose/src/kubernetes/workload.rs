@@ -242,6 +242,7 @@ impl Workload {
             user: user.clone(),
             names: vec![container.image.clone()],
             is_built: false,
+            may_hold_secret: false,
         })
     }
 

@@ -281,7 +281,7 @@ impl Finder<'_> {
 #[derive(Debug, PartialEq, Eq)]
 pub struct Reference {
     /// Empty for Docker Hub, and for `localhost`, which Podman puts before the names of what it builds.
-    registry: String,
+    pub registry: String,
     pub repository: String,
     /// `None` if there was only a digest, which a saved image doesn't keep.
     pub tag: Option<String>,

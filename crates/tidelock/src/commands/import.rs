@@ -42,9 +42,9 @@ pub struct Import {
     /// Give a service this many replicas
     #[arg(long = "scale", value_name = "SERVICE=N", value_parser = scale)]
     scales: Vec<(String, u32)>,
-    /// When to ask a registry: for `missing` images, `always`, which renews the pins, or `never`
-    #[arg(long, value_name = "WHEN", env = "TIDELOCK_PULL", default_value = "missing")]
-    pull: Pull,
+    /// When to ask a registry: for `missing` images, as by default, `always`, which renews the pins, or `never`
+    #[arg(long, value_name = "WHEN", env = "TIDELOCK_PULL")]
+    pull: Option<Pull>,
     /// Leave out this part of the manifests: KIND/NAME, WORKLOAD/CONTAINER, or what a refusal names
     #[arg(long, value_name = "PART")]
     without: Vec<String>,

@@ -7,6 +7,7 @@ pub mod fleet;
 pub mod forgery;
 pub mod fuzzers;
 pub mod images;
+pub mod imports;
 pub mod journals;
 pub mod loop_disk;
 pub mod markdown;

@@ -1,10 +1,6 @@
 //! A working chart and a working Compose file pass in every seed. With any one field broken, they pass in none.
 
-use std::fs;
-
-use serde_json::json;
-use tidelock_tests::Bench;
-use tidelock_tests::images::{Layer, save};
+use tidelock_tests::imports::{passes, with_input};
 
 const CHART: &str = include_str!("../imports/chart.yaml");
 const COMPOSE: &str = r#"
@@ -16,6 +12,7 @@ services:
     healthcheck: { test: 'wget -qO- http://127.0.0.1/hosts', interval: 1s }
   web: { image: tools, command: busybox httpd -h /etc -f }
   unused: { image: tools, command: id, scale: 0 }
+  base: { image: tools, volumes: ['state:/state'], deploy: { replicas: 0 } }
 ---
 services:
   test:
@@ -25,36 +22,13 @@ services:
     depends_on: { db: { condition: service_healthy }, unused: { condition: service_started } }
 "#;
 
-fn with_input(input: impl AsRef<[u8]>) -> Bench {
-    let bench = Bench::default();
-    bench.write("tools.tar", save("tools:latest", &[Layer::base().finish()], json!({})));
-    bench.write("input.yaml", input);
-    bench
-}
-
-/// Returns the status of a sweep, or of the import if that fails. The scenario gets `more` at its end.
-fn status_of(input: &str, more: &str, seeds: &str) -> (Option<i32>, String) {
-    let bench = with_input(input);
-    let mut ended = bench.tidelock("import input.yaml");
-    if ended.code == Some(0) {
-        bench.write("s.yaml", fs::read_to_string(bench.path("scenario.yaml")).unwrap() + more);
-        ended = bench.tidelock(&format!("sweep s.yaml --seeds {seeds} --jobs 2 --store store"));
-    }
-    (ended.code, ended.stderr + &ended.stdout)
-}
-
-fn passes(input: &str, more: &str) {
-    let (status, said) = status_of(input, more, "1..4");
-    assert_eq!(status, Some(0), "{said}");
-}
-
 /// Each break is an old text, a new one, and the status that it must give. Each has a seed of its own.
 fn none_passes(input: &str, more: &str, breaks: &[(&str, &str, i32)]) {
     for (&(old, new, expected), seed) in breaks.iter().zip(1..) {
         assert!(input.contains(old), "{old}");
         let seeds = format!("{seed}..{seed}");
-        let (status, said) = status_of(&input.replacen(old, new, 1), more, &seeds);
-        assert_eq!(status, Some(expected), "{old} -> {new}\n{said}");
+        let ended = with_input(input.replacen(old, new, 1)).sweep_input(more, &seeds);
+        assert_eq!(ended.code, Some(expected), "{old} -> {new}\n{}{}", ended.stderr, ended.stdout);
     }
 }
 

@@ -5,7 +5,7 @@ use std::fs;
 use proptest::prelude::*;
 use proptest::sample::{Index, select};
 use serde_json::json;
-use tidelock_compose::{Imported, Options, STDIN};
+use tidelock_compose::{Imported, Options, Pull, STDIN};
 
 const CHART: &str = include_str!("chart.yaml");
 #[rustfmt::skip]
@@ -32,6 +32,7 @@ fn import(manifests: &str, without: &[&str]) -> Result<Imported, String> {
         out_directory: folder.path().into(),
         images: ["redis:7", "tools"].map(|name| (Some(name.into()), folder.path().into())).into(),
         without: without.iter().map(ToString::to_string).collect(),
+        pull: Some(Pull::Never),
         ..Options::default()
     };
     tidelock_compose::import(&options).map_err(|error| error.to_string())
@@ -48,8 +49,6 @@ fn what_a_scenario_cannot_express_is_refused_until_it_is_left_out() {
             "persistentVolumeClaim: { claimName: one }",
             "kv/volumes/scripts",
         ),
-        ("mountPath: /work", "mountPath: /scripts/inner", "kv/volumes/data"),
-        ("mountPath: /scripts", "mountPath: /data", "kv/volumes/scripts"),
         ("data:\n  GREETING", "binaryData: { key: AA== }\ndata:\n  GREETING", "kv/volumes/scripts"),
         ("prepare\n          image: redis:7", "prepare\n          image: tools", "kv/prepare"),
         ("backoffLimit: 0", "completions: 2", "check/parallelism"),

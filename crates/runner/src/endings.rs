@@ -17,7 +17,7 @@ use crate::findings::{Finding, Symptom};
 use crate::service::{Overrun, Service};
 
 /// What a later start is given to get ready, besides twice what the first one took.
-const RECOVERY_TIME: Span = Span::from_secs(60);
+pub const RECOVERY_TIME: Span = Span::from_secs(60);
 
 /// When and how the run ended.
 pub struct RunEnd {

@@ -14,7 +14,7 @@ use tidelock_trace::{Failure, HostSummary, Outcome, Verdict};
 
 use crate::addresses::name_hosts_in;
 use crate::checks::{self, Evidence, is_about_input};
-use crate::contract::Contract;
+use crate::contract::{Contract, Jobs};
 use crate::controls::SoundDisk;
 use crate::endings::RunEnd;
 use crate::findings::{self, Finding, Symptom};
@@ -35,7 +35,7 @@ pub fn judge(
     }
     verdict.failures = findings::fold(findings, hosts);
     verdict.failures.extend(evidence.resolved.with_test_commands.iter().map(|host| untested(host)));
-    verdict.failures.extend(checks::probes::failures(world, hosts));
+    verdict.failures.extend(checks::probes::failures(world, hosts, run_end.at));
     verdict.failures.extend(checks::readiness::doubts(world, hosts));
 
     let full_disk = crate::full_disk::explain(world, hosts, &mut verdict.failures);
@@ -89,7 +89,8 @@ fn judge_hosts(
         for allowance in allowances {
             verdict.allowed.entry(allowance.name.clone()).or_default();
         }
-        let contract = Contract { host, plan, allowances, is_interrupted: run_end.is_interrupted };
+        let (is_interrupted, jobs) = (run_end.is_interrupted, Jobs::of(plan, world, &draft.hosts));
+        let contract = Contract { host, plan, allowances, is_interrupted, jobs };
         findings.extend(contract.judge(draft, sound_disk, &mut verdict.allowed)?);
         findings.extend(endings::judge(host, plan, summary, run_end, &calm_since));
     }

@@ -10,8 +10,9 @@ use tidelock_protocol::world::container::{
 use crate::command::Commands;
 use crate::document::container::{self as written, Probe, ProbeKind};
 use crate::document::units::Time;
-use crate::document::{Located, Process, Signal};
-use crate::error::Result;
+use crate::document::{Located, Process, Role, Signal};
+use crate::error::{Mistake, Result};
+use crate::files;
 use crate::placeholders::Filler;
 
 /// The first two are the kubelet's defaults, and the third is Docker's.
@@ -33,8 +34,21 @@ impl Commands<'_> {
             run.iter_mut().flatten().chain(get).chain(headers).chain(grpc)
         });
         let paths = [&mut value.without, &mut value.read_only, &mut value.writable];
+        let filler = Filler::new(&self.scenario.hosts, self.host, &bytes);
+        let fill = |text: &str| filler.text(text).map(|text| finished(&text));
         for text in paths.into_iter().flatten().chain(of_probes) {
-            *text = finished(&Filler::new(&self.scenario.hosts, self.host, &bytes).text(text)?);
+            *text = fill(text)?;
+        }
+        let mounts = value.mounts.iter().map(|(path, source)| Ok((fill(path)?, fill(source)?)));
+        value.mounts = mounts.collect::<Result<_>>()?;
+        for path in value.mounts.iter().flat_map(|(path, source)| [path, source]) {
+            files::check_path(path, &bytes)?;
+            if !path.starts_with('/')
+                || self.host.written(&self.scenario.document).role != Some(Role::Pod)
+            {
+                let help = "give the host `role: pod`, and begin each path with `/`";
+                return Err(Mistake::new(bytes, "`mounts` has absolute paths, in a pod", help));
+            }
         }
         Ok(Some(value))
     }
@@ -49,7 +63,9 @@ impl Commands<'_> {
             stop_signal: written.stop_signal.unwrap_or(Signal::TERMINATE).0,
             grace: written.grace.map_or(GRACE, Time::span),
             creation_time: written.creation_time.map_or(Span::ZERO, Time::span),
+            retries: written.retries,
             without: written.without,
+            mounts: written.mounts.into_iter().collect(),
             read_only: written.read_only,
             writable: written.writable,
         })))

@@ -9,7 +9,7 @@ use tidelock_protocol::world::{
 };
 
 use crate::document::values::Owner;
-use crate::document::{DirectoryKind, Document, File, Located, Role, Settings};
+use crate::document::{DirectoryKind, Document, File, Located, Settings};
 use crate::error::{Mistake, Result};
 use crate::hosts::HostInstance;
 use crate::placeholders::Filler;
@@ -27,11 +27,11 @@ pub fn all_written(document: &Document) -> impl Iterator<Item = &(Located<String
 /// Checks the entries and the patterns of paths, and reads the templates.
 pub fn read(document: &Document, read: &mut ReadSideFile<'_>) -> Result<()> {
     for (path, file) in all_written(document) {
-        let sources = [&file.bind, &file.template, &file.text, &file.same_as].map(Option::is_some);
+        let sources = [&file.bind, &file.template, &file.text].map(Option::is_some);
         if sources.into_iter().chain([file.kind.is_some()]).filter(|&is_given| is_given).count()
             != 1
         {
-            let help = "give it one of `bind`, `template`, `text`, `same_as` and `type`";
+            let help = "give it one of `bind`, `template`, `text` and `type`";
             return Err(path.mistake("a file has exactly one source", help));
         }
         check_path(path, &path.bytes)?;
@@ -47,7 +47,7 @@ pub fn read(document: &Document, read: &mut ReadSideFile<'_>) -> Result<()> {
     Ok(())
 }
 
-fn check_path(path: &str, bytes: &Range<usize>) -> Result<()> {
+pub fn check_path(path: &str, bytes: &Range<usize>) -> Result<()> {
     let mut names = path.split('/').filter(|name| !matches!(*name, "" | "."));
     let is_kernels = |first: &str| path.starts_with('/') && matches!(first, "proc" | "sys");
     if names.clone().next().is_none_or(is_kernels)
@@ -99,16 +99,6 @@ pub fn text_of(scenario: &Scenario, host: &HostInstance, file: &File) -> Result<
         file.template.as_ref().map(|it| String::from_utf8_lossy(&scenario.side_files[&it.value]));
     let filler = Filler::new(&scenario.hosts, host, &written.bytes);
     filler.text(template.as_deref().unwrap_or(written)).map(Some)
-}
-
-/// Returns the absolute path that the entry's `same_as` names on `host`.
-pub fn same_as(scenario: &Scenario, host: &HostInstance, file: &File) -> Result<Option<String>> {
-    let Some(written) = &file.same_as else { return Ok(None) };
-    if host.written(&scenario.document).role != Some(Role::Pod) {
-        return Err(written.mistake("`same_as` is for pods", "use a `bind`, or make a link"));
-    }
-    let path = Filler::new(&scenario.hosts, host, &written.bytes).text(written)?;
-    check_path(&path, &written.bytes).map(|()| Some(absolute(&path, host)))
 }
 
 /// A relative path starts at the host's working directory.
@@ -167,9 +157,7 @@ impl View {
                 (_, Some(text), _) => FileSource::Text(text),
                 (.., Some(DirectoryKind::Tmpfs)) => FileSource::Tmpfs,
                 (.., Some(DirectoryKind::Volume)) => FileSource::Volume,
-                _ => {
-                    same_as(scenario, host, file)?.map_or(FileSource::Directory, FileSource::SameAs)
-                }
+                _ => FileSource::Directory,
             };
             let owner = file.owner.as_ref().map(|it| owner_on(document, host, it)).transpose()?;
             let mode = file.mode.map(|it| it.0);

@@ -1,6 +1,7 @@
 //! One container as a process: its command, its user, its probes and its hook.
 
 use std::collections::BTreeMap;
+use std::iter::zip;
 use std::path::Path;
 
 use serde_json::{Value, json};
@@ -19,6 +20,8 @@ use crate::{Error, Result};
 
 /// The kubelet restarts at once, and then backs off from 10 s to 5 min. Our delay is constant.
 const RESTART_DELAY: &str = "1s";
+/// The Job controller's first delay, which it doubles.
+const JOBS_BACK_OFF: &str = "10s";
 /// Helm looks this often whether all is ready, and no test is made sooner.
 const TIME_TO_NOTICE: &str = "2s";
 const READ_ONLY_ROOT: &str = "readOnlyRootFilesystem";
@@ -36,7 +39,8 @@ pub(super) struct Translator<'a, 'r> {
     pub keys: Keys,
     pub image: &'a Image,
     directory: String,
-    written_paths: Vec<&'a str>,
+    /// The mounts whose files a scenario can't find at these paths before it runs.
+    late_paths: Vec<&'a str>,
     variables: Variables,
     pub report: &'a mut Report<'r>,
 }
@@ -72,8 +76,9 @@ impl Container {
         let variables = environment::variables(&mut keys, self, workload, cluster)?;
         let directory =
             image.working_directory(keys.take_text("workingDir")?.filter(|path| !path.is_empty()));
-        let written_paths = volumes::written_paths(self, workload);
-        Translator { written_paths, container: self, keys, image, directory, variables, report }
+        let mut late_paths = volumes::written_paths(self, workload);
+        late_paths.extend(mounted.elsewhere.keys().map(String::as_str));
+        Translator { late_paths, container: self, keys, image, directory, variables, report }
             .translate(workload, mounted)
     }
 }
@@ -103,7 +108,9 @@ impl Translator<'_, '_> {
             Role::Init | Role::InitApart => workload.restart.and(Some("on_failure")),
         };
         process["restart"] = json!(restart);
-        process["restart_delay"] = json!(restart.and(Some(RESTART_DELAY)));
+        process["restart_delay"] = json!(
+            restart.and(Some(self.retries(workload).map_or(RESTART_DELAY, |_| JOBS_BACK_OFF)))
+        );
         if restart == Some("always") {
             process["expected_final_state"] = json!("running");
             let has_sign = probes.iter().any(|probe| probe["type"] != "liveness");
@@ -114,6 +121,10 @@ impl Translator<'_, '_> {
         process["container"] = self.settings(workload, probes, mounted)?;
         self.report.omissions.used_leftovers(&self.container.title, "", self.keys);
         Ok(Translated { process, groups: identity.groups })
+    }
+
+    fn retries(&self, workload: &Workload) -> Option<u32> {
+        workload.retries.filter(|_| self.container.role != Role::Sidecar)
     }
 
     /// Returns the process's `container`.
@@ -133,7 +144,9 @@ impl Translator<'_, '_> {
             "stop_signal": self.image.config.stop_signal.as_ref().filter(|name| name.parse::<Signal>().is_ok()),
             "grace": grace.map(|seconds| format!("{seconds}s")),
             "creation_time": (workload.stage == Stage::Test).then_some(TIME_TO_NOTICE),
-            "without": spell_all(&mounted.without)?,
+            "retries": self.retries(workload),
+            "without": mounted.without,
+            "mounts": BTreeMap::from_iter(zip(spell_all(mounted.elsewhere.keys())?, spell_all(mounted.elsewhere.values())?)),
             "read_only": spell_all(mounted.read_only.iter().chain(&root))?,
             "writable": spell_all(of_image.flat_map(BTreeMap::keys))?,
         }))
@@ -152,7 +165,7 @@ impl Translator<'_, '_> {
         let mut words = in_scenario(words, &self.directory);
         // A scenario's programs must be there before it runs, and an init container may bring this one.
         let is_in_volume = |program: &String| {
-            self.written_paths.iter().any(|path| Path::new(program).starts_with(path))
+            self.late_paths.iter().any(|path| Path::new(program).starts_with(path))
         };
         if words.first().is_some_and(is_in_volume) {
             words.splice(..0, self.image.tool("env"));

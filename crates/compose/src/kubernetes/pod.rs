@@ -215,11 +215,6 @@ impl<'a> Host<'a> {
             if let Some(own) = process["environment"].as_object_mut() {
                 own.retain(|name, _| !shared.contains_key(name));
             }
-            if let Some(directory) =
-                process["working_directory"].as_str().filter(|path| *path != "/")
-            {
-                files.entry(directory).or_insert(self.image.directory(directory));
-            }
         }
         let (user, groups) = self.identity.unwrap_or_default();
         json!({

@@ -19,6 +19,9 @@ use crate::{Error, Result};
 /// The kinds of volume whose files come from the manifests, and that no container can write.
 const PROJECTED: [&str; 4] = ["configMap", "secret", "downwardAPI", "projected"];
 
+/// The host has here those volumes whose paths are in the way of another container's.
+const SPARE_HOMES: &str = "/.volumes";
+
 #[derive(Clone, PartialEq)]
 struct Mount {
     volume: String,
@@ -44,7 +47,10 @@ pub fn written_paths<'a>(container: &'a Container, workload: &Workload) -> Vec<&
 
 /// How one container's mounts differ from those of its host, by their paths.
 pub struct Mounted {
+    /// As the scenario spells them.
     pub without: Vec<String>,
+    /// For each of its mounts that is no home, the host's path of those files.
+    pub elsewhere: BTreeMap<String, String>,
     pub read_only: Vec<String>,
 }
 
@@ -59,48 +65,64 @@ pub fn lay_out(
     containers.sort_by_key(|container| container.role != Role::Main);
     let uses =
         containers.iter().map(|container| layout.uses(container)).collect::<Result<Vec<_>>>()?;
-    let all = layout.one_for_each_path(uses.iter().flatten().map(|(mount, _)| mount));
-    let mounts = Mounts { all, workload: pod.workload };
-    for &mount in &mounts.all {
-        layout
-            .place(mount, &mounts)
-            .map_err(|error| error.within(format!("volume `{}`", mount.volume)))?;
+    let mut homes = Homes::choose(&uses, pod.workload);
+    for Home { mount, files } in &mut homes.all {
+        layout.mount(mount).map_err(|error| error.within(format!("volume `{}`", mount.volume)))?;
+        *files = std::mem::take(&mut layout.files);
     }
     let titles = containers.iter().map(|container| container.title.clone());
-    Ok((layout.files, titles.zip(uses.iter().map(|own| mounts.seen_with(own))).collect()))
+    let mounted = titles.zip(uses.iter().map(|own| homes.seen_with(own))).collect();
+    Ok((homes.all.into_iter().flat_map(|home| home.files).collect(), mounted))
 }
 
 /// A container's mount, and whether it is read-only.
 type Use = (Mount, bool);
 
-/// The mounts of all of a host's containers, those of the main ones first.
-struct Mounts<'a> {
-    all: Vec<&'a Mount>,
+/// Where the host has a volume, or a part of one. Containers mount it from there.
+struct Home {
+    mount: Mount,
+    /// Its entries of the host's `files`.
+    files: Keys,
+}
+
+struct Homes<'a> {
+    all: Vec<Home>,
     workload: &'a Workload,
 }
 
-impl<'a> Mounts<'a> {
-    /// Files that are written can be in only one place, which is the widest mount that has them.
-    fn home_of(&self, mount: &'a Mount) -> &'a Mount {
-        let holds_it = |other: &&Mount| {
-            other.volume == mount.volume
-                && Path::new(&mount.part).starts_with(&other.part)
-                && !is_projected(self.workload, &mount.volume)
-        };
-        let holders = self.all.iter().copied().filter(holds_it);
-        holders.min_by_key(|other| other.part.len()).unwrap_or(mount)
+impl<'a> Homes<'a> {
+    /// Each volume's home is its widest mount, so that `logs` and faults name the paths that the programs do.
+    /// `uses` has the mounts of each container, the main ones first.
+    fn choose(uses: &[Vec<Use>], workload: &'a Workload) -> Self {
+        let mut mounts = Vec::from_iter(uses.iter().flatten().map(|(mount, _)| mount.clone()));
+        mounts.sort_by_key(|mount| (is_projected(workload, &mount.volume), mount.part.len()));
+        let mut homes = Self { all: Vec::new(), workload };
+        for mut mount in mounts {
+            let is_free = homes.all.iter().all(|Home { mount: other, .. }| {
+                may_lie_in(&mount, other, uses) && may_lie_in(other, &mount, uses)
+            });
+            if homes.source_of(&mount).is_none() {
+                if !is_free {
+                    mount.path = format!("{SPARE_HOMES}/{}-{}", mount.volume, homes.all.len());
+                }
+                homes.all.push(Home { mount, files: Keys::new() });
+            }
+        }
+        homes
     }
 
-    /// Returns where the files of `mount` are, unless it is their home.
-    fn source_of(&self, mount: &'a Mount) -> Option<String> {
-        let home = Some(self.home_of(mount)).filter(|home| *home != mount)?;
-        moved(&mount.part, &home.part, &home.path)
+    /// Returns the home that has the files of `mount`, and their path on the host.
+    fn source_of(&self, mount: &Mount) -> Option<(&Home, String)> {
+        // Nobody writes a projected volume, so each part of one can be a copy.
+        let is_copied = is_projected(self.workload, &mount.volume);
+        let of_volume = self.all.iter().filter(|home| home.mount.volume == mount.volume);
+        let mut fitting = of_volume.filter(|home| !is_copied || home.mount.part == mount.part);
+        fitting
+            .find_map(|home| Some((home, moved(&mount.part, &home.mount.part, &home.mount.path)?)))
     }
 
-    /// A container keeps the home of each of its mounts, since `getcwd` gives paths there.
-    fn seen_with(&self, uses: &'a [Use]) -> Mounted {
-        let is_used =
-            |mount: &Mount| uses.iter().any(|(own, _)| own == mount || self.home_of(own) == mount);
+    fn seen_with(&self, uses: &[Use]) -> Mounted {
+        let mounts = uses.iter().map(|(mount, _)| mount);
         let is_written = |mount: &Mount| {
             let mut written = uses
                 .iter()
@@ -110,17 +132,30 @@ impl<'a> Mounts<'a> {
                     || Path::new(&mount.part).starts_with(&own.part)
             })
         };
-        let path = |mount: &Mount| mount.path.clone();
+        let from_elsewhere = |mount: &Mount| {
+            let (home, source) = self.source_of(mount)?;
+            let is_left_out = home.files.is_empty();
+            (home.mount != *mount && !is_left_out).then(|| (mount.path.clone(), source))
+        };
+        let others = self.all.iter().filter(|home| mounts.clone().all(|own| *own != home.mount));
+        let read_only = mounts.clone().filter(|mount| !is_written(mount));
         Mounted {
-            without: self.all.iter().copied().filter(|mount| !is_used(mount)).map(path).collect(),
-            read_only: uses
-                .iter()
-                .map(|(mount, _)| mount)
-                .filter(|mount| !is_written(mount))
-                .map(path)
-                .collect(),
+            without: others.flat_map(|home| home.files.keys().cloned()).collect(),
+            elsewhere: mounts.clone().filter_map(from_elsewhere).collect(),
+            read_only: read_only.map(|mount| mount.path.clone()).collect(),
         }
     }
+}
+
+/// Whoever mounts a home gets the homes inside it too. That is right only if it has both as the host does.
+fn may_lie_in(inner: &Mount, outer: &Mount, uses: &[Vec<Use>]) -> bool {
+    let has_both_or_no_outer = |own: &Vec<Use>| {
+        let mounts = own.iter().map(|(mount, _)| mount);
+        let mut of_outer = mounts.clone().filter(|mount| mount.volume == outer.volume);
+        of_outer.all(|mount| mount == outer && mounts.clone().any(|other| other == inner))
+    };
+    !Path::new(&inner.path).starts_with(&outer.path)
+        || inner.path != outer.path && uses.iter().all(has_both_or_no_outer)
 }
 
 /// Returns where `path` comes to be if the directory `from` is moved `to`, unless it lies outside that.
@@ -168,49 +203,6 @@ impl Layout<'_, '_> {
             Ok((mount, is_read_only))
         };
         keys.take_mappings("volumeMounts")?.into_iter().map(read).collect()
-    }
-
-    fn one_for_each_path<'m>(&mut self, mounts: impl Iterator<Item = &'m Mount>) -> Vec<&'m Mount> {
-        let mut all = Vec::<&Mount>::new();
-        for mount in mounts {
-            match all.iter().copied().find(|other| other.path == mount.path) {
-                None => all.push(mount),
-                Some(other) if other == mount => {}
-                Some(Mount { volume, path, .. }) => {
-                    self.refuse(mount, format!("a pod has one volume at each path, and another container has `{volume}` at {path}"));
-                }
-            }
-        }
-        all
-    }
-
-    fn place(&mut self, mount: &Mount, mounts: &Mounts<'_>) -> Result<()> {
-        let others = mounts.all.iter().copied().filter(|other| *other != mount);
-        let around = others.filter(|other| Path::new(&mount.path).starts_with(&other.path));
-        let outer = around.max_by_key(|other| other.path.len());
-        let in_home =
-            outer.and_then(|outer| moved(&mount.path, &outer.path, &mounts.source_of(outer)?));
-        match mounts.source_of(mount) {
-            None => {
-                return self.mount(&Mount {
-                    path: in_home.unwrap_or(mount.path.clone()),
-                    ..mount.clone()
-                });
-            }
-            Some(source) if outer.is_some() && source != mount.path => {
-                self.refuse(
-                    mount,
-                    format!(
-                        "it is at {source}, and can't be inside a mount, at {}, too",
-                        mount.path
-                    ),
-                );
-            }
-            Some(source) => {
-                _ = self.files.insert(spell(&mount.path)?, json!({ "same_as": spell(&source)? }))
-            }
-        }
-        Ok(())
     }
 
     fn owner(&self) -> String {

@@ -49,6 +49,8 @@ pub struct Workload {
     pub annotations: Keys,
     /// The policy of its main containers, as a scenario writes it.
     pub restart: Option<&'static str>,
+    /// How often each of a Job's pods may be tried again.
+    pub retries: Option<u32>,
     /// Whether each pod waits until the one before it is ready.
     pub is_ordered: bool,
     /// In the order in which they start.
@@ -60,6 +62,7 @@ pub struct Workload {
 }
 
 pub const COMPLETION_INDEX: &str = "batch.kubernetes.io/job-completion-index";
+const BACKOFF_LIMIT: u32 = 6;
 const MAX_LABEL_BYTES: usize = 63;
 /// A name of this length leaves room in a label for an index.
 const MAX_STEM_BYTES: usize = 57;
@@ -110,6 +113,7 @@ impl Workload {
                 Some("Never") => None,
                 Some(other) => return Err(Error::new(format!("`{other}` is no restart policy"))),
             },
+            retries: None,
             is_ordered: false,
             containers: Vec::new(),
             volumes: Keys::new(),
@@ -175,11 +179,10 @@ impl Workload {
         if at_once < self.count {
             report.refuse(&format!("{}/parallelism", self.host), "all of a Job's pods run at once");
         }
-        self.restart = (outer.take_number("backoffLimit")? != Some(0)).then_some("on_failure");
-        if self.restart.is_some() {
-            let reason = "a Job is tried until it succeeds, and a try that fails fails the run, unless you `allow` it";
-            report.omissions.add(&self.host, "backoffLimit", reason);
-        }
+        // The pods share the limit.
+        let limit = outer.take_number("backoffLimit")?.unwrap_or(BACKOFF_LIMIT);
+        self.retries = limit.checked_div(self.count).filter(|&retries| retries > 0);
+        self.restart = self.retries.and(Some("on_failure"));
         if outer.take("completionMode") == "Indexed" {
             self.annotations.insert(COMPLETION_INDEX.into(), json!(INDEX));
         }

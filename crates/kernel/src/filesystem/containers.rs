@@ -2,22 +2,39 @@
 //!
 //! In a pod, each start of a container gets a new tree from the image. The host's own tree holds the volumes,
 //! and a container's tree only *borrows* them: it has an entry for each, and is not its parent. So power cuts and
-//! the disk's faults find a volume in one place, however many containers have it.
+//! the disk's faults find a volume in one place, however many containers have it. A mount inside a borrowed
+//! directory gets no entry, since other containers would see that. Only this container's paths cross into it.
 
-use tidelock_protocol::world::{FileSource, PlannedFile};
+use tidelock_protocol::world::container::Container;
 
 use super::dentry::Dentry;
-use super::mounts::{self, is_mount, make_dirs};
+use super::mounts::{self, Mounted, make_dirs};
 use super::walk::Walk;
 use super::{Body, Filesystem, context, names, persistence};
 use crate::prelude::*;
 
 pub struct ContainerFiles {
     root: Dentry,
-    /// Each borrowed file, and the directory of this tree that it is in.
-    borrowed: Vec<(Dentry, Dentry)>,
+    borrowed: Vec<Borrowed>,
     read_only: Vec<Dentry>,
     writable: Vec<Dentry>,
+}
+
+/// A file of the host's tree, which a container finds as `name` in `dir`.
+struct Borrowed {
+    file: Dentry,
+    dir: Dentry,
+    name: Box<[u8]>,
+    /// From the container's root, when it was mounted.
+    path: Vec<u8>,
+}
+
+/// What is laid over a container's image.
+enum Layer {
+    /// The file at this place in the host's plan.
+    Planned(usize),
+    /// What the host has at this path.
+    Mount(String),
 }
 
 /// The process at `place` is about to start. If it is a container, it gets its files.
@@ -25,17 +42,20 @@ pub fn prepare(kernel: &mut Kernel, place: u32) {
     let Some(container) = kernel.plan.processes[place as usize].lifecycle.container.clone() else {
         return;
     };
-    let (root, working_directory) = context::top(kernel);
-    let writable = vec![working_directory.clone()];
-    let mut files = ContainerFiles { root, borrowed: Vec::new(), read_only: Vec::new(), writable };
+    let (of_host, working_directory) = context::top(kernel);
     discard(kernel, place);
-    if kernel.plan.is_pod {
-        files.make_own_tree(kernel, working_directory, &container.without);
-    }
-    let mut at = |path: &String| find(kernel, &files.root, path);
-    files.read_only.extend(container.read_only.iter().filter_map(&mut at));
-    files.writable.extend(container.writable.iter().filter_map(at));
+    // All numbers of a tree follow from that of its root, and no two living files may share one.
+    let number = kernel.plan.is_pod.then(|| names::next_number(&mut kernel.filesystem));
+    let root = number.map_or(of_host.clone(), |number| mounts::bare_root(kernel, number));
+    let (borrowed, read_only, writable) = (vec![], vec![], vec![working_directory.clone()]);
+    let files = ContainerFiles { root: root.clone(), borrowed, read_only, writable };
     kernel.filesystem.containers.insert(place, files);
+    let mut builder = Builder { kernel, place, root, of_host };
+    if number.is_some() {
+        builder.borrow_standard_mounts(working_directory);
+        builder.lay_all(&container);
+    }
+    builder.restrict(&container);
 }
 
 /// Throws away what the container at `place` has written outside its volumes.
@@ -61,62 +81,97 @@ fn own_descendants(root: &Dentry) -> Vec<Dentry> {
     all
 }
 
-impl ContainerFiles {
-    fn make_own_tree(
-        &mut self,
-        kernel: &mut Kernel,
-        working_directory: Dentry,
-        without: &[String],
-    ) {
-        // All numbers of a tree follow from that of its root, and no two living files may share one.
-        let number = names::next_number(&mut kernel.filesystem);
-        let of_host = core::mem::replace(&mut self.root, mounts::bare_root(kernel, number));
-        for path in ["/dev", "/proc", "/sys"] {
-            if let Some(file) = find(kernel, &of_host, path) {
-                self.borrow(file, self.root.clone(), &path[1..]);
-            }
-        }
-        let path = kernel.plan.working_directory.clone();
-        let (above, name) = path.rsplit_once('/').unwrap_or_default();
-        self.borrow(working_directory, make_dirs(kernel, &self.root, above), name);
-        let mut pending = Vec::from_iter(0..kernel.plan.files.len());
-        pending.retain(|&place| {
-            !without.contains(&kernel.plan.files[place].path)
-                && !is_content_of_mount(&kernel.plan.files, place)
-        });
-        while !pending.is_empty() {
-            let place = pending.remove(mounts::next_to_lay(kernel, &self.root, &pending));
-            self.lay(kernel, &of_host, place);
-        }
-    }
-
-    fn lay(&mut self, kernel: &mut Kernel, of_host: &Dentry, place: usize) {
-        let Some((dir, name)) = mounts::mount_point(kernel, &self.root, place) else { return };
-        let mount = match kernel.plan.files[place].source.clone() {
-            FileSource::SameAs(path) => Some(find_or_make(kernel, of_host, &path)),
-            _ => kernel.filesystem.mounts.roots.get(&place).cloned(),
-        };
-        match mount {
-            // What lies in a borrowed directory has come with that.
-            _ if !dir.ancestry().any(|above| above.is_same_file(&self.root)) => {}
-            Some(mount) => self.borrow(mount, dir, &name),
-            None => drop(mounts::lay(kernel, &self.root, place)),
-        }
-    }
-
-    fn borrow(&mut self, file: Dentry, dir: Dentry, name: &str) {
-        dir.cover_origin(name.as_bytes(), file.clone());
-        self.borrowed.push((file, dir));
-    }
+/// Puts together the files of the container at `place`.
+struct Builder<'a> {
+    kernel: &'a mut Kernel,
+    place: u32,
+    root: Dentry,
+    of_host: Dentry,
 }
 
-/// Whether the file at `place` comes and goes with a mount that it lies in.
-fn is_content_of_mount(files: &[PlannedFile], place: usize) -> bool {
-    let holds = |outer: &PlannedFile| {
-        files[place].path.strip_prefix(&outer.path).is_some_and(|rest| rest.starts_with('/'))
-    };
-    matches!(files[place].source, FileSource::Text(_))
-        && files.iter().any(|outer| is_mount(&outer.source) && holds(outer))
+impl Builder<'_> {
+    fn files(&mut self) -> &mut ContainerFiles {
+        self.kernel.filesystem.containers.get_mut(&self.place).expect("`prepare` has added them")
+    }
+
+    fn borrow_standard_mounts(&mut self, working_directory: Dentry) {
+        for path in ["/dev", "/proc", "/sys"] {
+            if let Some(file) = find(self.kernel, &self.of_host, path) {
+                self.borrow(file, path);
+            }
+        }
+        self.borrow(working_directory, &self.kernel.plan.working_directory.clone());
+    }
+
+    fn lay_all(&mut self, container: &Container) {
+        let planned = self.kernel.plan.files.iter().enumerate();
+        let planned = planned.filter(|(_, file)| !container.without.contains(&file.path));
+        let planned = planned.map(|(place, file)| (file.path.clone(), Layer::Planned(place)));
+        let own = container.mounts.iter().cloned().map(|(path, from)| (path, Layer::Mount(from)));
+        let mut layers = Vec::from_iter(planned.chain(own));
+        layers.sort_by_cached_key(|(path, _)| mounts::resolved_path(self.kernel, &self.root, path));
+        layers.into_iter().for_each(|(path, layer)| self.lay(&path, layer));
+        // A runtime makes a missing working directory as root.
+        if let Some(path) = self.kernel.plan.processes[self.place as usize].directory.clone()
+            && find(self.kernel, &self.root, &path).is_none()
+        {
+            mounts::assign(&make_dirs(self.kernel, &self.root, &path), None, Some((0, 0)));
+        }
+    }
+
+    fn lay(&mut self, path: &str, layer: Layer) {
+        let file = match layer {
+            Layer::Mount(source) => Some(find_or_make(self.kernel, &self.of_host, &source)),
+            Layer::Planned(place) => match self.kernel.filesystem.mounts.roots.get(&place).cloned()
+            {
+                None if self.is_in_own_tree(path) => {
+                    return drop(mounts::lay(self.kernel, &self.root, place));
+                }
+                mount => mount.or_else(|| find(self.kernel, &self.of_host, path)),
+            },
+        };
+        file.into_iter().for_each(|file| self.borrow(file, path));
+    }
+
+    fn is_in_own_tree(&mut self, path: &str) -> bool {
+        self.mount_point(path).0.ancestry().any(|above| above.is_same_file(&self.root))
+    }
+
+    /// Returns the directory and the name for `path`. A mount covers the directory that a link leads to.
+    fn mount_point(&mut self, path: &str) -> (Dentry, Box<[u8]>) {
+        let covered = find(self.kernel, &self.root, path).filter(|file| file.is_dir());
+        let above = |dir: &Dentry| self.kernel.filesystem.parent_in(&self.root, dir);
+        let covered = covered.filter(|dir| above(dir).is_some_and(|above| dir.is_child_of(&above)));
+        covered.and_then(|dir| Some((dir.parent()?, dir.name()))).unwrap_or_else(|| {
+            let (above, name) = path.rsplit_once('/').unwrap_or_default();
+            (make_dirs(self.kernel, &self.root, above), name.as_bytes().into())
+        })
+    }
+
+    fn borrow(&mut self, file: Dentry, path: &str) {
+        let (dir, name) = self.mount_point(path);
+        match (self.is_in_own_tree(path), dir.child(self.kernel, &name)) {
+            (true, _) => dir.cover_origin(&name, file.clone()),
+            // It has come with the directory.
+            (false, Ok(Some(there))) if there.is_same_file(&file) && !file.is_mount_root() => {
+                return;
+            }
+            (false, Ok(None)) => mounts::make_mount_point(self.kernel, &dir, &name, &file),
+            (false, _) => {}
+        }
+        let above = self.kernel.filesystem.path_in(&self.root, &dir);
+        let path = [above.strip_suffix(b"/").unwrap_or(&above), b"/", &name].concat();
+        self.files().borrowed.push(Borrowed { file, dir, name, path });
+    }
+
+    fn restrict(&mut self, container: &Container) {
+        let mut find_all = |paths: &[String]| {
+            Vec::from_iter(paths.iter().filter_map(|path| find(self.kernel, &self.root, path)))
+        };
+        let (read_only, writable) = (find_all(&container.read_only), find_all(&container.writable));
+        self.files().read_only = read_only;
+        self.files().writable.extend(writable);
+    }
 }
 
 /// The kubelet makes a `subPath` that is missing a directory, with the mode of its volume.
@@ -142,16 +197,61 @@ impl Filesystem {
         self.containers.keys().filter_map(|&place| self.own_root(place)).flat_map(own_descendants)
     }
 
+    fn borrowed_by(&self, root: &Dentry) -> impl DoubleEndedIterator<Item = &Borrowed> {
+        let tree = self.containers.values().find(|files| files.root.is_same_file(root));
+        tree.into_iter().flat_map(|files| &files.borrowed)
+    }
+
+    fn mount_of(&self, root: &Dentry, file: &Dentry) -> Option<&Borrowed> {
+        self.borrowed_by(root).find(|mount| mount.file.is_same_file(file))
+    }
+
     /// Returns what `..` in `dir` means in the tree of `root`.
     pub(super) fn parent_in(&self, root: &Dentry, dir: &Dentry) -> Option<Dentry> {
-        let tree = self.containers.values().filter(|files| files.root.is_same_file(root));
-        let mut borrowed = tree.flat_map(|files| &files.borrowed);
-        let own = borrowed.find(|(file, _)| file.is_same_file(dir));
-        own.map(|(_, parent)| parent.clone()).or_else(|| dir.parent())
+        self.mount_of(root, dir).map(|mount| mount.dir.clone()).or_else(|| dir.parent())
+    }
+
+    /// Returns what the tree of `root` has mounted over `name` in `dir`.
+    #[inline]
+    pub(super) fn mounted_in(&self, root: &Dentry, dir: &Dentry, name: &[u8]) -> Option<Dentry> {
+        let is_there = |mount: &&Borrowed| mount.dir.is_same_file(dir) && *mount.name == *name;
+        self.borrowed_by(root).rfind(is_there).map(|mount| mount.file.clone())
+    }
+
+    /// Returns the path of a borrowed `file` in the tree of `root`, through the widest mount that has it.
+    fn borrowed_path(&self, root: &Dentry, file: &Dentry) -> Option<Vec<u8>> {
+        self.borrowed_by(root).next()?;
+        let mount = file.ancestry().filter_map(|above| self.mount_of(root, &above)).last()?;
+        let whole = file.path();
+        Some([&mount.path, whole.strip_prefix(&*mount.file.path_below(None))?].concat())
+    }
+
+    /// Returns the path from `root` to `file`.
+    pub fn path_in(&self, root: &Dentry, file: &Dentry) -> Vec<u8> {
+        self.borrowed_path(root, file).unwrap_or_else(|| file.path_below(Some(root)))
+    }
+
+    /// Returns the volumes in the tree of `root`, unless that is the host's.
+    pub(super) fn mounts_in(&self, root: &Dentry) -> Option<Vec<Mounted>> {
+        self.borrowed_by(root).next()?;
+        let is_planned = |mount: &&Borrowed| mount.file.mount_id() != mount.file.volume.mount_id();
+        let line = |Borrowed { file, dir, path, .. }: &Borrowed| Mounted {
+            id: file.mount_id(),
+            parent_id: dir.mount_id(),
+            volume: file.volume,
+            path: path.clone(),
+        };
+        Some(self.borrowed_by(root).filter(is_planned).map(line).collect())
     }
 }
 
 impl Dentry {
+    /// Returns its [path](Self::path) in the caller's container.
+    pub fn callers_path(&self, kernel: &Kernel) -> Vec<u8> {
+        let own = kernel.filesystem.borrowed_path(&kernel.fs_context().root, self);
+        own.unwrap_or_else(|| self.path())
+    }
+
     /// False if `dir` has only borrowed it.
     pub(super) fn is_child_of(&self, dir: &Dentry) -> bool {
         self.parent().is_some_and(|parent| parent.is_same_file(dir))

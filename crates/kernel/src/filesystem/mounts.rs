@@ -47,12 +47,14 @@ pub fn mount_table(kernel: &Kernel) -> Vec<Mounted> {
         let parent_id = Volume::MOUNTED.iter().rfind(is_above).map_or(0, |it| it.0.mount_id());
         Mounted { id: volume.mount_id(), parent_id, volume, path: path.into() }
     });
-    let mut planned = Vec::from_iter(kernel.filesystem.mounts.roots.values().map(|root| Mounted {
+    let of_host = kernel.filesystem.mounts.roots.values().map(|root| Mounted {
         id: root.mount_id(),
         parent_id: root.parent().map_or(0, |parent| parent.mount_id()),
         volume: root.volume,
         path: root.path(),
-    }));
+    });
+    let own = kernel.filesystem.mounts_in(&kernel.fs_context().root);
+    let mut planned = own.unwrap_or_else(|| of_host.collect());
     planned.sort_by(|first, second| first.path.cmp(&second.path));
     standard.chain(planned).collect()
 }
@@ -160,7 +162,7 @@ fn transplant(file: &Dentry, dir: &Dentry, name: &str) {
 }
 
 /// The first of `pending`, unless links make another a mount above it, which would hide it.
-pub(super) fn next_to_lay(kernel: &mut Kernel, root: &Dentry, pending: &[usize]) -> usize {
+fn next_to_lay(kernel: &mut Kernel, root: &Dentry, pending: &[usize]) -> usize {
     let (mut next, mut path) = (0, resolved(kernel, root, pending[0]));
     for (index, &place) in pending.iter().enumerate().skip(1) {
         if is_mount(&kernel.plan.files[place].source) {
@@ -173,14 +175,18 @@ pub(super) fn next_to_lay(kernel: &mut Kernel, root: &Dentry, pending: &[usize])
     next
 }
 
-pub(super) fn is_mount(source: &FileSource) -> bool {
+fn is_mount(source: &FileSource) -> bool {
     matches!(source, FileSource::Bind(_) | FileSource::Volume | FileSource::Tmpfs)
 }
 
 /// Where the file at `place` in the plan would lie now. As a mount would, it covers the directory
 /// that a link leads to, and not the link.
 fn resolved(kernel: &mut Kernel, root: &Dentry, place: usize) -> Vec<u8> {
-    let path = kernel.plan.files[place].path.clone().into_bytes();
+    resolved_path(kernel, root, &kernel.plan.files[place].path.clone())
+}
+
+pub(super) fn resolved_path(kernel: &mut Kernel, root: &Dentry, path: &str) -> Vec<u8> {
+    let path = Vec::from(path);
     let mut ends = (1..=path.len()).rev().filter(|&end| path.get(end).is_none_or(|&it| it == b'/'));
     let found = ends.find_map(|end| {
         let dir = Walk::unchecked(kernel, root).dentry(root.clone(), &path[..end], true).ok()?;
@@ -210,18 +216,22 @@ pub fn remount(kernel: &mut Kernel) {
 /// If a guest has renamed a directory above `mount`, only the empty mount point stays there.
 fn mount_again(kernel: &mut Kernel, mount: Dentry, dir: &Dentry, name: &str) {
     if let Some(old) = mount.parent().filter(|it| it.volume == Volume::Disk) {
-        let old_name = String::from_utf8_lossy(&mount.name()).into_owned();
-        if old.is_same_file(dir) && old_name == name {
+        if old.is_same_file(dir) && *mount.name() == *name.as_bytes() {
             return;
         }
-        let (mode, body) = match mount.is_dir() {
-            true => (S_IFDIR | 0o755, Dir::body(None)),
-            false => (S_IFREG | 0o644, Content::body(Image::generated(b""))),
-        };
-        add(kernel, &old, &old_name, mode, Volume::Disk, body);
+        make_mount_point(kernel, &old, &mount.name(), &mount);
     }
     mount.move_to(dir, name.as_bytes());
     dir.cover_origin(name.as_bytes(), mount);
+}
+
+/// Makes `name` in `dir` an empty file or directory, as `mount` needs.
+pub(super) fn make_mount_point(kernel: &mut Kernel, dir: &Dentry, name: &[u8], mount: &Dentry) {
+    let (mode, body) = match mount.is_dir() {
+        true => (S_IFDIR | 0o755, Dir::body(None)),
+        false => (S_IFREG | 0o644, Content::body(Image::generated(b""))),
+    };
+    add(kernel, dir, &String::from_utf8_lossy(name), mode, dir.volume, body);
 }
 
 fn make_runtime_directories(kernel: &mut Kernel, root: &Dentry) {
@@ -283,11 +293,7 @@ pub(super) fn make_dirs(kernel: &mut Kernel, root: &Dentry, path: &str) -> Dentr
 }
 
 /// The directory in which the file at `place` in the plan lies, and its name there.
-pub(super) fn mount_point(
-    kernel: &mut Kernel,
-    root: &Dentry,
-    place: usize,
-) -> Option<(Dentry, String)> {
+fn mount_point(kernel: &mut Kernel, root: &Dentry, place: usize) -> Option<(Dentry, String)> {
     let path = String::from_utf8(resolved(kernel, root, place)).ok()?;
     let (above, name) = path.rsplit_once('/').filter(|(_, name)| !name.is_empty())?;
     Some((make_dirs(kernel, root, above), name.into()))
@@ -307,7 +313,6 @@ pub(super) fn lay(kernel: &mut Kernel, root: &Dentry, place: usize) -> Option<De
             let body = Content::body(Image::generated(&super::assertions::library()));
             add(kernel, dir, name, S_IFREG | 0o755, dir.volume, body)
         }
-        FileSource::SameAs(_) => return None,
         FileSource::Volume if kernel.plan.is_pod => {
             add(kernel, dir, name, S_IFDIR | 0o755, Volume::Disk, Dir::body(None))
         }

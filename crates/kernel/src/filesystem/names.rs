@@ -297,10 +297,13 @@ fn require_removable(
     if dir.mode() & S_ISVTX != 0 && !dentry.is_callers(kernel) && !dir.is_callers(kernel) {
         return Err(Errno::EPERM);
     }
+    let mounted = kernel.filesystem.mounted_in(&kernel.fs_context().root, dir, &dentry.name());
     match (wants_dir, dentry.is_dir()) {
         (true, false) => Err(Errno::ENOTDIR),
         (false, true) => Err(Errno::EISDIR),
-        _ if dentry.is_mount_root() || !dentry.is_child_of(dir) => Err(Errno::EBUSY),
+        _ if dentry.is_mount_root() || !dentry.is_child_of(dir) || mounted.is_some() => {
+            Err(Errno::EBUSY)
+        }
         _ => Ok(()),
     }
 }

@@ -252,7 +252,7 @@ impl PseudoEntry {
     pub fn link_target(self, kernel: &mut Kernel) -> Result<Vec<u8>> {
         match self.shape {
             Shape::Link(read) => read(kernel, self.subject),
-            _ => match self.jump(kernel)?.ok_or(Errno::EINVAL)?.path() {
+            _ => match self.jump(kernel)?.ok_or(Errno::EINVAL)?.callers_path(kernel) {
                 path if path.len() < PATH_MAX as usize => Ok(path),
                 _ => Err(Errno::ENAMETOOLONG.into()),
             },

@@ -150,7 +150,8 @@ impl<'a> Walk<'a> {
             _ if !self.checks_permissions && matches!(dir.body, Body::Pseudo(_)) => None,
             _ => dir.child(self.kernel, name)?,
         };
-        next.map(|next| self.cross(dir, next)).transpose()
+        let mounted = self.kernel.filesystem.mounted_in(&self.root, dir, name);
+        mounted.or(next).map(|next| self.cross(dir, next)).transpose()
     }
 
     /// Goes on from a dentry in `dir`, if that is a link.

@@ -163,4 +163,5 @@ pub fn may_be_allowed(kernel: &mut Kernel, pid: Pid, status: Status) -> bool {
     let names = [&*program, &view(kernel, place).1.path].map(service::file_name);
     let mut allowed = kernel.plan.allowed_ends.iter();
     allowed.any(|end| names.iter().any(|name| end.covers(name, status)))
+        || !status.is_crash() && super::container::retries::is_job(kernel, place)
 }

@@ -5,8 +5,9 @@
 //! phase, by the [`Reason`] and the restart policy. Nothing here asks whether anybody is blamed.
 
 use tidelock_protocol::record::{Action, Hold, State, Status, Wait};
-use tidelock_protocol::world::lifecycle::{Readiness, Runs};
+use tidelock_protocol::world::lifecycle::{Readiness, Restart, Runs};
 
+use super::container::retries;
 use super::ending::{DiskError, Exit, recent_disk_error};
 use super::service::{Phase, record, service, view};
 use super::strikes::Strike;
@@ -140,6 +141,7 @@ pub fn end_start(kernel: &mut Kernel, place: u32, reason: Reason, ending: Option
     let phase = next_phase(kernel, place, reason);
     if let (Phase::Pending { reason: State::Waiting(Wait::Retry), .. }, Some(_)) = (phase, ending) {
         record(kernel, place, ending, Action::WillRestart);
+        service(kernel, place).container.retries_used += 1;
     }
     let own = service(kernel, place);
     (own.phase, own.start.forced_at) = (phase, None);
@@ -153,8 +155,8 @@ pub fn end_start(kernel: &mut Kernel, place: u32, reason: Reason, ending: Option
 
 fn next_phase(kernel: &Kernel, place: u32, reason: Reason) -> Phase {
     let ((own, plan), now) = (view(kernel, place), kernel.now);
-    let policy = plan.lifecycle.restart;
-    let delayed = now + policy.map_or(Span::ZERO, |policy| policy.delay);
+    let policy = retries::policy(kernel, place);
+    let delayed = |policy: Option<Restart>| now + policy.map_or(Span::ZERO, |policy| policy.delay);
     let held = |not_before, hold| Phase::Pending { not_before, reason: State::HeldDown(hold) };
     let is_retried =
         |outcome| policy.is_some_and(|policy| policy.always || outcome == Outcome::Failure);
@@ -162,10 +164,10 @@ fn next_phase(kernel: &Kernel, place: u32, reason: Reason) -> Phase {
         Reason::Disk(error) => held(error.fault_ends, Hold::Disk),
         _ if own.start.forced_at.is_some() => held(now, Hold::Restart),
         Reason::Stop { ends_outage } => {
-            held(if ends_outage { now } else { delayed }, Hold::Restart)
+            held(if ends_outage { now } else { delayed(plan.lifecycle.restart) }, Hold::Restart)
         }
         Reason::Own(outcome) if is_retried(outcome) && !own.is_shut_down => {
-            Phase::Pending { not_before: delayed, reason: State::Waiting(Wait::Retry) }
+            Phase::Pending { not_before: delayed(policy), reason: State::Waiting(Wait::Retry) }
         }
         Reason::Own(Outcome::Expected) => Phase::Finished,
         Reason::Own(_) => Phase::Failed,

@@ -200,7 +200,7 @@ fn getcwd(kernel: &mut Kernel, into: UserPtr<u8>, size: usize) -> SyscallResult 
     if context.directory.is_removed() {
         return Err(Errno::ENOENT.into());
     }
-    let mut path = context.directory.path_below(Some(&context.root));
+    let mut path = kernel.filesystem.path_in(&context.root, &context.directory);
     path.push(0);
     if path.len() > PATH_MAX as usize {
         return Err(Errno::ENAMETOOLONG.into());

@@ -16,8 +16,12 @@ pub struct Container {
     pub grace: Span,
     /// From when the other hosts let it start, until it first does.
     pub creation_time: Span,
+    /// How often it is started again after a failure. The restart's delay doubles with each.
+    pub retries: Option<u32>,
     /// The paths of the host's planned files that its root lacks.
     pub without: Vec<String>,
+    /// Paths of its own, each with the host's path of what it has there.
+    pub mounts: Vec<(String, String)>,
     /// It can change nothing at or below these paths, down to the next mount or one of `writable`.
     pub read_only: Vec<String>,
     pub writable: Vec<String>,

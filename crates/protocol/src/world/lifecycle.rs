@@ -35,6 +35,10 @@ pub struct Lifecycle {
 }
 
 impl Lifecycle {
+    pub fn has_retries(&self) -> bool {
+        self.container.as_ref().is_some_and(|container| container.retries.is_some())
+    }
+
     pub fn always_restarts(&self) -> bool {
         self.restart.is_some_and(|policy| policy.always)
     }

@@ -154,8 +154,6 @@ pub enum FileSource {
     Volume,
     /// A shared library through which programs report assertions.
     AssertionLibrary,
-    /// In a pod's containers: what the host has at this path as each starts, or else a new directory there.
-    SameAs(String),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -3,6 +3,7 @@
 //! the disk. Nothing here asks what a program meant.
 
 mod breach;
+mod jobs;
 
 use std::collections::BTreeMap;
 use std::sync::LazyLock;
@@ -17,6 +18,7 @@ use tidelock_trace::summary::{End, Excuse};
 use tidelock_trace::{Draft, HostSummary};
 
 use self::breach::{BadEnd, BadReport, Objection};
+pub use self::jobs::Jobs;
 use crate::Result;
 use crate::controls::SoundDisk;
 use crate::findings::Finding;
@@ -40,6 +42,7 @@ pub struct Contract<'a> {
     pub allowances: &'a [Allowance],
     /// The run was cut short, so nobody is blamed for a restart that was still to come.
     pub is_interrupted: bool,
+    pub jobs: Jobs,
 }
 
 /// The end of a process that no fault has ended.
@@ -95,6 +98,7 @@ impl Contract<'_> {
         open.retain(|ending| {
             !is_permitted(&|entry| entry.permits_end(&conduct.facts(ending, false)))
         });
+        open.retain(|ending| !self.jobs.excuse(ending));
         let unprovoked = self.first_unprovoked(&conduct, &open, sound_disk)?;
         let gives_up = |ending: &Ending<'_>| {
             ending.follows_disk_error() && unprovoked != Some((ending.id, ending.end))

@@ -1,5 +1,6 @@
 //! A process's `container`, as it is written.
 
+use std::collections::BTreeMap;
 use std::num::NonZeroU32;
 
 use schemars::JsonSchema;
@@ -20,9 +21,14 @@ pub struct Container {
     pub grace: Option<Time>,
     /// It first starts this long after the other hosts of its `after` let it.
     pub creation_time: Option<Time>,
+    /// Its `restart` follows only so many failures, with a delay that doubles each time.
+    pub retries: Option<u32>,
     /// In a pod: the paths of the host's `files` that it doesn't get.
     #[serde(default)]
     pub without: Vec<String>,
+    /// In a pod: paths of its own, each with the host's path of the volume, or the part of one, that it has there.
+    #[serde(default)]
+    pub mounts: BTreeMap<String, String>,
     /// It can change nothing at or below these paths, down to the next mount.
     #[serde(default)]
     pub read_only: Vec<String>,

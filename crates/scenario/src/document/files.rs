@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 use super::Located;
 use super::values::{Mode, Owner};
 
-/// Has one of `bind`, `template`, `text`, `same_as` and `type`.
+/// Has one of `bind`, `template`, `text` and `type`.
 #[derive(Serialize, Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields)]
 pub struct File {
@@ -16,8 +16,6 @@ pub struct File {
     pub template: Option<Located<String>>,
     /// The file's text, which may have placeholders.
     pub text: Option<Located<String>>,
-    /// In a pod's containers: a second mount of this path, which is a volume or lies in one.
-    pub same_as: Option<Located<String>>,
     #[serde(rename = "type")]
     pub kind: Option<DirectoryKind>,
     /// In octal.

@@ -117,7 +117,6 @@ fn spell_settings(commands: Commands<'_>, entry: &mut Value) -> Result<()> {
         written["bind"] = json!(bind.transpose()?.as_deref().map(escape));
         written["text"] = json!(files::text_of(scenario, host, file)?.as_deref().map(escape));
         written["template"] = Value::Null;
-        written["same_as"] = json!(files::same_as(scenario, host, file)?.as_deref().map(escape));
         entry["files"][escape(&path)] = written;
     }
     entry["logs"] =

@@ -4,6 +4,7 @@
 mod grpc;
 mod http;
 pub mod pod;
+pub mod retries;
 mod tries;
 
 use tidelock_protocol::record::{Action, Status};
@@ -22,6 +23,7 @@ const BACK_OFF: Span = Span::from_secs(10);
 pub struct Watch {
     /// Only a container has this, from its first start on.
     pub started_at: Option<Instant>,
+    pub retries_used: u32,
     /// The end of its `creation_time`, once that has begun, or of its latest back-off.
     created_at: Option<Instant>,
     /// One for each probe of the plan.

@@ -6,7 +6,7 @@
 
 **Fix.** That `connect` gives the held datagram its source and destination. IPv6 keeps the first, as on Linux.
 
-**Test.** `socket_corked_connect`, whose `.linux` file is from Debian's 6.1.0-61. `socket_random` keeps its seeds, and sends what is held before it connects, since versions differ there.
+**Test.** `socket_corked_connect`, whose `.linux` file is from Debian's 6.1.0-61. `socket_random` keeps its seeds and its calls. On a kernel that differs here, Tidelock's output is compared with the checksum of 6.18's.
 
 **Cost.** One test for each `connect` of a datagram socket; not measured.
 

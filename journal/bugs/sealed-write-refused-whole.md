@@ -6,8 +6,7 @@
 
 **Fix.** The write stops before the page in which it would pass the end, and fails only if that is its first.
 
-**Test.** `files_sealed_growth`, whose `.linux` file is from Debian's 6.1.0-61. `file_medley` keeps its seeds and is still compared with the running kernel, since a recording would have 14,200 lines.
-On a kernel that refuses such a write whole, it asks for only the pages that 6.1 would take.
+**Test.** `files_sealed_growth`, whose `.linux` file is from Debian's 6.1.0-61. `file_medley` keeps its seeds and its calls. On a kernel that refuses such a write whole, Tidelock's output is compared with the checksum of 6.18's.
 
 **Cost.** One test of a flag for each write; not measured.
 

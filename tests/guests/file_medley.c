@@ -65,17 +65,6 @@ static ino_t inode_of(int fd) {
     return fstat(fd, &status) ? 0 : status.st_ino;
 }
 
-// The length to write at `start`: all of `size`, but for a Linux that would refuse the whole of a write of
-// which 6.1 takes the first pages. That one is given only those. `files_sealed_growth` shows that Tidelock is not such a Linux.
-static long length_at(int fd, off_t start) {
-    struct stat status;
-    int seals = fcntl(fd, F_GET_SEALS);
-    if (seals < 0 || !(seals & F_SEAL_GROW) || checks_seal_by_page()) return size;
-    MUST(fstat(fd, &status));
-    long allowed = (status.st_size & -4096) - start;
-    return start + size > status.st_size && allowed > 0 ? allowed : size;
-}
-
 #define STEP(...) return *text = #__VA_ARGS__, (__VA_ARGS__)
 
 static long step(int fd, int other, const char **text) {
@@ -89,8 +78,8 @@ static long step(int fd, int other, const char **text) {
     case 0 ... 1: STEP(reopen(fd));
     case 2: STEP(make_pipe(fd, other));
     case 3: STEP(place(timerfd_create(CLOCK_MONOTONIC, TFD_NONBLOCK), fd));
-    case 4 ... 9: STEP(write(fd, bytes + draw(100), length_at(fd, lseek(fd, 0, SEEK_CUR))));
-    case 10 ... 11: STEP(pwritev2(fd, &(struct iovec){bytes, length_at(fd, offset)}, 1, offset, flags = draw(3) ? 0 : RWF_APPEND));
+    case 4 ... 9: STEP(write(fd, bytes + draw(100), size));
+    case 10 ... 11: STEP(pwritev2(fd, &(struct iovec){bytes, size}, 1, offset, flags = draw(3) ? 0 : RWF_APPEND));
     case 12 ... 17: STEP(take(fd, flags = !draw(3)));
     case 18 ... 19: STEP(lseek(fd, offset - 1000, flags = draw(3)));
     case 20: STEP(ftruncate(fd, size));
@@ -109,6 +98,7 @@ static long step(int fd, int other, const char **text) {
 }
 
 int main(int count, char **arguments) {
+    NEEDS(checks_seal_by_page());
     static char output[BUFSIZ];
     setbuf(stdout, output), signal(SIGPIPE, SIG_IGN);
     for (size_t i = 0; i < sizeof bytes; i++) bytes[i] = draw(256);

@@ -6,6 +6,8 @@
 #include "../programs/random.h"
 #include "sockets.h"
 
+#include "corked.h"
+
 enum { FIRST = 40, SLOTS = 5, EPOLL = FIRST + SLOTS, STEPS = 70, FIRST_PORT = 61000, PROBE = 0x10 };
 static const struct kind { int family, type; } KINDS[] = {
     {AF_UNIX, SOCK_STREAM}, {AF_UNIX, SOCK_DGRAM}, {AF_UNIX, SOCK_SEQPACKET}, {AF_INET, SOCK_STREAM},
@@ -56,15 +58,8 @@ static int has_name(int fd) {
     return kind.family == AF_UNIX || (is_tcp() ? get(fd, SOL_SOCKET, SO_ACCEPTCONN) : port_of(fd) >= FIRST_PORT);
 }
 
-static void send_held(int fd) {
-    int is_corked = get(fd, SOL_UDP, UDP_CORK);
-    set(fd, SOL_UDP, UDP_CORK, 0), set(fd, SOL_UDP, UDP_CORK, is_corked);
-}
-
 static long join(int fd, int other) {
     struct address name = name_of(other);
-    // Linux's versions differ on whether `connect` redirects a datagram that is held back. `socket_corked_connect` has that case.
-    if (is_udp() && has_name(other)) send_held(fd);
     return has_name(other) && takes(fd, CONNECTS) ? connect(fd, ADDRESS(name)) : 0;
 }
 
@@ -145,6 +140,7 @@ static long step(int fd, int other, const char **text) {
 }
 
 int main(int count, char **arguments) {
+    NEEDS(goes_to_peer(AF_INET, "127.0.0.1", MSG_MORE));
     static char output[BUFSIZ];
     setbuf(stdout, output), pid = getpid();
     for (size_t i = 0; i < sizeof bytes; i++) bytes[i] = i;

@@ -15,13 +15,18 @@ pub fn conformance_guests() -> Vec<String> {
     names
 }
 
-/// The setting that lets a fuzzer's orphans exit with whatever status they have drawn, or crash.
-pub fn allow_any_exit() -> String {
+/// No entry of `allow` can tell a fuzzer from its orphans. So the fuzzer must show that it has lived to its
+/// end, by the counts that it prints as it exits.
+const SURVIVES: &str = r"checks: [{ must_print: '^\d+ [a-z ]+(, \d+ [a-z ]+)+$' }]";
+
+/// Gives the entry `host` of `scenario` orphans that may crash, or exit with whatever status they have drawn.
+pub fn with_wild_orphans(scenario: &str) -> String {
     let exits = (1..=255).map(|status| format!("{{ exit: {status} }}"));
     let crashes = ["ILL", "TRAP", "ABRT", "BUS", "FPE", "SEGV", "SYS"];
     let entries =
         Vec::from_iter(exits.chain(crashes.map(|name| format!("{{ signal: SIG{name} }}"))));
-    format!("allow: [{}]", entries.join(", "))
+    let host = format!(" host: {{ allow: [{}],", entries.join(", "));
+    format!("{}{SURVIVES}\n", scenario.replace(" host: {", &host))
 }
 
 /// `programs/random_calls.c` or `programs/random_programs.c`.
@@ -44,10 +49,8 @@ pub fn with_mutated_calls(guest: &str, seed: u32, cases: u64) -> Bench {
 fn with_scenario(bench: Bench, process: &str) -> Bench {
     let general = "general: { stop_time: 100000h, memory_budget: 4 GiB }";
     let settings = "absent: ['*', ia32], may_crash: ['*'], user: root, dirty_expire: 100000h";
-    let allow = allow_any_exit();
-    let hosts =
-        format!("hosts: {{ host: {{ {settings}, {allow}, processes: [{{ {process} }}] }} }}");
+    let hosts = format!("hosts: {{ host: {{ {settings}, processes: [{{ {process} }}] }} }}");
     let faults = "faults: [{ do: crash, at: 99999h }]";
-    bench.write("scenario.yaml", format!("{general}\n{hosts}\n{faults}\n"));
+    bench.write("scenario.yaml", with_wild_orphans(&format!("{general}\n{hosts}\n{faults}\n")));
     bench
 }

@@ -3,7 +3,8 @@
 //! So must it when it is counted, however often its code cache is flushed.
 //!
 //! A guest that `NEEDS` something that an older Linux or a container lacks has `NAME.linux` beside it,
-//! with what it prints on a Linux that has it. That stands in for the real one where it must.
+//! with what it prints on a Linux that has it. That stands in for the real one where it must. Of a long
+//! output only the checksum is kept, in `NAME.linux-sum`.
 
 use std::fs;
 use std::process::Command;
@@ -20,9 +21,9 @@ fn main() {
 fn agrees(name: &str) -> Result<(), Failed> {
     let bench = Bench::default();
     bench.compile(&format!("guests/{name}.c"), &[]);
-    let native = on_linux(&bench, name);
-
     let scenario = alone(&format!("./{name}"), "") + MAY_CRASH;
+    let native = on_linux(&bench, name, &scenario);
+
     prints(&bench, &scenario, "patched", &native)?;
     bench.tidelock("replay patched --no-fast-path --no-cpuid-faulting --strict-lockstep").expect(0);
     bench.tidelock("replay patched --pack").expect(0);
@@ -31,10 +32,22 @@ fn agrees(name: &str) -> Result<(), Failed> {
     Ok(())
 }
 
-fn on_linux(bench: &Bench, name: &str) -> String {
+fn on_linux(bench: &Bench, name: &str, scenario: &str) -> String {
     const LACKS_SOMETHING: i32 = 77;
     let empty = Bench::default();
     let ended = execute(Command::new(bench.path(name)).env_clear().current_dir(empty.path("")));
+    if let Ok(sum) = fs::read_to_string(root().join(format!("tests/guests/{name}.linux-sum"))) {
+        let output = if ended.code == Some(LACKS_SOMETHING) {
+            bench.run(scenario, "summed", "").expect(0);
+            bench.output("summed", "host", "stdout")
+        } else {
+            ended.expect(0).stdout
+        };
+        bench.write("output", &output);
+        let found = execute(Command::new("sha256sum").arg("output").current_dir(bench.path("")));
+        assert_eq!(found.stdout, sum, "the output is not that of {name}.linux-sum");
+        return output;
+    }
     let Ok(recorded) = fs::read_to_string(root().join(format!("tests/guests/{name}.linux"))) else {
         return ended.expect(0).stdout;
     };

@@ -111,14 +111,21 @@ general: { stop_time: 100h }
 hosts:
   host: { count: 2, latency: 20us, processes: [{ path: ./random_calls, args: '{index} 50000' }] }
 ";
-    let scenario =
-        scenario.replace("count: 2,", &format!("count: 2, {},", fuzzers::allow_any_exit()));
+    let scenario = fuzzers::with_wild_orphans(scenario);
     let bench = bench_for("random_calls", &[], &(scenario + LENIENT));
     bench.tidelock("run scenario.yaml --workers 1 --out run").expect(0);
     bench.tidelock("verify run").expect(0);
     bench.tidelock("replay run --workers 2 --strict-lockstep --no-fast-path").expect(0);
     bench.tidelock("replay run --workers 1 --pack").expect(0);
     assert!(bench.json("run/stats.json")["syscalls"].as_u64() > Some(100_000));
+}
+
+#[test]
+fn a_fuzzer_that_crashes_itself_fails_its_run() {
+    let bench = fuzzers::random("random_calls", 1, 1);
+    let scenario = std::fs::read_to_string(bench.path("scenario.yaml")).unwrap();
+    bench.run(&scenario, "whole", "").expect(0);
+    bench.run(&scenario.replace(", args: 1 1", ""), "crashed", "").expect(1);
 }
 
 #[test]

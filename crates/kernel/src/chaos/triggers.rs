@@ -62,7 +62,7 @@ pub fn on_pass(kernel: &mut Kernel, site: Site, pass: u64) {
     let waiting_for = |nth| at_sites.range((site, nth, 0)..=(site, nth, u32::MAX));
     let places = Vec::from_iter(waiting_for(None).chain(waiting_for(Some(pass))).map(|it| it.2));
     for place in places {
-        set_off(kernel, place, Cue::Call { site, pass }, kernel.now);
+        set_off(kernel, place, pass, Cue::Call { site, pass }, kernel.now);
     }
 }
 
@@ -71,16 +71,20 @@ pub fn on_matching_line(kernel: &mut Kernel, place: u32) {
     let TriggeredFault { trigger, nth, .. } = kernel.plan.triggered[place as usize];
     let matches = Chaos::of(kernel).triggers.matching_lines.entry(place).or_default();
     *matches += 1;
+    let pass = *matches;
     if let Trigger::Output { delay } = trigger
-        && nth.is_none_or(|nth| nth == *matches)
+        && nth.is_none_or(|nth| nth == pass)
     {
-        set_off(kernel, place, Cue::Output { delay }, kernel.now + delay);
+        set_off(kernel, place, pass, Cue::Output { delay }, kernel.now + delay);
     }
 }
 
-fn set_off(kernel: &mut Kernel, place: u32, cue: Cue, at: Instant) {
-    let TriggeredFault { from, until, over_by, lasts, fault, nth, target, .. } =
+fn set_off(kernel: &mut Kernel, place: u32, pass: u64, cue: Cue, at: Instant) {
+    let TriggeredFault { from, until, over_by, lasts, fault, nth, target, turns, .. } =
         kernel.plan.triggered[place as usize];
+    if turns.rotate_right(pass as u32) & 1 == 0 {
+        return;
+    }
     let Some(origin) = kernel.world.fault_origin().filter(|&origin| origin <= kernel.now) else {
         if nth.is_some() {
             kernel.record_event(Event::TriggerMissed);

@@ -181,6 +181,8 @@ pub struct TriggeredFault {
     pub fault: HostFault,
     /// The host to which it is sent as a notice. With `None` it strikes this one, and without a notice.
     pub target: Option<HostId>,
+    /// A bit for each pass or matching line, modulo 64, at which its victim is among those picked.
+    pub turns: u64,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -157,7 +157,7 @@ fault! {
     files: Located<Words>,
     /// Where in its file the damage begins.
     offset: u64,
-    /// Decides which file is damaged, and where. Drawn from the seed by default.
+    /// Decides which file is damaged and where, or whom a call or a line picks. Drawn from the seed by default.
     draw: Drawn<Count>,
     /// How many a short read or write moves, or how many of a file are corrupted or cut off.
     bytes: NonZeroU32,

@@ -4,6 +4,7 @@
 
 use std::collections::HashMap;
 
+use serde_json::json;
 use tidelock_protocol::random::Random;
 
 use super::{cuts_nothing, other_side, quiet_start};
@@ -14,6 +15,21 @@ use crate::error::Result;
 use crate::hosts::Hosts;
 
 const MAX_OCCURRENCES: usize = 100_000;
+/// The keys that say what a fault strikes, and what sets it off.
+const AIM_KEYS: [&str; 12] = [
+    "hosts",
+    "process",
+    "peers",
+    "ports",
+    "direction",
+    "files",
+    "before_call",
+    "woken_in",
+    "after_call",
+    "on_output",
+    "on_hosts",
+    "nth",
+];
 
 /// Where the draws of a fork's two seeds meet.
 #[derive(Clone, Copy)]
@@ -61,6 +77,12 @@ pub fn draw(
             times.retain(|at| period.contains(at));
             for &at in &times {
                 let mut value = narrow(fault, at, quiet, values);
+                if picks_at_each_pass(fault) {
+                    let key = Drawn::exactly(Count(victims.below(1 << u32::BITS)));
+                    (value.pick, value.draw) = (fault.pick, value.draw.or(Some(key)));
+                    drawn.push(Located { value, bytes: fault.bytes.clone() });
+                    continue;
+                }
                 if let Some(count) = fault.pick.map(|pick| pick.draw(victims).0 as usize) {
                     if count == 0 {
                         continue;
@@ -84,6 +106,31 @@ pub fn draw(
     Ok(drawn)
 }
 
+/// Whether `fault` may be set off many times, and so keeps its `pick` when it is drawn.
+pub fn picks_at_each_pass(fault: &Fault) -> bool {
+    fault.pick.is_some()
+        && fault.is_triggered()
+        && fault.nth.is_none()
+        && fault.kind != FaultKind::Upgrade
+}
+
+/// What a drawn fault comes to, each with the [turns](tidelock_protocol::world::strike::TriggeredFault::turns)
+/// in which it does. Its `draw` decides the picks, so it has them again when it is written out.
+pub fn by_turns(hosts: &Hosts, fault: &Fault) -> Result<Vec<(u64, Fault)>> {
+    let Some(range) = fault.pick else { return Ok(vec![(u64::MAX, fault.clone())]) };
+    let random = &mut Random::new(fault.draw.map_or(0, |draw| draw.low.0), "", "victims");
+    let mut turns = Vec::new();
+    for turn in 0..u64::BITS {
+        let count @ 1.. = range.draw(random).0 as usize else { continue };
+        let picked =
+            Fault { hosts: Some(pick(hosts, fault, count, random)?), pick: None, ..fault.clone() };
+        if !cuts_nothing(hosts, &picked)? {
+            turns.push((1 << turn, picked));
+        }
+    }
+    Ok(turns)
+}
+
 fn as_firewall(hosts: &Hosts, partition: Fault) -> Result<Fault> {
     let peers =
         other_side(hosts, &partition)?.into_iter().map(|peer| hosts.all[peer.index()].name.clone());
@@ -96,10 +143,12 @@ fn as_firewall(hosts: &Hosts, partition: Fault) -> Result<Fault> {
     })
 }
 
-/// What happens, and from when. How long and how hard can be changed without drawing anew.
+/// What happens, to whom, and from when. How long and how hard can be changed without drawing anew.
 fn identity(fault: &Fault) -> String {
     let first = fault.at.or(fault.between).map(|range| range.low);
-    serde_json::json!([fault.kind, first, fault.every]).to_string()
+    let (keys, mut identity) = (json!(fault), json!([fault.kind, first, fault.every]).to_string());
+    identity.extend(AIM_KEYS.iter().filter_map(|&key| Some(format!(" {key} {}", keys.get(key)?))));
+    identity
 }
 
 fn times(

@@ -54,16 +54,16 @@ pub fn host_events(
         let until = fault.between.map_or(Instant::NEVER, |between| between.high.instant());
         let pattern = fault.on_output.as_ref().map(pattern::for_hosts).transpose()?;
         let watched = fault.on_hosts.as_ref().map(|names| hosts.select(Some(names))).transpose()?;
-        let mut parts = parts_on(document, hosts, fault)?;
+        let mut parts = parts_by_turns(document, hosts, fault)?;
         if fault.kind == FaultKind::Upgrade
             && let order = versions::rollout(document, hosts, fault, None)?
             && let Some(&first) = order.hosts.first()
         {
             let rollouts = &mut events[first.index()].rollouts;
-            parts.push((first, HostFault::Rollout { order: rollouts.len() as u32 }));
+            parts.push((first, HostFault::Rollout { order: rollouts.len() as u32 }, u64::MAX));
             rollouts.push(Order { over_by: Some(over_by), ..order });
         }
-        for (host, fault) in parts {
+        for (host, fault, turns) in parts {
             let own = &mut events[host.index()];
             let Some(trigger) = trigger else {
                 own.timed.push(TimedFault { at, lasts, fault });
@@ -72,21 +72,51 @@ pub fn host_events(
             };
             let target = watched.as_ref().map(|_| host);
             own.foreign.extend(target.map(|_| fault));
-            for watched in watched.as_deref().unwrap_or(&[host]) {
+            for (place, watched) in (0..).zip(watched.as_deref().unwrap_or(&[host])) {
+                // Each watched host counts its own passes, and they must not all begin with one victim.
+                let turns = turns.rotate_right(place);
                 let own = &mut events[watched.index()];
                 own.watches.extend(pattern.clone().map(|pattern| LineWatch {
                     reads_assertions: false,
                     patterns: vec![pattern],
                     meaning: Meaning::Trigger(own.triggered.len() as u32),
                 }));
-                let triggered =
-                    TriggeredFault { trigger, nth, from: at, until, over_by, lasts, fault, target };
+                let triggered = TriggeredFault {
+                    trigger,
+                    nth,
+                    from: at,
+                    until,
+                    over_by,
+                    lasts,
+                    fault,
+                    target,
+                    turns,
+                };
                 own.triggered.push(triggered);
                 own.written_at.push(written_at);
             }
         }
     }
     Ok(events)
+}
+
+/// The [parts](parts_on) of a drawn fault, each with its [turns](TriggeredFault::turns).
+fn parts_by_turns(
+    document: &Document,
+    hosts: &Hosts,
+    fault: &Fault,
+) -> Result<Vec<(HostId, HostFault, u64)>> {
+    let mut parts: Vec<(HostId, HostFault, u64)> = Vec::new();
+    for (turns, picked) in super::draw::by_turns(hosts, fault)? {
+        let earlier = parts.len();
+        for (host, part) in parts_on(document, hosts, &picked)? {
+            match parts[..earlier].iter_mut().find(|known| (known.0, known.1) == (host, part)) {
+                Some((.., known_turns)) => *known_turns |= turns,
+                None => parts.push((host, part, turns)),
+            }
+        }
+    }
+    Ok(parts)
 }
 
 /// What a drawn fault does, and to which host. One that is laid out in timelines has no parts.

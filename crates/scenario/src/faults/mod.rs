@@ -112,8 +112,11 @@ fn check_keys(fault: &Located<Fault>) -> Result<()> {
     let (allowed, needed) = own_keys(fault.kind);
     let keys = fault.keys();
     let mut keys = keys.iter().map(String::as_str);
+    let of_picks: &[&str] = if draw::picks_at_each_pass(fault) { &["draw"] } else { &[] };
     let is_stray = |key: &&str| {
-        [&COMMON_KEYS[..], &triggers::KEYS, allowed].iter().all(|keys| !keys.contains(key))
+        [&COMMON_KEYS[..], &triggers::KEYS, allowed, of_picks]
+            .iter()
+            .all(|keys| !keys.contains(key))
     };
     if let Some(stray) = keys.clone().find(is_stray) {
         let help = match (fault.kind, allowed) {

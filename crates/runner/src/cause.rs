@@ -1,5 +1,5 @@
 //! The parts of a signature: which service failed, where, and with which words. They should be the
-//! same in every run that has the same bug. Whether a run passes depends on none of them.
+//! same in every run that has the same bug. Whether a run passes depends only on the [`fatal_message`].
 
 use std::sync::LazyLock;
 
@@ -17,6 +17,8 @@ use crate::transcript::{Report, Said};
 const ABORTED: Status = Status::Signalled(6);
 /// A line that is older than this when a process ends is about that end only if its words say so.
 pub const LAST_MOMENT: Span = Span::from_millis(100);
+/// Lines that are this close together are one message. A thousand calls fit in between, but hardly a wait.
+const ONE_BREATH: Span = Span::from_millis(2);
 /// A fatal line is among the last so many, not counting a stack's. PostgreSQL writes four after it.
 const LAST_LINES: usize = 6;
 /// The words of a fatal line, the surest first.
@@ -39,6 +41,28 @@ pub fn service_name(host: &str, program: &str) -> String {
 
 /// The line of `last_words` that is likeliest to say why `process` came to its `end`.
 pub fn fatal_line<'a>(last_words: &'a [Said], process: u32, end: &End) -> Option<&'a str> {
+    find_fatal(last_words, process, end).map(|said| without_stamp(&said.text))
+}
+
+/// The lines of `last_words` that give the reason for an `end`: the fatal line, or else the last, with those
+/// of the same breath before it, and all after it. A warning is no reason, unless it is the last word.
+pub fn fatal_message<'a>(
+    last_words: &'a [Said],
+    process: u32,
+    end: &End,
+) -> impl Iterator<Item = &'a str> {
+    static WARNING: LazyLock<Regex> =
+        LazyLock::new(|| Regex::new(r"(?i)\bwarn(ing)?\b").expect("valid"));
+    let fatal_at = find_fatal(last_words, process, end).or(last_words.last()).map(|said| said.at);
+    let held_up = end.at - end.at.min(end.last_second + LAST_WORDS_SPAN);
+    let reasons = last_words.iter().enumerate().filter(move |(number, said)| {
+        Some(said.at + ONE_BREATH + held_up) >= fatal_at
+            && (number + 1 == last_words.len() || !WARNING.is_match(&said.text))
+    });
+    reasons.map(|(_, said)| said.text.as_str())
+}
+
+fn find_fatal<'a>(last_words: &'a [Said], process: u32, end: &End) -> Option<&'a Said> {
     static ALARM: LazyLock<[Regex; 2]> =
         LazyLock::new(|| ALARMS.map(|words| Regex::new(words).expect("valid")));
     let is_abort = match end.status {
@@ -60,7 +84,7 @@ pub fn fatal_line<'a>(last_words: &'a [Said], process: u32, end: &End) -> Option
         ALARM.iter().find_map(|words| lines.iter().copied().find(|said| words.is_match(&said.text)))
     };
     let last = recent.first().copied().filter(|_| !is_abort);
-    alarming(recent).or(last).or_else(|| alarming(older)).map(|said| without_stamp(&said.text))
+    alarming(recent).or(last).or_else(|| alarming(older))
 }
 
 /// Whether it has words, and is neither a frame of a stack nor an operation of a history.

@@ -20,9 +20,11 @@ use crate::checks::lines;
 
 pub const CLAIM: &str = " strikes";
 
-/// The fault that `claim`, of a verdict's `sometimes`, is about, if it is about one.
+/// The fault that `claim`, of a verdict's `sometimes`, is about, if it is about one. It fits on a line, though
+/// a stored run may have any claim.
 pub fn fault_of_claim(claim: &str) -> Option<&str> {
-    claim.strip_suffix(CLAIM).filter(|name| name.starts_with("fault ") && name.ends_with("`)"))
+    let name = claim.strip_suffix(CLAIM).filter(|name| !name.contains(char::is_control));
+    name.filter(|name| name.starts_with("fault ") && name.ends_with("`)"))
 }
 
 /// Adds a claim for each listed fault to the `verdict` of a run that went on until its `end`.

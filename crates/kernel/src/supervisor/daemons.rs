@@ -5,7 +5,7 @@ use tidelock_protocol::world::lifecycle::Runs;
 
 use super::ending::{Exit, may_be_allowed, recent_disk_error, report_failure};
 use super::sequel::Outcome;
-use super::service::{Phase, record, service, view};
+use super::service::{Phase, file_name, record, service, view};
 use super::strikes::dies_of;
 use super::{barrier, family, lines};
 use crate::prelude::*;
@@ -31,6 +31,10 @@ const ORDERS: [Signal; 7] = [
 /// A parent that has left a failed child alone for this long is not about to wait for it.
 const TIME_TO_WAIT: Span = Span::from_secs(1);
 
+/// The programs whose exit status 1 is an answer: nothing matches, or the files differ.
+const FILTERS: [&str; 8] = ["cmp", "diff", "egrep", "fgrep", "grep", "pgrep", "rg", "zgrep"];
+const SHELLS: [&str; 7] = ["ash", "bash", "busybox", "dash", "ksh", "sh", "zsh"];
+
 /// A child that has exited with a failure. It was a daemon if its parent exits and has not waited for it.
 pub struct FailedChild {
     parent: Pid,
@@ -40,8 +44,8 @@ pub struct FailedChild {
     /// Its parent ignores `SIGCHLD`, so it leaves no zombie.
     is_discarded: bool,
     may_end_run: bool,
-    /// Its stdout is a pipe, or it has closed that, as GNU's filters do. So its output was all that was wanted.
-    is_filter: bool,
+    /// See [`has_found_nothing`].
+    has_found_nothing: bool,
 }
 
 impl FailedChild {
@@ -60,6 +64,10 @@ pub fn on_exit(kernel: &mut Kernel, exit @ Exit { place, pid, status, is_struck,
         if recent_disk_error(kernel, place, status).is_none() {
             report_failure(kernel, pid, status);
         }
+    } else if !is_struck && fails_behind_script(kernel, exit) {
+        let began = view(kernel, place).0.start.holds.last_second_began(kernel.now);
+        lines::record_words(kernel, place, began..=kernel.now);
+        record(kernel, place, Some(pid), Action::FailsUnseen);
     }
     let children = kernel.tasks.select(|child| child.parent == pid && !child.is_zombie());
     let (now, start) = (kernel.now, &mut service(kernel, place).start);
@@ -115,8 +123,7 @@ fn note_failed_child(kernel: &mut Kernel, place: u32, pid: Pid, status: Status) 
         at,
         last_second: view(kernel, place).0.start.holds.last_second_began(at),
         is_discarded: kernel.process_of(parent).signals.wants_no_zombies(),
-        is_filter: family::pipe_at(kernel, pid, Fd(1)).is_some()
-            || kernel.process_of(pid).descriptors.get(Fd(1)).is_err(),
+        has_found_nothing: has_found_nothing(kernel, place, pid, status),
         may_end_run: recent_disk_error(kernel, place, status).is_none()
             && !may_be_allowed(kernel, pid, status),
     };
@@ -134,6 +141,41 @@ fn note_failed_child(kernel: &mut Kernel, place: u32, pid: Pid, status: Status) 
         next.is_some_and(|(_, began)| began <= written)
     });
     service(kernel, place).start.failed_children = children;
+}
+
+/// Whether `pid` is a filter or a subshell whose output was all that was wanted, as in `server <(grep …)`.
+/// GNU's filters close their stdout before they exit.
+fn has_found_nothing(kernel: &mut Kernel, place: u32, pid: Pid, status: Status) -> bool {
+    let is_subshell = !kernel.process_of(pid).has_execed && runs_any(kernel, pid, &SHELLS);
+    let is_piped = family::pipe_at(kernel, pid, Fd(1)).is_some()
+        || kernel.process_of(pid).descriptors.get(Fd(1)).is_err();
+    status == Status::Exited(1)
+        && is_piped
+        && (is_subshell || runs_any(kernel, pid, &FILTERS))
+        && !view(kernel, place).0.start.servers.contains(&pid)
+}
+
+fn runs_any(kernel: &Kernel, pid: Pid, programs: &[&str]) -> bool {
+    kernel.tasks.process(pid).is_some_and(|process| programs.contains(&file_name(&process.program)))
+}
+
+/// Whether the process that gave its service's sign of readiness fails below a script, which may drop its
+/// status, as `server; cleanup` does. It answers a signal from another process as it likes.
+fn fails_behind_script(kernel: &Kernel, Exit { place, pid, status, .. }: Exit) -> bool {
+    let Some(process) = kernel.tasks.process(pid) else { return false };
+    view(kernel, place).0.start.announcer == Some(pid)
+        && matches!(status, Status::Exited(1..))
+        && runs_any(kernel, process.parent, &SHELLS)
+        && !ORDERS.into_iter().any(|signal| process.signals.from_others.contains(signal))
+        && is_daemons_failure(kernel, place, pid, status, kernel.now)
+}
+
+/// The caller has given the sign of readiness of its service. A `tee` only passes another's sign on.
+pub fn note_sign(kernel: &mut Kernel, place: u32) {
+    let pid = kernel.pid();
+    if !family::is_downstream(kernel, pid) {
+        service(kernel, place).start.announcer.get_or_insert(pid);
+    }
 }
 
 /// Judges each failed child that `parent` has not waited for as if it had failed just after that.
@@ -167,7 +209,7 @@ fn leave_failed_children(kernel: &mut Kernel, place: u32, parent: Pid) {
 pub fn judge_zombies(kernel: &mut Kernel) {
     for place in kernel.supervisor.places() {
         for (pid, child) in core::mem::take(&mut service(kernel, place).start.failed_children) {
-            if !child.is_filter
+            if !child.has_found_nothing
                 && child.at + TIME_TO_WAIT < kernel.now
                 && child.is_unseen(kernel, pid)
             {

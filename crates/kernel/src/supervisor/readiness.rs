@@ -155,6 +155,7 @@ pub fn become_ready(kernel: &mut Kernel, place: u32) {
 /// The caller has printed the sign of its service.
 pub fn on_line(kernel: &mut Kernel, place: u32) {
     super::daemons::note_server(kernel, place);
+    super::daemons::note_sign(kernel, place);
     if !progress(kernel, place).is_ready && may_repeat_sign(kernel, place) {
         service::record(kernel, place, Some(kernel.pid()), Action::MayRepeatSign);
     }
@@ -220,7 +221,10 @@ pub fn on_port(kernel: &mut Kernel, port: Port) {
     let place = kernel.process().origin;
     if kernel.process().owner == Owner::Service {
         super::daemons::note_server(kernel, place);
-        observe(kernel, place, &Readiness::Port(port));
+        if view(kernel, place).1.lifecycle.ready == Readiness::Port(port) {
+            super::daemons::note_sign(kernel, place);
+            become_ready(kernel, place);
+        }
     }
 }
 

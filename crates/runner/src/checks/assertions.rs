@@ -16,8 +16,8 @@ use tidelock_protocol::Instant;
 use tidelock_protocol::record::{Action, Event, Record, Stream};
 use tidelock_trace::{Cursor, Failure, Lines, Verdict};
 
-use super::excerpt;
-use crate::Result;
+use super::{excerpt, is_about_input};
+use crate::{Result, fault_of_claim};
 
 /// What the Go SDK asserts of its own build, which matters only to Antithesis's fuzzer.
 const ABOUT_THE_SDK: &str = "Go application under test compiled with CGO enabled";
@@ -154,12 +154,18 @@ impl Assertion {
             return None;
         }
         if self.must_hit {
-            *verdict.sometimes.entry(excerpt(&self.message)).or_default() |= self.is_met();
+            *verdict.sometimes.entry(self.claim()).or_default() |= self.is_met();
         } else if !matches!(self.assert_type, Kind::Reachability) {
-            *verdict.tested.optional_assertions.entry(excerpt(&self.message)).or_default() |=
-                self.is_met();
+            *verdict.tested.optional_assertions.entry(self.claim()).or_default() |= self.is_met();
         }
         self.is_broken().then(|| self.failure(host, at))
+    }
+
+    /// Its name among a verdict's claims, which is never spelt like one of Tidelock's own.
+    fn claim(&self) -> String {
+        let name = excerpt(&self.message);
+        let is_reserved = is_about_input(&name) || fault_of_claim(&name).is_some();
+        if is_reserved { format!("asserted: {name}") } else { name }
     }
 
     fn is_met(&self) -> bool {

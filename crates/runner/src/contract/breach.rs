@@ -28,7 +28,7 @@ pub struct BadEnd<'a> {
 #[derive(Clone, Copy)]
 pub enum Objection {
     NotAllowed,
-    /// It followed an error of the disk, of which it said nothing.
+    /// It followed an error of the disk, which its fatal message doesn't name.
     ErrorUnnamed,
     /// It followed an error of the disk, but is the same in the control.
     Unprovoked,

@@ -19,11 +19,11 @@ use tidelock_trace::{Draft, HostSummary};
 
 use self::breach::{BadEnd, BadReport, Objection};
 pub use self::jobs::Jobs;
-use crate::Result;
 use crate::controls::SoundDisk;
 use crate::findings::Finding;
 use crate::service::Service;
 use crate::transcript::{Report, Transcript};
+use crate::{Result, cause};
 
 /// How C libraries, runtimes and databases name `ENOSPC`, `EIO` and the short write of a full disk.
 const DISK_ERRORS: &str = concat!(
@@ -107,15 +107,17 @@ impl Contract<'_> {
         let mut bad_ends = Vec::new();
         for ending in open {
             let facts = conduct.facts(&ending, gives_up(&ending));
+            let last_words = conduct.transcript.last_words(ending.id, ending.end);
+            let names_error =
+                || cause::fatal_message(last_words, ending.id, ending.end).any(names_disk_error);
             let objection = match (ending.follows_disk_error(), gives_up(&ending)) {
                 (false, _) => Objection::NotAllowed,
                 (true, false) => Objection::Unprovoked,
-                _ if facts.last_lines.iter().any(|line| names_disk_error(line)) => continue,
+                _ if names_error() => continue,
                 _ if is_permitted(&|entry| entry.permits_end(&facts)) => continue,
                 _ if ending.end.sees_no_room || ending.end.refuses_to_start => continue,
                 _ => Objection::ErrorUnnamed,
             };
-            let last_words = conduct.transcript.last_words(ending.id, ending.end);
             bad_ends.push(BadEnd { ending, facts, last_words, objection });
         }
 

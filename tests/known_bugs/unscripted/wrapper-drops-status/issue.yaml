@@ -1,3 +1,0 @@
-gravity: 2
-kind: false pass
-summary: "A script such as \"server; cleanup\" passes though the server has exited with a failure and no report."

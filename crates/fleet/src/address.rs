@@ -11,7 +11,7 @@ use url::Host;
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 #[serde(try_from = "String", into = "String")]
 pub struct Address {
-    pub(crate) host: Host,
+    host: Host,
     pub port: u16,
 }
 
@@ -27,12 +27,12 @@ impl Address {
         Ok(Self { host, port: port.ok_or_else(malformed)? })
     }
 
-    /// The host as a certificate names it, with no brackets. Servers with the same host are taken
+    /// The host as a certificate names it, with no brackets or final dot. Servers with the same host are taken
     /// to be on the same machine.
     pub fn host(&self) -> String {
         match &self.host {
             Host::Ipv6(address) => address.to_string(),
-            host => host.to_string(),
+            host => host.to_string().trim_end_matches('.').into(),
         }
     }
 
@@ -89,6 +89,7 @@ fn an_address_names_one_machine_and_one_port() {
     assert_eq!(read("Store.Example:80").unwrap(), "store.example:80");
     assert_eq!(read("[::1]").unwrap(), "[::1]:7");
     assert_eq!("[::1]:9".parse::<Address>().unwrap().host(), "::1");
+    assert_eq!("a.example.:9".parse::<Address>().unwrap().host(), "a.example");
     for bad in ["", "::1", "0.0.0.0", "a:0", "a:70000", "a;b", "a b", "https://a", "a:"] {
         assert_eq!(read(bad), None, "{bad}");
     }

@@ -191,7 +191,7 @@ pub(crate) fn is_bucket(location: &str) -> bool {
 
 impl Server {
     pub fn shares_machine_with(&self, other: &Self) -> bool {
-        self.address.host == other.address.host
+        self.address.host() == other.address.host()
     }
 }
 

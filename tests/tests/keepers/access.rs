@@ -14,7 +14,7 @@ use tidelock_tests::{Ended, eventually, execute};
 use crate::rig::*;
 
 #[track_caller]
-fn is_allowed<T>(outcome: Result<T>) -> bool {
+pub fn is_allowed<T>(outcome: Result<T>) -> bool {
     match outcome {
         Ok(_) => true,
         Err(Error::Refused(text)) if text.contains("may not") => false,

@@ -6,8 +6,9 @@
 //! are equal, and only then is a new one founded.
 
 use serde::{Deserialize, Serialize};
+use tidelock_ledger::Hash;
 
-use crate::wire::Position;
+use crate::wire::{self, Position};
 
 /// A keeper's place in the plan's list.
 pub type KeeperIndex = usize;
@@ -19,11 +20,19 @@ pub struct Ticket {
     /// Drawn anew whenever the keeper begins to wait.
     pub nonce: u64,
     pub journal: Position,
+    /// Whether the keeper has voted with this very file, as far as it can tell.
+    pub is_original: bool,
 }
 
 /// The identity of a cluster: for each keeper its ticket, or `None` if it was skipped.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Founding(pub Vec<Option<Ticket>>);
+
+impl Founding {
+    pub fn name(&self) -> String {
+        format!("{:.16}", Hash::of(&wire::encode(self)).to_string())
+    }
+}
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]

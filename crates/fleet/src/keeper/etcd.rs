@@ -9,7 +9,7 @@ use std::os::fd::AsRawFd;
 use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
 use std::process::Command;
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use base64::prelude::{BASE64_STANDARD, Engine};
 use futures_util::{Stream, stream};
@@ -98,6 +98,11 @@ impl EtcdProcess {
     /// Gives back the room that an etcd which has ended took in `folder`. Its log stays.
     pub fn clear(folder: &Path) {
         fs::remove_dir_all(folder.join("data")).ok();
+    }
+
+    /// Returns when an etcd was last started in `folder`.
+    pub fn last_start(folder: &Path) -> io::Result<SystemTime> {
+        folder.join("key.pem").metadata()?.modified()
     }
 
     pub fn has_data(folder: &Path) -> bool {

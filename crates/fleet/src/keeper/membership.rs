@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use tidelock_ledger::{Body, Error, Fact, Hash, Id, Result, SkippedJournal, blocking};
+use tidelock_ledger::{Body, Error, Fact, Id, Result, blocking};
 use tidelock_untrusted::invalid;
 use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep};
@@ -25,9 +25,9 @@ use super::ledger::OwnLedger;
 use super::merge::Merge;
 use super::peers::{Admission, Admit, Mark, OldestEtcd, Promote, WhatAreYouDoing};
 use super::voter::Voter;
-use super::witness::Witness;
+use super::witness::{Witness, note_of_skipping};
 use super::{Folder, Keeper, State, election};
-use crate::wire::{self, unavailable};
+use crate::wire::unavailable;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(200);
 const RETRY_PAUSE: Duration = Duration::from_millis(500);
@@ -113,18 +113,15 @@ impl Life {
         })
     }
 
-    fn is_witness(&self, facts: &Facts) -> bool {
-        Witness { keeper: self.keeper.name(), journal: &self.journal, facts }
-            .has_voted_with_journal()
-    }
-
     async fn find_seat(&self, facts: &Arc<Facts>) -> Result<Seat> {
         let (keeper, peers) = (&self.keeper, &self.keeper.peers);
         let nonce = u128::from_le_bytes(Id::random().0) as u64;
         let (mut awaited, mut is_read_only) = (Vec::new(), false);
+        let is_original =
+            Witness { keeper: keeper.name(), journal: &self.journal, facts }.has_original();
         EtcdProcess::clear(&self.folder.path.join(etcd::FOLDER));
         loop {
-            let ticket = Ticket { nonce, journal: facts.settled_position().await };
+            let ticket = Ticket { nonce, journal: facts.settled_position().await, is_original };
             keeper.state.send_replace(State::Waiting {
                 facts: facts.clone(),
                 ticket,
@@ -146,12 +143,11 @@ impl Life {
                     else {
                         unreachable!("a sponsor votes");
                     };
-                    return self.join(sponsor, cluster, facts).await;
+                    return self.join(sponsor, cluster, facts, is_original).await;
                 }
                 Start::Merge(others) => {
                     for other in others {
-                        let mut merge =
-                            Merge::new(peers, other, facts).with_witness(self.is_witness(facts));
+                        let mut merge = Merge::new(peers, other, facts).into_original(is_original);
                         match merge.pull().await {
                             // The others can be read only while this keeper waits with them.
                             Err(Error::Io { .. }) if is_full(peers.me, &reports) => {}
@@ -176,12 +172,11 @@ impl Life {
         assert_eq!(cluster.0[peers.me].map(|ticket| ticket.journal), Some(facts.position()));
         self.keeper.inputs.catch_up(founders.len() - 1).await?;
         let note = |&keeper: &KeeperIndex| -> Bytes {
-            let journal =
-                SkippedJournal { keeper: peers.name(keeper).into(), founding: name_of(&cluster) };
+            let journal = note_of_skipping(peers.name(keeper), &cluster);
             Fact::of_fleet(Body::JournalSkipped(journal)).encode().into()
         };
         facts.append(vec![skipped.iter().map(note).collect()]).await?;
-        info!(cluster = name_of(&cluster), without = peers.names(&skipped), "founding a cluster");
+        info!(cluster = cluster.name(), without = peers.names(&skipped), "founding a cluster");
         let (process, etcd) = self.start_etcd(&cluster, &founders, true)?;
         Ok(Seat {
             cluster,
@@ -196,17 +191,17 @@ impl Life {
         sponsor: KeeperIndex,
         cluster: &Founding,
         facts: &Arc<Facts>,
+        is_original: bool,
     ) -> Result<Seat> {
         let (keeper, peers) = (&self.keeper, &self.keeper.peers);
         keeper.state.send_replace(State::Joining(facts.clone()));
-        info!(cluster = name_of(cluster), sponsor = peers.name(sponsor), "joining");
+        info!(cluster = cluster.name(), sponsor = peers.name(sponsor), "joining");
         self.require_recent_etcd(sponsor).await?;
         keeper.inputs.catch_up(peers.majority()).await?;
-        let mark = Merge::new(peers, sponsor, facts)
-            .with_witness(self.is_witness(facts))
-            .equalize(cluster)
-            .await?;
-        let admission = peers.ask(sponsor, &Admit(peers.me)).await?;
+        let mark =
+            Merge::new(peers, sponsor, facts).into_original(is_original).equalize(cluster).await?;
+        let request = Admit { joiner: peers.me, nameless: peers.nameless().await };
+        let admission = peers.ask(sponsor, &request).await?;
         if admission.cluster != *cluster {
             return Err(unavailable("the sponsor is in another cluster by now"));
         }
@@ -267,7 +262,7 @@ impl Life {
                 .iter()
                 .map(|&member| (peers.name(member).into(), peers.etcd_url(member)))
                 .collect(),
-            token: name_of(cluster),
+            token: cluster.name(),
             is_founder,
         };
         let folder = self.folder.path.join(etcd::FOLDER);
@@ -299,10 +294,6 @@ impl Life {
         }
         std::future::pending().await
     }
-}
-
-fn name_of(cluster: &Founding) -> String {
-    format!("{:.16}", Hash::of(&wire::encode(cluster)).to_string())
 }
 
 /// Returns when the voter must leave its cluster.

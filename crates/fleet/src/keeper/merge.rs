@@ -8,6 +8,7 @@ use tidelock_ledger::{Body, Fact, Result};
 use super::decision::{Founding, KeeperIndex};
 use super::facts::Facts;
 use super::peers::{Contribute, JournalPage, Mark, Peers, ReadJournal};
+use super::witness::ends_by_return;
 use crate::wire::{self, Position};
 
 pub struct Merge<'a> {
@@ -18,7 +19,7 @@ pub struct Merge<'a> {
     resume: Vec<Position>,
     /// The other keeper is known to have so many of this journal's first facts.
     shared: Option<u64>,
-    is_witness: bool,
+    is_original: bool,
 }
 
 impl<'a> Merge<'a> {
@@ -29,14 +30,14 @@ impl<'a> Merge<'a> {
             facts,
             resume: facts.past_positions(),
             shared: None,
-            is_witness: false,
+            is_original: false,
         }
     }
 
-    /// A witness has the journal that it had as a voter. If it learns that this journal was skipped,
-    /// it notes that it is merged. That note follows all its other facts wherever they go.
-    pub fn with_witness(self, is_witness: bool) -> Self {
-        Self { is_witness, ..self }
+    /// A keeper whose journal [is an original](super::witness) may note that it is merged, if it learns that it
+    /// was skipped. That note follows all its other facts wherever they go.
+    pub fn into_original(self, is_original: bool) -> Self {
+        Self { is_original, ..self }
     }
 
     /// Adds all that the other journal has.
@@ -83,7 +84,7 @@ impl<'a> Merge<'a> {
 
     /// Returns whether the page was the last.
     async fn add(&mut self, page: JournalPage) -> Result<bool> {
-        let notes = if self.is_witness { self.notes_of_merging(&page.facts) } else { Vec::new() };
+        let notes = if self.is_original { self.notes_of_merging(&page.facts) } else { Vec::new() };
         let groups = vec![page.facts, notes];
         self.facts.make_room(&groups, 0).await?;
         self.facts.append(groups).await?;
@@ -94,7 +95,9 @@ impl<'a> Merge<'a> {
 
     fn notes_of_merging(&self, facts: &[Bytes]) -> Vec<Bytes> {
         let note = |fact: &Bytes| match Fact::decode_checksummed(fact).ok()?.body {
-            Body::JournalSkipped(skipped) if skipped.keeper == self.peers.name(self.peers.me) => {
+            Body::JournalSkipped(skipped)
+                if skipped.keeper == self.peers.name(self.peers.me) && ends_by_return(&skipped) =>
+            {
                 Some(Fact::of_fleet(Body::JournalMerged(skipped)).encode().into())
             }
             _ => None,

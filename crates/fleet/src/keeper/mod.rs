@@ -137,7 +137,7 @@ pub async fn serve(
             "--without can't skip a majority of the keepers, which may have facts that no other has",
         ));
     }
-    other_keepers(&peers, &options.give_up)?;
+    let given_up = other_keepers(&peers, &options.give_up)?;
     let (etcd_program, tls) =
         (find_program("etcd", "etcd-server")?, plan.credentials.server_config()?);
     let folder = Folder::take(folder, &plan.fleet)?;
@@ -159,6 +159,7 @@ pub async fn serve(
         etcd_program,
         etcd_address,
         without,
+        given_up,
         duties,
     });
     let routes = routes::all(&keeper);
@@ -237,6 +238,8 @@ struct Keeper {
     etcd_version: etcd::Version,
     etcd_address: SocketAddr,
     without: Vec<KeeperIndex>,
+    /// These aren't waited for either, until they have been replaced.
+    given_up: Vec<KeeperIndex>,
     duties: Vec<MakeDuty>,
     inputs: Inputs,
     state: watch::Sender<State>,
@@ -297,7 +300,8 @@ impl Keeper {
             }
         };
         let is_full = matches!(phase, Phase::Waiting(_)) && self.inputs.is_disk_full();
-        Report { phase, without: self.without.clone(), is_full }
+        let gone = self.given_up.iter().filter(|&&keeper| !self.peers.has_answered(keeper));
+        Report { phase, without: self.without.iter().chain(gone).copied().collect(), is_full }
     }
 
     fn status(&self) -> Status {

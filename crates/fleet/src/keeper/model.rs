@@ -50,7 +50,8 @@ struct World {
 }
 
 fn ticket(nonce: u8, has_fact: bool) -> Ticket {
-    Ticket { nonce: nonce.into(), journal: Position { count: has_fact.into(), digest: 0 } }
+    let journal = Position { count: has_fact.into(), digest: 0 };
+    Ticket { nonce: nonce.into(), journal, is_original: false }
 }
 
 impl Keeper {

@@ -10,6 +10,8 @@ use reqwest::{Method, RequestBuilder, Response};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tidelock_ledger::{Hash, Result};
+use tokio::net::lookup_host;
+use tokio::time::timeout;
 
 use super::clocks::{self, Clocks};
 use super::decision::{Founding, KeeperIndex, Report, majority};
@@ -94,9 +96,13 @@ impl Call for Contribute {
     type Answer = ();
 }
 
-/// Has this keeper's old member of etcd replaced by a learner.
+/// Has a keeper's old member of etcd replaced by a learner.
 #[derive(Serialize, Deserialize)]
-pub struct Admit(pub KeeperIndex);
+pub struct Admit {
+    pub joiner: KeeperIndex,
+    /// The keepers whose names give no address on the joiner's machine.
+    pub nameless: Vec<KeeperIndex>,
+}
 
 #[derive(Serialize, Deserialize)]
 pub struct Admission {
@@ -195,6 +201,20 @@ impl Peers {
     pub fn etcd_url(&self, keeper: KeeperIndex) -> String {
         let address = &self.all[keeper].address;
         address.with_port(address.port + 1).url("")
+    }
+
+    /// Returns the other keepers whose names don't resolve here, or not at once.
+    pub async fn nameless(&self) -> Vec<KeeperIndex> {
+        let unless_found = async |keeper: KeeperIndex| {
+            let lookup = lookup_host(self.all[keeper].address.to_string());
+            (!matches!(timeout(REPORT_TIMEOUT, lookup).await, Ok(Ok(_)))).then_some(keeper)
+        };
+        join_all(self.others().map(unless_found)).await.into_iter().flatten().collect()
+    }
+
+    /// Whether `keeper` has ever answered this process.
+    pub fn has_answered(&self, keeper: KeeperIndex) -> bool {
+        self.clocks.readings()[keeper].is_some()
     }
 
     pub fn request(&self, method: Method, keeper: KeeperIndex, path: &str) -> RequestBuilder {

@@ -275,8 +275,8 @@ fn peer_routes() -> Router<Arc<Keeper>> {
         .merge(call(async |keeper: Arc<Keeper>, Contribute(facts)| {
             keeper.voter()?.commit(facts).await.map(drop)
         }))
-        .merge(call(async |keeper: Arc<Keeper>, Admit(joiner)| {
-            sponsor::admit(&keeper, &*keeper.voter()?, joiner).await
+        .merge(call(async |keeper: Arc<Keeper>, request: Admit| {
+            sponsor::admit(&keeper, &*keeper.voter()?, request).await
         }))
         .merge(call(async |keeper: Arc<Keeper>, Promote(learner)| {
             sponsor::promote(&*keeper.voter()?, learner).await

@@ -3,14 +3,19 @@
 use tidelock_ledger::Result;
 
 use super::Keeper;
-use super::decision::{KeeperIndex, Phase};
+use super::decision::Phase;
 use super::etcd::Member;
-use super::peers::{Admission, WhatAreYouDoing};
+use super::peers::{Admission, Admit, WhatAreYouDoing};
 use super::voter::Voter;
 use crate::wire::unavailable;
 
-/// Replaces the old member of `joiner` by a learner.
-pub async fn admit(keeper: &Keeper, voter: &Voter, joiner: KeeperIndex) -> Result<Admission> {
+/// Replaces the joiner's old member by a learner. An etcd that joins must resolve every member's name, so a
+/// silent keeper that has none loses its member too. It joins anew if it returns.
+pub async fn admit(
+    keeper: &Keeper,
+    voter: &Voter,
+    Admit { joiner, nameless }: Admit,
+) -> Result<Admission> {
     let peers = &keeper.peers;
     let owner = |member: &Member| {
         let owner = (0..peers.all.len()).find(|&keeper| peers.etcd_url(keeper) == member.peer_url);
@@ -29,7 +34,9 @@ pub async fn admit(keeper: &Keeper, voter: &Voter, joiner: KeeperIndex) -> Resul
                 return Err(unavailable(format_args!("{} is joining first", peers.name(owner))));
             }
         }
-        if member.is_learner || owner == joiner {
+        let is_gone =
+            nameless.contains(&owner) && peers.ask(owner, &WhatAreYouDoing).await.is_err();
+        if member.is_learner || owner == joiner || is_gone {
             voter.etcd.remove_member(member.id).await?;
         }
     }

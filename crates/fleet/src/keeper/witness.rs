@@ -1,8 +1,9 @@
-//! Tells the journal that a keeper has voted with from any copy of it.
+//! Decides whether a skipped keeper's return ends the warning that its journal may hold more.
 //!
-//! Only that journal is sure to hold all that the keeper has confirmed, so only its return may end the
-//! warning that it was skipped. A voter keeps a *stamp* of it in its folder. A backup may copy the stamp,
-//! but not the inode and the time of birth that it names.
+//! A voter keeps a *stamp* of its journal in its folder. A backup may copy the stamp, but not the inode and the
+//! time of birth that it names. A journal that fits its stamp is an *original*. So is one from a snapshot of the
+//! whole disk, which nothing tells from a crash, and so no one original is believed. The warning ends only if two
+//! say that nothing is missing: the journal that returns, and a majority among those that went on without it.
 
 use std::fs::{self, File};
 use std::io;
@@ -11,13 +12,29 @@ use std::path::Path;
 use std::time::SystemTime;
 
 use serde::{Deserialize, Serialize};
-use tidelock_ledger::{Error, Result, blocking};
+use tidelock_ledger::{Error, Result, SkippedJournal, blocking};
 
+use super::decision::{Founding, majority};
+use super::etcd::{self, EtcdProcess};
 use super::facts::Facts;
 use super::voter::Voter;
 use crate::wire::{self, Position};
 
 const STAMP_FILE: &str = "voted-with";
+/// Ends the name of a founding at which too few journals were originals.
+const ON_COPIES: &str = "-on-copies";
+
+/// Returns the note that the keeper `skipped` had no part in founding `cluster`.
+pub fn note_of_skipping(skipped: &str, cluster: &Founding) -> SkippedJournal {
+    let originals = cluster.0.iter().flatten().filter(|ticket| ticket.is_original).count();
+    let doubt = if originals < majority(cluster.0.len()) { ON_COPIES } else { "" };
+    SkippedJournal { keeper: skipped.into(), founding: cluster.name() + doubt }
+}
+
+/// Whether the return of an original settles this `note`. If not, only the fleet's owner can.
+pub fn ends_by_return(note: &SkippedJournal) -> bool {
+    !note.founding.ends_with(ON_COPIES)
+}
 
 #[derive(PartialEq, Serialize, Deserialize)]
 struct Stamp {
@@ -36,12 +53,20 @@ pub struct Witness<'a> {
 }
 
 impl Witness<'_> {
-    pub fn has_voted_with_journal(&self) -> bool {
-        let stored = fs::read(self.journal.with_file_name(STAMP_FILE)).unwrap_or_default();
+    pub fn has_original(&self) -> bool {
+        let Ok(stored) = fs::read(self.journal.with_file_name(STAMP_FILE)) else {
+            return self.predates_last_vote().unwrap_or(false);
+        };
         wire::decode(&stored).is_ok_and(|stored: Stamp| {
             self.stamp_at(stored.reached).is_ok_and(|present| present == stored)
                 && self.facts.has_been_at(stored.reached)
         })
+    }
+
+    /// A folder of version 0.1.0 has no stamp. A copy of its journal is born after its etcd last started.
+    fn predates_last_vote(&self) -> io::Result<bool> {
+        let voted = EtcdProcess::last_start(&self.journal.with_file_name(etcd::FOLDER))?;
+        Ok(self.journal.metadata()?.created()? < voted)
     }
 
     /// Notes that the keeper votes with the journal as it is now. Returns that position.

@@ -24,7 +24,7 @@ pub struct Keeper {
     /// Don't wait for this dead keeper. Readers are warned until its journal is merged or given up
     #[arg(long, value_name = "NAME")]
     without: Vec<String>,
-    /// End that warning, since this keeper's disk is lost for good
+    /// End that warning, as this keeper's disk is lost or has no more. It isn't waited for either
     #[arg(long, value_name = "NAME")]
     give_up: Vec<String>,
     /// Listen here and on the next port, if the plan's address is forwarded to this machine

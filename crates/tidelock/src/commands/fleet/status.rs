@@ -146,7 +146,7 @@ impl Display for Overview {
         for keeper in &self.skipped_journals {
             writeln!(
                 out,
-                "the journal of keeper {keeper} was skipped, so the ledger may lack facts"
+                "the journal of keeper {keeper} was skipped, so the ledger may lack facts; bring it back, and if that doesn't end this, see --give-up"
             )?;
         }
         for sweep in &self.incomplete_sweeps {

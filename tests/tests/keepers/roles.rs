@@ -1,0 +1,94 @@
+//! The cells of the manual's table of roles that are about orders, copies, duties and sizes.
+
+use std::time::Duration;
+
+use serde_json::{Value, json};
+use tidelock_ledger::{BlobCopy, Body, Content, Fact, Hash, Id, Naming, Order, Runs};
+use tidelock_tests::fleet::Role::{self, Keeper, Owner, Reader, Shelf, Worker};
+
+use crate::access::is_allowed;
+use crate::rig::*;
+
+#[test]
+fn a_worker_adds_copies_and_reports_losses_but_orders_no_run() {
+    let (fleet, copy) = (started(1), BlobCopy::new("s1", Hash::of(b"blob"), 4));
+    let (user, policy, build, placed_ms) = Default::default();
+    let order =
+        Order { id: Id::random(), runs: Runs::Seeds(vec![(1, 2)]), user, policy, build, placed_ms };
+    let cases: [(_, &[Role]); 4] = [
+        (
+            Body::Order(Order { runs: Runs::Chosen(vec![1.into()]), ..order.clone() }),
+            &[Owner, Keeper],
+        ),
+        (Body::Order(order), &[Owner, Keeper]),
+        (
+            Body::Lost { copy: copy.id, loss: Id::random(), problem: "gone".into() },
+            &[Worker, Owner, Keeper],
+        ),
+        (Body::Copy(copy), &[Worker, Owner, Keeper]),
+    ];
+    for role in Role::ALL {
+        for (body, roles) in &cases {
+            let outcome = block_on(
+                ledger(&fleet.client(role)).commit(vec![Fact::of_sweep(sweep(), body.clone())]),
+            );
+            assert_eq!(is_allowed(outcome), roles.contains(&role), "{role}: {body:?}");
+        }
+    }
+}
+
+#[test]
+fn each_duty_answers_only_its_roles() {
+    let mut fleet = tidelock_tests::fleet::Fleet::plan(Default::default(), 1, 3);
+    fleet.start(A);
+    let clients = [Reader, Worker, Owner, Keeper];
+    let allowed = json!({"version": "", "binaries": [], "any_binary": false, "checkers": false});
+    let call = json!({
+        "worker": {"id": 1, "name": "", "machine": "", "processors": 1, "jobs": 1, "allowed": allowed},
+        "sequence": 1, "wish": "Leave", "held": [], "storing": [], "ended": [], "spent": [0, 0, 0],
+        "has_idle_processor": true,
+    });
+    let cases: [(_, _, &[Role]); 8] = [
+        ("/jobs/call", call, &[Worker, Owner]),
+        ("/jobs/overview", Value::Null, &clients),
+        ("/jobs/incomplete", Value::Null, &clients),
+        ("/shelves/join", json!(fleet.local.shelves[0].address), &[Shelf]),
+        ("/shelves/list", Value::Null, &clients),
+        ("/shelves/mirror", json!(sweep()), &[Worker]),
+        ("/shelves/read", json!(Id::random()), &[Owner]),
+        ("/shelves/retire", json!("s3"), &[Owner]),
+    ];
+    for role in Role::ALL {
+        for (path, question, roles) in &cases {
+            let outcome = block_on(fleet.client(role).call::<_, Value>(
+                path,
+                question,
+                Duration::from_secs(30),
+            ));
+            assert_eq!(is_allowed(outcome), roles.contains(&role), "{role}: {path}");
+        }
+    }
+}
+
+#[test]
+fn a_reader_gives_back_only_a_needed_input_of_up_to_256_mib() {
+    let fleet = started(1);
+    for (bytes, is_taken) in [(1 << 20, true), ((256 << 20) + 1, false)] {
+        let input = Content::of_bytes(vec![0; bytes]);
+        let give_back = || {
+            block_on(
+                ledger(&fleet.client(Reader).with_patience(Duration::from_secs(5)))
+                    .put_input(input.clone()),
+            )
+        };
+        assert!(!is_allowed(give_back()));
+        let naming = Naming { name: "name".into(), scenario: String::new(), start: 0 };
+        block_on(
+            ledger(&fleet.client(Owner))
+                .commit(vec![Fact::of_sweep(input.hash, Body::Named(naming))]),
+        )
+        .unwrap();
+        tidelock_tests::eventually("the keeper decides", || give_back().is_ok() || !is_taken);
+        assert_eq!(fleet.local.disk(A).join(format!("inputs/{}", input.hash)).exists(), is_taken);
+    }
+}

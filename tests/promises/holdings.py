@@ -1,5 +1,6 @@
 """What a record shows of each copy of each run: when the ledger had it, and what the check itself did to it."""
 
+import functools
 import re
 from bisect import bisect_right
 from collections import defaultdict
@@ -31,7 +32,19 @@ class Holdings:
         for event in of["harm"]:
             for name in event["names"]:
                 self.harms[name].append(event)
-        self.struck = [run for run, copies in self.copies_of.items() if all(copy["name"] in self.harms for copy in copies[:2])]
+        self.mended = functools.cache(self.mended)
+        self.long_absences = [away for away in of["away"] if away["ended"] - away["began"] > DEAD_S]
+        self.beginnings = set(self.continues.values())
+        # By store: each run that may have been left without a copy, with the times between which that can be so.
+        self.struck: dict[str, list[tuple[float, float, tuple[str, str, str]]]] = defaultdict(list)
+        for run, copies in self.copies_of.items():
+            if (since := max(map(self.gone_at, copies[:2]))) < FOREVER:
+                until = min((copy["seen"] for copy in copies if self.gone_at(copy) == FOREVER), default=FOREVER)
+                self.struck[run[0]].append((since, until, run))
+
+    def gone_at(self, copy: dict) -> float:
+        """Returns when the copy's disk had been replaced."""
+        return min((harm["ended"] for harm in self.harms.get(copy["name"], []) if harm["may_lose_runs"]), default=FOREVER)
 
     def learn(self, fact):
         if fact["fact"] == "copy":
@@ -70,7 +83,7 @@ class Holdings:
         return [harm for harm in harms if event["began"] < self.mended(max(harm["ended"], copy["seen"]))]
 
     def is_dead(self, shelf, event):
-        absences = [away for away in self.of["away"] if away["node"] == shelf and away["ended"] - away["began"] > DEAD_S]
+        absences = [away for away in self.long_absences if away["node"] == shelf]
         return any(away["began"] + DEAD_S < event["ended"] and event["began"] < self.mended(away["ended"]) for away in absences)
 
     def beginnings_of(self, run):
@@ -101,13 +114,14 @@ class Holdings:
         seen = self.seen_by(event["store"], event)
 
         def is_gone(copy):
-            return any(harm["may_lose_runs"] and harm["ended"] < event["began"] for harm in self.harms.get(copy["name"], []))
+            return self.gone_at(copy) < event["began"]
 
         def is_spare(copy):
             return self.deletions.get(copy["copy"], {"seen": FOREVER})["seen"] < event["began"]
 
-        bare = [run for run in self.struck if run[0] == event["store"] and all(is_gone(copy) for copy in self.known(run, seen))]
-        gone = {part for part in set(self.continues.values()) if part[0] == event["store"] and all(is_gone(copy) or is_spare(copy) for copy in self.known(part, seen))}
+        bare = [run for since, until, run in self.struck[event["store"]]
+                if since < event["began"] and seen <= until and all(is_gone(copy) for copy in self.known(run, seen))]
+        gone = {part for part in self.beginnings if part[0] == event["store"] and all(is_gone(copy) or is_spare(copy) for copy in self.known(part, seen))}
         return bare + [run for run in (self.results if gone else []) if set() < self.beginnings_of(run) <= gone]
 
     def known(self, run, when):

@@ -9,14 +9,17 @@ import itertools
 import shutil
 import signal
 import time
+from collections.abc import Callable, Iterator
 from types import SimpleNamespace
 
 from faults import Faults, SubmitterFaults, WorkerFaults
-from fleet import HERE, RECOVERY_S, send, spawn
+from fleet import HERE, RECOVERY_S, Server, send, spawn
 from wire import ETCD_PORT, KEEPER_PORT
 
 # "A stall of some seconds", on a machine that may be very busy.
 WRITES_RESUME_S = 80
+# By then a server has tried its disk.
+DISK_TRIAL_S = 10
 STAGES = ["opened the journal", "waiting for", "joining", "founding a cluster"]
 SERVING = '"serving"'
 
@@ -146,6 +149,7 @@ class KeeperFaults(RoleFaults):
         "cut_during_return stall_at_gate wake_at_gate fail_after_return power_cut power_cut_of_all"
     )
     ALONE = "two_disks replace_on_status one_link one_link_for_etcd one_link_for_peers cut_from_clients hung_disk full_disk skipped"
+    ALONE += " dead_disk given_up skipped_beside_backup"
 
     def nodes(self):
         return self.fleet.keepers
@@ -348,22 +352,64 @@ class KeeperFaults(RoleFaults):
             said_so = "full" in said.replace("in full", "") or "No space" in said
             self.record.add("full", role="keepers", is_whole=is_whole, said=said, said_so=said_so, can_read=rows is not None)
 
-    def skipped(self):
-        """All stop, and one stays dead. The others go on without it, as the documents say, until it returns."""
+    @contextlib.contextmanager
+    def skipping(self, disks: str = "same") -> Iterator[tuple[Server, Server, Callable[[], None]]]:
+        """All stop, and one stays dead. Gives that one, the one that is told to go on without it, and what asks a reader, who must name it."""
         dead, told, *others = self.pick(len(self.nodes()))
-        began = time.time()
+        began, answer = time.time(), {}
         self.kill(*self.nodes())
+        for node in [told, *others] if disks == "old" else []:
+            node.take_snapshot()
+            node.lose_disk(disks)
         self.note(f"start without {dead.name}", told)
         told.start("--without", dead.name)
         for node in others:
             self.start(node)
         self.demand_progress(f"{dead.name} is skipped", told)
-        event = self.users.command("results", *self.users.address("whole"))
-        self.start(dead)
+        yield dead, told, lambda: answer.update(self.users.command("results", *self.users.address("whole")))
         self.fleet.demand_recovery()
-        self.record.add("skipped", node=dead.name, exit=event["exit"], said=event["err"], began=began)
+        self.record.add("skipped", node=dead.name, exit=answer["exit"], said=answer["err"], began=began)
         self.kill(told)
         self.start(told)
+
+    def skipped(self):
+        """The others go on without it, as the documents say, until it returns."""
+        with self.skipping() as (dead, _, ask):
+            ask()
+            self.start(dead)
+
+    def dead_disk(self) -> None:
+        """Every call to its disk fails, while it runs on."""
+        self.note("kill the disk", node := self.pick(1)[0])
+        node.disk.cut_power()
+        time.sleep(DISK_TRIAL_S)
+        began = time.time()
+        self.demand_progress(f"the disk of {node.name} is dead", self.another_keeper(node))
+        self.record.add("away", node=node.name, began=began)
+        self.kill(node)
+        node.disk.restore_power()
+        self.start(node)
+
+    def give_up(self, told: Server, dead: Server) -> None:
+        self.kill(told)
+        self.note(f"start, and give up {dead.name}", told)
+        told.start("--give-up", dead.name)
+        self.demand_progress(f"{dead.name} is given up", told)
+
+    def given_up(self) -> None:
+        """One is skipped, and its disk is lost. The fleet must go on when that is given up, before it has been replaced."""
+        with self.skipping() as (dead, told, ask):
+            ask()
+            self.give_up(told, dead)
+            self.start(dead, "empty")
+
+    def skipped_beside_backup(self) -> None:
+        """The others go on from backups, so the return of the skipped one proves nothing, and it must still be named."""
+        with self.skipping("old") as (dead, told, ask):
+            self.start(dead)
+            self.demand_progress(f"{dead.name} has returned", dead)
+            ask()
+            self.give_up(told, dead)
 
 
 class ShelfFaults(RoleFaults):

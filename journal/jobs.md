@@ -35,7 +35,7 @@ All from one machine of 32 processors, with a load of 40 to 70 from other work. 
 | the same afterwards | 1.7 s; 3.6 s. Each is one try |
 | 300 idle workers | 0.044 of a core on the elected keeper (0.019 with none), and 0.10 for all the workers |
 | 4,000 tiny seeds by those, on four processors, with the elected keeper killed after 15 s | 33 s. No job began for 14 s: the election, and then the lease's grace. No seed was finished twice |
-| 1,000 workers in virtual time, with a new keeper while all have jobs (`dispatch/tests.rs`) | 3,000 runs begun for 3,000 seeds |
+| 1,000 workers in virtual time, with a new keeper while all have jobs (`dispatch/tests/mod.rs`) | 3,000 runs begun for 3,000 seeds |
 
 On one machine, with `--jobs 4` and builds as users make them, alternately. The load hides any small difference. The new build also has the new store.
 

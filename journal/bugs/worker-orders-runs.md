@@ -6,7 +6,7 @@
 
 **Fix.** It does so only for a run that some order has named. A hunt's order now names its first run too, which the submitter makes itself.
 
-**Test.** `a_lost_run_is_made_again_only_if_somebody_has_asked_for_it` in `crates/sweep/src/dispatch/tests.rs`.
+**Test.** `a_lost_run_is_made_again_only_if_somebody_has_asked_for_it` in `crates/sweep/src/dispatch/tests/mod.rs`.
 
 **Cost.** If the first run of an earlier build's hunt is lost, it waits for `sweep --verify` or for the hunt to go on. A forged result is still listed, as lost.
 

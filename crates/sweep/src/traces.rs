@@ -221,7 +221,7 @@ impl Sweep {
                 format!("seed {seed} was only screened: it passed, and its trace was not kept"),
                 "sweep it again without --screen or --keep-failing-only, and with --retry if it was set aside",
             ),
-            State::Lost(_) => Error::Missing(format!("the run of seed {seed}")),
+            State::Lost(_) => Error::Missing(format!("seed {seed} is lost: its run")),
             _ if let Some(damaged) = watch.damage().next() => damaged.error().into(),
             _ => Error::refused(
                 format!("{} has no such run of seed {seed}", self.store),
@@ -232,9 +232,11 @@ impl Sweep {
         let runs = watch.survey().runs_of_seed(seed);
         let wanted =
             Vec::from_iter(runs.filter(|run| digest.is_some() || run.name.branches.is_empty()));
+        let mut has_tried_copy = false;
         for place in wanted.iter().flat_map(|history| watch.copies_of(history)) {
             let its_digest = digest_of(place.1.digest);
             if is_wanted(its_digest) {
+                has_tried_copy = true;
                 let get =
                     async |draft: &Path| self.download_whole(&place, watch.holdings(), draft).await;
                 match deliver(get, out).await {
@@ -258,7 +260,15 @@ impl Sweep {
                 ));
             }
         }
-        Err(failure)
+        Err(match failure {
+            Error::Missing(what) if has_tried_copy => {
+                Error::Missing(format!("seed {seed} is lost: {what}"))
+            }
+            Error::Damaged(what) if has_tried_copy => {
+                Error::Damaged(format!("seed {seed} is lost: {what}"))
+            }
+            failure => failure,
+        })
     }
 
     /// The bundle's files, copied into `cache`.

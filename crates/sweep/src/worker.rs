@@ -136,6 +136,10 @@ impl Worker {
 
     fn accept(&mut self, answer: Answer, began: Instant) {
         self.ended.clear();
+        if let Some(report) = answer.declined {
+            warn!(obstacle = ?report.obstacle, "putting the job back");
+            self.ended.push(report);
+        }
         if self.slot.is_some() {
             let delay = began.elapsed().saturating_sub(answer.waited);
             self.workplace.backpressure.add(Activity::Queue, delay);
@@ -145,6 +149,10 @@ impl Worker {
         {
             info!(seed = assignment.job.first_seed(), "another worker finished first");
             task.abort();
+            if assignment.job.is_trial() {
+                let executor = self.executor.clone();
+                tokio::spawn(async move { executor.acquit(&assignment).await });
+            }
         }
         if let Some(assignment) = answer.job
             && let Some(slot) = self.slot.take()

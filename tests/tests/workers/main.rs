@@ -2,6 +2,7 @@
 
 mod blame;
 mod hunts;
+mod recovery;
 mod rig;
 mod rollbacks;
 mod stale;

@@ -1,11 +1,11 @@
 //! Carries out the audit's steps for one blob. Each is harmless if it is repeated, or cut short.
 
 use std::ops::Range;
-use std::pin::pin;
 
 use futures_util::TryStreamExt;
 use tidelock_ledger::{BlobCopy, Body, Error, Fact, Reason, Result};
 use tidelock_ledger::{ByteStream, DeletionOrder, Hash, Id, Topic, checked};
+use tokio::sync::Notify;
 use tokio::time::{Instant, timeout};
 use tracing::info;
 
@@ -57,27 +57,27 @@ impl Audit {
     }
 
     async fn examine(&self, key: BlobKey, copy: &BlobCopy, depth: Depth) -> Result<Verdict> {
-        let (began, mut look) = (Instant::now(), pin!(self.look(copy, depth)));
-        let seen = match timeout(PROBE_PATIENCE, &mut look).await {
-            Ok(seen) => seen,
-            Err(_) => {
-                // Bytes take their time, but a size that is so late leaves the copy in doubt.
-                if depth == Depth::Size {
-                    self.inventory().revoke(key.sweep, copy, depth);
-                }
-                look.await
-            }
+        let (began, progress) = (Instant::now(), Notify::new());
+        // Bytes take their time, but a look that stands still leaves the copy in doubt.
+        let revoke_if_stalled = async {
+            while timeout(PROBE_PATIENCE, progress.notified()).await.is_ok() {}
+            self.inventory().revoke(key.sweep, copy, depth);
+            std::future::pending().await
+        };
+        let seen = tokio::select! {
+            seen = self.look(copy, depth, || progress.notify_one()) => seen,
+            never = revoke_if_stalled => never,
         };
         self.judge(key, copy, depth, began, seen).await
     }
 
-    async fn look(&self, copy: &BlobCopy, depth: Depth) -> Result<()> {
+    async fn look(&self, copy: &BlobCopy, depth: Depth, on_progress: impl Fn()) -> Result<()> {
         let bytes = match depth {
             Depth::Bytes => checked(self.read(copy, None).await?, copy.blob, &copy.key()),
             // Any read fails unless the copy has its size.
             Depth::Size => self.read(copy, (copy.bytes > 0).then_some(0..1)).await?,
         };
-        bytes.try_for_each(async |_| Ok(())).await
+        bytes.inspect_ok(|_| on_progress()).try_for_each(async |_| Ok(())).await
     }
 
     /// Notes that a look at `copy` has failed. Once that has gone on, it reads another from that shelf.
@@ -88,7 +88,7 @@ impl Audit {
         }
         let (neighbour, mut blame) = (self.inventory().neighbour(sweep, copy), Blame::Unknown);
         if let Some((its_sweep, neighbour)) = neighbour {
-            match self.look(&neighbour, Depth::Bytes).await {
+            match self.look(&neighbour, Depth::Bytes, || {}).await {
                 Ok(()) => blame = Blame::Copy,
                 Err(_) => self.inventory().revoke(its_sweep, &neighbour, Depth::Bytes),
             }

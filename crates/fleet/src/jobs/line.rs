@@ -12,6 +12,7 @@ use tracing::warn;
 
 use super::{CALL, INCOMPLETE, OVERVIEW, SHORT_KEEPERS, STANDING};
 use crate::Client;
+use crate::wire::unavailable;
 
 /// A keeper whose answer is this late is taken to be gone, and the others are asked.
 const PATIENCE: Duration = Duration::from_secs(3);
@@ -39,7 +40,10 @@ impl Keepers {
 impl Line for Keepers {
     async fn call(&self, call: Call) -> Result<Answer> {
         loop {
-            match self.0.call(CALL, &call, call.longest_wait() + PATIENCE).await {
+            let answer = self.0.call(CALL, &call, call.longest_wait() + PATIENCE).await;
+            let unreadable =
+                |error| unavailable(format_args!("their answer can't be read: {error}"));
+            match answer.and_then(|answer| Answer::read(answer).map_err(unreadable)) {
                 Err(error @ Error::Unavailable(_)) => {
                     counter!("tidelock_queue_errors_total").increment(1);
                     warn!(%error, "waiting for the keepers");

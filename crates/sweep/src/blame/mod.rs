@@ -1,7 +1,7 @@
 //! Whether a run that gives no result is to blame for that, or the machines that had it.
 //!
-//! **Failures.** A worker leaves a run that it has failed to any worker that hasn't. So one sick
-//! machine can't use up a run's tries. A failure that is plainly a machine's, such as a full disk, never
+//! **Failures.** A worker leaves a run that it has failed to any worker that hasn't, unless that one has long
+//! stalled. So one sick machine can't use up a run's tries. A failure that is plainly a machine's, such as a full disk, never
 //! counts against the run, nor does one after which a control run fails too. If no machine is fit for
 //! it, it is *postponed* until the next submitter, or the next new worker.
 //!
@@ -49,8 +49,9 @@ pub(crate) enum Ruling {
 
 /// What a dispatcher knows of its workers.
 pub(crate) trait Witnesses {
-    /// Whether a worker is there that may make the run, apart from those that are known.
-    fn has_other_worker(&self, is_known: impl Fn(&Member) -> bool) -> bool;
+    /// Whether a worker is there that may make the run, apart from those that are known, and from those that
+    /// have been stalled for longer than `patience`.
+    fn has_other_worker(&self, patience: Duration, is_known: impl Fn(&Member) -> bool) -> bool;
 
     fn silence_of(&self, worker: WorkerId) -> Duration;
 }
@@ -62,9 +63,12 @@ pub(crate) fn rule(
     witnesses: &impl Witnesses,
 ) -> Ruling {
     let has_failed_it = |other: &Member| has_tried(history, other.profile.id);
-    if has_tried(history, worker)
+    // The asker may be the sick one, so the more often it has failed, the longer a stalled worker is waited for.
+    let failures = history.failed_attempts().filter(|attempt| attempt.worker == worker).count();
+    let patience = lease * failures.min(MAX_TRIES).pow(3) as u32;
+    if failures > 0
         && !has_failed_widely(history)
-        && witnesses.has_other_worker(has_failed_it)
+        && witnesses.has_other_worker(patience, has_failed_it)
     {
         return Ruling::NotHereOrNow;
     }

@@ -39,6 +39,8 @@ pub(super) struct Agenda {
     pub abandoned: BTreeMap<RunName, Abandoned>,
     /// The runs that wait for an input which the store lacks.
     pub waiting: BTreeSet<RunName>,
+    /// The runs of whose traces no copy is left.
+    pub lost: BTreeSet<RunName>,
     /// The runs for which no machine was fit, and since when that is known.
     pub postponed: BTreeMap<RunName, Instant>,
     pub costs: Costs,
@@ -105,7 +107,12 @@ impl Agenda {
 
     /// What `order` wants done for the run now. `None` while a worker has it, or it lacks an input.
     pub fn need(&self, order: OrderId, run: &RunName) -> Option<Need> {
-        let is_free = !self.held.contains_key(run) && !self.waiting.contains(run);
+        self.lack(order, run).filter(|_| !self.held.contains_key(run))
+    }
+
+    /// The same, whether or not a worker has it.
+    pub fn lack(&self, order: OrderId, run: &RunName) -> Option<Need> {
+        let is_free = !self.waiting.contains(run);
         self.fold.read(run, |history| {
             let is_wanted = order != REPAIRS || history.is_lost() && self.was_ordered(run);
             history.need(&self.lanes[&order].terms.policy).filter(|_| is_free && is_wanted)
@@ -140,6 +147,7 @@ impl Agenda {
         if is_idle {
             (self.fold, self.awake_since, self.inputs, self.abandoned) = Default::default();
             self.ordered_runs.clear();
+            self.lost.clear();
             self.lanes
                 .values_mut()
                 .for_each(|lane| (lane.state, lane.runs, lane.fresh) = Default::default());
@@ -153,7 +161,7 @@ impl Agenda {
 
     pub fn place(&mut self, order: Order, state: LaneState) {
         if order.terms.memory_bytes > 0 && self.costs.memory_bytes.value == 0.0 {
-            self.costs.memory_bytes.add(order.terms.memory_bytes as f64);
+            self.costs.add_memory(order.terms.memory_bytes);
         }
         self.ordered_seeds.extend(&order.seeds);
         self.ordered_runs.extend(order.runs.iter().cloned());
@@ -233,6 +241,10 @@ impl Agenda {
         let Some(result) = history.results().next() else { return };
         self.costs.add(result, history.stored_bytes(result));
         self.abandoned.remove(&history.name);
+        match history.is_lost() {
+            true => _ = self.lost.insert(history.name.clone()),
+            false => _ = self.lost.remove(&history.name),
+        }
         // A submitter's own worker may make only the runs that were ordered.
         let is_ordered = |run: &RunName| self.lanes.values().any(|lane| lane.includes(run));
         if self

@@ -1,10 +1,13 @@
 //! Which runs of one order a certain worker is given next.
 
+use std::time::Duration;
+
 use tidelock_inputs::Hash;
 use tidelock_ledger::Fact;
 use tokio::time::Instant;
 
-use super::agenda::{Agenda, REPAIRS};
+use super::Assignment;
+use super::agenda::{Agenda, LaneState, REPAIRS};
 use super::roster::{Member, Roster};
 use crate::attempt::{Entry, Event};
 use crate::blame::{self, Ruling, Witnesses};
@@ -30,16 +33,24 @@ enum Pick {
     Take(Job),
 }
 
+/// The most runs that make one job.
+#[derive(Clone, Copy)]
+struct JobSizes {
+    of_new_runs: usize,
+    of_lost_runs: usize,
+}
+
 impl Witnesses for Asker<'_> {
-    fn has_other_worker(&self, is_known: impl Fn(&Member) -> bool) -> bool {
+    fn has_other_worker(&self, patience: Duration, is_known: impl Fn(&Member) -> bool) -> bool {
         self.roster.present(self.terms.policy.lease, self.now).any(|other| {
             !is_known(other)
+                && !other.has_stalled_for(patience, self.now)
                 && other.profile.refusal(self.terms, self.run_bytes).is_none()
                 && !other.obstacles.contains_key(&self.sweep)
         })
     }
 
-    fn silence_of(&self, worker: WorkerId) -> std::time::Duration {
+    fn silence_of(&self, worker: WorkerId) -> Duration {
         self.roster.silence_of(worker, self.now)
     }
 }
@@ -47,7 +58,7 @@ impl Witnesses for Asker<'_> {
 impl Agenda {
     /// A job of runs that have had a turn before.
     pub fn take_again(&mut self, order: OrderId, asker: &Asker) -> Option<Job> {
-        let (size, mut job, mut settled) = (self.job_runs(order), None, Vec::new());
+        let (size, mut job, mut settled) = (self.job_sizes(order, asker), None, Vec::new());
         for (run, &since) in &self.lanes[&order].again {
             match self.pick(order, run, since, asker) {
                 Pick::Drop => {}
@@ -64,7 +75,7 @@ impl Agenda {
 
     /// A job of runs that have not.
     pub fn take_fresh(&mut self, order: OrderId, asker: &Asker) -> Option<Job> {
-        let (size, mut job) = (self.job_runs(order), None);
+        let (size, mut job) = (self.job_sizes(order, asker), None);
         while let Some(run) = self.lanes[&order].fresh.front().cloned() {
             let is_left = match self.pick(order, &run, asker.now, asker) {
                 Pick::Drop => false,
@@ -77,6 +88,35 @@ impl Agenda {
             lane.again.extend(is_left.then_some((run, asker.now)));
         }
         job
+    }
+
+    /// A job of those runs of the `slow` one for which the order still waits.
+    pub fn take_held(&self, order: OrderId, slow: &Job, asker: &Asker) -> Option<Job> {
+        let (lane, runs, mut job) = (&self.lanes[&order], slow.tasks.len(), None);
+        let is_its = |run: &&RunName| {
+            lane.state == LaneState::Open && (order == REPAIRS || lane.includes(run))
+        };
+        for run in slow.runs().filter(is_its) {
+            if let Some(next) =
+                self.lack(order, run).and_then(|need| self.job_for(need, run, asker))
+            {
+                self.join(&mut job, &next, JobSizes { of_new_runs: runs, of_lost_runs: runs });
+            }
+        }
+        job.map(|job| Job { is_backup: true, ..job })
+    }
+
+    pub fn assignment(&self, order: OrderId, job: Job, asker: &Asker) -> Assignment {
+        Assignment {
+            id: fastrand::u64(..),
+            sweep: asker.sweep,
+            store: self.name.clone(),
+            order,
+            build: self.lanes[&order].terms.build.clone(),
+            memory_bytes: self.costs.room_on(&asker.member.profile),
+            jobs_to_come: None,
+            job,
+        }
     }
 
     /// A worker that has come since runs were postponed may be fit for them. Returns the facts that
@@ -100,25 +140,44 @@ impl Agenda {
         lane.terms.job_runs.unwrap_or_else(|| self.costs.job_runs(lane.ordered))
     }
 
+    /// Lost runs come all at once, and in numbers that no order has foretold.
+    fn job_sizes(&self, order: OrderId, asker: &Asker) -> JobSizes {
+        let workers = asker.roster.present(asker.terms.policy.lease, asker.now);
+        let slots = workers
+            .take(self.lost.len())
+            .map(|worker| worker.profile.jobs)
+            .fold(0, usize::saturating_add);
+        JobSizes {
+            of_new_runs: self.job_runs(order),
+            of_lost_runs: self.costs.repair_runs(self.lost.len(), slots),
+        }
+    }
+
     fn pick(&self, order: OrderId, run: &RunName, since: Instant, asker: &Asker) -> Pick {
         let Some(need) = self.need(order, run) else { return Pick::Drop };
+        let may_wait = asker.now < since + asker.terms.policy.lease;
+        let is_left = |job: &Job| {
+            job.purpose == Purpose::Rerun && may_wait && leaves_rerun(&self.history(run), asker)
+        };
+        self.job_for(need, run, asker).filter(|job| !is_left(job)).map_or(Pick::Leave, Pick::Take)
+    }
+
+    /// Returns the job of this one run, unless it is for another worker, or for later.
+    fn job_for(&self, need: Need, run: &RunName, asker: &Asker) -> Option<Job> {
         let (history, policy) = (self.history(run), asker.terms.policy);
-        let abandonments = self.abandoned.get(run).map_or(0, |abandoned| abandoned.times);
-        let worker = asker.member.profile.id;
-        let purpose = match blame::rule(&history, worker, policy.lease, asker) {
-            Ruling::NotHereOrNow => return Pick::Leave,
+        let purpose = match blame::rule(&history, asker.member.profile.id, policy.lease, asker) {
+            Ruling::NotHereOrNow => return None,
             Ruling::GiveUp(purpose) => {
-                return Pick::Take(Job::new(vec![history.task()], purpose, policy));
+                return Some(Job::new(vec![history.task()], purpose, policy));
             }
             Ruling::Try if need == Need::Result => Purpose::Run,
-            Ruling::Try if asker.now < since + policy.lease && leaves_rerun(&history, asker) => {
-                return Pick::Leave;
-            }
             Ruling::Try => Purpose::Rerun,
         };
-        Pick::Take(Job {
-            is_retry: history.has_failed_attempts(),
-            abandonments,
+        // The waits and takeovers that led to a lost run's result say nothing against the run.
+        let is_untroubled = history.is_lost() && history.failed_attempts().next().is_none();
+        Some(Job {
+            is_retry: history.has_failed_attempts() && !is_untroubled,
+            abandonments: self.abandoned.get(run).map_or(0, |abandoned| abandoned.times),
             control: self.control.clone(),
             passes: self.passes.clone(),
             ..Job::new(vec![history.task()], purpose, history.policy(policy))
@@ -127,7 +186,7 @@ impl Agenda {
 
     /// Adds the one run of `next` to `job`, if they can go together. A run that has met trouble gets
     /// a job of its own.
-    fn join(&self, job: &mut Option<Job>, next: &Job, size: usize) -> bool {
+    fn join(&self, job: &mut Option<Job>, next: &Job, sizes: JobSizes) -> bool {
         let Some(job) = job else {
             *job = Some(next.clone());
             return true;
@@ -139,6 +198,9 @@ impl Agenda {
         };
         let are_alike = (&job.purpose, job.policy, job.abandonments)
             == (&next.purpose, next.policy, next.abandonments);
+        let is_repair =
+            self.lost.contains(&job.tasks[0].run) && self.lost.contains(&next.tasks[0].run);
+        let size = if is_repair { sizes.of_lost_runs } else { sizes.of_new_runs };
         let fits = job.tasks.len() < size && are_alike && is_plain(job) && is_plain(next);
         job.tasks.extend(next.tasks.iter().filter(|_| fits).cloned());
         fits
@@ -149,5 +211,5 @@ impl Agenda {
 fn leaves_rerun(history: &History, asker: &Asker) -> bool {
     let State::Finished(first) = history.state() else { return false };
     let is_first = |member: &Member| member.profile.name == first.worker;
-    is_first(asker.member) && asker.has_other_worker(is_first)
+    is_first(asker.member) && asker.has_other_worker(Duration::ZERO, is_first)
 }

@@ -21,6 +21,8 @@ pub type JobId = u64;
 pub(super) const LONGEST_IDLE_WAIT: Duration = Duration::from_secs(20);
 /// The same for a worker with jobs, however long their leases.
 const LONGEST_BUSY_WAIT: Duration = Duration::from_millis(2500);
+/// How long a worker leaves a sweep to others after a job of it that it can't read.
+const UNREADABLE_JOB_REST: Duration = Duration::from_secs(10);
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Call {
@@ -120,11 +122,17 @@ pub struct Answer {
     pub overtaken: Vec<JobId>,
     /// For how long the call was kept waiting on purpose.
     pub waited: Duration,
+    /// In place of a job that the worker can't read, what it is to say of that.
+    #[serde(skip)]
+    pub declined: Option<Report>,
 }
 
 /// What a submitter is told of its order, beyond what the ledger says.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Standing {
+    /// Another whenever a keeper has been elected, as after any restore of the ledger.
+    #[serde(default)]
+    pub dispatcher: Option<u64>,
     pub workers: usize,
     /// Why none of those workers may run it.
     pub refusal: Option<String>,
@@ -159,6 +167,22 @@ impl Call {
         let renewals =
             self.held.iter().map(|held| LONGEST_BUSY_WAIT.min(held.job.policy.lease / 4));
         renewals.min().unwrap_or(LONGEST_IDLE_WAIT)
+    }
+}
+
+impl Answer {
+    /// Reads the answer of a keeper that may be of a later version, and so have jobs of an unknown kind.
+    pub fn read(mut answer: serde_json::Value) -> serde_json::Result<Self> {
+        let error = match Self::deserialize(&answer) {
+            Err(error) => error,
+            read => return read,
+        };
+        let job = answer.get_mut("job").map(serde_json::Value::take);
+        let Some(job) = job.and_then(|job| job["id"].as_u64()) else { return Err(error) };
+        let problem = format!("it can't read the keepers' jobs, so upgrade it ({error})");
+        let (obstacle, rest) = (Some(Obstacle::Lasting(problem)), UNREADABLE_JOB_REST);
+        let declined = Some(Report { job, obstacle, rest, ..Report::default() });
+        Ok(Self { declined, ..serde_json::from_value(answer)? })
     }
 }
 

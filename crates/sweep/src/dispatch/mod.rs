@@ -17,6 +17,7 @@ mod desk;
 mod messages;
 mod office;
 mod queue;
+mod race;
 mod roster;
 mod share;
 mod size;
@@ -65,6 +66,8 @@ pub(crate) enum Scope {
 }
 
 pub(crate) struct Dispatcher {
+    /// Drawn at random.
+    id: u64,
     scope: Scope,
     agendas: BTreeMap<Hash, Agenda>,
     /// The sweeps that may have something to hand out. The others cost no time.
@@ -95,6 +98,7 @@ struct Lease {
 impl Dispatcher {
     pub fn new(scope: Scope, now: Instant) -> Self {
         Self {
+            id: fastrand::u64(..),
             scope,
             agendas: BTreeMap::new(),
             active: BTreeSet::new(),
@@ -220,11 +224,12 @@ impl Dispatcher {
         if let Some(cost) = report.cost {
             self.window.add(cost, now);
             if report.memory_bytes > 0 {
-                self.agenda(sweep).costs.memory_bytes.add(report.memory_bytes as f64);
+                self.agenda(sweep).costs.add_memory(report.memory_bytes);
             }
         }
         self.release(report.job, now);
         let member = self.roster.member_mut(worker);
+        member.stalled_since = None;
         member.rests.retain(|_, until| now < *until);
         member.rests.extend(now.checked_add(report.rest).map(|until| (sweep, until)));
         member.obstacles.extend(report.obstacle.map(|obstacle| (sweep, obstacle)));
@@ -284,27 +289,17 @@ impl Dispatcher {
             self.agenda(assignment.sweep).abandon(&assignment.job);
             self.release(assignment.id, now);
         }
-        let overdue = self.leases.values().filter(|lease| self.is_overdue(lease, now));
-        self.overdue = overdue.map(|lease| lease.assignment.id).collect();
+        self.find_overdue(now);
         self.roster.forget_the_gone(now);
 
         let in_flight = self.leases.len() as u64;
         let lanes = self.active.iter().flat_map(|sweep| self.agendas[sweep].lanes.values());
-        let has_backlog = lanes.into_iter().any(|lane| !lane.fresh.is_empty());
+        let has_backlog =
+            lanes.into_iter().any(|lane| !lane.fresh.is_empty()) || !self.overdue.is_empty();
         let is_full = has_backlog && !self.window.has_room(in_flight);
         let held_back = if is_full { self.roster.asking().len() } else { 0 };
         self.recent_time.add_waiting(Activity::Store, elapsed.min(STALL) * held_back as u32, now);
         self.window.adjust(in_flight, held_back > 0, now);
-    }
-
-    /// When the store is slow for every job, none is a straggler. Nor is one whose lease is about to end.
-    fn is_overdue(&self, lease: &Lease, now: Instant) -> bool {
-        let Assignment { sweep, job, .. } = &lease.assignment;
-        let (costs, term) = (&self.agendas[sweep].costs, job.policy.lease);
-        let trial = usize::from(job.is_trial());
-        let expected = costs.time_of(job.tasks.len() + trial) + term * trial as u32;
-        now - lease.taken > term.max(2 * expected) + 2 * self.window.storing()
-            && now - lease.renewed < term / 2
     }
 
     /// The workers that ask for a job, in the order in which to answer them.
@@ -326,7 +321,7 @@ impl Dispatcher {
             return None;
         }
         self.close_call(worker, now);
-        Some(Answer { job, overtaken, waited: Duration::ZERO })
+        Some(Answer { job, overtaken, ..Answer::default() })
     }
 
     /// The worker's call has ended without news.

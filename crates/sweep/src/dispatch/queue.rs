@@ -63,11 +63,31 @@ impl RunQueue {
         self.len -= 1;
     }
 
+    /// Returns its pieces, each as a run and how many of the next seeds follow it.
+    pub fn spans(&self) -> impl Iterator<Item = (&RunName, u64)> {
+        self.spans.iter().map(|(run, followers)| (run, *followers))
+    }
+
     pub fn iter(&self) -> impl Iterator<Item = RunName> {
         self.spans.iter().flat_map(|(run, followers)| {
             (0..=*followers).map(|step| RunName { seed: run.seed + step, ..run.clone() })
         })
     }
+}
+
+/// Returns how many runs are in at least one of the [`spans`](RunQueue::spans).
+pub(super) fn count_distinct(mut spans: Vec<(&RunName, u64)>) -> usize {
+    spans.sort_by_key(|&(run, _)| (&run.branches, run.seed));
+    let count_alike = |alike: &[(&RunName, u64)]| {
+        let (mut count, mut counted_up_to) = (0, 0);
+        for &(run, followers) in alike {
+            let (start, end) = (u128::from(run.seed), u128::from(run.seed + followers) + 1);
+            count += end.saturating_sub(start.max(counted_up_to)) as usize;
+            counted_up_to = end.max(counted_up_to);
+        }
+        count
+    };
+    spans.chunk_by(|(one, _), (other, _)| one.branches == other.branches).map(count_alike).sum()
 }
 
 #[test]

@@ -24,6 +24,8 @@ pub(crate) struct Member {
     pub open_call: Option<Wish>,
     has_left: bool,
     pub jobs: BTreeSet<JobId>,
+    /// When a job of its own became overdue, if it has ended none since.
+    pub stalled_since: Option<Instant>,
     /// By sweep, until when it takes no job of it.
     pub rests: BTreeMap<Hash, Instant>,
     /// By sweep, what has kept it from its last job.
@@ -51,6 +53,11 @@ impl Member {
     pub fn is_present(&self, lease: Duration, now: Instant) -> bool {
         !self.has_left && (self.open_call.is_some() || now < self.heard + lease)
     }
+
+    /// Whether it has ended no job for `patience` since one was overdue.
+    pub fn has_stalled_for(&self, patience: Duration, now: Instant) -> bool {
+        self.stalled_since.is_some_and(|since| now - since > patience)
+    }
 }
 
 impl Roster {
@@ -68,6 +75,7 @@ impl Roster {
             open_call: None,
             has_left: false,
             jobs: BTreeSet::new(),
+            stalled_since: None,
             rests: BTreeMap::new(),
             obstacles: BTreeMap::new(),
         });
@@ -101,10 +109,13 @@ impl Roster {
     }
 
     /// The latest caller comes first, since it is the likeliest to be alive and to have the files.
+    /// Stalled workers come last.
     pub fn asking(&self) -> Vec<WorkerId> {
         let asks = |member: &&Member| matches!(member.open_call, Some(Wish::Job { .. }));
         let mut asking = Vec::from_iter(self.members.values().filter(asks));
-        asking.sort_by_key(|member| std::cmp::Reverse(member.heard));
+        asking.sort_by_key(|member| {
+            (member.stalled_since.is_some(), std::cmp::Reverse(member.heard))
+        });
         asking.into_iter().map(|member| member.profile.id).collect()
     }
 

@@ -8,9 +8,8 @@ use tokio::time::Instant;
 
 use super::agenda::LaneState;
 use super::choose::Asker;
-use super::{Assignment, Dispatcher, Lease, Scope};
-use crate::blame;
-use crate::job::{Job, OrderId, Purpose, WorkerId};
+use super::{Assignment, Dispatcher, Scope};
+use crate::job::{OrderId, WorkerId};
 
 /// A new dispatcher leaves standing orders alone for a lease, or at most this long, so that workers
 /// can tell it which jobs they have.
@@ -99,7 +98,9 @@ impl Dispatcher {
             let (member, terms) = (self.roster.member(worker), &agenda.lanes[&order].terms.clone());
             let run_bytes = agenda.costs.memory_bytes.value as u64;
             // Smaller jobs must not take the memory as it comes free, or this one would never fit.
-            if run_bytes > free_bytes && agenda.lanes[&order].queued() > 0 {
+            if agenda.costs.room_on(&member.profile) > free_bytes
+                && agenda.lanes[&order].queued() > 0
+            {
                 return None;
             }
             let asker = Asker { member, roster: &self.roster, sweep, terms, run_bytes, now };
@@ -107,23 +108,12 @@ impl Dispatcher {
             let job = job.or_else(|| has_room.then(|| agenda.take_fresh(order, &asker))?);
             self.pardons.extend(agenda.resume_postponed(order, &asker));
             if let Some(job) = job {
-                let (id, store, build) =
-                    (fastrand::u64(..), agenda.name.clone(), terms.build.clone());
-                chosen = Some(Assignment {
-                    id,
-                    sweep,
-                    store,
-                    order,
-                    build,
-                    memory_bytes: run_bytes,
-                    jobs_to_come: None,
-                    job,
-                });
+                chosen = Some(agenda.assignment(order, job, &asker));
                 break;
             }
         }
         let assignment =
-            chosen.or_else(|| has_room.then(|| self.backup(worker, free_bytes, now))?)?;
+            chosen.or_else(|| has_room.then(|| self.race(worker, free_bytes, now))?)?;
         let workers = self.roster.present(assignment.job.policy.lease, now).count().max(1);
         let assignment =
             Assignment { jobs_to_come: Some(self.queued_jobs() / workers), ..assignment };
@@ -142,32 +132,18 @@ impl Dispatcher {
         self.active.iter().flat_map(of_sweep).sum()
     }
 
-    fn may_serve(&self, worker: WorkerId, sweep: Hash, order: OrderId, now: Instant) -> bool {
+    pub(super) fn may_serve(
+        &self,
+        worker: WorkerId,
+        sweep: Hash,
+        order: OrderId,
+        now: Instant,
+    ) -> bool {
         let (member, agenda) = (self.roster.member(worker), &self.agendas[&sweep]);
         let run_bytes = agenda.costs.memory_bytes.value as u64;
         let is_fit = |terms| member.profile.refusal(terms, run_bytes).is_none();
         agenda.lanes.get(&order).is_some_and(|lane| is_fit(&lane.terms))
             && member.rests.get(&sweep).is_none_or(|&until| until <= now)
-    }
-
-    /// A copy of a slow job, for a worker that has nothing else to do.
-    fn backup(&self, worker: WorkerId, free_bytes: u64, now: Instant) -> Option<Assignment> {
-        let may_race = |lease: &&Lease| {
-            let Assignment { sweep, order, memory_bytes, job, .. } = &lease.assignment;
-            let agenda = &self.agendas[sweep];
-            let is_open =
-                |run| agenda.holders(run) == 1 && !blame::has_tried(&agenda.history(run), worker);
-            lease.worker != worker
-                && matches!(job.purpose, Purpose::Run | Purpose::Rerun)
-                && *memory_bytes <= free_bytes
-                && self.may_serve(worker, *sweep, *order, now)
-                && job.runs().all(is_open)
-                && !self.is_overtaken(lease)
-        };
-        let slow =
-            &self.overdue.iter().filter_map(|job| self.leases.get(job)).find(may_race)?.assignment;
-        let job = Job { is_backup: true, ..slow.job.clone() };
-        Some(Assignment { id: fastrand::u64(..), job, ..slow.clone() })
     }
 
     /// The orders that may have a job, and first those of the user who has the fewest. Among one

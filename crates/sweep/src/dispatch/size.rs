@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use super::Profile;
 use crate::RunResult;
 
 /// About how long the runs of one job should take together. A dead worker costs this much, and a
@@ -13,6 +14,8 @@ const JOB_BYTES: f64 = (2 << 20) as f64;
 const MAX_JOB_RUNS: usize = 100;
 /// A sweep is cut into at least this many jobs, so that a small one still spreads over the workers.
 const MIN_JOBS: usize = 256;
+/// Lost runs are cut into at least this many jobs for each run that the workers can make at once.
+const MIN_REPAIRS_PER_SLOT: usize = 2;
 /// A mean follows about so many of the latest values.
 const SAMPLE: u32 = 100;
 /// Whoever can add a result can claim any time.
@@ -31,6 +34,7 @@ pub(super) struct Costs {
     processor_s: Mean,
     pub bytes: Mean,
     pub memory_bytes: Mean,
+    peak_memory_bytes: u64,
 }
 
 impl Mean {
@@ -47,6 +51,16 @@ impl Costs {
         self.bytes.add(stored_bytes as f64);
     }
 
+    pub fn add_memory(&mut self, bytes: u64) {
+        self.memory_bytes.add(bytes as f64);
+        self.peak_memory_bytes = self.peak_memory_bytes.max(bytes);
+    }
+
+    /// Returns the memory that `worker` is to keep free for a run, which may be as large as any so far.
+    pub fn room_on(&self, worker: &Profile) -> u64 {
+        self.peak_memory_bytes.min(worker.memory_bytes.unwrap_or(u64::MAX))
+    }
+
     /// Earlier runs may have had several processors, and the next may have only one.
     pub fn time_of(&self, runs: usize) -> Duration {
         Duration::from_secs_f64(self.wall_s.value.max(self.processor_s.value) * runs as f64)
@@ -54,11 +68,20 @@ impl Costs {
 
     /// For an order that had so many runs to make when it was opened.
     pub fn job_runs(&self, ordered: usize) -> usize {
+        self.job_runs_up_to(ordered / MIN_JOBS)
+    }
+
+    /// For so many runs that are `lost` now, where the workers have so many `slots`.
+    pub fn repair_runs(&self, lost: usize, slots: usize) -> usize {
+        self.job_runs_up_to(lost / slots.saturating_mul(MIN_REPAIRS_PER_SLOT).clamp(1, MIN_JOBS))
+    }
+
+    fn job_runs_up_to(&self, most: usize) -> usize {
         if self.wall_s.count == 0 {
             return 1;
         }
         let by_time = JOB_TIME.div_duration_f64(self.time_of(1));
         let runs = by_time.min(JOB_BYTES / self.bytes.value) as usize;
-        runs.min(ordered / MIN_JOBS).clamp(1, MAX_JOB_RUNS)
+        runs.min(most).clamp(1, MAX_JOB_RUNS)
     }
 }

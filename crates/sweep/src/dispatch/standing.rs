@@ -8,6 +8,7 @@ use tokio::time::Instant;
 
 use super::Dispatcher;
 use super::messages::{Obstacle, Overview, Share, Standing};
+use super::queue::count_distinct;
 use super::roster::Member;
 use crate::job::{OrderId, Terms};
 
@@ -39,6 +40,7 @@ impl Dispatcher {
         let doubts_inputs =
             |member: &&Member| member.obstacles.get(&sweep) == Some(&Obstacle::Damage);
         Standing {
+            dispatcher: Some(self.id),
             workers: present.len(),
             refusal: refusal.map(|reasons| Vec::from_iter(reasons.into_iter().take(3)).join("; ")),
             doubts_inputs: present.iter().any(doubts_inputs),
@@ -52,9 +54,16 @@ impl Dispatcher {
         for (user, usage) in self.shares.users.iter().filter(|(_, usage)| usage.jobs > 0) {
             shares.entry(user).or_default().jobs = usage.jobs;
         }
-        let lanes = self.active.iter().flat_map(|sweep| self.agendas[sweep].lanes.values());
-        for lane in lanes.filter(|lane| lane.queued() > 0) {
-            shares.entry(&lane.terms.user).or_default().queued_runs += lane.queued();
+        for sweep in &self.active {
+            // Several orders may ask for one run.
+            let mut queued = BTreeMap::<&String, Vec<_>>::new();
+            for lane in self.agendas[sweep].lanes.values().filter(|lane| lane.queued() > 0) {
+                let spans = lane.fresh.spans().chain(lane.again.keys().map(|run| (run, 0)));
+                queued.entry(&lane.terms.user).or_default().extend(spans);
+            }
+            for (user, spans) in queued {
+                shares.entry(user).or_default().queued_runs += count_distinct(spans);
+            }
         }
         Overview {
             workers: self.roster.present(PRESENCE, now).count(),

@@ -5,6 +5,7 @@
 
 mod guided;
 mod ordering;
+mod rollback;
 
 use std::collections::BTreeSet;
 use std::io;
@@ -62,8 +63,6 @@ pub struct Submitter {
     chosen: BTreeSet<RunName>,
     /// The runs that even a sweep that the watcher has stopped waits for.
     unchecked: BTreeSet<RunName>,
-    /// The run that it made before it placed an order. A fleet makes that again only if the order names it.
-    first_run: Option<RunName>,
     is_stopping: bool,
     postponed_in_a_row: u32,
     bottleneck: watch::Sender<Option<Bottleneck>>,
@@ -170,7 +169,6 @@ impl Submitter {
             outstanding: BTreeSet::new(),
             chosen: BTreeSet::new(),
             unchecked: BTreeSet::new(),
-            first_run: None,
             is_stopping: false,
             postponed_in_a_row: 0,
             bottleneck: watch::Sender::new(None),
@@ -271,8 +269,8 @@ impl Submitter {
         if let Some(first) = first
             .filter(|run| self.crew.is_fleet() && self.local_runner.sees_origin(run) && is_new())
         {
+            self.give_terms_for(&first).await?;
             self.run_here(&first).await?;
-            self.first_run = Some(first);
         }
         let asked = self.asked.as_ref().map(Asked::runs).into_iter().flatten();
         for run in self.outstanding.clone().into_iter().chain(asked) {

@@ -14,6 +14,7 @@ use tidelock_ledger::Body;
 use tokio::time::{Instant, sleep};
 use tracing::warn;
 
+use super::rollback::require_no_rollback;
 use super::{CHECK_PERIOD, Submitter, tolerate};
 use crate::builds::this_program;
 use crate::dispatch::Standing;
@@ -55,20 +56,22 @@ pub(super) struct Fleet {
     user: String,
     /// That of this program, once the ledger has it.
     binary: Option<Hash>,
-    /// When it was last heard that the order may be run, or that nothing is known.
-    last_hope: Instant,
+    /// Since when all answers have said that the order can't be run.
+    hopeless_since: Option<Instant>,
+    /// The dispatcher in whose term the ledger was last found to have all that the submitter knows.
+    dispatcher: Option<u64>,
     has_said_it_waits: bool,
     inputs_checked: Option<Instant>,
 }
 
 impl Crew {
     pub fn fleet(keepers: Arc<dyn Inquiry>, user: String) -> Self {
-        let last_hope = Instant::now();
         Self::Fleet(Fleet {
             keepers,
             user,
             binary: None,
-            last_hope,
+            hopeless_since: None,
+            dispatcher: None,
             has_said_it_waits: false,
             inputs_checked: None,
         })
@@ -149,12 +152,23 @@ impl Submitter {
             }
             Crew::Fleet(_) => {}
         }
-        let (seeds, mut runs) = if is_wanted { (seeds, runs) } else { Default::default() };
-        runs.extend(self.first_run.take().filter(|_| self.asked.is_none()));
+        let (seeds, runs) = if is_wanted { (seeds, runs) } else { Default::default() };
         let order = Order { id: self.order, seeds, runs: Vec::new(), terms: self.terms(None) };
         // A run that a hunt still owes may be one that hangs, and must then hold up no other.
         let additions = self.additions(&runs, self.asked.is_none().then_some(1));
         self.send([order].into_iter().chain(additions).collect()).await
+    }
+
+    /// Tells a fleet how to make the `first` run again, before that can be lost. It takes an order, which is
+    /// withdrawn from the start, since no worker is to make the run now.
+    pub(super) async fn give_terms_for(&self, first: &RunName) -> Result<()> {
+        let (id, terms) = (OrderId::random(), self.terms(None));
+        let order = |runs| Order { id, seeds: Vec::new(), runs, terms: terms.clone() }.to_body();
+        let mut bodies = vec![Body::Withdrawn { orders: vec![id] }, order(Vec::new())];
+        // A sweep's seeds are in the ledger already.
+        bodies.extend(self.asked.is_none().then(|| order(vec![first.clone()])));
+        while tolerate(self.sweep.commit(bodies.clone()).await, true)?.is_none() {}
+        Ok(())
     }
 
     /// Adds runs to the order, in the groups in which a guide has chosen them.
@@ -205,14 +219,16 @@ impl Submitter {
         let standing = tolerate(standing, self.crew.is_fleet())?;
         self.bottleneck.send_replace(standing.as_ref().and_then(|standing| standing.bottleneck));
         let Crew::Fleet(fleet) = &mut self.crew else { return Ok(standing.unwrap_or_default()) };
-        if standing
-            .as_ref()
-            .is_none_or(|standing| standing.workers > 0 && standing.refusal.is_none())
-        {
-            fleet.last_hope = Instant::now();
-        }
+        let is_hopeless = |standing: &Standing| standing.workers == 0 || standing.refusal.is_some();
+        let since = fleet.hopeless_since.unwrap_or_else(Instant::now);
+        fleet.hopeless_since = standing.as_ref().is_some_and(is_hopeless).then_some(since);
         let standing = standing.unwrap_or_default();
-        if fleet.last_hope.elapsed() > SETTLING_TIME {
+        if standing.dispatcher.is_some() && standing.dispatcher != fleet.dispatcher {
+            let checked =
+                tolerate(require_no_rollback(&self.sweep, self.order, &self.feed).await, true)?;
+            fleet.dispatcher = checked.and(standing.dispatcher);
+        }
+        if fleet.hopeless_since.is_some_and(|since| since.elapsed() > SETTLING_TIME) {
             if let Some(refusal) = &standing.refusal {
                 // Workers also refuse a sweep that is split, which is no fault of theirs.
                 tolerate(self.local_runner.bundle.refresh().await, true)?;

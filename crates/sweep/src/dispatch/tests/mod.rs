@@ -1,6 +1,8 @@
 //! Real offices and workers on a ledger in memory, in virtual time. Only the runs and the shelves are
 //! made up.
 
+mod recovery;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
@@ -73,6 +75,18 @@ fn sweep(name: &str) -> Hash {
     Hash::of(name.as_bytes())
 }
 
+fn terms(user: &str) -> Terms {
+    let build = Build { version: tidelock_runner::VERSION.into(), binary: None };
+    Terms {
+        user: user.into(),
+        policy: POLICY,
+        build,
+        has_checkers: false,
+        memory_bytes: 0,
+        job_runs: None,
+    }
+}
+
 fn elect(ledger: &Arc<dyn Ledger>) -> (Arc<Office>, AbortHandle) {
     let office = Office::new(ledger.clone(), 3);
     (office.clone(), tokio::spawn(office.run()).abort_handle())
@@ -99,6 +113,17 @@ fn result(seed: u64, worker: &str, took: Duration, is_rerun: bool) -> Body {
         keeps_trace: false,
     };
     Entry::now(Event::Ran(result)).to_body(&seed.into())
+}
+
+/// A result that has kept a trace, of which the ledger knows no copy.
+fn lost_result(seed: u64, took: Duration) -> Body {
+    let mut body = result(seed, "worker", took, false);
+    if let Body::Attempt(attempt) = &mut body
+        && let tidelock_ledger::Event::Ran(ran) = &mut attempt.event
+    {
+        ran.keeps_trace = true;
+    }
+    body
 }
 
 impl Fleet {
@@ -143,15 +168,7 @@ impl Fleet {
 
     /// As a submitter would, it first gives seed 0 a result that took `run_time`.
     async fn order(&self, user: &str, last_seed: u64, run_time: Duration) {
-        let build = Build { version: tidelock_runner::VERSION.into(), binary: None };
-        let terms = Terms {
-            user: user.into(),
-            policy: POLICY,
-            build,
-            has_checkers: false,
-            memory_bytes: 0,
-            job_runs: None,
-        };
+        let terms = terms(user);
         let order =
             Order { id: OrderId::random(), seeds: vec![(0, last_seed)], runs: Vec::new(), terms };
         self.commit(sweep(user), vec![result(0, "submitter", run_time, false), order.to_body()])
@@ -431,17 +448,7 @@ async fn short_jobs_get_as_much_of_one_workers_time_as_long_ones() {
 async fn a_lost_run_is_made_again_only_if_somebody_has_asked_for_it() {
     let fleet = Fleet::new(PLAIN, 1).await;
     fleet.order("ann", 0, SECOND).await;
-    let lost = [7, 8].map(|seed| {
-        let mut body = result(seed, "worker", SECOND, false);
-        if let Body::Attempt(tidelock_ledger::Attempt {
-            event: tidelock_ledger::Event::Ran(ran),
-            ..
-        }) = &mut body
-        {
-            ran.keeps_trace = true;
-        }
-        body
-    });
+    let lost = [7, 8].map(|seed| lost_result(seed, SECOND));
     fleet.commit(sweep("ann"), crate::sweep::request_of(vec![(7, 7)], None).into()).await;
     sleep(SECOND).await;
     fleet.commit(sweep("ann"), lost.into()).await;

@@ -1,0 +1,95 @@
+//! No run waits for good for the workers that have it. Once all of them are overdue, a worker that has
+//! nothing else to do is given it too, and each further one waits twice as long.
+
+use std::collections::BTreeSet;
+
+use tidelock_inputs::Hash;
+use tokio::time::Instant;
+
+use super::choose::Asker;
+use super::{Assignment, Dispatcher, Lease};
+use crate::RunName;
+use crate::job::{OrderId, WorkerId};
+
+/// The wait for a further racer doubles no more often than this.
+const MAX_DOUBLINGS: u32 = 10;
+
+impl Dispatcher {
+    /// Notes the workers that have stalled, and the jobs that may be raced.
+    pub(super) fn find_overdue(&mut self, now: Instant) {
+        let (overdue, timely): (Vec<_>, Vec<_>) =
+            self.leases.values().partition(|lease| self.is_overdue(lease, now));
+        let racers = timely.into_iter().filter(|lease| lease.assignment.job.is_backup);
+        let raced = BTreeSet::from_iter(racers.flat_map(Lease::runs));
+        self.overdue.clear();
+        for lease in overdue {
+            self.roster.member_mut(lease.worker).stalled_since.get_or_insert(now);
+            let is_raced = lease.runs().any(|run| raced.contains(&run));
+            self.overdue.extend((!is_raced).then_some(lease.assignment.id));
+        }
+    }
+
+    /// When the store is slow for every job, none is a straggler. Nor is one whose lease is about to end.
+    fn is_overdue(&self, lease: &Lease, now: Instant) -> bool {
+        let Assignment { sweep, job, .. } = &lease.assignment;
+        let (agenda, term) = (&self.agendas[sweep], job.policy.lease);
+        let trial = usize::from(job.is_trial());
+        let expected = agenda.costs.time_of(job.tasks.len() + trial) + term * trial as u32;
+        let racers = job.runs().next().map_or(0, |run| agenda.holders(run).saturating_sub(1));
+        let patience = term.max(2 * expected) + 2 * self.window.storing();
+        now - lease.taken > patience * (1 << racers.min(MAX_DOUBLINGS))
+            && now - lease.renewed < term / 2
+    }
+
+    /// Returns a job of the runs that some slow job still owes.
+    pub(super) fn race(
+        &mut self,
+        worker: WorkerId,
+        free_bytes: u64,
+        now: Instant,
+    ) -> Option<Assignment> {
+        let mut slow = self.overdue.iter().filter_map(|job| self.leases.get(job));
+        let race =
+            slow.find_map(|slow| self.race_against(&slow.assignment, worker, free_bytes, now))?;
+        self.overdue.retain(|job| self.leases.get(job).is_some_and(|lease| !lease.overlaps(&race)));
+        Some(race)
+    }
+
+    /// The slow job's own order may have been withdrawn, so any order may want its runs.
+    fn race_against(
+        &self,
+        slow: &Assignment,
+        worker: WorkerId,
+        free_bytes: u64,
+        now: Instant,
+    ) -> Option<Assignment> {
+        let (sweep, roster) = (slow.sweep, &self.roster);
+        let (agenda, member) = (&self.agendas[&sweep], roster.member(worker));
+        let run_bytes = agenda.costs.memory_bytes.value as u64;
+        if agenda.costs.room_on(&member.profile) > free_bytes
+            || member.jobs.iter().any(|job| self.leases[job].overlaps(slow))
+        {
+            return None;
+        }
+        let race_for = |&order: &OrderId| {
+            let terms = &agenda.lanes[&order].terms;
+            let asker = Asker { member, roster, sweep, terms, run_bytes, now };
+            Some(agenda.assignment(order, agenda.take_held(order, &slow.job, &asker)?, &asker))
+        };
+        agenda
+            .lanes
+            .keys()
+            .filter(|&&order| self.may_serve(worker, sweep, order, now))
+            .find_map(race_for)
+    }
+}
+
+impl Lease {
+    fn runs(&self) -> impl Iterator<Item = (Hash, &RunName)> {
+        self.assignment.job.runs().map(|run| (self.assignment.sweep, run))
+    }
+
+    fn overlaps(&self, other: &Assignment) -> bool {
+        self.runs().any(|own| other.job.runs().any(|run| own == (other.sweep, run)))
+    }
+}

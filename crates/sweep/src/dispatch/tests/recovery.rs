@@ -1,0 +1,116 @@
+//! Workers that hang, and runs that are lost.
+
+use super::super::{Dispatcher, Obstacle, Scope};
+use super::*;
+use crate::attempt::FailedAttempt;
+
+const EVER: Duration = Duration::from_secs(1 << 24);
+const HEALTHY: WorkerId = 99;
+const ALL_BUT_ONE_HANG: Model =
+    Model { run_time: |_, worker| if worker == HEALTHY { SECOND } else { EVER }, ..PLAIN };
+
+fn killed_on_the_healthy_worker(seed: u64) -> Body {
+    let (worker, reason) = (HEALTHY, "it was killed".into());
+    let attempt =
+        FailedAttempt { worker, reason, is_machines_fault: true, lacks_control: false, run_ms: 0 };
+    Entry::now(Event::NoResult(attempt)).to_body(&seed.into())
+}
+
+#[tokio::test(start_paused = true)]
+async fn one_healthy_worker_finishes_a_sweep_however_many_hang() {
+    for case in 0..40 {
+        let mut random = fastrand::Rng::with_seed(case);
+        let (fleet, last) =
+            (Fleet::new(ALL_BUT_ONE_HANG, random.u64(1..5)).await, random.u64(1..6));
+        fleet.order("ann", last, SECOND).await;
+        let killed = (1..=last).filter(|_| random.bool()).map(killed_on_the_healthy_worker);
+        fleet.commit(sweep("ann"), killed.collect()).await;
+        sleep(random.u32(1..30) * SECOND).await;
+        if random.bool() {
+            let catalog = fleet.ledger.catalog().await.unwrap();
+            let orders = catalog.standing().map(|(_, order)| order.id).collect();
+            fleet.commit(sweep("ann"), vec![Body::Withdrawn { orders }]).await;
+            fleet.order("ann", last, SECOND).await;
+        }
+        fleet.start_worker(HEALTHY, "healthy");
+        sleep(20 * LEASE).await;
+        assert_eq!(fleet.outcome("ann").await, (vec![], last as usize + 1), "case {case}");
+        fleet.end();
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_run_that_is_merely_long_takes_few_racers() {
+    let fleet = Fleet::new(Model { run_time: |_, _| 100 * LEASE, ..PLAIN }, 50).await;
+    fleet.order("ann", 1, SECOND).await;
+    sleep(130 * LEASE).await;
+    assert_eq!((fleet.outcome("ann").await.1, fleet.workers_used()), (2, 7));
+}
+
+#[tokio::test(start_paused = true)]
+async fn many_lost_runs_are_counted_once_and_made_again_in_few_jobs() {
+    let fleet =
+        Fleet::new(Model { run_time: |_, _| SECOND / 20, latency: SECOND, ..PLAIN }, 0).await;
+    for _ in 0..3 {
+        fleet.order("ann", 2000, SECOND / 20).await;
+    }
+    let inherited =
+        (1..=2000).step_by(3).map(|seed| Entry::now(Event::Inherited).to_body(&seed.into()));
+    let lost = (1..=2000).map(|seed| lost_result(seed, SECOND / 20));
+    fleet.commit(sweep("ann"), inherited.chain(lost).collect()).await;
+    sleep(SECOND).await;
+    (0..8).for_each(|id| fleet.start_worker(id, &id.to_string()));
+    sleep(SECOND).await;
+    let queued = fleet.office.borrow().overview().shares[0].queued_runs;
+    sleep(400 * SECOND).await;
+    let jobs = lock(&fleet.begun).iter().take(20).map(|(.., begun)| begun.job.tasks.len()).min();
+    assert!((1000..=2000).contains(&queued) && jobs > Some(50), "{queued} {jobs:?}");
+    fleet.end();
+}
+
+#[test]
+fn a_job_of_an_unknown_kind_is_declined() {
+    let answer = serde_json::json!({
+        "job": {"id": 7, "job": {"purpose": "Novel"}}, "overtaken": [3], "waited": SECOND,
+    });
+    let Answer { job: None, declined: Some(report), overtaken, .. } = Answer::read(answer).unwrap()
+    else {
+        panic!("the job was not declined");
+    };
+    assert!(report.job == 7 && !report.rest.is_zero() && overtaken == [3]);
+    assert!(matches!(report.obstacle, Some(Obstacle::Lasting(_))));
+}
+
+#[test]
+fn a_worker_keeps_room_for_the_largest_run_so_far_or_else_all_that_it_has() {
+    let (now, mut dispatcher) = (Instant::now(), Dispatcher::new(Scope::Fleet, Instant::now()));
+    let order =
+        Order { id: OrderId::random(), seeds: vec![(1, 9)], runs: Vec::new(), terms: terms("ann") };
+    dispatcher.place(sweep("ann"), order, false);
+    dispatcher.wake(sweep("ann"), Default::default(), now);
+    let mut ask = |id, memory_bytes, free_bytes, ended| {
+        let worker = Workplace::of_worker(id, String::new(), 1)
+            .profile(Allowed::own_build(false), memory_bytes);
+        let (wish, (sequence, held, storing, spent)) =
+            (Wish::Job { free_bytes }, Default::default());
+        dispatcher.hear(
+            Call { worker, sequence, wish, held, storing, ended, spent, has_idle_processor: true },
+            now,
+        );
+        dispatcher.answer(id, now)?.job
+    };
+    let mut job = ask(0, None, u64::MAX, Vec::new()).unwrap();
+    let cost = Some(JobCost { simulation: SECOND, storing: SECOND, bytes: 0 });
+    for memory_bytes in [100, 1000, 100] {
+        job = ask(
+            0,
+            None,
+            u64::MAX,
+            vec![Report { job: job.id, cost, memory_bytes, ..Report::default() }],
+        )
+        .unwrap();
+    }
+    assert_eq!(job.memory_bytes, 1000);
+    assert!(ask(1, Some(2000), 900, Vec::new()).is_none());
+    assert_eq!(ask(2, Some(600), u64::MAX, Vec::new()).unwrap().memory_bytes, 600);
+}

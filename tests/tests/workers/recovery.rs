@@ -1,0 +1,62 @@
+//! No mishap of a submitter or of the ledger leaves a sweep waiting for good.
+
+use std::fs;
+
+use tidelock_tests::fleet::{Node, OWNER};
+use tidelock_tests::{binary, eventually};
+
+use crate::rig::*;
+
+const KEEPER: Node = Node::Keeper(0);
+
+#[test]
+fn a_submitter_whose_order_has_gone_back_with_no_receipt_says_so() {
+    let mut rig = Rig::start();
+    end(rig.sweep("1")).expect(0);
+    rig.fleet.back_up(KEEPER, "old");
+    let sweep = rig.sweep("1..5");
+    hear(&sweep, "the fleet has no worker");
+    rig.fleet.restore(KEEPER, "old");
+    fs::remove_dir_all(rig.receipts("sweep")).unwrap();
+    rig.replace_keeper();
+    end(sweep).expect(4).says("ledger has gone back");
+    let _worker = rig.worker("worker", "");
+    end(rig.sweep("1..5")).expect(0).says("5 passed");
+}
+
+#[test]
+fn a_first_run_is_made_again_though_its_submitter_never_got_to_its_order() {
+    for command in [&format!("{SWEEP} 1..3"), "hunt s.yaml --store store"] {
+        let mut rig = Rig::start();
+        // The submitter can't read its own binary to upload it, which it does between the two.
+        let program = binary("tidelock").display().to_string();
+        let strace =
+            "strace -fqq -bexecve -o/dev/null -P/proc/self/exe -eopenat --inject=openat:error=EIO";
+        end(rig.spawn_as("cut", &format!("{strace} {program} {command} --fleet {OWNER}"), ""))
+            .expect(4);
+        assert_eq!(rig.finished(), 1);
+        for shelf in [0, 1].map(Node::Shelf) {
+            rig.fleet.wipe(shelf);
+        }
+        [0, 1].into_iter().for_each(|shelf| rig.fleet.start(Node::Shelf(shelf)));
+        let _worker = rig.worker("worker", "");
+        eventually("it is stored again", || !rig.fleet.copies(0).is_empty());
+        rig.fleet.wait_until_whole();
+    }
+}
+
+#[test]
+fn fetch_calls_a_run_lost_if_no_copy_is_left() {
+    let rig = Rig::start();
+    end(rig.sweep("1")).expect(0);
+    // The audit may copy the last one before that is removed too.
+    eventually("the run is lost", || {
+        [0, 1]
+            .into_iter()
+            .flat_map(|shelf| rig.fleet.copies(shelf))
+            .for_each(|copy| _ = fs::remove_file(copy));
+        fs::remove_dir_all(rig.fleet.bench.path("run")).ok();
+        let fetched = rig.fleet.as_reader("fetch store --seed 1 --out run");
+        fetched.code != Some(0) && fetched.says("seed 1 is lost").code == Some(4)
+    });
+}

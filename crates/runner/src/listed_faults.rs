@@ -4,7 +4,7 @@
 //! A strike's record doesn't name its entry, since chaos makes the same records with no list. So an
 //! entry has struck if a strike has its effect and its cue, and finds what it is aimed at.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use tidelock_protocol::notice::Notice;
 use tidelock_protocol::record::{Event, Record};
@@ -53,36 +53,9 @@ pub fn judge(
             }
             has_struck = has_struck || hosts[host].include(fault, trigger);
         }
-        has_struck = has_struck && !is_unfinished_upgrade(resolved, draft, fault, end)?;
         verdict.sometimes.insert(format!("{}{CLAIM}", fault.name), has_struck);
     }
     Ok(())
-}
-
-/// Whether `listed` is an upgrade that has never got to its last host.
-fn is_unfinished_upgrade(
-    resolved: &Resolved,
-    draft: &Draft,
-    listed: &ListedFault,
-    end: Instant,
-) -> Result<bool> {
-    let timed = listed.timed.iter().map(|(host, timed)| (*host, timed.fault));
-    let triggered =
-        listed.triggers.iter().filter_map(|(_, trigger)| Some((trigger.target?, trigger.fault)));
-    let last_hosts = timed.chain(triggered).filter_map(|(host, fault)| match fault {
-        HostFault::Rollout { order } => {
-            resolved.world().plan(host).rollouts[order as usize].hosts.pop()
-        }
-        _ => None,
-    });
-    let last_hosts = BTreeSet::from_iter(last_hosts);
-    for &host in &last_hosts {
-        let strikes = Strikes::read(resolved, draft, host, end)?.all;
-        if strikes.iter().any(|(_, strike)| matches!(strike.fault, HostFault::Upgrade { .. })) {
-            return Ok(false);
-        }
-    }
-    Ok(!last_hosts.is_empty())
 }
 
 /// Whether a strike that began `at` that time has had an effect while it lasted.

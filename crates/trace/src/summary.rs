@@ -287,7 +287,7 @@ impl HostSummary {
             return;
         }
         let descendant = Descendant { id, planned, is_daemon, end };
-        if !is_daemon && matches!(status, Status::Exited(1..)) {
+        if !is_daemon && status != Status::Exited(0) && !status.is_crash() {
             self.failed_children.insert(id, descendant.clone());
         }
         if status.is_crash()

@@ -35,7 +35,7 @@ const TIME_TO_WAIT: Span = Span::from_secs(1);
 const FILTERS: [&str; 8] = ["cmp", "diff", "egrep", "fgrep", "grep", "pgrep", "rg", "zgrep"];
 const SHELLS: [&str; 7] = ["ash", "bash", "busybox", "dash", "ksh", "sh", "zsh"];
 
-/// A child that has exited with a failure. It was a daemon if its parent exits and has not waited for it.
+/// A child that has failed, and not by a crash. It was a daemon if its parent exits and has not waited for it.
 pub struct FailedChild {
     parent: Pid,
     status: Status,
@@ -44,6 +44,8 @@ pub struct FailedChild {
     /// Its parent ignores `SIGCHLD`, so it leaves no zombie.
     is_discarded: bool,
     may_end_run: bool,
+    /// As a daemon, it would have failed the run then.
+    was_failure: bool,
     /// See [`has_found_nothing`].
     has_found_nothing: bool,
 }
@@ -74,13 +76,28 @@ pub fn on_exit(kernel: &mut Kernel, exit @ Exit { place, pid, status, is_struck,
     start.orphaned.remove(&pid);
     start.failed_children.remove(&pid);
     start.orphaned.extend(children.into_iter().map(|child| (child, now)));
-    // A parent that is killed might still have waited.
-    if let (false, Status::Exited(code)) = (is_struck, status) {
-        if code > 0 {
-            note_failed_child(kernel, place, pid, status);
-        }
+    if !is_struck && has_failed_by_itself(kernel, pid, status) {
+        note_failed_child(kernel, place, pid, status);
+    }
+    judge_forgotten_servers(kernel, place, pid);
+    // A parent that is killed might still have waited for the others.
+    if !is_struck && matches!(status, Status::Exited(_)) {
         leave_failed_children(kernel, place, pid);
     }
+}
+
+/// Whether `pid` exits with a failure, or dies of a signal that is no order, such as `SIGPIPE` from a socket.
+/// A crash is judged whoever waits for it.
+fn has_failed_by_itself(kernel: &Kernel, pid: Pid, status: Status) -> bool {
+    let Status::Signalled(number) = status else { return matches!(status, Status::Exited(1..)) };
+    !ORDERS.map(Signal::number).contains(&number)
+        && !status.is_crash()
+        && !is_cut_off(kernel, pid, status)
+}
+
+/// Whether `pid` ends because nobody reads its output any more.
+fn is_cut_off(kernel: &Kernel, pid: Pid, status: Status) -> bool {
+    dies_of(status, Signal::SIGPIPE.number()) && family::pipe_at(kernel, pid, Fd(1)).is_some()
 }
 
 fn lose_daemon(kernel: &mut Kernel, place: u32, pid: Pid) {
@@ -88,11 +105,8 @@ fn lose_daemon(kernel: &mut Kernel, place: u32, pid: Pid) {
     spoil_start(kernel, place, pid);
 }
 
-/// The caller listens on a port, or prints the sign of readiness. A `tee` only passes another's sign on.
+/// The caller listens on a port, or prints the sign of readiness.
 pub fn note_server(kernel: &mut Kernel, place: u32) {
-    if family::is_downstream(kernel, kernel.pid()) {
-        return;
-    }
     let parent = |&pid: &Pid| Some(kernel.tasks.process(pid)?.parent);
     let lineage = Vec::from_iter(core::iter::successors(Some(kernel.pid()), parent));
     let start = &mut service(kernel, place).start;
@@ -126,6 +140,7 @@ fn note_failed_child(kernel: &mut Kernel, place: u32, pid: Pid, status: Status) 
         has_found_nothing: has_found_nothing(kernel, place, pid, status),
         may_end_run: recent_disk_error(kernel, place, status).is_none()
             && !may_be_allowed(kernel, pid, status),
+        was_failure: is_daemons_failure(kernel, place, pid, status, at),
     };
     let mut children = core::mem::take(&mut service(kernel, place).start.failed_children);
     // Of those that a parent has long put up with, one is enough to fail a start.
@@ -199,34 +214,50 @@ fn leave_failed_children(kernel: &mut Kernel, place: u32, parent: Pid) {
         if heir != Pid::INIT {
             let child = FailedChild { parent: heir, ..child };
             service(kernel, place).start.failed_children.insert(pid, child);
-        } else if judge_child(kernel, place, pid, &child) && child.may_end_run {
-            barrier::report_failure(kernel);
-        }
-    }
-}
-
-/// The run is over, so nobody will wait for the children that have long been zombies.
-pub fn judge_zombies(kernel: &mut Kernel) {
-    for place in kernel.supervisor.places() {
-        for (pid, child) in core::mem::take(&mut service(kernel, place).start.failed_children) {
-            if !child.has_found_nothing
-                && child.at + TIME_TO_WAIT < kernel.now
-                && child.is_unseen(kernel, pid)
-            {
-                judge_child(kernel, place, pid, &child);
+        } else if is_daemons_failure(kernel, place, pid, child.status, kernel.now) {
+            blame_child(kernel, place, pid, &child);
+            if child.may_end_run {
+                barrier::report_failure(kernel);
             }
         }
     }
 }
 
-/// Records a child that nobody has waited for as a lost daemon, if it is one. Returns whether it is.
-fn judge_child(kernel: &mut Kernel, place: u32, pid: Pid, child: &FailedChild) -> bool {
-    let is_failure = is_daemons_failure(kernel, place, pid, child.status, kernel.now);
-    if is_failure {
-        lines::record_words(kernel, place, child.last_second..=child.at);
-        lose_daemon(kernel, place, pid);
+/// The run is over, so nobody will wait for any child.
+pub fn judge_zombies(kernel: &mut Kernel) {
+    kernel.supervisor.places().for_each(|place| judge_forgotten(kernel, place, |_, _| true));
+}
+
+/// `parent` ends, perhaps by a fault. It might yet have collected a job's status, but a server was to run on.
+pub fn judge_forgotten_servers(kernel: &mut Kernel, place: u32, parent: Pid) {
+    let start = &view(kernel, place).0.start;
+    let failed = start.failed_children.keys().copied();
+    let servers = Vec::from_iter(failed.filter(|pid| start.servers.contains(pid)));
+    judge_forgotten(kernel, place, |pid, child| child.parent == parent && servers.contains(&pid));
+}
+
+/// Judges those of the wanted children that their parents have long been free to wait for.
+fn judge_forgotten(kernel: &mut Kernel, place: u32, is_wanted: impl Fn(Pid, &FailedChild) -> bool) {
+    let start = &view(kernel, place).0.start;
+    let lately = start.holds.last_second_began(start.frozen_since.unwrap_or(kernel.now));
+    let forgotten = start.failed_children.iter().filter(|&(&pid, child)| {
+        is_wanted(pid, child)
+            && child.was_failure
+            && !child.has_found_nothing
+            && child.at < lately
+            && child.is_unseen(kernel, pid)
+    });
+    for pid in Vec::from_iter(forgotten.map(|(&pid, _)| pid)) {
+        if let Some(child) = service(kernel, place).start.failed_children.remove(&pid) {
+            blame_child(kernel, place, pid, &child);
+        }
     }
-    is_failure
+}
+
+/// Records a child that nobody has waited for as a lost daemon.
+fn blame_child(kernel: &mut Kernel, place: u32, pid: Pid, child: &FailedChild) {
+    lines::record_words(kernel, place, child.last_second..=child.at);
+    lose_daemon(kernel, place, pid);
 }
 
 /// Whether the process is a daemon, which no parent waits for, and this end is a failure of its own.
@@ -266,11 +297,9 @@ fn obeys(kernel: &Kernel, pid: Pid, status: Status) -> bool {
 /// or a fault has told to end must still do so properly, unless it has taken the reader of their output.
 fn is_left_over(kernel: &Kernel, place: u32, pid: Pid, status: Status) -> bool {
     let (service, plan) = view(kernel, place);
-    let is_cut_off =
-        dies_of(status, Signal::SIGPIPE.number()) && family::pipe_at(kernel, pid, Fd(1)).is_some();
     match (plan.shutdown.filter(|_| service.is_shut_down), service.phase) {
         _ if service.is_down() => true,
-        (Some(_), _) | (_, Phase::Ending { .. }) if is_cut_off => true,
+        (Some(_), _) | (_, Phase::Ending { .. }) if is_cut_off(kernel, pid, status) => true,
         (Some(shutdown), _) => {
             !service.start.stopping.contains(&pid) || dies_of(status, shutdown.signal)
         }

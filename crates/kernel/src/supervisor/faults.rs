@@ -182,8 +182,9 @@ fn begin(kernel: &mut Kernel, strike @ Strike { cue, fault, .. }: Strike, until:
     match fault {
         HostFault::Kill { process, signal, .. } if service::is_in_service(kernel, process) => {
             record(kernel, &format!("kill {} with signal {signal}", name(kernel, process)));
-            strikes::kill(kernel, process, fault, until);
-            targets::hit_service(kernel, process, fault);
+            if strikes::kill(kernel, process, fault, until) {
+                targets::hit_service(kernel, process, fault);
+            }
         }
         HostFault::Kill { .. } => on_miss(kernel, strike),
         HostFault::Restart { process } | HostFault::GracefulRestart { process, .. }

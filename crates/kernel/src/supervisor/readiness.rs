@@ -152,9 +152,11 @@ pub fn become_ready(kernel: &mut Kernel, place: u32) {
     wake_waiters(kernel, place);
 }
 
-/// The caller has printed the sign of its service.
+/// The caller has printed the sign of its service. A `tee` only passes another's sign on.
 pub fn on_line(kernel: &mut Kernel, place: u32) {
-    super::daemons::note_server(kernel, place);
+    if !super::family::is_downstream(kernel, kernel.pid()) {
+        super::daemons::note_server(kernel, place);
+    }
     super::daemons::note_sign(kernel, place);
     if !progress(kernel, place).is_ready && may_repeat_sign(kernel, place) {
         service::record(kernel, place, Some(kernel.pid()), Action::MayRepeatSign);

@@ -62,18 +62,24 @@ fn pass_on(kernel: &mut Kernel, Exit { place, pid, status, .. }: Exit, signal: u
         } else if REQUESTS_TO_END.into_iter().any(|request| {
             received.contains(request) && !kernel.process_of(orphan).signals.ignores(request)
         }) {
-            service(kernel, place).start.awaited.insert(orphan);
+            expect_end(kernel, place, orphan, signal);
         }
     }
 }
 
-/// Sends `pid` the `signal` of the shutdown or of a fault, as if it were a leader.
+/// Sends `pid` the `signal` of the shutdown or of a fault, as if it were a leader. A server must obey its shutdown.
 fn tell(kernel: &mut Kernel, place: u32, pid: Pid, signal: u8) {
     let (is_heeded, own) = (family::send(kernel, pid, signal), service(kernel, place));
-    if !is_heeded {
+    if is_heeded || own.is_shut_down && own.start.servers.contains(&pid) {
+        expect_end(kernel, place, pid, signal);
+    } else {
         own.start.awaited.remove(&pid);
-        return;
     }
+}
+
+/// `pid` has been asked to end because of that `signal`, and is judged by how it does.
+fn expect_end(kernel: &mut Kernel, place: u32, pid: Pid, signal: u8) {
+    let own = service(kernel, place);
     own.start.awaited.insert(pid);
     own.start.stopping.extend(own.is_shut_down.then_some(pid));
     if let Some(strike) = own.start.strikes.iter_mut().rfind(|strike| strike.signal == signal) {

@@ -7,7 +7,8 @@ use super::sequel::{self, Reason};
 use super::service::{Phase, service, view};
 use super::{family, state};
 use crate::prelude::*;
-use crate::signal::{Signal, SignalSet, job};
+use crate::signal::{self, Signal, SignalSet, job};
+use crate::task::Owner;
 
 /// How long a script may take to end because its child was killed.
 const GRACE_TO_RELAY: Span = Span::from_secs(1);
@@ -103,13 +104,15 @@ fn hold_down(
     }
 }
 
-/// Carries out `fault`, which is a kill that ends at `until`.
-pub fn kill(kernel: &mut Kernel, place: u32, fault: HostFault, until: Instant) {
-    let HostFault::Kill { signal, grace, .. } = fault else { return };
+/// Carries out `fault`, which is a kill that ends at `until`. Returns false if it was to end a service that is up,
+/// and every process has thrown its signal away.
+pub fn kill(kernel: &mut Kernel, place: u32, fault: HostFault, until: Instant) -> bool {
+    let HostFault::Kill { signal, grace, .. } = fault else { return false };
     let lasting = hold_down(kernel, place, fault, until);
     let strike = Strike::new(signal, kernel.now, grace, until < Instant::NEVER);
-    deliver(kernel, place, Strike { lasting, ..strike });
+    let is_delivered = deliver(kernel, place, Strike { lasting, ..strike });
     follow_job_control(kernel, place, signal, until);
+    is_delivered || !asks_to_end(signal) || !view(kernel, place).0.is_up()
 }
 
 /// Signals the service, and kills it if it hasn't ended within `grace`. It starts again with no delay.
@@ -158,17 +161,36 @@ pub fn excuse_kill(kernel: &mut Kernel, place: u32, pid: Pid, until: Instant) {
     service(kernel, place).start.strikes.push(strike);
 }
 
-/// Nobody can pass a `SIGKILL` on, so that goes to the whole family. Any other signal goes to the leaders.
-fn deliver(kernel: &mut Kernel, place: u32, mut strike: Strike) {
-    let elders = family::survivors(kernel, place);
-    let targets = if strike.kills() { elders.clone() } else { family::leaders(kernel, place) };
-    let signal = strike.signal;
+/// A fault kills `pid`, which is left over from a start that has ended.
+pub fn kill_leftover(kernel: &mut Kernel, pid: Pid) {
+    let strike = Strike::new(Signal::SIGKILL.number(), kernel.now, Span::ZERO, true);
+    let process = kernel.process_of(pid);
+    if let (Owner::Service, place) = (process.owner, process.origin) {
+        service(kernel, place).start.strikes.push(Strike { told: [pid].into(), ..strike });
+    }
+    signal::kill(kernel, pid, Signal::SIGKILL);
+}
+
+/// No script can pass `SIGKILL` or `SIGSTOP` on, so those go to the whole family, as does `SIGCONT`.
+fn receivers(kernel: &Kernel, place: u32, signal: u8) -> Vec<Pid> {
+    match Signal::new(signal.into()) {
+        Ok(Signal::SIGKILL | Signal::SIGSTOP | Signal::SIGCONT) => family::survivors(kernel, place),
+        _ => family::leaders(kernel, place),
+    }
+}
+
+/// Returns whether any process has got the signal.
+fn deliver(kernel: &mut Kernel, place: u32, mut strike: Strike) -> bool {
+    let (elders, signal) = (family::survivors(kernel, place), strike.signal);
+    let targets = receivers(kernel, place, signal);
     strike.told.extend(targets.into_iter().filter(|&pid| family::send(kernel, pid, signal)));
-    if !strike.told.is_empty() {
+    let is_delivered = !strike.told.is_empty();
+    if is_delivered {
         let start = &mut service(kernel, place).start;
         start.strikes.push(strike);
         start.elders = elders;
     }
+    is_delivered
 }
 
 /// A fault that lasts `until` then has sent `signal`, which may stop the service or let it go on.
@@ -188,7 +210,7 @@ pub fn undo_signal(kernel: &mut Kernel, place: u32, number: u8) {
     if Signal::new(number.into()).is_ok_and(|signal| SignalSet::STOPS.contains(signal))
         && view(kernel, place).0.start.stopped_until <= kernel.now
     {
-        for pid in family::leaders(kernel, place) {
+        for pid in receivers(kernel, place, number) {
             family::send(kernel, pid, Signal::SIGCONT.number());
         }
         follow_freezes(kernel, place);

@@ -42,12 +42,17 @@ pub fn aim_at_service(kernel: &mut Kernel, place: u32, strike: Strike) {
     }
 }
 
-/// A kill or a restart has found the service at `place` in service. Before its first start, that counts only
-/// if the start is put off.
+/// A kill or a restart has found the service at `place` in service. Before its first start, or while the host has
+/// no power, that counts only if the start is put off.
 pub fn hit_service(kernel: &mut Kernel, place: u32, fault: HostFault) {
-    if service::view(kernel, place).0.has_started
-        || kernel.supervisor.faults.hold_on(place).is_some()
-    {
+    let faults = &kernel.supervisor.faults;
+    let has_effect = match faults.until(HostFault::Crash) {
+        Some(reboot) => faults.in_force().any(|(other, until)| {
+            matches!(other, HostFault::Kill { process, .. } if process == place) && reboot < until
+        }),
+        None => service::view(kernel, place).0.has_started || faults.hold_on(place).is_some(),
+    };
+    if has_effect {
         hit(kernel, fault);
     }
 }

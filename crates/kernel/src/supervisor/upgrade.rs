@@ -6,9 +6,8 @@
 
 use tidelock_protocol::world::HostFault;
 
-use super::{amendments, faults, service};
+use super::{amendments, faults, service, strikes};
 use crate::prelude::*;
-use crate::signal::{self, Signal};
 
 pub fn begin(kernel: &mut Kernel, version: u32, signal: u8, grace: Span) {
     kernel.supervisor.coming_versions.push_back(version);
@@ -48,7 +47,7 @@ pub fn reconcile(kernel: &mut Kernel) {
         });
         for &pid in &left {
             if kernel.process_of(pid).is_alive() {
-                signal::kill(kernel, pid, Signal::SIGKILL);
+                strikes::kill_leftover(kernel, pid);
             }
         }
         if !left.is_empty() {

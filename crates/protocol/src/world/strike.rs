@@ -204,15 +204,12 @@ impl HostFault {
             Firewall { .. } | Clog { .. } | Impair { .. } | Reset { .. } => true,
             Disk(_) | FileFault { .. } | SlowDisk { .. } | HungDisk { .. } | Damage { .. } => true,
             Wipe { files } => files != Files::ALL,
+            // It is met once its last host is ready with the new version.
+            Rollout { .. } => true,
             // These are recorded by the thread that they strike.
             Stall | Starve | ShortRead { .. } | ShortWrite { .. } => false,
             // These change the host as a whole.
-            Crash
-            | Move
-            | ClockJump { .. }
-            | ClockSkew { .. }
-            | Upgrade { .. }
-            | Rollout { .. } => false,
+            Crash | Move | ClockJump { .. } | ClockSkew { .. } | Upgrade { .. } => false,
             DnsFailure | HoldIn | HoldOut { .. } => false,
             // These mend, and are welcome to find nothing wrong.
             Repair | DropCache | Heal | Quiet | Sync => false,

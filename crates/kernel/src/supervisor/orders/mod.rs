@@ -15,8 +15,9 @@ use tidelock_protocol::record::Stream;
 use self::channel::OrderChannel;
 pub use self::channel::open;
 use self::reply::Reply;
-use super::notice;
+use super::{notice, targets};
 use crate::prelude::*;
+use tidelock_protocol::world::HostFault;
 
 #[derive(Default)]
 pub struct Orders {
@@ -36,23 +37,37 @@ struct OpenOrder {
     reply: Reply,
     /// An upgrade that the scenario lists has none, and nor has an order from before a power cut.
     channel: Option<Rc<OrderChannel>>,
+    /// That upgrade.
+    listed: Option<HostFault>,
 }
 
 /// Begins the upgrade at `place` in the plan. Only the supervisor itself may call this.
 pub fn roll_out(kernel: &mut Kernel, place: u32) {
-    give(kernel, Ok(kernel.plan.rollouts[place as usize].clone()), None);
+    give(kernel, Ok(kernel.plan.rollouts[place as usize].clone()), None).listed =
+        Some(HostFault::Rollout { order: place });
 }
 
-fn give(kernel: &mut Kernel, reading: Reading, channel: Option<Rc<OrderChannel>>) {
+fn give(
+    kernel: &mut Kernel,
+    reading: Reading,
+    channel: Option<Rc<OrderChannel>>,
+) -> &mut OpenOrder {
     let error = reading.as_ref().err().cloned();
     let Order { steps, hosts, prints_hosts, words, over_by } = reading.unwrap_or_default();
     let over_by = over_by.unwrap_or(Instant::NEVER);
     let reply = Reply { hosts, prints_hosts, error, ..Reply::default() };
-    let order =
-        OpenOrder { steps: steps.into(), words: words.into(), over_by, awaited: 0, reply, channel };
+    let order = OpenOrder {
+        steps: steps.into(),
+        words: words.into(),
+        over_by,
+        awaited: 0,
+        reply,
+        channel,
+        listed: None,
+    };
     let orders = &mut kernel.supervisor.orders;
     orders.given += 1;
-    orders.open.insert(orders.given, order);
+    orders.open.entry(orders.given).or_insert(order)
 }
 
 /// Answers the tasks that are done, and takes each order as far as it can go. Call it after the faults
@@ -76,6 +91,9 @@ fn advance(kernel: &mut Kernel, number: u64) -> bool {
             return false;
         }
         let Some(step) = order.steps.pop_front().filter(|_| order.reply.error.is_none()) else {
+            if let Some(upgrade) = order.listed.filter(|_| order.reply.error.is_none()) {
+                targets::hit(kernel, upgrade);
+            }
             break;
         };
         order.awaited = step.len();

@@ -1,0 +1,119 @@
+//! A server's failure is judged alike behind any entry point, and whatever later ends that.
+
+use tidelock_tests::Bench;
+use tidelock_tests::services::Script;
+
+const RUNNING: &str = "ready: { port: 7000 }, expected_final_state: running";
+const SHUT_DOWN: &str = "ready: { port: 7000 }, shutdown_time: 30s, may_exit: true, \
+                         expected_final_state: { signaled: SIGTERM }";
+const VERSIONS: &str = "versions: { next: { environment: { V: '2' } } }";
+
+/// A command that listens, does `work` in its first start, and sleeps.
+fn server(work: &str) -> String {
+    let listen = "$s = IO::Socket::INET->new(LocalPort => 7000, Listen => 1, ReuseAddr => 1)";
+    format!("perl -MIO::Socket -e '{listen}; if (time % 60 < 9) {{ {work} }} sleep 999 while 1'")
+}
+
+/// Runs `text` under each way to stop it at 30 s, and expects the exit `code`.
+fn after_each(stops: &[&str], text: &str, code: i32) {
+    for &stop in stops {
+        let fault = format!("faults: [{{ at: 30s, do: {stop} }}]");
+        let (process, rest) = if stop == "shutdown" { (SHUT_DOWN, "") } else { (RUNNING, &*fault) };
+        let ended = Script { process, rest, host: VERSIONS, ..Script::of(text) }.run();
+        assert_eq!(ended.code, Some(code), "{stop}: {text}: {ended:?}");
+    }
+}
+
+const GRACEFUL: [&str; 3] = ["shutdown", "kill, signal: SIGTERM, for: 5s", "upgrade, to: next"];
+
+#[test]
+fn no_later_stop_excuses_a_child_that_nobody_has_waited_for() {
+    for (work, code) in [("", 0), ("sleep 3; exit 3", 1), ("alarm 3", 1)] {
+        let text = format!("{} & exec sleep 1d", server(work));
+        after_each(&[&GRACEFUL[..], &["restart", "crash, for: 5s"]].concat(), &text, code);
+    }
+}
+
+#[test]
+fn a_parent_that_is_killed_before_it_could_wait_is_not_blamed() {
+    let text = format!("{} & exec sleep 1d", server("select undef, undef, undef, 29.5; exit 3"));
+    after_each(&["restart", "crash, for: 5s"], &text, 0);
+}
+
+#[test]
+fn a_writer_whose_reader_has_had_enough_is_no_failure_though_nobody_waits_for_it() {
+    let text = format!("exec {} < <(yes)", server("close STDIN"));
+    after_each(&GRACEFUL, &text, 0);
+}
+
+#[test]
+fn a_server_is_judged_by_its_answer_to_a_signal_that_its_script_has_passed_on() {
+    let behind_trap = |answer: &str| {
+        let server = server(&format!("$SIG{{TERM}} = sub {{ {answer} }}"));
+        format!("trap 'kill $!; exit 0' TERM; {server} & wait")
+    };
+    after_each(&GRACEFUL, &behind_trap("sleep 2; exit 0"), 0);
+    after_each(&GRACEFUL, &behind_trap("sleep 2; exit 3"), 1);
+    after_each(&["shutdown"], &behind_trap("sleep 999"), 1);
+}
+
+#[test]
+fn a_server_that_ignores_its_shutdown_fails_behind_any_script() {
+    for front in ["", "cd . &&", "sleep 1d |"] {
+        for (work, code) in [("", 0), ("$SIG{TERM} = IGNORE", 1)] {
+            let text = format!("{front} {} &", server(work));
+            let process = "ready: { port: 7000 }, shutdown_time: 30s";
+            Script { process, ..Script::of(&text) }.run().expect(code);
+        }
+    }
+}
+
+#[test]
+fn sigstop_stops_the_server_behind_a_script_until_the_kill_ends() {
+    let text = format!("{}; exit", server("$| = 1; sleep 15; print time % 60"));
+    let rest = "faults: [{ do: kill, signal: SIGSTOP, at: 10s, for: 20s }]";
+    assert_eq!(Script { process: RUNNING, rest, ..Script::of(&text) }.prints(0), "30");
+}
+
+#[test]
+fn an_upgrade_does_not_blame_the_daemon_of_a_step_for_killing_it() {
+    let rest = "faults: [{ do: upgrade, to: next, at: 10s }]";
+    Script { process: "runs: once", host: VERSIONS, rest, ..Script::of("sleep 1d &") }
+        .run()
+        .expect(0);
+}
+
+/// Whether the last of the script's faults has struck, in a run that passes.
+fn strikes(script: Script) -> bool {
+    let bench = Bench::default();
+    bench.run(&script.scenario(), "run", "").expect(0);
+    let manifest = bench.json("run/manifest.json");
+    manifest["sometimes"].as_object().unwrap().values().next_back().unwrap() == true
+}
+
+#[test]
+fn a_kill_has_struck_only_if_it_was_felt() {
+    for (faults, has_struck) in [
+        ("{ do: kill, signal: SIGTERM, at: 10s, for: 5s }", true),
+        ("{ do: kill, signal: SIGINT, at: 10s, for: 5s }", false),
+        ("{ do: crash, at: 5s, for: 20s }, { do: kill, at: 10s, for: 5s }", false),
+        ("{ do: crash, at: 5s, for: 20s }, { do: restart, at: 10s }", false),
+        ("{ do: crash, at: 5s, for: 20s }, { do: kill, at: 10s, for: 25s }", true),
+    ] {
+        let rest = &format!("faults: [{faults}]");
+        assert_eq!(strikes(Script { rest, ..Script::of("sleep 1d &") }), has_struck, "{faults}");
+    }
+}
+
+#[test]
+fn an_upgrade_has_struck_only_once_its_new_version_is_ready() {
+    let text = format!("[ $V ] && sleep 9; exec {}", server("$SIG{TERM} = sub { sleep 9; exit }"));
+    for (at, has_struck) in [(30, true), (45, false), (55, false)] {
+        let rest = &format!("faults: [{{ do: upgrade, to: next, hosts: db, at: {at}s }}]");
+        let (other_hosts, general) =
+            ("client: { processes: [{ path: sleep, args: '59' }] }", "stop_after: client");
+        let script =
+            Script { text: &text, process: RUNNING, host: VERSIONS, other_hosts, general, rest };
+        assert_eq!(strikes(script), has_struck, "{at}");
+    }
+}

@@ -276,6 +276,26 @@ fn a_seed_of_which_only_a_rerun_is_left_gets_a_result_from_a_screening_sweep() {
 }
 
 #[test]
+fn a_flipped_bit_in_the_journals_format_is_repaired_and_a_later_format_is_left_alone() {
+    let (bench, sweep) = (configured_bench(0), format!("{SWEEP} --seeds 1 --verify"));
+    bench.tidelock(&sweep).expect(0);
+    let (before, journal) = (digests(&bench), bench.store("store").journal());
+    let set_digit = |digit: u8| {
+        let mut bytes = fs::read(&journal).unwrap();
+        bytes["tidelock journal ".len()] = digit;
+        fs::write(&journal, bytes).unwrap();
+    };
+    for bit in 0..8 {
+        set_digit(b'1' ^ 1 << bit);
+        bench.tidelock(&sweep).expect(0).says("repairing the journal");
+        assert_eq!(digests(&bench), before);
+    }
+    set_digit(b'2');
+    bench.tidelock(&sweep).says("a newer Tidelock");
+    assert!(fs::read(journal).unwrap().starts_with(b"tidelock journal 2"));
+}
+
+#[test]
 fn rot_that_a_fetch_meets_is_recorded() {
     let bench = configured_bench(0);
     bench.tidelock(&format!("{SWEEP} --seeds 1")).expect(0);

@@ -117,6 +117,11 @@ impl Journal {
         bytes
     }
 
+    /// No checksum covers the number in a header. So those whose digit is one bit from `1` are never used, and mean damage.
+    pub fn is_later_format(number: u32) -> bool {
+        !matches!(number, 0 | 1 | 3 | 5 | 9)
+    }
+
     pub fn file(&self) -> &File {
         &self.file
     }
@@ -263,7 +268,10 @@ impl Journal {
         let number = header.strip_prefix(ANY_HEADER).and_then(<[u8]>::first);
         if is_torn && !self.is_sealed_beyond(0)? || self.bytes_at(0, HEADER.len())? == HEADER {
             Ok(None)
-        } else if number.is_some_and(|digit| (b'2'..=b'9').contains(digit)) {
+        } else if number
+            .and_then(|&digit| char::from(digit).to_digit(10))
+            .is_some_and(Self::is_later_format)
+        {
             Err(Error::Refused(format!("{} was written by a newer Tidelock", self.name)))
         } else {
             Err(self.damage(0))

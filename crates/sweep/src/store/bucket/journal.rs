@@ -70,7 +70,9 @@ fn decode(number: usize, object: &[u8]) -> Result<(Id, Vec<Fact>)> {
         |line: &str| line.split(' ').next()?.parse().ok().filter(|&id| id_line(id) == line);
     match (format, id.and_then(checked), lines.next()) {
         (Some(FORMAT), Some(id), Some(frame)) => Ok((id, Fact::decode_all(frame, &key(number))?)),
-        (Some(format), ..) if format.parse::<u32>().is_ok_and(|format| format > 1) => {
+        (Some(format), ..)
+            if format.parse().is_ok_and(tidelock_ledger::Journal::is_later_format) =>
+        {
             Err(Error::Refused(format!("{} was written by a newer Tidelock", key(number))))
         }
         _ => Err(Error::Damaged(key(number))),

@@ -137,6 +137,22 @@ def test_thread(capfd): threading.Thread(target={}.pop, args=["key"]).start(); t
     result.stdout.fnmatch_lines(["PASSED *harmless*"])
 
 
+def test_checks_get_the_projects_own_logs_and_a_teardowns_whole_lines(pytester: pytest.Pytester) -> None:
+    pytester.makeconftest("import logging; logging.basicConfig(level=logging.INFO)")
+    tests = """
+import logging
+pytestmark = pytest.mark.tidelock({**SCENARIO, "checks": [{"must_not_print": "^(LOST|INFO:)"}]}, seeds=1)
+
+@pytest.fixture
+def audit(): yield; print("LOST key")
+
+def test_teardown(audit): pass
+def test_level(): logging.getLogger("client").info("anything")
+def test_sound(): pass
+"""
+    run(pytester, tests).assert_outcomes(passed=1, failed=2)
+
+
 def test_a_file_that_grows_beside_the_test_is_no_input(pytester: pytest.Pytester) -> None:
     with subprocess.Popen(["sh", "-c", "while echo line >> server.log; do sleep 0.02; done"]) as server:
         try:
@@ -158,6 +174,22 @@ async def check(): pass
 def test_thread(work): threading.Thread(target=work).start(); time.sleep(1)
 """
     run(pytester, tests).assert_outcomes(passed=1, failed=2)
+
+
+def test_warnings_that_addopts_makes_errors_and_unittests_skips_count(pytester: pytest.Pytester) -> None:
+    pytester.makeini("[pytest]\naddopts = -W error")
+    tests = """
+import unittest
+pytestmark = pytest.mark.tidelock(SCENARIO, seeds=1)
+async def check(): pass
+def test_unawaited(): check()
+
+class TestOld(unittest.TestCase):
+    def test_sound(self): pass
+    @unittest.skip("later")
+    def test_skipped(self): pass
+"""
+    run(pytester, tests).assert_outcomes(passed=1, failed=1, skipped=1)
 
 
 def test_the_driver_changes_no_other_host_and_shares_their_date(pytester: pytest.Pytester) -> None:

@@ -90,6 +90,12 @@ class Inside:
             report.longrepr = f"a test can't be skipped inside a simulation; use `pytest.mark.skipif`: {report.longrepr}"
         return report
 
+    @pytest.hookimpl(wrapper=True, tryfirst=True)
+    def pytest_report_teststatus(self) -> Generator[None, tuple[str, str, Any], tuple[str, str, Any]]:
+        """Takes away the mark of progress, which would begin the next line that a fixture prints."""
+        category, _letter, word = yield
+        return category, "", word
+
     def print_uncaught(self) -> None:
         """Is called in each phase of the test, since some versions of pytest set their hooks anew for each."""
         threading.excepthook = BothHooks(self.thread_hook, threading.excepthook)

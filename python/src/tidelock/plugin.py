@@ -85,6 +85,9 @@ class SimulatedTest(pytest.Item):
         self.could_not_run = False
         self.own_markers.extend(original.own_markers)
         self.keywords.update(original.keywords)
+        for owner in (getattr(original, name, None) for name in ("cls", "obj")):
+            if getattr(owner, "__unittest_skip__", False):
+                self.add_marker(pytest.mark.skip(getattr(owner, "__unittest_skip_why__", "")))
 
     def reportinfo(self) -> tuple[os.PathLike[str] | str, int | None, str]:
         return self.original.reportinfo()
@@ -135,6 +138,7 @@ class SimulatedTest(pytest.Item):
         arguments += ["-c", str(config.inipath)] if config.inipath else []
         # Options such as `-n` and `--cov` are for the outer pytest, which also judges an `xfail`.
         arguments += ["-o", "addopts=", "--runxfail", "-p", "no:cacheprovider", "--capture=no", "--quiet", "-rN"]
+        arguments += [f"-W{rule}" for rule in config.option.pythonwarnings or []]
         script, options = Path(__file__).with_name("_inside.py"), pickle.dumps(self._own_options()).hex()
         return {
             "path": sys.executable,

@@ -13,6 +13,6 @@ Nearly every chart has a Service and probes, so refusing them was no cure, and a
 
 The probes' rules, the endpoints, the variables, the order of hooks and Docker's health checks were read in the sources of Kubernetes, Helm and Moby. No cluster was run.
 Four things were recalled, and not read: the 50 s for a lost node, Helm's poll of 2 s, its order of hooks by kind before name, and the timing of Docker's start period. The sources that were at hand differ in the last two.
-Probes by gRPC and HTTPS, and traffic through UDP or sticky Services, have no test yet.
+Traffic through UDP or sticky Services has no test yet.
 
-**Still inexact.** Memory limits, volumes that Compose services share, process 1, the growing delay of restarts, and `preStop`. The cost of probing for the whole run was not measured.
+**Left for [later](container-guards.md).** Memory limits, volumes that Compose services share, process 1, the growing delay of restarts, and `preStop`. The cost of probing for the whole run was not measured.

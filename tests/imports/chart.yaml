@@ -66,6 +66,7 @@ spec:
       containers:
         - name: kv
           image: tools
+          resources: { limits: { memory: 64Mi } }
           securityContext: { readOnlyRootFilesystem: false }
           command:
             - sh

@@ -15,6 +15,12 @@ pub fn with_input(input: impl AsRef<[u8]>) -> Bench {
 }
 
 impl Bench {
+    /// Returns the scenario.
+    pub fn import_input(&self) -> String {
+        self.tidelock("import input.yaml --out imported.yaml").expect(0);
+        fs::read_to_string(self.path("imported.yaml")).expect("it was written")
+    }
+
     /// Returns how the sweep has ended, or the import if that fails. The scenario gets `more` at its end.
     pub fn sweep_input(&self, more: &str, seeds: &str) -> Ended {
         let imported = self.tidelock("import input.yaml");

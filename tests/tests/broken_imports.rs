@@ -1,5 +1,7 @@
 //! A working chart and a working Compose file pass in every seed. With any one field broken, they pass in none.
 
+use serde_json::json;
+use tidelock_tests::images::{Layer, save};
 use tidelock_tests::imports::{passes, with_input};
 
 const CHART: &str = include_str!("../imports/chart.yaml");
@@ -76,6 +78,7 @@ fn no_broken_mount_or_hook_passes() {
         ("{ name: site, mountPath: /site }, { name: site", "{ name: site", 1),
         ("mountPath: /data", "mountPath: /data, readOnly: true", 1),
         ("readOnlyRootFilesystem: false", "readOnlyRootFilesystem: true", 1),
+        ("memory: 64Mi", "memory: 64m", 3),
         ("name: a-pause", "name: z-pause", 1),
         ("command: [id]", "command: [cat, /absent]", 1),
         (
@@ -121,5 +124,7 @@ fn a_byte_order_mark_is_heeded_and_an_idle_option_is_refused() {
         Vec::from_iter(format!("\u{feff}{CHART}").encode_utf16().flat_map(u16::to_le_bytes));
     let bench = with_input(utf16);
     bench.tidelock("import input.yaml --image tool=tools.tar").expect(2).says("nothing runs");
+    bench.write("build/new.tar", save("tools:new", &[Layer::base().finish()], json!({})));
+    bench.tidelock("import input.yaml --image build/new.tar").expect(2).says("nothing runs");
     bench.tidelock("import input.yaml").expect(0);
 }

@@ -276,13 +276,14 @@ fn whatever_is_not_carried_over_is_named() {
         "services:
            a: { image: tools, devices: [/dev/fuse], new_key: 1, deploy: { resources: {}, odd: 1 }, networks: [n],
                 volumes: ['shared:/s', '/var/run/engine.sock:/e.sock', { type: volume, target: /v, volume: { subpath: x } }] }
-           b: { image: tools, volumes: ['shared:/s'], network_mode: 'service:a', restart: 'on-failure:3', command: ['echo $NOT_SET_ANYWHERE'] }
+           b: { image: tools, volumes: ['shared:/s'], network_mode: 'service:a', command: ['echo $NOT_SET_ANYWHERE'] }
+           c: { image: tools }
 models: { m: {} }",
     );
     let said = import_and_run(&bench, "compose.yaml").stderr;
     let written = fs::read_to_string(bench.path("made/scenario.yaml")).unwrap();
-    let names = "`devices`|`new_key`|`deploy.resources`|`deploy.odd`|`networks` of a, b|own copy of `shared`|\
-        engine.sock is left out|`volumes.volume`|`network_mode`|tries is not limited|`NOT_SET_ANYWHERE`|`models`";
+    let names = "`devices`|`new_key`|`deploy.resources`|`deploy.odd`|`networks` of a, c|own copy of `shared`|\
+        engine.sock is left out|`volumes.volume`|`network_mode`|`NOT_SET_ANYWHERE`|`models`";
     for name in names.split('|') {
         assert!(said.contains(name) && written.contains(name), "{name} in:\n{said}");
     }

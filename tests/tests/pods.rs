@@ -1,7 +1,10 @@
 //! What the kubelet and the Job controller do for the containers of imported manifests.
 
+use std::fs;
+
 use serde_json::{Value, json};
-use tidelock_tests::imports::{ends_with, passes};
+use tidelock_tests::images::{Layer, save};
+use tidelock_tests::imports::{ends_with, passes, with_input};
 
 fn container(name: &str, script: &str, mounts: &[(&str, &str)]) -> Value {
     let mount = |&(source, path): &(&str, &str)| {
@@ -134,4 +137,120 @@ fn a_job_is_tried_again_until_the_cluster_is_ready_and_within_its_limit() {
     ends_with(1, &job(None, "test `busybox date +%M` = 01"), "").says("exited with 1");
     ends_with(1, &job(None, "test `busybox date +%S` != 00 || kill -SEGV $$$$"), "")
         .says("SIGSEGV");
+}
+
+#[test]
+fn orders_shells_and_kept_files_are_the_main_containers() {
+    let init = container("init", "echo old > /etc/state", &[]);
+    let main = container(
+        "main",
+        "echo new > /etc/state; echo kept > /d/log; exec sleep 9999",
+        &[("one", "/d")],
+    );
+    let bench = with_input(pod("Always", &[init], with(main, "workingDir", json!("/d"))));
+    let tester = "hosts:\n  tester: { processes: [{ path: /dev/tidelock/order, args: run web -- cat log /etc/state,
+        may_order: true, start_time: 5s }] }\n";
+    let scenario = bench.import_input().replacen("\nhosts:\n", &format!("\n{tester}"), 1);
+    bench.run(&(scenario + "host_option_defaults: { keep: [/etc/state] }"), "run", "").expect(0);
+    assert_eq!(bench.output("run", "tester", "stdout"), "kept\nnew\n");
+    assert_eq!(fs::read_to_string(bench.path("run/hosts/web/rootfs/etc/state")).unwrap(), "new\n");
+    bench
+        .tidelock("shell run --host web --at 9s -- cat log /etc/state")
+        .expect(0)
+        .says("kept\nnew");
+}
+
+#[test]
+fn a_run_may_end_before_helm_has_made_its_test() {
+    let test = "{ apiVersion: v1, kind: Pod, metadata: { name: test, annotations: { helm.sh/hook: test } },
+        spec: { restartPolicy: Never, containers: [{ name: test, image: tools, command: [id] }] } }";
+    let bench = with_input(pod("Always", &[], container("main", "exec sleep 9999", &[])) + test);
+    let client = "\nhosts:\n  client: { processes: [{ path: sleep, args: '1' }] }\n";
+    let scenario = bench.import_input().replacen("\nhosts:\n", client, 1);
+    bench
+        .run(&scenario.replacen("\ngeneral:\n", "\ngeneral:\n  stop_after: client\n", 1), "run", "")
+        .expect(0);
+    assert!(bench.json("run/stats.json")["simulated_s"].as_f64().unwrap() < 2.0);
+}
+
+#[test]
+fn a_pre_stop_hook_comes_before_the_signal_and_within_the_grace() {
+    let server = |check: &str, hook: Value| {
+        let script = format!(
+            "[ ! -e /d/began ] || {check}; touch /d/began
+            trap 'busybox date +%M%S >> /d/log; exit' TERM; sleep 9999 & wait"
+        );
+        let main = container("main", &script, &[("one", "/d")]);
+        with(main, "lifecycle", json!({ "preStop": hook }))
+    };
+    let restart = "faults: [{ do: restart, signal: SIGTERM, grace: 10s, at: 20s }]";
+    let (notes, sleeps) = (
+        json!({ "exec": { "command": ["sh", "-c", "echo -n hook >> /d/log"] } }),
+        |seconds| json!({ "sleep": { "seconds": seconds } }),
+    );
+    for (check, hook) in [
+        ("grep -x hook0020 /d/log", notes.clone()),
+        ("grep -x 0025 /d/log", sleeps(5)),
+        ("test ! -e /d/log", sleeps(15)),
+    ] {
+        passes(&pod("Always", &[], server(check, hook)), restart);
+    }
+    let probe = json!({ "exec": { "command": ["sh", "-c", "[ `busybox date +%M` = 00 ] || grep hook0 /d/log"] } });
+    passes(&pod("Always", &[], with(server("true", notes), "livenessProbe", probe)), "");
+}
+
+#[test]
+fn a_services_address_has_its_name() {
+    let script = "busybox nslookup $WEB_SERVICE_HOST | grep web.default.svc.cluster.local";
+    passes(&pod("Never", &[], container("main", script, &[])), "");
+}
+
+/// Sweeps a pod of the image with this `layer`, for each readiness probe and the status that it must give.
+fn probe_real_server(layer: &mut Layer, script: &str, probes: &[(Value, i32)]) {
+    let image = save("tools:latest", &[layer.finish()], json!({}));
+    for (probe, status) in probes {
+        let main = with(container("main", script, &[]), "readinessProbe", probe.clone());
+        let main = with(main, "resources", json!({ "limits": { "memory": "128Mi" } }));
+        let bench = with_input(pod("Always", &[], main));
+        bench.write("tools.tar", &image);
+        let ended =
+            bench.run(&bench.import_input().replace("5 min", "30s"), "run", "").expect(*status);
+        assert_eq!(ended.stderr.contains("was never ready"), *status == 1, "{}", ended.stderr);
+    }
+}
+
+#[test]
+fn etcd_answers_a_grpc_probe() {
+    let url = "http://0.0.0.0:2379";
+    let script = format!("exec etcd --listen-client-urls {url} --advertise-client-urls {url}");
+    let probe = |port, service| json!({ "grpc": { "port": port, "service": service } });
+    let probes = [(probe(2379, ""), 0), (probe(2379, "absent"), 1), (probe(2378, ""), 1)];
+    probe_real_server(Layer::base().programs(&["/usr/bin/etcd"]), &script, &probes);
+}
+
+#[test]
+fn nginx_answers_an_https_probe() {
+    let mut layer = Layer::base();
+    layer.programs(&["/usr/sbin/nginx", "/usr/bin/curl", "/usr/bin/openssl"]).directory(
+        "var/lib/nginx",
+        0o755,
+        0,
+    );
+    layer.file("etc/passwd", 0o644, 0, "root:x:0:0::/:/bin/sh\n").file(
+        "etc/group",
+        0o644,
+        0,
+        "root:x:0:\n",
+    );
+    let config =
+        "user root; daemon off; error_log stderr; events {} http { access_log off; server {
+        listen 80; listen 443 ssl; ssl_certificate /cert; ssl_certificate_key /key;
+        location /up { return 200; } location /down { return 503; }
+        location /moved { return 302 /down; } } }";
+    let script = "openssl req -config /dev/null -x509 -newkey ed25519 -nodes -subj /CN=a -keyout /key -out /cert
+        exec nginx -c /config";
+    let probe =
+        |port, path| json!({ "httpGet": { "scheme": "HTTPS", "port": port, "path": path } });
+    let probes = [(probe(443, "/up"), 0), (probe(443, "/moved"), 1), (probe(80, "/up"), 1)];
+    probe_real_server(layer.file("config", 0o644, 0, config), script, &probes);
 }

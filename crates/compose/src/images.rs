@@ -96,15 +96,18 @@ impl<'a> Images<'a> {
             return Err(Error::new(format!("--image names `{name}`, which nothing runs"))
                 .help("name a service or a workload, or an image with its registry and its tag"));
         }
-        let (mut found, mut missing) = (BTreeMap::new(), Vec::new());
+        let (mut found, mut missing, mut used) = (BTreeMap::new(), Vec::new(), Vec::new());
         for wanted @ Wanted { user: service, names, .. } in all {
             match self.find(wanted, omissions)? {
-                Some(candidate) => _ = found.insert(service.clone(), self.open(&candidate)?),
+                Some(candidate) => {
+                    found.insert(service.clone(), self.open(&candidate)?);
+                    used.push(candidate.path.clone());
+                }
                 None => missing.push(format!("{} (for `{service}`)", names[0])),
             }
         }
         if missing.is_empty() {
-            return Ok(found);
+            return self.require_given_used(all, &used, omissions).map(|()| found);
         }
         let others = self.nearby.iter().flatten().take(20).map(Rc::as_ref).map(
             |Candidate { path, image, .. }| format!("{} has {}", path.display(), image.selector()),
@@ -115,6 +118,34 @@ impl<'a> Images<'a> {
             "pull or build it with docker or podman, put what `docker save` makes of it beside the \
              file, or give --image NAME=ARCHIVE",
         ))
+    }
+
+    /// An archive that `--image` gives may be a new build under another tag, while an old one lies nearby.
+    fn require_given_used(
+        &self,
+        all: &[Wanted],
+        used: &[PathBuf],
+        omissions: &mut Omissions,
+    ) -> Result<()> {
+        let given = self.options.images.iter().filter(|(name, _)| name.is_none());
+        let given = Vec::from_iter(given.filter_map(|(_, path)| path.canonicalize().ok()));
+        let short =
+            |name: &String| Reference::parse(name).repository.rsplit('/').next().map(String::from);
+        let others = all.iter().zip(used).filter(|(_, path)| !self.is_given(path));
+        let others = Vec::from_iter(others.flat_map(|(wanted, _)| &wanted.names).map(short));
+        for Candidate { path, image, .. } in self.nearby.iter().flatten().map(Rc::as_ref) {
+            if given.contains(path) && !used.contains(path) {
+                let problem =
+                    format!("nothing runs {}, which is in {}", image.selector(), path.display());
+                if image.names.iter().any(|name| others.contains(&short(name))) {
+                    return Err(
+                        Error::new(problem).help("to have it used, give --image NAME=ARCHIVE")
+                    );
+                }
+                omissions.add("the command line", "--image", problem);
+            }
+        }
+        Ok(())
     }
 
     fn find(

@@ -16,6 +16,8 @@ mod omissions;
 mod project;
 mod registry;
 mod service;
+mod settings;
+mod sharing;
 mod tree;
 mod variables;
 
@@ -114,8 +116,9 @@ fn import_compose(options: &Options) -> Result<Imported> {
     let wanted = services.iter_mut().map(|(name, keys)| service::image_of(&project, name, keys));
     let wanted = wanted.collect::<Result<Vec<_>>>()?;
     let images = Images::new(options, &project.directory).find_all(&wanted, &mut omissions)?;
+    sharing::inherit_volumes(&mut services, &images)?;
     let roles = Roles::of(&services, &images, &options.scales)?;
-    let addresses = network::Addresses::of(&mut project, &services, &mut omissions);
+    let addresses = network::Addresses::of(&mut project, &mut omissions);
 
     let mut hosts = Map::new();
     for (name, keys) in services.clone() {
@@ -133,7 +136,8 @@ fn import_compose(options: &Options) -> Result<Imported> {
             ),
         }
     }
-    mounts::report_shared(&services, &hosts, &project.volumes, &mut omissions);
+    sharing::mark_shared(&services, &mut hosts, &project.volumes, &mut omissions);
+    network::mark_separate(&services, &mut hosts, &project, &mut omissions);
     omissions.leftovers("the top level", &project.rest);
     let document = json!({
         "general": { "first_address": addresses.first, "stop_time": stop_time(0) },

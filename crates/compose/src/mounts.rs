@@ -7,8 +7,7 @@ use std::path::Path;
 use serde_json::{Value, json};
 use tidelock_scenario::escape_placeholders;
 
-use crate::omissions::Omissions;
-use crate::project::{Services, long};
+use crate::project::long;
 use crate::service::Translator;
 use crate::tree::{self, Keys, Take};
 use crate::{Error, Result, relative_to};
@@ -35,41 +34,6 @@ pub fn long_syntax(volume: Value) -> Result<Value> {
         "read_only": has("ro"),
         "volume": has("nocopy").map(|it| json!({ "nocopy": it })),
     }))
-}
-
-/// Hosts share no disk, so a volume that is written in one place and mounted in another doesn't work as
-/// it did. `hosts` are the services as they were translated.
-pub fn report_shared(services: &Services, hosts: &Keys, volumes: &Keys, omissions: &mut Omissions) {
-    let running =
-        services.iter().filter(|(name, _)| hosts.get(*name).is_some_and(|host| host["count"] != 0));
-    let mounts = running.flat_map(|(name, service)| {
-        let written = service["volumes"].as_array().into_iter().flatten();
-        // Of two for one path, the later wins.
-        let by_target = BTreeMap::from_iter(written.map(|it| (it["target"].as_str(), it)));
-        by_target.into_values().filter_map(move |volume| {
-            let source = volume["source"].as_str()?;
-            let device = volumes.get(source).and_then(|it| it["driver_opts"]["device"].as_str());
-            let place = Path::new(device.filter(|it| it.starts_with('/')).unwrap_or(source));
-            Some((name, source, place, volume["read_only"] != "true"))
-        })
-    });
-    let mounts = Vec::from_iter(mounts);
-    for (index, &(name, source, place, is_written)) in mounts.iter().enumerate() {
-        let has_replicas = hosts[name]["count"].as_u64().is_some_and(|count| count > 1);
-        let reason = format!("each has its own copy of `{source}`, and sees no other's writes");
-        if is_written && has_replicas {
-            omissions.add(name, "volumes", &reason);
-        }
-        for (other_index, &(other, _, outer, is_other_written)) in mounts.iter().enumerate() {
-            if other_index != index && place.starts_with(outer) && (is_written || is_other_written)
-            {
-                let twice =
-                    format!("`{source}` is a separate copy at each place where it is mounted");
-                let reason = if name == other { &twice } else { &reason };
-                [name, other].iter().for_each(|name| omissions.add(name, "volumes", reason));
-            }
-        }
-    }
 }
 
 impl Translator<'_> {

@@ -24,8 +24,7 @@ pub struct Addresses {
 }
 
 impl Addresses {
-    pub fn of(project: &mut Project, services: &Services, omissions: &mut Omissions) -> Self {
-        report_isolation(services, omissions);
+    pub fn of(project: &mut Project, omissions: &mut Omissions) -> Self {
         let (mut subnets, mut has_ipv6) = (Vec::new(), false);
         for (name, network) in &mut project.networks {
             let (Some(keys), place) = (network.as_object_mut(), format!("network {name}")) else {
@@ -65,16 +64,32 @@ fn network_name(project: &Project, key: &str) -> String {
     }
 }
 
-fn report_isolation(services: &Services, omissions: &mut Omissions) {
-    let networks_of = |service: &Keys| {
-        let names = service["networks"].as_object().into_iter().flat_map(Keys::keys);
-        let names = BTreeSet::from_iter(names.cloned());
-        if names.is_empty() { ["default".to_owned()].into() } else { names }
+/// Gives their `networks` to those of the `hosts` that some other couldn't reach.
+pub fn mark_separate(
+    services: &Services,
+    hosts: &mut Keys,
+    project: &Project,
+    omissions: &mut Omissions,
+) {
+    let networks_of = |(name, service): (&String, &Keys)| {
+        let keys = service["networks"].as_object().into_iter().flat_map(Keys::keys);
+        let names = BTreeSet::from_iter(keys.map(|key| network_name(project, key)));
+        let names = match service.get("network_mode").and_then(Value::as_str) {
+            Some("none") => [format!("only {name}")].into(),
+            // It may reach any other by a published port.
+            Some(_) => return None,
+            None if names.is_empty() => [network_name(project, "default")].into(),
+            None => names,
+        };
+        Some((name.clone(), names))
     };
-    let all = Vec::from_iter(services.values().map(networks_of));
-    for (name, own) in services.keys().zip(&all) {
-        if all.iter().any(|other| other.is_disjoint(own)) {
-            let reason = "all hosts reach each other; to keep some apart, add a `partition` fault";
+    let running = services.iter().filter(|(name, _)| hosts.contains_key(*name));
+    let all = Vec::from_iter(running.filter_map(networks_of));
+    for (name, own) in &all {
+        if all.iter().any(|(_, other)| other.is_disjoint(own)) {
+            hosts[name]["processes"][0]["container"]["networks"] = json!(own);
+            let reason =
+                "all hosts reach each other, so a run stops if two with no network in common talk";
             omissions.add(name, "networks", reason);
         }
     }

@@ -24,12 +24,11 @@ const REASONS: &[(&str, &[&str])] = &[
           "hostPID", "hostIPC", "ttlSecondsAfterFinished", "persistentVolumeClaimRetentionPolicy"]),
     (NEEDS_API_SERVER, &["serviceAccountName", "serviceAccount", "automountServiceAccountToken"]),
     ("the image is used as it was built", &["build"]),
-    ("nothing is stopped before the run ends, unless you give it a `shutdown_time`",
-        &["stop_signal", "stop_grace_period", "pre_stop"]),
-    ("no pod is deleted, and a probe ends a container with its signal alone", &["lifecycle.preStop"]),
-    ("resources are not limited",
+    ("only a fault or a `shutdown_time` stops it, and those have their own signal and grace",
+        &["stop_signal", "stop_grace_period"]),
+    ("of all resources, only the limit on memory is heeded",
         &["cpus", "cpu_count", "cpu_percent", "cpu_shares", "cpu_period", "cpu_quota", "cpuset",
-          "mem_limit", "mem_reservation", "mem_swappiness", "memswap_limit", "oom_kill_disable",
+          "mem_reservation", "mem_swappiness", "memswap_limit", "oom_kill_disable",
           "oom_score_adj", "pids_limit", "shm_size", "blkio_config", "deploy.resources",
           "resources", "emptyDir.sizeLimit"]),
     ("root has all capabilities on its own host, and other users have none",
@@ -39,9 +38,8 @@ const REASONS: &[(&str, &[&str])] = &[
     ("every host has its own resolver, which knows the scenario's names",
         &["dns", "dns_opt", "dns_search", "dnsPolicy", "dnsConfig.nameservers", "dnsConfig.options"]),
     ("stdin is /dev/null, and the output goes to no terminal", &["tty", "stdin_open"]),
-    ("the host has an init process anyway", &["init"]),
     ("the host has Linux's default values", &["ulimits", "sysctls", "securityContext.sysctls"]),
-    ("hosts share nothing but the network", &["volumes_from", "pid", "ipc", "uts", "cgroup"]),
+    ("hosts share nothing but the network", &["pid", "ipc", "uts", "cgroup"]),
 ];
 
 #[derive(Default)]

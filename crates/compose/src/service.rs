@@ -87,6 +87,13 @@ pub fn image_of(project: &Project, service: &str, keys: &mut Keys) -> Result<Wan
     Ok(Wanted { user: service.into(), names, is_built, may_hold_secret })
 }
 
+/// As a scenario writes them.
+struct Restart {
+    policy: Option<&'static str>,
+    delay: String,
+    retries: Option<u32>,
+}
+
 pub struct Translator<'a> {
     pub name: &'a str,
     /// Those of the service's keys that have not been translated yet.
@@ -129,9 +136,11 @@ impl Translator<'_> {
         host["environment"] = json!(self.environment(&identity.home, hostname)?);
         host["files"] =
             files.into_iter().map(|(path, file)| (escape_placeholders(&path), file)).collect();
-        host["processes"] = json!([self.process(roles, &mut deploy, &directory)?]);
-        host["processes"][0]["container"]["read_only"] =
+        let mut process = self.process(roles, &mut deploy, &directory)?;
+        process["container"]["read_only"] =
             read_only.iter().map(|path| escape_placeholders(path)).collect();
+        self.add_settings(&mut process["container"], &mut deploy, identity.uid)?;
+        host["processes"] = json!([process]);
         self.omissions.leftovers_below(self.name, "deploy.", &deploy);
         self.omissions.leftovers(self.name, &self.keys);
         Ok(host)
@@ -171,7 +180,7 @@ impl Translator<'_> {
             words.next().ok_or_else(|| Error::new("neither it nor its image has a command"))?;
         let is_step = roles.steps.contains(self.name);
         let ready = self.health_check(roles)?;
-        let (restart, delay) = self.restart_policy(deploy)?;
+        let Restart { policy: restart, delay, retries } = self.restart_policy(deploy)?;
         if is_step && (ready.is_some() || restart == Some("always")) {
             let reason =
                 "it is waited for to complete, so it isn't probed, or restarted after that";
@@ -189,7 +198,7 @@ impl Translator<'_> {
             "working_directory": escape_placeholders(directory),
             "after": self.dependencies(roles)?,
             "ready": (ready.is_some() && !is_step).then(|| json!({ "probes": true })),
-            "container": { "probes": Vec::from_iter(ready.filter(|_| !is_step)) },
+            "container": { "probes": Vec::from_iter(ready.filter(|_| !is_step)), "retries": retries },
             "restart": restart.map(|policy| if is_step { "on_failure" } else { policy }),
             "restart_delay": restart.map(|_| delay),
             "expected_final_state": (!is_step).then_some("running"),
@@ -204,10 +213,14 @@ impl Translator<'_> {
     }
 
     fn take_words(&mut self, key: &str) -> Result<Option<Vec<String>>> {
-        match self.keys.get(key) {
-            None | Some(Value::Null) => Ok(None),
-            Some(Value::String(_)) => {
-                let text = self.keys.take_text(key)?.unwrap_or_default();
+        let written = self.keys.take(key);
+        self.words(key, written)
+    }
+
+    pub fn words(&mut self, key: &str, written: Value) -> Result<Option<Vec<String>>> {
+        match written {
+            Value::Null => Ok(None),
+            Value::String(text) => {
                 if let Some(sign) = disputed_sign(&text) {
                     let reason = format!(
                         "its `{sign}` is passed on, which Compose 2 doesn't do; write a list of words"
@@ -217,7 +230,7 @@ impl Translator<'_> {
                 let words = split_words(&text);
                 words.map(Some).ok_or_else(|| Error::new(format!("{key}: a quote is left open")))
             }
-            Some(_) => self.keys.take_texts(key).map(Some),
+            list => Keys::from_iter([(key.into(), list)]).take_texts(key).map(Some),
         }
     }
 
@@ -245,25 +258,27 @@ impl Translator<'_> {
         Ok(Some(probe))
     }
 
-    /// The policy as a scenario writes it, and its delay.
-    fn restart_policy(&mut self, deploy: &mut Keys) -> Result<(Option<&'static str>, String)> {
+    fn restart_policy(&mut self, deploy: &mut Keys) -> Result<Restart> {
         let mut of_deploy = deploy.take_mapping("restart_policy")?;
         let default = (!of_deploy.is_empty()).then(|| "any".to_owned());
         let written = self.keys.take_text("restart")?;
         let written = of_deploy.take_text("condition")?.or(default).or(written).unwrap_or_default();
         let delay = of_deploy.take_text("delay")?.map(|it| duration_ns(&it)).transpose()?;
+        let attempts = of_deploy.take_number("max_attempts")?;
         self.omissions.leftovers_below(self.name, "deploy.restart_policy.", &of_deploy);
         let (kind, tries) = written.split_once(':').unwrap_or((&written, ""));
-        if !tries.is_empty() {
-            self.omit("restart", "the number of tries is not limited");
-        }
         let policy = match kind {
             "" | "no" | "none" | "false" => None,
             "always" | "unless-stopped" | "any" => Some("always"),
             "on-failure" => Some("on_failure"),
             other => return Err(Error::new(format!("`{other}` is no restart policy"))),
         };
-        Ok((policy, delay.map_or(RESTART_DELAY.into(), duration_text)))
+        let retries = tries
+            .parse()
+            .ok()
+            .or(attempts)
+            .filter(|&count| count > 0 && policy == Some("on_failure"));
+        Ok(Restart { policy, delay: delay.map_or(RESTART_DELAY.into(), duration_text), retries })
     }
 
     fn dependencies(&mut self, roles: &Roles) -> Result<Vec<String>> {

@@ -38,13 +38,13 @@ impl RunEnd {
         Self {
             at,
             is_interrupted,
-            not_due: early_end.map(|_| not_due(&world, at)).unwrap_or_default(),
+            not_due: early_end.map(|_| not_due(&world, hosts, at)).unwrap_or_default(),
         }
     }
 }
 
-/// The processes whose `start_time` is not before `end`, and those that start `after` one of them.
-fn not_due(world: &World<'_>, end: Instant) -> BTreeSet<(HostId, u32)> {
+/// The processes whose `start_time` or `creation_time` is not over before `end`, and those that start `after` one of them.
+fn not_due(world: &World<'_>, hosts: &[HostSummary], end: Instant) -> BTreeSet<(HostId, u32)> {
     let (mut processes, mut barriers) = (BTreeSet::new(), BTreeSet::new());
     loop {
         let known = processes.len();
@@ -52,7 +52,10 @@ fn not_due(world: &World<'_>, end: Instant) -> BTreeSet<(HostId, u32)> {
             for (place, planned) in (0..).zip(&world.plan(host).processes) {
                 let Lifecycle { after_own, after_barrier, when_ready, when_started, .. } =
                     &planned.lifecycle;
+                let is_being_created = planned.lifecycle.container.is_some()
+                    && Service::of(&hosts[host.index()], place).last_state() == State::INITIAL;
                 if planned.start >= end
+                    || is_being_created
                     || after_own.iter().any(|&other| processes.contains(&(host, other)))
                     || after_barrier.is_some_and(|id| barriers.contains(&id))
                 {

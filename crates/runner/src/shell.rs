@@ -161,10 +161,10 @@ impl<'a> Shell<'a> {
 }
 
 impl ShellCommand {
-    /// It has the user and the directory of the host's first process. The host adds the variables which that has by then.
+    /// It has the user and the directory of the host's first or main process. The host adds the variables which that has by then.
     fn on(self, world: World<'_>, host: HostId) -> ProcessPlan {
         let plan = world.plan(host);
-        let first = plan.processes.into_iter().next();
+        let first = plan.processes.get(plan.main_place()).cloned();
         let ids = first.as_ref().map_or((plan.uid, plan.uid), |first| (first.uid, first.gid));
         let (uid, gid) = if self.is_root { (0, 0) } else { ids };
         let directory = first.map(|first| first.directory).unwrap_or_default();

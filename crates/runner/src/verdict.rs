@@ -39,7 +39,10 @@ pub fn judge(
     verdict.failures.extend(checks::readiness::doubts(world, hosts));
 
     let full_disk = crate::full_disk::explain(world, hosts, &mut verdict.failures);
-    if let Some(error) = first_error(world, hosts, |host| &host.stop).or(full_disk) {
+    let stop = first_error(world, hosts, |host| &host.stop).or(full_disk);
+    let stops =
+        stop.into_iter().chain(checks::containers::first_difference(world, hosts, run_end.at));
+    if let Some(error) = stops.min_by_key(|error| error.at_ns) {
         // What was still to come, such as an exit or a line that must be printed, is unknown.
         verdict.failures.retain(|failure| failure.at_ns.is_some() && failure.at_ns < error.at_ns);
         verdict.failures.push(error);
@@ -213,6 +216,9 @@ fn named_error(host: &str, summary: &HostSummary, stop: &Stop) -> Failure {
             "\nIf the program can do without it, have it reported as absent, as by an older Linux:";
         text += &format!("\n  host_option_defaults:\n    absent: [\"{feature}\"]");
         text += "\nAn entry of '*' does that for everything that would stop the run.";
+    }
+    if name == "MemoryLimit" {
+        text += "\nLinux would kill it if it touched all that. If it doesn't, raise or remove its `memory_limit`.";
     }
     let signature = format!("{name}: {feature}");
     Failure::new(Some(host.into()), Some(*at), text, signature)

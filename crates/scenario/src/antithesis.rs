@@ -32,7 +32,13 @@ pub fn hear_assertions(plan: &mut HostPlan) {
         (LIBRARY, FileSource::AssertionLibrary, 0o755),
     ] {
         plan.files.retain(|file| file.path != path);
-        plan.files.push(PlannedFile { path: path.into(), source, mode: Some(mode), owner: None });
+        plan.files.push(PlannedFile {
+            path: path.into(),
+            source,
+            mode: Some(mode),
+            owner: None,
+            shared: None,
+        });
     }
     plan.files.sort_by(|first, second| first.path.cmp(&second.path));
 }

@@ -60,6 +60,10 @@ impl Commands<'_> {
         probes.sort_by_key(|probe| probe.rules.role);
         Ok(Some(Box::new(Container {
             probes,
+            is_main: written.main == Some(true),
+            is_init: written.pid_1 == Some(true),
+            memory_limit_bytes: written.memory_limit.map(|size| size.0),
+            networks: written.networks,
             stop_signal: written.stop_signal.unwrap_or(Signal::TERMINATE).0,
             grace: written.grace.map_or(GRACE, Time::span),
             creation_time: written.creation_time.map_or(Span::ZERO, Time::span),
@@ -74,7 +78,9 @@ impl Commands<'_> {
 
 fn action(probe: &Located<Probe>) -> Result<ProbeAction> {
     let Probe { run, port, get, headers, grpc, .. } = probe.value.clone();
+    let is_hook = matches!(probe.kind, ProbeKind::PostStart | ProbeKind::PreStop);
     match (run, port, get, grpc) {
+        (None, None, None, None) if is_hook && probe.delay.is_some() => Ok(ProbeAction::Nothing),
         (Some(words), None, None, None) if !words.is_empty() => Ok(ProbeAction::Run(words)),
         (None, Some(port), None, None) => Ok(ProbeAction::Connect { port }),
         (None, Some(port), Some(path), None) => Ok(ProbeAction::Get { port, path, headers }),
@@ -100,6 +106,7 @@ fn rules(probe: &Located<Probe>) -> Result<ProbeRules> {
             ProbeKind::Startup => ProbeRole::Startup,
             ProbeKind::Readiness => ProbeRole::Readiness,
             ProbeKind::Liveness => ProbeRole::Liveness,
+            ProbeKind::PreStop => ProbeRole::PreStop,
             ProbeKind::Health => ProbeRole::Health,
         },
         delay: probe.delay.map_or(Span::ZERO, Time::span),

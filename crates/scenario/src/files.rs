@@ -161,7 +161,13 @@ impl View {
             };
             let owner = file.owner.as_ref().map(|it| owner_on(document, host, it)).transpose()?;
             let mode = file.mode.map(|it| it.0);
-            files.push(PlannedFile { path: absolute(&path, host), source, mode, owner });
+            files.push(PlannedFile {
+                path: absolute(&path, host),
+                source,
+                mode,
+                owner,
+                shared: file.shared.clone(),
+            });
         }
         let image = document.setting(host.written(document), |given| given.image);
         if image.is_none() && scenario.places.root.is_some() {
@@ -277,7 +283,7 @@ impl View {
 }
 
 fn plain(path: String, source: FileSource) -> PlannedFile {
-    PlannedFile { path, source, mode: None, owner: None }
+    PlannedFile { path, source, mode: None, owner: None, shared: None }
 }
 
 /// The rest of `path`, if it is at or below `top`.

@@ -10,7 +10,7 @@ use tidelock_protocol::record::{
     Action, Arguments, Counts, Dropped, Event, HISTORY_PREFIX, Record, State, Status,
 };
 use tidelock_protocol::world::HostFault;
-use tidelock_protocol::world::container::ProbeRole;
+use tidelock_protocol::world::container::{ProbeRole, SharedUse};
 use tidelock_protocol::world::lifecycle::LAST_WORDS_SPAN;
 use tidelock_protocol::world::strike::Strike;
 use tidelock_protocol::{HostId, Instant};
@@ -56,6 +56,8 @@ pub struct HostSummary {
     pub unfinished: Option<Stop>,
     /// The places in the host's list of logs that nothing opened for writing.
     pub unopened_logs: BTreeSet<u32>,
+    /// Each has its time, the place of a shared file in the host's plan, and a path in that.
+    pub shared_uses: Vec<(Instant, u32, Vec<u8>, SharedUse)>,
     /// When its disk first had no room.
     pub disk_filled: Option<Instant>,
     /// For each container's place and probe: when that passed or failed, and whether it passed.
@@ -354,6 +356,9 @@ impl HostSummary {
             Event::Passage { .. } => self.has_reports = true,
             Event::DiskFilled => _ = self.disk_filled.get_or_insert(at),
             Event::TriggerMissed => _ = self.missed_trigger.get_or_insert(at),
+            Event::Shared { place, path, usage } => {
+                self.shared_uses.push((at, place, path.into(), usage))
+            }
             Event::LogUnopened { place } => _ = self.unopened_logs.insert(place),
             Event::Spinning { process, thread, number } => {
                 let is_new = self.spinners.iter().all(|known| known.thread != thread);

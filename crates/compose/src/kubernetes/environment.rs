@@ -179,7 +179,7 @@ fn resource(mut reference: Keys, own: &Container, workload: &Workload) -> Result
 }
 
 /// Reads a quantity such as `250m` or `1.5Gi`.
-fn thousandths(quantity: &str) -> Result<u128> {
+pub fn thousandths(quantity: &str) -> Result<u128> {
     let number = quantity.trim_end_matches(char::is_alphabetic);
     let power = |units: [&str; 6], base: f64| {
         let place = units.iter().position(|unit| *unit == &quantity[number.len()..])?;

@@ -1,4 +1,4 @@
-//! A container's probes and its `postStart` hook, with the kubelet's defaults filled in.
+//! A container's probes and its hooks, with the kubelet's defaults filled in.
 
 use serde_json::{Value, json};
 
@@ -32,7 +32,7 @@ pub fn longest_delays_s(workloads: &[Workload]) -> u64 {
 
 impl Translator<'_, '_> {
     pub(super) fn probes(&mut self) -> Result<Vec<Value>> {
-        let mut all = Vec::from_iter(self.post_start()?);
+        let mut all = self.hooks()?;
         for (key, kind) in PROBES {
             let written = self.keys.take_mapping(key)?;
             if !written.is_empty() {
@@ -42,15 +42,27 @@ impl Translator<'_, '_> {
         Ok(all)
     }
 
-    fn post_start(&mut self) -> Result<Option<Value>> {
-        let (title, mut hooks) = (&self.container.title, self.keys.take_mapping("lifecycle")?);
-        let mut hook = hooks.take_mapping("postStart")?;
-        self.report.omissions.used_leftovers(title, "lifecycle.", hooks);
-        let command = spell_all(&hook.take_mapping("exec")?.take_texts("command")?)?;
-        if !hook.is_empty() {
-            self.report.refuse(&format!("{title}/postStart"), "only a hook with `exec` can run");
+    fn hooks(&mut self) -> Result<Vec<Value>> {
+        let (mut written, mut all) = (self.keys.take_mapping("lifecycle")?, Vec::new());
+        for (key, kind) in [("postStart", "post_start"), ("preStop", "pre_stop")] {
+            let handler = Some(written.take_mapping(key)?).filter(|keys| !keys.is_empty());
+            let Some(handler) = handler else { continue };
+            let mut hook = self.hook(key, handler).map_err(|error| error.within(key))?;
+            hook["type"] = json!(kind);
+            all.push(hook);
         }
-        Ok((!command.is_empty()).then(|| json!({ "type": "post_start", "run": command })))
+        self.report.omissions.used_leftovers(&self.container.title, "lifecycle.", written);
+        Ok(all)
+    }
+
+    /// The kubelet puts no variables into a hook's command.
+    fn hook(&mut self, key: &str, mut handler: Keys) -> Result<Value> {
+        let command = handler.take_mapping("exec")?.take_texts("command")?;
+        match handler.take_mapping("sleep")?.take_number("seconds")? {
+            Some(seconds) => Ok(json!({ "delay": format!("{seconds}s") })),
+            None if command.is_empty() => self.action(key, &mut handler),
+            None => Ok(json!({ "run": spell_all(&command)? })),
+        }
     }
 
     fn probe(&mut self, key: &str, kind: &str, mut written: Keys) -> Result<Value> {

@@ -191,7 +191,12 @@ impl Service {
         };
         let locations =
             self.ports.iter().filter_map(|port| self.location(port, port.number, &domain));
-        [record(&domain, "A", &address.to_string())].into_iter().chain(locations).collect()
+        let reversed =
+            format!("{}.in-addr.arpa", Ipv4Addr::from_bits(address.to_bits().swap_bytes()));
+        [record(&domain, "A", &address.to_string()), record(&reversed, "PTR", &domain)]
+            .into_iter()
+            .chain(locations)
+            .collect()
     }
 
     /// Returns the records of a headless Service for `hosts`, which are of `workload`.

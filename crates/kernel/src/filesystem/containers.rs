@@ -58,6 +58,28 @@ pub fn prepare(kernel: &mut Kernel, place: u32) {
     builder.restrict(&container);
 }
 
+/// Gives `pid`, which is about to start as the process at `place`, the root of the pod's main container. Until
+/// that has started, it gets that of the latest init container.
+pub fn enter_main(kernel: &mut Kernel, pid: Pid, place: u32) {
+    let root = kernel.filesystem.own_roots(kernel.plan.main_place()).next().cloned();
+    if let Some(root) = root {
+        kernel.filesystem.context(pid).root = root;
+    }
+    if kernel.plan.is_pod {
+        let root = kernel.filesystem.context(pid).root.clone();
+        make_working_directory(kernel, &root, place);
+    }
+}
+
+/// A runtime makes a missing working directory as root.
+fn make_working_directory(kernel: &mut Kernel, root: &Dentry, place: u32) {
+    if let Some(path) = kernel.plan.processes[place as usize].directory.clone()
+        && find(kernel, root, &path).is_none()
+    {
+        mounts::assign(&make_dirs(kernel, root, &path), None, Some((0, 0)));
+    }
+}
+
 /// Throws away what the container at `place` has written outside its volumes.
 pub(super) fn discard(kernel: &mut Kernel, place: u32) {
     let own = kernel.filesystem.own_root(place).map(own_descendants).unwrap_or_default();
@@ -111,12 +133,7 @@ impl Builder<'_> {
         let mut layers = Vec::from_iter(planned.chain(own));
         layers.sort_by_cached_key(|(path, _)| mounts::resolved_path(self.kernel, &self.root, path));
         layers.into_iter().for_each(|(path, layer)| self.lay(&path, layer));
-        // A runtime makes a missing working directory as root.
-        if let Some(path) = self.kernel.plan.processes[self.place as usize].directory.clone()
-            && find(self.kernel, &self.root, &path).is_none()
-        {
-            mounts::assign(&make_dirs(self.kernel, &self.root, &path), None, Some((0, 0)));
-        }
+        make_working_directory(self.kernel, &self.root, self.place);
     }
 
     fn lay(&mut self, path: &str, layer: Layer) {
@@ -193,8 +210,16 @@ impl Filesystem {
         Some(&self.containers.get(&place)?.root).filter(|root| !root.is_same_file(of_host))
     }
 
-    pub(super) fn files_of_containers(&self) -> impl Iterator<Item = Dentry> {
-        self.containers.keys().filter_map(|&place| self.own_root(place)).flat_map(own_descendants)
+    /// Returns the root of the container at `main`, and then the others from the last to the first.
+    fn own_roots(&self, main: usize) -> impl Iterator<Item = &Dentry> {
+        let others =
+            self.containers.keys().rev().copied().filter(move |&place| place as usize != main);
+        [main as u32].into_iter().chain(others).filter_map(|place| self.own_root(place))
+    }
+
+    /// Those of the container at `first` come first.
+    pub(super) fn files_of_containers(&self, first: usize) -> impl Iterator<Item = Dentry> {
+        self.own_roots(first).flat_map(own_descendants)
     }
 
     fn borrowed_by(&self, root: &Dentry) -> impl DoubleEndedIterator<Item = &Borrowed> {

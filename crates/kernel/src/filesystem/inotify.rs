@@ -83,6 +83,7 @@ impl Inotify {
         dentry: &Dentry,
         mask: u32,
     ) -> SyscallResult {
+        super::sharing::on_watch(kernel, dentry);
         if mask & IN_CLOSE_NOWRITE != 0 {
             super::mapped::reopen_mapped(kernel, dentry);
         }
@@ -229,6 +230,7 @@ impl Object for Inotify {
 
 /// Tells those who watch the dentry, or its directory.
 pub fn happened(kernel: &mut Kernel, dentry: &Dentry, event: u32) {
+    super::sharing::on_event(kernel, dentry, event);
     if kernel.filesystem.watches.is_empty() && kernel.filesystem.notices.is_empty() {
         return;
     }
@@ -252,6 +254,7 @@ pub(super) fn happened_in(
     event: u32,
     cookie: u32,
 ) {
+    super::sharing::on_entry(kernel, &place.dir, &place.name);
     deliver(kernel, &place.dir, event | dir_bit(dentry), cookie, &place.name);
 }
 

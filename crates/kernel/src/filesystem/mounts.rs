@@ -14,6 +14,7 @@ use super::image::Image;
 use super::inode::{Attributes, Body, Inode, Volume};
 use super::lower::{LowerVisibility, Origin};
 use super::names::next_number;
+use super::sharing::{self, Sharing};
 use super::walk::Walk;
 use crate::prelude::*;
 
@@ -29,6 +30,8 @@ pub struct Mounts {
     pub(super) roots: BTreeMap<usize, Dentry>,
     /// The places of the mounts and of the files in memory, in the order in which each boot lays them.
     volatile: Vec<usize>,
+    /// A host has this only if one of its mounts is shared.
+    pub(super) sharing: Option<Sharing>,
 }
 
 /// A line of `/proc/self/mountinfo`.
@@ -88,6 +91,9 @@ pub(super) fn is_in_project(kernel: &Kernel, dentry: &Dentry) -> bool {
 /// Makes the root and the working directory.
 pub fn build_root(kernel: &mut Kernel) -> (Dentry, Dentry) {
     kernel.filesystem.disk = Disk::if_needed(kernel);
+    if kernel.plan.files.iter().any(|file| file.shared.is_some()) {
+        kernel.filesystem.mounts.sharing.get_or_insert_default();
+    }
     let root = bare_root(kernel, ROOT_NUMBER);
     let path = kernel.plan.working_directory.clone();
     let (above, name) = path.rsplit_once('/').unwrap_or_default();
@@ -124,7 +130,9 @@ pub fn replace_root(kernel: &mut Kernel) {
     let (above, name) = path.rsplit_once('/').unwrap_or_default();
     transplant(&working_directory, &make_dirs(kernel, &root, above), name);
     make_runtime_directories(kernel, &root);
-    let mut kept = core::mem::take(&mut kernel.filesystem.mounts).roots;
+    sharing::record_looks(kernel);
+    kernel.filesystem.mounts.volatile.clear();
+    let mut kept = core::mem::take(&mut kernel.filesystem.mounts.roots);
     kept.retain(|_, mount| mount.volume == Volume::Disk);
     let is_kept =
         |top: Dentry| kept.values().chain([&working_directory]).any(|own| own.is_same_file(&top));

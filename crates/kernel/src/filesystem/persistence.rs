@@ -6,7 +6,7 @@ use tidelock_protocol::record::{Event, FileKind};
 use super::dentry::Dentry;
 use super::inode::{Body, Volume};
 use super::unread::Part;
-use super::{Filesystem, containers, context, disk, logs, mounts, unchanged};
+use super::{Filesystem, containers, context, disk, logs, mounts, sharing, unchanged};
 use crate::prelude::*;
 
 /// What is kept from outside the working directory is stored under this name in it. If a guest has
@@ -25,12 +25,13 @@ pub(super) fn descendants(top: &Dentry) -> impl Iterator<Item = Dentry> + use<> 
 
 pub(super) fn all_dentries(filesystem: &Filesystem) -> Vec<Dentry> {
     let of_host = filesystem.top.iter().flat_map(|(root, _)| descendants(root));
-    of_host.chain(filesystem.files_of_containers()).collect()
+    of_host.chain(filesystem.files_of_containers(0)).collect()
 }
 
 /// Leaves what a power cut would: what [`disk`] has kept, and nothing of the file systems that live
 /// in memory. No process runs again in this kernel.
 pub fn crash(kernel: &mut Kernel) {
+    sharing::record_looks(kernel);
     logs::flush(kernel);
     (0..kernel.plan.processes.len() as u32).for_each(|place| containers::discard(kernel, place));
     if disk::cut_power(kernel).is_err() {
@@ -74,6 +75,7 @@ pub fn mount(kernel: &mut Kernel, old: Filesystem) {
 /// At the end of the run, records what the host wrote in its working directory, and what the plan keeps
 /// from elsewhere.
 pub fn export(kernel: &mut Kernel) {
+    sharing::record_looks(kernel);
     let Some((root, _)) = kernel.filesystem.top.clone() else {
         if kernel.plan.has_checker {
             let (_root, top) = mounts::build_root(kernel);
@@ -131,7 +133,9 @@ fn export_kept(kernel: &mut Kernel, root: &Dentry, top: Option<&Dentry>, kept_di
         mounts.filter(is_kept).for_each(|mount| unchanged::load_all(kernel, &mount));
     }
     // Of the files that a pod's trees have at one path, one is stored, and a written one comes first.
-    let mut all = Vec::from_iter(descendants(root).chain(kernel.filesystem.files_of_containers()));
+    let mut all = Vec::from_iter(
+        descendants(root).chain(kernel.filesystem.files_of_containers(kernel.plan.main_place())),
+    );
     if kernel.plan.is_pod {
         all.sort_by_cached_key(|dentry| (dentry.path(), !is_written(dentry)));
         all.dedup_by_key(|dentry| dentry.path());

@@ -110,6 +110,9 @@ impl<'a> Walk<'a> {
 
     pub(super) fn last(&mut self, start: Dentry, path: &[u8]) -> Result<Last> {
         let (dir, name) = self.descend(start, path)?;
+        if !name.is_empty() {
+            super::sharing::on_lookup(self.kernel, &dir, name, None);
+        }
         Ok(Last { dir, name: name.into(), has_final_slash: path.ends_with(b"/") })
     }
 
@@ -150,6 +153,9 @@ impl<'a> Walk<'a> {
             _ if !self.checks_permissions && matches!(dir.body, Body::Pseudo(_)) => None,
             _ => dir.child(self.kernel, name)?,
         };
+        if self.checks_permissions {
+            super::sharing::on_lookup(self.kernel, dir, name, next.as_ref());
+        }
         let mounted = self.kernel.filesystem.mounted_in(&self.root, dir, name);
         mounted.or(next).map(|next| self.cross(dir, next)).transpose()
     }

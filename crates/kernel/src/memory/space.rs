@@ -118,6 +118,13 @@ impl AddressSpace {
         self.committed_bytes
     }
 
+    /// The part of that which its children would share.
+    pub fn committed_shared_bytes(&self) -> u64 {
+        self.bytes_where(0..USER_END, |mapping| {
+            mapping.is_committed() && mapping.source().is_some()
+        })
+    }
+
     /// Whether any mapping shows what other processes store.
     pub fn has_shared_memory(&self) -> bool {
         self.shared_bytes > 0

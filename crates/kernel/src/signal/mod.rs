@@ -76,6 +76,8 @@ pub struct ProcessSignals {
     pub pending: Pending,
     /// Those that anybody but the process itself has ever sent it.
     pub from_others: SignalSet,
+    /// It is a container's process 1. What would crash it still does, so that the verdict has the true cause.
+    pub is_init: bool,
 }
 
 impl ProcessSignals {
@@ -85,7 +87,12 @@ impl ProcessSignals {
 
     /// What the kernel itself does with `signal`; `None` if the program has a handler.
     pub fn fate(&self, signal: Signal) -> Option<DefaultAction> {
+        let is_spared = || {
+            ![Signal::SIGKILL, Signal::SIGSTOP].contains(&signal)
+                && (signal.default_action() != DefaultAction::Crash || signal == Signal::SIGQUIT)
+        };
         match self.action(signal).handler {
+            Action::DEFAULT if self.is_init && is_spared() => Some(DefaultAction::Ignore),
             Action::DEFAULT => Some(signal.default_action()),
             Action::IGNORE => Some(DefaultAction::Ignore),
             _ => None,

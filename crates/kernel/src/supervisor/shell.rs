@@ -97,6 +97,7 @@ fn start(kernel: &mut Kernel, mut plan: ProcessPlan, window: Option<Window>) -> 
     let service = Service { phase: Phase::Finished, is_shut_down: true, ..Service::default() };
     kernel.supervisor.services.push(service);
     let pid = process::launch_visitor(kernel, place, Owner::Shell, arguments, streams.map(Some));
+    crate::filesystem::containers::enter_main(kernel, pid, place);
     console.begin_session(kernel, pid);
     kernel.scheduler.disturb();
     let (period, next_look) = (MIN_PERIOD, kernel.now + MIN_PERIOD);
@@ -105,7 +106,7 @@ fn start(kernel: &mut Kernel, mut plan: ProcessPlan, window: Option<Window>) -> 
 
 /// Returns the variables of the host's first process in its present version, and those of `defaults` that it lacks.
 fn environment(kernel: &Kernel, defaults: Vec<String>) -> Vec<String> {
-    let first = kernel.plan.processes.first();
+    let first = kernel.plan.processes.get(kernel.plan.main_place());
     let mut environment = first.map(|first| first.environment.clone()).unwrap_or_default();
     for variable in defaults {
         let name = variable.split('=').next();

@@ -29,7 +29,9 @@ fn state_of(kernel: &Kernel, place: u32) -> State {
         _ if service.is_up() && is_frozen => State::Frozen,
         _ if !service.start.stopping.is_empty() => State::Stopping,
         _ if service.is_shut_down => State::ShutDown,
-        Phase::Pending { .. } if now < plan.start => State::Waiting(Wait::StartTime),
+        Phase::Pending { .. } if now < plan.start || service.container.is_being_created(now) => {
+            State::Waiting(Wait::StartTime)
+        }
         Phase::Pending { not_before, reason } => match kernel.supervisor.faults.hold_on(place) {
             Some(hold) => State::HeldDown(hold),
             None if now < not_before || readiness::may_start(kernel, place) => reason,

@@ -123,6 +123,9 @@ pub fn restart_gracefully(kernel: &mut Kernel, place: u32, signal: u8, grace: Sp
     lift_lasting_kills(kernel, place);
     let (deadline, start) = (kernel.now + grace, &mut service(kernel, place).start);
     start.forced_at = Some(start.forced_at.map_or(deadline, |earlier| earlier.min(deadline)));
+    if super::container::defers_signal(kernel, place, signal) {
+        return;
+    }
     // A stalled process dies of the signal only once the kill wakes it, so no answer comes too late.
     deliver(kernel, place, Strike::new(signal, kernel.now, Span::MAX, true));
     follow_job_control(kernel, place, signal, deadline);

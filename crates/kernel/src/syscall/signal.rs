@@ -166,9 +166,25 @@ fn send_to_thread(
     send(kernel, pid, Target::Thread(Tid(id as u32)), message)
 }
 
+/// Returns the process that the caller's container would know as 1.
+fn containers_init(kernel: &mut Kernel) -> Option<Pid> {
+    let origin = kernel.process().origin;
+    kernel
+        .tasks
+        .select(|process| {
+            process.origin == origin && process.signals.is_init && !process.is_zombie()
+        })
+        .pop()
+}
+
 fn kill(kernel: &mut Kernel, id: i32, number: i32) -> SyscallResult {
     let message = from_caller(kernel, number, SI_USER as i32)?;
     let group = match id {
+        1 if let Some(init) = containers_init(kernel) => {
+            let can_be_caught =
+                |info: &Info| ![Signal::SIGKILL, Signal::SIGSTOP].contains(&info.signal());
+            return send(kernel, init, Target::Process(init), message.filter(can_be_caught));
+        }
         1.. => return send_to_process(kernel, id, message),
         0 => Some(kernel.process().group),
         -1 => None,

@@ -379,6 +379,13 @@ pub enum Event<'a> {
         #[serde(serialize_with = "in_bulk")]
         input: &'a [u8],
     },
+    /// `path` is empty or begins with a slash, and lies in the shared file at `place` in the host's plan.
+    Shared {
+        place: u32,
+        #[serde(serialize_with = "in_bulk")]
+        path: &'a [u8],
+        usage: crate::world::container::SharedUse,
+    },
 }
 
 /// Begins each line of a history of operations.

@@ -5,12 +5,20 @@ use alloc::vec::Vec;
 
 use serde::{Deserialize, Serialize};
 
-use crate::Span;
+use crate::{Instant, Span};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Container {
     /// In the order of their roles.
     pub probes: Vec<ContainerProbe>,
+    /// Commands from outside run in it, unless they name another.
+    pub is_main: bool,
+    /// Its command is process 1 to signals.
+    pub is_init: bool,
+    /// The run stops once it has allocated more, since it then might have been killed.
+    pub memory_limit_bytes: Option<u64>,
+    /// It could reach only containers that have one of these too, or have none.
+    pub networks: Vec<String>,
     pub stop_signal: u8,
     /// From that signal to `SIGKILL`.
     pub grace: Span,
@@ -55,6 +63,8 @@ pub enum ProbeRole {
     Liveness,
     /// Docker's. The others are the kubelet's.
     Health,
+    /// It is tried only before a graceful restart's signal, whatever comes of it.
+    PreStop,
 }
 
 impl ProbeRole {
@@ -70,11 +80,12 @@ impl ProbeRole {
             Self::Readiness => "readiness probe",
             Self::Liveness => "liveness probe",
             Self::Health => "health check",
+            Self::PreStop => "preStop hook",
         }
     }
 }
 
-/// All but the first connect to a TCP port at the host's own address.
+/// Those with a TCP port connect to it at the host's own address.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum ProbeAction {
     Run(Vec<String>),
@@ -91,6 +102,8 @@ pub enum ProbeAction {
         port: u16,
         service: String,
     },
+    /// A hook that only takes its delay.
+    Nothing,
 }
 
 /// What the cluster knows of a pod.
@@ -101,4 +114,15 @@ pub enum PodState {
     Absent,
     Present,
     Ready,
+}
+
+/// What a host has done at a path in its copy of a volume that containers share.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum SharedUse {
+    /// For the first time, it changes the file's contents or attributes.
+    Changed,
+    /// For the first time, it adds or removes the name.
+    Named,
+    /// It has looked there between these times. A directory's list has a final slash.
+    Seen { first: Instant, last: Instant },
 }

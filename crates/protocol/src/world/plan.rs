@@ -131,6 +131,8 @@ pub struct PlannedFile {
     pub source: FileSource,
     pub mode: Option<u16>,
     pub owner: Option<FileOwner>,
+    /// It is a copy of the volume with this name, or of the part that follows a slash.
+    pub shared: Option<String>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -167,6 +169,12 @@ pub struct SocketBuffer {
 impl HostPlan {
     pub fn hostname(&self) -> &str {
         self.hostname.as_ref().unwrap_or(&self.name)
+    }
+
+    /// Returns the place of the process beside which a command from outside runs.
+    pub fn main_place(&self) -> usize {
+        let mut containers = self.processes.iter().map(|process| &process.lifecycle.container);
+        containers.position(|own| own.as_ref().is_some_and(|own| own.is_main)).unwrap_or(0)
     }
 
     pub fn has_counted_process(&self) -> bool {

@@ -2,6 +2,7 @@
 
 pub mod assertions;
 pub mod checker;
+pub mod containers;
 pub mod history;
 pub mod lines;
 mod patterns;

@@ -6,7 +6,7 @@ use std::num::NonZeroU32;
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
-use super::units::Time;
+use super::units::{Size, Time};
 use super::{Located, Signal};
 
 /// Its descendants end with it. All texts may have placeholders.
@@ -15,6 +15,15 @@ use super::{Located, Signal};
 pub struct Container {
     #[serde(default)]
     pub probes: Vec<Located<Probe>>,
+    /// A shell and an order's command run in it, in place of the host's first process.
+    pub main: Option<bool>,
+    /// As process 1, its command ignores signals that it doesn't handle, and gets those that are sent to 1.
+    pub pid_1: Option<bool>,
+    /// The run stops with `MemoryLimit` once its processes have allocated more, touched or not.
+    pub memory_limit: Option<Size>,
+    /// No run passes in which it talks with a container that has only other networks.
+    #[serde(default)]
+    pub networks: Vec<String>,
     /// What a probe ends it with. SIGTERM by default.
     pub stop_signal: Option<Signal>,
     /// From that signal to SIGKILL. 30 s by default.
@@ -37,7 +46,7 @@ pub struct Container {
     pub writable: Vec<String>,
 }
 
-/// Has either `run` or `port`.
+/// Has either `run` or `port`. A hook may have just a `delay`.
 #[derive(Clone, Serialize, Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields)]
 pub struct Probe {
@@ -81,4 +90,6 @@ pub enum ProbeKind {
     Liveness,
     /// Docker's, which is tried until it has succeeded or failed.
     Health,
+    /// It is tried once before the signal of a graceful restart, within the grace.
+    PreStop,
 }

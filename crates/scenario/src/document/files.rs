@@ -18,6 +18,8 @@ pub struct File {
     pub text: Option<Located<String>>,
     #[serde(rename = "type")]
     pub kind: Option<DirectoryKind>,
+    /// The name of the volume that this mount is a copy of. No run passes that looks at what another copy has changed.
+    pub shared: Option<String>,
     /// In octal.
     pub mode: Option<Mode>,
     /// `UID`, `UID:GID`, or one of the host's `accounts`. The host's user by default.

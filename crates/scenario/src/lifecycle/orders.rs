@@ -47,6 +47,7 @@ pub fn roster(document: &Document) -> String {
             let written = json!(process);
             let mut keys = Value::from_iter(PROCESS_KEYS.map(|key| (key, written[key].clone())));
             keys["execution"] = json!(document.execution(host, process));
+            keys["container"] = json!((written["container"]["main"] == true).then(|| json!({ "main": true })));
             keys
         });
         let processes = Vec::from_iter(processes);
@@ -163,7 +164,13 @@ fn read_errand(document: &Document, hosts: &Hosts, errand: Errand) -> Result<Ord
                 "name such a host",
             ));
         }
-        ("run", _) => vec![(chosen[0], Task::Run { process: places[0].1, timeout })],
+        ("run", _) => {
+            let main = places.iter().find(|&&(host, place)| {
+                let container = &listed(host)[place as usize].container;
+                container.as_ref().is_some_and(|own| own.main == Some(true))
+            });
+            vec![(chosen[0], Task::Run { process: main.unwrap_or(&places[0]).1, timeout })]
+        }
         (_, false) => return Err(refusal("only `run` takes a command", "remove it")),
         ("ready", _) => {
             // A test would otherwise wait for its own end.

@@ -155,6 +155,9 @@ impl Line<'_> {
             Event::ExitSite { process, hash } => {
                 write!(f, "[{process}] --- exits at #{hash:04x} ---")
             }
+            Event::Shared { place, path, .. } => {
+                write!(f, "--- uses shared file {place}{} ---", path.escape_ascii())
+            }
             Event::LogUnopened { place } => write!(f, "--- log {place} was never opened ---"),
             Event::HeldBack { since } => write!(f, "--- the next line was written at {since} ---"),
             Event::DiskFilled => f.write_str("--- the disk is full ---"),

@@ -237,6 +237,7 @@ pub(super) fn is_wanted(filter: &Filter, signatures: Signatures, record: &Record
             | Event::NeverWoken { .. }
             | Event::Said { .. }
             | Event::LogUnopened { .. }
+            | Event::Shared { .. }
             | Event::ExitSite { .. }
             | Event::Accessed { .. },
         )

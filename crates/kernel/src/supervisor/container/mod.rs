@@ -3,6 +3,7 @@
 
 mod grpc;
 mod http;
+pub mod memory;
 pub mod pod;
 pub mod retries;
 mod tries;
@@ -30,6 +31,8 @@ pub struct Watch {
     probers: Vec<Prober>,
     /// In this boot, a start has got through the probes that come first.
     lets_next_start: bool,
+    /// The signal that follows the `preStop` hook which is under way.
+    owed_signal: Option<u8>,
 }
 
 struct Prober {
@@ -70,12 +73,18 @@ impl Watch {
         self.probers.iter().map(of_prober).fold(creation, Instant::min)
     }
 
+    pub fn is_being_created(&self, now: Instant) -> bool {
+        self.started_at.is_none() && Some(now) < self.created_at
+    }
+
     fn has_got_going(&self) -> bool {
         self.probers.iter().all(|prober| prober.holds || !prober.rules.role.comes_first())
     }
 
     fn is_ready(&self) -> bool {
-        self.probers.iter().all(|prober| prober.holds || prober.rules.role == ProbeRole::Liveness)
+        self.probers.iter().all(|prober| {
+            prober.holds || matches!(prober.rules.role, ProbeRole::Liveness | ProbeRole::PreStop)
+        })
     }
 }
 
@@ -109,9 +118,33 @@ pub fn on_start(kernel: &mut Kernel, place: u32) {
         has_passed: false,
     };
     let probers = plan.probes.iter().map(|probe| new(probe.rules)).collect();
+    if let Some(pid) = view(kernel, place).0.pid().filter(|_| plan.is_init) {
+        kernel.process_of(pid).signals.is_init = true;
+    }
     stop_probing(kernel, place, |_| true);
     watch(kernel, place).probers = probers;
+    watch(kernel, place).owed_signal = None;
     watch(kernel, place).started_at = Some(kernel.now);
+}
+
+/// A graceful restart is about to send `signal`. Returns whether a `preStop` hook comes first, and will send it.
+pub fn defers_signal(kernel: &mut Kernel, place: u32, signal: u8) -> bool {
+    let (now, own) = (kernel.now, watch(kernel, place));
+    let mut hooks = own.probers.iter_mut().filter(|prober| prober.rules.role == ProbeRole::PreStop);
+    if own.owed_signal.is_none()
+        && let Some(next) = hooks.find(|hook| matches!(hook.step, Step::Waits))
+    {
+        (next.step, own.owed_signal) = (Step::Due(now + next.rules.delay), Some(signal));
+    }
+    own.owed_signal.is_some()
+}
+
+/// A `preStop` hook is over. The grace has been running meanwhile.
+fn resume_stop(kernel: &mut Kernel, place: u32) {
+    let forced_at = view(kernel, place).0.start.forced_at;
+    if let Some((signal, forced_at)) = watch(kernel, place).owed_signal.take().zip(forced_at) {
+        strikes::restart_gracefully(kernel, place, signal, forced_at - kernel.now);
+    }
 }
 
 pub fn on_probe_exit(kernel: &mut Kernel, place: u32, pid: Pid, status: Status) {
@@ -161,7 +194,7 @@ fn advance(kernel: &mut Kernel, place: u32, index: usize) {
         probers[..index].iter().all(|first| first.holds || !first.rules.role.comes_first());
     let (rules, mut step) =
         (probers[index].rules, core::mem::replace(&mut probers[index].step, Step::Over));
-    if matches!(step, Step::Waits) && has_turn {
+    if matches!(step, Step::Waits) && has_turn && rules.role != ProbeRole::PreStop {
         step = Step::Due(first_try(kernel, place, rules));
     }
     if let (Step::Due(at), Some(plan)) = (&step, plan_of(kernel, place))
@@ -174,7 +207,10 @@ fn advance(kernel: &mut Kernel, place: u32, index: usize) {
         let result = attempt.result(kernel).or((since + rules.timeout <= now).then_some(false));
         if let Some(has_succeeded) = result {
             attempt.end(kernel);
-            return conclude(kernel, (place, index), since, has_succeeded);
+            return match rules.role {
+                ProbeRole::PreStop => resume_stop(kernel, place),
+                _ => conclude(kernel, (place, index), since, has_succeeded),
+            };
         }
         step = Step::Tries { since, attempt };
     }
@@ -185,7 +221,7 @@ fn advance(kernel: &mut Kernel, place: u32, index: usize) {
 fn first_try(kernel: &mut Kernel, place: u32, rules: ProbeRules) -> Instant {
     let (now, role) = (kernel.now, rules.role);
     match role {
-        ProbeRole::PostStart => now,
+        ProbeRole::PostStart => now + rules.delay,
         ProbeRole::Health => next_try(kernel, place, rules, now),
         _ => {
             let mut random = kernel.stream(&format!("{} of {place} at {now}", role.name()));
@@ -247,7 +283,7 @@ fn conclude(
 
 /// A container with no restart policy stays down, and nothing excuses its end.
 fn end_start(kernel: &mut Kernel, place: u32) {
-    stop_probing(kernel, place, |_| true);
+    stop_probing(kernel, place, |role| role != ProbeRole::PreStop);
     match (plan_of(kernel, place), view(kernel, place).1.lifecycle.restart) {
         (Some(&Container { stop_signal, grace, .. }), Some(_)) => {
             let own = watch(kernel, place);

@@ -21,6 +21,7 @@ const MAX_REQUESTS: u32 = 10;
 pub enum Try {
     Command { pid: Pid, status: Option<Status> },
     Exchange(Exchange),
+    Nothing,
 }
 
 pub struct Exchange {
@@ -48,6 +49,7 @@ impl Try {
                 let pid = process::launch_beside(kernel, place, words.clone());
                 return Self::Command { pid, status: None };
             }
+            ProbeAction::Nothing => return Self::Nothing,
             &ProbeAction::Connect { port } => (port, Vec::new()),
             ProbeAction::Get { port, path, headers } => {
                 (*port, http::request(&format!("{address}:{port}"), path, headers))
@@ -81,6 +83,7 @@ impl Try {
                 return status.map(|status| status == Status::Exited(0));
             }
             Self::Exchange(exchange) => exchange,
+            Self::Nothing => return Some(true),
         };
         match (exchange.advance(kernel), exchange.action.clone(), exchange.requests) {
             (Answer::Incomplete, ..) => None,
@@ -104,7 +107,7 @@ impl Try {
     pub fn end(self, kernel: &mut Kernel) {
         match self {
             Self::Command { pid, status: None } => readiness::kill_try(kernel, pid),
-            Self::Command { .. } => {}
+            Self::Command { .. } | Self::Nothing => {}
             Self::Exchange(exchange) => kernel.network.stack.close(kernel.now, exchange.socket),
         }
     }

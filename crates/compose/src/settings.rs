@@ -1,0 +1,75 @@
+//! What the engine does for a Compose service besides running its command: its hooks, its init and its limit on memory.
+
+use serde_json::{Value, json};
+use tidelock_scenario::escape_placeholders;
+
+use crate::service::Translator;
+use crate::tree::{Keys, Take};
+use crate::{Error, Result};
+
+impl Translator<'_> {
+    /// Adds to `container`, which runs as the user `uid`.
+    pub(crate) fn add_settings(
+        &mut self,
+        container: &mut Value,
+        deploy: &mut Keys,
+        uid: u32,
+    ) -> Result<()> {
+        let has_init = self.keys.take_flag("init")? == Some(true);
+        container["pid_1"] = json!((!has_init && !self.keys.contains_key("pid")).then_some(true));
+        container["memory_limit"] = json!(self.memory_limit(deploy)?.map(size_text));
+        for kind in ["post_start", "pre_stop"] {
+            for hook in self.keys.take_mappings(kind)? {
+                let words = self.hook_command(hook, uid).map_err(|error| error.within(kind))?;
+                let probe = json!({ "type": kind, "run": words });
+                container["probes"]
+                    .as_array_mut()
+                    .into_iter()
+                    .for_each(|all| all.push(probe.clone()));
+            }
+        }
+        Ok(())
+    }
+
+    fn hook_command(&mut self, mut hook: Keys, uid: u32) -> Result<Vec<String>> {
+        let words = self.words("command", hook.take("command"))?.unwrap_or_default();
+        let user = hook.take_text("user")?.map(|user| self.image.accounts.identify(&user, &[]));
+        hook.remove("privileged");
+        if !hook.is_empty() || user.transpose()?.is_some_and(|user| user.uid != uid) {
+            return Err(Error::new("a hook runs with its service's user, variables and directory")
+                .help("remove those keys, and set them in its command"));
+        }
+        Ok(words.iter().map(|word| escape_placeholders(word)).collect())
+    }
+
+    fn memory_limit(&mut self, deploy: &mut Keys) -> Result<Option<u64>> {
+        let limits =
+            deploy.get_mut("resources").and_then(|all| all.get_mut("limits")?.as_object_mut());
+        let of_deploy = limits.map(|limits| limits.take_text("memory")).transpose()?.flatten();
+        let written =
+            of_deploy.or(self.keys.take_text("mem_limit")?).filter(|text| !text.is_empty());
+        Ok(written.map(|text| bytes(&text)).transpose()?.filter(|&bytes| bytes > 0))
+    }
+}
+
+/// Reads a size such as `512m` or `1.5GB`. To Docker, every unit is a power of 1024.
+fn bytes(text: &str) -> Result<u64> {
+    let number = text.trim_end_matches(char::is_alphabetic);
+    let unit = text[number.len()..].to_ascii_lowercase();
+    let power = ["", "k", "m", "g", "t", "p"]
+        .iter()
+        .position(|own| *own == unit.trim_end_matches(['i', 'b']));
+    match (number.trim().parse::<f64>(), power) {
+        (Ok(number), Some(power)) => Ok((number * 1024f64.powi(power as i32)) as u64),
+        _ => Err(Error::new(format!("`{text}` is no size; write one such as 512m"))),
+    }
+}
+
+/// Returns a size as a scenario writes it.
+pub fn size_text(bytes: u64) -> String {
+    if bytes.is_multiple_of(1 << 20) {
+        format!("{} MiB", bytes >> 20)
+    } else {
+        format!("{bytes} B")
+    }
+}

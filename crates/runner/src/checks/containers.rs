@@ -1,0 +1,94 @@
+//! Where hosts differ from the containers that they stand for: they have copies of a shared volume, and all reach
+//! each other. A run in which that has mattered is stopped by name, as of the moment at which it first did.
+
+use std::collections::BTreeMap;
+
+use tidelock_protocol::world::World;
+use tidelock_protocol::world::container::SharedUse;
+use tidelock_protocol::{HostId, Instant};
+use tidelock_trace::{Failure, HostSummary};
+
+/// Python's cache, which a program does the same with as without.
+const CACHE: &str = "__pycache__";
+
+/// Returns the earliest such named error.
+pub fn first_difference(
+    world: World<'_>,
+    hosts: &[HostSummary],
+    run_end: Instant,
+) -> Option<Failure> {
+    missed_change(world, hosts).or_else(|| crossed_networks(world, hosts, run_end))
+}
+
+/// One host's use of a path in one of its copies.
+struct Use {
+    at: Instant,
+    host: HostId,
+    place: u32,
+    usage: SharedUse,
+}
+
+/// Returns the uses by the volume's name and the path in it. A new name is also a use of its directory's list.
+fn uses_by_path(world: World<'_>, hosts: &[HostSummary]) -> BTreeMap<String, Vec<Use>> {
+    let mut all = BTreeMap::<_, Vec<_>>::new();
+    for (host, summary) in world.hosts().zip(hosts).filter(|(_, own)| !own.shared_uses.is_empty()) {
+        let files = world.plan(host).files;
+        for &(at, place, ref path, usage) in &summary.shared_uses {
+            let volume = files.get(place as usize).and_then(|file| file.shared.as_deref());
+            let path = format!("{}{}", volume.unwrap_or_default(), String::from_utf8_lossy(path));
+            let list =
+                path.rfind('/').filter(|_| usage == SharedUse::Named).map(|end| &path[..=end]);
+            for key in list.into_iter().chain([&*path]).filter(|_| !path.contains(CACHE)) {
+                all.entry(key.to_owned()).or_default().push(Use { at, host, place, usage });
+            }
+        }
+    }
+    all
+}
+
+fn missed_change(world: World<'_>, hosts: &[HostSummary]) -> Option<Failure> {
+    let all = uses_by_path(world, hosts);
+    let misses = all.iter().flat_map(|(path, uses)| {
+        let changes = uses.iter().filter(|change| !matches!(change.usage, SharedUse::Seen { .. }));
+        changes.flat_map(move |change| {
+            uses.iter().filter_map(move |look| {
+                let SharedUse::Seen { first, last } = look.usage else { return None };
+                ((look.host, look.place) != (change.host, change.place) && change.at <= last)
+                    .then_some((change.at.max(first), path, look.host, change.host))
+            })
+        })
+    });
+    let (at, path, reader, writer) = misses.min()?;
+    let (volume, reader, writer) =
+        (path.split('/').next()?, world.name(reader), world.name(writer));
+    let signature = format!("SharedVolume: {volume}");
+    let text = format!(
+        "{signature}\n{reader} looks at {}, which {writer} has changed in a copy of its own.\n\
+         If that doesn't matter, remove `shared` from those `files`. Otherwise prepare them beforehand, and bind them.",
+        path.escape_debug()
+    );
+    Some(Failure::new(Some(reader.into()), Some(at), text, signature))
+}
+
+/// A summary doesn't have the time at which two hosts first talked.
+fn crossed_networks(world: World<'_>, hosts: &[HostSummary], run_end: Instant) -> Option<Failure> {
+    let networks_of = |host| {
+        let containers =
+            world.plan(host).processes.into_iter().filter_map(|own| own.lifecycle.container);
+        let networks = Vec::from_iter(containers.flat_map(|container| container.networks));
+        (!networks.is_empty()).then_some((host, networks))
+    };
+    let members = Vec::from_iter(world.hosts().filter_map(networks_of));
+    let sends = |from: &HostId, to| hosts[from.index()].destinations.contains(to);
+    let mut pairs = members.iter().flat_map(|one| members.iter().map(move |other| (one, other)));
+    let ((one, _), (other, _)) = pairs.find(|((one, ours), (other, theirs))| {
+        sends(one, other) && sends(other, one) && ours.iter().all(|name| !theirs.contains(name))
+    })?;
+    let (one, other) = (world.name(*one), world.name(*other));
+    let signature =
+        String::from("SeparateNetworks: containers with no network in common have talked");
+    let text = format!(
+        "{signature}\nThey are {one} and {other}. If that is meant, remove their `networks`."
+    );
+    Some(Failure::new(Some(one.into()), Some(run_end), text, signature))
+}

@@ -1,0 +1,15 @@
+# Where a host differs from a container
+
+**The problem.** The importer printed what it left out, and the run then passed whether that had mattered or not. Most real files have a shared volume or a limit on memory, so refusing them was no cure.
+
+| difference | chosen | passed over |
+|---|---|---|
+| A shared volume | Each host records when it first changed each path, and between which times it looked there. The verdict stops the run as of the first look that missed a change | Stopping at any write, which ends every system with a common folder of logs. Notices of changes, which miss two hosts that take one lock within the latency. Really sharing files, which breaks the rule that only packets join hosts |
+| A limit on memory | A stop once the container's allocations pass it. Shared memory counts once, and stacks and tmpfs don't count | Killing there, which blames untouched memory. Asking the real machine, which is not deterministic. Counting pages that aren't zero, which misses a buffer of zeros. Trapping first touches, which is exact, but was not tried |
+| Separate networks | A stop if two such hosts have sent to each other | A partition, which counts as a fault, and which a correct system never meets |
+| Process 1 | Its signals are exact. A crash stays a crash, though Linux would turn an abort into a segmentation fault | A namespace of ids, which every call that takes an id would have to know |
+| `preStop` | A probe that the graceful restart waits for, within its grace | |
+
+The guards err on the side of stopping. A file that is opened for writing counts as changed, since a lock or a store into a mapping shows nothing else. Only `__pycache__` is exempt, because services that bind one folder of source all write that.
+
+A pod that turns unready for good still passes. Standbys do that on purpose, and Kubernetes takes it for no failure.

@@ -1,0 +1,120 @@
+//! Where a host differs from the container that it stands for, a run is exact or stops by name.
+
+use serde_json::{Value, json};
+use tidelock_tests::imports::{ends_with, passes};
+
+/// Returns a Compose file with the services `a`, `b` and so on, each with its script and its other keys.
+fn compose(services: &[(&str, Value)]) -> String {
+    let mut file = json!({});
+    for (name, (script, keys)) in ('a'..).zip(services) {
+        let service = &mut file["services"][name.to_string()];
+        *service = keys.clone();
+        service["image"] = json!("tools");
+        service["command"] = json!(["sh", "-ec", script.replace('$', "$$")]);
+    }
+    file.to_string()
+}
+
+#[test]
+fn a_run_stops_if_a_host_misses_a_change_to_a_shared_volume() {
+    let with = |mount| json!({ "volumes": [mount] });
+    let pair = |writer, reader| compose(&[(writer, with("v:/out")), (reader, with("v:/in"))]);
+    for (writer, reader) in [
+        ("echo bad > /out/f", "sleep 1; test ! -e /in/f"),
+        ("mkdir /out/d", "sleep 1; ls /in"),
+        ("mkdir /out/lock", "sleep 1; mkdir /in/lock"),
+        ("chown 7 /out", "sleep 1; stat /in"),
+        ("sleep 2; echo >> /out/f", "touch /in/f; exec sleep 999 < /in/f"),
+    ] {
+        ends_with(3, &pair(writer, reader), "").says("SharedVolume: v");
+    }
+    ends_with(
+        3,
+        &pair("touch /out/f", "sleep 1; test ! -e /in/f; sleep 999"),
+        "faults: [{ do: crash, hosts: b, at: 5s }]",
+    );
+    ends_with(3, &compose(&[("mkdir /v/lock", json!({ "volumes": ["v:/v"], "scale": 2 }))]), "");
+    ends_with(3, &compose(&[("touch /x/f; ls /y", json!({ "volumes": ["v:/x", "v:/y"] }))]), "");
+    ends_with(
+        3,
+        &compose(&[
+            ("touch /v/f", with("/v")),
+            ("sleep 1; ls /v", json!({ "volumes_from": ["a:ro"] })),
+        ]),
+        "",
+    );
+    ends_with(
+        3,
+        &compose(&[
+            ("echo >> /f", with("./input.yaml:/f")),
+            ("sleep 1; cat /in/input.yaml", with(".:/in")),
+        ]),
+        "",
+    );
+    passes(&pair("echo > /out/a.log; cat /out/a.log", "sleep 1; echo > /in/b.log"), "");
+    passes(&pair("sleep 1; touch /out/f", "ls /in; test ! -e /in/f; sleep 5"), "");
+}
+
+#[test]
+fn a_run_stops_if_a_container_may_have_broken_its_limit_on_memory() {
+    let hog = "sleep 1 | busybox dd bs=40M count=1";
+    for keys in [
+        json!({ "mem_limit": "64m" }),
+        json!({ "deploy": { "resources": { "limits": { "memory": "0.06GB" } } } }),
+    ] {
+        passes(&compose(&[(&format!("{hog}; {hog}"), keys.clone())]), "");
+        ends_with(3, &compose(&[(&format!("{hog} & {hog}"), keys)]), "").says("MemoryLimit");
+    }
+}
+
+#[test]
+fn a_run_stops_if_containers_talk_across_networks() {
+    let file = |networks: &[&str]| {
+        compose(&[
+            ("exec busybox httpd -f", json!({ "networks": ["back"] })),
+            ("sleep 1; wget -qO- http://a/etc/hosts", json!({ "networks": networks })),
+            ("true", json!({ "networks": ["front"] })),
+        ])
+    };
+    passes(&file(&["front", "back"]), "");
+    ends_with(3, &file(&["front"]), "").says("SeparateNetworks");
+}
+
+#[test]
+fn the_command_is_process_1_to_signals() {
+    // The shell passes no signal on, so its server is killed with its lock in place.
+    let server = "mkdir /lock; trap \"busybox rmdir /lock; exit\" TERM; sleep 999 & wait";
+    let restart = "faults: [{ do: restart, signal: SIGTERM, grace: 10s, at: 20s }]";
+    passes(&compose(&[(server, json!({}))]), restart);
+    ends_with(1, &compose(&[(&format!("sh -ec '{server}'; true"), json!({}))]), restart)
+        .says("File exists");
+    passes(
+        &compose(&[(
+            "trap 'exit 0' HUP; kill -KILL 1; kill -TERM $$; kill -HUP 1; exit 1",
+            json!({}),
+        )]),
+        "",
+    );
+    ends_with(1, &compose(&[("kill -TERM $$", json!({ "init": true }))]), "").says("SIGTERM");
+}
+
+#[test]
+fn hooks_run_in_order_and_a_restart_policy_runs_out() {
+    let hook = |text| json!({ "command": format!("sh -c 'echo -n {text} >> /log'"), "user": "0" });
+    let hooks = json!({ "post_start": [hook(1), hook(2)], "pre_stop": [hook(3), hook(4)] });
+    let restart = "faults: [{ do: restart, signal: SIGTERM, grace: 1s, at: 5s }]";
+    passes(&compose(&[("sleep 9; grep -x 123412 /log", hooks)]), restart);
+    ends_with(
+        1,
+        &compose(&[("sleep 999", json!({ "post_start": [{ "command": "cat /absent" }] }))]),
+        "",
+    );
+    ends_with(2, &compose(&[("id", json!({ "user": "7", "post_start": [hook(1)] }))]), "")
+        .says("service's user");
+
+    let file =
+        |policy| compose(&[("echo -n x >> /tries; grep xxx /tries", json!({ "restart": policy }))]);
+    let allowed = "host_option_defaults: { allow: [{ exit: 1 }] }";
+    passes(&file("on-failure:2"), &format!("{allowed}\nchecks: [{{ must_print: xxx }}]"));
+    passes(&file("on-failure:1"), &format!("{allowed}\nchecks: [{{ must_not_print: xxx }}]"));
+}

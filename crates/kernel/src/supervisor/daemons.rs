@@ -174,12 +174,13 @@ fn runs_any(kernel: &Kernel, pid: Pid, programs: &[&str]) -> bool {
     kernel.tasks.process(pid).is_some_and(|process| programs.contains(&file_name(&process.program)))
 }
 
-/// Whether the process that gave its service's sign of readiness fails below a script, which may drop its
+/// Whether the program that gave its service's sign of readiness fails below a script, which may drop its
 /// status, as `server; cleanup` does. It answers a signal from another process as it likes.
 fn fails_behind_script(kernel: &Kernel, Exit { place, pid, status, .. }: Exit) -> bool {
     let Some(process) = kernel.tasks.process(pid) else { return false };
     view(kernel, place).0.start.announcer == Some(pid)
         && matches!(status, Status::Exited(1..))
+        && process.has_execed
         && runs_any(kernel, process.parent, &SHELLS)
         && !ORDERS.into_iter().any(|signal| process.signals.from_others.contains(signal))
         && is_daemons_failure(kernel, place, pid, status, kernel.now)

@@ -10,6 +10,8 @@
 
 **What is left.** After a narrow prefix, as `ts` would give wide text, only ASCII is heard, since the relay has cut the code units too. A file that begins so is binary. With no mark, a first line that has no two ASCII characters in a row may be misread.
 
+**Since then** [every reading is matched](../every-reading.md).
+
 **Tests.** `logs::reports_checks_and_readiness_hear_wide_text_however_it_is_cut`, `ends_channels::a_file_is_searched_if_it_is_wide_text_but_not_if_it_is_binary`, and the properties in `protocol/tests/text.rs`.
 
 **Found by** an independent tester of the contract.

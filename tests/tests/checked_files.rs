@@ -71,3 +71,29 @@ checks: [{ run: grep -q opened db/app/data/ledger }]";
     bench.write("data/notes", "one, two");
     bench.tidelock("replay run --allow-checkers").expect(0);
 }
+
+#[test]
+fn a_checker_sees_what_it_names_in_a_bind_of_the_project() {
+    for path in ["db*/app/data/ledger", "db/app/data/*", "db/app/data"] {
+        let scenario = format!(
+            "general: {{ stop_time: 1s }}
+hosts: {{ db: {{ files: {{ app: {{ bind: . }} }}, processes: [{{ path: 'true' }}] }} }}
+checks: [{{ run: [sh, -c, '! grep -r opened {path}'] }}]"
+        );
+        with_ledgers().run(&scenario, "run", "").expect(1);
+    }
+}
+
+#[test]
+fn a_checker_that_lists_a_folder_by_a_computed_name_does_not_pass_without_it() {
+    let judged = |keys: &str| {
+        let scenario = format!(
+            "general: {{ stop_time: 1s }}
+hosts: {{ db: {{ processes: [{{ path: 'true' }}] }} }}
+checks: [{{ run: [sh, -c, '! grep -h opened $TIDELOCK_SCENARIO_FOLDER/$(echo atad | rev)/*'], {keys} }}]"
+        );
+        with_ledgers().run(&scenario, "run", "")
+    };
+    judged("").expect(1).says("is not pinned");
+    judged("files: [data]").expect(1).says("exit status: 1");
+}

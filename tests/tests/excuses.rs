@@ -37,6 +37,13 @@ fn only_the_fatal_message_can_name_the_error_of_the_disk() {
 }
 
 #[test]
+fn a_pause_does_not_cut_the_fatal_message_of_a_young_start_in_two() {
+    let script = "echo x > f && exec sleep 99; echo aborting; echo fatal: no journal; exit 1";
+    let faults = "faults: [{ do: disk_full, at: 0s, for: 20s }, { do: pause, on_output: aborting, for: 50ms }]";
+    assert_eq!(bash(script, &format!("{RUNS_ON}, start_time: 5s"), faults), Passed);
+}
+
+#[test]
 fn a_pipe_excuses_only_the_zombie_of_a_filter_that_has_found_nothing() {
     let cases = [
         ("exec sleep 1d < <(sleep 1; exec perl -e 'exit 1')", End),

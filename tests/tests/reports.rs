@@ -341,8 +341,8 @@ fn a_report_is_heard_in_any_text_and_on_descriptor_2_wherever_it_leads() {
         (&format!("timeout 5 {on_2} 2>&1 | sleep 9"), heard),
         (&format!("{{ head -c 99 /dev/zero; {on_2}; }} > /tmp/any 2>&1"), heard),
         ("say | wc; say > /dev/null", &[]),
-        ("printf '\\0 panic: lost\\n' > /tmp/any", &[]),
-        ("{ head -c 99 /dev/zero; echo; say; } > /tmp/any", &[]),
+        ("printf '\\0 panic: lost\\n' > /tmp/any", heard),
+        ("{ head -c 99 /dev/zero; echo; say; } > /tmp/any", heard),
         ("head -c 99 /dev/zero > /tmp/any; say > /tmp/any", heard),
     ];
     let commands = cases.map(|(command, _)| format!("{say}; {command}"));

@@ -1,7 +1,7 @@
 //! Wide lines come out as UTF-8, however the writes cut them and whatever lines lie between them.
 
 use proptest::prelude::*;
-use tidelock_protocol::text::{Decoder, Wide};
+use tidelock_protocol::text::{Wide, WideLines, other_readings};
 
 fn encode(text: &str, encoding: Option<Wide>) -> Vec<u8> {
     let points = text.chars().map(u32::from);
@@ -14,35 +14,14 @@ fn encode(text: &str, encoding: Option<Wide>) -> Vec<u8> {
     }
 }
 
-fn decode<'a>(writes: impl Iterator<Item = &'a [u8]>) -> Vec<u8> {
-    let (mut decoder, mut text) = (Decoder::default(), Vec::new());
-    for bytes in writes {
-        if let Some(end) = decoder.append(&mut text, bytes) {
-            assert_eq!(text[end - 1], b'\n');
-        }
-    }
-    decoder.flush(&mut text);
-    text
-}
-
-#[test]
-fn narrow_text_survives_wide_text_in_its_line() {
-    let quoting = b"AssertionError: got A\0B\0C\0\nready\n";
-    assert_eq!(decode(quoting.chunks(1)), quoting);
-    for (wide, report) in
-        Wide::ALL.into_iter().flat_map(|wide| [(wide, "KeyError: 1\n"), (wide, "KeyError: 12\n")])
-    {
-        let stream = [encode("working", Some(wide)), report.into()].concat();
-        assert_eq!(decode(stream.chunks(1)), format!("working{report}").as_bytes());
-    }
-}
-
-#[test]
-fn a_line_that_only_looks_wide_takes_nothing_from_the_next() {
-    for report in ["AssertionError: two leaders\n", "AssertionError: two leader\n"] {
-        let stream = format!("a\0b\0\n{report}");
-        assert_eq!(decode(stream.as_bytes().chunks(1)), format!("ab\n{report}").as_bytes());
-    }
+/// The lines that are quoted, and all readings.
+fn read<'a>(writes: impl Iterator<Item = &'a [u8]>) -> [Vec<String>; 2] {
+    let mut finder = WideLines::default();
+    let mut lines = Vec::from_iter(writes.flat_map(|bytes| finder.add(bytes)));
+    lines.extend(finder.unfinished());
+    let text = |bytes: &Vec<u8>| String::from_utf8(bytes.clone()).expect("it is decoded");
+    let all = lines.iter().flat_map(|line| line.text.iter().chain(&line.rivals));
+    [lines.iter().flat_map(|line| &line.text).map(text).collect(), all.map(text).collect()]
 }
 
 #[test]
@@ -50,8 +29,7 @@ fn wide_text_is_heard_after_a_narrow_prefix() {
     for (wide, end) in Wide::ALL.into_iter().flat_map(|wide| [(wide, "\n"), (wide, "")]) {
         let report = encode("AssertionError: lost", Some(wide));
         let stream = [&b"Jan 01 00:00:01 "[..], &report, end.as_bytes()].concat();
-        let expected = format!("Jan 01 00:00:01 AssertionError: lost{end}");
-        assert_eq!(decode(stream.chunks(1)), expected.as_bytes());
+        assert_eq!(read(stream.chunks(1))[0], ["Jan 01 00:00:01 AssertionError: lost"], "{wide:?}");
     }
 }
 
@@ -65,21 +43,50 @@ proptest! {
         ), 1..5),
         write_bytes in prop_oneof![1..9_usize, 1..999_usize],
     ) {
-        let (mut outputs, mut expected) = (Vec::new(), String::new());
-        for (lines, encoding, is_marked) in parts {
-            let mark = if is_marked && encoding.is_some() { "\u{feff}" } else { "" };
-            outputs.push(encode(&format!("{mark}{lines}"), encoding));
-            expected += &lines;
+        let (mut outputs, mut expected) = (Vec::new(), Vec::new());
+        for (lines, encoding, is_marked) in &parts {
+            let mark = if *is_marked && encoding.is_some() { "\u{feff}" } else { "" };
+            outputs.push(encode(&format!("{mark}{lines}"), *encoding));
+            expected.extend(lines.lines().filter(|line| encoding.is_some() && !line.is_empty()));
         }
-        let writes = outputs.iter().flat_map(|output| output.chunks(write_bytes));
-        prop_assert_eq!(String::from_utf8(decode(writes)), Ok(expected));
+        let [_, readings] = read(outputs.iter().flat_map(|output| output.chunks(write_bytes)));
+        let mut readings = readings.iter();
+        for line in expected {
+            prop_assert!(readings.any(|reading| reading == line), "{line}");
+        }
     }
 
     #[test]
-    fn a_line_of_any_bytes_ends_in_a_newline(
+    fn each_line_of_one_encoding_is_quoted_once(
+        text in "(\u{feff}[a-z][a-c :é上я😀]{0,20}|[a-z]{2,9})\n(([éя]{0,3}[a-z ][a-c :é上я😀]{0,20})?\n){0,5}",
+        wide in prop::sample::select(&Wide::ALL[..]),
+        write_bytes in 1..99_usize,
+    ) {
+        let [quoted, _] = read(encode(&text, Some(wide)).chunks(write_bytes));
+        prop_assert_eq!(quoted, Vec::from_iter(text.trim_start_matches('\u{feff}').lines()));
+    }
+
+    #[test]
+    fn a_word_is_in_some_reading_whatever_comes_before_it(
+        before in prop::collection::vec(prop::sample::select(&b"\0\nab \xff\xfe\x04"[..]), 0..20),
+        word in "ошибка|失敗|上|エラー|lost",
+        wide in prop::sample::select(&Wide::ALL[..]),
+    ) {
+        let stream = [before, encode(&format!("{word}\n"), Some(wide))].concat();
+        prop_assert!(read(stream.chunks(1))[1].iter().any(|reading| reading.ends_with(&word)));
+    }
+
+    #[test]
+    fn any_bytes_give_the_same_lines_however_they_are_cut(
         stream in prop::collection::vec(prop::sample::select(&b"\0\0\0\n\naaaa\xff\xfe\xd8\x01"[..]), 0..99),
         write_bytes in 1..40_usize,
     ) {
-        decode(stream.chunks(write_bytes));
+        prop_assert_eq!(read(stream.chunks(write_bytes)), read([&stream[..]].into_iter()));
+    }
+
+    #[test]
+    fn narrow_text_has_no_other_reading(text in "[a-c \t\r\né上я]{0,99}") {
+        prop_assert!(read(text.as_bytes().chunks(7))[1].is_empty());
+        prop_assert!(text.lines().all(|line| other_readings(line.as_bytes()).is_empty()));
     }
 }

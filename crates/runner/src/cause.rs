@@ -50,11 +50,11 @@ pub fn fatal_message<'a>(
     last_words: &'a [Said],
     process: u32,
     end: &End,
+    held_up: Span,
 ) -> impl Iterator<Item = &'a str> {
     static WARNING: LazyLock<Regex> =
         LazyLock::new(|| Regex::new(r"(?i)\bwarn(ing)?\b").expect("valid"));
     let fatal_at = find_fatal(last_words, process, end).or(last_words.last()).map(|said| said.at);
-    let held_up = end.at - end.at.min(end.last_second + LAST_WORDS_SPAN);
     let reasons = last_words.iter().enumerate().filter(move |(number, said)| {
         Some(said.at + ONE_BREATH + held_up) >= fatal_at
             && (number + 1 == last_words.len() || !WARNING.is_match(&said.text))

@@ -8,7 +8,6 @@ use std::collections::BTreeMap;
 
 use tidelock_protocol::notice::Notice;
 use tidelock_protocol::record::{Event, Record};
-use tidelock_protocol::text::without_colours;
 use tidelock_protocol::world::strike::{Cue, Strike, Trigger, TriggeredFault};
 use tidelock_protocol::world::{HostFault, TimedFault};
 use tidelock_protocol::{HostId, Instant};
@@ -114,12 +113,8 @@ impl Strikes {
             }
         }
         if !strikes.lines.is_empty() {
-            lines::find(streams.records(host, name), |line| {
-                strikes
-                    .lines
-                    .get_mut(&line.at)?
-                    .extend(without_colours(&line.text).into_iter().chain([line.text]));
-                None::<()>
+            lines::for_each_reading(streams.records(host, name), |line| {
+                strikes.lines.entry(line.at).and_modify(|lines| lines.push(line.text));
             })?;
         }
         Ok(strikes)

@@ -3,9 +3,9 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::RangeInclusive;
 
-use tidelock_protocol::Instant;
 use tidelock_protocol::record::{Action, Event, Record, Status, Stream};
 use tidelock_protocol::world::lifecycle::LAST_WORDS_SPAN;
+use tidelock_protocol::{Instant, Span};
 use tidelock_scenario::reports::{Reading, ReportKind};
 use tidelock_trace::summary::End;
 use tidelock_trace::{Cursor, Lines};
@@ -25,6 +25,8 @@ pub struct Transcript {
     pub reports: Vec<Report>,
     /// By the process that ended, and when.
     last_words: BTreeMap<(u32, Instant), Vec<Said>>,
+    /// The same, for how long faults have held up its service in its last second.
+    holds: BTreeMap<(u32, Instant), Span>,
 }
 
 #[derive(Clone, Debug)]
@@ -42,6 +44,8 @@ pub struct Report {
     pub gist: String,
     /// Where in the source, if the lines around it say so.
     pub place: Option<String>,
+    /// A correct program can write the same bytes.
+    pub is_in_doubt: bool,
 }
 
 /// A line, and who wrote it.
@@ -85,6 +89,7 @@ struct Reader {
     /// When the last second of the next end began, if faults have stretched it.
     held_second: Option<Instant>,
     last_words: BTreeMap<(u32, Instant), Vec<Said>>,
+    holds: BTreeMap<(u32, Instant), Span>,
 }
 
 impl Transcript {
@@ -102,7 +107,12 @@ impl Transcript {
                 || reader.never_woken.contains(&report.process)
         });
         reports.sort_by_key(|report| report.at);
-        Ok(Self { reports, last_words: reader.last_words })
+        Ok(Self { reports, last_words: reader.last_words, holds: reader.holds })
+    }
+
+    /// By how much faults have stretched the last second of `process`, even if its start is younger than that.
+    pub fn held_up(&self, process: u32, end: &End) -> Span {
+        self.holds.get(&(process, end.at)).copied().unwrap_or_default()
     }
 
     /// The lines that the whole service of `process` wrote in the second before that ended `at` this time,
@@ -181,14 +191,14 @@ impl Reader {
     }
 
     fn add_report(&mut self, process: u32, found: Found) {
-        let Found { at, kind, line, gist, place, lacks_exception } = found;
+        let Found { at, kind, line, gist, place, lacks_exception, is_in_doubt } = found;
         let Process { program, planned, .. } = self.process(process);
         let own = self.reports.entry(process).or_default();
         own.pop_if(|(last, _)| {
             (last.kind.reading, last.kind.name) == (Reading::Heading, kind.name)
                 && kind.reading != Reading::Heading
         });
-        let report = Report { at, process, program, planned, kind, line, gist, place };
+        let report = Report { at, process, program, planned, kind, line, gist, place, is_in_doubt };
         own.push((report.clone(), lacks_exception));
         if kind.reading != Reading::Outermost {
             self.latest_reports.truncate(MAX_LATEST_REPORTS - 1);
@@ -217,6 +227,7 @@ impl Reader {
                     tail.bytes -= old.len();
                 }
             }
+            self.holds.insert((id, at), usual - since.min(usual));
             self.last_words.insert((id, at), self.last_words_of(planned, since));
         }
         self.processes.entry(id).and_modify(|process| process.has_ended = true);

@@ -22,7 +22,7 @@ pub use diff::{Difference, Divergence, diff};
 pub use digest::{Digest, HostHasher, StorableHasher};
 pub use error::{Error, Result};
 pub use formats::FORMAT;
-pub use lines::{Lines, MAX_LINE_BYTES};
+pub use lines::{Lines, MAX_LINE_BYTES, Reading};
 pub use manifest::{Failure, HostDigest, Manifest, Outcome, Stored, Tested, Verdict};
 pub use read::{
     AddressPattern, Connection, Cursor, Downlink, Entry, Filter, Journey, Part, PastCheck, Run,

@@ -1,3 +1,3 @@
 gravity: 2
 kind: false failure
-summary: "A relay's copy of a harmless traceback that other threads have cut up fails the run."
+summary: "A relay's copy of a harmless traceback that other threads have cut up leaves the run undecided."

@@ -7,7 +7,7 @@
 
 use linux_raw_sys::general::AT_SYMLINK_NOFOLLOW;
 use tidelock_protocol::record::{Event, Status, Stream};
-use tidelock_protocol::text::Decoder;
+use tidelock_protocol::text::{last_line_start, newline_rest_bytes};
 
 use super::dentry::Dentry;
 use super::inode::Body;
@@ -32,8 +32,6 @@ pub struct Logs {
     /// The line that each log ends in. Buffered writes to two logs would otherwise run into
     /// each other.
     unfinished: BTreeMap<u64, Unfinished>,
-    /// The decoders of those lines, and of the logs whose latest line was wide.
-    decoders: BTreeMap<u64, Decoder>,
     /// The unfinished lines as the files have them, with the parts that have been recorded.
     tails: BTreeMap<u64, Tail>,
     /// For each process whose last record ends in the middle of a long line, the file that has it.
@@ -389,20 +387,18 @@ fn hold_or_record(kernel: &mut Kernel, file: &Dentry, offset: u64, bytes: &[u8])
     let (process, unfinished) = (kernel.pid().0, &mut kernel.filesystem.logs.unfinished);
     let (mut lines, begun_by) =
         unfinished.remove(&file.number).map(|it| (it.bytes, it.begun_by)).unwrap_or_default();
-    let mut decoder = kernel.filesystem.logs.decoders.remove(&file.number).unwrap_or_default();
-    let whole = decoder.append(&mut lines, bytes).unwrap_or(0);
+    let line_start = Some(last_line_start(bytes)).filter(|&start| start > 0);
+    let line_start = line_start.map_or(0, |start| lines.len() + start);
+    lines.extend(bytes);
+    let whole = line_start + newline_rest_bytes(&lines[line_start..]);
     let (writer, end) = (begun_by.unwrap_or(process), offset + bytes.len() as u64);
-    let is_unfinished = whole < lines.len();
-    if is_unfinished {
+    if whole < lines.len() {
         let is_long = lines.len() - whole >= MAX_HELD_BYTES;
-        let held_bytes = if is_long { decoder.flush(&mut lines) } else { lines.len() - whole };
+        let held_bytes = if is_long { 0 } else { lines.len() - whole };
         let bytes = lines.split_off(lines.len() - held_bytes);
-        let begun_by = if is_long { Some(writer) } else { begun_by.filter(|_| whole == 0) };
+        let begun_by = if is_long { Some(writer) } else { begun_by.filter(|_| line_start == 0) };
         let line = Unfinished { process, written: kernel.now, bytes, begun_by, end };
         kernel.filesystem.logs.unfinished.insert(file.number, line);
-    }
-    if is_unfinished || decoder.is_wide() {
-        kernel.filesystem.logs.decoders.insert(file.number, decoder);
     }
     add_lines(kernel, writer, file.number, &lines);
 }
@@ -436,7 +432,8 @@ fn record(
 ) -> bool {
     let long_lines = &mut kernel.filesystem.logs.long_lines;
     let breaks = long_lines.remove(&process).is_some_and(|other| other != file);
-    long_lines.extend((!bytes.ends_with(b"\n")).then_some((process, file)));
+    let last_line = &bytes[last_line_start(bytes)..];
+    long_lines.extend((newline_rest_bytes(last_line) < last_line.len()).then_some((process, file)));
     for bytes in breaks.then_some(&b"\n"[..]).into_iter().chain([bytes]) {
         held_since.inspect(|&since| kernel.record_event(Event::HeldBack { since }));
         kernel.record_event(Event::Output { process, writer: process, stream: Stream::Log, bytes });
@@ -467,7 +464,6 @@ fn end_lines(kernel: &mut Kernel, is_over: impl Fn(u64, &Unfinished) -> bool) {
     let over = Vec::from_iter(unfinished.extract_if(.., |&file, line| is_over(file, line)));
     for (file, Unfinished { process, written, mut bytes, begun_by, .. }) in over {
         let process = begun_by.unwrap_or(process);
-        kernel.filesystem.logs.decoders.remove(&file).unwrap_or_default().flush(&mut bytes);
         bytes.push(b'\n');
         record(kernel, process, file, &bytes, Some(written));
         kernel.on_abandoned_line(Pid(process));

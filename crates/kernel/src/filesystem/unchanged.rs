@@ -6,22 +6,56 @@ use tidelock_protocol::record::{Event, FileKind};
 
 use super::dentry::Dentry;
 use super::inode::Body;
-use super::mounts;
+use super::{logs, mounts};
 use crate::prelude::*;
 
 /// So much of a made-up file goes into one record.
 const RECORD_BYTES: usize = 4096;
 
 /// Looks up all that is below `top`, but for what nobody may read. A bind of the project's own folder keeps
-/// to what the host has looked up: its notes, logs and earlier runs must not become inputs.
+/// to what the host has looked up, and what a checker names: its notes, logs and earlier runs must not become inputs.
 pub(super) fn load_all(kernel: &mut Kernel, top: &Dentry) {
     let mut pending = vec![top.clone()];
     while let Some(dir) = pending.pop() {
         if mounts::is_in_project(kernel, &dir) {
+            if dir.planned_mount.get().is_some() {
+                load_checked_paths(kernel, &dir);
+            }
             pending.extend(dir.loaded_children());
-        } else if let Body::Dir(_) = dir.body {
-            let entries = dir.list(kernel).unwrap_or_default();
-            pending.extend(entries.iter().filter_map(|entry| dir.child(kernel, &entry.name).ok()?));
+        } else {
+            pending.extend(children(kernel, &dir, "*"));
+        }
+    }
+}
+
+/// Looks up the entries of `dir` that match `pattern`. Only a star makes it list them.
+fn children(kernel: &mut Kernel, dir: &Dentry, pattern: &str) -> Vec<Dentry> {
+    if !matches!(dir.body, Body::Dir(_)) || [".", ".."].contains(&pattern) {
+        return Vec::new();
+    }
+    if !pattern.contains('*') {
+        return Vec::from_iter(dir.child(kernel, pattern.as_bytes()).ok().flatten());
+    }
+    let entries = dir.list(kernel).unwrap_or_default().into_iter();
+    let matching = entries.filter(|entry| logs::matches(pattern, &entry.name));
+    matching.filter_map(|entry| dir.child(kernel, &entry.name).ok()?).collect()
+}
+
+/// Looks up what the checkers' paths have after the name of this `bind`, and all below that. The bind itself
+/// is never listed, since each run adds a folder to it.
+fn load_checked_paths(kernel: &mut Kernel, bind: &Dentry) {
+    let place = bind.path();
+    let own_name = place.rsplit(|&byte| byte == b'/').next().unwrap_or_default();
+    let names_bind = |name: &str| name != "*" && logs::matches(name, own_name);
+    for path in kernel.plan.checked_paths.clone() {
+        let mut names = path.split('/').skip_while(|name| !names_bind(name)).skip(1);
+        let Some(first) = names.next().filter(|first| !first.contains('*')) else { continue };
+        let mut found = children(kernel, bind, first);
+        for name in names {
+            found = found.iter().flat_map(|dir| children(kernel, dir, name)).collect();
+        }
+        while let Some(dir) = found.pop() {
+            found.extend(children(kernel, &dir, "*"));
         }
     }
 }

@@ -296,9 +296,14 @@ pub enum Event<'a> {
         pipe: u64,
         since: Instant,
     },
-    /// A process has written its first line of a history to something that is no output, log or pipe.
+    /// A process has written a line of a history to a file that is no log, or its first to a socket or a device.
     StrayHistory {
         writer: u32,
+        /// The inode number of a file, and the beginning of the line. Anything else has neither, nor have old formats.
+        #[serde(default)]
+        file: u64,
+        #[serde(default)]
+        line: &'a [u8],
     },
     /// Lines that may be a report: one with a [cue](crate::world::Cue), written `since` then, and its
     /// neighbours. A process's later ones are left out if they differ only in their numbers.

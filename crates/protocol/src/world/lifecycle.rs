@@ -169,14 +169,14 @@ impl LineWatch {
         self.patterns.first().filter(|_| !self.reads_assertions).map_or(&[], |first| &first.cues)
     }
 
-    /// `line` has no newline. It may match with its colours, or without.
+    /// `line` has no newline. It may match in any reading.
     pub fn matches(&self, line: &[u8]) -> bool {
         let fits = |line: &[u8]| {
             self.patterns
                 .iter()
                 .all(|pattern| pattern.accepts[usize::from(pattern.advance(0, line))])
         };
-        fits(line) || crate::text::without_colours(line).is_some_and(|plain| fits(&plain))
+        fits(line) || crate::text::other_readings(line).iter().any(|reading| fits(reading))
     }
 }
 

@@ -101,6 +101,8 @@ pub struct HostPlan {
     pub calm_from: Option<Instant>,
     /// Whether a checker is to see its files.
     pub has_checker: bool,
+    /// The paths that those checkers spell, if it has any bind. A `*` stands for any text.
+    pub checked_paths: Vec<String>,
 }
 
 impl HostPlan {

@@ -25,6 +25,7 @@ use tidelock_scenario::{Checker, Scenario};
 use tidelock_trace::{FORMAT, layout};
 use tidelock_untrusted::private::temporary_folder;
 
+use super::unpinned::Unpinned;
 use super::unread::{Completed, Watched};
 use super::withheld::{HISTORY_VARIABLE, Withheld};
 use super::{Evidence, excerpt, history};
@@ -79,6 +80,8 @@ pub fn run(
         Ok(history) => copies.write_history(&history).map(|()| None).map_err(failed)?,
         Err(anomaly) => Some(Withheld::at(&copies.history(), &anomaly.text).map_err(failed)?),
     };
+    let unpinned =
+        Unpinned::watch(checker, &copies.of(&checker.scenario_folder)).map_err(failed)?;
     let group = ProcessGroup::create().map_err(failed)?;
     let (mut child, said) = start(checker, &copies, &group, evidence).map_err(failed)?;
     let waited = wait(&mut child, checker, evidence);
@@ -113,6 +116,10 @@ pub fn run(
         return Err(failed(io::Error::new(io::ErrorKind::NotFound, problem)));
     }
     let lack = lacking.map(|path| format!("the checker could not be shown {:?}", excerpt(path)));
+    let lack = lack.or_else(|| {
+        let folder = unpinned.first_opened()?;
+        Some(format!("the checker looked into {folder:?}, which is not pinned: list it in `files`"))
+    });
     let found = match (complaint, withheld) {
         (complaint, Some(history))
             if history.was_wanted(checker, evidence.scenario).map_err(failed)? =>

@@ -1,7 +1,6 @@
 //! Gathers the history that clients have printed, stamped with virtual time.
 
 use std::cell::RefCell;
-use std::collections::{BTreeMap, BTreeSet};
 use std::ops::ControlFlow;
 
 use tidelock_consistency::{
@@ -13,6 +12,7 @@ use tidelock_protocol::record::{Event, Stream};
 use tidelock_scenario::Consistency;
 use tidelock_trace::{Cursor, FORMAT};
 
+use super::copies::drop_second_copies;
 use super::lines::{self, Line, Source};
 use super::relays::Relays;
 use crate::Result;
@@ -31,7 +31,9 @@ pub fn read<'a>(
         if format < FORMAT_WITH_STRAYS {
             relays.forget_strays();
         }
-        if let Some((at, how)) = relays.first_stray() {
+        lines.extend(relays.originals(host));
+        drop_second_copies(&mut lines);
+        if let Some((at, how)) = relays.first_stray(&lines) {
             let text = format!(
                 "the time of a line of the history is unknown: {how}; have clients print to stdout, or list the file in `logs`"
             );
@@ -41,8 +43,6 @@ pub fn read<'a>(
                 text,
             }));
         }
-        lines.extend(relays.originals(host));
-        drop_second_copies(&mut lines);
         printed.extend(lines.into_iter().map(|(_, line)| line));
     }
     Ok(History::new(printed))
@@ -69,32 +69,6 @@ fn lines_of(
         None::<()>
     })?;
     Ok((printed, relays.into_inner()))
-}
-
-/// A client may write each line both to a log and to its output. So the logs are left out if they have just the
-/// lines of the host's output. A fault may have ended a client between the two, so else each writer is asked.
-fn drop_second_copies(lines: &mut Vec<(Stream, Printed)>) {
-    let way_of = |stream: &Stream| usize::from(*stream == Stream::Log);
-    let mut balances = BTreeMap::<&[u8], isize>::new();
-    let mut writers = BTreeMap::<u32, [Vec<&Printed>; 2]>::new();
-    for (stream, printed) in &*lines {
-        *balances.entry(&printed.line).or_default() += if *stream == Stream::Log { -1 } else { 1 };
-        writers.entry(printed.writer).or_default()[way_of(stream)].push(printed);
-    }
-    if balances.values().all(|&balance| balance == 0) {
-        return lines.retain(|(stream, _)| *stream != Stream::Log);
-    }
-    let copies = writers.iter().filter_map(|(&writer, ways)| Some((writer, copy_among(ways)?)));
-    let copies = BTreeSet::from_iter(copies);
-    lines.retain(|(stream, printed)| !copies.contains(&(printed.writer, way_of(stream))));
-}
-
-/// The shorter of a writer's output and its logs, if each of that one's lines went both ways before the next did.
-fn copy_among([printed, logged]: &[Vec<&Printed>; 2]) -> Option<usize> {
-    let pairs = printed.iter().zip(logged);
-    let times = pairs.clone().flat_map(|(one, other)| [one.at.min(other.at), one.at.max(other.at)]);
-    let is_copy = times.is_sorted() && pairs.clone().all(|(one, other)| one.line == other.line);
-    is_copy.then_some(usize::from(logged.len() <= printed.len()))
 }
 
 pub fn judge<'a>(

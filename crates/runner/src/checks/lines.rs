@@ -4,7 +4,8 @@ use std::collections::BTreeMap;
 
 use tidelock_protocol::Instant;
 use tidelock_protocol::record::{Event, Record, Stream};
-use tidelock_trace::{Cursor, Lines, MAX_LINE_BYTES, Result};
+use tidelock_protocol::text::other_readings;
+use tidelock_trace::{Cursor, Lines, MAX_LINE_BYTES, Reading, Result};
 
 pub struct Line {
     /// When it was complete.
@@ -34,9 +35,30 @@ pub fn find<T>(records: Cursor<'_>, look: impl FnMut(Line) -> Option<T>) -> Resu
     find_among(records, |_, _| {}, look)
 }
 
-/// The same, and it tells `note` of the events between them.
+/// Shows `look` each line in every way that a pattern may match it.
+pub fn for_each_reading(records: Cursor<'_>, mut look: impl FnMut(Line)) -> Result<()> {
+    let look = |line: Line| {
+        let others = if is_cut(&line.text) { Vec::new() } else { other_readings(&line.text) };
+        for text in [line.text].into_iter().chain(others) {
+            look(Line { text, ..line });
+        }
+        None::<()>
+    };
+    search(records, |_| true, |_, _| {}, look).map(drop)
+}
+
+/// The same as [`find`], and it tells `note` of the events between the lines.
 pub fn find_among<T>(
+    records: Cursor<'_>,
+    note: impl FnMut(Instant, &Event<'_>),
+    look: impl FnMut(Line) -> Option<T>,
+) -> Result<Option<T>> {
+    search(records, |reading| !reading.is_rival, note, look)
+}
+
+fn search<T>(
     mut records: Cursor<'_>,
+    is_wanted: fn(&Reading) -> bool,
     mut note: impl FnMut(Instant, &Event<'_>),
     mut look: impl FnMut(Line) -> Option<T>,
 ) -> Result<Option<T>> {
@@ -63,14 +85,15 @@ pub fn find_among<T>(
         let output = source.map(|it| (it.process, it.stream));
         sources.insert(output, source);
         let found = lines
-            .add(output, at, bytes)
-            .find_map(|text| look(Line { at, text, has_newline, source }));
+            .add_readings(output, at, bytes)
+            .filter(is_wanted)
+            .find_map(|Reading { text, .. }| look(Line { at, text, has_newline, source }));
         if found.is_some() {
             return Ok(found);
         }
     }
-    let mut unfinished = lines.unfinished();
-    Ok(unfinished.find_map(|(at, output, text)| {
+    let mut unfinished = lines.unfinished_readings().filter(|(.., reading)| is_wanted(reading));
+    Ok(unfinished.find_map(|(at, output, Reading { text, .. })| {
         look(Line { at, text, has_newline: false, source: sources[&output] })
     }))
 }

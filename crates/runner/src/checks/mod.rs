@@ -3,12 +3,14 @@
 pub mod assertions;
 pub mod checker;
 pub mod containers;
+mod copies;
 pub mod history;
 pub mod lines;
 mod patterns;
 pub mod probes;
 pub mod readiness;
 mod relays;
+mod unpinned;
 pub mod unread;
 mod withheld;
 

@@ -4,7 +4,6 @@ use std::borrow::Cow;
 use std::collections::BTreeMap;
 
 use regex::bytes::{RegexSet, RegexSetBuilder};
-use tidelock_protocol::text::without_colours;
 use tidelock_protocol::{HostId, Instant};
 use tidelock_scenario::{Check, Pattern, Requirement};
 use tidelock_trace::Cursor;
@@ -62,13 +61,7 @@ impl Patterns {
             builder.build().expect("each has been compiled by itself")
         });
         let mut printed = Printed::default();
-        lines::find(records(), |line| {
-            printed.add(&line, set, &patterns);
-            if let Some(text) = without_colours(&line.text).filter(|_| !lines::is_cut(&line.text)) {
-                printed.add(&Line { text, ..line }, set, &patterns);
-            }
-            None::<()>
-        })?;
+        lines::for_each_reading(records(), |line| printed.add(&line, set, &patterns))?;
         self.hosts.insert(host, printed);
         Ok(())
     }

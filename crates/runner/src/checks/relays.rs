@@ -5,8 +5,10 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use tidelock_consistency::Printed;
-use tidelock_protocol::record::{Event, Stream};
+use tidelock_protocol::record::{Event, Status, Stream};
 use tidelock_protocol::{HostId, Instant};
+
+use super::copies::{Filed, first_unprinted};
 
 /// These make no operations of their own. Any other program's line may be one, though it has read the same text.
 const RELAYS: [&str; 3] = ["cat", "dd", "tee"];
@@ -25,8 +27,12 @@ pub struct Relays {
     readers: BTreeMap<u32, Reader>,
     /// When a line first went a way that can't be followed, and which.
     first_stray: Option<(Instant, String)>,
-    /// When a relay wrote a copy to a file or a device, and where that had begun.
-    spills: Vec<(Instant, BTreeSet<PipeId>)>,
+    /// When each relay first wrote a copy to a file or a device, and where that had begun.
+    spills: BTreeMap<u32, (Instant, BTreeSet<PipeId>)>,
+    /// What others have written to files that are no logs.
+    filed: Vec<Filed>,
+    /// The processes that have ended of their own accord.
+    exited: BTreeSet<u32>,
     /// The file name of each process's program.
     programs: BTreeMap<u32, String>,
 }
@@ -74,14 +80,18 @@ impl Relays {
                     "reads it from a pipe, and is no `cat`, `dd` or `tee`",
                 ),
             },
-            Event::StrayHistory { writer } => {
+            Event::ProcessEnded { process, status: Status::Exited(_), .. } => {
+                self.exited.insert(process);
+            }
+            Event::StrayHistory { writer, file, line } if !self.spills.contains_key(&writer) => {
                 let pipes = self.readers.get(&writer).into_iter().flat_map(|relay| &relay.pipes);
                 let carried = pipes
                     .filter_map(|id| self.pipes.get(id))
                     .flat_map(|pipe| pipe.carried.values());
                 match BTreeSet::from_iter(carried.flat_map(|(_, origins)| origins).copied()) {
-                    origins if origins.is_empty() => self.note_stray(at, writer, ELSEWHERE),
-                    origins => self.spills.push((at, origins)),
+                    origins if !origins.is_empty() => _ = self.spills.insert(writer, (at, origins)),
+                    _ if line.is_empty() => self.note_stray(at, writer, ELSEWHERE),
+                    _ => self.filed.push(Filed { at, writer, file, line: line.into() }),
                 }
             }
             Event::PipedHistory { writer, pipe, since, bytes } => {
@@ -105,21 +115,38 @@ impl Relays {
     }
 
     fn note_stray(&mut self, at: Instant, process: u32, deed: &str) {
-        let program = self.programs.get(&process).map_or("process", String::as_str);
-        self.first_stray.get_or_insert_with(|| (at, format!("{program}.{process} {deed}")));
+        self.first_stray = self.first_stray.take().or_else(|| Some((at, self.tell(process, deed))));
     }
 
-    /// When a line first went where it can't be followed, and how. A relay's second copy does no harm.
-    pub fn first_stray(&self) -> Option<(Instant, String)> {
+    fn tell(&self, process: u32, deed: &str) -> String {
+        let program = self.programs.get(&process).map_or("process", String::as_str);
+        format!("{program}.{process} {deed}")
+    }
+
+    /// Returns the first line in a file that is not just a copy of one that was `printed`. Any may have come out
+    /// again if a relay has printed lines that it got from no pipe.
+    fn first_only_filed(&self, printed: &[(Stream, Printed)]) -> Option<&Filed> {
+        let first = self.filed.first()?;
+        let mut programs = printed.iter().filter_map(|(_, line)| self.programs.get(&line.writer));
+        match programs.any(|program| program == "tail" || RELAYS.contains(&program.as_str())) {
+            true => Some(first),
+            false => first_unprinted(&self.filed, printed, &self.exited),
+        }
+    }
+
+    /// When a line first went where it can't be followed, and how. A second copy of one that was `printed` does no harm.
+    pub fn first_stray(&self, printed: &[(Stream, Printed)]) -> Option<(Instant, String)> {
+        let filed = self.first_only_filed(printed);
+        let filed = filed.map(|copy| (copy.at, self.tell(copy.writer, ELSEWHERE)));
         let is_lost = |origin: &PipeId| self.pipes[origin].outlets == [None; 2];
-        let spill = self.spills.iter().find(|(_, origins)| origins.iter().any(is_lost));
+        let spill = self.spills.values().find(|(_, origins)| origins.iter().any(is_lost));
         let spill = spill.map(|(at, _)| (*at, format!("a relay only {ELSEWHERE}")));
-        self.first_stray.clone().into_iter().chain(spill).min()
+        self.first_stray.clone().into_iter().chain(spill).chain(filed).min()
     }
 
     /// Leaves only the lines that a relay has printed.
     pub fn forget_strays(&mut self) {
-        (self.first_stray, self.spills) = Default::default();
+        (self.first_stray, self.spills, self.filed) = Default::default();
         self.pipes.retain(|_, pipe| pipe.outlets != [None; 2]);
     }
 
@@ -159,9 +186,9 @@ impl Relays {
     }
 
     /// Those that a relay still had when it ended are among them, since their operations have happened.
-    pub fn originals(self, host: HostId) -> impl Iterator<Item = (Stream, Printed)> {
+    pub fn originals(&self, host: HostId) -> impl Iterator<Item = (Stream, Printed)> {
         let relayed =
-            self.pipes.into_values().flat_map(|Pipe { mut outlets, originals, .. }| {
+            self.pipes.values().flat_map(|&Pipe { mut outlets, ref originals, .. }| {
                 if outlets == [None; 2] {
                     outlets[0] = originals.first().map(|(_, writer, _)| (*writer, Stream::Stdout));
                 }

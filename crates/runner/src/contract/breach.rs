@@ -166,7 +166,12 @@ fn describe_report(
     let signature = format!("{service}: reported: {}", cause::describe_report(report));
     let text = format!("{program}.{process} reported: {}", excerpt(line.trim()));
     let allow = vec![entry.to_string()];
-    let failure = Failure { allow, ..Failure::new(None, Some(*at), text, signature) };
+    let mut failure = Failure { allow, ..Failure::new(None, Some(*at), text, signature) };
+    if report.is_in_doubt {
+        failure = failure.undecided();
+        failure.text +=
+            "\n  that could not be decided: a harmless exception can give the same lines";
+    }
     Finding {
         service: planned.map(|place| (contract.host, place)),
         ..Finding::new(failure, Symptom::Defect)

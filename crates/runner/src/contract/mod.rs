@@ -108,8 +108,11 @@ impl Contract<'_> {
         for ending in open {
             let facts = conduct.facts(&ending, gives_up(&ending));
             let last_words = conduct.transcript.last_words(ending.id, ending.end);
-            let names_error =
-                || cause::fatal_message(last_words, ending.id, ending.end).any(names_disk_error);
+            let held_up = conduct.transcript.held_up(ending.id, ending.end);
+            let names_error = || {
+                cause::fatal_message(last_words, ending.id, ending.end, held_up)
+                    .any(names_disk_error)
+            };
             let objection = match (ending.follows_disk_error(), gives_up(&ending)) {
                 (false, _) => Objection::NotAllowed,
                 (true, false) => Objection::Unprovoked,

@@ -34,6 +34,8 @@ pub struct Found {
     pub place: Option<String>,
     /// It says that an exception has ended something, but not which.
     pub lacks_exception: bool,
+    /// A correct program can write the same bytes.
+    pub is_in_doubt: bool,
 }
 
 /// Classes and word boundaries are those of ASCII, which are far quicker to compile.
@@ -67,6 +69,9 @@ pub fn reports_in(pieces: &[Piece], main_thread: u32, loose_ends: &mut Catchers)
             true => readings = apart,
             false => readings.insert(0, read(&lines, None)),
         }
+        let has_chain = readings.iter().any(|findings| findings.has_chain);
+        let reports = readings.iter_mut().flat_map(|findings| &mut findings.reports);
+        reports.for_each(|found| found.is_in_doubt |= found.depends_on_neighbours(has_chain));
     }
     let (mut reports, mut known) = (Vec::new(), BTreeSet::new());
     for findings in readings {
@@ -92,6 +97,7 @@ struct Findings {
     rows: Vec<&'static ReportKind>,
     loose_ends: Catchers,
     is_torn: bool,
+    has_chain: bool,
 }
 
 fn read(written: &[&Piece], writers: Writers, earlier: &Catchers) -> Findings {
@@ -116,7 +122,8 @@ fn read(written: &[&Piece], writers: Writers, earlier: &Catchers) -> Findings {
         (kind.reading != Reading::Outermost || passage.is_top_frame(number)).then_some(kind)
     };
     let rows = (0..lines.len()).filter_map(row_at).collect();
-    Findings { reports, rows, loose_ends, is_torn: passage.is_torn() }
+    let has_chain = CHAIN_LINKS.iter().any(|link| text.contains(link));
+    Findings { reports, rows, loose_ends, is_torn: passage.is_torn(), has_chain }
 }
 
 /// The row that a line matches, and where in the line that match is.
@@ -242,6 +249,7 @@ impl Passage<'_> {
             gist,
             place: self.place_near(number),
             lacks_exception: false,
+            is_in_doubt: kind.reading == Reading::Outermost,
         })
     }
 
@@ -305,7 +313,11 @@ impl Passage<'_> {
             }
         }
         let silent = waiting.pop_front().or(outermost).and_then(|heading| self.found_at(heading));
-        reports.extend(silent.map(|found| Found { lacks_exception: true, ..found }));
+        reports.extend(silent.map(|found| Found {
+            lacks_exception: true,
+            is_in_doubt: true,
+            ..found
+        }));
         reports
     }
 
@@ -344,6 +356,16 @@ impl Passage<'_> {
 }
 
 impl Found {
+    /// Whether another thread's line may have passed for its exception, or its link of a chain may have gone astray.
+    fn depends_on_neighbours(&self, has_chain: bool) -> bool {
+        let name = self.gist.split(':').next().unwrap_or_default();
+        match self.kind.reading {
+            Reading::Ending => !name.ends_with("Error") && !name.ends_with("Exception"),
+            Reading::UnlessChained => has_chain,
+            _ => false,
+        }
+    }
+
     fn complete_with(&mut self, message: &str) {
         if !message.trim().is_empty() {
             self.gist = message.trim().into();

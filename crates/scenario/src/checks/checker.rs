@@ -4,7 +4,7 @@
 //! run from copies of them, so no edit or rebuild can change a verdict in the middle of a sweep, and
 //! a file that was not pinned is missing rather than quietly different.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
@@ -27,6 +27,10 @@ pub struct Checker {
     pub scenario_folder: PathBuf,
     /// The names of its pinned side files, by the absolute path that each was read from.
     pub files: BTreeMap<PathBuf, String>,
+    /// Whether it asks where its own files are, though the check has no `files` to say which it needs.
+    pub may_compute_names: bool,
+    /// What its command and scripts spell that may be paths of the hosts' files.
+    pub mentioned_paths: BTreeSet<String>,
     /// In real time.
     pub timeout: Duration,
 }
@@ -46,6 +50,8 @@ impl Checker {
             arguments: arguments.to_vec(),
             scenario_folder: folder.into(),
             files: BTreeMap::new(),
+            may_compute_names: mentions::asks_for_own_folder(&arguments.join(" ")),
+            mentioned_paths: mentions::paths(&arguments.join(" ")).into_iter().collect(),
             timeout: timeout.unwrap_or(DEFAULT_TIMEOUT),
         };
         let mut wanted = mentioned(&arguments.join(" "), "", read);
@@ -54,6 +60,7 @@ impl Checker {
             wanted.extend(expand(entry, read)?);
         }
         checker.pin(wanted, read);
+        checker.may_compute_names &= check.files.is_empty();
         Ok(checker)
     }
 
@@ -75,7 +82,10 @@ impl Checker {
                 || path.extension().is_some_and(|it| it == "py" || it == "sh");
             if is_script {
                 let beside = &name[..name.rfind('/').map_or(0, |slash| slash + 1)];
-                wanted.extend(mentioned(&String::from_utf8_lossy(&bytes), beside, read));
+                let script = String::from_utf8_lossy(&bytes);
+                wanted.extend(mentioned(&script, beside, read));
+                self.may_compute_names |= mentions::asks_for_own_folder(&script);
+                self.mentioned_paths.extend(mentions::paths(&script));
             }
             self.files.insert(path, name);
         }

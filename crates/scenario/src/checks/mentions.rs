@@ -43,6 +43,21 @@ pub fn files(text: &str) -> Vec<String> {
     names
 }
 
+/// Returns the paths that `text` spells, with `*` for each variable and pattern in them, and with
+/// `"app" / "data"` and `"app", "data"` joined.
+pub fn paths(text: &str) -> Vec<String> {
+    static JOINT: LazyLock<Regex> = LazyLock::new(|| regex(r#"["']? */ *["']|["'], *["']|["']/"#));
+    static UNKNOWN: LazyLock<Regex> = LazyLock::new(|| regex(r"\$\w+|\$?\{\w+\}|\?"));
+    static PATH: LazyLock<Regex> = LazyLock::new(|| regex(r"[\w.+*-]*(/[\w.+*-]+)+"));
+    let text = COMMENT.replace_all(text, "");
+    let text = JOINT.replace_all(&text, "/");
+    PATH.find_iter(&UNKNOWN.replace_all(&text, "*")).map(|path| path.as_str().into()).collect()
+}
+
+pub fn asks_for_own_folder(text: &str) -> bool {
+    OWN_FOLDER.is_match(text)
+}
+
 fn imported(text: &str) -> Vec<String> {
     let mut files = Vec::new();
     for import in IMPORT.captures_iter(text) {

@@ -10,6 +10,7 @@ use std::collections::HashMap;
 use std::slice;
 use std::sync::LazyLock;
 
+use tidelock_protocol::world::FileSource;
 use tidelock_protocol::world::HostPlan;
 use tidelock_protocol::world::lifecycle::{
     Lifecycle, LinePattern, LineWatch, Meaning, Port, Probe, Readiness, Restart, Runs,
@@ -100,6 +101,12 @@ impl Lifecycles {
         });
         plan.has_checker =
             own_checks.clone().any(|check| matches!(check.requirement, Requirement::Checker(_)));
+        let has_bind = plan.files.iter().any(|file| matches!(file.source, FileSource::Bind(_)));
+        for check in own_checks.clone().filter(|_| has_bind) {
+            if let Requirement::Checker(checker) = &check.requirement {
+                plan.checked_paths.extend(checker.mentioned_paths.iter().cloned());
+            }
+        }
         let stops_early = plan.when_failed.is_some();
         for check in own_checks.filter(|_| stops_early) {
             match &check.requirement {

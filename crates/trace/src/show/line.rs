@@ -133,7 +133,7 @@ impl Line<'_> {
             Event::HistoryRead { reader, pipe, .. } => {
                 write!(f, "[{reader}] --- it reads pipe {pipe}, which has a history ---")
             }
-            Event::StrayHistory { writer } => {
+            Event::StrayHistory { writer, .. } => {
                 write!(f, "[{writer}] --- it writes a history where no check looks ---")
             }
             Event::Passage { process, text, .. } => {

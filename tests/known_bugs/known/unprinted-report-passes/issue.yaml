@@ -1,3 +1,3 @@
 gravity: 2
 kind: false pass
-summary: "A traceback passes in a log that is mapped, compressed, sent or begins with binary bytes."
+summary: "A traceback passes in a log that is compressed or only sent."

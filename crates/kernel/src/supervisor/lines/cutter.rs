@@ -2,7 +2,7 @@
 
 use core::ops::Range;
 
-use tidelock_protocol::text::{Decoder, finder};
+use tidelock_protocol::text::{finder, last_line_start};
 
 use crate::prelude::*;
 
@@ -17,7 +17,6 @@ pub struct Cutter {
     max_line_bytes: usize,
     /// The end of the stream.
     text: Vec<u8>,
-    decoder: Decoder,
     /// How much of the stream came before that.
     dropped_bytes: usize,
     /// Where `text` has the line that is not finished yet.
@@ -30,9 +29,13 @@ pub fn first_newline(text: &[u8]) -> Option<usize> {
     finder(b'\n').find(text)
 }
 
-/// Where the line begins that goes on after `text`.
-pub fn last_line_start(text: &[u8]) -> usize {
-    finder(b'\n').rfind(text).map_or(0, |newline| newline + 1)
+/// Some lines of a stream.
+pub struct Cut<'a> {
+    /// The end of the stream, and where in that they are.
+    pub text: &'a [u8],
+    pub range: Range<usize>,
+    /// How much of the stream came before `text`.
+    pub offset: usize,
 }
 
 impl Cutter {
@@ -41,20 +44,19 @@ impl Cutter {
         Self {
             max_line_bytes,
             text: Vec::new(),
-            decoder: Decoder::default(),
             dropped_bytes: 0,
             line_start: 0,
             times: VecDeque::new(),
         }
     }
 
-    /// Shows `look` the end of the stream, and where in that the lines are that `bytes` complete. Only
+    /// Shows `look` the lines that `bytes` complete. Only
     /// bytes that come with a `time` can become last words. Beside that is the time before which none can now.
     pub fn add(
         &mut self,
         mut bytes: &[u8],
         time: Option<(Instant, Instant)>,
-        mut look: impl FnMut(&[u8], Range<usize>),
+        mut look: impl FnMut(Cut<'_>),
     ) {
         self.trim(if time.is_some() { LAST_WORDS_BYTES } else { CONTEXT_BYTES });
         if let Some((now, since)) = time {
@@ -66,21 +68,17 @@ impl Cutter {
         while let Some(piece) = bytes.split_off(..self.room().max(1).min(bytes.len()))
             && !piece.is_empty()
         {
-            if let Some(end) = self.decoder.append(&mut self.text, piece) {
-                look(&self.text, self.line_start..end);
+            self.text.extend_from_slice(piece);
+            if let whole_bytes @ 1.. = last_line_start(piece) {
+                let end = self.text.len() - piece.len() + whole_bytes;
+                look(Cut { range: self.line_start..end, ..self.unfinished() });
                 self.line_start = end;
             } else if self.room() == 0 {
-                self.flush();
-                look(&self.text, self.line_start..self.text.len());
+                look(self.unfinished());
                 self.line_start =
                     self.line_start.max(self.text.len().saturating_sub(OVERLAP_BYTES));
             }
         }
-    }
-
-    /// Decodes the unfinished line, to which its writer adds no more.
-    pub fn flush(&mut self) {
-        self.decoder.flush(&mut self.text);
     }
 
     fn room(&self) -> usize {
@@ -97,9 +95,13 @@ impl Cutter {
         }
     }
 
-    /// The end of the stream, and where in that the line is that has no newline yet.
-    pub fn unfinished(&self) -> (&[u8], Range<usize>) {
-        (&self.text, self.line_start..self.text.len())
+    /// The line that has no newline yet.
+    pub fn unfinished(&self) -> Cut<'_> {
+        Cut {
+            text: &self.text,
+            range: self.line_start..self.text.len(),
+            offset: self.dropped_bytes,
+        }
     }
 
     /// The lines `since` then that have not been taken before, each run of them with its time.

@@ -5,7 +5,9 @@
 //! the cue of a report is recorded as a [passage], for the verdict to judge. Nothing here knows a
 //! language or a logger.
 
+mod binaries;
 mod cutter;
+mod matcher;
 mod passage;
 mod reader;
 mod sieve;
@@ -21,10 +23,10 @@ use tidelock_protocol::world::lifecycle::{LAST_WORDS_SPAN, LineWatch, Meaning};
 use self::passage::Passage;
 use self::reader::{Finding, Reader, Source, Writer};
 use super::{barrier, readiness, service};
-use crate::chaos;
 use crate::hooks::Destination;
 use crate::prelude::*;
 use crate::task::Owner;
+use crate::{chaos, filesystem};
 
 /// To record more different passages from outside the output would only fill the trace.
 const MAX_PASSAGES_BYTES: usize = 64 << 20;
@@ -53,27 +55,55 @@ pub struct Lines {
 /// The caller has written `bytes` to the `stream` that the trace files under `process`.
 pub fn on_output(kernel: &mut Kernel, process: Pid, stream: Stream, bytes: &[u8]) {
     if matches!(stream, Stream::Stdout | Stream::Stderr) || !kernel.plan.watches.is_empty() {
-        read(kernel, Source::Traced(process, stream), bytes);
+        let writer = caller(kernel);
+        read(kernel, Source::Traced(process, stream), writer, bytes);
     }
 }
 
 /// The same for any other `destination`. Returns whether they have a sign of readiness.
 pub fn on_text(kernel: &mut Kernel, destination: Destination, bytes: &[u8]) -> bool {
     let bytes = if destination == Destination::Syslog { syslog::message(bytes) } else { bytes };
-    !super::is_probe(kernel) && read(kernel, Source::Untraced(kernel.pid(), destination), bytes)
+    let writer = caller(kernel);
+    !super::is_probe(kernel)
+        && read(kernel, Source::Untraced(writer.process, destination), writer, bytes)
 }
 
-fn read(kernel: &mut Kernel, source: Source, bytes: &[u8]) -> bool {
+/// The same for a file that is no plain text, and for any `process`.
+pub fn on_binary(kernel: &mut Kernel, process: Pid, destination: Destination, bytes: &[u8]) {
+    let Some(known) = kernel.tasks.process(process) else { return };
+    let writer = Writer {
+        process,
+        thread: Tid(process.0),
+        has_siblings: false,
+        service: known.origin,
+        at: kernel.now,
+        second_began: service::view(kernel, known.origin)
+            .0
+            .start
+            .holds
+            .last_second_began(kernel.now),
+        is_binary: true,
+    };
+    if !matches!(known.owner, Owner::Probe(_) | Owner::Shell) {
+        read(kernel, Source::Untraced(process, destination), writer, bytes);
+    }
+}
+
+fn caller(kernel: &mut Kernel) -> Writer {
     let service = kernel.process().origin;
     let second_began = service::view(kernel, service).0.start.holds.last_second_began(kernel.now);
-    let writer = Writer {
+    Writer {
         process: kernel.pid(),
         thread: kernel.tid(),
         has_siblings: kernel.process().threads.len() > 1,
         service,
         at: kernel.now,
         second_began,
-    };
+        is_binary: false,
+    }
+}
+
+fn read(kernel: &mut Kernel, source: Source, writer: Writer, bytes: &[u8]) -> bool {
     let Kernel { supervisor, world, plan, .. } = kernel;
     let fresh = || Box::new(Reader::new(&world.cues(), &plan.watches, plan.has_history_check));
     let reader = supervisor.lines.reader.get_or_insert_with(fresh);
@@ -132,6 +162,7 @@ fn record_vain_wait(kernel: &mut Kernel, Pid(process): Pid) {
 pub fn on_last_line(kernel: &mut Kernel, status: Status) {
     let (process, place) = (kernel.pid(), kernel.process().origin);
     let began = service::view(kernel, place).0.start.holds.last_second_began(kernel.now);
+    filesystem::hear_stores(kernel, |other| other == process);
     tell(kernel, |reader, watches| reader.end_processes(watches, began, |other| other == process));
     kernel.supervisor.lines.strays.remove(&process);
     let is_child = kernel.process().parent != Pid::INIT;
@@ -146,6 +177,7 @@ pub fn on_last_line(kernel: &mut Kernel, status: Status) {
 
 /// No process will write any more: the power is failing, or the run is over.
 pub fn end_all_lines(kernel: &mut Kernel) {
+    filesystem::hear_stores(kernel, |_| true);
     tell(kernel, |reader, watches| reader.end_processes(watches, Instant::NEVER, |_| true));
     for process in core::mem::take(&mut kernel.supervisor.lines.authors) {
         record_vain_wait(kernel, process);
@@ -196,12 +228,17 @@ fn act_on(kernel: &mut Kernel, finding: Finding) {
     match finding {
         Finding::Watched(meaning) => set_off(kernel, meaning),
         Finding::Sign { file, place } => readiness::on_sign_in_file(kernel, file, place),
-        Finding::StrayHistory(writer) => {
-            if kernel.supervisor.lines.strays.insert(writer) {
-                kernel.record_event(Event::StrayHistory { writer: writer.0 });
-            }
-        }
+        Finding::StrayHistory(source, line) => record_stray(kernel, source, &line),
         Finding::Passage(passage, source) => record_passage(kernel, &passage, source),
+    }
+}
+
+fn record_stray(kernel: &mut Kernel, source: Source, line: &[u8]) {
+    let Source::Untraced(process @ Pid(writer), destination) = source else { return };
+    if let Destination::File { number: file, .. } = destination {
+        kernel.record_event(Event::StrayHistory { writer, file, line });
+    } else if kernel.supervisor.lines.strays.insert(process) {
+        kernel.record_event(Event::StrayHistory { writer, file: 0, line: b"" });
     }
 }
 

@@ -3,9 +3,10 @@
 use core::ops::Range;
 
 use tidelock_protocol::record::Event;
+use tidelock_protocol::text::last_line_start;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use super::cutter::{CONTEXT_BYTES, last_line_start};
+use super::cutter::CONTEXT_BYTES;
 use crate::prelude::*;
 
 /// Beyond this length a passage leaves out indented lines that have no cue, and beyond twice this it ends.

@@ -1,16 +1,15 @@
 //! Reads all of a host's streams of text, and says what it has found. It knows nothing of the kernel.
 
-use alloc::collections::btree_map::Entry;
-use core::ops::Range;
+use core::mem::take;
 
-use tidelock_protocol::record::{HISTORY_PREFIX, Stream};
-use tidelock_protocol::text::{ESCAPE, finder};
+use tidelock_protocol::record::Stream;
+use tidelock_protocol::text::{WideLine, WideLines};
 use tidelock_protocol::world::Cue;
 use tidelock_protocol::world::lifecycle::{LAST_WORDS_SPAN, LineWatch, Meaning};
 
-use super::cutter::{Cutter, first_newline, last_line_start};
-use super::passage::{Line, Passage, Role, for_each_part, is_indented};
-use super::sieve::{Hit, Sieve};
+use super::cutter::Cutter;
+use super::matcher::{Lines, Matcher, Matches};
+use super::passage::Passage;
 use crate::hooks::Destination;
 use crate::prelude::*;
 
@@ -38,6 +37,8 @@ pub struct Writer {
     pub at: Instant,
     /// What the service has written before this time can no longer be among its last words.
     pub second_began: Instant,
+    /// It writes to a file that is no plain text, whose narrow lines count only as reports.
+    pub is_binary: bool,
 }
 
 pub enum Finding {
@@ -49,18 +50,8 @@ pub enum Finding {
         place: u32,
     },
     /// A line of a history has gone where no check looks.
-    StrayHistory(Pid),
+    StrayHistory(Source, Vec<u8>),
     Passage(Passage, Source),
-}
-
-#[derive(Clone, Copy)]
-enum Needle {
-    Report(Role),
-    /// See [`Cue::is_indentation`].
-    Indentation(Role),
-    /// The watch at this place in the plan may match the line.
-    Watch(u32),
-    History,
 }
 
 pub struct Reader {
@@ -71,7 +62,12 @@ pub struct Reader {
 }
 
 struct Flow {
+    source: Source,
     cutter: Cutter,
+    wide: WideLines,
+    /// The text of those.
+    decoded: Cutter,
+    matches: Matches,
     latest: Writer,
     /// That writer has ended, and the flow is kept only for its last words or its unfinished line.
     is_ended: bool,
@@ -79,36 +75,6 @@ struct Flow {
     seam: usize,
     /// The same for each time that another thread of one process did, and who had written until then.
     pieces: Vec<(usize, Tid)>,
-}
-
-struct Matcher {
-    sieve: Sieve<Needle>,
-    /// The places of the watches that the sieve can't vouch for, so that each line is put to them.
-    unsieved: Vec<u32>,
-    /// Those that may go on.
-    passages: BTreeMap<(Author, Source), Passage>,
-    findings: Vec<Finding>,
-}
-
-/// Whose lines a passage takes.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-enum Author {
-    Process(Pid),
-    Thread(Tid),
-}
-
-/// The lines of one write.
-struct Lines<'a> {
-    /// The end of the stream, and where in that they are.
-    text: &'a [u8],
-    range: Range<usize>,
-    /// The [seam](Flow::seam) of the first.
-    seam: usize,
-    /// Its [pieces](Flow::pieces).
-    pieces: &'a [(usize, Tid)],
-    source: Source,
-    writer: Writer,
-    watches: &'a [LineWatch],
 }
 
 impl Source {
@@ -121,7 +87,7 @@ impl Source {
     }
 
     /// What goes to a log was searched on its way to the file, or to syslog.
-    fn may_have_reports(self) -> bool {
+    pub fn may_have_reports(self) -> bool {
         !matches!(
             self,
             Self::Traced(_, Stream::Log | Stream::Assertions)
@@ -133,17 +99,17 @@ impl Source {
         matches!(self, Self::Untraced(..)) && self.may_have_reports()
     }
 
-    fn is_file(self) -> bool {
-        matches!(self, Self::Untraced(_, Destination::File { .. }))
+    pub fn is_file(self) -> bool {
+        matches!(self, Self::Untraced(_, Destination::File { .. } | Destination::Mapping(_)))
     }
 
-    fn is_lost_to_checks(self) -> bool {
+    pub fn is_lost_to_checks(self) -> bool {
         use Destination::{Elsewhere, File};
         matches!(self, Self::Untraced(_, File { is_log: false, .. } | Elsewhere(_)))
     }
 
     /// What a line that matches `watch` would mean here.
-    fn finding_for(self, watch: &LineWatch) -> Option<Finding> {
+    pub fn finding_for(self, watch: &LineWatch) -> Option<Finding> {
         match (self, watch.meaning) {
             (Self::Traced(_, stream), meaning) => (watch.reads_assertions
                 == (stream == Stream::Assertions))
@@ -160,77 +126,53 @@ impl Reader {
     pub fn new(cues: &[Cue<'_>], watches: &[LineWatch], has_history: bool) -> Self {
         let (quoted, cues) = cues.iter().partition::<Vec<&Cue<'_>>, _>(|cue| cue.is_quotation());
         let quoted = quoted.iter().map(|cue| cue.text.as_bytes().into()).collect();
-        let of_reports = cues.into_iter().map(|cue @ &Cue { text, begins, takes, is_shared }| {
-            let role = Role { begins, carries_on: !begins, takes, is_shared };
-            let needle = match cue.is_indentation() {
-                true => Needle::Indentation(Role { carries_on: true, ..role }),
-                false => Needle::Report(role),
-            };
-            (text.as_bytes().into(), needle)
-        });
-        let (mut needles, mut unsieved) = (Vec::from_iter(of_reports), Vec::new());
-        needles.extend(has_history.then(|| (HISTORY_PREFIX.into(), Needle::History)));
-        for (place, watch) in (0..).zip(watches) {
-            let cues = watch.cues();
-            needles.extend(cues.iter().map(|cue| (cue[..].into(), Needle::Watch(place))));
-            unsieved.extend(cues.is_empty().then_some(place));
-        }
-        let (sieve, passages, findings) = (Sieve::new(needles), BTreeMap::new(), Vec::new());
-        Self {
-            streams: BTreeMap::new(),
-            matcher: Matcher { sieve, unsieved, passages, findings },
-            quoted,
-        }
+        Self { streams: BTreeMap::new(), matcher: Matcher::new(cues, watches, has_history), quoted }
     }
 
     pub fn take_findings(&mut self) -> Vec<Finding> {
-        core::mem::take(&mut self.matcher.findings)
+        take(&mut self.matcher.findings)
     }
 
     pub fn add(&mut self, watches: &[LineWatch], source: Source, writer: Writer, bytes: &[u8]) {
+        if writer.is_binary {
+            self.matcher.binaries.add(source);
+        } else if self.streams.get(&source).is_some_and(|flow| flow.latest.is_binary) {
+            // The file has been emptied.
+            self.end_stream(watches, source);
+        }
         if self.streams.len() >= MAX_STREAMS && !self.streams.contains_key(&source) {
             self.make_room(watches, writer.at);
         }
-        let fresh = || Flow {
-            cutter: Cutter::new(source.max_line_bytes()),
-            latest: writer,
-            is_ended: false,
-            seam: 0,
-            pieces: Vec::new(),
-        };
-        let flow = self.streams.entry(source).or_insert_with(fresh);
-        let begun_bytes = flow.cutter.unfinished().1.len();
-        if flow.latest.process != writer.process {
-            flow.cutter.flush();
-            flow.seam = flow.cutter.unfinished().1.len();
-            flow.pieces.clear();
-        } else if flow.latest.thread != writer.thread
-            && flow.pieces.last().map_or(0, |&(end, _)| end) < begun_bytes
-        {
-            flow.pieces.push((begun_bytes, flow.latest.thread));
+        let flow = self.streams.entry(source).or_insert_with(|| Flow::new(source, writer));
+        flow.change_writer(writer);
+        if writer.is_binary && self.matcher.binaries.is_code(source) {
+            return;
         }
-        (flow.latest, flow.is_ended) = (writer, false);
-        flow.cutter.add(
-            bytes,
-            source.has_last_words().then_some((writer.at, writer.second_began)),
-            |text, range| {
-                let seam = core::mem::take(&mut flow.seam);
-                let pieces = &core::mem::take(&mut flow.pieces);
-                self.matcher.read(&Lines { text, range, seam, pieces, source, writer, watches });
-            },
-        );
+        let (offset, mut done) = (flow.wide.bytes(), 0);
+        for line in flow.wide.add(bytes) {
+            let end = line.place.end - offset;
+            flow.add_narrow(&mut self.matcher, watches, &bytes[done..end.max(done)]);
+            flow.add_wide(&mut self.matcher, watches, line);
+            done = end.max(done);
+        }
+        flow.add_narrow(&mut self.matcher, watches, &bytes[done..]);
     }
 
     fn make_room(&mut self, watches: &[LineWatch], now: Instant) {
         let untraced = self.streams.iter().filter(|it| matches!(it.0, Source::Untraced(..)));
         let stalest = untraced.min_by_key(|(source, flow)| {
-            (!source.is_file() && now <= flow.latest.at + LAST_WORDS_SPAN, flow.latest.at)
+            let is_recent = now <= flow.latest.at + LAST_WORDS_SPAN;
+            (is_recent && !source.is_file(), is_recent && !flow.latest.is_binary, flow.latest.at)
         });
-        if let Some(source) = stalest.map(|(source, _)| *source)
-            && let Some(mut flow) = self.streams.remove(&source)
-        {
-            self.matcher.end_flow(watches, source, &mut flow);
-            self.matcher.end_passages(|_, other, _| other == source);
+        if let Some((&source, _)) = stalest {
+            self.end_stream(watches, source);
+        }
+    }
+
+    fn end_stream(&mut self, watches: &[LineWatch], source: Source) {
+        if let Some(mut flow) = self.streams.remove(&source) {
+            flow.end(&mut self.matcher, watches);
+            self.matcher.end_source(source);
         }
     }
 
@@ -240,9 +182,7 @@ impl Reader {
     }
 
     pub fn end_thread(&mut self, thread: Tid) {
-        let ended = [Author::Thread(thread), Author::Process(Pid(thread.0))];
-        self.matcher.passages.values_mut().for_each(|passage| passage.on_thread_end(thread));
-        self.matcher.end_passages(|author, _, _| ended.contains(&author));
+        self.matcher.end_thread(thread);
     }
 
     /// The processes that are `over` write no more. What they have written `since` that time is kept.
@@ -254,15 +194,15 @@ impl Reader {
     ) {
         self.streams.retain(|&source, flow| {
             if is_over(flow.latest.process) {
-                self.matcher.end_flow(watches, source, flow);
+                flow.end(&mut self.matcher, watches);
             }
             match source {
                 _ if !flow.is_ended => true,
-                Source::Traced(..) => !flow.cutter.unfinished().1.is_empty(),
+                Source::Traced(..) => !flow.cutter.unfinished().range.is_empty(),
                 Source::Untraced(..) => since <= flow.latest.at,
             }
         });
-        self.matcher.end_passages(|_, _, passage| is_over(passage.process));
+        self.matcher.end_processes(is_over);
     }
 
     /// What the processes of `service` have written `since` then and the trace lacks, in order of time.
@@ -272,7 +212,11 @@ impl Reader {
         since: Instant,
     ) -> Vec<(Instant, Pid, Vec<u8>)> {
         let own = self.streams.iter_mut().filter(|(source, flow)| {
-            source.has_last_words() && flow.latest.service == service && since <= flow.latest.at
+            let has_text = !flow.latest.is_binary || !flow.decoded.unfinished().text.is_empty();
+            has_text
+                && source.has_last_words()
+                && flow.latest.service == service
+                && since <= flow.latest.at
         });
         let (mut own, mut words) = (Vec::from_iter(own), Vec::new());
         own.sort_by_key(|(source, flow)| (source.is_file(), core::cmp::Reverse(flow.latest.at)));
@@ -281,7 +225,7 @@ impl Reader {
         for (_, flow) in
             [others, files].into_iter().flat_map(|it| it.into_iter().take(MAX_LAST_STREAMS))
         {
-            let runs = flow.cutter.take_last_words(since).into_iter();
+            let runs = flow.take_last_words(since).into_iter();
             words.extend(runs.map(|(at, text)| (at, flow.latest.process, text)));
         }
         words.sort_by_key(|(at, ..)| *at);
@@ -289,163 +233,88 @@ impl Reader {
     }
 }
 
-impl Matcher {
-    /// A line with no newline may be a report, but it sets nothing off.
-    fn end_flow(&mut self, watches: &[LineWatch], source: Source, flow: &mut Flow) {
-        if !core::mem::replace(&mut flow.is_ended, true) {
-            flow.cutter.flush();
-            let (text, range) = flow.cutter.unfinished();
-            let watches = if source.is_file() { watches } else { &[] };
-            self.read(&Lines {
-                text,
-                range,
-                seam: flow.seam,
-                pieces: &flow.pieces,
-                source,
-                writer: flow.latest,
-                watches,
-            });
+impl Flow {
+    fn new(source: Source, writer: Writer) -> Self {
+        Self {
+            source,
+            cutter: Cutter::new(source.max_line_bytes()),
+            wide: WideLines::default(),
+            decoded: Cutter::new(source.max_line_bytes()),
+            matches: Matches::default(),
+            latest: writer,
+            is_ended: false,
+            seam: 0,
+            pieces: Vec::new(),
         }
     }
 
-    fn end_passages(&mut self, is_over: impl Fn(Author, Source, &Passage) -> bool) {
-        let over = self.passages.extract_if(.., |key, passage| is_over(key.0, key.1, passage));
-        self.findings.extend(
-            over.map(|((_, source), passage)| Finding::Passage(passage.finished(), source)),
-        );
-    }
-
-    /// Skips to the lines that have a needle, unless a watch or a passage wants them all.
-    fn read(&mut self, lines: &Lines<'_>) {
-        let text = &lines.text[lines.range.clone()];
-        let hits = self.sieve.find(text);
-        let mut unsieved = self.unsieved.iter().filter_map(|&it| lines.watches.get(it as usize));
-        // Colours may cut a watch's cue in two.
-        let is_coloured = !lines.watches.is_empty() && finder(ESCAPE).find(text).is_some();
-        let is_watched =
-            is_coloured || unsieved.any(|watch| lines.source.finding_for(watch).is_some());
-        let (mut start, mut hits) = (0, &hits[..]);
-        while start < text.len() {
-            if !is_watched && self.open_passage(lines).is_none() {
-                let Some(hit) = hits.first() else { return };
-                start += last_line_start(&text[start..hit.at]);
-            }
-            let end = first_newline(&text[start..]).map_or(text.len(), |length| start + length);
-            let own;
-            (own, hits) = hits.split_at(hits.partition_point(|hit| hit.at < end));
-            self.watch(lines, &text[start..end], own, is_coloured);
-            // A report begins a line of its own, though another process has left one unfinished.
-            let is_at_seam = |hit: &Hit<Needle>| {
-                hit.at == lines.seam && matches!(hit.meaning, Needle::Report(_))
-            };
-            if start < lines.seam && own.iter().any(is_at_seam) {
-                let (before, after) = own.split_at(own.partition_point(|hit| hit.at < lines.seam));
-                self.follow(lines, start..lines.seam, before);
-                self.follow(lines, lines.seam..end, after);
-            } else {
-                self.follow(lines, start..end, own);
-            }
-            start = end + 1;
-        }
-    }
-
-    fn watch(&mut self, lines: &Lines<'_>, line: &[u8], hits: &[Hit<Needle>], asks_all: bool) {
-        let mut places = Vec::from_iter(0..if asks_all { lines.watches.len() as u32 } else { 0 });
-        for hit in hits {
-            if let Needle::Watch(place) = hit.meaning {
-                places.push(place);
-            }
-        }
-        if !places.is_empty() {
-            places.extend(&self.unsieved);
-            places.sort_unstable();
-            places.dedup();
-        }
-        let places = if places.is_empty() { &self.unsieved } else { &places };
-        for watch in places.iter().filter_map(|&place| lines.watches.get(place as usize)) {
-            self.findings.extend(lines.source.finding_for(watch).filter(|_| watch.matches(line)));
-        }
-        if lines.source.is_lost_to_checks()
-            && line.starts_with(HISTORY_PREFIX)
-            && hits.iter().any(|hit| matches!(hit.meaning, Needle::History))
+    fn change_writer(&mut self, writer: Writer) {
+        let begun_bytes = self.cutter.unfinished().range.len();
+        if self.latest.process != writer.process {
+            self.seam = begun_bytes;
+            self.pieces.clear();
+        } else if self.latest.thread != writer.thread
+            && self.pieces.last().map_or(0, |&(end, _)| end) < begun_bytes
         {
-            self.findings.push(Finding::StrayHistory(lines.writer.process));
+            self.pieces.push((begun_bytes, self.latest.thread));
         }
+        (self.latest, self.is_ended) = (writer, false);
     }
 
-    /// Adds the line at this `place` among the `lines` to its writer's passage, or begins or ends one.
-    fn follow(&mut self, lines: &Lines<'_>, place: Range<usize>, hits: &[Hit<Needle>]) {
-        let &Lines { source, writer, .. } = lines;
-        let (before, rest) = lines.text.split_at(lines.range.start + place.start);
-        let line = &rest[..place.len()];
-        if !source.may_have_reports() || source.is_file() && line.contains(&0) {
-            return;
-        }
-        let own = lines.pieces.iter().filter(|(end, _)| place.start < *end && *end <= place.end);
-        let pieces = Vec::from_iter(own.map(|&(end, thread)| (end - place.start, thread)));
-        let is_mixed = pieces.iter().any(|&(_, thread)| thread != writer.thread);
-        let begins_piece = |at| at == 0 || pieces.iter().any(|&(end, _)| end == at);
-        let mut cues = Vec::new();
-        for hit in hits {
-            let at = hit.at - place.start;
-            match hit.meaning {
-                Needle::Report(role) if role.begins || begins_piece(at) => cues.push((at, role)),
-                Needle::Indentation(role)
-                    if cues.is_empty() && !is_indented(line) && !begins_piece(at) =>
-                {
-                    cues.push((at, role));
-                }
-                _ => {}
-            }
-        }
-        for_each_part(line, &cues, |part, role| {
-            let pieces = if is_mixed && part.len() == line.len() { &pieces[..] } else { &[] };
-            let line = Line {
-                text: part,
-                role,
-                at: writer.at,
-                writer: writer.thread,
-                has_siblings: writer.has_siblings,
-                is_alone: place.start == 0,
-                pieces,
-            };
-            self.place(lines, &line, before);
+    /// What a [`Cutter`] needs to know of text that can become last words.
+    fn time(&self) -> Option<(Instant, Instant)> {
+        self.source.has_last_words().then_some((self.latest.at, self.latest.second_began))
+    }
+
+    fn add_narrow(&mut self, matcher: &mut Matcher, watches: &[LineWatch], bytes: &[u8]) {
+        let (source, writer, matches) = (self.source, self.latest, &self.matches);
+        let (watches, time) =
+            if writer.is_binary { (&[][..], None) } else { (watches, self.time()) };
+        self.cutter.add(bytes, time, |cut| {
+            let (seam, pieces) = (take(&mut self.seam), &take(&mut self.pieces));
+            matcher.read(&Lines { cut, seam, pieces, source, writer, watches, matches });
         });
     }
 
-    /// A line that several threads wrote goes to a passage that they share, so that each can finish its own.
-    fn place(&mut self, lines: &Lines<'_>, line: &Line<'_>, before: &[u8]) {
-        let &Lines { source, writer, .. } = lines;
-        let shared = (Author::Process(writer.process), source);
-        let has_shared = self.passages.contains_key(&shared);
-        let is_shared = match line.role {
-            Some(role) if role.begins => role.is_shared || line.is_mixed(),
-            Some(_) => false,
-            None => has_shared && line.is_mixed(),
-        };
-        while let Some(key) = self.open_passage(lines)
-            && let Entry::Occupied(mut open) = self.passages.entry(key)
-        {
-            if (key == shared || !is_shared) && open.get().is_continued_by(line) {
-                return open.get_mut().add(line);
-            }
-            if (key == shared || !has_shared) && open.get_mut().hold(line) {
-                return;
-            }
-            self.findings.push(Finding::Passage(open.remove().finished(), source));
+    fn add_wide(&mut self, matcher: &mut Matcher, watches: &[LineWatch], line: WideLine) {
+        let (source, time, matches) = (self.source, self.time(), &self.matches);
+        let (writer, seam, pieces) = (Writer { is_binary: false, ..self.latest }, 0, &[][..]);
+        let has_words =
+            |text: &Vec<u8>| text.iter().filter(|byte| byte.is_ascii_alphabetic()).count() > 3;
+        if self.latest.is_binary && !line.text.as_ref().is_some_and(has_words) {
+            return;
         }
-        if line.role.is_some_and(|role| role.begins) {
-            let key = if is_shared { shared } else { (Author::Thread(writer.thread), source) };
-            self.passages.insert(key, Passage::new(writer.process, line, before));
+        let cut = self.decoded.unfinished();
+        let lines = Lines { cut, seam, pieces, source, writer, watches, matches };
+        for reading in line.text.iter().chain(&line.rivals) {
+            matcher.watch_wide(&lines, reading, line.newline);
+        }
+        let Some(mut text) = line.text else { return };
+        text.push(b'\n');
+        self.decoded.add(&text, time, |cut| {
+            matcher.read(&Lines { cut, seam, pieces, source, writer, watches: &[], matches });
+        });
+    }
+
+    /// A line with no newline may be a report, but it sets nothing off.
+    fn end(&mut self, matcher: &mut Matcher, watches: &[LineWatch]) {
+        if core::mem::replace(&mut self.is_ended, true) {
+            return;
+        }
+        let Self { source, latest: writer, seam, ref pieces, ref matches, .. } = *self;
+        let watches = if source.is_file() && !writer.is_binary { watches } else { &[] };
+        let cut = self.cutter.unfinished();
+        matcher.read(&Lines { cut, seam, pieces, source, writer, watches, matches });
+        if let Some(line) = self.wide.unfinished() {
+            self.add_wide(matcher, watches, line);
+            self.wide.forget();
         }
     }
 
-    /// The one that the next of these `lines` may belong to. A thread finishes its own first.
-    fn open_passage(&self, &Lines { source, writer, .. }: &Lines<'_>) -> Option<(Author, Source)> {
-        let authors = [Author::Thread(writer.thread), Author::Process(writer.process)];
-        authors
-            .map(|author| (author, source))
-            .into_iter()
-            .find(|key| self.passages.contains_key(key))
+    fn take_last_words(&mut self, since: Instant) -> Vec<(Instant, Vec<u8>)> {
+        let mut words = self.cutter.take_last_words(since);
+        words.retain(|_| !self.latest.is_binary);
+        words.extend(self.decoded.take_last_words(since));
+        words
     }
 }

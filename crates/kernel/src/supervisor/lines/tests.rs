@@ -24,6 +24,7 @@ const WRITER: Writer = Writer {
     service: 0,
     at: Instant::ZERO,
     second_began: Instant::ZERO,
+    is_binary: false,
 };
 
 /// Matches the lines that have a `!`, which only ever follows `cue`, if there is one.
@@ -49,8 +50,8 @@ fn read<'a>(
     reader.end_processes(watches, WRITER.at, |_| true);
     let findings = reader.take_findings().into_iter().map(|finding| match finding {
         Finding::Watched(_) | Finding::Sign { .. } => "ready".into(),
-        Finding::StrayHistory(_) => "history".into(),
-        Finding::Passage(passage, _) => String::from_utf8(passage.text).expect("ASCII"),
+        Finding::StrayHistory(..) => "history".into(),
+        Finding::Passage(passage, _) => String::from_utf8_lossy(&passage.text).into_owned(),
     });
     (
         findings.collect(),
@@ -61,16 +62,13 @@ fn read<'a>(
 fn words() -> impl Strategy<Value = Vec<u8>> {
     let word = prop_oneof![
         400 => "\n|\n|\n  |x{1,9}|\0|Mistak|Mistake|thread ends|\nCaused by|ready now!|\nhistory:",
+        40 => "(x\0){2,4}(\n\0)?",
         20 => (0..9000_usize).prop_map(|length| "y".repeat(length)),
         4 => (0..4000_usize).prop_map(|count| "\n frame".repeat(count)),
         3 => (0..20_usize).prop_map(|less| String::from("\n") + &"z".repeat(FILE.max_line_bytes() - less)),
         1 => (0..20_usize).prop_map(|less| String::from("\n") + &"z".repeat(OUTPUT.max_line_bytes() - less)),
     ];
-    // A line that begins like this is UTF-16, which has tests of its own.
-    let is_wide =
-        |line: &[u8]| matches!(line, [0, 1..=255, 0, 1..=255, ..] | [1..=255, 0, 1..=255, 0, ..]);
-    let text = proptest::collection::vec(word, 0..40).prop_map(|words| words.concat().into_bytes());
-    text.prop_filter("wide text", move |text| !text.split(|&byte| byte == b'\n').any(is_wide))
+    proptest::collection::vec(word, 0..40).prop_map(|words| words.concat().into_bytes())
 }
 
 proptest! {

@@ -1,0 +1,13 @@
+# A relay's copy of a harmless traceback was blamed
+
+**How it showed.** Behind `cat`, another thread's text cut up the line of a `ConnectionRefusedError`.
+
+**Cause.** A thread's end counted if its exception couldn't be found.
+
+**Fix, in part.** The failure is now marked as one that could not be decided. It can't pass, since a defect can write the same bytes.
+
+**Test.** `readings::a_traceback_that_may_be_harmless_is_undecided`. The script in `tests/limits` stays, since the run doesn't pass.
+
+**Cost.** A true defect of that shape is undecided too, and has another signature.
+
+**Found by:** not recorded.

@@ -19,10 +19,15 @@ pub struct LoopDisk {
 impl LoopDisk {
     /// Mounts a new disk of `size`, such as `64M`, on `folder`.
     pub fn new(folder: &Path, size: &str) -> Self {
+        Self::with_options(folder, size, &[])
+    }
+
+    /// The same, with more `options` for `mkfs.ext4`.
+    pub fn with_options(folder: &Path, size: &str, options: &[&str]) -> Self {
         let disk = Self { folder: folder.into(), image: folder.with_extension("image") };
         fs::create_dir_all(folder).expect("the folder is ours");
         let mut format = Command::new("/usr/sbin/mkfs.ext4");
-        execute(format.args(["-q", "-m0"]).arg(&disk.image).arg(size)).expect(0);
+        execute(format.args(["-q", "-m0"]).args(options).arg(&disk.image).arg(size)).expect(0);
         disk.mount();
         disk
     }

@@ -7,7 +7,6 @@ use linux_raw_sys::general::*;
 use tidelock_net::LentParts;
 use tidelock_protocol::layout::PAGE_BYTES;
 use tidelock_protocol::lower;
-use tidelock_protocol::world::DiskFault;
 
 use super::dentry::Dentry;
 use super::disk::faults::WritebackErrors;
@@ -16,7 +15,7 @@ use super::image::{Image, Place};
 use super::inode::{Body, Timestamp, Volume};
 use super::stored::{BlockKind, Stored};
 use super::unread::Part;
-use super::{Mappings, device, inotify, logs, room};
+use super::{Mappings, device, inotify, logs};
 use crate::lent_page::LentPage;
 use crate::memory_file::Extent;
 use crate::page::page_down;
@@ -42,7 +41,7 @@ pub enum Pages {
 /// A dentry that is known to be a regular file.
 #[derive(Clone, Copy)]
 pub struct Regular<'a> {
-    dentry: &'a Dentry,
+    pub(super) dentry: &'a Dentry,
     pub(super) content: &'a RefCell<Content>,
 }
 
@@ -140,7 +139,7 @@ impl Dentry {
 
     pub fn has_hole_in(&self, bytes: Range<u64>) -> bool {
         let bytes = bytes.start..bytes.end.min(self.size());
-        let first = |it: Regular| it.content.borrow_mut().image.first_hole(bytes.clone());
+        let first = |it: Regular| it.content.borrow_mut().image.hole_after(bytes.clone(), 0);
         !bytes.is_empty() && self.regular().and_then(first).is_some()
     }
 
@@ -247,12 +246,11 @@ impl Regular<'_> {
         if allowed.is_empty() { wanted } else { allowed }
     }
 
-    /// The caller keeps within [`Regular::limit`], and calls [`Regular::finish_change`].
+    /// The caller keeps within [`Regular::limit`] and [`Regular::end_of_write`], and calls [`Regular::finish_change`].
     pub(super) fn write(self, kernel: &mut Kernel, offset: u64, bytes: &[u8]) -> Result<(), Errno> {
         let range = offset..offset + bytes.len() as u64;
         let seals = WRITE_SEALS | self.seal_against(range.end.max(self.dentry.size()));
         self.prepare_change(kernel, seals)?;
-        self.require_room(kernel, range.clone())?;
         self.edit(kernel, |kernel, image| image.write(kernel, offset, bytes))?;
         disk::written(kernel, self.dentry, range)
     }
@@ -301,20 +299,32 @@ impl Regular<'_> {
         disk::resized(kernel, self.dentry, old_size)
     }
 
-    /// `fallocate`, which may first zero the range, and afterwards move the end of the file over it.
+    /// `fallocate`. If the room runs out, ext4 keeps the blocks that it has got, and tmpfs doesn't.
     pub fn allocate(self, kernel: &mut Kernel, range: Range<u64>, mode: u32) -> Result<(), Errno> {
-        let grows = mode & FALLOC_FL_KEEP_SIZE == 0 && range.end > self.dentry.size();
-        if grows {
+        if mode & FALLOC_FL_KEEP_SIZE == 0 && range.end > self.dentry.size() {
             Self::limit(kernel, range.end)?;
         }
-        self.require_room(kernel, range.clone())?;
+        let fitting = self.part_that_fits(kernel, range.clone())?;
+        let outcome = if fitting == range { Ok(()) } else { Err(Errno::ENOSPC) };
+        if outcome.is_ok() || self.dentry.is_on_disk() && !fitting.is_empty() {
+            self.reserve(
+                kernel,
+                fitting,
+                if outcome.is_ok() { mode } else { mode & FALLOC_FL_KEEP_SIZE },
+            )?;
+        }
+        outcome
+    }
+
+    /// Gives `range` blocks. By `mode`, it first zeroes the range, and afterwards moves the end of the file over it.
+    fn reserve(self, kernel: &mut Kernel, range: Range<u64>, mode: u32) -> Result<(), Errno> {
         self.prepare_change(kernel, self.seal_against(range.end.max(self.dentry.size())))?;
         if mode & FALLOC_FL_ZERO_RANGE != 0 {
             self.erase(kernel, range.clone())?;
         }
         self.content.borrow_mut().image.allocate(kernel, range.clone())?;
         disk::allocated(kernel, self.dentry, range.clone())?;
-        if grows {
+        if mode & FALLOC_FL_KEEP_SIZE == 0 && range.end > self.dentry.size() {
             self.set_size(kernel, range.end)?;
         }
         self.finish_change(kernel);
@@ -367,19 +377,6 @@ impl Regular<'_> {
         disk::write_back(kernel, self.dentry, disk::WHOLE_FILE)
     }
 
-    fn require_room(self, kernel: &mut Kernel, range: Range<u64>) -> Result<(), Errno> {
-        if range.end > Extent::BYTES {
-            return Err(Errno::EFBIG);
-        }
-        disk::faults::meet(kernel, self.dentry, DiskFault::IoError)?;
-        let bytes = self.content.borrow().image.fresh_bytes_in(range.clone());
-        room::require_bytes(kernel, self.dentry.volume, bytes)?;
-        match disk::faults::first_refused_page(kernel, self.dentry, range) {
-            Some(_) => disk::faults::meet(kernel, self.dentry, DiskFault::Full),
-            None => Ok(()),
-        }
-    }
-
     pub fn punch(self, kernel: &mut Kernel, range: Range<u64>) -> Result<(), Errno> {
         let range = range.start.min(Extent::BYTES)..range.end.min(Extent::BYTES);
         self.prepare_change(kernel, WRITE_SEALS)?;
@@ -388,7 +385,7 @@ impl Regular<'_> {
         Ok(())
     }
 
-    fn erase(self, kernel: &mut Kernel, range: Range<u64>) -> Result<(), Errno> {
+    pub(super) fn erase(self, kernel: &mut Kernel, range: Range<u64>) -> Result<(), Errno> {
         self.content.borrow_mut().image.erase(kernel, range.clone())?;
         kernel.pages_cleaned(Some(self.dentry), range.clone());
         disk::punched(kernel, self.dentry, range)

@@ -11,7 +11,7 @@ use super::dentry::Dentry;
 use super::disk::faults::is_among;
 use super::disk::{self, Integrity};
 use super::image::PIECE_BYTES;
-use super::persistence::{all_dentries, is_written};
+use super::persistence::{all_dentries, discard, is_written};
 use super::{Filesystem, logs, names};
 use crate::prelude::*;
 
@@ -55,9 +55,13 @@ pub fn strike(kernel: &mut Kernel, fault: HostFault) -> Option<String> {
 
 /// Leaves the disk as it was before the first boot. The power is off.
 pub fn wipe_disk(kernel: &mut Kernel) {
-    let Filesystem { pseudo_roots, inodes_created, room, logs, .. } =
+    // Parents and children hold each other, so only a tree that is taken apart frees its bytes.
+    discard(kernel, all_dentries(&kernel.filesystem));
+    let Filesystem { pseudo_roots, disk, inodes_created, room, logs, .. } =
         core::mem::take(&mut kernel.filesystem);
-    kernel.filesystem = Filesystem { inodes_created, room, logs, ..Filesystem::new(pseudo_roots) };
+    let room = room.emptied();
+    kernel.filesystem =
+        Filesystem { disk, inodes_created, room, logs, ..Filesystem::new(pseudo_roots) };
 }
 
 /// Removes what the host has written of `files`. Returns whether there was any. A directory that they name

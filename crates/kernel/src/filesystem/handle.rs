@@ -152,7 +152,7 @@ impl RegularHandle {
         self.check_alignment(flags, start, &transfer.buffer)?;
         let wanted = start..start + room.min(transfer.buffer.remaining() as u64);
         let wanted = self.regular().cut_at_seal(wanted);
-        let end = disk::faults::end_of_write(kernel, &self.dentry, wanted);
+        let end = self.regular().end_of_write(kernel, wanted, self.is_direct(flags))?;
         if self.is_direct(flags) {
             let pages = page_down(start)..end;
             self.regular().content.borrow_mut().image.with_loans(|loans| loans.end(pages));
@@ -250,7 +250,7 @@ impl Object for RegularHandle {
     /// A file in memory has no page for what has never been written.
     fn lend(&self, open: &OpenFile, offset: u64, bytes: &[u8]) -> Option<Rc<LentPage>> {
         let is_written = |it: &mut super::stored::Stored| {
-            it.first_hole(page_down(offset)..page_up(offset + 1)).is_none()
+            it.hole_after(page_down(offset)..page_up(offset + 1), 0).is_none()
                 && !it.reserved.contains(&offset)
         };
         let has_page = self.dentry.volume == Volume::Disk

@@ -8,6 +8,8 @@ use rangemap::RangeSet;
 use tidelock_protocol::layout::PAGE_BYTES;
 use tidelock_protocol::lower;
 
+use super::inode::Volume;
+use super::room::Account;
 use super::stored::Stored;
 use super::unread::{Original, Part};
 use crate::lent_page::{LentPage, Loans};
@@ -207,24 +209,16 @@ impl Image {
         Ok(length)
     }
 
-    /// How much more of the disk the file takes once `range` is written.
-    pub fn fresh_bytes_in(&self, range: Range<u64>) -> u64 {
-        let pages = pages_around(range);
-        match &self.source {
-            Source::Stored(stored) => stored.unwritten_bytes(&pages),
-            _ => pages.end - pages.start,
-        }
-    }
-
-    /// The first page around `range` that has no block.
-    pub fn first_hole(&mut self, range: Range<u64>) -> Option<u64> {
+    /// Returns the first page around `range` that has no block, once the first `skipped_bytes` of such pages have.
+    pub fn hole_after(&mut self, range: Range<u64>, skipped_bytes: u64) -> Option<u64> {
         let pages = pages_around(range);
         let first = match &mut self.source {
-            Source::Stored(stored) => return stored.first_hole(pages),
+            _ if pages.end - pages.start <= skipped_bytes => return None,
+            Source::Stored(stored) => return stored.hole_after(pages, skipped_bytes),
             Source::Zeros => pages.start,
             _ => pages.start.max(self.size.next_multiple_of(PAGE_BYTES)),
         };
-        (first < pages.end).then_some(first)
+        Some(first + skipped_bytes).filter(|&page| page < pages.end)
     }
 
     pub fn write(&mut self, kernel: &mut Kernel, offset: u64, bytes: &[u8]) -> Result<(), Errno> {
@@ -388,20 +382,21 @@ impl Image {
     /// Its pages, which are copied up if need be.
     pub(super) fn stored(&mut self, kernel: &mut Kernel) -> Result<&mut Stored, Errno> {
         if !matches!(self.source, Source::Stored(_)) {
-            let room = &kernel.filesystem.room;
-            let (extent, total_bytes) = match self.place {
-                Place::Cache => (kernel.memory_file.allocate_on_disk(), room.disk_bytes.clone()),
-                Place::Memory => (kernel.memory_file.allocate(), room.memory_bytes.clone()),
-                Place::Device => (kernel.memory_file.allocate_hidden(), Rc::default()),
+            let [disk, memory] = [Volume::Disk, Volume::Memory].map(|on| Account::of(kernel, on));
+            let mut stored = match self.place {
+                Place::Cache => Stored::new(kernel.memory_file.allocate_on_disk(), disk),
+                Place::Memory => Stored::new(kernel.memory_file.allocate(), memory),
+                Place::Device => {
+                    Stored::new(kernel.memory_file.allocate_hidden(), Account::default())
+                }
             };
-            let mut stored = Stored::new(extent, total_bytes);
             self.for_each_piece(kernel, 0..Extent::BYTES, |_, offset, bytes| {
                 stored.write(offset, bytes);
                 Ok(())
             })?;
             self.unread_in(0..Extent::BYTES).into_iter().for_each(|part| stored.add_unread(part));
             if self.is_installed() && self.size > 0 {
-                stored.installed.insert(pages_around(0..self.size));
+                stored.mark_installed(pages_around(0..self.size));
             }
             for (offset, page) in core::mem::take(&mut self.loans).iter() {
                 stored.extent.lend(offset, &page);

@@ -90,7 +90,8 @@ pub(super) fn is_in_project(kernel: &Kernel, dentry: &Dentry) -> bool {
 
 /// Makes the root and the working directory.
 pub fn build_root(kernel: &mut Kernel) -> (Dentry, Dentry) {
-    kernel.filesystem.disk = Disk::if_needed(kernel);
+    // A wiped disk goes on with its random stream, which a fork may have changed.
+    kernel.filesystem.disk = kernel.filesystem.disk.take().or_else(|| Disk::if_needed(kernel));
     if kernel.plan.files.iter().any(|file| file.shared.is_some()) {
         kernel.filesystem.mounts.sharing.get_or_insert_default();
     }

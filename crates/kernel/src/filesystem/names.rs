@@ -2,7 +2,6 @@
 //! that a call with two faults gets the same errno.
 
 use linux_raw_sys::general::*;
-use tidelock_protocol::world::DiskFault;
 
 use super::content::Content;
 use super::dentry::Dentry;
@@ -10,7 +9,7 @@ use super::directory::Dir;
 use super::image::Image;
 use super::inode::{Access, Attributes, Body, Inode, Timestamp, Volume};
 use super::walk::{Last, Walk};
-use super::{Filesystem, disk, inotify, logs};
+use super::{Filesystem, disk, inotify, logs, room};
 use crate::file::Pipe;
 use crate::prelude::*;
 
@@ -26,6 +25,17 @@ pub enum Shape {
 impl Shape {
     /// The one device that anyone may create.
     pub const WHITEOUT: Self = Self::Special(S_IFCHR, 0);
+
+    /// Whether ext4 gives it a block from the start.
+    fn needs_block(&self) -> bool {
+        /// A shorter target of a link fits in its inode.
+        const LONG_TARGET_BYTES: usize = 60;
+        match self {
+            Self::Dir => true,
+            Self::Link(target) => target.len() >= LONG_TARGET_BYTES,
+            Self::Regular | Self::Special(..) => false,
+        }
+    }
 }
 
 pub fn create(kernel: &mut Kernel, last: &Last, shape: Shape, permissions: u32) -> Result<Dentry> {
@@ -35,6 +45,9 @@ pub fn create(kernel: &mut Kernel, last: &Last, shape: Shape, permissions: u32) 
         && !kernel.credentials().can(CAP_MKNOD)
     {
         return Err(Errno::EPERM.into());
+    }
+    if shape.needs_block() {
+        room::require_metadata_block(kernel, &last.dir)?;
     }
     let inode = new_inode(kernel, &last.dir, shape, permissions);
     Ok(attach(kernel, last, inode))
@@ -274,8 +287,7 @@ fn require_vacant(kernel: &mut Kernel, last: &Last, is_for_dir: bool) -> Result<
     if last.has_final_slash && !is_for_dir || last.dir.volume == Volume::Proc {
         return Err(Errno::ENOENT.into());
     }
-    super::room::require_name(kernel)?;
-    Ok(disk::faults::meet(kernel, &last.dir, DiskFault::Full)?)
+    Ok(room::require_name(kernel, &last.dir)?)
 }
 
 fn require_writable(kernel: &Kernel, dir: &Dentry) -> Result<(), Errno> {

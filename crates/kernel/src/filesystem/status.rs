@@ -160,9 +160,9 @@ impl StatFs {
         let blocks = if dentry.volume.stores_files() { total_bytes / BLOCK_BYTES } else { 0 };
         // To see no room is as good a reason to give up as `ENOSPC`.
         let is_full = super::disk::faults::meet(kernel, dentry, DiskFault::Full).is_err();
-        let used_bytes =
-            if is_full { total_bytes } else { room::used_bytes(kernel, dentry.volume) };
-        let free_blocks = blocks.saturating_sub(used_bytes / BLOCK_BYTES);
+        let free_bytes =
+            if is_full { 0 } else { room::Account::of(kernel, dentry.volume).free_bytes() };
+        let free_blocks = blocks.min(free_bytes / BLOCK_BYTES);
         let magic = match (&dentry.body, dentry.kind()) {
             (Body::Foreign(_), S_IFIFO) => PIPEFS_MAGIC,
             (Body::Foreign(_), S_IFSOCK) => SOCKFS_MAGIC,

@@ -1,12 +1,12 @@
 //! The pages of a file that has been written: their bytes, and which of them have a block or are lost.
 
-use core::cell::Cell;
 use core::ops::Range;
 
 use rangemap::{RangeMap, RangeSet};
 use tidelock_protocol::layout::PAGE_BYTES;
 
 use super::image::{PIECE_BYTES, overlap, pages_around};
+use super::room::Account;
 use super::unread::{Part, Unread};
 use crate::memory_file::Extent;
 use crate::platform::Platform;
@@ -14,11 +14,11 @@ use crate::prelude::*;
 
 pub struct Stored {
     pub extent: Rc<Extent>,
-    /// The pages that have been written or allocated. They are counted here and in the host's total.
+    /// The pages that have been written or allocated. Those that aren't spare or installed take room.
     pub pages: RangeSet<u64>,
     /// Those of them that have only been allocated, and never written.
     pub reserved: RangeSet<u64>,
-    /// Those of them that got a block only along with others, and that the host's total leaves out. They
+    /// Those of them that got a block only along with others. They
     /// may never take memory, so no write may be refused for them.
     spare: RangeSet<u64>,
     /// The pages that came with the host. Each has a block, but those that are zeros or
@@ -30,7 +30,7 @@ pub struct Stored {
     /// count as clean, although the device holds something else.
     pub lost: RangeSet<u64>,
     pub used_bytes: u64,
-    total_bytes: Rc<Cell<u64>>,
+    account: Account,
     /// It has had a shared mapping that could be made writable.
     pub is_mapped_shared: bool,
     /// One has been writable, so that any page may hold data.
@@ -53,7 +53,7 @@ pub enum BlockKind {
 }
 
 impl Stored {
-    pub fn new(extent: Rc<Extent>, total_bytes: Rc<Cell<u64>>) -> Self {
+    pub fn new(extent: Rc<Extent>, account: Account) -> Self {
         Self {
             extent,
             pages: RangeSet::new(),
@@ -63,7 +63,7 @@ impl Stored {
             unread: Unread::default(),
             lost: RangeSet::new(),
             used_bytes: 0,
-            total_bytes,
+            account,
             is_mapped_shared: false,
             is_exposed: false,
             keeps_tail: false,
@@ -72,25 +72,38 @@ impl Stored {
         }
     }
 
-    /// None of `pages` is spare any more. Returns how many bytes were.
-    fn take_spare(&mut self, pages: &Range<u64>) -> u64 {
-        if self.spare.is_empty() || pages.is_empty() {
-            return 0;
-        }
-        let runs = self.spare.overlapping(pages);
-        let bytes = runs.map(|run| run.end.min(pages.end) - run.start.max(pages.start)).sum();
-        self.spare.remove(pages.clone());
-        bytes
+    /// Returns how much room `pages` take.
+    fn charged_bytes(&self, pages: &Range<u64>) -> u64 {
+        let not_spare = |run| self.spare.gaps(&run).map(|gap| gap.end - gap.start).sum::<u64>();
+        let runs = self.pages.overlapping(pages).filter_map(|run| overlap(run, pages));
+        runs.map(|run| self.installed.gaps(&run).map(not_spare).sum::<u64>()).sum()
+    }
+
+    /// Every `change` to which of `pages` have a block, or why, comes this way and so keeps the account.
+    fn change_blocks(&mut self, pages: Range<u64>, change: impl FnOnce(&mut Self, Range<u64>)) {
+        let (old_bytes, old_holes) = (self.charged_bytes(&pages), self.unwritten_bytes(&pages));
+        change(self, pages.clone());
+        self.used_bytes = self.used_bytes + old_holes - self.unwritten_bytes(&pages);
+        self.account.adjust(old_bytes, self.charged_bytes(&pages));
+    }
+
+    pub fn mark_installed(&mut self, pages: Range<u64>) {
+        self.change_blocks(pages, |stored, pages| stored.installed.insert(pages));
     }
 
     pub fn unwritten_bytes(&self, pages: &Range<u64>) -> u64 {
         self.pages.gaps(pages).map(|gap| gap.end - gap.start).sum()
     }
 
-    /// The first of `pages` that has no block.
-    pub fn first_hole(&mut self, pages: Range<u64>) -> Option<u64> {
+    /// Returns the first of `pages` that has no block, once the first `skipped_bytes` of such pages have.
+    pub fn hole_after(&mut self, pages: Range<u64>, mut skipped_bytes: u64) -> Option<u64> {
         self.scan(&pages);
-        self.pages.gaps(&pages).find_map(|gap| Some(self.installed.gaps(&gap).next()?.start))
+        let mut page_in = |hole: Range<u64>| {
+            let page = hole.start + skipped_bytes;
+            skipped_bytes = page.saturating_sub(hole.end);
+            (page < hole.end).then_some(page)
+        };
+        self.pages.gaps(&pages).find_map(|gap| self.installed.gaps(&gap).find_map(&mut page_in))
     }
 
     /// The pages around `bytes` that have a block.
@@ -112,26 +125,27 @@ impl Stored {
         match kind {
             BlockKind::Written => self.will_write(pages),
             BlockKind::Reserved => self.reserve(pages),
-            BlockKind::Installed => self.installed.insert(pages),
+            BlockKind::Installed => self.mark_installed(pages),
             BlockKind::Spare => self.allocate_spare(pages),
         }
     }
 
     pub fn allocate(&mut self, bytes: Range<u64>) {
         let pages = pages_around(bytes);
-        let fresh_bytes = self.unwritten_bytes(&pages);
-        let charged_bytes = fresh_bytes + self.take_spare(&pages);
-        self.total_bytes.update(|total| total + charged_bytes);
-        if fresh_bytes > 0 {
-            self.used_bytes += fresh_bytes;
-            self.pages.insert(pages);
+        let is_spare = || !self.spare.is_empty() && self.spare.overlaps(&pages);
+        if !pages.is_empty() && (self.unwritten_bytes(&pages) > 0 || is_spare()) {
+            self.change_blocks(pages, |stored, pages| {
+                stored.spare.remove(pages.clone());
+                stored.pages.insert(pages);
+            });
         }
     }
 
     pub fn allocate_spare(&mut self, pages: Range<u64>) {
-        self.used_bytes += self.unwritten_bytes(&pages);
-        self.spare.extend(self.pages.gaps(&pages));
-        self.pages.insert(pages);
+        self.change_blocks(pages, |stored, pages| {
+            stored.spare.extend(stored.pages.gaps(&pages));
+            stored.pages.insert(pages);
+        });
     }
 
     /// Brings `pages` up to date.
@@ -202,7 +216,7 @@ impl Stored {
 
     /// The extent has zeros where `part` is to be.
     pub fn add_unread(&mut self, part: Part) {
-        self.installed.insert(pages_around(part.bytes.clone()));
+        self.mark_installed(pages_around(part.bytes.clone()));
         self.unread.insert(part);
     }
 
@@ -266,13 +280,12 @@ impl Stored {
         }
         let pages = bytes.start.next_multiple_of(PAGE_BYTES)..bytes.end / PAGE_BYTES * PAGE_BYTES;
         if !pages.is_empty() {
-            let freed_bytes = pages.end - pages.start - self.unwritten_bytes(&pages);
-            let charged_bytes = freed_bytes - self.take_spare(&pages);
-            self.used_bytes -= freed_bytes;
-            self.total_bytes.update(|total| total - charged_bytes);
-            for set in [&mut self.pages, &mut self.reserved, &mut self.installed, &mut self.lost] {
-                set.remove(pages.clone());
-            }
+            self.change_blocks(pages, |stored, freed| {
+                let Self { pages, reserved, spare, installed, lost, .. } = stored;
+                for set in [pages, reserved, spare, installed, lost] {
+                    set.remove(freed.clone());
+                }
+            });
         }
     }
 
@@ -290,7 +303,6 @@ fn gap_around(set: &RangeSet<u64>, offset: u64) -> Range<u64> {
 
 impl Drop for Stored {
     fn drop(&mut self) {
-        let charged_bytes = self.used_bytes - self.take_spare(&(0..u64::MAX));
-        self.total_bytes.update(|total| total - charged_bytes);
+        self.account.adjust(self.charged_bytes(&(0..u64::MAX)), 0);
     }
 }

@@ -6,6 +6,7 @@ use core::ops::Range;
 use super::map::{install, unmap};
 use super::mapping::{Mapping, VmFlags};
 use crate::filesystem::Dentry;
+use crate::filesystem::room::Supply;
 use crate::platform::Protection;
 use crate::prelude::*;
 
@@ -30,7 +31,12 @@ pub fn advise(kernel: &mut Kernel, pages: Range<u64>, advice: Advice) -> Result<
         check(&part, &mapping, advice)?;
         match advice {
             Advice::Hint => {}
-            Advice::Populate(Protection::WRITE) => _ = kernel.user.admit_store(part),
+            Advice::Populate(Protection::WRITE) => {
+                kernel.user.admit_store(part.clone());
+                if mapping.lacks_room(&Supply::now(kernel), &part, Protection::WRITE) {
+                    return Err(Errno::EFAULT);
+                }
+            }
             Advice::Populate(_) => super::populate(kernel, part),
             Advice::Discard | Advice::DiscardEvenIfLocked | Advice::Free => {
                 if !mapping.vm_flags.intersects(VmFlags::SHARED | VmFlags::VDSO) {

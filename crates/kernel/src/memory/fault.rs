@@ -2,9 +2,11 @@
 //! stacks don't grow, and its pages past the end of a file are merely inaccessible.
 
 use linux_raw_sys::general::{BUS_ADRERR, SEGV_ACCERR, SEGV_MAPERR, SIGBUS, SIGSEGV};
+use tidelock_protocol::layout::PAGE_BYTES;
 
 use super::growth::grow_stack;
 use super::page_down;
+use crate::filesystem::room::Supply;
 use crate::platform::{Exception, Protection};
 use crate::prelude::*;
 
@@ -23,15 +25,17 @@ pub fn examine_fault(kernel: &mut Kernel, exception: Exception) -> Fault {
         code if code & Exception::WRITE != 0 => Protection::WRITE,
         _ => Protection::READ,
     };
+    let (supply, page) = (Supply::now(kernel), page_down(exception.address));
     let (signal, code) = match kernel.spaces.memory_here().at(exception.address) {
         Some((pages, mapping))
             if mapping.protection.in_effect().contains(access)
-                && exception.address >= mapping.end_of_source(pages) =>
+                && (page >= mapping.end_of_source(pages)
+                    || mapping.lacks_room(&supply, &(page..page + PAGE_BYTES), access)) =>
         {
             (SIGBUS, BUS_ADRERR)
         }
         Some(_) => (SIGSEGV, SEGV_ACCERR),
-        None => match grow_stack(kernel, page_down(exception.address)) {
+        None => match grow_stack(kernel, page) {
             Some(()) => return Fault::Resolved,
             None => (SIGSEGV, SEGV_MAPERR),
         },

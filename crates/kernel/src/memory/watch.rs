@@ -2,7 +2,8 @@
 //!
 //! As on Linux, each address space has the file's *clean* pages really read-only. The first store into one
 //! faults, dates the file and leaves the page *dirty*, and so writable, until it is written back. That
-//! fault takes no time and leaves no record.
+//! fault takes no time and leaves no record. A hole for which there is no room stays clean, and so the
+//! access ends in `SIGBUS`, or in `EFAULT` if a call makes it.
 //!
 //! tmpfs has no writeback, so Linux maps a page writable at its first load too, and gives a hole a page then.
 //! There a clean page is really inaccessible, and only a store that is the first *touch* dates the file.
@@ -26,6 +27,7 @@ use tidelock_protocol::layout::{PAGE_BYTES, USER_END};
 
 use super::mapping::{Mapping, VmFlags};
 use crate::filesystem::Dentry;
+use crate::filesystem::room::{self, Supply};
 use crate::page::page_up;
 use crate::platform::{BadAddress, Exception, Platform, Protection};
 use crate::prelude::*;
@@ -70,6 +72,10 @@ pub(super) struct Watch {
     overflows: Cell<u32>,
     /// Whether the process has ever had [`MANY_MAPPINGS`].
     is_cramped: Cell<bool>,
+    /// It is renewed before each step of the address space's threads.
+    supply: RefCell<Supply>,
+    /// The file for which the present step has found no room.
+    refused: Cell<Option<Dentry>>,
 }
 
 impl Kernel {
@@ -78,6 +84,9 @@ impl Kernel {
     pub(crate) fn admitting_stores<T>(&mut self, attempt: impl FnOnce(&mut Self) -> T) -> T {
         let result = self.growing_stacks(attempt);
         self.settle_stores();
+        if self.user.has_admitter() {
+            report_refusal(self);
+        }
         if self.user.has_lent() {
             super::renew_loans(self);
             super::stop_if_in_doubt(self);
@@ -100,6 +109,7 @@ fn settle_stores(kernel: &mut Kernel) {
     kernel.user.take_admitted_stores().into_iter().for_each(|finish| finish(kernel));
     let watch = kernel.spaces.memory_here().watch.clone();
     if let Some(watch) = &watch {
+        watch.supply.replace(Supply::now(kernel));
         if kernel.spaces.memory_here().mapping_count() > MANY_MAPPINGS
             && !watch.is_cramped.replace(true)
             && watch.dirty.borrow().len() >= watch.max_runs()
@@ -115,6 +125,14 @@ fn settle_stores(kernel: &mut Kernel) {
         watch.protect(kernel.platform);
     }
     kernel.user.set_admitter(watch.map(|watch| watch as _));
+}
+
+/// Records it if the caller has just found no room for a page, unless the caller is gone.
+fn report_refusal(kernel: &mut Kernel) {
+    let refused = kernel.spaces.memory_here().watch.as_ref().and_then(|watch| watch.refused.take());
+    if let Some(file) = refused.filter(|_| kernel.scheduler.get(kernel.tid()).is_some()) {
+        room::refuse(kernel, &file);
+    }
 }
 
 /// If `exception` is only due to a clean page, lets the access work when it is tried again.
@@ -261,6 +279,15 @@ impl Watch {
         PAGE_BYTES << self.folio_order.get()
     }
 
+    /// Returns the start of the `pages` of `view` for which its file can have blocks.
+    fn part_that_fits(&self, view: &Mapping, pages: Range<u64>) -> Range<u64> {
+        let Some(end) = view.first_refused_page(&self.supply.borrow(), &pages) else {
+            return pages;
+        };
+        self.refused.set(view.dentry().cloned());
+        pages.start..end
+    }
+
     /// Makes `wanted` dirty, and perhaps more of the `backed` pages of `view`.
     fn make_dirty(
         self: &Rc<Self>,
@@ -346,10 +373,12 @@ impl StoreAdmitter for Watch {
             self.make_room(view);
         }
         self.protect(platform);
-        let clean = parts.into_iter().filter(|(.., part)| is_clean(part));
-        clean
-            .map(|(backed, it, part)| self.make_dirty(platform, (backed, it), part, is_store))
-            .collect()
+        let admit = |(backed, view, part): (_, _, Range<u64>)| {
+            let part = self.part_that_fits(view, part);
+            (!part.is_empty() && is_clean(&part))
+                .then(|| self.make_dirty(platform, (backed, view), part, is_store))
+        };
+        parts.into_iter().filter(|(.., part)| is_clean(part)).filter_map(admit).collect()
     }
 
     fn read_unseen(
@@ -400,6 +429,23 @@ impl Mapping {
     /// Whether its clean pages are really inaccessible. Code is read in too many ways for that.
     pub(super) fn hides_clean_pages(&self) -> bool {
         self.is_on_tmpfs() && !self.protection.contains(Protection::EXECUTE)
+    }
+
+    /// Whether this `access` to `pages` would need a block that its file can't have.
+    pub(super) fn lacks_room(
+        &self,
+        supply: &Supply,
+        pages: &Range<u64>,
+        access: Protection,
+    ) -> bool {
+        let needs_blocks =
+            self.hides_clean_pages() || access == Protection::WRITE && self.is_watched();
+        needs_blocks && self.first_refused_page(supply, pages).is_some()
+    }
+
+    fn first_refused_page(&self, supply: &Supply, pages: &Range<u64>) -> Option<u64> {
+        let offset = supply.first_refused_page(self.watched_file(), self.offsets(pages))?;
+        Some(self.address_of(offset, pages))
     }
 
     fn is_on_tmpfs(&self) -> bool {

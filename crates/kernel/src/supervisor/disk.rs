@@ -55,7 +55,8 @@ fn harm_of_call(kernel: &mut Kernel) -> Harm {
             | linux::__NR_preadv
             | linux::__NR_preadv2,
         ) => Harm::FailedRead,
-        _ => Harm::FailedChange,
+        Some(_) => Harm::FailedChange,
+        None => Harm::FailedStore,
     }
 }
 

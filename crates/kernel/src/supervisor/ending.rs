@@ -20,12 +20,14 @@ pub struct DiskError {
     pub harm: Harm,
 }
 
-/// What an error of the disk has done, the least first. Only the last can have left anything half written.
+/// What an error of the disk has done, the least first. Only the last two can have left anything half written.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Harm {
     SawNoRoom,
     FailedRead,
     FailedChange,
+    /// A store into a mapping has raised `SIGBUS`.
+    FailedStore,
 }
 
 /// The power fails while `pid` lives.
@@ -145,10 +147,11 @@ fn harmless_reason(kernel: &Kernel, Exit { place, status, .. }: Exit) -> Option<
 
 /// The error that an end with this status may answer. To exit or abort does, and `SIGSEGV` doesn't.
 pub fn recent_disk_error(kernel: &Kernel, place: u32, status: Status) -> Option<DiskError> {
-    let is_deliberate = matches!(status, Status::Exited(_))
-        || status == Status::Signalled(Signal::SIGABRT.number());
-    let error = view(kernel, place).0.start.disk_error;
-    error.filter(|error| is_deliberate && kernel.now <= error.at + GRACE_AFTER_DISK_ERROR)
+    let error = view(kernel, place).0.start.disk_error?;
+    let is_answer = matches!(status, Status::Exited(_))
+        || status == Status::Signalled(Signal::SIGABRT.number())
+        || status == Status::Signalled(Signal::SIGBUS.number()) && error.harm == Harm::FailedStore;
+    (is_answer && kernel.now <= error.at + GRACE_AFTER_DISK_ERROR).then_some(error)
 }
 
 /// Lets the run end at this failure, unless the scenario may allow it. Only the verdict can tell that.

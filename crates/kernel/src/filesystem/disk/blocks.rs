@@ -43,6 +43,8 @@ enum State {
     /// Set aside by `fallocate`. It reads as zeros until the journal says that it is written.
     Unwritten,
     Written,
+    /// Written before the run began, so it takes no room.
+    Installed,
 }
 
 /// A file's size and some of its pages, as they were before a change to its metadata.
@@ -85,7 +87,7 @@ impl Blocks {
         let pages = clean.data_in(WHOLE_FILE).map(pages_around);
         Ok(Self {
             image: clean.duplicate(kernel, Place::Device)?,
-            extents: pages.map(|pages| (pages, State::Written)).into_iter().collect(),
+            extents: pages.map(|pages| (pages, State::Installed)).into_iter().collect(),
             dirty: RangeSet::new(),
             is_rewritten: false,
             is_cache_stale: false,
@@ -120,10 +122,11 @@ impl Blocks {
     ) -> Result<(), Errno> {
         self.dirty.insert(pages_around(bytes.clone()));
         self.submissions.on_dirtied(&pages_around(bytes.clone()));
-        match self.extents.get(&(bytes.end - 1)) {
-            Some(State::Written) => self.extend(kernel, bytes.end),
-            _ => Ok(()),
-        }
+        if self.is_written(bytes.end - 1) { self.extend(kernel, bytes.end) } else { Ok(()) }
+    }
+
+    fn is_written(&self, offset: u64) -> bool {
+        self.extents.get(&offset).is_some_and(|&state| state != State::Unwritten)
     }
 
     /// Writes through a mapping can't be seen as they happen, so they are found by comparison.
@@ -157,7 +160,8 @@ impl Blocks {
         let bytes = pages.start..pages.end.min(cache.size());
         if !bytes.is_empty() {
             let mut fresh = RangeSet::from_iter([pages.clone()]);
-            for (extent, _) in self.extents.overlapping(&pages).filter(|it| *it.1 == State::Written)
+            for (extent, _) in
+                self.extents.overlapping(&pages).filter(|it| *it.1 != State::Unwritten)
             {
                 fresh.remove(extent.clone());
             }
@@ -275,7 +279,7 @@ impl Blocks {
         sectors: Range<u64>,
     ) -> Result<(), Errno> {
         let bytes = sectors.start..sectors.end.min(self.size()).min(cache.size());
-        if !bytes.is_empty() && self.extents.get(&bytes.start) == Some(&State::Written) {
+        if !bytes.is_empty() && self.is_written(bytes.start) {
             self.image.erase(kernel, bytes.clone())?;
             self.image.copy(kernel, cache, bytes)?;
         }
@@ -321,7 +325,7 @@ impl Blocks {
         }
         // A block that is zeroed in part is ordered data: it is written before the commit.
         for edge in [bytes.start, bytes.end].into_iter().filter(|edge| edge % PAGE_BYTES != 0) {
-            if self.extents.get(&edge) == Some(&State::Written) {
+            if self.is_written(edge) {
                 self.write(kernel, cache, page_down(edge)..page_up(edge))?;
             }
         }
@@ -376,10 +380,11 @@ impl Blocks {
                     let kind = match state {
                         State::Unwritten => BlockKind::Reserved,
                         State::Written => BlockKind::Written,
+                        State::Installed => BlockKind::Installed,
                     };
                     installed.gaps(extent).for_each(|pages| stored.add_blocks(pages, kind));
                     let kept = installed.overlapping(extent).filter_map(|it| overlap(it, extent));
-                    stored.installed.extend(kept);
+                    kept.for_each(|pages| stored.mark_installed(pages));
                 }
             }
         }

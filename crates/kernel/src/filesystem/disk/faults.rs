@@ -62,11 +62,16 @@ impl ErrorsSeen {
 
 /// Whether `dentry` is on the disk, and it or a directory above it is one of `files`.
 pub fn is_among(plan: &HostPlan, dentry: &Dentry, files: Files) -> bool {
-    let is_named = |dentry: Dentry| {
+    is_named(dentry, files, plan.patterns_of(files))
+}
+
+/// The same, given the `patterns` of `files`.
+pub fn is_named(dentry: &Dentry, files: Files, patterns: &[String]) -> bool {
+    let matches = |dentry: Dentry| {
         let path = dentry.path();
-        plan.patterns_of(files).iter().any(|pattern| logs::matches(pattern, &path))
+        patterns.iter().any(|pattern| logs::matches(pattern, &path))
     };
-    dentry.volume == Volume::Disk && (files == Files::ALL || dentry.ancestry().any(is_named))
+    dentry.volume == Volume::Disk && (files == Files::ALL || dentry.ancestry().any(matches))
 }
 
 /// The faults of one `kind` that are in force for `dentry`.
@@ -105,25 +110,6 @@ pub fn meet(kernel: &mut Kernel, dentry: &Dentry, fault: DiskFault) -> Result<()
     }
     kernel.on_disk_error(fault);
     Err(if fault == DiskFault::Full { Errno::ENOSPC } else { Errno::EIO })
-}
-
-/// Where a write of `bytes` ends. A full disk takes those that come before the first new block, and
-/// such a short write counts as its error. If there are none, the write goes on, and fails.
-pub fn end_of_write(kernel: &mut Kernel, dentry: &Dentry, bytes: Range<u64>) -> u64 {
-    match first_refused_page(kernel, dentry, bytes.clone()) {
-        Some(page) if page > bytes.start && strikes(kernel, dentry, DiskFault::Full) => {
-            kernel.on_disk_error(DiskFault::Full);
-            page
-        }
-        _ => bytes.end,
-    }
-}
-
-/// The first page around `bytes` that would need a new block, if the disk is full.
-pub fn first_refused_page(kernel: &Kernel, dentry: &Dentry, bytes: Range<u64>) -> Option<u64> {
-    let is_full = aimed_at(kernel, dentry, DiskFault::Full).next().is_some();
-    let file = dentry.regular().filter(|_| is_full && bytes.end <= WHOLE_FILE.end)?;
-    file.content.borrow_mut().image.first_hole(bytes)
 }
 
 /// A file that is as it was installed stays readable, so that programs can still start.

@@ -1,0 +1,120 @@
+//! One account of a disk's room serves writes, mappings, installed files, names and wipes.
+
+use std::fs;
+use std::process::Command;
+
+use tidelock_tests::loop_disk::LoopDisk;
+use tidelock_tests::{Bench, execute};
+
+/// With `verity`, as in Linux 6.1, there are no large folios.
+const PLAIN_EXT4: [&str; 2] = ["-b4096", "-Overity"];
+
+/// A host whose `/data` starts as the folder `seed`, and that runs `process`.
+fn scenario(disk_size: &str, process: &str, faults: &str) -> String {
+    format!(
+        "general: {{ stop_time: 20s }}
+hosts: {{ db: {{ disk_size: {disk_size}, files: {{ /data: {{ bind: seed }} }}, processes: [{{ {process} }}] }} }}
+faults: [{faults}]\n"
+    )
+}
+
+#[test]
+fn random_calls_on_a_small_disk_end_as_on_ext4() {
+    let bench = Bench::with_program("room");
+    let _disk = LoopDisk::with_options(&bench.path("ext4"), "8M", &PLAIN_EXT4);
+    let mut all = String::new();
+    for seed in (1..=12).map(|seed| seed.to_string()) {
+        for old in ["seed/old", "ext4/data/old"] {
+            bench.write(old, [7; 3 * 4096]);
+        }
+        let native =
+            execute(Command::new(bench.path("room")).arg(bench.path("ext4/data")).arg(&seed));
+        let native = native.expect(0).stdout;
+        fs::remove_dir_all(bench.path("ext4/data")).unwrap();
+        // A host that may crash keeps copies, which must take no room.
+        for (name, faults) in [("calm", ""), ("frail", "{ do: crash, at: 19s }")] {
+            let (process, out) =
+                (format!("path: ./room, args: /data {seed}"), format!("{name}{seed}"));
+            bench.run(&scenario("1 MiB", &process, faults), &out, "").expect(0);
+            let simulated = bench.output(&out, "db", "stdout");
+            let difference =
+                simulated.lines().zip(native.lines()).find(|(ours, real)| ours != real);
+            assert_eq!((difference, simulated.len()), (None, native.len()), "{out}");
+        }
+        all += &native;
+    }
+    assert!(["SIGBUS", "No space", "Bad address"].iter().all(|end| all.contains(end)));
+}
+
+const PYTHON: &str = "path: python3, args: -IBu /scenario/main.py";
+
+fn with_python(program: &str) -> Bench {
+    let bench = Bench::default();
+    bench.write("main.py", format!("import mmap, os, time\n{program}"));
+    bench.write("seed/old", vec![7; 2 << 20]);
+    bench
+}
+
+#[test]
+fn a_direct_write_is_not_cut_short() {
+    let bench = with_python(
+        "os.write(os.open('x', os.O_CREAT | os.O_RDWR | os.O_DIRECT), mmap.mmap(-1, 2 << 20))",
+    );
+    bench.run(&scenario("1 MiB", PYTHON, ""), "run", "").expect(1).says("No space left");
+}
+
+#[test]
+fn a_store_into_a_hole_of_a_full_disk_is_a_bus_error_that_says_why() {
+    let bench = with_python(
+        "file = os.open('/data/table', os.O_CREAT | os.O_RDWR)
+os.ftruncate(file, 2 << 20)
+time.sleep(2)
+mmap.mmap(file, 0).write(bytes(2 << 20))",
+    );
+    let filled = bench.run(&scenario("1 MiB", PYTHON, ""), "small", "");
+    filled.expect(1).says("SIGBUS").says("had filled its `disk_size`");
+    let struck = |files| {
+        scenario("9 MiB", PYTHON, &format!("{{ do: disk_full, at: 1s, for: 5s, files: {files} }}"))
+    };
+    bench.run(&struck("/data/old"), "spared", "").expect(0);
+    bench.run(&struck("/data"), "struck", "").expect(1).says("SIGBUS").says("after: disk_error");
+    let allow = "host_option_defaults: { allow: [{ signal: SIGBUS, after: disk_error }] }";
+    bench.run(&(struck("/data") + allow), "allowed", "").expect(0);
+}
+
+#[test]
+fn installed_blocks_take_no_room_whatever_a_power_cut_undoes() {
+    let bench = with_python(
+        "print(os.statvfs('/').f_bavail)
+if os.path.exists('/data/old'):
+    file = os.open('/data/old', os.O_RDWR)
+    os.pwrite(file, os.pread(file, 1, 9999), 0)
+    os.fsync(file)
+    os.ftruncate(file, 1 << 20)
+    os.unlink('/data/old')
+time.sleep(99)",
+    );
+    let process = format!("{PYTHON}, expected_final_state: running");
+    let scenario = scenario("1 MiB, count: 30", &process, "{ do: crash, at: 1s, for: 1s }");
+    bench.run(&scenario, "run", "").expect(0);
+    for host in 0..30 {
+        assert_eq!(bench.output("run", &format!("db{host}"), "stdout"), "256\n256\n");
+    }
+}
+
+#[test]
+fn a_wipe_gives_all_room_back() {
+    let bench = with_python(
+        "print(os.statvfs('/').f_bavail)
+files = [os.open(name, os.O_CREAT | os.O_RDWR) for name in ['x', '/data/y', '/tmp/z']]
+os.unlink('/tmp/z')
+for file in files:
+    os.write(file, bytes(300_000))
+os.sync()
+time.sleep(99)",
+    );
+    let process = format!("{PYTHON}, expected_final_state: running");
+    let wipes = "{ do: wipe, at: 2s, for: 1s }, { do: wipe, at: 5s, for: 1s }";
+    bench.run(&scenario("1 MiB", &process, wipes), "run", "").expect(0);
+    assert_eq!(bench.output("run", "db", "stdout"), "256\n256\n256\n");
+}

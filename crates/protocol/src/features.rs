@@ -3,6 +3,7 @@
 
 use alloc::format;
 use alloc::string::String;
+use alloc::vec::Vec;
 
 use linux_raw_sys::errno::{EAFNOSUPPORT, EINVAL, ENOPROTOOPT, ENOTTY};
 use linux_raw_sys::net::{
@@ -164,4 +165,18 @@ pub fn is_known(call: &str, name: &str) -> bool {
     names_for(call).any(fits)
         || BY_PATH.contains(&call) && (has_prefix("/proc/") || has_prefix("/sys/"))
         || BY_NUMBER.contains(&call) && is_number
+}
+
+/// Returns the entries of `absent` with which a program does without `feature`. If programs ask for a feature by
+/// trying another part of it, which we have, that part must be absent too.
+pub fn entries_to_do_without(feature: &str) -> Vec<&str> {
+    match feature {
+        "process_vm_readv:other_process" => ["process_vm_readv", "process_vm_writev"].into(),
+        "connect:IPPROTO_SCTP"
+        | "sendmsg:IPPROTO_SCTP"
+        | "getsockopt:SOL_SCTP"
+        | "setsockopt:SOL_SCTP" => ["socket:IPPROTO_SCTP"].into(),
+        "sendmsg:MSG_ZEROCOPY" => ["setsockopt:SO_ZEROCOPY"].into(),
+        _ => [feature].into(),
+    }
 }

@@ -214,7 +214,8 @@ fn named_error(host: &str, summary: &HostSummary, stop: &Stop) -> Failure {
     if name == "UnsupportedSyscall" {
         text +=
             "\nIf the program can do without it, have it reported as absent, as by an older Linux:";
-        text += &format!("\n  host_option_defaults:\n    absent: [\"{feature}\"]");
+        let entries = tidelock_protocol::features::entries_to_do_without(feature).join("\", \"");
+        text += &format!("\n  host_option_defaults:\n    absent: [\"{entries}\"]");
         text += "\nAn entry of '*' does that for everything that would stop the run.";
     }
     if name == "MemoryLimit" {

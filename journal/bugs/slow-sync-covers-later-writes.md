@@ -4,7 +4,7 @@
 
 **Cause.** A call waited first, and then wrote back all that was dirty.
 
-**Fix.** A sync that must wait takes a copy of the file's dirty pages when it begins, and writes that. A list of pages would not do, since small records share one. `sync`, `syncfs` and writes with `O_SYNC` still have their whole effect after the wait.
+**Fix.** A sync that must wait takes a copy of the file's dirty pages when it begins, and writes that. A list of pages would not do, since small records share one. `sync`, `syncfs` and writes with `O_SYNC` were [mended later](slow-whole-sync-covers-later-writes.md).
 
 **Test.** `slow_syncs::what_is_written_while_a_sync_waits_may_be_lost`.
 

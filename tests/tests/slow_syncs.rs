@@ -103,3 +103,87 @@ faults: [{ do: slow_disk, at: 0s, latency: 1ms }, { do: crash, at: 20s, for: 1s 
     bench.run(scenario, "run", "").expect(0);
     assert_eq!(bench.output("run", "db", "stdout").trim(), "5000");
 }
+
+/// Begins a `sync` that takes a second, and meanwhile appends to its file and to another. After a power cut
+/// it prints what the two have.
+const OVERTAKEN: &str = "
+import ctypes, os, sys, threading, time
+if time.time() % 60 > 4:
+    print([open(name, 'rb').read().rstrip(bytes(1)).decode() for name in ['log', 'other']])
+    sys.exit()
+log, other = [os.open(name, os.O_CREAT | os.O_WRONLY | os.O_APPEND) for name in ['log', 'other']]
+os.sync()
+time.sleep(2)
+os.write(log, b'a')
+threading.Thread(target=lambda: SYNC).start()
+time.sleep(0.3)
+os.write(log, b'c')
+os.write(other, b'd')
+time.sleep(99)";
+
+#[test]
+fn no_kind_of_sync_saves_what_is_written_while_it_waits() {
+    for (sync, least) in [
+        ("os.sync()", "a"),
+        ("ctypes.CDLL(None).syncfs(log)", "a"),
+        ("os.write(os.open('log', os.O_WRONLY | os.O_APPEND | os.O_SYNC), b'b')", "ab"),
+        ("os.pwritev(log, [b'b'], -1, os.RWF_DSYNC)", "ab"),
+    ] {
+        let bench = Bench::default();
+        bench.write("log.py", OVERTAKEN.replace("SYNC", sync));
+        let scenario = "general: { stop_time: 9s }
+hosts: { db: { count: 120, processes: [{ path: python3, args: -IS /scenario/log.py }] } }
+faults: [{ do: slow_disk, at: 1s, latency: 1s }, { do: crash, at: 4s, for: 1s }]";
+        bench.run(scenario, "run", "").expect(0);
+        let left = Vec::from_iter(
+            (0..120).map(|host| bench.output("run", &format!("db{host}"), "stdout")),
+        );
+        assert!(
+            left.iter().all(|files| files.starts_with(&format!("['{least}"))),
+            "{sync}: {left:?}"
+        );
+        assert!(left.iter().any(|files| !files.contains('c')), "{sync}");
+        assert!(left.iter().any(|files| !files.contains('d')), "{sync}");
+    }
+}
+
+/// Copies 5 MiB in several ways, and prints how many seconds each takes. After a power cut it checks the copies.
+const COPIES: &str = "
+import os, time
+data = bytes(range(256)) * (5 << 12)
+if time.time() % 60 > 30:
+    print(all(open(name, 'rb').read() == data for name in '1245'))
+    exit()
+open('source', 'wb').write(data)
+ends = [(os.O_DIRECT, os.O_DIRECT), (os.O_DIRECT, os.O_SYNC), (0, os.O_DSYNC)]
+for name, (reading, writing) in enumerate(ends * 2):
+    source, sink = os.open('source', reading), os.open(str(name), os.O_CREAT | os.O_WRONLY | writing)
+    began = time.time()
+    done = os.copy_file_range(source, sink, 9 << 20) if name < 3 else os.sendfile(sink, source, None, 9 << 20)
+    assert done == len(data) == os.lseek(sink, 0, os.SEEK_CUR)
+    print(round(time.time() - began), end=' ', flush=True)
+time.sleep(99)";
+
+#[test]
+fn a_copy_waits_once_for_its_direct_ends_and_once_for_its_sync() {
+    let bench = Bench::default();
+    bench.write("copies.py", COPIES);
+    let scenario = "general: { stop_time: 40s }
+hosts: { db: { processes: [{ path: python3, args: -I /scenario/copies.py }] } }
+faults: [{ do: slow_disk, at: 0s, latency: 1s }, { do: crash, at: 9s, for: 25s }]";
+    bench.run(scenario, "run", "").expect(0);
+    assert_eq!(bench.output("run", "db", "stdout"), "1 2 1 1 2 1 True\n");
+}
+
+/// To compare the whole file at each sync would end the attempt with no result.
+#[test]
+fn a_sync_of_a_whole_mapping_compares_only_what_was_stored_into() {
+    let bench = Bench::default();
+    let syncs = [("memory.flush(start, 4096)", "memory.flush()"), ("5000", "16000")];
+    bench.write("pages.py", tidelock_tests::edited(PAGES, &syncs));
+    let scenario = "general: { stop_time: 30s, cpu_budget: 30s }
+hosts: { db: { processes: [{ path: python3, args: -I /scenario/pages.py }] } }
+faults: [{ do: crash, at: 20s, for: 1s }]";
+    bench.run(scenario, "run", "").expect(0);
+    assert_eq!(bench.output("run", "db", "stdout").trim(), "16000");
+}

@@ -132,6 +132,16 @@ impl Dentry {
         self.with_pages(|stored| stored.will_write(pages));
     }
 
+    /// A mapping may store into `pages` unseen, until they are written back.
+    pub fn allow_stores(&self, pages: Range<u64>) {
+        if self.is_on_disk() {
+            self.with_pages(|stored| {
+                stored.writable.insert(pages.clone());
+                stored.stored_into.insert(pages);
+            });
+        }
+    }
+
     /// The holes among `pages` get blocks, although they may never be touched.
     pub fn fill_holes(&self, pages: Range<u64>) {
         self.with_pages(|stored| stored.allocate_spare(pages));

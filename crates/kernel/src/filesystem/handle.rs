@@ -11,7 +11,7 @@ use super::content::Regular;
 use super::dentry::Dentry;
 use super::directory::Listed;
 use super::disk::faults::ErrorsSeen;
-use super::disk::{self, Integrity};
+use super::disk::{self, Integrity, Submitted};
 use super::image::PIECE_BYTES;
 use super::inode::Volume;
 use super::status::SECTOR_BYTES;
@@ -26,6 +26,8 @@ pub struct RegularHandle {
     dentry: Dentry,
     holds_assertions: bool,
     has_written: Cell<bool>,
+    /// Each write widens this to take in its bytes, for a caller that syncs them afterwards.
+    pub(super) written: Cell<Option<Range<u64>>>,
     /// See [`super::MappedFile`].
     pub(super) mappings: Cell<Weak<ErrorsSeen>>,
     pub errors_seen: ErrorsSeen,
@@ -106,9 +108,17 @@ impl RegularHandle {
             flags & O_ACCMODE != O_RDONLY && super::assertions::is_their_file(kernel, &dentry);
         let errors_seen = dentry.regular().map(|it| it.content.borrow().writeback_errors.sample());
         let errors_seen = errors_seen.unwrap_or_default();
-        let (has_written, mappings) = Default::default();
+        let (has_written, written, mappings) = Default::default();
         let volume_errors_seen = kernel.filesystem.disk_errors.sample();
-        Self { dentry, holds_assertions, has_written, mappings, errors_seen, volume_errors_seen }
+        Self {
+            dentry,
+            holds_assertions,
+            has_written,
+            written,
+            mappings,
+            errors_seen,
+            volume_errors_seen,
+        }
     }
 
     pub fn sync(
@@ -181,18 +191,32 @@ impl RegularHandle {
             Ok(taken)
         })?;
         self.regular().finish_change(kernel);
+        let (end, earlier) = (start + done, self.written.take().unwrap_or(start..start));
+        self.written.set(Some(earlier.start.min(start)..earlier.end.max(end)));
+        self.write_through(kernel, flags, start..end, Submitted::default())?;
+        // A write whose sync has failed leaves the position, so a retry goes to the same place.
+        advance(&mut kernel.files, file, transfer, start + done);
+        Ok(done)
+    }
+
+    /// Follows a write of `bytes`, and sends them to the device if `flags` ask for that.
+    pub(super) fn write_through(
+        &self,
+        kernel: &mut Kernel,
+        flags: u32,
+        bytes: Range<u64>,
+        submitted: Submitted,
+    ) -> Result<(), Errno> {
         if flags & O_DSYNC != 0 {
             let integrity =
                 if flags & O_SYNC == O_SYNC { Integrity::File } else { Integrity::Data };
             let synced =
-                disk::write_through(kernel, &self.dentry, start..start + done, Some(integrity));
+                disk::write_through(kernel, &self.dentry, bytes, Some(integrity), submitted);
             self.errors_seen.report(kernel, &self.dentry, synced)?;
         } else if flags & O_DIRECT != 0 {
-            disk::write_through(kernel, &self.dentry, start..start + done, None)?;
+            disk::write_through(kernel, &self.dentry, bytes, None, submitted)?;
         }
-        // A write whose sync has failed leaves the position, so a retry goes to the same place.
-        advance(&mut kernel.files, file, transfer, start + done);
-        Ok(done)
+        Ok(())
     }
 
     fn regular(&self) -> Regular<'_> {
@@ -215,7 +239,6 @@ impl Object for RegularHandle {
             self.check_alignment(kernel.files[file].flags, start, &transfer.buffer)?;
             disk::faults::before_read(kernel, &self.dentry)?;
             if is_direct {
-                disk::delays::wait_for(kernel, &self.dentry)?;
                 disk::write_back(kernel, &self.dentry, start..start + length)?;
             }
         }
@@ -236,9 +259,6 @@ impl Object for RegularHandle {
     }
 
     fn write(&self, kernel: &mut Kernel, file: FileId, transfer: &mut Transfer) -> SyscallResult {
-        if kernel.files[file].flags & (O_DSYNC | O_DIRECT) != 0 && transfer.buffer.remaining() > 0 {
-            disk::delays::wait_for(kernel, &self.dentry)?;
-        }
         let outcome = self.try_write(kernel, file, transfer);
         outcome.inspect_err(|_| texts::on_failed_write(kernel, &self.dentry, &transfer.buffer))
     }

@@ -41,6 +41,10 @@ pub struct Stored {
     pub opened: RangeSet<u64>,
     /// Stores until then may be unseen, though only into `pages`.
     pub unseen_until: Option<Instant>,
+    /// On the disk, the pages that some mapping may be able to store into unseen.
+    pub writable: RangeSet<u64>,
+    /// The pages that have been so since they were last compared with the device's.
+    pub stored_into: RangeSet<u64>,
 }
 
 /// Why a page has a block.
@@ -69,6 +73,8 @@ impl Stored {
             keeps_tail: false,
             opened: RangeSet::new(),
             unseen_until: None,
+            writable: RangeSet::new(),
+            stored_into: RangeSet::new(),
         }
     }
 
@@ -146,6 +152,19 @@ impl Stored {
             stored.spare.extend(stored.pages.gaps(&pages));
             stored.pages.insert(pages);
         });
+    }
+
+    /// Returns those of `pages` that mappings may have changed, and that aren't lost. The caller compares them.
+    pub fn take_stored_into(&mut self, pages: Range<u64>) -> Vec<Range<u64>> {
+        let within = |run| overlap(run, &pages);
+        let mut taken = Vec::new();
+        for run in self.stored_into.overlapping(&pages).filter_map(within) {
+            taken.extend(self.lost.gaps(&run));
+        }
+        self.stored_into.remove(pages.clone());
+        let writable = self.writable.overlapping(&pages);
+        self.stored_into.extend(writable.filter_map(|run| overlap(run, &pages)));
+        taken
     }
 
     /// Brings `pages` up to date.

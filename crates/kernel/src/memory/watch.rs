@@ -333,6 +333,7 @@ impl Watch {
         let pages = around.start.min(wanted.start)..around.end.max(wanted.end);
         platform.protect(pages.clone(), view.real_protection());
         let writable = if view.stores_into_file() { view.offsets(&pages) } else { 0..0 };
+        file.allow_stores(view.offsets(&pages));
         self.dirty.borrow_mut().insert(pages);
         let watch = self.clone();
         Box::new(move |kernel| {

@@ -125,7 +125,8 @@ pub(super) fn sync_range(
     if matches!(dentry.body, Body::Pseudo(_)) || !matches!(dentry.kind(), S_IFREG | S_IFDIR) {
         return Err(Errno::EINVAL.into());
     }
-    let _submitted = disk::delays::wait_to_sync(kernel, core::slice::from_ref(&dentry))?;
+    let _submitted =
+        disk::delays::wait_to_sync(kernel, core::slice::from_ref(&dentry), bytes.clone())?;
     match kernel.object_at::<filesystem::RegularHandle>(fd) {
         Ok((_, handle)) => handle.sync(kernel, bytes, integrity)?,
         Err(_) => disk::sync(kernel, &dentry, bytes, integrity)?,
@@ -142,8 +143,8 @@ fn fdatasync(kernel: &mut Kernel, fd: Fd) -> SyscallResult {
 }
 
 fn sync(kernel: &mut Kernel) -> SyscallResult {
-    disk::delays::wait(kernel, None)?;
-    disk::sync_all(kernel);
+    let submitted = disk::delays::wait_to_sync_all(kernel)?;
+    disk::sync_submitted(kernel, &submitted);
     Ok(0)
 }
 
@@ -151,13 +152,13 @@ fn syncfs(kernel: &mut Kernel, fd: Fd) -> SyscallResult {
     if filesystem::usable_node(kernel, fd)?.volume != Volume::Disk {
         return Ok(0);
     }
-    disk::delays::wait(kernel, None)?;
+    let submitted = disk::delays::wait_to_sync_all(kernel)?;
     if let Ok((_, handle)) = kernel.object_at::<filesystem::RegularHandle>(fd) {
-        disk::faults::sync_volume(kernel, &handle.volume_errors_seen)?;
+        disk::faults::sync_volume(kernel, &handle.volume_errors_seen, &submitted)?;
     } else if let Ok((_, handle)) = kernel.object_at::<filesystem::DirHandle>(fd) {
-        disk::faults::sync_volume(kernel, &handle.volume_errors_seen)?;
+        disk::faults::sync_volume(kernel, &handle.volume_errors_seen, &submitted)?;
     } else {
-        disk::faults::sync_volume(kernel, &Default::default())?;
+        disk::faults::sync_volume(kernel, &Default::default(), &submitted)?;
     }
     Ok(0)
 }
@@ -187,7 +188,11 @@ fn sync_file_range(
         0 => {}
         SYNC_FILE_RANGE_WRITE => disk::start_write_back(kernel, &dentry, span(offset, length)),
         _ => {
-            let _submitted = disk::delays::wait_to_sync(kernel, core::slice::from_ref(&dentry))?;
+            let _submitted = disk::delays::wait_to_sync(
+                kernel,
+                core::slice::from_ref(&dentry),
+                span(offset, length),
+            )?;
             let written = disk::write_back(kernel, &dentry, span(offset, length));
             match kernel.object_at::<filesystem::RegularHandle>(fd) {
                 Ok((_, handle)) => handle.errors_seen.report(kernel, &dentry, written)?,

@@ -296,7 +296,7 @@ fn msync(kernel: &mut Kernel, address: u64, length: usize, flags: u32) -> Syscal
         let end = written.clone().map(|(part, mapping)| mapping.offset_at(part.end)).max();
         let bytes = start.unwrap_or(0)..end.unwrap_or(0);
         let files = Vec::from_iter(written.filter_map(|(_, mapping)| mapping.dentry().cloned()));
-        _submitted = crate::filesystem::disk::delays::wait_to_sync_range(kernel, &files, bytes)?;
+        _submitted = crate::filesystem::disk::delays::wait_to_sync(kernel, &files, bytes)?;
     }
     for (part, mapping) in pieces {
         if flags & MS_INVALIDATE != 0 && mapping.vm_flags.contains(VmFlags::LOCKED) {

@@ -6,6 +6,7 @@ use linux_raw_sys::general::{
 
 use crate::file::splice::{Side, duplicate, pump};
 use crate::file::{Pipe, Transfer};
+use crate::filesystem::disk::transfers;
 use crate::filesystem::{self, Dentry, Volume};
 use crate::prelude::*;
 use crate::socket::Socket;
@@ -86,8 +87,17 @@ fn move_between(
         if let Some(socket) = kernel.files[source.file].object_as::<Socket>() {
             source.ready_bytes = socket.bytes_to_splice(kernel)?;
         }
-        let outcome = pump(kernel, source, sink, Buffer::MAX_BYTES.min(*bytes), done);
-        if !matches!(outcome, Err(Error::Block(_))) || signal::is_interrupted(kernel) {
+        let ends = (Some(source.file), Some(sink.file));
+        let outcome = transfers::with_delays(kernel, ends, |kernel| {
+            pump(kernel, source, sink, Buffer::MAX_BYTES.min(*bytes), done)
+        });
+        // Bytes that have been moved don't count while their sync lasts, or if it fails.
+        let is_over = match outcome {
+            Ok(_) => true,
+            Err(Error::Block(_)) => *done == 0 && signal::is_interrupted(kernel),
+            Err(_) => *done == 0,
+        };
+        if is_over {
             for (pointer, side) in offsets.iter().rev().zip([sink, source]) {
                 if pointer.is_null() && *done > 0 {
                     side.store_position(kernel)?;

@@ -7,6 +7,7 @@ use linux_raw_sys::general::{
 
 use super::texts;
 use crate::file::{EventFd, Facility, Transfer};
+use crate::filesystem::disk::transfers;
 use crate::ipc::mqueue::Queue;
 use crate::prelude::*;
 use crate::user::IoVec;
@@ -77,7 +78,12 @@ fn attempt(
     let open = &mut kernel.files[file];
     let (object, usual_flags) = (open.object.clone(), open.flags);
     open.flags |= file_flags(flags)?;
-    let outcome = match direction {
+    let ends = match direction {
+        _ if transfer.buffer.done() + transfer.buffer.remaining() == 0 => (None, None),
+        Read => (Some(file), None),
+        Write => (None, Some(file)),
+    };
+    let outcome = transfers::with_delays(kernel, ends, |kernel| match direction {
         Read => object.read(kernel, file, transfer),
         Write if texts::may_matter(kernel, fd) => {
             texts::follow_write(kernel, (fd, file), transfer, |kernel, transfer| {
@@ -85,7 +91,7 @@ fn attempt(
             })
         }
         Write => object.write(kernel, file, transfer),
-    };
+    });
     kernel.files[file].flags = usual_flags;
     outcome
 }

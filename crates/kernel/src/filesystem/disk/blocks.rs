@@ -129,23 +129,20 @@ impl Blocks {
         self.extents.get(&offset).is_some_and(|&state| state != State::Unwritten)
     }
 
-    /// Writes through a mapping can't be seen as they happen, so they are found by comparison.
+    /// Only a mapping's first store into a clean page is seen, so what it has changed is found by comparison.
     pub(super) fn find_mapped_writes(
         &mut self,
         kernel: &mut Kernel,
         cache: &mut Image,
         bytes: Range<u64>,
     ) -> Result<(), Errno> {
-        if cache.is_exposed() {
-            let pages = page_down(bytes.start)..page_up(bytes.end);
-            let Some(lost) = cache.lost().filter(|_| !pages.is_empty()) else {
-                return Ok(());
-            };
-            for pages in Vec::from_iter(lost.gaps(&pages)) {
-                // Each pass skips the zeros of its first image.
-                note_differences(kernel, cache, &mut self.image, pages.clone(), &mut self.dirty)?;
-                note_differences(kernel, &mut self.image, cache, pages, &mut self.dirty)?;
-            }
+        let pages = page_down(bytes.start)..page_up(bytes.end);
+        let Some(stored) = cache.written().filter(|_| !pages.is_empty()) else { return Ok(()) };
+        for pages in stored.take_stored_into(pages) {
+            self.submissions.on_dirtied(&pages);
+            // Each pass skips the zeros of its first image.
+            note_differences(kernel, cache, &mut self.image, pages.clone(), &mut self.dirty)?;
+            note_differences(kernel, &mut self.image, cache, pages, &mut self.dirty)?;
         }
         Ok(())
     }

@@ -1,8 +1,8 @@
 //! A slow or hung disk. It holds up the calls that wait for the device: syncs, and synchronous or direct
 //! transfers. All else is served by the page cache, and goes on.
 //!
-//! A call waits first and has its effect afterwards, so a power cut in the wait finds nothing of it done.
-//! But a sync of some files covers only what it had [submitted](super::submitted) when it began.
+//! A call waits first and has its effect on the device afterwards, so a power cut in the wait may find nothing
+//! of it done. But a sync covers only what it had [submitted](super::submitted) when it began.
 
 use core::ops::Range;
 
@@ -11,8 +11,9 @@ use tidelock_protocol::world::strike::Files;
 
 use super::faults::is_among;
 use super::submitted::Submitted;
-use super::{WHOLE_FILE, blocks};
+use super::{WHOLE_FILE, blocks, writeback};
 use crate::filesystem::dentry::Dentry;
+use crate::filesystem::inode::Inode;
 use crate::prelude::*;
 
 /// What a call remembers while it waits.
@@ -23,55 +24,51 @@ struct DeviceWait {
     submitted: Submitted,
 }
 
-/// Blocks for as long as the device takes over `files`. With `None`, the call is for the whole disk.
-#[inline]
-pub fn wait(kernel: &mut Kernel, files: Option<&[Dentry]>) -> Result<()> {
-    submit_and_wait(kernel, files, &[], 0..0).map(drop)
+/// What a call asks of the device.
+enum Request<'a> {
+    Transfer(&'a [Dentry]),
+    /// It reaches no further than these bytes in any of the files.
+    Sync(&'a [Dentry], Range<u64>),
+    SyncAll,
 }
 
-/// The same for a sync of `files`. The caller holds the result until it has synced them.
-#[inline]
-pub fn wait_to_sync(kernel: &mut Kernel, files: &[Dentry]) -> Result<Submitted> {
-    wait_to_sync_range(kernel, files, WHOLE_FILE)
+/// Blocks for as long as the device takes over a direct transfer to or from `files`.
+pub fn wait_to_transfer(kernel: &mut Kernel, files: &[Dentry]) -> Result<()> {
+    wait(kernel, Request::Transfer(files)).map(drop)
 }
 
-/// The same for a sync that reaches no further than `bytes` in any of `files`.
+/// The same for a sync of `bytes` in `files`. The caller holds the result until it has synced them.
 #[inline]
-pub fn wait_to_sync_range(
-    kernel: &mut Kernel,
-    files: &[Dentry],
-    bytes: Range<u64>,
-) -> Result<Submitted> {
-    submit_and_wait(kernel, Some(files), files, bytes)
+pub fn wait_to_sync(kernel: &mut Kernel, files: &[Dentry], bytes: Range<u64>) -> Result<Submitted> {
+    wait(kernel, Request::Sync(files, bytes))
 }
 
+/// The same for a sync of the whole disk.
+pub fn wait_to_sync_all(kernel: &mut Kernel) -> Result<Submitted> {
+    wait(kernel, Request::SyncAll)
+}
+
+/// Whether any call may have to wait. A call that has seen that outlasts the fault, so it stays true.
 #[inline]
-fn submit_and_wait(
-    kernel: &mut Kernel,
-    files: Option<&[Dentry]>,
-    synced: &[Dentry],
-    bytes: Range<u64>,
-) -> Result<Submitted> {
-    // A call that has begun to wait outlasts the fault, but then there is a channel.
-    if kernel.filesystem.device_channel.is_none() && kernel.disk_faults().next().is_none() {
-        return Ok(Submitted::default());
+pub fn are_possible(kernel: &mut Kernel) -> bool {
+    let is_delay = |fault: HostFault| fault.disk_fault().is_none();
+    if kernel.filesystem.device_channel.is_none() && kernel.disk_faults().any(is_delay) {
+        kernel.filesystem.device_channel = Some(kernel.waits.channel());
     }
-    wait_for_faults(kernel, files, synced, bytes)
+    kernel.filesystem.device_channel.is_some()
 }
 
-/// As [`wait`], for one file.
 #[inline]
-pub fn wait_for(kernel: &mut Kernel, file: &Dentry) -> Result<()> {
-    wait(kernel, Some(core::slice::from_ref(file)))
+fn wait(kernel: &mut Kernel, request: Request) -> Result<Submitted> {
+    if are_possible(kernel) { wait_for_faults(kernel, request) } else { Ok(Submitted::default()) }
 }
 
 #[inline(never)]
-fn wait_for_faults(
-    kernel: &mut Kernel,
-    files: Option<&[Dentry]>,
-    synced: &[Dentry],
-    bytes: Range<u64>,
-) -> Result<Submitted> {
+fn wait_for_faults(kernel: &mut Kernel, request: Request) -> Result<Submitted> {
+    let files = match request {
+        Request::Transfer(files) | Request::Sync(files, _) => Some(files),
+        Request::SyncAll => None,
+    };
     let faults = Vec::from_iter(kernel.disk_faults().filter(|fault| {
         let is_target = |file| is_among(&kernel.plan, file, fault.files());
         fault.disk_fault().is_none() && files.is_none_or(|files| files.iter().any(is_target))
@@ -89,14 +86,13 @@ fn wait_for_faults(
         if since < until {
             kernel.timers.arm(until, |kernel, _| wake_waiters(kernel), 0);
         }
-        let submitted =
-            submit(kernel, if since < until || is_hung { synced } else { &[] }, &bytes)?;
+        let must_wait = since < until || is_hung;
+        let submitted = if must_wait { submit(kernel, request)? } else { Submitted::default() };
         Ok(DeviceWait { since, until, submitted })
     };
     kernel.with_state(begin, |kernel, &mut DeviceWait { since, until, ref mut submitted }| {
         if kernel.now < until || is_hung {
-            let channel =
-                *kernel.filesystem.device_channel.get_or_insert_with(|| kernel.waits.channel());
+            let channel = kernel.filesystem.device_channel.expect("delays are possible");
             kernel.wait_on(channel, Events::OUT);
             return Err(Error::Block(Interruption::Killable));
         }
@@ -107,16 +103,20 @@ fn wait_for_faults(
     })
 }
 
-fn submit(kernel: &mut Kernel, files: &[Dentry], bytes: &Range<u64>) -> Result<Submitted, Errno> {
-    let mut submitted = Submitted::default();
-    for file in files {
-        blocks::edit(kernel, &file.inode(), |kernel, blocks, cache| {
-            blocks
-                .submit(kernel, cache, bytes.clone())
-                .map(|submission| submitted.0.push(submission))
+fn submit(kernel: &mut Kernel, request: Request) -> Result<Submitted, Errno> {
+    let (inodes, bytes): (Vec<Rc<Inode>>, _) = match request {
+        Request::Transfer(_) => return Ok(Submitted::default()),
+        Request::Sync(files, bytes) => (files.iter().map(Dentry::inode).collect(), bytes),
+        Request::SyncAll => (writeback::dirty_files(&kernel.filesystem), WHOLE_FILE),
+    };
+    let mut submissions = Vec::new();
+    for inode in &inodes {
+        blocks::edit(kernel, inode, |kernel, blocks, cache| {
+            submissions.push(blocks.submit(kernel, cache, bytes.clone())?);
+            Ok(())
         })?;
     }
-    Ok(submitted)
+    Ok(Submitted { submissions, files: Some(inodes.iter().map(Rc::downgrade).collect()) })
 }
 
 /// Has each waiting call see whether its wait is over.

@@ -10,7 +10,7 @@ use core::ops::Range;
 use tidelock_protocol::world::strike::Files;
 use tidelock_protocol::world::{DiskFault, HostFault, HostPlan};
 
-use super::{WHOLE_FILE, blocks};
+use super::{Submitted, WHOLE_FILE, blocks};
 use crate::filesystem::dentry::Dentry;
 use crate::filesystem::image::overlap;
 use crate::filesystem::inode::Volume;
@@ -144,11 +144,15 @@ fn lose(kernel: &mut Kernel, dentry: &Dentry, bytes: Range<u64>) -> Result<(), E
 }
 
 /// `syncfs`. It fails as a sync of each written file would, and also, once, if any other sync has.
-pub fn sync_volume(kernel: &mut Kernel, seen: &ErrorsSeen) -> Result<(), Errno> {
+pub fn sync_volume(
+    kernel: &mut Kernel,
+    seen: &ErrorsSeen,
+    submitted: &Submitted,
+) -> Result<(), Errno> {
     for file in struck_files(kernel, DiskFault::FailedSync) {
         lose(kernel, &file, WHOLE_FILE)?;
     }
-    super::sync_all(kernel);
+    super::sync_submitted(kernel, submitted);
     if !kernel.filesystem.disk_errors.tell(seen) {
         return Ok(());
     }

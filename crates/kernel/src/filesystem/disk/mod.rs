@@ -20,6 +20,7 @@ pub mod delays;
 pub mod faults;
 mod journal;
 mod submitted;
+pub mod transfers;
 mod writeback;
 
 use alloc::rc::Weak;
@@ -29,6 +30,7 @@ use tidelock_protocol::random::Random;
 use tidelock_protocol::world::DiskFault;
 
 use super::dentry::Dentry;
+use super::image::pages_around;
 use super::inode::{Inode, Volume};
 use crate::filesystem::{Filesystem, Mappings};
 use crate::memory_file::Extent;
@@ -39,6 +41,7 @@ use writeback::Flusher;
 pub(super) use blocks::Blocks;
 pub(super) use cut::cut_power;
 pub(super) use journal::Transactions;
+pub(super) use submitted::Submitted;
 
 /// Every offset that a file can have.
 pub const WHOLE_FILE: Range<u64> = 0..Extent::BYTES;
@@ -56,6 +59,8 @@ struct InFlight {
     bytes: Range<u64>,
     /// `None` for `O_DIRECT` alone, which commits nothing.
     integrity: Option<Integrity>,
+    /// What the write handed to a slow device.
+    submitted: Submitted,
 }
 
 /// How much a sync promises, in the terms of POSIX's "synchronized I/O completion".
@@ -250,7 +255,11 @@ pub fn sync(
 /// A guest has asked for writeback of `bytes`. Mappings are told on any host, since guests can see that.
 fn clean(kernel: &Kernel, dentry: &Dentry, bytes: Range<u64>) {
     if dentry.is_on_disk() && dentry.with_pages(|stored| stored.is_exposed) == Some(true) {
-        kernel.pages_cleaned(Some(dentry), bytes.start..bytes.end.min(Extent::BYTES));
+        let bytes = bytes.start..bytes.end.min(Extent::BYTES);
+        if !bytes.is_empty() {
+            dentry.with_pages(|stored| stored.writable.remove(pages_around(bytes.clone())));
+        }
+        kernel.pages_cleaned(Some(dentry), bytes);
     }
 }
 
@@ -278,6 +287,7 @@ pub(super) fn write_through(
     dentry: &Dentry,
     bytes: Range<u64>,
     integrity: Option<Integrity>,
+    submitted: Submitted,
 ) -> Result<(), Errno> {
     clean(kernel, dentry, bytes.clone());
     if integrity.is_some() {
@@ -288,7 +298,12 @@ pub(super) fn write_through(
     }
     if follows(&kernel.filesystem, dentry) {
         let inode = Rc::downgrade(&dentry.inode());
-        Disk::of(&mut kernel.filesystem).in_flight.push(InFlight { inode, bytes, integrity });
+        Disk::of(&mut kernel.filesystem).in_flight.push(InFlight {
+            inode,
+            bytes,
+            integrity,
+            submitted,
+        });
     }
     Ok(())
 }
@@ -299,7 +314,9 @@ pub(super) fn write_through(
 pub fn finish_writes(kernel: &mut Kernel) {
     let disk = kernel.filesystem.disk.as_mut();
     let Some(disk) = disk.filter(|disk| !disk.in_flight.is_empty()) else { return };
-    for InFlight { inode, bytes, integrity } in core::mem::take(&mut disk.in_flight) {
+    for InFlight { inode, bytes, integrity, submitted: _held } in
+        core::mem::take(&mut disk.in_flight)
+    {
         if let Some(inode) = inode.upgrade()
             && write_and_commit(kernel, &inode, bytes, integrity).is_err()
         {
@@ -309,9 +326,22 @@ pub fn finish_writes(kernel: &mut Kernel) {
 }
 
 pub fn sync_all(kernel: &mut Kernel) {
+    sync_submitted(kernel, &Submitted::default());
+}
+
+/// Completes a sync of the whole disk. One that has waited covers only what it had `submitted`.
+pub fn sync_submitted(kernel: &mut Kernel, submitted: &Submitted) {
     kernel.pages_cleaned(None, WHOLE_FILE);
-    if kernel.filesystem.disk.is_some() {
-        writeback::write_all(kernel);
-        journal::commit(kernel);
+    if kernel.filesystem.disk.is_none() {
+        return;
     }
+    match &submitted.files {
+        None => writeback::write_all(kernel),
+        Some(files) => {
+            for inode in files.iter().filter_map(Weak::upgrade) {
+                let _sync_cannot_fail = writeback::write(kernel, &inode, WHOLE_FILE);
+            }
+        }
+    }
+    journal::commit(kernel);
 }

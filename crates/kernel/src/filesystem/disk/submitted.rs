@@ -10,6 +10,7 @@ use core::ops::Range;
 use rangemap::RangeSet;
 
 use crate::filesystem::image::Image;
+use crate::filesystem::inode::Inode;
 use crate::prelude::*;
 
 pub(super) struct Submission {
@@ -17,7 +18,7 @@ pub(super) struct Submission {
     pub pages: RangeSet<u64>,
     /// Has their bytes, and the size that the file had.
     pub image: Image,
-    /// The pages that calls have written to since.
+    /// The pages that are known to have been written to since.
     pub rewritten: RangeSet<u64>,
     /// The wait is over, and the call goes on to have its effect.
     pub is_due: bool,
@@ -25,11 +26,15 @@ pub(super) struct Submission {
 
 /// The submissions of one call. They count for as long as the call holds this.
 #[derive(Default)]
-pub struct Submitted(pub(super) Vec<Rc<RefCell<Submission>>>);
+pub struct Submitted {
+    pub(super) submissions: Vec<Rc<RefCell<Submission>>>,
+    /// The files that they are of. It is `None` if the call has not had to wait.
+    pub(super) files: Option<Vec<Weak<Inode>>>,
+}
 
 impl Submitted {
     pub(super) fn into_due(self) -> Self {
-        self.0.iter().for_each(|submission| submission.borrow_mut().is_due = true);
+        self.submissions.iter().for_each(|submission| submission.borrow_mut().is_due = true);
         self
     }
 }

@@ -80,6 +80,11 @@ fn dirty_numbers(filesystem: &mut Filesystem) -> Vec<u64> {
     Disk::of(filesystem).flusher.dirty.keys().copied().collect()
 }
 
+pub fn dirty_files(filesystem: &Filesystem) -> Vec<Rc<Inode>> {
+    let files = filesystem.disk.iter().flat_map(|disk| disk.flusher.dirty.values());
+    files.filter_map(|file| file.inode.upgrade()).collect()
+}
+
 pub fn write_all(kernel: &mut Kernel) {
     dirty_numbers(&mut kernel.filesystem).into_iter().for_each(|number| expire(kernel, number));
 }

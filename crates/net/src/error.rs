@@ -18,6 +18,7 @@ pub enum Error {
     NetworkUnreachable = 101,
     ConnectionAborted = 103,
     ConnectionReset = 104,
+    NoBufferSpace = 105,
     AlreadyConnected = 106,
     NotConnected = 107,
     TimedOut = 110,

@@ -129,8 +129,8 @@ pub struct QueuedError {
 /// Who found a [`QueuedError`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Origin {
-    /// The `offender` sent the ICMP message, and is never mapped.
-    Icmp { offender: IpAddr, icmp_type: u8, code: u8 },
+    /// The `offender` sent the ICMP message, which came in `packet`, and is never mapped.
+    Icmp { offender: IpAddr, icmp_type: u8, code: u8, packet: Incoming },
     /// The stack itself, because the datagram was too long for this MTU.
     Local { mtu: u32 },
 }

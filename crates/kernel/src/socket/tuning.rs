@@ -27,7 +27,7 @@ impl Tunable {
     fn values(self) -> (u32, RangeInclusive<u32>) {
         match self {
             Self::MostBacklog => (4096, 0..=i32::MAX as u32),
-            Self::MostReceiveBuffer | Self::MostSendBuffer => (4 << 20, 4608..=i32::MAX as u32 / 2),
+            Self::MostReceiveBuffer | Self::MostSendBuffer => (212_992, 4608..=i32::MAX as u32 / 2),
             Self::Tcp(name) => options::tcp_values(name),
         }
     }

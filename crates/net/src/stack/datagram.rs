@@ -372,6 +372,10 @@ impl Stack {
         let is_looped = !to.is_multicast()
             || header.source.is_loopback()
             || self.sockets[id].options.multicast_loop.towards(to);
+        if route != Route::Link {
+            // Such a datagram leaves the send buffer at once.
+            self.announce_room(id);
+        }
         if is_looped && route == Route::Link && self.addresses.is_group(to) {
             self.loop_back(&header, parts);
         } else if !is_looped && route == Route::Loopback {
@@ -402,12 +406,19 @@ impl Stack {
     /// A datagram has gone onto the link.
     pub(super) fn refund(&mut self, charge: Charge) {
         match self.sockets.get_mut(charge.socket).map(Socket::receive_queue) {
-            Some(Ok((receive_queue, options))) if receive_queue.serial == charge.serial => {
+            Some(Ok((receive_queue, _))) if receive_queue.serial == charge.serial => {
                 receive_queue.sending_bytes -= charge.bytes;
-                let events = receive_queue.readiness(options) & Events::WRITABLE;
-                self.announce(charge.socket, events);
+                self.announce_room(charge.socket);
             }
             _ => self.output.orphaned_bytes -= u64::from(charge.bytes),
+        }
+    }
+
+    /// A datagram has left the send buffer, which is an event if that is now under half full.
+    fn announce_room(&mut self, id: SocketId) {
+        if let Ok((receive_queue, options)) = self.sockets[id].receive_queue() {
+            let events = receive_queue.readiness(options) & Events::WRITABLE;
+            self.announce(id, events);
         }
     }
 
@@ -488,6 +499,28 @@ impl Stack {
         }
     }
 
+    /// Returns what a socket may learn of a packet that has just come.
+    pub(super) fn incoming(
+        &self,
+        now: Instant,
+        header: &IpHeader,
+        source: SocketAddr,
+        length: usize,
+    ) -> Incoming {
+        let is_group = self.addresses.is_group(header.destination);
+        Incoming {
+            source,
+            destination: header.destination,
+            length,
+            traffic_class: header.traffic_class,
+            hop_limit: header.hop_limit,
+            loopback: self.is_looping_by_lo
+                || if is_group { header.source } else { header.destination }.is_loopback(),
+            dropped_before: 0,
+            arrival: now,
+        }
+    }
+
     pub(super) fn deliver(
         &mut self,
         now: Instant,
@@ -496,27 +529,15 @@ impl Stack {
         source: SocketAddr,
         payload: &[u8],
     ) {
-        let socket = &mut self.sockets[id];
-        let is_group = self.addresses.is_group(header.destination);
-        let source = socket.export(source);
-        let Ok((receive_queue, options)) = socket.receive_queue() else { return };
+        let incoming = self.incoming(now, header, self.sockets[id].export(source), payload.len());
+        let Ok((receive_queue, options)) = self.sockets[id].receive_queue() else { return };
         if !receive_queue.reserve(options, payload.len()) {
             receive_queue.dropped = receive_queue.dropped.wrapping_add(1);
             self.counters.towards(header.source).udp.rcvbuf_errors +=
                 u64::from(header.protocol == wire::UDP);
             return;
         }
-        let incoming = Incoming {
-            source,
-            destination: header.destination,
-            length: payload.len(),
-            traffic_class: header.traffic_class,
-            hop_limit: header.hop_limit,
-            loopback: self.is_looping_by_lo
-                || if is_group { header.source } else { header.destination }.is_loopback(),
-            dropped_before: receive_queue.dropped,
-            arrival: now,
-        };
+        let incoming = Incoming { dropped_before: receive_queue.dropped, ..incoming };
         receive_queue.received.push(incoming, &[payload]);
         if header.protocol == wire::UDP && !self.looping_lent.is_empty() {
             let (position, length) = (receive_queue.positions.end, payload.len() as u64);

@@ -21,6 +21,9 @@ const ALL_NODES: [IpAddr; 3] = [
     IpAddr::V6(Ipv6Addr::new(0xff02, 0, 0, 0, 0, 0, 0, 1)),
 ];
 
+/// How many IPv4 groups one socket may join: `net.ipv4.igmp_max_memberships`.
+const IGMP_MAX_MEMBERSHIPS: usize = 20;
+
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub struct Membership {
     group: IpAddr,
@@ -46,6 +49,10 @@ impl Stack {
         }
         if receive_queue.groups.contains(&Membership { group, interface }) {
             return Err(Error::AddressInUse);
+        }
+        let joined_v4 = receive_queue.groups.iter().filter(|joined| joined.group.is_ipv4());
+        if group.is_ipv4() && joined_v4.count() >= IGMP_MAX_MEMBERSHIPS {
+            return Err(Error::NoBufferSpace);
         }
         receive_queue.groups.push(Membership { group, interface });
         Ok(())

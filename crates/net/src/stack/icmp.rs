@@ -10,7 +10,7 @@ use super::input::reply_to;
 use super::ports::Claim;
 use crate::wire::icmp::version_of;
 use crate::wire::{self, DATAGRAM_HEADER_BYTES, IpHeader, u16_at};
-use crate::{Error, Events, Origin, Protocol, QueuedError, SocketId};
+use crate::{Error, Events, Incoming, Origin, Protocol, QueuedError, SocketId};
 
 pub fn protocol(address: IpAddr) -> u8 {
     version_of(address).protocol
@@ -99,7 +99,9 @@ impl Stack {
                 self.deliver(now, id, header, remote, message);
             }
         } else if kind == version.port_unreachable {
-            self.handle_unreachable(header.source, kind, body);
+            let packet =
+                self.incoming(now, header, SocketAddr::new(header.source, 0), message.len());
+            self.handle_unreachable(packet, kind, body);
         }
     }
 
@@ -114,7 +116,8 @@ impl Stack {
         self.emit(reply, [&version_of(source).echo_reply, &request[2..]], None);
     }
 
-    fn handle_unreachable(&mut self, offender: IpAddr, kind: [u8; 2], quoted: &[u8]) -> Option<()> {
+    fn handle_unreachable(&mut self, packet: Incoming, kind: [u8; 2], quoted: &[u8]) -> Option<()> {
+        let offender = packet.source.ip();
         let (header, datagram) =
             IpHeader::parse(quoted).filter(|(header, _)| header.protocol == wire::UDP)?;
         let (fields, payload) = datagram.split_at_checked(DATAGRAM_HEADER_BYTES)?;
@@ -130,7 +133,7 @@ impl Stack {
             is_connected.then_some(())?;
         } else if receive_queue.reserve(options, payload.len()) {
             let payload = payload.to_vec();
-            let origin = Origin::Icmp { offender, icmp_type, code };
+            let origin = Origin::Icmp { offender, icmp_type, code, packet };
             receive_queue.errors.push_back(QueuedError { error, origin, destination, payload });
         }
         socket.user_events.error = Some(error);

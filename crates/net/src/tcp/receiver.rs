@@ -12,6 +12,8 @@ use crate::{Error, Fault, Options};
 
 /// The last value of Linux's `tcp_rmem`.
 const MAX_BUFFER_BYTES: u32 = 6 << 20;
+/// No segment is longer, even on `lo`.
+const MAX_SEGMENT_BYTES: u32 = 64 << 10;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Arrival {
@@ -198,7 +200,9 @@ impl Receiver {
     }
 
     pub fn capacity_bytes(&self, options: &Options) -> u32 {
-        let for_low_water = options.receive_low_water_bytes.saturating_mul(2).min(MAX_BUFFER_BYTES);
+        // The window must stay open by more than a step until the mark is reached.
+        let mark = options.receive_low_water_bytes.min(MAX_BUFFER_BYTES / 2);
+        let for_low_water = (2 * mark).max((mark + mark.min(MAX_SEGMENT_BYTES)).div_ceil(3) * 4);
         options.receive_buffer_bytes.unwrap_or(self.tuning.buffer_bytes.max(for_low_water))
     }
 
@@ -218,7 +222,7 @@ impl Receiver {
     fn possible_wnd_end(&self, options: &Options, rcv_mss: u32) -> u64 {
         let space = self.space_bytes(options);
         let wnd_end = self.copied_seq + space;
-        let step = (space / 2).min(rcv_mss.into());
+        let step = window_step(space, rcv_mss);
         if wnd_end >= self.rcv_nxt + step { wnd_end.max(self.wnd_end) } else { self.wnd_end }
     }
 
@@ -238,8 +242,9 @@ impl Receiver {
     }
 
     /// Whether so little window is left that the reader must not wait for more.
-    pub fn is_nearly_full(&self, options: &Options) -> bool {
-        2 * self.unread_bytes() >= self.space_bytes(options)
+    pub fn is_nearly_full(&self, options: &Options, rcv_mss: u32) -> bool {
+        let space = self.space_bytes(options);
+        self.unread_bytes() + window_step(space, rcv_mss) >= space
     }
 
     /// How many bytes a read could give: those up to the urgent mark.
@@ -347,4 +352,9 @@ impl Receiver {
         urgent.taken = !peek;
         Ok(byte)
     }
+}
+
+/// Returns the smallest window that is worth offering, of a buffer that holds `space_bytes`.
+fn window_step(space_bytes: u64, rcv_mss: u32) -> u64 {
+    (space_bytes / 2).min(rcv_mss.into())
 }

@@ -205,7 +205,7 @@ impl Connection {
         let hidden = u64::from(self.receiver.is_at_mark() && !options.urgent_inline);
         let bytes = self.receiver.unread_bytes().saturating_sub(hidden);
         bytes >= options.receive_low_water_bytes.max(1).into()
-            || (bytes > 0 && self.receiver.is_nearly_full(options))
+            || (bytes > 0 && self.receiver.is_nearly_full(options, self.delayed_ack.rcv_mss))
     }
 
     /// As Linux's `tcp_poll`, but for a pending error.

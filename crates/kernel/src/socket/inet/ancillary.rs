@@ -1,7 +1,7 @@
 //! The control messages of datagrams: those that override a socket's options for one send, and
 //! those that tell a receiver what was in the headers.
 
-use core::net::{IpAddr, Ipv6Addr, SocketAddr};
+use core::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
 
 use linux_raw_sys::net::*;
 use tidelock_net::{self as net, Family, Origin};
@@ -139,15 +139,34 @@ pub(super) fn describe(
     control: &mut ControlWriter,
 ) {
     timestamps::stamp(kernel, settings, datagram.arrival, control);
+    if datagram.dropped_before != 0 && settings.is_on(SOL_SOCKET, SO_RXQ_OVFL) {
+        control.put(SOL_SOCKET, SO_RXQ_OVFL, &datagram.dropped_before);
+    }
+    let reply_source = match datagram.destination {
+        IpAddr::V4(own) if interfaces::owning(kernel, own.into()).is_some() => Some(own),
+        _ => interfaces::with_index(kernel, interface_of(datagram)).map(|interface| interface.v4),
+    };
+    describe_headers(kernel, inet, settings, (datagram, reply_source), control);
+}
+
+fn interface_of(datagram: &net::Incoming) -> u32 {
+    if datagram.loopback { LOOPBACK_INDEX } else { ETHERNET_INDEX }
+}
+
+/// `reply_source` is `ipi_spec_dst`, which Linux doesn't work out for an error.
+fn describe_headers(
+    kernel: &Kernel,
+    inet: &Inet,
+    settings: &Settings,
+    (datagram, reply_source): (&net::Incoming, Option<Ipv4Addr>),
+    control: &mut ControlWriter,
+) {
     let mut put = |level, option, kind, data: &[u8]| {
         if settings.is_on(level, option) {
             control.put(level, kind, data);
         }
     };
-    if datagram.dropped_before != 0 {
-        put(SOL_SOCKET, SO_RXQ_OVFL, SO_RXQ_OVFL, datagram.dropped_before.as_bytes());
-    }
-    let interface = if datagram.loopback { LOOPBACK_INDEX } else { ETHERNET_INDEX };
+    let interface = interface_of(datagram);
     let info = PacketInfoV6 { address: mapped(datagram.destination).octets(), interface };
     put(SOL_IPV6, IPV6_RECVPKTINFO, IPV6_PKTINFO, info.as_bytes());
 
@@ -155,9 +174,7 @@ pub(super) fn describe(
     let port = kernel.network.stack.local_address(inet.id).port();
     let original = address::encode(SocketAddr::new(datagram.destination, port));
     if let IpAddr::V4(destination) = datagram.destination {
-        let own = interfaces::with_index(kernel, interface).map_or(destination, |it| it.v4);
-        let is_own = interfaces::owning(kernel, destination.into()).is_some();
-        let local = if is_own { destination } else { own };
+        let local = reply_source.unwrap_or(Ipv4Addr::UNSPECIFIED);
         let info =
             PacketInfoV4 { interface, local: local.octets(), destination: destination.octets() };
         put(SOL_IP, IP_PKTINFO, IP_PKTINFO, info.as_bytes());
@@ -196,7 +213,28 @@ pub fn describe_connection(
     control.bytes
 }
 
-pub fn describe_error(family: Family, error: &net::QueuedError, control: &mut ControlWriter) {
+/// Writes the messages of an entry of the error queue. The error itself comes last.
+pub(super) fn describe_error(
+    kernel: &Kernel,
+    inet: &Inet,
+    settings: &Settings,
+    error: &net::QueuedError,
+    control: &mut ControlWriter,
+) {
+    let packet = if let Origin::Icmp { packet, .. } = &error.origin { Some(packet) } else { None };
+    timestamps::stamp(
+        kernel,
+        settings,
+        packet.map_or(kernel.now, |packet| packet.arrival),
+        control,
+    );
+    if let Some(packet) = packet {
+        describe_headers(kernel, inet, settings, (packet, None), control);
+    }
+    put_extended_error(inet.family, error, control);
+}
+
+fn put_extended_error(family: Family, error: &net::QueuedError, control: &mut ControlWriter) {
     const SO_EE_ORIGIN_LOCAL: u8 = 1;
     const SO_EE_ORIGIN_ICMP: u8 = 2;
     const SO_EE_ORIGIN_ICMP6: u8 = 3;
@@ -207,7 +245,7 @@ pub fn describe_error(family: Family, error: &net::QueuedError, control: &mut Co
     let mut extended = SockExtendedErr { errno: error.error as u32, ..SockExtendedErr::default() };
     match error.origin {
         Origin::Local { mtu } => (extended.origin, extended.info) = (SO_EE_ORIGIN_LOCAL, mtu),
-        Origin::Icmp { offender: ip, icmp_type, code } => {
+        Origin::Icmp { offender: ip, icmp_type, code, .. } => {
             extended.origin = if ip.is_ipv4() { SO_EE_ORIGIN_ICMP } else { SO_EE_ORIGIN_ICMP6 };
             (extended.icmp_type, extended.icmp_code) = (icmp_type, code);
             let ip = if family == Family::V6 { mapped(ip).into() } else { ip };

@@ -114,7 +114,7 @@ pub fn receive(
     message: &mut Incoming,
 ) -> Result<usize> {
     if message.flags.contains(MessageFlags::ERROR_QUEUE) {
-        return receive_error(kernel, inet, message);
+        return receive_error(kernel, inet, &socket.settings.borrow(), message);
     }
     if message.flags.contains(MessageFlags::OUT_OF_BAND) && inet.protocol != Protocol::Udp {
         return Err(Errno::EOPNOTSUPP.into());
@@ -132,11 +132,16 @@ pub fn receive(
     Ok(reported)
 }
 
-fn receive_error(kernel: &mut Kernel, inet: &Inet, message: &mut Incoming) -> Result<usize> {
+fn receive_error(
+    kernel: &mut Kernel,
+    inet: &Inet,
+    settings: &Settings,
+    message: &mut Incoming,
+) -> Result<usize> {
     let error = kernel.network.stack.take_queued_error(inet.id).ok_or(Errno::EAGAIN)?;
     message.source = address::encode(error.destination);
     message.result_flags |= MessageFlags::ERROR_QUEUE;
-    ancillary::describe_error(inet.family, &error, &mut message.control);
+    ancillary::describe_error(kernel, inet, settings, &error, &mut message.control);
     message.flags.remove(MessageFlags::TRUNCATED);
     Ok(message.put_datagram(&kernel.user, &error.payload)?)
 }

@@ -33,6 +33,10 @@ pub fn open(
     protocol: Protocol,
 ) -> Box<dyn Endpoint> {
     let id = kernel.network.stack.open(family, protocol);
+    if family == Family::V6 {
+        // Only `inet_create` turns `IP_MULTICAST_ALL` on.
+        kernel.network.stack.configure(kernel.now, id, |options| options.multicast_all.v4 = false);
+    }
     Inet { id, family, protocol }.attach(kernel, channel)
 }
 

@@ -116,6 +116,9 @@ fn get_v4(kernel: &mut Kernel, socket: &Socket, name: u32) -> Result<Option<Vec<
     Ok(Some(match name {
         IP_MTU => bytes_of(kernel.network.stack.path_mtu(id_of(socket))?.min(u16::MAX.into())),
         IP_OPTIONS => Vec::new(),
+        IP_MULTICAST_ALL => {
+            bytes_of(u32::from(kernel.network.stack.options(id_of(socket)).multicast_all.v4))
+        }
         IP_PKTOPTIONS => packet_options(kernel, socket, SOL_IP)?,
         IP_MULTICAST_IF => bytes_of(socket.settings.borrow().get(SOL_IP, name).unwrap_or(0)),
         _ => return Ok(None),

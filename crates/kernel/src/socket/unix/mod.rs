@@ -12,6 +12,7 @@ mod name;
 mod receive;
 mod send;
 mod system_log;
+mod truesize;
 
 use core::ops::{Index, IndexMut};
 
@@ -24,8 +25,6 @@ use crate::socket::Sockets;
 use ancillary::{Ancillary, Credentials, Owner};
 use name::{Key, Name};
 
-/// What Linux charges for a message besides its bytes.
-const MESSAGE_OVERHEAD_BYTES: usize = 768;
 /// Linux's `net.unix.max_dgram_qlen`, as systemd sets it.
 const MAX_QUEUED_DATAGRAMS: usize = 512;
 
@@ -93,6 +92,8 @@ struct Message {
     lent: tidelock_net::LentParts,
     /// How many of them a stream's reader has taken.
     consumed: usize,
+    /// What it takes of its sender's buffer.
+    cost_bytes: usize,
     sender: Channel,
     source: Name,
     arrival: Instant,
@@ -102,10 +103,6 @@ struct Message {
 impl Message {
     fn unread(&self) -> &[u8] {
         &self.bytes[self.consumed..]
-    }
-
-    fn cost_bytes(&self) -> usize {
-        self.bytes.len() + MESSAGE_OVERHEAD_BYTES
     }
 }
 

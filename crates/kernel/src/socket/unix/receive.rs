@@ -124,7 +124,7 @@ fn tell(
 fn discard_first(kernel: &mut Kernel, id: Channel) {
     let Some(message) = kernel.sockets.unix[id].queue.pop_front() else { return };
     if let Some(sender) = kernel.sockets.unix.get(message.sender) {
-        sender.sent_bytes -= message.cost_bytes();
+        sender.sent_bytes -= message.cost_bytes;
         if sender.is_writable() {
             kernel.notify(message.sender, Events::WRITABLE);
         }

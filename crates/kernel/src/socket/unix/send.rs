@@ -3,7 +3,7 @@
 use linux_raw_sys::net::{SOCK_DGRAM, SOCK_STREAM};
 
 use super::ancillary::{Ancillary, Credentials};
-use super::{Message, connection, garbage, name, system_log};
+use super::{Message, connection, garbage, name, system_log, truesize};
 use crate::prelude::*;
 use crate::socket::{MessageFlags, Outgoing, Socket};
 
@@ -117,10 +117,18 @@ fn deliver(
     }
     let state = &mut kernel.sockets.unix[sender];
     ancillary.files.iter().for_each(|&file| kernel.files.retain(file));
-    let source = state.name.clone();
-    let message =
-        Message { bytes, lent, consumed: 0, sender, source, arrival: kernel.now, ancillary };
-    state.sent_bytes += message.cost_bytes();
+    let (source, cost_bytes) = (state.name.clone(), truesize::of(state.kind, length));
+    let message = Message {
+        bytes,
+        lent,
+        consumed: 0,
+        cost_bytes,
+        sender,
+        source,
+        arrival: kernel.now,
+        ancillary,
+    };
+    state.sent_bytes += cost_bytes;
     kernel.sockets.unix[receiver].queue.push_back(message);
     kernel.notify(receiver, Events::READABLE);
     Ok(length)

@@ -333,3 +333,13 @@ fn a_small_disk_fills_up_and_the_failure_says_so() {
     failed.expect(1).says("a had filled its `disk_size` at");
     assert_eq!(bench.output("run", "a", "stdout"), "512,256\n4096\n");
 }
+
+#[test]
+fn a_faults_files_may_be_named_through_links() {
+    let script = "mkdir data /tmp/wal && ln -s /tmp/wal data/wal && ln -s loop data/loop && \
+                  echo > data/spared && ! echo > data/wal/1.log";
+    for files in ["data/wal", "'data/wal/*.log'", "[data/loop/x, data/wal/1.log]"] {
+        let faults = format!("\nfaults: [{{ do: io_error, at: 0s, files: {files} }}]");
+        Bench::default().run(&(shell_with("", script) + &faults), "run", "").expect(0);
+    }
+}

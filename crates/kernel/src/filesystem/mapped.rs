@@ -4,12 +4,13 @@
 use alloc::rc::Weak;
 use core::ops::Range;
 
-use linux_raw_sys::general::O_RDONLY;
+use linux_raw_sys::general::{IN_ACCESS, IN_OPEN, O_RDONLY};
 
 use super::dentry::Dentry;
 use super::disk::faults::ErrorsSeen;
 use super::disk::{self, Integrity};
 use super::handle::RegularHandle;
+use super::inotify;
 use crate::file::OpenFiles;
 use crate::memory_file::Extent;
 use crate::platform::Protection;
@@ -89,6 +90,17 @@ impl MappedFile {
         Self(shared)
     }
 
+    /// For a file that `execve` opens and reads. As in [`keep_open`], it has a description only if anything is watched.
+    pub(super) fn executed(kernel: &mut Kernel, dentry: &Dentry) -> Self {
+        let shared = Rc::new(ErrorsSeen::default());
+        inotify::happened(kernel, dentry, IN_OPEN);
+        inotify::happened(kernel, dentry, IN_ACCESS);
+        if !kernel.filesystem.watches.is_empty() {
+            open_for_mappings(kernel, dentry.clone(), Rc::downgrade(&shared));
+        }
+        Self(shared)
+    }
+
     /// `msync` is an `fdatasync` of a range, through the description that was mapped.
     pub fn sync(
         &self,
@@ -140,13 +152,18 @@ pub(super) fn reopen_mapped(kernel: &mut Kernel, watched: &Dentry) {
             || open.any(|(file, _)| MappedFile::of(&kernel.files, file).as_ref() == Some(&mapped));
         drop(open);
         if !is_open {
-            let handle = RegularHandle::new(kernel, dentry.clone(), O_RDONLY);
-            let file = kernel.files.open(Rc::new(handle), O_RDONLY);
-            dentry.opens.update(|opens| opens + 1);
-            kernel.files[file].dentry = Some(dentry);
-            kernel.filesystem.kept_open.0.push((file, weak));
+            open_for_mappings(kernel, dentry, weak);
         }
     }
+}
+
+/// Makes a read-only description that stays open for as long as these `mappings` last.
+fn open_for_mappings(kernel: &mut Kernel, dentry: Dentry, mappings: Weak<ErrorsSeen>) {
+    let handle = RegularHandle::new(kernel, dentry.clone(), O_RDONLY);
+    let file = kernel.files.open(Rc::new(handle), O_RDONLY);
+    dentry.opens.update(|opens| opens + 1);
+    kernel.files[file].dentry = Some(dentry);
+    kernel.filesystem.kept_open.0.push((file, mappings));
 }
 
 /// Follows whatever may have removed the last mapping of a file.
@@ -156,5 +173,5 @@ pub fn release_unmapped(kernel: &mut Kernel) {
     for (file, _) in Vec::from_iter(done) {
         kernel.release_file(file);
     }
-    super::inotify::end_unheld(kernel);
+    inotify::end_unheld(kernel);
 }

@@ -5,6 +5,7 @@ use linux_raw_sys::general::*;
 use super::dentry::Dentry;
 use super::handle::{DirHandle, PathHandle, RegularHandle};
 use super::inode::{Access, Body, Volume};
+use super::mapped::MappedFile;
 use super::names::{self, Shape};
 use super::pseudo::PseudoHandle;
 use super::walk::Walk;
@@ -171,8 +172,14 @@ impl OpenHow {
     }
 }
 
-/// Finds a program that the caller may run, heeding `AT_SYMLINK_NOFOLLOW` and `AT_EMPTY_PATH`.
-pub fn open_executable(kernel: &mut Kernel, fd: Fd, path: &[u8], flags: u32) -> Result<Dentry> {
+/// Finds a program that the caller may run, heeding `AT_SYMLINK_NOFOLLOW` and `AT_EMPTY_PATH`. It stays open
+/// while the second result is held.
+pub fn open_executable(
+    kernel: &mut Kernel,
+    fd: Fd,
+    path: &[u8],
+    flags: u32,
+) -> Result<(Dentry, MappedFile)> {
     let dentry = Walk::find(kernel, fd, path, flags)?;
     if dentry.kind() == S_IFLNK {
         return Err(Errno::ELOOP.into());
@@ -194,5 +201,6 @@ pub fn open_executable(kernel: &mut Kernel, fd: Fd, path: &[u8], flags: u32) -> 
     if kernel.context().call().is_some() {
         leases::await_break(kernel, &dentry, O_RDONLY)?;
     }
-    Ok(dentry)
+    let opened = MappedFile::executed(kernel, &dentry);
+    Ok((dentry, opened))
 }

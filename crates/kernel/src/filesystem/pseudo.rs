@@ -307,10 +307,13 @@ impl PseudoHandle {
     }
 
     /// Some of a process's files take hold of its memory, its mounts or its network when they are opened.
-    /// They then outlast it.
+    fn outlasts_process(&self) -> bool {
+        matches!(&*self.dentry.name(), b"auxv" | b"environ") || self.refusal_of_zombie().is_some()
+    }
+
+    /// Returns the error of opening one that needs what a zombie has given up. Those of its memory are just empty.
     fn refusal_of_zombie(&self) -> Option<Errno> {
         match &*self.dentry.name() {
-            b"auxv" | b"environ" | b"smaps_rollup" => Some(Errno::ESRCH),
             b"mounts" | b"mountinfo" | b"mountstats" => Some(Errno::EINVAL),
             _ => self.is_in(b"net").then_some(Errno::ENOENT),
         }
@@ -343,7 +346,7 @@ impl PseudoHandle {
     }
 
     fn compose(&self, kernel: &mut Kernel) -> Result<Vec<u8>> {
-        if self.pseudo.is_orphaned(kernel) && self.refusal_of_zombie().is_none() {
+        if self.pseudo.is_orphaned(kernel) && !self.outlasts_process() {
             return Err(if self.is_in(b"fdinfo") { Errno::ENOENT } else { Errno::ESRCH }.into());
         }
         if let Some(written) = kernel.filesystem.settings.get(&self.dentry.number) {

@@ -140,6 +140,7 @@ pub(super) fn admit(
         return Err(Errno::ENOMEM);
     }
     if commits_more {
+        super::measure_host(kernel, bytes - replaced_committed);
         kernel.on_memory_growth(committed);
     }
     if commits_more && committed > HOST_BYTES && kernel.process().is_alive() {

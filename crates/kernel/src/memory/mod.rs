@@ -57,6 +57,15 @@ pub fn aio_events(kernel: &Kernel) -> u64 {
     contexts.map(|context| context.requested as u64).sum()
 }
 
+/// Returns what the host's processes have committed together once they have `added_bytes` more, and notes
+/// that if it is a peak. As in `/proc`, what is committed counts as resident.
+pub fn measure_host(kernel: &mut Kernel, added_bytes: u64) -> u64 {
+    let committed = kernel.spaces.in_use().map(|(_, memory)| memory.committed_bytes());
+    let bytes = HOST_BYTES.min(committed.sum::<u64>() + added_bytes);
+    kernel.tasks.usage.peak_bytes = kernel.tasks.usage.peak_bytes.max(bytes);
+    bytes
+}
+
 /// A copy of this address space as it will be when the handler returns. Give it a thread.
 pub fn fork(kernel: &mut Kernel) -> SpaceId {
     growth::recall_rooms(kernel);
@@ -68,6 +77,7 @@ pub fn fork(kernel: &mut Kernel) -> SpaceId {
     copy.pins.clear();
     (copy.peak_mapped_bytes, copy.peak_committed_bytes) =
         (copy.mapped_bytes(), copy.committed_bytes());
+    measure_host(kernel, copy.committed_bytes());
     let work = advice::after_fork(&copy);
     let id = kernel.spaces.fork(copy);
     if let Some(work) = work {

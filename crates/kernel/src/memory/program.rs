@@ -69,10 +69,24 @@ pub fn prepare(
     directory: Fd,
     path: &[u8],
     at_flags: u32,
+    arguments: Vec<Vec<u8>>,
+    environment: Vec<Vec<u8>>,
+) -> Result<Program> {
+    let program = find(kernel, directory, path, at_flags, arguments, environment);
+    // This closes the scripts, and after a failure the other files too.
+    filesystem::release_unmapped(kernel);
+    program
+}
+
+fn find(
+    kernel: &mut Kernel,
+    directory: Fd,
+    path: &[u8],
+    at_flags: u32,
     mut arguments: Vec<Vec<u8>>,
     environment: Vec<Vec<u8>>,
 ) -> Result<Program> {
-    let mut dentry = filesystem::open_executable(kernel, directory, path, at_flags)?;
+    let (mut dentry, mut opened) = filesystem::open_executable(kernel, directory, path, at_flags)?;
     let is_by_descriptor = directory != Fd::WORKING_DIRECTORY && !path.starts_with(b"/");
     let path = if is_by_descriptor { path_through(directory, path) } else { path.to_vec() };
     if arguments.is_empty() {
@@ -87,7 +101,8 @@ pub fn prepare(
         if !head.starts_with(b"#!") {
             refuse_32_bit(&head)?;
             refuse_file_capabilities(kernel, &dentry)?;
-            let (main, linker) = read_binaries(kernel, &dentry)?;
+            let (mut main, linker) = read_binaries(kernel, &dentry)?;
+            main.file = main.file.through(Some(opened));
             let is_secure = false;
             return Ok(Program { dentry, arguments, environment, is_secure, path, main, linker });
         }
@@ -96,7 +111,8 @@ pub fn prepare(
             // The interpreter couldn't open the script.
             return Err(Errno::ENOENT.into());
         }
-        dentry = filesystem::open_executable(kernel, Fd::WORKING_DIRECTORY, &words[0], 0)?;
+        (dentry, opened) =
+            filesystem::open_executable(kernel, Fd::WORKING_DIRECTORY, &words[0], 0)?;
         arguments[0] = core::mem::replace(&mut script, words[0].clone());
         arguments.splice(..0, words);
     }
@@ -236,9 +252,10 @@ fn read_linker(
         return Err(Errno::EIO.into());
     }
     let path = text_of(bytes.strip_suffix(&[0]).ok_or(Errno::ENOEXEC)?);
-    let dentry = filesystem::open_executable(kernel, Fd::WORKING_DIRECTORY, path, 0)?;
+    let (dentry, opened) = filesystem::open_executable(kernel, Fd::WORKING_DIRECTORY, path, 0)?;
     if dentry.size() < size_of::<Header>() as u64 {
         return Err(Errno::EIO.into());
     }
-    read_binary(kernel, &dentry)
+    let linker = read_binary(kernel, &dentry)?;
+    Ok(linker.map(|Binary { image, file }| Binary { image, file: file.through(Some(opened)) }))
 }

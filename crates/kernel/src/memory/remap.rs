@@ -75,6 +75,8 @@ pub fn remap(
         install(kernel, added, moved);
     }
     if keeps_old {
+        // The real pages have moved away, so `install` must not count on them.
+        kernel.spaces.memory_here().clear(old.clone());
         install(kernel, old, mapping);
     } else {
         unmap(kernel, old);

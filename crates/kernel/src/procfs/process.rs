@@ -49,7 +49,7 @@ const COMMON: Table = &[
 /// What a process and its threads both have, and then the entries that are given.
 macro_rules! task {
     ($($more:expr),*) => {Dir(&[
-        ("auxv", Mode(0o400, &Private(&Composed(|kernel, subject| Ok(subject.memory(kernel)?.auxiliary_vector.as_bytes().into()))))),
+        ("auxv", Mode(0o400, &Private(&Composed(|kernel, subject| Ok(subject.memory(kernel).map(|memory| memory.auxiliary_vector.as_bytes().into()).unwrap_or_default()))))),
         ("children", Composed(children)),
         ("cmdline", Composed(command_line)),
         ("comm", Control(|kernel, subject| Ok([subject.thread(kernel)?.name.text(), b"\n"].concat()), rename)),

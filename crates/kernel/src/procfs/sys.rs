@@ -5,8 +5,9 @@ use super::Shape::{self, *};
 use super::{Series, Subject, Table, block, line, machine, network};
 use crate::filesystem::Volume;
 use crate::filesystem::device::FIRST_TERMINAL;
-use crate::memory::{HOST_BYTES, HOST_FREE_BYTES};
+use crate::memory::{HOST_BYTES, HOST_FREE_BYTES, measure_host};
 use crate::prelude::*;
+use crate::time::Clock;
 
 pub static TERMINALS: Shape = Dir(&[("", Each(OPEN_TERMINALS, &Device(FIRST_TERMINAL)))]);
 
@@ -162,7 +163,9 @@ const CONTROL_GROUP: Table = &[
     ("cpu.weight", Fixed("100")),
     ("cpuset.cpus.effective", ALL_PROCESSORS),
     ("cpuset.mems.effective", Fixed("0")),
-    ("memory.current", Fixed("0")),
+    ("cpu.stat", Composed(cpu_statistics)),
+    ("memory.current", Composed(|kernel, _| line(measure_host(kernel, 0)))),
+    ("memory.peak", Composed(peak_memory)),
     ("memory.high", Fixed("max")),
     ("memory.max", Fixed("max")),
     ("memory.swap.max", Fixed("max")),
@@ -170,6 +173,7 @@ const CONTROL_GROUP: Table = &[
     ("cgroup.procs", Composed(|kernel, _| members(kernel.tasks.processes().map(|(pid, _)| pid.0)))),
     ("cgroup.threads", Composed(|kernel, _| members(kernel.tasks.threads().map(|(tid, _)| tid.0)))),
     ("pids.current", Composed(|kernel, _| line(kernel.tasks.threads().len() + 1))),
+    ("pids.peak", Composed(|kernel, _| line(kernel.tasks.usage.peak_threads + 1))),
     ("memory.stat", Composed(memory_statistics)),
     (
         "",
@@ -179,10 +183,9 @@ const CONTROL_GROUP: Table = &[
                 "cgroup.max.descendants": "0", "cgroup.stat": "nr_descendants 0\nnr_dying_descendants 0",
                 "cgroup.subtree_control": "", "cgroup.type": "domain", "cpu.idle": "0", "cpu.max.burst": "0",
                 "cpu.weight.nice": "0", "cpuset.cpus": "", "cpuset.mems": "",
-                "cpu.stat": "usage_usec 0\nuser_usec 0\nsystem_usec 0\nnr_periods 0\nnr_throttled 0\nthrottled_usec 0",
                 "memory.events": "low 0\nhigh 0\nmax 0\noom 0\noom_kill 0", "memory.low": "0",
-                "memory.min": "0", "memory.oom.group": "0", "memory.peak": "0", "memory.swap.current": "0",
-                "memory.swap.high": "max", "pids.events": "max 0", "pids.peak": "0",
+                "memory.min": "0", "memory.oom.group": "0", "memory.swap.current": "0",
+                "memory.swap.high": "max", "pids.events": "max 0",
             }
         }),
     ),
@@ -252,9 +255,25 @@ fn members(ids: impl Iterator<Item = u32>) -> Result<Vec<u8>> {
     Ok([1].into_iter().chain(ids).map(|id| format!("{id}\n")).collect::<String>().into())
 }
 
-fn memory_statistics(_: &mut Kernel, _: Subject) -> Result<Vec<u8>> {
+fn cpu_statistics(kernel: &mut Kernel, _: Subject) -> Result<Vec<u8>> {
+    let living = kernel.tasks.threads().map(|(tid, _)| kernel.clock(Clock::ThreadCpu(tid)));
+    let micros =
+        living.fold(kernel.tasks.usage.ended_threads_time, |sum, time| sum + time).as_micros();
+    line(format_args!(
+        "usage_usec {micros}\nuser_usec {micros}\nsystem_usec 0\nnr_periods 0\nnr_throttled 0\nthrottled_usec 0"
+    ))
+}
+
+fn peak_memory(kernel: &mut Kernel, _: Subject) -> Result<Vec<u8>> {
+    measure_host(kernel, 0);
+    line(kernel.tasks.usage.peak_bytes)
+}
+
+fn memory_statistics(kernel: &mut Kernel, _: Subject) -> Result<Vec<u8>> {
     const NAMES: &str = "anon file kernel kernel_stack pagetables sock shmem file_mapped file_dirty \
         file_writeback swapcached inactive_anon active_anon inactive_file active_file unevictable \
         slab_reclaimable slab_unreclaimable slab pgfault pgmajfault";
-    Ok(NAMES.split(' ').map(|name| format!("{name} 0\n")).collect::<String>().into())
+    let used_bytes = measure_host(kernel, 0);
+    let value = |name| if matches!(name, "anon" | "active_anon") { used_bytes } else { 0 };
+    Ok(NAMES.split(' ').map(|name| format!("{name} {}\n", value(name))).collect::<String>().into())
 }

@@ -42,6 +42,15 @@ pub struct Tasks {
     futexes: futex::Futexes,
     keyrings: keyrings::Keyrings,
     names: UtsNames,
+    pub usage: GroupUsage,
+}
+
+/// What the host's one control group remembers of its tasks, since the boot.
+#[derive(Default)]
+pub struct GroupUsage {
+    pub ended_threads_time: Span,
+    pub peak_threads: usize,
+    pub peak_bytes: u64,
 }
 
 /// What `uname` reports, of that which can be changed.
@@ -61,6 +70,7 @@ impl Tasks {
             has_timer_slack: false,
             futexes: futex::Futexes::default(),
             keyrings: keyrings::Keyrings::default(),
+            usage: GroupUsage::default(),
             names: UtsNames { host: host_name.into(), domain: b"(none)".into() },
         }
     }
@@ -139,6 +149,8 @@ impl Tasks {
     pub fn add_thread(&mut self, tid: Tid, thread: impl Into<Box<Thread>>) {
         assert!(self.thread(tid).is_none(), "a thread's id is in use");
         self.threads.insert(tid, thread);
+        let threads = self.threads().len();
+        self.usage.peak_threads = self.usage.peak_threads.max(threads);
     }
 
     pub fn remove_thread(&mut self, tid: Tid) -> Box<Thread> {

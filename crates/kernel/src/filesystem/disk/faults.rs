@@ -14,7 +14,6 @@ use super::{Submitted, WHOLE_FILE, blocks};
 use crate::filesystem::dentry::Dentry;
 use crate::filesystem::image::overlap;
 use crate::filesystem::inode::Volume;
-use crate::filesystem::logs;
 use crate::filesystem::mapped::Mappings;
 use crate::filesystem::persistence::all_dentries;
 use crate::prelude::*;
@@ -67,11 +66,8 @@ pub fn is_among(plan: &HostPlan, dentry: &Dentry, files: Files) -> bool {
 
 /// The same, given the `patterns` of `files`.
 pub fn is_named(dentry: &Dentry, files: Files, patterns: &[String]) -> bool {
-    let matches = |dentry: Dentry| {
-        let path = dentry.path();
-        patterns.iter().any(|pattern| logs::matches(pattern, &path))
-    };
-    dentry.volume == Volume::Disk && (files == Files::ALL || dentry.ancestry().any(matches))
+    dentry.volume == Volume::Disk
+        && (files == Files::ALL || super::patterns::name(patterns, dentry))
 }
 
 /// The faults of one `kind` that are in force for `dentry`.

@@ -19,6 +19,7 @@ mod cut;
 pub mod delays;
 pub mod faults;
 mod journal;
+mod patterns;
 mod submitted;
 pub mod transfers;
 mod writeback;

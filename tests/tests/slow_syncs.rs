@@ -187,3 +187,16 @@ faults: [{ do: crash, at: 20s, for: 1s }]";
     bench.run(scenario, "run", "").expect(0);
     assert_eq!(bench.output("run", "db", "stdout").trim(), "16000");
 }
+
+#[test]
+fn a_name_that_is_made_while_its_directorys_sync_waits_may_be_lost() {
+    let bench = Bench::default();
+    let script = "test -e early && exec ls; touch early; sync . & sleep 0.3; touch late; sleep 99";
+    let scenario = format!(
+        "general: {{ stop_time: 9s }}
+hosts: {{ db: {{ count: 60, processes: [{{ path: sh, args: [-c, '{script}'] }}] }} }}
+faults: [{{ do: slow_disk, at: 0s, latency: 1s }}, {{ do: crash, at: 2s, for: 1s }}]"
+    );
+    bench.run(&scenario, "run", "").expect(0);
+    assert!((0..60).any(|host| bench.output("run", &format!("db{host}"), "stdout") == "early\n"));
+}

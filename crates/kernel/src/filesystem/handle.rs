@@ -126,8 +126,9 @@ impl RegularHandle {
         kernel: &mut Kernel,
         bytes: Range<u64>,
         integrity: Integrity,
+        submitted: &Submitted,
     ) -> Result<(), Errno> {
-        let synced = disk::sync(kernel, &self.dentry, bytes, integrity);
+        let synced = disk::sync(kernel, &self.dentry, bytes, integrity, submitted);
         self.errors_seen.report(kernel, &self.dentry, synced)
     }
 
@@ -193,7 +194,7 @@ impl RegularHandle {
         self.regular().finish_change(kernel);
         let (end, earlier) = (start + done, self.written.take().unwrap_or(start..start));
         self.written.set(Some(earlier.start.min(start)..earlier.end.max(end)));
-        self.write_through(kernel, flags, start..end, Submitted::default())?;
+        self.write_through(kernel, flags, start..end, &Submitted::default())?;
         // A write whose sync has failed leaves the position, so a retry goes to the same place.
         advance(&mut kernel.files, file, transfer, start + done);
         Ok(done)
@@ -205,7 +206,7 @@ impl RegularHandle {
         kernel: &mut Kernel,
         flags: u32,
         bytes: Range<u64>,
-        submitted: Submitted,
+        submitted: &Submitted,
     ) -> Result<(), Errno> {
         if flags & O_DSYNC != 0 {
             let integrity =

@@ -107,8 +107,9 @@ impl MappedFile {
         kernel: &mut Kernel,
         dentry: &Dentry,
         bytes: Range<u64>,
+        submitted: &disk::Submitted,
     ) -> Result<(), Errno> {
-        let synced = disk::sync(kernel, dentry, bytes, Integrity::Data);
+        let synced = disk::sync(kernel, dentry, bytes, Integrity::Data, submitted);
         self.0.report(kernel, dentry, synced)
     }
 }

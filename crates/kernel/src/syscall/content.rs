@@ -125,11 +125,11 @@ pub(super) fn sync_range(
     if matches!(dentry.body, Body::Pseudo(_)) || !matches!(dentry.kind(), S_IFREG | S_IFDIR) {
         return Err(Errno::EINVAL.into());
     }
-    let _submitted =
+    let submitted =
         disk::delays::wait_to_sync(kernel, core::slice::from_ref(&dentry), bytes.clone())?;
     match kernel.object_at::<filesystem::RegularHandle>(fd) {
-        Ok((_, handle)) => handle.sync(kernel, bytes, integrity)?,
-        Err(_) => disk::sync(kernel, &dentry, bytes, integrity)?,
+        Ok((_, handle)) => handle.sync(kernel, bytes, integrity, &submitted)?,
+        Err(_) => disk::sync(kernel, &dentry, bytes, integrity, &submitted)?,
     }
     Ok(0)
 }

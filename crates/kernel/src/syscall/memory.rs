@@ -289,14 +289,14 @@ fn msync(kernel: &mut Kernel, address: u64, length: usize, flags: u32) -> Syscal
         return Err(Errno::EINVAL.into());
     }
     let pieces = kernel.spaces.memory_here().pieces(pages.clone());
-    let _submitted;
+    let mut submitted = Default::default();
     if flags & MS_SYNC != 0 {
         let written = pieces.iter().filter(|(_, mapping)| mapping.writes_through());
         let start = written.clone().map(|(part, mapping)| mapping.offset_at(part.start)).min();
         let end = written.clone().map(|(part, mapping)| mapping.offset_at(part.end)).max();
         let bytes = start.unwrap_or(0)..end.unwrap_or(0);
         let files = Vec::from_iter(written.filter_map(|(_, mapping)| mapping.dentry().cloned()));
-        _submitted = crate::filesystem::disk::delays::wait_to_sync(kernel, &files, bytes)?;
+        submitted = crate::filesystem::disk::delays::wait_to_sync(kernel, &files, bytes)?;
     }
     for (part, mapping) in pieces {
         if flags & MS_INVALIDATE != 0 && mapping.vm_flags.contains(VmFlags::LOCKED) {
@@ -307,7 +307,7 @@ fn msync(kernel: &mut Kernel, address: u64, length: usize, flags: u32) -> Syscal
             && let (Some(dentry), Some(file)) = (mapping.dentry(), mapping.file())
         {
             let offsets = mapping.offset_at(part.start)..mapping.offset_at(part.end);
-            file.sync(kernel, dentry, offsets)?;
+            file.sync(kernel, dentry, offsets, &submitted)?;
         }
     }
     kernel.spaces.memory_here().require_mapped(pages)?;

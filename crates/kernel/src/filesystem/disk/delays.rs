@@ -116,7 +116,8 @@ fn submit(kernel: &mut Kernel, request: Request) -> Result<Submitted, Errno> {
             Ok(())
         })?;
     }
-    Ok(Submitted { submissions, files: Some(inodes.iter().map(Rc::downgrade).collect()) })
+    let files = inodes.iter().map(|inode| (inode.number, Rc::downgrade(inode))).collect();
+    Ok(Submitted { submissions, files, since: Some(kernel.now) })
 }
 
 /// Has each waiting call see whether its wait is over.

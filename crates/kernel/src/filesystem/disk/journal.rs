@@ -2,7 +2,7 @@
 //! what undoes it. A commit only has to forget them.
 
 use super::blocks::{self, FileSnapshot};
-use super::{Disk, Integrity};
+use super::{Disk, Integrity, Submitted};
 use crate::filesystem::dentry::Dentry;
 use crate::filesystem::inode::{Attributes, Body, Inode};
 use crate::prelude::*;
@@ -107,6 +107,25 @@ pub fn commit(kernel: &mut Kernel) {
     let ended = core::mem::take(journal);
     journal.commits = ended.commits + 1;
     ended.timer.inspect(|&timer| kernel.timers.cancel(timer));
+}
+
+/// Commits for a sync. One that has waited needs what came before it, and the blocks of the files that it had
+/// `submitted`. What follows the last of those stays in the running transaction.
+pub fn commit_for(kernel: &mut Kernel, submitted: &Submitted) {
+    let Some(since) = submitted.since else { return commit(kernel) };
+    let records = &mut Disk::of(&mut kernel.filesystem).journal.records;
+    let is_submitted = |inode: &Inode| submitted.files.contains_key(&inode.number);
+    let is_needed = |record: &&Record| match &record.undo {
+        Undo::Blocks(_) => is_submitted(&record.inode),
+        // The pages of a file that was removed meanwhile were never written, so it must not come back.
+        Undo::Name { child: Some(old), .. } => is_submitted(old) && old.dentries.get() == 0,
+        _ => false,
+    };
+    let until = records.iter().rfind(is_needed).map_or(since, |record| record.at.max(since));
+    match records.iter().position(|record| record.at > until) {
+        Some(first_left) => drop(records.drain(..first_left)),
+        None => commit(kernel),
+    }
 }
 
 /// Ends the running transaction as if it had committed just before `first_lost`. The dentries of the

@@ -42,7 +42,7 @@ use writeback::Flusher;
 pub(super) use blocks::Blocks;
 pub(super) use cut::cut_power;
 pub(super) use journal::Transactions;
-pub(super) use submitted::Submitted;
+pub use submitted::Submitted;
 
 /// Every offset that a file can have.
 pub const WHOLE_FILE: Range<u64> = 0..Extent::BYTES;
@@ -60,8 +60,6 @@ struct InFlight {
     bytes: Range<u64>,
     /// `None` for `O_DIRECT` alone, which commits nothing.
     integrity: Option<Integrity>,
-    /// What the write handed to a slow device.
-    submitted: Submitted,
 }
 
 /// How much a sync promises, in the terms of POSIX's "synchronized I/O completion".
@@ -247,10 +245,11 @@ pub fn sync(
     dentry: &Dentry,
     bytes: Range<u64>,
     integrity: Integrity,
+    submitted: &Submitted,
 ) -> Result<(), Errno> {
     clean(kernel, dentry, bytes.clone());
     faults::before_sync(kernel, dentry, bytes.clone())?;
-    write_and_commit(kernel, &dentry.inode(), bytes, Some(integrity))
+    complete(kernel, &dentry.inode(), bytes, Some(integrity), submitted)
 }
 
 /// A guest has asked for writeback of `bytes`. Mappings are told on any host, since guests can see that.
@@ -270,25 +269,36 @@ pub(super) fn write_and_commit(
     bytes: Range<u64>,
     integrity: Option<Integrity>,
 ) -> Result<(), Errno> {
+    complete(kernel, inode, bytes, integrity, &Submitted::default())
+}
+
+/// The same for a caller that may have waited for what it had `submitted`.
+fn complete(
+    kernel: &mut Kernel,
+    inode: &Rc<Inode>,
+    bytes: Range<u64>,
+    integrity: Option<Integrity>,
+    submitted: &Submitted,
+) -> Result<(), Errno> {
     if !follows(&kernel.filesystem, inode) {
         return Ok(());
     }
     writeback::write(kernel, inode, bytes)?;
     let Some(integrity) = integrity else { return Ok(()) };
     if inode.is_dir() || Disk::of(&mut kernel.filesystem).journal.holds(inode, integrity) {
-        journal::commit(kernel);
+        journal::commit_for(kernel, submitted);
     }
     Ok(())
 }
 
-/// The caller has written `bytes` with `O_DSYNC` or `O_SYNC`, or else with `O_DIRECT`. They reach the
-/// device only by [`finish_writes`], so a power cut that comes in the call finds them dirty.
+/// The caller has written `bytes` with `O_DSYNC` or `O_SYNC`, or else with `O_DIRECT`. Unless it has waited
+/// for them, they reach the device only by [`finish_writes`], so a power cut that comes in the call finds them dirty.
 pub(super) fn write_through(
     kernel: &mut Kernel,
     dentry: &Dentry,
     bytes: Range<u64>,
     integrity: Option<Integrity>,
-    submitted: Submitted,
+    submitted: &Submitted,
 ) -> Result<(), Errno> {
     clean(kernel, dentry, bytes.clone());
     if integrity.is_some() {
@@ -297,14 +307,12 @@ pub(super) fn write_through(
     if dentry.volume == Volume::Disk {
         kernel.on_synchronous_write();
     }
+    if submitted.has_waited() {
+        return complete(kernel, &dentry.inode(), bytes, integrity, submitted);
+    }
     if follows(&kernel.filesystem, dentry) {
         let inode = Rc::downgrade(&dentry.inode());
-        Disk::of(&mut kernel.filesystem).in_flight.push(InFlight {
-            inode,
-            bytes,
-            integrity,
-            submitted,
-        });
+        Disk::of(&mut kernel.filesystem).in_flight.push(InFlight { inode, bytes, integrity });
     }
     Ok(())
 }
@@ -315,9 +323,7 @@ pub(super) fn write_through(
 pub fn finish_writes(kernel: &mut Kernel) {
     let disk = kernel.filesystem.disk.as_mut();
     let Some(disk) = disk.filter(|disk| !disk.in_flight.is_empty()) else { return };
-    for InFlight { inode, bytes, integrity, submitted: _held } in
-        core::mem::take(&mut disk.in_flight)
-    {
+    for InFlight { inode, bytes, integrity } in core::mem::take(&mut disk.in_flight) {
         if let Some(inode) = inode.upgrade()
             && write_and_commit(kernel, &inode, bytes, integrity).is_err()
         {
@@ -336,13 +342,11 @@ pub fn sync_submitted(kernel: &mut Kernel, submitted: &Submitted) {
     if kernel.filesystem.disk.is_none() {
         return;
     }
-    match &submitted.files {
-        None => writeback::write_all(kernel),
-        Some(files) => {
-            for inode in files.iter().filter_map(Weak::upgrade) {
-                let _sync_cannot_fail = writeback::write(kernel, &inode, WHOLE_FILE);
-            }
-        }
+    if !submitted.has_waited() {
+        writeback::write_all(kernel);
     }
-    journal::commit(kernel);
+    for inode in submitted.files.values().filter_map(Weak::upgrade) {
+        let _sync_cannot_fail = writeback::write(kernel, &inode, WHOLE_FILE);
+    }
+    journal::commit_for(kernel, submitted);
 }

@@ -28,11 +28,17 @@ pub(super) struct Submission {
 #[derive(Default)]
 pub struct Submitted {
     pub(super) submissions: Vec<Rc<RefCell<Submission>>>,
-    /// The files that they are of. It is `None` if the call has not had to wait.
-    pub(super) files: Option<Vec<Weak<Inode>>>,
+    /// The files that they are of, by inode number.
+    pub(super) files: BTreeMap<u64, Weak<Inode>>,
+    /// When the call began to wait, if it had to.
+    pub(super) since: Option<Instant>,
 }
 
 impl Submitted {
+    pub(super) fn has_waited(&self) -> bool {
+        self.since.is_some()
+    }
+
     pub(super) fn into_due(self) -> Self {
         self.submissions.iter().for_each(|submission| submission.borrow_mut().is_due = true);
         self

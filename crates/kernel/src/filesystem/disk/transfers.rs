@@ -90,7 +90,7 @@ fn write_and_sync(
     let Stage::Syncing(moved) = stage else { unreachable!("the bytes have been moved") };
     let dentry = kernel.files[sink].dentry.clone();
     let submitted = delays::wait_to_sync(kernel, dentry.as_slice(), moved.written.clone())?;
-    let synced = handle.write_through(kernel, moved.flags, moved.written.clone(), submitted);
+    let synced = handle.write_through(kernel, moved.flags, moved.written.clone(), &submitted);
     // A write whose sync has failed leaves the position, so a retry goes to the same place.
     if synced.is_err() && kernel.files[sink].position == moved.positions.end {
         kernel.files[sink].position = moved.positions.start;

@@ -6,7 +6,7 @@ Writes, `fallocate`, mappings, installed files and the fault `disk_full` each ha
 Every change to a file's blocks measures its charge before and after, so no caller adds or subtracts by itself.
 
 **The oracle.** `tests/programs/room.c` makes 400 random calls with seven blocks free, on a host and on a real ext4 image. Every result, size, count of sectors and count of free blocks must be equal.
-The image has no large folios, which Linux 6.1 lacks too. It showed one thing that nobody had expected: a write that fails beyond the end also frees the blocks that `fallocate` had set aside there.
+The image has no large folios, which Linux 6.1 lacks too. It showed one thing that nobody had expected: a write that fails beyond the end also frees the blocks that `fallocate` had set aside there, and may then succeed with them.
 
 | question | options | choice |
 |---|---|---|

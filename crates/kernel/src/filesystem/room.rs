@@ -127,7 +127,8 @@ impl Regular<'_> {
     }
 
     /// Returns where a write of `wanted` ends, or fails if nothing fits. ext4 takes it a page at a time, or whole
-    /// if it `is_direct`. When it refuses a piece that would grow the file, it frees all blocks beyond the end.
+    /// if it `is_direct`. When it refuses a piece that would grow the file, it frees all blocks beyond the end,
+    /// and then tries a page again.
     pub(super) fn end_of_write(
         self,
         kernel: &mut Kernel,
@@ -147,6 +148,9 @@ impl Regular<'_> {
             && self.dentry.with_pages(|stored| stored.pages.overlaps(&beyond)) == Some(true)
         {
             self.erase(kernel, beyond)?;
+            if !is_direct {
+                return self.end_of_write(kernel, wanted, is_direct);
+            }
         }
         end.ok_or(Errno::ENOSPC)
     }

@@ -82,6 +82,7 @@ int main(int count, char **arguments) {
     memset(bytes, 1, MOST);
     for (int place = 0; place < FILES; place++) files[place] = open(names[place], O_CREAT | O_RDWR, 0600);
     int filler = open("filler", O_CREAT | O_WRONLY, 0600);
+    syncfs(filler);
     for (long end = 0; free_blocks() > FREE_BLOCKS; end += PAGE)
         if (fallocate(filler, 0, end, PAGE)) return 2;
     for (int number = 0; number < STEPS; number++) {

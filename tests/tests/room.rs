@@ -21,16 +21,18 @@ faults: [{faults}]\n"
 #[test]
 fn random_calls_on_a_small_disk_end_as_on_ext4() {
     let bench = Bench::with_program("room");
-    let _disk = LoopDisk::with_options(&bench.path("ext4"), "8M", &PLAIN_EXT4);
+    // In memory, its thousands of syncs are quick.
+    let memory = tempfile::tempdir_in("/dev/shm").unwrap();
+    let _disk = LoopDisk::with_options(&memory.path().join("ext4"), "8M", &PLAIN_EXT4);
+    let (data, old) = (memory.path().join("ext4/data"), [7; 3 * 4096]);
+    bench.write("seed/old", old);
     let mut all = String::new();
     for seed in (1..=12).map(|seed| seed.to_string()) {
-        for old in ["seed/old", "ext4/data/old"] {
-            bench.write(old, [7; 3 * 4096]);
-        }
+        fs::create_dir(&data).unwrap();
+        fs::write(data.join("old"), old).unwrap();
         let native =
-            execute(Command::new(bench.path("room")).arg(bench.path("ext4/data")).arg(&seed));
-        let native = native.expect(0).stdout;
-        fs::remove_dir_all(bench.path("ext4/data")).unwrap();
+            execute(Command::new(bench.path("room")).arg(&data).arg(&seed)).expect(0).stdout;
+        fs::remove_dir_all(&data).unwrap();
         // A host that may crash keeps copies, which must take no room.
         for (name, faults) in [("calm", ""), ("frail", "{ do: crash, at: 19s }")] {
             let (process, out) =

@@ -62,7 +62,7 @@ pub fn aio_events(kernel: &Kernel) -> u64 {
 pub fn measure_host(kernel: &mut Kernel, added_bytes: u64) -> u64 {
     let committed = kernel.spaces.in_use().map(|(_, memory)| memory.committed_bytes());
     let bytes = HOST_BYTES.min(committed.sum::<u64>() + added_bytes);
-    kernel.tasks.usage.peak_bytes = kernel.tasks.usage.peak_bytes.max(bytes);
+    kernel.tasks.usage().peak_bytes = kernel.tasks.usage().peak_bytes.max(bytes);
     bytes
 }
 

@@ -79,7 +79,7 @@ pub(super) fn close_descriptors(kernel: &mut Kernel, pid: Pid, is_doomed: impl F
 pub(super) fn remove_thread(kernel: &mut Kernel, tid: Tid) {
     leave_address_space(kernel, tid);
     let (pid, time) = (kernel.pid(), kernel.clock(Clock::ThreadCpu(tid)));
-    kernel.tasks.usage.ended_threads_time += time;
+    kernel.tasks.usage().ended_threads_time += time;
     let process = kernel.process();
     process.ended_threads_time += time;
     process.threads.retain(|&other| other != tid);

@@ -173,7 +173,7 @@ const CONTROL_GROUP: Table = &[
     ("cgroup.procs", Composed(|kernel, _| members(kernel.tasks.processes().map(|(pid, _)| pid.0)))),
     ("cgroup.threads", Composed(|kernel, _| members(kernel.tasks.threads().map(|(tid, _)| tid.0)))),
     ("pids.current", Composed(|kernel, _| line(kernel.tasks.threads().len() + 1))),
-    ("pids.peak", Composed(|kernel, _| line(kernel.tasks.usage.peak_threads + 1))),
+    ("pids.peak", Composed(|kernel, _| line(kernel.tasks.usage().peak_threads + 1))),
     ("memory.stat", Composed(memory_statistics)),
     (
         "",
@@ -256,9 +256,9 @@ fn members(ids: impl Iterator<Item = u32>) -> Result<Vec<u8>> {
 }
 
 fn cpu_statistics(kernel: &mut Kernel, _: Subject) -> Result<Vec<u8>> {
+    let ended = kernel.tasks.usage().ended_threads_time;
     let living = kernel.tasks.threads().map(|(tid, _)| kernel.clock(Clock::ThreadCpu(tid)));
-    let micros =
-        living.fold(kernel.tasks.usage.ended_threads_time, |sum, time| sum + time).as_micros();
+    let micros = living.fold(ended, |sum, time| sum + time).as_micros();
     line(format_args!(
         "usage_usec {micros}\nuser_usec {micros}\nsystem_usec 0\nnr_periods 0\nnr_throttled 0\nthrottled_usec 0"
     ))
@@ -266,7 +266,7 @@ fn cpu_statistics(kernel: &mut Kernel, _: Subject) -> Result<Vec<u8>> {
 
 fn peak_memory(kernel: &mut Kernel, _: Subject) -> Result<Vec<u8>> {
     measure_host(kernel, 0);
-    line(kernel.tasks.usage.peak_bytes)
+    line(kernel.tasks.usage().peak_bytes)
 }
 
 fn memory_statistics(kernel: &mut Kernel, _: Subject) -> Result<Vec<u8>> {

@@ -42,7 +42,7 @@ pub struct Tasks {
     futexes: futex::Futexes,
     keyrings: keyrings::Keyrings,
     names: UtsNames,
-    pub usage: GroupUsage,
+    usage: GroupUsage,
 }
 
 /// What the host's one control group remembers of its tasks, since the boot.
@@ -100,6 +100,10 @@ impl Tasks {
 
     pub fn names(&mut self) -> &mut UtsNames {
         &mut self.names
+    }
+
+    pub fn usage(&mut self) -> &mut GroupUsage {
+        &mut self.usage
     }
 
     /// Those of process 1.

@@ -48,6 +48,24 @@ static void *hold_lock_mostly(void *delay) {
     }
 }
 
+// Looks for a job under a spinlock.
+static void *contend(void *unused) {
+    for (;; __sync_lock_release(&is_locked)) {
+        while (__sync_lock_test_and_set(&is_locked, 1)) {}
+        if (turn) abort();
+    }
+}
+
+// The count never shows in a register.
+static void hand_over_unseen(long count) {
+    rounds = count;
+    __asm__ volatile("1: movq $1, %0; 2: cmpq $0, %0; jne 2b; decq %1; jnz 1b" : "+m"(turn), "+m"(rounds));
+}
+
+static void *make_jobs(void *period_us) {
+    for (;; rounds++) usleep((long)period_us + rand() % 100);
+}
+
 static void start(void *(*body)(void *), long argument) {
     pthread_create(&(pthread_t){0}, 0, body, (void *)argument);
 }
@@ -72,8 +90,22 @@ static void count_until_signal(void) {
     while (!is_signalled) compute(1000);
 }
 
+// Waits for each job with a delay loop, and soon afterwards enters the kernel, in one of several ways.
+static void *serve_jobs(void *delay) {
+    for (long done = 0;; done++) {
+        while (rounds == done)
+            for (volatile long left = (long)delay; left--;) {}
+        if (done % 3 == 0) compute(1);
+        if (done % 4 == 0) write(1, ".", 1);
+        if (done % 4 == 1) nanoseconds();
+        if (done % 4 == 2) __builtin_ia32_rdtsc();
+    }
+}
+
 static void take_step(char letter, long count) {
     switch (letter) {
+    case 'L': start(contend, 0); break;
+    case 'N': hand_over_unseen(count); break;
     case 'a': abort();
     case 'b': start(back_off, count); break;
     case 'c': while (count--) nanoseconds(); break;
@@ -90,12 +122,14 @@ static void take_step(char letter, long count) {
     case 'n': for (; count; count--) for (turn = count; turn;) {} break;
     case 'o': dprintf(1, "at %ld\n", nanoseconds()); break;
     case 'p': for (volatile long left = count; left--;) poll(0, 0, 0); break;
+    case 'q': start(make_jobs, count); break;
     case 'r': recv(bound_socket(), &(char){0}, 1, 0); break;
     case 's': usleep(count); break;
     case 't': start(yield_for_ever, count); break;
     case 'u': while (count--) for (turn = 1; turn;) {} break;
     case 'v': is_locked = 1; break;
     case 'w': pause(); break;
+    case 'x': start(serve_jobs, count); break;
     case 'y': for (volatile long left = count; left--;) sched_yield(); break;
     case 'z': {
         static char zeros[1 << 20];

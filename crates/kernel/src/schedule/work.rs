@@ -126,10 +126,13 @@ impl ThreadContext {
         work.remainder = (scaled % speed) as u64;
     }
 
-    /// It will come to the call at these registers again, once it has paid.
+    /// It will come to the call at these registers again, once it has paid. The horizon may be the only reason, so
+    /// coming back must be no work. That ends a retry, whose steps would charge the call's instruction again.
     pub fn postpone_call(&mut self, registers: &Registers) {
         self.interrupt(registers);
-        self.work().postponed_call = Some(registers.rip);
+        let work = self.work();
+        work.postponed_call = Some(registers.rip);
+        work.slice = work.slice.map(|slice| Slice { is_retry: false, ..slice });
     }
 
     /// Its slice has ended with these registers, perhaps in the middle of an unlocked `update`.
@@ -255,6 +258,8 @@ impl Scheduler {
             self.take_debt();
             self.stay_busy_until(now + debt);
         }
+        // Coming back to a postponed call is a step, so this must be one too.
+        self.steps += 1;
         let work = self.current().work();
         (work.slice, work.postponed_call, work.repeats, work.slices) = (None, None, 0, 0);
         Some(now + debt)

@@ -99,3 +99,16 @@ fn the_note_on_a_spinner_names_the_line_that_slows_it() {
     let ended = Bench::with_program("scripted_job").run(&run, "run", "");
     ended.expect(0).says("was spinning on sched_yield").says("`execution: native`");
 }
+
+/// Proving it idle takes as much real time as polling for some 7 ms.
+#[test]
+fn a_poller_with_much_memory_naps_only_where_that_pays() {
+    let bench = Bench::with_program("hoarder");
+    for (period_us, wanted_calls) in [(1_000, 1_900_000..2_000_000), (50_000, 0..100_000)] {
+        let server = daemon(&format!("64 poll {period_us}")).replace("scripted_job", "hoarder");
+        let run = format!("run{period_us}");
+        bench.run(&scenario(200_000_000, &server, "{ path: 'true' }"), &run, "").expect(0);
+        let calls = bench.json(&format!("{run}/stats.json"))["syscalls"].as_u64().unwrap();
+        assert!(wanted_calls.contains(&calls), "{period_us} µs: {calls} calls");
+    }
+}

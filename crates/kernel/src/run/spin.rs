@@ -18,9 +18,6 @@ const FRAMES_BYTES: usize = 512;
 /// Larger mappings are left out of a hash. Reading a hole in shared memory fills it.
 const MAX_PRIVATE_BYTES: u64 = 1 << 30;
 const MAX_SHARED_BYTES: u64 = 16 << 20;
-/// How much memory may be hashed for each call in vain.
-const BYTES_A_CALL: u64 = 16 << 10;
-const MAX_FAILED_PROOFS: u32 = 24;
 /// What an emulated instruction that only computes weighs when it is counted.
 const EMULATED_WORK: u64 = 128;
 const NAP: Span = Span::from_millis(100);
@@ -40,6 +37,7 @@ impl Kernel {
         // A loop whose memory changes may be a job that polls between the parts of its work.
         let Some(proof) = self.prove_idle() else { return };
         if !self.context().idleness().has_polled {
+            self.context().parking.proofs = Default::default();
             self.scheduler.park(Cycle::default(), self.now, &mut self.recorder, &mut self.timers);
         } else if self.scheduler.do_neighbours_agree(proof) {
             self.scheduler.nap(self.now, self.now + NAP, &mut self.timers);
@@ -60,30 +58,32 @@ impl Kernel {
     /// Called at the end of each idle round. Now and then it compares the thread's whole state with
     /// what that was a round before.
     fn prove_idle(&mut self) -> Option<Proof> {
-        let failures = self.context().parking.failed_proofs;
         let quiet = &mut self.context().idleness().quiet;
         if quiet.proof.is_some() {
             return quiet.proof;
         }
-        let (before, affordable) =
-            (quiet.whole_state.take(), (quiet.calls * BYTES_A_CALL) >> failures);
+        let (before, calls) = (quiet.whole_state.take(), quiet.calls);
+        let affordable = match before {
+            None => self.context().parking.proofs.affordable_bytes(calls),
+            Some(_) => u64::MAX,
+        };
         if before.is_none() && self.spaces.memory_here().committed_bytes() > affordable {
             return None;
         }
         let parts = self.hashable_memory(affordable)?;
-        let (memory, r11) = (self.hash_memory(parts), self.context().registers.r11);
+        if before.is_none() {
+            let bytes = parts.iter().map(|part| part.end - part.start).sum();
+            self.context().parking.proofs.spend(bytes);
+        }
+        let memory = self.hash_pages(parts).fold(0, u64::wrapping_add);
+        let r11 = self.context().registers.r11;
         let cpu = self.cpu_state();
         let extra = cpu.extra.as_ref().map_or(0, |extra| xxh3_64(&**extra));
         let words = [memory, r11, cpu.fs_base, cpu.gs_base, extra];
         let state = xxh3_64_with_seed(&cpu.xsave, xxh3_64(words.as_bytes()));
-        let (context, is_proved) = (self.context(), before == Some(state));
-        match before {
-            None => context.idleness().quiet.whole_state = Some(state),
-            Some(_) if is_proved => context.parking.failed_proofs = 0,
-            Some(_) => context.parking.failed_proofs = MAX_FAILED_PROOFS.min(failures + 1),
-        }
+        self.context().idleness().quiet.whole_state = before.is_none().then_some(state);
         let is_shared = self.spaces.memory_here().iter().any(|(_, it)| it.is_shared_memory());
-        let proof = is_proved.then_some(Proof { memory, is_shared })?;
+        let proof = (before == Some(state)).then_some(Proof { memory, is_shared })?;
         self.scheduler.note_proof(proof);
         Some(proof)
     }
@@ -103,21 +103,14 @@ impl Kernel {
         parts.collect()
     }
 
-    /// A sum over the words that aren't zero.
-    fn hash_memory(&self, parts: Vec<Range<u64>>) -> u64 {
-        let (mut sum, mut words) = (0_u64, vec![0_u64; PAGE_BYTES as usize / 8]);
+    /// Returns a hash of the address and the bytes of each page that isn't all zeros.
+    fn hash_pages(&self, parts: Vec<Range<u64>>) -> impl Iterator<Item = u64> + use<> {
+        let (platform, mut words) = (self.platform, vec![0_u64; PAGE_BYTES as usize / 8]);
         let pages = parts.into_iter().flat_map(|part| part.step_by(PAGE_BYTES as usize));
-        for page in pages {
-            let is_read = self.platform.read(page, words.as_mut_bytes()).is_ok();
-            if !is_read || words.iter().fold(0, |any, word| any | word) == 0 {
-                continue;
-            }
-            for (address, &word) in (page..).step_by(8).zip(&words) {
-                if word != 0 {
-                    sum = sum.wrapping_add(xxh3_64([address, word].as_bytes()));
-                }
-            }
-        }
-        sum
+        pages.filter_map(move |page| {
+            platform.read(page, words.as_mut_bytes()).ok()?;
+            let has_data = words.iter().fold(0, |any, word| any | word) != 0;
+            has_data.then(|| xxh3_64([page, xxh3_64(words.as_bytes())].as_bytes()))
+        })
     }
 }

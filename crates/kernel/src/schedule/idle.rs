@@ -180,7 +180,11 @@ impl Scheduler {
         self.nap_ends.insert(end, tid);
         self.napping.push((tid, end));
         timers.arm(end, |_, _| {}, 0);
-        self.rest(now, move |kernel| kernel.scheduler.current().pace.note_nap(kernel.now - now));
+        self.rest(now, move |kernel| {
+            let (time, context) = (kernel.now - now, kernel.scheduler.current());
+            context.pace.note_nap(time);
+            context.parking.proofs.earn(time);
+        });
     }
 }
 

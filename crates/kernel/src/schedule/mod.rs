@@ -13,6 +13,7 @@ mod detached;
 mod idle;
 mod pace;
 mod park;
+mod proof_budget;
 mod recent;
 mod round;
 mod spaces;

@@ -28,7 +28,7 @@ use crate::prelude::*;
 pub const CALL_COST: Span = Span::from_nanos(1_000);
 pub const CLOCK_READ_COST: Span = Span::from_nanos(50);
 /// Linux is hardly ever quicker than these.
-const POLL_COST: Span = Span::from_nanos(100);
+pub(super) const POLL_COST: Span = Span::from_nanos(100);
 const CLOCK_POLL_COST: Span = Span::from_nanos(25);
 /// So many polls after any progress cost what other calls do. Ordinary programs make a few, and the times in
 /// their traces then stay easy to compress.

@@ -11,6 +11,7 @@
 use tidelock_protocol::counted::{Changes, Cycle};
 
 use super::pace::CALL_COST;
+use super::proof_budget::ProofBudget;
 use super::{Scheduler, ThreadContext};
 use crate::prelude::*;
 use crate::recorder::Recorder;
@@ -44,8 +45,7 @@ pub struct Parking {
     activity: u64,
     /// Fingerprints of the registers with which it has been parked while it was counted.
     states: BTreeSet<u64>,
-    /// How often in a row its whole state has been compared, and has differed.
-    pub failed_proofs: u32,
+    pub proofs: ProofBudget,
 }
 
 impl Parking {

@@ -2,7 +2,7 @@
 //! steps of `scripted_job.c`.
 
 use fastrand::Rng;
-use tidelock_tests::{Bench, counted, edited};
+use tidelock_tests::{Bench, alone, counted, edited};
 
 const COUNTED: &str = "is counted from";
 /// So many turns of the step `k` are as much work as the limit.
@@ -176,4 +176,14 @@ fn a_thread_that_is_parked_after_a_long_task_is_not_computing() {
 fn a_job_that_hands_over_by_spinning_fails_in_time() {
     let run = edited(&scenario(&daemon("h0 n10000 a")), &[("10s", "200ms")]);
     Bench::with_program("scripted_job").run(&run, "run", "").expect(1).says("SIGABRT");
+}
+
+#[test]
+fn a_counted_job_does_not_fault_at_each_store_beside_its_code() {
+    let bench = Bench::with_program("nested_sort");
+    let run = counted(&alone("./nested_sort", "30000"));
+    bench.run(&run, "run", "--profile").expect(0);
+    let faults = bench.json("run/stats.json")["faults"].as_u64().unwrap();
+    assert!(faults < 10_000, "{faults} faults for {}", bench.output("run", "host", "stdout"));
+    bench.tidelock("replay run --disturb").expect(0).says("identical");
 }

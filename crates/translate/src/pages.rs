@@ -14,7 +14,7 @@ use crate::Process;
 use crate::cache::{BlockId, Cache, Health};
 use crate::decode::page_of;
 
-/// A page of a native guest's that has been written this often holds variables, and is treated as aliased.
+/// A page that has been written this often holds variables, and is treated as aliased. That changes no counted work.
 const MAX_STORES: u32 = 1 << 12;
 
 #[derive(Clone, Copy)]
@@ -70,7 +70,7 @@ impl Cache {
         }
         let mut kind = process.code_page(page_of(address)).ok_or(address)?;
         let stores = found.map_or(0, |index| self.pages[index].stores);
-        kind.is_aliased |= kind.is_writable && stores >= MAX_STORES && !self.out.is_counted;
+        kind.is_aliased |= kind.is_writable && stores >= MAX_STORES;
         let page =
             Page { address: page_of(address), kind, is_watched: true, stores, first_block: None };
         if page.is_protected() {

@@ -45,7 +45,7 @@ pub struct Machine {
     pub registers: Registers,
     vectors: Vec<u8>,
     fault: Fault,
-    is_aliased: bool,
+    pub is_aliased: bool,
     pub breakpoint: Option<u64>,
 }
 

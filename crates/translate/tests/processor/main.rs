@@ -44,8 +44,11 @@ impl Outcome {
 }
 
 /// Also returns where each slice ended, and its work.
-fn run_translated(program: &Program, seed: u64, is_disturbed: bool) -> (Outcome, Vec<(u64, u64)>) {
-    let machine = &mut Machine::load(program);
+fn run_translated(
+    machine: &mut Machine,
+    seed: u64,
+    is_disturbed: bool,
+) -> (Outcome, Vec<(u64, u64)>) {
     // SAFETY: the machine has mapped the region for this.
     let translator = &mut unsafe { Translator::new(machine::REGION, GATE, true) };
     let (mut schedule, mut disturbance) = (Rng::with_seed(seed), Rng::with_seed(!seed));
@@ -191,11 +194,16 @@ proptest! {
                 let fault = machine.run();
                 Outcome::of(machine, fault)
             };
-            let (calm, calm_slices) = run_translated(&program, seed, false);
+            let (calm, calm_slices) = run_translated(&mut Machine::load(&program), seed, false);
             assert_eq!(calm, expected, "seed {seed}: {program}");
-            let (disturbed, disturbed_slices) = run_translated(&program, seed, true);
+            let (disturbed, disturbed_slices) = run_translated(&mut Machine::load(&program), seed, true);
             assert_eq!(disturbed, expected, "seed {seed}, with flushes: {program}");
             assert_eq!(disturbed_slices, calm_slices, "seed {seed}: {program}");
+            // Whether a page that is often written counts as aliased depends on the cache.
+            let machine = &mut Machine::load(&program);
+            machine.is_aliased = true;
+            let aliased = run_translated(machine, seed, false);
+            assert_eq!(aliased, (calm, calm_slices), "seed {seed}, as if aliased: {program}");
             let flushed = metered_slices(&program, Some(&mut Rng::with_seed(seed)));
             assert_eq!(flushed, metered_slices(&program, None), "seed {seed}, metered: {program}");
         }

@@ -105,6 +105,7 @@ fn doctor_gives_the_flag_that_lifts_a_containers_limit() {
             "--pids-limit=-1",
         ),
         (version_2, "pod/container/memory.max=999999999 pod/memory.max=max", "--memory=2342m"),
+        (version_2, "pod/container/memory.max=max pod/memory.high=999999999", "--memory=2342m"),
     ] {
         fs::remove_dir_all(bench.path("groups")).ok();
         bench.write("membership", membership);

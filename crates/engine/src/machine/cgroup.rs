@@ -11,8 +11,9 @@ const UNLIMITED: u64 = 1 << 60;
 
 /// The files that hold the limits. A sweep reads them several times for each seed, since they can be changed.
 static PROCESS_LIMITS: LazyLock<Vec<PathBuf>> = LazyLock::new(|| files("pids", &["pids.max"]));
+/// Above `memory.high` Linux kills nothing, but throttles the group almost to a standstill.
 static MEMORY_LIMITS: LazyLock<Vec<PathBuf>> =
-    LazyLock::new(|| files("memory", &["memory.max", "memory.limit_in_bytes"]));
+    LazyLock::new(|| files("memory", &["memory.max", "memory.high", "memory.limit_in_bytes"]));
 
 pub fn spare_processes() -> Option<u64> {
     let room = |limit: &PathBuf| {

@@ -8,6 +8,6 @@
 
 **Test.** `a_lost_run_is_made_again_only_if_somebody_has_asked_for_it` in `crates/sweep/src/dispatch/tests/mod.rs`.
 
-**Cost.** If the first run of an earlier build's hunt is lost, it waits for `sweep --verify` or for the hunt to go on. A forged result is still listed, as lost.
+**Cost.** It left out [the first run of an earlier build's hunt](upgraded-hunt-loses-first-run.md). A forged result is still listed, as lost.
 
 **Found by:** an independent test of the fleet's roles.

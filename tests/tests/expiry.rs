@@ -95,7 +95,16 @@ fn a_run_that_comes_back_with_another_digest_is_nondeterministic() {
 #[test]
 fn a_later_version_fetches_with_the_build_that_was_kept_if_that_is_allowed() {
     let bench = bench();
-    let hash = make_another_build(&bench);
+    make_another_build(&bench);
+    // Like the first release, it lacks an option of this one.
+    let mut sed = std::process::Command::new("sed");
+    execute(
+        sed.args(["-i", "s/allow-guests/allow-ghosts/g"])
+            .arg(bench.path("other"))
+            .env("LC_ALL", "C"),
+    )
+    .expect(0);
+    let hash = Hash::of(&fs::read(bench.path("other")).unwrap());
     for arguments in [&format!("{SWEEP} 1"), EXPIRE] {
         let (own, mut other) =
             (bench.command([""]), std::process::Command::new(bench.path("other")));
@@ -107,6 +116,7 @@ fn a_later_version_fetches_with_the_build_that_was_kept_if_that_is_allowed() {
     bench.tidelock(fetch).expect(2).says(&allowance);
     bench.tidelock(&format!("{fetch} --allow-build {}", Hash::of(b"old"))).expect(2);
     bench.tidelock(&format!("{fetch} {allowance}")).expect(0);
+    bench.tidelock(&format!("{fetch}-too {allowance} --allow-guests")).expect(0);
     bench.tidelock("results store").expect(0).says(&bench.digest("run"));
 }
 

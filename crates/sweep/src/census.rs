@@ -7,7 +7,7 @@ use std::time::Duration;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use tidelock_inputs::{Hash, Listing};
 use tidelock_ledger::{Body, Catalog, Cursor, Fact, Follower, Ledger, OnDamage, Reading};
-use tidelock_ledger::{Reason, Result, Topic};
+use tidelock_ledger::{Order, Reason, Result, Topic};
 use tokio::sync::Mutex;
 
 use crate::Definition;
@@ -65,12 +65,15 @@ impl InputCensus {
         let lacking = self.ledger.lacking_inputs(needed.iter().copied().collect()).await?;
         let kept = &needed - &lacking.into_iter().collect();
 
-        // Any one of a sweep's builds can make its expired runs again.
+        // Any one of a sweep's builds can make its expired runs again. A standing order names its own.
         let is_incomplete = |needs: &&Needs| {
             let has_build = builds(needs.sweep).iter().any(|build| kept.contains(build));
             needs.each().any(|input| !kept.contains(&input)) || needs.has_expired_runs && !has_build
         };
         let incomplete = sweeps.values().filter(is_incomplete).map(|needs| needs.sweep);
+        let lacks_build = |order: &Order| order.build.is_some_and(|build| !kept.contains(&build));
+        let stranded = catalog.standing().filter(|(_, order)| lacks_build(order));
+        let incomplete = incomplete.chain(stranded.map(|(sweep, _)| sweep));
         let incomplete = incomplete.chain(follower.damage().filter_map(|fact| fact.sweep));
         let names = incomplete.filter_map(|sweep| Some(catalog.naming_of(sweep)?.name.clone()));
         Ok(InputCount { incomplete_sweeps: names.collect(), kept })

@@ -8,7 +8,7 @@ use rustix::process::{Pid, Signal, kill_process};
 use tidelock_fleet::keeper::Standing;
 use tidelock_ledger::{Content, Error, Journal};
 use tidelock_tests::eventually;
-use tidelock_tests::fleet::{Fleet, Node, Process, Role};
+use tidelock_tests::fleet::{Fleet, Node, Process, READER, Role};
 use tidelock_tests::loop_disk::LoopDisk;
 
 use crate::rig::*;
@@ -159,6 +159,10 @@ fn results_are_listed_by_a_lone_keeper_that_starts_on_a_full_disk() {
         (5, &results)
     );
     fleet.status().expect(1).says("answering only reads").says("its disk is full");
+    // This reader's plan is from before the present shelves.
+    let former = |host| serde_json::json!({"name": format!("old{host}"), "address": format!("127.0.0.{host}:1")});
+    crate::impostors::forge(&fleet, READER, "shelves", [1, 2].map(former).into());
+    fleet.as_reader("fetch s --seed 3 --out run").expect(0);
     fleet.kill(A);
 }
 

@@ -1,15 +1,15 @@
 //! Keepers that have DNS names, which each finds only in a file of the test's.
 
-use tidelock_fleet::LocalFleet;
 use tidelock_tests::fleet::{Fleet, Layout, Node};
 use tidelock_tests::{Bench, eventually};
 
 /// Returns a fleet whose keepers are `k1.test` and so on, with that `suffix`, and their lines in `hosts`.
 fn named(count: usize, suffix: &str) -> (Fleet, Vec<String>) {
-    let keepers =
-        (1..=count).map(|host| format!("k{host}.test{suffix}").parse().unwrap()).collect();
-    let fleet =
-        Fleet::plan_as(Bench::default(), &Layout { keepers, ..LocalFleet::loopback_layout(0, 2) });
+    let (bench, keepers) =
+        (Bench::default(), Vec::from_iter((1..=count).map(|host| format!("k{host}.test{suffix}"))));
+    let servers = format!("--keepers {} --shelves s1.test,s2.test", keepers.join(","));
+    bench.tidelock(&format!("fleet plan .tidelock-fleet/plans {servers}")).expect(0);
+    let fleet = Fleet::plan_as(bench, &Layout::default());
     let network = format!("127.{}.{}", fastrand::u8(1..255), fastrand::u8(..));
     let hosts =
         Vec::from_iter((1..=count).map(|host| format!("{network}.{host} k{host}.test{suffix}\n")));

@@ -8,7 +8,7 @@ use tidelock_tests::fleet::{Fleet, Node, WORKER};
 use tidelock_tests::loop_disk::LoopDisk;
 use tidelock_tests::{Bench, eventually, execute};
 
-use crate::access::{ask, new_name, wait_for_shelf};
+use crate::access::{ask, lone_shelf, new_name, wait_for_shelf};
 use crate::{Rig, audit, report, retire};
 
 const SHELF: Node = Node::Shelf(0);
@@ -140,4 +140,18 @@ fn a_keeper_needs_no_room_to_move_copies_and_none_waits_for_a_deletion_that_fail
     rig.start(Node::Shelf(1));
     rig.wait_until_whole();
     rig.assert_all_are_there(5);
+}
+
+#[test]
+fn a_shelf_starts_on_a_disk_that_takes_no_write_and_gives_its_copies() {
+    let (mut fleet, name) = (lone_shelf(), new_name());
+    assert_eq!(ask(&fleet, WORKER, &name, "-T first"), "201");
+    let folder = fleet.local.disk(SHELF).display().to_string();
+    let read_only =
+        ["unshare", "--mount", "sh", "-ec", r#"mount -o bind,ro "$0" "$0"; exec "$@""#, &folder];
+    fleet.start_below(&read_only, SHELF, |command| command);
+    eventually("it gives the copy", || {
+        fleet.process(SHELF).check().unwrap();
+        ask(&fleet, WORKER, &name, "") == "200"
+    });
 }

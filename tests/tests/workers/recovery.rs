@@ -3,6 +3,7 @@
 use std::fs;
 
 use tidelock_tests::fleet::{Node, OWNER};
+use tidelock_tests::sweeps::make_another_build;
 use tidelock_tests::{binary, eventually};
 
 use crate::rig::*;
@@ -59,4 +60,16 @@ fn fetch_calls_a_run_lost_if_no_copy_is_left() {
         let fetched = rig.fleet.as_reader("fetch store --seed 1 --out run");
         fetched.code != Some(0) && fetched.says("seed 1 is lost").code == Some(4)
     });
+}
+
+#[test]
+fn a_build_that_the_keepers_have_lost_is_missed_and_uploaded_again() {
+    let rig = Rig::start();
+    let hash = make_another_build(&rig.fleet.bench);
+    let sweep = rig.spawn_as("sweep", &format!("./other {SWEEP} 1..3 --fleet {OWNER}"), "");
+    hear(&sweep, "the fleet has no worker");
+    fs::remove_file(rig.fleet.local.disk(KEEPER).join(format!("inputs/{hash}"))).unwrap();
+    eventually("it is missed", || rig.fleet.status().stdout.contains("lacks inputs"));
+    let _worker = rig.worker_with("worker", "--allow-checkers --allow-any-build", "");
+    end(sweep).expect(0).says("3 passed");
 }

@@ -104,14 +104,12 @@ async fn on_join(
     audit.catch_up(Topic::Catalog).await.map_err(try_again)?;
     let known =
         audit.inventory().shelves.get(&caller.name).map(|shelf| shelf.server.address.clone());
-    match known {
-        Some(known) if known == address => Ok(Json(())),
-        Some(known) => Err(refuse(format!("the keepers know {caller} at {known}"))),
-        None => {
-            let joined = Body::ShelfJoined { name: caller.name, address: address.to_string() };
-            audit.commit(vec![Fact::of_fleet(joined)]).await.map(Json).map_err(try_again)
-        }
+    if let Some(known) = known.filter(|known| *known != address) {
+        return Err(refuse(format!("the keepers know {caller} at {known}")));
     }
+    // A client's plan may lack a shelf that this keeper's has. The ledger keeps each fact once.
+    let joined = Body::ShelfJoined { name: caller.name, address: address.to_string() };
+    audit.commit(vec![Fact::of_fleet(joined)]).await.map(Json).map_err(try_again)
 }
 
 async fn on_list(

@@ -12,22 +12,21 @@ use tidelock_sweep::dispatch::{Answer, Call, Office, Overview, Standing};
 use tidelock_sweep::{InputCensus, OrderId, Terms};
 
 use super::{CALL, INCOMPLETE, OVERVIEW, SHORT_KEEPERS, STANDING};
+use crate::Role;
 use crate::keeper::{Duty, Inputs, MakeDuty, Term};
-use crate::{Plan, Role};
 
 const CLIENTS: [Role; 4] = [Role::Owner, Role::Worker, Role::Reader, Role::Keeper];
 
 type Reply<T> = Result<Json<T>, (StatusCode, String)>;
 
-/// The dispatcher of the fleet of `plan`, which is a keeper's.
-pub fn duty(plan: &Plan) -> MakeDuty {
-    let planned_shelves = plan.shelves.len();
-    Box::new(move |term| begin(term, planned_shelves))
+/// The fleet's dispatcher.
+pub fn duty() -> MakeDuty {
+    Box::new(begin)
 }
 
-fn begin(term: Term, planned_shelves: usize) -> Duty {
+fn begin(term: Term) -> Duty {
     let census = Arc::new(InputCensus::new(term.ledger.clone()));
-    let office = Office::new(term.ledger, planned_shelves);
+    let office = Office::new(term.ledger);
     let routes = Router::new().route(CALL, post(call)).route(STANDING, post(standing));
     let routes = routes.route(OVERVIEW, post(overview)).with_state(office.clone());
     let routes = routes.route(INCOMPLETE, post(incomplete_sweeps).with_state(census.clone()));

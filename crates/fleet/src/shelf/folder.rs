@@ -1,7 +1,7 @@
 //! A shelf's folder: whose it is, and that it stays the same while the shelf runs.
 
 use std::fs::{self, TryLockError};
-use std::io::{self, ErrorKind};
+use std::io;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
@@ -48,8 +48,12 @@ impl Folder {
             ));
         }
         claim(&top, &path, plan)?;
-        top.remove_tree(UPLOADS).or_else(unless_missing)?;
-        let parts = [(BLOBS, top.make_directory(BLOBS)?), (UPLOADS, top.make_directory(UPLOADS)?)];
+        let uploads = top.make_directory(UPLOADS)?;
+        // A start needs no write, so that a full or read-only disk still gives its copies.
+        for unfinished in uploads.entries()? {
+            uploads.remove_file(&unfinished.name).ok();
+        }
+        let parts = [(BLOBS, top.make_directory(BLOBS)?), (UPLOADS, uploads)];
         let folder = Self { path, top, parts };
         // Its copies are about to count, and whatever restored them need not have synced them.
         if !folder.blobs().entries()?.is_empty() {
@@ -91,8 +95,4 @@ fn claim(top: &Directory, path: &Path, plan: &Plan) -> io::Result<()> {
             ours.shelf, ours.fleet
         ))),
     }
-}
-
-fn unless_missing(error: io::Error) -> io::Result<()> {
-    if error.kind() == ErrorKind::NotFound { Ok(()) } else { Err(error) }
 }

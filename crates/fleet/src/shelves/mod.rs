@@ -11,7 +11,10 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use serde::{Deserialize, Serialize};
-use tidelock_ledger::{BlobCopy, ByteStream, Content, DeletionOrder, Error, Result, Shelves};
+use tidelock_ledger::{
+    BlobCopy, Body, ByteStream, Content, DeletionOrder, Error, Fact, Ledger, OnDamage, Result,
+    Shelves, Topic,
+};
 use tokio::time::{Instant, sleep, timeout};
 
 pub(crate) use self::placing::place;
@@ -53,10 +56,19 @@ pub struct ShelfClient {
 
 struct Known {
     list: Arc<[Listed]>,
+    /// Those that the ledger was found to name.
+    joined: HashMap<String, Server>,
     /// When each shelf last failed us, by name.
     failed_at: HashMap<String, Instant>,
     /// The shelves that have kept a reader waiting, with when each may next be probed.
     silent: HashMap<String, Instant>,
+}
+
+impl Known {
+    fn server(&self, name: &str) -> Option<Server> {
+        let listed = self.list.iter().map(|shelf| &shelf.server).find(|server| server.name == name);
+        listed.or(self.joined.get(name)).cloned()
+    }
 }
 
 impl ShelfClient {
@@ -64,7 +76,8 @@ impl ShelfClient {
     pub fn new(plan: &Plan, keepers: Client) -> std::io::Result<Self> {
         let planned = |server| Listed { server, is_retired: false, is_open: true };
         let list = plan.shelves.iter().cloned().map(planned).collect();
-        let known = Known { list, failed_at: HashMap::new(), silent: HashMap::new() }.into();
+        let (joined, failed_at, silent) = Default::default();
+        let known = Known { list, joined, failed_at, silent }.into();
         let (wire, role) = (Wire::new(&plan.credentials)?, plan.member.role);
         Ok(Self { wire, keepers, role, known, asked_at: None.into() })
     }
@@ -98,17 +111,23 @@ impl ShelfClient {
         list.into_iter().map(|shelf| shelf.server).collect()
     }
 
+    /// A shelf that has joined since the plan is sought in the ledger, which can be read while no keeper is elected.
     async fn find(&self, name: &str) -> Result<Server> {
-        let search = |list: &[Listed]| {
-            list.iter().map(|shelf| &shelf.server).find(|server| server.name == name).cloned()
-        };
-        let known = search(&self.known().list);
-        if let Some(server) = known {
+        if let Some(server) = self.known().server(name) {
             return Ok(server);
         }
-        let list: Arc<[Listed]> = audit::list(&self.keepers).await?.into();
-        self.known().list = list.clone();
-        search(&list).ok_or_else(|| Error::Unavailable(format!("the keepers name no shelf {name}")))
+        let ledger: Arc<dyn Ledger> = Arc::new(self.keepers.clone());
+        let note = |fact: Fact| {
+            if let Body::ShelfJoined { name, address } = fact.body
+                && let Ok(address) = address.parse()
+            {
+                self.known().joined.insert(name.clone(), Server { name, address });
+            }
+        };
+        ledger.follow(Topic::Catalog).on_damage(OnDamage::GoOn).catch_up(note).await?;
+        self.known()
+            .server(name)
+            .ok_or_else(|| Error::Unavailable(format!("the keepers name no shelf {name}")))
     }
 
     /// Fails at once for a shelf that has kept a reader waiting, so that the next copy is tried. Now

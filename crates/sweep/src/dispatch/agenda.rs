@@ -33,7 +33,7 @@ pub(super) struct Agenda {
     pub withdrawn: BTreeSet<OrderId>,
     /// All that was ever asked for, withdrawn or not. Any worker can give a result for another run.
     pub ordered_seeds: BTreeSet<(u64, u64)>,
-    ordered_runs: BTreeSet<RunName>,
+    pub ordered_runs: BTreeSet<RunName>,
     /// How many jobs have each run.
     held: BTreeMap<RunName, u32>,
     pub abandoned: BTreeMap<RunName, Abandoned>,

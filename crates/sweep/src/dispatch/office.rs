@@ -15,11 +15,11 @@ use tokio::time::sleep;
 use tracing::warn;
 
 use super::{Answer, Call, Desk, Overview, Scope, Standing};
-use crate::Result;
 use crate::feed::{Feed, News, lock};
 use crate::job::{Order, OrderId, Terms};
 use crate::layers::Layers;
 use crate::watch::Fold;
+use crate::{Result, RunName};
 
 const RETRY_PAUSE: Duration = Duration::from_millis(500);
 /// How often a sweep is asked whether it may become dormant.
@@ -37,12 +37,9 @@ pub struct Office {
 }
 
 impl Office {
-    /// The ledger names the shelves that have joined since the `planned_shelves`.
-    pub fn new(ledger: Arc<dyn Ledger>, planned_shelves: usize) -> Arc<Self> {
-        let desk = Desk::new(Scope::Fleet);
-        desk.tell(|dispatcher, _| dispatcher.count_shelves(planned_shelves as isize));
+    pub fn new(ledger: Arc<dyn Ledger>) -> Arc<Self> {
         Arc::new(Self {
-            desk: desk.into(),
+            desk: Desk::new(Scope::Fleet).into(),
             ledger,
             feeds: Mutex::default(),
             catalog_read: SetOnce::new(),
@@ -173,7 +170,22 @@ impl Office {
         }
     }
 
+    /// A run that has added to the sweep's files was made by its owner, though no order of an earlier version may name it.
+    async fn learn_owners_runs(&self, sweep: Hash) {
+        let (mut layers, mut made) = (self.follow(Topic::Inputs(sweep)), Vec::new());
+        let mut take_in = |fact: Fact| {
+            if let Body::Inputs { runs, .. } = fact.body {
+                made.extend(runs.into_iter().map(RunName::from));
+            }
+        };
+        while let Err(error) = layers.catch_up(&mut take_in).await {
+            pause_after(error).await;
+        }
+        self.desk.tell(|dispatcher, _| dispatcher.agenda(sweep).ordered_runs.extend(made));
+    }
+
     async fn wake(&self, sweep: Hash) -> Arc<Feed> {
+        self.learn_owners_runs(sweep).await;
         let (mut follower, mut fold) = (self.follow(Topic::Runs(sweep)), Fold::default());
         let mut take_in = |fact: Fact| match &fact.body {
             Body::Order(order) => {

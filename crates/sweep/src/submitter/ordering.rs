@@ -248,6 +248,7 @@ impl Submitter {
             && fleet.inputs_checked.is_none_or(|time| time.elapsed() > INPUT_CHECK_PERIOD)
         {
             fleet.inputs_checked = Some(Instant::now());
+            upload_this_program(&self.sweep).await?;
             tolerate(self.local_runner.restore_lacking_inputs().await, true)?;
             tolerate(self.sweep.check_inputs().await, true)?;
         }

@@ -30,8 +30,9 @@ impl OtherBuild {
         let Some(program) = sweep.other_build(self.allow_build, &folder).await? else {
             return Ok(());
         };
-        let cause =
-            Command::new(&program).arg0("tidelock").args(std::env::args_os().skip(1)).exec();
+        // Earlier versions lack that option, and `--allow-build` implies it.
+        let arguments = std::env::args_os().skip(1).filter(|word| word != "--allow-guests");
+        let cause = Command::new(&program).arg0("tidelock").args(arguments).exec();
         Err(Error::new(Exit::NoResult, format_args!("can't run {}: {cause}", program.display())))
     }
 }

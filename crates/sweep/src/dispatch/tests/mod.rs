@@ -88,7 +88,7 @@ fn terms(user: &str) -> Terms {
 }
 
 fn elect(ledger: &Arc<dyn Ledger>) -> (Arc<Office>, AbortHandle) {
-    let office = Office::new(ledger.clone(), 3);
+    let office = Office::new(ledger.clone());
     (office.clone(), tokio::spawn(office.run()).abort_handle())
 }
 
@@ -326,7 +326,7 @@ async fn jobs_count_as_their_users_even_if_workers_call_before_a_new_keeper_has_
     let fleet = Fleet::new(Model { run_time: |_, _| 100 * SECOND, ..PLAIN }, 8).await;
     fleet.order("ann", 100, 100 * SECOND).await;
     sleep(5 * SECOND).await;
-    let office = Office::new(fleet.ledger.clone(), 3);
+    let office = Office::new(fleet.ledger.clone());
     lock(&fleet.term).abort();
     fleet.office.send_replace(office.clone());
     sleep(4 * SECOND).await;

@@ -68,6 +68,17 @@ async fn many_lost_runs_are_counted_once_and_made_again_in_few_jobs() {
     fleet.end();
 }
 
+#[tokio::test(start_paused = true)]
+async fn a_lost_run_that_only_a_layer_names_is_made_again() {
+    let fleet = Fleet::new(PLAIN, 1).await;
+    let layer = Body::Inputs { runs: vec![7.into()], listing: "{}".into() };
+    fleet.commit(sweep("ann"), vec![layer, lost_result(7, SECOND)]).await;
+    fleet.order("ann", 0, SECOND).await;
+    sleep(2 * SECOND).await;
+    assert_eq!(fleet.runs_begun(), 1);
+    fleet.end();
+}
+
 #[test]
 fn a_job_of_an_unknown_kind_is_declined() {
     let answer = serde_json::json!({

@@ -53,5 +53,5 @@ impl Keeper {
 
 /// What the elected keeper does besides holding the ledger.
 fn duties(plan: &Plan) -> Result<Vec<MakeDuty>> {
-    Ok(vec![audit::duty(plan, super::bucket_of(plan)?).map_err(bad_input)?, jobs::duty(plan)])
+    Ok(vec![audit::duty(plan, super::bucket_of(plan)?).map_err(bad_input)?, jobs::duty()])
 }

@@ -145,14 +145,18 @@ impl Agenda {
             && self.postponed.is_empty()
             && self.lanes.values().all(is_done);
         if is_idle {
-            (self.fold, self.awake_since, self.inputs, self.abandoned) = Default::default();
-            self.ordered_runs.clear();
-            self.lost.clear();
-            self.lanes
-                .values_mut()
-                .for_each(|lane| (lane.state, lane.runs, lane.fresh) = Default::default());
+            self.forget();
         }
         is_idle
+    }
+
+    /// Forgets all that follows from the sweep's facts, until it is woken again.
+    pub fn forget(&mut self) {
+        (self.fold, self.awake_since, self.inputs, self.abandoned) = Default::default();
+        (self.ordered_runs, self.lost, self.waiting, self.postponed) = Default::default();
+        for lane in self.lanes.values_mut() {
+            (lane.state, lane.runs, lane.fresh, lane.again) = Default::default();
+        }
     }
 
     pub fn holders(&self, run: &RunName) -> u32 {

@@ -160,13 +160,23 @@ impl Office {
                 () = has_order => {}
                 () = self.until_news_of_work(sweep, &mut follower) => {}
             }
+            follower = self.stay_awake(sweep).await;
+        }
+    }
+
+    /// Returns where to go on reading, once the sweep is dormant again.
+    async fn stay_awake(&self, sweep: Hash) -> Follower {
+        loop {
             let feed = self.wake(sweep).await;
-            follower = tokio::select! {
+            tokio::select! {
                 never = follow_runs(&feed) => match never {},
                 never = self.follow_inputs(sweep) => match never {},
-                follower = self.until_idle(sweep, &feed) => follower,
-            };
-            lock(&self.feeds).remove(&sweep);
+                () = until_fact_given_up(&feed) => self.desk.tell(|dispatcher, _| dispatcher.agenda(sweep).forget()),
+                follower = self.until_idle(sweep, &feed) => {
+                    lock(&self.feeds).remove(&sweep);
+                    return follower;
+                }
+            }
         }
     }
 
@@ -259,6 +269,14 @@ async fn follow_runs(feed: &Feed) -> Infallible {
         if let Err(error) = feed.more().await {
             pause_after(error).await;
         }
+    }
+}
+
+/// Returns when a repair has given up a fact. The `feed` may have read it before it rotted, and no other reader can.
+async fn until_fact_given_up(feed: &Feed) {
+    let before = feed.follower().given_up();
+    while feed.follower().given_up() <= before {
+        sleep(LOOK_PERIOD).await;
     }
 }
 

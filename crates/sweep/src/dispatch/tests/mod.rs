@@ -33,6 +33,7 @@ const POLICY: Policy = Policy {
 
 struct Fleet {
     ledger: Arc<dyn Ledger>,
+    memory: Arc<MemoryLedger>,
     office: watch::Sender<Arc<Office>>,
     term: Mutex<AbortHandle>,
     model: Model,
@@ -129,12 +130,14 @@ fn lost_result(seed: u64, took: Duration) -> Body {
 impl Fleet {
     async fn new(model: Model, workers: u64) -> Arc<Self> {
         fastrand::seed(1);
-        let ledger: Arc<dyn Ledger> = Arc::new(MemoryLedger::default());
+        let memory = Arc::new(MemoryLedger::default());
+        let ledger: Arc<dyn Ledger> = memory.clone();
         let (office, term) = elect(&ledger);
         let (office, term) = (watch::Sender::new(office), term.into());
         let (shelves, begun, stored, cut_off) = Default::default();
         let fleet = Self {
             ledger,
+            memory,
             office,
             term,
             model,

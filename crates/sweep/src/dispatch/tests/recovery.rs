@@ -79,6 +79,19 @@ async fn a_lost_run_that_only_a_layer_names_is_made_again() {
     fleet.end();
 }
 
+#[tokio::test(start_paused = true)]
+async fn a_large_result_that_has_rotted_and_been_given_up_is_made_again() {
+    let (fleet, ann) = (Fleet::new(PLAIN, 1).await, sweep("ann"));
+    fleet.commit(ann, vec![result(1, &"large".repeat(50_000), SECOND, false)]).await;
+    fleet.order("ann", 1, SECOND).await;
+    sleep(SECOND).await;
+    let (input, _) = fleet.memory.inputs().pop_first().unwrap();
+    fleet.commit(ann, vec![Body::LargeGivenUp { input, topic: Topic::Runs(ann) }]).await;
+    assert_eq!(fleet.outcome("ann").await.1, 1);
+    sleep(LEASE).await;
+    assert_eq!(fleet.outcome("ann").await.1, 2);
+}
+
 #[test]
 fn a_job_of_an_unknown_kind_is_declined() {
     let answer = serde_json::json!({

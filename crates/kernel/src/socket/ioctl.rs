@@ -50,7 +50,10 @@ pub fn perform(kernel: &mut Kernel, socket: &Socket, request: u32, argument: u64
             socket.is_measured.set(true);
             endpoint.queues(kernel).readable
         }
-        (TIOCOUTQ, _) => endpoint.queues(kernel).unacknowledged,
+        (TIOCOUTQ, id) => {
+            id.into_iter().for_each(|id| kernel.network.stack.promise_room(id));
+            endpoint.queues(kernel).unacknowledged
+        }
         (SIOCOUTQNSD, Some(_)) => endpoint.queues(kernel).unsent,
         (SIOCATMARK, Some(id)) => kernel.network.stack.at_urgent_mark(id).into(),
         (SIOCATMARK, None) if socket.identity.family == AF_UNIX => 0,

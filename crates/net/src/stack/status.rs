@@ -61,6 +61,20 @@ impl Stack {
         matches!(route, Some(Route::Loopback))
     }
 
+    /// The user has asked how much a connection has queued, and may count on the rest of its buffer.
+    pub fn promise_room(&mut self, id: SocketId) {
+        let socket = &mut self.sockets[id];
+        if let Kind::Stream(connection) = &mut socket.kind {
+            connection.promise_room(&socket.options);
+        }
+    }
+
+    /// How much of a write to a connection any Linux would take now, given what the user has been told.
+    pub fn certain_room_bytes(&self, id: SocketId) -> usize {
+        let socket = &self.sockets[id];
+        socket.connection().map_or(0, |open| open.certain_room_bytes(&socket.options) as usize)
+    }
+
     pub fn queues(&self, id: SocketId) -> Queues {
         let options = &self.sockets[id].options;
         let is_fresh = matches!(self.sockets[id].kind, Kind::Fresh);

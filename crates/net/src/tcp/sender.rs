@@ -10,6 +10,8 @@ use crate::collections::{Buffer, Pool};
 
 /// The last value of Linux's `tcp_wmem`.
 const MAX_BUFFER_BYTES: u64 = 4 << 20;
+/// Linux's `SOCK_MIN_SNDBUF`. When memory is short, it lowers a buffer that the user hasn't set as far as this.
+const MIN_BUFFER_BYTES: u64 = 4608;
 /// What Linux charges a buffer for a segment, beyond its data.
 const SEGMENT_OVERHEAD_BYTES: u64 = 856;
 const MAX_WINDOW_SCALE: u8 = 14;
@@ -45,6 +47,8 @@ pub struct Sender {
     pub record_ends: BTreeSet<u64>,
     /// The last write had `MSG_MORE`.
     pub more: bool,
+    /// The user has been told that there is room up to here.
+    promised_seq: u64,
     /// A writer has been turned away, and wants to hear of room.
     pub writer_waits: bool,
     /// A tail loss probe may go out beyond the congestion window.
@@ -73,6 +77,7 @@ impl Sender {
             pushed_seq: first,
             record_ends: BTreeSet::new(),
             more: false,
+            promised_seq: first,
             writer_waits: false,
             loss_probe: false,
             last_sent: Instant::ZERO,
@@ -206,6 +211,23 @@ impl Sender {
             Some(mark) if self.unsent_bytes() >= mark.max(1) => 0,
             Some(mark) => free.min((mark - self.unsent_bytes()).max(self.mss().into())),
         }
+    }
+
+    /// How much of a write any Linux would take now, however short of memory, given what the user knows. Half of a
+    /// buffer that the user has set may go to overhead.
+    pub fn certain_room_bytes(&self, options: &Options) -> u64 {
+        let least = options.send_buffer_bytes.map_or(MIN_BUFFER_BYTES, |set| u64::from(set / 2));
+        self.promised_seq.max(self.snd_una + least).saturating_sub(self.write_seq)
+    }
+
+    /// The user has been told that there is room for so many more bytes.
+    pub fn promise(&mut self, bytes: u64) {
+        self.promised_seq = self.promised_seq.max(self.write_seq + bytes);
+    }
+
+    /// The least room that a buffer of any size has if it [is writable](Self::is_writable).
+    pub fn writable_room_bytes(&self) -> u64 {
+        (self.queued_bytes() / 2).max(MIN_BUFFER_BYTES / 3)
     }
 
     /// As on Linux, a third of the buffer must be free, so that a writer isn't woken for crumbs.

@@ -32,6 +32,10 @@ impl Connection {
         let wanted = sender.room_bytes(context.options).min(length as u64);
         sender.writer_waits |= wanted < length as u64;
         sender.write_seq = sender.buffer.fill(context.pool, start..start + wanted, fill);
+        // Like Linux, a writer that finds the buffer full pushes. Its last segment might never fill otherwise.
+        if wanted < length as u64 && (context.options.cork || flags.more) {
+            sender.pushed_seq = sender.write_seq;
+        }
         if sender.write_seq == start && length > 0 {
             return Err(if wanted == 0 { Error::WouldBlock } else { Error::Fault });
         }
@@ -142,6 +146,15 @@ impl Connection {
         [unacknowledged + u32::from(self.peers_widest_window_bytes() == 0), unsent]
     }
 
+    /// The user has measured the queue, and so knows of all the room that there is.
+    pub fn promise_room(&mut self, options: &Options) {
+        self.sender.promise(self.sender.room_bytes(options));
+    }
+
+    pub fn certain_room_bytes(&self, options: &Options) -> u64 {
+        self.sender.certain_room_bytes(options)
+    }
+
     pub fn has_fin(&self) -> bool {
         self.receiver.is_finished()
     }
@@ -217,6 +230,9 @@ impl Connection {
         let write_shut = self.sender.finished || self.is_over() || options.write_shut;
         let writable = write_shut || self.sender.is_writable(options);
         self.sender.writer_waits |= !writable;
+        if writable {
+            self.sender.promise(self.sender.writable_room_bytes());
+        }
         let mut events = Events::empty();
         events.set(Events::READABLE, read_shut || self.is_readable(options));
         events.set(Events::WRITABLE, writable);

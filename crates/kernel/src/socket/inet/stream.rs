@@ -100,7 +100,7 @@ pub fn receive(
 }
 
 /// Linux cuts a write short when it has no room for a new segment, unless the call may wait for that.
-/// Room comes back as an event, which a program with edge-triggered `epoll` waits for.
+/// It has room in a nearly empty buffer, and where it has said so. Room comes back as an event, which a program with edge-triggered `epoll` waits for.
 fn cut_write(
     kernel: &mut Kernel,
     id: SocketId,
@@ -115,6 +115,7 @@ fn cut_write(
     // The last segment may have room for any number of bytes, as long as it has not been sent.
     let stack = &kernel.network.stack;
     let least = if stack.queues(id).unsent > 0 { 1 } else { stack.path_mtu(id).ok()? as usize };
+    let least = least.max(stack.certain_room_bytes(id));
     let bytes = kernel.cut_write(least..message.buffer.remaining())?;
     kernel.notify(socket.channel, Events::WRITABLE);
     Some(bytes)

@@ -183,15 +183,20 @@ fn ipv6_groups(kernel: &mut Kernel, _: Subject) -> Result<Vec<u8>> {
 fn ipv6_routes(kernel: &mut Kernel, _: Subject) -> Result<Vec<u8>> {
     let [loopback, ethernet] = interfaces::all(kernel);
     let row = |(target, bits, name): (u128, u8, &str)| {
+        let (gateway, flags) =
+            if bits == 0 { (interfaces::GATEWAY_V6.to_bits(), 3) } else { (0, 1) };
         format!(
-            "{target:032x} {bits:02x} {0:032x} 00 {0:032x} 00000100 00000001 00000000 00000001 {name:>8}\n",
+            "{target:032x} {bits:02x} {:032x} 00 {gateway:032x} 00000100 00000001 00000000 {flags:08x} {name:>8}\n",
             0
         )
     };
-    Ok([(1, 128, loopback.name), (0xfe80 << 112, 64, ethernet.name), (0, 0, ethernet.name)]
-        .map(row)
-        .concat()
-        .into())
+    let rows = [
+        (1, 128, loopback.name),
+        (ethernet.v6.to_bits() >> 64 << 64, 64, ethernet.name),
+        (0xfe80 << 112, 64, ethernet.name),
+        (0, 0, ethernet.name),
+    ];
+    Ok(rows.map(row).concat().into())
 }
 
 fn routes(kernel: &mut Kernel, _: Subject) -> Result<Vec<u8>> {
@@ -199,8 +204,12 @@ fn routes(kernel: &mut Kernel, _: Subject) -> Result<Vec<u8>> {
         "Iface\tDestination\tGateway \tFlags\tRefCnt\tUse\tMetric\tMask\t\tMTU\tWindow\tIRTT\n";
     let [_, ethernet] = interfaces::all(kernel);
     let rows = [Ipv4Addr::UNSPECIFIED, ethernet.netmask()].map(|mask| {
+        let (gateway, flags) = match mask.is_unspecified() {
+            true => (words(interfaces::GATEWAY_V4.into()), 3),
+            false => (words(Ipv4Addr::UNSPECIFIED.into()), 1),
+        };
         let (target, mask) = (words((ethernet.v4 & mask).into()), words(mask.into()));
-        format!("{}\t{target}\t00000000\t0001\t0\t0\t0\t{mask}\t0\t0\t0\n", ethernet.name)
+        format!("{}\t{target}\t{gateway}\t{flags:04X}\t0\t0\t0\t{mask}\t0\t0\t0\n", ethernet.name)
     });
     Ok([HEAD, &rows.concat()].concat().into())
 }

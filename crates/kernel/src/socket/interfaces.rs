@@ -13,6 +13,10 @@ use crate::prelude::*;
 
 pub const TRANSMIT_QUEUE_PACKETS: u32 = 1000;
 
+/// The next hops of the default routes. They are link-local, since hosts may have every address of a /24.
+pub const GATEWAY_V4: Ipv4Addr = Ipv4Addr::new(169, 254, 0, 1);
+pub const GATEWAY_V6: Ipv6Addr = Ipv6Addr::new(0xfe80, 0, 0, 0, 0, 0, 0, 1);
+
 const ARPHRD_ETHER: u16 = if_arp::ARPHRD_ETHER as u16;
 const ARPHRD_LOOPBACK: u16 = if_arp::ARPHRD_LOOPBACK as u16;
 const RUNNING: u32 = IFF_UP as u32 | IFF_RUNNING as u32 | IFF_LOWER_UP as u32;

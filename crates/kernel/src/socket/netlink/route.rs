@@ -5,16 +5,18 @@ use core::net::{IpAddr, Ipv4Addr, Ipv6Addr};
 use linux_raw_sys::net::{AF_INET, AF_INET6, AF_UNSPEC};
 use linux_raw_sys::netlink::rt_class_t::{RT_TABLE_LOCAL, RT_TABLE_MAIN};
 use linux_raw_sys::netlink::rt_scope_t::{RT_SCOPE_HOST, RT_SCOPE_LINK, RT_SCOPE_UNIVERSE};
-use linux_raw_sys::netlink::rtattr_type_t::{RTA_DST, RTA_OIF, RTA_PREFSRC, RTA_TABLE};
+use linux_raw_sys::netlink::rtattr_type_t::{
+    RTA_DST, RTA_GATEWAY, RTA_OIF, RTA_PREFSRC, RTA_TABLE,
+};
 use linux_raw_sys::netlink::*;
 use tidelock_net::has_link_scope;
 use tidelock_protocol::constants::{Table, feature, name_in};
 use tidelock_protocol::table;
-use tidelock_protocol::world::link_local_for;
+use tidelock_protocol::world::{IPV6_PREFIX, link_local_for};
 
 use super::wire::{Record, Request};
 use crate::prelude::*;
-use crate::socket::interfaces::{self, Interface, TRANSMIT_QUEUE_PACKETS};
+use crate::socket::interfaces::{self, GATEWAY_V4, GATEWAY_V6, Interface, TRANSMIT_QUEUE_PACKETS};
 use crate::socket::options::administer;
 use crate::socket::statistics;
 use crate::user::text_of;
@@ -184,15 +186,17 @@ struct Route {
     interface: Interface,
     /// It leads to the host itself.
     is_local: bool,
+    has_gateway: bool,
 }
 
-/// Every other host is reached through the one link, with no gateway.
+/// Only the default routes have a gateway. Packets take the same way with it or without.
 fn routes([loopback, ethernet]: [Interface; 2]) -> impl Iterator<Item = Route> {
     let route = |destination, prefix_bits, interface, is_local| Route {
         destination,
         prefix_bits,
         interface,
         is_local,
+        has_gateway: prefix_bits == 0,
     };
     let network = |interface: Interface| IpAddr::from(interface.v4 & interface.netmask());
     [
@@ -201,6 +205,7 @@ fn routes([loopback, ethernet]: [Interface; 2]) -> impl Iterator<Item = Route> {
         route(ethernet.v4.into(), 32, ethernet, true),
         route(network(loopback), loopback.v4_prefix_bits, loopback, true),
         route(Ipv6Addr::UNSPECIFIED.into(), 0, ethernet, false),
+        route(IPV6_PREFIX.into(), ethernet.v6_prefix_bits, ethernet, false),
         route(link_local_for(Ipv4Addr::UNSPECIFIED).into(), 64, ethernet, false),
         route(loopback.v6.into(), 128, loopback, true),
         route(ethernet.v6.into(), 128, ethernet, true),
@@ -219,10 +224,29 @@ fn find_route(kernel: &Kernel, request: &Request) -> Result<Route, Errno> {
     let is_local = interfaces::owning(kernel, destination).is_some();
     let [loopback, ethernet] = interfaces::all(kernel);
     let interface = if is_local { loopback } else { ethernet };
-    Ok(Route { destination, prefix_bits, interface, is_local })
+    let is_on_link = kernel.network.stack.is_group(destination)
+        || routes([loopback, ethernet])
+            .any(|route| !route.has_gateway && route.covers(destination));
+    Ok(Route {
+        destination,
+        prefix_bits,
+        interface,
+        is_local,
+        has_gateway: !is_local && !is_on_link,
+    })
 }
 
 impl Route {
+    /// Every prefix here is of whole bytes.
+    fn covers(&self, address: IpAddr) -> bool {
+        let prefix = &octets(self.destination)[..usize::from(self.prefix_bits / 8)];
+        address.is_ipv4() == self.destination.is_ipv4() && octets(address).starts_with(prefix)
+    }
+
+    fn protocol(&self) -> u32 {
+        if self.has_gateway { RTPROT_BOOT } else { RTPROT_KERNEL }
+    }
+
     /// Its table and its type.
     fn class(&self) -> (u32, u32) {
         match self.is_local {
@@ -239,7 +263,7 @@ impl Route {
             (number(RTA_TABLE).unwrap_or(asked.table.into()), table),
             (number(RTA_OIF).unwrap_or(0), self.interface.index),
             (asked.kind.into(), kind),
-            (asked.protocol.into(), RTPROT_KERNEL),
+            (asked.protocol.into(), self.protocol()),
         ];
         asked.flags & RTM_F_CLONED == 0
             && pairs.iter().all(|&(asked, own)| [0, own].contains(&asked))
@@ -247,12 +271,16 @@ impl Route {
 
     fn record(&self, flags: u32) -> Record {
         let (table, kind) = self.class();
-        let scope = if self.is_local { RT_SCOPE_HOST } else { RT_SCOPE_LINK };
+        let scope = match (self.is_local, self.has_gateway) {
+            (true, _) => RT_SCOPE_HOST,
+            (false, true) => RT_SCOPE_UNIVERSE,
+            (false, false) => RT_SCOPE_LINK,
+        };
         let header = RtMsg {
             family: family_of(self.destination),
             prefix_bits: self.prefix_bits,
             table: table as u8,
-            protocol: RTPROT_KERNEL as u8,
+            protocol: self.protocol() as u8,
             scope: if self.destination.is_ipv4() { scope } else { RT_SCOPE_UNIVERSE } as u8,
             kind: kind as u8,
             flags,
@@ -261,6 +289,11 @@ impl Route {
         let mut record = Record::new(RTM_NEWROUTE as u16, &header).with(RTA_TABLE as u16, &table);
         if self.prefix_bits > 0 {
             record = record.with(RTA_DST as u16, &*octets(self.destination));
+        }
+        if self.has_gateway {
+            let gateway =
+                if self.destination.is_ipv4() { GATEWAY_V4.into() } else { GATEWAY_V6.into() };
+            record = record.with(RTA_GATEWAY as u16, &*octets(gateway));
         }
         let Interface { v4, v6, .. } = self.interface;
         let source = match self.destination {

@@ -93,7 +93,7 @@ fn a_fault_that_never_strikes_is_named_by_a_run_and_fails_a_sweep_and_a_hunt() {
             "general: {{ stop_time: 20s, stop_after: client }}
 hosts:
   db: {{ processes: [{{ path: sh, args: [-c, 'echo up; exec sleep 99'], expected_final_state: running }}] }}
-  client: {{ processes: [{{ path: sh, args: [-c, 'sleep 1; echo now; sleep 5'] }}] }}
+  client: {{ processes: [{{ path: bash, args: [-c, 'sleep 1.5; echo > /dev/udp/db/9; echo now; sleep 5'] }}] }}
 faults:
   - {{ do: pause, hosts: db, on_output: up, for: 1s }}
   - {{ do: pause, hosts: client, before_call: write, for: 1s }}

@@ -19,7 +19,7 @@ const ASSERTER: &str = r#"say() {
 const SCENARIO: &str = "general: { stop_time: 20s }
 hosts:
   coin: { processes: [{ path: sh, args: /scenario/asserter, expected_final_state: running }] }
-  peer: { processes: [{ path: sleep, args: '99', expected_final_state: running }] }
+  peer: { processes: [{ path: bash, args: [-c, 'sleep 2.5; echo > /dev/udp/coin/9; exec sleep 99'], expected_final_state: running }] }
 faults:
   - { do: partition, at: 2s, for: 1s, hosts: coin }
   - { do: crash, at: 5s, for: 1s, hosts: peer }

@@ -23,6 +23,7 @@ pub enum Error {
     NotConnected = 107,
     TimedOut = 110,
     ConnectionRefused = 111,
+    HostUnreachable = 113,
     /// A handshake is still under way.
     Already = 114,
     /// A handshake has begun.

@@ -51,6 +51,8 @@ pub enum Notice<'a> {
     Pod(PodState),
     /// To a barrier's collector: it must wait for one more arrival, which the sender will make.
     Hold { barrier: u32 },
+    /// Nobody answers for the IPv4 address with these bits `from` that time on, which is never once the sender is back.
+    Absent { address: u32, from: Instant },
 }
 
 /// Why a run ends before its stop time.

@@ -38,14 +38,14 @@ pub fn judge(
     let in_run = |at: Instant| {
         Some(origin? + (at - Instant::ZERO)).filter(|&at| at < end.min(world.calm_from()))
     };
+    let met = crate::struck::met_changes(world, &draft.hosts, end);
     let mut hosts = BTreeMap::<HostId, Strikes>::new();
     for fault in &resolved.listed_faults {
         let hits = |&(host, TimedFault { at, lasts, fault }): &(HostId, _)| {
             let strike = Strike { cue: Cue::Time, fault, lasts };
             in_run(at).is_some_and(|at| finds_target(&draft.hosts[host.index()], at, strike))
         };
-        let mut has_struck =
-            fault.laid_out_from.and_then(in_run).is_some() || fault.timed.iter().any(hits);
+        let mut has_struck = fault.is_met_on_links(&met) || fault.timed.iter().any(hits);
         for (host, trigger) in &fault.triggers {
             if !has_struck && !hosts.contains_key(host) {
                 hosts.insert(*host, Strikes::read(resolved, draft, *host, end)?);

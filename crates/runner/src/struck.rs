@@ -3,29 +3,44 @@
 use std::collections::BTreeSet;
 use std::ops::Range;
 
-use tidelock_protocol::world::{Conditions, World};
+use tidelock_protocol::world::{Conditions, MetChange, World};
 use tidelock_protocol::{HostId, Instant};
-use tidelock_scenario::{FaultKind, kind_of};
+use tidelock_scenario::{FaultKind, Resolved, kind_of};
 use tidelock_trace::HostSummary;
 
 use crate::finds_target;
 
-pub fn kinds(world: World<'_>, hosts: &[HostSummary], end: Instant) -> BTreeSet<String> {
-    let origin = hosts.iter().find_map(|host| host.fault_origin);
-    let (world, mut kinds) =
-        (origin.map_or(world, |origin| world.with_faults_from(origin)), Vec::new());
-    let of_links =
-        world.hosts().flat_map(|host| faults_of_link(world, host, end)).map(|(kind, _)| kind);
-    let of_hosts = hosts.iter().flat_map(|host| {
-        let hits = host.strikes.iter().filter(|&&(at, strike)| finds_target(host, at, strike));
-        hits.map(|(_, strike)| kind_of(strike.fault))
-    });
-    for kind in of_hosts.chain(of_links) {
+pub fn kinds(resolved: &Resolved, hosts: &[HostSummary], end: Instant) -> BTreeSet<String> {
+    let met = met_changes(resolved.world(), hosts, end);
+    let listed = resolved.listed_faults.iter();
+    let of_links = listed.filter(|fault| fault.is_met_on_links(&met)).map(|fault| fault.kind);
+    let mut kinds = Vec::new();
+    for kind in hosts.iter().flat_map(kinds_on).chain(of_links) {
         if !kinds.contains(&kind) {
             kinds.push(kind);
         }
     }
     kinds.into_iter().map(FaultKind::name).collect()
+}
+
+fn kinds_on(host: &HostSummary) -> impl Iterator<Item = FaultKind> {
+    let hits = host.strikes.iter().filter(|&&(at, strike)| finds_target(host, at, strike));
+    // Those strikes have only the first of the holds.
+    let on_target = host.faults_on_target.iter().map(|&(_, fault)| fault);
+    hits.map(|(_, strike)| strike.fault).chain(on_target).map(kind_of)
+}
+
+/// Returns in order the changes of links that packets have met. A queued packet meets one ahead of its time,
+/// which counts only if the run got there before its `end`.
+pub fn met_changes(world: World<'_>, hosts: &[HostSummary], end: Instant) -> Vec<MetChange> {
+    let origin = world.fault_origin().or(hosts.iter().find_map(|host| host.fault_origin));
+    let has_come = |change: &MetChange| {
+        origin.is_some_and(|origin| origin + (change.since - Instant::ZERO) < end)
+    };
+    let mut met =
+        Vec::from_iter(hosts.iter().flat_map(|host| &host.met_changes).copied().filter(has_come));
+    met.sort_unstable();
+    met
 }
 
 /// Returns when faults were in force on `host`'s link before `end`. The world has those, and no record does.

@@ -27,7 +27,7 @@ pub fn judge(
 ) -> Result<Verdict> {
     let (world, hosts) = (evidence.resolved.world(), &evidence.draft.hosts);
     let (run_end, mut verdict) = (RunEnd::of(world, hosts), Verdict::default());
-    verdict.tested.faults = crate::struck::kinds(world, hosts, run_end.at);
+    verdict.tested.faults = crate::struck::kinds(evidence.resolved, hosts, run_end.at);
     let mut findings = judge_hosts(evidence, &run_end, &mut sound_disk, &mut verdict)?;
     findings.extend(make_checks(evidence, &run_end, lists_checkers_inputs, &mut verdict)?);
     for Finding { failure, .. } in &mut findings {

@@ -1,10 +1,11 @@
 //! The names that a scenario adds to those of its hosts: groups, aliases, and records of its own.
 
-use std::net::{Ipv4Addr, Ipv6Addr, SocketAddrV4};
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddrV4};
 use std::ops::Range;
 
 use tidelock_protocol::HostId;
 use tidelock_protocol::world::container::PodState;
+use tidelock_protocol::world::ipv6_for;
 use tidelock_protocol::world::zone::{
     DEFAULT_RESOLVER, Data, Endpoint, Entry, Forward, Zone, encode_name,
 };
@@ -85,12 +86,24 @@ pub fn entries(document: &Document, hosts: &Hosts) -> Result<Vec<u8>> {
                     }
                 }
                 (RecordKind::Cname, None) => Data::CanonicalName(&canonical),
+                (kind, None) if let Some(host) = named_owner(record, &value, hosts) => {
+                    Data::AddressOf { host, is_ipv6: kind == RecordKind::Aaaa }
+                }
                 (kind, None) => Data::Record { kind: kind as u16, rdata: &rdata },
             };
             Entry { name: &name, data }.append_to(&mut entries);
         }
     }
     Ok(entries)
+}
+
+/// The host whose address is the `value` of `record`, if that is an A or an AAAA record with a placeholder.
+fn named_owner(record: &Record, value: &str, hosts: &Hosts) -> Option<HostId> {
+    let is_named = matches!(record.kind, RecordKind::A | RecordKind::Aaaa)
+        && record.value.contains("{address");
+    let address: IpAddr = value.parse().ok().filter(|_| is_named)?;
+    let owns = |host: &HostInstance| address == host.address || address == ipv6_for(host.address);
+    hosts.all.iter().position(owns).map(|place| HostId(place as u32))
 }
 
 fn forwards(

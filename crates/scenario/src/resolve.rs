@@ -67,7 +67,7 @@ pub fn resolve(
     let drawn = scenario.draw_faults(seed)?;
     let timelines = Timelines::new(hosts, &drawn)?;
     let events = faults::host_events(document, hosts, &drawn)?;
-    let listed_faults = faults::listed(document, &drawn, &events);
+    let listed_faults = faults::listed(document, hosts, &drawn, &events)?;
     let events = events.into_iter().zip(chaos::plans(document, hosts, seed)?);
 
     let mut builder = WorldBuilder::new(seed, document.stop_time());

@@ -9,10 +9,10 @@ use tidelock_protocol::notice::{EndReason, Notice};
 use tidelock_protocol::record::{
     Action, Arguments, Counts, Dropped, Event, HISTORY_PREFIX, Record, State, Status,
 };
-use tidelock_protocol::world::HostFault;
 use tidelock_protocol::world::container::{ProbeRole, SharedUse};
 use tidelock_protocol::world::lifecycle::LAST_WORDS_SPAN;
 use tidelock_protocol::world::strike::Strike;
+use tidelock_protocol::world::{HostFault, MetChange};
 use tidelock_protocol::{HostId, Instant};
 
 /// Of each kind of thing that a guest can cause without end, the first so many are kept.
@@ -33,6 +33,8 @@ pub struct HostSummary {
     pub strikes: Vec<(Instant, Strike)>,
     /// When each fault that needs a target first met one.
     pub faults_on_target: Vec<(Instant, HostFault)>,
+    /// The faults in links' timelines that its packets have met.
+    pub met_changes: Vec<MetChange>,
     /// What the times of faults count from, if the run decided that.
     pub fault_origin: Option<Instant>,
     /// When a listed fault first lost its one chance to be set off, because faults had not begun.
@@ -346,6 +348,7 @@ impl HostSummary {
             }
             Event::Struck { strike, .. } => self.note_strike(at, strike),
             Event::TargetFound { fault } => self.faults_on_target.push((at, fault)),
+            Event::LinkFaultMet { change } => self.met_changes.push(change),
             Event::Output { bytes, .. } if !self.may_have_history => {
                 let is_cut_in_prefix =
                     (1..HISTORY_PREFIX.len()).any(|cut| bytes.ends_with(&HISTORY_PREFIX[..cut]));

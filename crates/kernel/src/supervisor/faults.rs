@@ -6,7 +6,7 @@ use tidelock_protocol::world::strike::{Cue, Files, Strike};
 use tidelock_protocol::world::{HostFault, TimedFault};
 
 use super::orders::tasks::on_miss;
-use super::{calm, healing, memory, notice, orders, service, strikes, targets, upgrade};
+use super::{absence, calm, healing, memory, notice, orders, service, strikes, targets, upgrade};
 use crate::filesystem::{self, damage, disk};
 use crate::prelude::*;
 use crate::{settime, time};
@@ -23,6 +23,8 @@ pub struct Faults {
     pub awaiting_targets: Vec<HostFault>,
     /// How often the host has taken another address.
     moves: usize,
+    /// Its neighbours have been told of an [`absence`], and not of its end.
+    pub is_known_absent: bool,
     pub calm: calm::Calm,
 }
 
@@ -227,6 +229,7 @@ fn begin(kernel: &mut Kernel, strike @ Strike { cue, fault, .. }: Strike, until:
         }
         HostFault::Move => {
             crash(kernel, cue, until);
+            absence::begin(kernel, Instant::NEVER);
             take_next_address(kernel);
         }
         HostFault::ClockJump { by_ns } => {
@@ -261,7 +264,7 @@ fn begin(kernel: &mut Kernel, strike @ Strike { cue, fault, .. }: Strike, until:
         HostFault::DnsFailure => {
             kernel.supervisor.faults.keep(fault, until);
             record(kernel, "DNS fails");
-            kernel.network.fail_dns(until);
+            kernel.network.strike(kernel.now, fault, until);
         }
         HostFault::Disk(_)
         | HostFault::FileFault { .. }
@@ -296,8 +299,11 @@ fn begin(kernel: &mut Kernel, strike @ Strike { cue, fault, .. }: Strike, until:
         }
         HostFault::Rollout { order } => orders::roll_out(kernel, order),
         HostFault::Sync => disk::sync_all(kernel),
-        HostFault::HoldIn => kernel.network.hold_in(until),
-        HostFault::HoldOut { peers } => kernel.network.hold_out(kernel.now, peers, until),
+        HostFault::HoldIn | HostFault::HoldOut { .. } => {
+            if kernel.network.strike(kernel.now, fault, until) {
+                targets::hit(kernel, fault);
+            }
+        }
         // These strike the thread that sets them off, at once.
         HostFault::Stall
         | HostFault::Starve
@@ -317,6 +323,7 @@ fn end(kernel: &mut Kernel, fault: HostFault) {
             let is_last = !kernel.supervisor.faults.any(|other| other == fault);
             if is_last && !core::mem::replace(&mut kernel.supervisor.is_powered, true) {
                 record(kernel, "reboot");
+                absence::end(kernel);
                 kernel.restore_power();
             }
         }
@@ -358,6 +365,7 @@ fn crash(kernel: &mut Kernel, cue: Cue, until: Instant) {
         record(kernel, "crash");
         power_off(kernel, cue);
     }
+    absence::begin(kernel, until);
 }
 
 fn wipe(kernel: &mut Kernel, strike: Strike, files: Files) {

@@ -9,6 +9,7 @@
 //! one timer, when no thread is running. The rest of the kernel tells it of exits, output and ports,
 //! and the supervisors of other hosts reach it by [`notice`]s.
 
+mod absence;
 mod amendments;
 pub mod barrier;
 mod calm;

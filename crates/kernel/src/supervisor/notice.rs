@@ -73,6 +73,9 @@ fn take(kernel: &mut Kernel, envelope: Envelope, notice: Notice<'_>, sent: Insta
         Notice::Strike(timed) => faults::schedule(kernel, Cue::Notice { source }, timed),
         Notice::Pod(state) => return kernel.network.follow_pod(source, state),
         Notice::Moved { address } => return kernel.network.follow_move(source, address.into()),
+        Notice::Absent { address, from } => {
+            return kernel.network.follow_absence(address.into(), from);
+        }
         Notice::Recall { sequence, why } => {
             return kernel.network.expect_no_packet(source, sequence, why);
         }

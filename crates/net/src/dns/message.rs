@@ -3,6 +3,7 @@
 use alloc::collections::BTreeMap;
 use alloc::string::String;
 use alloc::vec::Vec;
+use core::cell::Cell;
 use core::net::{IpAddr, Ipv4Addr, Ipv6Addr};
 use core::ops::RangeInclusive;
 
@@ -107,6 +108,8 @@ pub struct Zone<'a> {
     /// The host that asks.
     pub host: HostId,
     pub is_failing: bool,
+    /// A query has met that failure.
+    pub has_failed: Cell<bool>,
 }
 
 impl<'a> Zone<'a> {
@@ -118,7 +121,10 @@ impl<'a> Zone<'a> {
         let records = match &question {
             _ if flags & OPCODE != 0 => Err(Failure::NotImplemented),
             None => Err(Failure::Malformed),
-            Some(_) if self.is_failing => Err(Failure::Server),
+            Some(_) if self.is_failing => {
+                self.has_failed.set(true);
+                Err(Failure::Server)
+            }
             Some(question) => self.look_up(question),
         };
         let (code, records) =
@@ -211,6 +217,7 @@ impl<'a> Zone<'a> {
                 | Data::OfEndpoint { record: Some((kind, rdata)), .. } => {
                     records.push((kind, rdata.to_vec()))
                 }
+                Data::AddressOf { host, is_ipv6 } => records.push(self.address_of(host, is_ipv6)),
                 Data::CanonicalName(_) | Data::Forward(_) => {}
             }
         }
@@ -223,14 +230,19 @@ impl<'a> Zone<'a> {
         let turn = self.host.index() % hosts.len().max(1);
         hosts.rotate_left(turn);
         hosts.truncate(MAX_ADDRESSES);
-        let address = |host| self.moved.get(&host).copied().unwrap_or(self.world.ipv4(host));
-        records.extend(hosts.iter().map(|&host| (A, address(host).octets().to_vec())));
+        records.extend(hosts.iter().map(|&host| self.address_of(host, false)));
         if self.world.zone().has_ipv6 {
-            records.extend(
-                hosts.iter().map(|&host| (AAAA, ipv6_for(address(host)).octets().to_vec())),
-            );
+            records.extend(hosts.iter().map(|&host| self.address_of(host, true)));
         }
         Some(records)
+    }
+
+    fn address_of(&self, host: HostId, is_ipv6: bool) -> Record {
+        let address = self.moved.get(&host).copied().unwrap_or(self.world.ipv4(host));
+        match is_ipv6 {
+            true => (AAAA, ipv6_for(address).octets().to_vec()),
+            false => (A, address.octets().to_vec()),
+        }
     }
 
     fn has(&self, endpoint: Endpoint) -> bool {

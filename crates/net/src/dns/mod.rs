@@ -6,6 +6,7 @@ mod message;
 use alloc::boxed::Box;
 use alloc::collections::BTreeMap;
 use alloc::vec::Vec;
+use core::cell::Cell;
 use core::net::{Ipv4Addr, Ipv6Addr, SocketAddr};
 
 use tidelock_protocol::random::Random;
@@ -64,7 +65,7 @@ impl Resolver {
         self.inbound.label().copied().unwrap_or(Instant::NEVER).min(self.stack.next_deadline())
     }
 
-    /// Does what is due, and hands the answers to `host`.
+    /// Does what is due, and hands the answers to `host`. Returns whether a query has failed because DNS `is_failing`.
     pub fn advance(
         &mut self,
         now: Instant,
@@ -73,9 +74,9 @@ impl Resolver {
         pods: Option<&Pods>,
         is_failing: bool,
         host: &mut Stack,
-    ) {
-        let (zone, mut packet) =
-            (Zone { world, moved, pods, host: self.host, is_failing }, Vec::new());
+    ) -> bool {
+        let (has_failed, mut packet) = (Cell::new(false), Vec::new());
+        let zone = Zone { world, moved, pods, host: self.host, is_failing, has_failed };
         while self.next_deadline() <= now {
             if self.inbound.label().is_some_and(|&arrival| arrival <= now) {
                 self.inbound.pop_into(&mut packet);
@@ -89,6 +90,7 @@ impl Resolver {
                 host.handle_packet(now, &packet);
             }
         }
+        zone.has_failed.get()
     }
 
     fn serve(&mut self, now: Instant, id: SocketId, zone: &Zone) {

@@ -1,71 +1,70 @@
-//! What faults do to the packets that a host exchanges with some peers, on some ports or in one connection.
+//! Which of the packets that a host exchanges meet the faults that it carries out itself.
 //!
-//! The host that is struck does it all, in both directions, so no peer has to be told in time. An outgoing
-//! packet is delayed on its path. An incoming one has its time of arrival already, and is delayed after the
-//! downlink. No packet ever comes sooner than its links allow.
+//! The host that is struck does it all, in both directions, so no peer has to be told in time. Wherever a
+//! packet is about to go on, it meets the faults that are then in force and are aimed at its [`Flow`].
 
 use alloc::vec::Vec;
 use core::iter::successors;
-use core::net::SocketAddr;
+use core::net::IpAddr;
 
-use tidelock_protocol::record::{Dropped, Event, Record, ports_of};
 use tidelock_protocol::world::strike::{Direction, Flows, Peers};
-use tidelock_protocol::world::{Chance, HostFault, Path};
+use tidelock_protocol::world::{HostFault, Path, network};
 use tidelock_protocol::{HostId, Instant};
 
-use super::{Inbound, Node, Outside, forwards};
-use crate::filter::{FilterAction, Held, Rule};
+use super::{Node, Outside};
+use crate::filter::{Flow, Rule};
 use crate::stack::OpenConnection;
-use crate::wire::{self, IpHeader};
+
+/// What firewalls and holds do to a packet. The greatest counts.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Action {
+    Pass,
+    HoldUntil(Instant),
+    Drop,
+}
 
 impl Node<'_> {
-    pub fn hold_in(&mut self, until: Instant) {
-        self.moderated_until = self.moderated_until.max(until);
-    }
-
-    pub fn hold_out(&mut self, now: Instant, peers: Peers, until: Instant) {
-        let rate = self.world.link(self.host, now).up_bits_per_second;
-        self.filter.get_or_insert_default().add_hold(now, peers, until, rate);
-    }
-
-    pub fn fail_dns(&mut self, until: Instant) {
-        let filter = self.filter.get_or_insert_default();
-        filter.dns_fails_until = filter.dns_fails_until.max(until);
-    }
-
     /// Ends all these faults at once.
     pub fn heal(&mut self, now: Instant) {
         self.moderated_until = self.moderated_until.min(now);
         self.filter.iter_mut().for_each(|filter| filter.heal(now));
     }
 
-    /// Begins a fault that is aimed at some [traffic](HostFault::traffic). Returns whether it has found a
-    /// connection.
+    /// Begins a fault of the host's traffic or of its DNS. Returns whether it has met its target at once.
     pub fn strike(&mut self, now: Instant, fault: HostFault, until: Instant) -> bool {
-        let Some((peers, _, flows)) = fault.traffic() else { return false };
-        if let HostFault::Reset { .. } = fault {
+        if let HostFault::Reset { peers, flows } = fault {
             let struck = self.connections(peers, flows);
             struck.iter().for_each(|connection| self.stack.reset(now, connection.id));
             return !struck.is_empty();
         }
-        let chosen = flows.connection.map(|_| self.connections(peers, flows).pop());
+        let at_connection = fault.traffic().filter(|(.., flows)| flows.connection.is_some());
+        let chosen = at_connection.map(|(peers, _, flows)| self.connections(peers, flows).pop());
         let connection = match chosen {
             Some(None) => return false,
             Some(Some(OpenConnection { local, remote, .. })) => Some((local.port(), remote)),
             None => None,
         };
-        let awaits_target = connection.is_none();
-        let rule = Rule { fault, connection, until, awaits_target };
+        let is_met = connection.is_some()
+            || fault == HostFault::HoldIn
+                && self.inbound.label().is_some_and(|first| first.crossed < until);
+        let rule = Rule { fault, connection, until, awaits_target: !is_met };
         self.filter.get_or_insert_default().add_rule(now, rule);
-        connection.is_some()
+        self.follow_inward_holds(now);
+        is_met
+    }
+
+    /// Keeps all packets from the stack until the last [`HostFault::HoldIn`] ends.
+    pub(super) fn follow_inward_holds(&mut self, now: Instant) {
+        let Some(filter) = &mut self.filter else { return };
+        let ends = filter.in_force(now, HostFault::HoldIn).map(|hold| hold.until);
+        self.moderated_until = ends.fold(self.moderated_until, Instant::max);
     }
 
     /// The open connections to other hosts at which a fault is aimed.
     fn connections(&self, peers: Peers, flows: Flows) -> Vec<OpenConnection> {
         let mut all = self.stack.open_connections();
         all.retain(|OpenConnection { local, remote, .. }| {
-            let owner = self.world.host_at(remote.ip()).filter(|&owner| owner != self.host);
-            owner.is_some_and(|owner| self.stands_for(owner, peers))
+            self.stands_for(remote.ip(), peers)
                 && [local, remote].iter().any(|end| flows.ports.contains(end.port()))
         });
         match (flows.connection, all.len()) {
@@ -74,207 +73,79 @@ impl Node<'_> {
         }
     }
 
-    /// Whether `owner` is one of `peers`, or a NAT that one is behind. Like a real firewall, ours can't
-    /// tell apart the hosts that share a NAT's address.
-    fn stands_for(&self, owner: HostId, peers: Peers) -> bool {
+    /// Whether `address` is that of one of `peers`, or of another NAT that hides one from this host. Like
+    /// a real firewall, ours can't tell apart the hosts that share a NAT's address.
+    fn stands_for(&self, address: IpAddr, peers: Peers) -> bool {
+        let Some(owner) = self.world.host_at(address).filter(|&owner| owner != self.host) else {
+            return false;
+        };
+        let gateway = |host| self.world.gateway(host);
         let each = (peers.first..peers.end.min(self.world.host_count() as u32)).map(HostId);
-        let mut fronts =
-            each.flat_map(|peer| successors(Some(peer), |&host| self.world.gateway(host)));
+        let hidden = each.filter(|&peer| !network::is_one_hop([self.host, peer], gateway));
+        let mut fronts = hidden.flat_map(|peer| successors(Some(peer), |&host| gateway(host)));
         peers.contains(owner)
             || self.world.has_hosts_behind_nats() && fronts.any(|front| front == owner)
     }
 
-    /// Whether `rule` is aimed at a packet that comes from `peer` or goes there. `way` is `In` or `Out`.
-    fn fits(&self, rule: &Rule, peer: HostId, packet: &[u8], way: Direction) -> bool {
-        let aim = rule.fault.traffic().filter(|aim| [way, Direction::Both].contains(&aim.1));
-        let (Some((peers, _, flows)), Some((header, _))) = (aim, IpHeader::parse(packet)) else {
-            return false;
+    fn is_aimed_at(&self, rule: &Rule, flow: &Flow) -> bool {
+        let Flow { way, peer, is_tcp, local_port, remote } = *flow;
+        let Some((peers, direction, flows)) = rule.fault.traffic() else {
+            return match rule.fault {
+                HostFault::HoldIn => way == Direction::In,
+                HostFault::HoldOut { peers } => way == Direction::Out && peers.contains(peer),
+                _ => false,
+            };
         };
-        let [from, to] = ports_of(packet);
-        let (port, remote) = match way {
-            Direction::In => (to, SocketAddr::new(header.source, from)),
-            _ => (from, SocketAddr::new(header.destination, to)),
+        let has_ends = || match rule.connection {
+            Some(connection) => is_tcp && connection == (local_port, remote),
+            None => {
+                (flows.ports.contains(local_port) || flows.ports.contains(remote.port()))
+                    && (peers.contains(peer) || self.stands_for(remote.ip(), peers))
+            }
         };
-        if let Some(connection) = rule.connection {
-            return header.protocol == wire::TCP && connection == (port, remote);
-        }
-        let owner = || self.world.host_at(remote.ip());
-        (flows.ports.contains(from) || flows.ports.contains(to))
-            && (peers.contains(peer) || owner().is_some_and(|owner| self.stands_for(owner, peers)))
+        [way, Direction::Both].contains(&direction) && has_ends()
     }
 
-    /// The rules in force that are aimed at the packet.
-    fn rules_for(
-        &self,
-        now: Instant,
-        peer: HostId,
-        packet: &[u8],
-        way: Direction,
-    ) -> impl Iterator<Item = &Rule> {
-        let rules = self.filter.iter().flat_map(|filter| &filter.rules);
-        rules.filter(move |rule| now < rule.until && self.fits(rule, peer, packet, way))
+    fn rules(&self) -> &[Rule] {
+        self.filter.as_ref().map_or(&[], |filter| &filter.rules)
     }
 
-    /// Tells the trace of each fault for which this is the first packet.
-    fn note_targets(
-        &mut self,
-        now: Instant,
-        peer: HostId,
-        packet: &[u8],
-        way: Direction,
-        outside: &mut impl Outside,
-    ) {
-        let waiting = self.rules_for(now, peer, packet, way).filter(|rule| rule.awaits_target);
-        for fault in Vec::from_iter(waiting.map(|rule| rule.fault)) {
-            outside.record(&Record::Event(Event::TargetFound { fault }));
-            let rules = self.filter.iter_mut().flat_map(|filter| &mut filter.rules);
-            rules.for_each(|rule| rule.awaits_target &= rule.fault != fault);
-        }
-    }
-
-    /// Whether a firewall drops a packet that is exchanged with `peer`.
+    /// Returns `None` if no fault has ever struck the host.
     #[inline]
-    pub(super) fn is_firewalled(
-        &self,
-        now: Instant,
-        peer: HostId,
-        packet: &[u8],
-        way: Direction,
-    ) -> bool {
-        let is_firewall = |rule: &Rule| matches!(rule.fault, HostFault::Firewall { .. });
-        self.filter.is_some() && self.rules_for(now, peer, packet, way).any(is_firewall)
+    pub(super) fn flow_of(&mut self, way: Direction, peer: HostId, packet: &[u8]) -> Option<Flow> {
+        self.filter.as_mut()?.flows.read(way, peer, packet)
+    }
+
+    /// A packet of `flow` meets the faults in force. Tells the trace of each for which it is the first.
+    pub(super) fn meet(&mut self, now: Instant, flow: &Flow, outside: &mut impl Outside) -> Action {
+        let Some(mut filter) = self.filter.take() else { return Action::Pass };
+        let in_force = filter.rules.iter_mut().filter(|rule| now < rule.until);
+        let actions = in_force.filter(|rule| self.is_aimed_at(rule, flow)).map(|rule| {
+            rule.meet(outside);
+            match rule.fault {
+                HostFault::Firewall { .. } => Action::Drop,
+                _ if rule.holds() => Action::HoldUntil(rule.until),
+                _ => Action::Pass,
+            }
+        });
+        let action = actions.max().unwrap_or(Action::Pass);
+        self.filter = Some(filter);
+        action
+    }
+
+    /// Whether a hold that is aimed at `flow` has caught packets. It may have ended.
+    pub(super) fn was_held(&self, flow: &Flow) -> bool {
+        let mut holds = self.rules().iter().filter(|rule| rule.holds() && !rule.awaits_target);
+        holds.any(|hold| self.is_aimed_at(hold, flow))
     }
 
     #[inline(never)]
-    pub(super) fn impaired(
-        &self,
-        path: Path,
-        now: Instant,
-        peer: HostId,
-        packet: &[u8],
-        way: Direction,
-    ) -> Path {
-        self.rules_for(now, peer, packet, way).fold(path, |path, rule| match rule.fault {
-            HostFault::Impair { by, .. } => by.added_to(path),
+    pub(super) fn impaired(&self, path: Path, now: Instant, flow: &Flow) -> Path {
+        self.rules().iter().fold(path, |path, rule| match rule.fault {
+            HostFault::Impair { by, .. } if now < rule.until && self.is_aimed_at(rule, flow) => {
+                by.added_to(path)
+            }
             _ => path,
         })
-    }
-
-    /// When no clog keeps the packet any more.
-    fn unclogged(&self, now: Instant, peer: HostId, packet: &[u8], way: Direction) -> Instant {
-        let rules = self.rules_for(now, peer, packet, way);
-        let clogs = rules.filter(|rule| matches!(rule.fault, HostFault::Clog { .. }));
-        clogs.fold(now, |latest, clog| latest.max(clog.until))
-    }
-
-    /// Whether a fault keeps an outgoing packet from the link for now.
-    #[inline]
-    pub(super) fn holds_up(
-        &mut self,
-        now: Instant,
-        peer: HostId,
-        packet: &[u8],
-        outside: &mut impl Outside,
-    ) -> bool {
-        self.filter.is_some() && self.offer(now, peer, packet, outside)
-    }
-
-    #[inline(never)]
-    fn offer(
-        &mut self,
-        now: Instant,
-        peer: HostId,
-        packet: &[u8],
-        outside: &mut impl Outside,
-    ) -> bool {
-        self.note_targets(now, peer, packet, Direction::Out, outside);
-        let unclogged = self.unclogged(now, peer, packet, Direction::Out);
-        match self.filter.as_mut().map(|filter| filter.offer(now, unclogged, peer, packet)) {
-            None | Some(FilterAction::Pass) => return false,
-            Some(FilterAction::Held) => {}
-            Some(FilterAction::NoRoom) => self.discard(peer, packet, Dropped::QueueFull, outside),
-        }
-        true
-    }
-
-    /// Fails if a fault drops a packet that has reached the downlink's queue.
-    #[inline]
-    pub(super) fn admit(
-        &mut self,
-        now: Instant,
-        peer: HostId,
-        packet: &[u8],
-        outside: &mut impl Outside,
-    ) -> Result<(), Dropped> {
-        if self.filter.is_none() { Ok(()) } else { self.screen(now, peer, packet, outside) }
-    }
-
-    #[inline(never)]
-    fn screen(
-        &mut self,
-        now: Instant,
-        peer: HostId,
-        packet: &[u8],
-        outside: &mut impl Outside,
-    ) -> Result<(), Dropped> {
-        if self.is_misaddressed(packet) {
-            return Err(Dropped::HostDown);
-        }
-        self.note_targets(now, peer, packet, Direction::In, outside);
-        let cut = self.is_firewalled(now, peer, packet, Direction::In);
-        let Path { loss, .. } = self.impaired(Path::default(), now, peer, packet, Direction::In);
-        self.draw_delay(&Path { cut, loss, ..Path::default() }).map(drop)
-    }
-
-    /// Whether a fault keeps the first packet on the downlink, which has crossed it, from the stack for now.
-    #[inline(never)]
-    pub(super) fn intercepts(
-        &mut self,
-        now: Instant,
-        label: Inbound,
-        outside: &mut impl Outside,
-    ) -> bool {
-        let (Inbound { source: peer, sequence, .. }, mut spare) = (label, Vec::new());
-        let packet = self.inbound.front(&mut spare);
-        if self.rules_for(now, peer, packet, Direction::In).next().is_none() {
-            return false;
-        }
-        let (packet, dropped) = (packet.to_vec(), Event::Firewalled { source: peer, sequence });
-        // This firewall has begun since the packet joined the downlink's queue.
-        if self.is_firewalled(now, peer, &packet, Direction::In) {
-            outside.record(&Record::Event(dropped));
-            return true;
-        }
-        // How far a packet is held back for others to pass depends on the whole latency.
-        let served = self.world.path(peer, self.host, now).latency;
-        let path = Path { latency: served, ..Path::default() };
-        let path =
-            Path { loss: Chance::NEVER, ..self.impaired(path, now, peer, &packet, Direction::In) };
-        let delay = self.draw_delay(&path).expect("the path loses nothing") - served;
-        let release = self.unclogged(now, peer, &packet, Direction::In) + delay;
-        // A packet that is due now goes on by itself, and only its duplicate is held.
-        let copies =
-            usize::from(release > now) + usize::from(path.duplication.happens(&mut self.fate));
-        let incoming = &mut self.filter.get_or_insert_default().incoming;
-        let held =
-            || Held { release, peer, sequence, takes_room: false, packet: packet[..].into() };
-        if (0..copies).filter(|_| incoming.hold(held())).count() == 0 && release > now {
-            outside.record(&Record::Event(dropped));
-        }
-        release > now
-    }
-
-    /// Gives the stack the incoming packets that faults have kept until now.
-    #[inline(never)]
-    pub(super) fn deliver_released(&mut self, now: Instant, outside: &mut impl Outside) {
-        while let Some(Held { peer, sequence, packet, .. }) =
-            self.filter.as_mut().and_then(|filter| filter.incoming.take_released(now))
-        {
-            if self.is_firewalled(now, peer, &packet, Direction::In) {
-                outside.record(&Record::Event(Event::Firewalled { source: peer, sequence }));
-            } else if !forwards(&self.nat, &mut self.stack, &packet) {
-                self.stack.handle_packet(now, &packet);
-            }
-        }
     }
 }

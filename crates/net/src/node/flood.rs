@@ -5,7 +5,7 @@
 use alloc::vec::Vec;
 use core::net::IpAddr;
 
-use tidelock_protocol::record::Dropped;
+use tidelock_protocol::world::network::share_subnet;
 use tidelock_protocol::world::strike::Direction;
 use tidelock_protocol::{HostId, Instant};
 
@@ -21,22 +21,29 @@ impl Node<'_> {
         packet: &[u8],
         outside: &mut impl Outside,
     ) {
-        let mut peers: Vec<HostId> = self.world.neighbours(self.host).collect();
-        peers.retain(|&peer| {
-            self.is_in_subnet(peer, group) && self.lets_out(now, peer, packet, outside)
-        });
-        if peers.is_empty() {
+        let mut hops = Vec::new();
+        for peer in self.world.neighbours(self.host) {
+            let flow = self.flow_of(Direction::Out, peer, packet);
+            if self.is_in_subnet(peer, group)
+                && !flow.is_some_and(|flow| self.stops(now, flow, packet, outside))
+            {
+                hops.push((peer, flow));
+            }
+        }
+        if hops.is_empty() {
             return;
         }
-        let up = match self.cross_uplink(now, packet) {
+        let up = match self.cross_uplink(now, packet, outside) {
             Ok(up) => up,
             Err(why) => {
-                return peers.iter().for_each(|&peer| self.discard(peer, packet, why, outside));
+                return hops.iter().for_each(|&(peer, _)| self.discard(peer, packet, why, outside));
             }
         };
-        peers.retain(|&peer| self.propagate(now, up, peer, packet, outside));
-        for duplicated in peers {
-            self.transmit(now, duplicated, packet, outside);
+        hops.retain(|(peer, flow)| {
+            self.propagate(now, up, (*peer, flow.as_ref()), packet, outside)
+        });
+        for (duplicated, flow) in hops {
+            self.transmit(now, (duplicated, flow.as_ref()), packet, outside);
         }
     }
 
@@ -44,25 +51,9 @@ impl Node<'_> {
     fn is_in_subnet(&self, peer: HostId, group: IpAddr) -> bool {
         match group {
             IpAddr::V4(subnet) if !subnet.is_multicast() && !subnet.is_broadcast() => {
-                self.moved.get(&peer).unwrap_or(&self.world.ipv4(peer)).octets()[..3]
-                    == subnet.octets()[..3]
+                share_subnet(self.address_of(peer), subnet)
             }
             _ => true,
         }
-    }
-
-    /// Whether the copy for `peer` gets past the faults that act inside the host.
-    fn lets_out(
-        &mut self,
-        now: Instant,
-        peer: HostId,
-        packet: &[u8],
-        outside: &mut impl Outside,
-    ) -> bool {
-        if self.is_firewalled(now, peer, packet, Direction::Out) {
-            self.discard(peer, packet, Dropped::Partition, outside);
-            return false;
-        }
-        !self.holds_up(now, peer, packet, outside)
     }
 }

@@ -4,9 +4,13 @@
 //! time on the uplink, its delay, and whether it is lost. The destination decides the rest. Each
 //! records its half. Everything follows from the host's own history, whenever that is computed.
 
+mod egress;
+mod evidence;
 mod faults;
 mod flood;
+mod ingress;
 mod moves;
+mod neighbours;
 mod pods;
 mod recall;
 mod steady;
@@ -20,18 +24,20 @@ use tidelock_protocol::packet::MTU;
 use tidelock_protocol::prefetch::{self, PrefetchBudget};
 use tidelock_protocol::random::Random;
 use tidelock_protocol::record::{Crossing, Dropped, Packet, Received, Record, Sent, ports_of};
-use tidelock_protocol::world::network::NetworkPlan;
+use tidelock_protocol::world::network::{Lan, NetworkPlan};
 use tidelock_protocol::world::strike::Direction;
-use tidelock_protocol::world::{Link, Path, World};
+use tidelock_protocol::world::{HostFault, Link, LinkPart, Path, World};
 use tidelock_protocol::{Envelope, HostId, Instant, Span};
 
+use self::evidence::Evidence;
+use self::neighbours::Neighbours;
 pub(crate) use self::pods::Pods;
 pub use self::recall::Recall;
 use self::recall::{Leaving, Recalls};
 use self::steady::Steady;
 use crate::collections::PacketQueue;
 use crate::dns::Resolver;
-use crate::filter::Filter;
+use crate::filter::{Filter, Flow};
 use crate::link::{Load, Wire};
 use crate::nat::{Nat, Translation};
 use crate::wire::{self, IpHeader};
@@ -61,6 +67,9 @@ struct Inbound {
     sequence: u64,
 }
 
+/// The host to which a packet is handed, and the packet's flow if faults may be aimed at that.
+type Hop<'a> = (HostId, Option<&'a Flow>);
+
 pub struct Node<'a> {
     pub stack: Stack,
     world: World<'a>,
@@ -76,12 +85,16 @@ pub struct Node<'a> {
     moderated_until: Instant,
     /// Only a host that a fault has struck has one.
     filter: Option<Box<Filter>>,
+    evidence: Evidence,
     /// Only a host that is a NAT has one.
     nat: Option<Box<Nat>>,
     recent_peer: Option<HostId>,
     resolver: Option<Box<Resolver>>,
     /// The addresses of the hosts that no longer have the one that the world gives them.
     moved: BTreeMap<HostId, Ipv4Addr>,
+    has_lan: bool,
+    /// Only a host that knows of a vacant address has this.
+    neighbours: Option<Box<Neighbours>>,
     /// Only a host of a scenario with pods has this.
     pods: Option<Box<Pods>>,
     /// Decides loss, jitter, duplication and reordering.
@@ -113,9 +126,12 @@ impl<'a> Node<'a> {
             recalls: Recalls::default(),
             moderated_until: Instant::ZERO,
             filter: None,
+            evidence: Evidence::default(),
             recent_peer: None,
             resolver: None,
             moved: BTreeMap::new(),
+            has_lan: plan.lan != Lan::NONE,
+            neighbours: None,
             pods: plan.follows_pods.then(Box::default),
             fate: random("packets"),
             sent: 0,
@@ -149,9 +165,11 @@ impl<'a> Node<'a> {
     /// how many the downlink has, with those that a hold-up kept in the host.
     pub fn crash(&mut self, now: Instant) -> u32 {
         self.stack.crash();
+        self.stop_soliciting();
         self.pods.iter_mut().for_each(|pods| pods.forget_sockets());
         self.nat.iter_mut().for_each(|nat| nat.crash());
         (self.is_down, self.resolver, self.moderated_until) = (true, None, Instant::ZERO);
+        self.follow_inward_holds(now);
         let inbound = core::iter::from_fn(|| self.inbound.pop()).filter(|it| it.crossed > now);
         (inbound.count() + self.filter.as_mut().map_or(0, |filter| filter.lose_held())) as u32
     }
@@ -161,14 +179,15 @@ impl<'a> Node<'a> {
         self.recent_peer
     }
 
-    fn is_holding_enough(&self) -> bool {
-        self.filter.as_ref().is_some_and(|filter| filter.is_full())
+    fn filter(&mut self) -> &mut Filter {
+        self.filter.get_or_insert_default()
     }
 
-    /// What a NAT passes on can't wait, and a hold-up towards some peers leaves the answers to others alone.
+    /// What a NAT passes on can't wait.
     fn room(&self, now: Instant) -> Room {
+        let gives_way = self.filter.as_ref().is_some_and(|filter| filter.outgoing.is_next());
         match self.uplink.has_room(now) {
-            _ if self.is_holding_enough() => Room::ForControl,
+            _ if gives_way && self.nat.is_none() => Room::None,
             true => Room::ForAll,
             false if self.uplink.may_overdraw(now) || self.nat.is_some() => Room::ForControl,
             false => Room::None,
@@ -197,6 +216,9 @@ impl<'a> Node<'a> {
         let (ports, down) = (ports_of(packet), down.ok());
         let received = Received { source, ports, sequence, length, arrival, down, dropped };
         outside.record(&Record::Received(received));
+        if let Some(down) = down.filter(|_| !self.steady.has_link()) {
+            self.note_use((self.host, LinkPart::Downlink), arrival..=down.end, outside);
+        }
     }
 
     /// Keeps a packet for the time at which it has crossed the downlink. A NAT translates it at once,
@@ -223,18 +245,20 @@ impl<'a> Node<'a> {
 
     /// When `advance` is next due. It holds from one `flush` until the stack is used again.
     pub fn next_deadline(&self) -> Instant {
-        let refill = if self.stack.wants_link() && !self.is_holding_enough() {
-            self.uplink.refill_at()
-        } else {
-            Instant::NEVER
-        };
+        let refill = if self.stack.wants_link() { self.uplink.refill_at() } else { Instant::NEVER };
         let resolver =
             self.resolver.as_ref().map_or(Instant::NEVER, |resolver| resolver.next_deadline());
         let release = self.filter.as_ref().map_or(Instant::NEVER, |filter| {
-            let outgoing = filter.outgoing.next_release().max(self.uplink.refill_at());
+            let outgoing = match filter.outgoing.is_draining() {
+                true => self.uplink.refill_at(),
+                false => filter.outgoing.next_release(),
+            };
             outgoing.min(filter.incoming.next_release().max(self.moderated_until))
         });
-        self.delivery_at().min(self.stack.next_deadline()).min(refill).min(resolver).min(release)
+        let soliciting =
+            self.neighbours.as_deref().map_or(Instant::NEVER, Neighbours::next_deadline);
+        let usual = self.delivery_at().min(self.stack.next_deadline()).min(refill);
+        usual.min(resolver).min(release).min(soliciting)
     }
 
     /// When the stack next gets packets from the downlink.
@@ -250,27 +274,23 @@ impl<'a> Node<'a> {
         if self.delivery_at() <= now {
             self.deliver(now, outside);
         }
-        if let Some(resolver) = &mut self.resolver {
-            let is_failing =
-                self.filter.as_ref().is_some_and(|filter| now < filter.dns_fails_until);
-            resolver.advance(
-                now,
-                self.world,
-                &self.moved,
-                self.pods.as_deref(),
-                is_failing,
-                &mut self.stack,
-            );
+        self.resolve_names(now, outside);
+        if self.neighbours.is_some() {
+            self.give_up_soliciting(now);
         }
         self.stack.handle_timeout(now);
-        while self.filter.is_some()
-            && self.uplink.has_room(now)
-            && let Some(held) =
-                self.filter.as_mut().and_then(|filter| filter.outgoing.take_released(now))
-        {
-            self.send(now, held.peer, &held.packet, outside);
-        }
         self.flush(now, outside);
+    }
+
+    fn resolve_names(&mut self, now: Instant, outside: &mut impl Outside) {
+        let Some(resolver) = &mut self.resolver else { return };
+        let filter = self.filter.iter_mut();
+        let mut failures =
+            filter.flat_map(|filter| filter.in_force(now, HostFault::DnsFailure)).peekable();
+        let (pods, is_failing) = (self.pods.as_deref(), failures.peek().is_some());
+        if resolver.advance(now, self.world, &self.moved, pods, is_failing, &mut self.stack) {
+            failures.for_each(|failure| failure.meet(outside));
+        }
     }
 
     fn deliver(&mut self, now: Instant, outside: &mut impl Outside) {
@@ -297,20 +317,34 @@ impl<'a> Node<'a> {
 
     /// Sends what the stack has to send. Call it after using the stack.
     pub fn flush(&mut self, now: Instant, outside: &mut impl Outside) {
+        self.filter.iter_mut().for_each(|filter| filter.release_outgoing(now));
+        self.flush_stack(now, outside);
+        while self.filter.is_some() && self.send_released(now, outside) {
+            self.flush_stack(now, outside);
+        }
+    }
+
+    fn flush_stack(&mut self, now: Instant, outside: &mut impl Outside) {
         let mut packet = core::mem::take(&mut self.packet);
         while self.stack.poll_transmit(now, self.room(now), &mut packet) {
+            self.filter.iter_mut().for_each(|filter| filter.outgoing.note_new(packet.len()));
             let (header, _) = IpHeader::parse(&packet).expect("the stack made it");
             if self.stack.is_resolver(header.destination) {
                 let (world, host) = (self.world, self.host);
                 self.resolver.get_or_insert_with(|| Resolver::new(world, host)).hear(now, &packet);
             } else if let Some(peer) = self.next_hop(header.destination) {
                 self.recent_peer = Some(peer);
-                if !self.holds_up(now, peer, &packet, outside) {
-                    self.send(now, peer, &packet, outside);
+                if self.neighbours.is_some() {
+                    self.solicit(now, header.destination, &packet);
+                }
+                let flow = self.flow_of(Direction::Out, peer, &packet);
+                if !flow.is_some_and(|flow| self.stops(now, flow, &packet, outside)) {
+                    self.send(now, (peer, flow.as_ref()), &packet, outside);
                 }
             } else if self.stack.is_group(header.destination) {
                 self.flood(now, header.destination, &packet, outside);
             } else {
+                self.solicit(now, header.destination, &packet);
                 self.discard(self.host, &packet, Dropped::NoRoute, outside);
             }
         }
@@ -322,11 +356,9 @@ impl<'a> Node<'a> {
         self.packet = packet;
     }
 
-    fn send(&mut self, now: Instant, peer: HostId, packet: &[u8], outside: &mut impl Outside) {
-        if self.is_firewalled(now, peer, packet, Direction::Out) {
-            self.discard(peer, packet, Dropped::Partition, outside);
-        } else if self.transmit(now, peer, packet, outside) {
-            self.transmit(now, peer, packet, outside);
+    fn send(&mut self, now: Instant, hop: Hop<'_>, packet: &[u8], outside: &mut impl Outside) {
+        if self.transmit(now, hop, packet, outside) {
+            self.transmit(now, hop, packet, outside);
         }
     }
 
@@ -334,28 +366,37 @@ impl<'a> Node<'a> {
     fn transmit(
         &mut self,
         now: Instant,
-        peer: HostId,
+        hop: Hop<'_>,
         bytes: &[u8],
         outside: &mut impl Outside,
     ) -> bool {
-        match self.cross_uplink(now, bytes) {
-            Ok(up) => self.propagate(now, up, peer, bytes, outside),
+        match self.cross_uplink(now, bytes, outside) {
+            Ok(up) => self.propagate(now, up, hop, bytes, outside),
             Err(why) => {
-                self.discard(peer, bytes, why, outside);
+                self.discard(hop.0, bytes, why, outside);
                 false
             }
         }
     }
 
     #[inline]
-    fn cross_uplink(&mut self, now: Instant, bytes: &[u8]) -> Result<Crossing, Dropped> {
+    fn cross_uplink(
+        &mut self,
+        now: Instant,
+        bytes: &[u8],
+        outside: &mut impl Outside,
+    ) -> Result<Crossing, Dropped> {
         let rate = |link: Link| link.up_bits_per_second;
         // A host's own flows have taken turns already. Those that a NAT passes on have not.
         let load = match self.nat {
             None => Load { flow: 0, bytes: bytes.len() as u64 },
             Some(_) => load(self.host, bytes),
         };
-        self.steady.carry((&self.world, self.host), &mut self.uplink, now, load, rate)
+        let up = self.steady.carry((&self.world, self.host), &mut self.uplink, now, load, rate)?;
+        if !self.steady.has_link() {
+            self.note_use((self.host, LinkPart::Uplink), now..=up.end, outside);
+        }
+        Ok(up)
     }
 
     /// Decides and records what happens to a packet from the end of the uplink until it reaches
@@ -365,13 +406,13 @@ impl<'a> Node<'a> {
         &mut self,
         now: Instant,
         up: Crossing,
-        destination: HostId,
+        (destination, flow): Hop<'_>,
         bytes: &[u8],
         outside: &mut impl Outside,
     ) -> bool {
-        let mut path = self.path_to(destination, up.end);
-        if self.filter.is_some() {
-            path = self.impaired(path, now, destination, bytes, Direction::Out);
+        let mut path = self.path_to(destination, up.end, outside);
+        if let Some(flow) = flow {
+            path = self.impaired(path, now, flow);
         }
         let (sequence, delay) = (self.next_sequence(), self.draw_delay(&path));
         if outside.records_packets() {

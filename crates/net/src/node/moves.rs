@@ -17,6 +17,11 @@ pub(super) fn broadcast_for(world: &World, address: Ipv4Addr) -> Option<Ipv4Addr
 }
 
 impl Node<'_> {
+    /// The primary address that `host` has at present, as far as this one has heard.
+    pub(super) fn address_of(&self, host: HostId) -> Ipv4Addr {
+        self.moved.get(&host).copied().unwrap_or(self.world.ipv4(host))
+    }
+
     /// Whether the packet is for one of the host's addresses that it doesn't have at present.
     pub(super) fn is_misaddressed(&self, packet: &[u8]) -> bool {
         let is_for_us = |address| self.stack.is_own(address) || self.world.is_group(address);

@@ -88,8 +88,7 @@ impl Node<'_> {
 
     fn target_of(&self, forward: &Forward) -> Option<SocketAddrV4> {
         let (endpoint @ Endpoint { pod, .. }, port) = forward.to?;
-        let address = self.moved.get(&pod).copied().unwrap_or(self.world.ipv4(pod));
-        self.pods.as_ref()?.has(endpoint).then_some(SocketAddrV4::new(address, port))
+        self.pods.as_ref()?.has(endpoint).then_some(SocketAddrV4::new(self.address_of(pod), port))
     }
 }
 

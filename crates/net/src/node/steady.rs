@@ -7,7 +7,7 @@ use tidelock_protocol::record::{Crossing, Dropped};
 use tidelock_protocol::world::{Link, Path, World};
 use tidelock_protocol::{HostId, Instant};
 
-use super::Node;
+use super::{Node, Outside};
 use crate::SocketId;
 use crate::link::{Load, Wire};
 
@@ -21,6 +21,11 @@ impl Steady {
     pub fn new(world: &World, host: HostId) -> Self {
         let link = world.is_steady(host).then(|| world.link(host, Instant::ZERO));
         Self { link, next_hop: None, path: None }
+    }
+
+    /// Whether no fault ever changes the host's own link.
+    pub fn has_link(&self) -> bool {
+        self.link.is_some()
     }
 
     /// Queues a packet on a `wire` of `host`, whose direction `rate_of` picks.
@@ -53,13 +58,21 @@ impl Node<'_> {
         }
     }
 
+    /// Returns the path of a packet that leaves the uplink `at` that time.
     #[inline]
-    pub(super) fn path_to(&mut self, peer: HostId, at: Instant) -> Path {
+    pub(super) fn path_to(
+        &mut self,
+        peer: HostId,
+        at: Instant,
+        outside: &mut impl Outside,
+    ) -> Path {
         if let Some((_, path)) = self.steady.path.filter(|&(known, _)| known == peer) {
             return path;
         }
         let path = self.world.path(self.host, peer, at);
-        if self.steady.link.is_some() && self.world.is_steady(peer) && !self.world.is_lossless(at) {
+        if !self.steady.has_link() || !self.world.is_steady(peer) {
+            self.note_path(peer, at, outside);
+        } else if !self.world.is_lossless(at) {
             self.steady.path = Some((peer, path));
         }
         path

@@ -422,6 +422,16 @@ impl Stack {
         }
     }
 
+    /// Undoes a [refund](Self::refund).
+    pub(super) fn charge_again(&mut self, charge: Charge) {
+        match self.sockets.get_mut(charge.socket).map(Socket::receive_queue) {
+            Some(Ok((queue, _))) if queue.serial == charge.serial => {
+                queue.sending_bytes += charge.bytes
+            }
+            _ => self.output.orphaned_bytes += u64::from(charge.bytes),
+        }
+    }
+
     /// Gives `drain` the next whole payload. `None` means that it is shut for reading, and empty.
     pub fn receive_datagram(
         &mut self,

@@ -1,4 +1,4 @@
-//! Echo and port-unreachable, in ICMP (RFC 792) and ICMPv6 (RFC 4443).
+//! Echo, and unreachable ports and hosts, in ICMP (RFC 792) and ICMPv6 (RFC 4443).
 
 use alloc::vec::Vec;
 use core::net::{IpAddr, SocketAddr};
@@ -8,6 +8,7 @@ use tidelock_protocol::Instant;
 use super::Stack;
 use super::input::reply_to;
 use super::ports::Claim;
+use crate::tcp::Connection;
 use crate::wire::icmp::version_of;
 use crate::wire::{self, DATAGRAM_HEADER_BYTES, IpHeader, u16_at};
 use crate::{Error, Events, Incoming, Origin, Protocol, QueuedError, SocketId};
@@ -72,14 +73,34 @@ impl Stack {
     }
 
     pub(super) fn send_port_unreachable(&mut self, header: &IpHeader, datagram: &[u8]) {
+        let kind = version_of(header.source).port_unreachable;
+        self.send_error(header.destination, kind, header, datagram);
+    }
+
+    /// Nobody has answered for the destination of `packet`, which this host has sent.
+    pub(crate) fn report_host_unreachable(&mut self, now: Instant, packet: &[u8]) {
+        let Some((mut header, datagram)) = IpHeader::parse(packet) else { return };
+        if header.fragment.take().is_none_or(|fragment| fragment.offset_bytes == 0) {
+            let kind = version_of(header.source).host_unreachable;
+            self.send_error(header.source, kind, &header, datagram);
+            self.run_loopback(now);
+        }
+    }
+
+    fn send_error(
+        &mut self,
+        source: IpAddr,
+        [kind, code]: [u8; 2],
+        header: &IpHeader,
+        datagram: &[u8],
+    ) {
         let version = version_of(header.source);
         let mut quoted = Vec::new();
         header.emit(&mut quoted, datagram.len());
         quoted.extend_from_slice(datagram);
         wire::fill_checksums(&mut quoted);
         quoted.truncate(version.error_bytes - header.bytes() - DATAGRAM_HEADER_BYTES);
-        let [kind, code] = version.port_unreachable;
-        let reply = IpHeader { protocol: version.protocol, ..reply_to(header) };
+        let reply = IpHeader { source, protocol: version.protocol, ..reply_to(header) };
         self.emit(reply, [&[kind, code, 0, 0, 0, 0, 0, 0], &quoted], None);
     }
 
@@ -98,10 +119,15 @@ impl Stack {
             if let Some(id) = self.find_receiver(Protocol::Ping, local, remote) {
                 self.deliver(now, id, header, remote, message);
             }
-        } else if kind == version.port_unreachable {
+        } else if [version.port_unreachable, version.host_unreachable].contains(&kind) {
             let packet =
                 self.incoming(now, header, SocketAddr::new(header.source, 0), message.len());
-            self.handle_unreachable(packet, kind, body);
+            if kind == version.port_unreachable {
+                self.handle_unreachable(packet, (Error::ConnectionRefused, kind), body);
+            } else {
+                self.handle_unreachable(packet, (Error::HostUnreachable, kind), body);
+                self.tell_connection(now, body);
+            }
         }
     }
 
@@ -116,7 +142,23 @@ impl Stack {
         self.emit(reply, [&version_of(source).echo_reply, &request[2..]], None);
     }
 
-    fn handle_unreachable(&mut self, packet: Incoming, kind: [u8; 2], quoted: &[u8]) -> Option<()> {
+    /// The segment that is `quoted` has found no host.
+    fn tell_connection(&mut self, now: Instant, quoted: &[u8]) -> Option<()> {
+        let (header, segment) =
+            IpHeader::parse(quoted).filter(|(header, _)| header.protocol == wire::TCP)?;
+        let ports = segment.get(..4)?;
+        let local = SocketAddr::new(header.source, u16_at(ports, 0));
+        let id =
+            self.find_connection(local, SocketAddr::new(header.destination, u16_at(ports, 2)))?;
+        self.drive(now, id, Connection::on_host_unreachable)
+    }
+
+    fn handle_unreachable(
+        &mut self,
+        packet: Incoming,
+        (error, [icmp_type, code]): (Error, [u8; 2]),
+        quoted: &[u8],
+    ) -> Option<()> {
         let offender = packet.source.ip();
         let (header, datagram) =
             IpHeader::parse(quoted).filter(|(header, _)| header.protocol == wire::UDP)?;
@@ -127,10 +169,9 @@ impl Stack {
         let socket = &mut self.sockets[id];
         let (destination, is_connected) = (socket.export(remote), socket.remote.is_some());
         let (receive_queue, options) = socket.receive_queue().ok()?;
-        let (error, [icmp_type, code]) = (Error::ConnectionRefused, kind);
         if !options.queue_errors.towards(offender) {
-            // Without the queue, the user couldn't tell which peer is meant.
-            is_connected.then_some(())?;
+            // Without the queue, the user couldn't tell which peer is meant. A host may yet come back.
+            (is_connected && error == Error::ConnectionRefused).then_some(())?;
         } else if receive_queue.reserve(options, payload.len()) {
             let payload = payload.to_vec();
             let origin = Origin::Icmp { offender, icmp_type, code, packet };

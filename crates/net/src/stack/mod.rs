@@ -30,6 +30,7 @@ use tidelock_protocol::random::Random;
 
 use self::counters::Counters;
 pub(crate) use self::fragments::Reassembly;
+pub(crate) use self::output::Detained;
 use self::output::Output;
 use self::ports::Tables;
 use self::routes::Addresses;

@@ -31,7 +31,7 @@ const MAX_QUEUED_PACKETS: usize = 1000;
 /// What as many full datagrams take of a send buffer.
 const MAX_ORPHANED_BYTES: u64 = MAX_QUEUED_PACKETS as u64 * footprint(MTU) as u64;
 
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, PartialEq, Eq)]
 enum Turn {
     Stream(SocketId),
     Datagrams,
@@ -46,11 +46,21 @@ pub struct Charge {
     pub bytes: u32,
 }
 
+/// A socket that waits for a packet which has left the stack, and not yet the host.
+pub enum Detained {
+    /// It gets no turn.
+    Stream(SocketId),
+    /// The packet still takes up its send buffer.
+    Datagram(Charge),
+}
+
 #[derive(Default)]
 pub struct Output {
     /// Something has been queued since `poll_transmit` last gave nothing.
     pub has_news: bool,
     turns: VecDeque<Turn>,
+    /// Who can be made to wait for the latest packet.
+    latest_sender: Option<Detained>,
     datagrams: PacketQueue<Charge>,
     /// The charges in `datagrams` whose sockets have been closed.
     pub orphaned_bytes: u64,
@@ -74,6 +84,7 @@ pub struct Output {
 impl Stack {
     /// Puts the next packet that should leave the host into `packet`, if there is one.
     pub fn poll_transmit(&mut self, now: Instant, room: Room, packet: &mut Vec<u8>) -> bool {
+        self.output.latest_sender = None;
         let has_packet = self.next_packet(now, room, packet);
         if has_packet {
             self.counters.ethernet.sent.add(packet.len());
@@ -110,6 +121,27 @@ impl Stack {
         }
         self.output.has_news = false;
         false
+    }
+
+    /// Makes the sender of the latest packet wait until it is [let go](Self::let_go). Returns `None` if the
+    /// packet needed no turn, or its sender waits for it already.
+    pub(crate) fn detain_sender(&mut self) -> Option<Detained> {
+        let sender = self.output.latest_sender.take()?;
+        match sender {
+            Detained::Stream(id) => {
+                self.sockets.get_mut(id)?.awaits_link = true;
+                self.output.turns.pop_back_if(|turn| *turn == Turn::Stream(id));
+            }
+            Detained::Datagram(charge) => self.charge_again(charge),
+        }
+        Some(sender)
+    }
+
+    pub(crate) fn let_go(&mut self, sender: Detained) {
+        match sender {
+            Detained::Stream(id) => self.output.turns.push_back(Turn::Stream(id)),
+            Detained::Datagram(charge) => self.refund(charge),
+        }
     }
 
     /// Puts the next packet for which a queue had no room into `packet`, if there is one.
@@ -188,6 +220,7 @@ impl Stack {
                 self.output.turns.push_back(Turn::Datagrams);
             }
             self.refund(charge);
+            self.output.latest_sender = Some(Detained::Datagram(charge));
             return true;
         };
         let Some(socket) = self.sockets.get_mut(id).filter(|socket| socket.awaits_link) else {
@@ -195,6 +228,7 @@ impl Stack {
         };
         socket.awaits_link = false;
         let transmission = socket.lend(now, &mut self.pool, Connection::poll_any).flatten();
+        self.output.latest_sender = transmission.as_ref().map(|_| Detained::Stream(id));
         self.finish_pull(now, id, transmission, packet)
     }
 

@@ -35,7 +35,8 @@ pub struct Timers {
     linger: Instant,
     /// Since when we have been waiting for the peer.
     pub stalled_since: Instant,
-    /// When the RTO first expired after that: Linux's `retrans_stamp`.
+    /// When the RTO first expired after that, or a closed window was first probed: Linux's `retrans_stamp`
+    /// and `icsk_probes_tstamp`.
     first_rto: Option<Instant>,
     pub last_heard: Instant,
     last_keepalive: Instant,
@@ -43,6 +44,8 @@ pub struct Timers {
     pub backoff: u8,
     pub unanswered_probes: u8,
     loss_probed: bool,
+    /// What giving up is reported as: Linux's `sk_err_soft`.
+    soft_error: Error,
 }
 
 impl Timers {
@@ -58,6 +61,7 @@ impl Timers {
             backoff: 0,
             unanswered_probes: 0,
             loss_probed: false,
+            soft_error: Error::TimedOut,
         }
     }
 
@@ -66,7 +70,7 @@ impl Timers {
     }
 
     pub fn hear(&mut self, now: Instant) {
-        (self.last_heard, self.unanswered_probes) = (now, 0);
+        (self.last_heard, self.unanswered_probes, self.soft_error) = (now, 0, Error::TimedOut);
     }
 }
 
@@ -107,7 +111,7 @@ impl Connection {
             return reset;
         }
         if self.give_up_at(context.options) <= now {
-            self.fail(context, Error::TimedOut);
+            self.fail(context, self.timers.soft_error);
             return None;
         }
         if self.delayed_ack.deadline <= now {
@@ -129,6 +133,7 @@ impl Connection {
     pub fn settle(&mut self, context: &mut TcpContext) {
         if self.timers.timer.is_none() && self.sender.has_zero_window() {
             (self.timers.stalled_since, self.timers.backoff) = (context.now, 0);
+            self.timers.first_rto = None;
             self.arm(context.now, TimerKind::ZeroWindowProbe);
         }
         self.timers.cork = match self.sender.is_corked(context.options) {
@@ -154,7 +159,7 @@ impl Connection {
             }
             TimerKind::ZeroWindowProbe if !self.sender.has_zero_window() => return,
             _ if self.orphan_gives_up(context, timer) => {
-                return self.fail(context, Error::TimedOut);
+                return self.fail(context, self.timers.soft_error);
             }
             TimerKind::Rto if !self.is_opening() => {
                 self.timers.first_rto.get_or_insert(context.now);
@@ -163,9 +168,12 @@ impl Connection {
             TimerKind::Rto if self.timers.backoff < retries || is_deferring => {
                 self.pending.syn = true
             }
-            TimerKind::ZeroWindowProbe if self.timers.unanswered_probes < RETRIES => self.probe(),
+            TimerKind::ZeroWindowProbe if self.timers.unanswered_probes < RETRIES => {
+                self.timers.first_rto.get_or_insert(context.now);
+                self.probe();
+            }
             TimerKind::Rto | TimerKind::ZeroWindowProbe => {
-                return self.fail(context, Error::TimedOut);
+                return self.fail(context, self.timers.soft_error);
             }
         }
         self.timers.backoff = self.timers.backoff.saturating_add(1);
@@ -191,13 +199,18 @@ impl Connection {
         self.timers.unanswered_probes = self.timers.unanswered_probes.saturating_add(1);
     }
 
+    /// Linux looks at `TCP_USER_TIMEOUT` only once it has had to try again, and never in a listener's handshake.
     fn give_up_at(&self, options: &Options) -> Instant {
-        let patience = match (self.timers.timer, options.user_timeout) {
-            (Some(_), Some(timeout)) => timeout,
-            (Some(_), None) if !self.sender.flight().is_empty() => PATIENCE,
-            _ => Span::MAX,
-        };
-        self.timers.stalled_since + patience
+        let Timers { timer, stalled_since, first_rto, backoff, .. } = self.timers;
+        match options.user_timeout {
+            _ if timer.is_none() => Instant::NEVER,
+            Some(timeout) if !self.is_opening() => {
+                first_rto.map_or(Instant::NEVER, |at| at + timeout)
+            }
+            Some(timeout) if !self.passive && backoff > 0 => stalled_since + timeout,
+            None if !self.sender.flight().is_empty() => stalled_since + PATIENCE,
+            Some(_) | None => Instant::NEVER,
+        }
     }
 
     fn keepalive_at(&self, options: &Options) -> Instant {
@@ -221,12 +234,20 @@ impl Connection {
         };
         if is_dead {
             let reset = self.reset(context.now);
-            self.fail(context, Error::TimedOut);
+            self.fail(context, self.timers.soft_error);
             return reset;
         }
         self.timers.last_keepalive = context.now;
         self.probe();
         None
+    }
+
+    /// This ends a `connect`, and is otherwise only a hint: RFC 1122, 4.2.3.9.
+    pub fn on_host_unreachable(&mut self, context: &mut TcpContext) {
+        match self.state {
+            State::SynSent => self.fail(context, Error::HostUnreachable),
+            _ => self.timers.soft_error = Error::HostUnreachable,
+        }
     }
 
     /// The peer has acknowledged something new.

@@ -10,6 +10,7 @@ pub struct IcmpVersion {
     pub echo_request: [u8; 2],
     pub echo_reply: [u8; 2],
     pub port_unreachable: [u8; 2],
+    pub host_unreachable: [u8; 2],
     /// The longest packet that carries an error.
     pub error_bytes: usize,
 }
@@ -19,6 +20,7 @@ const V4: IcmpVersion = IcmpVersion {
     echo_request: [8, 0],
     echo_reply: [0, 0],
     port_unreachable: [3, 3],
+    host_unreachable: [3, 1],
     error_bytes: 576,
 };
 
@@ -27,6 +29,7 @@ const V6: IcmpVersion = IcmpVersion {
     echo_request: [128, 0],
     echo_reply: [129, 0],
     port_unreachable: [1, 4],
+    host_unreachable: [1, 3],
     error_bytes: 1280,
 };
 

@@ -4,6 +4,7 @@ use std::net::{Ipv6Addr, SocketAddr};
 
 use proptest::prelude::*;
 use tidelock_net::{Family, Protocol};
+use tidelock_protocol::world::HostFault;
 use tidelock_protocol::world::zone::DEFAULT_RESOLVER;
 use tidelock_protocol::{Instant, Span};
 
@@ -30,7 +31,7 @@ fn query(name: &str, kind: u8) -> Vec<u8> {
 
 fn exchange(fails_until: Instant, query: &[u8]) -> Option<Vec<u8>> {
     let mut network = Network::new(1, &[link(300, 1); 2]);
-    network.nodes[0].fail_dns(fails_until);
+    network.nodes[0].strike(Instant::ZERO, HostFault::DnsFailure, fails_until);
     let socket = network.stack(0).open(Family::V4, Protocol::Udp);
     network.stack(0).write_datagram(Instant::ZERO, socket, query, to(server())).unwrap();
     network.run_for(Span::from_millis(1));

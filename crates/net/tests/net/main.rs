@@ -1,5 +1,7 @@
 //! The crate through its public interface, in virtual time.
 
+mod aims;
+mod backlogs;
 mod datagrams;
 mod dns;
 mod hostile;

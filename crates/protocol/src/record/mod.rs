@@ -29,8 +29,8 @@ pub use self::packet::{Crossing, Dropped, Packet, Received, Sent, ports_of};
 pub use self::service::{Action, Hold, State, Wait};
 pub use self::wire::Malformed;
 use crate::notice::Notice;
-use crate::world::HostFault;
 use crate::world::strike::Strike;
+use crate::world::{HostFault, MetChange};
 use crate::{HostId, Instant};
 
 /// Ends the line of a backtrace at which a fault happened, if the lines above are its handler's.
@@ -390,6 +390,20 @@ pub enum Event<'a> {
         #[serde(serialize_with = "in_bulk")]
         path: &'a [u8],
         usage: crate::world::container::SharedUse,
+    },
+    /// One of this host's packets has met a fault in a link's timeline, as none of them had since that change.
+    LinkFaultMet {
+        change: MetChange,
+    },
+    /// A fault keeps a packet that has crossed the downlink from the host's stack.
+    PacketKept {
+        source: HostId,
+        sequence: u64,
+    },
+    /// The stack gets a packet that was kept.
+    PacketReleased {
+        source: HostId,
+        sequence: u64,
     },
 }
 

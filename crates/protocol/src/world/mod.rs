@@ -11,6 +11,7 @@ pub mod chaos;
 mod conditions;
 pub mod container;
 mod cue;
+mod evidence;
 mod fork;
 pub mod lifecycle;
 pub mod network;
@@ -26,6 +27,7 @@ use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout, Unalign};
 pub use self::builder::{HostEntry, WorldBuilder};
 pub use self::conditions::{Chance, Conditions, Impairment, Link, Path, Route};
 pub use self::cue::Cue;
+pub use self::evidence::{LinkEffect, LinkPart, MetChange};
 pub use self::fork::ForkPlan;
 use self::network::Lan;
 pub use self::plan::{
@@ -385,7 +387,8 @@ impl<'a> World<'a> {
         self.routes[place].get()
     }
 
-    fn conditions(&self, host: HostId, at: Instant) -> Conditions {
+    /// What holds for `host`'s link `at` that time. Its `since` counts from the origin of faults.
+    pub fn conditions(&self, host: HostId, at: Instant) -> Conditions {
         let present = self.split_timeline(host, at).0;
         match self.new_link(host) {
             Some(new) if new.since <= at => present.redrawn(&self.row(host).first, &new),
@@ -426,6 +429,11 @@ pub fn ipv6_for(address: Ipv4Addr) -> Ipv6Addr {
 #[inline]
 pub fn link_local_for(address: Ipv4Addr) -> Ipv6Addr {
     Ipv6Addr::from_bits(LINK_LOCAL_PREFIX.to_bits() | u128::from(address.to_bits()))
+}
+
+/// The IPv4 address that `address` is, or goes with.
+pub fn ipv4_for(address: IpAddr) -> Option<Ipv4Addr> {
+    low_bits(address).map(Ipv4Addr::from_bits)
 }
 
 fn shifted(change: Conditions, origin: Instant) -> Conditions {

@@ -21,6 +21,16 @@ pub struct NetworkPlan {
     pub follows_pods: bool,
 }
 
+/// Whether two hosts hand each other packets with no NAT between them. `gateway` gives the NAT that a host is behind.
+pub fn is_one_hop([one, other]: [HostId; 2], gateway: impl Fn(HostId) -> Option<HostId>) -> bool {
+    gateway(one) == gateway(other) || gateway(one) == Some(other) || gateway(other) == Some(one)
+}
+
+/// Whether two addresses are in one /24.
+pub fn share_subnet(one: Ipv4Addr, other: Ipv4Addr) -> bool {
+    one.octets()[..3] == other.octets()[..3]
+}
+
 /// A broadcast domain: the hosts that have the same one hear each other's multicasts and broadcasts.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Lan(pub u32);

@@ -202,6 +202,7 @@ impl HostFault {
             Kill { .. } | Restart { .. } | GracefulRestart { .. } | Pause { .. } => true,
             OomKill { .. } | MemoryLimit { .. } | Throttle { .. } => true,
             Firewall { .. } | Clog { .. } | Impair { .. } | Reset { .. } => true,
+            DnsFailure | HoldIn | HoldOut { .. } => true,
             Disk(_) | FileFault { .. } | SlowDisk { .. } | HungDisk { .. } | Damage { .. } => true,
             Wipe { files } => files != Files::ALL,
             // It is met once its last host is ready with the new version.
@@ -210,7 +211,6 @@ impl HostFault {
             Stall | Starve | ShortRead { .. } | ShortWrite { .. } => false,
             // These change the host as a whole.
             Crash | Move | ClockJump { .. } | ClockSkew { .. } | Upgrade { .. } => false,
-            DnsFailure | HoldIn | HoldOut { .. } => false,
             // These mend, and are welcome to find nothing wrong.
             Repair | DropCache | Heal | Quiet | Sync => false,
         }

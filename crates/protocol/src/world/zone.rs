@@ -46,6 +46,11 @@ pub enum Data<'a> {
         record: Option<(u16, &'a [u8])>,
     },
     Forward(Forward),
+    /// An A or an AAAA record with the address that the host has at present.
+    AddressOf {
+        host: HostId,
+        is_ipv6: bool,
+    },
 }
 
 /// A pod, while its state is no lower than `least`.

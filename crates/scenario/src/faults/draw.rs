@@ -7,10 +7,11 @@ use std::collections::HashMap;
 use serde_json::json;
 use tidelock_protocol::random::Random;
 
-use super::{cuts_nothing, other_side, quiet_start};
+use super::healable::as_firewalls;
+use super::{cuts_nothing, quiet_start};
 use crate::Fork;
 use crate::document::units::{Count, Drawn, Quantity, Time};
-use crate::document::{Direction, Document, Fault, FaultKind, Located, Words};
+use crate::document::{Document, Fault, FaultKind, Located, Words};
 use crate::error::Result;
 use crate::hosts::Hosts;
 
@@ -90,11 +91,14 @@ pub fn draw(
                     value.hosts = Some(pick(hosts, fault, count, victims)?);
                 }
                 if !cuts_nothing(hosts, &value)? {
-                    // Nothing can end a partition early that is laid out before the run.
-                    if value.kind == FaultKind::Partition && value.is_laid_out() && may_heal {
-                        value = as_firewall(hosts, value)?;
-                    }
-                    drawn.push(Located { value, bytes: fault.bytes.clone() });
+                    let values =
+                        match value.kind == FaultKind::Partition && value.is_laid_out() && may_heal
+                        {
+                            true => as_firewalls(hosts, &value)?,
+                            false => vec![value],
+                        };
+                    let located = |value| Located { value, bytes: fault.bytes.clone() };
+                    drawn.extend(values.into_iter().map(located));
                 }
             }
             if fault.every.is_none() && !times.is_empty() {
@@ -129,18 +133,6 @@ pub fn by_turns(hosts: &Hosts, fault: &Fault) -> Result<Vec<(u64, Fault)>> {
         }
     }
     Ok(turns)
-}
-
-fn as_firewall(hosts: &Hosts, partition: Fault) -> Result<Fault> {
-    let peers =
-        other_side(hosts, &partition)?.into_iter().map(|peer| hosts.all[peer.index()].name.clone());
-    Ok(Fault {
-        kind: FaultKind::Firewall,
-        peers: Some(Located { value: Words(peers.collect()), bytes: 0..0 }),
-        direction: (partition.one_way == Some(true)).then_some(Direction::Out),
-        one_way: None,
-        ..partition
-    })
 }
 
 /// What happens, to whom, and from when. How long and how hard can be changed without drawing anew.

@@ -1,22 +1,27 @@
 //! The entries of `faults` with what each has become in one seed, so that a run can tell which have struck.
 
 use std::collections::HashMap;
-use std::sync::OnceLock;
+use std::sync::{Arc, OnceLock};
 
-use tidelock_protocol::world::TimedFault;
+use tidelock_protocol::HostId;
 use tidelock_protocol::world::strike::TriggeredFault;
-use tidelock_protocol::{HostId, Instant};
+use tidelock_protocol::world::{MetChange, TimedFault};
 
 use super::HostEvents;
+use super::layout::Layout;
 use crate::Pattern;
 use crate::checks::pattern;
-use crate::document::{Document, Fault, Located};
+use crate::document::{Document, Fault, FaultKind, Located};
+use crate::error::Result;
+use crate::hosts::Hosts;
 
 pub struct ListedFault {
     /// Its place in the list and its kind, as in "fault 2 (`do: kill`)".
     pub name: String,
-    /// When the links' timelines first have it, if they do, counted from the origin of faults.
-    pub laid_out_from: Option<Instant>,
+    pub kind: FaultKind,
+    layout: Arc<Layout>,
+    /// Its places in that.
+    laid_out: Vec<usize>,
     /// What hosts carry out at a time. The network's faults have no such parts.
     pub timed: Vec<(HostId, TimedFault)>,
     /// What waits for its call or its line.
@@ -26,6 +31,11 @@ pub struct ListedFault {
 }
 
 impl ListedFault {
+    /// Whether it is behind one of the changes of links that packets have `met`, which are in order.
+    pub fn is_met_on_links(&self, met: &[MetChange]) -> bool {
+        self.laid_out.iter().any(|&place| self.layout.is_met(place, met))
+    }
+
     /// Whether its `on_output` matches `line`.
     pub fn awaits(&self, line: &[u8]) -> bool {
         let pattern = self.pattern.get_or_init(|| pattern::compile(self.on_output.as_ref()?).ok());
@@ -36,9 +46,12 @@ impl ListedFault {
 /// `drawn` are in order of time, and `events` are those of each host.
 pub fn listed(
     document: &Document,
+    hosts: &Hosts,
     drawn: &[Located<Fault>],
     events: &[HostEvents],
-) -> Vec<ListedFault> {
+) -> Result<Vec<ListedFault>> {
+    let laid_out = drawn.iter().filter(|fault| fault.is_laid_out());
+    let layout = Arc::new(Layout::new(hosts, laid_out.clone())?);
     // An entry is known by where it is written. Those that YAML's aliases repeat count as one.
     let (mut listed, mut places) = (Vec::new(), HashMap::new());
     for (number, fault) in (1..).zip(&document.faults) {
@@ -46,7 +59,9 @@ pub fn listed(
             let kind = serde_json::json!(fault.kind);
             listed.push(ListedFault {
                 name: format!("fault {number} (`do: {}`)", kind.as_str().unwrap_or_default()),
-                laid_out_from: None,
+                kind: fault.kind,
+                layout: layout.clone(),
+                laid_out: Vec::new(),
                 timed: Vec::new(),
                 triggers: Vec::new(),
                 on_output: fault.on_output.clone(),
@@ -55,8 +70,8 @@ pub fn listed(
             listed.len() - 1
         });
     }
-    for fault in drawn.iter().filter(|fault| fault.is_laid_out()) {
-        listed[places[&fault.bytes.start]].laid_out_from.get_or_insert(fault.start());
+    for (place, fault) in laid_out.enumerate() {
+        listed[places[&fault.bytes.start]].laid_out.push(place);
     }
     for (host, events) in (0..).map(HostId).zip(events) {
         for (&timed, written_at) in events.timed.iter().zip(&events.timed_written_at) {
@@ -66,5 +81,5 @@ pub fn listed(
             listed[places[written_at]].triggers.push((host, trigger));
         }
     }
-    listed
+    Ok(listed)
 }

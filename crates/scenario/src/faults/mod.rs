@@ -4,6 +4,8 @@
 
 mod draw;
 mod events;
+mod healable;
+mod layout;
 mod listed;
 mod targets;
 mod timelines;

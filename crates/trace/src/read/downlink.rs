@@ -53,7 +53,7 @@ pub(super) fn end_of_hold(at: Instant, record: &Record<'_>) -> Option<Instant> {
 /// What keeps a packet from crossing a downlink.
 #[derive(Clone, Copy)]
 pub(super) enum Cutoff {
-    /// It also loses the packets that the hold-up keeps, and ends that.
+    /// It also loses the packets that the hold-up keeps.
     PowerCut(Instant, Hold),
     EndOfRun(Instant),
 }
@@ -84,10 +84,7 @@ impl Downlink {
     pub fn observe(&mut self, at: Instant, record: &Record<'_>) -> impl Iterator<Item = Received> {
         match record {
             Record::Received(received) => self.crossing.push_back(*received),
-            Record::Event(Event::PowerCut { .. }) => {
-                let hold = std::mem::take(&mut self.hold);
-                self.cut_off(Cutoff::PowerCut(at, hold));
-            }
+            Record::Event(Event::PowerCut { .. }) => self.cut_off(Cutoff::PowerCut(at, self.hold)),
             &Record::Event(Event::Firewalled { source, sequence }) => {
                 let mut packets = self.crossing.iter_mut();
                 let packet = packets.find(|it| (it.source, it.sequence) == (source, sequence));

@@ -29,6 +29,8 @@ pub struct Journey {
     pub arrival: Option<Instant>,
     pub down: Option<Crossing>,
     pub dropped: Option<Dropped>,
+    /// When a fault that kept it behind the downlink let it go, which may be never.
+    pub released: Option<Instant>,
 }
 
 enum Half {
@@ -38,6 +40,8 @@ enum Half {
     PowerCut(HostId),
     /// A firewall has dropped the packet with this source and sequence number, after the downlink.
     Firewalled(HostId, u64),
+    /// A fault keeps such a packet until this time, which is never while that is unknown.
+    Kept(HostId, u64, Instant),
     /// This host takes no packets from its downlink until then.
     Hold(HostId, Instant),
     /// A sign that no more packets of interest will be sent.
@@ -85,6 +89,7 @@ impl Journey {
             arrival: None,
             down: None,
             dropped,
+            released: None,
         }
     }
 
@@ -95,7 +100,8 @@ impl Journey {
     /// Until its host takes a packet from the downlink, a power cut or a firewall may yet lose it.
     fn is_over(&self, now: Instant, holds: &BTreeMap<HostId, Hold>) -> bool {
         let hold = holds.get(&self.destination).copied().unwrap_or_default();
-        let is_taken = |down| hold.is_taken(down, now);
+        let is_kept = self.released == Some(Instant::NEVER) && self.dropped.is_none();
+        let is_taken = |down| hold.is_taken(down, now) && !is_kept;
         self.down.map_or(self.dropped.is_some() || self.arrival.is_some(), is_taken)
     }
 }
@@ -124,6 +130,12 @@ impl Run {
             Record::Event(Event::PowerCut { .. }) => Some(Half::PowerCut(host)),
             Record::Event(Event::Firewalled { source, sequence }) => {
                 Some(Half::Firewalled(source, sequence))
+            }
+            Record::Event(Event::PacketKept { source, sequence }) => {
+                Some(Half::Kept(source, sequence, Instant::NEVER))
+            }
+            Record::Event(Event::PacketReleased { source, sequence }) => {
+                Some(Half::Kept(source, sequence, entry.at))
             }
             _ => match downlink::end_of_hold(entry.at, &entry.record) {
                 Some(until) => Some(Half::Hold(host, until)),
@@ -158,14 +170,22 @@ impl Run {
                         (Some(arrival), down, dropped);
                 }
                 Half::PowerCut(host) => {
-                    let cut = Cutoff::PowerCut(now, holds.remove(&host).unwrap_or_default());
+                    let cut = Cutoff::PowerCut(now, holds.get(&host).copied().unwrap_or_default());
                     for journey in waiting.iter_mut().filter(|it| it.destination == host) {
                         cut.apply(&mut journey.down, &mut journey.dropped);
+                        if journey.released == Some(Instant::NEVER) {
+                            journey.dropped.get_or_insert(Dropped::HostDown);
+                        }
                     }
                 }
                 Half::Firewalled(source, sequence) => {
                     if let Some(place) = places.find(source, sequence) {
                         waiting[place - taken].dropped = Some(Dropped::Partition);
+                    }
+                }
+                Half::Kept(source, sequence, until) => {
+                    if let Some(place) = places.find(source, sequence) {
+                        waiting[place - taken].released = Some(until);
                     }
                 }
                 Half::Hold(host, until) => holds.entry(host).or_default().add(now, until),

@@ -161,8 +161,16 @@ impl Line<'_> {
             Event::LogUnopened { place } => write!(f, "--- log {place} was never opened ---"),
             Event::HeldBack { since } => write!(f, "--- the next line was written at {since} ---"),
             Event::DiskFilled => f.write_str("--- the disk is full ---"),
-            Event::TargetFound { .. } => f.write_str("--- a fault finds its target ---"),
+            Event::TargetFound { .. } | Event::LinkFaultMet { .. } => {
+                f.write_str("--- a fault finds its target ---")
+            }
             Event::TriggerMissed => f.write_str("--- too early to set off a fault ---"),
+            Event::PacketKept { source, sequence } => {
+                write!(f, "--- a fault keeps packet {sequence} of {} ---", self.run.name(source))
+            }
+            Event::PacketReleased { source, sequence } => {
+                write!(f, "--- packet {sequence} of {} goes on ---", self.run.name(source))
+            }
             Event::Firewalled { source, sequence } => {
                 write!(
                     f,
@@ -272,6 +280,12 @@ impl fmt::Display for NoticeText<'_> {
             Notice::Pod(state) => write!(f, "state of the pod: {state:?}"),
             Notice::Moved { address } => {
                 write!(f, "the sender has moved to {}", std::net::Ipv4Addr::from_bits(address))
+            }
+            Notice::Absent { from: tidelock_protocol::Instant::NEVER, .. } => {
+                f.write_str("the sender is back")
+            }
+            Notice::Absent { address, from } => {
+                write!(f, "{} is unreachable from {from}", std::net::Ipv4Addr::from_bits(address))
             }
             Notice::EndRun { at, .. } => write!(f, "the run ends at {at}"),
         }

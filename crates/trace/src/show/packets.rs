@@ -26,6 +26,8 @@ struct Row<'a> {
     down_start_ns: Option<Instant>,
     down_end_ns: Option<Instant>,
     dropped: Option<&'static str>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    released_ns: Option<Option<Instant>>,
     /// Among the packets of its source.
     number: u64,
     /// Lines that have this, and the same `src` and `up_start_ns`, are copies of one packet.
@@ -86,7 +88,12 @@ fn write_text(run: &Run, journey: &Journey, out: &mut Vec<u8>) -> io::Result<()>
     }
     let up = Fate { link: "up", crossing: up, dropped: None };
     let down = Fate { link: "down", crossing: down, dropped };
-    writeln!(out, " length {payload_bytes} of {length}{up}{down}")
+    write!(out, " length {payload_bytes} of {length}{up}{down}")?;
+    match journey.released {
+        None => writeln!(out),
+        Some(Instant::NEVER) => writeln!(out, ", never released"),
+        Some(at) => writeln!(out, ", released at {at}"),
+    }
 }
 
 fn row<'a>(run: &'a Run, journey: &Journey) -> Row<'a> {
@@ -103,6 +110,7 @@ fn row<'a>(run: &'a Run, journey: &Journey) -> Row<'a> {
         down_start_ns: journey.down.map(|down| down.start),
         down_end_ns: journey.down.map(|down| down.end),
         dropped: journey.dropped.map(Dropped::name),
+        released_ns: journey.released.map(|at| (at < Instant::NEVER).then_some(at)),
         number: journey.sequence,
         multicast: headers.is_some_and(|it| run.world().is_group(it.destination.ip())),
         protocol: headers.map(|it| it.transport.name()),

@@ -228,6 +228,9 @@ pub(super) fn is_wanted(filter: &Filter, signatures: Signatures, record: &Record
             | Event::Unread { .. }
             | Event::PowerCut { .. }
             | Event::Firewalled { .. }
+            | Event::LinkFaultMet { .. }
+            | Event::PacketKept { .. }
+            | Event::PacketReleased { .. }
             | Event::HeldBack { .. }
             | Event::Rejoined { .. }
             | Event::PipedHistory { .. }

@@ -162,7 +162,8 @@ fn a_keepalive_is_answered_but_acknowledges_nothing() {
 
 #[test]
 fn unacknowledged_data_times_out() {
-    for (user_timeout, millis) in [(None, 924_600), (Some(Span::from_secs(5)), 5000)] {
+    // The user's timeout counts from the first RTO, which follows a loss probe.
+    for (user_timeout, millis) in [(None, 924_600), (Some(Span::from_secs(5)), 600 + 5000)] {
         let mut script = Script::established();
         script.configure(|options| options.user_timeout = user_timeout);
         script.write(10);

@@ -49,6 +49,7 @@ impl Outside for Wires {
             Record::Received(got) => {
                 (&mut self.downlinks, got.length.into(), got.down, got.dropped)
             }
+            Record::Event(_) => return,
             other => panic!("a node recorded {other:?}"),
         };
         self.dropped.extend(dropped);

@@ -1,0 +1,33 @@
+//! Tells a host's neighbours when nobody answers for its address any more, so that they get `EHOSTUNREACH`.
+
+use tidelock_protocol::notice::Notice;
+
+use super::notice;
+use crate::prelude::*;
+
+/// A neighbour goes on trusting what it knows for Linux's `base_reachable_time` and `delay_first_probe_time`.
+/// So a shorter outage gives only timeouts.
+const STILL_TRUSTED: Span = Span::from_secs(30 + 5);
+
+/// The host won't answer at its present address `until` then.
+pub fn begin(kernel: &mut Kernel, until: Instant) {
+    let from = kernel.now + STILL_TRUSTED;
+    if from < until {
+        kernel.supervisor.faults.is_known_absent = true;
+        announce(kernel, from);
+    }
+}
+
+/// The host has its power again.
+pub fn end(kernel: &mut Kernel) {
+    if core::mem::take(&mut kernel.supervisor.faults.is_known_absent) {
+        announce(kernel, Instant::NEVER);
+    }
+}
+
+fn announce(kernel: &mut Kernel, from: Instant) {
+    let address = kernel.network.stack.addresses().0.to_bits();
+    for neighbour in Vec::from_iter(kernel.network.subnet()) {
+        notice::send(kernel, neighbour, Notice::Absent { address, from });
+    }
+}

@@ -1,3 +1,0 @@
-gravity: 3
-kind: wrong answer
-summary: "trace packets doesn't show the delay that a fault adds to one pair's incoming packets."

@@ -108,3 +108,11 @@ apiVersion: v1
 kind: Pod
 metadata: { name: a-pause, annotations: { helm.sh/hook: test } }
 spec: { restartPolicy: Never, containers: [{ name: pause, image: tools, command: [sleep, '30'] }] }
+---
+apiVersion: networking.k8s.io/v1
+kind: NetworkPolicy
+metadata: { name: web }
+spec:
+  podSelector: { matchExpressions: [{ key: app, operator: In, values: [web] }] }
+  ingress: [{ from: [{ podSelector: { matchLabels: { "app": web } } }], ports: [{ protocol: TCP, port: http }] }]
+  egress: [{ to: [{ podSelector: {} }] }, { to: [{ namespaceSelector: {} }], ports: [{ protocol: UDP, port: 53 }] }]

@@ -56,6 +56,17 @@ fn no_broken_service_passes() {
 }
 
 #[test]
+fn no_broken_network_policy_passes() {
+    let breaks = [
+        (r#""app": web"#, "app: wbe", 3),
+        ("TCP, port: http", "TCP, port: 80", 3),
+        ("UDP, port: 53", "TCP, port: 53", 3),
+        ("{ to: [{ podSelector: {} }] }, ", "", 3),
+    ];
+    none_passes(CHART, "", &breaks);
+}
+
+#[test]
 fn no_broken_probe_passes() {
     let breaks = [
         (

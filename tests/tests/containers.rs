@@ -118,3 +118,31 @@ fn hooks_run_in_order_and_a_restart_policy_runs_out() {
     passes(&file("on-failure:2"), &format!("{allowed}\nchecks: [{{ must_print: xxx }}]"));
     passes(&file("on-failure:1"), &format!("{allowed}\nchecks: [{{ must_not_print: xxx }}]"));
 }
+
+#[test]
+fn a_container_has_only_its_capabilities_and_limits() {
+    let has = |line: &str| format!("grep -x '{line}' /proc/self/status");
+    let limits = json!({ "ulimits": { "nofile": { "soft": 20, "hard": 30 }, "memlock": -1 } });
+    passes(
+        &compose(&[
+            (&has("CapEff:.00000000a80425fb"), json!({})),
+            (
+                &has("CapEff:.0000000000001000"),
+                json!({ "cap_drop": ["ALL"], "cap_add": ["NET_ADMIN"] }),
+            ),
+            (&has("CapEff:.0*1f*"), json!({ "privileged": true })),
+            (&has("NoNewPrivs:.1"), json!({ "security_opt": ["no-new-privileges:true"] })),
+            ("test `ulimit -n`/`ulimit -Hn`/`ulimit -l` = 20/30/unlimited", limits),
+            (
+                "chown 7 /tmp; ulimit -n 1048576; ulimit -c unlimited; ulimit -p unlimited; ulimit -s unlimited",
+                json!({}),
+            ),
+        ]),
+        "",
+    );
+    ends_with(1, &compose(&[("chown 7 /tmp", json!({ "cap_drop": ["all"] }))]), "")
+        .says("not permitted");
+    let pod = "{ apiVersion: v1, kind: Pod, metadata: { name: a }, spec: { restartPolicy: Never, containers: [
+        { name: a, image: tools, command: [chown, 7, /tmp], securityContext: { capabilities: { drop: [CHOWN] } } }] } }";
+    ends_with(1, pod, "").says("not permitted");
+}

@@ -13,6 +13,7 @@ mod kubernetes;
 mod mounts;
 mod network;
 mod omissions;
+mod privileges;
 mod project;
 mod registry;
 mod service;

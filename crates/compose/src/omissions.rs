@@ -7,6 +7,7 @@ use serde_json::{Value, json};
 use crate::tree::Keys;
 
 pub const NEEDS_API_SERVER: &str = "this needs an API server, and the simulation has none";
+pub const NO_PROFILES: &str = "only users and capabilities confine a container";
 
 /// Keys that a scenario has no place for, by the reason.
 #[rustfmt::skip]
@@ -31,10 +32,7 @@ const REASONS: &[(&str, &[&str])] = &[
           "mem_reservation", "mem_swappiness", "memswap_limit", "oom_kill_disable",
           "oom_score_adj", "pids_limit", "shm_size", "blkio_config", "deploy.resources",
           "resources", "emptyDir.sizeLimit"]),
-    ("root has all capabilities on its own host, and other users have none",
-        &["cap_add", "cap_drop", "privileged", "security_opt", "userns_mode",
-          "securityContext.capabilities", "securityContext.privileged",
-          "securityContext.allowPrivilegeEscalation", "securityContext.seccompProfile"]),
+    (NO_PROFILES, &["userns_mode", "securityContext.seccompProfile"]),
     ("every host has its own resolver, which knows the scenario's names",
         &["dns", "dns_opt", "dns_search", "dnsPolicy", "dnsConfig.nameservers", "dnsConfig.options"]),
     ("stdin is /dev/null, and the output goes to no terminal", &["tty", "stdin_open"]),

@@ -1,8 +1,10 @@
-//! What the engine does for a Compose service besides running its command: its hooks, its init and its limit on memory.
+//! What the engine does for a Compose service besides running its command: its hooks, its init, its privileges and its limits.
 
 use serde_json::{Value, json};
 use tidelock_scenario::escape_placeholders;
 
+use crate::omissions::NO_PROFILES;
+use crate::privileges::capabilities;
 use crate::service::Translator;
 use crate::tree::{Keys, Take};
 use crate::{Error, Result};
@@ -18,6 +20,7 @@ impl Translator<'_> {
         let has_init = self.keys.take_flag("init")? == Some(true);
         container["pid_1"] = json!((!has_init && !self.keys.contains_key("pid")).then_some(true));
         container["memory_limit"] = json!(self.memory_limit(deploy)?.map(size_text));
+        self.add_privileges(container)?;
         for kind in ["post_start", "pre_stop"] {
             for hook in self.keys.take_mappings(kind)? {
                 let words = self.hook_command(hook, uid).map_err(|error| error.within(kind))?;
@@ -27,6 +30,28 @@ impl Translator<'_> {
                     .into_iter()
                     .for_each(|all| all.push(probe.clone()));
             }
+        }
+        Ok(())
+    }
+
+    fn add_privileges(&mut self, container: &mut Value) -> Result<()> {
+        let own =
+            capabilities(&self.keys.take_texts("cap_add")?, &self.keys.take_texts("cap_drop")?)?;
+        container["capabilities"] =
+            json!((self.keys.take_flag("privileged")? != Some(true)).then_some(own));
+        for option in self.keys.take_texts("security_opt")? {
+            match option.strip_prefix("no-new-privileges") {
+                Some(value) => container["no_new_privileges"] = json!(!value.ends_with("false")),
+                None => self.omit("security_opt", NO_PROFILES),
+            }
+        }
+        for (resource, limits) in self.keys.take_mapping("ulimits")? {
+            let number = |key| limits.get(key).unwrap_or(&limits).as_str()?.parse::<i64>().ok();
+            let wrong = || {
+                Error::new(format!("ulimits: `{resource}` needs a number, or `soft` and `hard`"))
+            };
+            container["ulimits"][&resource] =
+                json!(number("soft").zip(number("hard")).ok_or_else(wrong)?);
         }
         Ok(())
     }

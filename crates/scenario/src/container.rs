@@ -2,13 +2,13 @@
 
 use std::num::NonZeroU32;
 
-use tidelock_protocol::Span;
 use tidelock_protocol::world::container::{
-    Container, ContainerProbe, ProbeAction, ProbeRole, ProbeRules,
+    Container, ContainerProbe, GuardedPeers, Privileges, ProbeAction, ProbeRole, ProbeRules,
 };
+use tidelock_protocol::{HostId, Span};
 
 use crate::command::Commands;
-use crate::document::container::{self as written, Probe, ProbeKind};
+use crate::document::container::{self as written, OpenPorts, Probe, ProbeKind};
 use crate::document::units::Time;
 use crate::document::{Located, Process, Role, Signal};
 use crate::error::{Mistake, Result};
@@ -53,13 +53,34 @@ impl Commands<'_> {
         Ok(Some(value))
     }
 
+    /// `shrink` lists a group's members one by one, and may leave out any of them.
+    fn members_of(&self, group: &str) -> Vec<HostId> {
+        let all = (0..).map(HostId).zip(&self.scenario.hosts.all);
+        let is_whole = all.clone().any(|(_, host)| host.group() == group);
+        let is_numbered =
+            |name: &str| name.strip_prefix(group).is_some_and(|rest| rest.parse::<u32>().is_ok());
+        let members =
+            all.filter(
+                |(_, host)| if is_whole { host.group() == group } else { is_numbered(&host.name) },
+            );
+        members.map(|(id, _)| id).collect()
+    }
+
     pub fn container(&self, process: &Process) -> Result<Option<Box<Container>>> {
         let Some(written) = self.filled_container(process, str::to_owned)? else { return Ok(None) };
         let planned = |probe| Ok(ContainerProbe { action: action(probe)?, rules: rules(probe)? });
         let mut probes = written.probes.iter().map(planned).collect::<Result<Vec<_>>>()?;
         probes.sort_by_key(|probe| probe.rules.role);
+        let guarded = |OpenPorts { group, name_server, tcp, udp }: &OpenPorts| GuardedPeers {
+            hosts: (*name_server != Some(true))
+                .then(|| group.iter().flat_map(|group| self.members_of(group)).collect()),
+            tcp: tcp.clone(),
+            udp: udp.clone(),
+        };
         Ok(Some(Box::new(Container {
             probes,
+            privileges: privileges(&written)?,
+            guarded_peers: written.network_policy.iter().map(guarded).collect(),
             is_main: written.main == Some(true),
             is_init: written.pid_1 == Some(true),
             memory_limit_bytes: written.memory_limit.map(|size| size.0),
@@ -74,6 +95,22 @@ impl Commands<'_> {
             writable: written.writable,
         })))
     }
+}
+
+fn privileges(container: &written::Container) -> Result<Privileges> {
+    let bits = |text: &Located<String>| {
+        let mistake =
+            |_| text.mistake("this is no set of capabilities", "write one such as a80425fb");
+        u64::from_str_radix(text, 16).map_err(mistake)
+    };
+    let limits = container.ulimits.iter();
+    Ok(Privileges {
+        dropped_capabilities: !container.capabilities.as_ref().map_or(Ok(u64::MAX), bits)?,
+        has_no_new_privileges: container.no_new_privileges == Some(true),
+        limits: limits
+            .map(|(&resource, both)| (resource as u32, both.map(i64::cast_unsigned)))
+            .collect(),
+    })
 }
 
 fn action(probe: &Located<Probe>) -> Result<ProbeAction> {

@@ -15,6 +15,7 @@ use super::{Cluster, Report, volumes};
 use crate::accounts::Identity;
 use crate::container::in_scenario;
 use crate::images::Image;
+use crate::privileges::capabilities;
 use crate::settings::size_text;
 use crate::tree::{Keys, Take};
 use crate::{Error, Result};
@@ -26,6 +27,9 @@ const JOBS_BACK_OFF: &str = "10s";
 /// Helm looks this often whether all is ready, and no test is made sooner.
 const TIME_TO_NOTICE: &str = "2s";
 const READ_ONLY_ROOT: &str = "readOnlyRootFilesystem";
+/// These keys of a container's `securityContext` become keys of its `container`.
+const IN_SETTINGS: [&str; 4] =
+    [READ_ONLY_ROOT, "capabilities", "privileged", "allowPrivilegeEscalation"];
 /// These keys of a pod's `securityContext` are the defaults of its containers'.
 pub const INHERITED: [&str; 3] = ["runAsUser", "runAsGroup", "runAsNonRoot"];
 
@@ -146,7 +150,11 @@ impl Translator<'_, '_> {
         let shares_pids = ["shareProcessNamespace", "hostPID"]
             .iter()
             .any(|key| workload.spec.get(*key).is_some_and(|flag| flag == "true"));
+        let mut changes = context.take_mapping("capabilities")?;
+        let capabilities = capabilities(&changes.take_texts("add")?, &changes.take_texts("drop")?)?;
         Ok(json!({
+            "capabilities": (context.take_flag("privileged")? != Some(true)).then_some(capabilities),
+            "no_new_privileges": context.take_flag("allowPrivilegeEscalation")?.map(|is_allowed| !is_allowed),
             "main": (self.container.title == workload.main().title).then_some(true),
             "pid_1": (!shares_pids).then_some(true),
             "memory_limit": limit.map(|limit| size_text(limit.div_ceil(1000) as u64)),
@@ -186,7 +194,7 @@ impl Translator<'_, '_> {
     fn identity(&mut self, workload: &Workload) -> Result<Identity> {
         let mut context = self.keys.take_mapping("securityContext")?;
         let of_pod = workload.spec.get("securityContext").unwrap_or(&Value::Null);
-        context.retain(|key, value| !value.is_null() && key != READ_ONLY_ROOT);
+        context.retain(|key, value| !value.is_null() && !IN_SETTINGS.contains(&&**key));
         for key in INHERITED {
             context.entry(key).or_insert(of_pod[key].clone());
         }

@@ -7,6 +7,7 @@ mod container;
 mod environment;
 mod objects;
 mod pod;
+mod policies;
 mod probes;
 mod services;
 mod volumes;
@@ -18,6 +19,7 @@ use serde_json::json;
 
 pub use self::objects::is_manifest;
 use self::objects::{Object, Stores};
+use self::policies::Policy;
 use self::services::Service;
 use self::workload::Workload;
 use crate::images::{Found, Images};
@@ -34,6 +36,7 @@ const FIRST_ADDRESS: &str = "10.244.0.2";
 struct Cluster {
     workloads: Vec<Workload>,
     services: Vec<Service>,
+    policies: Vec<Policy>,
     stores: Stores,
     images: Found,
 }
@@ -155,8 +158,11 @@ impl Cluster {
             _ if object.stage.is_none() => {
                 omit("Helm doesn't run this hook when it installs or tests")
             }
-            "NetworkPolicy" => {
-                omit("all hosts reach each other; to keep some apart, add a `partition` fault")
+            "NetworkPolicy" if object.version.starts_with("networking.k8s.io/") => {
+                omit(
+                    "it drops nothing, but a run stops at a connection or a lookup that it forbids",
+                );
+                self.policies.push(Policy::read(object));
             }
             "ConfigMap" | "Secret" if object.is_built_in => self.stores.add(object)?,
             "Service" if object.is_built_in => {

@@ -24,6 +24,7 @@ pub enum Stage {
 #[derive(Clone)]
 pub struct Object {
     pub kind: String,
+    pub version: String,
     /// A custom resource may have the same kind as one of Kubernetes's own.
     pub is_built_in: bool,
     pub name: String,
@@ -95,7 +96,8 @@ fn add(document: Value, objects: &mut Vec<Object>) -> Result<()> {
     let stage = stages.first().copied();
     let weight = annotation("helm.sh/hook-weight").and_then(|text| text.parse().ok()).unwrap_or(0);
     let is_built_in = !version.contains('.');
-    let object = Object { kind, is_built_in, name, namespace, stage, weight, metadata, rest };
+    let object =
+        Object { kind, version, is_built_in, name, namespace, stage, weight, metadata, rest };
     objects.retain(|earlier| earlier.identity() != object.identity());
     // A hook that runs does so at each of its stages.
     let later = stages.into_iter().skip(1).filter(|_| matches!(&*object.kind, "Job" | "Pod"));

@@ -10,7 +10,7 @@ use super::objects::Stage;
 use super::services::DOMAIN;
 use super::volumes::Mounted;
 use super::workload::{Container, Role, Workload, host_name};
-use super::{Cluster, RESOLVER, Report, volumes};
+use super::{Cluster, RESOLVER, Report, policies, volumes};
 use crate::images::Image;
 use crate::tree::{Keys, Take};
 use crate::{Error, Result};
@@ -192,6 +192,9 @@ impl<'a> Host<'a> {
             self.identity.get_or_insert((process["user"].clone(), groups));
         }
         process["after"] = json!(after);
+        let Cluster { workloads, policies, .. } = pod.cluster;
+        process["container"]["network_policy"] =
+            policies::for_client(pod.workload, workloads, policies).into();
         self.processes.push(process);
         Ok(())
     }

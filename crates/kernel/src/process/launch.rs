@@ -3,7 +3,7 @@
 use linux_raw_sys::general::{O_RDONLY, O_WRONLY};
 use tidelock_protocol::record::{Event, Status, Stream};
 
-use super::{context, exec};
+use super::{context, exec, privileges};
 use crate::filesystem::{self, OpenHow, Walk};
 use crate::platform::{CpuState, Registers};
 use crate::prelude::*;
@@ -69,15 +69,18 @@ fn spawn(
     let id = kernel.tasks.unused_id();
     let (pid, tid, owner) = (Pid(id), Tid(id), owner_of(Pid(id)));
     let plan = &kernel.plan.processes[origin as usize];
-    let credentials = Rc::new(Credentials {
+    let credentials = Credentials {
         gid: Ids::all(plan.gid),
         groups: kernel.plan.groups.clone(),
         ..Credentials::of_user(plan.uid)
-    });
+    };
+    let privileges = privileges::of(kernel, origin, owner);
+    let credentials = Rc::new(privileges::confined(credentials, &privileges));
     let thread = Thread::new(pid, Name::of_program(arguments[0].as_bytes()), credentials.clone());
     let program = arguments[0].as_str().into();
     filesystem::start_context(kernel, pid, origin);
-    let fresh = Process::new(kernel, origin, credentials);
+    let mut fresh = Process::new(kernel, origin, credentials);
+    privileges::set_limits(&mut fresh.limits, &privileges);
     let process = Process { threads: vec![tid], program, owner, has_execed: true, ..fresh };
     kernel.tasks.add_process(pid, process);
     kernel.tasks.add_thread(tid, thread);

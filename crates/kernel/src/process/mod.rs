@@ -9,6 +9,7 @@ pub mod exec;
 mod exit;
 pub mod inspect;
 mod launch;
+mod privileges;
 mod site;
 
 pub use exit::{end_process, end_thread, heir_of, peak_bytes, reap};

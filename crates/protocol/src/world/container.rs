@@ -5,7 +5,7 @@ use alloc::vec::Vec;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Instant, Span};
+use crate::{HostId, Instant, Span};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Container {
@@ -19,6 +19,8 @@ pub struct Container {
     pub memory_limit_bytes: Option<u64>,
     /// It could reach only containers that have one of these too, or have none.
     pub networks: Vec<String>,
+    pub privileges: Privileges,
+    pub guarded_peers: Vec<GuardedPeers>,
     pub stop_signal: u8,
     /// From that signal to `SIGKILL`.
     pub grace: Span,
@@ -33,6 +35,24 @@ pub struct Container {
     /// It can change nothing at or below these paths, down to the next mount or one of `writable`.
     pub read_only: Vec<String>,
     pub writable: Vec<String>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Privileges {
+    /// The bits that its bounding set lacks.
+    pub dropped_capabilities: u64,
+    pub has_no_new_privileges: bool,
+    /// Each has one of `RLIMIT_*`, and the soft and the hard limit.
+    pub limits: Vec<(u32, [u64; 2])>,
+}
+
+/// Hosts that a network policy lets a container reach only at these ranges of ports.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct GuardedPeers {
+    /// `None` stands for the name server.
+    pub hosts: Option<Vec<HostId>>,
+    pub tcp: Vec<[u16; 2]>,
+    pub udp: Vec<[u16; 2]>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -24,6 +24,16 @@ pub struct Container {
     /// No run passes in which it talks with a container that has only other networks.
     #[serde(default)]
     pub networks: Vec<String>,
+    /// The run stops with `NetworkPolicy` if it turns to any other port of these hosts.
+    #[serde(default)]
+    pub network_policy: Vec<OpenPorts>,
+    /// Its bounding set, in hexadecimal as `/proc/self/status` has it. All by default.
+    pub capabilities: Option<Located<String>>,
+    /// A set-user-id program gains nothing.
+    pub no_new_privileges: Option<bool>,
+    /// The soft and the hard limit of each resource, or -1 for none.
+    #[serde(default)]
+    pub ulimits: BTreeMap<Resource, [i64; 2]>,
     /// What a probe ends it with. SIGTERM by default.
     pub stop_signal: Option<Signal>,
     /// From that signal to SIGKILL. 30 s by default.
@@ -44,6 +54,28 @@ pub struct Container {
     /// Exceptions to `read_only`.
     #[serde(default)]
     pub writable: Vec<String>,
+}
+
+/// Each range has its first and its last port.
+#[derive(Clone, Serialize, Deserialize, JsonSchema)]
+#[serde(deny_unknown_fields)]
+pub struct OpenPorts {
+    /// A host or a group.
+    pub group: Option<String>,
+    /// They are the name server's.
+    pub name_server: Option<bool>,
+    #[serde(default)]
+    pub tcp: Vec<[u16; 2]>,
+    #[serde(default)]
+    pub udp: Vec<[u16; 2]>,
+}
+
+/// In the order of their numbers in Linux.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, JsonSchema)]
+#[serde(rename_all = "lowercase")]
+#[rustfmt::skip]
+pub enum Resource {
+    Cpu, Fsize, Data, Stack, Core, Rss, Nproc, Nofile, Memlock, As, Locks, Sigpending, Msgqueue, Nice, Rtprio, Rttime,
 }
 
 /// Has either `run` or `port`. A hook may have just a `delay`.

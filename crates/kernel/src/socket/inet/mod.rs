@@ -5,6 +5,7 @@ pub(super) mod address;
 pub(super) mod ancillary;
 pub(super) mod channels;
 mod datagram;
+mod policy;
 pub(super) mod stream;
 
 use core::net::SocketAddr;
@@ -132,7 +133,9 @@ impl Inet {
     /// Returns the peer that `connect` gives the socket if it names `asked`.
     fn forward_anew(&self, kernel: &mut Kernel, asked: SocketAddr) -> SocketAddr {
         kernel.network.forget_forwards(self.id);
-        kernel.network.forward(self.id, self.protocol, asked)
+        let peer = kernel.network.forward(self.id, self.protocol, asked);
+        policy::guard(kernel, self.protocol, peer);
+        peer
     }
 
     /// Returns where a datagram for `destination` goes. Without one, the socket is connected to another

@@ -161,6 +161,22 @@ fn orders_shells_and_kept_files_are_the_main_containers() {
 }
 
 #[test]
+fn a_log_counts_behind_a_containers_link_or_mount() {
+    let main = container(
+        "main",
+        "busybox ln -s /d /tmp/link; cd /d; echo heard > x.log",
+        &[("one/part", "/d")],
+    );
+    let manifests = pod("Never", &[container("init", "true", &[("one", "/whole")])], main);
+    for pattern in ["/tmp/*.log", "/d/*.log"] {
+        let more = format!(
+            "host_option_defaults: {{ logs: ['{pattern}'] }}\nchecks: [{{ must_print: ^heard }}]"
+        );
+        ends_with(0, &manifests, &more);
+    }
+}
+
+#[test]
 fn a_run_may_end_before_helm_has_made_its_test() {
     let test = "{ apiVersion: v1, kind: Pod, metadata: { name: test, annotations: { helm.sh/hook: test } },
         spec: { restartPolicy: Never, containers: [{ name: test, image: tools, command: [id] }] } }";

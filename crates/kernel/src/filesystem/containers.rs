@@ -217,6 +217,10 @@ impl Filesystem {
         [main as u32].into_iter().chain(others).filter_map(|place| self.own_root(place))
     }
 
+    pub(super) fn all_roots(&self) -> Vec<Dentry> {
+        self.top.iter().map(|(root, _)| root).chain(self.own_roots(0)).cloned().collect()
+    }
+
     /// Those of the container at `first` come first.
     pub(super) fn files_of_containers(&self, first: usize) -> impl Iterator<Item = Dentry> {
         self.own_roots(first).flat_map(own_descendants)

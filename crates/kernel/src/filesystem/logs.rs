@@ -158,7 +158,8 @@ pub fn on_name(kernel: &mut Kernel, top: &Dentry) {
             let follow = |dir| Walk::unchecked(kernel, &root).follow(dir, name.clone()).ok();
             name.parent().and_then(follow).inspect(|file| adopt(kernel, &path, file));
             kernel.filesystem.logs.links.insert(path);
-        } else if is_under_a_star(kernel, &path) && find(kernel, &path).is_none_or(|it| it.is_dir())
+        } else if is_under_a_star(kernel, &path)
+            && find(kernel, &path).iter().all(|file| file.is_dir())
         {
             kernel.filesystem.logs.links.insert(path);
         }
@@ -186,8 +187,9 @@ fn detours(kernel: &mut Kernel) -> Vec<(Vec<u8>, Dentry)> {
     let mut paths = kernel.filesystem.logs.links.clone();
     paths
         .extend(without_stars.filter(|path| !path.is_empty()).map(|path| path.as_bytes().to_vec()));
-    let targets =
-        paths.into_iter().filter_map(|path| find(kernel, &path).map(|found| (path, found)));
+    let targets = paths
+        .into_iter()
+        .flat_map(|path| core::iter::repeat(path.clone()).zip(find(kernel, &path)));
     targets.filter(|(path, target)| target.path() != *path).collect()
 }
 
@@ -200,10 +202,10 @@ fn adopt_behind(kernel: &mut Kernel, path: &[u8], target: &Dentry, file: &Dentry
     }
 }
 
-/// What `path` leads to from the host's own root.
-fn find(kernel: &mut Kernel, path: &[u8]) -> Option<Dentry> {
-    let (root, _) = kernel.filesystem.top.clone()?;
-    Walk::unchecked(kernel, &root).dentry(root.clone(), path, true).ok()
+/// What `path` leads to from the host's own root, and from each of a pod's containers'.
+fn find(kernel: &mut Kernel, path: &[u8]) -> Vec<Dentry> {
+    let roots = kernel.filesystem.all_roots().into_iter();
+    roots.flat_map(|root| Walk::unchecked(kernel, &root).dentry(root.clone(), path, true)).collect()
 }
 
 /// Makes `file` a log if the plan lists `path`. What guests have put in it so far is recorded now.

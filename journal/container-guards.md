@@ -14,4 +14,6 @@
 
 The guards err on the side of stopping. A file that is opened for writing counts as changed, since a lock or a store into a mapping shows nothing else. Only `__pycache__` is exempt, because services that bind one folder of source all write that.
 
+The tests run PostgreSQL within a limit of 192 MiB, etcd within 128, Redis within 64 and nginx within 32.
+
 A pod that turns unready for good still passes. Standbys do that on purpose, and Kubernetes takes it for no failure.

@@ -33,6 +33,7 @@ services:
     image: postgres:${PG_VERSION:-15}
     environment: [POSTGRES_PASSWORD_FILE=/run/secrets/password]
     secrets: [password]
+    mem_limit: 192m
     volumes: ["data:/var/lib/postgresql/data", "./init:/docker-entrypoint-initdb.d:ro"]
     healthcheck: { <<: *checked, test: pg_isready -h localhost -U postgres }
     networks: { back: { aliases: [database], ipv4_address: 10.5.0.9 } }
@@ -40,6 +41,7 @@ services:
     image: registry.example/library/redis
     command: redis-server --protected-mode no --appendonly yes
     restart: unless-stopped
+    mem_limit: 64m
     healthcheck: { <<: *checked, test: [CMD, redis-cli, ping] }
     networks: [back]
   web:
@@ -47,6 +49,7 @@ services:
     ports: ["8080:80"]
     deploy: { replicas: 2 }
     tmpfs: /var/lib/nginx
+    mem_limit: 32m
     configs: [{ source: site, target: /etc/nginx/nginx.conf }]
     healthcheck: { <<: *checked, test: [CMD-SHELL, "wget -qO- http://127.0.0.1/"] }
     networks: [back]

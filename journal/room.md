@@ -16,3 +16,5 @@ The image has no large folios, which Linux 6.1 lacks too. It showed one thing th
 | Is that death excused under `disk_full`? | Like an exit that names the error; or only by `allow` | Only by `allow`. The program didn't choose it |
 
 A store is admitted where the kernel is out of reach, so the faults in force are copied before each step of the process.
+
+A `wipe` with `files` removes an installed file that the host has changed, while a whole wipe restores it. That stays so: the first is the loss of a file, and the second a new installation.

@@ -7,6 +7,7 @@ use std::os::unix::fs::{FileExt, PermissionsExt};
 use std::path::PathBuf;
 use std::process::{Command, Stdio};
 
+use tidelock_tests::circumstances::children_of;
 use tidelock_tests::{Bench, alone, binary, counted, driftnet, edited, execute};
 
 const FOLDER: &str = ".tidelock-cache/tidelock/snapshots";
@@ -108,6 +109,36 @@ fn parked_pages_and_heaps_come_back_within_the_budget() {
             50.0,
             options,
         );
+    }
+}
+
+/// Returns the most anonymous memory that a `tidelock` with these `arguments` and its guests were seen to have.
+fn peak_mib(bench: &Bench, arguments: &str) -> u64 {
+    let kib_of = |pid: u32| -> Option<u64> {
+        let sizes = fs::read_to_string(format!("/proc/{pid}/smaps_rollup")).ok()?;
+        sizes.split_once("Pss_Anon:")?.1.split_whitespace().next()?.parse().ok()
+    };
+    let mut tidelock = bench.command(arguments.split(' ')).spawn().unwrap();
+    let mut peak_kib = 0;
+    while tidelock.try_wait().unwrap().is_none() {
+        let processes = children_of(tidelock.id()).into_iter().chain([tidelock.id()]);
+        peak_kib = peak_kib.max(processes.filter_map(kib_of).sum());
+    }
+    assert!(tidelock.wait().unwrap().success());
+    peak_kib >> 10
+}
+
+/// With a copy of the table for each worker, it would take 2,300 MiB.
+#[test]
+fn a_preforking_server_is_saved_and_restored_near_its_budget() {
+    let bench = Bench::with_program("hoarder");
+    let scenario = hosts(1, "./hoarder", "28 fork 80", "memory_budget: 250 MiB");
+    run(&bench, &scenario, "unbroken", "");
+    for (out, start) in [("saving", 0.0), ("restoring", 2.0)] {
+        let mib =
+            peak_mib(&bench, &format!("run scenario.yaml --workers 1 --snapshot 2s --out {out}"));
+        assert!(mib < 1_200, "{out}: {mib} MiB");
+        assert_eq!(start_of(&bench, out), start);
     }
 }
 

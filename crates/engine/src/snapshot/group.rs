@@ -17,7 +17,7 @@ use tidelock_protocol::snapshot::{MappedFile, Mapping, Portrait, ProcessPortrait
 use zerocopy::{FromZeros, IntoBytes};
 
 use super::errand::Errand;
-use super::pages::{Blob, PageReader, PageWriter, StoredPage, read_ranges};
+use super::pages::{Blob, PageReader, PageWriter, StoredPage};
 use super::process::Process;
 use super::unusable;
 use crate::Error;
@@ -155,9 +155,10 @@ impl Saver<'_> {
         inodes: &[(u64, i32)],
     ) -> io::Result<SavedProcess> {
         let (process, wanted) = (Process::new(portrait.pid)?, self.saved_addresses());
+        let read = process.reader()?;
         let mut parked = parked_among(portrait.list_length, |list| {
             let entries = self.place + OWN_LIST..self.place + OWN_LIST + list.len() as u64;
-            process.read(&[entries], list)
+            read(&[entries], list)
         })?;
         parked.retain(|page| wanted.contains(&page.address()));
         let layout = unparked_layout(process.mappings(&wanted, inodes)?, &parked);
@@ -168,15 +169,8 @@ impl Saver<'_> {
         let mut own =
             process.own_pages(&private.map(|(pages, _)| pages.clone()).collect(), self.may_scan)?;
         own.retain(|&address| !is_among(&parked, address));
-        let is_hidden = |address: &mut u64| {
-            layout.get(address).is_some_and(|traits| traits.protection & READ == 0)
-        };
-        let hidden = Vec::from_iter(own.extract_if(.., is_hidden));
 
-        let mut pages = self.writer.store(&own, |ranges, into| process.read(ranges, into))?;
-        pages.extend(self.writer.store(&hidden, |ranges, into| {
-            read_ranges(&process.open("mem")?, u64::MAX, ranges, into)
-        })?);
+        let mut pages = self.writer.store(&own, read)?;
         pages.extend(self.save_parked(&parked)?);
         // Zeros must be kept where they hide a file's bytes.
         let is_in_file =
@@ -231,6 +225,7 @@ impl Group {
                 .try_for_each(|&(fd, _)| errand.add_step(&Step::CreateMemoryFile(fd)))?;
         }
         errand.add_step(&Step::OpenHeap(self.heap_bytes))?;
+        let mut unguarded_pages = 0;
         for (index, saved) in self.processes.iter().enumerate() {
             if index > 0 {
                 errand.add_step(&Step::Fork)?;
@@ -259,7 +254,9 @@ impl Group {
                 .flat_map(|rest| rest.chunks(STRIDE_PAGES))
             {
                 load(pages)?;
-                if pages.len() == STRIDE_PAGES {
+                unguarded_pages += pages.len();
+                if unguarded_pages >= STRIDE_PAGES {
+                    unguarded_pages = 0;
                     errand.let_parking_in();
                 }
             }

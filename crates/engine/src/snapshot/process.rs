@@ -13,7 +13,7 @@ use tidelock_protocol::layout::PAGE_BYTES;
 use tidelock_protocol::snapshot::{MappedFile, Mapping};
 use tidelock_protocol::spill::WINDOWS;
 
-use super::pages::{length_of, pages_in};
+use super::pages::{length_of, pages_in, read_ranges};
 use crate::guests;
 use crate::parking::{MapsLine, PM_FILE, PM_PRESENT};
 
@@ -95,50 +95,32 @@ impl Process {
         scanned.map_or_else(|| read_entries(&pagemap, private), Ok)
     }
 
-    /// Fills a buffer from some readable `ranges` of its memory.
-    pub fn read(&self, ranges: &[Range<u64>], into: &mut [u8]) -> io::Result<()> {
-        // SAFETY: the call writes only the buffer.
-        unsafe { self.transfer(libc::process_vm_readv, ranges, into) }
+    /// Returns a function that fills a buffer from some ranges of its memory, whatever their protection.
+    /// `process_vm_readv` would pin the pages, and so give the process its own copy of all that it shares since a fork.
+    pub fn reader(&self) -> io::Result<impl Fn(&[Range<u64>], &mut [u8]) -> io::Result<()>> {
+        let memory = self.open("mem")?;
+        Ok(move |ranges: &[Range<u64>], into: &mut [u8]| {
+            read_ranges(&memory, u64::MAX, ranges, into)
+        })
     }
 
     pub fn write(&self, ranges: &[Range<u64>], from: &[u8]) -> io::Result<()> {
-        // SAFETY: the call only reads the buffer.
-        unsafe {
-            self.transfer(libc::process_vm_writev, ranges, std::ptr::from_ref(from).cast_mut())
-        }
-    }
-
-    /// # Safety
-    /// `buffer` must be valid for what `call` does to it.
-    unsafe fn transfer(
-        &self,
-        call: Transfer,
-        ranges: &[Range<u64>],
-        buffer: *mut [u8],
-    ) -> io::Result<()> {
-        let local = libc::iovec { iov_base: buffer.cast(), iov_len: buffer.len() };
+        let local = libc::iovec { iov_base: from.as_ptr().cast_mut().cast(), iov_len: from.len() };
         let part = |range: &Range<u64>| libc::iovec {
             iov_base: range.start as _,
             iov_len: length_of(range),
         };
         let remote = Vec::from_iter(ranges.iter().map(part));
-        // SAFETY: the caller answers for the buffer, and the other addresses are another process's.
-        match unsafe { call(self.0, &local, 1, remote.as_ptr(), remote.len() as _, 0) } {
+        // SAFETY: the call only reads the buffer, and the other addresses are another process's.
+        match unsafe {
+            libc::process_vm_writev(self.0, &local, 1, remote.as_ptr(), remote.len() as _, 0)
+        } {
             ..0 => Err(io::Error::last_os_error()),
-            bytes if bytes as usize == buffer.len() => Ok(()),
+            bytes if bytes as usize == from.len() => Ok(()),
             _ => Err(io::Error::other("a guest's page is out of reach")),
         }
     }
 }
-
-type Transfer = unsafe extern "C" fn(
-    libc::pid_t,
-    *const libc::iovec,
-    libc::c_ulong,
-    *const libc::iovec,
-    libc::c_ulong,
-    libc::c_ulong,
-) -> isize;
 
 /// Adds the `wanted` parts of a line of `/proc/PID/maps`. Returns `None` if they couldn't be made again.
 fn add_mapping(

@@ -187,3 +187,22 @@ fn a_counted_job_does_not_fault_at_each_store_beside_its_code() {
     assert!(faults < 10_000, "{faults} faults for {}", bench.output("run", "host", "stdout"));
     bench.tidelock("replay run --disturb").expect(0).says("identical");
 }
+
+#[test]
+fn a_job_whose_handovers_show_only_in_memory_fails_in_time() {
+    let bench = Bench::with_program("scripted_job");
+    let run = edited(&scenario(&daemon("h0 N10000 a")), &[("10s", "200ms")]);
+    bench.run(&run, "run", "").expect(1).says("SIGABRT");
+    bench.tidelock("replay run --disturb").says("identical");
+}
+
+/// At one retry in 100 µs, the half hour would take real hours.
+#[test]
+fn idle_threads_on_one_spinlock_come_to_rest_and_see_their_job_in_time() {
+    let bench = Bench::with_program("scripted_job");
+    let run = edited(&scenario(&daemon("L L L s1800000000 u1")), &[("10s", "1800020ms")]);
+    bench.run(&run, "run", "").expect(1).says("SIGABRT");
+    for options in ["--disturb", "--host peer"] {
+        bench.tidelock(&format!("replay run {options}")).says("identical");
+    }
+}

@@ -62,6 +62,7 @@ impl Kernel {
         self.context().interrupt(registers);
         self.user.begin_call(Default::default());
         self.scheduler.end_polling();
+        self.scheduler.note_preemption();
         let update = update.filter(|_| self.plan.cpus > 1);
         self.scheduler.current().end_slice(registers, update, &self.user);
         if !self.stop_if_endless() {

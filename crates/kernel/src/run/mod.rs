@@ -101,6 +101,7 @@ impl Kernel {
                 self.context().interrupt(registers);
                 self.scheduler.end_idleness();
                 self.meter_parking();
+                self.look_at_churn(cycle);
                 self.scheduler.park(cycle, self.now, &mut self.recorder, &mut self.timers);
             }
             Trap::SliceOver { update } => self.preempt(registers, update),

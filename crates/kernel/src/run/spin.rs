@@ -1,16 +1,16 @@
-//! Decides by a look at its memory whether a thread that polls or passes fences only waits.
+//! Decides by a look at its memory whether a thread that polls, passes fences or is parked only waits.
 //!
 //! Only whether two hashes are equal ever counts, so nothing depends on what dead memory holds.
 
 use core::ops::Range;
 
-use tidelock_protocol::counted::Cycle;
+use tidelock_protocol::counted::{Changes, Cycle};
 use tidelock_protocol::layout::PAGE_BYTES;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use crate::platform::{Protection, Registers};
 use crate::prelude::*;
-use crate::schedule::{Proof, Vain};
+use crate::schedule::{Look, Proof, Vain};
 
 const RED_ZONE_BYTES: u64 = 128;
 /// This much of the stack counts as a thread's innermost frames, where a loop's counters usually are.
@@ -42,6 +42,39 @@ impl Kernel {
         } else if self.scheduler.do_neighbours_agree(proof) {
             self.scheduler.nap(self.now, self.now + NAP, &mut self.timers);
         }
+    }
+
+    /// The current thread is to be parked in this `cycle`. Now and then this looks whether its process gets on.
+    pub(super) fn look_at_churn(&mut self, cycle: Cycle) {
+        if cycle.period == 0 || cycle.changes != Changes::Unknown {
+            return;
+        }
+        let affordable = self.context().save_up_for_look();
+        let Some(parts) = self.hashable_memory(affordable) else { return };
+        let process = u64::from(self.pid().0);
+        let pages = self.hash_pages(parts).map(|hash| hash ^ process).collect();
+        let look = Look { pages, threads: self.hash_threads() };
+        self.scheduler.note_look(&look, self.now, &mut self.timers);
+    }
+
+    /// Returns a hash of the host's threads that are in no call, if all of those are in this address space.
+    fn hash_threads(&mut self) -> Option<u64> {
+        let threads = self.scheduler.threads().filter(|(_, context)| context.call().is_none());
+        let threads = threads.map(|(tid, context)| {
+            (context.space() == self.spaces.here()).then_some((tid, context.registers))
+        });
+        let threads: Vec<_> = threads.collect::<Option<_>>()?;
+        let add = |hash, (tid, registers): (_, Registers)| {
+            self.hash_cpu_state(tid, registers.fingerprint(hash))
+        };
+        Some(threads.into_iter().fold(0, add))
+    }
+
+    fn hash_cpu_state(&mut self, tid: Tid, seed: u64) -> u64 {
+        let cpu = self.cpu_state_of(tid);
+        let extra = cpu.extra.as_ref().map_or(0, |extra| xxh3_64(&**extra));
+        let words = [seed, cpu.fs_base, cpu.gs_base, extra];
+        xxh3_64_with_seed(&cpu.xsave, xxh3_64(words.as_bytes()))
     }
 
     fn hash_innermost_state(&mut self) -> u64 {
@@ -77,10 +110,7 @@ impl Kernel {
         }
         let memory = self.hash_pages(parts).fold(0, u64::wrapping_add);
         let r11 = self.context().registers.r11;
-        let cpu = self.cpu_state();
-        let extra = cpu.extra.as_ref().map_or(0, |extra| xxh3_64(&**extra));
-        let words = [memory, r11, cpu.fs_base, cpu.gs_base, extra];
-        let state = xxh3_64_with_seed(&cpu.xsave, xxh3_64(words.as_bytes()));
+        let state = self.hash_cpu_state(self.tid(), xxh3_64([memory, r11].as_bytes()));
         self.context().idleness().quiet.whole_state = before.is_none().then_some(state);
         let is_shared = self.spaces.memory_here().iter().any(|(_, it)| it.is_shared_memory());
         let proof = (before == Some(state)).then_some(Proof { memory, is_shared })?;

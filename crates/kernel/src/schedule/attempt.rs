@@ -210,6 +210,7 @@ impl Scheduler {
         (result, hash): (Returned, u64),
         is_socket: impl FnOnce(FileId) -> bool,
     ) -> bool {
+        self.churn.note_headway();
         let (tid, file) = (self.tid(), self.first_file());
         let Some(context) = self.get_mut(tid) else { return false };
         let mut is_fresh_work = false;

@@ -7,6 +7,7 @@
 
 mod affinity;
 mod attempt;
+mod churn;
 mod context;
 mod current;
 mod detached;
@@ -22,6 +23,7 @@ mod threads;
 mod work;
 
 pub use affinity::Affinity;
+pub use churn::Look;
 pub use context::{Call, ThreadContext};
 pub use current::WatchingFiles;
 pub use detached::DetachedCall;

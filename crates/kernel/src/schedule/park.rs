@@ -10,6 +10,7 @@
 
 use tidelock_protocol::counted::{Changes, Cycle};
 
+use super::churn::Churner;
 use super::pace::CALL_COST;
 use super::proof_budget::ProofBudget;
 use super::{Scheduler, ThreadContext};
@@ -23,7 +24,7 @@ const MAX_STATES: usize = 1 << 14;
 /// A lock that is seldom free takes many tries, so a [`Lull`] slows no retry until it is this long.
 const SHORT_LULL: Span = Span::from_millis(10);
 /// Retries are then apart by this share of its length so far.
-const SHARE_OF_LULL: u64 = 8;
+pub(super) const SHARE_OF_LULL: u64 = 8;
 
 /// A time in which the host's threads have provably only gone round their cycles.
 #[derive(Default)]
@@ -45,6 +46,7 @@ pub struct Parking {
     activity: u64,
     /// Fingerprints of the registers with which it has been parked while it was counted.
     states: BTreeSet<u64>,
+    pub(super) churner: Churner,
     pub proofs: ProofBudget,
 }
 
@@ -103,13 +105,17 @@ impl Scheduler {
         self.parked.push((self.tid(), now + delay));
     }
 
-    /// Returns how long the current thread must stay parked. While some counted thread keeps coming to new states,
-    /// work may be being handed over, so each only pays for its last slice.
+    /// Returns how long the current thread must stay parked. While counted threads [churn](super::churn), and may be
+    /// handing work over, each only pays for its last slice.
     fn parking_delay(&mut self, cycle: Cycle, now: Instant) -> Span {
         if cycle.period == 0 || cycle.changes != Changes::Unknown {
             return IDLE_PARKING;
         }
-        if self.current().note_parked_state() {
+        let is_new_state = self.current().note_parked_state();
+        if is_new_state {
+            self.churn.note_headway();
+        }
+        if is_new_state || !self.current().parking.churner.has_seen_nothing_new {
             self.handing_over_until = now + IDLE_PARKING;
         }
         match now < self.handing_over_until {
@@ -137,7 +143,8 @@ impl Scheduler {
     fn retry_in_lull(&mut self, now: Instant, timers: &mut Timers) {
         if self.lull.next_retries.take_if(|due| *due <= now).is_some() {
             self.lull.activity += 1;
-            self.retry_parked(timers);
+            self.steps += 1;
+            self.plan_retries(timers);
         }
     }
 
@@ -161,6 +168,7 @@ impl Scheduler {
     /// The kernel has changed guests' memory, which may be what the parked threads wait for.
     #[cold]
     pub fn retry_parked(&mut self, timers: &mut Timers) {
+        self.churn.note_headway();
         self.steps += 1;
         self.plan_retries(timers);
     }
@@ -176,7 +184,11 @@ impl Scheduler {
     }
 
     fn retry(&mut self, tid: Tid, now: Instant) {
-        match self.get(tid).is_some_and(|context| context.parking.activity == self.activity()) {
+        let has_seen_all = |context: &ThreadContext| context.parking.activity == self.activity();
+        match self
+            .get(tid)
+            .is_some_and(|context| has_seen_all(context) || self.churn.is_resting(now))
+        {
             true => self.parked.push((tid, now)),
             false => self.wake(tid),
         }

@@ -57,6 +57,7 @@ pub struct Scheduler {
     /// How many steps may have changed guests' memory. See [`super::park`].
     pub(super) steps: u64,
     pub(super) lull: super::park::Lull,
+    pub(super) churn: super::churn::Churn,
     /// Parkings are short until then.
     pub(super) handing_over_until: Instant,
     /// Empty until counted work needs them.
@@ -99,6 +100,7 @@ impl Scheduler {
             parked: Vec::new(),
             steps: 0,
             lull: Default::default(),
+            churn: Default::default(),
             handing_over_until: Instant::ZERO,
             cpus: Vec::new(),
             preemption: stream("preemption"),
@@ -235,6 +237,7 @@ impl Scheduler {
             self.withdraw(tid);
         }
         self.disturb();
+        self.churn.note_headway();
         self.steps += 1;
         context
     }

@@ -260,9 +260,18 @@ impl Scheduler {
         }
         // Coming back to a postponed call is a step, so this must be one too.
         self.steps += 1;
+        self.churn.note_headway();
+        self.current().parking.churner = Default::default();
         let work = self.current().work();
         (work.slice, work.postponed_call, work.repeats, work.slices) = (None, None, 0, 0);
         Some(now + debt)
+    }
+
+    /// The current thread's slice is over. Unless that was a retry, it has found no cycle, and so is computing.
+    pub fn note_preemption(&mut self) {
+        if !self.current().work().slice.is_some_and(|slice| slice.is_retry) {
+            self.churn.note_headway();
+        }
     }
 
     fn take_debt(&mut self) -> Span {

@@ -5,9 +5,9 @@
 **Cause.** `process_vm_readv` pins pages, so Linux gave each worker its own copy of what it shared. Restoring writes a copy for each too, and let the guard of memory in only within a process of 32 MiB or more.
 
 **Fix.** Pages are read through `/proc/PID/mem`, which leaves them shared. Restoring lets the guard in after every 32 MiB of a host, however many processes those are in. It then parks the copies, and its store keeps equal pages once.
-With 40 workers the peaks are now 63 MiB for saving and 332 MiB for restoring. The excess is what is written between two of the guard's looks, as with any program that grows quickly.
+That alone held 40 workers to 332 MiB, but restoring 80 took 49 s on a crowded machine, for a run of under 3 s. So a snapshot whose copies alone would exceed the budget, or the machine's spare memory, is not kept, and `stats.json` says why.
 
-**Test.** `a_preforking_server_is_saved_and_restored_near_its_budget` in `snapshots.rs`.
+**Test.** The two tests of a preforking server in `snapshots.rs`.
 
 **Cost.** Linux copies each saved page twice. Not measured. Restored workers still share no page.
 

@@ -118,7 +118,12 @@ fn peak_mib(bench: &Bench, arguments: &str) -> u64 {
         let sizes = fs::read_to_string(format!("/proc/{pid}/smaps_rollup")).ok()?;
         sizes.split_once("Pss_Anon:")?.1.split_whitespace().next()?.parse().ok()
     };
-    let mut tidelock = bench.command(arguments.split(' ')).spawn().unwrap();
+    let mut tidelock = bench
+        .command(arguments.split(' '))
+        .stdout(Stdio::null())
+        .stderr(Stdio::null())
+        .spawn()
+        .unwrap();
     let mut peak_kib = 0;
     while tidelock.try_wait().unwrap().is_none() {
         let processes = children_of(tidelock.id()).into_iter().chain([tidelock.id()]);
@@ -130,16 +135,24 @@ fn peak_mib(bench: &Bench, arguments: &str) -> u64 {
 
 /// With a copy of the table for each worker, it would take 2,300 MiB.
 #[test]
-fn a_preforking_server_is_saved_and_restored_near_its_budget() {
+fn a_preforking_server_that_could_not_be_restored_in_its_budget_does_without() {
     let bench = Bench::with_program("hoarder");
-    let scenario = hosts(1, "./hoarder", "28 fork 80", "memory_budget: 250 MiB");
-    run(&bench, &scenario, "unbroken", "");
-    for (out, start) in [("saving", 0.0), ("restoring", 2.0)] {
+    run(&bench, &hosts(1, "./hoarder", "28 fork 80", "memory_budget: 250 MiB"), "unbroken", "");
+    for out in ["first", "second"] {
         let mib =
             peak_mib(&bench, &format!("run scenario.yaml --workers 1 --snapshot 2s --out {out}"));
-        assert!(mib < 1_200, "{out}: {mib} MiB");
-        assert_eq!(start_of(&bench, out), start);
+        assert!(mib < 500, "{out}: {mib} MiB");
+        assert_eq!(start_of(&bench, out), 0.0);
+        let reason = bench.json(&format!("{out}/stats.json"))["snapshot_failure"].to_string();
+        assert!(reason.contains("forked processes share"), "{reason}");
     }
+}
+
+/// Restored, it takes some 310 MiB, so pages are parked while other processes are still being made.
+#[test]
+fn a_smaller_preforking_server_comes_back_within_its_budget() {
+    let scenario = hosts(1, "./hoarder", "28 fork 9", "memory_budget: 270 MiB");
+    assert_is_restored(&Bench::with_program("hoarder"), &scenario, 2.0, "");
 }
 
 #[test]

@@ -9,6 +9,7 @@ use std::ops::Range;
 use std::os::unix::fs::{FileExt, MetadataExt};
 
 use rangemap::{RangeMap, RangeSet};
+use rustc_hash::FxHashSet;
 use serde::{Deserialize, Serialize};
 use tidelock_protocol::Instant;
 use tidelock_protocol::layout::{CODE_CACHE, HEAP, PAGE_BYTES, SHIM, USER_END};
@@ -155,10 +156,9 @@ impl Saver<'_> {
         inodes: &[(u64, i32)],
     ) -> io::Result<SavedProcess> {
         let (process, wanted) = (Process::new(portrait.pid)?, self.saved_addresses());
-        let read = process.reader()?;
         let mut parked = parked_among(portrait.list_length, |list| {
             let entries = self.place + OWN_LIST..self.place + OWN_LIST + list.len() as u64;
-            read(&[entries], list)
+            process.read(&[entries], list)
         })?;
         parked.retain(|page| wanted.contains(&page.address()));
         let layout = unparked_layout(process.mappings(&wanted, inodes)?, &parked);
@@ -170,7 +170,7 @@ impl Saver<'_> {
             process.own_pages(&private.map(|(pages, _)| pages.clone()).collect(), self.may_scan)?;
         own.retain(|&address| !is_among(&parked, address));
 
-        let mut pages = self.writer.store(&own, read)?;
+        let mut pages = self.writer.store(&own, |ranges, into| process.read(ranges, into))?;
         pages.extend(self.save_parked(&parked)?);
         // Zeros must be kept where they hide a file's bytes.
         let is_in_file =
@@ -210,6 +210,13 @@ impl Group {
     pub fn pages(&self) -> impl Iterator<Item = &StoredPage> {
         let of_files = self.memory_files.iter().flat_map(|(_, blob)| &blob.pages);
         of_files.chain(self.processes.iter().flat_map(|process| &process.pages))
+    }
+
+    /// Returns how much more memory it may take once it is restored, when its processes share no page.
+    pub fn unshared_bytes(&self) -> u64 {
+        let pages = self.processes.iter().flat_map(|process| &process.pages);
+        let mut seen = FxHashSet::default();
+        pages.filter(|page| !seen.insert(page.address_and_key())).count() as u64 * PAGE_BYTES
     }
 
     /// Makes the group's processes, as they were `at` that time. None of them exists yet.

@@ -66,6 +66,11 @@ impl Location {
 }
 
 impl StoredPage {
+    /// Equal for the pages that processes may share since a fork.
+    pub fn address_and_key(&self) -> (u64, Key) {
+        (self.address, self.key)
+    }
+
     pub fn is_zero(&self) -> bool {
         self.location.bytes == 0
     }

@@ -95,13 +95,10 @@ impl Process {
         scanned.map_or_else(|| read_entries(&pagemap, private), Ok)
     }
 
-    /// Returns a function that fills a buffer from some ranges of its memory, whatever their protection.
+    /// Fills a buffer from some ranges of its memory, whatever their protection.
     /// `process_vm_readv` would pin the pages, and so give the process its own copy of all that it shares since a fork.
-    pub fn reader(&self) -> io::Result<impl Fn(&[Range<u64>], &mut [u8]) -> io::Result<()>> {
-        let memory = self.open("mem")?;
-        Ok(move |ranges: &[Range<u64>], into: &mut [u8]| {
-            read_ranges(&memory, u64::MAX, ranges, into)
-        })
+    pub fn read(&self, ranges: &[Range<u64>], into: &mut [u8]) -> io::Result<()> {
+        read_ranges(&self.open("mem")?, u64::MAX, ranges, into)
     }
 
     pub fn write(&self, ranges: &[Range<u64>], from: &[u8]) -> io::Result<()> {

@@ -28,7 +28,7 @@ use crate::router::Router;
 use crate::run_state::RunState;
 use crate::shared_memory::SharedMemory;
 use crate::traps::wall_clock;
-use crate::{Error, Options, Packing, WATCH_PERIOD};
+use crate::{Error, Options, Packing, WATCH_PERIOD, machine};
 
 /// About what it costs to save a run and to restore it once. See journal/snapshots.md.
 const COST_OF_A_PROCESS: Duration = Duration::from_micros(1500);
@@ -58,6 +58,7 @@ pub struct RunSnapshots<'a> {
     is_in_use: bool,
     /// Whether a guest's end is to be laid to the snapshot, which may hold an earlier accident. A test is to see it.
     doubts_guests: bool,
+    memory_budget_bytes: Option<u64>,
     /// The snapshot at which the run begins, until it has been restored.
     found: RwLock<Option<Found>>,
     /// The next snapshot, if one is to come. It takes the hosts' records as they are made.
@@ -180,6 +181,7 @@ impl<'a> RunSnapshots<'a> {
             family,
             is_in_use: found.is_some() || draft.is_some(),
             doubts_guests: found.is_some() && wanted.keeps_records && !options.is_disturbed,
+            memory_budget_bytes: options.memory_budget_bytes,
             found: found.into(),
             draft: draft.into(),
             records: world.hosts().map(|_| Mutex::default()).collect(),
@@ -439,6 +441,19 @@ impl<'a> RunSnapshots<'a> {
         }
     }
 
+    /// Parking all the copies of shared pages would take longer than most snapshots save.
+    fn require_room_to_restore(&self, groups: &[(usize, Group)]) -> io::Result<()> {
+        let bytes: u64 = groups.iter().map(|(_, group)| group.unshared_bytes()).sum();
+        if bytes <= self.memory_budget_bytes.unwrap_or(u64::MAX).min(machine::spare_memory_bytes())
+        {
+            return Ok(());
+        }
+        Err(io::Error::other(format!(
+            "restoring it would take {} MiB more memory, for the pages that forked processes share",
+            bytes >> 20
+        )))
+    }
+
     fn publish(
         &self,
         state: &RunState<'_>,
@@ -446,6 +461,7 @@ impl<'a> RunSnapshots<'a> {
         at: Instant,
         progress: &mut Progress,
     ) -> io::Result<Index> {
+        self.require_room_to_restore(&progress.groups)?;
         progress.groups.sort_by_key(|&(number, _)| number);
         progress.hosts.sort_by_key(|&(host, _)| host);
         let image = Image {

@@ -87,6 +87,14 @@ pub fn take() -> u32 {
     missed as u32
 }
 
+/// Does `work` in which no guest runs. A process that sleeps gets no beats, so what Linux missed of such work
+/// could add up to [`TOO_MANY_MISSED`].
+pub fn leaving_out(work: impl FnOnce()) {
+    let unseen_ns = lead_ns() - state().lead_ns.load(Relaxed);
+    work();
+    state().lead_ns.store(lead_ns() - unseen_ns, Relaxed);
+}
+
 /// Doesn't return if the ticks have failed to bound some work of this process that matters.
 pub fn report_blindness() {
     // A packed host is run again alone, and judged there.

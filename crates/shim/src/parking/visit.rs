@@ -16,7 +16,7 @@ use super::list::{List, READ_WRITE};
 use super::{board, charged, shared_heap, state, unvisited};
 use crate::linux::{self, attempt, real};
 use crate::process::this;
-use crate::{doorbell, gate, place};
+use crate::{doorbell, gate, missed_ticks, place};
 
 /// Ticks wait while this runs. A fault doesn't: a page of the heap may have come back in another process.
 pub extern "C" fn on_summons() {
@@ -29,7 +29,8 @@ pub extern "C" fn on_summons() {
     if let Some(index) = board().summoned.iter().position(accept) {
         let offset = offset_of!(Area, desks) + index * size_of::<Desk>();
         // SAFETY: the engine has given the desk to this process.
-        unvisited(|| charged(1, || with_area(offset, |desk| unsafe { attend(desk) })));
+        let visit = || with_area(offset, |desk| unsafe { attend(desk) });
+        unvisited(|| missed_ticks::leaving_out(|| charged(1, visit)));
     }
 }
 

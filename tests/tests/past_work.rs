@@ -206,3 +206,16 @@ fn idle_threads_on_one_spinlock_come_to_rest_and_see_their_job_in_time() {
         bench.tidelock(&format!("replay run {options}")).says("identical");
     }
 }
+
+#[test]
+fn a_relay_that_works_between_its_polls_has_a_result() {
+    let bench = Bench::with_program("scripted_job");
+    let idle = edited(&scenario(&daemon("e200000 a")), &[("s50000 m", "s600000")]);
+    for (name, changes, status) in [
+        ("idle", ("10s", "700ms"), 0),
+        ("early-end", ("10s", "1h, stop_after: client"), 0),
+        ("told", ("s600000", "s600000 m"), 1),
+    ] {
+        bench.run(&edited(&idle, &[changes]), name, "").expect(status).says(COUNTED);
+    }
+}

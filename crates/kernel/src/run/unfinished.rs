@@ -3,6 +3,8 @@
 //! Nobody has asked for such work to take time, and nobody can tell whether it would end. So a run neither
 //! follows it for ever, nor passes before it is done. A thread's *computation* is its counted work since it last
 //! moved new data, slept or was parked, less [`POLLING_WORK`] for each call.
+//!
+//! An event loop that works between its polls is never done. It is as far as it would be on Linux, so no end waits for it.
 
 use tidelock_protocol::counted::{Execution, UNFINISHED_COMPUTATION};
 use tidelock_protocol::record::{Event, Record};
@@ -89,6 +91,7 @@ impl Kernel {
     fn long_computation(&self) -> Option<(Pid, Tid)> {
         let (tid, context) = self.scheduler.threads().find(|(_, context)| {
             context.pace.computed >= LONG_COMPUTATION
+                && !context.has_polled_within(LONG_COMPUTATION)
                 && !context.is_suspended()
                 && self.plan_of(context.pid()).execution == Execution::Auto
         })?;

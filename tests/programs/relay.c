@@ -94,6 +94,7 @@ int main(int count, char **arguments) {
     if (!strcmp(arguments[1], "jobs")) jobs();
     if (!strcmp(arguments[1], "parts")) job(atol(arguments[2]), atol(arguments[3]), arguments[4]);
     if (!strcmp(arguments[1], "beat")) beat(atol(arguments[2]));
+    if (!strcmp(arguments[1], "step")) __asm__ volatile("pushf; orl $256, (%rsp); popf; nop; nop");
     if (!strcmp(arguments[1], "await")) return await_datagram(), 0;
     if (!strcmp(arguments[1], "pair")) return pair(), 0;
     int timer = timerfd_create(CLOCK_MONOTONIC, TFD_NONBLOCK), step = strcmp(arguments[1], "still") != 0;

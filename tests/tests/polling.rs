@@ -323,7 +323,11 @@ assert False";
         daemon(&format!("/scenario/app.py {parts}"), "500ms", "").replace("./relay", "python3")
     };
     bench.run(&scenario("100000"), "job", "").expect(1).says("AssertionError");
-    bench.run(&scenario("-1").replace("500ms", "50ms"), "wait", "").expect(0);
+    // Whether this one begins again, to be metered, depends on the machine.
+    let said = bench.run(&scenario("-1"), "long-wait", "").expect(0).stderr;
+    assert!(!said.contains("counted"), "{said}");
+    let said = bench.run(&scenario("-1").replace("500ms", "50ms"), "wait", "").expect(0).stderr;
+    assert!(!said.contains("counted") && !said.contains("began again"), "{said}");
     for options in ["--disturb --no-fast-path", "--strict-lockstep --pack", "--host host"] {
         bench.tidelock(&format!("replay wait {options}")).expect(0).says("identical");
     }
@@ -377,6 +381,16 @@ hosts: {{ host: {{ processes: [{{ path: bash, args: [-c, 'echo x > f && {ENDLESS
 faults: [{{ do: disk_full, at: 0s }}]"
     );
     Bench::default().run(&native(&scenario), "run", "").expect(4).says("That was in a control");
+}
+
+/// The translator lacks the trap flag.
+#[test]
+fn a_host_beside_a_poller_is_not_translated() {
+    let scenario = "general: { stop_time: 1s }
+hosts:
+  poller: { processes: [{ path: ./relay, args: counting, expected_final_state: running }] }
+  other: { processes: [{ path: ./relay, args: step, start_time: 900ms, expected_final_state: { signaled: SIGTRAP } }] }";
+    Bench::with_program("relay").run(scenario, "run", "").expect(0);
 }
 
 /// Each host's job begins when the one before has ended.
@@ -474,13 +488,18 @@ fn chaos_that_chooses_no_strike_ends_no_nap() {
     }
 }
 
-/// That chaos holds the slowed job up.
+/// The slowed job takes 2.5 s, unless chaos holds it up.
 #[test]
 fn chaos_that_is_written_out_does_the_same_to_a_job() {
     let bench = Bench::with_program("relay");
-    bench
-        .run(&native(&daemon("parts 100000 0 sleep", "3s", "")), "run", "--chaos --seed 14")
-        .expect(0);
+    let scenario = native(&daemon("parts 100000 0 sleep", "3s", ""));
+    let is_held_up = |options: &str| {
+        std::fs::remove_dir_all(bench.path("run")).ok();
+        bench.run(&scenario, "run", options).expect(0);
+        !bench.output("run", "host", "stdout").contains("done")
+    };
+    assert!(!is_held_up(""));
+    assert!((14..200).any(|seed| is_held_up(&format!("--chaos --seed {seed}"))));
     bench.run(&bench.tidelock("trace scenario run").expect(0).stdout, "written", "").expect(0);
     assert_eq!(bench.digest("written"), bench.digest("run"));
 }
@@ -522,9 +541,17 @@ for _ in range(9999):
 
 #[test]
 fn a_world_of_pollers_that_fits_only_packed_has_a_result() {
-    let scenario = "general: { stop_time: 300ms, memory_budget: 260 MiB }
+    let bench = Bench::with_program("relay");
+    let world = "general: { stop_time: 300ms, memory_budget: 260 MiB }
 hosts: { poller: { count: 300, processes: [{ path: ./relay, args: counting, expected_final_state: running }] } }";
-    let said =
-        Bench::with_program("relay").run(&native(scenario), "run", "--pack --workers 1").expect(0);
-    assert!(!said.stderr.contains("began again"), "{}", said.stderr);
+    // At the default price that would be 900 million calls, so there all but two begin just before the end.
+    let late =
+        "}] }, late: { count: 298, processes: [{ path: ./relay, args: counting, start_time: 297ms,
+  expected_final_state: running }]";
+    let by_default = world.replace("count: 300", "count: 2").replace("}]", late);
+    for (name, scenario) in [("native", native(world)), ("auto", by_default)] {
+        let said = bench.run(&scenario, name, "--pack --workers 1").expect(0).stderr;
+        assert!(!said.contains("began again"), "{said}");
+        assert_eq!(bench.json(&format!("{name}/stats.json"))["packed_hosts"], 300);
+    }
 }

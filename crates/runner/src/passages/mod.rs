@@ -259,6 +259,11 @@ impl Passage<'_> {
         match kind.reading {
             Reading::WithMessage if line.ends_with(':') => found.complete_with(next),
             Reading::UnlessChained if self.links.contains(&number) => return None,
+            Reading::UnlessChained => {
+                let mut later = self.lines[number + 1..].iter().map(|line| trimmed(line));
+                let next = later.find(|line| !line.is_empty());
+                found.is_in_doubt = next.is_some_and(|line| CHAIN_LINKS.contains(&line));
+            }
             Reading::Ending | Reading::Outermost => return None,
             Reading::Exit => {
                 found.complete_with(if end < line.len() { &line[end..] } else { next });

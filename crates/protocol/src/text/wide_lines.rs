@@ -163,13 +163,17 @@ impl WideLines {
         Some(self.end_line(wide, end..at, at)).filter(|line| line.text.is_some())
     }
 
-    /// Where the text begins that has no newline, and goes on until this `end`.
+    /// Where the text begins that has no newline, and goes on until this `end`. Half of a surrogate pair
+    /// is no text, which is what keeps this short in random bytes.
     fn run_start(&self, wide: Wide, end: usize) -> usize {
         let earliest = aligned(wide, end.saturating_sub(2 * PART_BYTES + SLACK_BYTES)..end);
-        let mut gap_bytes = 0;
+        let (mut gap_bytes, mut later) = (0, None);
         let run = wide.units(&self.raw[earliest..end]).rev().take_while(|&unit| {
             gap_bytes = if unit < 0x80 { 0 } else { gap_bytes + wide.unit_bytes() };
-            is_text(unit) && unit != NEWLINE && gap_bytes <= MAX_GAP_BYTES
+            let is_paired = later.replace(unit).is_none_or(|later| {
+                (0xd800..0xdc00).contains(&unit) == (0xdc00..0xe000).contains(&later)
+            });
+            is_text(unit) && is_paired && unit != NEWLINE && gap_bytes <= MAX_GAP_BYTES
         });
         end - run.count() * wide.unit_bytes()
     }

@@ -40,7 +40,7 @@ int main(int count, char **words) {
         if (receive_byte(-1) == 'b') return 7;
     } else if (!strcmp(words[1], "race-briefly")) {
         listen_here();
-        if (receive_byte(2500) == 'b') return 7;
+        if (poll(&(struct pollfd){udp, POLLIN}, 1, 2500) && write(1, "woken\n", 6) && receive_byte(0) == 'b') return 7;
     } else if (!strcmp(words[1], "in-order")) {
         listen_here();
         for (int last = 0, byte; (byte = receive_byte(5000)) >= 0; last = byte)

@@ -76,6 +76,38 @@ fn sigstop_stops_the_server_behind_a_script_until_the_kill_ends() {
 }
 
 #[test]
+fn no_parent_hears_of_its_childs_stop_by_a_fault() {
+    let rest = "faults: [{ do: kill, signal: SIGSTOP, at: 10s, for: 5s }]";
+    let scenario = Script { rest, ..Script::of("set -m; sleep 20 & sleep 1; fg %1") }.scenario();
+    for seed in 1..=12 {
+        Bench::default().run(&scenario, "run", &format!("--seed {seed}")).expect(0);
+    }
+}
+
+#[test]
+fn a_script_that_goes_on_hides_no_failure_of_its_server() {
+    let hung_up = "socketpair A, B, 1, 1, 0; close B; syswrite A, 1";
+    for (work, code) in [("", 0), ("exit 3", 1), (hung_up, 1)] {
+        let server = server(&format!("$SIG{{HUP}} = sub {{}}; sleep 2; sleep 2; {work}"));
+        for script in [
+            "SERVER & sleep 1; kill -HUP $!; sleep 1d; :",
+            "SERVER & sleep 1; kill $!; wait; SERVER & sleep 1d; :",
+            "sleep 1d | SERVER & sleep 1d; :",
+            "exec > >(tee log); SERVER & exec sleep 1d",
+        ] {
+            let text = script.replace("SERVER", &server);
+            let ended = Script { process: RUNNING, ..Script::of(&text) }.run();
+            assert_eq!(ended.code, Some(code), "{text}: {ended:?}");
+        }
+    }
+}
+
+#[test]
+fn a_file_that_a_server_can_do_without_is_no_failure() {
+    after_each(&["pause, for: 1s"], &format!("exec {} < <(cat missing)", server("")), 0);
+}
+
+#[test]
 fn an_upgrade_does_not_blame_the_daemon_of_a_step_for_killing_it() {
     let rest = "faults: [{ do: upgrade, to: next, at: 10s }]";
     Script { process: "runs: once", host: VERSIONS, rest, ..Script::of("sleep 1d &") }

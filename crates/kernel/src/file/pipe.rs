@@ -286,9 +286,13 @@ impl Pipe {
         self.state.borrow().writers.open > 0
     }
 
+    pub fn has_readers(&self) -> bool {
+        self.state.borrow().readers.open > 0
+    }
+
     /// Raises `SIGPIPE` if nobody would read.
     pub(super) fn require_readers(&self, kernel: &mut Kernel) -> Result<(), Errno> {
-        if self.state.borrow().readers.open > 0 {
+        if self.has_readers() {
             return Ok(());
         }
         signal::raise(kernel, Signal::SIGPIPE);

@@ -6,7 +6,7 @@ use tidelock_protocol::world::lifecycle::Runs;
 use super::ending::{Exit, may_be_allowed, recent_disk_error, report_failure};
 use super::sequel::Outcome;
 use super::service::{Phase, file_name, record, service, view};
-use super::strikes::dies_of;
+use super::strikes::{REQUESTS_TO_END, dies_of};
 use super::{barrier, family, lines};
 use crate::prelude::*;
 use crate::process::heir_of;
@@ -31,8 +31,11 @@ const ORDERS: [Signal; 7] = [
 /// A parent that has left a failed child alone for this long is not about to wait for it.
 const TIME_TO_WAIT: Span = Span::from_secs(1);
 
-/// The programs whose exit status 1 is an answer: nothing matches, or the files differ.
-const FILTERS: [&str; 8] = ["cmp", "diff", "egrep", "fgrep", "grep", "pgrep", "rg", "zgrep"];
+/// The programs whose exit status 1 is an answer: nothing matches, the files differ, or there is no such file.
+const FILTERS: [&str; 13] = [
+    "cat", "cmp", "cut", "diff", "egrep", "fgrep", "find", "grep", "head", "pgrep", "rg", "tail",
+    "zgrep",
+];
 const SHELLS: [&str; 7] = ["ash", "bash", "busybox", "dash", "ksh", "sh", "zsh"];
 
 /// A child that has failed, and not by a crash. It was a daemon if its parent exits and has not waited for it.
@@ -73,6 +76,7 @@ pub fn on_exit(kernel: &mut Kernel, exit @ Exit { place, pid, status, is_struck,
     }
     let children = kernel.tasks.select(|child| child.parent == pid && !child.is_zombie());
     let (now, start) = (kernel.now, &mut service(kernel, place).start);
+    start.announcer.take_if(|announcer| *announcer == pid);
     start.orphaned.remove(&pid);
     start.failed_children.remove(&pid);
     start.orphaned.extend(children.into_iter().map(|child| (child, now)));
@@ -97,7 +101,10 @@ fn has_failed_by_itself(kernel: &Kernel, pid: Pid, status: Status) -> bool {
 
 /// Whether `pid` ends because nobody reads its output any more.
 fn is_cut_off(kernel: &Kernel, pid: Pid, status: Status) -> bool {
-    dies_of(status, Signal::SIGPIPE.number()) && family::pipe_at(kernel, pid, Fd(1)).is_some()
+    dies_of(status, Signal::SIGPIPE.number())
+        && [Fd(1), Fd(2)]
+            .into_iter()
+            .any(|fd| family::pipe_at(kernel, pid, fd).is_some_and(|pipe| !pipe.has_readers()))
 }
 
 fn lose_daemon(kernel: &mut Kernel, place: u32, pid: Pid) {
@@ -175,23 +182,21 @@ fn runs_any(kernel: &Kernel, pid: Pid, programs: &[&str]) -> bool {
 }
 
 /// Whether the program that gave its service's sign of readiness fails below a script, which may drop its
-/// status, as `server; cleanup` does. It answers a signal from another process as it likes.
+/// status, as `server; cleanup` does. It answers another process's request to end as it likes.
 fn fails_behind_script(kernel: &Kernel, Exit { place, pid, status, .. }: Exit) -> bool {
     let Some(process) = kernel.tasks.process(pid) else { return false };
     view(kernel, place).0.start.announcer == Some(pid)
-        && matches!(status, Status::Exited(1..))
+        && has_failed_by_itself(kernel, pid, status)
         && process.has_execed
         && runs_any(kernel, process.parent, &SHELLS)
-        && !ORDERS.into_iter().any(|signal| process.signals.from_others.contains(signal))
+        && !REQUESTS_TO_END.into_iter().any(|signal| process.signals.from_others.contains(signal))
         && is_daemons_failure(kernel, place, pid, status, kernel.now)
 }
 
-/// The caller has given the sign of readiness of its service. A `tee` only passes another's sign on.
+/// The caller has given the sign of readiness of its service.
 pub fn note_sign(kernel: &mut Kernel, place: u32) {
     let pid = kernel.pid();
-    if !family::is_downstream(kernel, pid) {
-        service(kernel, place).start.announcer.get_or_insert(pid);
-    }
+    service(kernel, place).start.announcer.get_or_insert(pid);
 }
 
 /// Judges each failed child that `parent` has not waited for as if it had failed just after that.

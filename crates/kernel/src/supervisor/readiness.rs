@@ -156,8 +156,8 @@ pub fn become_ready(kernel: &mut Kernel, place: u32) {
 pub fn on_line(kernel: &mut Kernel, place: u32) {
     if !super::family::is_downstream(kernel, kernel.pid()) {
         super::daemons::note_server(kernel, place);
+        super::daemons::note_sign(kernel, place);
     }
-    super::daemons::note_sign(kernel, place);
     if !progress(kernel, place).is_ready && may_repeat_sign(kernel, place) {
         service::record(kernel, place, Some(kernel.pid()), Action::MayRepeatSign);
     }

@@ -53,7 +53,7 @@ pub struct Start {
     pub deferred: BTreeMap<Pid, u8>,
     /// Those that have listened on a port or printed the sign of readiness, and their ancestors.
     pub servers: BTreeSet<Pid>,
-    /// The first process that has given the sign of readiness.
+    /// The first living process that has given the sign of readiness.
     pub announcer: Option<Pid>,
     /// A daemon has failed, and no server has come up since.
     pub has_lost_daemon: bool,

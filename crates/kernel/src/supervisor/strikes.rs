@@ -174,18 +174,11 @@ pub fn kill_leftover(kernel: &mut Kernel, pid: Pid) {
     signal::kill(kernel, pid, Signal::SIGKILL);
 }
 
-/// No script can pass `SIGKILL` or `SIGSTOP` on, so those go to the whole family, as does `SIGCONT`.
-fn receivers(kernel: &Kernel, place: u32, signal: u8) -> Vec<Pid> {
-    match Signal::new(signal.into()) {
-        Ok(Signal::SIGKILL | Signal::SIGSTOP | Signal::SIGCONT) => family::survivors(kernel, place),
-        _ => family::leaders(kernel, place),
-    }
-}
-
+/// Nobody can pass a `SIGKILL` on, so that goes to the whole family. Any other signal goes to the leaders.
 /// Returns whether any process has got the signal.
 fn deliver(kernel: &mut Kernel, place: u32, mut strike: Strike) -> bool {
     let (elders, signal) = (family::survivors(kernel, place), strike.signal);
-    let targets = receivers(kernel, place, signal);
+    let targets = if strike.kills() { elders.clone() } else { family::leaders(kernel, place) };
     strike.told.extend(targets.into_iter().filter(|&pid| family::send(kernel, pid, signal)));
     let is_delivered = !strike.told.is_empty();
     if is_delivered {
@@ -213,7 +206,7 @@ pub fn undo_signal(kernel: &mut Kernel, place: u32, number: u8) {
     if Signal::new(number.into()).is_ok_and(|signal| SignalSet::STOPS.contains(signal))
         && view(kernel, place).0.start.stopped_until <= kernel.now
     {
-        for pid in receivers(kernel, place, number) {
+        for pid in family::leaders(kernel, place) {
             family::send(kernel, pid, Signal::SIGCONT.number());
         }
         follow_freezes(kernel, place);
@@ -226,10 +219,6 @@ pub fn set_paused(kernel: &mut Kernel, place: u32, is_paused: bool) -> bool {
         return false;
     }
     follow_freezes(kernel, place);
-    for pid in kernel.tasks.select(|process| process.is_of(place) && process.is_alive()) {
-        kernel.process_of(pid).is_paused = is_paused;
-        job::update_threads(kernel, pid);
-    }
     view(kernel, place).0.phase != Phase::Finished
 }
 
@@ -244,5 +233,15 @@ fn follow_freezes(kernel: &mut Kernel, place: u32) {
         start.holds.add(since..now, now);
         let open = start.strikes.iter_mut().filter(|strike| strike.deadline >= since);
         open.for_each(|strike| strike.deadline += now - since.max(strike.sent));
+    }
+    // No script can pass a `SIGSTOP` on, and one that heard of its child's would act on it. So the rest are paused.
+    let leaders = family::leaders(kernel, place);
+    for pid in kernel.tasks.select(|process| process.is_of(place) && process.is_alive()) {
+        let process = kernel.process_of(pid);
+        let follows = process.owner == Owner::Service && !leaders.contains(&pid);
+        let is_held = is_paused || is_frozen && follows;
+        if core::mem::replace(&mut process.is_paused, is_held) != is_held {
+            job::update_threads(kernel, pid);
+        }
     }
 }

@@ -20,6 +20,15 @@ const WAITS: [u32; 7] = [
     linux::__NR_epoll_pwait,
     linux::__NR_epoll_pwait2,
 ];
+const READS: [u32; 7] = [
+    linux::__NR_read,
+    linux::__NR_readv,
+    linux::__NR_recvfrom,
+    linux::__NR_recvmsg,
+    linux::__NR_recvmmsg,
+    linux::__NR_splice,
+    linux::__NR_io_uring_enter,
+];
 /// So many of the host's calls are compared at most, which bounds the memory.
 const MAX_CALLS: usize = 1 << 20;
 
@@ -33,7 +42,7 @@ struct Answer {
 }
 
 impl Explainer<'_, '_> {
-    /// The time of the receiver's first call that goes otherwise without `packet`, if a run can show one.
+    /// `None` if no run can be afforded, or none of the receiver's calls goes otherwise without `packet`.
     pub(super) fn when_read(&mut self, packet: &Journey) -> Result<Option<Instant>> {
         let ports = packet.headers().map(|it| [it.source.port(), it.destination.port()]);
         // The higher one is likelier to be this connection's alone.
@@ -49,14 +58,27 @@ impl Explainer<'_, '_> {
                 Launched::Unconfined | Launched::Needless => break,
                 Launched::Ran(without) => {
                     self.found.runs += 1;
-                    let mut without = without.iter().map(|(_, answer)| answer);
-                    let differs = |(_, answer): &(_, Answer)| without.next() != Some(answer);
-                    return Ok(answers(self.run)?.into_iter().find(differs).map(|(at, _)| at));
+                    return Ok(first_read(&answers(self.run)?, &without, packet));
                 }
             }
         }
         Ok(None)
     }
+}
+
+/// When the first call that differs returns or, if the `packet` has data, the first read from there on.
+fn first_read(
+    with: &[(Instant, Answer)],
+    without: &[(Instant, Answer)],
+    packet: &Journey,
+) -> Option<Instant> {
+    let alike = with.iter().zip(without).take_while(|((_, one), (_, other))| one == other);
+    let later = &with[alike.count()..];
+    let is_read = |(_, answer): &&(_, Answer)| {
+        READS.contains(&answer.number.into()) && matches!(answer.result, Returned::Value(1..))
+    };
+    let read = later.iter().find(is_read).filter(|_| packet.payload_bytes > 0);
+    read.or(later.first()).map(|&(at, _)| at)
 }
 
 /// Those of the calls of `host` that are no waits, and that return within the times.

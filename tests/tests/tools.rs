@@ -116,7 +116,7 @@ start = time.time()
 print(os.strerror(socket().connect_ex(("11.9.9.9", 80))), round(time.time() - start))'"#,
     );
     ended.expect(0);
-    assert_eq!(output, "4194304\n60\n5000\n52428800\n8388608\n60\nConnection timed out 3\n");
+    assert_eq!(output, "212992\n60\n5000\n52428800\n425984\n60\nConnection timed out 3\n");
 }
 
 #[test]

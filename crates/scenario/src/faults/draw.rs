@@ -16,8 +16,12 @@ use crate::error::Result;
 use crate::hosts::Hosts;
 
 const MAX_OCCURRENCES: usize = 100_000;
-/// The keys that say what a fault strikes, and what sets it off.
-const AIM_KEYS: [&str; 12] = [
+/// The keys that say which effect a fault has, what it strikes, and what sets it off.
+const AIM_KEYS: [&str; 16] = [
+    "signal",
+    "to",
+    "one_way",
+    "new_address",
     "hosts",
     "process",
     "peers",

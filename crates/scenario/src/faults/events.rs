@@ -54,7 +54,12 @@ pub fn host_events(
         let until = fault.between.map_or(Instant::NEVER, |between| between.high.instant());
         let pattern = fault.on_output.as_ref().map(pattern::for_hosts).transpose()?;
         let watched = fault.on_hosts.as_ref().map(|names| hosts.select(Some(names))).transpose()?;
-        let mut parts = parts_by_turns(document, hosts, fault)?;
+        let mut parts = parts_by_turns(
+            document,
+            hosts,
+            fault,
+            watched.as_ref().map_or(1, |watched| watched.len()),
+        )?;
         if fault.kind == FaultKind::Upgrade
             && let order = versions::rollout(document, hosts, fault, None)?
             && let Some(&first) = order.hosts.first()
@@ -100,14 +105,23 @@ pub fn host_events(
     Ok(events)
 }
 
-/// The [parts](parts_on) of a drawn fault, each with its [turns](TriggeredFault::turns).
+/// The [parts](parts_on) of a drawn fault, each with its [turns](TriggeredFault::turns). Each of
+/// so many `watchers` has a trigger for each part, so a fault with many parts gets fewer different picks.
 fn parts_by_turns(
     document: &Document,
     hosts: &Hosts,
     fault: &Fault,
+    watchers: usize,
 ) -> Result<Vec<(HostId, HostFault, u64)>> {
+    const MANY_TRIGGERS: usize = 4096;
     let mut parts: Vec<(HostId, HostFault, u64)> = Vec::new();
     for (turns, picked) in super::draw::by_turns(hosts, fault)? {
+        let picks = turns.trailing_zeros();
+        if picks > 1 && picks.is_power_of_two() && parts.len() * watchers > MANY_TRIGGERS {
+            let repetitions = u64::MAX / (turns - 1);
+            parts.iter_mut().for_each(|(.., known_turns)| *known_turns *= repetitions);
+            break;
+        }
         let earlier = parts.len();
         for (host, part) in parts_on(document, hosts, &picked)? {
             match parts[..earlier].iter_mut().find(|known| (known.0, known.1) == (host, part)) {

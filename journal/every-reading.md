@@ -24,4 +24,4 @@ They get the reading that is wide from the line's first byte, by its mark or as 
 
 - A little-endian line could be taken as whole at its byte 0x0A. That cuts it at each `上`.
 - A line could wait for the bytes after its newline. A big-endian sign of readiness would then wait for ever.
-- Control characters would end a backward search soon. Random bytes are nearly all valid UTF-16, and writing 200 MB of them took 12 s of CPU, against 0.25 s before. The search now stops at half of a surrogate pair.
+- Control characters would end a backward search soon. Random bytes are nearly all valid UTF-16, and writing 200 MB of them took 12 s of CPU, against 0.25 s before. The search now stops at half of a surrogate pair, and that takes 0.45 s.

@@ -35,4 +35,4 @@ The first and the last column have the same signatures in the same seeds. So the
 
 **Test.** `excuses::only_the_fatal_message_can_name_the_error_of_the_disk`, and the one after it.
 
-**Cost.** A server that names the error, and takes over 100 ms to say goodbye, needs an entry with `after: disk_error`.
+**Cost.** A server that names the error with no word of ending, and takes over 100 ms to say goodbye, needs an entry with `after: disk_error`.

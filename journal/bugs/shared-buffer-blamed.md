@@ -4,7 +4,7 @@
 
 **Cause.** Threads that share a buffer write each other's lines, so no call shows whose a line was.
 
-**Fix, in part.** The failure is now marked as one that could not be decided. It can't pass, since a defect can write the same bytes.
+**Fix, in part.** The failure is now marked as one that could not be decided. It can't pass, since a defect can write the same bytes. Of the script's 64 runs, 15 fail, and 14 of those are undecided. One `KeyError` is still blamed.
 
 **Test.** `readings::a_traceback_that_may_be_harmless_is_undecided`. The script in `tests/limits` stays, since the run doesn't pass.
 

@@ -10,6 +10,6 @@
 
 **Test.** `readings::a_report_is_heard_in_a_binary_file_and_in_a_mapping` and `to_write_a_program_or_an_archive_is_no_report`. Cases of `ends_channels` that expected only the exit now expect the report.
 
-**Cost.** All that a database writes is sieved; not measured. One that stores a client's traceback needs an entry of `allow`.
+**Cost.** All that a database writes is sieved. On a busy machine, `initdb` took 1.2 s of CPU for 0.9 s, and writing 200 MB of random bytes 0.45 s for 0.26 s. One that stores a client's traceback needs an entry of `allow`.
 
 **Found by:** an independent review of the known limits.

@@ -20,6 +20,18 @@ fn only_the_fatal_message_can_name_the_error_of_the_disk() {
         ("say(f'warning: {error}'); exit('fatal: a record is missing')", End),
         ("say(f'WARN {error}'); say('confirmed'); time.sleep(0.3); exit(7)", End),
         ("say(error); time.sleep(0.3); say('fatal: a record is missing'); os.abort()", End),
+        (
+            "say('write: Input/output error'); time.sleep(0.3); say('a record is missing'); os.abort()",
+            End,
+        ),
+        ("say(f'error: {error}'); time.sleep(0.3); exit('a record is missing, exiting')", End),
+        ("say(f'CRITICAL {error}'); time.sleep(0.3); exit('error: a record is missing')", End),
+        ("say(f'CRITICAL {error}'); time.sleep(0.3); exit('shutdown complete')", Passed),
+        ("say(f'error: {error}'); say('Exiting...'); time.sleep(0.3); exit('cleaned up')", Passed),
+        (
+            "say(f'fatal: {error}'); time.sleep(0.3); os.system('echo error: no server'); exit(1)",
+            Passed,
+        ),
         ("say(error); exit('fatal: cannot go on')", Passed),
         ("say(f'fatal: {error}'); time.sleep(0.05); exit('shut down')", Passed),
         ("exit(f'warning: {error}')", Passed),

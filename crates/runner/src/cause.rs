@@ -1,6 +1,7 @@
 //! The parts of a signature: which service failed, where, and with which words. They should be the
 //! same in every run that has the same bug. Whether a run passes depends only on the [`fatal_message`].
 
+use std::collections::BTreeSet;
 use std::sync::LazyLock;
 
 use regex::{Regex, RegexSet};
@@ -26,6 +27,8 @@ const ALARMS: [&str; 2] = [
     r"(?i)\b(fatal|panic(ked)?|emerg|crit(ical)?)\b|^ *what\(\): ",
     r"(?i)(error|exception)\b|^terminate called|^\w+\(\): |^\*\*\* |^double free |^corrupted ",
 ];
+static ALARM: LazyLock<[Regex; 2]> =
+    LazyLock::new(|| ALARMS.map(|words| Regex::new(words).expect("valid")));
 /// Their names say nothing of a service.
 const SHELLS: [&str; 6] = ["sh", "ash", "bash", "dash", "ksh", "zsh"];
 
@@ -51,10 +54,24 @@ pub fn fatal_message<'a>(
     process: u32,
     end: &End,
     held_up: Span,
-) -> impl Iterator<Item = &'a str> {
+    errors: &Regex,
+) -> impl Iterator<Item = &'a str> + use<'a> {
     static WARNING: LazyLock<Regex> =
         LazyLock::new(|| Regex::new(r"(?i)\bwarn(ing)?\b").expect("valid"));
-    let fatal_at = find_fatal(last_words, process, end).or(last_words.last()).map(|said| said.at);
+    // The names of the `errors` have alarming words themselves.
+    let is_alarm = |said: &Said| {
+        let rest = errors.replace_all(&said.text, "");
+        ALARM.iter().any(|words| words.is_match(&rest))
+    };
+    let fatal = find_fatal(last_words, process, end).filter(|said| is_alarm(said));
+    // A later alarm of the same writer, or of the process that ends, gives another reason.
+    let mut writers = BTreeSet::new();
+    let alarms = last_words.iter().enumerate().rev().filter(|(_, said)| is_alarm(said));
+    let announcement = alarms
+        .filter(|(_, said)| !writers.contains(&process) && writers.insert(said.process))
+        .find_map(|(number, said)| announces_end(&last_words[number..]).then_some(said));
+    let fatal_at =
+        fatal.or(last_words.last()).into_iter().chain(announcement).map(|said| said.at).min();
     let reasons = last_words.iter().enumerate().filter(move |(number, said)| {
         Some(said.at + ONE_BREATH + held_up) >= fatal_at
             && (number + 1 == last_words.len() || !WARNING.is_match(&said.text))
@@ -62,9 +79,17 @@ pub fn fatal_message<'a>(
     reasons.map(|(_, said)| said.text.as_str())
 }
 
+/// Whether the first breath of these `words` says that the program will end, however long that then takes.
+fn announces_end(words: &[Said]) -> bool {
+    static LEAVING: LazyLock<Regex> = LazyLock::new(|| {
+        Regex::new(r"(?i)\b(aborting|exiting|giving up|shutting down|stopping|terminating)\b")
+            .expect("valid")
+    });
+    let mut breath = words.iter().take_while(|said| said.at <= words[0].at + ONE_BREATH);
+    breath.any(|said| ALARM[0].is_match(&said.text) || LEAVING.is_match(&said.text))
+}
+
 fn find_fatal<'a>(last_words: &'a [Said], process: u32, end: &End) -> Option<&'a Said> {
-    static ALARM: LazyLock<[Regex; 2]> =
-        LazyLock::new(|| ALARMS.map(|words| Regex::new(words).expect("valid")));
     let is_abort = match end.status {
         Status::Exited(_) => false,
         ABORTED => true,

@@ -1,3 +1,3 @@
 gravity: 2
 kind: false failure
-summary: "With a buffered stderr, a Python thread's harmless exception leaves the run undecided while another thread logs."
+summary: "With a buffered stderr, a Python thread's harmless exception leaves the run undecided, or seldom fails it, while another thread logs."

@@ -30,6 +30,7 @@ const DISK_ERRORS: &str = concat!(
     r"(?i)no space left|(not enough|out of|insufficient) (disk )?space|disk (is )?full|StorageFull",
     r"|short write|input/output error|i/o error|\bE(NOSPC|IO)\b|\b(errno|os error)\W{1,3}(5|28)\b",
 );
+static DISK_ERROR: LazyLock<Regex> = LazyLock::new(|| Regex::new(DISK_ERRORS).expect("valid"));
 
 /// Words of the panics with which Go's runtime reports a mistake.
 const RUNTIME_PANICS: [&str; 5] =
@@ -110,7 +111,7 @@ impl Contract<'_> {
             let last_words = conduct.transcript.last_words(ending.id, ending.end);
             let held_up = conduct.transcript.held_up(ending.id, ending.end);
             let names_error = || {
-                cause::fatal_message(last_words, ending.id, ending.end, held_up)
+                cause::fatal_message(last_words, ending.id, ending.end, held_up, &DISK_ERROR)
                     .any(names_disk_error)
             };
             let objection = match (ending.follows_disk_error(), gives_up(&ending)) {
@@ -299,8 +300,7 @@ impl<'a> Conduct<'a> {
 }
 
 fn names_disk_error(line: &str) -> bool {
-    static NAMES: LazyLock<Regex> = LazyLock::new(|| Regex::new(DISK_ERRORS).expect("valid"));
-    NAMES.is_match(line)
+    DISK_ERROR.is_match(line)
 }
 
 /// Whether a Go program has called `panic` itself, which is how many of them give up.

@@ -4,6 +4,7 @@
 //! each result and names further runs, each of which replays from nothing. All that it knows comes
 //! from the results, so a hunt goes on from its store alone. `docs/hunting.md` has the rest.
 
+mod exposure;
 mod fresh;
 mod like;
 mod odds;
@@ -12,6 +13,7 @@ mod search;
 use tidelock_runner::Moment;
 use tidelock_sweep::{Choice, RunName};
 
+pub use crate::exposure::{Baseline, Exposure, Kinds};
 pub use crate::fresh::FreshSeeds;
 pub use crate::like::Like;
 pub use crate::odds::{Comparison, Rate};

@@ -3,6 +3,8 @@
 
 use std::fmt;
 
+use crate::Exposure;
+
 /// One minus the confidence of every bound and every claim.
 const DOUBT: f64 = 0.05;
 
@@ -13,6 +15,7 @@ pub struct Rate {
     pub runs: u64,
 }
 
+#[derive(Default)]
 pub struct Comparison {
     /// `None` if the old programs couldn't be given the same trials.
     pub before: Option<Rate>,
@@ -25,6 +28,10 @@ pub struct Comparison {
     pub lost: u64,
     /// Whether the hunt exits with 0. Nothing is called fixed otherwise.
     pub has_passed: bool,
+    /// Whether the trials were forked from one start, which is then a single sample.
+    pub shares_start: bool,
+    /// `None` unless each failure of the old programs had a fault.
+    pub exposure: Option<Exposure>,
 }
 
 /// The logarithm of the number of ways to choose `k` of `n`.
@@ -70,9 +77,22 @@ impl fmt::Display for Rate {
     }
 }
 
+impl Comparison {
+    /// Says why trials that have all passed have not met the bug's faults often enough, if they haven't.
+    fn lack_of_faults(&self) -> Option<String> {
+        let Exposure { kinds, before, runs_now } = self.exposure.as_ref()?;
+        let chance = Rate { failures: 0, runs: *runs_now }.chance_if_same_as(*before);
+        let names = Vec::from_iter(kinds.iter().map(String::as_str)).join(" and ");
+        let names = if names.is_empty() { "a fault" } else { &names };
+        (chance >= DOUBT).then(|| {
+            format!("{names} struck in each old failure, but in only {runs_now} of these trials")
+        })
+    }
+}
+
 impl fmt::Display for Comparison {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Self { before, now, failed_otherwise, undecided, lost, has_passed } = *self;
+        let Self { before, now, failed_otherwise, undecided, lost, has_passed, .. } = *self;
         let failures = now.failures + failed_otherwise + undecided + lost;
         let at_worst = Rate { failures, runs: now.runs + lost };
         match before {
@@ -90,6 +110,9 @@ impl fmt::Display for Comparison {
             (true, true, _) => return write!(f, "not fixed, only rarer: {unchanged}"),
             (true, false, None) => return write!(f, "not fixed"),
             (true, false, _) => return write!(f, "not fixed, and not shown to be any rarer"),
+            _ if self.shares_start => {
+                return write!(f, "not shown: all trials shared one start, so leave out the fork");
+            }
             _ if lost > 0 => {
                 writeln!(f, "not shown: {lost} more gave no result, and may be failures")?
             }
@@ -100,7 +123,10 @@ impl fmt::Display for Comparison {
             _ if !has_passed => {
                 writeln!(f, "not shown: the trials did not test all that they must")?
             }
-            (false, true, _) => writeln!(f, "fixed, or at least rarer: {unchanged}")?,
+            (false, true, _) => match self.lack_of_faults() {
+                Some(lack) => writeln!(f, "not shown: {lack}")?,
+                None => writeln!(f, "fixed, or at least rarer: {unchanged}")?,
+            },
             (false, false, None) => writeln!(f, "not shown: the old programs may pass as often")?,
             (false, false, _) => writeln!(f, "not shown, so hunt for longer: {unchanged}")?,
         }
@@ -140,7 +166,7 @@ mod tests {
                 failed_otherwise,
                 undecided,
                 lost,
-                has_passed: false,
+                ..Comparison::default()
             }
             .to_string();
             assert!(text.contains("not shown") && text.contains("1 such run in 2 "), "{text}");
@@ -148,17 +174,31 @@ mod tests {
     }
 
     #[test]
+    fn only_trials_with_the_faults_of_all_old_failures_show_a_fix() {
+        let kinds = |names: &str| crate::Kinds::from_iter(names.split_whitespace().map(Into::into));
+        let is_fixed = |failures: [&str; 2], struck: &str, runs: usize| {
+            let mut old = crate::Baseline::default();
+            failures.repeat(10).into_iter().for_each(|names| old.add(kinds(names), true));
+            (0..20).for_each(|_| old.add(kinds(failures[0]), false));
+            let exposure = old.exposure(&vec![kinds(struck); runs]);
+            let (before, now) = (Some(old.rate()), rate(0, 100));
+            let comparison =
+                Comparison { before, now, has_passed: true, exposure, ..Comparison::default() };
+            comparison.to_string().contains("fixed, or")
+        };
+        assert!(is_fixed(["crash stall", "crash hold"], "crash", 50));
+        assert!(!is_fixed(["crash stall", "crash hold"], "crash", 1));
+        assert!(!is_fixed(["crash stall", "crash hold"], "stall hold", 100));
+        assert!(is_fixed(["crash", "kill"], "kill", 50));
+        assert!(!is_fixed(["crash", "kill"], "", 100));
+        assert!(is_fixed(["crash", ""], "", 100));
+    }
+
+    #[test]
     fn too_few_runs_show_nothing() {
         let says = |before, now, words| {
-            let text = Comparison {
-                before,
-                now,
-                failed_otherwise: 0,
-                undecided: 0,
-                lost: 0,
-                has_passed: true,
-            }
-            .to_string();
+            let text =
+                Comparison { before, now, has_passed: true, ..Comparison::default() }.to_string();
             assert!(text.contains(words), "{text}");
         };
         says(Some(rate(1, 50)), rate(0, 100), "not shown");

@@ -7,9 +7,9 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use regex::Regex;
-use tidelock_hunt::{FreshSeeds, Like, Rate, Strategy};
+use tidelock_hunt::{Baseline, FreshSeeds, Like, Strategy};
 use tidelock_runner::{Attempt, Bundled, Options, Original, Recipe, cost_of};
-use tidelock_scenario::{Course, Fork};
+use tidelock_scenario::Course;
 use tidelock_sweep::RunName;
 use tidelock_trace::{Durability, Manifest};
 
@@ -53,14 +53,12 @@ pub struct Trials<'a> {
     pub seed: u64,
     pub goal: &'a Goal,
     pub jobs: usize,
-    /// That of the new programs' trials.
-    pub fork: Option<Fork>,
     pub checkers: Checkers,
 }
 
 impl Trials<'_> {
     /// The runs are not kept.
-    pub fn measure(&self) -> Result<Option<Rate>> {
+    pub fn measure(&self) -> Result<Option<Baseline>> {
         let Ok(original) = original::open_for_other_seeds(self.run) else {
             note("note: the run's programs are gone, so their rate of failure can't be measured");
             note("help: give --like a run that was fetched from a store, or a bundle");
@@ -81,15 +79,15 @@ impl Trials<'_> {
             true => ControlFlow::Break(()),
             false => ControlFlow::Continue(()),
         };
-        let (mut rate, mut spent, goal) = (Rate::default(), Duration::ZERO, self.goal);
-        while rate.failures < goal.failures
-            && rate.runs < goal.runs
+        let (mut baseline, mut spent, goal) = (Baseline::default(), Duration::ZERO, self.goal);
+        while baseline.rate().failures < goal.failures
+            && baseline.rate().runs < goal.runs
             && spent < goal.core_time / SHARE
         {
             let scratch = original::scratch_folder(self.run)?;
             let out = scratch.path().join("run");
             let RunName { seed, branches } = like.propose(1).remove(0);
-            scenario = scenario.on_course(Course { chaos, branches, fork: self.fork })?;
+            scenario = scenario.on_course(Course { chaos, branches, fork: None })?;
             let attempt = Attempt::new(&scenario, seed, source.clone())?;
             let hosts = attempt.resolved().world().host_count();
             let workers = Some((hosts / HOSTS_PER_WORKER).clamp(1, self.jobs));
@@ -103,10 +101,10 @@ impl Trials<'_> {
                     break;
                 }
             };
-            rate.runs += 1;
-            rate.failures += u64::from(goal.is_met_by(&verdict.signatures()));
+            let has_failed = goal.is_met_by(&verdict.signatures());
+            baseline.add(verdict.tested.faults, has_failed);
             spent += cost_of(&out).unwrap_or_default();
         }
-        Ok((rate.runs > 0).then_some(rate))
+        Ok((baseline.rate().runs > 0).then_some(baseline))
     }
 }

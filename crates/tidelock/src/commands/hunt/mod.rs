@@ -121,8 +121,9 @@ impl Hunt {
         let proposal = self.session.propose(scenario, like.choice())?;
         let (seed, jobs, checkers) =
             (self.seed, self.session.worker.jobs(), self.session.worker.checkers);
-        let old_programs = Trials { run, seed, goal: &goal, jobs, fork: proposal.fork(), checkers };
-        let before = if is_same_test { old_programs.measure()? } else { None };
+        let old_programs = Trials { run, seed, goal: &goal, jobs, checkers };
+        let shares_start = proposal.fork().is_some();
+        let before = if is_same_test && !shares_start { old_programs.measure()? } else { None };
 
         let (exit, tally) = until_interrupted(self.hunt(&proposal, goal, like))?;
         let mut text = match tally.is_partial {
@@ -130,7 +131,7 @@ impl Hunt {
                 "{}\nnot shown: the runs that are left out may be failures",
                 tally.summary()
             ),
-            false => format!("{}\n{}", tally.summary(), tally.compared_with(before, exit)),
+            false => format!("{}\n{}", tally.summary(), tally.compared_with(before.as_ref(), exit)),
         };
         // A rebuilt program may show the same bug under another signature.
         if tally.has_found_only_others() {

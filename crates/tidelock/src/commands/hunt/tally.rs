@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use regex::Regex;
-use tidelock_hunt::{Comparison, Rate, Strategy};
+use tidelock_hunt::{Baseline, Comparison, Kinds, Rate, Strategy};
 use tidelock_report::Tested;
 use tidelock_sweep::{Choice, Guide, History, Policy, RunName, Seeds, State, Survey, Sweep};
 use tidelock_trace::Outcome;
@@ -65,6 +65,8 @@ struct Totals {
     failed_otherwise: u64,
     /// Those that had no failure, and yet did not pass.
     undecided: u64,
+    /// What struck in each of the runs that gave a result.
+    struck: Vec<Kinds>,
     branches: u64,
     /// The processor time of the runs that are charged, including those of earlier invocations.
     spent: Duration,
@@ -106,10 +108,19 @@ impl Tally {
         *self.meter.insert(Meter::start(self.budget.allowance()))
     }
 
-    pub fn compared_with(&self, before: Option<Rate>, exit: Exit) -> Comparison {
+    pub fn compared_with(&self, before: Option<&Baseline>, exit: Exit) -> Comparison {
         let Totals { rate: now, failed_otherwise, undecided, .. } = self.totals;
         let (lost, has_passed) = (self.without_result(), exit == Exit::Passed);
-        Comparison { before, now, failed_otherwise, undecided, lost, has_passed }
+        Comparison {
+            before: before.map(Baseline::rate),
+            now,
+            failed_otherwise,
+            undecided,
+            lost,
+            has_passed,
+            shares_start: self.sweep.definition.course.fork.is_some(),
+            exposure: before.and_then(|before| before.exposure(&self.totals.struck)),
+        }
     }
 
     fn without_result(&self) -> u64 {
@@ -205,6 +216,7 @@ impl Tally {
             let is_wanted =
                 matches!(state, State::Diverged(_)) || self.goal.is_met_by(&result.failures);
             totals.rate.runs += 1;
+            totals.struck.push(result.tested.faults.clone());
             totals.rate.failures += u64::from(is_wanted);
             totals.failed_otherwise += u64::from(!is_wanted && !result.failures.is_empty());
             let is_undecided = result.failures.is_empty() && result.outcome != Outcome::Passed;

@@ -1,0 +1,48 @@
+//! `hunt --like` calls a bug fixed only on trials that could have shown it.
+
+use tidelock_tests::{Bench, alone};
+
+const LIKE: &str = "hunt s.yaml --like bug --runs 16 --jobs 2";
+
+/// Hunts in `s.yaml`, and fetches a failing run as `bug`.
+fn find_bug(bench: &Bench) {
+    bench.tidelock("hunt s.yaml --store old --runs 100 --jobs 1").expect(1);
+    let results = tidelock_tests::sweeps::by_seed(&bench.tidelock("results old --json"));
+    let (seed, _) = results.iter().find(|(_, result)| result["outcome"] == "failed").unwrap();
+    bench.tidelock(&format!("fetch old --seed {seed} --out bug")).expect(0);
+}
+
+#[test]
+fn trials_that_share_one_start_show_no_fix() {
+    let bench = Bench::default();
+    bench.write("s.yaml", alone("sh", "/scenario/app"));
+    bench.write("app", "sleep 10; exit 3");
+    find_bug(&bench);
+    bench.tidelock(&format!("{LIKE} --store broken --fork-at 5s")).expect(1).says("\nnot fixed");
+    bench.write("app", "sleep 10");
+    bench.tidelock(&format!("{LIKE} --store plain")).expect(0).says("\nfixed");
+    let forked = bench.tidelock(&format!("{LIKE} --store forked --fork-at 5s"));
+    assert!(!forked.says("not shown: all trials shared one start").stdout.contains("confidence"));
+}
+
+#[test]
+fn trials_that_end_before_their_faults_show_no_fix() {
+    let bench = Bench::default();
+    bench.write(
+        "s.yaml",
+        "general: { stop_time: 10 min, stop_after: client }
+chaos: { may_fail: [db], failures: [crashes], between: 20s..300s }
+hosts:
+  db: { processes: [{ path: sh, args: /scenario/db, expected_final_state: running }] }
+  client: { processes: [{ path: sh, args: /scenario/client }] }",
+    );
+    bench.write("db", "test -e lock && exit 3; : > lock; sync; exec sleep 9999");
+    bench.write("client", "exec sleep 400");
+    find_bug(&bench);
+    let like = LIKE.replace("16", "60");
+    bench.write("client", "exec sleep 1");
+    bench.tidelock(&format!("{like} --store quick")).says("not shown: crash").says("only 0 of");
+    bench.write("client", "exec sleep 400");
+    bench.write("db", ": > lock; sync; exec sleep 9999");
+    bench.tidelock(&format!("{like} --store fixed")).expect(0).says("\nfixed");
+}

@@ -54,7 +54,7 @@ use crate::network::Network;
 pub use crate::placeholders::escape as escape_placeholders;
 pub use crate::places::{Found, Image, Mount, Places, SEARCH_PATH};
 pub use crate::resolve::Resolved;
-pub use crate::variant::{DrawnFault, Struck, Variant, to_yaml};
+pub use crate::variant::{DELAYS, DrawnFault, Struck, Variant, to_yaml};
 
 /// Reads a file by the name that the scenario gives it. A name that ends in `/` asks only whether
 /// that folder exists, and its contents are empty.

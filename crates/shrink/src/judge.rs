@@ -117,7 +117,7 @@ impl<'a> Judge<'a> {
     ) -> Result<bool> {
         let Some((seed, whole)) = &self.control else { return Ok(true) };
         let trial = self.run_control(variant, *seed, stop_time, is_needless)?;
-        Ok(trial.is_some_and(|trial| trial.signatures.is_subset(&whole.signatures)))
+        Ok(trial.is_some_and(|trial| trial.is_no_worse_than(whole)))
     }
 
     /// `None` unless it is free of the target.

@@ -88,6 +88,12 @@ impl Trial {
         self.is_confined && self.target.is_some() && self.earlier.is_subset(&original.earlier)
     }
 
+    /// Whether it fails in no new way, and has input for its checks if `whole` has.
+    pub fn is_no_worse_than(&self, whole: &Self) -> bool {
+        self.signatures.is_subset(&whole.signatures)
+            && (self.outcome != Outcome::Undecided || whole.outcome == Outcome::Undecided)
+    }
+
     pub fn was_stopped(&self) -> bool {
         self.outcome == Outcome::Stopped
     }

@@ -31,9 +31,16 @@ pub mod exports {
     pub const JUNIT: &str =
         "<?xml version=\"1.0\" encoding=\"UTF-8\"?>\n<!-- Tidelock's results -->\n";
     pub const LCOV: &str = "TN:tidelock\n";
+    pub const SCENARIO: &str = "# Written by Tidelock. This line hides the file from guests.\n";
 
-    pub const ALL: [&[u8]; 5] =
-        [REPORT.as_bytes(), PERFETTO.as_bytes(), PCAP, JUNIT.as_bytes(), LCOV.as_bytes()];
+    pub const ALL: [&[u8]; 6] = [
+        REPORT.as_bytes(),
+        PERFETTO.as_bytes(),
+        PCAP,
+        JUNIT.as_bytes(),
+        LCOV.as_bytes(),
+        SCENARIO.as_bytes(),
+    ];
 }
 
 /// The dynamic linker's view of `/etc/ld.so.cache`, which holds only what a host's programs need.

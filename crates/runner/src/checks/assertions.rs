@@ -51,7 +51,12 @@ enum Kind {
 }
 
 /// Each assertion fails at most once on a host. Returns whether the SDK wrote anything there.
-pub fn judge(host: &str, records: Cursor<'_>, verdict: &mut Verdict) -> Result<bool> {
+pub fn judge(
+    host: &str,
+    records: Cursor<'_>,
+    must_reach: bool,
+    verdict: &mut Verdict,
+) -> Result<bool> {
     let (mut failed, mut has_written) = (BTreeSet::new(), false);
     each_line(records, |at, line, is_cut_by_fault| {
         has_written = true;
@@ -60,7 +65,7 @@ pub fn judge(host: &str, records: Cursor<'_>, verdict: &mut Verdict) -> Result<b
         let mut entries = serde_json::Deserializer::from_str(&line).into_iter::<Entry>();
         while let (start, Some(entry)) = (entries.byte_offset(), entries.next()) {
             let failure = match entry.map(|entry| entry.antithesis_assert) {
-                Ok(assertion) => assertion.and_then(|it| it.judge(host, at, verdict)),
+                Ok(assertion) => assertion.and_then(|it| it.judge(host, at, must_reach, verdict)),
                 Err(error)
                     if error.is_eof() && is_cut_by_fault && !looks_broken(&line[start..]) =>
                 {
@@ -149,13 +154,19 @@ fn unreadable(line: &str, error: &serde_json::Error, host: &str, at: Instant) ->
 }
 
 impl Assertion {
-    fn judge(&self, host: &str, at: Instant, verdict: &mut Verdict) -> Option<Failure> {
+    fn judge(
+        &self,
+        host: &str,
+        at: Instant,
+        must_reach: bool,
+        verdict: &mut Verdict,
+    ) -> Option<Failure> {
         if self.message == ABOUT_THE_SDK {
             return None;
         }
-        if self.must_hit {
+        if self.must_hit && must_reach {
             *verdict.sometimes.entry(self.claim()).or_default() |= self.is_met();
-        } else if !matches!(self.assert_type, Kind::Reachability) {
+        } else if self.must_hit || !matches!(self.assert_type, Kind::Reachability) {
             *verdict.tested.optional_assertions.entry(self.claim()).or_default() |= self.is_met();
         }
         self.is_broken().then(|| self.failure(host, at))

@@ -23,6 +23,8 @@ pub struct Check {
     /// In order of id.
     pub hosts: Vec<HostId>,
     pub requirement: Requirement,
+    /// Whether some seed must meet each of the assertions that ask for that.
+    pub must_reach: bool,
 }
 
 /// Patterns are matched against each line of stdout and stderr.
@@ -76,7 +78,12 @@ pub fn read(
             let help = "name a group whose `count` isn't 0, or remove the check";
             return Err(check.mistake("this check has no host, so it could never fail", help));
         }
-        let read = Check { name: name_of(check), hosts, requirement };
+        let read = Check {
+            name: name_of(check),
+            hosts,
+            requirement,
+            must_reach: check.must_reach != Some(false),
+        };
         if !read.hosts.iter().any(|host| read.bears_on(all[host.index()].written(document))) {
             let help = "name hosts that run something; a `deadline` needs a process that is expected to end";
             return Err(check.mistake("this check fits no process, so it could never fail", help));
@@ -148,6 +155,9 @@ fn requirement(
     }
     if let (Some(file), None) = (check.files.first(), &check.run) {
         return Err(file.mistake("`files` goes with `run`", "remove it"));
+    }
+    if check.must_reach.is_some() && check.assertions.is_none() {
+        return Err(check.mistake("`must_reach` goes with `assertions`", "remove it"));
     }
     let mut required = Vec::new();
     if let Some(text) = &check.must_print {

@@ -137,6 +137,8 @@ fault! {
     /// It is undone after this long. Otherwise it lasts.
     #[serde(rename = "for")]
     lasts: Drawn<Time>,
+    /// Whether a sweep or a hunt fails if it strikes in no seed. True by default.
+    must_strike: bool,
     /// Hosts or groups. All by default.
     hosts: Located<Words>,
     /// Only this many of the hosts, chosen anew each time.

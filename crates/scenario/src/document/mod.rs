@@ -577,6 +577,9 @@ pub struct Check {
     pub timeout: Option<Located<Time>>,
     /// What the hosts' programs assert through this library must hold.
     pub assertions: Option<AssertionLibrary>,
+    /// With `assertions`: whether a sweep or a hunt fails if no seed meets one. True by default.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub must_reach: Option<bool>,
     /// The operations that the hosts print, on lines that start with `history:`, must have this property.
     pub history: Option<Consistency>,
 }

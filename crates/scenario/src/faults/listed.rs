@@ -26,6 +26,7 @@ pub struct ListedFault {
     pub timed: Vec<(HostId, TimedFault)>,
     /// What waits for its call or its line.
     pub triggers: Vec<(HostId, TriggeredFault)>,
+    must_strike: bool,
     on_output: Option<Located<String>>,
     pattern: OnceLock<Option<Pattern>>,
 }
@@ -43,7 +44,7 @@ impl ListedFault {
     }
 }
 
-/// `drawn` are in order of time, and `events` are those of each host.
+/// Returns the entries that must strike. `drawn` are in order of time, and `events` are those of each host.
 pub fn listed(
     document: &Document,
     hosts: &Hosts,
@@ -64,6 +65,7 @@ pub fn listed(
                 laid_out: Vec::new(),
                 timed: Vec::new(),
                 triggers: Vec::new(),
+                must_strike: fault.must_strike != Some(false),
                 on_output: fault.on_output.clone(),
                 pattern: OnceLock::new(),
             });
@@ -81,5 +83,6 @@ pub fn listed(
             listed[places[written_at]].triggers.push((host, trigger));
         }
     }
+    listed.retain(|fault| fault.must_strike);
     Ok(listed)
 }

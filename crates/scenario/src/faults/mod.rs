@@ -28,7 +28,7 @@ use crate::document::{Document, Execution, Fault, FaultKind, Located, Process};
 use crate::error::{Mistake, Result};
 use crate::hosts::Hosts;
 
-const COMMON_KEYS: [&str; 6] = ["do", "at", "every", "between", "hosts", "pick"];
+const COMMON_KEYS: [&str; 7] = ["do", "at", "every", "between", "hosts", "pick", "must_strike"];
 
 const TRAFFIC_KEYS: &[&str] = &["for", "peers", "direction", "ports", "connection"];
 

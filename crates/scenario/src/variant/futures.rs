@@ -90,7 +90,13 @@ impl Variant<'_> {
             lasts: Some(Drawn::exactly(Time(lasts.as_nanos()))),
             ..hold
         };
-        self.faults.push(DrawnFault { fault, begins, window: begins..=begins, chaos_since: None });
+        self.faults.push(DrawnFault {
+            fault,
+            begins,
+            window: begins..=begins,
+            chaos_since: None,
+            is_recorded: false,
+        });
         self
     }
 

@@ -18,8 +18,10 @@ use std::collections::BTreeSet;
 use std::ops::RangeInclusive;
 
 use serde_json::{Map, Value, json};
+use tidelock_protocol::lower::exports;
 use tidelock_protocol::{HostId, Instant, Span};
 
+pub use self::simplify::DELAYS;
 pub use self::strikes::Struck;
 pub use self::write::yaml as to_yaml;
 use crate::document::units::Time;
@@ -47,6 +49,8 @@ pub struct Variant<'a> {
     follows_counts: bool,
     /// Whether some placeholder may depend on hosts other than its own.
     refers_to_others: bool,
+    /// Whether it is written [as a part](Self::as_part) of the scenario.
+    is_part: bool,
 }
 
 #[derive(Clone)]
@@ -58,6 +62,8 @@ pub struct DrawnFault {
     window: RangeInclusive<Instant>,
     /// For a strike of chaos: from when chaos was striking, with all processes started and installed.
     chaos_since: Option<Instant>,
+    /// Whether it was written from a run's trace, and is no entry of the scenario.
+    is_recorded: bool,
 }
 
 impl DrawnFault {
@@ -82,6 +88,7 @@ impl<'a> Variant<'a> {
                 begins: drawn.start(),
                 fault: drawn.value,
                 chaos_since: None,
+                is_recorded: false,
             }
         };
         Ok(Self {
@@ -96,7 +103,14 @@ impl<'a> Variant<'a> {
             stops_at_first_failure: document.general.stop_at_first_failure == Some(true),
             follows_counts: false,
             refers_to_others: spell::refers_to_others(scenario),
+            is_part: false,
         })
+    }
+
+    /// For a file that is to be swept once the programs are fixed. Those need not pass the places at which chaos
+    /// struck the old ones, nor meet every assertion with the hosts, the faults and the time that are left.
+    pub fn as_part(&self) -> Self {
+        Self { is_part: true, ..self.clone() }
     }
 
     /// With no faults and no chaos.
@@ -160,25 +174,39 @@ impl<'a> Variant<'a> {
         general["stop_at_first_failure"] = json!(self.stops_at_first_failure.then_some(true));
         general["faults_after"] = self.references(document.general.faults_after.as_ref(), 0..0);
         general["stop_after"] = self.references(document.general.stop_after.as_ref(), 0..0);
-        let faults = self.faults.iter().filter_map(|drawn| self.fault(&drawn.fault));
+        let faults = self.faults.iter().filter_map(|drawn| {
+            Some(self.waived(self.fault(&drawn.fault)?, "must_strike", drawn.is_recorded))
+        });
         let checks = (document.checks.iter().zip(self.scenario.checks()))
             .filter(|(_, check)| self.could_fail(check))
-            .filter_map(|(check, _)| self.with_hosts(json!(check), "hosts", check.hosts.as_ref()));
-        write::yaml(&json!({
-            "general": general,
-            "network": document.network,
-            "dns": self.dns(),
-            "host_option_defaults": self.without_paths(document.host_option_defaults.as_ref()),
-            "hosts": self.host_entries(),
-            "faults": Vec::from_iter(faults),
-            "chaos": self.chaos.as_ref().map(|chaos| {
-                let whole = json!(chaos);
-                let without = || json!(Chaos { may_fail: None, ..chaos.clone() });
-                self.with_hosts(whole, "may_fail", chaos.may_fail.as_ref()).unwrap_or_else(without)
-            }),
-            "checks": Vec::from_iter(checks),
-            "experimental": document.experimental,
-        }))
+            .filter_map(|(check, _)| {
+                let written = self.waived(json!(check), "must_reach", check.assertions.is_some());
+                self.with_hosts(written, "hosts", check.hosts.as_ref())
+            });
+        exports::SCENARIO.to_owned()
+            + &write::yaml(&json!({
+                "general": general,
+                "network": document.network,
+                "dns": self.dns(),
+                "host_option_defaults": self.without_paths(document.host_option_defaults.as_ref()),
+                "hosts": self.host_entries(),
+                "faults": Vec::from_iter(faults),
+                "chaos": self.chaos.as_ref().map(|chaos| {
+                    let whole = json!(chaos);
+                    let without = || json!(Chaos { may_fail: None, ..chaos.clone() });
+                    self.with_hosts(whole, "may_fail", chaos.may_fail.as_ref()).unwrap_or_else(without)
+                }),
+                "checks": Vec::from_iter(checks),
+                "experimental": document.experimental,
+            }))
+    }
+
+    /// Turns off the claim that `key` stands for, if this is a part in which it `may_be_unmet`.
+    fn waived(&self, mut written: Value, key: &str, may_be_unmet: bool) -> Value {
+        if self.is_part && may_be_unmet {
+            written[key] = json!(false);
+        }
+        written
     }
 
     fn could_fail(&self, check: &crate::Check) -> bool {

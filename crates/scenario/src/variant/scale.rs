@@ -26,6 +26,7 @@ impl Variant<'_> {
         let as_written = document.faults.iter().map(|fault| DrawnFault {
             fault: fault.value.clone(),
             chaos_since: None,
+            is_recorded: false,
             begins: fault.start(),
             window: faults::window(document, fault),
         });

@@ -11,7 +11,7 @@ const MILLISECOND_NS: u64 = 1_000_000;
 const SECOND_NS: u64 = 1_000_000_000;
 
 /// The kinds of which chaos makes thousands, apart from pauses, which may be failures too.
-pub(super) const DELAYS: [FaultKind; 5] = [
+pub const DELAYS: [FaultKind; 5] = [
     FaultKind::Starve,
     FaultKind::ShortRead,
     FaultKind::ShortWrite,

@@ -57,7 +57,7 @@ impl Variant<'_> {
             let begins = Instant::ZERO + (struck.at - struck.origin);
             // Chaos chose the time, and a correct program need not survive the fault at another.
             let chaos_since = is_all_chaos.then(|| Instant::ZERO + (began - struck.origin));
-            DrawnFault { window: begins..=begins, begins, chaos_since, fault }
+            DrawnFault { window: begins..=begins, begins, chaos_since, is_recorded: true, fault }
         }));
         faults.sort_by_key(|drawn| drawn.begins);
         Self { faults, chaos: None, ..self.clone() }

@@ -88,7 +88,7 @@ impl Shrink {
             None => None,
         };
         let (recipe, run) = small.as_ref().map_or((&case.recipe, &case.run), |it| (&it.0, &it.1));
-        let mut whole = Variant::whole(&recipe.scenario, recipe.seed)?;
+        let mut whole = Variant::whole(&recipe.scenario, recipe.seed)?.as_part();
         if signature != MISSED_FAULT {
             whole = whole.begun_at(run.fault_origin());
         }

@@ -41,7 +41,7 @@ hosts:
     find_bug(&bench);
     let like = LIKE.replace("16", "60");
     bench.write("client", "exec sleep 1");
-    bench.tidelock(&format!("{like} --store quick")).says("not shown: crash").says("only 0 of");
+    bench.tidelock(&format!("{like} --store quick")).says("not shown: only 0 had the kinds");
     bench.write("client", "exec sleep 400");
     bench.write("db", ": > lock; sync; exec sleep 9999");
     bench.tidelock(&format!("{like} --store fixed")).expect(0).says("\nfixed");

@@ -2,10 +2,13 @@
 
 use std::collections::BTreeSet;
 
+use tidelock_scenario::{DELAYS, FaultKind};
+
 use crate::Rate;
 
-/// The kinds of fault that struck in one run, as a scenario names them.
-pub type Kinds = BTreeSet<String>;
+/// The kinds of fault that struck in one run. All delays count as one, since a fix may change which can strike.
+#[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Kinds(BTreeSet<String>);
 
 /// The trials of the old programs.
 #[derive(Default)]
@@ -14,12 +17,20 @@ pub struct Baseline {
     others: Vec<Kinds>,
 }
 
-/// The trials of both sides in which the faults struck that all the old failures have in common.
+/// The trials of both sides that had every kind of fault which some old failure had.
+#[derive(Clone, Copy)]
 pub struct Exposure {
-    /// Those faults. If there are none, though each failure had some fault, any fault counts.
-    pub kinds: Kinds,
     pub before: Rate,
     pub runs_now: u64,
+}
+
+impl Kinds {
+    /// `names` are as in a scenario.
+    pub fn of(names: &BTreeSet<String>) -> Self {
+        let delays = DELAYS.map(FaultKind::name);
+        let kind = |name| if delays.contains(name) { &delays[0] } else { name };
+        Self(names.iter().map(kind).cloned().collect())
+    }
 }
 
 impl Baseline {
@@ -32,17 +43,14 @@ impl Baseline {
         Rate { failures, runs: failures + self.others.len() as u64 }
     }
 
-    /// Returns `None` if the failure needs no fault. `now` has what struck in each new trial.
-    pub fn exposure(&self, now: &[Kinds]) -> Option<Exposure> {
-        if self.failed.iter().any(Kinds::is_empty) {
-            return None;
-        }
-        let kinds = self.failed.iter().cloned().reduce(|common, struck| &common & &struck)?;
-        let is_exposed = |struck: &&Kinds| !struck.is_empty() && struck.is_superset(&kinds);
+    /// `now` has what struck in each new trial.
+    pub fn exposure(&self, now: &[Kinds]) -> Exposure {
+        let enough = BTreeSet::from_iter(&self.failed);
+        let is_exposed =
+            |struck: &&Kinds| enough.iter().any(|kinds| struck.0.is_superset(&kinds.0));
         let count = |trials: &[Kinds]| trials.iter().filter(is_exposed).count() as u64;
-        let failures = count(&self.failed);
+        let failures = self.rate().failures;
         let before = Rate { failures, runs: failures + count(&self.others) };
-        let runs_now = count(now);
-        Some(Exposure { kinds, before, runs_now })
+        Exposure { before, runs_now: count(now) }
     }
 }

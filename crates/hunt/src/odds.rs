@@ -30,7 +30,7 @@ pub struct Comparison {
     pub has_passed: bool,
     /// Whether the trials were forked from one start, which is then a single sample.
     pub shares_start: bool,
-    /// `None` unless each failure of the old programs had a fault.
+    /// The same two sides, without the trials that lacked the bug's faults.
     pub exposure: Option<Exposure>,
 }
 
@@ -80,12 +80,10 @@ impl fmt::Display for Rate {
 impl Comparison {
     /// Says why trials that have all passed have not met the bug's faults often enough, if they haven't.
     fn lack_of_faults(&self) -> Option<String> {
-        let Exposure { kinds, before, runs_now } = self.exposure.as_ref()?;
-        let chance = Rate { failures: 0, runs: *runs_now }.chance_if_same_as(*before);
-        let names = Vec::from_iter(kinds.iter().map(String::as_str)).join(" and ");
-        let names = if names.is_empty() { "a fault" } else { &names };
+        let Exposure { before, runs_now } = self.exposure?;
+        let chance = Rate { failures: 0, runs: runs_now }.chance_if_same_as(before);
         (chance >= DOUBT).then(|| {
-            format!("{names} struck in each old failure, but in only {runs_now} of these trials")
+            format!("only {runs_now} had the kinds of fault that struck in an old failure")
         })
     }
 }
@@ -174,23 +172,24 @@ mod tests {
     }
 
     #[test]
-    fn only_trials_with_the_faults_of_all_old_failures_show_a_fix() {
-        let kinds = |names: &str| crate::Kinds::from_iter(names.split_whitespace().map(Into::into));
+    fn only_trials_with_the_faults_of_an_old_failure_show_a_fix() {
+        let kinds =
+            |names: &str| crate::Kinds::of(&names.split_whitespace().map(Into::into).collect());
         let is_fixed = |failures: [&str; 2], struck: &str, runs: usize| {
             let mut old = crate::Baseline::default();
             failures.repeat(10).into_iter().for_each(|names| old.add(kinds(names), true));
             (0..20).for_each(|_| old.add(kinds(failures[0]), false));
-            let exposure = old.exposure(&vec![kinds(struck); runs]);
+            let exposure = Some(old.exposure(&vec![kinds(struck); runs]));
             let (before, now) = (Some(old.rate()), rate(0, 100));
             let comparison =
                 Comparison { before, now, has_passed: true, exposure, ..Comparison::default() };
             comparison.to_string().contains("fixed, or")
         };
-        assert!(is_fixed(["crash stall", "crash hold"], "crash", 50));
-        assert!(!is_fixed(["crash stall", "crash hold"], "crash", 1));
+        assert!(is_fixed(["crash stall", "crash hold"], "crash starve", 50));
+        assert!(!is_fixed(["crash stall", "crash hold"], "crash starve", 1));
         assert!(!is_fixed(["crash stall", "crash hold"], "stall hold", 100));
         assert!(is_fixed(["crash", "kill"], "kill", 50));
-        assert!(!is_fixed(["crash", "kill"], "", 100));
+        assert!(!is_fixed(["crash stall", "kill stall"], "stall", 100));
         assert!(is_fixed(["crash", ""], "", 100));
     }
 

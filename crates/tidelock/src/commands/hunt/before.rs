@@ -7,7 +7,7 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use regex::Regex;
-use tidelock_hunt::{Baseline, FreshSeeds, Like, Strategy};
+use tidelock_hunt::{Baseline, FreshSeeds, Kinds, Like, Strategy};
 use tidelock_runner::{Attempt, Bundled, Options, Original, Recipe, cost_of};
 use tidelock_scenario::Course;
 use tidelock_sweep::RunName;
@@ -102,7 +102,7 @@ impl Trials<'_> {
                 }
             };
             let has_failed = goal.is_met_by(&verdict.signatures());
-            baseline.add(verdict.tested.faults, has_failed);
+            baseline.add(Kinds::of(&verdict.tested.faults), has_failed);
             spent += cost_of(&out).unwrap_or_default();
         }
         Ok((baseline.rate().runs > 0).then_some(baseline))

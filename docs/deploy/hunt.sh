@@ -26,6 +26,12 @@ trap 'trap - EXIT; echo "The store is kept in $work/store" >&2; exit $((status ?
 "$tidelock" results "$work/store" --json --junit "$out/results.xml" > "$out/results.jsonl" || true
 if [ "$status" = 0 ]; then exit 0; fi
 
+# Prints the command that shows the failure of the bundle $1 again. A checker's failure has no time.
+replay() {
+    local is_checkers='.at_ns == null and (.signature | startswith("check "))'
+    echo "tidelock replay $1$(jq -r "select(any(.failures[]; $is_checkers)) | \" --allow-checkers\"" "$work/$1.run/manifest.json")"
+}
+
 # A seed is quoted first, since jq rounds large numbers.
 read -r seed digest branches < <(
     sed -E 's/"seed":([0-9]+)/"seed":"\1"/' "$out/results.jsonl" | jq --slurp --raw-output '
@@ -33,9 +39,9 @@ read -r seed digest branches < <(
         "\(.seed // "") \(.digest // "") \(.branches // [] | map("+") | join(""))"'
 )
 if [ -n "$seed" ]; then
-    "$tidelock" fetch "$work/store" --seed "$seed" --digest "$digest" --out "$work/run" --bundle "$out/failure.bundle"
-    "$tidelock" report "$work/run" --out "$out/failure.html"
-    echo "To see it again on any machine: tidelock replay failure.bundle"
+    "$tidelock" fetch "$work/store" --seed "$seed" --digest "$digest" --out "$work/failure.bundle.run" --bundle "$out/failure.bundle"
+    "$tidelock" report "$work/failure.bundle.run" --out "$out/failure.html"
+    echo "To see it again on any machine: $(replay failure.bundle)"
 fi
 
 # The commands in results.xml need the store. So each case gets one that replays a bundle of its first run.
@@ -50,7 +56,7 @@ while IFS= read -r line; do
     if [ ! -e "$work/$bundle.run" ] && [ "$bundle" != failure.bundle ]; then
         "$tidelock" fetch "$work/store" --seed "$its_seed" ${its_digest:+--digest "$its_digest"} --out "$work/$bundle.run" --bundle "$out/$bundle" >&2
     fi
-    printf '%s\n' "${opening}tidelock replay $bundle$closing"
+    printf '%s\n' "$opening$(replay "$bundle")$closing"
 done < "$out/results.xml" > "$work/results.xml"
 cp "$work/results.xml" "$out/results.xml"
 # Two runs of one seed that differ are compared in the store.

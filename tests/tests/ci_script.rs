@@ -60,3 +60,15 @@ fn the_actions_arguments_may_be_quoted() {
     act(&bench, "--runs 2 --until 'exited").expect(2).says("quote");
     act(&bench, r#"--runs '2' --jobs 1 --until "exited with 1""#).expect(1).says(" 1 found");
 }
+
+#[test]
+fn the_advice_for_a_checkers_failure_shows_that_failure() {
+    let bench = Bench::default();
+    bench.write("s.yaml", alone("true", "") + "checks: [{ name: sums, run: [sh, -c, 'exit 7'] }]");
+    let command = "replay failure.bundle --allow-checkers";
+    act(&bench, "--runs 2 --jobs 1").expect(1).says(command);
+    assert!(fs::read_to_string(bench.path("out/results.xml")).unwrap().contains(command));
+    bench.tidelock("replay out/failure.bundle").expect(0).says("the run failed check `sums`");
+    let allowed = bench.tidelock("replay out/failure.bundle --allow-checkers").expect(0);
+    assert_eq!(allowed.says("exit status: 7").stdout.lines().count(), 1);
+}

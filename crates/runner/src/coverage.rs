@@ -36,7 +36,8 @@ impl CoverageRunner {
         let (inputs, watch) =
             (&Inputs::new(attempt.source, self.pool.clone()), RefCell::new(watch));
         let hosts = attempt.resolved.world().host_count();
-        let options = Options { workers, ..Options::default() }.for_engine(attempt.scenario, hosts);
+        let options = Options { workers, is_replay: true, ..Options::default() }
+            .for_engine(attempt.scenario, hosts);
         let mut simulator = Simulator {
             out: &scratch.join("run"),
             inputs,

@@ -1,6 +1,7 @@
 //! The choices of how a run is computed and stored.
 
 use tidelock_engine::MANY_HOSTS;
+use tidelock_engine::memory::Census;
 use tidelock_protocol::Instant;
 use tidelock_scenario::Scenario;
 use tidelock_trace::{Detail, Durability};
@@ -36,7 +37,7 @@ pub struct Options {
     pub durability: Durability,
 }
 
-/// A replay also holds its original, and real memory varies from run to run. So it may take this and an eighth more.
+/// Real memory varies from run to run, so a replay may take this and an eighth more.
 const REPLAY_BYTES: u64 = 64 << 20;
 
 impl Options {
@@ -60,11 +61,16 @@ impl Options {
             weighs_packing: self.pack_mode == PackMode::Auto && hosts >= MANY_HOSTS,
             cpu_budget: scenario.cpu_budget(),
             memory_budget_bytes: scenario.memory_budget_bytes().map(|bytes| match self.is_replay {
-                true => bytes.saturating_add(bytes / 8 + REPLAY_BYTES),
+                true => bytes.saturating_add(bytes / 8 + REPLAY_BYTES + held_bytes()),
                 false => bytes,
             }),
         }
     }
+}
+
+/// What this process takes before its run begins. For a replay that includes the original's manifest, of any size.
+fn held_bytes() -> u64 {
+    Census::of(std::process::id()).measure(u64::MAX)
 }
 
 impl Default for Options {

@@ -125,7 +125,8 @@ impl<'a> Shell<'a> {
         let options = tidelock_engine::Options {
             starts_early: false,
             keeps_payloads: false,
-            ..options.for_engine(&original.recipe.scenario, world.host_count())
+            ..Options { is_replay: true, ..options }
+                .for_engine(&original.recipe.scenario, world.host_count())
         };
         let session = Session::new(self, user);
         let reply = &|host, message: Message<'_>| session.reply(host, message).ok_or(Interrupted);

@@ -160,7 +160,10 @@ impl Replay {
                 Some(claim) => {
                     conclude(Exit::Failed, format_args!("different: the same digest, but {claim}"))
                 }
-                None => conclude(Exit::Passed, format_args!("identical: digest {first}")),
+                None => {
+                    let unconfirmed = unconfirmed(original.manifest(), &finished.manifest);
+                    conclude(Exit::Passed, format_args!("identical: digest {first}{unconfirmed}"))
+                }
             };
         }
         note_unlisted(&Recipe::inputs_of(&finished.manifest)?.beyond(&recipe.inputs));
@@ -172,6 +175,17 @@ impl Replay {
         }
         conclude(Exit::Failed, format_args!("different: digest {first}, and now {second}"))
     }
+}
+
+/// Returns a further line for each failure of `original` that `replayed` lacks, since it skipped the checker.
+fn unconfirmed(original: &Manifest, replayed: &Manifest) -> String {
+    let (mut failures, seen) = (original.verdict.signatures(), replayed.verdict.signatures());
+    failures.retain(|failure| !seen.contains(failure));
+    let line = |failure| {
+        let failure = Escaped::field(failure);
+        format!("\nthe run failed {failure}, which only --allow-checkers shows again")
+    };
+    failures.iter().map(line).collect()
 }
 
 /// What only the replay has looked at, because another build made the run.

@@ -14,4 +14,4 @@ But the old folders don't say whose they are, and they matter most when the ledg
 The client sends the facts of its smallest receipt, other than the pages that list files. The keeper answers with a hash of its authority, keyed by the signature. So no signature is given away, and a stranger who asks the real
 fleet gets an answer that fits only that fleet.
 
-**What it costs.** A stranger who knows the id, and whose plan is used before the user's own has been since the upgrade, sees those few facts. The signatures are keyed hashes, so no proof can do without the message.
+**What it cost,** until [the choice of that receipt was changed](bugs/old-receipts-shown.md). A stranger who knows the id, and whose plan is used before the user's own has been since the upgrade, sees those few facts. The signatures are keyed hashes, so no proof can do without the message.

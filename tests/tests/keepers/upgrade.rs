@@ -5,8 +5,10 @@
 //! this test, and are good only on loopback.
 
 use std::fs::{self, File};
+use std::path::PathBuf;
 
 use serde_json::{Value, json};
+use tidelock_ledger::Journal;
 use tidelock_tests::fleet::{Fleet, Layout, OWNER, Role};
 use tidelock_tests::{Bench, root};
 
@@ -64,4 +66,36 @@ fn released_receipts_mend_their_own_fleet_and_reach_no_other() {
 
     fleet.wipe(A);
     start_and_expect_the_old_results(&mut fleet);
+}
+
+/// Drops the released receipts that are too small to hold a name. Returns their folder.
+fn keep_receipts_with_text(fleet: &Fleet) -> PathBuf {
+    let folder =
+        format!("{}/state/tidelock/receipts/{}", Bench::CACHE, fleet.plan_of(Role::Owner).fleet);
+    for path in fleet.bench.files(&format!("{folder}/receipts")) {
+        let mut records = Journal::open(&path).unwrap().salvage().unwrap().records;
+        records.retain(|record| record.len() > 95);
+        fs::write(path, Journal::encode(&records)).unwrap();
+    }
+    fleet.bench.path(folder)
+}
+
+#[test]
+fn a_receipt_with_text_is_shown_only_to_a_keeper_that_has_its_facts() {
+    let mut whole = released_fleet();
+    let earlier = keep_receipts_with_text(&whole);
+    start_and_expect_the_old_results(&mut whole);
+    assert_eq!(fs::read_dir(earlier.join("receipts")).unwrap().count(), 0);
+
+    // An emptied keeper can't be told from a stranger's until it has seen a receipt.
+    let mut emptied = released_fleet();
+    let earlier = keep_receipts_with_text(&emptied);
+    emptied.wipe(A);
+    emptied.local.servers().for_each(|server| emptied.start(server));
+    let advice = format!("copy all that is in {} into ", earlier.display());
+    let said = emptied.as_reader("results test").expect(2).says(&advice).stderr;
+    let own = said.split_once(&advice).unwrap().1.lines().next().unwrap();
+    let mut copy = std::process::Command::new("cp");
+    tidelock_tests::execute(copy.arg("-a").arg(earlier.join(".")).arg(own)).expect(0);
+    emptied.as_reader("fetch test --seed 3 --out run").expect(0);
 }

@@ -94,6 +94,10 @@ impl Receipts {
             .flatten()
     }
 
+    pub fn folder(&self) -> Option<&Path> {
+        self.folder.as_deref()
+    }
+
     pub fn has_folder(&self) -> bool {
         self.folder.is_some()
     }

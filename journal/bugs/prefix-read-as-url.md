@@ -4,7 +4,7 @@
 
 **Cause.** The location is parsed as a URL, which drops a fragment, dots and some white space.
 
-**Fix.** Such a prefix is refused. Other special characters are still stored percent-encoded, since existing stores and fleets' buckets would seem empty under a literal prefix. So `a b` and `a%20b` are still one store.
+**Fix.** Such a prefix is refused. Other special characters are still stored percent-encoded, since existing stores and fleets' buckets would seem empty under a literal prefix. So `a b` and `a%20b` were [still one store](encoded-prefixes-collide.md).
 
 **Test.** `a_prefix_that_a_url_would_shorten_is_refused` in `crates/sweep/src/store/bucket/address.rs`.
 

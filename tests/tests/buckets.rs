@@ -238,3 +238,18 @@ fn a_store_of_an_earlier_version_reads_the_same_in_a_bucket_and_is_never_written
         assert!(Members::of_folder(&rig.bench.path(&folder)).0 == members);
     }
 }
+
+#[test]
+fn two_spellings_of_a_prefix_are_not_one_store() {
+    let rig = Rig::new();
+    let with = |arguments: &str, store| execute(rig.command(arguments).arg(store));
+    let sweep = "sweep s.yaml --seeds 1 --store";
+    with(sweep, "s3://bucket/a b").expect(0);
+    for arguments in ["results", sweep] {
+        with(arguments, "s3://bucket/a%20b").expect(2).says("\"a b\"");
+        with(arguments, "s3://bucket/a b/").expect(0).says("1 passed");
+    }
+    // The first release recorded no spelling.
+    rig.bucket.state().objects.retain(|key, _| !key.ends_with("/prefix"));
+    with("results", "s3://bucket/a%20b").expect(0).says("1 passed");
+}

@@ -56,7 +56,7 @@ impl Bundle {
         attachments: &BTreeMap<String, Vec<u8>>,
     ) -> Result<()> {
         let failed = Error::writing(path);
-        let file = NewFile::create(path).map_err(&failed)?;
+        let file = NewFile::create_for(source.readers_of(listing), path).map_err(&failed)?;
         tidelock_untrusted::label::put_on(file.as_file());
         let mut writer = Writer::new(BufWriter::new(file.as_file()));
         let hashes = attachments.iter().map(|(name, bytes)| (name.clone(), Hash::of(bytes)));

@@ -9,6 +9,7 @@ use std::sync::Arc;
 
 use glob::Pattern;
 use tidelock_protocol::lower::{Kind, Question, REVEALED, SCRATCH_DIRS, split_image};
+use tidelock_untrusted::Readers;
 
 use crate::accounts::WithAccounts;
 use crate::folder::{Folder, Links};
@@ -65,6 +66,8 @@ pub struct Source {
     times: Times,
     /// This machine's Pythons, if the base is this machine.
     python: Option<Arc<Installation>>,
+    /// Who may read the files, as far as their own modes don't say.
+    readers: Readers,
 }
 
 /// Which files show when they were modified.
@@ -152,7 +155,20 @@ impl Source {
             distrusted: Vec::new(),
             times: Times::Of(Vec::new()),
             python: None,
+            readers: Readers::default(),
         }
+    }
+
+    /// Says that the files come from a place that only `readers` can read.
+    pub fn only_for(self, readers: Readers) -> Self {
+        Self { readers, ..self }
+    }
+
+    /// Those who may read every file that `listing` has as read.
+    pub fn readers_of(&self, listing: &Listing) -> Readers {
+        let read = listing.iter().filter(|&(question, ..)| question == Question::Content);
+        let files = read.filter_map(|(_, path, _)| self.open(path)?.get_ref().metadata().ok());
+        files.fold(self.readers, |readers, file| readers.and(Readers::of(&file)))
     }
 
     /// Lets guests see when the files at these of their paths were modified.

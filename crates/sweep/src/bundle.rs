@@ -159,7 +159,12 @@ impl Bundle {
         if let Some(listing) = beyond(layers) {
             confirmed(&layers.offered, seen, &self.sweep)?;
             let (ours, reader) = (origin.clone(), run.clone());
-            blocking(move || ours.require_unchanged(&reader)).await?;
+            let late = (!layers.each.is_empty()).then(|| listing.clone());
+            blocking(move || {
+                ours.require_unchanged(&reader)?;
+                late.map_or(Ok(()), |news| ours.require_older(&reader, &news))
+            })
+            .await?;
             contents::put_all(&self.sweep.store, &listing, &origin.source).await?;
             let layer = Layer { runs: vec![run.clone()], listing };
             refuse(&layers.push(&layer, &self.sweep).await?, &self.sweep)?;

@@ -19,8 +19,12 @@ pub async fn put(store: &Store, bytes: &[u8]) -> Result<()> {
     Ok(store.ledger.put_input(blocking(move || Content::of_bytes(bytes)).await).await?)
 }
 
-/// Stores every file that `listing` records as read.
+/// Stores every file that `listing` records as read. A folder is first closed to those who may not read one of them.
 pub async fn put_all(store: &Store, listing: &Listing, source: &Source) -> Result<()> {
+    if let Some(embedded) = store.embedded() {
+        let (listing, source) = (listing.clone(), source.clone());
+        embedded.objects.confine_to(blocking(move || source.readers_of(&listing)).await);
+    }
     let contents: Vec<(Hash, Name)> =
         listing.contents().into_iter().map(|(hash, path)| (hash, path.clone())).collect();
     let uploads = stream::iter(contents).map(|(hash, path)| async move {

@@ -83,6 +83,13 @@ impl Proposal {
 }
 
 impl Definition {
+    /// The name of the scenario's file. It is repeated for each run, so a forged one is cut to Linux's `NAME_MAX`.
+    pub fn file_name(&self) -> String {
+        const NAME_MAX: usize = 255;
+        let name = self.path.file_name().unwrap_or_default().as_encoded_bytes();
+        String::from_utf8_lossy(&name[..name.len().min(NAME_MAX)]).into()
+    }
+
     pub fn has_checkers(&self) -> bool {
         !tidelock_scenario::checker_commands(&self.text).is_empty()
     }

@@ -33,12 +33,14 @@ impl Sweep {
         if !is_url(location) {
             create_folder(location.as_ref())?;
         }
-        Self::open_store(location).await
+        let store = Self::open_store(location).await?;
+        store.record_spelling().await.map(|()| store)
     }
 
     pub async fn open_store(location: &str) -> Result<Store> {
         if is_url(location) {
-            return Store::in_bucket(location).await;
+            let store = Store::in_bucket(location).await?;
+            return store.require_spelling().await.map(|()| store);
         }
         let path = Path::new(location).canonicalize().ok().filter(|path| holds_a_sweep(path));
         let help = "give the folder that `tidelock sweep` had as its --store";

@@ -12,8 +12,10 @@
 
 use std::collections::BTreeSet;
 use std::fs;
+use std::os::unix::fs::MetadataExt;
 use std::path::PathBuf;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use std::time::{Duration, SystemTime};
 
 use tidelock_inputs::{Change, Fact, Hash, Listing, Source};
 use tidelock_runner::user_cache;
@@ -35,6 +37,8 @@ pub(crate) struct Origin {
     pub source: Source,
     pub side_files: Arc<[Vec<u8>]>,
     pub choice: Choice,
+    /// When the command had read the scenario's programs.
+    began: SystemTime,
     memory: Arc<Mutex<Memory>>,
 }
 
@@ -69,6 +73,7 @@ impl Origin {
             source,
             side_files: side_files.into(),
             choice,
+            began: SystemTime::now(),
             memory: Arc::new(memory.into()),
         }
     }
@@ -106,6 +111,24 @@ impl Origin {
             ),
             format!("{USE_ANOTHER}, or put the old files back"),
         ))
+    }
+
+    /// Fails if a file of `news`, which `run` is the first to read, has changed since this command began.
+    /// It may be the first of another build.
+    pub fn require_older(&self, run: &RunName, news: &Listing) -> Result<()> {
+        let changed_at = |path| {
+            let file = self.source.open(path)?.get_ref().metadata().ok()?;
+            let since_1970 = Duration::new(file.ctime().try_into().ok()?, file.ctime_nsec() as u32);
+            Some(SystemTime::UNIX_EPOCH + since_1970)
+        };
+        let is_new = |time| (self.began..SystemTime::now()).contains(&time);
+        match news.contents().into_values().find(|path| changed_at(path).is_some_and(is_new)) {
+            None => Ok(()),
+            Some(path) => Err(Error::refused(
+                format!("seed {run} needs {path}, which has changed since the sweep began"),
+                format!("{USE_ANOTHER}, or give the same command again to go on with the new file"),
+            )),
+        }
     }
 
     fn has_made(&self, run: &RunName) -> bool {

@@ -13,7 +13,7 @@ use rustix::fs::{
 };
 use rustix::io::Errno;
 
-use crate::invalid;
+use crate::{Readers, invalid};
 
 #[derive(Debug)]
 pub struct Directory(File);
@@ -25,6 +25,8 @@ pub struct Entry {
     pub is_directory: bool,
     pub bytes: u64,
     pub modified: SystemTime,
+    /// The numbers of its device and its inode, if it has several names.
+    pub linked: Option<(u64, u64)>,
 }
 
 impl Directory {
@@ -82,8 +84,14 @@ impl Directory {
 
     /// Fails if there is anything at `path`.
     pub fn create_new(&self, path: &str) -> io::Result<File> {
+        self.create_new_for(Readers::default(), path)
+    }
+
+    /// The same, for a file that is closed to all but `readers`.
+    pub fn create_new_for(&self, readers: Readers, path: &str) -> io::Result<File> {
         let (parent, name) = self.split(path)?;
-        parent.open_entry(name, OFlags::WRONLY | OFlags::CREATE | OFlags::EXCL)
+        let flags = OFlags::WRONLY | OFlags::CREATE | OFlags::EXCL | OFlags::CLOEXEC;
+        Ok(openat(&parent, name, flags, Mode::from(readers.mode()))?.into())
     }
 
     /// Has `write` fill a private file, which then takes the place of whatever is called `name`.
@@ -94,8 +102,7 @@ impl Directory {
     ) -> io::Result<()> {
         let (name, draft) =
             (checked(name)?, format!(".tmp{:016x}", RandomState::new().hash_one(name)));
-        let flags = OFlags::WRONLY | OFlags::CREATE | OFlags::EXCL | OFlags::CLOEXEC;
-        let file = openat(self, &draft, flags, Mode::RUSR | Mode::WUSR)?.into();
+        let file = self.create_new_for(Readers::OWNER, &draft)?;
         let written = write(&file).and_then(|()| Ok(renameat(self, &draft, self, name)?));
         written.inspect_err(|_| drop(self.remove_file(&draft)))
     }
@@ -130,6 +137,7 @@ impl Directory {
                 name: name.into(),
                 is_directory: kind.is_dir(),
                 bytes: status.st_size as u64,
+                linked: (status.st_nlink > 1).then_some((status.st_dev, status.st_ino)),
                 modified: SystemTime::UNIX_EPOCH
                     + Duration::new(seconds, status.st_mtime_nsec as u32),
             }));
@@ -150,7 +158,7 @@ impl Directory {
 
     fn open_entry(&self, name: &str, flags: OFlags) -> io::Result<File> {
         let flags = flags | OFlags::NOFOLLOW | OFlags::CLOEXEC;
-        match openat(self, name, flags, Mode::from(0o666)) {
+        match openat(self, name, flags, Mode::empty()) {
             Err(Errno::LOOP | Errno::NOTDIR) => {
                 Err(invalid(format_args!("{name} is a link, or not the kind of file that we made")))
             }

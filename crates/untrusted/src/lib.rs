@@ -9,6 +9,7 @@
 //! | text can't command a terminal, or forge a line | [`Escaped`] |
 //! | nothing is overwritten | [`NewFile`] |
 //! | other users can neither read nor change what is ours | [`private`] |
+//! | a copy of a private file is private | [`Readers`] |
 
 mod allowance;
 pub mod budget;
@@ -17,12 +18,14 @@ pub mod drafts;
 pub mod label;
 mod new_file;
 pub mod private;
+mod readers;
 mod sparse;
 mod text;
 
 pub use allowance::{Allowance, Metered};
 pub use directory::{Directory, Entry};
 pub use new_file::{NewFile, create_directories, parent_of};
+pub use readers::Readers;
 pub use sparse::{Sparse, copy_sparse};
 pub use text::{Escaped, Escaping};
 

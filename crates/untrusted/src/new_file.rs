@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 
 use tempfile::NamedTempFile;
 
-use crate::drafts;
+use crate::{Readers, drafts};
 
 /// Dropping it before it is published removes it.
 pub struct NewFile {
@@ -18,11 +18,18 @@ pub struct NewFile {
 impl NewFile {
     /// Fails with [`ErrorKind::AlreadyExists`] if there is anything at `path`, even a broken link.
     pub fn create(path: &Path) -> io::Result<Self> {
+        Self::create_for(Readers::default(), path)
+    }
+
+    /// The same, for a file that is closed to all but `readers`.
+    pub fn create_for(readers: Readers, path: &Path) -> io::Result<Self> {
         if path.symlink_metadata().is_ok() {
             return Err(ErrorKind::AlreadyExists.into());
         }
         let draft = drafts::locked(parent_of(path), |builder| {
-            builder.prefix(drafts::UNFINISHED).permissions(PermissionsExt::from_mode(0o666));
+            builder
+                .prefix(drafts::UNFINISHED)
+                .permissions(PermissionsExt::from_mode(readers.mode()));
             builder.tempfile_in(parent_of(path))
         })?;
         Ok(Self { draft, path: path.into() })

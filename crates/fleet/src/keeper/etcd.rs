@@ -85,7 +85,7 @@ impl EtcdProcess {
         DirBuilder::new().mode(0o700).create(folder)?;
         fs::write(folder.join("authority.pem"), &tls.authority)?;
         fs::write(folder.join("certificate.pem"), &tls.certificate)?;
-        fs::write(folder.join("key.pem"), &tls.key)?;
+        tidelock_untrusted::private::write(&folder.join("key.pem"), &tls.key)?;
         let log = folder.join("log");
         let process = Process::start(program, Some(&log), |command| {
             // etcd would read flags and a proxy from the environment too.

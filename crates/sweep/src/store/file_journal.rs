@@ -70,7 +70,7 @@ impl Shared {
     }
 
     fn unchecked(&self) -> Result<Option<Journal>> {
-        match self.folder.0.file(JOURNAL) {
+        match self.folder.root.file(JOURNAL) {
             Err(error) if is_absence(&error) => Ok(None),
             file => Ok(Some(Journal::over(file.map_err(self.cannot("read"))?, &self.name()))),
         }
@@ -103,7 +103,7 @@ impl Shared {
 
     /// Creates the file if need be. A copy of a store that is made of hard links first gets its own.
     fn open_own(&self) -> io::Result<File> {
-        let directory = &self.folder.0;
+        let directory = &self.folder.root;
         match directory.create_new(JOURNAL) {
             Err(error) if error.kind() != ErrorKind::AlreadyExists => return Err(error),
             _ => directory.as_file().sync_all()?,

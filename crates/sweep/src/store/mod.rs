@@ -11,6 +11,7 @@ mod embedded;
 mod file_journal;
 mod folder;
 mod objects;
+mod spelling;
 
 use std::fmt;
 use std::path::{Path, PathBuf};
@@ -18,6 +19,7 @@ use std::sync::{Arc, Once};
 use std::time::Duration;
 
 use tidelock_ledger::{Ledger, Shelves};
+use tidelock_untrusted::Readers;
 use tokio::time::{Instant, sleep};
 use tracing::warn;
 
@@ -158,6 +160,12 @@ impl Store {
     /// Its absolute path, if it is a folder.
     pub fn folder(&self) -> Option<&Path> {
         self.folder.as_deref()
+    }
+
+    /// Which of this machine's users may read it. A bucket or a fleet takes credentials.
+    pub fn readers(&self) -> Readers {
+        let folder = self.folder().and_then(|path| path.metadata().ok());
+        folder.as_ref().map_or(Readers::OWNER, Readers::of)
     }
 
     /// Its journal and its shelf, if no keeper looks after them.

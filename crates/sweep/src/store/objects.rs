@@ -4,11 +4,14 @@ use std::ops::Range;
 
 use async_trait::async_trait;
 use tidelock_ledger::{ByteStream, Content, Error, Result, collect};
+use tidelock_untrusted::Readers;
 
 #[derive(Clone, Debug, PartialEq)]
 pub(crate) struct Object {
     pub key: String,
     pub bytes: u64,
+    /// The same for all objects that are names of one file.
+    pub linked: Option<(u64, u64)>,
 }
 
 pub(crate) struct Found {
@@ -32,6 +35,9 @@ pub(crate) trait Objects: Send + Sync {
     async fn list(&self, folder: &str, after: &str) -> Result<Vec<Object>>;
 
     async fn delete(&self, key: &str) -> Result<()>;
+
+    /// Closes what is put from now on to all but `readers`. A bucket has its own policy.
+    fn confine_to(&self, _readers: Readers) {}
 }
 
 pub(crate) const WHOLE: Range<u64> = 0..u64::MAX;

@@ -58,6 +58,7 @@ impl Fetch {
             if let Some(bundle) = &self.bundle {
                 let inputs = Recipe::inputs_of(&manifest)?;
                 let source = sweep.copy_inputs(&default_cache()?).await?.into_source();
+                let source = source.only_for(sweep.store.readers());
                 Bundled::write(bundle, &self.out, &manifest, &inputs, &source)?;
             }
             Ok(manifest.digest)

@@ -56,7 +56,7 @@ async fn sweep_page(sweep: &Sweep) -> Result<String> {
         pending <= MAX_PENDING || survey.contains(&history.name)
     });
     let seeds: Vec<_> = listed.map(|it| findings::for_report(sweep, &it)).collect();
-    let title = sweep.definition.path.file_name().unwrap_or_default().to_string_lossy();
+    let title = sweep.definition.file_name();
     let mut totals = findings::totals(findings::with_pending(&survey, &requested));
     if pending > MAX_PENDING {
         totals += &format!("; only the first {MAX_PENDING} that are pending are listed");

@@ -3,6 +3,7 @@
 use std::borrow::Borrow;
 use std::collections::BTreeMap;
 use std::fmt::Write;
+use std::path::Path;
 use std::sync::Arc;
 
 use serde_json::json;
@@ -105,7 +106,8 @@ pub fn result_of(history: &History) -> Option<&RunResult> {
 /// The command that looks into it, if it has a trace.
 pub fn replay_command(sweep: &Sweep, history: &History) -> Option<String> {
     let (seed, store) = (history.name.seed, sweep.store.words());
-    let stem = sweep.definition.path.file_stem().unwrap_or_default().to_string_lossy();
+    let name = sweep.definition.file_name();
+    let stem = Path::new(&name).file_stem().unwrap_or_default().to_string_lossy();
     let stem = stem.replace(|it: char| !it.is_ascii_alphanumeric(), "_");
     let fetch = format!("tidelock fetch {store} --seed {seed}");
     match history.state() {

@@ -98,7 +98,7 @@ impl Junit {
         );
 
         let suite = Suite {
-            name: &sweep.definition.path.file_name().unwrap_or_default().to_string_lossy(),
+            name: &sweep.definition.file_name(),
             cpu: runs().fold(Default::default(), |sum, run| run.cost().saturating_add(sum)),
             output: &(tested::summary(&tested) + &totals),
             tested: &tested,

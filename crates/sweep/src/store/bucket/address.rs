@@ -14,12 +14,11 @@ const HELP: &str = "write s3://BUCKET/PREFIX, and set AWS_ACCESS_KEY_ID, AWS_SEC
                     AWS_REGION and, unless the store is Amazon's, AWS_ENDPOINT";
 
 /// The client uses a source only if all of its variables are set.
-const CREDENTIAL_SOURCES: [&[&str]; 5] = [
+const CREDENTIAL_SOURCES: [&[&str]; 4] = [
     &["AWS_ACCESS_KEY_ID", "AWS_SECRET_ACCESS_KEY"],
     &["AWS_WEB_IDENTITY_TOKEN_FILE", "AWS_ROLE_ARN"],
     &["AWS_CONTAINER_CREDENTIALS_RELATIVE_URI"],
     &["AWS_CONTAINER_CREDENTIALS_FULL_URI", "AWS_CONTAINER_AUTHORIZATION_TOKEN_FILE"],
-    &["AWS_METADATA_ENDPOINT"],
 ];
 /// What the client takes for true.
 const YES: [&str; 5] = ["1", "true", "on", "yes", "y"];
@@ -65,6 +64,7 @@ fn require_whole_prefix(location: &str) -> Result<()> {
 }
 
 /// With no whole source the client would keep asking a cloud's metadata service, wherever it runs.
+/// It may do that only if the service is named, and no other source is begun.
 fn require_credentials(variable: impl Fn(&str) -> Option<String>) -> Result<()> {
     let is_set = |name: &&str| variable(name).is_some_and(|value| !value.is_empty());
     let needs_none =
@@ -73,6 +73,9 @@ fn require_credentials(variable: impl Fn(&str) -> Option<String>) -> Result<()> 
         return Ok(());
     }
     let begun = CREDENTIAL_SOURCES.iter().find(|source| source.iter().any(is_set));
+    if begun.is_none() && is_set(&"AWS_METADATA_ENDPOINT") {
+        return Ok(());
+    }
     let cause = begun.map(|source| format!(": it takes both {}", source.join(" and ")));
     let problem = format!("there are no credentials for the store{}", cause.unwrap_or_default());
     Err(Error::refused(problem, HELP))
@@ -110,6 +113,7 @@ fn a_store_with_no_whole_credentials_is_refused() {
         "AWS_CONTAINER_CREDENTIALS_FULL_URI=x",
         "AWS_SKIP_SIGNATURE=false",
         "AWS_METADATA_ENDPOINT=",
+        "AWS_METADATA_ENDPOINT=x AWS_ROLE_ARN=x",
     ] {
         assert!(with(incomplete).unwrap_err().to_string().contains("no credentials"));
     }
@@ -117,6 +121,7 @@ fn a_store_with_no_whole_credentials_is_refused() {
         "AWS_ACCESS_KEY_ID=x AWS_SECRET_ACCESS_KEY=x",
         "AWS_WEB_IDENTITY_TOKEN_FILE=x AWS_ROLE_ARN=x",
         "AWS_SKIP_SIGNATURE=True",
+        "AWS_METADATA_ENDPOINT=x",
     ] {
         with(whole).unwrap();
     }

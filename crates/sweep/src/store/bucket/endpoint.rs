@@ -213,7 +213,7 @@ impl StoreEndpoint {
 
     fn object(&self, found: &ObjectMeta) -> Object {
         let key: Path = found.location.parts().skip(self.root.parts().count()).collect();
-        Object { key: key.into(), bytes: found.size }
+        Object { key: key.into(), bytes: found.size, linked: None }
     }
 }
 

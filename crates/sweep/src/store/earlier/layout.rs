@@ -165,6 +165,11 @@ pub async fn sealed<T: DeserializeOwned>(
     value.ok_or_else(|| Error::Damaged(key.into()))
 }
 
+/// Whether `key` is that of a record or of a batch.
+pub fn has_records(key: &str) -> bool {
+    index_of_batch(key).is_some() || hash_in(key).is_some()
+}
+
 /// The records in `object`, each with the places of its archive. None if it is no record and no batch.
 pub async fn records(
     objects: &(dyn Objects + 'static),

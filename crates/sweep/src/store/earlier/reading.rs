@@ -58,8 +58,12 @@ impl<'a> Reading<'a> {
             .chain(&witnesses)
             .filter_map(|object| fields(object).next()?.parse::<u32>().ok())
             .max();
+        let repeated = repeated(layers.iter().filter(|layer| layer.key.ends_with(".json")));
         for number in last.into_iter().flat_map(|last| 0..=last) {
             let key = format!("inputs/{id}/{number}.json");
+            if repeated.contains(&key) {
+                continue;
+            }
             let layer = layout::sealed::<Layer>(self.objects, &key).await.and_then(|layer| {
                 self.listing.merge(&layer.listing).map(|()| layer).map_err(|_| Error::Damaged(key))
             });
@@ -89,10 +93,13 @@ impl<'a> Reading<'a> {
         let listed =
             [objects.list("seeds", "").await?, objects.list("batches", "").await?].concat();
         let sizes = BTreeMap::from_iter(listed.iter().map(|object| (&object.key, object.bytes)));
-        let reads =
-            Vec::from_iter(listed.iter().map(|object| async move {
-                (&object.key, layout::records(objects, object).await)
-            }));
+        let repeated = &repeated(listed.iter().filter(|object| layout::has_records(&object.key)));
+        let reads = Vec::from_iter(listed.iter().map(|object| async move {
+            match repeated.contains(&object.key) {
+                true => (&object.key, Err(Error::Damaged(object.key.clone()))),
+                false => (&object.key, layout::records(objects, object).await),
+            }
+        }));
         let mut reads = stream::iter(reads).buffered(PARALLEL_READS).boxed();
         let (mut copies, mut rotten) = (BTreeMap::new(), Vec::new());
         while let Some((key, records)) = reads.next().await {
@@ -184,4 +191,11 @@ impl<'a> Reading<'a> {
 /// The parts of the object's own name, between its dots.
 fn fields(object: &Object) -> impl Iterator<Item = &str> {
     object.key.rsplit('/').next().unwrap_or_default().split('.')
+}
+
+/// The keys that are only further names of an earlier one's file. To read each would multiply that file's budget.
+fn repeated<'a>(objects: impl Iterator<Item = &'a Object>) -> BTreeSet<&'a String> {
+    let mut files = BTreeSet::new();
+    let repeated = objects.filter(|object| object.linked.is_some_and(|file| !files.insert(file)));
+    repeated.map(|object| &object.key).collect()
 }

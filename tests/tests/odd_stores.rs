@@ -1,0 +1,44 @@
+//! What happens to a sweep's files and folders while it is used.
+
+use std::fs;
+use std::process::Command;
+
+use tidelock_tests::sweeps::hooked_bench;
+use tidelock_tests::{Bench, alone, binary, execute};
+
+#[test]
+fn a_folder_among_the_blobs_that_can_not_be_listed_stops_nothing() {
+    let bench = Bench::default();
+    bench.write("s.yaml", alone("true", ""));
+    bench.tidelock("sweep s.yaml --seeds 1..2 --store store").expect(0);
+    let foreign = bench.path("store/blobs/lost+found");
+    fs::create_dir(&foreign).unwrap();
+    let own = bench.store("store").blobs()[0].0.parent().unwrap().to_owned();
+    for (folder, error) in [(foreign, "EACCES"), (own, "EIO")] {
+        let mut strace = Command::new("strace");
+        strace.args(["-fo", "calls", "-e", &format!("inject=getdents64:error={error}"), "-P"]);
+        strace.arg(folder).arg(binary("tidelock")).args(["results", "store"]);
+        strace.env("XDG_STATE_HOME", bench.path("state")).current_dir(bench.path(""));
+        execute(&mut strace).expect(0).says("2 passed");
+    }
+}
+
+#[test]
+fn a_file_that_is_rebuilt_before_any_seed_has_read_it_stops_the_sweep() {
+    let bench = hooked_bench("sh", "/scenario/app");
+    (0..8).for_each(|number| bench.write(&format!("plugins/{number}"), "old"));
+    let (plugins, done) = (bench.path("plugins"), bench.path(".tidelock-done"));
+    let rebuild = format!(
+        "mkdir {done:?} || exit 0; for file in {plugins:?}/*; do grep -rq \"^${{file##*/}}$\" . || echo new > $file; done"
+    );
+    bench.write(
+        "app",
+        "n=$(($(od -An -N1 -tu1 /dev/urandom) % 8)); echo $n; cat /scenario/plugins/$n",
+    );
+    let sweep = || {
+        let arguments = "sweep s.yaml --seeds 1..16 --jobs 1 --store store".split(' ');
+        execute(bench.command(arguments).env("HOOK", &rebuild))
+    };
+    sweep().expect(2).says("which has changed since the sweep began");
+    sweep().expect(0).says("16 passed");
+}

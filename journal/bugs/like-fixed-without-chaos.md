@@ -4,7 +4,7 @@
 
 **Cause.** Every trial counted, whatever had struck in it.
 
-**Fix.** The kinds of fault that struck in every failure of the old programs are the suspects. Fisher's test must also hold among only those trials, old and new, in which all suspects struck (`hunt/src/exposure.rs`). To ask that each kind of the one failing run strikes somewhere would have passed on one lucky trial, and refused true fixes over a rare and harmless kind.
+**Fix.** Fisher's test must also hold among only those trials, old and new, that had every kind of fault which some old failure had (`hunt/src/exposure.rs`). All delays count as one kind. The first try asked for the kinds that all old failures share. Those were only delays, since a kill showed the bug as well as a power cut.
 
 **Test.** `trials_that_end_before_their_faults_show_no_fix` in `tests/tests/fix_trials.rs`, and a unit test in `hunt/src/odds.rs`.
 

@@ -31,7 +31,9 @@ fn a_store_and_a_bundle_are_as_private_as_their_most_private_input() {
             assert_eq!(mode(&bench.path(bundle)), of_file, "{bundle}");
         }
         let is_copy = |path: &&_| fs::read(path).unwrap() == KEY.as_bytes();
-        for copy in bench.files("").iter().filter(is_copy) {
+        for copy in
+            [bench.files("store"), bench.files(Bench::CACHE)].concat().iter().filter(is_copy)
+        {
             assert_eq!(mode(copy) & !of_file, 0, "{}", copy.display());
         }
     }

@@ -40,7 +40,7 @@ pub fn judge(
     };
     let met = crate::struck::met_changes(world, &draft.hosts, end);
     let mut hosts = BTreeMap::<HostId, Strikes>::new();
-    for fault in &resolved.listed_faults {
+    for fault in resolved.listed_faults.iter().filter(|fault| fault.must_strike) {
         let hits = |&(host, TimedFault { at, lasts, fault }): &(HostId, _)| {
             let strike = Strike { cue: Cue::Time, fault, lasts };
             in_run(at).is_some_and(|at| finds_target(&draft.hosts[host.index()], at, strike))

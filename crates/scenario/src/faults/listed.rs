@@ -26,7 +26,8 @@ pub struct ListedFault {
     pub timed: Vec<(HostId, TimedFault)>,
     /// What waits for its call or its line.
     pub triggers: Vec<(HostId, TriggeredFault)>,
-    must_strike: bool,
+    /// Whether it is a claim that some run of a sweep must meet.
+    pub must_strike: bool,
     on_output: Option<Located<String>>,
     pattern: OnceLock<Option<Pattern>>,
 }
@@ -44,7 +45,7 @@ impl ListedFault {
     }
 }
 
-/// Returns the entries that must strike. `drawn` are in order of time, and `events` are those of each host.
+/// `drawn` are in order of time, and `events` are those of each host.
 pub fn listed(
     document: &Document,
     hosts: &Hosts,
@@ -83,6 +84,5 @@ pub fn listed(
             listed[places[written_at]].triggers.push((host, trigger));
         }
     }
-    listed.retain(|fault| fault.must_strike);
     Ok(listed)
 }

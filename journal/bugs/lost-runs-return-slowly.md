@@ -8,6 +8,6 @@
 
 **Test.** `many_lost_runs_are_counted_once_and_made_again_in_few_jobs` in `crates/sweep/src/dispatch/tests/recovery.rs`, `fetch_calls_a_run_lost_if_no_copy_is_left` in `tests/tests/workers/recovery.rs`, and [that seed again](../promise-checks.md).
 
-**Cost.** None known.
+**Cost.** None known. With both shelves emptied, four workers on a busy machine made 3,000 short runs again in 30 s and 35 blobs, where they took 50 s and 3,000. To sweep them had taken 25 s.
 
 **Found by:** the promise check, with seed 8803.

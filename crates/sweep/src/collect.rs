@@ -11,18 +11,24 @@
 //! The beginning of a fork holds no runs. Workers that race may each store it, so its copies are ranked by their ids.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Mutex;
 
+use futures_util::future::OptionFuture;
+use futures_util::{StreamExt, TryStreamExt, stream};
 use tidelock_inputs::Hash;
 use tidelock_ledger::{Blob, BlobCopy, Body, Reading, Reason, RunId, Standing};
 use tidelock_untrusted::private::temporary_folder;
 
 use crate::attempt::digest_of;
 use crate::error::cannot;
+use crate::feed::lock;
 use crate::watch::Located;
 use crate::{Error, Result, State, Sweep, Watch, blocking};
 
 /// All the runs of a fork rest on its beginning, so that stays on as many shelves as a failing run.
 const SHELVES_FOR_A_BEGINNING: usize = 3;
+const BLOBS_AT_ONCE: usize = 8;
+const LARGE_BLOB_BYTES: u64 = 4 << 20;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Collected {
@@ -33,8 +39,12 @@ pub struct Collected {
 struct Collector<'a> {
     sweep: &'a Sweep,
     watch: &'a Watch,
+    /// Held while a run of a large blob is unpacked, since one may take all the room that there is.
+    unpacking: tokio::sync::Mutex<()>,
+    /// The runs that have come out of each blob with their digests.
+    verified: Mutex<BTreeSet<(Hash, RunId, Hash)>>,
     /// For each blob that has been read, those of its copies that were whole.
-    whole_copies: BTreeMap<Hash, Vec<BlobCopy>>,
+    whole_copies: Mutex<BTreeMap<Hash, Vec<BlobCopy>>>,
 }
 
 /// The number of a blob's runs, and its hash.
@@ -63,25 +73,27 @@ impl Sweep {
     }
 
     pub(crate) async fn spare_copies(&self, watch: &Watch) -> Result<Vec<BlobCopy>> {
-        let mut collector = Collector { sweep: self, watch, whole_copies: BTreeMap::new() };
-        let mut spare = Vec::new();
-        for (_, holding) in watch.holdings().blobs() {
-            let Some(blob) = &holding.blob else { continue };
-            if blob.runs.is_empty() {
-                spare.extend(collector.spare_copies_of_beginning(&holding.copies).await?);
-                continue;
-            }
-            for copy in &holding.copies {
-                if collector.is_spare(copy, blob).await? {
-                    spare.push(copy.clone());
-                }
-            }
-        }
-        Ok(spare)
+        let (unpacking, verified, whole_copies) = Default::default();
+        let collector = Collector { sweep: self, watch, unpacking, verified, whole_copies };
+        let searches = Vec::from_iter(watch.holdings().blobs().filter_map(|(_, holding)| {
+            Some(collector.spare_copies_of(holding.blob.as_ref()?, &holding.copies))
+        }));
+        stream::iter(searches).buffer_unordered(BLOBS_AT_ONCE).try_concat().await
     }
 }
 
 impl Collector<'_> {
+    async fn spare_copies_of(&self, blob: &Blob, copies: &[BlobCopy]) -> Result<Vec<BlobCopy>> {
+        if blob.runs.is_empty() {
+            return Box::pin(self.spare_copies_of_beginning(copies)).await;
+        }
+        let mut spare = Vec::new();
+        for copy in copies {
+            spare.extend(Box::pin(self.is_spare(copy, blob)).await?.then(|| copy.clone()));
+        }
+        Ok(spare)
+    }
+
     /// `copies` are in order of their ids.
     async fn spare_copies_of_beginning(&self, copies: &[BlobCopy]) -> Result<Vec<BlobCopy>> {
         let standing = |copy: &BlobCopy| self.watch.holdings().standing(copy.id);
@@ -112,7 +124,7 @@ impl Collector<'_> {
         Ok(own)
     }
 
-    async fn is_spare(&mut self, copy: &BlobCopy, blob: &Blob) -> Result<bool> {
+    async fn is_spare(&self, copy: &BlobCopy, blob: &Blob) -> Result<bool> {
         let holdings = self.watch.holdings();
         let is_lost = match holdings.standing(copy.id) {
             Standing::Sound => false,
@@ -122,14 +134,21 @@ impl Collector<'_> {
         if !is_lost && blob.runs.iter().all(|held| self.holders(&held.run, held.digest).len() < 2) {
             return Ok(false);
         }
+        if is_lost && self.is_whole(copy).await? != Some(false) {
+            return Ok(false);
+        }
         let runs = self.sweep.runs_in(copy, holdings).await.unwrap_or_default();
         // Any whole blob is better than one that is still not whole.
         let (copies, rank) = match is_lost {
             true => (1, None),
             false => (holdings.sound_copies(blob.hash).count(), Some((runs.len(), blob.hash))),
         };
-        if runs.is_empty() || is_lost && self.is_whole(copy).await? != Some(false) {
+        if runs.is_empty() {
             return Ok(false);
+        }
+        // A whole copy of the same blob has every byte that this one ever had.
+        if is_lost && !self.whole_copies(blob.hash).await?.is_empty() {
+            return Ok(true);
         }
         for run in &runs {
             if !self.is_held_above(run, rank, copies).await? {
@@ -142,7 +161,7 @@ impl Collector<'_> {
     /// Whether the run with that digest lies in some blob of a higher `rank`, which has so many whole `copies`. So
     /// must its beginning, since two workers may have cut different ones.
     async fn is_held_above(
-        &mut self,
+        &self,
         run: &(RunId, Hash),
         rank: Option<Rank>,
         copies: usize,
@@ -177,6 +196,13 @@ impl Collector<'_> {
 
     /// Whether the run comes out of `copy` with a trace that has its digest.
     async fn gives(&self, copy: &BlobCopy, (run, digest): &(RunId, Hash)) -> Result<bool> {
+        let claim = (copy.blob, run.clone(), *digest);
+        if lock(&self.verified).contains(&claim) {
+            return Ok(true);
+        }
+        let _alone =
+            OptionFuture::from((copy.bytes > LARGE_BLOB_BYTES).then(|| self.unpacking.lock()))
+                .await;
         let (temporary, history) = (std::env::temp_dir(), self.watch.history(&run.clone().into()));
         let mut places = self.watch.copies_of(&history);
         places.retain(|(holder, held)| holder == copy && held.digest == *digest);
@@ -189,7 +215,10 @@ impl Collector<'_> {
                 Ok::<_, Error>(blocking(move || tidelock_trace::verify(folder.path())).await)
             };
             match verify.await {
-                Ok(Ok(found)) if found.problems.is_empty() => return Ok(true),
+                Ok(Ok(found)) if found.problems.is_empty() => {
+                    lock(&self.verified).insert(claim);
+                    return Ok(true);
+                }
                 Err(error) if !error.may_pass() => return Err(error),
                 _ => {}
             }
@@ -197,15 +226,15 @@ impl Collector<'_> {
         Ok(false)
     }
 
-    async fn whole_copies(&mut self, blob: Hash) -> Result<Vec<BlobCopy>> {
-        if let Some(whole) = self.whole_copies.get(&blob) {
+    async fn whole_copies(&self, blob: Hash) -> Result<Vec<BlobCopy>> {
+        if let Some(whole) = lock(&self.whole_copies).get(&blob) {
             return Ok(whole.clone());
         }
         let mut whole = Vec::new();
         for copy in self.watch.holdings().sound_copies(blob) {
             whole.extend((self.is_whole(copy).await? == Some(true)).then(|| copy.clone()));
         }
-        self.whole_copies.insert(blob, whole.clone());
+        lock(&self.whole_copies).insert(blob, whole.clone());
         Ok(whole)
     }
 

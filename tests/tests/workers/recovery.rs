@@ -73,3 +73,17 @@ fn a_build_that_the_keepers_have_lost_is_missed_and_uploaded_again() {
     let _worker = rig.worker_with("worker", "--allow-checkers --allow-any-build", "");
     end(sweep).expect(0).says("3 passed");
 }
+
+#[test]
+fn collect_unpacks_no_run_to_free_a_lost_copy_that_has_been_replaced() {
+    let mut rig = Rig::start();
+    end(rig.sweep("1")).expect(0);
+    rig.fleet.wipe(Node::Shelf(0));
+    rig.fleet.start(Node::Shelf(0));
+    rig.fleet.wait_until_whole();
+    let collect = format!(
+        "env TMPDIR=/dev/null {} collect store --fleet {OWNER}",
+        binary("tidelock").display()
+    );
+    end(rig.spawn_as("collect", &collect, "")).expect(0).says("delete 1 ");
+}

@@ -203,11 +203,18 @@ fn write_keeper(
     writeln!(out)
 }
 
+/// With less room than this, a trial write fails because the disk is full.
+const TRIAL_ROOM_BYTES: u64 = 1 << 20;
+
 fn write_shelf(out: &mut fmt::Formatter, shelf: &ShelfReport) -> fmt::Result {
     let ShelfReport { name, address, copies, unaudited_copies, .. } = shelf;
     let condition = match shelf.condition {
         Condition::Serving => "serving",
-        Condition::Full if shelf.disk_problem.is_some() => "full or failing",
+        Condition::Full
+            if shelf.disk_problem.is_some() && shelf.free_bytes > Some(TRIAL_ROOM_BYTES) =>
+        {
+            "full or failing"
+        }
         Condition::Full => "full, so it refuses writes",
         Condition::Silent => "silent",
         Condition::Emptying => "being emptied",

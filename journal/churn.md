@@ -13,3 +13,5 @@
 **The rule.** Such *churn* is work until a look shows otherwise. A thread earns a look at 128 KiB with each parking. If no page is new, its parkings last 100 µs until its next look or call. Memory that is too large to hash gives no look, and so always counts as work.
 
 **Rest needs more.** No new page is no proof, since two counters in two pages can make progress with old values. So retries rest only when all pages and all threads' registers are as they once were, with no call or computation since. They rest once, for an eighth of that time, and any call ends the rest. Resting until the next call was rejected: the schedule may only have been unlucky, and a job that then began would be ever later.
+
+**What is left.** A thread that has been found idle, and then begins to hand work over with no call and no new value in a register, is slow until its next look: 100 µs for each 128 KiB of its memory.

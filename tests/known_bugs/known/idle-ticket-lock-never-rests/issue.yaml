@@ -1,0 +1,3 @@
+gravity: 3
+kind: hang
+summary: "Idle threads that spin for a ticket lock never come to rest, since their tickets keep rising, so a long run gets no result in useful time."

@@ -10,7 +10,7 @@ Nothing says whether bytes are UTF-8, UTF-16 or UTF-32. One guess for each line 
 |---|---|
 | Drop NULs | Hears only ASCII |
 | Decode each narrow line in every way | `上` has the byte 0x0A, so the line is cut. `失敗` is `1YWe`, and only the NUL after its newline shows that it is wide |
-| Run twelve decoders over each stream, one for each encoding and offset | Four steps for each byte, and binary files are now searched too |
+| Run twelve decoders over each stream, one for each encoding and offset | Four steps for each byte of each stream that has a NUL |
 | **Read backwards from each wide newline** | Chosen. A stream with no NUL pays one search |
 
 Narrow lines are always kept. One that has a byte order mark or the high bytes of two letters is also decoded by itself, since a relay may have given it a narrow newline.
@@ -24,4 +24,4 @@ They get the reading that is wide from the line's first byte, by its mark or as 
 
 - A little-endian line could be taken as whole at its byte 0x0A. That cuts it at each `上`.
 - A line could wait for the bytes after its newline. A big-endian sign of readiness would then wait for ever.
-- Control characters would end a backward search soon. Random bytes are nearly all valid UTF-16, and writing 200 MB of them took 12 s of CPU, against 0.25 s before. The search now stops at half of a surrogate pair, and that takes 0.45 s.
+- Control characters would end a backward search soon. Random bytes are nearly all valid UTF-16, and [while binary files were searched](bugs/unprinted-report-passes.md), writing 200 MB of them took 12 s of CPU, against 0.25 s before. The search now stops at half of a surrogate pair, and that takes 0.45 s.

@@ -4,12 +4,20 @@
 
 **Cause.** Only calls were heard, and only until a file looked binary.
 
-**Fix, in part.** Binary files are searched for text that touches a newline. The pages that a process has stored into are read when it ends, or when their file's last mapping goes. Programs hold the words of their own reports, so what is found in either place waits until its writer has done, and is dropped if the mark of a program or an archive has come with it. A look at the first bytes wouldn't do, since a linker writes its header last.
+**Fix, in part.** A file that is plain text but for a header of up to 256 bytes, which is written apart, counts as a text file.
 
-**What is left.** A report that is compressed, sent, overwritten in a mapping, or between binary bytes with no newline. No search can be whole, since a report can be encrypted. Text that is sent is often somebody else's, as in an error page.
+**Tried, and undone.** All binary files were searched for text that touches a newline, and the pages that a process had stored into were read at its end. Programs and archives were exempted by their marks.
+Four real servers kept their verdicts, but an independent test found worse bugs than this one:
 
-**Test.** `readings::a_report_is_heard_in_a_binary_file_and_in_a_mapping` and `to_write_a_program_or_an_archive_is_no_report`. Cases of `ends_channels` that expected only the exit now expect the report.
+- SQLite failed the run for the row `Do not panic: a guide`, and for an untouched row in a page that it rewrote. So did a process that appended to a mapped log, for a line from before the run. Stored bytes don't say whose words they are.
+- An import failed it for a docstring in a `.pyc` file, whose mark varies. A list of marks has no end.
+- Writing 200 MB of random bytes took 12 s of CPU for 0.26 s, and still 0.45 s once that was mended. `initdb` took 1.2 s for 0.9 s.
+- Each `munmap` visited every file that had been stored into.
 
-**Cost.** All that a database writes is sieved. On a busy machine, `initdb` took 1.2 s of CPU for 0.9 s, and writing 200 MB of random bytes 0.45 s for 0.26 s. One that stores a client's traceback needs an entry of `allow`.
+**What is left.** A report that is mapped, compressed, sent, or amid binary data. No search can be whole, since a report can be encrypted.
+
+**Test.** `readings::a_report_is_heard_behind_a_binary_header_but_not_amid_binary_data` and `to_store_a_row_a_program_or_an_archive_is_no_report`.
+
+**Cost.** Not measured.
 
 **Found by:** an independent review of the known limits.

@@ -1,5 +1,5 @@
 //! A program that tells of its exception in some way, and exits, fails the run for that exit. What it writes to a
-//! file or to `/dev/log` is a report too. Sockets and packed data are never searched.
+//! file or to `/dev/log` is a report too. Sockets, mappings and packed data are never searched.
 
 use std::process::Command;
 
@@ -263,32 +263,32 @@ fn an_exception_that_is_only_sent_or_mapped_fails_for_its_exit() {
 }
 
 #[test]
-fn a_stack_is_a_report_through_a_mapping() {
+fn a_program_that_logs_through_a_mapping_fails_for_its_exit() {
     let ways = [
-        ("log = mapped(); log.write(stack); log.close(); os.rename('logs/log', 'old.log')", Report),
-        ("log = mapped(); os.rename('logs', 'moved'); log.write(stack)", Report),
-        ("mapped().write(stack); os.rename('logs/log', 'old.log'); mapped()", Report),
-        ("mapped().write(noise + stack + noise)", Report),
+        ("log = mapped(); log.write(stack); log.close(); os.rename('logs/log', 'old.log')", End),
+        ("log = mapped(); os.rename('logs', 'moved'); log.write(stack)", End),
+        ("mapped().write(stack); os.rename('logs/log', 'old.log'); mapped()", End),
+        ("mapped().write(noise + stack + noise)", End),
         (
             "file = os.open('logs/log', os.O_CREAT | os.O_RDWR); os.ftruncate(file, 1 << 20)\n\
              mmap.mmap(file, 4096).write(stack); mapped()",
-            Report,
+            End,
         ),
-        ("mapped().write(b'all is well\\n' * 6000000 + stack)", Report),
-        ("mapped().write(noise + stack.replace(b'app.py', b'other.py') + noise)", Report),
+        ("mapped().write(b'all is well\\n' * 6000000 + stack)", End),
+        ("mapped().write(noise + stack.replace(b'app.py', b'other.py') + noise)", End),
         (
             "log = mapped(); os.link('logs/log', 'new'); os.unlink('logs/log'); log.write(stack)",
-            Report,
+            End,
         ),
         (
             "mapped().close(); os.link('logs/log', 'new'); os.unlink('logs/log')\n\
              mmap.mmap(os.open('new', os.O_RDWR), 0).write(stack)",
-            Report,
+            End,
         ),
         (
             "if not os.fork(): mapped().write(noise + stack.replace(b'Assertion', b'Timeout')); os._exit(0)\n\
              os.wait(); mapped().write(noise * 2 + stack + noise)",
-            Report,
+            End,
         ),
         (
             "lines = b''.join(b' served %d\\n' % it for it in range(6000))\n\
@@ -300,7 +300,7 @@ fn a_stack_is_a_report_through_a_mapping() {
         (
             "if not os.fork(): mapped().write(noise + stack + noise); os._exit(0)\n\
              os.wait(); mapped().write(noise * 2 + b'\\0 ' + stack + noise)",
-            Report,
+            End,
         ),
     ];
     check(ways.map(|(way, expected)| {
@@ -317,15 +317,12 @@ fn a_stack_is_a_report_through_a_mapping() {
 }
 
 #[test]
-fn a_stack_is_a_report_in_a_long_write_or_a_mapping_but_not_in_a_pipe() {
+fn a_stack_is_a_report_in_a_long_write_but_not_in_a_mapping_or_a_pipe() {
     let ways = [
-        ("mmap.mmap(file, 0).write(stack)", Report),
-        ("mmap.mmap(file, 0).write(filler + stack + filler)", Report),
-        (
-            "log = mmap.mmap(file, 0)\nif os.fork(): os.wait(); os._exit(1)\nlog.write(stack)",
-            Report,
-        ),
-        ("mmap.mmap(file, 0).write(stack.replace(b'app.py', b'other.py'))", Report),
+        ("mmap.mmap(file, 0).write(stack)", End),
+        ("mmap.mmap(file, 0).write(filler + stack + filler)", End),
+        ("log = mmap.mmap(file, 0)\nif os.fork(): os.wait(); os._exit(1)\nlog.write(stack)", End),
+        ("mmap.mmap(file, 0).write(stack.replace(b'app.py', b'other.py'))", End),
         ("mmap.mmap(file, 0).write(stack.replace(b'Assertion', b'Timeout'))", End),
         (
             "if os.fork(): os.wait(); mmap.mmap(file, 0)[0] = 84\nelse: os.write(file, stack); os._exit(0)",
@@ -429,7 +426,7 @@ fn text_that_a_call_cannot_move_is_not_searched_at_every_try() {
 }
 
 #[test]
-fn a_file_is_searched_if_it_is_wide_text_or_binary() {
+fn a_file_is_searched_if_it_is_wide_text_but_not_if_it_is_binary() {
     check_senders(&[
         ("os.write(file, text.decode().encode('utf-16'))", Report),
         ("os.write(file, text.decode().strip().encode('utf-16-be'))", Report),
@@ -440,8 +437,8 @@ fn a_file_is_searched_if_it_is_wide_text_or_binary() {
             "os.write(file, ('so far ' * 30000 + text.decode().split()[-1] + ': no').encode('utf-16'))",
             Report,
         ),
-        ("os.write(file, b'\\x01' * 256 + b'\\n' + text)", Report),
-        ("os.write(file, bytes(16) + text.decode().encode('utf-16'))", Report),
-        ("os.write(file, b'\\x01\\x9f' * 128 + b'\\n' + text)", Report),
+        ("os.write(file, b'\\x01' * 256 + b'\\n' + text)", End),
+        ("os.write(file, bytes(16) + text.decode().encode('utf-16'))", End),
+        ("os.write(file, b'\\x01\\x9f' * 128 + b'\\n' + text)", End),
     ]);
 }

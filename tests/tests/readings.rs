@@ -49,34 +49,26 @@ hosts: {{ db: {{ processes: [{{ path: python3, environment: {{ PYTHONIOENCODING:
 }
 
 #[test]
-fn a_report_is_heard_in_a_binary_file_and_in_a_mapping() {
-    let ways = [
-        "log.write(bytes(64)); log.write(text)",
-        "log.write(bytes(64) + text.strip() + bytes(9))",
-        "log.write(bytes(64) + text.splitlines(True)[-1])",
-        "log.write(bytes(64) + text.decode().encode('utf-16'))",
-        "mapped().write(text)",
-        "kept = mapped(); kept.write(text)",
-        "kept = mapped(); kept.seek(4090); kept.write(text); os.unlink('log'); kept.close()",
-        "kept = mapped(); os.fork() or (kept.write(text), os._exit(0))",
+fn a_report_is_heard_behind_a_binary_header_but_not_amid_binary_data() {
+    let cases = [
+        ("bytes(64)", Report),
+        ("bytes(512)", Passed),
+        ("bytes(64), b'a' * 300, bytes(1)", Passed),
     ];
-    check(ways.into_iter().flat_map(|way| {
-        [("AssertionError", Report), ("ConnectionError", Passed)].map(|(error, expected)| {
-            let script = format!(
-                "import mmap, traceback\nlog = open('log', 'w+b', 0)\n\
-                 def mapped(): log.truncate(1 << 30); return mmap.mmap(log.fileno(), 0)\n\
-                 try: raise {error}('two leaders')\nexcept Exception: text = traceback.format_exc().encode()\n\
-                 {way}\ntime.sleep(99)"
-            );
-            let found = python(&script, RUNS_ON, "faults: [{ do: crash, at: 9s, for: 1s }]");
-            (format!("{error}: {way}"), found, expected)
-        })
+    check(cases.map(|(earlier, expected)| {
+        let script = format!(
+            "log = open('log', 'wb', 0)\nfor data in {earlier}, b'\\nAssertionError: two leaders\\n': log.write(data)"
+        );
+        (earlier.into(), python(&script, "", ""), expected)
     }));
 }
 
 #[test]
-fn to_write_a_program_or_an_archive_is_no_report() {
+fn to_store_a_row_a_program_or_an_archive_is_no_report() {
     let ways = [
+        r"import sqlite3; db = sqlite3.connect('db'); db.execute('create table t(a)'); db.execute('insert into t values (?)', ['a\nDo not panic: a guide\n']); db.commit()",
+        r"open('table.py', 'w').write('text = ' + repr('.' * 300 + '\nAssert') + repr('ionError: no table\n')); sys.path += [os.getcwd()]; import table",
+        r"import mmap; file = open('db', 'w+b'); file.truncate(4096); mmap.mmap(file.fileno(), 0).write(b'\1\0\nDo not panic: a guide\n')",
         "import shutil; shutil.copy('/usr/lib/x86_64-linux-gnu/libc.so.6', 'copy')",
         "import doctest, py_compile; py_compile.compile(doctest.__file__, 'code')",
         "import doctest, tarfile; archive = tarfile.open('a', 'w'); archive.add(doctest.__file__); archive.close()",

@@ -23,8 +23,6 @@ pub enum Destination {
         number: u64,
         is_log: bool,
     },
-    /// The same, through a mapping.
-    Mapping(u64),
     /// A socket or a device. Only a host whose history is checked tells of those.
     Elsewhere(FileId),
 }
@@ -43,8 +41,6 @@ pub trait Hooks {
     fn on_output(&mut self, process: Pid, stream: Stream, bytes: &[u8]);
     /// The same for any other `destination`. Returns whether they complete a sign of readiness.
     fn on_text(&mut self, destination: Destination, bytes: &[u8]) -> bool;
-    /// `writer` has put `bytes` into a file that is no plain text, though it may have some.
-    fn on_binary(&mut self, writer: Pid, destination: Destination, bytes: &[u8]);
     /// The caller has read or mapped the regular file with this inode number.
     fn on_file_read(&mut self, file: u64);
     /// The caller has read `bytes` that a log had when the run began.

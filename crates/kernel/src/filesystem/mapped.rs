@@ -169,7 +169,6 @@ fn open_for_mappings(kernel: &mut Kernel, dentry: Dentry, mappings: Weak<ErrorsS
 
 /// Follows whatever may have removed the last mapping of a file.
 pub fn release_unmapped(kernel: &mut Kernel) {
-    super::mapped_texts::hear_unmapped(kernel);
     let done = kernel.filesystem.kept_open.0.extract_if(.., |(_, it)| it.strong_count() == 0);
     for (file, _) in Vec::from_iter(done) {
         kernel.release_file(file);

@@ -30,7 +30,6 @@ mod log_copies;
 pub mod logs;
 mod lower;
 mod mapped;
-mod mapped_texts;
 mod mounts;
 pub mod names;
 mod open;
@@ -59,7 +58,6 @@ pub use inode::{Access, Attributes, Body, Timestamp, Volume};
 pub use linker::on_mapping;
 pub use logs::on_syslog;
 pub use mapped::{MappedFile, Mappings, keep_open, release_unmapped};
-pub use mapped_texts::{hear_stores, note_stores};
 pub use mounts::{Mounted, mount_table, replace_root};
 pub use names::{SocketFile, bind_socket, find_socket};
 pub use open::{OpenHow, open_executable};
@@ -92,7 +90,6 @@ pub struct Filesystem {
     logs: logs::Logs,
     libraries: linker::Libraries,
     kept_open: mapped::KeptOpen,
-    stored_pages: mapped_texts::StoredPages,
     locks: locks::Locks,
     leases: leases::Leases,
     notices: Vec<dnotify::Notice>,

@@ -332,7 +332,6 @@ impl Watch {
         }
         let pages = around.start.min(wanted.start)..around.end.max(wanted.end);
         platform.protect(pages.clone(), view.real_protection());
-        let writable = if view.stores_into_file() { view.offsets(&pages) } else { 0..0 };
         file.allow_stores(view.offsets(&pages));
         self.dirty.borrow_mut().insert(pages);
         let watch = self.clone();
@@ -345,7 +344,6 @@ impl Watch {
                 watch.expiry.update(|earlier| Some(earlier.map_or(expiry, |it| it.min(expiry))));
                 watch.first_store.update(|earlier| earlier.or(Some(kernel.now)));
             }
-            crate::filesystem::note_stores(kernel, &file, writable);
             if is_dated {
                 file.date_store(kernel);
             }

@@ -42,10 +42,6 @@ impl Hooks for Kernel {
         supervisor::on_text(self, destination, bytes)
     }
 
-    fn on_binary(&mut self, writer: Pid, destination: Destination, bytes: &[u8]) {
-        supervisor::on_binary(self, writer, destination, bytes);
-    }
-
     #[inline]
     fn on_file_read(&mut self, file: u64) {
         supervisor::on_file_read(self, file);

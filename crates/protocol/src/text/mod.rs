@@ -10,7 +10,7 @@ use memchr::arch::x86_64::sse2::memchr::One;
 
 pub use self::wide_lines::{WideLine, WideLines};
 
-const BYTE_ORDER_MARK: u32 = 0xfeff;
+pub const BYTE_ORDER_MARK: u32 = 0xfeff;
 pub const ESCAPE: u8 = 0x1b;
 /// So much of its line is in an [`Event::StrayHistory`](crate::record::Event::StrayHistory).
 pub const STRAY_LINE_BYTES: usize = 4 << 10;
@@ -74,7 +74,7 @@ pub fn finder(byte: u8) -> One {
 }
 
 /// Whether text may have this code unit, which is so unless it is out of range or a rare control character.
-fn is_text(unit: u32) -> bool {
+pub fn is_text(unit: u32) -> bool {
     matches!(unit, 0x07..=0x0d | 0x1b | 0x20..=0x10_ffff)
 }
 
@@ -108,7 +108,7 @@ impl Wide {
         matches!(self, Self::Utf32Be | Self::Utf16Be)
     }
 
-    fn unit_bytes(self) -> usize {
+    pub fn unit_bytes(self) -> usize {
         match self {
             Self::Utf32Le | Self::Utf32Be => 4,
             Self::Utf16Le | Self::Utf16Be => 2,
@@ -116,7 +116,7 @@ impl Wide {
     }
 
     /// The whole code units of `bytes`.
-    fn units(self, bytes: &[u8]) -> impl DoubleEndedIterator<Item = u32> {
+    pub fn units(self, bytes: &[u8]) -> impl DoubleEndedIterator<Item = u32> {
         let shift_in = |unit: u32, byte: &u8| unit << 8 | u32::from(*byte);
         bytes.chunks_exact(self.unit_bytes()).map(move |unit| match self.is_big_endian() {
             true => unit.iter().fold(0, shift_in),

@@ -6,21 +6,19 @@ use core::ops::Range;
 
 use tidelock_protocol::record::HISTORY_PREFIX;
 use tidelock_protocol::text::{
-    ESCAPE, STRAY_LINE_BYTES, finder, has_wide_units, is_control, last_line_start,
-    newline_rest_bytes,
+    ESCAPE, STRAY_LINE_BYTES, finder, has_wide_units, last_line_start, newline_rest_bytes,
 };
 use tidelock_protocol::world::Cue;
 use tidelock_protocol::world::lifecycle::LineWatch;
 
-use super::binaries::{Binaries, MARKS_OF_CODE};
 use super::cutter::{Cut, first_newline};
 use super::passage::{Line, Passage, Role, for_each_part, is_indented};
 use super::reader::{Finding, Source, Writer};
 use super::sieve::{Hit, Sieve};
 use crate::prelude::*;
 
-/// Fewer bytes between a newline and binary data are no text.
-const MIN_EDGE_BYTES: usize = 4;
+/// Fewer bytes beside a NUL may be a single wide character.
+const MIN_NARROW_BYTES: usize = 7;
 
 /// For the place of each watch, the offset in one stream of the newline at which it last matched.
 pub type Matches = RefCell<BTreeMap<u32, usize>>;
@@ -33,8 +31,6 @@ enum Needle {
     /// The watch at this place in the plan may match the line.
     Watch(u32),
     History,
-    /// One of the [`MARKS_OF_CODE`].
-    Code,
 }
 
 pub struct Matcher {
@@ -43,7 +39,6 @@ pub struct Matcher {
     unsieved: Vec<u32>,
     /// Those that may go on.
     passages: BTreeMap<(Author, Source), Passage>,
-    pub binaries: Binaries,
     pub findings: Vec<Finding>,
 }
 
@@ -84,9 +79,8 @@ impl Matcher {
             needles.extend(cues.iter().map(|cue| (cue[..].into(), Needle::Watch(place))));
             unsieved.extend(cues.is_empty().then_some(place));
         }
-        needles.extend(MARKS_OF_CODE.map(|mark| (mark.into(), Needle::Code)));
         let (sieve, passages, findings) = (Sieve::new(needles), BTreeMap::new(), Vec::new());
-        Self { sieve, unsieved, passages, binaries: Binaries::default(), findings }
+        Self { sieve, unsieved, passages, findings }
     }
 
     pub fn end_thread(&mut self, thread: Tid) {
@@ -97,20 +91,17 @@ impl Matcher {
 
     pub fn end_source(&mut self, source: Source) {
         self.end_passages(|_, other, _| other == source);
-        self.findings.extend(self.binaries.release(|other| other == source));
     }
 
     pub fn end_processes(&mut self, is_over: impl Fn(Pid) -> bool) {
         self.end_passages(|_, _, passage| is_over(passage.process));
-        let is_theirs = |source| matches!(source, Source::Untraced(writer, _) if is_over(writer));
-        self.findings.extend(self.binaries.release(is_theirs));
     }
 
     fn end_passages(&mut self, is_over: impl Fn(Author, Source, &Passage) -> bool) {
         let over = self.passages.extract_if(.., |key, passage| is_over(key.0, key.1, passage));
-        let hold =
-            |((_, source), passage): (_, Passage)| self.binaries.hold(source, passage.finished());
-        self.findings.extend(over.filter_map(hold));
+        self.findings.extend(
+            over.map(|((_, source), passage)| Finding::Passage(passage.finished(), source)),
+        );
     }
 
     /// Puts a `reading` of the line that has this `newline` to all watches.
@@ -123,9 +114,6 @@ impl Matcher {
     pub fn read(&mut self, lines: &Lines<'_>) {
         let text = &lines.cut.text[lines.cut.range.clone()];
         let hits = self.sieve.find(text);
-        if hits.iter().any(|hit| matches!(hit.meaning, Needle::Code)) {
-            self.binaries.mark_as_code(lines.source);
-        }
         let mut unsieved = self.unsieved.iter().filter_map(|&it| lines.watches.get(it as usize));
         // Colours or NULs may cut a watch's cue in two.
         let hides_cues = !lines.watches.is_empty()
@@ -180,7 +168,6 @@ impl Matcher {
         let places = if places.is_empty() { &self.unsieved } else { &places };
         self.findings.extend(places.iter().filter_map(|&place| lines.ask(place, line, newline)));
         if lines.source.is_lost_to_checks()
-            && !lines.writer.is_binary
             && line.starts_with(HISTORY_PREFIX)
             && hits.iter().any(|hit| matches!(hit.meaning, Needle::History))
         {
@@ -189,24 +176,18 @@ impl Matcher {
         }
     }
 
-    /// Follows the text of the line at this `place` among the `lines`. If it has binary data, a file's has only
-    /// what touches a newline, since the rest is stored and not said. Wide text is followed once it is decoded.
+    /// Follows the line at this `place` among the `lines`, unless it is a file's binary data, or wide text, which
+    /// is followed once it is decoded.
     fn follow(&mut self, lines: &Lines<'_>, place: Range<usize>, hits: &[Hit<Needle>]) {
-        let (line, Range { start, end }) = (lines.at(place.clone()), place);
-        if finder(0).find(line).is_none() {
-            self.follow_text(lines, start..end, hits);
-        } else if lines.source.is_file() {
-            let mut lengths = line.split(|&byte| is_control(byte)).map(<[u8]>::len);
-            let first = lengths.next().map(|length| start..start + length);
-            let edges =
-                first.into_iter().chain(lengths.next_back().map(|length| end - length..end));
-            for edge in edges.filter(|edge| edge.len() >= MIN_EDGE_BYTES) {
-                self.follow_text(lines, edge, hits);
-            }
-        } else if hits.iter().any(|hit| matches!(hit.meaning, Needle::Report(_)))
-            || line.len() >= 2 * MIN_EDGE_BYTES && !has_wide_units(line)
-        {
-            self.follow_text(lines, start + newline_rest_bytes(line)..end, hits);
+        let rest_bytes = newline_rest_bytes(lines.at(place.clone()));
+        let place = place.start + rest_bytes..place.end;
+        let line = lines.at(place.clone());
+        let has_nul = finder(0).find(line).is_some();
+        let is_narrow = !has_nul && rest_bytes == 0
+            || hits.iter().any(|hit| matches!(hit.meaning, Needle::Report(_)))
+            || line.len() >= MIN_NARROW_BYTES && !has_wide_units(line);
+        if is_narrow && !(has_nul && lines.source.is_file()) {
+            self.follow_text(lines, place, hits);
         }
     }
 
@@ -269,7 +250,7 @@ impl Matcher {
             if (key == shared || !has_shared) && open.get_mut().hold(line) {
                 return;
             }
-            self.findings.extend(self.binaries.hold(source, open.remove().finished()));
+            self.findings.push(Finding::Passage(open.remove().finished(), source));
         }
         if line.role.is_some_and(|role| role.begins) {
             let key = if is_shared { shared } else { (Author::Thread(writer.thread), source) };

@@ -5,7 +5,6 @@
 //! the cue of a report is recorded as a [passage], for the verdict to judge. Nothing here knows a
 //! language or a logger.
 
-mod binaries;
 mod cutter;
 mod matcher;
 mod passage;
@@ -23,10 +22,10 @@ use tidelock_protocol::world::lifecycle::{LAST_WORDS_SPAN, LineWatch, Meaning};
 use self::passage::Passage;
 use self::reader::{Finding, Reader, Source, Writer};
 use super::{barrier, readiness, service};
+use crate::chaos;
 use crate::hooks::Destination;
 use crate::prelude::*;
 use crate::task::Owner;
-use crate::{chaos, filesystem};
 
 /// To record more different passages from outside the output would only fill the trace.
 const MAX_PASSAGES_BYTES: usize = 64 << 20;
@@ -68,27 +67,6 @@ pub fn on_text(kernel: &mut Kernel, destination: Destination, bytes: &[u8]) -> b
         && read(kernel, Source::Untraced(writer.process, destination), writer, bytes)
 }
 
-/// The same for a file that is no plain text, and for any `process`.
-pub fn on_binary(kernel: &mut Kernel, process: Pid, destination: Destination, bytes: &[u8]) {
-    let Some(known) = kernel.tasks.process(process) else { return };
-    let writer = Writer {
-        process,
-        thread: Tid(process.0),
-        has_siblings: false,
-        service: known.origin,
-        at: kernel.now,
-        second_began: service::view(kernel, known.origin)
-            .0
-            .start
-            .holds
-            .last_second_began(kernel.now),
-        is_binary: true,
-    };
-    if !matches!(known.owner, Owner::Probe(_) | Owner::Shell) {
-        read(kernel, Source::Untraced(process, destination), writer, bytes);
-    }
-}
-
 fn caller(kernel: &mut Kernel) -> Writer {
     let service = kernel.process().origin;
     let second_began = service::view(kernel, service).0.start.holds.last_second_began(kernel.now);
@@ -99,7 +77,6 @@ fn caller(kernel: &mut Kernel) -> Writer {
         service,
         at: kernel.now,
         second_began,
-        is_binary: false,
     }
 }
 
@@ -162,7 +139,6 @@ fn record_vain_wait(kernel: &mut Kernel, Pid(process): Pid) {
 pub fn on_last_line(kernel: &mut Kernel, status: Status) {
     let (process, place) = (kernel.pid(), kernel.process().origin);
     let began = service::view(kernel, place).0.start.holds.last_second_began(kernel.now);
-    filesystem::hear_stores(kernel, |other| other == process);
     tell(kernel, |reader, watches| reader.end_processes(watches, began, |other| other == process));
     kernel.supervisor.lines.strays.remove(&process);
     let is_child = kernel.process().parent != Pid::INIT;
@@ -177,7 +153,6 @@ pub fn on_last_line(kernel: &mut Kernel, status: Status) {
 
 /// No process will write any more: the power is failing, or the run is over.
 pub fn end_all_lines(kernel: &mut Kernel) {
-    filesystem::hear_stores(kernel, |_| true);
     tell(kernel, |reader, watches| reader.end_processes(watches, Instant::NEVER, |_| true));
     for process in core::mem::take(&mut kernel.supervisor.lines.authors) {
         record_vain_wait(kernel, process);

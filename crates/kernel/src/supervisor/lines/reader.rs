@@ -37,8 +37,6 @@ pub struct Writer {
     pub at: Instant,
     /// What the service has written before this time can no longer be among its last words.
     pub second_began: Instant,
-    /// It writes to a file that is no plain text, whose narrow lines count only as reports.
-    pub is_binary: bool,
 }
 
 pub enum Finding {
@@ -100,7 +98,7 @@ impl Source {
     }
 
     pub fn is_file(self) -> bool {
-        matches!(self, Self::Untraced(_, Destination::File { .. } | Destination::Mapping(_)))
+        matches!(self, Self::Untraced(_, Destination::File { .. }))
     }
 
     pub fn is_lost_to_checks(self) -> bool {
@@ -134,20 +132,11 @@ impl Reader {
     }
 
     pub fn add(&mut self, watches: &[LineWatch], source: Source, writer: Writer, bytes: &[u8]) {
-        if writer.is_binary {
-            self.matcher.binaries.add(source);
-        } else if self.streams.get(&source).is_some_and(|flow| flow.latest.is_binary) {
-            // The file has been emptied.
-            self.end_stream(watches, source);
-        }
         if self.streams.len() >= MAX_STREAMS && !self.streams.contains_key(&source) {
             self.make_room(watches, writer.at);
         }
         let flow = self.streams.entry(source).or_insert_with(|| Flow::new(source, writer));
         flow.change_writer(writer);
-        if writer.is_binary && self.matcher.binaries.is_code(source) {
-            return;
-        }
         let (offset, mut done) = (flow.wide.bytes(), 0);
         for line in flow.wide.add(bytes) {
             let end = line.place.end - offset;
@@ -162,7 +151,7 @@ impl Reader {
         let untraced = self.streams.iter().filter(|it| matches!(it.0, Source::Untraced(..)));
         let stalest = untraced.min_by_key(|(source, flow)| {
             let is_recent = now <= flow.latest.at + LAST_WORDS_SPAN;
-            (is_recent && !source.is_file(), is_recent && !flow.latest.is_binary, flow.latest.at)
+            (is_recent && !source.is_file(), flow.latest.at)
         });
         if let Some((&source, _)) = stalest {
             self.end_stream(watches, source);
@@ -212,11 +201,7 @@ impl Reader {
         since: Instant,
     ) -> Vec<(Instant, Pid, Vec<u8>)> {
         let own = self.streams.iter_mut().filter(|(source, flow)| {
-            let has_text = !flow.latest.is_binary || !flow.decoded.unfinished().text.is_empty();
-            has_text
-                && source.has_last_words()
-                && flow.latest.service == service
-                && since <= flow.latest.at
+            source.has_last_words() && flow.latest.service == service && since <= flow.latest.at
         });
         let (mut own, mut words) = (Vec::from_iter(own), Vec::new());
         own.sort_by_key(|(source, flow)| (source.is_file(), core::cmp::Reverse(flow.latest.at)));
@@ -268,8 +253,7 @@ impl Flow {
 
     fn add_narrow(&mut self, matcher: &mut Matcher, watches: &[LineWatch], bytes: &[u8]) {
         let (source, writer, matches) = (self.source, self.latest, &self.matches);
-        let (watches, time) =
-            if writer.is_binary { (&[][..], None) } else { (watches, self.time()) };
+        let time = self.time();
         self.cutter.add(bytes, time, |cut| {
             let (seam, pieces) = (take(&mut self.seam), &take(&mut self.pieces));
             matcher.read(&Lines { cut, seam, pieces, source, writer, watches, matches });
@@ -278,12 +262,7 @@ impl Flow {
 
     fn add_wide(&mut self, matcher: &mut Matcher, watches: &[LineWatch], line: WideLine) {
         let (source, time, matches) = (self.source, self.time(), &self.matches);
-        let (writer, seam, pieces) = (Writer { is_binary: false, ..self.latest }, 0, &[][..]);
-        let has_words =
-            |text: &Vec<u8>| text.iter().filter(|byte| byte.is_ascii_alphabetic()).count() > 3;
-        if self.latest.is_binary && !line.text.as_ref().is_some_and(has_words) {
-            return;
-        }
+        let (writer, seam, pieces) = (self.latest, 0, &[][..]);
         let cut = self.decoded.unfinished();
         let lines = Lines { cut, seam, pieces, source, writer, watches, matches };
         for reading in line.text.iter().chain(&line.rivals) {
@@ -302,7 +281,7 @@ impl Flow {
             return;
         }
         let Self { source, latest: writer, seam, ref pieces, ref matches, .. } = *self;
-        let watches = if source.is_file() && !writer.is_binary { watches } else { &[] };
+        let watches = if source.is_file() { watches } else { &[] };
         let cut = self.cutter.unfinished();
         matcher.read(&Lines { cut, seam, pieces, source, writer, watches, matches });
         if let Some(line) = self.wide.unfinished() {
@@ -313,7 +292,6 @@ impl Flow {
 
     fn take_last_words(&mut self, since: Instant) -> Vec<(Instant, Vec<u8>)> {
         let mut words = self.cutter.take_last_words(since);
-        words.retain(|_| !self.latest.is_binary);
         words.extend(self.decoded.take_last_words(since));
         words
     }

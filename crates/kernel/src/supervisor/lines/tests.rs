@@ -24,7 +24,6 @@ const WRITER: Writer = Writer {
     service: 0,
     at: Instant::ZERO,
     second_began: Instant::ZERO,
-    is_binary: false,
 };
 
 /// Matches the lines that have a `!`, which only ever follows `cue`, if there is one.

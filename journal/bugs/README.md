@@ -11,11 +11,13 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [abandoned-osd-replaces-writes](abandoned-osd-replaces-writes.md): A backup of a history that was given up replaced confirmed writes, if it had no `mon`
 - [abandoned-run-restarts-job](abandoned-run-restarts-job.md): A run that was abandoned could make a launcher start again
 - [absent-flag-ignored](absent-flag-ignored.md): An entry of `absent` for a working or misspelt flag did nothing
+- [absent-half-a-call](absent-half-a-call.md): The advised `absent` line took away half of a feature
 - [acks-starve-uplink](acks-starve-uplink.md): Acknowledgments could take a whole uplink
 - [action-splits-quoted-argument](action-splits-quoted-argument.md): The action split a quoted argument
 - [admitted-corners](admitted-corners.md): Fourteen wrong answers that the limits only admitted
 - [allocated-pages-forgotten](allocated-pages-forgotten.md): A full disk refused to overwrite pages that had blocks
 - [allocating-spin-silent](allocating-spin-silent.md): A loop that caused calls now and then escaped `cpu_budget`
+- [allow-guests-breaks-old-fetch](allow-guests-breaks-old-fetch.md): `fetch --allow-guests` failed for an expired run of 0.1.0
 - [allowed-exit-passes-failed-test](allowed-exit-passes-failed-test.md): Allowed exit passes failed test
 - [allowed-exit-stays-down](allowed-exit-stays-down.md): A server that may answer `SIGTERM` with 1 stayed down
 - [allowed-helper-kills-server](allowed-helper-kills-server.md): A helper's allowed failure killed the server beside it
@@ -24,6 +26,7 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [any-text-excuses-traceback](any-text-excuses-traceback.md): Any text at a Python program's end excused its traceback
 - [append-uploads-file](append-uploads-file.md): A sweep uploaded a file that a guest had only appended to
 - [argument-test-flaky](argument-test-flaky.md): A property test failed 4 runs in 2,000
+- [assertion-forges-summary-line](assertion-forges-summary-line.md): A guest's assertion could write a line of a sweep's summary
 - [assertion-unheard](assertion-unheard.md): A broken Antithesis assertion could pass unheard
 - [audit-reads-no-input](audit-reads-no-input.md): `fleet audit` read no input
 - [audit-reads-page-cache](audit-reads-page-cache.md): The audit vouched for a copy that had rotted on its disk
@@ -45,6 +48,8 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [branch-replay-unchecked](branch-replay-unchecked.md): A test let a branch replay to another digest
 - [breakpoint-after-dlclose](breakpoint-after-dlclose.md): A breakpoint in a library stopped only until the library was closed
 - [btrfs-shelf-unsynced](btrfs-shelf-unsynced.md): A shelf on Btrfs synced nothing
+- [buffer-cap-hides-drops](buffer-cap-hides-drops.md): Socket buffers could be twenty times as large as on Linux 6.1
+- [buffered-line-passes](buffered-line-passes.md): A forbidden line passes in its program's buffer
 - [buffered-traceback-blamed](buffered-traceback-blamed.md): A handled traceback was blamed if stderr was buffered
 - [bundle-alias-bomb](bundle-alias-bomb.md): `bundle` took 2.5 GB for 53 kB of YAML aliases
 - [bundle-poses-as-own](bundle-poses-as-own.md): A returned bundle with a swapped checker counted as the user's own
@@ -59,7 +64,9 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [cache-shown-to-guests](cache-shown-to-guests.md): Guests see a cache that lies below the scenario's folder
 - [call-number-taken-for-restart](call-number-taken-for-restart.md): A trapped syscall with the number -514 became another
 - [calls-past-seccomp](calls-past-seccomp.md): Two syscalls reached the real kernel
+- [capsys-hides-dead-thread](capsys-hides-dead-thread.md): `capsys` hid a dead thread
 - [careful-server-blamed](careful-server-blamed.md): A server that looked before it wrote was blamed
+- [cgroup-counters-stay-zero](cgroup-counters-stay-zero.md): The control group's counters stayed zero
 - [chain-loses-completion](chain-loses-completion.md): A cancelled member of a chain hid the rest
 - [chaos-ends-naps](chaos-ends-naps.md): Chaos that struck nothing still ended a poller's nap
 - [chaos-hid-lost-commit](chaos-hid-lost-commit.md): Chaos hid a real way to lose a commit
@@ -70,11 +77,13 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [checker-imports-not-pinned](checker-imports-not-pinned.md): A Python checker lost its modules
 - [checker-loses-negation](checker-loses-negation.md): A checker lost its `!`
 - [checker-misses-stuck-replica](checker-misses-stuck-replica.md): A checker never saw a replica that had applied nothing
+- [checker-misses-unseen-files](checker-misses-unseen-files.md): A checker passed on files that it was never shown
 - [checker-not-installed](checker-not-installed.md): A missing interpreter was stored as a seed's failure
 - [checker-operator-passes](checker-operator-passes.md): A check with `run: ./a && ./b` passed without running `./b`
 - [checker-pins-hosts-folder-name](checker-pins-hosts-folder-name.md): A checker pinned a folder that it never used
 - [checker-pins-unread-binds](checker-pins-unread-binds.md): A checker made inputs of a whole project
 - [checker-sees-less](checker-sees-less.md): A checker's copy silently lacked links and data behind large holes
+- [checker-sees-own-myid](checker-sees-own-myid.md): `diff -r` fails replicas for their unchanged `myid`
 - [checker-substitution-passes](checker-substitution-passes.md): A checker with `$(…)` could never fail
 - [checker-swapped](checker-swapped.md): A store's writers could replace the submitter's checker
 - [child-defect-unseen](child-defect-unseen.md): A child's crash passed if its runtime turned it into an exit
@@ -103,6 +112,7 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [compressed-report-passes](compressed-report-passes.md): A defect passed under a restart policy if it was only sent compressed, or to Sentry
 - [computing-job-passes](computing-job-passes.md): A run passed while a daemon was still computing
 - [config-map-is-writable](config-map-is-writable.md): Config map is writable
+- [config-vanishes-under-others-mount](config-vanishes-under-others-mount.md): A ConfigMap's file vanished under another container's mount
 - [container-outlives-command](container-outlives-command.md): Container outlives command
 - [control-error-unnamed](control-error-unnamed.md): An error in the control of naps looked like the run's own
 - [control-for-each-instant](control-for-each-instant.md): Processes that gave up one after another still had a control each
@@ -111,9 +121,11 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [controls-cost-nothing](controls-cost-nothing.md): A run's `cpu_s` left out the guests of its controls
 - [copied-cluster-uses-original](copied-cluster-uses-original.md): A copy of a running cluster said "ready", and led to the original
 - [copied-half-line](copied-half-line.md): Half a line that was copied into a log was never matched whole
+- [copied-history-undecided](copied-history-undecided.md): A second copy of a history left it undecided
 - [copied-pair-breaks](copied-pair-breaks.md): A copy of a function with a moved pair of instructions crashed
 - [copy-completes-line](copy-completes-line.md): Copied bytes that completed a new line were left out of it
 - [copy-verified-unread](copy-verified-unread.md): Workers vouched for a copy of their store without reading it
+- [cork-stalls-full-buffer](cork-stalls-full-buffer.md): A cork stalled a buffer that is smaller than a segment
 - [corked-datagram-ignored-connect](corked-datagram-ignored-connect.md): A corked datagram kept its destination through `connect`
 - [counted-emulated-spin](counted-emulated-spin.md): A counted spin with an emulated instruction crawled in silence
 - [counted-fault-flags](counted-fault-flags.md): A counted fault's handler saw spoilt flags
@@ -144,6 +156,7 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [database-tests-lenient](database-tests-lenient.md): Two tests of databases excused too much
 - [datagram-hashes-differ](datagram-hashes-differ.md): One datagram had three hashes in the trace
 - [dead-disk-called-serving](dead-disk-called-serving.md): A shelf whose disk had turned read-only was called serving
+- [dead-name-locks-keepers-out](dead-name-locks-keepers-out.md): A dead keeper's name kept the others out
 - [dead-nat-receives](dead-nat-receives.md): Fragments were shown as delivered to a NAT that had lost its power
 - [dead-node-not-replaced](dead-node-not-replaced.md): A dead store node's copies are not made again, and a node that restarts waits for it (K15)
 - [dead-write-lists-folder](dead-write-lists-folder.md): A write whose gateway died leaves its folder in listings
@@ -167,10 +180,13 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [dlopen-wrong-origin](dlopen-wrong-origin.md): A library that was opened by its name was told a false path
 - [dns-same-order](dns-same-order.md): Every host was given the same server first
 - [doctor-dies-silently](doctor-dies-silently.md): `doctor` died of SIGXFSZ
+- [dontunmap-leaves-hole](dontunmap-leaves-hole.md): `MREMAP_DONTUNMAP` unmapped a read-only installed file
 - [dotnet-iret-stops-auto](dotnet-iret-stops-auto.md): A caught NullReferenceException stopped a counted .NET
+- [dotted-name-unverifiable](dotted-name-unverifiable.md): A fleet whose names ended in a dot never started
 - [double-free-excused](double-free-excused.md): A double free after a disk error passed
 - [driver-stays-in-2000](driver-stays-in-2000.md): Driver stays in 2000
 - [dropped-strike-called-struck](dropped-strike-called-struck.md): A strike that the quiet period had dropped counted as struck
+- [dual-stack-overhears-groups](dual-stack-overhears-groups.md): A dual-stack socket heard IPv4 groups that it had not joined
 - [earlier-command-blamed](earlier-command-blamed.md): A script was blamed for the assertion of an earlier command
 - [early-daemon-loses-words](early-daemon-loses-words.md): A daemon that failed long before its launcher exited lost its last words
 - [echo-made-too-early](echo-made-too-early.md): A terminal's echo was made too early, and lost its column
@@ -182,11 +198,13 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [env-files-unchained](env-files-unchained.md): A service's later `env_file` didn't see the variables of an earlier one
 - [erlang-stepped](erlang-stepped.md): Most of Erlang's code was stepped
 - [errno-of-zero](errno-of-zero.md): A filter's errno of zero was traced as a failure
+- [error-queue-lacks-messages](error-queue-lacks-messages.md): The error queue gave no time, address or hop limit
 - [error-taken-for-listing](error-taken-for-listing.md): A failed listing made every seed lost
 - [errors-beside-two-mistakes](errors-beside-two-mistakes.md): Three more calls gave another error than Linux
 - [escaped-quote-passes](escaped-quote-passes.md): A worker's assertion passed inside another exception's message
 - [excused-by-earlier-words](excused-by-earlier-words.md): An end was excused by words that were not its own
 - [exec-forgets-defect](exec-forgets-defect.md): A wrapper that execed after a defect hid it
+- [exec-unseen-by-inotify](exec-unseen-by-inotify.md): Running a watched program gave no inotify event
 - [expired-key-is-outage](expired-key-is-outage.md): An expired key was taken for an outage
 - [expired-loses-its-files](expired-loses-its-files.md): Expired runs became nondeterministic after a repair
 - [explain-blames-its-own-hold](explain-blames-its-own-hold.md): `explain` starred an innocent packet, when its own trials set off the bug
@@ -194,9 +212,11 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [explain-blind-to-orders](explain-blind-to-orders.md): `explain` could not take away an ordered fault
 - [explain-denies-failure](explain-denies-failure.md): `explain` said that a run no longer fails, though it replays
 - [explain-misses-delayed-fault](explain-misses-delayed-fault.md): `explain` missed a fault that landed after its cue
+- [explain-misses-second-stall](explain-misses-second-stall.md): `explain` gave a time at which the packet had not been read
 - [explain-never-held](explain-never-held.md): `explain` spoke of late packets that it had never held
 - [explain-silent-on-time](explain-silent-on-time.md): `explain` left out a needed fault without a word
 - [explain-stars-bystander](explain-stars-bystander.md): `explain` starred a host that had nothing to do with the failure
+- [explain-stops-before-read](explain-stops-before-read.md): `explain` took a log line for the reading of a packet
 - [explain-stops-early](explain-stops-early.md): `explain` took a failure that was put off for a rescue
 - [explain-unproven-answers](explain-unproven-answers.md): `explain` and `shrink` named causes that no run had shown (K23)
 - [failed-flush-hides-traceback](failed-flush-hides-traceback.md): Python's status 120 hid its traceback
@@ -206,8 +226,10 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [failed-sync-sealed](failed-sync-sealed.md): A frame whose sync had failed was sealed as durable
 - [failed-write-unseen](failed-write-unseen.md): A run with many files could be called stored after a write had failed
 - [far-neighbour-stops](far-neighbour-stops.md): A constructor that opened its neighbour in a directory with a long name stopped the run
+- [fault-draws-follow-neighbour](fault-draws-follow-neighbour.md): Removing one fault moved another's strikes
 - [fault-in-fence](fault-in-fence.md): A fault in a fence was reported in the trampolines
 - [fault-in-trampoline](fault-in-trampoline.md): A fault just before a call had another address under gdb
+- [fault-misses-linked-files](fault-misses-linked-files.md): A fault's `files` never matched through a symbolic link
 - [fault-never-struck](fault-never-struck.md): A listed fault that never struck passed in silence
 - [faults-never-strike](faults-never-strike.md): An unrelated slow queue put all faults off past the end
 - [fence-stops-unwinding](fence-stops-unwinding.md): A signal found a fenced loop in a trampoline
@@ -224,6 +246,7 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [finished-job-reruns-step](finished-job-reruns-step.md): A step was run again for a background job that had done its work
 - [firewall-leaks](firewall-leaks.md): A firewall let in what was already queued
 - [firewall-stalls-store](firewall-stalls-store.md): A firewall on only Ceph's ports between two nodes stalled writes
+- [first-run-never-remade](first-run-never-remade.md): An interrupted sweep's first run was never made again
 - [first-variant-taken](first-variant-taken.md): First variant taken
 - [fnstenv-taken-for-number](fnstenv-taken-for-number.md): An `fnstenv` whose displacement was a multiple of 65,536 ran natively
 - [foreign-disk-wins](foreign-disk-wins.md): A disk from an earlier store of the same plan could replace the present store
@@ -233,15 +256,19 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [forked-store-dies](forked-store-dies.md): Five store nodes forked their history, and never answered again
 - [forks-order-alike](forks-order-alike.md): All the seeds of a fork ordered the same faults
 - [forwarded-signal-loses-grace](forwarded-signal-loses-grace.md): A server to which its script forwarded `SIGTERM` lost its grace
+- [forwarded-signal-unjudged](forwarded-signal-unjudged.md): A server's answer to a forwarded signal wasn't judged
 - [fourth-outcome](fourth-outcome.md): `results --json` gave an outcome that scripts don't know
 - [full-blocks-reads](full-blocks-reads.md): Writes that waited on a full store stopped all reads
 - [full-disk-blamed](full-disk-blamed.md): A server that saw no room and stopped was blamed
+- [full-disk-never-tears](full-disk-never-tears.md): A disk that filled up never cut a write short
 - [full-disk-overwrite](full-disk-overwrite.md): A full disk refused to overwrite an installed file
 - [full-file-system-loses-writes](full-file-system-loses-writes.md): A store on full file systems confirmed writes, and then lacked them
 - [full-keeper-stops-repairs](full-keeper-stops-repairs.md): An elected keeper with a full disk mended no blob
 - [full-keepers-block-reads](full-keepers-block-reads.md): Full keepers answered no read
+- [full-keepers-hide-added-shelves](full-keepers-hide-added-shelves.md): Full keepers hid the shelves that a client's plan lacked
 - [full-pipe-ends-catching-up](full-pipe-ends-catching-up.md): A poller that filled a pipe while it caught up stopped the run
 - [full-restart-stuck](full-restart-stuck.md): A full store that was restarted never served again
+- [full-shelf-cannot-restart](full-shelf-cannot-restart.md): A shelf couldn't start on a full or read-only disk
 - [full-spill-blames-seed](full-spill-blames-seed.md): A full disk under a mapped file was counted against the seed
 - [full-worker-fails-checker](full-worker-fails-checker.md): A nearly full worker failed seeds through their checker
 - [futex-wake-lost](futex-wake-lost.md): A futex in an installed file lost its wake-up
@@ -256,31 +283,41 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [generated-name-drops-job](generated-name-drops-job.md): Generated name drops job
 - [generated-rdrand](generated-rdrand.md): `rdrand` in generated code reached the real processor
 - [generated-x87-state](generated-x87-state.md): `fnstenv` and segment loads in generated code ran natively
+- [give-up-stops-fleet](give-up-stops-fleet.md): `--give-up` stopped the fleet
 - [given-up-attempt-inputs](given-up-attempt-inputs.md): A packed run listed inputs that only a given-up attempt had read
 - [given-up-costs-nothing](given-up-costs-nothing.md): `cpu_s` left out a packed attempt that was given up
 - [go-copier-blamed](go-copier-blamed.md): A program with Go's race detector was blamed for a sanitizer's lines that it copied
 - [go-race-passes](go-race-passes.md): A finding of Go's race detector passed
 - [graph-attribute-ignored](graph-attribute-ignored.md): A graph's unknown attributes were skipped
+- [group-limit-not-obeyed](group-limit-not-obeyed.md): A socket could join any number of IPv4 groups
+- [growing-log-stops-pytest](growing-log-stops-pytest.md): A growing log stopped a marked test
 - [guests-need-newer-linux](guests-need-newer-linux.md): Two conformance guests failed in a container, and on Linux before 6.7
 - [guide-test-misses-other-failure](guide-test-misses-other-failure.md): The test of the guide failed if the hunt met the guide's second problem
 - [half-deleted-receipts](half-deleted-receipts.md): A client kept no receipts after its folder was half deleted
 - [half-met-monitor](half-met-monitor.md): An OSD waited for a monitor that was paused in their handshake
 - [halted-daemon-blamed](halted-daemon-blamed.md): A daemon was blamed for time in which a disk fault kept it down
+- [handled-at-top-blamed](handled-at-top-blamed.md): An exception that was handled at the top was blamed
 - [handled-stack-elsewhere-blamed](handled-stack-elsewhere-blamed.md): A stack in a reply, or bad input in a log file, kept a later exit from passing
 - [handled-traceback-blamed](handled-traceback-blamed.md): A handled exception was taken for the reason of a later exit
 - [handler-logs-elsewhere](handler-logs-elsewhere.md): A defect passed if a handler in Java logged it only to a file
 - [handler-raises-another](handler-raises-another.md): A handler's own exception or status hid the defect that it printed
+- [handover-in-memory-is-late](handover-in-memory-is-late.md): Spinning handovers that showed only in memory were late
 - [handover-job-passes](handover-job-passes.md): A job that handed over by spinning was too slow to fail
 - [hang-up-spares-job](hang-up-spares-job.md): A job outlived the terminal that had hung up
+- [heal-widens-partition](heal-widens-partition.md): A heal widened a partition
+- [healthy-seed-set-aside](healthy-seed-set-aside.md): Machines that die as often as a run ends can get a healthy seed set aside
 - [healthy-set-aside](healthy-set-aside.md): A healthy seed was set aside because workers died of other things
+- [held-packets-escape-hold](held-packets-escape-hold.md): Packets left one hold in the middle of another
 - [held-packets-shown-delivered](held-packets-shown-delivered.md): Held packets that a power cut lost were shown as delivered
 - [held-write-fails](held-write-fails.md): An OSD confirmed a write that seccomp had made fail
 - [hidden-defect-excused](hidden-defect-excused.md): A defect was excused if its report was redirected
 - [history-check-waits](history-check-waits.md): The history check waits for a whole store before it empties a disk (K58)
+- [history-floats-misread](history-floats-misread.md): Two spellings of a double were different values
 - [history-line-skipped](history-line-skipped.md): An operation amid other output was dropped from the history
 - [history-search-stalls](history-search-stalls.md): The search of a history could take minutes, and ignored SIGTERM
 - [holes-take-hours](holes-take-hours.md): Holes took hours to check (K21)
 - [hooks-of-one-weight-race](hooks-of-one-weight-race.md): Hooks of one weight race
+- [hung-after-restart-passes-liveness](hung-after-restart-passes-liveness.md): A server that hung after its restart passed
 - [hung-disk-stalls-store](hung-disk-stalls-store.md): One hung disk stopped all writes of the store
 - [hung-keeper-takes-upload](hung-keeper-takes-upload.md): A sweep waited for ever on a keeper whose disk hung
 - [hung-shelf-not-replaced](hung-shelf-not-replaced.md): A shelf whose disk hung was not replaced
@@ -299,6 +336,9 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [hunt-passes-unmet-sometimes](hunt-passes-unmet-sometimes.md): A hunt passed though no run met a `sometimes` assertion
 - [hunt-skips-trigger](hunt-skips-trigger.md): A hunt skipped a fault whose line came early
 - [idle-fault-called-struck](idle-fault-called-struck.md): Faults that met nothing counted as struck
+- [idle-network-fault-called-struck](idle-network-fault-called-struck.md): Faults of the network counted as struck though no packet met them
+- [idle-service-refused](idle-service-refused.md): A service with no replicas was refused
+- [idle-spinlock-never-rests](idle-spinlock-never-rests.md): Idle threads on one spinlock retried each other for ever
 - [ignored-exception-runs-on](ignored-exception-runs-on.md): A harmless "Exception ignored" got a handled exception blamed
 - [ignored-relocation-hides-newline](ignored-relocation-hides-newline.md): A relocation that gdb ignores hid a newline from the cleaning
 - [ignored-signal-ends-service](ignored-signal-ends-service.md): An ignored signal was taken to have ended a service
@@ -310,9 +350,14 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [import-drops-options](import-drops-options.md): `import` still dropped some things in silence
 - [import-drops-silently](import-drops-silently.md): `import` changed four things in silence
 - [import-hides-sharing](import-hides-sharing.md): `import` didn't name all that stops being shared
+- [import-omissions-pass](import-omissions-pass.md): Runs passed though an omission had changed them
+- [import-pulls-by-default](import-pulls-by-default.md): A stranger's file could send secrets to a registry
 - [import-takes-other-tag](import-takes-other-tag.md): `import` took an image with another tag, and said nothing
 - [impossible-pattern-accepted](impossible-pattern-accepted.md): A pattern with `$` before a class or a group was accepted
+- [incoming-delay-not-shown](incoming-delay-not-shown.md): The trace didn't show the delay of an incoming packet
+- [incoming-latency-drops](incoming-latency-drops.md): Added latency dropped incoming packets
 - [incomplete-credentials-ask-metadata](incomplete-credentials-ask-metadata.md): Incomplete `AWS_` variables would have led to the metadata service
+- [init-cannot-seed-volume](init-cannot-seed-volume.md): An init container could not seed a volume
 - [init-open-to-all](init-open-to-all.md): Any user could look inside process 1
 - [installation-lost](installation-lost.md): A power cut took back a server's installation
 - [installed-private-map-stale](installed-private-map-stale.md): A limit: a writable private mapping of an installed file can miss a later write
@@ -320,14 +365,20 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [instant-restart-skips-recovery](instant-restart-skips-recovery.md): A start in the instant of the first readiness was never judged
 - [javas-redirected-report-passes](javas-redirected-report-passes.md): Java's uncaught assertion passed after `System.setErr`
 - [job-beside-spinner](job-beside-spinner.md): A job passed before its failure if something spun beside it
+- [job-fails-before-first-probe](job-fails-before-first-probe.md): A Job failed the run before its server was ready
 - [job-outlasts-budget](job-outlasts-budget.md): A daemon's job that worked for longer than `cpu_budget` was taken for a wait
 - [job-outlasts-credit](job-outlasts-credit.md): A job of over 20 million polls was taken for a wait
+- [journal-and-definition-stop-repair](journal-and-definition-stop-repair.md): A damaged journal and a damaged definition stopped each other's repair
 - [journalless-shelf-unsynced](journalless-shelf-unsynced.md): A shelf on ext4 with no journal lost confirmed copies
 - [junit-command-lost-store](junit-command-lost-store.md): The commands in the script's JUnit file named a deleted store
+- [keep-stores-inits-copy](keep-stores-inits-copy.md): A checker got an init container's copy
 - [keepalive-acknowledges](keepalive-acknowledges.md): A keepalive acknowledged data, and so slowed a stream for hours
 - [keeper-etcd-loops](keeper-etcd-loops.md): A keeper with an older etcd tried to join for ever
 - [keeper-link-loses-runs](keeper-link-loses-runs.md): A bad link to the elected keeper had every copy recorded as lost
+- [keeper-memory-restored](keeper-memory-restored.md): A keeper whose memory goes back with no clock to show it can deny a fact
+- [keeper-waits-for-dead](keeper-waits-for-dead.md): Of three keepers, one that restarts waits for a dead one
 - [kept-head-keeps-old-files](kept-head-keeps-old-files.md): A worker stored runs of an old file in a store that had kept only its head
+- [kept-task-passes](kept-task-passes.md): A failed task that is kept passes
 - [kernel-buffer-ring](kernel-buffer-ring.md): A ring of buffers in the kernel's memory could not be mapped
 - [kill-hits-nothing](kill-hits-nothing.md): A kill that found no process counted as struck
 - [kill-spares-wrapped-server](kill-spares-wrapped-server.md): A kill spared a server behind a script
@@ -360,6 +411,7 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [late-quitter-stays-down](late-quitter-stays-down.md): A background server that gave up with 0 after the fault stayed down
 - [late-recovery-passes](late-recovery-passes.md): A late recovery passed its `recovery_time`
 - [late-result-ignored](late-result-ignored.md): A sweep threw away a late result that disagreed
+- [later-stop-forgets-zombie](later-stop-forgets-zombie.md): A later fault excused a server that had long been dead
 - [layer-asks-any-work](layer-asks-any-work.md): A forged layer could ask for any number of runs
 - [layer-names-seed](layer-names-seed.md): A store's writer could choose a seed that your machine ran
 - [layout-link-escapes](layout-link-escapes.md): A link in an OCI layout showed an image the machine's root
@@ -390,7 +442,9 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [log-behind-link](log-behind-link.md): A directory of logs that became a link was no longer followed
 - [log-holes-written](log-holes-written.md): The holes of a file that became a log were stored as output
 - [log-line-split](log-line-split.md): A line of a log that a failing process began was matched only as two halves
+- [logged-retry-fails-test](logged-retry-fails-test.md): A logged retry failed a marked test
 - [logging-poller-freezes](logging-poller-freezes.md): A poller that logs now and then froze its run, and any poller hid plain verdicts
+- [lone-nested-sort-freezes](lone-nested-sort-freezes.md): A counted job with code on its stack almost stood still
 - [long-invalid-instruction](long-invalid-instruction.md): A long invalid instruction raised the wrong signal
 - [long-job-blamed](long-job-blamed.md): A daemon's long job was taken for a wait, and blamed
 - [long-loop-is-late](long-loop-is-late.md): A loop of many calls saw its flag late
@@ -398,12 +452,16 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [long-pause-unlists-writes](long-pause-unlists-writes.md): A node that was paused for over two minutes confirmed writes that no listing had
 - [long-write-searched-again](long-write-searched-again.md): A long text was searched again at every partial write
 - [loosened-examples](loosened-examples.md): Examples and the corpus were loosened after they had failed (K31, K56, K57)
+- [lost-build-stalls-sweep](lost-build-stalls-sweep.md): A sweep waited for a build that only it could upload
 - [lost-input-hangs](lost-input-hangs.md): A damaged input made a sweep with workers hang
 - [lost-layer-blames-rerun](lost-layer-blames-rerun.md): A run that was lost with its list of files was called nondeterministic
 - [lost-pages-saved](lost-pages-saved.md): A large mapped file lost nothing in a failed sync
+- [lost-runs-return-slowly](lost-runs-return-slowly.md): Lost runs came back too slowly, and the promise check never ended
 - [lost-server-called-defect](lost-server-called-defect.md): A client that lost its server was taken to have a defect
+- [low-water-too-early](low-water-too-early.md): TCP was readable before its low-water mark
 - [mapped-holes-vanish](mapped-holes-vanish.md): A file that had been mapped reported no holes
 - [mapped-log-unsearched](mapped-log-unsearched.md): A defect passed under a restart policy if its mapped log was renamed, mostly binary or large
+- [mapped-sync-is-quadratic](mapped-sync-is-quadratic.md): Each sync of a mapped file compared all of it
 - [mapped-write-mtime](mapped-write-mtime.md): Stores through a mapping moved no times
 - [mapping-corners](mapping-corners.md): Two corners of mappings were not Linux's
 - [mapping-right-below-stack](mapping-right-below-stack.md): A mapping was put right below a stack
@@ -411,6 +469,7 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [medley-detours](medley-detours.md): A random series hid the errnos of `splice`
 - [memory-budget-child-passes](memory-budget-child-passes.md): A child could break a budget of memory again and again
 - [memory-goes-back](memory-goes-back.md): A store's node can't tell that its machine has gone back to a snapshot with its memory
+- [memory-high-stalls-run](memory-high-stalls-run.md): A run under `memory.high` was throttled, and never parked pages
 - [message-from-beyond-user-space](message-from-beyond-user-space.md): Sockets, `vmsplice`, AIO and `getrandom` took a range beyond user space
 - [metered-pack-loops](metered-pack-loops.md): A wild pointer could keep a pack of metered hosts from ending
 - [metered-worker-never-charged](metered-worker-never-charged.md): A metered loop that moved new data was never charged
@@ -428,6 +487,8 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [named-exception-passes](named-exception-passes.md): A handler in Python hid a defect by naming it, and a server was blamed for the words "Unhandled exception in"
 - [named-process-passes](named-process-passes.md): A named Python process could die unheard
 - [nap-misses-neighbour](nap-misses-neighbour.md): A poller napped through another poller's store
+- [nap-proof-stalls-poller](nap-proof-stalls-poller.md): Proving a poller idle cost far more than its polls
+- [narrow-hold-silences-host](narrow-hold-silences-host.md): A hold on one port silenced its whole host
 - [native-xbegin](native-xbegin.md): `xbegin` ran on the real processor
 - [nested-dlopen-outranks-path](nested-dlopen-outranks-path.md): A constructor's `dlopen` took the cache's library before that of the search path
 - [nested-dlopen-wrong-path](nested-dlopen-wrong-path.md): A library that a constructor opened within `dlopen` was told a false path
@@ -435,7 +496,9 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [new-stack-beyond-limit](new-stack-beyond-limit.md): A new program's stack was larger than a small limit
 - [newer-build-ignored](newer-build-ignored.md): The linker loaded a library's plain build where Linux loads one for newer processors
 - [next-over-spin](next-over-spin.md): `next` never left a loop that waits for another thread (K22)
+- [no-default-gateway](no-default-gateway.md): The default route had no gateway
 - [no-home-no-receipts](no-home-no-receipts.md): With no `HOME`, a store's rollback went unnoticed
+- [no-host-unreachable](no-host-unreachable.md): No call ever gave EHOSTUNREACH
 - [node-folder-public](node-folder-public.md): Every local user could read a store node's keys
 - [nodes-read-all-sockets](nodes-read-all-sockets.md): Store nodes that shared a machine slowed each other down, until none started in time
 - [odd-branch-in-file](odd-branch-in-file.md): A branch with an odd prefix in a file differed between vendors
@@ -447,6 +510,7 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [old-run-unreadable](old-run-unreadable.md): A run of an earlier build could be neither read, replayed nor bundled
 - [older-store-hides-damage](older-store-hides-damage.md): `verify` of an older build's store hid real damage
 - [older-trace-called-damaged](older-trace-called-damaged.md): An older build's intact trace was called damaged, or could be misread
+- [omitted-limits-pass](omitted-limits-pass.md): Some omitted limits still change a verdict
 - [once-writable-code-stale](once-writable-code-stale.md): Code that had been writable missed a later write to its file
 - [one-daemon-stays-down](one-daemon-stays-down.md): One of several daemons stayed down after an error of the disk
 - [one-fact-ends-all-workers](one-fact-ends-all-workers.md): One fact ended every worker for good
@@ -455,9 +519,12 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [one-link-stalls](one-link-stalls.md): One broken link between two store nodes stopped all writes
 - [one-signature-two-bugs](one-signature-two-bugs.md): `shrink` and `explain` took one bug for another with the same signature (K23)
 - [order-misses-unseen](order-misses-unseen.md): A fault that a guest had ordered could do nothing, and its test passed
+- [order-runs-in-dead-init](order-runs-in-dead-init.md): An order ran in an ended init container
 - [ordered-history-unheard](ordered-history-unheard.md): An ordered client's operations were in no history
 - [ordered-poller-stops-run](ordered-poller-stops-run.md): An ordered command's polls stopped a correct run
 - [ordered-report-unheard](ordered-report-unheard.md): An ordered command's report was heard nowhere
+- [orphan-copies-stay](orphan-copies-stay.md): Copies that the ledger never heard of are never deleted
+- [orphan-rerun-screens-for-ever](orphan-rerun-screens-for-ever.md): A seed of which only a rerun was left was screened for ever
 - [other-registrys-image-used](other-registrys-image-used.md): Other registry’s image used
 - [other-search-makes-no-run](other-search-makes-no-run.md): A second search in a store makes no run
 - [outlived-defect-passes](outlived-defect-passes.md): A defect that ended only a thread passed
@@ -467,6 +534,7 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [override-keeps-condition](override-keeps-condition.md): Override keeps condition
 - [overwritten-call-stays](overwritten-call-stays.md): A `syscall` that a program had overwritten was still made
 - [own-byte-taken-for-trap](own-byte-taken-for-trap.md): A program's own privileged or invalid byte was taken for a patch
+- [own-folder-bars-resume](own-folder-bars-resume.md): A sweep's own folder kept it from going on
 - [own-report-copied-blamed](own-report-copied-blamed.md): A program that copied a report of its very own code was blamed for it
 - [own-traffic-has-no-interface](own-traffic-has-no-interface.md): What a host sent to itself always came by its destination's interface (K82)
 - [own-words-quote-error](own-words-quote-error.md): A panic passed if its message quoted an error of the system
@@ -485,6 +553,7 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [parked-rseq-continues](parked-rseq-continues.md): A parked thread went on inside a restartable sequence
 - [parked-scan-stops-run](parked-scan-stops-run.md): A long cycle was no longer parked once its host was counted
 - [parked-server-ever-later](parked-server-ever-later.md): A spinning server answered ever later
+- [parked-sleeper-restarts-run](parked-sleeper-restarts-run.md): A restored run began again, since its sleeping processes had parked pages
 - [parked-turns-in-digest](parked-turns-in-digest.md): A parked thread's turns reached the digest
 - [parked-worker-called-computing](parked-worker-called-computing.md): A parked worker was said to be computing
 - [parting-words-blamed](parting-words-blamed.md): A server was blamed for bad input that it had logged just before it failed for a peer
@@ -504,16 +573,21 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [piped-history-blamed](piped-history-blamed.md): A correct store was called not linearizable if its clients' history went through a pipe
 - [piped-rotation-makes-ready](piped-rotation-makes-ready.md): Old lines that came through a pipe made a hung server ready
 - [piped-server-never-signalled](piped-server-never-signalled.md): A server that read a pipe was never signalled
+- [piped-zombie-passes](piped-zombie-passes.md): A failed child passed because its stdout was a pipe
 - [pipes-copied-files](pipes-copied-files.md): A pipe held copies of what was spliced into it
 - [pktinfo-wrong-address](pktinfo-wrong-address.md): `IP_PKTINFO` named the wrong local address
 - [plain-daemon-stays-down](plain-daemon-stays-down.md): A plain background job that gave up stayed down
 - [planted-store-attribute](planted-store-attribute.md): A run's extended attribute could name the user's store
 - [plugin-changes-shadow-defaults](plugin-changes-shadow-defaults.md): Plugin changes shadow defaults
+- [plugin-disables-basic-config](plugin-disables-basic-config.md): The plugin disabled `logging.basicConfig`
 - [plugin-drops-repeated-key](plugin-drops-repeated-key.md): Plugin drops repeated key
 - [pod-keeps-root-files](pod-keeps-root-files.md): Pod keeps root files
+- [pod-log-behind-link-unheard](pod-log-behind-link-unheard.md): A pod's log behind a link was not heard
+- [pod-shell-shows-image](pod-shell-shows-image.md): A pod's shell showed the untouched image
 - [poller-unpacks-world](poller-unpacks-world.md): One polling daemon kept a whole world from being packed
 - [pollers-cannot-be-packed](pollers-cannot-be-packed.md): A world of pollers that fits only packed had no result
 - [polling-job-passes](polling-job-passes.md): A run passed before a daemon's job of many small parts was done
+- [port-fault-misses-fragments](port-fault-misses-fragments.md): A fault on a port missed fragments
 - [possible-defect-lost](possible-defect-lost.md): A wrapper, a thread or an exit handler hid a Python program's defect
 - [post-start-not-awaited](post-start-not-awaited.md): Post start not awaited
 - [prefix-read-as-url](prefix-read-as-url.md): `s3://b/build#41` and `s3://b/build#42` were one store
@@ -532,11 +606,15 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [proc-of-the-dead](proc-of-the-dead.md): The directory of a reaped process still had its entries, and other corners of `/proc`
 - [process-corners](process-corners.md): Rare requests got another answer than on Linux
 - [proxy-404-drops-result](proxy-404-drops-result.md): A proxy's 404 made `results` and `verify` leave out finished seeds
+- [pull-outlives-import](pull-outlives-import.md): A pull outlived its import
+- [pytest-dot-spoils-line](pytest-dot-spoils-line.md): pytest's dot spoiled a line
+- [pytest-drops-warning-rules](pytest-drops-warning-rules.md): The inner pytest dropped `-W` and `unittest.skip`
 - [pytest-hides-dead-thread](pytest-hides-dead-thread.md): Pytest hides dead thread
 - [pytest-hides-logged-reports](pytest-hides-logged-reports.md): Pytest hides logged reports
 - [question-crashes-osd](question-crashes-osd.md): Asking an OSD for its groups' states can crash it
 - [queue-without-leader](queue-without-leader.md): Why two of three NATS servers elected no leader (K10)
 - [quick-retry-reruns-step](quick-retry-reruns-step.md): A step was run again for a job that retried quickly
+- [quick-test-blames-helm-hook](quick-test-blames-helm-hook.md): A quick test was blamed for a Helm hook
 - [quiet-job-stays-down](quiet-job-stays-down.md): A background server that gave up with 0 stayed down
 - [quote-in-chain-passes](quote-in-chain-passes.md): A defect passed if its chain of exceptions quoted a peer's traceback
 - [quoted-boundary-never-matches](quoted-boundary-never-matches.md): A pattern in double quotes never matched
@@ -550,21 +628,27 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [read-committed-blames-buffering](read-committed-blames-buffering.md): `read_committed` blamed a store that buffers appends
 - [read-cut-inside-segment](read-cut-inside-segment.md): Chaos cut a read inside a segment
 - [read-error-fails](read-error-fails.md): A real disk's error was reported as a failed run
+- [read-fills-disk](read-fills-disk.md): Installed bytes were charged to the disk's size
 - [read-sends-no-ack](read-sends-no-ack.md): A read sent no acknowledgment
 - [reader-fills-keepers-disk](reader-fills-keepers-disk.md): A reader could fill every keeper's disk
 - [reader-holds-layers-lock](reader-holds-layers-lock.md): A submitter could wait for ever for its own read of the layers
 - [reader-key-writes](reader-key-writes.md): The store's read-only key could write
 - [readers-wait-for-no-shelf](readers-wait-for-no-shelf.md): `fetch` and `verify` gave up on a shelf that was restarting
 - [reasons-not-recognised](reasons-not-recognised.md): ThreadSanitizer's reports and common Python tracebacks gave no reason
+- [reboot-ends-inward-hold](reboot-ends-inward-hold.md): A reboot ended a hold of all that comes in
 - [reboot-skips-after](reboot-skips-after.md): A group's own step was not awaited after a reboot
 - [rebuild-mixes-builds](rebuild-mixes-builds.md): A rebuild during a sweep mixed two builds
+- [records-miss-new-address](records-miss-new-address.md): The scenario's own DNS records kept a host's old address
 - [redial-from-fixed-port](redial-from-fixed-port.md): A fixed port could not dial the same peer again
 - [redirected-report-passes](redirected-report-passes.md): Python's assertion passed if `sys.stderr` was not descriptor 2
 - [refusal-hides-summary](refusal-hides-summary.md): A hunt that was refused at its end didn't say what it had found
 - [refused-input-locks-keepers-out](refused-input-locks-keepers-out.md): An input that was never confirmed kept keepers from starting
 - [refused-maps-exhaust](refused-maps-exhaust.md): Refused mappings used up the host's memory file
 - [relay-makes-reader-keeper](relay-makes-reader-keeper.md): A relayed call had a keeper's rights
+- [relayed-pieces-blamed](relayed-pieces-blamed.md): A relay's copy of a harmless traceback was blamed
+- [released-pull-refused-offline](released-pull-refused-offline.md): An image that 0.1.0 had pulled was refused offline
 - [reload-ends-restart-for-good](reload-ends-restart-for-good.md): A reload in a graceful restart held the server down for good
+- [reload-excuses-later-exit](reload-excuses-later-exit.md): A reload excused a server's later failure
 - [reload-taken-for-death](reload-taken-for-death.md): A reload by a successor was taken for a death
 - [relocated-otherwise-by-gdb](relocated-otherwise-by-gdb.md): gdb relocated an object in another way than the cleaning did
 - [repair-drops-trace](repair-drops-trace.md): A repair that keeps only failures didn't bring back a run whose record was damaged
@@ -590,6 +674,7 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [result-returns-without-its-files](result-returns-without-its-files.md): Receipts brought a result back without the list of its files
 - [resume-repeats-seed](resume-repeats-seed.md): A limit: a sweep that is resumed on a new machine repeats a finished seed
 - [resumed-hunt-skips-seeds](resumed-hunt-skips-seeds.md): A resumed hunt skips the runs that workers were still making
+- [retried-spinner-two-digests](retried-spinner-two-digests.md): A retried spinner had a digest for each number of workers
 - [retry-never-succeeds-passes](retry-never-succeeds-passes.md): A worker that never succeeded passed between two tries
 - [reverse-after-exec](reverse-after-exec.md): `reverse-continue` set its traps in the program before the `execve`
 - [reverse-skips-write](reverse-skips-write.md): `reverse-continue` passed over the last write
@@ -598,10 +683,13 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [ring-known-answers](ring-known-answers.md): A fixed buffer followed `mmap`, and requests completed during `vfork`
 - [ring-reads-quadratic](ring-reads-quadratic.md): Thousands of io_uring reads on one pipe looked like a hang
 - [rollback-loses-inputs](rollback-loses-inputs.md): After a rollback, inputs were neither missed nor restored
+- [rollback-strands-sweep](rollback-strands-sweep.md): A sweep waited for an order that had gone back
 - [rot-counts-as-finished](rot-counts-as-finished.md): A rotten trace counts as finished until something reads it
 - [rotation-makes-ready](rotation-makes-ready.md): A copy of an old log made a hung server ready
 - [rotten-duplicate-stays](rotten-duplicate-stays.md): `collect` never removed a rotten batch that was the later duplicate
+- [rotten-header-called-newer](rotten-header-called-newer.md): One rotten bit made a journal seem to be a later release's
 - [rotten-layer-runs](rotten-layer-runs.md): Rotten layer runs
+- [rotten-result-never-remade](rotten-result-never-remade.md): A large result that had rotted was not made again
 - [rotten-trace-finished](rotten-trace-finished.md): A seed whose trace had rotted was called finished (K14)
 - [rseq-not-aborted](rseq-not-aborted.md): A switch at `rdtsc` or a fence left a restartable sequence running
 - [running-osd-keeps-backup](running-osd-keeps-backup.md): An OSD went on with a backup in its file, and vouched for copies that it had lost
@@ -614,6 +702,7 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [sampled-ticks-two-digests](sampled-ticks-two-digests.md): A job near the limit had two digests
 - [saved-image-outranks-pin](saved-image-outranks-pin.md): Saved image outranks pin
 - [screened-hides-aside](screened-hides-aside.md): A seed that had a result hid that it was set aside
+- [script-still-drops-server](script-still-drops-server.md): A script still hid some failures of its server
 - [seal-passes-copies](seal-passes-copies.md): The seal of a disk held for two kinds of copy
 - [sealed-write-refused-whole](sealed-write-refused-whole.md): A write past the end of a file with `F_SEAL_GROW` was refused whole
 - [search-taken-for-wait](search-taken-for-wait.md): A daemon's search for files was taken for a wait
@@ -621,9 +710,11 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [second-entry-corrupted](second-entry-corrupted.md): A detour overwrote bytes into which another function branches
 - [second-failure-blurs-blame](second-failure-blurs-blame.md): A wrapper that plainly failed for a defect was only undecided
 - [second-repair-loses-beginning](second-repair-loses-beginning.md): A second repair left a forked run without its beginning
+- [second-repair-trusts-order](second-repair-trusts-order.md): A second repair left expired runs without their files
 - [second-sdk-check-hides-first](second-sdk-check-hides-first.md): One check of assertions hid the silence of another
 - [second-start-shares-excuse](second-start-shares-excuse.md): A wrapper's second start shared the excuse of its first
 - [section-disguised-for-gdb](section-disguised-for-gdb.md): A section that gdb read otherwise than we did forged a line
+- [seed-left-to-hung-worker](seed-left-to-hung-worker.md): A seed that had failed once was left to a hung worker
 - [seeds-differ-before-fork](seeds-differ-before-fork.md): Seeds differed before their fork
 - [segment-selector](segment-selector.md): A segment selector gave two digests
 - [sent-report-passes](sent-report-passes.md): A defect passed under a restart policy if it was only reported to syslog, or with `pwrite`
@@ -635,6 +726,7 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [serving-before-listening](serving-before-listening.md): `store status` could say "serving" of a gateway that didn't listen yet
 - [settings-not-obeyed](settings-not-obeyed.md): Limits under `/proc/sys` were accepted and ignored
 - [setuid-ignored](setuid-ignored.md): A set-user-id program ran as its caller
+- [shared-buffer-blamed](shared-buffer-blamed.md): A harmless exception was blamed beside a thread that logged
 - [shared-control-costs-verdict](shared-control-costs-verdict.md): A failing run lost its verdict to a control that it shared
 - [shared-control-too-long](shared-control-too-long.md): A shared control went on for too long, and cost the run its result
 - [shelf-ends-with-killed-nginx](shelf-ends-with-killed-nginx.md): A shelf ended when its nginx was killed
@@ -646,30 +738,40 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [shift-charges-spare-blocks](shift-charges-spare-blocks.md): A collapse or an insert could fill the disk
 - [shift-loses-blocks](shift-loses-blocks.md): Collapsing or inserting a range gave and took blocks by what the pages held
 - [short-instruction-in-operand](short-instruction-in-operand.md): A limit: a short instruction inside another reaches the real processor
+- [short-queue-too-fast](short-queue-too-fast.md): TCP is faster than Linux's behind a very short queue
 - [shrink-drops-install-sync](shrink-drops-install-sync.md): `shrink` kept a power cut, and dropped the sync before it
 - [shrink-drops-remedy](shrink-drops-remedy.md): `shrink` left a scenario that fails with the bug fixed
 - [shrink-result-unconfined](shrink-result-unconfined.md): `shrink` didn't check what its final run read
 - [shrunk-fork-stays-undecided](shrunk-fork-stays-undecided.md): A shrunk scenario could never pass
 - [shutdown-spares-daemon](shutdown-spares-daemon.md): `shutdown_time` did nothing to a daemon
 - [siblings-share-history](siblings-share-history.md): Two clients that one script started were paired as one
+- [sick-machine-checker-believed](sick-machine-checker-believed.md): A checker's failure on a sick machine is believed
 - [sick-worker](sick-worker.md): One sick worker used up the tries of healthy seeds
 - [sidecar-awaited-until-ready](sidecar-awaited-until-ready.md): Sidecar awaited until ready
 - [sigio-spinner-freezes](sigio-spinner-freezes.md): A spinner never got its SIGIO
+- [signalled-zombie-passes](signalled-zombie-passes.md): A server that died of `SIGPIPE` passed if nobody waited for it
 - [signatures-vary](signatures-vary.md): A leak's size and a host's name stayed in signatures
 - [signed-numbers-split-signature](signed-numbers-split-signature.md): A number's sign split a signature
+- [sigstop-leaves-su-stopped](sigstop-leaves-su-stopped.md): A fault's `SIGSTOP` left `su` stopped for good
+- [sigstop-misses-wrapped-server](sigstop-misses-wrapped-server.md): `SIGSTOP` stopped only a start script
 - [simulated-test-passes-unrun](simulated-test-passes-unrun.md): A test could pass in pytest without having run as it was asked to
 - [skewed-waits](skewed-waits.md): A wait from a clock that was ahead hid later ones
 - [skippable-frame-refused](skippable-frame-refused.md): Skippable frame refused
+- [slow-disk-copy-hangs](slow-disk-copy-hangs.md): A copy between two slow files never returned
 - [slow-link-stores-nothing](slow-link-stores-nothing.md): A worker on a slow link could store no large run
 - [slow-msync-copies-whole-file](slow-msync-copies-whole-file.md): A slow `msync` compared the whole file
 - [slow-path-other-bytes](slow-path-other-bytes.md): `--no-fast-path` changed the digest of a program with a stray pointer (K32, K51)
 - [slow-poller-never-counted](slow-poller-never-counted.md): A worker that polled seldom froze all hosts
 - [slow-slices-escape-budget](slow-slices-escape-budget.md): Slow generated code escaped `cpu_budget`
 - [slow-sync-covers-later-writes](slow-sync-covers-later-writes.md): A slow sync also saved what was written while it waited
+- [slow-whole-sync-covers-later-writes](slow-whole-sync-covers-later-writes.md): A slow `sync`, `syncfs` or synchronous write saved later writes
 - [slowed-job-passes](slowed-job-passes.md): A daemon's job was slowed, and what failed at its end was never reached
 - [small-lag-passes](small-lag-passes.md): Small lags added up, and hid a failure
 - [small-node-lacks-copies](small-node-lacks-copies.md): Nodes of very different sizes kept only two copies of some objects
+- [small-write-cut](small-write-cut.md): Chaos cut a small write to a nearly empty socket
 - [snapshot-beneath-stalled-node](snapshot-beneath-stalled-node.md): A store's node missed that its disk had gone back to a snapshot
+- [snapshot-exceeds-budget](snapshot-exceeds-budget.md): A snapshot of a preforking server took many times its budget
+- [snapshot-of-skipped-journal](snapshot-of-skipped-journal.md): A snapshot of a skipped keeper's whole disk ended the warning
 - [snmp6-short](snmp6-short.md): `/proc/net/snmp6` lacked most of its keys
 - [socket-changes-role](socket-changes-role.md): A TCP socket could listen after it had connected
 - [socket-corners](socket-corners.md): Some thirty small answers of sockets were not Linux's
@@ -732,6 +834,7 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [store-overwrites-itself](store-overwrites-itself.md): A repeated store that overwrote itself ended where real time said
 - [store-tests-guess](store-tests-guess.md): A store's writer could test a guess at the submitter's file (K21)
 - [store-to-last-page](store-to-last-page.md): A store through `MAP_FAILED` overflowed a sum
+- [stores-ignore-disk-size](stores-ignore-disk-size.md): Stores into a mapping ignored the disk's size
 - [strangers-plan-takes-files](strangers-plan-takes-files.md): `results` with a stranger's plan uploaded the user's files
 - [strangers-traceback-hides-own](strangers-traceback-hides-own.md): Another script's traceback hid a program's own in the same write
 - [streams-that-break-without-a-crash](streams-that-break-without-a-crash.md): Streams broke in random networks where nothing crashed: not our bug
@@ -750,6 +853,7 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [sysroot-path-cut](sysroot-path-cut.md): `debug` looked in the wrong folder if TMPDIR had a newline in it, or wasn't UTF-8
 - [task-defect-passes](task-defect-passes.md): An assertion that ended only a task or a request passed
 - [tcp-probe-is-no-connection](tcp-probe-is-no-connection.md): Tcp probe is no connection
+- [tee-excuses-sigpipe](tee-excuses-sigpipe.md): A `tee` excused a `SIGPIPE` from a socket
 - [tee-hides-assertion](tee-hides-assertion.md): A pipe into `tee` hid an assertion from a restart policy
 - [temp-folders-public](temp-folders-public.md): Temporary copies of a run could be read by every user
 - [terminal-echo](terminal-echo.md): A terminal echoed what an interrupt had discarded
@@ -776,43 +880,58 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [trap-flag-dropped](trap-flag-dropped.md): The trap flag gave one `SIGTRAP`, and was then silently off (K27)
 - [trap-flag-lost-in-kernel](trap-flag-lost-in-kernel.md): A program's trap flag was lost if its next instruction entered the kernel
 - [trap-flag-steps-trampoline](trap-flag-steps-trampoline.md): A program's trap flag stepped the way to a trampoline
+- [triggered-pick-never-changes](triggered-pick-never-changes.md): A fault that a line set off always picked one host
 - [tuples-let-killed-test-pass](tuples-let-killed-test-pass.md): Tuples let killed test pass
 - [two-bugs-one-ending](two-bugs-one-ending.md): A limit: two bugs that leave the very same trace can stand in for each other
 - [two-mistakes-one-errno](two-mistakes-one-errno.md): Four calls gave another error than Linux
 - [two-retirements-stop-fleet](two-retirements-stop-fleet.md): Two retirements at once left one shelf
+- [two-stalled-workers](two-stalled-workers.md): A job waited for good for two stalled workers
+- [udp-send-gives-no-edge](udp-send-gives-no-edge.md): A datagram to the same host gave its sender no edge
 - [undecided-called-passed](undecided-called-passed.md): An undecided seed is stored as a pass
 - [undefined-flags](undefined-flags.md): A limit: in native code, undefined flags are the vendor's
 - [undeletable-copy-stops-repair](undeletable-copy-stops-repair.md): A copy that couldn't be deleted kept its blob from being mended
+- [undelivered-kill-called-struck](undelivered-kill-called-struck.md): A kill that nobody felt was said to have struck
 - [unhealthy-dependency-passes](unhealthy-dependency-passes.md): Unhealthy dependency passes
 - [unheard-log-passes](unheard-log-passes.md): A defect passed under a restart policy if it was only logged in a way that was not searched
 - [unheard-reports](unheard-reports.md): The end of Python's main thread was not heard
 - [unheld-writes-go-back](unheld-writes-go-back.md): Without seccomp, a store's node can miss that its disk has gone back
+- [unix-buffer-miscounted](unix-buffer-miscounted.md): Unix sockets held other numbers of messages than on Linux
 - [unknown-class-passes](unknown-class-passes.md): A defect that Java logged only to a file passed if its class came from no file that we know
 - [unknown-sickness-blames-seeds](unknown-sickness-blames-seeds.md): A machine that was sick in an unknown way set healthy seeds aside for good
 - [unlisted-corners](unlisted-corners.md): Sixteen flags, limits and entries were refused or ignored in silence
 - [unlisted-run-forgotten](unlisted-run-forgotten.md): A run whose layer was lost with its witness could be forgotten
 - [unmatched-image-ignored](unmatched-image-ignored.md): Unmatched image ignored
 - [unmet-without-results](unmet-without-results.md): An assertion failed as never met, though a run without a result may have met it
+- [unnamed-image-ignored](unnamed-image-ignored.md): An archive given by `--image` was ignored
 - [unopened-source-passes](unopened-source-passes.md): A defect that Python logged to a file passed if it had not opened the source of some frame
 - [unpadded-layer-refused](unpadded-layer-refused.md): Unpadded layer refused
+- [unparsed-job-ends-worker](unparsed-job-ends-worker.md): A worker exited at a job that it couldn't read
+- [unprinted-report-passes](unprinted-report-passes.md): A report passed in a binary file or a mapped log
 - [unread-netlink-answers](unread-netlink-answers.md): Netlink kept every answer that nobody read
 - [unreadable-object-called-whole](unreadable-object-called-whole.md): An object that could never be read was called whole
 - [unreadable-shelf-never-retires](unreadable-shelf-never-retires.md): A shelf that could read no copy could not be retired
+- [unready-server-blamed-for-reads](unready-server-blamed-for-reads.md): A server with no `ready` is blamed for refusing to start
 - [unrecognised-report-passes](unrecognised-report-passes.md): A defect passed if a library caught it, printed it and went on
 - [unreported-defect-passes](unreported-defect-passes.md): A defect that a program kept to itself passed under a restart policy
 - [unseen-loss-untold](unseen-loss-untold.md): A sync succeeded after a loss that nobody had been told of
+- [unstarted-upgrade-passes](unstarted-upgrade-passes.md): A sweep passed an upgrade whose new version never ran
 - [unsupported-start-is-verdict](unsupported-start-is-verdict.md): An unsupported program that the scenario started gave a verdict, and no named error
 - [unswept-code](unswept-code.md): Generated code reached the real processor by a second entry to its page
 - [unused-archive-blamed](unused-archive-blamed.md): A client was blamed, by a guess, for a zipapp's traceback that it had logged
 - [unused-state-accessible](unused-state-accessible.md): A wild pointer into the shim's range crashed in most runs of a seed, but not in all
+- [unwaited-cat-fails-server](unwaited-cat-fails-server.md): The zombie of a `cat` failed a healthy server
 - [unwaited-grep-fails-server](unwaited-grep-fails-server.md): The zombie of a `grep` failed a healthy server
 - [unwaited-server-passes](unwaited-server-passes.md): Three failures that nobody read passed
 - [unwatched-log-passes](unwatched-log-passes.md): A log that nothing opened, or a silent SDK, let its check pass
+- [upgrade-blames-once-daemon](upgrade-blames-once-daemon.md): An upgrade blamed a daemon for its own `SIGKILL`
 - [upgrade-deafens-assertions](upgrade-deafens-assertions.md): After an upgrade, the SDK's assertions went unheard
 - [upgrade-never-set-up](upgrade-never-set-up.md): After an upgrade, `setup_complete` could not come
 - [upgrade-skips-daemons-ready](upgrade-skips-daemons-ready.md): An upgrade didn't wait for a server that daemonizes
 - [upgrade-strikes-in-quiet](upgrade-strikes-in-quiet.md): An upgrade took hosts down in the quiet period
+- [upgraded-hunt-loses-first-run](upgraded-hunt-loses-first-run.md): The first run of a hunt of 0.1.0 was never made again
+- [upgraded-journal-stays-skipped](upgraded-journal-stays-skipped.md): A journal that was skipped during an upgrade stayed missing
 - [uplink-drops-when-slowed](uplink-drops-when-slowed.md): A host dropped its own packets when its link slowed down
+- [user-timeout-cuts-healthy-connection](user-timeout-cuts-healthy-connection.md): TCP_USER_TIMEOUT ended connections that had lost nothing
 - [usr-link-escapes](usr-link-escapes.md): A listing could reach behind a link
 - [utf16-report-passes](utf16-report-passes.md): A report in UTF-16 was not heard
 - [variant-drops-settings](variant-drops-settings.md): A variant was another scenario than the run's
@@ -836,7 +955,9 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [whiteout-undoes-file](whiteout-undoes-file.md): Whiteout undoes file
 - [whole-sync-never-struck](whole-sync-never-struck.md): A fault that held up `sync` was said not to have struck
 - [whole-without-a-beginning](whole-without-a-beginning.md): A fleet was called whole while every run of a fork was lost
+- [wide-text-misread](wide-text-misread.md): A forbidden word in UTF-16 passed behind a narrow prefix
 - [wild-stores](wild-stores.md): A wild store into the shim's state left a wrong trace
+- [wipe-keeps-room](wipe-keeps-room.md): A wiped disk stayed full
 - [wipe-leaves-directories](wipe-leaves-directories.md): A wipe of `data/*` left the directories in `data`
 - [withheld-history-passes](withheld-history-passes.md): A checker passed without its history
 - [work-taken-for-spinning](work-taken-for-spinning.md): Loops that moved data by AIO or message queues were slowed
@@ -844,10 +965,14 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [worker-cache-shared](worker-cache-shared.md): A worker gave one store the files of another
 - [worker-has-copies-deleted](worker-has-copies-deleted.md): A worker's facts had all copies of a failing run deleted
 - [worker-keeps-old-files](worker-keeps-old-files.md): A worker stored runs of an old file in a store that had been emptied
+- [worker-misjudges-memory](worker-misjudges-memory.md): Workers kept room only for a sweep's mean run
 - [worker-orders-runs](worker-orders-runs.md): A worker could have seeds run that nobody ordered
 - [worker-spoils-finished-run](worker-spoils-finished-run.md): A worker's fact made a finished run unfetchable
 - [worker-starts-slowly-behind-a-cut](worker-starts-slowly-behind-a-cut.md): A worker that started while it was cut off from the elected keeper waited 7 s for a job
+- [working-relay-has-no-result](working-relay-has-no-result.md): A relay that worked between its polls could never pass
 - [wrapped-reports-unheard](wrapped-reports-unheard.md): Reports went unheard for what was around them
+- [wrapped-server-ignores-shutdown](wrapped-server-ignores-shutdown.md): A wrapped server that ignored its shutdown passed
+- [wrapper-drops-status](wrapper-drops-status.md): A script dropped its server's status
 - [wrapper-goes-past-defect](wrapper-goes-past-defect.md): A wrapper that went past its server's assertion hid it
 - [write-from-beyond-user-space](write-from-beyond-user-space.md): A write to `/dev/null` from beyond user space succeeded
 - [written-chaos-differs](written-chaos-differs.md): Chaos that was written out as faults gave another run
@@ -863,5 +988,6 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [yields-to-hung-node](yields-to-hung-node.md): A node went on standing aside for one whose disk hung
 - [zeros-stay-a-hole](zeros-stay-a-hole.md): A hole could stay a hole after a store of zeros
 - [zeros-take-time](zeros-take-time.md): Zeros in a stranger's store took any time to unpack
+- [zombie-files-differ](zombie-files-differ.md): Root could not open a zombie's `environ` or `auxv`
 - [zombie-kept-its-proc-files](zombie-kept-its-proc-files.md): A zombie's files in `/proc` still belonged to its user
 - [zstd-image-not-pulled](zstd-image-not-pulled.md): Zstd image not pulled

@@ -571,3 +571,18 @@ Seed 61 showed two mistakes in the check's new parts. It gave `--fork-at` with n
 **The rewritten `a_run_that_its_shelves_deny_is_lost_before_the_audit_records_that` is as strict.** It keeps each assertion about a reader. Of a submitter it demands `lost` where it took `unreachable`, and it now checks that only a submitter commits the loss.
 
 **Not run:** the other kinds; five nodes; a crowd of real workers, since the check asks for a mirror in their place; the deletion of mirrors; and P162 to P166.
+
+## Seed 8803, and four more faults
+
+The author of the fixes made these runs, on release builds with a quick shim, under a load of 80 to 220.
+
+| seed, seconds, nodes | faults | result |
+|---|---|---|
+| 8803, 420, 3 | all but the four new kinds, until 2,434 s; 39,200 runs asked for | The fleet was whole in time after every fault, at worst 168 s after one began. **P55:** [hidden shelves](bugs/full-keepers-hide-added-shelves.md), and [a full shelf's words](bugs/full-shelf-called-failing.md). **P44:** [a slow `collect`](bugs/collect-crawls-after-loss.md). It was stopped during its last round |
+| 71, 30, 3 | `keeper_skipped`, and the new `keeper_skipped_beside_backup`, `keeper_given_up`, `keeper_dead_disk` and `worker_two_hung_disks` | all held; 38 of 38 planted answers caught |
+| 72, 30, 3, with those three fixed | `shelf_lost`, `shelf_two_disks`, `shelf_full_disk`, `keeper_full_disk` | all held; 38 of 38 |
+
+Seed 8803 didn't repeat [its great loss](bugs/lost-runs-return-slowly.md): of its two shelves one came back with an old disk, so no run was shown as lost there. Its record has no plain runs, so the judge can't
+compare digests, nor excuse three fetches of lost runs. The rules that need no plain run took 7 s over its 91 MB. For that seed's order of faults, leave out the four new kinds with `--without`.
+
+**Not run:** seed 8803 to its end, or with the last fixes; five nodes; a shelf's dead disk, a lack of inodes and an upgrade, which only ordinary tests have.

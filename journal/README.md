@@ -15,6 +15,7 @@ To understand the design, begin with [catching calls](interception.md), [when ho
 - [Asking for files](inputs.md): how thousands of processes look up real files, and how each look-up is recorded.
 - [The linker's cache](linker-cache.md): why a run must not depend on libraries that it doesn't use.
 - [Parking loops that make no call](spins.md): proving that a spinning thread changes nothing.
+- [Threads that push each other out of their cycles](churn.md): telling a handover from idle contention.
 - [A loop that counts, in the JVM](preemption-points.md): preemption points, and the counting of fences that made them needless for Java.
 - [Counting work in software](counted-execution.md): the translator that gives computation a cost and lets threads race.
 - [Counting a host from where it must be counted](automatic-counting.md): one rule in place of naps, controls and trunk runs.
@@ -34,6 +35,7 @@ To understand the design, begin with [catching calls](interception.md), [when ho
 - [A file system for each host](files.md): all of the machine's files, at no cost for those that aren't used.
 - [What a power cut leaves](power-cuts.md): modelling ext4's journal and writeback, and faults of the disk.
 - [Spilling files to a real disk](spilling.md): writing more than fits in memory, and storing a kept file once.
+- [One account of a disk's room](room.md): what takes room, for writes, mappings and faults alike.
 - [What survives a reboot](reboots.md): why resetting the kernel piece by piece was not enough.
 - [Guests that order faults](orders.md): where an order is parsed, how it travels, upgrades, and a pytest that runs inside.
 - [One supervisor for each process](supervisor.md): carrying out faults that overlap, and knowing why a process died.
@@ -43,6 +45,7 @@ To understand the design, begin with [catching calls](interception.md), [when ho
 ## The network
 
 - [A target, an effect and a trigger](fault-targets.md): faults of one pair, connection or file, slow disks, new addresses and limits on memory.
+- [What a hold does to senders](holds.md): losing nothing, and delaying only the target.
 - [The world as one table](world.md): how every host knows every address, latency and network fault.
 - [Links that fill, and are shared](links.md): queues whose packets' times are fixed when they are queued.
 - [Multicast, NAT and other queues](multicast-and-nat.md): work between hosts, in a design that has only hosts.
@@ -82,6 +85,7 @@ To understand the design, begin with [catching calls](interception.md), [when ho
 - [Verdicts that fail closed](verdicts.md): the ways in which Tidelock once gave a false verdict.
 - [A contract, and no guesses](contract.md): judging ends by what the scenario allows.
 - [Text: one sieve](reports.md): how a host finds reports, signs and triggers without knowing a language.
+- [Matching every reading of a stream](every-reading.md): wide text with no guess at its encoding.
 - [Checking histories](history-check.md): the built-in check of linearizability.
 - [Transactions and queues](transactions.md): four levels of isolation from one search for cycles.
 - [Saying what was tested](coverage.md): faults, assertions, and line coverage from the translator.
@@ -89,6 +93,7 @@ To understand the design, begin with [catching calls](interception.md), [when ho
 - [The trace's format](trace-format.md): recording every event in a few bytes.
 - [Keeping stored runs readable](formats.md): numbered formats, and old events that are read by name.
 - [Shrinking](shrinking.md): making a failure small without turning it into another.
+- [What a shrunk scenario claims](shrunk-claims.md): sweeping one once its bug is fixed.
 - [Finding the moment at which a run went wrong](explaining.md): how `explain` spends its few runs.
 - [A debugger that can't disturb](debugging.md): gdb on a replay, forwards and backwards.
 - [A service has one life cycle](one-life-cycle.md): when a start ends, who gets a signal, and what becomes of the rest of its family.
@@ -136,6 +141,7 @@ To understand the design, begin with [catching calls](interception.md), [when ho
 - [Does a stranger's system run at the first try?](first-try.md): a trial of twenty systems.
 - [Starting from a Compose file](compose.md): the importer, and scenarios with no wrapper scripts.
 - [Kubernetes manifests and registries](kubernetes.md): a pod as a host, what is refused, and pulling with skopeo.
+- [Where a host differs from a container](container-guards.md): stopping by name at the moment at which it matters.
 - [A first reading](first-reading.md): whether a new reader can explain the code, and add a syscall to it.
 - [Names](names.md): replacing a private dialect with the field's words.
 - [The book](book.md): testing what the pages say.

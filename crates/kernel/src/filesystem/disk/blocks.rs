@@ -138,7 +138,14 @@ impl Blocks {
     ) -> Result<(), Errno> {
         let pages = page_down(bytes.start)..page_up(bytes.end);
         let Some(stored) = cache.written().filter(|_| !pages.is_empty()) else { return Ok(()) };
-        for pages in stored.take_stored_into(pages) {
+        let touched = stored.take_stored_into(pages);
+        // A store of zeros changes no byte of a hole, but the device must still give it a block.
+        for (blocks, kind) in touched.iter().flat_map(|pages| stored.blocks_in(pages.clone())) {
+            if kind == BlockKind::Written {
+                self.dirty.extend(self.extents.gaps(&blocks));
+            }
+        }
+        for pages in touched {
             self.submissions.on_dirtied(&pages);
             // Each pass skips the zeros of its first image.
             note_differences(kernel, cache, &mut self.image, pages.clone(), &mut self.dirty)?;

@@ -342,6 +342,12 @@ pub fn sync_submitted(kernel: &mut Kernel, submitted: &Submitted) {
     if kernel.filesystem.disk.is_none() {
         return;
     }
+    for inode in writeback::dirty_files(&kernel.filesystem) {
+        let _cannot_fail = blocks::edit(kernel, &inode, |_, _, cache| {
+            cache.written().into_iter().for_each(|stored| stored.writable.clear());
+            Ok(())
+        });
+    }
     if !submitted.has_waited() {
         writeback::write_all(kernel);
     }

@@ -13,7 +13,7 @@ The image has no large folios, which Linux 6.1 lacks too. It showed one thing th
 | Does metadata take room? | Charge directories and extent trees, as ext4 does; or charge none | None, since a host may write all of its `disk_size`. What would take a block on ext4 still needs one to be free |
 | Does freeing an installed block give room? | Yes, as on a real disk; or no | No. `disk_size` is the room for what the host writes, and a host is installed with the whole machine |
 | What does a store into a hole do on a full disk? | Stop the run by name; or raise `SIGBUS` | `SIGBUS`, since that is the death which a test with a small disk is meant to find, and a program may handle it |
-| Is that death excused under `disk_full`? | Like an exit that names the error; or only by `allow` | Only by `allow`. The program didn't choose it |
+| Is that death excused under `disk_full`? | Like an exit that names the error; or only by `allow` | Like such an exit. We first asked for `allow`, which [blamed LMDB for the fault](bugs/injected-sigbus-fails-run.md) |
 
 A store is admitted where the kernel is out of reach, so the faults in force are copied before each step of the process.
 

@@ -189,6 +189,23 @@ fn disk_errors_stop_lmdb_but_do_no_harm() {
     assert_only_stopped(under_chaos("", 2, LMDB));
 }
 
+/// With `MDB_WRITEMAP` a full disk is a `SIGBUS`, which the guest's handler names before it exits.
+#[test]
+fn a_full_disk_stops_lmdb_with_a_writable_map_but_does_no_harm() {
+    let bench = Bench::default();
+    bench.compile("programs/databases.c", &["-lsqlite3", "-llmdb"]);
+    let scenario = "general: { stop_time: 12ms }
+hosts: { db: { processes: [{ path: ./databases, args: lmdb writemap, expected_final_state: running }] } }
+faults: [{ do: disk_full, on_output: '^committed 1$', for: 5ms }]";
+    bench.run(scenario, "run", "").expect(0);
+    let mut tally = Tally::default();
+    tally.count(&bench.tidelock("trace output run --json").expect(0).stdout);
+    assert!(
+        tally.breakages == ["Bus error"] && tally.losses == 0 && tally.commits > 9,
+        "{tally:?}"
+    );
+}
+
 /// One process gives up on a failed sync, and the next recovers the log from the cache and appends to
 /// it. After a reboot the log ends at the frames that the disk lacks. So it does on Linux with ext4.
 #[test]

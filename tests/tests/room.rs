@@ -79,9 +79,30 @@ mmap.mmap(file, 0).write(bytes(2 << 20))",
         scenario("9 MiB", PYTHON, &format!("{{ do: disk_full, at: 1s, for: 5s, files: {files} }}"))
     };
     bench.run(&struck("/data/old"), "spared", "").expect(0);
-    bench.run(&struck("/data"), "struck", "").expect(1).says("SIGBUS").says("after: disk_error");
-    let allow = "host_option_defaults: { allow: [{ signal: SIGBUS, after: disk_error }] }";
-    bench.run(&(struck("/data") + allow), "allowed", "").expect(0);
+    bench.run(&struck("/data"), "struck", "").expect(0).says("killed by signal 7");
+    let still_full = struck("/data").replace("9 MiB", "1 MiB");
+    bench.run(&still_full, "both", "").expect(1).says("SIGBUS").says("ends alike without that");
+}
+
+#[test]
+fn zeros_that_were_stored_and_synced_keep_their_blocks() {
+    for sync in ["pages.flush()", "os.fsync(file)", "os.sync()"] {
+        let bench = with_python(&format!(
+            "file = os.open('/data/old', os.O_RDWR)
+print(os.fstat(file).st_blocks // 8)
+os.ftruncate(file, 3 << 20)
+pages = mmap.mmap(file, 0)
+for page in [600, 602, 700]:
+    pages[page << 12] = 0
+    {sync}
+time.sleep(99)"
+        ));
+        let process = format!("{PYTHON}, expected_final_state: running");
+        bench
+            .run(&scenario("9 MiB", &process, "{ do: crash, at: 1s, for: 1s }"), "run", "")
+            .expect(0);
+        assert_eq!(bench.output("run", "db", "stdout"), "512\n515\n", "{sync}");
+    }
 }
 
 #[test]

@@ -229,10 +229,8 @@ fn check(entry: &Located<Allow>) -> Result<()> {
         )
     } else if says.is_some() && report.is_some() {
         ("`says` goes with `exit` or `signal`", "put that text in `report`")
-    } else if after.is_some()
-        && signal.is_some_and(|signal| ![Signal::ABORT, Signal::BUS].contains(&signal))
-    {
-        ("only an exit, `SIGABRT` or a full disk's `SIGBUS` counts as giving up", "remove `after`")
+    } else if after.is_some() && signal.is_some_and(|signal| signal != Signal::ABORT) {
+        ("only an exit or `SIGABRT` counts as giving up", "remove `after`")
     } else {
         return Ok(());
     };

@@ -112,6 +112,8 @@ pub struct End {
     pub sees_no_room: bool,
     /// It gives up before it is ready, and only reads have failed.
     pub refuses_to_start: bool,
+    /// It gives up by the `SIGBUS` that a fault of the disk has raised, in it or in a descendant.
+    pub is_bus_error: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -261,8 +263,8 @@ impl HostSummary {
             if is_noted { self.members.get(&id).cloned() } else { self.members.remove(&id) };
         let Member { program, planned } =
             member.unwrap_or_else(|| Member { program: "process".into(), planned: None });
-        let excuse = has(Action::EndedByFault).then_some(Excuse::Fault);
-        let excuse = excuse.or(has(Action::GaveUp).then_some(Excuse::GaveUp));
+        let excuse = has(Action::GaveUp).then_some(Excuse::GaveUp);
+        let excuse = excuse.or(has(Action::EndedByFault).then_some(Excuse::Fault));
         let (is_restarted, is_daemon) = (has(Action::WillRestart), has(Action::FailsUnseen));
         let usual = Instant::from_nanos(at.as_nanos().saturating_sub(LAST_WORDS_SPAN.as_nanos()));
         let last_second = remarks.iter().fold(usual, |began, remark| match *remark {
@@ -285,6 +287,7 @@ impl HostSummary {
             breaks_budget: has(Action::BreaksBudget),
             sees_no_room: has(Action::SeesNoRoom),
             refuses_to_start: has(Action::RefusesToStart),
+            is_bus_error: has(Action::GaveUp) && has(Action::EndedByFault),
         };
         if let Some(process) = self.living(id) {
             process.end = Some(end);

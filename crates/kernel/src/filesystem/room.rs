@@ -82,10 +82,14 @@ impl Supply {
         }
     }
 
+    /// Returns whether a fault leaves `file` no room.
+    pub fn is_struck(&self, file: &Dentry) -> bool {
+        self.full_files.iter().any(|(files, patterns)| faults::is_named(file, *files, patterns))
+    }
+
     fn free_bytes(&self, file: &Dentry) -> u64 {
-        let mut full = self.full_files.iter();
         match file.volume {
-            _ if full.any(|(files, patterns)| faults::is_named(file, *files, patterns)) => 0,
+            _ if self.is_struck(file) => 0,
             Volume::Disk => self.disk.free_bytes(),
             _ => self.memory.free_bytes(),
         }

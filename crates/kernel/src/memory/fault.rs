@@ -14,6 +14,8 @@ pub enum Fault {
     /// The instruction will work now.
     Resolved,
     Signal(Exception),
+    /// A `disk_full` fault has refused the page its block.
+    Injected(Exception),
 }
 
 pub fn examine_fault(kernel: &mut Kernel, exception: Exception) -> Fault {
@@ -26,12 +28,22 @@ pub fn examine_fault(kernel: &mut Kernel, exception: Exception) -> Fault {
         _ => Protection::READ,
     };
     let (supply, page) = (Supply::now(kernel), page_down(exception.address));
+    let raising = |signal: u32, code: u32| Exception {
+        signal: signal as i32,
+        code: code as i32,
+        ..exception
+    };
     let (signal, code) = match kernel.spaces.memory_here().at(exception.address) {
         Some((pages, mapping))
             if mapping.protection.in_effect().contains(access)
                 && (page >= mapping.end_of_source(pages)
                     || mapping.lacks_room(&supply, &(page..page + PAGE_BYTES), access)) =>
         {
+            let is_injected = page < mapping.end_of_source(pages)
+                && mapping.dentry().is_some_and(|file| supply.is_struck(file));
+            if is_injected {
+                return Fault::Injected(raising(SIGBUS, BUS_ADRERR));
+            }
             (SIGBUS, BUS_ADRERR)
         }
         Some(_) => (SIGSEGV, SEGV_ACCERR),
@@ -40,5 +52,5 @@ pub fn examine_fault(kernel: &mut Kernel, exception: Exception) -> Fault {
             None => (SIGSEGV, SEGV_MAPERR),
         },
     };
-    Fault::Signal(Exception { signal: signal as i32, code: code as i32, ..exception })
+    Fault::Signal(raising(signal, code))
 }

@@ -140,7 +140,12 @@ impl Kernel {
             None => {
                 self.scheduler.charge(CALL_COST, None, self.now, &mut self.recorder);
                 match memory::examine_fault(self, exception) {
-                    Fault::Signal(exception) => signal::raise_exception(self, &exception),
+                    ref fault @ (Fault::Signal(exception) | Fault::Injected(exception)) => {
+                        if exception.signal == i32::from(signal::Signal::SIGBUS.number()) {
+                            supervisor::note_bus_error(self, matches!(fault, Fault::Injected(_)));
+                        }
+                        signal::raise_exception(self, &exception);
+                    }
                     Fault::Resolved => self.debugger.retrying = Some((self.tid(), registers.rip)),
                 }
                 self.settle_network();

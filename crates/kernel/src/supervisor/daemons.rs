@@ -66,7 +66,7 @@ impl FailedChild {
 pub fn on_exit(kernel: &mut Kernel, exit @ Exit { place, pid, status, is_struck, .. }: Exit) {
     if !is_struck && fails_unseen(kernel, exit) {
         lose_daemon(kernel, place, pid);
-        if recent_disk_error(kernel, place, status).is_none() {
+        if recent_disk_error(kernel, place, pid, status).is_none() {
             report_failure(kernel, pid, status);
         }
     } else if !is_struck && fails_behind_script(kernel, exit) {
@@ -145,7 +145,7 @@ fn note_failed_child(kernel: &mut Kernel, place: u32, pid: Pid, status: Status) 
         last_second: view(kernel, place).0.start.holds.last_second_began(at),
         is_discarded: kernel.process_of(parent).signals.wants_no_zombies(),
         has_found_nothing: has_found_nothing(kernel, place, pid, status),
-        may_end_run: recent_disk_error(kernel, place, status).is_none()
+        may_end_run: recent_disk_error(kernel, place, pid, status).is_none()
             && !may_be_allowed(kernel, pid, status),
         was_failure: is_daemons_failure(kernel, place, pid, status, at),
     };

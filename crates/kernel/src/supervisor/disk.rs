@@ -55,8 +55,7 @@ fn harm_of_call(kernel: &mut Kernel) -> Harm {
             | linux::__NR_preadv
             | linux::__NR_preadv2,
         ) => Harm::FailedRead,
-        Some(_) => Harm::FailedChange,
-        None => Harm::FailedStore,
+        _ => Harm::FailedChange,
     }
 }
 

@@ -4,6 +4,7 @@
 use tidelock_protocol::record::{Action, Status};
 use tidelock_protocol::world::lifecycle::GRACE_AFTER_DISK_ERROR;
 
+use super::bus_errors::{self, ends_of_bus_error};
 use super::service::{self, record, service, view};
 use super::{barrier, daemons, readiness, sequel, state};
 use crate::prelude::*;
@@ -20,14 +21,12 @@ pub struct DiskError {
     pub harm: Harm,
 }
 
-/// What an error of the disk has done, the least first. Only the last two can have left anything half written.
+/// What an error of the disk has done, the least first. Only the last can have left anything half written.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Harm {
     SawNoRoom,
     FailedRead,
     FailedChange,
-    /// A store into a mapping has raised `SIGBUS`.
-    FailedStore,
 }
 
 /// The power fails while `pid` lives.
@@ -61,7 +60,7 @@ impl Exit {
             (strike.told.contains(&pid) || leads && strike.is_relayed)
                 && strike.explains(status, kernel.now)
         });
-        let gives_up = recent_disk_error(kernel, place, status)
+        let gives_up = recent_disk_error(kernel, place, pid, status)
             .filter(|_| !is_struck && (status.is_crash() || leads && !plan.expects(status)));
         Self { place, pid, status, leads, is_struck, gives_up }
     }
@@ -77,7 +76,9 @@ pub fn on_exit(kernel: &mut Kernel, pid: Pid, status: Status) {
             return super::orders::tasks::on_visitor_exit(kernel, pid, status);
         }
         Owner::Probe(first) => {
-            if status.is_crash() {
+            if ends_of_bus_error(kernel, place, pid, status) {
+                record(kernel, place, Some(pid), Action::EndedByFault);
+            } else if status.is_crash() {
                 report_failure(kernel, pid, status);
             }
             if pid == first {
@@ -94,6 +95,7 @@ pub fn on_exit(kernel: &mut Kernel, pid: Pid, status: Status) {
             start.strikes.iter_mut().for_each(|strike| _ = strike.told.remove(&pid));
         }
     }
+    bus_errors::on_exit(kernel, place, pid, status);
     state::settle(kernel, place);
     service::report_if_done(kernel, place);
     let own = view(kernel, place).0;
@@ -109,7 +111,7 @@ fn account_for(kernel: &mut Kernel, exit @ Exit { place, pid, status, .. }: Exit
         return report_failure(kernel, pid, status);
     }
     // A daemon may give up before its launcher has exited.
-    let lost_to = recent_disk_error(kernel, place, status).filter(|_| !exit.leads);
+    let lost_to = recent_disk_error(kernel, place, pid, status).filter(|_| !exit.leads);
     let start = &mut service(kernel, place).start;
     start.lost_child_to = lost_to.or(start.lost_child_to);
     let (own, plan) = view(kernel, place);
@@ -121,7 +123,9 @@ fn account_for(kernel: &mut Kernel, exit @ Exit { place, pid, status, .. }: Exit
     } else if exit.gives_up.is_some() || lost_to.is_some() && matches!(status, Status::Exited(1..))
     {
         record(kernel, place, Some(pid), Action::GaveUp);
-        if let Some(action) = harmless_reason(kernel, exit) {
+        if ends_of_bus_error(kernel, place, pid, status) {
+            record(kernel, place, Some(pid), Action::EndedByFault);
+        } else if let Some(action) = harmless_reason(kernel, exit) {
             record(kernel, place, Some(pid), action);
         }
     } else if is_wrong {
@@ -146,11 +150,16 @@ fn harmless_reason(kernel: &Kernel, Exit { place, status, .. }: Exit) -> Option<
 }
 
 /// The error that an end with this status may answer. To exit or abort does, and `SIGSEGV` doesn't.
-pub fn recent_disk_error(kernel: &Kernel, place: u32, status: Status) -> Option<DiskError> {
+pub fn recent_disk_error(
+    kernel: &Kernel,
+    place: u32,
+    pid: Pid,
+    status: Status,
+) -> Option<DiskError> {
     let error = view(kernel, place).0.start.disk_error?;
     let is_answer = matches!(status, Status::Exited(_))
         || status == Status::Signalled(Signal::SIGABRT.number())
-        || status == Status::Signalled(Signal::SIGBUS.number()) && error.harm == Harm::FailedStore;
+        || ends_of_bus_error(kernel, place, pid, status);
     (is_answer && kernel.now <= error.at + GRACE_AFTER_DISK_ERROR).then_some(error)
 }
 

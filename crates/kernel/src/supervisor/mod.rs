@@ -12,6 +12,7 @@
 mod absence;
 mod amendments;
 pub mod barrier;
+mod bus_errors;
 mod calm;
 mod container;
 mod daemons;
@@ -42,6 +43,7 @@ use tidelock_protocol::world::HostPlan;
 use tidelock_protocol::world::strike::Strike;
 
 pub use self::amendments::amend_plan;
+pub use self::bus_errors::note_bus_error;
 pub use self::daemons::judge_zombies;
 pub use self::disk::{disk_faults, note_disk_error, note_disk_wait};
 pub use self::ending::{on_exit, on_power_cut};

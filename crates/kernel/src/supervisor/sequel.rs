@@ -102,7 +102,7 @@ fn end_by_itself(kernel: &mut Kernel, Exit { place, pid, status, .. }: Exit) {
     // A launcher that has lost its daemon makes the same calls as a step that has put up with a failure.
     let error = match is_main {
         true => own.start.lost_child_to.filter(|_| its_outcome == Outcome::Expected),
-        false => recent_disk_error(kernel, place, status),
+        false => recent_disk_error(kernel, place, pid, status),
     };
     if let Some(error) = error.filter(|_| !runs_once) {
         return end_start(kernel, place, Reason::Disk(error), Some(pid));

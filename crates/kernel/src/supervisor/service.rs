@@ -74,6 +74,8 @@ pub struct Start {
     pub disk_error: Option<DiskError>,
     /// The same, if a descendant has ended soon after it.
     pub lost_child_to: Option<DiskError>,
+    /// Those that a fault's `SIGBUS` has reached, probes included.
+    pub bus_errors: BTreeMap<Pid, super::bus_errors::BusError>,
     /// What the leader, or the last of these to end, has left. A job that one has cast off since is none.
     pub daemons: Vec<Pid>,
 }

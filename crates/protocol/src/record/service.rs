@@ -19,6 +19,7 @@ pub enum Action {
     /// The process, whose end is recorded next, ends because of a fault.
     EndedByFault,
     /// The process, whose end is recorded next, ends soon after an error from a fault of the disk.
+    /// With [`Self::EndedByFault`] too, it ends of the `SIGBUS` which that fault has raised.
     GaveUp,
     /// The process, whose end is recorded next, is to be started again by its restart policy.
     WillRestart,

@@ -9,10 +9,10 @@ use std::collections::BTreeMap;
 use std::sync::LazyLock;
 
 use regex::Regex;
-use tidelock_protocol::HostId;
 use tidelock_protocol::record::Status;
 use tidelock_protocol::world::lifecycle::GRACE_AFTER_DISK_ERROR;
 use tidelock_protocol::world::{HostPlan, ProcessPlan};
+use tidelock_protocol::{HostId, Instant};
 use tidelock_scenario::{Allowance, EndFacts, ReportFacts};
 use tidelock_trace::summary::{End, Excuse};
 use tidelock_trace::{Draft, HostSummary};
@@ -31,6 +31,12 @@ const DISK_ERRORS: &str = concat!(
     r"|short write|input/output error|i/o error|\bE(NOSPC|IO)\b|\b(errno|os error)\W{1,3}(5|28)\b",
 );
 static DISK_ERROR: LazyLock<Regex> = LazyLock::new(|| Regex::new(DISK_ERRORS).expect("valid"));
+
+/// How shells, crash handlers, Go and Java name `SIGBUS`.
+const BUS_ERRORS: &str = concat!(
+    r"(?i)SIGBUS|bus error|\bsignal\W{1,3}7\b|Sanitizer: BUS|unsafe memory access",
+    r"|fatal error: (fault|unexpected signal)|unexpected fault address",
+);
 
 /// Words of the panics with which Go's runtime reports a mistake.
 const RUNTIME_PANICS: [&str; 5] =
@@ -112,12 +118,12 @@ impl Contract<'_> {
             let held_up = conduct.transcript.held_up(ending.id, ending.end);
             let names_error = || {
                 cause::fatal_message(last_words, ending.id, ending.end, held_up, &DISK_ERROR)
-                    .any(names_disk_error)
+                    .any(|line| conduct.names_error(line, ending.place, ending.end.at))
             };
             let objection = match (ending.follows_disk_error(), gives_up(&ending)) {
                 (false, _) => Objection::NotAllowed,
                 (true, false) => Objection::Unprovoked,
-                _ if names_error() => continue,
+                _ if ending.end.is_bus_error || names_error() => continue,
                 _ if is_permitted(&|entry| entry.permits_end(&facts)) => continue,
                 _ if ending.end.sees_no_room || ending.end.refuses_to_start => continue,
                 _ => Objection::ErrorUnnamed,
@@ -138,8 +144,11 @@ impl Contract<'_> {
                 next_ends.any(|end| gives_up(end) && (end.is_judged() || end.id == report.process));
             let (programs, text) = (conduct.programs_of(report), with_place(report));
             let facts = ReportFacts { programs, text: &text, follows_disk_error };
-            let is_excused =
-                is_expected || is_refusal || follows_disk_error && names_disk_error(&report.line);
+            let is_excused = is_expected
+                || is_refusal
+                || conduct.tells_of_bus_error(report)
+                || follows_disk_error
+                    && conduct.names_error(&report.line, report.planned, report.at);
             if !is_excused && !is_permitted(&|entry| entry.permits_report(&facts)) {
                 bad_reports.push(BadReport::new(report, &facts));
             }
@@ -290,6 +299,27 @@ impl<'a> Conduct<'a> {
         [report.program.as_str()].into_iter().chain(started_as).collect()
     }
 
+    /// Whether `line` names an error that a fault of the disk may have given the service at `place` by then.
+    fn names_error(&self, line: &str, place: Option<u32>, at: Instant) -> bool {
+        let is_recent_bus_error = |&Ending { place: other, end, .. }: &Ending<'_>| {
+            other == place
+                && end.is_bus_error
+                && (end.at..=end.at + GRACE_AFTER_DISK_ERROR).contains(&at)
+        };
+        names_disk_error(line)
+            || names_bus_error(line) && self.endings.iter().any(is_recent_bus_error)
+    }
+
+    /// Whether `report` is a crash handler's account of a fault's `SIGBUS`, which it may name only in a later line.
+    fn tells_of_bus_error(&self, report: &Report) -> bool {
+        self.ends_soon_after(report).filter(|ending| ending.end.is_bus_error).any(|ending| {
+            let words = self.transcript.last_words(ending.id, ending.end).iter();
+            let mut later =
+                words.filter(|said| ending.id == report.process && report.at <= said.at);
+            names_bus_error(&report.line) || later.any(|said| names_bus_error(&said.text))
+        })
+    }
+
     /// The ends in its writer's service among whose last words `report` is.
     fn ends_soon_after(&self, report: &Report) -> impl Iterator<Item = &Ending<'a>> + Clone {
         let later =
@@ -301,6 +331,11 @@ impl<'a> Conduct<'a> {
 
 fn names_disk_error(line: &str) -> bool {
     DISK_ERROR.is_match(line)
+}
+
+fn names_bus_error(line: &str) -> bool {
+    static NAMES: LazyLock<Regex> = LazyLock::new(|| Regex::new(BUS_ERRORS).expect("valid"));
+    NAMES.is_match(line)
 }
 
 /// Whether a Go program has called `panic` itself, which is how many of them give up.

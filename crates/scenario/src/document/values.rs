@@ -83,7 +83,6 @@ const SIGNAL_NAMES: [&str; 31] = [
 
 impl Signal {
     pub const ABORT: Self = Self(6);
-    pub const BUS: Self = Self(7);
     pub const KILL: Self = Self(9);
     pub const TERM: Self = Self(15);
     pub const TERMINATE: Self = Self(15);

@@ -200,3 +200,40 @@ faults: [{{ do: slow_disk, at: 0s, latency: 1s }}, {{ do: crash, at: 2s, for: 1s
     bench.run(&scenario, "run", "").expect(0);
     assert!((0..60).any(|host| bench.output("run", &format!("db{host}"), "stdout") == "early\n"));
 }
+
+#[test]
+fn a_sync_that_fails_loses_nothing_that_was_written_while_it_waited() {
+    let bench = Bench::default();
+    let program = "import os, threading, time
+file = os.open('log', os.O_CREAT | os.O_RDWR)
+if time.time() % 60 > 4:
+    print([os.pread(file, 1, page << 12)[0] for page in range(3)])
+    exit()
+os.pwrite(file, bytes([1]) * 8192, 0)
+threading.Timer(0.3, os.pwrite, [file, bytes([2]) * 8192, 4096]).start()
+try:
+    os.fsync(file)
+except OSError:
+    os.fsync(file)
+time.sleep(99)";
+    bench.write("log.py", program);
+    let scenario = "general: { stop_time: 9s }
+hosts: { db: { processes: [{ path: python3, args: -IB /scenario/log.py }] } }
+faults:
+  - { do: slow_disk, at: 0s, latency: 1s }
+  - { do: failed_sync, at: 0s, for: 1500ms }
+  - { do: crash, at: 4s, for: 1s }";
+    bench.run(scenario, "run", "").expect(0);
+    assert_eq!(bench.output("run", "db", "stdout"), "[0, 2, 2]\n");
+}
+
+#[test]
+fn a_write_that_waits_for_the_disk_cannot_be_cancelled() {
+    let bench = Bench::with_program("ring_canceller");
+    let scenario = "general: { stop_time: 9s }
+hosts: { db: { processes: [{ path: ./ring_canceller }] } }
+faults: [{ do: slow_disk, at: 0s, latency: 1s }]";
+    bench.run(scenario, "run", "").expect(0);
+    let expected = "request: 1=4 2=EALREADY\ntimeout: 1=4 2=EALREADY\ncall: 1=4\n";
+    assert_eq!(bench.output("run", "db", "stdout"), expected.repeat(2));
+}

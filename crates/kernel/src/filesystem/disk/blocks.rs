@@ -34,7 +34,7 @@ pub struct Blocks {
     is_cache_stale: bool,
     /// What the present [`edit`] has to tell the journal.
     changes: Vec<FileSnapshot>,
-    /// They are forgotten when pages are freed or lost, and their syncs then write all that is dirty.
+    /// They are forgotten when pages are freed, and their syncs then write all that is dirty.
     submissions: Submissions,
 }
 
@@ -235,14 +235,34 @@ impl Blocks {
         cache: &mut Image,
         bytes: Range<u64>,
     ) -> Result<(), Errno> {
-        self.submissions = Submissions::default();
-        for pages in self.dirty_within(bytes) {
+        for pages in self.take_submitted(kernel, cache, bytes)? {
+            self.submissions.on_written(&pages);
             self.extend(kernel, pages.end.min(cache.size()))?;
             self.dirty.remove(pages.clone());
             cache.lost().into_iter().for_each(|lost| lost.insert(pages.clone()));
             self.is_cache_stale = true;
         }
         Ok(())
+    }
+
+    /// Returns the dirty pages within `bytes`, but for those that have changed while the caller's sync waited.
+    fn take_submitted(
+        &mut self,
+        kernel: &mut Kernel,
+        cache: &mut Image,
+        bytes: Range<u64>,
+    ) -> Result<RangeSet<u64>, Errno> {
+        let mut submitted = RangeSet::from_iter(self.dirty_within(bytes));
+        let Some(due) = self.submissions.due() else { return Ok(submitted) };
+        let Submission { pages, image, .. } = &mut *due.borrow_mut();
+        let (pages, mut changed) = (core::mem::take(pages), RangeSet::new());
+        for run in submitted.iter() {
+            changed.extend(pages.gaps(run));
+            note_differences(kernel, cache, image, run.clone(), &mut changed)?;
+            note_differences(kernel, image, cache, run.clone(), &mut changed)?;
+        }
+        changed.into_iter().for_each(|run| submitted.remove(run));
+        Ok(submitted)
     }
 
     /// What lies beyond the size on the device reads as zeros.

@@ -58,6 +58,11 @@ pub fn are_possible(kernel: &mut Kernel) -> bool {
     kernel.filesystem.device_channel.is_some()
 }
 
+/// Returns what the calls wait on that the device holds up, if any may.
+pub fn channel(kernel: &Kernel) -> Option<Channel> {
+    kernel.filesystem.device_channel
+}
+
 #[inline]
 fn wait(kernel: &mut Kernel, request: Request) -> Result<Submitted> {
     if are_possible(kernel) { wait_for_faults(kernel, request) } else { Ok(Submitted::default()) }

@@ -66,9 +66,13 @@ impl Submissions {
         self.all().for_each(|submission| submission.borrow_mut().pages.remove(pages.clone()));
     }
 
+    pub fn due(&self) -> Option<Rc<RefCell<Submission>>> {
+        self.all().find(|submission| submission.borrow().is_due)
+    }
+
     /// Takes out the one that is due, and those that are newer.
     pub fn split_at_due(&mut self) -> Option<(Rc<RefCell<Submission>>, Self)> {
-        let due = self.all().find(|submission| submission.borrow().is_due)?;
+        let due = self.due()?;
         let place = self.0.iter().position(|other| other.ptr_eq(&Rc::downgrade(&due)))?;
         let newer = self.0.split_off(place + 1);
         self.0.pop();

@@ -1,12 +1,15 @@
 //! Finding requests to cancel. Only those that wait can be found: not the later members of a chain.
+//! One that waits for the disk is found, but goes on.
 
 use tidelock_protocol::io_uring::Opcode;
 
-use super::abi::{Sqe, require};
+use super::abi::{Setup, Sqe, require};
 use super::request::{Action, Completion, Request, RequestId};
 use super::ring::Ring;
+use crate::filesystem::disk::delays;
 use crate::prelude::*;
 use crate::syscall::allow_only;
+use crate::time::Deadline;
 
 // `IORING_ASYNC_CANCEL_*`.
 const ALL: u32 = 1;
@@ -52,8 +55,45 @@ impl Ring {
         found.map(|request| request.id).ok_or(Errno::ENOENT)
     }
 
-    /// Returns how many it has cancelled if all that match were meant, and else zero or `ENOENT`.
-    pub fn cancel(&self, kernel: &mut Kernel, criteria: Criteria) -> SyscallResult {
+    /// Returns how many it has cancelled if all that match were meant, and else zero, `ENOENT` or `EALREADY`.
+    fn cancel(&self, kernel: &mut Kernel, criteria: Criteria) -> SyscallResult {
+        let (count, on_device) = self.cancel_what_can_be(kernel, criteria)?;
+        if count == 0 && !on_device.is_empty() { Err(Errno::EALREADY.into()) } else { Ok(count) }
+    }
+
+    /// The same, but it waits for the requests that go on.
+    pub fn cancel_and_wait(
+        &self,
+        kernel: &mut Kernel,
+        criteria: Criteria,
+        deadline: Deadline,
+    ) -> SyscallResult {
+        let begin = |kernel: &mut Kernel| self.cancel_what_can_be(kernel, criteria);
+        kernel.with_state(begin, |kernel, (count, on_device)| {
+            if on_device.is_empty() {
+                return Ok(*count);
+            }
+            if self.flags.contains(Setup::DEFER_TASKRUN) {
+                self.run_deferred_work(kernel);
+            }
+            if !on_device.iter().any(|&id| self.requests.borrow().is_on_device(kernel, id)) {
+                return Ok(0);
+            }
+            if deadline.has_passed(kernel) {
+                return Err(Errno::ETIME.into());
+            }
+            kernel.wait_on(self.channel, Events::IN);
+            delays::channel(kernel).inspect(|&device| kernel.wait_on(device, Events::OUT));
+            Err(deadline.block(kernel, Interruption::Fails))
+        })
+    }
+
+    /// Returns the count to report, and the matching requests that go on.
+    fn cancel_what_can_be(
+        &self,
+        kernel: &mut Kernel,
+        criteria: Criteria,
+    ) -> Result<(u64, Vec<RequestId>)> {
         let Criteria { flags, user_data, fd, opcode } = criteria;
         let is_fixed = flags & FD_FIXED != 0;
         let file = (flags & FD != 0).then(|| self.file_at(kernel, fd, is_fixed)).transpose()?;
@@ -74,7 +114,10 @@ impl Ring {
         if !is_for_all {
             found = vec![*found.last().ok_or(Errno::ENOENT)?];
         }
+        let count = if is_for_all { found.len() as u64 } else { 0 };
+        let on_device =
+            found.extract_if(.., |id| self.requests.borrow().is_on_device(kernel, *id)).collect();
         found.iter().rev().for_each(|&id| self.decide(kernel, id, Errno::ECANCELED.into()));
-        Ok(if is_for_all { found.len() as u64 } else { 0 })
+        Ok((count, on_device))
     }
 }

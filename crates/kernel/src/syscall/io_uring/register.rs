@@ -9,6 +9,7 @@ use super::operations;
 use super::ring::{Notifier, Ring};
 use crate::file::EventFd;
 use crate::prelude::*;
+use crate::time::{Deadline, Timespec};
 
 const REGISTER_BUFFERS: u32 = 0;
 const UNREGISTER_BUFFERS: u32 = 1;
@@ -94,7 +95,7 @@ struct SyncCancel {
     user_data: u64,
     fd: i32,
     flags: u32,
-    timeout: [u64; 2],
+    timeout: [i64; 2],
     opcode: u8,
     padding: [u8; 31],
 }
@@ -304,9 +305,15 @@ fn unregister_ring(kernel: &mut Kernel, at: UserPtr<Update>) -> Result<()> {
     Ok(())
 }
 
-/// No request is ever in the middle of an attempt, so this never has to wait.
 fn cancel(kernel: &mut Kernel, ring: &Ring, at: UserPtr<SyncCancel>) -> SyscallResult {
-    let SyncCancel { user_data, fd, flags, opcode, padding, .. } = kernel.user.read(at)?;
+    let SyncCancel { user_data, fd, flags, timeout, opcode, padding } = kernel.user.read(at)?;
     require(padding == [0; 31])?;
-    ring.cancel(kernel, Criteria { flags, user_data, fd, opcode }.checked()?)
+    let deadline = kernel.call_deadline(|kernel| match timeout {
+        [-1, -1] => Ok(Deadline::NEVER),
+        [seconds, nanoseconds] => Ok(Deadline::after(
+            kernel,
+            Timespec { seconds, nanoseconds }.span().unwrap_or_default(),
+        )),
+    })?;
+    ring.cancel_and_wait(kernel, Criteria { flags, user_data, fd, opcode }.checked()?, deadline)
 }

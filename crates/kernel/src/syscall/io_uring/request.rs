@@ -8,6 +8,7 @@ use super::buffers::Pinned;
 use super::line::Line;
 use super::ring::{Ring, Tag};
 use crate::file::{Object, TimerFd};
+use crate::filesystem::disk::delays;
 use crate::prelude::*;
 use crate::task::Credentials;
 use crate::time::Clock;
@@ -310,6 +311,13 @@ impl Requests {
 
     pub fn get_mut(&mut self, id: RequestId) -> Option<&mut Request> {
         self.entries.get_mut(&id).map(|entry| &mut entry.request)
+    }
+
+    /// Returns whether the request waits for a slow or hung disk, from which nothing can call it back.
+    pub fn is_on_device(&self, kernel: &Kernel, id: RequestId) -> bool {
+        let mut wanted =
+            self.entries.get(&id).into_iter().flat_map(|entry| entry.call.detached.wanted().0);
+        wanted.any(|&(channel, _)| Some(channel) == delays::channel(kernel))
     }
 
     /// The references that [`Entry::release`] would give up.

@@ -77,6 +77,12 @@ pub fn add_linked(kernel: &mut Kernel, sqe: &Sqe) -> Result<Action> {
     let span = read_timeout(kernel, sqe)?;
     Ok(Box::new(move |kernel, ring, request| {
         request.await_timeout(kernel, span)?;
+        if request
+            .limits
+            .is_some_and(|limited| ring.requests.borrow().is_on_device(kernel, limited))
+        {
+            return Ok(Completion::from(Errno::EALREADY).failed_if(false));
+        }
         request.limits.inspect(|&limited| ring.decide(kernel, limited, Errno::ECANCELED.into()));
         Ok(Completion::from(Errno::ETIME).failed_if(false))
     }))

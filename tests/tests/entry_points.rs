@@ -149,3 +149,14 @@ fn an_upgrade_has_struck_only_once_its_new_version_is_ready() {
         assert_eq!(strikes(script), has_struck, "{at}");
     }
 }
+
+#[test]
+fn an_upgrade_has_not_struck_if_a_shutdown_keeps_its_version_from_running() {
+    let text = "trap 'sleep 9; exit 0' TERM; echo up; sleep 1d & wait";
+    let rest = "faults: [{ do: upgrade, to: next, at: 20s }]";
+    for (at, has_struck) in [(45, true), (25, false), (15, false), (5, false)] {
+        let process = &format!("ready: {{ prints: up }}, shutdown_time: {at}s");
+        let script = Script { process, host: VERSIONS, rest, ..Script::of(text) };
+        assert_eq!(strikes(script), has_struck, "{at}");
+    }
+}

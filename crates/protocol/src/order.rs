@@ -58,7 +58,8 @@ pub enum Task {
         process: u32,
         timeout: Option<Span>,
     },
-    /// As `AwaitReady`, but it doesn't wait for a step that has never yet got to its end.
+    /// As `AwaitReady`, but it doesn't wait for a step that has never yet got to its end, and
+    /// misses a process that no version starts again.
     AwaitUpgraded {
         process: u32,
         timeout: Option<Span>,

@@ -109,8 +109,8 @@ pub fn may_start(kernel: &Kernel, place: u32) -> bool {
 }
 
 /// Returns what an order that waits for the service is told now, unless it is to wait on. A service that
-/// a fault has told to end is not ready meanwhile.
-pub fn outcome_of_wait(kernel: &mut Kernel, place: u32) -> Option<Outcome> {
+/// a fault has told to end is not ready meanwhile. If it `is_upgraded`, its earlier starts don't count.
+pub fn outcome_of_wait(kernel: &mut Kernel, place: u32, is_upgraded: bool) -> Option<Outcome> {
     let service = view(kernel, place).0;
     if let Some(deadline) = service.told_to_end_by().filter(|&deadline| kernel.now < deadline) {
         super::wake_at(kernel, deadline);
@@ -118,7 +118,7 @@ pub fn outcome_of_wait(kernel: &mut Kernel, place: u32) -> Option<Outcome> {
     }
     match service.recorded? {
         State::Ready | State::Finished => Some(Outcome::Done),
-        State::ShutDown if service.progress.was_ever_ready => Some(Outcome::Done),
+        State::ShutDown if service.progress.was_ever_ready && !is_upgraded => Some(Outcome::Done),
         State::ShutDown | State::Failed => Some(Outcome::NeverReady),
         _ => None,
     }

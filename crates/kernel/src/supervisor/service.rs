@@ -261,6 +261,12 @@ pub fn is_restartable(kernel: &Kernel, place: u32) -> bool {
     !service.is_shut_down && (is_in_service(kernel, place) || service.phase == Phase::Failed)
 }
 
+/// Whether not even a new version would start the service again.
+pub fn is_retired(kernel: &Kernel, place: u32) -> bool {
+    let (own, plan) = view(kernel, place);
+    own.is_shut_down || own.phase == Phase::Finished && plan.lifecycle.runs == Runs::Once
+}
+
 /// The service has got a new program, or a new root. So it is to run again if it has finished.
 pub fn renew(kernel: &mut Kernel, place: u32) {
     let (own, plan) = view(kernel, place);

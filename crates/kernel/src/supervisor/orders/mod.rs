@@ -34,6 +34,8 @@ struct OpenOrder {
     over_by: Instant,
     /// How many outcomes of the present step are still to come.
     awaited: usize,
+    /// If that step upgrades a host: how many of its services may run the new version.
+    upgraded: Option<usize>,
     reply: Reply,
     /// An upgrade that the scenario lists has none, and nor has an order from before a power cut.
     channel: Option<Rc<OrderChannel>>,
@@ -61,6 +63,7 @@ fn give(
         words: words.into(),
         over_by,
         awaited: 0,
+        upgraded: None,
         reply,
         channel,
         listed: None,
@@ -91,12 +94,16 @@ fn advance(kernel: &mut Kernel, number: u64) -> bool {
             return false;
         }
         let Some(step) = order.steps.pop_front().filter(|_| order.reply.error.is_none()) else {
-            if let Some(upgrade) = order.listed.filter(|_| order.reply.error.is_none()) {
+            if order.upgraded == Some(0) {
+                order.reply.has_missed = Some(true);
+            } else if let Some(upgrade) = order.listed.filter(|_| order.reply.error.is_none()) {
                 targets::hit(kernel, upgrade);
             }
             break;
         };
         order.awaited = step.len();
+        let waits = step.iter().filter(|(_, task)| matches!(task, Task::AwaitUpgraded { .. }));
+        order.upgraded = Some(waits.count()).filter(|&count| count > 0);
         let (words, over_by) = (&*order.words.clone(), order.over_by);
         if step.iter().any(|&(host, _)| over_by <= kernel.now + notice::latency_to(kernel, host)) {
             break;
@@ -125,6 +132,9 @@ pub fn on_output(kernel: &mut Kernel, order: u64, stream: Stream, bytes: &[u8]) 
 pub fn on_outcome(kernel: &mut Kernel, order: u64, source: HostId, outcome: Outcome) {
     if let Some(order) = kernel.supervisor.orders.open.get_mut(&order) {
         order.awaited = order.awaited.saturating_sub(1);
+        if outcome == Outcome::Missed {
+            order.upgraded = order.upgraded.map(|count| count.saturating_sub(1));
+        }
         order.reply.note(kernel.world.name(source), outcome);
     }
 }

@@ -9,7 +9,7 @@ use tidelock_protocol::world::strike::{Cue, Strike};
 
 use crate::prelude::*;
 use crate::signal::{self, Signal};
-use crate::supervisor::{self, faults, notice, readiness};
+use crate::supervisor::{self, faults, notice, readiness, service};
 use crate::task::Owner;
 use crate::{file, process};
 
@@ -29,7 +29,10 @@ pub struct OpenTask {
 enum Progress {
     /// The fault begins in this instant.
     Strikes(HostFault),
-    AwaitsService(u32),
+    AwaitsService {
+        place: u32,
+        is_upgraded: bool,
+    },
     AwaitsCommand {
         pid: Pid,
         output_bytes: usize,
@@ -59,8 +62,12 @@ pub fn begin(kernel: &mut Kernel, source: HostId, order: u64, task: Task, words:
         Task::AwaitUpgraded { process, .. } if readiness::is_unfinished_step(kernel, process) => {
             (Progress::Over(Outcome::Done), None)
         }
+        Task::AwaitUpgraded { process, .. } if service::is_retired(kernel, process) => {
+            (Progress::Over(Outcome::Missed), None)
+        }
         Task::AwaitReady { process, timeout } | Task::AwaitUpgraded { process, timeout } => {
-            (Progress::AwaitsService(process), timeout)
+            let is_upgraded = matches!(task, Task::AwaitUpgraded { .. });
+            (Progress::AwaitsService { place: process, is_upgraded }, timeout)
         }
         Task::Run { .. } if !kernel.supervisor.is_powered => {
             (Progress::Over(Outcome::HostDown), None)
@@ -133,7 +140,7 @@ pub fn on_visitor_exit(kernel: &mut Kernel, pid: Pid, status: Status) {
 pub fn on_new_state(kernel: &mut Kernel, place: u32) {
     let mut tasks = kernel.supervisor.orders.tasks.iter();
     if tasks
-        .any(|task| matches!(task.progress, Progress::AwaitsService(awaited) if awaited == place))
+        .any(|task| matches!(task.progress, Progress::AwaitsService { place: awaited, .. } if awaited == place))
     {
         supervisor::wake_at(kernel, kernel.now);
     }
@@ -155,7 +162,9 @@ pub(super) fn reconcile(kernel: &mut Kernel) {
     for task in core::mem::take(&mut kernel.supervisor.orders.tasks) {
         let outcome = match task.progress {
             Progress::Strikes(_) => Some(Outcome::Done),
-            Progress::AwaitsService(place) => readiness::outcome_of_wait(kernel, place),
+            Progress::AwaitsService { place, is_upgraded } => {
+                readiness::outcome_of_wait(kernel, place, is_upgraded)
+            }
             Progress::AwaitsCommand { output_bytes, .. } => {
                 (output_bytes > MAX_OUTPUT_BYTES).then_some(Outcome::TooMuchOutput)
             }

@@ -35,6 +35,17 @@ fn no_later_stop_excuses_a_child_that_nobody_has_waited_for() {
 }
 
 #[test]
+fn no_later_stop_excuses_a_worker_whose_parent_has_become_another_program() {
+    for (status, code) in [(0, 0), (3, 1)] {
+        let text =
+            format!("perl -e 'sleep 3; exit {status} if time % 60 < 9' & exec {}", server(""));
+        after_each(&[&GRACEFUL[..], &["restart", "crash, for: 5s"]].concat(), &text, code);
+    }
+    let patient = server("fork or exit 3; sleep 40; wait");
+    after_each(&["restart", "crash, for: 5s"], &format!("exec {patient}"), 0);
+}
+
+#[test]
 fn a_parent_that_is_killed_before_it_could_wait_is_not_blamed() {
     let text = format!("{} & exec sleep 1d", server("select undef, undef, undef, 29.5; exit 3"));
     after_each(&["restart", "crash, for: 5s"], &text, 0);

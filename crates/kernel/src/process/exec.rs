@@ -36,6 +36,9 @@ pub fn exec(kernel: &mut Kernel, path: &[u8], mut program: Program) {
     (process.has_execed, process.barriers) = (true, 0);
     let command = super::site::hash_command(&program.arguments);
     (process.command, process.last_child) = (Some(command), None);
+    for child in kernel.tasks.select(|child| child.parent == pid) {
+        kernel.process_of(child).is_inherited = true;
+    }
     let planned = kernel.place_in_plan(pid);
     record_start(kernel, pid, planned);
 

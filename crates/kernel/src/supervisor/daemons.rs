@@ -83,7 +83,7 @@ pub fn on_exit(kernel: &mut Kernel, exit @ Exit { place, pid, status, is_struck,
     if !is_struck && has_failed_by_itself(kernel, pid, status) {
         note_failed_child(kernel, place, pid, status);
     }
-    judge_forgotten_servers(kernel, place, pid);
+    judge_unawaited_children(kernel, place, pid);
     // A parent that is killed might still have waited for the others.
     if !is_struck && matches!(status, Status::Exited(_)) {
         leave_failed_children(kernel, place, pid);
@@ -234,12 +234,15 @@ pub fn judge_zombies(kernel: &mut Kernel) {
     kernel.supervisor.places().for_each(|place| judge_forgotten(kernel, place, |_, _| true));
 }
 
-/// `parent` ends, perhaps by a fault. It might yet have collected a job's status, but a server was to run on.
-pub fn judge_forgotten_servers(kernel: &mut Kernel, place: u32, parent: Pid) {
+/// `parent` ends, perhaps by a fault. It might yet have collected the status of a job of its own. But a server
+/// was to run on, and a child from before its `exec` is none that it knows of.
+pub fn judge_unawaited_children(kernel: &mut Kernel, place: u32, parent: Pid) {
     let start = &view(kernel, place).0.start;
     let failed = start.failed_children.keys().copied();
-    let servers = Vec::from_iter(failed.filter(|pid| start.servers.contains(pid)));
-    judge_forgotten(kernel, place, |pid, child| child.parent == parent && servers.contains(&pid));
+    let is_inherited = |pid| kernel.tasks.process(pid).is_some_and(|child| child.is_inherited);
+    let unawaited =
+        Vec::from_iter(failed.filter(|&pid| start.servers.contains(&pid) || is_inherited(pid)));
+    judge_forgotten(kernel, place, |pid, child| child.parent == parent && unawaited.contains(&pid));
 }
 
 /// Judges those of the wanted children that their parents have long been free to wait for.

@@ -33,7 +33,7 @@ pub enum Harm {
 pub fn on_power_cut(kernel: &mut Kernel, pid: Pid) {
     super::shell::on_power_cut(kernel, pid);
     if let Some(place) = kernel.supervisor.place_of(pid) {
-        daemons::judge_forgotten_servers(kernel, place, pid);
+        daemons::judge_unawaited_children(kernel, place, pid);
         record(kernel, place, Some(pid), Action::EndedByFault);
     }
 }

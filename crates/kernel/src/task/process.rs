@@ -66,6 +66,8 @@ pub struct Process {
     pub hung_up_foreground: Option<Pid>,
     pub notes: Notes,
     pub has_execed: bool,
+    /// Its parent has since become another program than the one that made it.
+    pub is_inherited: bool,
     /// A hash of the arguments with which it has execed.
     pub command: Option<u64>,
     /// When a child last ended, and the command that it stands for.
@@ -170,6 +172,7 @@ impl Process {
                 login_uid: u32::MAX,
             },
             has_execed: false,
+            is_inherited: false,
             command: None,
             last_child: None,
             is_subreaper: false,

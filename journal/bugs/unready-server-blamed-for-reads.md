@@ -1,13 +1,13 @@
-# A server with no `ready` is blamed for refusing to start
+# A server with no `ready` was blamed for refusing to start
 
 **How it showed.** Its reads failed at a start, it exited in its own words, and the run failed.
 
-**Cause.** [That is excused](disk-errors-blame-servers.md) only before a sign of readiness, which shows that it has served nobody.
+**Cause.** [That was excused](disk-errors-blame-servers.md) only before a sign of readiness, which shows that it has served nobody.
 
-**No fix yet.** To take the first `listen` for the sign would excuse each client and worker that finds a wrong answer after a failed read, since those never listen. A first second would excuse a quick server that has already answered. It needs a record of whether the start has sent anything.
+**Fix.** The supervisor notes whether a start has sent on any socket. A server with no sign is still starting if it has not, and its reads failed in its first second. The second alone would excuse a quick server that has answered wrongly, and the silence alone a worker that only uses files. A step is never excused so.
 
-**Test.** The script in `tests/known_bugs`.
+**Test.** `evidence::a_server_with_no_sign_may_refuse_to_start_until_it_has_sent_something`.
 
-**Cost.** None.
+**Cost.** Each send looks up its process. Not measured.
 
 **Found by:** the author of that earlier fix.

@@ -223,6 +223,23 @@ fn a_server_may_refuse_to_start_in_its_own_words_if_only_reads_have_failed() {
 }
 
 #[test]
+fn a_server_with_no_sign_may_refuse_to_start_until_it_has_sent_something() {
+    let rest = "faults: [{ do: io_error, at: 10s, for: 5s }, { do: restart, at: 10s }]";
+    for (process, first, code) in [
+        (RUNS_ON, ":", 0),
+        (RUNS_ON, "echo > /dev/udp/127.0.0.1/9", 1),
+        (RUNS_ON, "sleep 2", 1),
+        ("", ":", 1),
+    ] {
+        let text = &format!(
+            "[ -e f ] || echo x > f; {first}; cat f && exec sleep 1d; sleep 2; echo invalid database; exit 2"
+        );
+        let ended = Script { process, rest, ..Script::of(text) }.run().expect(code);
+        ended.says(if code == 0 { "after an error of the disk" } else { "invalid database" });
+    }
+}
+
+#[test]
 fn a_withheld_history_leaves_only_a_checker_that_wants_it_undecided() {
     let text = &format!("{INVOKE}; {INVOKE} >> log; {OK} >> log");
     let judged = |command: &str| {

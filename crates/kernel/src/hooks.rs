@@ -56,6 +56,8 @@ pub trait Hooks {
     fn on_rejoined_line(&mut self, line: &[u8], cut_bytes: usize);
     /// The caller has begun to listen on a port.
     fn on_port(&mut self, port: Port);
+    /// The caller is about to send on a socket, and not to the kernel.
+    fn on_send(&mut self);
 
     /// Opens the device through which the caller gives orders.
     fn open_order_channel(&mut self, flags: u32) -> FileId;

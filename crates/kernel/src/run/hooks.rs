@@ -71,6 +71,11 @@ impl Hooks for Kernel {
         supervisor::on_port(self, port);
     }
 
+    #[inline]
+    fn on_send(&mut self) {
+        supervisor::on_send(self);
+    }
+
     fn open_order_channel(&mut self, flags: u32) -> FileId {
         supervisor::orders::open(self, flags)
     }

@@ -3,7 +3,7 @@
 //! A stream may move part of a message and then block. The caller keeps the message's buffer, and
 //! what has been moved of it is the call's result if anything cuts the wait short.
 
-use linux_raw_sys::net::{AF_UNIX, SOCK_STREAM};
+use linux_raw_sys::net::{AF_NETLINK, AF_UNIX, SOCK_STREAM};
 
 use super::{Incoming, MessageFlags, Outgoing, Socket};
 use crate::prelude::*;
@@ -93,6 +93,9 @@ impl Socket {
     }
 
     pub fn send(&self, kernel: &mut Kernel, message: &mut Outgoing) -> Result<usize> {
+        if self.identity.family != AF_NETLINK {
+            kernel.on_send();
+        }
         let result = self.with_wait(kernel, Events::OUT, message.flags, |kernel, wait| {
             if self.identity.kind == SOCK_STREAM {
                 return self.send_stream(kernel, message, wait);

@@ -39,10 +39,10 @@ pub fn note_disk_error(kernel: &mut Kernel, fault: DiskFault) {
         |other: HostFault| other == HostFault::Repair || other.disk_fault() == Some(fault);
     let related = kernel.supervisor.faults.in_force().filter(|&(other, _)| is_related(other));
     let fault_ends = related.fold(at, |latest, (_, until)| latest.max(until));
-    let (harm, latest) =
-        (harm_of_call(kernel), &mut service::service(kernel, place).start.disk_error);
-    let harm = latest.map_or(harm, |earlier| earlier.harm.max(harm));
-    *latest = Some(DiskError { at, fault_ends, harm });
+    let (harm, start) = (harm_of_call(kernel), &mut service::service(kernel, place).start);
+    let harm = start.disk_error.map_or(harm, |earlier| earlier.harm.max(harm));
+    let is_early = start.holds.last_second_began(at) <= start.began;
+    start.disk_error = Some(DiskError { at, fault_ends, harm, is_early });
 }
 
 fn harm_of_call(kernel: &mut Kernel) -> Harm {

@@ -2,7 +2,7 @@
 //! is the [`sequel`]'s business.
 
 use tidelock_protocol::record::{Action, Status};
-use tidelock_protocol::world::lifecycle::GRACE_AFTER_DISK_ERROR;
+use tidelock_protocol::world::lifecycle::{GRACE_AFTER_DISK_ERROR, Readiness};
 
 use super::bus_errors::{self, ends_of_bus_error};
 use super::service::{self, record, service, view};
@@ -19,6 +19,8 @@ pub struct DiskError {
     pub fault_ends: Instant,
     /// The worst of this error, and of those that its start has had before.
     pub harm: Harm,
+    /// It came within the first second in which its start was free to run.
+    pub is_early: bool,
 }
 
 /// What an error of the disk has done, the least first. Only the last can have left anything half written.
@@ -134,14 +136,17 @@ fn account_for(kernel: &mut Kernel, exit @ Exit { place, pid, status, .. }: Exit
 }
 
 /// Why a process that gives up can have done no harm, whatever it says: none of its service's calls has failed,
-/// or only reads have, before it was ready and so before it had served anybody.
+/// or only reads have, before it had served anybody.
 fn harmless_reason(kernel: &Kernel, Exit { place, status, .. }: Exit) -> Option<Action> {
     let (own, plan) = view(kernel, place);
     let error = own.start.disk_error.filter(|_| matches!(status, Status::Exited(_)))?;
     // Otherwise it has gone on, with a disk that works.
     let is_prompt =
         kernel.now <= error.fault_ends || own.start.holds.last_second_began(kernel.now) <= error.at;
-    let is_starting = plan.lifecycle.ready.is_shown() && !own.progress.is_ready;
+    let is_starting = match &plan.lifecycle.ready {
+        Readiness::Started => error.is_early && !own.start.has_sent,
+        sign => sign.is_shown() && !own.progress.is_ready,
+    };
     match error.harm {
         Harm::SawNoRoom if is_prompt => Some(Action::SeesNoRoom),
         Harm::FailedRead if is_prompt && is_starting => Some(Action::RefusesToStart),

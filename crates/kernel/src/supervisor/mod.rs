@@ -57,7 +57,7 @@ pub use self::lines::{
 };
 pub use self::memory::on_memory_growth;
 pub use self::notice::receive;
-pub use self::readiness::{on_file_read, on_old_log_read, on_port};
+pub use self::readiness::{on_file_read, on_old_log_read, on_port, on_send};
 use self::service::Service;
 pub use self::targets::meet as on_target_found;
 use crate::chaos;

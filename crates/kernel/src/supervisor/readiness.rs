@@ -13,7 +13,7 @@ use super::{Supervisor, barrier, container, state};
 use crate::prelude::*;
 use crate::process;
 use crate::signal::{self, Signal};
-use crate::task::Owner;
+use crate::task::{Owner, Process};
 
 /// For each file that has got a service's sign, by its inode number and that service's place: how often
 /// the service had then started.
@@ -227,6 +227,14 @@ pub fn on_port(kernel: &mut Kernel, port: Port) {
             super::daemons::note_sign(kernel, place);
             become_ready(kernel, place);
         }
+    }
+}
+
+/// The caller sends on a socket, and so may have served somebody.
+pub fn on_send(kernel: &mut Kernel) {
+    let &mut Process { origin, owner, .. } = kernel.process();
+    if owner == Owner::Service {
+        service::service(kernel, origin).start.has_sent = true;
     }
 }
 

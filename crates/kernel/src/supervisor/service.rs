@@ -37,6 +37,9 @@ pub struct Service {
 /// What has happened to a service since it was last started.
 #[derive(Default)]
 pub struct Start {
+    pub began: Instant,
+    /// One of the family has sent on a socket.
+    pub has_sent: bool,
     /// The latest end of the kills that have sent it `SIGSTOP`.
     pub stopped_until: Instant,
     /// Since when a pause or such a kill has kept it from running.
@@ -241,7 +244,8 @@ fn try_to_start(kernel: &mut Kernel, place: u32) {
     if kernel.tasks.processes().all(|(_, process)| !process.is_of(place) || process.is_zombie()) {
         let (pid, now) = (process::launch(kernel, place), kernel.now);
         let service = service(kernel, place);
-        (service.phase, service.start) = (Phase::Running(pid), Start::default());
+        (service.phase, service.start) =
+            (Phase::Running(pid), Start { began: now, ..Start::default() });
         service.restarted_at = core::mem::replace(&mut service.has_started, true).then_some(now);
         super::container::on_start(kernel, place);
         readiness::on_start(kernel, place);

@@ -4,7 +4,7 @@
 
 **Cause.** The first store into a clean page gave it a block without asking for room.
 
-**Fix.** It asks [the same rule](../room.md) as a write. A page that is refused stays clean, so the store raises `SIGBUS`, and a call gets `EFAULT`. That holds under `disk_full` too, where the death [is the fault's doing](injected-sigbus-fails-run.md). One case is still open, `scattered-stores-pass-disk-size`: after a very scattered loop, stores into neighbouring pages are unseen, and take no room.
+**Fix.** It asks [the same rule](../room.md) as a write. A page that is refused stays clean, so the store raises `SIGBUS`, and a call gets `EFAULT`. That holds under `disk_full` too, where the death [is the fault's doing](injected-sigbus-fails-run.md). The stores of a very scattered loop [are charged late](scattered-stores-pass-disk-size.md).
 
 **Test.** `room::a_store_into_a_hole_of_a_full_disk_is_a_bus_error_that_says_why`, and the comparison with ext4 beside it.
 

@@ -141,3 +141,26 @@ time.sleep(99)",
     bench.run(&scenario("1 MiB", &process, wipes), "run", "").expect(0);
     assert_eq!(bench.output("run", "db", "stdout"), "256\n256\n256\n");
 }
+
+#[test]
+fn scattered_stores_that_outgrow_the_disk_unseen_stop_the_run() {
+    for (disk_size, then, faults, code) in [
+        ("160 MiB", "time.sleep(99)", "{ do: crash, at: 9s, for: 1s }", 0),
+        ("150 MiB", "", "", 3),
+        ("150 MiB", "os.unlink('table')", "", 3),
+    ] {
+        let bench = with_python(&format!(
+            "file = os.open('table', os.O_CREAT | os.O_RDWR)
+if time.time() % 60 > 9:
+    exit()
+os.ftruncate(file, 160 << 20)
+pages = mmap.mmap(file, 0)
+for step in [8192] * 20 + [4096]:
+    for offset in range(0, len(pages), step):
+        pages[offset] = 1
+{then}"
+        ));
+        let ended = bench.run(&scenario(disk_size, PYTHON, faults), "run", "").expect(code);
+        ended.says(if code == 0 { "passed" } else { "DiskFull" });
+    }
+}

@@ -4,7 +4,11 @@
 //! A page takes room from when the host gives it a block until that block is freed. The blocks that the host
 //! was installed with take none. Whatever needs new blocks gets them in the order of their offsets, for as
 //! long as any are free, and under a `disk_full` fault none are.
+//!
+//! A very scattered loop can store into spare blocks unseen. Those are charged before they are freed, at a power
+//! cut and at the end of the run. It is then too late to refuse them, so the run stops if they don't fit.
 
+use alloc::rc::Weak;
 use core::cell::Cell;
 use core::ops::Range;
 
@@ -16,7 +20,7 @@ use tidelock_protocol::world::{DiskFault, HostPlan};
 use super::content::Regular;
 use super::dentry::Dentry;
 use super::disk::faults;
-use super::inode::Volume;
+use super::inode::{Body, Inode, Volume};
 use crate::memory_file::Extent;
 use crate::page::page_up;
 use crate::prelude::*;
@@ -27,6 +31,9 @@ pub struct Room {
     disk_bytes: Rc<Cell<u64>>,
     memory_bytes: Rc<Cell<u64>>,
     was_full: bool,
+    was_overdrawn: Rc<Cell<bool>>,
+    /// The files that may have been stored into unseen, by their numbers.
+    unseen: BTreeMap<u64, Weak<Inode>>,
 }
 
 /// The room that the files of a volume share. The default is for copies that no guest sees.
@@ -34,6 +41,7 @@ pub struct Room {
 pub struct Account {
     used_bytes: Rc<Cell<u64>>,
     total_bytes: u64,
+    was_overdrawn: Rc<Cell<bool>>,
 }
 
 /// All that decides whether a file can have a new block, for use where the kernel is out of reach.
@@ -49,7 +57,11 @@ pub struct Supply {
 impl Room {
     /// Returns the room of a disk that has been wiped.
     pub(super) fn emptied(&self) -> Self {
-        Self { was_full: self.was_full, ..Self::default() }
+        Self {
+            was_full: self.was_full,
+            was_overdrawn: self.was_overdrawn.clone(),
+            ..Self::default()
+        }
     }
 }
 
@@ -57,12 +69,20 @@ impl Account {
     pub fn of(kernel: &Kernel, volume: Volume) -> Self {
         let room = &kernel.filesystem.room;
         let used_bytes = if volume == Volume::Disk { &room.disk_bytes } else { &room.memory_bytes };
-        Self { used_bytes: used_bytes.clone(), total_bytes: total_bytes(kernel, volume) }
+        Self {
+            used_bytes: used_bytes.clone(),
+            total_bytes: total_bytes(kernel, volume),
+            was_overdrawn: room.was_overdrawn.clone(),
+        }
     }
 
     /// Returns the size of the whole blocks that are free.
     pub fn free_bytes(&self) -> u64 {
         self.total_bytes.saturating_sub(self.used_bytes.get()) / PAGE_BYTES * PAGE_BYTES
+    }
+
+    pub(super) fn note_if_overdrawn(&self) {
+        self.was_overdrawn.update(|was| was || self.used_bytes.get() > self.total_bytes);
     }
 
     /// Something that took `old_bytes` now takes `new_bytes`.
@@ -180,4 +200,35 @@ pub fn refuse(kernel: &mut Kernel, file: &Dentry) -> Errno {
         kernel.record_event(Event::DiskFilled);
     }
     Errno::ENOSPC
+}
+
+pub(super) fn expect_unseen_stores(kernel: &mut Kernel, file: &Dentry) {
+    kernel.filesystem.room.unseen.insert(file.number, Rc::downgrade(&file.inode()));
+}
+
+pub(super) fn charge_unseen_stores(kernel: &mut Kernel) {
+    for inode in
+        core::mem::take(&mut kernel.filesystem.room.unseen).values().filter_map(Weak::upgrade)
+    {
+        if let Body::Regular(content) = &inode.body
+            && let Some(stored) = content.borrow_mut().image.written()
+        {
+            stored.charge_unseen_stores(&(0..Extent::BYTES));
+        }
+    }
+}
+
+/// The run is over.
+pub fn stop_if_overdrawn(kernel: &mut Kernel) {
+    charge_unseen_stores(kernel);
+    if kernel.filesystem.room.was_overdrawn.get() && !kernel.scheduler.is_stopped() {
+        kernel.record_event(Event::Stopped {
+            name: "DiskFull",
+            feature: "scattered stores into a mapped file have taken more than the `disk_size`, with no SIGBUS",
+            process: 0,
+            thread: 0,
+            number: None,
+            arguments: Default::default(),
+        });
+    }
 }

@@ -177,14 +177,31 @@ impl Stored {
 
     /// Allocates the opened holes among `pages` that aren't all zeros.
     fn scan(&mut self, pages: &Range<u64>) {
-        const ZEROS: [u8; PAGE_BYTES as usize] = [0; _];
         if self.opened.is_empty() {
             return;
         }
         let runs = self.opened.overlapping(pages);
         let runs = Vec::from_iter(runs.map(|it| it.start.max(pages.start)..it.end.min(pages.end)));
+        self.allocate_nonzero(runs.iter().flat_map(|run| self.pages.gaps(run)).collect());
+    }
+
+    /// Charges the spare blocks among `pages` that have been stored into unseen, whether or not they fit.
+    pub fn charge_unseen_stores(&mut self, pages: &Range<u64>) {
+        if self.unseen_until.is_none() || self.spare.is_empty() {
+            return;
+        }
+        let charged_bytes = self.charged_bytes(pages);
+        let spare = self.spare.overlapping(pages).filter_map(|run| overlap(run, pages));
+        self.allocate_nonzero(spare.collect());
+        if self.charged_bytes(pages) > charged_bytes {
+            self.account.note_if_overdrawn();
+        }
+    }
+
+    fn allocate_nonzero(&mut self, holes: Vec<Range<u64>>) {
+        const ZEROS: [u8; PAGE_BYTES as usize] = [0; _];
         let mut page = vec![0; ZEROS.len()];
-        for hole in Vec::from_iter(runs.iter().flat_map(|run| self.pages.gaps(run))) {
+        for hole in holes {
             let mut offset = hole.start;
             while offset < hole.end {
                 offset = self.extent.skip_hole(offset) / PAGE_BYTES * PAGE_BYTES;
@@ -294,6 +311,7 @@ impl Stored {
 
     pub fn erase(&mut self, bytes: Range<u64>) {
         if !bytes.is_empty() {
+            self.charge_unseen_stores(&pages_around(bytes.clone()));
             self.extent.erase(bytes.clone());
             self.unread.remove(bytes.clone());
         }
@@ -322,6 +340,7 @@ fn gap_around(set: &RangeSet<u64>, offset: u64) -> Range<u64> {
 
 impl Drop for Stored {
     fn drop(&mut self) {
+        self.charge_unseen_stores(&(0..Extent::BYTES));
         self.account.adjust(self.charged_bytes(&(0..u64::MAX)), 0);
     }
 }

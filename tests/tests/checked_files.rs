@@ -97,3 +97,20 @@ checks: [{{ run: [sh, -c, '! grep -h opened $TIDELOCK_SCENARIO_FOLDER/$(echo ata
     judged("").expect(1).says("is not pinned");
     judged("files: [data]").expect(1).says("exit status: 1");
 }
+
+#[test]
+fn replicas_that_agree_differ_only_by_the_ids_that_they_were_given() {
+    let scenario = |options: &str| {
+        format!(
+            "general: {{ stop_time: 1s }}
+hosts:
+  db:
+    count: 2
+    files: {{ data/myid: {{ text: '{{index}}' }} }}
+    processes: [{{ path: sh, args: [-c, 'echo paid > data/ledger'] }}]
+checks: [{{ run: diff -r {options} db0/data db1/data }}]"
+        )
+    };
+    Bench::default().run(&scenario(""), "run", "").expect(1).says("myid");
+    Bench::default().run(&scenario("-x myid"), "run", "").expect(0);
+}

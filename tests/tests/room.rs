@@ -6,8 +6,8 @@ use std::process::Command;
 use tidelock_tests::loop_disk::LoopDisk;
 use tidelock_tests::{Bench, execute};
 
-/// With `verity`, as in Linux 6.1, there are no large folios.
-const PLAIN_EXT4: [&str; 2] = ["-b4096", "-Overity"];
+/// Linux 6.1 has no large folios. Later ones lack them with one of these features.
+const PLAIN_EXT4: [&str; 2] = ["-b4096", "-Overity,encrypt"];
 
 /// A host whose `/data` starts as the folder `seed`, and that runs `process`.
 fn scenario(disk_size: &str, process: &str, faults: &str) -> String {

@@ -1,5 +1,8 @@
 //! Nothing but its own reason excuses a failure: no earlier warning, no pipe, no script and no name.
 
+use std::fs::{self, Permissions};
+use std::os::unix::fs::PermissionsExt;
+
 use serde_json::json;
 use tidelock_tests::Bench;
 use tidelock_tests::contract::Verdict::{self, End, Passed};
@@ -122,4 +125,38 @@ fn two_spellings_of_a_double_are_one_value_of_a_history() {
  for step in ('invoke', 'write', repr(value)), ('ok', 'write', 'null'), ('invoke', 'read', 'null'), ('ok', 'read', '%.17g' % value):
   print('history: {"key": %d, "type": "%s", "f": "%s", "value": %s}' % (key, *step), flush=True)"#;
     assert_eq!(python(script, "", "checks: [{ history: linearizable }]"), Passed);
+}
+
+#[test]
+fn a_script_is_judged_alike_when_it_is_run_by_its_first_line() {
+    let server = "perl -e '$| = 1; print qq(up\\n); sleep 3; exit shift'";
+    let cases = [
+        ("SERVER 3; echo cleaned", End),
+        ("timeout 1d SERVER 3; echo cleaned", End),
+        ("sleep 9 | SERVER 3; echo cleaned", End),
+        ("timeout 1d SERVER 0; echo cleaned", Passed),
+        ("timeout 1 SERVER 3; echo cleaned", Passed),
+        ("exec SERVER 0 < <(cat /etc/hosts; [ -f extra ] && cat extra)", Passed),
+        ("exec SERVER 0 < <(printenv UNSET)", Passed),
+    ];
+    check(cases.map(|(script, expected)| {
+        let bench = Bench::default();
+        bench.write("start", format!("#!/bin/bash\n{}\n", script.replace("SERVER", server)));
+        fs::set_permissions(bench.path("start"), Permissions::from_mode(0o755)).unwrap();
+        let scenario = "general: { stop_time: 30s }
+hosts: { db: { processes: [{ path: ./start, ready: { prints: up } }] } }";
+        (script.into(), judge(&bench, scenario), expected)
+    }));
+}
+
+#[test]
+fn a_filter_may_find_nothing_whenever_its_reader_ends() {
+    let cases = [
+        ("n=$(comm -23 <(grep nothing /etc/hosts) /dev/null | wc -l)", Passed),
+        ("(exec sleep 1 < <(sleep 2; grep nothing /etc/hosts)); sleep 3", Passed),
+        ("n=$(sort <(cat /etc/hosts | grep nothing) | wc -l)", Passed),
+        ("n=$(sort <(grep nothing missing) | wc -l)", End),
+        ("exec > >(tee log); cd . && perl -e 'sleep 1; exit 1' && : &", End),
+    ];
+    check(cases.map(|(script, expected)| (script.into(), bash(script, "", ""), expected)));
 }

@@ -37,6 +37,12 @@ pub struct Program {
     pub(super) linker: Option<Binary>,
 }
 
+impl Program {
+    pub fn first_argument(&self) -> Rc<str> {
+        String::from_utf8_lossy(&self.arguments[0]).into()
+    }
+}
+
 pub(super) struct Binary {
     pub image: Image,
     /// The whole file at address zero.

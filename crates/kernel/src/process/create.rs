@@ -151,6 +151,7 @@ fn inherit_process(kernel: &mut Kernel, request: &Request) -> Process {
         group: caller.group,
         session: caller.session,
         program: caller.program.clone(),
+        first_argument: caller.first_argument.clone(),
         is_dumpable: caller.is_dumpable,
         are_huge_pages_off: caller.are_huge_pages_off,
         personality: caller.personality,

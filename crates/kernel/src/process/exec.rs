@@ -32,6 +32,7 @@ pub fn exec(kernel: &mut Kernel, path: &[u8], mut program: Program) {
     let process = kernel.process();
     process.signals.clear_handlers();
     process.program = String::from_utf8_lossy(path).into();
+    process.first_argument = program.first_argument();
     process.exit_signal = Some(Signal::SIGCHLD);
     (process.has_execed, process.barriers) = (true, 0);
     let command = super::site::hash_command(&program.arguments);

@@ -164,6 +164,7 @@ fn load_program(kernel: &mut Kernel, arguments: &[String], owner: Owner) -> Resu
     let mut program =
         memory::prepare(kernel, Fd::WORKING_DIRECTORY, path.as_bytes(), 0, arguments, environment)?;
     exec::take_credentials(kernel, &mut program);
+    kernel.process().first_argument = program.first_argument();
     memory::load(kernel, program);
     Ok(())
 }

@@ -31,10 +31,10 @@ const ORDERS: [Signal; 7] = [
 /// A parent that has left a failed child alone for this long is not about to wait for it.
 const TIME_TO_WAIT: Span = Span::from_secs(1);
 
-/// The programs whose exit status 1 is an answer: nothing matches, the files differ, or there is no such file.
-const FILTERS: [&str; 13] = [
-    "cat", "cmp", "cut", "diff", "egrep", "fgrep", "find", "grep", "head", "pgrep", "rg", "tail",
-    "zgrep",
+/// The programs whose exit status 1 is an answer: nothing matches, the files differ, or there is no such thing.
+const FILTERS: [&str; 18] = [
+    "cat", "cmp", "cut", "diff", "egrep", "fgrep", "find", "grep", "head", "pgrep", "pidof",
+    "printenv", "ps", "rg", "tail", "test", "which", "zgrep",
 ];
 const SHELLS: [&str; 7] = ["ash", "bash", "busybox", "dash", "ksh", "sh", "zsh"];
 
@@ -49,8 +49,6 @@ pub struct FailedChild {
     may_end_run: bool,
     /// As a daemon, it would have failed the run then.
     was_failure: bool,
-    /// See [`has_found_nothing`].
-    has_found_nothing: bool,
 }
 
 impl FailedChild {
@@ -64,15 +62,14 @@ impl FailedChild {
 }
 
 pub fn on_exit(kernel: &mut Kernel, exit @ Exit { place, pid, status, is_struck, .. }: Exit) {
-    if !is_struck && fails_unseen(kernel, exit) {
+    let may_fail = !is_struck && !has_found_nothing(kernel, place, pid, status);
+    if may_fail && fails_unseen(kernel, exit) {
         lose_daemon(kernel, place, pid);
         if recent_disk_error(kernel, place, pid, status).is_none() {
             report_failure(kernel, pid, status);
         }
-    } else if !is_struck && fails_behind_script(kernel, exit) {
-        let began = view(kernel, place).0.start.holds.last_second_began(kernel.now);
-        lines::record_words(kernel, place, began..=kernel.now);
-        record(kernel, place, Some(pid), Action::FailsUnseen);
+    } else if may_fail && is_servers_failure(kernel, exit) {
+        follow_servers_failure(kernel, place, pid);
     }
     let children = kernel.tasks.select(|child| child.parent == pid && !child.is_zombie());
     let (now, start) = (kernel.now, &mut service(kernel, place).start);
@@ -80,7 +77,7 @@ pub fn on_exit(kernel: &mut Kernel, exit @ Exit { place, pid, status, is_struck,
     start.orphaned.remove(&pid);
     start.failed_children.remove(&pid);
     start.orphaned.extend(children.into_iter().map(|child| (child, now)));
-    if !is_struck && has_failed_by_itself(kernel, pid, status) {
+    if may_fail && has_failed_by_itself(kernel, pid, status) {
         note_failed_child(kernel, place, pid, status);
     }
     judge_unawaited_children(kernel, place, pid);
@@ -144,7 +141,6 @@ fn note_failed_child(kernel: &mut Kernel, place: u32, pid: Pid, status: Status) 
         at,
         last_second: view(kernel, place).0.start.holds.last_second_began(at),
         is_discarded: kernel.process_of(parent).signals.wants_no_zombies(),
-        has_found_nothing: has_found_nothing(kernel, place, pid, status),
         may_end_run: recent_disk_error(kernel, place, pid, status).is_none()
             && !may_be_allowed(kernel, pid, status),
         was_failure: is_daemons_failure(kernel, place, pid, status, at),
@@ -172,25 +168,56 @@ fn has_found_nothing(kernel: &mut Kernel, place: u32, pid: Pid, status: Status) 
     let is_piped = family::pipe_at(kernel, pid, Fd(1)).is_some()
         || kernel.process_of(pid).descriptors.get(Fd(1)).is_err();
     status == Status::Exited(1)
-        && is_piped
-        && (is_subshell || runs_any(kernel, pid, &FILTERS))
+        && (is_subshell && writes_to_parent(kernel, pid)
+            || is_piped && runs_any(kernel, pid, &FILTERS))
         && !view(kernel, place).0.start.servers.contains(&pid)
 }
 
-fn runs_any(kernel: &Kernel, pid: Pid, programs: &[&str]) -> bool {
-    kernel.tasks.process(pid).is_some_and(|process| programs.contains(&file_name(&process.program)))
+/// Whether the stdout of `pid` is a pipe that its parent reads, or that nobody does any more. One to a `tee` is not.
+fn writes_to_parent(kernel: &Kernel, pid: Pid) -> bool {
+    let Some(pipe) = family::pipe_at(kernel, pid, Fd(1)) else { return false };
+    let parent = kernel.tasks.process(pid).and_then(|child| kernel.tasks.process(child.parent));
+    let mut descriptors = parent.into_iter().flat_map(|parent| parent.descriptors.iter());
+    !pipe.has_readers()
+        || descriptors.any(|(_, descriptor)| {
+            let file = &kernel.files[descriptor.file];
+            file.is_readable() && file.object_as().is_some_and(|other| Rc::ptr_eq(&pipe, &other))
+        })
 }
 
-/// Whether the program that gave its service's sign of readiness fails below a script, which may drop its
-/// status, as `server; cleanup` does. It answers another process's request to end as it likes.
-fn fails_behind_script(kernel: &Kernel, Exit { place, pid, status, .. }: Exit) -> bool {
+fn runs_any(kernel: &Kernel, pid: Pid, programs: &[&str]) -> bool {
+    kernel.tasks.process(pid).is_some_and(|process| {
+        [&process.program, &process.first_argument]
+            .iter()
+            .any(|path| programs.contains(&file_name(path)))
+    })
+}
+
+/// Whether this is a failure of the program that gave its service's sign of readiness, or of a parent such as
+/// `timeout` that passes that on. It answers another process's request to end as it likes.
+fn is_servers_failure(kernel: &Kernel, Exit { place, pid, status, .. }: Exit) -> bool {
     let Some(process) = kernel.tasks.process(pid) else { return false };
-    view(kernel, place).0.start.announcer == Some(pid)
+    let start = &view(kernel, place).0.start;
+    let passes_on = start.bereaved.is_some_and(|(parent, at)| {
+        parent == pid && start.holds.last_second_began(kernel.now) <= at
+    });
+    (start.announcer == Some(pid) || passes_on)
         && has_failed_by_itself(kernel, pid, status)
         && process.has_execed
-        && runs_any(kernel, process.parent, &SHELLS)
         && !REQUESTS_TO_END.into_iter().any(|signal| process.signals.from_others.contains(signal))
         && is_daemons_failure(kernel, place, pid, status, kernel.now)
+}
+
+/// A script may drop the status of that failure, as `server; cleanup` does, so it is judged below one.
+fn follow_servers_failure(kernel: &mut Kernel, place: u32, pid: Pid) {
+    let parent = kernel.process_of(pid).parent;
+    if runs_any(kernel, parent, &SHELLS) {
+        let began = view(kernel, place).0.start.holds.last_second_began(kernel.now);
+        lines::record_words(kernel, place, began..=kernel.now);
+        record(kernel, place, Some(pid), Action::FailsUnseen);
+    } else {
+        service(kernel, place).start.bereaved = Some((parent, kernel.now));
+    }
 }
 
 /// The caller has given the sign of readiness of its service.
@@ -252,7 +279,6 @@ fn judge_forgotten(kernel: &mut Kernel, place: u32, is_wanted: impl Fn(Pid, &Fai
     let forgotten = start.failed_children.iter().filter(|&(&pid, child)| {
         is_wanted(pid, child)
             && child.was_failure
-            && !child.has_found_nothing
             && child.at < lately
             && child.is_unseen(kernel, pid)
     });

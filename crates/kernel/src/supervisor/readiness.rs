@@ -154,7 +154,8 @@ pub fn become_ready(kernel: &mut Kernel, place: u32) {
 
 /// The caller has printed the sign of its service. A `tee` only passes another's sign on.
 pub fn on_line(kernel: &mut Kernel, place: u32) {
-    if !super::family::is_downstream(kernel, kernel.pid()) {
+    let input = super::family::pipe_at(kernel, kernel.pid(), Fd(0));
+    if !input.is_some_and(|pipe| pipe.has_writers() && pipe.was_read()) {
         super::daemons::note_server(kernel, place);
         super::daemons::note_sign(kernel, place);
     }

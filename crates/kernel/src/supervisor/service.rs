@@ -58,6 +58,8 @@ pub struct Start {
     pub servers: BTreeSet<Pid>,
     /// The first living process that has given the sign of readiness.
     pub announcer: Option<Pid>,
+    /// The parent of one that has failed, unless that is a shell, and when it did.
+    pub bereaved: Option<(Pid, Instant)>,
     /// A daemon has failed, and no server has come up since.
     pub has_lost_daemon: bool,
     pub drain: Option<Drain>,

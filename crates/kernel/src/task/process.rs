@@ -52,6 +52,8 @@ pub struct Process {
 
     /// The path by which the program was started.
     pub program: Rc<str>,
+    /// For a script, that is its interpreter.
+    pub first_argument: Rc<str>,
     /// On the monotonic clock.
     pub started: Span,
     pub ended_threads_time: Span,
@@ -158,6 +160,7 @@ impl Process {
             stalled_until: Instant::ZERO,
             unreported: None,
             program: Rc::default(),
+            first_argument: Rc::default(),
             started: kernel.clock(Clock::Monotonic),
             ended_threads_time: Span::ZERO,
             children_time: Span::ZERO,

@@ -171,3 +171,11 @@ fn an_upgrade_has_not_struck_if_a_shutdown_keeps_its_version_from_running() {
         assert_eq!(strikes(script), has_struck, "{at}");
     }
 }
+
+#[test]
+fn a_server_answers_the_signal_that_its_script_has_sent_it() {
+    for (status, code) in [(130, 0), (3, 1)] {
+        let server = server(&format!("$SIG{{INT}} = sub {{ sleep 2; exit {status} }}"));
+        after_each(&GRACEFUL, &format!("trap 'kill -INT $!; exit 0' TERM; {server} & wait"), code);
+    }
+}

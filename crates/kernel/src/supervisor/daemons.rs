@@ -328,13 +328,25 @@ fn obeys(kernel: &Kernel, pid: Pid, status: Status) -> bool {
     })
 }
 
+/// Whether `pid` ends of a request to end that it has got, which its script may have made of another signal.
+fn answers_request(kernel: &Kernel, pid: Pid, status: Status) -> bool {
+    let Some(process) = kernel.tasks.process(pid) else { return false };
+    REQUESTS_TO_END.into_iter().any(|signal| {
+        process.signals.from_others.contains(signal) && dies_of(status, signal.number())
+    })
+}
+
 /// What is left of a start that is ending may well fail for want of the rest. Only those whom the shutdown
 /// or a fault has told to end must still do so properly, unless it has taken the reader of their output.
 fn is_left_over(kernel: &Kernel, place: u32, pid: Pid, status: Status) -> bool {
     let (service, plan) = view(kernel, place);
     match (plan.shutdown.filter(|_| service.is_shut_down), service.phase) {
         _ if service.is_down() => true,
-        (Some(_), _) | (_, Phase::Ending { .. }) if is_cut_off(kernel, pid, status) => true,
+        (Some(_), _) | (_, Phase::Ending { .. })
+            if is_cut_off(kernel, pid, status) || answers_request(kernel, pid, status) =>
+        {
+            true
+        }
         (Some(shutdown), _) => {
             !service.start.stopping.contains(&pid) || dies_of(status, shutdown.signal)
         }

@@ -179,3 +179,15 @@ fn a_server_answers_the_signal_that_its_script_has_sent_it() {
         after_each(&GRACEFUL, &format!("trap 'kill -INT $!; exit 0' TERM; {server} & wait"), code);
     }
 }
+
+#[test]
+fn a_server_may_give_up_before_its_filter_has_printed_why() {
+    let rest = "faults: [{ do: disk_full, at: 10s, for: 4s, files: data }]";
+    for (words, code) in [("$!", 0), ("a record is missing", 1)] {
+        let server = server(&format!(
+            "open F, q(>data); sleep 1 while syswrite F, 1 x 4096; syswrite STDOUT, qq({words}\\n); syscall 231, 1"
+        ));
+        let text = &format!("{server} | while read -r line; do sleep 0.01; echo $line; done");
+        Script { process: RUNNING, rest, ..Script::of(text) }.run().expect(code);
+    }
+}

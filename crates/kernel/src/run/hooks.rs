@@ -31,6 +31,10 @@ impl Hooks for Kernel {
         supervisor::is_probe(self)
     }
 
+    fn has_met_disk_error(&self) -> bool {
+        supervisor::has_met_disk_error(self)
+    }
+
     fn on_output(&mut self, process: Pid, stream: Stream, bytes: &[u8]) {
         supervisor::on_output(self, process, stream, bytes);
         if stream != Stream::Assertions {

@@ -45,6 +45,13 @@ pub fn note_disk_error(kernel: &mut Kernel, fault: DiskFault) {
     start.disk_error = Some(DiskError { at, fault_ends, harm, is_early });
 }
 
+pub fn has_met_disk_error(kernel: &Kernel) -> bool {
+    kernel.tasks.process(kernel.pid()).is_some_and(|caller| {
+        caller.owner == Owner::Service
+            && service::view(kernel, caller.origin).0.start.disk_error.is_some()
+    })
+}
+
 fn harm_of_call(kernel: &mut Kernel) -> Harm {
     match kernel.context().call().map(|call| call.number as u32) {
         Some(linux::__NR_statfs | linux::__NR_fstatfs) => Harm::SawNoRoom,

@@ -8,12 +8,16 @@ use crate::hooks::Destination;
 use crate::prelude::*;
 use crate::user::UserMemory;
 
+const STDOUT: Fd = Fd(1);
 const STDERR: Fd = Fd(2);
 
 /// Whether [`follow_write`] may have anything to do for a write to `fd`.
 #[inline]
 pub fn may_matter(kernel: &Kernel, fd: Fd) -> bool {
-    fd == STDERR || fd == io_uring::FILE || kernel.plan.has_history_check
+    fd == STDERR
+        || fd == io_uring::FILE
+        || kernel.plan.has_history_check
+        || fd == STDOUT && kernel.has_met_disk_error()
 }
 
 /// Makes an attempt to `write`, and tells of what that has moved, or of all if it has failed for good.
@@ -40,11 +44,14 @@ pub fn follow_write(
     if open.is::<Output>() || regular.is_some_and(|regular| !regular.is_binary()) {
         return outcome;
     }
-    if kernel.plan.has_history_check && regular.is_none() && !open.is::<Pipe>() {
+    let is_pipe = open.is::<Pipe>();
+    if kernel.plan.has_history_check && regular.is_none() && !is_pipe {
         offered.overhear_as(kernel, bytes, Destination::Elsewhere(file));
     }
     if is_stderr {
         offered.overhear_as(kernel, bytes, Destination::Stderr(Some(file)));
+    } else if fd == STDOUT && is_pipe && kernel.has_met_disk_error() {
+        offered.overhear_as(kernel, bytes, Destination::PipedStdout);
     }
     outcome
 }

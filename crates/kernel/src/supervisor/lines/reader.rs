@@ -89,12 +89,12 @@ impl Source {
         !matches!(
             self,
             Self::Traced(_, Stream::Log | Stream::Assertions)
-                | Self::Untraced(_, Destination::Elsewhere(_))
+                | Self::Untraced(_, Destination::Elsewhere(_) | Destination::PipedStdout)
         )
     }
 
     fn has_last_words(self) -> bool {
-        matches!(self, Self::Untraced(..)) && self.may_have_reports()
+        !matches!(self, Self::Traced(..) | Self::Untraced(_, Destination::Elsewhere(_)))
     }
 
     pub fn is_file(self) -> bool {

@@ -40,10 +40,17 @@ fn only_the_fatal_message_can_name_the_error_of_the_disk() {
         ("exit(f'warning: {error}')", Passed),
         ("exit(f'Error: cannot save\\n\\nCaused by:\\n    {error}')", Passed),
         ("raise RuntimeError('cannot save')", Passed),
+        ("say(f'panic: {error}'); dump('main.checkError(...)'); exit(2)", Passed),
+        ("say(error); dump('  at save'); exit('fatal: cannot save')", Passed),
+        (
+            "say(error); dump('  at save'); time.sleep(0.01); exit('fatal: a record is missing')",
+            End,
+        ),
     ];
     check(cases.map(|(answer, expected)| {
         let script = format!(
             "def say(text): print(text, file=sys.stderr)\n\
+             def dump(frame): [say(frame) or time.sleep(0.001) for _ in range(20)]\n\
              try: open('journal', 'w')\nexcept OSError as error: {answer}\ntime.sleep(99)"
         );
         let found = python(&script, RUNS_ON, "faults: [{ do: disk_full, at: 0s, for: 20s }]");

@@ -5,9 +5,9 @@ use std::collections::BTreeSet;
 use std::sync::LazyLock;
 
 use regex::{Regex, RegexSet};
-use tidelock_protocol::Span;
 use tidelock_protocol::record::{FAULTED_HERE, HISTORY_PREFIX, Status};
 use tidelock_protocol::world::lifecycle::LAST_WORDS_SPAN;
+use tidelock_protocol::{Instant, Span};
 use tidelock_scenario::without_numbers;
 use tidelock_trace::summary::End;
 
@@ -61,7 +61,7 @@ pub fn fatal_message<'a>(
     // The names of the `errors` have alarming words themselves.
     let is_alarm = |said: &Said| {
         let rest = errors.replace_all(&said.text, "");
-        ALARM.iter().any(|words| words.is_match(&rest))
+        !is_of_stack(&said.text) && ALARM.iter().any(|words| words.is_match(&rest))
     };
     let fatal = find_fatal(last_words, process, end).filter(|said| is_alarm(said));
     // A later alarm of the same writer, or of the process that ends, gives another reason.
@@ -72,11 +72,36 @@ pub fn fatal_message<'a>(
         .find_map(|(number, said)| announces_end(&last_words[number..]).then_some(said));
     let fatal_at =
         fatal.or(last_words.last()).into_iter().chain(announcement).map(|said| said.at).min();
+    let breath = fatal_at.map_or(Span::ZERO, |at| breath_before(last_words, at, held_up));
     let reasons = last_words.iter().enumerate().filter(move |(number, said)| {
-        Some(said.at + ONE_BREATH + held_up) >= fatal_at
+        Some(said.at + breath) >= fatal_at
             && (number + 1 == last_words.len() || !WARNING.is_match(&said.text))
     });
     reasons.map(|(_, said)| said.text.as_str())
+}
+
+/// How long the breath is that ends `at` this time. To print a stack takes none of it.
+fn breath_before(words: &[Said], at: Instant, held_up: Span) -> Span {
+    let mut breath = ONE_BREATH + held_up;
+    for [earlier, later] in words.array_windows().rev().filter(|[_, later]| later.at <= at) {
+        let gap = later.at - earlier.at;
+        if at <= later.at + breath && gap <= ONE_BREATH && is_of_stack(&later.text) {
+            breath += gap;
+        }
+    }
+    breath
+}
+
+/// Whether it is indented as a frame is, or is one of the lines of Go's stacks that aren't.
+fn is_of_stack(line: &str) -> bool {
+    static OF_GO: LazyLock<Regex> = LazyLock::new(|| {
+        Regex::new(r"^(goroutine \d.*:|created by .*|\S+\([0-9a-fx{}?_., ]*\))$").expect("valid")
+    });
+    is_frame(line) || OF_GO.is_match(line)
+}
+
+fn is_frame(line: &str) -> bool {
+    line.starts_with(char::is_whitespace) && !line.contains("what(): ")
 }
 
 /// Whether the first breath of these `words` says that the program will end, however long that then takes.
@@ -114,8 +139,9 @@ fn find_fatal<'a>(last_words: &'a [Said], process: u32, end: &End) -> Option<&'a
 
 /// Whether it has words, and is neither a frame of a stack nor an operation of a history.
 fn is_prose(line: &str) -> bool {
-    let is_frame = line.starts_with(char::is_whitespace) && !line.contains("what(): ");
-    !is_frame && line.contains(char::is_alphabetic) && !line.as_bytes().starts_with(HISTORY_PREFIX)
+    !is_frame(line)
+        && line.contains(char::is_alphabetic)
+        && !line.as_bytes().starts_with(HISTORY_PREFIX)
 }
 
 /// The line without the times and ids that a logger has put before it.

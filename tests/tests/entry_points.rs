@@ -191,3 +191,17 @@ fn a_server_may_give_up_before_its_filter_has_printed_why() {
         Script { process: RUNNING, rest, ..Script::of(text) }.run().expect(code);
     }
 }
+
+#[test]
+fn a_scripts_allowance_covers_only_the_status_that_it_passes_on() {
+    let process = &format!("{RUNNING}, restart: on_failure");
+    let (allow, general) = ("allow: [{ program: bash, exit: 3 }]", "stop_at_first_failure: true");
+    for (then, host, code, words) in [
+        ("exit", allow, 0, "up up"),
+        ("sleep 1d", allow, 1, "up"),
+        ("sleep 20; echo late; sleep 1d", "", 1, "up"),
+    ] {
+        let text = &format!("echo up; {}; {then}", server("sleep 10; exit 3"));
+        assert_eq!(Script { process, host, general, ..Script::of(text) }.prints(code), words);
+    }
+}

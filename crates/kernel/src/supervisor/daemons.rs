@@ -69,7 +69,7 @@ pub fn on_exit(kernel: &mut Kernel, exit @ Exit { place, pid, status, is_struck,
             report_failure(kernel, pid, status);
         }
     } else if may_fail && is_servers_failure(kernel, exit) {
-        follow_servers_failure(kernel, place, pid);
+        follow_servers_failure(kernel, exit);
     }
     let children = kernel.tasks.select(|child| child.parent == pid && !child.is_zombie());
     let (now, start) = (kernel.now, &mut service(kernel, place).start);
@@ -209,12 +209,18 @@ fn is_servers_failure(kernel: &Kernel, Exit { place, pid, status, .. }: Exit) ->
 }
 
 /// A script may drop the status of that failure, as `server; cleanup` does, so it is judged below one.
-fn follow_servers_failure(kernel: &mut Kernel, place: u32, pid: Pid) {
+fn follow_servers_failure(kernel: &mut Kernel, Exit { place, pid, status, .. }: Exit) {
     let parent = kernel.process_of(pid).parent;
     if runs_any(kernel, parent, &SHELLS) {
         let began = view(kernel, place).0.start.holds.last_second_began(kernel.now);
         lines::record_words(kernel, place, began..=kernel.now);
         record(kernel, place, Some(pid), Action::FailsUnseen);
+        let leader = view(kernel, place).0.pid();
+        if recent_disk_error(kernel, place, pid, status).is_none()
+            && !leader.is_some_and(|leader| may_be_allowed(kernel, leader, status))
+        {
+            report_failure(kernel, pid, status);
+        }
     } else {
         service(kernel, place).start.bereaved = Some((parent, kernel.now));
     }

@@ -280,7 +280,11 @@ impl<'a> Conduct<'a> {
         let last_words = self.transcript.last_words(id, end);
         let mut reports = self.transcript.reports.iter();
         EndFacts {
-            programs: [end.program.as_str()].into_iter().chain(started_as).collect(),
+            programs: [end.program.as_str()]
+                .into_iter()
+                .chain(started_as)
+                .chain(self.heirs_of(ending))
+                .collect(),
             status: end.status,
             last_lines: last_words.iter().map(|said| said.text.as_str()).collect(),
             has_reported: reports.any(|report| {
@@ -291,6 +295,21 @@ impl<'a> Conduct<'a> {
                 Role::Leader { comes_back: false, .. } | Role::Daemon { is_final: true }
             ),
             follows_disk_error,
+        }
+    }
+
+    /// The names of the script that has passed the status of this daemon on as that of their start.
+    fn heirs_of(&self, ending: &Ending<'_>) -> Vec<&'a str> {
+        let (Role::Daemon { .. }, &End { at, status, .. }) = (ending.role, ending.end) else {
+            return Vec::new();
+        };
+        let mut starts = self.summary.processes.iter();
+        let own = starts.rfind(|start| Some(start.planned) == ending.place && start.started < at);
+        match own.and_then(|start| Some((start, start.end.as_ref()?))) {
+            Some((start, end)) if at <= end.at && status == end.status => {
+                vec![&start.program, &end.program]
+            }
+            _ => Vec::new(),
         }
     }
 

@@ -205,3 +205,16 @@ fn a_scripts_allowance_covers_only_the_status_that_it_passes_on() {
         assert_eq!(Script { process, host, general, ..Script::of(text) }.prints(code), words);
     }
 }
+
+#[test]
+fn a_guest_that_continues_a_stopped_script_continues_its_children() {
+    let scenario = "general: { stop_time: 20s }
+hosts:
+  db:
+    processes:
+      - { path: bash, args: [-c, 'sleep 10; :'] }
+      - { path: sh, args: [-c, 'kill -CONT -1'], start_time: 7s }
+faults: [{ do: kill, process: bash, signal: SIGSTOP, at: 5s, for: 100s }]
+checks: [{ deadline: 15s }]";
+    Bench::default().run(scenario, "run", "").expect(0);
+}

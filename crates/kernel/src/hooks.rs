@@ -58,6 +58,8 @@ pub trait Hooks {
     /// The caller has completed a `line` of a log whose first `cut_bytes` had been abandoned. The rest
     /// has been reported as a line of its own.
     fn on_rejoined_line(&mut self, line: &[u8], cut_bytes: usize);
+    /// `SIGCONT` has ended the stop of `pid`.
+    fn on_continued(&mut self, pid: Pid);
     /// The caller has begun to listen on a port.
     fn on_port(&mut self, port: Port);
     /// The caller is about to send on a socket, and not to the kernel.

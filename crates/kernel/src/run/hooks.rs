@@ -71,6 +71,10 @@ impl Hooks for Kernel {
         supervisor::on_rejoined_line(self, line, cut_bytes);
     }
 
+    fn on_continued(&mut self, pid: Pid) {
+        supervisor::on_continued(self, pid);
+    }
+
     fn on_port(&mut self, port: Port) {
         supervisor::on_port(self, port);
     }

@@ -26,6 +26,7 @@ pub fn resume(kernel: &mut Kernel, pid: Pid) {
         (process.is_stopped, process.stopping) = (false, None);
         update_threads(kernel, pid);
         report(kernel, pid, Change::Continued);
+        kernel.on_continued(pid);
     }
 }
 

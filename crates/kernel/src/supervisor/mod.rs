@@ -59,6 +59,7 @@ pub use self::memory::on_memory_growth;
 pub use self::notice::receive;
 pub use self::readiness::{on_file_read, on_old_log_read, on_port, on_send};
 use self::service::Service;
+pub use self::strikes::on_continued;
 pub use self::targets::meet as on_target_found;
 use crate::chaos;
 use crate::prelude::*;

@@ -201,6 +201,17 @@ fn follow_job_control(kernel: &mut Kernel, place: u32, signal: u8, until: Instan
     follow_freezes(kernel, place);
 }
 
+/// Whoever continues a leader that a fault has stopped lets the whole service go on.
+pub fn on_continued(kernel: &mut Kernel, pid: Pid) {
+    let (now, place) = (kernel.now, kernel.process_of(pid).origin);
+    if now < view(kernel, place).0.start.stopped_until
+        && family::leaders(kernel, place).contains(&pid)
+    {
+        follow_job_control(kernel, place, Signal::SIGCONT.number(), now);
+        super::wake_at(kernel, now);
+    }
+}
+
 /// A kill has ended. If its signal stopped the process, that goes on, unless another stop lasts longer.
 pub fn undo_signal(kernel: &mut Kernel, place: u32, number: u8) {
     if Signal::new(number.into()).is_ok_and(|signal| SignalSet::STOPS.contains(signal))

@@ -1,0 +1,13 @@
+# Installed hard links are separate files
+
+**How it showed.** A guest wrote to one of two hard links in a bound folder, and the other kept its old bytes.
+
+**Cause.** An input is a path with its bytes, and each name gets an inode of its own, as on overlayfs without its index.
+
+**No fix yet.** The inputs could record which names share a file. But that is lost in each `git clone` or `cp -r`, and build tools add links of their own, so equal projects would have different digests. To stop by name at such a write depends on the same fact. Neither was built. A link that a guest makes works.
+
+**Test.** The script in `tests/known_bugs`.
+
+**Cost.** None.
+
+**Found by:** not known.

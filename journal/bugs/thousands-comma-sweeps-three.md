@@ -4,7 +4,7 @@
 
 **Cause.** `000` was read as a seed.
 
-**Fix.** Three digits with a leading zero are refused after a comma. `1..2,500` is a valid list, and stays one.
+**Fix.** Three digits with a leading zero are refused after a comma. So, since then, is [`1..2,500`](thousands-read-as-list.md).
 
 **Test.** `misspelt_checks::seeds_with_a_comma_for_thousands_are_refused`.
 

@@ -100,22 +100,55 @@ impl FromStr for Seeds {
         if text.split(',').skip(1).any(is_thousands) {
             return Err("a comma separates seeds; write 2000, and not 2,000".into());
         }
+        if is_range_of_thousands(text) {
+            let (range, list) = (text.replace(',', ""), as_plain_list(text));
+            return Err(format!(
+                "a comma separates seeds; write {range} for one range, or {list} for a list"
+            ));
+        }
         Self::of_ranges(text.split(',').map(Self::range).collect::<Result<_, _>>()?)
     }
+}
+
+/// Whether a list can also be read as one range whose numbers have commas, as `1..2,500` can.
+fn is_range_of_thousands(text: &str) -> bool {
+    let is_grouped = |number: &str| match number.split_once(',') {
+        Some((head, rest)) => head.len() <= 3 && rest.split(',').all(|group| group.len() == 3),
+        None => true,
+    };
+    text.split_once("..")
+        .is_some_and(|(first, last)| last.contains(',') && is_grouped(first) && is_grouped(last))
+        && Seeds::range(&text.replace(',', "")).is_ok()
+}
+
+/// Writes the last seed of such a list as a range, which leaves only one reading.
+fn as_plain_list(text: &str) -> String {
+    format!("{text}..{}", text.rsplit(',').next().unwrap_or_default())
 }
 
 /// A precision, as in `{:.8}`, limits the number of ranges.
 impl fmt::Display for Seeds {
     fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
-        for (place, (first, last)) in self.ranges().into_iter().enumerate() {
-            let comma = if place == 0 { "" } else { "," };
-            match formatter.precision() {
-                Some(most) if place == most => return write!(formatter, ",…"),
-                _ if first == last => write!(formatter, "{comma}{first}")?,
-                _ => write!(formatter, "{comma}{first}..{last}")?,
-            }
-        }
-        Ok(())
+        let most = formatter.precision().unwrap_or(usize::MAX);
+        let ranges = self.0.iter().take(most).map(|(first, last)| match first == last {
+            true => first.to_string(),
+            false => format!("{first}..{last}"),
+        });
+        let text =
+            Vec::from_iter(ranges.chain((self.0.len() > most).then(|| "…".into()))).join(",");
+        formatter.write_str(&if is_range_of_thousands(&text) { as_plain_list(&text) } else { text })
+    }
+}
+
+#[test]
+fn a_list_that_is_also_a_range_of_thousands_is_neither_read_nor_printed() {
+    for text in ["1..2,500", "0..65,535", "1,500..2,500", "1..1,250,500"] {
+        assert!(text.parse::<Seeds>().unwrap_err().contains(&text.replace(',', "")), "{text}");
+    }
+    for text in
+        ["1..2,500..500", "100,200", "7,41,100..199", "1..1000,2500", "1..3,17", "1..3,17,500"]
+    {
+        assert_eq!(text.parse::<Seeds>().unwrap().to_string(), text);
     }
 }
 

@@ -210,12 +210,16 @@ impl<'a> Case<'a> {
             let copy = sound().next().filter(|_| is_hopeless && self.capacity.takes_runs)?.copy;
             return Some(Step::GiveUp(copy.clone()));
         };
-        let staying = self.copies.iter().filter(|seen| seen.stays() || seen.stuck_for.is_some());
+        let staying = self.copies.iter().filter(|seen| seen.stays());
         let holders: Vec<_> =
             staying.filter_map(|seen| self.inventory.shelves.get(&seen.copy.shelf)).collect();
+        // Another disk of the same machine may be sound.
+        let stuck = self.copies.iter().filter(|seen| seen.stuck_for.is_some());
         let mut shelves = self.capacity.open.clone();
-        shelves
-            .retain(|shelf| holders.iter().all(|holder| !holder.server.shares_machine_with(shelf)));
+        shelves.retain(|shelf| {
+            holders.iter().all(|holder| !holder.server.shares_machine_with(shelf))
+                && stuck.clone().all(|seen| seen.copy.shelf != shelf.name)
+        });
         let source = source.copy.clone();
         (!shelves.is_empty()).then_some(Step::Copy { source, shelves, count: lacking })
     }

@@ -139,6 +139,13 @@ impl World {
         true
     }
 
+    fn take_promising_steps(&mut self) {
+        let capacity = self.inventory.capacity();
+        while Case::new(&self.inventory, &capacity, self.key, self.now).promising_step().is_some() {
+            self.step();
+        }
+    }
+
     fn settle(&mut self) {
         assert!((0..1000).any(|_| !self.step()), "the audit never rests");
     }
@@ -350,16 +357,26 @@ fn a_retired_shelf_that_can_read_nothing_is_done_with_once_its_copies_are_replac
         world.inventory.blame(sweep, &copy, Blame::Unknown);
         world.retire("a");
         world.now += DEAD_AFTER;
-        let has_promising_step = |world: &World| {
-            let capacity = world.inventory.capacity();
-            Case::new(&world.inventory, &capacity, world.key, world.now).promising_step().is_some()
-        };
-        while has_promising_step(&world) {
-            world.step();
-        }
+        world.take_promising_steps();
         assert_eq!((&*world.sound(), world.report().shelves[0].condition), (holders, condition));
         assert!(world.files.contains_key(&copy.id));
     }
+}
+
+#[test]
+fn a_shelf_that_can_read_nothing_is_replaced_by_another_of_its_machine() {
+    let mut world = World::with_copies_on(&["a", "b"], false);
+    world.inventory.shelves.get_mut("c").unwrap().server.address = "a:2".parse().unwrap();
+    world.stop("d");
+    let (sweep, now) = (world.key.sweep, world.tick());
+    let copy =
+        world.inventory.sweeps[&sweep].copies().find(|copy| copy.shelf == "a").unwrap().clone();
+    world.inventory.failed(sweep, &copy, now, now);
+    world.inventory.blame(sweep, &copy, Blame::Unknown);
+    world.retire("a");
+    world.now += DEAD_AFTER;
+    world.take_promising_steps();
+    assert_eq!((&*world.sound(), world.report().shelves[0].condition), ("bc", Condition::Retired));
 }
 
 #[test]

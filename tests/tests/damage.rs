@@ -255,6 +255,32 @@ fn expired_runs_outlast_a_list_of_files_that_a_repair_has_restored() {
 }
 
 #[test]
+fn damage_outside_the_list_of_files_costs_expired_runs_nothing_on_a_new_machine() {
+    for keeps_offers in [true, false] {
+        let bench = configured_bench(0);
+        bench.write("a/conf", "cat f$(( $(od -An -N1 -tu1 /dev/urandom) % 3 ))");
+        (0..3).for_each(|file| bench.write(&format!("a/f{file}"), "text"));
+        bench.tidelock(&format!("{SWEEP} --seeds 1..9")).expect(0);
+        bench.tidelock("collect store --expire-after 0s").expect(0);
+        let before = digests(&bench);
+        bench.store("store").damage(|body| match body {
+            Body::Offered { .. } => !keeps_offers,
+            body => matches!(body, Body::Order(_)),
+        });
+        let mut repair = bench.command(format!("{SWEEP} --seeds 10 --verify").split(' '));
+        let repair = execute(repair.env("XDG_CACHE_HOME", bench.path("new")));
+        if keeps_offers {
+            repair.expect(0);
+        } else {
+            repair.expect(2).says("which you didn't ask for").says("leave out the scenario");
+            bench.tidelock("sweep --store store --seeds 10 --verify").expect(0);
+        }
+        bench.tidelock("fetch store --seed 9 --out run").expect(0);
+        assert_eq!(bench.digest("run"), before[&9]);
+    }
+}
+
+#[test]
 fn a_journal_and_a_definition_that_are_damaged_together_are_both_repaired() {
     let (bench, sweep) = (configured_bench(0), format!("{SWEEP} --seeds 1..3 --verify"));
     bench.tidelock(&sweep).expect(0);

@@ -38,12 +38,12 @@ impl Sweep {
     /// Orders the deletion of the blobs whose runs all passed at least `age` ago. Returns how many runs those hold.
     pub async fn expire(&self, age: Duration) -> Result<usize> {
         self.definition.require_this_version()?;
-        // A trace may be all that still says which files its run saw.
-        self.restore_layers().await?;
-        self.check_inputs().await?;
-        self.keep_this_build().await?;
         let before_ms =
             unix_time_ms().saturating_sub(age.as_millis().try_into().unwrap_or(u64::MAX));
+        // A trace may be all that still says which files its run saw.
+        self.restore_layers_offering(|history| may_expire(history, before_ms)).await?;
+        self.check_inputs().await?;
+        self.keep_this_build().await?;
         let watch = self.watch_noting_losses(Located::All).await?;
         let may_expire =
             |run: &RunId| may_expire(&watch.survey().history(&run.clone().into()), before_ms);

@@ -55,6 +55,8 @@ pub struct Layers {
     pub(crate) each: Vec<Arc<Layer>>,
     /// The same with every offer that contradicted nothing before it.
     pub(crate) offered: Arc<Listing>,
+    /// The hash of each such offer, which is a run's view if the run saw just that.
+    pub(crate) views: BTreeSet<Hash>,
     /// The ids of the facts that have been read.
     known: BTreeSet<Hash>,
     flaw: Option<Flaw>,
@@ -71,8 +73,8 @@ impl Layers {
     /// Has only the definition's `inputs` until it is refreshed.
     pub fn new(ledger: &Arc<dyn Ledger>, sweep: Hash, inputs: Listing) -> Self {
         let (follower, listing) = (ledger.follow(Topic::Inputs(sweep)), Arc::new(inputs));
-        let (offered, (each, known, flaw)) = (listing.clone(), Default::default());
-        Self { follower, listing, each, offered, known, flaw }
+        let (offered, (each, views, known, flaw)) = (listing.clone(), Default::default());
+        Self { follower, listing, each, offered, views, known, flaw }
     }
 
     pub fn unread(sweep: &Sweep) -> Self {
@@ -114,6 +116,7 @@ impl Layers {
     fn apply(&mut self, fact: Fact) {
         let id = fact.id();
         let (Body::Inputs { listing, .. } | Body::Offered { listing }) = &fact.body else { return };
+        let view = Hash::of(listing.trim_end().as_bytes());
         let listing = match serde_json::from_str::<Listing>(listing) {
             _ if !self.known.insert(id) => return,
             Ok(listing) => listing,
@@ -122,7 +125,9 @@ impl Layers {
                 return;
             }
         };
-        Arc::make_mut(&mut self.offered).merge(&listing).ok();
+        if Arc::make_mut(&mut self.offered).merge(&listing).is_ok() {
+            self.views.insert(view);
+        }
         let Body::Inputs { runs, .. } = fact.body else { return };
         if Arc::make_mut(&mut self.listing).merge(&listing).is_ok() {
             self.each
@@ -138,11 +143,16 @@ impl Layers {
         self.listing.get(input.question, &input.path).is_some()
     }
 
+    /// Returns `listing` as the ledger has it.
+    pub(crate) async fn offer(&self, listing: &Listing, sweep: &Sweep) -> Result<String> {
+        // The spaces keep it apart from an equal fact that was given up, and for which nobody looks any more.
+        let listing = json(listing) + &" ".repeat(self.follower.given_up());
+        sweep.commit(vec![Body::Offered { listing: listing.clone() }]).await.map(|()| listing)
+    }
+
     /// Adds `layer`, unless another has offered other answers first. Returns how those differ.
     pub(crate) async fn push(&mut self, layer: &Layer, sweep: &Sweep) -> Result<Vec<Change>> {
-        // The spaces keep it apart from an equal fact that was given up, and for which nobody looks any more.
-        let listing = json(&layer.listing) + &" ".repeat(self.follower.given_up());
-        sweep.commit(vec![Body::Offered { listing: listing.clone() }]).await?;
+        let listing = self.offer(&layer.listing, sweep).await?;
         self.refresh().await?;
         let changes = self.offered.differences(&layer.listing);
         if changes.is_empty() {

@@ -263,7 +263,7 @@ impl Runner {
         shown: Arc<Listing>,
         layers: &Layers,
     ) -> Result<Listing> {
-        let seen = self.dry_run(run.clone(), shown).await?;
+        let seen = self.dry_run(run.clone(), shown).await?.unwrap_or_default();
         confirmed(&layers.listing, &seen, &self.sweep)?;
         origin.remember(&seen, &self.sweep);
         origin.memory().runs.insert(run.clone());

@@ -417,14 +417,18 @@ impl Runner {
         }
     }
 
-    /// Makes `run` with `listing`, and stores nothing. Returns what its guests saw.
-    pub(crate) async fn dry_run(&self, run: RunName, listing: Arc<Listing>) -> Result<Listing> {
+    /// Makes `run` with `listing`, and stores nothing. Returns what its guests saw, or else why it gave no result.
+    pub(crate) async fn dry_run(
+        &self,
+        run: RunName,
+        listing: Arc<Listing>,
+    ) -> Result<std::result::Result<Listing, Ending>> {
         let folder = self.scratch_folder()?;
         let spec = self.spec(run, listing, 1, &folder.path().join("run"));
         let spec = RunSpec { skips_checkers: true, ..spec };
         match self.simulator.run(&spec, &self.admission.enter().await).await {
-            Ending::Ran => traces::inputs_of(&Manifest::read(&spec.out)?),
-            _ => Ok(Listing::default()),
+            Ending::Ran => traces::inputs_of(&Manifest::read(&spec.out)?).map(Ok),
+            ending => Ok(Err(ending)),
         }
     }
 }

@@ -1,32 +1,54 @@
 //! What follows when damage may have taken a layer, so that other files could take its place.
 //!
-//! The layers are restored from the traces and the offers that are left. A result whose view no trace shows is then
-//! *unfounded*: it counts as lost, and is never replaced. Until a run has had that view again, no submitter may add files.
+//! The layers are restored from the traces and the offers that are left. A result whose view is that of
+//! none of them is then *unfounded*: it counts as lost, and is never replaced. Until a run has had that view again,
+//! no submitter may add files.
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use tidelock_inputs::Hash;
+use tidelock_inputs::{Hash, Listing};
 use tidelock_ledger::{Body, Fact, OnDamage};
 
 use crate::attempt::{Entry, Event};
-use crate::choice::ALLOW_FILES;
+use crate::choice::{self, ALLOW_FILES};
 use crate::identity::USE_ANOTHER;
 use crate::layers::Layers;
 use crate::origin::view_of;
-use crate::{Error, Result, RunName, RunResult, Runner, State, Survey, Sweep};
+use crate::simulator::Ending;
+use crate::{Error, History, Result, RunName, RunResult, Runner, State, Survey, Sweep};
+
+/// Expiry adds offers only up to this number, since each run may have a view of its own.
+const MAX_OFFERS: usize = 100;
 
 impl Sweep {
     /// Reads one trace for each view, and adds what it has seen beyond the layers. Returns the views that the
     /// layers are now known to cover.
     pub(crate) async fn restore_layers(&self) -> Result<BTreeSet<Hash>> {
+        self.restore_layers_offering(|_| false).await
+    }
+
+    /// Also offers all that each run which `is_expiring` has seen, so that a repair can do without its trace.
+    pub(crate) async fn restore_layers_offering(
+        &self,
+        is_expiring: impl Fn(&History) -> bool,
+    ) -> Result<BTreeSet<Hash>> {
         let (watch, mut views) = (self.watch_around_damage().await?, BTreeSet::new());
         let mut layers = Layers::read_with(self, OnDamage::GoOn).await?;
+        let expiring = watch.survey().values().filter(|history| is_expiring(history));
+        let wanted =
+            &BTreeSet::from_iter(expiring.filter_map(|history| history.view())) - &layers.views;
+        let room = MAX_OFFERS.saturating_sub(layers.views.len());
+        let mut wanted = BTreeSet::from_iter(wanted.into_iter().take(room));
         for history in watch.survey().values() {
             if !history.results().all(|result| result.is_among(&views))
                 && let Some(seen) = self.seen_by(&history, &watch).await?
                 && layers.restore(vec![history.name.clone()], &seen, self).await?
             {
-                views.insert(view_of(&seen));
+                let view = view_of(&seen);
+                views.insert(view);
+                if wanted.remove(&view) {
+                    layers.offer(&seen, self).await?;
+                }
             }
         }
         Ok(views)
@@ -36,10 +58,12 @@ impl Sweep {
     /// before it, or an earlier repair kept it for a trace with its view, and that trace's result guards the view.
     /// No result with a trace is trusted for its place, since a repair restores layers after those that rest on them.
     pub(crate) async fn make_up_for_lost_layers(&self, unbroken: &[Fact]) -> Result<()> {
-        let views = self.restore_layers().await?;
+        let mut views = self.restore_layers().await?;
         let mut layers = Layers::read_with(self, OnDamage::GoOn).await?;
         let offered = layers.offered.clone();
-        layers.restore(Vec::new(), &offered, self).await?;
+        if layers.restore(Vec::new(), &offered, self).await? {
+            views.extend(&layers.views);
+        }
 
         let earlier = BTreeSet::from_iter(unbroken.iter().filter_map(|fact| match &fact.body {
             Body::Attempt(attempt) => Some(attempt.id),
@@ -98,7 +122,14 @@ impl Runner {
         let mut runs = Vec::from_iter(runs);
         runs.sort_by_key(|(_, run)| !origin.choice.includes(run));
         for (view, run) in runs {
-            let seen = self.dry_run(run.clone(), self.bundle.listing().await?).await?;
+            let seen = match self.dry_run(run.clone(), self.bundle.listing().await?).await? {
+                Ok(seen) => seen,
+                // The store has that answer, but this machine hasn't confirmed it.
+                Err(Ending::Unrecorded(input)) if self.bundle.can_answer(&input).await? => {
+                    return Err(choice::refusal(&run, input.path));
+                }
+                Err(_) => Listing::default(),
+            };
             if view_of(&seen) != view {
                 return Err(self.other_files(&run));
             }

@@ -74,3 +74,15 @@ fn a_keeper_that_is_given_up_is_not_waited_for_until_it_has_been_replaced() {
     fleet.start(B);
     fleet.expect_no_answer();
 }
+
+#[test]
+fn a_journal_stays_given_up_when_another_keeper_restarts() {
+    let mut fleet = started(3);
+    fleet.wipe(C);
+    fleet.start_with(A, |command| command.args(["--give-up", "c"]));
+    fleet.wait_for(&[A, B]);
+    eventually("it is given up", || fleet.skipped().is_empty());
+    fleet.restart(&[B]);
+    fleet.wait_for(&[A, B]);
+    eventually("it is still given up", || fleet.skipped().is_empty());
+}

@@ -270,9 +270,12 @@ impl Life {
             .map_err(Error::io("start etcd"))
     }
 
-    /// Carries out `--give-up` once, and then never returns.
+    /// Carries out `--give-up`, and then never returns.
     async fn give_up_journals(&mut self, voter: &Arc<Voter>) -> Error {
         let ledger = OwnLedger::of(&self.keeper, voter);
+        // Each founding skips those anew.
+        let gone = self.keeper.unreplaced().map(|gone| self.keeper.peers.name(gone).to_owned());
+        self.to_give_up.extend(gone);
         while !self.to_give_up.is_empty() {
             let commit = async {
                 let catalog = ledger.catalog().await?;

@@ -300,8 +300,13 @@ impl Keeper {
             }
         };
         let is_full = matches!(phase, Phase::Waiting(_)) && self.inputs.is_disk_full();
-        let gone = self.given_up.iter().filter(|&&keeper| !self.peers.has_answered(keeper));
-        Report { phase, without: self.without.iter().chain(gone).copied().collect(), is_full }
+        let without = self.without.iter().copied().chain(self.unreplaced()).collect();
+        Report { phase, without, is_full }
+    }
+
+    /// The keepers that are given up, and under whose names none has answered.
+    fn unreplaced(&self) -> impl Iterator<Item = KeeperIndex> {
+        self.given_up.iter().copied().filter(|&keeper| !self.peers.has_answered(keeper))
     }
 
     fn status(&self) -> Status {

@@ -240,6 +240,16 @@ fn a_store_of_an_earlier_version_reads_the_same_in_a_bucket_and_is_never_written
 }
 
 #[test]
+fn a_store_that_has_recorded_its_prefix_opens_where_it_is_copied() {
+    let rig = Rig::new();
+    execute(&mut rig.command("sweep s.yaml --seeds 1 --store s3://bucket/nightly/13:30")).expect(0);
+    let objects = std::mem::take(&mut rig.bucket.state().objects).into_iter();
+    let moved = objects.map(|(key, bytes)| (key.replace("nightly", "archive"), bytes));
+    rig.bucket.state().objects.extend(moved);
+    execute(&mut rig.command("results s3://bucket/archive/13:30")).expect(0).says("1 passed");
+}
+
+#[test]
 fn two_spellings_of_a_prefix_are_not_one_store() {
     let rig = Rig::new();
     let with = |arguments: &str, store| execute(rig.command(arguments).arg(store));

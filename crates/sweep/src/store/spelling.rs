@@ -2,6 +2,7 @@
 //! with such a prefix records how its maker spelt it, and opens by no other spelling.
 
 use tidelock_ledger::Content;
+use url::Url;
 
 use super::{Embedded, Store};
 use crate::{Error, Result};
@@ -21,17 +22,18 @@ impl Store {
         Ok(())
     }
 
-    /// Fails if the store has recorded another spelling.
+    /// Fails if the store has recorded another spelling of this prefix.
     pub(crate) async fn require_spelling(&self) -> Result<()> {
         let Some((bucket, prefix)) = self.encoded_prefix() else { return Ok(()) };
         let recorded = match bucket.objects.read(KEY, 0..MAX_PREFIX_BYTES).await {
             Err(tidelock_ledger::Error::Missing(_)) => return Ok(()),
             recorded => recorded?,
         };
-        if recorded == prefix.as_bytes() {
+        let other = String::from_utf8_lossy(&recorded);
+        // A store that was copied here has the record of another place.
+        if other == prefix || place_of(&other) != place_of(&prefix) {
             return Ok(());
         }
-        let other = String::from_utf8_lossy(&recorded);
         Err(Error::refused(
             format!("{self} would share its objects with the store whose prefix is {other:?}"),
             "write that prefix, or choose another",
@@ -46,4 +48,9 @@ impl Store {
         let is_plain = |letter: char| letter.is_ascii_alphanumeric() || "/._-".contains(letter);
         (!prefix.chars().all(is_plain)).then_some((bucket, prefix))
     }
+}
+
+/// Where the objects of a store with that `prefix` are, in any bucket.
+fn place_of(prefix: &str) -> Option<Url> {
+    Url::parse(&format!("s3://bucket/{prefix}/")).ok()
 }

@@ -1,7 +1,7 @@
 //! A copy of a file that guests have read is open to nobody who can't read that file.
 
 use std::fs::{self, Permissions};
-use std::os::unix::fs::{MetadataExt, PermissionsExt};
+use std::os::unix::fs::{MetadataExt, PermissionsExt, chown};
 use std::path::Path;
 
 use rustix::fs::Mode;
@@ -36,5 +36,27 @@ fn a_store_and_a_bundle_are_as_private_as_their_most_private_input() {
         {
             assert_eq!(mode(copy) & !of_file, 0, "{}", copy.display());
         }
+    }
+}
+
+#[test]
+fn a_key_may_be_private_by_its_folder_or_its_group_but_not_by_the_scenarios_folder() {
+    rustix::process::umask(Mode::from(0o022));
+    for (closed, its_mode, of_folder) in
+        [("app/keys", 0o700, 0o700), ("app/keys/key", 0o640, 0o700), ("app", 0o700, 0o755)]
+    {
+        let bench = Bench::default();
+        bench.write("app/keys/key", KEY);
+        bench.write("app/s.yaml", alone("cat", "/scenario/keys/key"));
+        fs::set_permissions(bench.path(closed), Permissions::from_mode(its_mode)).unwrap();
+        // Only root can give a file to any group.
+        if chown(bench.path(closed), None, Some(4242)).is_err() && its_mode == 0o640 {
+            continue;
+        }
+        bench.tidelock("run app/s.yaml --out run").expect(0);
+        bench.tidelock("bundle run").expect(0);
+        bench.tidelock("sweep app/s.yaml --seeds 1 --store store").expect(0);
+        assert_eq!(mode(&bench.path("store")), of_folder, "{closed}");
+        assert_eq!(mode(&bench.path("run.bundle")), of_folder & 0o666, "{closed}");
     }
 }

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::fmt;
 use std::fs::File;
 use std::io::Take;
+use std::os::fd::AsRawFd;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
@@ -68,6 +69,8 @@ pub struct Source {
     python: Option<Arc<Installation>>,
     /// Who may read the files, as far as their own modes don't say.
     readers: Readers,
+    /// A real folder whose files are meant to be passed on, whoever may enter it or its parents.
+    shared_folder: PathBuf,
 }
 
 /// Which files show when they were modified.
@@ -156,6 +159,7 @@ impl Source {
             times: Times::Of(Vec::new()),
             python: None,
             readers: Readers::default(),
+            shared_folder: PathBuf::new(),
         }
     }
 
@@ -164,11 +168,22 @@ impl Source {
         Self { readers, ..self }
     }
 
+    /// Says that no file is private for being below the real `folder` or its parents, which may be a closed home.
+    pub fn sharing(self, folder: &Path) -> Self {
+        Self { shared_folder: folder.canonicalize().unwrap_or_default(), ..self }
+    }
+
     /// Those who may read every file that `listing` has as read.
     pub fn readers_of(&self, listing: &Listing) -> Readers {
         let read = listing.iter().filter(|&(question, ..)| question == Question::Content);
-        let files = read.filter_map(|(_, path, _)| self.open(path)?.get_ref().metadata().ok());
-        files.fold(self.readers, |readers, file| readers.and(Readers::of(&file)))
+        let files = read.filter_map(|(_, path, _)| self.open(path));
+        files.fold(self.readers, |readers, file| {
+            let link = format!("/proc/self/fd/{}", file.get_ref().as_raw_fd());
+            let real = std::fs::read_link(link).unwrap_or_default();
+            let folders = real.ancestors().skip(1).filter(|it| !self.shared_folder.starts_with(it));
+            let way = folders.map(Path::metadata).chain([file.get_ref().metadata()]).flatten();
+            way.fold(readers, |readers, step| readers.and(Readers::of(&step)))
+        })
     }
 
     /// Lets guests see when the files at these of their paths were modified.

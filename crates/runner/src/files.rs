@@ -26,7 +26,7 @@ pub fn source_in(places: &Places) -> Result<Source> {
     let wanted = places.included.iter().map(Path::new).chain([&*places.folder]);
     let source = wanted.fold(root, Source::reveal).keep_times(places.kept_times.clone());
     let images = places.images.iter().map(|image| &*image.real).chain(places.root.as_deref());
-    let source = images.fold(source, Source::distrust);
+    let source = images.fold(source.sharing(&places.folder), Source::distrust);
     let source =
         open_images(places)?.into_iter().fold(source, |source, (at, it)| source.with_image(at, it));
     mounts.iter().try_fold(source, |source, mount| source.mount(&mount.guest, &mount.real))

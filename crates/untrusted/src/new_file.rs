@@ -32,6 +32,7 @@ impl NewFile {
                 .permissions(PermissionsExt::from_mode(readers.mode()));
             builder.tempfile_in(parent_of(path))
         })?;
+        let _may_have_no_modes = readers.confine(draft.as_file());
         Ok(Self { draft, path: path.into() })
     }
 

@@ -76,6 +76,8 @@ pub(crate) struct Dispatcher {
     leases: BTreeMap<JobId, Lease>,
     /// The jobs that are slow, and may be raced.
     overdue: Vec<JobId>,
+    /// The sweeps that have only slow jobs.
+    held_up: BTreeSet<Hash>,
     shares: Shares,
     /// Counts the jobs that have been handed out.
     turn: u64,
@@ -88,7 +90,7 @@ pub(crate) struct Dispatcher {
 
 struct Lease {
     worker: WorkerId,
-    /// `None` once the job is only being stored.
+    /// `None` once the job is only being stored, or if its worker had stalled.
     charge: Option<Charge>,
     assignment: Assignment,
     taken: Instant,
@@ -105,6 +107,7 @@ impl Dispatcher {
             roster: Roster::new(now),
             leases: BTreeMap::new(),
             overdue: Vec::new(),
+            held_up: BTreeSet::new(),
             shares: Shares::default(),
             turn: 0,
             pardons: Vec::new(),
@@ -251,7 +254,9 @@ impl Dispatcher {
             lane.terms.user.clone()
         });
         let time = agenda.costs.time_of(assignment.job.tasks.len());
-        let charge = Some(self.shares.charge(user, assignment.order, time));
+        // A worker that hangs must not use up anybody's share.
+        let hangs = self.roster.member(worker).has_stalled_for(assignment.job.policy.lease, now);
+        let charge = (!hangs).then(|| self.shares.charge(user, assignment.order, time));
         self.roster.add_job(worker, assignment.id);
         self.roster.member_mut(worker).obstacles.remove(&assignment.sweep);
         self.leases

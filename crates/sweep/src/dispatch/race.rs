@@ -1,5 +1,6 @@
 //! No run waits for good for the workers that have it. Once all of them are overdue, a worker that has
-//! nothing else to do is given it too, and each further one waits twice as long.
+//! nothing else to do is given it too, and each further one waits twice as long. A sweep all of whose
+//! jobs are overdue is *held up*, and gets one such worker even if that has other sweeps to serve.
 
 use std::collections::BTreeSet;
 
@@ -17,8 +18,12 @@ const MAX_DOUBLINGS: u32 = 10;
 impl Dispatcher {
     /// Notes the workers that have stalled, and the jobs that may be raced.
     pub(super) fn find_overdue(&mut self, now: Instant) {
-        let (overdue, timely): (Vec<_>, Vec<_>) =
+        let (mut overdue, timely): (Vec<_>, Vec<_>) =
             self.leases.values().partition(|lease| self.is_overdue(lease, now));
+        // The oldest is raced first, so a sweep whose runs are merely long takes racers ever more rarely.
+        overdue.sort_by_key(|lease| lease.taken);
+        self.held_up = overdue.iter().map(|lease| lease.assignment.sweep).collect();
+        timely.iter().for_each(|lease| _ = self.held_up.remove(&lease.assignment.sweep));
         let racers = timely.into_iter().filter(|lease| lease.assignment.job.is_backup);
         let raced = BTreeSet::from_iter(racers.flat_map(Lease::runs));
         self.overdue.clear();
@@ -41,17 +46,25 @@ impl Dispatcher {
             && now - lease.renewed < term / 2
     }
 
-    /// Returns a job of the runs that some slow job still owes.
+    /// Returns a job of the runs that some slow job still owes. If the worker could serve a `rival` sweep, that must
+    /// be the job of another, which is held up.
     pub(super) fn race(
         &mut self,
         worker: WorkerId,
         free_bytes: u64,
+        rival: Option<Hash>,
         now: Instant,
     ) -> Option<Assignment> {
-        let mut slow = self.overdue.iter().filter_map(|job| self.leases.get(job));
+        let is_sound = self.roster.member(worker).stalled_since.is_none();
+        let is_due = |sweep| {
+            rival.is_none_or(|rival| is_sound && rival != sweep && self.held_up.contains(&sweep))
+        };
+        let slow = self.overdue.iter().filter_map(|job| self.leases.get(job));
+        let mut slow = slow.filter(|slow| is_due(slow.assignment.sweep));
         let race =
             slow.find_map(|slow| self.race_against(&slow.assignment, worker, free_bytes, now))?;
         self.overdue.retain(|job| self.leases.get(job).is_some_and(|lease| !lease.overlaps(&race)));
+        self.held_up.remove(&race.sweep);
         Some(race)
     }
 

@@ -1,4 +1,4 @@
-//! Whose job a worker gets next: the users' fair shares, within the window, and else a slow job to race.
+//! Whose job a worker gets next: the users' fair shares, within the window, or a slow job to race.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -94,6 +94,10 @@ impl Dispatcher {
             if !self.may_serve(worker, sweep, order, now) {
                 continue;
             }
+            chosen = has_room.then(|| self.race(worker, free_bytes, Some(sweep), now)).flatten();
+            if chosen.is_some() {
+                break;
+            }
             let agenda = self.agendas.get_mut(&sweep).expect("it is active");
             let (member, terms) = (self.roster.member(worker), &agenda.lanes[&order].terms.clone());
             let run_bytes = agenda.costs.memory_bytes.value as u64;
@@ -113,7 +117,7 @@ impl Dispatcher {
             }
         }
         let assignment =
-            chosen.or_else(|| has_room.then(|| self.race(worker, free_bytes, now))?)?;
+            chosen.or_else(|| has_room.then(|| self.race(worker, free_bytes, None, now))?)?;
         let workers = self.roster.present(assignment.job.policy.lease, now).count().max(1);
         let assignment =
             Assignment { jobs_to_come: Some(self.queued_jobs() / workers), ..assignment };

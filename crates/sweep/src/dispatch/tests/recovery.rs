@@ -48,6 +48,33 @@ async fn a_run_that_is_merely_long_takes_few_racers() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_sweep_whose_workers_hang_does_not_wait_for_another_sweep() {
+    for last in [3, 20] {
+        let fleet = Fleet::new(ALL_BUT_ONE_HANG, 3).await;
+        fleet.order("ann", last, SECOND).await;
+        sleep(SECOND).await;
+        fleet.order("bob", 100_000, SECOND).await;
+        fleet.start_worker(HEALTHY, "healthy");
+        sleep(20 * LEASE).await;
+        assert_eq!(fleet.outcome("ann").await, (vec![], last as usize + 1));
+        fleet.end();
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn runs_that_are_merely_long_take_few_workers_from_another_sweep() {
+    let run_time = |seed, _| if seed <= 10 { EVER } else { 4 * SECOND };
+    let fleet = Fleet::new(Model { run_time, ..PLAIN }, 30).await;
+    fleet.order("ann", 10, SECOND).await;
+    let done = (1..=10).map(|seed| result(seed, "submitter", 4 * SECOND, false));
+    fleet.commit(sweep("bob"), done.collect()).await;
+    fleet.order("bob", 100_000, 4 * SECOND).await;
+    sleep(40 * LEASE).await;
+    let anns = lock(&fleet.begun).iter().filter(|(.., job)| job.sweep == sweep("ann")).count();
+    assert!((11..=16).contains(&anns), "{anns}");
+}
+
+#[tokio::test(start_paused = true)]
 async fn many_lost_runs_are_counted_once_and_made_again_in_few_jobs() {
     let fleet =
         Fleet::new(Model { run_time: |_, _| SECOND / 20, latency: SECOND, ..PLAIN }, 0).await;

@@ -375,3 +375,22 @@ fn with_no_variable_for_it_receipts_are_kept_in_the_accounts_home() {
     fs::write(bench.store("store").journal(), earlier).unwrap();
     homeless("verify store").expect(1).says("has gone back");
 }
+
+#[test]
+fn collect_needs_room_for_only_one_run() {
+    let bench = configured_bench(0);
+    bench.write("a/s.yaml", alone("/bin/sh", "-c 'yes a line of a log | head -c 20000000 >data'"));
+    let shell = |script: &str| {
+        let mut shell = Command::new("unshare");
+        shell.args(["-rm", "sh", "-ec", script]).arg(binary("tidelock"));
+        execute(shell.current_dir(bench.path("")).env("XDG_STATE_HOME", bench.path("state")))
+    };
+    bench.tidelock(&format!("{SWEEP} --seeds 1")).expect(0);
+    shell("cp -a store twin").expect(0);
+    for store in ["store", "twin"] {
+        bench.tidelock(&format!("sweep a/s.yaml --seeds 1..9 --store {store}")).expect(0);
+    }
+    shell("cp -an twin/blobs store; mkdir small").expect(0);
+    let collect = "mount -t tmpfs -o size=30m none small; TMPDIR=$PWD/small $0 collect store";
+    shell(collect).expect(0).says("8 objects");
+}

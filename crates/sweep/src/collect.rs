@@ -13,7 +13,6 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Mutex;
 
-use futures_util::future::OptionFuture;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use tidelock_inputs::Hash;
 use tidelock_ledger::{Blob, BlobCopy, Body, Reading, Reason, RunId, Standing};
@@ -28,7 +27,6 @@ use crate::{Error, Result, State, Sweep, Watch, blocking};
 /// All the runs of a fork rest on its beginning, so that stays on as many shelves as a failing run.
 const SHELVES_FOR_A_BEGINNING: usize = 3;
 const BLOBS_AT_ONCE: usize = 8;
-const LARGE_BLOB_BYTES: u64 = 4 << 20;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Collected {
@@ -39,7 +37,7 @@ pub struct Collected {
 struct Collector<'a> {
     sweep: &'a Sweep,
     watch: &'a Watch,
-    /// Held while a run of a large blob is unpacked, since one may take all the room that there is.
+    /// Held while a run is unpacked, since one may take all the room that there is.
     unpacking: tokio::sync::Mutex<()>,
     /// The runs that have come out of each blob with their digests.
     verified: Mutex<BTreeSet<(Hash, RunId, Hash)>>,
@@ -200,9 +198,7 @@ impl Collector<'_> {
         if lock(&self.verified).contains(&claim) {
             return Ok(true);
         }
-        let _alone =
-            OptionFuture::from((copy.bytes > LARGE_BLOB_BYTES).then(|| self.unpacking.lock()))
-                .await;
+        let _alone = self.unpacking.lock().await;
         let (temporary, history) = (std::env::temp_dir(), self.watch.history(&run.clone().into()));
         let mut places = self.watch.copies_of(&history);
         places.retain(|(holder, held)| holder == copy && held.digest == *digest);

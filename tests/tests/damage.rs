@@ -293,6 +293,18 @@ fn a_journal_and_a_definition_that_are_damaged_together_are_both_repaired() {
 }
 
 #[test]
+fn a_store_with_no_journal_and_no_whole_trace_is_repaired_by_its_own_scenario() {
+    let (bench, sweep) = (configured_bench(0), format!("{SWEEP} --seeds 1 --verify"));
+    bench.tidelock(&sweep).expect(0);
+    let before = digests(&bench);
+    bench.store("store").rot(1);
+    fs::remove_file(bench.store("store").journal()).unwrap();
+    bench.tidelock(&format!("{sweep} --chaos")).expect(2).says("another store");
+    bench.tidelock(&sweep).expect(0);
+    assert_eq!(digests(&bench), before);
+}
+
+#[test]
 fn a_seed_of_which_only_a_rerun_is_left_gets_a_result_from_a_screening_sweep() {
     let (bench, sweep) = (configured_bench(0), "sweep a/s.yaml --store store --seeds 1");
     bench.tidelock(&format!("{sweep} --rerun-percent 100")).expect(0);

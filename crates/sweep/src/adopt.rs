@@ -55,7 +55,7 @@ impl Store {
         draft.append(&facts).await?;
         let store = self.with_ledger(draft.clone());
         if store.ledger.catalog().await?.named("").is_empty() {
-            let naming = store.lost_naming(embedded.shelved().await?, &facts).await?;
+            let naming = store.lost_naming(embedded.shelved().await?, &facts, proposal).await?;
             store.ledger.commit(Vec::from_iter(naming)).await?;
         }
         if let Some(sweep) = Sweep::find_with(&store, proposal).await? {
@@ -67,8 +67,14 @@ impl Store {
         Ok(embedded.mend(draft.facts.facts().split_off(facts.len())).await?)
     }
 
-    /// The fact that names the sweep: that of one of `copies`, or else a new one for the sweep of the other `facts`.
-    async fn lost_naming(&self, copies: Vec<BlobCopy>, facts: &[Fact]) -> Result<Option<Fact>> {
+    /// The fact that names the sweep: that of one of `copies`, or else a new one for the sweep of the other `facts`,
+    /// or of the `proposal`.
+    async fn lost_naming(
+        &self,
+        copies: Vec<BlobCopy>,
+        facts: &[Fact],
+        proposal: Option<&Proposal>,
+    ) -> Result<Option<Fact>> {
         for copy in &copies {
             let mut head = open(self, copy).await?.into_iter().flat_map(|(opened, _)| opened.head);
             if let Some(naming) = head.find(|fact| matches!(fact.body, Body::Named(_))) {
@@ -76,7 +82,11 @@ impl Store {
             }
         }
         let naming = identity::naming(self, &Definition::default(), fastrand::u64(..));
-        Ok(facts.iter().find_map(|fact| fact.sweep).map(|sweep| Fact::of_sweep(sweep, naming)))
+        let sweep = match (facts.iter().find_map(|fact| fact.sweep), proposal) {
+            (None, Some(proposal)) => Some(proposal.stored_id(self).await?),
+            (sweep, _) => sweep,
+        };
+        Ok(sweep.map(|sweep| Fact::of_sweep(sweep, naming)))
     }
 }
 

@@ -93,6 +93,18 @@ impl Sweep {
 }
 
 impl Proposal {
+    /// Its sweep's id, for a `store` of which only inputs are left. Fails unless its definition is among those.
+    pub(crate) async fn stored_id(&self, store: &Store) -> Result<Hash> {
+        let id = document_of(&self.definition_in(store)).hash;
+        match contents::check(store, id).await {
+            Err(error) if error.is_damage() => Err(Error::refused(
+                format!("{store} has lost its journal, and has nothing whole of this sweep"),
+                USE_ANOTHER,
+            )),
+            checked => checked.map(|_| id),
+        }
+    }
+
     /// As `store` would hold it.
     fn definition_in(&self, store: &Store) -> Definition {
         Definition { path: PathBuf::new(), name: store.name().into(), ..self.definition.clone() }

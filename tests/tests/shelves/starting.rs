@@ -83,6 +83,25 @@ fn a_shelf_ends_if_its_folder_is_replaced_while_it_runs() {
 }
 
 #[test]
+fn a_disk_that_an_error_has_turned_read_only_still_serves_after_a_restart() {
+    let mut fleet = Fleet::plan(Bench::default(), 1, 2);
+    let folder = fleet.local.disk(SHELF);
+    let _disk = LoopDisk::with_options(&folder, "32M", &["-e", "remount-ro"]);
+    fleet.start_with(SHELF, |command| command.arg("--keep-free-mib=4"));
+    wait_for_shelf(&fleet);
+    let name = new_name();
+    fleet.bench.write("first", "first");
+    assert_eq!(ask(&fleet, WORKER, &name, "-T first"), "201");
+    fleet.kill(SHELF);
+    Command::new("mount").args(["-o", "remount,abort"]).arg(&folder).output().unwrap();
+    fs::write(folder.join("file"), "").unwrap_err();
+    fleet.start(SHELF);
+    wait_for_shelf(&fleet);
+    assert_eq!(ask(&fleet, READER, &name, ""), "200");
+    fleet.kill(SHELF);
+}
+
+#[test]
 fn a_full_disk_refuses_writes_and_still_serves_after_a_restart() {
     let mut fleet = Fleet::plan(Bench::default(), 1, 2);
     let _disk = LoopDisk::new(&fleet.local.disk(SHELF), "32M");

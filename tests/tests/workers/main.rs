@@ -12,6 +12,7 @@ use std::fs;
 use std::net::TcpStream;
 use std::process::Command;
 
+use rustix::process::Signal;
 use tidelock_inputs::Hash;
 use tidelock_tests::fleet::{Node, READER};
 use tidelock_tests::sweeps::{by_seed, hooked_bench};
@@ -98,6 +99,27 @@ fn a_damaged_input_that_workers_need_ends_the_sweep_by_its_name() {
     let resumed = rig.fleet.as_owner("sweep --store store --seeds 1..2 --allow-checkers");
     resumed.expect(4).says(&hash).says("--verify");
     end(rig.sweep("1..2 --verify")).expect(0);
+}
+
+#[test]
+fn a_submitter_restores_an_input_that_it_misses_itself() {
+    let script =
+        "-c 'cd /scenario; cat conf data/$(od -An -N4 -tx4 /dev/urandom | tr -d \" \"); true'";
+    let rig = Rig::with(hooked_bench("/bin/sh", script));
+    rig.fleet.bench.write("conf", "the common file");
+    rig.fleet.bench.write("data/other", "");
+    let mut sweep = rig.sweep("1..2");
+    hear(&sweep, "no worker");
+    sweep.process.signal(Signal::STOP).unwrap();
+    let _worker = rig.worker("one", "");
+    eventually("a seed waits", || {
+        let results = rig.fleet.as_reader("results store");
+        (results.stdout + &results.stderr).contains("waiting")
+    });
+    let input = format!("inputs/{}", Hash::of(b"the common file"));
+    fs::remove_file(rig.fleet.local.disk(Node::Keeper(0)).join(input)).unwrap();
+    sweep.process.signal(Signal::CONT).unwrap();
+    end(sweep).expect(0).says("repairing the input").says("2 passed");
 }
 
 #[test]

@@ -55,12 +55,19 @@ impl Folder {
         }
         let parts = [(BLOBS, top.make_directory(BLOBS)?), (UPLOADS, uploads)];
         let folder = Self { path, top, parts };
-        // Its copies are about to count, and whatever restored them need not have synced them.
-        if !folder.blobs().entries()?.is_empty() {
-            syncfs(folder.top.as_file())?;
+        match folder.sync() {
+            // An error has turned the disk read-only, which the trial writes will show.
+            Err(error) if error.kind() == io::ErrorKind::ReadOnlyFilesystem => Ok(folder),
+            synced => synced.map(|()| folder),
         }
-        folder.top.as_file().sync_all()?;
-        Ok(folder)
+    }
+
+    /// Its copies are about to count, and whatever restored them need not have synced them.
+    fn sync(&self) -> io::Result<()> {
+        if !self.blobs().entries()?.is_empty() {
+            syncfs(self.top.as_file())?;
+        }
+        self.top.as_file().sync_all()
     }
 
     pub fn blobs(&self) -> &Directory {

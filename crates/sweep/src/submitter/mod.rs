@@ -412,6 +412,7 @@ impl Submitter {
 
     /// Runs a seed here, where the bundle can grow as it goes, until it has a result or is set aside.
     async fn run_here(&mut self, run: &RunName) -> Result<Arc<History>> {
+        let mut may_restore = self.crew.is_fleet();
         loop {
             let history = self.feed.fold.history(run);
             if history.need(&self.policy) != Some(Need::Result) {
@@ -423,6 +424,14 @@ impl Submitter {
             let (slot, mut done) = (self.local_runner.admission.enter().await, Done::default());
             let attempted = self.local_runner.attempt(&job, slot, &mut done).await;
             self.memory_bytes = self.memory_bytes.max(done.memory_bytes);
+            let attempted = match attempted {
+                Err(error) if error.is_damage() && may_restore => self
+                    .local_runner
+                    .restore_lacking_inputs()
+                    .await
+                    .inspect(|()| may_restore = false),
+                attempted => attempted,
+            };
             tolerate(attempted, self.crew.is_fleet())?;
             while tolerate(self.feed.catch_up().await, self.crew.is_fleet())?.is_none() {}
         }

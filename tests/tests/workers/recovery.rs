@@ -2,6 +2,7 @@
 
 use std::fs;
 
+use rustix::process::Signal;
 use tidelock_tests::fleet::{Node, OWNER};
 use tidelock_tests::sweeps::make_another_build;
 use tidelock_tests::{binary, eventually};
@@ -23,6 +24,29 @@ fn a_submitter_whose_order_has_gone_back_with_no_receipt_says_so() {
     end(sweep).expect(4).says("ledger has gone back");
     let _worker = rig.worker("worker", "");
     end(rig.sweep("1..5")).expect(0).says("5 passed");
+}
+
+#[test]
+fn so_does_one_whose_results_go_back_after_the_last_has_come() {
+    let mut rig = Rig::start();
+    end(rig.sweep("1")).expect(0);
+    rig.fleet.back_up(KEEPER, "old");
+    let mut sweep = rig.sweep("2");
+    hear(&sweep, "the fleet has no worker");
+    sweep.process.signal(Signal::STOP).unwrap();
+    let worker = rig.worker("worker", "");
+    hear(&worker, r#""finished""#);
+    drop(worker);
+    // Silent shelves hold it between its last result and its verdict.
+    [0, 1].into_iter().for_each(|shelf| rig.fleet.kill(Node::Shelf(shelf)));
+    rig.replace_keeper();
+    sweep.process.signal(Signal::CONT).unwrap();
+    hear(&sweep, "no shelf shows");
+    rig.fleet.restore(KEEPER, "old");
+    fs::remove_dir_all(rig.receipts("sweep")).unwrap();
+    rig.replace_keeper();
+    [0, 1].into_iter().for_each(|shelf| rig.fleet.start(Node::Shelf(shelf)));
+    end(sweep).expect(4).says("ledger has gone back");
 }
 
 #[test]

@@ -249,6 +249,9 @@ impl Submitter {
     pub async fn settle(mut self) -> Result<Settled> {
         self.feed.catch_up().await?;
         self.sweep.require_current().await?;
+        if self.crew.is_fleet() {
+            rollback::require_results(&self.sweep, &self.feed).await?;
+        }
         self.local_runner.bundle.refresh().await?;
         let mut survey = std::mem::take(&mut *self.feed.fold.lock()).survey;
         self.receipt.renew(&survey);

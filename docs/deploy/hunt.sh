@@ -26,10 +26,15 @@ trap 'trap - EXIT; echo "The store is kept in $work/store" >&2; exit $((status ?
 "$tidelock" results "$work/store" --json --junit "$out/results.xml" > "$out/results.jsonl" || true
 if [ "$status" = 0 ]; then exit 0; fi
 
-# Prints the command that shows the failure of the bundle $1 again. A checker's failure has no time.
+# Prints the command that shows the failure of the bundle $1 again.
+# A check's failure that has no time may be a checker's. A replay without checkers tells.
 replay() {
-    local is_checkers='.at_ns == null and (.signature | startswith("check "))'
-    echo "tidelock replay $1$(jq -r "select(any(.failures[]; $is_checkers)) | \" --allow-checkers\"" "$work/$1.run/manifest.json")"
+    local is_timeless='any(.failures[]; .at_ns == null and (.signature | startswith("check ")))' option=
+    if jq --exit-status "$is_timeless" "$work/$1.run/manifest.json" > /dev/null &&
+        [[ $("$tidelock" replay "$out/$1" < /dev/null 2> /dev/null || true) == *--allow-checkers* ]]; then
+        option=' --allow-checkers'
+    fi
+    echo "tidelock replay $1$option"
 }
 
 # A seed is quoted first, since jq rounds large numbers.

@@ -72,3 +72,10 @@ fn the_advice_for_a_checkers_failure_shows_that_failure() {
     let allowed = bench.tidelock("replay out/failure.bundle --allow-checkers").expect(0);
     assert_eq!(allowed.says("exit status: 7").stdout.lines().count(), 1);
 }
+
+#[test]
+fn no_checkers_are_advised_for_another_checks_failure() {
+    let bench = Bench::default();
+    bench.write("s.yaml", alone("true", "") + "checks: [{ history: linearizable }]");
+    act(&bench, "--runs 2 --jobs 1").expect(1).says("replay failure.bundle\n");
+}

@@ -42,3 +42,15 @@ fn a_file_that_is_rebuilt_before_any_seed_has_read_it_stops_the_sweep() {
     sweep().expect(2).says("which has changed since the sweep began");
     sweep().expect(0).says("16 passed");
 }
+
+#[test]
+fn a_file_that_is_only_linked_from_elsewhere_stops_no_sweep() {
+    let bench = hooked_bench("sh", "/scenario/app");
+    (0..8).for_each(|number| bench.write(&format!("plugins/{number}"), number.to_string()));
+    bench.write("app", "cat /scenario/plugins/$(($(od -An -N1 -tu1 /dev/urandom) % 8))");
+    let (plugins, backup) = (bench.path("plugins"), bench.path(".tidelock-backup"));
+    let link = format!("test -e {backup:?} || cp -al {plugins:?} {backup:?}");
+    let arguments = "sweep s.yaml --seeds 1..16 --jobs 1 --store store".split(' ');
+    execute(bench.command(arguments).env("HOOK", link)).expect(0).says("16 passed");
+    assert!(backup.exists());
+}

@@ -118,6 +118,10 @@ impl Origin {
     pub fn require_older(&self, run: &RunName, news: &Listing) -> Result<()> {
         let changed_at = |path| {
             let file = self.source.open(path)?.get_ref().metadata().ok()?;
+            // Package managers and backups link a file from elsewhere, which changes only its `ctime`.
+            if file.nlink() > 1 {
+                return file.modified().ok().max(file.created().ok());
+            }
             let since_1970 = Duration::new(file.ctime().try_into().ok()?, file.ctime_nsec() as u32);
             Some(SystemTime::UNIX_EPOCH + since_1970)
         };

@@ -4,7 +4,7 @@
 
 **Cause.** The check was kept whole, and the control compared only failures.
 
-**Fix.** `shrink` writes the check with `must_reach: false`, and its control may lose no check's input. See [the decision](../shrunk-claims.md).
+**Fix.** `shrink` writes the check with a `must_reach` that leaves it out, and its control may lose no check's input. See [the decision](../shrunk-claims.md).
 
 **Test.** `an_assertion_that_is_met_only_late_fails_no_sweep` in `tests/tests/shrunk_claims.rs`.
 

@@ -6,7 +6,7 @@
 
 **Fix.** `shrink` writes them with `must_strike: false`. See [the decision](../shrunk-claims.md).
 
-**Test.** `a_strike_at_a_call_that_the_fix_removes_need_not_come` in `tests/tests/shrunk_claims.rs`.
+**Test.** `a_strike_at_a_call_that_the_fix_removes_need_not_come_and_shows_no_fix` in `tests/tests/shrunk_claims.rs`.
 
 **Cost.** Such a scenario strikes a fixed program only if the call comes back.
 

@@ -46,3 +46,18 @@ hosts:
     bench.write("db", ": > lock; sync; exec sleep 9999");
     bench.tidelock(&format!("{like} --store fixed")).expect(0).says("\nfixed");
 }
+
+#[test]
+fn the_faults_that_a_hang_collects_are_not_asked_of_its_fix() {
+    let bench = Bench::with_program("lost_reply");
+    let scenario = "general: { stop_time: 10 min, stop_after: client }
+chaos: { may_fail: db }
+hosts:
+  client: { processes: [{ path: ./lost_reply, args: '0', start_time: 100ms }] }
+  db: { processes: [{ path: ./lost_reply, expected_final_state: running }] }";
+    bench.write("s.yaml", scenario);
+    find_bug(&bench);
+    bench.write("s.yaml", scenario.replace("'0'", "'1'"));
+    let like = LIKE.replace("16", "300");
+    bench.tidelock(&format!("{like} --store fixed")).expect(0).says("\nfixed");
+}

@@ -13,7 +13,7 @@ mod search;
 use tidelock_runner::Moment;
 use tidelock_sweep::{Choice, RunName};
 
-pub use crate::exposure::{Baseline, Exposure, Kinds};
+pub use crate::exposure::{Baseline, Exposure, Kinds, OldTrial};
 pub use crate::fresh::FreshSeeds;
 pub use crate::like::Like;
 pub use crate::odds::{Comparison, Rate};

@@ -25,6 +25,9 @@ pub struct Tested {
     pub faults: BTreeMap<String, u64>,
     /// In how many runs each assertion was reached. One that must hold sometimes counts only where it held.
     pub assertions: BTreeMap<String, u64>,
+    /// In how many runs each of the listed faults struck that need not.
+    #[serde(skip)]
+    pub optional_faults: BTreeMap<String, u64>,
 }
 
 /// The gravest first.

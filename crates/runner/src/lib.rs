@@ -47,6 +47,7 @@ pub use crate::alone::{Alone, Kept, Original};
 pub use crate::attempt::{Attempt, Finished};
 pub use crate::bundle::Bundled;
 pub use crate::cache::{make_hidden_folder, user_cache, work_cache};
+pub use crate::checks::assertions::assertion_of;
 pub use crate::checks::history::read as read_history;
 pub use crate::checks::is_about_input;
 pub use crate::claims::false_claim;
@@ -65,7 +66,7 @@ pub use crate::recipe::Recipe;
 pub use crate::shell::{Shell, ShellCommand, ShellEnd, User};
 pub use crate::snapshots::{Snapshots, snapshot_cache};
 pub use crate::strikes::strikes_of;
-pub use crate::struck::faults_of_link;
+pub use crate::struck::{faults_of_link, first_strikes};
 pub use crate::verdict::MISSED_FAULT;
 pub use crate::warm_state::WarmState;
 

@@ -11,13 +11,17 @@ use tidelock_protocol::record::{Event, Record};
 use tidelock_protocol::world::strike::{Cue, Strike, Trigger, TriggeredFault};
 use tidelock_protocol::world::{HostFault, TimedFault};
 use tidelock_protocol::{HostId, Instant};
-use tidelock_scenario::{ListedFault, Resolved};
+use tidelock_scenario::{ListedFault, Resolved, could_set_off};
 use tidelock_trace::{Draft, HostSummary, Verdict};
 
 use crate::Result;
 use crate::checks::lines;
 
 pub const CLAIM: &str = " strikes";
+
+pub fn claim_of(fault: &ListedFault) -> String {
+    format!("{}{CLAIM}", fault.name)
+}
 
 /// The fault that `claim`, of a verdict's `sometimes`, is about, if it is about one. It fits on a line, though
 /// a stored run may have any claim.
@@ -34,13 +38,13 @@ pub fn judge(
     verdict: &mut Verdict,
 ) -> Result<()> {
     let world = resolved.world();
-    let origin = world.fault_origin().or(draft.hosts.iter().find_map(|host| host.fault_origin));
+    let origin = crate::struck::origin(world, &draft.hosts);
     let in_run = |at: Instant| {
         Some(origin? + (at - Instant::ZERO)).filter(|&at| at < end.min(world.calm_from()))
     };
     let met = crate::struck::met_changes(world, &draft.hosts, end);
     let mut hosts = BTreeMap::<HostId, Strikes>::new();
-    for fault in resolved.listed_faults.iter().filter(|fault| fault.must_strike) {
+    for fault in &resolved.listed_faults {
         let hits = |&(host, TimedFault { at, lasts, fault }): &(HostId, _)| {
             let strike = Strike { cue: Cue::Time, fault, lasts };
             in_run(at).is_some_and(|at| finds_target(&draft.hosts[host.index()], at, strike))
@@ -52,7 +56,11 @@ pub fn judge(
             }
             has_struck = has_struck || hosts[host].include(fault, trigger);
         }
-        verdict.sometimes.insert(format!("{}{CLAIM}", fault.name), has_struck);
+        let claims = match fault.must_strike {
+            true => &mut verdict.sometimes,
+            false => &mut verdict.tested.optional_assertions,
+        };
+        claims.insert(claim_of(fault), has_struck);
     }
     Ok(())
 }
@@ -129,18 +137,14 @@ impl Strikes {
                     && (matches!(trigger.trigger, Trigger::Call(_)) || has_line())
             });
         }
-        self.all.iter().any(|&(at, Strike { cue, fault, .. })| {
-            let has_cue = || match (trigger.trigger, cue) {
-                (Trigger::Call(awaited), Cue::Call { site, pass }) => {
-                    site == awaited && trigger.nth.is_none_or(|nth| nth == pass)
+        self.all.iter().any(|&(at, strike)| {
+            let has_line = || match strike.cue {
+                Cue::Output { delay } => {
+                    self.lines[&(at - delay)].iter().any(|line| listed.awaits(line))
                 }
-                (Trigger::Output { delay: awaited }, Cue::Output { delay }) => {
-                    delay == awaited
-                        && self.lines[&(at - delay)].iter().any(|line| listed.awaits(line))
-                }
-                _ => false,
+                _ => true,
             };
-            is_effect_of(trigger.fault, fault) && has_cue()
+            could_set_off(trigger, strike) && has_line()
         })
     }
 }
@@ -158,9 +162,4 @@ fn sent_strike(host: HostId, record: &Record<'_>) -> Option<(HostId, TimedFault)
         }
         _ => None,
     }
-}
-
-/// Whether `struck` is the `planned` fault, which may have left open which process it strikes.
-fn is_effect_of(planned: HostFault, struck: HostFault) -> bool {
-    struck.process().map_or(planned, |process| planned.aimed_at(process)) == struck
 }

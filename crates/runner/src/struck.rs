@@ -1,6 +1,6 @@
 //! Which kinds of fault have struck in a run, under the names that a scenario gives them.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use tidelock_protocol::world::{Conditions, MetChange, World};
@@ -9,13 +9,14 @@ use tidelock_scenario::{FaultKind, Resolved, kind_of};
 use tidelock_trace::HostSummary;
 
 use crate::finds_target;
+use crate::listed_faults::claim_of;
 
 pub fn kinds(resolved: &Resolved, hosts: &[HostSummary], end: Instant) -> BTreeSet<String> {
     let met = met_changes(resolved.world(), hosts, end);
     let listed = resolved.listed_faults.iter();
     let of_links = listed.filter(|fault| fault.is_met_on_links(&met)).map(|fault| fault.kind);
     let mut kinds = Vec::new();
-    for kind in hosts.iter().flat_map(kinds_on).chain(of_links) {
+    for kind in hosts.iter().flat_map(kinds_on).map(|(_, kind)| kind).chain(of_links) {
         if !kinds.contains(&kind) {
             kinds.push(kind);
         }
@@ -23,17 +24,47 @@ pub fn kinds(resolved: &Resolved, hosts: &[HostSummary], end: Instant) -> BTreeS
     kinds.into_iter().map(FaultKind::name).collect()
 }
 
-fn kinds_on(host: &HostSummary) -> impl Iterator<Item = FaultKind> {
+/// Returns when each of the [`kinds`] first struck. The claim of a listed fault has the time of its kind.
+pub fn first_strikes(
+    resolved: &Resolved,
+    hosts: &[HostSummary],
+    end: Instant,
+) -> BTreeMap<String, Instant> {
+    let (world, listed) = (resolved.world(), &resolved.listed_faults);
+    let met = met_changes(world, hosts, end);
+    let of_links = listed.iter().filter_map(|fault| {
+        let first = met.iter().find(|&&change| fault.is_met_on_links(&[change]))?;
+        Some((origin(world, hosts)? + (first.since - Instant::ZERO), fault.kind))
+    });
+    let mut firsts = BTreeMap::<String, Instant>::new();
+    for (at, kind) in hosts.iter().flat_map(kinds_on).chain(of_links) {
+        firsts.entry(kind.name()).and_modify(|first| *first = at.min(*first)).or_insert(at);
+    }
+    for fault in listed {
+        let parts = fault.timed.iter().map(|(_, timed)| timed.fault);
+        let part = parts.chain(fault.triggers.iter().map(|(_, trigger)| trigger.fault)).next();
+        let at = firsts.get(&part.map_or(fault.kind, kind_of).name()).copied();
+        firsts.extend(at.map(|at| (claim_of(fault), at)));
+    }
+    firsts
+}
+
+/// What the times of faults counted from, if the run got there.
+pub fn origin(world: World<'_>, hosts: &[HostSummary]) -> Option<Instant> {
+    world.fault_origin().or(hosts.iter().find_map(|host| host.fault_origin))
+}
+
+fn kinds_on(host: &HostSummary) -> impl Iterator<Item = (Instant, FaultKind)> {
     let hits = host.strikes.iter().filter(|&&(at, strike)| finds_target(host, at, strike));
     // Those strikes have only the first of the holds.
-    let on_target = host.faults_on_target.iter().map(|&(_, fault)| fault);
-    hits.map(|(_, strike)| strike.fault).chain(on_target).map(kind_of)
+    let on_target = host.faults_on_target.iter().copied();
+    hits.map(|&(at, strike)| (at, strike.fault)).chain(on_target).map(|(at, it)| (at, kind_of(it)))
 }
 
 /// Returns in order the changes of links that packets have met. A queued packet meets one ahead of its time,
 /// which counts only if the run got there before its `end`.
 pub fn met_changes(world: World<'_>, hosts: &[HostSummary], end: Instant) -> Vec<MetChange> {
-    let origin = world.fault_origin().or(hosts.iter().find_map(|host| host.fault_origin));
+    let origin = origin(world, hosts);
     let has_come = |change: &MetChange| {
         origin.is_some_and(|origin| origin + (change.since - Instant::ZERO) < end)
     };

@@ -63,8 +63,12 @@ impl Scenario {
     }
 
     /// In order of time.
-    pub(crate) fn draw_faults(&self, seed: u64) -> Result<Vec<Located<Fault>>> {
-        faults::draw(&self.document, &self.hosts, seed, self.splice()?)
+    pub(crate) fn draw_faults(
+        &self,
+        draws: faults::Draws,
+        seed: u64,
+    ) -> Result<Vec<Located<Fault>>> {
+        faults::draw_as(draws, &self.document, &self.hosts, seed, self.splice()?)
     }
 
     /// What is normal for each host after the fork, unless all links stay as they are.

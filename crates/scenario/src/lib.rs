@@ -45,7 +45,7 @@ use crate::document::{Defaults, Document};
 pub use crate::driver::with_driver;
 pub use crate::error::Error;
 use crate::error::Result;
-pub use crate::faults::{ListedFault, kind_of};
+pub use crate::faults::{Draws, ListedFault, could_set_off, kind_of};
 pub use crate::fork::{Fork, ForkTime};
 use crate::hosts::Hosts;
 use crate::lifecycle::Lifecycles;
@@ -238,6 +238,11 @@ impl Scenario {
 
     pub fn seed(&self) -> u64 {
         self.document.general.seed
+    }
+
+    /// Whether a run ends as soon as some of its processes have.
+    pub fn has_stop_after(&self) -> bool {
+        self.document.general.stop_after.is_some()
     }
 
     pub fn stop_time(&self) -> Instant {

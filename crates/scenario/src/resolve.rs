@@ -64,7 +64,7 @@ pub fn resolve(
     look: &mut dyn FnMut(&str) -> Found,
 ) -> Result<Resolved> {
     let Scenario { document, hosts, network, .. } = scenario;
-    let drawn = scenario.draw_faults(seed)?;
+    let drawn = scenario.draw_faults(faults::Draws::Current, seed)?;
     let timelines = Timelines::new(hosts, &drawn)?;
     let events = faults::host_events(document, hosts, &drawn)?;
     let listed_faults = faults::listed(document, hosts, &drawn, &events)?;

@@ -213,7 +213,9 @@ pub fn summarise(finished: &Finished) -> Exit {
     list("entries", used.map(|(entry, &uses)| format!("note: {}", verdicts::uses_of(entry, uses))));
     list_failures(&manifest.verdict);
 
-    let unmet = manifest.verdict.sometimes.iter().filter(|&(_, &is_met)| !is_met);
+    let optional = manifest.verdict.tested.optional_assertions.iter();
+    let of_faults = optional.filter(|(claim, _)| tidelock_runner::fault_of_claim(claim).is_some());
+    let unmet = manifest.verdict.sometimes.iter().chain(of_faults).filter(|&(_, &is_met)| !is_met);
     let is_undecided = outcome == Outcome::Undecided;
     let kind = |name| if is_undecided && is_about_input(name) { "undecided" } else { "note" };
     list(

@@ -78,7 +78,8 @@ pub struct Verdict {
 pub struct Tested {
     /// The kinds of fault that struck, as a scenario names them.
     pub faults: BTreeSet<String>,
-    /// The assertions that no run needs to reach, and whether this one did. The others are in [`Verdict::sometimes`].
+    /// The assertions and the claims of listed faults that no run needs to meet, and whether this one did.
+    /// The others are in [`Verdict::sometimes`].
     pub optional_assertions: BTreeMap<String, bool>,
 }
 

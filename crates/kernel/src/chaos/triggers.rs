@@ -60,7 +60,8 @@ pub fn on_pass(kernel: &mut Kernel, site: Site, pass: u64) {
         return;
     }
     let waiting_for = |nth| at_sites.range((site, nth, 0)..=(site, nth, u32::MAX));
-    let places = Vec::from_iter(waiting_for(None).chain(waiting_for(Some(pass))).map(|it| it.2));
+    let places =
+        BTreeSet::from_iter(waiting_for(None).chain(waiting_for(Some(pass))).map(|it| it.2));
     for place in places {
         set_off(kernel, place, pass, Cue::Call { site, pass }, kernel.now);
     }

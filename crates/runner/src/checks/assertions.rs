@@ -54,7 +54,7 @@ enum Kind {
 pub fn judge(
     host: &str,
     records: Cursor<'_>,
-    must_reach: bool,
+    must_reach: Option<&[String]>,
     verdict: &mut Verdict,
 ) -> Result<bool> {
     let (mut failed, mut has_written) = (BTreeSet::new(), false);
@@ -130,6 +130,11 @@ pub fn evaluated_in(line: &[u8]) -> Option<(String, bool)> {
     entry.antithesis_assert.filter(|it| it.hit).map(|it| (it.message, it.condition))
 }
 
+/// The message of the assertion whose failure has this `signature`, if it is such a failure.
+pub fn assertion_of(signature: &str) -> Option<&str> {
+    signature.strip_prefix("assertion `")?.strip_suffix('`')
+}
+
 /// Python writes numbers and escapes that JSON doesn't have. `NaN` and `Infinity` become strings,
 /// and half of a surrogate pair becomes the replacement character.
 fn repair(line: &str) -> String {
@@ -158,13 +163,17 @@ impl Assertion {
         &self,
         host: &str,
         at: Instant,
-        must_reach: bool,
+        must_reach: Option<&[String]>,
         verdict: &mut Verdict,
     ) -> Option<Failure> {
         if self.message == ABOUT_THE_SDK {
             return None;
         }
-        if self.must_hit && must_reach {
+        if self.must_hit
+            && must_reach.is_none_or(|names| {
+                names.contains(&self.message) || names.contains(&excerpt(&self.message))
+            })
+        {
             *verdict.sometimes.entry(self.claim()).or_default() |= self.is_met();
         } else if self.must_hit || !matches!(self.assert_type, Kind::Reachability) {
             *verdict.tested.optional_assertions.entry(self.claim()).or_default() |= self.is_met();

@@ -100,8 +100,12 @@ pub fn evaluate(check: &Check, evidence: &mut Evidence<'_>, verdict: &mut Verdic
         let mut has_written = false;
         for &host in &check.hosts {
             let name = world.name(host);
-            has_written |=
-                assertions::judge(name, streams.records(host, name), check.must_reach, verdict)?;
+            has_written |= assertions::judge(
+                name,
+                streams.records(host, name),
+                check.must_reach.as_deref(),
+                verdict,
+            )?;
         }
         // An SDK may write nothing until an assertion is reached, so one silent run is no failure.
         let claim = format!("{SDK_CLAIM} `{}`", check.name);

@@ -23,8 +23,8 @@ pub struct Check {
     /// In order of id.
     pub hosts: Vec<HostId>,
     pub requirement: Requirement,
-    /// Whether some seed must meet each of the assertions that ask for that.
-    pub must_reach: bool,
+    /// Of the assertions that ask to be met by some seed, only these must be. `None` stands for all.
+    pub must_reach: Option<Vec<String>>,
 }
 
 /// Patterns are matched against each line of stdout and stderr.
@@ -82,7 +82,7 @@ pub fn read(
             name: name_of(check),
             hosts,
             requirement,
-            must_reach: check.must_reach != Some(false),
+            must_reach: check.must_reach.clone(),
         };
         if !read.hosts.iter().any(|host| read.bears_on(all[host.index()].written(document))) {
             let help = "name hosts that run something; a `deadline` needs a process that is expected to end";

@@ -577,9 +577,9 @@ pub struct Check {
     pub timeout: Option<Located<Time>>,
     /// What the hosts' programs assert through this library must hold.
     pub assertions: Option<AssertionLibrary>,
-    /// With `assertions`: whether a sweep or a hunt fails if no seed meets one. True by default.
+    /// With `assertions`: the messages of those that some seed of a sweep or a hunt must meet. All by default.
     #[serde(skip_serializing_if = "Option::is_none")]
-    pub must_reach: Option<bool>,
+    pub must_reach: Option<Vec<String>>,
     /// The operations that the hosts print, on lines that start with `history:`, must have this property.
     pub history: Option<Consistency>,
 }

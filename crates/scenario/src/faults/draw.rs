@@ -8,7 +8,7 @@ use serde_json::json;
 use tidelock_protocol::random::Random;
 
 use super::healable::as_firewalls;
-use super::{cuts_nothing, quiet_start};
+use super::{cuts_nothing, own_keys, quiet_start};
 use crate::Fork;
 use crate::document::units::{Count, Drawn, Quantity, Time};
 use crate::document::{Document, Fault, FaultKind, Located, Words};
@@ -57,8 +57,32 @@ impl Splice {
     }
 }
 
+/// How a seed gives the listed faults. A run stores only its scenario, so its faults are drawn again to be shown.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Draws {
+    /// An entry's streams go only by its kind and its times, and a call or a line picks once for the run.
+    UntilFormat7,
+    Current,
+}
+
+impl Draws {
+    pub fn of_format(format: u64) -> Self {
+        if format <= 7 { Self::UntilFormat7 } else { Self::Current }
+    }
+}
+
 /// In order of time.
 pub fn draw(
+    document: &Document,
+    hosts: &Hosts,
+    seed: u64,
+    splice: Option<Splice>,
+) -> Result<Vec<Located<Fault>>> {
+    draw_as(Draws::Current, document, hosts, seed, splice)
+}
+
+pub fn draw_as(
+    draws: Draws,
     document: &Document,
     hosts: &Hosts,
     seed: u64,
@@ -70,7 +94,7 @@ pub fn draw(
     let mut drawn = Vec::new();
     let mut entries_alike = HashMap::<String, usize>::new();
     for fault in &document.faults {
-        let identity = identity(fault);
+        let identity = identity(fault, draws);
         let ordinal = *entries_alike.entry(identity.clone()).and_modify(|it| *it += 1).or_default();
         let own_since = splice.map_or(Time(0), |splice| splice.time_for(document, fault));
         let shared = splice.map(|splice| (splice.fork.seed, Time(0)..own_since));
@@ -82,7 +106,7 @@ pub fn draw(
             times.retain(|at| period.contains(at));
             for &at in &times {
                 let mut value = narrow(fault, at, quiet, values);
-                if picks_at_each_pass(fault) {
+                if draws == Draws::Current && picks_at_each_pass(fault) {
                     let key = Drawn::exactly(Count(victims.below(1 << u32::BITS)));
                     (value.pick, value.draw) = (fault.pick, value.draw.or(Some(key)));
                     drawn.push(Located { value, bytes: fault.bytes.clone() });
@@ -140,10 +164,17 @@ pub fn by_turns(hosts: &Hosts, fault: &Fault) -> Result<Vec<(u64, Fault)>> {
 }
 
 /// What happens, to whom, and from when. How long and how hard can be changed without drawing anew.
-fn identity(fault: &Fault) -> String {
+fn identity(fault: &Fault, draws: Draws) -> String {
     let first = fault.at.or(fault.between).map(|range| range.low);
     let (keys, mut identity) = (json!(fault), json!([fault.kind, first, fault.every]).to_string());
+    if draws == Draws::UntilFormat7 {
+        return identity;
+    }
     identity.extend(AIM_KEYS.iter().filter_map(|&key| Some(format!(" {key} {}", keys.get(key)?))));
+    if fault.kind == FaultKind::Link {
+        let (_, changes) = own_keys(fault.kind);
+        identity.extend(changes.iter().filter_map(|&key| keys.get(key).map(|_| format!(" {key}"))));
+    }
     identity
 }
 

@@ -1,5 +1,7 @@
 //! The faults that a host's own supervisor carries out.
 
+use std::collections::BTreeMap;
+
 use tidelock_protocol::order::Order;
 use tidelock_protocol::world::lifecycle::{LineWatch, Meaning};
 use tidelock_protocol::world::strike::{self, Files, Flows, Peers, TriggeredFault};
@@ -77,9 +79,8 @@ pub fn host_events(
             };
             let target = watched.as_ref().map(|_| host);
             own.foreign.extend(target.map(|_| fault));
-            for (place, watched) in (0..).zip(watched.as_deref().unwrap_or(&[host])) {
-                // Each watched host counts its own passes, and they must not all begin with one victim.
-                let turns = turns.rotate_right(place);
+            // All have the same turns, so hosts that print a line together strike no more than one pick.
+            for watched in watched.as_deref().unwrap_or(&[host]) {
                 let own = &mut events[watched.index()];
                 own.watches.extend(pattern.clone().map(|pattern| LineWatch {
                     reads_assertions: false,
@@ -115,6 +116,7 @@ fn parts_by_turns(
 ) -> Result<Vec<(HostId, HostFault, u64)>> {
     const MANY_TRIGGERS: usize = 4096;
     let mut parts: Vec<(HostId, HostFault, u64)> = Vec::new();
+    let mut places = BTreeMap::<_, Vec<usize>>::new();
     for (turns, picked) in super::draw::by_turns(hosts, fault)? {
         let picks = turns.trailing_zeros();
         if picks > 1 && picks.is_power_of_two() && parts.len() * watchers > MANY_TRIGGERS {
@@ -124,9 +126,17 @@ fn parts_by_turns(
         }
         let earlier = parts.len();
         for (host, part) in parts_on(document, hosts, &picked)? {
-            match parts[..earlier].iter_mut().find(|known| (known.0, known.1) == (host, part)) {
-                Some((.., known_turns)) => *known_turns |= turns,
-                None => parts.push((host, part, turns)),
+            let first_peer = match part {
+                HostFault::HoldOut { peers } => Some(peers.first),
+                _ => part.traffic().map(|(peers, ..)| peers.first),
+            };
+            let alike = places.entry((host, first_peer)).or_default();
+            match alike.iter().find(|&&place| place < earlier && parts[place].1 == part) {
+                Some(&place) => parts[place].2 |= turns,
+                None => {
+                    alike.push(parts.len());
+                    parts.push((host, part, turns));
+                }
             }
         }
     }

@@ -4,7 +4,7 @@ use std::collections::HashMap;
 use std::sync::{Arc, OnceLock};
 
 use tidelock_protocol::HostId;
-use tidelock_protocol::world::strike::TriggeredFault;
+use tidelock_protocol::world::strike::{Cue, Strike, Trigger, TriggeredFault};
 use tidelock_protocol::world::{MetChange, TimedFault};
 
 use super::HostEvents;
@@ -43,6 +43,18 @@ impl ListedFault {
         let pattern = self.pattern.get_or_init(|| pattern::compile(self.on_output.as_ref()?).ok());
         pattern.as_ref().is_some_and(|pattern| pattern.is_match(line))
     }
+}
+
+/// Whether `strike` has the cue and the effect of `planned`, which may have left open which process it strikes.
+pub fn could_set_off(planned: &TriggeredFault, Strike { cue, fault, .. }: Strike) -> bool {
+    let has_cue = match (planned.trigger, cue) {
+        (Trigger::Call(awaited), Cue::Call { site, pass }) => {
+            site == awaited && planned.nth.is_none_or(|nth| nth == pass)
+        }
+        (Trigger::Output { delay: awaited }, Cue::Output { delay }) => delay == awaited,
+        _ => false,
+    };
+    has_cue && fault.process().map_or(planned.fault, |it| planned.fault.aimed_at(it)) == fault
 }
 
 /// `drawn` are in order of time, and `events` are those of each host.

@@ -16,11 +16,11 @@ use std::path::Path;
 
 use tidelock_protocol::{HostId, Instant};
 
-pub use self::draw::{Splice, draw};
+pub use self::draw::{Draws, Splice, draw, draw_as};
 pub use self::events::{
     HostEvents, hold, host_events, kind_of, parts_on, peer_ranges, usual_grace,
 };
-pub use self::listed::{ListedFault, listed};
+pub use self::listed::{ListedFault, could_set_off, listed};
 pub use self::targets::{file_patterns, spare_addresses};
 pub use self::timelines::Timelines;
 use crate::document::units::Time;

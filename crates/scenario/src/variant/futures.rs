@@ -95,7 +95,8 @@ impl Variant<'_> {
             begins,
             window: begins..=begins,
             chaos_since: None,
-            is_recorded: false,
+            is_of_chaos: false,
+            rank: None,
         });
         self
     }

@@ -29,7 +29,7 @@ use crate::document::{Chaos, Defaults, Fault, FaultKind, Host, Located, Words};
 use crate::homes::own_home;
 use crate::hosts::HostInstance;
 use crate::lifecycle::{STARTED, reference_of, split_reference};
-use crate::{Error, Scenario, chaos, faults};
+use crate::{Draws, Error, Scenario, chaos, faults};
 
 #[derive(Clone)]
 pub struct Variant<'a> {
@@ -49,8 +49,8 @@ pub struct Variant<'a> {
     follows_counts: bool,
     /// Whether some placeholder may depend on hosts other than its own.
     refers_to_others: bool,
-    /// Whether it is written [as a part](Self::as_part) of the scenario.
-    is_part: bool,
+    /// If it is written [as a part](Self::as_part) of the scenario: the assertions that it must still reach.
+    part_reaches: Option<Vec<String>>,
 }
 
 #[derive(Clone)]
@@ -62,8 +62,10 @@ pub struct DrawnFault {
     window: RangeInclusive<Instant>,
     /// For a strike of chaos: from when chaos was striking, with all processes started and installed.
     chaos_since: Option<Instant>,
-    /// Whether it was written from a run's trace, and is no entry of the scenario.
-    is_recorded: bool,
+    /// Whether it was written from a run's trace, and no entry of the scenario has made it.
+    is_of_chaos: bool,
+    /// Those that have one are written first and in its order, in which they strike if one call or line sets them off.
+    rank: Option<usize>,
 }
 
 impl DrawnFault {
@@ -76,8 +78,13 @@ impl DrawnFault {
 impl<'a> Variant<'a> {
     /// With nothing left out, it gives the same run as `scenario` does with `seed`.
     pub fn whole(scenario: &'a Scenario, seed: u64) -> Result<Self, Error> {
+        Self::drawn_by(Draws::Current, scenario, seed)
+    }
+
+    /// The same for a run whose listed faults came from these `draws`.
+    pub fn drawn_by(draws: Draws, scenario: &'a Scenario, seed: u64) -> Result<Self, Error> {
         let drawn = scenario
-            .draw_faults(seed)
+            .draw_faults(draws, seed)
             .map_err(|mistake| mistake.in_file(&scenario.path, &scenario.text))?;
         let document = &scenario.document;
         let with_window = |drawn: Located<Fault>| {
@@ -88,7 +95,8 @@ impl<'a> Variant<'a> {
                 begins: drawn.start(),
                 fault: drawn.value,
                 chaos_since: None,
-                is_recorded: false,
+                is_of_chaos: false,
+                rank: None,
             }
         };
         Ok(Self {
@@ -103,14 +111,15 @@ impl<'a> Variant<'a> {
             stops_at_first_failure: document.general.stop_at_first_failure == Some(true),
             follows_counts: false,
             refers_to_others: spell::refers_to_others(scenario),
-            is_part: false,
+            part_reaches: None,
         })
     }
 
     /// For a file that is to be swept once the programs are fixed. Those need not pass the places at which chaos
     /// struck the old ones, nor meet every assertion with the hosts, the faults and the time that are left.
-    pub fn as_part(&self) -> Self {
-        Self { is_part: true, ..self.clone() }
+    /// They must still reach the assertion that has `failed`.
+    pub fn as_part(&self, failed: Option<&str>) -> Self {
+        Self { part_reaches: Some(Vec::from_iter(failed.map(Into::into))), ..self.clone() }
     }
 
     /// With no faults and no chaos.
@@ -174,13 +183,25 @@ impl<'a> Variant<'a> {
         general["stop_at_first_failure"] = json!(self.stops_at_first_failure.then_some(true));
         general["faults_after"] = self.references(document.general.faults_after.as_ref(), 0..0);
         general["stop_after"] = self.references(document.general.stop_after.as_ref(), 0..0);
-        let faults = self.faults.iter().filter_map(|drawn| {
-            Some(self.waived(self.fault(&drawn.fault)?, "must_strike", drawn.is_recorded))
+        let mut faults = Vec::from_iter(&self.faults);
+        faults.sort_by_key(|drawn| drawn.rank.unwrap_or(usize::MAX));
+        let faults = faults.into_iter().filter_map(|drawn| {
+            let mut written = self.fault(&drawn.fault)?;
+            if self.part_reaches.is_some() && drawn.is_of_chaos {
+                written["must_strike"] = json!(false);
+            }
+            Some(written)
         });
         let checks = (document.checks.iter().zip(self.scenario.checks()))
             .filter(|(_, check)| self.could_fail(check))
             .filter_map(|(check, _)| {
-                let written = self.waived(json!(check), "must_reach", check.assertions.is_some());
+                let mut written = json!(check);
+                if let (Some(names), Some(_)) = (&self.part_reaches, &check.assertions) {
+                    let is_asked = |name: &&String| {
+                        check.must_reach.as_ref().is_none_or(|it| it.contains(name))
+                    };
+                    written["must_reach"] = names.iter().filter(is_asked).cloned().collect();
+                }
                 self.with_hosts(written, "hosts", check.hosts.as_ref())
             });
         exports::SCENARIO.to_owned()
@@ -201,14 +222,6 @@ impl<'a> Variant<'a> {
             }))
     }
 
-    /// Turns off the claim that `key` stands for, if this is a part in which it `may_be_unmet`.
-    fn waived(&self, mut written: Value, key: &str, may_be_unmet: bool) -> Value {
-        if self.is_part && may_be_unmet {
-            written[key] = json!(false);
-        }
-        written
-    }
-
     fn could_fail(&self, check: &crate::Check) -> bool {
         let Scenario { hosts, document, .. } = self.scenario;
         let mut left = check.hosts.iter().filter(|host| self.hosts.binary_search(host).is_ok());
@@ -219,6 +232,7 @@ impl<'a> Variant<'a> {
         let is_kept = |host: &HostId| self.hosts.binary_search(host).is_ok();
         let has_target = fault.kind != FaultKind::Partition
             || fault.is_set_off_by_victim()
+            || fault.pick.is_some()
             || faults::other_side(&self.scenario.hosts, fault).ok()?.iter().any(is_kept);
         let written = (fault.start() < self.stop_time && has_target).then(|| json!(fault))?;
         let written = self.with_hosts(written, "hosts", fault.hosts.as_ref())?;

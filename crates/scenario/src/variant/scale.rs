@@ -26,7 +26,8 @@ impl Variant<'_> {
         let as_written = document.faults.iter().map(|fault| DrawnFault {
             fault: fault.value.clone(),
             chaos_since: None,
-            is_recorded: false,
+            is_of_chaos: false,
+            rank: None,
             begins: fault.start(),
             window: faults::window(document, fault),
         });

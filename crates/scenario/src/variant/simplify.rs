@@ -163,9 +163,10 @@ fn with_fewer_changes(fault: &Fault) -> Vec<Fault> {
 }
 
 /// A strike of chaos names one pass of a long call site, which moves whenever an earlier strike is
-/// left out. This names only the call, and the time at which chaos struck.
-pub(super) fn loosened(DrawnFault { fault, begins, .. }: &DrawnFault) -> Vec<Fault> {
-    if fault.nth.is_none() || fault.between.is_some() || *begins == Instant::ZERO {
+/// left out. This names only the call, and the time at which chaos struck. A listed fault stays as it is,
+/// since it must also strike a fixed program, which may get there at another time.
+pub(super) fn loosened(DrawnFault { fault, begins, is_of_chaos, .. }: &DrawnFault) -> Vec<Fault> {
+    if !is_of_chaos || fault.nth.is_none() || fault.between.is_some() || *begins == Instant::ZERO {
         return Vec::new();
     }
     let mut loose = Fault { nth: None, ..fault.clone() };

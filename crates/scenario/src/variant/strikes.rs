@@ -29,11 +29,20 @@ impl Variant<'_> {
     /// each host's are in the order of its trace.
     pub fn with_strikes(&self, mut strikes: Vec<Struck>) -> Self {
         let mut faults = self.faults.clone();
-        // A notice is part of the run, so a fault that one brings stays as it is written.
+        // A notice is part of the run, so a fault that one brings stays as it is written, behind the entries before it.
+        let last_kept = faults.iter().rposition(|drawn| drawn.fault.on_hosts.is_some());
+        let rank = |place: usize| Some(place).filter(|&place| Some(place) <= last_kept);
+        for (place, drawn) in faults.iter_mut().enumerate() {
+            drawn.rank = rank(place).filter(|_| drawn.fault.is_triggered());
+        }
         faults.retain(|drawn| !drawn.fault.is_set_off_by_victim());
         strikes.retain(|struck| !matches!(struck.strike.cue, Cue::Notice { .. }));
         // The faults that the scenario sets for a time stay as they are.
-        let drawn = Vec::from_iter(faults.iter().map(|it| unplaced(it.fault.clone())));
+        let at_place = |(place, it): (_, &DrawnFault)| Located {
+            value: it.fault.clone(),
+            bytes: place..place,
+        };
+        let drawn = Vec::from_iter(self.faults.iter().enumerate().map(at_place));
         let (document, hosts) = (&self.scenario.document, &self.scenario.hosts);
         let mut planned = faults::host_events(document, hosts, &drawn).unwrap_or_default();
         strikes.retain(|Struck { host, at, origin, strike, .. }| {
@@ -53,11 +62,14 @@ impl Variant<'_> {
         // A record doesn't say whether a listed fault has made it.
         let is_all_chaos = !self.faults.iter().any(|drawn| drawn.fault.is_triggered());
         faults.extend(strikes.iter().map(|struck| {
-            let fault = self.write(struck);
+            let entry = entry_behind(struck, &planned[struck.host.index()]);
+            let must_strike = entry.and_then(|place| self.faults[place].fault.must_strike);
+            let fault = Fault { must_strike, ..self.write(struck) };
+            let (is_of_chaos, rank) = (entry.is_none(), entry.and_then(rank));
             let begins = Instant::ZERO + (struck.at - struck.origin);
             // Chaos chose the time, and a correct program need not survive the fault at another.
             let chaos_since = is_all_chaos.then(|| Instant::ZERO + (began - struck.origin));
-            DrawnFault { window: begins..=begins, begins, chaos_since, is_recorded: true, fault }
+            DrawnFault { window: begins..=begins, begins, chaos_since, is_of_chaos, rank, fault }
         }));
         faults.sort_by_key(|drawn| drawn.begins);
         Self { faults, chaos: None, ..self.clone() }
@@ -200,6 +212,20 @@ impl Variant<'_> {
         }
         words(names)
     }
+}
+
+/// Where the entry is written whose call or line has set `struck` off. `planned` are its host's events.
+fn entry_behind(
+    &Struck { at, strike, .. }: &Struck,
+    planned: &faults::HostEvents,
+) -> Option<usize> {
+    let place = planned.triggered.iter().position(|trigger| {
+        trigger.target.is_none()
+            && faults::could_set_off(trigger, strike)
+            && at < trigger.over_by
+            && strike.lasts == trigger.lasts.map(|lasts| lasts.min(trigger.over_by - at))
+    });
+    Some(planned.written_at[place?])
 }
 
 fn nonzero<T: Quantity>(value: T) -> Option<Drawn<T>> {

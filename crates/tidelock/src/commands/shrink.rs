@@ -88,7 +88,8 @@ impl Shrink {
             None => None,
         };
         let (recipe, run) = small.as_ref().map_or((&case.recipe, &case.run), |it| (&it.0, &it.1));
-        let mut whole = Variant::whole(&recipe.scenario, recipe.seed)?.as_part();
+        let mut whole = Variant::whole(&recipe.scenario, recipe.seed)?
+            .as_part(tidelock_runner::assertion_of(&signature));
         if signature != MISSED_FAULT {
             whole = whole.begun_at(run.fault_origin());
         }

@@ -7,11 +7,11 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use regex::Regex;
-use tidelock_hunt::{Baseline, FreshSeeds, Kinds, Like, Strategy};
-use tidelock_runner::{Attempt, Bundled, Options, Original, Recipe, cost_of};
+use tidelock_hunt::{Baseline, FreshSeeds, Like, OldTrial, Strategy};
+use tidelock_runner::{Attempt, Bundled, Options, Original, Recipe, cost_of, first_strikes};
 use tidelock_scenario::Course;
 use tidelock_sweep::RunName;
-use tidelock_trace::{Durability, Manifest};
+use tidelock_trace::{Durability, Manifest, Outcome};
 
 use super::tally::Goal;
 use crate::checkers::Checkers;
@@ -79,22 +79,26 @@ impl Trials<'_> {
             true => ControlFlow::Break(()),
             false => ControlFlow::Continue(()),
         };
-        let (mut baseline, mut spent, goal) = (Baseline::default(), Duration::ZERO, self.goal);
-        while baseline.rate().failures < goal.failures
-            && baseline.rate().runs < goal.runs
+        let (mut trials, mut failures, mut spent, goal) =
+            (Vec::new(), 0, Duration::ZERO, self.goal);
+        while failures < goal.failures
+            && (trials.len() as u64) < goal.runs
             && spent < goal.core_time / SHARE
         {
             let scratch = original::scratch_folder(self.run)?;
             let out = scratch.path().join("run");
             let RunName { seed, branches } = like.propose(1).remove(0);
             scenario = scenario.on_course(Course { chaos, branches, fork: None })?;
-            let attempt = Attempt::new(&scenario, seed, source.clone())?;
+            let prepare = || Attempt::new(&scenario, seed, source.clone());
+            let attempt = prepare()?;
             let hosts = attempt.resolved().world().host_count();
             let workers = Some((hosts / HOSTS_PER_WORKER).clamp(1, self.jobs));
             let options =
                 Options { workers, durability: Durability::Scratch, ..Options::default() };
-            let verdict = match attempt.run(&out, options, watch) {
-                Ok(finished) => finished.manifest.verdict,
+            let (Manifest { verdict, ended_ns: ended, .. }, hosts) = match attempt
+                .run(&out, options, watch)
+            {
+                Ok(finished) => (finished.manifest, finished.hosts),
                 Err(error) if is_interrupted.load(Ordering::Relaxed) => return Err(error.into()),
                 Err(error) => {
                     note(format_args!("note: the old programs can't be run further: {error}"));
@@ -102,9 +106,16 @@ impl Trials<'_> {
                 }
             };
             let has_failed = goal.is_met_by(&verdict.signatures());
-            baseline.add(Kinds::of(&verdict.tested.faults), has_failed);
+            failures += u64::from(has_failed);
+            let failed = has_failed.then(prepare).transpose()?;
+            trials.push(OldTrial {
+                first_strikes: failed.map(|it| first_strikes(it.resolved(), &hosts, ended)),
+                has_passed: verdict.outcome == Outcome::Passed,
+                tested: verdict.tested,
+                ended,
+            });
             spent += cost_of(&out).unwrap_or_default();
         }
-        Ok((baseline.rate().runs > 0).then_some(baseline))
+        Ok((!trials.is_empty()).then(|| Baseline::of(&trials, &scenario)))
     }
 }

@@ -216,7 +216,7 @@ impl Tally {
             let is_wanted =
                 matches!(state, State::Diverged(_)) || self.goal.is_met_by(&result.failures);
             totals.rate.runs += 1;
-            totals.struck.push(Kinds::of(&result.tested.faults));
+            totals.struck.push(Kinds::in_run(&result.tested));
             totals.rate.failures += u64::from(is_wanted);
             totals.failed_otherwise += u64::from(!is_wanted && !result.failures.is_empty());
             let is_undecided = result.failures.is_empty() && result.outcome != Outcome::Passed;

@@ -22,6 +22,27 @@ The shim's profile had not been renewed. Each figure is the median of three, and
 
 Three rounds show no cost beyond their noise, though etcd under chaos may have one.
 
+The same was done for `a1fb8d6`, with its profile renewed and each crate built in two units. The machine's host was busy in the third round, which slowed both builds.
+
+| case | unit | `f1768f9` | `a1fb8d6` | share |
+|---|---|---|---|---|
+| `main/32-workers`, the full Driftnet | s | 3.68 | 3.40 | 0.95 (0.90 to 0.98) |
+| `main/start` | core-s | 7.35 | 7.69 | 1.00 (1.00 to 1.05) |
+| `servers/redis` | core-s | 1.36 | 1.45 | 1.03 (0.84 to 1.07) |
+| `servers/rust` | core-s | 0.28 | 0.28 | 0.98 (0.93 to 1.08) |
+| `servers/go` | core-s | 0.60 | 0.57 | 0.90 (0.80 to 1.02) |
+| `servers/java` | core-s | 6.94 | 5.93 | 0.94 (0.85 to 0.97) |
+| `servers/node` | core-s | 3.43 | 4.26 | 1.05 (0.98 to 1.24) |
+| `servers/erlang` | core-s | 1.93 | 1.93 | 1.03 (1.00 to 1.15) |
+| `servers/python` | core-s | 1.43 | 1.33 | 0.94 (0.93 to 0.96) |
+| `servers/etcd` | core-s | 1.80 | 1.57 | 0.84 (0.76 to 0.94) |
+| `examples/tor` | core-s | 8.57 | 8.27 | 1.01 (0.96 to 1.01) |
+| `examples/etcd-chaos` | core-s | 7.67 | 7.85 | 0.93 (0.89 to 1.13) |
+| `commands/small/sweep` | s | 0.90 | 0.80 | 0.90 (0.84 to 1.15) |
+| `commands/small/verify-store` | s | 0.44 | 0.41 | 0.94 (0.93 to 0.98) |
+
+**The binary** had grown from 61.7 MB to 69.3, past its test's 64 MiB. The limit stayed. Two units for every crate, where only seven had them, took 4.4 MB off, and a fresh profile 2.3 more, since unguided code is inlined without regard to size.
+
 The one large cost is that of [a loop that polls and counts](fixed-prices.md), which none of these cases has.
 
 **Not measured:** Driftnet with such a relay, shelves that sync for themselves, a hunt's commit of its chosen runs, probes that last for the whole run, and repairs.

@@ -58,6 +58,7 @@ impl Kernel {
             waits: Waits::default(),
             spaces: schedule::Spaces::default(),
             traps: Default::default(),
+            footprints: Default::default(),
             debugger: run::Debugger::default(),
             meter: run::Meter::new(plan.metering),
             early_end: run::EarlyEnd::Free,

@@ -119,6 +119,7 @@ pub struct Kernel {
     filesystem: filesystem::Filesystem,
     memory_file: memory_file::MemoryFile,
     traps: memory::Traps,
+    footprints: memory::Footprints,
     ipc: ipc::Ipc,
     sysctl: sysctl::Sysctl,
     rings: syscall::io_uring::Rings,

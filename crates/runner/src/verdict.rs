@@ -219,7 +219,7 @@ fn named_error(host: &str, summary: &HostSummary, stop: &Stop) -> Failure {
         text += "\nAn entry of '*' does that for everything that would stop the run.";
     }
     if name == "MemoryLimit" {
-        text += "\nLinux would kill it if it touched all that. If it doesn't, raise or remove its `memory_limit`.";
+        text += "\nLinux would kill it about here, unless it could swap. To go on, raise or remove its `memory_limit`.";
     }
     let signature = format!("{name}: {feature}");
     Failure::new(Some(host.into()), Some(*at), text, signature)

@@ -11,6 +11,7 @@ mod dynamic;
 mod elf;
 mod fault;
 mod follow;
+mod footprint;
 mod generated;
 mod growth;
 mod lending;
@@ -31,6 +32,7 @@ mod watch;
 pub use advice::{Advice, advise, set_traits};
 pub use code::{count_running_program, is_trampolines, send_calls_direct, undo_detour_at};
 pub use fault::{Fault, examine_fault};
+pub use footprint::{Footprints, footprint_bytes, limit_footprint};
 pub use lending::{lend, renew_loans, stop_if_in_doubt};
 pub use listing::{Module, module_at};
 pub use load::load;
@@ -72,7 +74,7 @@ pub fn fork(kernel: &mut Kernel) -> SpaceId {
     lending::end_loans_of_inherited(kernel.spaces.memory_here());
     let mut copy = kernel.spaces.memory_here().clone();
     copy.loans = Default::default();
-    copy.watch = copy.watch.map(|watch| Rc::new(watch.for_child()));
+    copy.watch = copy.watch.map(|watch| Rc::new(watch.for_child(&mut kernel.footprints)));
     copy.completions.clear();
     copy.pins.clear();
     (copy.peak_mapped_bytes, copy.peak_committed_bytes) =

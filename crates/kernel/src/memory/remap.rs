@@ -62,11 +62,15 @@ pub fn remap(
     let loans = Vec::from_iter(space.loans.iter().filter(|(at, _)| kept.contains(at)));
     space.break_pins(&(address..added.end));
     let touched = space.watch.as_ref().map(|watch| watch.touched_within(&kept));
+    let written = space.footprint().map(|own| own.moved(&kept, address));
     space.break_pins(&old);
     let moved = carry(kernel, kept, address, mapping.clone());
     if let Some((watch, runs)) = kernel.spaces.memory_here().watch.as_ref().zip(touched) {
         let moved = |at| at - old.start + address;
         runs.into_iter().for_each(|run| watch.touch(moved(run.start)..moved(run.end)));
+    }
+    if let Some((own, written)) = kernel.spaces.memory_here().footprint().zip(written) {
+        own.restore(written);
     }
     for (at, page) in loans {
         kernel.spaces.memory_here().loans.add(at - old.start + address, &page);

@@ -7,6 +7,7 @@ use core::ops::Range;
 use rangemap::{RangeMap, RangeSet};
 use tidelock_protocol::layout::{PAGE_BYTES, SHIM, USER_END};
 
+use super::footprint::Footprint;
 use super::growth::STACK_GAP_BYTES;
 use super::mapping::{Mapping, VmFlags};
 use super::watch::Watch;
@@ -118,11 +119,13 @@ impl AddressSpace {
         self.committed_bytes
     }
 
-    /// The part of that which its children would share.
-    pub fn committed_shared_bytes(&self) -> u64 {
-        self.bytes_where(0..USER_END, |mapping| {
-            mapping.is_committed() && mapping.source().is_some()
-        })
+    /// What it has written of that, or all of it if stores are not followed.
+    pub fn resident_bytes(&self) -> u64 {
+        self.footprint().map_or(self.committed_bytes, Footprint::bytes)
+    }
+
+    pub(super) fn footprint(&self) -> Option<&Footprint> {
+        self.watch.as_ref()?.footprint.get()
     }
 
     /// Whether any mapping shows what other processes store.
@@ -149,6 +152,9 @@ impl AddressSpace {
         match &self.watch {
             _ if !mapping.protection.contains(Protection::WRITE) || backed.is_empty() => Vec::new(),
             Some(watch) if mapping.is_watched() => watch.dirty_within(&backed),
+            _ if let Some(own) = self.footprint().filter(|_| mapping.is_committed()) => {
+                own.closed_within(&backed, mapping).gaps(&backed).collect()
+            }
             _ => vec![backed],
         }
     }

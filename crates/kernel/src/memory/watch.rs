@@ -19,12 +19,13 @@
 //! Slower stores that are scattered widely would reach [`MAX_RUNS`] again and again, and nearly all fault. So after
 //! [`EXACT_OVERFLOWS`] a store also makes dirty the written pages near it, again as a large folio would.
 
-use core::cell::{Cell, RefCell};
+use core::cell::{Cell, OnceCell, RefCell};
 use core::ops::Range;
 
 use rangemap::{RangeMap, RangeSet};
 use tidelock_protocol::layout::{PAGE_BYTES, USER_END};
 
+use super::footprint::{self, Footprint, Footprints};
 use super::mapping::{Mapping, VmFlags};
 use crate::filesystem::Dentry;
 use crate::filesystem::room::{self, Supply};
@@ -44,7 +45,7 @@ const MAX_REPEATS: usize = 32_768;
 /// From this many writebacks for want of runs on, each doubles how far a store reaches.
 const EXACT_OVERFLOWS: u32 = 2;
 /// The largest folio, and on tmpfs the most that one fault maps.
-const HUGE_PAGE_BYTES: u64 = 2 << 20;
+pub(super) const HUGE_PAGE_BYTES: u64 = 2 << 20;
 /// Linux's default for `fault_around_bytes`.
 const FAULT_AROUND_BYTES: u64 = 64 << 10;
 /// Linux's default for `vm.dirty_expire_centisecs`.
@@ -76,6 +77,8 @@ pub(super) struct Watch {
     supply: RefCell<Supply>,
     /// The file for which the present step has found no room.
     refused: Cell<Option<Dentry>>,
+    /// First stores into memory that is no file's come the same way, if they are followed.
+    pub(super) footprint: OnceCell<Footprint>,
 }
 
 impl Kernel {
@@ -86,6 +89,7 @@ impl Kernel {
         self.settle_stores();
         if self.user.has_admitter() {
             report_refusal(self);
+            footprint::guard(self);
         }
         if self.user.has_lent() {
             super::renew_loans(self);
@@ -146,12 +150,14 @@ pub fn admit_access(kernel: &mut Kernel, exception: &Exception) -> bool {
             _ => kernel.user.admit_store(address..address + 1),
         };
     kernel.settle_stores();
+    footprint::guard(kernel);
     is_admitted
 }
 
 /// Linux would now bring in those of `pages` that can be read, as for `MAP_POPULATE` or `mlock`.
 pub fn populate(kernel: &mut Kernel, pages: Range<u64>) {
     let Some(watch) = &kernel.spaces.memory_here().watch else { return };
+    watch.footprint.get().inspect(|own| _ = own.open(kernel.platform, &pages));
     for (whole, view) in watch.views.borrow().overlapping(&pages) {
         let part = overlap(&(whole.start..view.end_of_source(whole)), &pages);
         if view.is_on_tmpfs() && !view.protection.is_empty() && !part.is_empty() {
@@ -177,6 +183,7 @@ pub(super) fn clean_everywhere(kernel: &Kernel, file: Option<&Dentry>, bytes: Ra
 impl Watch {
     /// `mapping`, or nothing, is at `pages` from now on.
     pub(super) fn replace(&self, pages: &Range<u64>, mapping: Option<&Mapping>) {
+        self.footprint.get().inspect(|own| own.replace(pages, mapping));
         self.dirty.borrow_mut().remove(pages.clone());
         match mapping.filter(|it| it.is_watched()) {
             Some(view) => {
@@ -190,6 +197,7 @@ impl Watch {
     /// Linux would have unmapped `pages`.
     pub(super) fn forget(&self, pages: Range<u64>) {
         if !pages.is_empty() {
+            self.footprint.get().inspect(|own| own.forget(pages.clone()));
             self.touched.borrow_mut().remove(pages.clone());
             self.clean(pages);
         }
@@ -210,12 +218,13 @@ impl Watch {
     }
 
     pub(super) fn is_empty(&self) -> bool {
-        self.views.borrow().is_empty()
+        self.views.borrow().is_empty() && self.footprint.get().is_none()
     }
 
     /// A child's first store into each page faults, whatever its parent has stored.
-    pub(super) fn for_child(&self) -> Self {
-        let child = Self::default();
+    pub(super) fn for_child(&self, footprints: &mut Footprints) -> Self {
+        let footprint = self.footprint.get().map(|own| own.fork(footprints).into());
+        let child = Self { footprint: footprint.unwrap_or_default(), ..Self::default() };
         self.views.borrow().iter().for_each(|(pages, view)| child.replace(pages, Some(view)));
         child
     }
@@ -241,6 +250,7 @@ impl Watch {
     }
 
     fn protect(&self, platform: &dyn Platform) {
+        self.footprint.get().inspect(|own| own.protect(platform));
         if self.unprotected.borrow().is_empty() {
             return;
         }
@@ -377,7 +387,9 @@ impl StoreAdmitter for Watch {
             (!part.is_empty() && is_clean(&part))
                 .then(|| self.make_dirty(platform, (backed, view), part, is_store))
         };
-        parts.into_iter().filter(|(.., part)| is_clean(part)).filter_map(admit).collect()
+        let opens = is_store && self.footprint.get().is_some_and(|own| own.open(platform, &wanted));
+        let of_files = parts.into_iter().filter(|(.., part)| is_clean(part)).filter_map(admit);
+        of_files.chain(opens.then(|| Box::new(|_: &mut Kernel| {}) as AdmittedStore)).collect()
     }
 
     fn read_unseen(
@@ -412,11 +424,11 @@ impl StoreAdmitter for Watch {
 }
 
 /// The whole multiples of `unit` around `bytes`.
-fn aligned(bytes: &Range<u64>, unit: u64) -> Range<u64> {
+pub(super) fn aligned(bytes: &Range<u64>, unit: u64) -> Range<u64> {
     bytes.start / unit * unit..bytes.end.saturating_add(unit - 1) / unit * unit
 }
 
-fn overlap(one: &Range<u64>, other: &Range<u64>) -> Range<u64> {
+pub(super) fn overlap(one: &Range<u64>, other: &Range<u64>) -> Range<u64> {
     one.start.max(other.start)..one.end.min(other.end)
 }
 
@@ -455,7 +467,7 @@ impl Mapping {
         self.dentry().expect("a watched mapping has a file")
     }
 
-    fn offsets(&self, pages: &Range<u64>) -> Range<u64> {
+    pub(super) fn offsets(&self, pages: &Range<u64>) -> Range<u64> {
         self.offset_at(pages.start)..self.offset_at(pages.end)
     }
 

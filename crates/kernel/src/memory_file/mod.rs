@@ -37,6 +37,8 @@ pub struct Extent {
     /// Whether a private mapping may be running a copy of this file's code, which no write reaches.
     pub is_code_copied: Cell<bool>,
     pub loans: RefCell<Loans>,
+    /// The offsets that count against a container's limit, if it is shared memory.
+    pub charged: RefCell<rangemap::RangeSet<u64>>,
 }
 
 impl MemoryFile {
@@ -81,7 +83,15 @@ impl MemoryFile {
             start..start + bytes,
             may_be_spilled,
         )));
-        Rc::new(Extent { start, bytes, contents, spiller, is_code_copied, loans })
+        Rc::new(Extent {
+            start,
+            bytes,
+            contents,
+            spiller,
+            is_code_copied,
+            loans,
+            charged: RefCell::default(),
+        })
     }
 
     pub fn has_stranded(&self) -> bool {

@@ -344,7 +344,7 @@ fn mapping_totals(kernel: &mut Kernel, subject: Subject) -> Result<Vec<u8>> {
     let start = memory.iter().next().map_or(0, |(pages, _)| pages.start);
     let end = memory.iter().last().map_or(0, |(pages, _)| pages.end);
     let title = format!("{start:08x}-{end:08x} ---p 00000000 00:00 0");
-    Ok(format!("{title:<73}[rollup]\n{}", sizes(memory.committed_bytes())).into())
+    Ok(format!("{title:<73}[rollup]\n{}", sizes(memory.resident_bytes())).into())
 }
 
 fn mapping_policies(kernel: &mut Kernel, subject: Subject) -> Result<Vec<u8>> {

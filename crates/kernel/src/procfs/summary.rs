@@ -19,7 +19,7 @@ impl Subject {
     /// All that is mapped, and what counts as resident.
     fn memory_bytes(self, kernel: &Kernel) -> (u64, u64) {
         self.memory(kernel)
-            .map_or((0, 0), |memory| (memory.mapped_bytes(), memory.committed_bytes()))
+            .map_or((0, 0), |memory| (memory.mapped_bytes(), memory.resident_bytes()))
     }
 
     fn state(self, kernel: &Kernel) -> Result<&'static str, Errno> {
@@ -172,7 +172,7 @@ pub fn status(kernel: &mut Kernel, subject: Subject) -> Result<Vec<u8>> {
         ("RssAnon", size(resident)),
         ("RssFile", size(0)),
         ("RssShmem", size(0)),
-        ("VmData", size(resident)),
+        ("VmData", size(memory.map_or(0, |memory| memory.committed_bytes()))),
         ("VmStk", size_of_all(&|it| it.vm_flags.contains(VmFlags::MAIN_STACK))),
         ("VmExe", size_of_all(&|it| is_own_code(it) == Some(true))),
         ("VmLib", size_of_all(&|it| is_own_code(it) == Some(false))),

@@ -1,11 +1,11 @@
 //! `/sys`, as far as runtimes and allocators read it: processors of one core each in one package
-//! and one memory node, no huge pages, and a control group with no limits.
+//! and one memory node, no huge pages, and a control group whose only limit is a container's on memory.
 
 use super::Shape::{self, *};
 use super::{Series, Subject, Table, block, line, machine, network};
 use crate::filesystem::Volume;
 use crate::filesystem::device::FIRST_TERMINAL;
-use crate::memory::{HOST_BYTES, HOST_FREE_BYTES, measure_host};
+use crate::memory::{HOST_BYTES, HOST_FREE_BYTES, footprint_bytes, measure_host};
 use crate::prelude::*;
 use crate::time::Clock;
 
@@ -164,10 +164,13 @@ const CONTROL_GROUP: Table = &[
     ("cpuset.cpus.effective", ALL_PROCESSORS),
     ("cpuset.mems.effective", Fixed("0")),
     ("cpu.stat", Composed(cpu_statistics)),
-    ("memory.current", Composed(|kernel, _| line(measure_host(kernel, 0)))),
+    ("memory.current", Composed(|kernel, _| line(used_bytes(kernel)))),
     ("memory.peak", Composed(peak_memory)),
     ("memory.high", Fixed("max")),
-    ("memory.max", Fixed("max")),
+    (
+        "memory.max",
+        Composed(|kernel, _| memory_limit(kernel).map_or(line("max"), |(_, bytes)| line(bytes))),
+    ),
     ("memory.swap.max", Fixed("max")),
     ("pids.max", Fixed("max")),
     ("cgroup.procs", Composed(|kernel, _| members(kernel.tasks.processes().map(|(pid, _)| pid.0)))),
@@ -264,6 +267,20 @@ fn cpu_statistics(kernel: &mut Kernel, _: Subject) -> Result<Vec<u8>> {
     ))
 }
 
+/// Returns the place and the limit of the reader's container, if that has one.
+fn memory_limit(kernel: &Kernel) -> Option<(u32, u64)> {
+    let place = kernel.tasks.process(kernel.pid())?.origin;
+    let container = kernel.plan.processes[place as usize].lifecycle.container.as_ref()?;
+    Some((place, container.memory_limit_bytes?))
+}
+
+fn used_bytes(kernel: &mut Kernel) -> u64 {
+    match memory_limit(kernel) {
+        Some((place, _)) => footprint_bytes(kernel, place),
+        None => measure_host(kernel, 0),
+    }
+}
+
 fn peak_memory(kernel: &mut Kernel, _: Subject) -> Result<Vec<u8>> {
     measure_host(kernel, 0);
     line(kernel.tasks.usage().peak_bytes)
@@ -273,7 +290,7 @@ fn memory_statistics(kernel: &mut Kernel, _: Subject) -> Result<Vec<u8>> {
     const NAMES: &str = "anon file kernel kernel_stack pagetables sock shmem file_mapped file_dirty \
         file_writeback swapcached inactive_anon active_anon inactive_file active_file unevictable \
         slab_reclaimable slab_unreclaimable slab pgfault pgmajfault";
-    let used_bytes = measure_host(kernel, 0);
+    let used_bytes = used_bytes(kernel);
     let value = |name| if matches!(name, "anon" | "active_anon") { used_bytes } else { 0 };
     Ok(NAMES.split(' ').map(|name| format!("{name} {}\n", value(name))).collect::<String>().into())
 }

@@ -12,7 +12,7 @@ use crate::signal::{self, Info, Signal};
 
 /// The caller's address space is about to have so many committed bytes.
 pub fn on_memory_growth(kernel: &mut Kernel, bytes: u64) {
-    super::container::memory::guard(kernel, bytes);
+    super::container::memory::on_growth(kernel);
     let is_limit = |(fault, _)| matches!(fault, HostFault::MemoryLimit { .. });
     if kernel.supervisor.faults.in_force().any(is_limit) {
         enforce(kernel, kernel.pid(), bytes);

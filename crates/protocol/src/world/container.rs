@@ -15,7 +15,7 @@ pub struct Container {
     pub is_main: bool,
     /// Its command is process 1 to signals.
     pub is_init: bool,
-    /// The run stops once it has allocated more, since it then might have been killed.
+    /// The run stops once it has written more, since it then might have been killed.
     pub memory_limit_bytes: Option<u64>,
     /// It could reach only containers that have one of these too, or have none.
     pub networks: Vec<String>,

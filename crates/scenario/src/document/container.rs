@@ -19,7 +19,7 @@ pub struct Container {
     pub main: Option<bool>,
     /// As process 1, its command ignores signals that it doesn't handle, and gets those that are sent to 1.
     pub pid_1: Option<bool>,
-    /// The run stops with `MemoryLimit` once its processes have allocated more, touched or not.
+    /// Its control group shows this. The run stops with `MemoryLimit` once its processes have written to more.
     pub memory_limit: Option<Size>,
     /// No run passes in which it talks with a container that has only other networks.
     #[serde(default)]

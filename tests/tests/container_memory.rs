@@ -1,0 +1,75 @@
+//! A container's limit on memory shows in its control group, and counts what its processes have written.
+
+use serde_json::json;
+use tidelock_tests::{Bench, Ended};
+
+fn run(bench: &Bench, limit: &str, words: &[&str]) -> Ended {
+    let process =
+        json!({ "path": words[0], "args": words[1..], "container": { "memory_limit": limit } });
+    let hosts = json!({ "a": { "processes": [process] } });
+    bench.run(
+        &json!({ "general": { "stop_time": "5 min" }, "hosts": hosts }).to_string(),
+        "run",
+        "",
+    )
+}
+
+/// The limit is 64 MiB. `fill` writes zeros to so many MiB, and `together` calls a function in four children.
+fn python(script: &str) -> Ended {
+    const HEAD: &str = "
+import mmap, os, time
+def new(size, flags=mmap.MAP_PRIVATE): return mmap.mmap(-1, size << 20, flags)
+def fill(memory, size): memory[:size << 20:4096] = bytes(size << 8); return memory
+def together(work):
+    for _ in range(4):
+        if os.fork() == 0: kept = work(); time.sleep(1); os._exit(0)
+    assert all(os.wait()[1] == 0 for _ in range(4))
+";
+    run(&Bench::default(), "64 MiB", &["/usr/bin/python3", "-ISc", &format!("{HEAD}{script}")])
+}
+
+#[test]
+fn a_jvm_sizes_itself_by_the_limit() {
+    let bench = Bench::default();
+    let words = ["/usr/bin/java", "-XshowSettings:system", "-version"];
+    run(&bench, "128 MiB", &words).expect(0);
+    bench.tidelock("trace output run").says("Memory Limit: 128.00M");
+}
+
+#[test]
+fn the_control_group_shows_the_limit_and_what_is_written() {
+    let script = "
+read = lambda name: int(open('/sys/fs/cgroup/memory.' + name).read()) >> 20
+memory = fill(new(500), 30)
+resident = int(open('/proc/self/statm').read().split()[1]) >> 8
+assert read('max') == 64 and 30 <= read('current') < 40 and 30 <= resident < 40";
+    python(script).expect(0);
+}
+
+#[test]
+fn memory_that_is_shared_or_given_back_counts_once() {
+    for script in [
+        "a = fill(new(40), 40); together(lambda: a[::4096])",
+        "a = new(500, mmap.MAP_SHARED); together(lambda: fill(a, 40))",
+        "a = fill(new(40), 40); a.madvise(mmap.MADV_DONTNEED); fill(new(40), 40); fill(a, 40)",
+        "a = fill(new(30), 20); b = new(1); a[0] = 7; a.resize(900 << 20); assert a[0] == 7; fill(a, 40)",
+    ] {
+        python(script).expect(0);
+    }
+}
+
+#[test]
+fn every_way_to_fill_memory_counts() {
+    for script in [
+        "fill(new(70), 70)",
+        "together(lambda: fill(new(20), 20))",
+        "a = fill(new(15), 15); together(lambda: fill(a, 15))",
+        "a = fill(new(40), 40); os.fork() or time.sleep(9); fill(a, 40)",
+        "a = new(40, mmap.MAP_SHARED); together(lambda: fill(a, 40)); fill(new(40), 40)",
+        "a = fill(new(40), 40); b = new(1); a.resize(900 << 20); fill(new(40), 40)",
+        "open('/dev/zero', 'rb', 0).readinto(new(70))",
+        "new(70, mmap.MAP_PRIVATE | mmap.MAP_POPULATE)",
+    ] {
+        python(script).expect(3).says("MemoryLimit");
+    }
+}

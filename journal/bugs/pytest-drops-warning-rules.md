@@ -6,7 +6,7 @@
 
 **Cause.** `addopts` is emptied inside, and the test's stand-in had only pytest's own marks.
 
-**Fix.** `-W` is passed on, and the stand-in is skipped. `unittest.expectedFailure` still fails a marked test; `xfail` works.
+**Fix.** `-W` is passed on, and the stand-in is skipped.
 
 **Test.** `test_plugin.py`: `test_warnings_that_addopts_makes_errors_and_unittests_skips_count`.
 

@@ -192,6 +192,25 @@ class TestOld(unittest.TestCase):
     run(pytester, tests).assert_outcomes(passed=1, failed=1, skipped=1)
 
 
+def test_an_expected_failure_must_come(pytester: pytest.Pytester) -> None:
+    tests = """
+import unittest
+pytestmark = pytest.mark.tidelock(SCENARIO, seeds=1)
+
+@pytest.mark.xfail(strict=True)
+def test_mended(): pass
+
+class TestOld(unittest.TestCase):
+    @unittest.expectedFailure
+    def test_broken(self): self.fail()
+    @unittest.expectedFailure
+    def test_mended(self): pass
+"""
+    result = run(pytester, tests)
+    result.assert_outcomes(failed=2, xfailed=1)
+    result.stdout.no_fnmatch_line("FAILED*test_broken*")
+
+
 def test_the_driver_changes_no_other_host_and_shares_their_date(pytester: pytest.Pytester) -> None:
     test = """
 import pathlib

@@ -119,7 +119,10 @@ class Inside:
         self.has_passed |= report.when == "call" and report.passed
 
     def pytest_collection_modifyitems(self, items: list[pytest.Item]) -> None:
-        """Drops `skipif`, which the outer pytest has judged already, and with the user's environment."""
+        """Drops `skipif` and `expectedFailure`, which the outer pytest judges, and with the user's environment."""
+        for owner in (getattr(item, name, None) for item in items for name in ("cls", "function")):
+            if owner and getattr(owner, "__unittest_expecting_failure__", False):
+                owner.__unittest_expecting_failure__ = False
         for node in (node for item in items for node in item.listchain()):
             node.own_markers = [marker for marker in node.own_markers if marker.name != "skipif"]
 

@@ -88,6 +88,8 @@ class SimulatedTest(pytest.Item):
         for owner in (getattr(original, name, None) for name in ("cls", "obj")):
             if getattr(owner, "__unittest_skip__", False):
                 self.add_marker(pytest.mark.skip(getattr(owner, "__unittest_skip_why__", "")))
+            if getattr(owner, "__unittest_expecting_failure__", False):
+                self.add_marker(pytest.mark.xfail(strict=True))
 
     def reportinfo(self) -> tuple[os.PathLike[str] | str, int | None, str]:
         return self.original.reportinfo()

@@ -1,7 +1,9 @@
 //! Where a host differs from the container that it stands for, a run is exact or stops by name.
 
 use serde_json::{Value, json};
-use tidelock_tests::imports::{ends_with, passes};
+use tidelock_tests::images::{Layer, save};
+use tidelock_tests::imports::{ends_with, passes, with_input};
+use tidelock_tests::{Bench, edited};
 
 /// Returns a Compose file with the services `a`, `b` and so on, each with its script and its other keys.
 fn compose(services: &[(&str, Value)]) -> String {
@@ -55,9 +57,58 @@ fn a_run_stops_if_a_host_misses_a_change_to_a_shared_volume() {
     passes(&pair("sleep 1; touch /out/f", "ls /in; test ! -e /in/f; sleep 5"), "");
 }
 
+/// Both services have the volume `/v`.
+fn sharing(first: &str, second: &str) -> String {
+    let keys = json!({ "volumes": ["v:/v"] });
+    compose(&[(first, keys.clone()), (&format!("sleep 2; {second}"), keys)])
+}
+
+#[test]
+fn a_change_that_nobody_could_see_stops_no_run() {
+    for script in [
+        "echo up >> /v/log",
+        "exec 3>> /v/log; sleep 5; echo up >&3",
+        "cat <> /v/empty",
+        "chown 7 /v",
+        "busybox chmod u+r /v; ls /v",
+    ] {
+        ends_with(0, &sharing(script, script), "");
+    }
+    for (first, second) in [
+        ("echo up >> /v/log", "echo up >> /v/log; cat /v/log"),
+        ("echo up >> /v/log", "cat <> /v/log"),
+        ("echo up >> /v/log; sleep 5; cat <> /v/log", ": > /v/log"),
+        ("mkdir /v/log", "echo up >> /v/log"),
+        ("echo up >> /v/log; sleep 5; echo up >> /v/log", "busybox rm -f /v/log"),
+        ("chown 7 /v", "chown 8 /v"),
+    ] {
+        ends_with(3, &sharing(first, second), "").says("SharedVolume");
+    }
+    let of = |user| ("echo up >> /tmp/log", json!({ "volumes": ["v:/tmp"], "user": user }));
+    ends_with(3, &compose(&[of("7"), of("8")]), "").says("SharedVolume");
+}
+
+#[test]
+fn no_lock_on_a_shared_volume_has_two_holders() {
+    let image =
+        save("tools:latest", &[Layer::base().programs(&["/usr/bin/flock"]).finish()], json!({}));
+    for (status, first, second) in [
+        (3, "flock /v sleep 5", "flock /v id"),
+        (3, "flock -s /v/lock sleep 999", "flock /v/lock id"),
+        (3, "flock /v/lock sleep 5", "flock -s /v/lock id"),
+        (0, "flock -s /v/lock sleep 5", "flock -s /v/lock id"),
+        (0, "flock /v/lock sleep 1", "flock /v/lock id"),
+        (0, "exec 3< /v; flock 3; flock -u 3; sleep 5", "flock /v id"),
+    ] {
+        let bench = with_input(sharing(first, second));
+        bench.write("tools.tar", &image);
+        bench.sweep_input("", "1..1").expect(status);
+    }
+}
+
 #[test]
 fn a_run_stops_if_a_container_may_have_broken_its_limit_on_memory() {
-    let hog = "sleep 1 | busybox dd bs=40M count=1";
+    let hog = "busybox dd if=/dev/zero bs=40M count=1 | { sleep 1; cat > /dev/null; }";
     for keys in [
         json!({ "mem_limit": "64m" }),
         json!({ "deploy": { "resources": { "limits": { "memory": "0.06GB" } } } }),
@@ -131,6 +182,7 @@ fn a_container_has_only_its_capabilities_and_limits() {
                 json!({ "cap_drop": ["ALL"], "cap_add": ["NET_ADMIN"] }),
             ),
             (&has("CapEff:.0*1f*"), json!({ "privileged": true })),
+            (&has("CapEff:.0*1f*"), json!({ "cap_drop": ["ALL"], "cap_add": ["ALL"] })),
             (&has("NoNewPrivs:.1"), json!({ "security_opt": ["no-new-privileges:true"] })),
             ("test `ulimit -n`/`ulimit -Hn`/`ulimit -l` = 20/30/unlimited", limits),
             (
@@ -145,4 +197,62 @@ fn a_container_has_only_its_capabilities_and_limits() {
     let pod = "{ apiVersion: v1, kind: Pod, metadata: { name: a }, spec: { restartPolicy: Never, containers: [
         { name: a, image: tools, command: [chown, 7, /tmp], securityContext: { capabilities: { drop: [CHOWN] } } }] } }";
     ends_with(1, pod, "").says("not permitted");
+    ends_with(1, &edited(pod, &[("drop:", "add: [CHOWN], drop:")]), "").says("not permitted");
+}
+
+#[test]
+fn a_shutdown_ends_a_process_1_with_no_handler_and_kills_the_rest() {
+    let scenario = "
+general: { stop_time: 9s }
+hosts:
+  a:
+    processes:
+      - path: /bin/sh
+        args: [-c, 'sh -c \"trap \\\"echo flushed; exit\\\" TERM; sleep 99 & wait\"; true']
+        container: { pid_1: true }
+        shutdown_time: 5s
+        expected_final_state: { signaled: SIGTERM }
+checks: [{ must_not_print: flushed }]";
+    let bench = Bench::default();
+    bench.run(scenario, "ends", "").expect(0);
+    bench.run(&edited(scenario, &[("'sh -c", "'trap \"\" TERM; sh -c")]), "deaf", "").expect(1);
+}
+
+#[test]
+fn a_process_1_dies_of_a_signal_that_it_raises_again() {
+    let like_go = "trap 'trap - TERM; kill $$; exit 2' TERM; sleep 999 & wait";
+    passes(&compose(&[(like_go, json!({}))]), "faults: [{ do: restart, signal: SIGTERM, at: 5s }]");
+}
+
+#[test]
+fn a_restarts_delay_grows_only_while_starts_are_short() {
+    let more =
+        "host_option_defaults: { allow: [{ exit: 1 }] }\nchecks: [{ must_print: fifth at TIME }]";
+    for (life, time) in [(10, "44"), (1, "19")] {
+        let script = format!(
+            "echo -n x >> /n; grep -q xxxxx /n && exec busybox date '+fifth at %S'; sleep {life}; exit 1"
+        );
+        passes(
+            &compose(&[(&script, json!({ "restart": "on-failure:9" }))]),
+            &more.replace("TIME", time),
+        );
+    }
+}
+
+#[test]
+fn a_stop_hook_that_cant_be_simulated_stops_only_a_run_in_which_it_is_due() {
+    let pod = |get| {
+        let main = json!({ "name": "a", "image": "tools", "command": ["sleep", "999"], "lifecycle": { "preStop": { "httpGet": get } } });
+        json!({ "apiVersion": "v1", "kind": "Pod", "metadata": { "name": "a" }, "spec": { "containers": [main] } }).to_string()
+    };
+    for input in [
+        compose(&[("sleep 999", json!({ "pre_stop": [{ "command": "id", "user": "7" }] }))]),
+        pod(json!({ "port": 80, "host": "localhost" })),
+        pod(json!({ "port": 443, "scheme": "HTTPS" })),
+        pod(json!({ "port": "unnamed" })),
+    ] {
+        ends_with(0, &input, "");
+        ends_with(3, &input, "faults: [{ do: restart, signal: SIGTERM, at: 5s }]")
+            .says("UnsupportedHook");
+    }
 }

@@ -53,6 +53,12 @@ impl Omissions {
         keys.entry(key.into()).or_default().insert(place.into());
     }
 
+    /// Returns the probe for a `preStop` hook that can't be simulated. Most runs never come to it.
+    pub fn stop_hook(&mut self, place: &str, key: &str, reason: &str) -> Value {
+        self.add(place, key, format!("{reason}, so a run stops if this hook is due"));
+        json!({ "type": "pre_stop", "unsupported": tidelock_scenario::escape_placeholders(reason) })
+    }
+
     /// Reports all of `keys`, which nothing has taken.
     pub fn leftovers(&mut self, place: &str, keys: &Keys) {
         self.leftovers_below(place, "", keys);

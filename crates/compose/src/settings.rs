@@ -4,7 +4,7 @@ use serde_json::{Value, json};
 use tidelock_scenario::escape_placeholders;
 
 use crate::omissions::NO_PROFILES;
-use crate::privileges::capabilities;
+use crate::privileges::{Runtime, capabilities};
 use crate::service::Translator;
 use crate::tree::{Keys, Take};
 use crate::{Error, Result};
@@ -23,8 +23,13 @@ impl Translator<'_> {
         self.add_privileges(container)?;
         for kind in ["post_start", "pre_stop"] {
             for hook in self.keys.take_mappings(kind)? {
-                let words = self.hook_command(hook, uid).map_err(|error| error.within(kind))?;
-                let probe = json!({ "type": kind, "run": words });
+                let probe = match self.hook_command(hook, uid) {
+                    Ok(words) => json!({ "type": kind, "run": words }),
+                    Err(error) if kind == "pre_stop" => {
+                        self.omissions.stop_hook(self.name, kind, &error.to_string())
+                    }
+                    Err(error) => return Err(error.within(kind)),
+                };
                 container["probes"]
                     .as_array_mut()
                     .into_iter()
@@ -35,8 +40,11 @@ impl Translator<'_> {
     }
 
     fn add_privileges(&mut self, container: &mut Value) -> Result<()> {
-        let own =
-            capabilities(&self.keys.take_texts("cap_add")?, &self.keys.take_texts("cap_drop")?)?;
+        let own = capabilities(
+            Runtime::Docker,
+            &self.keys.take_texts("cap_add")?,
+            &self.keys.take_texts("cap_drop")?,
+        )?;
         container["capabilities"] =
             json!((self.keys.take_flag("privileged")? != Some(true)).then_some(own));
         for option in self.keys.take_texts("security_opt")? {

@@ -13,6 +13,7 @@ use crate::document::units::Time;
 use crate::document::{Located, Process, Role, Signal};
 use crate::error::{Mistake, Result};
 use crate::files;
+use crate::hosts::HostInstance;
 use crate::placeholders::Filler;
 
 /// The first two are the kubelet's defaults, and the third is Docker's.
@@ -56,13 +57,12 @@ impl Commands<'_> {
     /// `shrink` lists a group's members one by one, and may leave out any of them.
     fn members_of(&self, group: &str) -> Vec<HostId> {
         let all = (0..).map(HostId).zip(&self.scenario.hosts.all);
-        let is_whole = all.clone().any(|(_, host)| host.group() == group);
+        let is_named = |host: &HostInstance| host.group() == group || host.name == group;
+        let is_whole = all.clone().any(|(_, host)| is_named(host));
         let is_numbered =
             |name: &str| name.strip_prefix(group).is_some_and(|rest| rest.parse::<u32>().is_ok());
         let members =
-            all.filter(
-                |(_, host)| if is_whole { host.group() == group } else { is_numbered(&host.name) },
-            );
+            all.filter(|(_, host)| if is_whole { is_named(host) } else { is_numbered(&host.name) });
         members.map(|(id, _)| id).collect()
     }
 
@@ -71,16 +71,17 @@ impl Commands<'_> {
         let planned = |probe| Ok(ContainerProbe { action: action(probe)?, rules: rules(probe)? });
         let mut probes = written.probes.iter().map(planned).collect::<Result<Vec<_>>>()?;
         probes.sort_by_key(|probe| probe.rules.role);
-        let guarded = |OpenPorts { group, name_server, tcp, udp }: &OpenPorts| GuardedPeers {
+        let guarded = |OpenPorts { group, name_server, tcp, udp, .. }: &OpenPorts| GuardedPeers {
             hosts: (*name_server != Some(true))
                 .then(|| group.iter().flat_map(|group| self.members_of(group)).collect()),
             tcp: tcp.clone(),
             udp: udp.clone(),
         };
+        let is_own = |entry: &&OpenPorts| entry.from.iter().all(|name| *name == self.host.name);
         Ok(Some(Box::new(Container {
             probes,
             privileges: privileges(&written)?,
-            guarded_peers: written.network_policy.iter().map(guarded).collect(),
+            guarded_peers: written.network_policy.iter().filter(is_own).map(guarded).collect(),
             is_main: written.main == Some(true),
             is_init: written.pid_1 == Some(true),
             memory_limit_bytes: written.memory_limit.map(|size| size.0),
@@ -117,6 +118,9 @@ fn action(probe: &Located<Probe>) -> Result<ProbeAction> {
     let Probe { run, port, get, headers, grpc, .. } = probe.value.clone();
     let is_hook = matches!(probe.kind, ProbeKind::PostStart | ProbeKind::PreStop);
     match (run, port, get, grpc) {
+        (None, None, None, None) if let Some(text) = &probe.unsupported => {
+            Ok(ProbeAction::Unsupported(text.clone()))
+        }
         (None, None, None, None) if is_hook && probe.delay.is_some() => Ok(ProbeAction::Nothing),
         (Some(words), None, None, None) if !words.is_empty() => Ok(ProbeAction::Run(words)),
         (None, Some(port), None, None) => Ok(ProbeAction::Connect { port }),

@@ -15,7 +15,7 @@ use super::{Cluster, Report, volumes};
 use crate::accounts::Identity;
 use crate::container::in_scenario;
 use crate::images::Image;
-use crate::privileges::capabilities;
+use crate::privileges::{Runtime, capabilities};
 use crate::settings::size_text;
 use crate::tree::{Keys, Take};
 use crate::{Error, Result};
@@ -151,7 +151,11 @@ impl Translator<'_, '_> {
             .iter()
             .any(|key| workload.spec.get(*key).is_some_and(|flag| flag == "true"));
         let mut changes = context.take_mapping("capabilities")?;
-        let capabilities = capabilities(&changes.take_texts("add")?, &changes.take_texts("drop")?)?;
+        let capabilities = capabilities(
+            Runtime::Containerd,
+            &changes.take_texts("add")?,
+            &changes.take_texts("drop")?,
+        )?;
         Ok(json!({
             "capabilities": (context.take_flag("privileged")? != Some(true)).then_some(capabilities),
             "no_new_privileges": context.take_flag("allowPrivilegeEscalation")?.map(|is_allowed| !is_allowed),

@@ -24,7 +24,7 @@ use self::services::Service;
 use self::workload::Workload;
 use crate::images::{Found, Images};
 use crate::omissions::{NEEDS_API_SERVER, Omissions};
-use crate::tree::Keys;
+use crate::tree::{Keys, Take};
 use crate::{Error, Imported, Options, Result, project};
 
 /// These are where kubeadm puts the name server, and where Flannel and kind put pods.
@@ -37,6 +37,8 @@ struct Cluster {
     workloads: Vec<Workload>,
     services: Vec<Service>,
     policies: Vec<Policy>,
+    /// The labels of those that have a manifest.
+    namespaces: BTreeMap<String, Keys>,
     stores: Stores,
     images: Found,
 }
@@ -102,7 +104,7 @@ pub fn import(options: &Options) -> Result<Imported> {
         heeded: BTreeSet::new(),
     };
     let mut cluster = Cluster::default();
-    for object in objects::read_all(options)? {
+    for object in objects::read_all(options, &mut report.omissions)? {
         let title = object.title();
         if !report.is_left_out(&title) {
             cluster.add(object, &mut report).map_err(|error| error.within(title))?;
@@ -163,6 +165,9 @@ impl Cluster {
                     "it drops nothing, but a run stops at a connection or a lookup that it forbids",
                 );
                 self.policies.push(Policy::read(object));
+            }
+            "Namespace" if object.is_built_in => {
+                self.namespaces.insert(object.name, { object.metadata }.take_mapping("labels")?);
             }
             "ConfigMap" | "Secret" if object.is_built_in => self.stores.add(object)?,
             "Service" if object.is_built_in => {

@@ -9,6 +9,7 @@ use serde_json::Value;
 use tidelock_scenario::is_dns_name;
 
 use super::workload::Workload;
+use crate::omissions::Omissions;
 use crate::tree::{self, Keys, Take};
 use crate::{Error, Options, Result, STDIN, read_text};
 
@@ -46,16 +47,25 @@ pub fn is_manifest(text: &str) -> bool {
 }
 
 /// As with `kubectl apply`, an object takes the place of an earlier one of its name.
-pub fn read_all(options: &Options) -> Result<Vec<Object>> {
+pub fn read_all(options: &Options, omissions: &mut Omissions) -> Result<Vec<Object>> {
     let mut objects = Vec::new();
     for file in &options.files {
         let (place, text) = match file == Path::new(STDIN) {
             true => ("stdin".into(), Ok(options.stdin.clone())),
             false => (file.display().to_string(), read_text(file)),
         };
-        let documents = text.and_then(|text| tree::parse_all(&text));
-        for (number, document) in (1..).zip(documents.map_err(|error| error.within(&place))?) {
-            add(document, &mut objects)
+        let text = text.map_err(|error| error.within(&place))?;
+        let documents = tree::parse_all(&text).map_err(|error| error.within(&place))?;
+        let namespace = namespace_of_release(&text, &documents).unwrap_or("default".into());
+        if namespace != "default" {
+            omissions.add(
+                &place,
+                "namespace",
+                format!("what names none is taken to be in `{namespace}`"),
+            );
+        }
+        for (number, document) in (1..).zip(documents) {
+            add(document, &namespace, &mut objects)
                 .map_err(|error| error.within(format!("{place}, manifest {number}")))?;
         }
     }
@@ -65,11 +75,29 @@ pub fn read_all(options: &Options) -> Result<Vec<Object>> {
     Ok(objects)
 }
 
-fn add(document: Value, objects: &mut Vec<Object>) -> Result<()> {
+/// Helm installs what names no namespace into that of the release, which shows only where a template has written it.
+fn namespace_of_release(text: &str, documents: &[Value]) -> Option<String> {
+    const KINDS: [&str; 7] =
+        ["Deployment", "StatefulSet", "DaemonSet", "Job", "Pod", "Service", "NetworkPolicy"];
+    let own = documents.iter().filter(|top| KINDS.iter().any(|kind| top["kind"] == *kind));
+    let names = own.filter_map(|top| top["metadata"]["namespace"].as_str());
+    let mut names =
+        BTreeSet::from_iter(names.filter(|name| !name.is_empty() && !name.starts_with("kube-")));
+    // The release's namespace is there before the chart is installed.
+    names.retain(|name| {
+        !documents.iter().any(|top| top["kind"] == "Namespace" && top["metadata"]["name"] == *name)
+    });
+    let is_helms = text.lines().any(|line| line.starts_with("# Source: "));
+    names.pop_first().filter(|_| is_helms && names.is_empty()).map(String::from)
+}
+
+fn add(document: Value, usual_namespace: &str, objects: &mut Vec<Object>) -> Result<()> {
     let mut rest = tree::mapping(document)?;
     let (kind, version) = (rest.take_required("kind")?, rest.take_required("apiVersion")?);
     if kind.ends_with("List") && rest.contains_key("items") {
-        return tree::list(rest.take("items")).into_iter().try_for_each(|item| add(item, objects));
+        return tree::list(rest.take("items"))
+            .into_iter()
+            .try_for_each(|item| add(item, usual_namespace, objects));
     }
     let mut metadata = rest.take_mapping("metadata")?;
     if let Some(prefix) = metadata.take_text("generateName")? {
@@ -83,7 +111,7 @@ fn add(document: Value, objects: &mut Vec<Object>) -> Result<()> {
     }
     let name = metadata.take_required("name")?;
     let namespace = metadata.take_text("namespace")?.filter(|name| !name.is_empty());
-    let namespace = dns_name(namespace.unwrap_or("default".into()))?;
+    let namespace = dns_name(namespace.unwrap_or(usual_namespace.into()))?;
     let annotation = |key: &str| metadata.get("annotations").and_then(|all| all[key].as_str());
     let stages = annotation("helm.sh/hook").map_or(BTreeSet::from([Stage::Install]), |hooks| {
         BTreeSet::from_iter(hooks.split(',').filter_map(|hook| match hook.trim() {

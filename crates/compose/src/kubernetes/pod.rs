@@ -192,9 +192,8 @@ impl<'a> Host<'a> {
             self.identity.get_or_insert((process["user"].clone(), groups));
         }
         process["after"] = json!(after);
-        let Cluster { workloads, policies, .. } = pod.cluster;
         process["container"]["network_policy"] =
-            policies::for_client(pod.workload, workloads, policies).into();
+            policies::for_client(pod.workload, pod.cluster).into();
         self.processes.push(process);
         Ok(())
     }

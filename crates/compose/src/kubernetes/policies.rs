@@ -1,10 +1,14 @@
 //! NetworkPolicies, as the ports of each workload that another may connect to.
 
+use std::net::Ipv4Addr;
+
+use ipnet::{IpAdd, Ipv4Net};
 use serde_json::{Value, json};
 
 use super::environment::INDEX;
 use super::objects::Object;
 use super::workload::Workload;
+use super::{Cluster, FIRST_ADDRESS};
 use crate::tree::{Keys, Take};
 
 /// The first and the last port of each range.
@@ -16,13 +20,17 @@ pub struct Policy {
     spec: Value,
 }
 
-/// One end of a connection.
-#[derive(Clone, Copy)]
+/// One end of a connection: pods that the policies can't tell apart, or the name server.
 struct Peer<'a> {
     namespace: &'a str,
-    labels: &'a Keys,
+    namespace_labels: Keys,
+    labels: Keys,
+    /// The first and the last that it may get, since any pod may be the first to start.
+    addresses: [Ipv4Addr; 2],
     /// The name server has none.
     workload: Option<&'a Workload>,
+    /// Its host, if it is just one of the workload's pods.
+    member: Option<String>,
 }
 
 /// The words of a policy for one direction: its type, the key of its rules, and that of their peers.
@@ -31,19 +39,25 @@ const INGRESS: Direction = ["Ingress", "ingress", "from"];
 const EGRESS: Direction = ["Egress", "egress", "to"];
 
 /// Returns the `network_policy` of the `client`'s containers.
-pub fn for_client(client: &Workload, workloads: &[Workload], policies: &[Policy]) -> Vec<Value> {
+pub fn for_client(client: &Workload, cluster: &Cluster) -> Vec<Value> {
+    let pods = cluster.workloads.iter().flat_map(|workload| Peer::all_of(workload, cluster));
     let labels = Keys::from_iter([("k8s-app".into(), json!("kube-dns"))]);
-    let name_server = Peer { namespace: "kube-system", labels: &labels, workload: None };
-    let entry = |server: Peer<'_>| {
+    let servers = Vec::from_iter(pods.chain([Peer::new("kube-system", labels, cluster)]));
+    let entry = |(client, server): (&Peer<'_>, &Peer<'_>)| {
         let [tcp, udp] = ["TCP", "UDP"].map(|protocol| {
-            let connection = Connection { client: Peer::of(client), server, protocol };
-            common(&connection.ports(policies, EGRESS), &connection.ports(policies, INGRESS))
+            let ports = |direction| {
+                Connection { client, server, protocol }.ports(&cluster.policies, direction)
+            };
+            common(&ports(EGRESS), &ports(INGRESS))
         });
-        let group = server.workload.map(|workload| &workload.host);
+        let group = server.member.as_ref().or(server.workload.map(|workload| &workload.host));
         let is_open = tcp.contains(&ALL_PORTS) && udp.contains(&ALL_PORTS);
-        (!is_open).then(|| json!({ "group": group, "name_server": group.is_none().then_some(true), "tcp": tcp, "udp": udp }))
+        (!is_open).then(|| json!({ "from": client.member, "group": group, "name_server": group.is_none().then_some(true), "tcp": tcp, "udp": udp }))
     };
-    workloads.iter().map(Peer::of).chain([name_server]).filter_map(entry).collect()
+    let clients = Peer::all_of(client, cluster);
+    let pairs =
+        clients.iter().flat_map(|client| servers.iter().map(move |server| (client, server)));
+    pairs.filter_map(entry).collect()
 }
 
 fn common(ours: &Ports, theirs: &Ports) -> Ports {
@@ -57,8 +71,42 @@ fn items(list: &Value) -> &[Value] {
 }
 
 impl<'a> Peer<'a> {
-    fn of(workload: &'a Workload) -> Self {
-        Self { namespace: &workload.namespace, labels: &workload.labels, workload: Some(workload) }
+    fn new(namespace: &'a str, labels: Keys, cluster: &Cluster) -> Self {
+        let is_clusters_own = namespace == "default" || namespace.starts_with("kube-");
+        let by_helm = (!is_clusters_own).then(|| ("name".into(), json!(namespace)));
+        let mut namespace_labels =
+            cluster.namespaces.get(namespace).cloned().unwrap_or(Keys::from_iter(by_helm));
+        namespace_labels.insert("kubernetes.io/metadata.name".into(), json!(namespace));
+        let first = FIRST_ADDRESS.parse::<Ipv4Addr>().expect("it is an address");
+        let last = cluster.workloads.iter().fold(first, |last, own| last.saturating_add(own.count));
+        Self {
+            namespace,
+            namespace_labels,
+            labels,
+            addresses: [first, last],
+            workload: None,
+            member: None,
+        }
+    }
+
+    fn all_of(workload: &'a Workload, cluster: &Cluster) -> Vec<Self> {
+        let is_split = workload.labels.iter().any(|(key, value)| {
+            value.as_str().is_some_and(|text| text.contains(INDEX))
+                && cluster.policies.iter().any(|policy| policy.spec.to_string().contains(key))
+        });
+        let pod = |index: u32| {
+            let own = |value: &Value| {
+                json!(value.as_str().map(|text| text.replace(INDEX, &index.to_string())))
+            };
+            let labels = workload.labels.iter().map(|(key, value)| (key.clone(), own(value)));
+            let member = is_split.then(|| workload.host_of(index));
+            Self {
+                workload: Some(workload),
+                member,
+                ..Self::new(&workload.namespace, labels.collect(), cluster)
+            }
+        };
+        (0..if is_split { workload.count } else { 1 }).map(pod).collect()
     }
 }
 
@@ -67,35 +115,37 @@ impl Policy {
         Self { spec: object.rest.take("spec"), namespace: object.namespace }
     }
 
-    fn isolates(&self, pod: Peer<'_>, direction @ [kind, rules, _]: Direction) -> bool {
+    fn isolates(&self, pod: &Peer<'_>, direction @ [kind, rules, _]: Direction) -> bool {
         let has_type = match items(&self.spec["policyTypes"]) {
             [] => direction == INGRESS || !items(&self.spec[rules]).is_empty(),
             types => types.iter().any(|own| own == kind),
         };
         has_type
             && self.namespace == pod.namespace
-            && selects(&self.spec["podSelector"], pod.labels)
+            && selects(&self.spec["podSelector"], &pod.labels)
     }
 
-    /// Whether an `ipBlock` applies to pods depends on the cluster, so it is taken to admit them.
-    fn admits(&self, entry: &Value, peer: Peer<'_>) -> bool {
-        let names = ["kubernetes.io/metadata.name", "name"];
-        let labels = Keys::from_iter(names.map(|key| (key.into(), json!(peer.namespace))));
+    fn admits(&self, entry: &Value, peer: &Peer<'_>) -> bool {
+        if entry["ipBlock"].is_object() {
+            return has_all(&entry["ipBlock"], peer.addresses);
+        }
         let has_namespace = match &entry["namespaceSelector"] {
             Value::Null => peer.namespace == self.namespace,
-            selector => selects(selector, &labels),
+            selector => selects(selector, &peer.namespace_labels),
         };
-        entry["ipBlock"].is_object() || has_namespace && selects(&entry["podSelector"], peer.labels)
+        has_namespace && selects(&entry["podSelector"], &peer.labels)
     }
 }
 
-/// A label that differs between a workload's pods fits any value.
+fn has_all(block: &Value, [first, last]: [Ipv4Addr; 2]) -> bool {
+    let network = |text: &Value| text.as_str()?.parse::<Ipv4Net>().ok();
+    let mut excepted = items(&block["except"]).iter().filter_map(network);
+    network(&block["cidr"]).is_some_and(|own| own.contains(&first) && own.contains(&last))
+        && !excepted.any(|hole| hole.network() <= last && first <= hole.broadcast())
+}
+
 fn selects(selector: &Value, labels: &Keys) -> bool {
-    let has = |key: &str, value: &Value| {
-        labels.get(key).is_some_and(|own| {
-            own == value || own.as_str().is_some_and(|text| text.contains(INDEX))
-        })
-    };
+    let has = |key: &str, value: &Value| labels.get(key) == Some(value);
     let holds = |expression: &Value| {
         let key = expression["key"].as_str().unwrap_or_default();
         let is_among = items(&expression["values"]).iter().any(|value| has(key, value));
@@ -112,8 +162,8 @@ fn selects(selector: &Value, labels: &Keys) -> bool {
 }
 
 struct Connection<'a> {
-    client: Peer<'a>,
-    server: Peer<'a>,
+    client: &'a Peer<'a>,
+    server: &'a Peer<'a>,
     protocol: &'static str,
 }
 

@@ -47,7 +47,17 @@ impl Translator<'_, '_> {
         for (key, kind) in [("postStart", "post_start"), ("preStop", "pre_stop")] {
             let handler = Some(written.take_mapping(key)?).filter(|keys| !keys.is_empty());
             let Some(handler) = handler else { continue };
-            let mut hook = self.hook(key, handler).map_err(|error| error.within(key))?;
+            let earlier = std::mem::take(&mut self.report.refusals);
+            let hook = self.hook(key, handler);
+            let refused = std::mem::replace(&mut self.report.refusals, earlier);
+            let problem = hook.as_ref().err().map(Error::to_string);
+            if let (Some(reason), "preStop") = (problem.iter().chain(refused.values()).next(), key)
+            {
+                all.push(self.report.omissions.stop_hook(&self.container.title, key, reason));
+                continue;
+            }
+            self.report.refusals.extend(refused);
+            let mut hook = hook.map_err(|error| error.within(key))?;
             hook["type"] = json!(kind);
             all.push(hook);
         }

@@ -254,7 +254,7 @@ pub(super) fn happened_in(
     event: u32,
     cookie: u32,
 ) {
-    super::sharing::on_entry(kernel, &place.dir, &place.name);
+    super::sharing::on_entry(kernel, (&place.dir, &place.name), dentry, event);
     deliver(kernel, &place.dir, event | dir_bit(dentry), cookie, &place.name);
 }
 
@@ -272,6 +272,7 @@ pub(super) fn moved(kernel: &mut Kernel, dentry: &Dentry, from: &Last, to: &Last
 pub(super) fn opened(kernel: &mut Kernel, dentry: &Dentry, flags: u32) {
     dentry.opens.set(dentry.opens.get() + 1);
     if flags & O_PATH == 0 {
+        super::sharing::on_open(kernel, dentry, flags);
         happened(kernel, dentry, IN_OPEN);
     }
 }

@@ -7,8 +7,8 @@ use core::ops::Range;
 
 use linux_raw_sys::general::*;
 
-use super::dentry_of;
 use super::inode::Access;
+use super::{dentry_of, sharing};
 use crate::file::OpenFiles;
 use crate::prelude::*;
 use crate::wait::Waits;
@@ -173,7 +173,7 @@ pub fn flock(kernel: &mut Kernel, file: FileId, kind: u32, waits: bool) -> Sysca
     let request = Lock { inode, device, taker, owner: Owner::Flock(file), bytes: 0..END, kind };
     // As on Linux, a lock that is being converted is lost first.
     release(kernel, file, |lock| lock.owner == request.owner && lock.kind != kind);
-    acquire(kernel, request, waits)
+    acquire(kernel, file, request, waits)
 }
 
 pub fn control(
@@ -186,6 +186,8 @@ pub fn control(
     if matches!(command, F_GETLK | F_OFD_GETLK) {
         let record = kernel.user.peek(pointer)?;
         let request = decode(kernel, file, command, record)?;
+        sharing::on_lock_request(kernel, file, request.kind);
+        sharing::on_locks(kernel, file);
         kernel
             .user
             .write(pointer, &record.describing(kernel.filesystem.locks.obstacle(&request)))?;
@@ -193,7 +195,7 @@ pub fn control(
     }
     let enter = |kernel: &mut Kernel| decode(kernel, file, command, kernel.user.peek(pointer)?);
     kernel.with_state(enter, |kernel, request| {
-        acquire(kernel, request.clone(), matches!(command, F_SETLKW | F_OFD_SETLKW))?;
+        acquire(kernel, file, request.clone(), matches!(command, F_SETLKW | F_OFD_SETLKW))?;
         // If another thread has closed the descriptor meanwhile, nothing would ever drop the lock.
         if command == F_SETLKW
             && !kernel.process().descriptors.get(fd).is_ok_and(|it| it.file == file)
@@ -270,13 +272,14 @@ impl FlockArgs {
     }
 }
 
-fn acquire(kernel: &mut Kernel, request: Lock, waits: bool) -> SyscallResult {
+fn acquire(kernel: &mut Kernel, file: FileId, request: Lock, waits: bool) -> SyscallResult {
+    sharing::on_lock_request(kernel, file, request.kind);
     let (tid, since) = (kernel.tid(), kernel.call().started);
     let locks = &mut kernel.filesystem.locks;
     locks.wanted.remove(&tid);
     if locks.obstacle(&request).is_none() {
         locks.apply(request);
-        announce(kernel);
+        announce(kernel, file);
         return Ok(0);
     }
     if !waits {
@@ -313,7 +316,7 @@ fn release(kernel: &mut Kernel, file: FileId, is_released: impl Fn(&Lock) -> boo
         if held.is_empty() {
             kernel.filesystem.locks.held.remove(&inode);
         }
-        announce(kernel);
+        announce(kernel, file);
     }
 }
 
@@ -323,7 +326,8 @@ fn inode_of(files: &OpenFiles, file: FileId) -> u64 {
     file.dentry.as_ref().map_or_else(|| file.object.mode_and_inode().1, |dentry| dentry.number)
 }
 
-fn announce(kernel: &mut Kernel) {
+fn announce(kernel: &mut Kernel, file: FileId) {
+    sharing::on_locks(kernel, file);
     if let Some(changes) = kernel.filesystem.locks.changes {
         kernel.notify(changes, Events::IN);
     }

@@ -37,7 +37,7 @@ pub mod order_command;
 mod persistence;
 pub mod pseudo;
 pub mod room;
-mod sharing;
+pub mod sharing;
 pub mod status;
 mod stored;
 mod texts;

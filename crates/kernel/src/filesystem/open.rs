@@ -1,6 +1,7 @@
 //! Opening: from a path and flags to an open file.
 
 use linux_raw_sys::general::*;
+use tidelock_protocol::world::container::Look;
 
 use super::dentry::Dentry;
 use super::handle::{DirHandle, PathHandle, RegularHandle};
@@ -44,6 +45,8 @@ impl OpenHow {
                 logs::before_open(kernel, dentry, kernel.files[file].is_writable());
                 if let Some(regular) = dentry.regular().filter(|_| self.has(O_TRUNC) && !*is_new) {
                     regular.resize(kernel, 0).inspect_err(|_| kernel.release_file(file))?;
+                } else if self.has(O_TRUNC) && *is_new {
+                    super::sharing::on_change(kernel, dentry);
                 }
                 if kernel.files[file].is_writable() && !self.has(O_PATH) {
                     logs::on_open(kernel, fd, path, dentry);
@@ -121,7 +124,9 @@ impl OpenHow {
         if last.is_entry() && last.has_final_slash {
             return Err(Errno::EISDIR.into());
         }
-        let Some(dentry) = walk.step(&last.dir, &last.name)? else {
+        let uid = walk.kernel.credentials().uid.filesystem;
+        let look = if self.has(O_EXCL) { Look::Whole } else { Look::Opening { uid } };
+        let Some(dentry) = walk.step_for(&last.dir, &last.name, look)? else {
             return Ok((
                 names::create(walk.kernel, &last, Shape::Regular, self.permissions)?,
                 true,

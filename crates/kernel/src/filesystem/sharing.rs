@@ -1,9 +1,9 @@
 //! Hosts share no files, so each has a copy of a volume that containers share. The copies are as good as the
-//! volume until a host looks at a path that another has changed. This records what the verdict needs to tell that.
+//! volume until a host looks at what another has changed. This records what the verdict needs to tell that.
 
 use linux_raw_sys::general::*;
 use tidelock_protocol::record::Event;
-use tidelock_protocol::world::container::SharedUse;
+use tidelock_protocol::world::container::{Look, SharedUse};
 
 use super::dentry::Dentry;
 use crate::prelude::*;
@@ -16,19 +16,10 @@ pub type Sharing = BTreeMap<SharedPath, Uses>;
 
 #[derive(Default)]
 pub struct Uses {
-    is_changed: bool,
-    is_named: bool,
-    /// The first and the last.
-    looks: Option<(Instant, Instant)>,
-    /// Open files and watches, which may look at any time.
-    holders: u32,
-}
-
-impl Uses {
-    fn look(&mut self, now: Instant) -> &mut Self {
-        self.looks = Some((self.looks.map_or(now, |(first, _)| first), now));
-        self
-    }
+    /// Those that have been recorded.
+    changes: Vec<SharedUse>,
+    /// The first and the last of each kind. An open file, a lock or a watch has no last while it is held.
+    looks: BTreeMap<Look, (Instant, Instant)>,
 }
 
 /// `end` is appended to the path.
@@ -44,6 +35,7 @@ fn path_of(kernel: &Kernel, file: &Dentry, end: &[&[u8]]) -> Option<SharedPath> 
 }
 
 /// A directory's contents are its list.
+#[inline]
 fn contents_of(kernel: &Kernel, file: &Dentry) -> Option<SharedPath> {
     path_of(kernel, file, if file.is_dir() { &[b"/"] } else { &[] })
 }
@@ -52,58 +44,108 @@ fn uses(kernel: &mut Kernel, path: SharedPath) -> &mut Uses {
     kernel.filesystem.mounts.sharing.get_or_insert_default().entry(path).or_default()
 }
 
-fn look(kernel: &mut Kernel, path: Option<SharedPath>) -> Option<&mut Uses> {
-    let now = kernel.now;
-    Some(uses(kernel, path?).look(now))
+fn look(kernel: &mut Kernel, path: Option<SharedPath>, look: Look, until: Instant) {
+    let (Some(path), now) = (path, kernel.now) else { return };
+    let (_, last) = uses(kernel, path).looks.entry(look).or_insert((now, until));
+    *last = until.max(*last);
+}
+
+fn let_go(kernel: &mut Kernel, file: &Dentry, is_meant: fn(&Look) -> bool) {
+    let (Some(path), now) = (path_of(kernel, file, &[]), kernel.now) else { return };
+    let meant = uses(kernel, path).looks.iter_mut().filter(|(look, _)| is_meant(look));
+    meant.for_each(|(_, (_, last))| *last = now.min(*last));
+}
+
+fn change(kernel: &mut Kernel, path: Option<SharedPath>, usage: SharedUse) {
+    let Some(path) = path else { return };
+    let changes = &mut uses(kernel, path.clone()).changes;
+    if !changes.contains(&usage) {
+        changes.push(usage);
+        record(kernel, &path, usage);
+    }
 }
 
 /// A guest's path has led to `name` in `dir`, and has `found` that there.
 #[inline]
-pub(super) fn on_lookup(kernel: &mut Kernel, dir: &Dentry, name: &[u8], found: Option<&Dentry>) {
+pub(super) fn on_lookup(
+    kernel: &mut Kernel,
+    (dir, name): (&Dentry, &[u8]),
+    found: Option<&Dentry>,
+    kind: Look,
+) {
     let path = found
         .map_or_else(|| path_of(kernel, dir, &[b"/", name]), |file| path_of(kernel, file, &[]));
-    look(kernel, path);
+    look(kernel, path, kind, kernel.now);
 }
 
 pub(super) fn on_watch(kernel: &mut Kernel, file: &Dentry) {
-    look(kernel, contents_of(kernel, file)).into_iter().for_each(|uses| uses.holders += 1);
+    look(kernel, contents_of(kernel, file), Look::Whole, Instant::NEVER);
+}
+
+pub(super) fn on_open(kernel: &mut Kernel, file: &Dentry, flags: u32) {
+    if flags & O_ACCMODE != O_WRONLY {
+        look(kernel, path_of(kernel, file, &[]), Look::Contents, Instant::NEVER);
+    }
 }
 
 /// `event` is one of inotify's.
 #[inline]
 pub(super) fn on_event(kernel: &mut Kernel, file: &Dentry, event: u32) {
-    let Some(path) = path_of(kernel, file, &[]) else { return };
     if event & IN_ACCESS != 0 {
-        look(kernel, contents_of(kernel, file));
-    } else if event & (IN_OPEN | IN_CLOSE) != 0
-        && let Some(Uses { holders, .. }) = look(kernel, Some(path.clone()))
-    {
-        *holders = if event == IN_OPEN { *holders + 1 } else { holders.saturating_sub(1) };
-    }
-    // No other event shows a store into a mapping, or a lock.
-    if event & (IN_MODIFY | IN_ATTRIB | IN_CLOSE_WRITE) != 0
-        && !core::mem::replace(&mut uses(kernel, path.clone()).is_changed, true)
-    {
-        record(kernel, &path, SharedUse::Changed);
+        look(kernel, contents_of(kernel, file), Look::Contents, kernel.now);
+    } else if event & IN_CLOSE != 0 && file.opens.get() == 0 {
+        let_go(kernel, file, |look| *look == Look::Contents);
+    } else if event & IN_MODIFY != 0 {
+        on_change(kernel, file);
     }
 }
 
-/// `name` has come to `dir`, or has left it.
-pub(super) fn on_entry(kernel: &mut Kernel, dir: &Dentry, name: &[u8]) {
-    let Some(path) = path_of(kernel, dir, &[b"/", name]) else { return };
-    let now = kernel.now;
-    if !core::mem::replace(&mut uses(kernel, path.clone()).look(now).is_named, true) {
-        record(kernel, &path, SharedUse::Named);
+/// Its contents, its times or its extended attributes change.
+pub fn on_change(kernel: &mut Kernel, file: &Dentry) {
+    change(kernel, path_of(kernel, file, &[]), SharedUse::Changed);
+}
+
+/// It has got another mode or owner.
+pub fn on_permissions(kernel: &mut Kernel, file: &Dentry) {
+    let usage = SharedUse::Permitted { mode: file.mode(), owner: file.owner() };
+    change(kernel, path_of(kernel, file, &[]), usage);
+}
+
+/// The caller asks for a lock of this `kind`, or whether it could have one. [`on_locks`] follows.
+pub(super) fn on_lock_request(kernel: &mut Kernel, file: FileId, kind: u32) {
+    let file = kernel.files[file].dentry.as_ref().filter(|_| kind != F_UNLCK);
+    let path = file.and_then(|file| path_of(kernel, file, &[]));
+    look(kernel, path, Look::Lock { is_exclusive: kind == F_WRLCK }, Instant::NEVER);
+}
+
+/// The locks on `file` may have changed.
+pub(super) fn on_locks(kernel: &mut Kernel, file: FileId) {
+    let file = kernel.files[file].dentry.clone();
+    if let Some(file) = file.filter(|file| !kernel.filesystem.locks.are_held_on(file)) {
+        let_go(kernel, &file, |look| matches!(look, Look::Lock { .. }));
     }
+}
+
+/// `file` has come to `dir` as `name`, or has left it. `event` is inotify's.
+pub(super) fn on_entry(
+    kernel: &mut Kernel,
+    (dir, name): (&Dentry, &[u8]),
+    file: &Dentry,
+    event: u32,
+) {
+    let usage = match event == IN_CREATE && file.kind() == S_IFREG && file.size() == 0 {
+        true => SharedUse::Created { uid: file.owner().0 },
+        false => SharedUse::Named,
+    };
+    change(kernel, path_of(kernel, dir, &[b"/", name]), usage);
 }
 
 /// No process is left, so nothing is held any longer.
 pub(super) fn record_looks(kernel: &mut Kernel) {
     let all = kernel.filesystem.mounts.sharing.as_mut().map(core::mem::take);
-    for (path, Uses { looks, holders, .. }) in all.into_iter().flatten() {
-        if let Some((first, last)) = looks {
-            let last = if holders > 0 { kernel.now } else { last };
-            record(kernel, &path, SharedUse::Seen { first, last });
+    for (path, Uses { looks, .. }) in all.into_iter().flatten() {
+        for (look, (first, last)) in looks {
+            record(kernel, &path, SharedUse::Seen { look, first, last: last.min(kernel.now) });
         }
     }
 }

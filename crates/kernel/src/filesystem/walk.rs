@@ -1,6 +1,7 @@
 //! Path resolution, as path_resolution(7) and openat2(2) describe it.
 
 use linux_raw_sys::general::*;
+use tidelock_protocol::world::container::Look;
 
 use super::dentry::Dentry;
 use super::inode::{Access, Body};
@@ -57,7 +58,11 @@ impl<'a> Walk<'a> {
 
     pub fn find_last(kernel: &mut Kernel, fd: Fd, path: &[u8]) -> Result<Last> {
         let (mut walk, start) = Walk::begin(kernel, fd, path, 0)?;
-        walk.last(start, path)
+        let last = walk.last(start, path)?;
+        if !last.name.is_empty() {
+            super::sharing::on_lookup(kernel, (&last.dir, &last.name), None, Look::Whole);
+        }
+        Ok(last)
     }
 
     /// Also returns the directory from which `path` starts.
@@ -110,9 +115,6 @@ impl<'a> Walk<'a> {
 
     pub(super) fn last(&mut self, start: Dentry, path: &[u8]) -> Result<Last> {
         let (dir, name) = self.descend(start, path)?;
-        if !name.is_empty() {
-            super::sharing::on_lookup(self.kernel, &dir, name, None);
-        }
         Ok(Last { dir, name: name.into(), has_final_slash: path.ends_with(b"/") })
     }
 
@@ -139,6 +141,15 @@ impl<'a> Walk<'a> {
     }
 
     pub(super) fn step(&mut self, dir: &Dentry, name: &[u8]) -> Result<Option<Dentry>> {
+        self.step_for(dir, name, Look::Whole)
+    }
+
+    pub(super) fn step_for(
+        &mut self,
+        dir: &Dentry,
+        name: &[u8],
+        look: Look,
+    ) -> Result<Option<Dentry>> {
         let next = match name {
             b"" | b"." => Some(dir.clone()),
             b".." if dir.is_same_file(&self.root) => {
@@ -154,7 +165,7 @@ impl<'a> Walk<'a> {
             _ => dir.child(self.kernel, name)?,
         };
         if self.checks_permissions {
-            super::sharing::on_lookup(self.kernel, dir, name, next.as_ref());
+            super::sharing::on_lookup(self.kernel, (dir, name), next.as_ref(), look);
         }
         let mounted = self.kernel.filesystem.mounted_in(&self.root, dir, name);
         mounted.or(next).map(|next| self.cross(dir, next)).transpose()

@@ -344,7 +344,7 @@ impl Watch {
         platform.protect(pages.clone(), view.real_protection());
         file.allow_stores(view.offsets(&pages));
         self.dirty.borrow_mut().insert(pages);
-        let watch = self.clone();
+        let (watch, may_store) = (self.clone(), view.stores_into_file());
         Box::new(move |kernel| {
             if file.is_on_disk() {
                 let expiry = match is_crowded {
@@ -353,6 +353,9 @@ impl Watch {
                 };
                 watch.expiry.update(|earlier| Some(earlier.map_or(expiry, |it| it.min(expiry))));
                 watch.first_store.update(|earlier| earlier.or(Some(kernel.now)));
+            }
+            if may_store {
+                crate::filesystem::sharing::on_change(kernel, &file);
             }
             if is_dated {
                 file.date_store(kernel);

@@ -85,6 +85,12 @@ impl ProcessSignals {
         self.actions.get(&signal).copied().unwrap_or_default()
     }
 
+    /// Being process 1 no longer saves it, if it leaves `signal` to end it.
+    pub fn expose_to(&mut self, signal: Signal) {
+        self.is_init &= self.action(signal).handler != Action::DEFAULT
+            || !matches!(signal.default_action(), DefaultAction::Terminate | DefaultAction::Crash);
+    }
+
     /// What the kernel itself does with `signal`; `None` if the program has a handler.
     pub fn fate(&self, signal: Signal) -> Option<DefaultAction> {
         let is_spared = || {

@@ -73,6 +73,9 @@ fn generate(
     let process = kernel.process_of(pid);
     if info.sender() != Some(pid) {
         process.signals.from_others |= signal;
+    } else if process.signals.from_others.contains(signal) {
+        // A runtime raises a signal again in order to die of it. Go would otherwise exit with 2, and be blamed.
+        process.signals.expose_to(signal);
     }
     let can_act = (actor.is_some() && !process.is_suspended()) || signal == Signal::SIGKILL;
     match process.signals.fate(signal) {

@@ -141,7 +141,7 @@ pub fn end_start(kernel: &mut Kernel, place: u32, reason: Reason, ending: Option
     let phase = next_phase(kernel, place, reason);
     if let (Phase::Pending { reason: State::Waiting(Wait::Retry), .. }, Some(_)) = (phase, ending) {
         record(kernel, place, ending, Action::WillRestart);
-        service(kernel, place).container.retries_used += 1;
+        retries::use_one(kernel, place);
     }
     let own = service(kernel, place);
     (own.phase, own.start.forced_at) = (phase, None);

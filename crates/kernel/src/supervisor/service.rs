@@ -16,6 +16,7 @@ use super::strikes::Strike;
 use super::{barrier, state};
 use crate::prelude::*;
 use crate::process;
+use crate::signal::Signal;
 
 #[derive(Default)]
 pub struct Service {
@@ -235,6 +236,10 @@ fn shut_down(kernel: &mut Kernel, place: u32, signal: u8) {
     service(kernel, place).is_shut_down = true;
     for pid in family::leaders(kernel, place) {
         service(kernel, place).start.stopping.insert(pid);
+        // An engine would kill a process 1 that never learns of the signal, so that needs no grace.
+        if let Ok(signal) = Signal::new(signal.into()) {
+            kernel.process_of(pid).signals.expose_to(signal);
+        }
         family::send(kernel, pid, signal);
     }
     readiness::wake_waiters(kernel, place);

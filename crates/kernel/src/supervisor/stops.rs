@@ -21,6 +21,8 @@ pub fn on_answer(kernel: &mut Kernel, exit @ Exit { place, pid, .. }: Exit, stri
         _ => (kernel.now, false),
     };
     let of_shutdown = plan.shutdown.filter(|_| own.is_shut_down).map(|shutdown| shutdown.signal);
+    // All of a container's processes are killed when its process 1 ends.
+    let has_heirs = plan.lifecycle.container.as_ref().is_none_or(|container| !container.is_init);
     let start = &mut service(kernel, place).start;
     start.awaited.extend(&start.stopping);
     for strike in strikes {
@@ -28,7 +30,7 @@ pub fn on_answer(kernel: &mut Kernel, exit @ Exit { place, pid, .. }: Exit, stri
         (until, ends_outage) = (until.max(strike.deadline), ends_outage || strike.ends_outage);
     }
     let mut signals = strikes.iter().map(|strike| strike.signal).chain(of_shutdown);
-    if let Some(signal) = signals.rfind(|&signal| asks_to_end(signal)) {
+    if let Some(signal) = signals.rfind(|&signal| has_heirs && asks_to_end(signal)) {
         pass_on(kernel, exit, signal);
     }
     let own = service(kernel, place);

@@ -117,7 +117,11 @@ fn change(
     edit: impl FnOnce(&mut Attributes),
 ) -> SyscallResult {
     dentry.require_writable_mount(kernel)?;
+    let before = (dentry.mode(), dentry.owner());
     dentry.change(kernel, edit);
+    if before != (dentry.mode(), dentry.owner()) {
+        filesystem::sharing::on_permissions(kernel, dentry);
+    }
     inotify::happened(kernel, dentry, IN_ATTRIB);
     Ok(0)
 }
@@ -285,6 +289,7 @@ fn set_times(
         [_, OMIT] => IN_ACCESS,
         _ => IN_ATTRIB,
     };
+    filesystem::sharing::on_change(kernel, &dentry);
     inotify::happened(kernel, &dentry, event);
     Ok(0)
 }

@@ -128,6 +128,7 @@ fn change(
 ) -> SyscallResult {
     dentry.require_writable_mount(kernel)?;
     dentry.set_extended(kernel, name, value);
+    crate::filesystem::sharing::on_change(kernel, dentry);
     inotify::happened(kernel, dentry, IN_ATTRIB);
     Ok(0)
 }

@@ -124,6 +124,8 @@ pub enum ProbeAction {
     },
     /// A hook that only takes its delay.
     Nothing,
+    /// The run stops with this text.
+    Unsupported(String),
 }
 
 /// What the cluster knows of a pod.
@@ -136,13 +138,32 @@ pub enum PodState {
     Ready,
 }
 
-/// What a host has done at a path in its copy of a volume that containers share.
+/// What a host has done at a path in its copy of a volume that containers share. Of equal changes, only the first counts.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum SharedUse {
-    /// For the first time, it changes the file's contents or attributes.
+    /// It changes the file's contents or times.
     Changed,
-    /// For the first time, it adds or removes the name.
+    /// It gives the file this mode, user and group.
+    Permitted { mode: u32, owner: (u32, u32) },
+    /// It makes an empty regular file.
+    Created { uid: u32 },
+    /// It adds the name in another way, or removes it.
     Named,
     /// It has looked there between these times. A directory's list has a final slash.
-    Seen { first: Instant, last: Instant },
+    Seen { look: Look, first: Instant, last: Instant },
+}
+
+/// What a host can learn of a path.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Look {
+    Whole,
+    /// Whether this user may open the file, which it makes if that is missing.
+    Opening {
+        uid: u32,
+    },
+    Contents,
+    /// Whether another's lock is in the way.
+    Lock {
+        is_exclusive: bool,
+    },
 }

@@ -4,7 +4,7 @@
 use std::collections::BTreeMap;
 
 use tidelock_protocol::world::World;
-use tidelock_protocol::world::container::SharedUse;
+use tidelock_protocol::world::container::{Look, SharedUse};
 use tidelock_protocol::{HostId, Instant};
 use tidelock_trace::{Failure, HostSummary};
 
@@ -28,6 +28,33 @@ struct Use {
     usage: SharedUse,
 }
 
+impl Use {
+    fn is_of_same_copy(&self, other: &Self) -> bool {
+        (self.host, self.place) == (other.host, other.place)
+    }
+
+    /// Returns when this look would first have met the `other` use, if their copies were one. The path has `all` these.
+    fn misses(&self, other: &Self, all: &[Self]) -> Option<Instant> {
+        use SharedUse::{Changed, Created, Permitted, Seen};
+        let Seen { look, first, last } = self.usage else { return None };
+        let does_the_same =
+            || all.iter().any(|own| own.is_of_same_copy(self) && own.usage == other.usage);
+        let since = match (look, other.usage) {
+            _ if self.is_of_same_copy(other) => None,
+            (
+                Look::Lock { is_exclusive },
+                Seen { look: Look::Lock { is_exclusive: excludes }, first: from, last: to },
+            ) => ((is_exclusive || excludes) && first <= to).then_some(from),
+            (Look::Lock { .. }, _) | (_, Seen { .. }) => None,
+            (Look::Opening { .. }, Changed) | (Look::Contents, Created { .. }) => None,
+            (Look::Opening { uid }, Created { uid: owner }) if [0, owner].contains(&uid) => None,
+            (_, Permitted { .. }) if does_the_same() => None,
+            _ => Some(other.at),
+        };
+        since.filter(|&since| since <= last).map(|since| since.max(first))
+    }
+}
+
 /// Returns the uses by the volume's name and the path in it. A new name is also a use of its directory's list.
 fn uses_by_path(world: World<'_>, hosts: &[HostSummary]) -> BTreeMap<String, Vec<Use>> {
     let mut all = BTreeMap::<_, Vec<_>>::new();
@@ -36,9 +63,12 @@ fn uses_by_path(world: World<'_>, hosts: &[HostSummary]) -> BTreeMap<String, Vec
         for &(at, place, ref path, usage) in &summary.shared_uses {
             let volume = files.get(place as usize).and_then(|file| file.shared.as_deref());
             let path = format!("{}{}", volume.unwrap_or_default(), String::from_utf8_lossy(path));
+            let is_named = matches!(usage, SharedUse::Named | SharedUse::Created { .. });
             let list =
-                path.rfind('/').filter(|_| usage == SharedUse::Named).map(|end| &path[..=end]);
-            for key in list.into_iter().chain([&*path]).filter(|_| !path.contains(CACHE)) {
+                path.rfind('/').filter(|_| is_named).map(|end| (&path[..=end], SharedUse::Changed));
+            for (key, usage) in
+                list.into_iter().chain([(&*path, usage)]).filter(|_| !path.contains(CACHE))
+            {
                 all.entry(key.to_owned()).or_default().push(Use { at, host, place, usage });
             }
         }
@@ -49,13 +79,9 @@ fn uses_by_path(world: World<'_>, hosts: &[HostSummary]) -> BTreeMap<String, Vec
 fn missed_change(world: World<'_>, hosts: &[HostSummary]) -> Option<Failure> {
     let all = uses_by_path(world, hosts);
     let misses = all.iter().flat_map(|(path, uses)| {
-        let changes = uses.iter().filter(|change| !matches!(change.usage, SharedUse::Seen { .. }));
-        changes.flat_map(move |change| {
-            uses.iter().filter_map(move |look| {
-                let SharedUse::Seen { first, last } = look.usage else { return None };
-                ((look.host, look.place) != (change.host, change.place) && change.at <= last)
-                    .then_some((change.at.max(first), path, look.host, change.host))
-            })
+        let pairs = uses.iter().flat_map(move |own| uses.iter().map(move |other| (own, other)));
+        pairs.filter_map(move |(own, other)| {
+            Some((own.misses(other, uses)?, path, own.host, other.host))
         })
     });
     let (at, path, reader, writer) = misses.min()?;
@@ -63,7 +89,7 @@ fn missed_change(world: World<'_>, hosts: &[HostSummary]) -> Option<Failure> {
         (path.split('/').next()?, world.name(reader), world.name(writer));
     let signature = format!("SharedVolume: {volume}");
     let text = format!(
-        "{signature}\n{reader} looks at {}, which {writer} has changed in a copy of its own.\n\
+        "{signature}\n{reader} looks at {}, which {writer} has changed or locked in a copy of its own.\n\
          If that doesn't matter, remove `shared` from those `files`. Otherwise prepare them beforehand, and bind them.",
         path.escape_debug()
     );

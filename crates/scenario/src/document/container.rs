@@ -60,6 +60,8 @@ pub struct Container {
 #[derive(Clone, Serialize, Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields)]
 pub struct OpenPorts {
+    /// The entry holds only on this host of the container's group.
+    pub from: Option<String>,
     /// A host or a group.
     pub group: Option<String>,
     /// They are the name server's.
@@ -84,6 +86,8 @@ pub enum Resource {
 pub struct Probe {
     #[serde(rename = "type")]
     pub kind: ProbeKind,
+    /// It can't be simulated, for this reason. The run stops with `UnsupportedHook` if it is ever due.
+    pub unsupported: Option<String>,
     /// This command exits with 0.
     pub run: Option<Vec<String>>,
     /// The host's own address accepts a connection at this TCP port.

@@ -24,7 +24,9 @@ const BACK_OFF: Span = Span::from_secs(10);
 pub struct Watch {
     /// Only a container has this, from its first start on.
     pub started_at: Option<Instant>,
-    pub retries_used: u32,
+    retries_used: u32,
+    /// How many of those have come in a row.
+    doublings: u32,
     /// The end of its `creation_time`, once that has begun, or of its latest back-off.
     created_at: Option<Instant>,
     /// One for each probe of the plan.

@@ -2,12 +2,26 @@
 
 use tidelock_protocol::world::lifecycle::Restart;
 
-use super::plan_of;
+use super::{plan_of, watch};
 use crate::prelude::*;
 use crate::supervisor::service::view;
 
 /// The delays of Kubernetes and of Docker stop growing at about 64 times the first.
 const MAX_DOUBLINGS: u32 = 6;
+/// Docker goes back to its first delay after a start that has lasted this long. A Job's controller never does.
+const LONG_START: Span = Span::from_secs(10);
+
+/// Returns how often the delay after the present start is doubled.
+fn doublings(kernel: &Kernel, place: u32) -> u32 {
+    let own = &view(kernel, place).0.container;
+    let has_lasted = own.started_at.is_some_and(|at| at + LONG_START <= kernel.now);
+    if has_lasted && !kernel.plan.is_pod { 0 } else { own.doublings.min(MAX_DOUBLINGS) }
+}
+
+pub fn use_one(kernel: &mut Kernel, place: u32) {
+    watch(kernel, place).doublings = doublings(kernel, place) + 1;
+    watch(kernel, place).retries_used += 1;
+}
 
 /// Returns the restart policy for the end of the service's present start.
 pub fn policy(kernel: &Kernel, place: u32) -> Option<Restart> {
@@ -16,7 +30,7 @@ pub fn policy(kernel: &Kernel, place: u32) -> Option<Restart> {
     match plan_of(kernel, place).and_then(|container| container.retries) {
         None => Some(policy),
         Some(limit) => (used < limit)
-            .then(|| Restart { delay: policy.delay * (1 << used.min(MAX_DOUBLINGS)), ..policy }),
+            .then(|| Restart { delay: policy.delay * (1 << doublings(kernel, place)), ..policy }),
     }
 }
 

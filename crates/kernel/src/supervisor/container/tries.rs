@@ -50,6 +50,10 @@ impl Try {
                 return Self::Command { pid, status: None };
             }
             ProbeAction::Nothing => return Self::Nothing,
+            ProbeAction::Unsupported(text) => {
+                kernel.stop_in(None, "UnsupportedHook", text);
+                return Self::Nothing;
+            }
             &ProbeAction::Connect { port } => (port, Vec::new()),
             ProbeAction::Get { port, path, headers } => {
                 (*port, http::request(&format!("{address}:{port}"), path, headers))

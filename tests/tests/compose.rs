@@ -378,12 +378,14 @@ networks: { default: { ipam: { config: [{ subnet: 10.1.0.0/16, ip_range: 10.1.5.
     );
     bench.write("more.yaml", "services: { a: { tmpfs: /second } }");
     let said = bench.tidelock("import compose.yaml more.yaml --out scenario.yaml").expect(0);
-    let named =
-        ["`far`", "tmpfs.size", "noexec", "domainname", "ip_range", "b: its `;`", "c: its `\\`"];
+    let named = ["`far`", "noexec", "domainname", "ip_range", "b: its `;`", "c: its `\\`"];
     assert!(named.iter().all(|it| said.stderr.contains(it)), "{said:?}");
     assert!(!said.stderr.contains("entrypoint"), "{said:?}");
     let scenario = fs::read_to_string(bench.path("scenario.yaml")).unwrap();
-    assert!(["/first", "/second", "77:0"].iter().all(|it| scenario.contains(it)), "{scenario}");
+    assert!(
+        ["/first", "/second", "77:0", "1 MiB"].iter().all(|it| scenario.contains(it)),
+        "{scenario}"
+    );
 }
 
 #[test]

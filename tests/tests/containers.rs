@@ -256,3 +256,28 @@ fn a_stop_hook_that_cant_be_simulated_stops_only_a_run_in_which_it_is_due() {
             .says("UnsupportedHook");
     }
 }
+
+#[test]
+fn a_mount_holds_no_more_than_its_size() {
+    let fits = "w() { busybox dd if=/dev/zero of=/dev/shm/$1 bs=600k count=1; }; w a; busybox rm /dev/shm/a; w b; w b";
+    for (status, script) in [(0, fits), (3, &format!("{fits}; w c"))] {
+        let main = json!({ "name": "a", "image": "tools", "command": ["sh", "-ec", script], "volumeMounts": [{ "name": "v", "mountPath": "/dev/shm" }] });
+        let spec = json!({ "restartPolicy": "Never", "containers": [main], "volumes": [{ "name": "v", "emptyDir": { "sizeLimit": "1Mi" } }] });
+        for input in [
+            compose(&[(script, json!({ "tmpfs": "/dev/shm:size=1m" }))]),
+            compose(&[(script, json!({ "shm_size": "1mb" }))]),
+            json!({ "apiVersion": "v1", "kind": "Pod", "metadata": { "name": "a" }, "spec": spec })
+                .to_string(),
+        ] {
+            ends_with(status, &input, "");
+        }
+    }
+}
+
+#[test]
+fn a_container_has_no_more_processes_than_its_limit() {
+    let file = |most| compose(&[("sleep 1 & sleep 1 & wait", json!({ "pids_limit": most }))]);
+    ends_with(0, &file(3), "");
+    ends_with(0, &file(-1), "");
+    ends_with(1, &file(2), "").says("fork");
+}

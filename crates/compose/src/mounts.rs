@@ -9,6 +9,7 @@ use tidelock_scenario::escape_placeholders;
 
 use crate::project::long;
 use crate::service::Translator;
+use crate::settings::size;
 use crate::tree::{self, Keys, Take};
 use crate::{Error, Result, relative_to};
 
@@ -48,6 +49,9 @@ impl Translator<'_> {
         };
         for target in self.image.config.volumes.iter().flat_map(BTreeMap::keys) {
             add(target, json!({ "type": "volume" }), false);
+        }
+        if let Some(size) = size(self.keys.take_text("shm_size")?.as_deref())? {
+            add("/dev/shm", json!({ "type": "tmpfs", "size": size }), false);
         }
         for volume in tree::list(self.keys.take("volumes")) {
             let mut volume = tree::mapping(volume)?;
@@ -154,10 +158,15 @@ impl Translator<'_> {
         let mut options = BTreeMap::from_iter(options);
         let mode = options.remove("mode");
         let owner = owner(options.remove("uid"), options.remove("gid"));
+        // A share of the machine's memory is no size.
+        let size = size(options.get("size").copied()).inspect(|_| _ = options.remove("size")).ok();
         for option in options.keys().filter(|it| !["", "rw", "exec"].contains(it)) {
-            self.omit(&format!("tmpfs.{option}"), "a tmpfs has no limits or restrictions");
+            self.omit(
+                &format!("tmpfs.{option}"),
+                "of a tmpfs's limits, only a size in bytes is heeded",
+            );
         }
-        json!({ "type": "tmpfs", "mode": mode, "owner": owner })
+        json!({ "type": "tmpfs", "mode": mode, "owner": owner, "size": size })
     }
 
     /// A config or a secret, unless only the container engine has its contents.

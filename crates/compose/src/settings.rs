@@ -19,7 +19,11 @@ impl Translator<'_> {
     ) -> Result<()> {
         let has_init = self.keys.take_flag("init")? == Some(true);
         container["pid_1"] = json!((!has_init && !self.keys.contains_key("pid")).then_some(true));
-        container["memory_limit"] = json!(self.memory_limit(deploy)?.map(size_text));
+        container["memory_limit"] =
+            json!(size(self.limit(deploy, "memory", "mem_limit")?.as_deref())?);
+        let pids = self.limit(deploy, "pids", "pids_limit")?.map(|text| text.parse::<i32>());
+        let pids = pids.transpose().map_err(|cause| Error::new(cause).within("pids_limit"))?;
+        container["pids_limit"] = json!(pids.filter(|&most| most > 0));
         self.add_privileges(container)?;
         for kind in ["post_start", "pre_stop"] {
             for hook in self.keys.take_mappings(kind)? {
@@ -75,14 +79,18 @@ impl Translator<'_> {
         Ok(words.iter().map(|word| escape_placeholders(word)).collect())
     }
 
-    fn memory_limit(&mut self, deploy: &mut Keys) -> Result<Option<u64>> {
+    fn limit(&mut self, deploy: &mut Keys, resource: &str, key: &str) -> Result<Option<String>> {
         let limits =
             deploy.get_mut("resources").and_then(|all| all.get_mut("limits")?.as_object_mut());
-        let of_deploy = limits.map(|limits| limits.take_text("memory")).transpose()?.flatten();
-        let written =
-            of_deploy.or(self.keys.take_text("mem_limit")?).filter(|text| !text.is_empty());
-        Ok(written.map(|text| bytes(&text)).transpose()?.filter(|&bytes| bytes > 0))
+        let of_deploy = limits.map(|limits| limits.take_text(resource)).transpose()?.flatten();
+        Ok(of_deploy.or(self.keys.take_text(key)?).filter(|text| !text.is_empty()))
     }
+}
+
+/// Returns a limit as a scenario writes it. Zero is none.
+pub fn size(text: Option<&str>) -> Result<Option<String>> {
+    let bytes = text.filter(|text| !text.is_empty()).map(bytes).transpose()?;
+    Ok(bytes.filter(|&bytes| bytes > 0).map(size_text))
 }
 
 /// Reads a size such as `512m` or `1.5GB`. To Docker, every unit is a power of 1024.

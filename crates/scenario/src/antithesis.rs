@@ -38,6 +38,7 @@ pub fn hear_assertions(plan: &mut HostPlan) {
             mode: Some(mode),
             owner: None,
             shared: None,
+            size_bytes: None,
         });
     }
     plan.files.sort_by(|first, second| first.path.cmp(&second.path));

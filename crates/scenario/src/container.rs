@@ -85,6 +85,7 @@ impl Commands<'_> {
             is_main: written.main == Some(true),
             is_init: written.pid_1 == Some(true),
             memory_limit_bytes: written.memory_limit.map(|size| size.0),
+            pids_limit: written.pids_limit,
             networks: written.networks,
             stop_signal: written.stop_signal.unwrap_or(Signal::TERMINATE).0,
             grace: written.grace.map_or(GRACE, Time::span),

@@ -167,6 +167,7 @@ impl View {
                 mode,
                 owner,
                 shared: file.shared.clone(),
+                size_bytes: file.size.map(|size| size.0),
             });
         }
         let image = document.setting(host.written(document), |given| given.image);
@@ -283,7 +284,7 @@ impl View {
 }
 
 fn plain(path: String, source: FileSource) -> PlannedFile {
-    PlannedFile { path, source, mode: None, owner: None, shared: None }
+    PlannedFile { path, source, mode: None, owner: None, shared: None, size_bytes: None }
 }
 
 /// The rest of `path`, if it is at or below `top`.

@@ -7,7 +7,7 @@ use std::path::Path;
 use serde_json::{Value, json};
 use tidelock_scenario::Signal;
 
-use super::environment::{self, Variables, expand, fill_in, spell, spell_all, thousandths};
+use super::environment::{self, Variables, expand, fill_in, size_of_quantity, spell, spell_all};
 use super::objects::Stage;
 use super::volumes::Mounted;
 use super::workload::{Container, Role, Workload};
@@ -16,7 +16,6 @@ use crate::accounts::Identity;
 use crate::container::in_scenario;
 use crate::images::Image;
 use crate::privileges::{Runtime, capabilities};
-use crate::settings::size_text;
 use crate::tree::{Keys, Take};
 use crate::{Error, Result};
 
@@ -146,7 +145,6 @@ impl Translator<'_, '_> {
         let grace = workload.spec.clone().take_number("terminationGracePeriodSeconds")?;
         let limit =
             self.container.keys.get("resources").and_then(|all| all["limits"]["memory"].as_str());
-        let limit = limit.map(thousandths).transpose()?.filter(|&limit| limit > 0);
         let shares_pids = ["shareProcessNamespace", "hostPID"]
             .iter()
             .any(|key| workload.spec.get(*key).is_some_and(|flag| flag == "true"));
@@ -161,7 +159,7 @@ impl Translator<'_, '_> {
             "no_new_privileges": context.take_flag("allowPrivilegeEscalation")?.map(|is_allowed| !is_allowed),
             "main": (self.container.title == workload.main().title).then_some(true),
             "pid_1": (!shares_pids).then_some(true),
-            "memory_limit": limit.map(|limit| size_text(limit.div_ceil(1000) as u64)),
+            "memory_limit": size_of_quantity(limit)?,
             "probes": probes,
             "stop_signal": self.image.config.stop_signal.as_ref().filter(|name| name.parse::<Signal>().is_ok()),
             "grace": grace.map(|seconds| format!("{seconds}s")),

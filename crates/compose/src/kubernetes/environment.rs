@@ -11,6 +11,7 @@ use tidelock_scenario::escape_placeholders;
 use super::Cluster;
 use super::objects::as_text;
 use super::workload::{COMPLETION_INDEX, Container, Workload};
+use crate::settings::size_text;
 use crate::tree::{Keys, Take};
 use crate::{Error, Result};
 
@@ -178,8 +179,14 @@ fn resource(mut reference: Keys, own: &Container, workload: &Workload) -> Result
     Ok(thousandths(written)?.div_ceil(divisor.max(1)).to_string())
 }
 
+/// Returns a limit as a scenario writes it. Zero is none.
+pub fn size_of_quantity(quantity: Option<&str>) -> Result<Option<String>> {
+    let limit = quantity.filter(|text| !text.is_empty()).map(thousandths).transpose()?;
+    Ok(limit.filter(|&limit| limit > 0).map(|limit| size_text(limit.div_ceil(1000) as u64)))
+}
+
 /// Reads a quantity such as `250m` or `1.5Gi`.
-pub fn thousandths(quantity: &str) -> Result<u128> {
+fn thousandths(quantity: &str) -> Result<u128> {
     let number = quantity.trim_end_matches(char::is_alphabetic);
     let power = |units: [&str; 6], base: f64| {
         let place = units.iter().position(|unit| *unit == &quantity[number.len()..])?;

@@ -7,7 +7,7 @@ use std::path::Path;
 use serde_json::{Value, json};
 
 use super::Report;
-use super::environment::{self, downward, expand, only_entry, spell};
+use super::environment::{self, downward, expand, only_entry, size_of_quantity, spell};
 use super::objects::as_text;
 use super::pod::Pod;
 use super::workload::{Container, Role, Workload};
@@ -224,14 +224,19 @@ impl Layout<'_, '_> {
             kind if PROJECTED.contains(&kind) => return self.project(mount, kind, settings),
             "emptyDir" => {
                 let is_in_memory = settings.take("medium") == "Memory";
+                let size = size_of_quantity(settings.take("sizeLimit").as_str())?;
                 self.report.omissions.used_leftovers(
                     &self.pod.workload.host,
                     "emptyDir.",
                     settings,
                 );
-                if is_in_memory {
-                    return self.add_directory(&mount.path, "tmpfs", "777");
-                }
+                self.add_directory(
+                    &mount.path,
+                    if is_in_memory { "tmpfs" } else { "volume" },
+                    "777",
+                )?;
+                self.files[&spell(&mount.path)?]["size"] = json!(size);
+                return Ok(());
             }
             "ephemeral" => {}
             "persistentVolumeClaim" => {

@@ -231,6 +231,9 @@ impl Object for Inotify {
 /// Tells those who watch the dentry, or its directory.
 pub fn happened(kernel: &mut Kernel, dentry: &Dentry, event: u32) {
     super::sharing::on_event(kernel, dentry, event);
+    if event == IN_MODIFY {
+        super::sizes::guard(kernel, dentry);
+    }
     if kernel.filesystem.watches.is_empty() && kernel.filesystem.notices.is_empty() {
         return;
     }

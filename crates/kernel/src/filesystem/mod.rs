@@ -38,6 +38,7 @@ mod persistence;
 pub mod pseudo;
 pub mod room;
 pub mod sharing;
+mod sizes;
 pub mod status;
 mod stored;
 mod texts;

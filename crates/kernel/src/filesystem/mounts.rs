@@ -32,6 +32,8 @@ pub struct Mounts {
     volatile: Vec<usize>,
     /// A host has this only if one of its mounts is shared.
     pub(super) sharing: Option<Sharing>,
+    /// By the places of the mounts that have a size.
+    pub(super) tallies: BTreeMap<usize, super::sizes::Tally>,
 }
 
 /// A line of `/proc/self/mountinfo`.
@@ -95,6 +97,9 @@ pub fn build_root(kernel: &mut Kernel) -> (Dentry, Dentry) {
     if kernel.plan.files.iter().any(|file| file.shared.is_some()) {
         kernel.filesystem.mounts.sharing.get_or_insert_default();
     }
+    let sized = (0..).zip(&kernel.plan.files).filter(|(_, file)| file.size_bytes.is_some());
+    kernel.filesystem.mounts.tallies =
+        sized.map(|(place, _)| (place, Default::default())).collect();
     let root = bare_root(kernel, ROOT_NUMBER);
     let path = kernel.plan.working_directory.clone();
     let (above, name) = path.rsplit_once('/').unwrap_or_default();

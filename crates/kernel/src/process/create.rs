@@ -89,6 +89,9 @@ fn check_room(kernel: &mut Kernel, request: &Request) -> Result<()> {
     if !is_exempt && limit <= tasks.threads().len() as u64 && limit <= of_user() as u64 {
         return Err(Errno::EAGAIN.into());
     }
+    if is_container_full(kernel) == Some(true) {
+        return Err(Errno::EAGAIN.into());
+    }
     let (name, most, what) = if tasks.threads().len() >= MAX_THREADS {
         ("TooManyThreads", MAX_THREADS, "threads")
     } else if tasks.processes().len() >= MAX_PROCESSES && !request.has(linux::CLONE_THREAD) {
@@ -98,6 +101,13 @@ fn check_room(kernel: &mut Kernel, request: &Request) -> Result<()> {
     };
     kernel.stop(name, &format!("a host can have at most {most} {what}"));
     Err(Errno::EAGAIN.into())
+}
+
+fn is_container_full(kernel: &Kernel) -> Option<bool> {
+    let place = kernel.tasks.process(kernel.pid()).filter(|own| own.is_of(own.origin))?.origin;
+    let limit = kernel.plan.processes[place as usize].lifecycle.container.as_ref()?.pids_limit?;
+    let own = kernel.tasks.processes().filter(|(_, process)| process.is_of(place));
+    Some(own.map(|(_, process)| process.threads.len().max(1)).sum::<usize>() >= limit as usize)
 }
 
 fn add_process(kernel: &mut Kernel, pid: Pid, request: &Request) -> Result<()> {

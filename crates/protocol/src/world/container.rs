@@ -17,6 +17,8 @@ pub struct Container {
     pub is_init: bool,
     /// The run stops once it has written more, since it then might have been killed.
     pub memory_limit_bytes: Option<u64>,
+    /// The most threads that it may have.
+    pub pids_limit: Option<u32>,
     /// It could reach only containers that have one of these too, or have none.
     pub networks: Vec<String>,
     pub privileges: Privileges,

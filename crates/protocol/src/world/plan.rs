@@ -135,6 +135,8 @@ pub struct PlannedFile {
     pub owner: Option<FileOwner>,
     /// It is a copy of the volume with this name, or of the part that follows a slash.
     pub shared: Option<String>,
+    /// The run stops once the mount holds more.
+    pub size_bytes: Option<u64>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

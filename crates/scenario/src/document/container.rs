@@ -21,6 +21,8 @@ pub struct Container {
     pub pid_1: Option<bool>,
     /// Its control group shows this. The run stops with `MemoryLimit` once its processes have written to more.
     pub memory_limit: Option<Size>,
+    /// The most threads that it may have.
+    pub pids_limit: Option<u32>,
     /// No run passes in which it talks with a container that has only other networks.
     #[serde(default)]
     pub networks: Vec<String>,

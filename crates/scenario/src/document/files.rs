@@ -4,6 +4,7 @@ use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
 use super::Located;
+use super::units::Size;
 use super::values::{Mode, Owner};
 
 /// Has one of `bind`, `template`, `text` and `type`.
@@ -20,6 +21,8 @@ pub struct File {
     pub kind: Option<DirectoryKind>,
     /// The name of the volume that this mount is a copy of. No run passes that looks at what another copy has changed.
     pub shared: Option<String>,
+    /// The run stops with `MountFull` once this mount holds more.
+    pub size: Option<Size>,
     /// In octal.
     pub mode: Option<Mode>,
     /// `UID`, `UID:GID`, or one of the host's `accounts`. The host's user by default.

@@ -238,6 +238,13 @@ def test_the_projects_own_options_reach_the_test(pytester: pytest.Pytester) -> N
     run(pytester, test, "--rounds=7").assert_outcomes(passed=1)
 
 
+def test_an_option_that_holds_an_open_file_is_named_and_left_out(pytester: pytest.Pytester) -> None:
+    pytester.makeconftest("import sys\ndef pytest_addoption(parser): parser.addoption('--sink', default=sys.stdout)")
+    result = run(pytester, "@pytest.mark.tidelock(SCENARIO, seeds=1)\ndef test_one(): pass")
+    result.assert_outcomes(passed=1)
+    result.stdout.fnmatch_lines(["*`sink` has its default*"])
+
+
 def test_there_is_no_cluster_outside() -> None:
     with pytest.raises(OrderError, match="doesn't run inside Tidelock"):
         Cluster().heal()

@@ -10,6 +10,7 @@ import re
 import shutil
 import sys
 import tempfile
+import warnings
 from collections.abc import Generator, Iterable, Mapping
 from dataclasses import dataclass
 from pathlib import Path
@@ -158,7 +159,17 @@ class SimulatedTest(pytest.Item):
         for hook in self.config.hook.pytest_addoption.get_hookimpls():
             if hook.plugin_name in conftests:
                 hook.function(*(given[name] for name in hook.argnames))
-        return {name: self.config.getoption(name, None) for name in vars(parser.parse_known_args([])) if name != "file_or_dir"}
+        values = {name: self.config.getoption(name, None) for name in vars(parser.parse_known_args([])) if name != "file_or_dir"}
+        return {name: value for name, value in values.items() if _can_enter(name, value)}
+
+
+def _can_enter(name: str, value: object) -> bool:
+    try:
+        pickle.dumps(value)
+    except (pickle.PicklingError, TypeError, AttributeError) as error:
+        warnings.warn(pytest.PytestWarning(f"the option `{name}` has its default inside the simulation: {error}"), stacklevel=1)
+        return False
+    return True
 
 
 def _seeds(seeds: int | Iterable[int]) -> str:

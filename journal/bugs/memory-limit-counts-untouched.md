@@ -1,0 +1,13 @@
+# The fault `memory_limit` counts untouched pages
+
+**How it showed.** A daemon that had touched one page of 256 MiB was killed by a limit of 64 MiB.
+
+**Found by:** a reading of the manual's admissions.
+
+**Cause.** The fault goes by committed bytes.
+
+**Fix.** None yet. A container's limit [follows first stores](forks-multiply-memory-limit.md), but from the container's start. A fault may begin at any time, and must change nothing before then, or snapshots would be wrong. To count the pages that aren't zero at its beginning would pass a leak of zeros. Neither was built.
+
+**Test.** `tests/known_bugs/known/memory-limit-counts-untouched`, which is expected to fail.
+
+**Cost.** None.

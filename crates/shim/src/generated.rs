@@ -173,7 +173,7 @@ pub fn end_step(step: Step, info: &SignalInfo, context: &mut SignalContext) -> b
         trap::go_in(context, debug::after_step);
     }
     if has_run {
-        meter::go_on(context);
+        meter::go_on_after_step(context);
     }
     has_run
 }

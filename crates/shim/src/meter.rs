@@ -95,14 +95,23 @@ pub fn report_ticks() {
 /// A signal has interrupted the guest outside the cache. Doesn't return if it is to go on metered. The
 /// translator can't run a guest that has set its trap flag or has left 64-bit mode.
 pub fn go_on(context: &SignalContext) {
+    go_on_by(begin, context);
+}
+
+/// The same after an instruction that had to run outside the cache. It ends the slice, or a loop with one would never be looked at.
+pub fn go_on_after_step(context: &SignalContext) {
+    go_on_by(end_slice, context);
+}
+
+fn go_on_by(next: extern "C" fn(), context: &SignalContext) {
     if is_on() && context.is_64_bit() && context.registers.flags & TRAP_FLAG == 0 {
-        trap::go_in(context, begin)
+        trap::go_in(context, next)
     }
     end();
 }
 
 /// The slice of the guest in the frame is over.
-pub fn end_slice() {
+pub extern "C" fn end_slice() {
     if !host::kernel().is_metered() {
         return end();
     }

@@ -56,6 +56,35 @@ fn a_random_job_is_counted_by_its_work_whatever_comes_later() {
     }
 }
 
+/// The job comes later in the same period, so the run begins again with the spinner metered from its start.
+#[test]
+fn a_metered_spinner_does_what_a_native_one_does() {
+    let bench = Bench::with_program("spinner");
+    let and_job = "}, { path: ./spinner, args: over-limit, start_time: 200ms }]";
+    for way in ["x87", "blinker", "signal", "trylock", "emulated", "generated-fill"] {
+        let plain = alone("./spinner", way);
+        let metered = edited(&plain, &[("}]", and_job)]);
+        let pasts = [(plain, false), (metered, true)].map(|(scenario, is_metered)| {
+            let run = format!("{way}-{is_metered}");
+            let said = bench.run(&scenario, &run, "").expect(0).stderr;
+            assert!(!is_metered || said.contains("had to be measured"), "{way}: {said}");
+            let calls = bench.tidelock(&format!("trace syscalls {run} --to 199ms")).expect(0);
+            (calls.stdout, bench.output(&run, "host", "stderr"))
+        });
+        assert!(pasts[0].0.contains("exit_group") && pasts[0] == pasts[1], "{way}");
+    }
+}
+
+/// That instruction runs outside the cache, and comes too often for a slice to be used up.
+#[test]
+fn a_loop_with_a_far_branch_is_counted() {
+    let bench = Bench::with_program("spinner");
+    bench.run(&alone("./spinner", "far"), "run", "").expect(0).says(COUNTED);
+    for options in ["--disturb", "--host host"] {
+        bench.tidelock(&format!("replay run {options}")).expect(0).says("identical");
+    }
+}
+
 /// Else any amount of work could hide between ticks that all land in calls.
 #[test]
 fn a_process_is_metered_though_all_its_ticks_land_in_its_calls() {

@@ -15,9 +15,8 @@ use alloc::vec::Vec;
 use core::ops::Range;
 
 use tidelock_kernel::Platform;
-use tidelock_kernel::platform::{Protection, Registers};
+use tidelock_kernel::platform::{CpuState, Protection, Registers};
 use tidelock_protocol::layout::PAGE_BYTES;
-use tidelock_protocol::xsave;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 use zerocopy::IntoBytes;
 
@@ -121,13 +120,12 @@ pub fn full_fingerprints(
     places.iter().map(fingerprint_and_step).collect()
 }
 
-/// The vector registers, the segment bases and `pages`.
+/// The x87 and vector registers, the segment bases and `pages`. It holds only what the guest can see, since
+/// nothing else need be the same after a turn in the code cache as after a native one.
 fn snapshot(stepper: &mut Stepper, pages: &[u64]) -> Vec<u8> {
-    /// Only some processors save the opcode and the addresses of the last x87 instruction.
-    const LAST_X87_INSTRUCTION: Range<usize> = 6..xsave::MXCSR_AT;
-    let mut bytes = stepper.context().vectors();
-    bytes[LAST_X87_INSTRUCTION].fill(0);
-    bytes.extend(gate::segment_bases().as_bytes());
+    let CpuState { xsave, fs_base, gs_base, extra } = gate::cpu_of(stepper.context());
+    let extra = extra.as_deref().unwrap_or(&[0; _]);
+    let mut bytes = [&xsave[..], extra, [fs_base, gs_base].as_bytes()].concat();
     pages.iter().for_each(|&page| bytes.extend(contents(page).unwrap_or_default()));
     bytes
 }
@@ -136,7 +134,7 @@ fn snapshot(stepper: &mut Stepper, pages: &[u64]) -> Vec<u8> {
 /// those that load a segment selector. A loop with a counted fence comes to the kernel by itself, so
 /// it must not be caught sooner.
 fn other_state(stepper: &mut Stepper) -> impl PartialEq + use<> {
-    (stepper.context().vectors(), gate::segment_bases(), gate::fence_count())
+    (snapshot(stepper, &[]), gate::fence_count())
 }
 
 /// Where each of a cycle's instructions is in the program itself. A loop that branches past a patched

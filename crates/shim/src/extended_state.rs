@@ -57,6 +57,12 @@ pub fn may_be_in_use(components: u32) -> bool {
 
 #[inline]
 pub fn save() -> Option<Box<[u8; EXTRA_BYTES]>> {
+    peek().inspect(|_| doorbell::control_block().note(Caveat::BeyondModel))
+}
+
+/// The same at a moment that real time has chosen, which must leave no trace.
+#[inline]
+pub fn peek() -> Option<Box<[u8; EXTRA_BYTES]>> {
     may_be_in_use(components()).then(read).flatten()
 }
 
@@ -71,10 +77,7 @@ fn read() -> Option<Box<[u8; EXTRA_BYTES]>> {
     let mut area = Area { legacy: [0; _], header: [0; _], registers: [0; _] };
     // SAFETY: the area is aligned, and has room for these components.
     unsafe { asm!("xsavec64 [{}]", in(reg) &raw mut area, in("eax") components(), in("edx") 0) };
-    (area.registers != [0; _]).then(|| {
-        doorbell::control_block().note(Caveat::BeyondModel);
-        Box::new(area.registers)
-    })
+    (area.registers != [0; _]).then(|| Box::new(area.registers))
 }
 
 /// It comes after the model's registers have been loaded, since `vzeroupper` clears some of these.

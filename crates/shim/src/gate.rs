@@ -44,6 +44,7 @@ use tidelock_protocol::xsave::{self, X87_REGISTERS, XMM, YMM_HIGH};
 
 use crate::extended_state;
 use crate::process::this;
+use crate::trap::SignalContext;
 
 pub const STACK_BYTES: usize = 512 << 10;
 
@@ -275,16 +276,41 @@ const X87_CONTROL: core::ops::Range<usize> = 0..5;
 pub const INITIAL_X87_CONTROL: [u8; 5] = [0x7f, 0x03, 0, 0, 0];
 
 pub fn save_cpu(state: &mut CpuState) {
+    // SAFETY: the frame is ours.
+    let in_use = read_model_registers(state, unsafe { &*xmm() });
+    state.extra = extended_state::save();
+    this().x87_is_initial.set(in_use & xsave::X87 == 0);
+}
+
+/// What [`save_cpu`] would give for a guest that a signal has interrupted, and that will go on from `context`.
+/// The signal's own area has more in it: the address of the last x87 instruction, which may be a translation's,
+/// and gaps that Linux sometimes clears.
+pub fn cpu_of(context: &mut SignalContext) -> CpuState {
+    // SAFETY: Linux wrote the area. The shim uses only the lower halves of the vector registers, which are declared clobbered.
+    unsafe {
+        asm!(
+            "mov eax, [rdi + {saved_components}]", "xrstor64 [rdi]",
+            saved_components = const SAVED_COMPONENTS_AT,
+            in("rdi") context.vector_state, in("edx") 0, clobber_abi("C"),
+        );
+    }
+    let mut state = CpuState { extra: extended_state::peek(), ..CpuState::default() };
+    read_model_registers(&mut state, &context.vector_area()[XMM]);
+    state
+}
+
+/// Fills in all but `extra` from the processor and `xmm`. Returns the components that are in use.
+#[inline(always)]
+fn read_model_registers(state: &mut CpuState, xmm: &[u8]) -> u8 {
     let mut area = MaybeUninit::<XsaveArea>::uninit();
     // SAFETY: the area is aligned, and holds the components asked for. Afterwards it has plain
-    // bytes, of which only those written are used. The frame is ours.
+    // bytes, of which only those written are used.
     let area = unsafe {
         asm!("xsave64 [{}]", in(reg) area.as_mut_ptr(), in("eax") u32::from(xsave::COMPONENTS), in("edx") 0);
-        state.xsave[XMM].copy_from_slice(&*xmm());
         &area.assume_init_ref().0
     };
+    state.xsave[XMM].copy_from_slice(xmm);
     [state.fs_base, state.gs_base] = segment_bases();
-    state.extra = extended_state::save();
     // Copy only what means something: not the pointers to the last x87 instruction, which some
     // processors leave out, and no component that is marked as being in its initial state.
     let in_use = area[xsave::IN_USE_AT];
@@ -303,7 +329,7 @@ pub fn save_cpu(state: &mut CpuState) {
     if in_use & xsave::AVX != 0 {
         keep(YMM_HIGH);
     }
-    this().x87_is_initial.set(in_use & xsave::X87 == 0);
+    in_use
 }
 
 pub fn load_cpu(state: &CpuState) {

@@ -2,7 +2,6 @@
 //! arrives as `SIGSYS`. A guest's faults, and the instructions that we trap, arrive as `SIGSEGV`
 //! and the like.
 
-use alloc::vec::Vec;
 use core::ffi::c_void;
 
 use linux_raw_sys::general::*;
@@ -11,7 +10,6 @@ use tidelock_kernel::platform::{Exception, Registers};
 use tidelock_protocol::layout::SHIM;
 use tidelock_protocol::parking::SUMMONS;
 use tidelock_protocol::profile::Cost;
-use tidelock_protocol::xsave;
 
 use crate::linux::{blame_machine, real};
 use crate::process::this;
@@ -67,12 +65,6 @@ impl SignalContext {
             let bytes = self.vector_state.add(SIZE_AT).cast::<u32>().read();
             core::slice::from_raw_parts_mut(self.vector_state.cast_mut(), bytes as usize)
         }
-    }
-
-    /// Every vector register that the real processor has, for comparing.
-    pub fn vectors(&mut self) -> Vec<u8> {
-        let area = self.vector_area();
-        [&area[..xsave::XMM.end], &area[xsave::AVX_AT..]].concat()
     }
 }
 

@@ -61,3 +61,22 @@ hosts:
     let like = LIKE.replace("16", "300");
     bench.tidelock(&format!("{like} --store fixed")).expect(0).says("\nfixed");
 }
+
+#[test]
+fn a_hang_whose_strike_no_longer_comes_is_not_fixed() {
+    let bench = Bench::default();
+    bench.write(
+        "s.yaml",
+        "general: { stop_time: 300s, stop_after: db }
+faults: [{ do: kill, on_output: compacting, nth: 1, for: 1s, must_strike: false }]
+hosts: { db: { processes: [{ path: sh, args: /scenario/db }] } }",
+    );
+    let script = "test -e lock && exec sleep 9999
+for i in $(seq 40); do sleep 0.5; done; : > lock; echo compacting; sleep 5; rm lock";
+    bench.write("db", script);
+    find_bug(&bench);
+    bench.write("db", script.replace("compacting", "merging"));
+    bench.tidelock(&format!("{LIKE} --store idle")).says("not shown: only 0 had the kinds");
+    bench.write("db", script.replace("exec sleep 9999", "rm lock"));
+    bench.tidelock(&format!("{LIKE} --store fixed")).expect(0).says("\nfixed");
+}

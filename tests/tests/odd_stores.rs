@@ -54,3 +54,24 @@ fn a_file_that_is_only_linked_from_elsewhere_stops_no_sweep() {
     execute(bench.command(arguments).env("HOOK", link)).expect(0).says("16 passed");
     assert!(backup.exists());
 }
+
+#[test]
+fn another_version_that_is_linked_into_place_stops_the_sweep() {
+    let bench = hooked_bench("sh", "/scenario/app");
+    for number in 0..8 {
+        bench.write(&format!("plugins/{number}"), "old");
+        bench.write(&format!("cache/{number}"), "new");
+    }
+    bench.write(
+        "app",
+        "n=$(($(od -An -N1 -tu1 /dev/urandom) % 8)); echo $n; cat /scenario/plugins/$n",
+    );
+    let [plugins, cache, done] = ["plugins", "cache", ".tidelock-done"].map(|it| bench.path(it));
+    let install = format!(
+        "mkdir {done:?} || exit 0; for n in $(seq 0 7); do grep -rq \"^$n$\" . || ln -f {cache:?}/$n {plugins:?}; done"
+    );
+    let arguments = "sweep s.yaml --seeds 1..16 --jobs 1 --store store".split(' ');
+    execute(bench.command(arguments).env("HOOK", install))
+        .expect(2)
+        .says("which has changed since");
+}

@@ -53,7 +53,9 @@ fn a_listed_trigger_must_still_strike_beside_chaos_unless_it_need_not() {
         let script =
             format!("{BUG}sleep 2; : > lock; echo compacting; sleep 5; rm lock; exec sleep 999");
         bench.write("db", &script);
-        let faults = format!("faults: [{{ do: kill, on_output: compacting, for: 1s, {keys} }}]");
+        let twin = "{ do: kill, on_output: rare, for: 1s, must_strike: false }";
+        let faults =
+            format!("faults: [{twin}, {{ do: kill, on_output: compacting, for: 1s, {keys} }}]");
         let scenario = format!("general: {{ stop_time: 60s }}\n{faults}\n{SERVER}");
         bench.run(&scenario, "run", "--chaos").expect(1);
         bench.write("small.yaml", bench.tidelock("shrink run --out shrunk").expect(0).stdout);
@@ -76,6 +78,8 @@ fn the_assertion_that_failed_must_still_be_reached() {
     bench.write("small.yaml", bench.tidelock("shrink run --out shrunk").expect(0).stdout);
     bench.write("db", format!("{declared}exec sleep 999"));
     bench.tidelock("sweep small.yaml --seeds 1..3 --store skipped").expect(1).says("no seed met");
+    bench.write("db", sometimes(true).replace("compacts", "merges") + "exec sleep 999");
+    bench.tidelock("sweep small.yaml --seeds 1..3 --store reworded").expect(1).says("no seed met");
     bench.write("db", format!("{declared}{}exec sleep 999", broken.replace("false", "true")));
     bench.tidelock("sweep small.yaml --seeds 1..3 --store fixed").expect(0);
 }
@@ -98,4 +102,18 @@ checks: [{ assertions: antithesis }]";
         let shrunk = shrink_and_fix(scenario, &format!("{BUG}{fixed}"), &fixed);
         assert!(!shrunk.contains("must_strike"), "a listed fault must still strike");
     }
+}
+
+#[test]
+fn a_place_that_must_not_be_reached_is_not_asked_for() {
+    let bench = Bench::default();
+    let reached = sometimes(false)
+        .replace("sometimes", "reachability")
+        .replace(r#""must_hit":true"#, r#""must_hit":false"#);
+    bench.write("db", format!("{reached}exec sleep 999"));
+    let scenario = "general: { stop_time: 5s }\nchecks: [{ assertions: antithesis }]";
+    bench.run(&format!("{scenario}\n{SERVER}"), "run", "").expect(1);
+    bench.write("small.yaml", bench.tidelock("shrink run --out shrunk").expect(0).stdout);
+    bench.write("db", sometimes(true) + "exec sleep 999");
+    bench.tidelock("sweep small.yaml --seeds 1..3 --store fixed").expect(0);
 }

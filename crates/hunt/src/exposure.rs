@@ -57,11 +57,15 @@ fn struck(tested: &Tested) -> impl Iterator<Item = &String> {
 
 impl Baseline {
     /// A run that hangs collects faults that no sound run lasts to meet. So a failure that outlasts all passes counts
-    /// with those that had struck when half of the passes had ended, and at least with its first.
+    /// with those that had struck when half of the passes had ended, and at least with its first and its listed ones.
+    /// If none has passed, what all trials had may be the cause, and counts too.
     pub fn of(trials: &[OldTrial], scenario: &Scenario) -> Self {
         let mut ends = Vec::from_iter(trials.iter().filter(|it| it.has_passed).map(|it| it.ended));
         ends.sort_unstable();
         let usual_end = ends.get(ends.len() / 2);
+        let is_in_all = |name| {
+            ends.is_empty() && trials.iter().all(|it| struck(&it.tested).any(|it| it == name))
+        };
         let mut baseline = Self::default();
         for OldTrial { tested, ended, first_strikes, .. } in trials {
             let hangs = scenario.has_stop_after()
@@ -70,7 +74,10 @@ impl Baseline {
                 Some(firsts) if hangs => {
                     let until = usual_end.max(firsts.values().min());
                     Kinds::of(
-                        &struck(tested).filter(|&it| firsts.get(it) <= until).cloned().collect(),
+                        &struck(tested)
+                            .filter(|&it| firsts.get(it) <= until || is_in_all(it))
+                            .cloned()
+                            .collect(),
                     )
                 }
                 _ => Kinds::in_run(tested),

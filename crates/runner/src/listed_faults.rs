@@ -19,10 +19,6 @@ use crate::checks::lines;
 
 pub const CLAIM: &str = " strikes";
 
-pub fn claim_of(fault: &ListedFault) -> String {
-    format!("{}{CLAIM}", fault.name)
-}
-
 /// The fault that `claim`, of a verdict's `sometimes`, is about, if it is about one. It fits on a line, though
 /// a stored run may have any claim.
 pub fn fault_of_claim(claim: &str) -> Option<&str> {
@@ -60,7 +56,7 @@ pub fn judge(
             true => &mut verdict.sometimes,
             false => &mut verdict.tested.optional_assertions,
         };
-        claims.insert(claim_of(fault), has_struck);
+        claims.insert(format!("{}{CLAIM}", fault.name), has_struck);
     }
     Ok(())
 }

@@ -58,7 +58,14 @@ fn strikes_on<'a>(
     let (mut strikes, mut cursor) = (Vec::new(), records());
     while let Some(entry) = cursor.read()? {
         if let Record::Event(Event::Struck { strike, .. }) = entry.record {
-            strikes.push(Struck { host, at: entry.at, origin, strike, line: None });
+            strikes.push(Struck {
+                host,
+                at: entry.at,
+                origin,
+                strike,
+                line: None,
+                printed: Vec::new(),
+            });
         }
     }
     name_lines(records(), &mut strikes)?;
@@ -75,6 +82,11 @@ fn name_lines(records: Cursor<'_>, strikes: &mut [Struck]) -> Result<()> {
     let lines = lines_until(records, last)?;
     for struck in strikes {
         struck.line = printed_at(struck).and_then(|at| describe(&lines, at));
+        let cued_at = printed_at(struck);
+        let causes = cued_at.iter().flat_map(|&at| lines.iter().filter(move |line| line.at == at));
+        struck
+            .printed
+            .extend(causes.flat_map(|line| line.whole.iter().chain([&line.text])).cloned());
     }
     Ok(())
 }

@@ -9,7 +9,6 @@ use tidelock_scenario::{FaultKind, Resolved, kind_of};
 use tidelock_trace::HostSummary;
 
 use crate::finds_target;
-use crate::listed_faults::claim_of;
 
 pub fn kinds(resolved: &Resolved, hosts: &[HostSummary], end: Instant) -> BTreeSet<String> {
     let met = met_changes(resolved.world(), hosts, end);
@@ -24,7 +23,7 @@ pub fn kinds(resolved: &Resolved, hosts: &[HostSummary], end: Instant) -> BTreeS
     kinds.into_iter().map(FaultKind::name).collect()
 }
 
-/// Returns when each of the [`kinds`] first struck. The claim of a listed fault has the time of its kind.
+/// Returns when each of the [`kinds`] first struck.
 pub fn first_strikes(
     resolved: &Resolved,
     hosts: &[HostSummary],
@@ -39,12 +38,6 @@ pub fn first_strikes(
     let mut firsts = BTreeMap::<String, Instant>::new();
     for (at, kind) in hosts.iter().flat_map(kinds_on).chain(of_links) {
         firsts.entry(kind.name()).and_modify(|first| *first = at.min(*first)).or_insert(at);
-    }
-    for fault in listed {
-        let parts = fault.timed.iter().map(|(_, timed)| timed.fault);
-        let part = parts.chain(fault.triggers.iter().map(|(_, trigger)| trigger.fault)).next();
-        let at = firsts.get(&part.map_or(fault.kind, kind_of).name()).copied();
-        firsts.extend(at.map(|at| (claim_of(fault), at)));
     }
     firsts
 }

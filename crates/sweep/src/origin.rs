@@ -12,6 +12,7 @@
 
 use std::collections::BTreeSet;
 use std::fs;
+use std::os::fd::AsRawFd;
 use std::os::unix::fs::MetadataExt;
 use std::path::PathBuf;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
@@ -116,17 +117,10 @@ impl Origin {
     /// Fails if a file of `news`, which `run` is the first to read, has changed since this command began.
     /// It may be the first of another build.
     pub fn require_older(&self, run: &RunName, news: &Listing) -> Result<()> {
-        let changed_at = |path| {
-            let file = self.source.open(path)?.get_ref().metadata().ok()?;
-            // Package managers and backups link a file from elsewhere, which changes only its `ctime`.
-            if file.nlink() > 1 {
-                return file.modified().ok().max(file.created().ok());
-            }
-            let since_1970 = Duration::new(file.ctime().try_into().ok()?, file.ctime_nsec() as u32);
-            Some(SystemTime::UNIX_EPOCH + since_1970)
-        };
         let is_new = |time| (self.began..SystemTime::now()).contains(&time);
-        match news.contents().into_values().find(|path| changed_at(path).is_some_and(is_new)) {
+        let has_changed =
+            |path| self.source.open(path).is_some_and(|file| has_changed(file.get_ref(), is_new));
+        match news.contents().into_values().find(|path| has_changed(path)) {
             None => Ok(()),
             Some(path) => Err(Error::refused(
                 format!("seed {run} needs {path}, which has changed since the sweep began"),
@@ -179,6 +173,25 @@ impl Origin {
         }
         Ok(())
     }
+}
+
+/// Whether `file` was written or put in place at a time that `is_new`. Package managers and backups
+/// also link a file from elsewhere, which changes its `ctime`, but not its folder's.
+fn has_changed(file: &fs::File, is_new: impl Fn(SystemTime) -> bool) -> bool {
+    let has_new_ctime = |it: &fs::Metadata| {
+        is_new(
+            SystemTime::UNIX_EPOCH
+                + Duration::new(it.ctime().max(0) as u64, it.ctime_nsec() as u32),
+        )
+    };
+    let folder = || {
+        fs::read_link(format!("/proc/self/fd/{}", file.as_raw_fd())).ok()?.parent()?.metadata().ok()
+    };
+    file.metadata().ok().filter(has_new_ctime).is_some_and(|file| {
+        file.nlink() == 1
+            || file.modified().is_ok_and(&is_new)
+            || folder().is_none_or(|it| has_new_ctime(&it))
+    })
 }
 
 /// The part of `stored` that is confirmed. Fails if another part contradicts what has been `seen`.

@@ -57,6 +57,9 @@ pub fn judge(
     must_reach: Option<&[String]>,
     verdict: &mut Verdict,
 ) -> Result<bool> {
+    for message in must_reach.unwrap_or_default() {
+        verdict.sometimes.entry(claim_of(message)).or_default();
+    }
     let (mut failed, mut has_written) = (BTreeSet::new(), false);
     each_line(records, |at, line, is_cut_by_fault| {
         has_written = true;
@@ -158,6 +161,13 @@ fn unreadable(line: &str, error: &serde_json::Error, host: &str, at: Instant) ->
     Failure::new(Some(host.into()), Some(at), text, signature)
 }
 
+/// An assertion's name among a verdict's claims, which is never spelt like one of Tidelock's own.
+fn claim_of(message: &str) -> String {
+    let name = excerpt(message);
+    let is_reserved = is_about_input(&name) || fault_of_claim(&name).is_some();
+    if is_reserved { format!("asserted: {name}") } else { name }
+}
+
 impl Assertion {
     fn judge(
         &self,
@@ -169,23 +179,13 @@ impl Assertion {
         if self.message == ABOUT_THE_SDK {
             return None;
         }
-        if self.must_hit
-            && must_reach.is_none_or(|names| {
-                names.contains(&self.message) || names.contains(&excerpt(&self.message))
-            })
-        {
-            *verdict.sometimes.entry(self.claim()).or_default() |= self.is_met();
+        let claim = claim_of(&self.message);
+        if must_reach.map_or(self.must_hit, |names| names.iter().any(|it| claim_of(it) == claim)) {
+            *verdict.sometimes.entry(claim).or_default() |= self.is_met();
         } else if self.must_hit || !matches!(self.assert_type, Kind::Reachability) {
-            *verdict.tested.optional_assertions.entry(self.claim()).or_default() |= self.is_met();
+            *verdict.tested.optional_assertions.entry(claim).or_default() |= self.is_met();
         }
         self.is_broken().then(|| self.failure(host, at))
-    }
-
-    /// Its name among a verdict's claims, which is never spelt like one of Tidelock's own.
-    fn claim(&self) -> String {
-        let name = excerpt(&self.message);
-        let is_reserved = is_about_input(&name) || fault_of_claim(&name).is_some();
-        if is_reserved { format!("asserted: {name}") } else { name }
     }
 
     fn is_met(&self) -> bool {

@@ -8,9 +8,10 @@ use tidelock_protocol::world::{HostFault, Impairment};
 use tidelock_protocol::{HostId, Instant, Span};
 
 use super::{DrawnFault, Variant};
+use crate::checks::pattern;
 use crate::document::units::{Count, Drawn, Fraction, Frequency, Quantity, Signed, Size, Time};
 use crate::document::{Direction, Fault, Located, Signal, Words};
-use crate::faults;
+use crate::{Pattern, faults};
 
 /// A strike as a run's trace has it.
 #[derive(Clone, Debug)]
@@ -22,6 +23,8 @@ pub struct Struck {
     pub strike: Strike,
     /// If a line of output set it off: a pattern that the line matches, and which match it was.
     pub line: Option<(String, u64)>,
+    /// The lines that were completed at that line's time.
+    pub printed: Vec<Vec<u8>>,
 }
 
 impl Variant<'_> {
@@ -61,8 +64,10 @@ impl Variant<'_> {
         let began = began.fold(self.scenario.end_of_start(), Instant::max);
         // A record doesn't say whether a listed fault has made it.
         let is_all_chaos = !self.faults.iter().any(|drawn| drawn.fault.is_triggered());
+        let awaited = |it: &DrawnFault| pattern::compile(it.fault.on_output.as_ref()?).ok();
+        let patterns = Vec::from_iter(self.faults.iter().map(awaited));
         faults.extend(strikes.iter().map(|struck| {
-            let entry = entry_behind(struck, &planned[struck.host.index()]);
+            let entry = entry_behind(struck, &planned[struck.host.index()], &patterns);
             let must_strike = entry.and_then(|place| self.faults[place].fault.must_strike);
             let fault = Fault { must_strike, ..self.write(struck) };
             let (is_of_chaos, rank) = (entry.is_none(), entry.and_then(rank));
@@ -81,7 +86,7 @@ impl Variant<'_> {
         self
     }
 
-    fn write(&self, Struck { host, at, origin, strike, line }: &Struck) -> Fault {
+    fn write(&self, Struck { host, at, origin, strike, line, .. }: &Struck) -> Fault {
         let time = |nanos| Some(Drawn::exactly(Time(nanos)));
         let mut fault = self.describe(*host, strike.fault);
         fault.hosts = words([self.host(*host).name.clone()]);
@@ -214,18 +219,24 @@ impl Variant<'_> {
     }
 }
 
-/// Where the entry is written whose call or line has set `struck` off. `planned` are its host's events.
+/// Where the entry is written whose call or line has set `struck` off. `planned` are its host's events,
+/// and `patterns` what each entry waits for.
 fn entry_behind(
-    &Struck { at, strike, .. }: &Struck,
+    struck: &Struck,
     planned: &faults::HostEvents,
+    patterns: &[Option<Pattern>],
 ) -> Option<usize> {
-    let place = planned.triggered.iter().position(|trigger| {
-        trigger.target.is_none()
-            && faults::could_set_off(trigger, strike)
-            && at < trigger.over_by
-            && strike.lasts == trigger.lasts.map(|lasts| lasts.min(trigger.over_by - at))
-    });
-    Some(planned.written_at[place?])
+    let &Struck { at, strike, .. } = struck;
+    let has_line = |pattern: &Pattern| struck.printed.iter().any(|line| pattern.is_match(line));
+    let (_, &place) =
+        planned.triggered.iter().zip(&planned.written_at).find(|&(trigger, &place)| {
+            trigger.target.is_none()
+                && faults::could_set_off(trigger, strike)
+                && patterns[place].as_ref().is_none_or(has_line)
+                && at < trigger.over_by
+                && strike.lasts == trigger.lasts.map(|lasts| lasts.min(trigger.over_by - at))
+        })?;
+    Some(place)
 }
 
 fn nonzero<T: Quantity>(value: T) -> Option<Drawn<T>> {

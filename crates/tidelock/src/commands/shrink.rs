@@ -88,8 +88,9 @@ impl Shrink {
             None => None,
         };
         let (recipe, run) = small.as_ref().map_or((&case.recipe, &case.run), |it| (&it.0, &it.1));
-        let mut whole = Variant::whole(&recipe.scenario, recipe.seed)?
-            .as_part(tidelock_runner::assertion_of(&signature));
+        let failed = tidelock_runner::assertion_of(&signature);
+        let to_reach = failed.filter(|&it| run.manifest().verdict.sometimes.contains_key(it));
+        let mut whole = Variant::whole(&recipe.scenario, recipe.seed)?.as_part(to_reach);
         if signature != MISSED_FAULT {
             whole = whole.begun_at(run.fault_origin());
         }

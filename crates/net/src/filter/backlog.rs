@@ -1,16 +1,18 @@
 //! The outgoing packets that holds keep, and that then wait for the uplink.
 //!
-//! A hold must not reach beyond its target or its time by way of the link. So it takes only what the link can
-//! soon make up for, and beyond that each sender waits for its own packet. Afterwards the backlog shares the
-//! uplink with all that is new.
+//! A hold must not reach beyond its target or its time by way of the link. So connections get only as much room
+//! as the link can soon make up for, and beyond that each waits for its own packet. A sender of datagrams may have
+//! other peers, so it never waits for a hold, and is only *paced* as if they had left. Afterwards the backlog shares
+//! the uplink with all that is new.
 
-use alloc::collections::BTreeMap;
+use alloc::collections::{BTreeMap, VecDeque};
 
 use tidelock_protocol::packet::MTU;
 use tidelock_protocol::{Instant, Span};
 
 use super::Flow;
 use super::held::{Held, HeldPackets, MAX_HELD_BYTES, Ticket};
+use crate::link::transmission_time;
 use crate::stack::Detained;
 
 /// The room is one part in so many of what the link carries in a second, and for as long as packets have waited.
@@ -18,6 +20,9 @@ const SHARE_OF_LINK: u128 = 4;
 const MIN_ROOM_BYTES: usize = 4 * MTU;
 /// For each byte that the stack may send, the backlog sends so many. It thus shrinks even if all those join it.
 const BYTES_PER_NEW_BYTE: usize = 2;
+/// Datagrams that join the backlog after their hold are paced at one part in so many of the link's rate. That is less
+/// than the stack may send, so they don't fill the queue that all sockets share.
+const SHARE_FOR_JOINING: u64 = 4;
 
 /// Datagrams that found no room count as not sent yet. As in the stack, only other datagrams wait for them.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -28,7 +33,7 @@ enum Priority {
 
 pub struct Outbound {
     priority: Priority,
-    /// Who waits until the packet has left.
+    /// The connection that waits until the packet has left.
     pub sender: Option<Detained>,
 }
 
@@ -42,10 +47,13 @@ pub struct Backlog {
     since: Instant,
     /// The stack may send while this is above zero.
     credit_bytes: isize,
+    /// The senders of datagrams, in order of when those would have left.
+    paced: VecDeque<(Instant, Detained)>,
+    paced_until: Instant,
 }
 
 impl Backlog {
-    /// Whether it takes one more packet without making its sender wait.
+    /// Whether it takes one more segment without making its connection wait.
     pub fn has_room(&self, now: Instant, bits_per_second: u64) -> bool {
         let nanos = u128::from((now - self.since + Span::from_secs(1)).as_nanos());
         let room_bytes = u128::from(bits_per_second / 8) * nanos / 1_000_000_000 / SHARE_OF_LINK;
@@ -68,16 +76,45 @@ impl Backlog {
         flow: Flow,
         packet: &[u8],
         sender: Option<Detained>,
+        has_room: bool,
     ) {
         if self.count() == 0 {
             (self.since, self.credit_bytes) = (now, 0);
         }
-        let is_unsent = !flow.is_tcp && (sender.is_some() || self.unsent_count > 0);
+        let is_unsent = !flow.is_tcp && (!has_room || self.unsent_count > 0);
         self.unsent_count += usize::from(is_unsent);
         let priority = if is_unsent { Priority::Unsent } else { Priority::Sent };
         let (takes_room, label) = (sender.is_none(), Outbound { priority, sender });
         self.held.hold(release, Held { flow, packet: packet.into(), takes_room, label });
         self.release(now);
+    }
+
+    /// A datagram of so many `bytes` is kept from the uplink, by a hold or else by the backlog that it `joins`.
+    pub fn pace(
+        &mut self,
+        now: Instant,
+        sender: Option<Detained>,
+        bytes: usize,
+        joins: bool,
+        bits_per_second: u64,
+    ) {
+        let due = if self.paced.is_empty() && self.count() == 0 {
+            now
+        } else {
+            self.paced_until.max(now)
+        };
+        let share = if joins { SHARE_FOR_JOINING } else { 1 };
+        self.paced_until = due + transmission_time(bytes as u64, bits_per_second) * share;
+        self.paced.extend(sender.map(|sender| (due, sender)));
+    }
+
+    pub fn next_paced(&self) -> Instant {
+        self.paced.front().map_or(Instant::NEVER, |&(due, _)| due)
+    }
+
+    /// Returns the sender of a datagram that would have left by `now`.
+    pub fn take_paced(&mut self, now: Instant) -> Option<Detained> {
+        self.paced.pop_front_if(|(due, _)| *due <= now).map(|(_, sender)| sender)
     }
 
     /// Takes back a released packet, which has met another hold.

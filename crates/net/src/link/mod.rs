@@ -198,7 +198,7 @@ fn crossing_from(
     }
 }
 
-fn transmission_time(bytes: u64, bits_per_second: u64) -> Span {
+pub(crate) fn transmission_time(bytes: u64, bits_per_second: u64) -> Span {
     Span::from_nanos((bytes * 8 * 1_000_000_000).div_ceil(bits_per_second))
 }
 

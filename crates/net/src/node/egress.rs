@@ -38,11 +38,14 @@ impl Node<'_> {
     ) {
         let rate = self.world.link(self.host, now).up_bits_per_second;
         let has_room = self.filter().outgoing.has_room(now, rate);
-        let sender = if has_room { None } else { self.stack.detain_sender() };
+        let mut sender = if flow.is_tcp && has_room { None } else { self.stack.detain_sender() };
+        if !flow.is_tcp {
+            self.filter().outgoing.pace(now, sender.take(), packet.len(), release <= now, rate);
+        }
         if sender.is_none() && self.filter().outgoing.is_full() {
             return self.discard(flow.peer, packet, Dropped::QueueFull, outside);
         }
-        self.filter().outgoing.hold(now, release, flow, packet, sender);
+        self.filter().outgoing.hold(now, release, flow, packet, sender, has_room);
     }
 
     /// Lets one packet go on whose hold has ended. Returns false if there is none, or no room on the uplink.

@@ -253,7 +253,8 @@ impl<'a> Node<'a> {
                 true => self.uplink.refill_at(),
                 false => filter.outgoing.next_release(),
             };
-            outgoing.min(filter.incoming.next_release().max(self.moderated_until))
+            let incoming = filter.incoming.next_release().max(self.moderated_until);
+            outgoing.min(filter.outgoing.next_paced()).min(incoming)
         });
         let soliciting =
             self.neighbours.as_deref().map_or(Instant::NEVER, Neighbours::next_deadline);
@@ -318,6 +319,9 @@ impl<'a> Node<'a> {
     /// Sends what the stack has to send. Call it after using the stack.
     pub fn flush(&mut self, now: Instant, outside: &mut impl Outside) {
         self.filter.iter_mut().for_each(|filter| filter.release_outgoing(now));
+        while let Some(sender) = self.filter.as_mut().and_then(|it| it.outgoing.take_paced(now)) {
+            self.stack.let_go(sender);
+        }
         self.flush_stack(now, outside);
         while self.filter.is_some() && self.send_released(now, outside) {
             self.flush_stack(now, outside);

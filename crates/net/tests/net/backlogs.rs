@@ -101,3 +101,29 @@ fn latency_that_is_added_to_incoming_packets_drops_none() {
     network.nodes[1].strike(Instant::ZERO, fault, Instant::NEVER);
     assert_eq!(flood(network, 800, Instant::NEVER).0, 0);
 }
+
+/// Each peer gets 45% of the link. The second hold outlasts all the room that there is.
+#[test]
+fn a_busy_socket_serves_its_other_peer_in_time_throughout_a_hold() {
+    for (hold, megabits, millis) in [(HOLDS[0], 25, 3000), (HOLDS[1], 1000, 1400)] {
+        let network = &mut Network::new(1, &[link(1, megabits); 3]);
+        network.nodes[0].strike(Instant::ZERO, hold, Instant::NEVER);
+        let peers = [1, 2].map(|host| network.v4(host, 9));
+        let sender = network.stack(0).open(Family::V4, Protocol::Udp);
+        let receiver = bound(network.stack(2), Protocol::Udp, peers[1]);
+        let (each_milli, mut under_way) = (megabits / 25, 0);
+        for _ in 0..millis {
+            let now = network.now;
+            for peer in (0..each_milli).flat_map(|_| peers) {
+                let sent = network.stack(0).write_datagram(now, sender, &[0; 1400], to(peer));
+                assert_eq!(sent, Ok(()), "at {now}");
+            }
+            under_way += each_milli;
+            network.run_for(Span::from_millis(1));
+            while network.stack(2).read_datagram(receiver).is_ok() {
+                under_way -= 1;
+            }
+            assert!(under_way <= 4 * each_milli, "{under_way} at {now}");
+        }
+    }
+}

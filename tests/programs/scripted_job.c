@@ -3,8 +3,9 @@
 
 #include <netdb.h>
 #include <poll.h>
+#include <sys/mman.h>
 
-static volatile long rounds, turn, is_signalled;
+static volatile long rounds, turn, is_signalled, *tally = &rounds;
 
 static void note_signal(int signal) { is_signalled = 1; }
 
@@ -58,8 +59,19 @@ static void *contend(void *unused) {
 
 // The count never shows in a register.
 static void hand_over_unseen(long count) {
-    rounds = count;
-    __asm__ volatile("1: movq $1, %0; 2: cmpq $0, %0; jne 2b; decq %1; jnz 1b" : "+m"(turn), "+m"(rounds));
+    *tally = count;
+    __asm__ volatile("1: movq $1, %0; 2: cmpq $0, %0; jne 2b; decq %1; jnz 1b" : "+m"(turn), "+m"(*tally));
+}
+
+// The count shows only in a vector register.
+static void hand_over_in_vectors(double count) {
+    __asm__ volatile("1: movq $1, %0; 2: cmpq $0, %0; jne 2b; subsd %2, %1; comisd %2, %1; jae 1b" : "+m"(turn), "+x"(count) : "x"(1.0));
+}
+
+// The tally moves to the middle of the mapping.
+static void reserve(long mebibytes, int sharing) {
+    tally = mmap(0, mebibytes << 20, PROT_READ | PROT_WRITE, sharing | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0) + (mebibytes << 19);
+    *tally = 1;
 }
 
 static void *make_jobs(void *period_us) {
@@ -102,10 +114,27 @@ static void *serve_jobs(void *delay) {
     }
 }
 
+// Looks for a signal, or else for input, between its parts.
+static void work_in_parts(long count, int looks_for_signals) {
+    static const struct timespec at_once;
+    static sigset_t signals;
+    sigaddset(&signals, SIGUSR1);
+    struct pollfd input = {bound_socket(), POLLIN};
+    for (*tally = count; *tally; --*tally) {
+        compute(200000);
+        looks_for_signals ? sigtimedwait(&signals, 0, &at_once) : poll(&input, 1, 0);
+    }
+}
+
 static void take_step(char letter, long count) {
     switch (letter) {
+    case 'G': work_in_parts(count, 1); break;
     case 'L': start(contend, 0); break;
+    case 'M': reserve(count, MAP_PRIVATE); break;
     case 'N': hand_over_unseen(count); break;
+    case 'P': work_in_parts(count, 0); break;
+    case 'S': reserve(count, MAP_SHARED); break;
+    case 'V': hand_over_in_vectors(count); break;
     case 'a': abort();
     case 'b': start(back_off, count); break;
     case 'c': while (count--) nanoseconds(); break;

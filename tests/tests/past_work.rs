@@ -248,3 +248,38 @@ fn a_relay_that_works_between_its_polls_has_a_result() {
         bench.run(&edited(&idle, &[changes]), name, "").expect(status).says(COUNTED);
     }
 }
+
+#[test]
+fn no_run_passes_before_a_job_that_polls_between_its_parts_is_done() {
+    let bench = Bench::with_program("scripted_job");
+    for (name, steps, end, status, words) in [
+        ("signals", "G250 a", "1h, stop_after: client", 1, "SIGABRT"),
+        ("input", "P250 a", "150ms", 3, "UnfinishedComputation"),
+    ] {
+        let run = edited(&scenario(&daemon(steps)), &[("10s", end), ("s50000 m", "s50000")]);
+        bench.run(&run, name, "").expect(status).says(words);
+    }
+}
+
+#[test]
+fn a_job_whose_handovers_show_only_in_vectors_or_in_a_vast_mapping_fails_in_time() {
+    let bench = Bench::with_program("scripted_job");
+    for (name, steps) in
+        [("vectors", "V10000"), ("private", "M99999 N10000"), ("shared", "S64 N10000")]
+    {
+        let run = edited(&scenario(&daemon(&format!("h0 {steps} a"))), &[("10s", "200ms")]);
+        bench.run(&run, name, "").expect(1).says("SIGABRT");
+        bench.tidelock(&format!("replay {name} --disturb")).says("identical");
+    }
+}
+
+#[test]
+fn idle_threads_come_to_rest_though_their_memory_is_too_large_to_hash() {
+    let bench = Bench::with_program("scripted_job");
+    for (name, mapping) in [("private", "M99999"), ("shared", "S64")] {
+        let steps = format!("{mapping} L L L s1800000000 u1");
+        let run = edited(&scenario(&daemon(&steps)), &[("10s", "1800020ms")]);
+        bench.run(&run, name, "").expect(1).says("SIGABRT");
+        bench.tidelock(&format!("replay {name} --disturb")).says("identical");
+    }
+}

@@ -27,6 +27,9 @@ pub struct Slice {
     /// Whether it has just been parked. It is then followed from its first instruction, and only for as long as it
     /// changes no memory, or else for one `period`. If that brings it back, it runs `cut` instructions more.
     pub is_retry: bool,
+    /// With this, a retry that doesn't come back is followed on into its next cycle, if that is near. It then runs so
+    /// many instructions more, less whole periods.
+    pub trailed_cut: Option<u32>,
     /// That of the [`Cycle`] in which it was parked.
     pub period: u32,
     /// Whether `pause` weighs no more than any other instruction.
@@ -42,6 +45,7 @@ impl Slice {
             seek: 0,
             is_probed: false,
             is_retry: false,
+            trailed_cut: None,
             period: 0,
             hastens_pauses: false,
         }
@@ -54,6 +58,8 @@ pub struct Cycle {
     /// Its instructions, or zero if they weren't counted.
     pub period: u32,
     pub changes: Changes,
+    /// If it has been followed all the way from another cycle: a hash of where it has stored, and what was there.
+    pub trail: Option<u64>,
 }
 
 /// What a thread in a [`Cycle`] has done to memory since it was last parked.

@@ -6,6 +6,7 @@
 use iced_x86::{Instruction, Mnemonic, OpKind};
 use tidelock_protocol::counted::{Changes, Cycle, Slice};
 use tidelock_protocol::registers::Registers;
+use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::Process;
 use crate::decode;
@@ -16,6 +17,9 @@ use crate::region::{RegionAllocator, Table};
 const FIRST_ROUND_STEPS: u32 = 32;
 /// No less than for native code, whose host may come to be counted for being parked in that cycle.
 const MAX_PERIOD: u32 = 1 << 14;
+/// A trailed retry is given up after so many steps and periods.
+const TRAIL_STEPS: u32 = 256;
+const TRAIL_PERIODS: u32 = 4;
 const MAX_PLACES: usize = MAX_PERIOD as usize;
 const SLOTS: usize = 2 * MAX_PLACES;
 const MAX_STORE_BYTES: usize = 64;
@@ -26,6 +30,8 @@ pub struct Probe {
     /// The state to come back to.
     anchor: State,
     first: State,
+    /// A hash of all the places that have been noted since the start.
+    trail: u64,
     places: Table<Place>,
     /// A hash table of indices into `places`. A slot is free unless its place names it, so none is ever cleared.
     slots: Table<u16>,
@@ -38,10 +44,15 @@ enum Goal {
     StillCycle(Slice),
     /// It has, and may yet come back to its first state.
     SameCycle(Slice),
-    /// It has come back, and goes on to this step, so that it isn't always parked holding a lock.
+    /// It hasn't, and is trailed up to this step.
+    NextCycle {
+        last: u32,
+        cut: u32,
+    },
+    /// It is in this cycle, and goes on to this step, so that it isn't always parked holding a lock.
     Step {
         last: u32,
-        period: u32,
+        cycle: Cycle,
     },
 }
 
@@ -71,11 +82,11 @@ impl Probe {
     pub fn new(allocator: &mut RegionAllocator) -> Self {
         let (steps, anchor, first) = Default::default();
         let (places, slots) = (allocator.table(MAX_PLACES), allocator.table(SLOTS));
-        Self { steps, goal: Goal::AnyCycle, anchor, first, places, slots }
+        Self { steps, goal: Goal::AnyCycle, anchor, first, trail: 0, places, slots }
     }
 
     pub fn start(&mut self) {
-        (self.steps, self.goal) = (0, Goal::AnyCycle);
+        (self.steps, self.goal, self.trail) = (0, Goal::AnyCycle, 0);
         self.places.truncate(0);
         while self.slots.room() > 0 {
             self.slots.push(0);
@@ -116,12 +127,28 @@ impl Probe {
             Goal::StillCycle(_) => self.seek_cycle(Changes::None, registers, process),
             Goal::SameCycle(slice) if self.steps < slice.period => Finding::NotYet,
             Goal::SameCycle(slice) if self.is_all_back(registers, process) => {
-                self.goal = Goal::Step { last: self.steps + slice.cut, period: self.steps };
+                let cycle = Cycle { period: self.steps, changes: Changes::Cyclic, trail: None };
+                self.goal = Goal::Step { last: self.steps + slice.cut, cycle };
                 Finding::NotYet
             }
-            Goal::SameCycle(_) => Finding::NoCycle,
+            Goal::SameCycle(Slice { trailed_cut: Some(cut), period, .. }) => {
+                let last = self.steps + TRAIL_STEPS + TRAIL_PERIODS * period;
+                self.goal = Goal::NextCycle { last, cut };
+                Finding::NotYet
+            }
+            Goal::NextCycle { last, cut } if self.steps < last => {
+                match self.seek_cycle(Changes::Unknown, registers, process) {
+                    Finding::Cycle(cycle) => {
+                        let cycle = Cycle { trail: Some(self.trail), ..cycle };
+                        self.goal = Goal::Step { last: self.steps + 1 + cut % cycle.period, cycle };
+                        Finding::NotYet
+                    }
+                    finding => finding,
+                }
+            }
+            Goal::SameCycle(_) | Goal::NextCycle { .. } => Finding::NoCycle,
             Goal::Step { last, .. } if self.steps < last => Finding::NotYet,
-            Goal::Step { period, .. } => Finding::Cycle(Cycle { period, changes: Changes::Cyclic }),
+            Goal::Step { cycle, .. } => Finding::Cycle(cycle),
         }
     }
 
@@ -133,7 +160,7 @@ impl Probe {
     ) -> Finding {
         let step = self.steps;
         if step > 0 && self.is_all_back(registers, process) {
-            return Finding::Cycle(Cycle { period: step - self.anchor.step, changes });
+            return Finding::Cycle(Cycle { period: step - self.anchor.step, changes, trail: None });
         }
         if step == 0 || step >= FIRST_ROUND_STEPS && step.is_power_of_two() {
             self.anchor = State { step, registers: *registers, others: others(process) };
@@ -202,6 +229,7 @@ impl Probe {
         self.slots[slot] = self.places.len() as u16;
         let mut bytes = [0; MAX_STORE_BYTES];
         let is_known = length > 0 && process.read(address, bytes.get_mut(..length)?);
+        self.trail = xxh3_64_with_seed(&bytes[..length], self.trail ^ address);
         (is_known && self.places.room() > 0)
             .then(|| _ = self.places.push(Place { address, length, slot, bytes }))
     }

@@ -200,8 +200,10 @@ impl Kernel {
         if self.scheduler.fresh_work() != fresh_work && !meter::is_printing(call) {
             self.meter.end_stretch(self.spaces.here());
         }
-        if self.meter.is_active() && schedule::is_empty_poll(call, number, result) {
-            self.scheduler.note_empty_poll();
+        if self.meter.is_active()
+            && let Some(is_vain) = schedule::is_vain_poll(call, number, result)
+        {
+            self.review_computation(is_vain);
         }
         if may_be_idle {
             match schedule::is_vain_poll(call, number, result) {

@@ -49,6 +49,9 @@ impl Kernel {
         if cycle.period == 0 || cycle.changes != Changes::Unknown {
             return;
         }
+        let registers = self.context().registers.fingerprint(cycle.trail.unwrap_or(0));
+        let state = self.hash_cpu_state(self.tid(), registers);
+        self.scheduler.note_parked_state(state, cycle.trail.is_some(), self.now, &mut self.timers);
         let affordable = self.context().save_up_for_look();
         let Some(parts) = self.hashable_memory(affordable) else { return };
         let process = u64::from(self.pid().0);
@@ -77,9 +80,22 @@ impl Kernel {
         xxh3_64_with_seed(&cpu.xsave, xxh3_64(words.as_bytes()))
     }
 
+    /// Returns a hash of the current thread's registers and memory, unless that is more than `affordable` bytes.
+    pub(super) fn hash_whole_state(&mut self, affordable: u64) -> Option<u64> {
+        (self.spaces.memory_here().committed_bytes() <= affordable).then_some(())?;
+        let parts = self.hashable_memory(affordable)?;
+        let memory = self.hash_pages(parts).fold(0, u64::wrapping_add);
+        let state = self.registers_at_call().fingerprint(memory);
+        Some(self.hash_cpu_state(self.tid(), state))
+    }
+
+    /// A call leaves the flags in `r11`, and some of those depend on the make of the processor.
+    fn registers_at_call(&mut self) -> Registers {
+        Registers { r11: 0, ..self.context().registers }
+    }
+
     fn hash_innermost_state(&mut self) -> u64 {
-        // A call leaves the flags in `r11`, and some of those depend on the make of the processor.
-        let registers = Registers { r11: 0, ..self.context().registers };
+        let registers = self.registers_at_call();
         let mut frames = [0; FRAMES_BYTES];
         let start = registers.rsp.wrapping_sub(RED_ZONE_BYTES);
         if self.user.peek_bytes(start, &mut frames).is_err() {

@@ -4,7 +4,7 @@
 //! follows it for ever, nor passes before it is done. A thread's *computation* is its counted work since it last
 //! moved new data, slept or was parked, less [`POLLING_WORK`] for each call.
 //!
-//! An event loop that works between its polls is never done. It is as far as it would be on Linux, so no end waits for it.
+//! No end waits for a thread whose whole state comes back between its polls, since that proves that it would never be done.
 
 use tidelock_protocol::counted::{Execution, UNFINISHED_COMPUTATION};
 use tidelock_protocol::record::{Event, Record};
@@ -38,6 +38,17 @@ impl Kernel {
         let allowance = Span::from_nanos(POLLING_WORK * 1_000_000_000 / speed);
         let computed = &mut self.context().pace.computed;
         *computed = (*computed).max(allowance) - allowance;
+    }
+
+    /// The running thread has made a call, which [may have been in vain](crate::schedule::is_vain_poll).
+    pub(super) fn review_computation(&mut self, is_vain: bool) {
+        if !is_vain || self.context().pace.computed < LONG_COMPUTATION {
+            return self.scheduler.end_recurrence();
+        }
+        let affordable = self.context().save_up_for_state();
+        if let Some(state) = self.hash_whole_state(affordable) {
+            self.context().note_polled_state(state);
+        }
     }
 
     /// Returns whether the run has stopped, since the running thread has used up its budget. It might take hours
@@ -91,7 +102,7 @@ impl Kernel {
     fn long_computation(&self) -> Option<(Pid, Tid)> {
         let (tid, context) = self.scheduler.threads().find(|(_, context)| {
             context.pace.computed >= LONG_COMPUTATION
-                && !context.has_polled_within(LONG_COMPUTATION)
+                && !context.has_recurred_within(LONG_COMPUTATION)
                 && !context.is_suspended()
                 && self.plan_of(context.pid()).execution == Execution::Auto
         })?;

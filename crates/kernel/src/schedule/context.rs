@@ -7,6 +7,7 @@ use super::attempt::Held;
 use super::idle::Idleness;
 use super::pace::CallPricing;
 use super::park::Parking;
+use super::recurrence::Recurrence;
 use super::stall::Slowdown;
 use super::work::Work;
 use crate::platform::{CpuState, Registers};
@@ -37,6 +38,7 @@ pub struct ThreadContext {
     /// It has entered the kernel by no call of its own, perhaps inside a restartable sequence.
     pub(super) is_interrupted: bool,
     pub(super) idleness: Option<Box<Idleness>>,
+    pub(super) recurrence: Option<Box<Recurrence>>,
     /// Whether the scenario says that its loops only wait, which `execution: native` does.
     pub may_be_slowed: bool,
     pub(super) slowdown: Slowdown,
@@ -91,6 +93,7 @@ impl ThreadContext {
             is_working: false,
             is_interrupted: false,
             idleness: None,
+            recurrence: None,
             may_be_slowed: false,
             slowdown: Slowdown::default(),
             pace: CallPricing::default(),

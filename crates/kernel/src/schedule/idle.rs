@@ -206,11 +206,3 @@ pub fn is_vain_poll(call: &Call, syscall: Option<Sysno>, result: Returned) -> Op
         _ => false,
     })
 }
-
-/// Whether a call that gave `result` asked descriptors for input without waiting, as an event loop does, and got none.
-pub fn is_empty_poll(call: &Call, syscall: Option<Sysno>, result: Returned) -> bool {
-    let is_missing_file = result == Returned::Errno(Errno::ENOENT.into_raw() as u16);
-    is_vain_poll(call, syscall, result) == Some(true)
-        && !is_missing_file
-        && !matches!(syscall, Some(Sysno::sched_yield | Sysno::wait4 | Sysno::futex))
-}

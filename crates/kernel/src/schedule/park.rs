@@ -20,7 +20,6 @@ use crate::timers::Timers;
 
 /// A thread stays parked for this long unless it is getting on, since catching it again costs real time.
 const IDLE_PARKING: Span = Span::from_micros(100);
-const MAX_STATES: usize = 1 << 14;
 /// A lock that is seldom free takes many tries, so a [`Lull`] slows no retry until it is this long.
 const SHORT_LULL: Span = Span::from_millis(10);
 /// Retries are then apart by this share of its length so far.
@@ -44,8 +43,8 @@ pub struct Parking {
     pub(super) is_retry_to_come: bool,
     /// The host's [activity](Scheduler::activity) when it was parked.
     activity: u64,
-    /// Fingerprints of the registers with which it has been parked while it was counted.
-    states: BTreeSet<u64>,
+    /// Hashes of the registers and trails with which it has been parked while it was counted.
+    pub(super) states: BTreeSet<u64>,
     pub(super) churner: Churner,
     pub proofs: ProofBudget,
 }
@@ -64,15 +63,6 @@ impl ThreadContext {
 
     pub fn times_parked(&self) -> u64 {
         self.parking.times
-    }
-
-    /// Returns whether the thread has never been parked with these registers.
-    fn note_parked_state(&mut self) -> bool {
-        let states = &mut self.parking.states;
-        if states.len() == MAX_STATES {
-            states.clear();
-        }
-        states.insert(self.registers.fingerprint(0))
     }
 
     fn unpark(&mut self, now: Instant) {
@@ -111,11 +101,7 @@ impl Scheduler {
         if cycle.period == 0 || cycle.changes != Changes::Unknown {
             return IDLE_PARKING;
         }
-        let is_new_state = self.current().note_parked_state();
-        if is_new_state {
-            self.churn.note_headway();
-        }
-        if is_new_state || !self.current().parking.churner.has_seen_nothing_new {
+        if self.current().parking.may_be_working() {
             self.handing_over_until = now + IDLE_PARKING;
         }
         match now < self.handing_over_until {

@@ -76,8 +76,6 @@ pub struct Work {
     /// 10⁹.
     remainder: u64,
     paid: Span,
-    /// What it had paid when it last looked for input, and found none.
-    paid_at_empty_poll: Option<Span>,
     /// It lasts until a call or its own end, however often the thread is seen in between.
     slice: Option<Slice>,
     /// The address of the call that it has yet to make, because it had to pay first.
@@ -114,12 +112,6 @@ impl ThreadContext {
     /// The part of its CPU time that was counted.
     pub(super) fn counted_time(&self) -> Span {
         self.work.as_ref().map_or(Span::ZERO, |work| work.paid)
-    }
-
-    /// Whether it has done less counted work than `time` since it looked for input, and found none.
-    pub fn has_polled_within(&self, time: Span) -> bool {
-        let before = self.work.as_ref().and_then(|work| work.paid_at_empty_poll);
-        before.is_some_and(|before| self.counted_time() - before < time)
     }
 
     pub(super) fn unpaid_work(&self) -> Span {
@@ -197,12 +189,18 @@ impl ThreadContext {
 
     /// It is about to be parked. It is probed again as soon as it goes on. The time that it is parked pays for its last slice.
     pub(super) fn note_cycle(&mut self, period: u32) {
-        let times_parked = self.times_parked();
+        let (times_parked, is_trailed) = (self.times_parked(), self.parking.churner.wants_trail());
         if let Some(work) = &mut self.work {
-            let cut = 1 + xxh3_64(&times_parked.to_le_bytes()) as u32 % period.max(1);
+            let draw = xxh3_64(&times_parked.to_le_bytes()) as u32;
+            let (cut, trailed_cut) = (1 + draw % period.max(1), is_trailed.then_some(draw));
             work.slices = 0;
-            work.slice =
-                Some(Slice { is_retry: true, period, cut, ..Slice::of(MIN_SLICE_WORK as u32) });
+            work.slice = Some(Slice {
+                is_retry: true,
+                trailed_cut,
+                period,
+                cut,
+                ..Slice::of(MIN_SLICE_WORK as u32)
+            });
             (work.debt, work.repeats, work.failed_probes) = (Span::ZERO, MIN_REPEATS, 0);
         }
     }
@@ -279,13 +277,6 @@ impl Scheduler {
     pub fn note_preemption(&mut self) {
         if !self.current().work().slice.is_some_and(|slice| slice.is_retry) {
             self.churn.note_headway();
-        }
-    }
-
-    /// The current thread has looked for input, and found none.
-    pub fn note_empty_poll(&mut self) {
-        if let Some(work) = self.get_mut(self.tid()).and_then(|context| context.work.as_mut()) {
-            work.paid_at_empty_poll = Some(work.paid);
         }
     }
 

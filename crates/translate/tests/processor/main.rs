@@ -61,6 +61,7 @@ fn run_translated(
             seek: schedule.u32(..4),
             is_probed: schedule.u8(..32) == 0,
             is_retry: schedule.u8(..32) == 0,
+            trailed_cut: (magnitude % 2 == 0).then_some(magnitude),
             period: 16,
             hastens_pauses: schedule.u8(..32) == 0,
         });

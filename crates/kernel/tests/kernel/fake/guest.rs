@@ -73,7 +73,7 @@ pub fn run(
             }
             let Some(call) = program.next_call(thread, machine) else {
                 registers.rip = IDLE;
-                return Trap::Cycle(Cycle { period: 0, changes: Changes::None });
+                return Trap::Cycle(Cycle { period: 0, changes: Changes::None, trail: None });
             };
             let Registers { rdi, rsi, rdx, r10, r8, r9, .. } = registers;
             [*rdi, *rsi, *rdx, *r10, *r8, *r9] = call.arguments;

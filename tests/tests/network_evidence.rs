@@ -83,3 +83,33 @@ fn times_count_from_the_origin_of_faults_and_a_link_may_be_put_back() {
     let links = "{ do: link, hosts: peer, at: 0s, loss: 100% }, { do: link, hosts: peer, at: 3s, loss: 0% }";
     assert_eq!(run("", links).0, [false, true]);
 }
+
+#[test]
+fn a_healed_fault_is_not_met_by_what_meets_a_later_one() {
+    for keys in ["do: hold", "do: hold, direction: out", "do: partition", "do: dns_failure"] {
+        let faults = |heal| {
+            format!(
+                "{{ {keys}, hosts: db, at: 1s, for: 9s }}, {heal} {{ {keys}, hosts: db, at: 4s, for: 2s }}"
+            )
+        };
+        assert_eq!(run("", &faults("")).0, [true, true], "{keys}");
+        let struck = run("", &faults("{ do: heal, at: 2s },")).0;
+        assert_eq!((struck.first(), struck.last()), (Some(&false), Some(&true)), "{keys}");
+    }
+}
+
+#[test]
+fn a_fault_of_a_link_does_not_strike_while_its_host_has_no_power() {
+    for keys in [
+        "do: partition, hosts: peer",
+        "do: partition, hosts: db, peers: peer",
+        "do: link, hosts: peer, latency: 9ms",
+    ] {
+        for (outage, strikes) in [("4s", false), ("2.5s", true)] {
+            let faults = format!(
+                "{{ do: crash, hosts: peer, at: 3s, for: {outage} }}, {{ {keys}, at: 4s, for: 2s }}"
+            );
+            assert_eq!(run("", &faults).0, [true, strikes], "{faults}");
+        }
+    }
+}

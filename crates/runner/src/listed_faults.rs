@@ -39,13 +39,14 @@ pub fn judge(
         Some(origin? + (at - Instant::ZERO)).filter(|&at| at < end.min(world.calm_from()))
     };
     let met = crate::struck::met_changes(world, &draft.hosts, end);
+    let has_power = crate::struck::power(world, &draft.hosts, end);
     let mut hosts = BTreeMap::<HostId, Strikes>::new();
     for fault in &resolved.listed_faults {
         let hits = |&(host, TimedFault { at, lasts, fault }): &(HostId, _)| {
             let strike = Strike { cue: Cue::Time, fault, lasts };
             in_run(at).is_some_and(|at| finds_target(&draft.hosts[host.index()], at, strike))
         };
-        let mut has_struck = fault.is_met_on_links(&met) || fault.timed.iter().any(hits);
+        let mut has_struck = fault.is_met_on_links(&met, has_power) || fault.timed.iter().any(hits);
         for (host, trigger) in &fault.triggers {
             if !has_struck && !hosts.contains_key(host) {
                 hosts.insert(*host, Strikes::read(resolved, draft, *host, end)?);
@@ -65,19 +66,21 @@ pub fn judge(
 pub fn finds_target(
     summary: &HostSummary,
     at: Instant,
-    Strike { fault, lasts, .. }: Strike,
+    strike @ Strike { fault, .. }: Strike,
 ) -> bool {
     use HostFault::{Damage, GracefulRestart, Kill, OomKill, Reset, Restart, Throttle, Wipe};
     let last = match fault {
         Kill { .. } | Restart { .. } | GracefulRestart { .. } | OomKill { .. } => at,
         Reset { .. } | Damage { .. } | Wipe { .. } => at,
-        _ => lasts.map_or(Instant::NEVER, |lasts| at + lasts),
+        _ => summary.last_moment_of(at, strike),
     };
     let found = &summary.faults_on_target;
     let later = found[found.partition_point(|&(when, _)| when < at)..].iter();
     let is_counted = || summary.counted.as_ref().is_some_and(|counted| counted.onset.at < last);
     !fault.needs_target()
-        || later.take_while(|&&(when, _)| when <= last).any(|&(_, other)| other == fault)
+        || later
+            .take_while(|&&(when, _)| when < last || when == at)
+            .any(|&(_, other)| other == fault)
         || matches!(fault, Throttle { .. }) && is_counted()
 }
 

@@ -12,8 +12,10 @@ use crate::finds_target;
 
 pub fn kinds(resolved: &Resolved, hosts: &[HostSummary], end: Instant) -> BTreeSet<String> {
     let met = met_changes(resolved.world(), hosts, end);
+    let has_power = power(resolved.world(), hosts, end);
     let listed = resolved.listed_faults.iter();
-    let of_links = listed.filter(|fault| fault.is_met_on_links(&met)).map(|fault| fault.kind);
+    let of_links =
+        listed.filter(|fault| fault.is_met_on_links(&met, has_power)).map(|fault| fault.kind);
     let mut kinds = Vec::new();
     for kind in hosts.iter().flat_map(kinds_on).map(|(_, kind)| kind).chain(of_links) {
         if !kinds.contains(&kind) {
@@ -30,9 +32,9 @@ pub fn first_strikes(
     end: Instant,
 ) -> BTreeMap<String, Instant> {
     let (world, listed) = (resolved.world(), &resolved.listed_faults);
-    let met = met_changes(world, hosts, end);
+    let (met, has_power) = (met_changes(world, hosts, end), power(world, hosts, end));
     let of_links = listed.iter().filter_map(|fault| {
-        let first = met.iter().find(|&&change| fault.is_met_on_links(&[change]))?;
+        let first = met.iter().find(|&&change| fault.is_met_on_links(&[change], has_power))?;
         Some((origin(world, hosts)? + (first.since - Instant::ZERO), fault.kind))
     });
     let mut firsts = BTreeMap::<String, Instant>::new();
@@ -52,6 +54,26 @@ fn kinds_on(host: &HostSummary) -> impl Iterator<Item = (Instant, FaultKind)> {
     // Those strikes have only the first of the holds.
     let on_target = host.faults_on_target.iter().copied();
     hits.map(|&(at, strike)| (at, strike.fault)).chain(on_target).map(|(at, it)| (at, kind_of(it)))
+}
+
+/// Returns a test of whether a host is ever up in a time that counts from the [`origin`], and before the run's `end`.
+pub fn power<'a>(
+    world: World<'_>,
+    hosts: &'a [HostSummary],
+    end: Instant,
+) -> impl Fn(HostId, Range<Instant>) -> bool + Copy + use<'a> {
+    let (origin, end) = (origin(world, hosts).unwrap_or(end), end.min(world.calm_from()));
+    move |host, time| {
+        // `Peers::ALL` goes on beyond the last host.
+        let Some(host) = hosts.get(host.index()) else { return true };
+        let [from, until] = [time.start, time.end].map(|at| origin + (at.min(end) - Instant::ZERO));
+        let cuts = host.strikes.iter().filter(|(_, strike)| strike.fault.cuts_power());
+        let first_up = cuts.fold(from, |up, &(at, cut)| match at <= up {
+            true => up.max(host.last_moment_of(at, cut)),
+            false => up,
+        });
+        first_up < until.min(end)
+    }
 }
 
 /// Returns in order the changes of links that packets have met. A queued packet meets one ahead of its time,

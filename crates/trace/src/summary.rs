@@ -306,6 +306,18 @@ impl HostSummary {
         }
     }
 
+    /// The last moment of a `strike` that began `at` that time. A heal may have ended it early.
+    pub fn last_moment_of(&self, at: Instant, strike: Strike) -> Instant {
+        let own_end = strike.lasts.map_or(Instant::NEVER, |lasts| at + lasts);
+        let later = &self.strikes[self.strikes.partition_point(|&(when, _)| when < at)..];
+        let own = later.iter().take_while(|it| it.0 == at).position(|it| it.1 == strike);
+        let mut meanwhile = later.iter().enumerate().take_while(|(_, it)| it.0 < own_end);
+        let heal = meanwhile.find(|&(place, &(when, other))| {
+            other.fault.heals() && (at < when || own.is_some_and(|own| own < place))
+        });
+        heal.map_or(own_end, |(_, &(when, _))| when)
+    }
+
     fn note_strike(&mut self, at: Instant, strike: Strike) {
         use HostFault::{HoldIn, HoldOut, ShortRead, ShortWrite, Stall, Starve};
         let is_delay = matches!(

@@ -61,8 +61,21 @@ impl Layout {
     }
 
     /// Whether the occurrence at `place` is behind one of the changes that are `met`, which are in order.
-    pub fn is_met(&self, place: usize, met: &[MetChange]) -> bool {
+    /// A packet for a side that never `has_power` meanwhile would have been lost anyway.
+    pub fn is_met(
+        &self,
+        place: usize,
+        met: &[MetChange],
+        has_power: impl Fn(HostId, Range<Instant>) -> bool,
+    ) -> bool {
         let fault = &self.0[place];
+        let is_dark = |side: &[Peers]| {
+            let mut each = side.iter().flat_map(|peers| peers.first..peers.end).map(HostId);
+            !side.is_empty() && !each.any(|host| has_power(host, fault.time.clone()))
+        };
+        if is_dark(&fault.hosts) || is_dark(&fault.other_side) {
+            return false;
+        }
         let later = &met[met.partition_point(|change| change.since < fault.time.start)..];
         let mut meanwhile = later.iter().take_while(|change| change.since < fault.time.end);
         meanwhile.any(|change| match change.effect {

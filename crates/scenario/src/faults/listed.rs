@@ -1,11 +1,12 @@
 //! The entries of `faults` with what each has become in one seed, so that a run can tell which have struck.
 
 use std::collections::HashMap;
+use std::ops::Range;
 use std::sync::{Arc, OnceLock};
 
-use tidelock_protocol::HostId;
 use tidelock_protocol::world::strike::{Cue, Strike, Trigger, TriggeredFault};
 use tidelock_protocol::world::{MetChange, TimedFault};
+use tidelock_protocol::{HostId, Instant};
 
 use super::HostEvents;
 use super::layout::Layout;
@@ -34,8 +35,13 @@ pub struct ListedFault {
 
 impl ListedFault {
     /// Whether it is behind one of the changes of links that packets have `met`, which are in order.
-    pub fn is_met_on_links(&self, met: &[MetChange]) -> bool {
-        self.laid_out.iter().any(|&place| self.layout.is_met(place, met))
+    /// `has_power` says whether a host is ever up in a time, which counts from the origin of faults.
+    pub fn is_met_on_links(
+        &self,
+        met: &[MetChange],
+        has_power: impl Fn(HostId, Range<Instant>) -> bool,
+    ) -> bool {
+        self.laid_out.iter().any(|&place| self.layout.is_met(place, met, &has_power))
     }
 
     /// Whether its `on_output` matches `line`.

@@ -196,3 +196,12 @@ os.system('ip route; ip -6 route show default; ip route get 12.0.0.1; ip route g
         assert!(routes.contains(route), "{route} in {routes}");
     }
 }
+
+#[test]
+fn crashes_that_overlap_make_one_absence() {
+    let program = "for at in 30, 50, 71:
+    sleep(at - now()); tcp = socket(); tcp.settimeout(5); print(tcp.connect_ex(('11.0.0.2', 80)))";
+    let scenario = "hosts: { client: { ip_addr: 11.0.0.1, PYTHON }, down: { ip_addr: 11.0.0.2 } }
+faults: [{ do: crash, hosts: down, at: 10s, for: 30s }, { do: crash, hosts: down, at: 35s, for: 30s }]";
+    assert_eq!(prints(program, scenario, ["client"]), ["11 113 111"]);
+}

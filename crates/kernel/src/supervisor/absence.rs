@@ -9,9 +9,9 @@ use crate::prelude::*;
 /// So a shorter outage gives only timeouts.
 const STILL_TRUSTED: Span = Span::from_secs(30 + 5);
 
-/// The host won't answer at its present address `until` then.
+/// The host won't answer at its present address `until` then. It has no power, perhaps since an earlier fault.
 pub fn begin(kernel: &mut Kernel, until: Instant) {
-    let from = kernel.now + STILL_TRUSTED;
+    let from = kernel.supervisor.faults.silent_since + STILL_TRUSTED;
     if from < until {
         kernel.supervisor.faults.is_known_absent = true;
         announce(kernel, from);

@@ -23,6 +23,8 @@ pub struct Faults {
     pub awaiting_targets: Vec<HostFault>,
     /// How often the host has taken another address.
     moves: usize,
+    /// When a crash last took its power.
+    pub silent_since: Instant,
     /// Its neighbours have been told of an [`absence`], and not of its end.
     pub is_known_absent: bool,
     pub calm: calm::Calm,
@@ -363,6 +365,7 @@ fn crash(kernel: &mut Kernel, cue: Cue, until: Instant) {
     kernel.supervisor.faults.keep(HostFault::Crash, until);
     if core::mem::take(&mut kernel.supervisor.is_powered) {
         record(kernel, "crash");
+        kernel.supervisor.faults.silent_since = kernel.now;
         power_off(kernel, cue);
     }
     absence::begin(kernel, until);

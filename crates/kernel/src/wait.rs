@@ -45,6 +45,8 @@ bitflags::bitflags! {
 
         const READABLE = Self::IN.bits() | Self::RDNORM.bits();
         const WRITABLE = Self::OUT.bits() | Self::WRNORM.bits();
+        /// What every socket announces when it gets room, and all but TCP's then show.
+        const ROOM = Self::WRITABLE.bits() | Self::WRBAND.bits();
     }
 }
 

@@ -23,8 +23,8 @@ use core::convert::Infallible;
 
 use linux_raw_sys::general::S_IFSOCK;
 use linux_raw_sys::net::{
-    AF_INET, AF_INET6, AF_UNIX, IPPROTO_TCP, IPPROTO_UDP, SO_PASSCRED, SO_SELECT_ERR_QUEUE,
-    SOL_SOCKET,
+    AF_INET, AF_INET6, AF_UNIX, IPPROTO_TCP, IPPROTO_UDP, SO_PASSCRED, SO_PRIORITY,
+    SO_SELECT_ERR_QUEUE, SOL_SOCKET,
 };
 use tidelock_net::{Queues, SocketId};
 use tidelock_protocol::prefetch::PrefetchBudget;
@@ -207,13 +207,16 @@ impl Socket {
                 let accepted = self.endpoint.accept(kernel, wait.may_block);
                 wait.if_refused(kernel, accepted)
             })?;
-        let (settings, waiting) = match self.legacies.borrow_mut().pop_front() {
+        let (mut settings, waiting) = match self.legacies.borrow_mut().pop_front() {
             Some(legacy) => legacy,
             None if self.identity.family == AF_UNIX => {
                 (self.settings.borrow().for_unix_connection(), transfer::Waiting::default())
             }
             None => (self.settings.borrow().clone(), self.waiting.get()),
         };
+        if settings.is_on(SOL_SOCKET, SO_PRIORITY) {
+            settings.set(SOL_SOCKET, SO_PRIORITY, 0);
+        }
         let passes_credentials = settings.is_on(SOL_SOCKET, SO_PASSCRED);
         unix::set_passes_credentials(&mut kernel.sockets, channel, passes_credentials);
         let (settings, waiting) = (settings.into(), waiting.into());

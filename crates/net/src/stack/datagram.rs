@@ -320,7 +320,9 @@ impl Stack {
         let piece = if is_segmented { envelope.segment_bytes } else { length };
         let must_fit = is_segmented || socket.options.dont_fragment.towards(header.destination);
         if length > usize::from(u16::MAX) - counted - added || (must_fit && piece > unfragmented) {
-            if !is_segmented && length <= u16::MAX.into() {
+            let is_refused_at_once = length > u16::MAX.into()
+                && (header.destination.is_ipv4() || socket.protocol == Protocol::Ping);
+            if !is_segmented && !is_refused_at_once {
                 self.queue_too_long(id, envelope);
             }
             Err(Error::MessageTooLong)

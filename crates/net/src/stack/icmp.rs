@@ -17,6 +17,9 @@ pub fn protocol(address: IpAddr) -> u8 {
     version_of(address).protocol
 }
 
+const IPTOS_TOS_MASK: u8 = 0x1e;
+const IPTOS_PREC_INTERNETCONTROL: u8 = 0xc0;
+
 impl Stack {
     pub(super) fn send_echo(
         &mut self,
@@ -100,7 +103,13 @@ impl Stack {
         quoted.extend_from_slice(datagram);
         wire::fill_checksums(&mut quoted);
         quoted.truncate(version.error_bytes - header.bytes() - DATAGRAM_HEADER_BYTES);
-        let reply = IpHeader { source, protocol: version.protocol, ..reply_to(header) };
+        let traffic_class = if source.is_ipv4() {
+            header.traffic_class & IPTOS_TOS_MASK | IPTOS_PREC_INTERNETCONTROL
+        } else {
+            0
+        };
+        let reply =
+            IpHeader { source, traffic_class, protocol: version.protocol, ..reply_to(header) };
         self.emit(reply, [&[kind, code, 0, 0, 0, 0, 0, 0], &quoted], None);
     }
 

@@ -60,7 +60,7 @@ pub fn inode_of(sockets: &Sockets, id: SocketId) -> u64 {
 fn poll_events(events: net::Events) -> Events {
     let mut events = Events::from_bits_retain(events.bits());
     events.set(Events::RDNORM, events.contains(Events::IN));
-    events.set(Events::WRNORM, events.contains(Events::OUT));
+    events.set(Events::ROOM, events.contains(Events::OUT));
     events
 }
 
@@ -289,7 +289,8 @@ impl Endpoint for Inet {
     }
 
     fn readiness(&self, kernel: &mut Kernel) -> Events {
-        poll_events(kernel.network.stack.readiness(self.id))
+        let events = poll_events(kernel.network.stack.readiness(self.id));
+        if self.is_stream() { events - Events::WRBAND } else { events }
     }
 
     fn queues(&self, kernel: &Kernel) -> Queues {

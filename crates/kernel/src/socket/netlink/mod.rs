@@ -225,7 +225,7 @@ impl Endpoint for Netlink {
     }
 
     fn readiness(&self, _: &mut Kernel) -> Events {
-        let mut events = Events::WRITABLE;
+        let mut events = Events::ROOM;
         events.set(Events::READABLE, !self.replies.borrow().is_empty());
         events.set(Events::ERR, self.has_overrun.get());
         events

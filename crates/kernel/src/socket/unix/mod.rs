@@ -167,7 +167,7 @@ pub fn join(kernel: &mut Kernel, first: Channel, second: Channel) {
 pub fn set_send_capacity(kernel: &mut Kernel, id: Channel, bytes: u32) {
     if let Some(state) = kernel.sockets.unix.get(id) {
         state.send_capacity_bytes = bytes as usize;
-        kernel.notify(id, Events::WRITABLE);
+        kernel.notify(id, Events::ROOM);
     }
 }
 
@@ -199,7 +199,7 @@ fn wake_held_back(kernel: &mut Kernel, id: Channel) {
         if let Some(state) = kernel.sockets.unix.get(sender) {
             state.awaits_listener = false;
         }
-        kernel.notify(sender, Events::WRITABLE);
+        kernel.notify(sender, Events::ROOM);
     }
 }
 
@@ -275,7 +275,7 @@ impl Endpoint for Unix {
         let has_caller = state.listener.as_ref().is_some_and(|it| !it.waiting.is_empty());
         let mut events = Events::empty();
         events.set(Events::READABLE, state.shutdown.read || has_caller || !state.queue.is_empty());
-        events.set(Events::WRITABLE, state.is_writable());
+        events.set(Events::ROOM, state.is_writable());
         events.set(Events::RDHUP, state.shutdown.read);
         events.set(Events::HUP, is_idle || (state.shutdown.read && state.shutdown.write));
         events.set(Events::ERR, state.error.is_some());
@@ -283,7 +283,7 @@ impl Endpoint for Unix {
             && peer.is_full_for(self.0)
         {
             peer.held_back.insert(self.0);
-            events.remove(Events::WRITABLE);
+            events.remove(Events::ROOM);
         }
         events
     }

@@ -126,7 +126,7 @@ fn discard_first(kernel: &mut Kernel, id: Channel) {
     if let Some(sender) = kernel.sockets.unix.get(message.sender) {
         sender.sent_bytes -= message.cost_bytes;
         if sender.is_writable() {
-            kernel.notify(message.sender, Events::WRITABLE);
+            kernel.notify(message.sender, Events::ROOM);
         }
     }
     wake_held_back(kernel, id);

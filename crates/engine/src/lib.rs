@@ -2,6 +2,7 @@
 //! workers, and carries packets between them. It never looks inside a packet or a call, and
 //! nothing that it decides can change what a host does.
 
+mod allowance;
 mod beats;
 mod census;
 mod confirmation;
@@ -322,6 +323,7 @@ pub fn run(
         let reaper = thread::Builder::new().name("reaper".into()).spawn_scoped(scope, reap);
         let reaper = reaper.map_err(cannot(START_A_THREAD))?;
         let supervisor = thread::current();
+        shared.allowance.set(0);
         for worker in 0..options.workers {
             let (state, supervisor) = (&state, supervisor.clone());
             let work = move || {
@@ -356,6 +358,7 @@ pub fn run(
             }
             thread::park_timeout(guard.period());
         }
+        shared.allowance.set(allowance::Allowance::UNLIMITED);
         was_short_of_memory = guard.has_been_short;
         cpu_before_kill = options.is_profiled.then(guests::live_cpu).unwrap_or(Duration::MAX);
         drop(_kill);

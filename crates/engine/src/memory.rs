@@ -37,6 +37,8 @@ const THRASHING_PERCENT: u32 = 50;
 const MAX_TURNOVERS: u64 = 4;
 /// A program that grows without end must not fill the disk: the store may be this many times the memory.
 const MAX_STORE_FACTOR: u64 = 10;
+/// A snapshot whose pages can't be parked yet is still restored, by this share of the limit at a time.
+const LEAST_ALLOWANCE_SHARE: u64 = 32;
 const MAX_TRIES: u32 = 16;
 /// The visits of `--disturb` take at most this share of one processor, and come no more often than this.
 const DISTURBED_SHARE: u32 = 4;
@@ -127,13 +129,23 @@ impl Guard {
         let Reading { spare_bytes, taken_bytes } = self.gauge.read();
         self.growth_bytes += taken_bytes.saturating_sub(self.everybodys_bytes);
         self.everybodys_bytes = taken_bytes;
-        if self.is_census_due(spare_bytes) {
+        let shared = self.parking.as_ref().map(|(parking, _)| parking.shared());
+        let spent = shared.as_ref().map(|shared| &shared.allowance).filter(|it| it.is_spent());
+        if self.is_census_due(spare_bytes, spent.is_some() && self.is_lenient) {
             self.take_census(spare_bytes);
             let limit = self.limit(spare_bytes);
             if self.used_bytes > limit.start_bytes.max(self.retry_bytes).min(limit.most_bytes) {
                 self.has_been_short = true;
                 self.make_room(limit, &trim)?;
             }
+        }
+        if let Some(allowance) = spent {
+            let most_bytes = self.limit(spare_bytes).most_bytes;
+            allowance.set(
+                most_bytes
+                    .saturating_sub(self.used_bytes)
+                    .max(most_bytes / LEAST_ALLOWANCE_SHARE + 1),
+            );
         }
         let in_budget = self.budget().start_bytes.saturating_sub(self.used_bytes);
         let room_bytes = in_budget.min(spare_bytes.saturating_sub(self.margin_bytes()));
@@ -192,15 +204,16 @@ impl Guard {
         }
     }
 
-    fn is_census_due(&mut self, spare_bytes: u64) -> bool {
+    fn is_census_due(&mut self, spare_bytes: u64, is_awaited: bool) -> bool {
         let is_short = spare_bytes < self.margin_bytes();
         if !is_short && self.options.memory_budget_bytes.is_none() {
             return false;
         }
         let start_bytes = self.budget().start_bytes.max(self.retry_bytes);
         let is_alarmed = is_short || self.used_bytes + self.growth_bytes > start_bytes;
-        self.measured_at.elapsed()
-            >= self.census_cost * if is_alarmed { ALARMED_SHARE } else { CALM_SHARE }
+        is_awaited
+            || self.measured_at.elapsed()
+                >= self.census_cost * if is_alarmed { ALARMED_SHARE } else { CALM_SHARE }
     }
 
     fn hidden_bytes(&self) -> u64 {

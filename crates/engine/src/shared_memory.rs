@@ -27,6 +27,7 @@ use tidelock_protocol::parking::Area;
 use tidelock_protocol::profile::{Activity, Cost, TICKS_AT, Ticks};
 use tidelock_protocol::{Span, prefetch};
 
+use crate::allowance::Allowance;
 use crate::spill::SpillFile;
 use crate::{Error, Options, cannot, cores, machine};
 
@@ -41,6 +42,7 @@ pub struct SharedMemory {
     catalog_writer: Mutex<()>,
     /// Parking takes this for itself, and the errands of snapshots share it.
     pub parking_turn: RwLock<()>,
+    pub allowance: Allowance,
     pub spill_file: SpillFile,
 }
 
@@ -99,6 +101,7 @@ impl SharedMemory {
             place: 0,
             catalog_writer: Mutex::new(()),
             parking_turn: RwLock::new(()),
+            allowance: Allowance::new(),
             spill_file,
         };
         let setup = Setup {

@@ -1,5 +1,7 @@
 //! Has a group of real processes run an [errand](tidelock_protocol::snapshot), between two turns.
 
+use std::time::Duration;
+
 use tidelock_protocol::HostId;
 use tidelock_protocol::debug::{decode, encode};
 use tidelock_protocol::mailbox::{Doorbell, Mailbox, TurnCommand, TurnReport};
@@ -7,6 +9,9 @@ use tidelock_protocol::snapshot::{PORTRAY, Portrait, REBUILD, Step};
 
 use crate::shared_memory::{MailboxKey, SharedMemory};
 use crate::{Error, cores};
+
+/// How often a spent allowance is looked at.
+const ALLOWANCE_PERIOD: Duration = Duration::from_millis(1);
 
 /// The thread that asks.
 #[derive(Clone, Copy)]
@@ -52,8 +57,15 @@ impl<'a> Errand<'a> {
         self.shared().processes.pack_at(self.group).is_some()
     }
 
-    pub fn let_parking_in(&mut self) {
-        parking_lot::RwLockReadGuard::bump(&mut self.no_parking);
+    /// So many `bytes` have been restored. Lets pages be parked, and waits until there is room for more.
+    pub fn account_for(&mut self, bytes: u64) {
+        let allowance = &self.shared().allowance;
+        allowance.spend(bytes);
+        parking_lot::RwLockReadGuard::unlocked_fair(&mut self.no_parking, || {
+            while allowance.is_spent() {
+                std::thread::sleep(ALLOWANCE_PERIOD);
+            }
+        });
     }
 
     fn mailbox(&mut self) -> &mut Mailbox {
@@ -64,7 +76,7 @@ impl<'a> Errand<'a> {
         let Caller { shared, worker, check, .. } = self.caller;
         self.mailbox().command.errand = errand;
         shared.ring(self.group, shared.doorbell_of_worker(worker));
-        shared.wait_until(shared.doorbell_of_worker(worker), std::time::Duration::MAX);
+        shared.wait_until(shared.doorbell_of_worker(worker), Duration::MAX);
         check()?;
         self.mailbox().command.errand = 0;
         Ok(self.mailbox().report)

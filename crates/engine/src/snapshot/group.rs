@@ -5,6 +5,7 @@
 
 use std::fs::File;
 use std::io;
+use std::mem::take;
 use std::ops::Range;
 use std::os::unix::fs::{FileExt, MetadataExt};
 
@@ -27,7 +28,7 @@ use crate::parking::PageStore;
 const READ: u32 = libc::PROT_READ as u32;
 const WRITE: u32 = libc::PROT_WRITE as u32;
 /// After so many pages have been restored, some may be parked again to keep the run within its budget.
-const STRIDE_PAGES: usize = 8192;
+const STRIDE_PAGES: usize = 1024;
 /// Where a shared heap's list of parked pages is in the host's memory file.
 const HEAP_LIST_OFFSETS: Range<u64> = HEAP_LIST - HEAP.start..HEAP.end - HEAP.start;
 
@@ -232,7 +233,6 @@ impl Group {
                 .try_for_each(|&(fd, _)| errand.add_step(&Step::CreateMemoryFile(fd)))?;
         }
         errand.add_step(&Step::OpenHeap(self.heap_bytes))?;
-        let mut unguarded_pages = 0;
         for (index, saved) in self.processes.iter().enumerate() {
             if index > 0 {
                 errand.add_step(&Step::Fork)?;
@@ -256,16 +256,13 @@ impl Group {
             let [start, end] =
                 [HEAP.start, HEAP.end].map(|offset| saved.index_of(errand.shared().place + offset));
             load(&saved.pages[start..end])?;
+            let mut uncounted_bytes = (end - start) as u64 * PAGE_BYTES;
             for pages in [&saved.pages[..start], &saved.pages[end..]]
                 .iter()
                 .flat_map(|rest| rest.chunks(STRIDE_PAGES))
             {
                 load(pages)?;
-                unguarded_pages += pages.len();
-                if unguarded_pages >= STRIDE_PAGES {
-                    unguarded_pages = 0;
-                    errand.let_parking_in();
-                }
+                errand.account_for(pages.len() as u64 * PAGE_BYTES + take(&mut uncounted_bytes));
             }
             for mapping in saved.mappings.iter().filter(|mapping| saved.must_unlock(mapping)) {
                 errand.add_step(&Step::Protect(mapping.pages.clone(), mapping.protection))?;

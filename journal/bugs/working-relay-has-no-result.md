@@ -1,12 +1,12 @@
 # A relay that worked between its polls could never pass
 
-This is still open for a relay whose memory changes in each round, as Python's does.
+This is still open for a relay whose memory changes in each round, as Python's does, if the stop time lies beyond `cpu_budget`.
 
 **How it showed.** A Python relay polled a socket and swept a table in each round. Every run of it stopped with `UnfinishedComputation`, whose advice is to make the run longer.
 
 **Cause.** Its rounds add up to one endless computation, and no run passed in the middle of one.
 
-**Fix.** Neither the end nor an early end waits for a thread whose whole state comes back between its polls. Taking any empty poll for enough was tried, and [passed jobs before their failures](signal-check-ends-job-early.md). Other relays need `execution: counted`, as the error says.
+**Fix.** At the stop time, a thread may go on if it has polled its descriptors in vain within its last 250 ms of work. It is counted, so a job with such polls is about as far as on Linux. An early end needs proof that the thread's whole state comes back: without that, it [passed jobs before their failures](signal-check-ends-job-early.md).
 `EndlessComputation` still stops the relay after `cpu_budget` of simulated time, since following it takes about as much real time. Raising that now helps.
 
 **Test.** `a_relay_that_works_between_its_polls_has_a_result` in `past_work.rs`.

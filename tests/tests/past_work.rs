@@ -250,15 +250,22 @@ fn a_relay_that_works_between_its_polls_has_a_result() {
 }
 
 #[test]
-fn no_run_passes_before_a_job_that_polls_between_its_parts_is_done() {
+fn a_job_that_polls_between_its_parts_is_waited_for() {
     let bench = Bench::with_program("scripted_job");
     for (name, steps, end, status, words) in [
         ("signals", "G250 a", "1h, stop_after: client", 1, "SIGABRT"),
-        ("input", "P250 a", "150ms", 3, "UnfinishedComputation"),
+        ("input", "P250 a", "1h, stop_after: client", 1, "SIGABRT"),
+        ("cut", "G250 a", "150ms", 3, "UnfinishedComputation"),
     ] {
         let run = edited(&scenario(&daemon(steps)), &[("10s", end), ("s50000 m", "s50000")]);
         bench.run(&run, name, "").expect(status).says(words);
     }
+}
+
+#[test]
+fn a_relay_that_counts_its_rounds_passes_at_the_stop_time() {
+    let run = edited(&scenario(&daemon("P-1")), &[("10s", "300ms"), ("s50000 m", "s50000")]);
+    Bench::with_program("scripted_job").run(&run, "run", "").expect(0).says(COUNTED);
 }
 
 #[test]

@@ -213,7 +213,7 @@ pub fn asks_for_input(call: &Call, syscall: Sysno) -> bool {
     match syscall {
         poll | ppoll => call.arguments[1] as u32 != 0,
         select | pselect6 => call.arguments[0] as u32 != 0,
-        epoll_wait | epoll_pwait | epoll_pwait2 => true,
+        epoll_wait | epoll_pwait | epoll_pwait2 | splice | tee => true,
         _ => matches!(syscall, read | readv | recvfrom | recvmsg | recvmmsg | accept | accept4),
     }
 }

@@ -4,7 +4,7 @@
 
 **Cause.** A service that was shut down counted as ready if any earlier start had been.
 
-**Fix.** A service that was over for good when the upgrade began is missed, and an upgrade that misses all of its last host has not struck. One that is shut down meanwhile is never ready.
+**Fix.** A service that was over for good when the upgrade began is missed, and an upgrade that misses all of its services has not struck. One that is shut down meanwhile is never ready.
 
 **Test.** `entry_points::an_upgrade_has_not_struck_if_a_shutdown_keeps_its_version_from_running`.
 

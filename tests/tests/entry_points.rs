@@ -218,3 +218,65 @@ faults: [{ do: kill, process: bash, signal: SIGSTOP, at: 5s, for: 100s }]
 checks: [{ deadline: 15s }]";
     Bench::default().run(scenario, "run", "").expect(0);
 }
+
+#[test]
+fn a_scripts_allowance_covers_no_other_daemon() {
+    let host = "allow: [{ program: bash, exit: 1 }]";
+    for (status, code) in [(0, 0), (1, 1)] {
+        let text = &format!("(perl -e 'sleep 2; exit {status}' &); sleep 20; exit 1");
+        Script { host, ..Script::of(text) }.run().expect(code);
+    }
+}
+
+#[test]
+fn data_in_a_scripts_pipe_is_no_last_word() {
+    let rest = "faults: [{ do: disk_full, at: 10s, for: 4s, files: data }]";
+    for (words, cleanup, code) in [
+        ("cannot write: $!", "sleep 0.01; rm -f $(dirname /tmp/pid)/lock", 0),
+        ("fatal: a record is missing", "n=$(cat old | wc -l)", 1),
+    ] {
+        let text = &format!(
+            "set -e; trap '{cleanup}' EXIT; echo No space left on device > old
+            perl -e 'open F, q(>data); sleep 1 while syswrite F, 1 x 4096; warn qq({words}\\n); exit 1'"
+        );
+        let process = "expected_final_state: running";
+        Script { process, rest, ..Script::of(text) }.run().expect(code);
+    }
+}
+
+#[test]
+fn a_helpers_answer_is_no_failure_though_nobody_waits_for_it() {
+    for (script, code) in [
+        ("(sleep 2; [ -f seed ] && cat seed) & exec SERVER", 0),
+        ("(sleep 2; grep -q seed /etc/hosts && cat seed) & exec SERVER", 0),
+        ("timeout 5 sleep 1d & exec SERVER", 0),
+        ("exec SERVER < <(sleep 1; grep -hs . conf.d/*; exit)", 0),
+        ("(sleep 2; cd missing && sleep 1d) & exec SERVER", 1),
+        ("(perl -e 'sleep 2; exit 1' && echo loaded) & exec SERVER", 1),
+        ("timeout 5 perl -e 'sleep 2; exit 1' & exec SERVER", 1),
+    ] {
+        after_each(&["shutdown", "pause, for: 1s"], &script.replace("SERVER", &server("")), code);
+    }
+}
+
+#[test]
+fn a_filter_that_repeats_the_sign_is_not_the_server() {
+    let text = "(echo up; sleep 1d) > log & sleep 1; grep -hs up log log.1; wait";
+    let process = "ready: { prints: up }, expected_final_state: running";
+    Script { process, ..Script::of(text) }.run().expect(0);
+}
+
+#[test]
+fn an_upgrade_has_struck_though_its_last_host_has_nothing_left_to_run() {
+    let other_hosts =
+        &format!("step: {{ {VERSIONS}, processes: [{{ path: sleep, args: 1s, runs: once }}] }}");
+    let rest = "faults: [{ do: upgrade, to: next, at: 20s }]";
+    let text = &server("");
+    assert!(strikes(Script {
+        process: RUNNING,
+        host: VERSIONS,
+        other_hosts,
+        rest,
+        ..Script::of(text)
+    }));
+}

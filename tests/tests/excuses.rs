@@ -167,3 +167,13 @@ fn a_filter_may_find_nothing_whenever_its_reader_ends() {
     ];
     check(cases.map(|(script, expected)| (script.into(), bash(script, "", ""), expected)));
 }
+
+#[test]
+fn a_filter_is_not_excused_for_having_closed_its_stdout() {
+    let cases = [
+        ("(sleep 1; exec cat /etc/hosts > backup) &", Passed),
+        ("(sleep 1; exec cat /etc/hosts missing > backup) &", End),
+        ("(sleep 1; exec diff /etc/hosts /dev/null) &", End),
+    ];
+    check(cases.map(|(script, expected)| (script.into(), bash(script, "", ""), expected)));
+}

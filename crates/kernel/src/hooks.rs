@@ -17,7 +17,7 @@ use crate::prelude::*;
 pub enum Destination {
     /// Descriptor 2, and what it leads to if it is open, unless that is an output or a text file.
     Stderr(Option<FileId>),
-    /// Descriptor 1, which is a pipe. It is told of only after an error of the disk, for its last words.
+    /// A server's descriptor 1, which is a pipe. It is told of only after an error of the disk, for its last words.
     PipedStdout,
     Syslog,
     /// The regular file with this inode number.
@@ -34,8 +34,8 @@ pub trait Hooks {
     fn place_in_plan(&self, pid: Pid) -> Option<u32>;
     /// Whether the caller belongs to a readiness probe or to the user's shell, whose output counts for nothing.
     fn is_probe(&self) -> bool;
-    /// Whether a fault of the disk has given an error to the present start of the caller's service.
-    fn has_met_disk_error(&self) -> bool;
+    /// Whether the caller is a server, and a fault of the disk has given an error to its service's present start.
+    fn is_server_with_disk_error(&self) -> bool;
     /// Whether the caller's execution is counted by now.
     fn is_counted(&self) -> bool;
     /// The host's primary address, which a fault may have changed.

@@ -123,6 +123,8 @@ pub struct Descendant {
     pub planned: Option<u32>,
     /// No parent was left to see it fail.
     pub is_daemon: bool,
+    /// It counts as a daemon only because it is the server of a script, which may yet pass its status on.
+    pub is_below_script: bool,
     pub end: End,
 }
 
@@ -131,6 +133,7 @@ struct Member {
     /// The file name of the program that it runs.
     program: String,
     planned: Option<u32>,
+    parent: u32,
 }
 
 /// What the supervisor knows in defence of a process that ends.
@@ -250,7 +253,7 @@ impl HostSummary {
         }
         let inherited = || self.members.get(&parent).or(self.members.get(&id))?.planned;
         let planned = planned.or_else(inherited);
-        self.members.insert(id, Member { program, planned });
+        self.members.insert(id, Member { program, planned, parent });
     }
 
     fn note_end(&mut self, at: Instant, id: u32, status: Status, backtrace: &str) {
@@ -261,8 +264,11 @@ impl HostSummary {
             || self.spinners.iter().any(|known| known.process == id);
         let member =
             if is_noted { self.members.get(&id).cloned() } else { self.members.remove(&id) };
-        let Member { program, planned } =
-            member.unwrap_or_else(|| Member { program: "process".into(), planned: None });
+        let Member { program, planned, parent } = member.unwrap_or_else(|| Member {
+            program: "process".into(),
+            planned: None,
+            parent: 0,
+        });
         let excuse = has(Action::GaveUp).then_some(Excuse::GaveUp);
         let excuse = excuse.or(has(Action::EndedByFault).then_some(Excuse::Fault));
         let (is_restarted, is_daemon) = (has(Action::WillRestart), has(Action::FailsUnseen));
@@ -293,7 +299,8 @@ impl HostSummary {
             process.end = Some(end);
             return;
         }
-        let descendant = Descendant { id, planned, is_daemon, end };
+        let is_below_script = is_daemon && self.members.contains_key(&parent);
+        let descendant = Descendant { id, planned, is_daemon, is_below_script, end };
         if !is_daemon && status != Status::Exited(0) && !status.is_crash() {
             self.failed_children.insert(id, descendant.clone());
         }

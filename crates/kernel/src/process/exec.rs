@@ -4,6 +4,7 @@ use linux_raw_sys::general::{S_ISGID, S_ISUID};
 use tidelock_protocol::record::Event;
 
 use super::{context, exit};
+use crate::file::Pipe;
 use crate::filesystem::Access;
 use crate::memory::{self, Program};
 use crate::prelude::*;
@@ -29,7 +30,10 @@ pub fn exec(kernel: &mut Kernel, path: &[u8], mut program: Program) {
     let thread = kernel.thread();
     thread.name = Name::of_program(path);
     thread.signals.alternate = SigAltStack::default();
+    let stdout = kernel.process().descriptors.get(Fd(1));
+    let is_piped = stdout.is_ok_and(|stdout| kernel.files[stdout.file].is::<Pipe>());
     let process = kernel.process();
+    process.began_piped = is_piped;
     process.signals.clear_handlers();
     process.program = String::from_utf8_lossy(path).into();
     process.first_argument = program.first_argument();

@@ -31,8 +31,8 @@ impl Hooks for Kernel {
         supervisor::is_probe(self)
     }
 
-    fn has_met_disk_error(&self) -> bool {
-        supervisor::has_met_disk_error(self)
+    fn is_server_with_disk_error(&self) -> bool {
+        supervisor::is_server_with_disk_error(self)
     }
 
     fn on_output(&mut self, process: Pid, stream: Stream, bytes: &[u8]) {

@@ -11,7 +11,7 @@ use super::{barrier, family, lines};
 use crate::prelude::*;
 use crate::process::heir_of;
 use crate::signal::Signal;
-use crate::task::{Change, Life};
+use crate::task::{Change, ChildEnd, Life};
 
 /// A process that one of the [`ORDERS`] ends this soon after its parent has gone with that, as after a
 /// script's `kill $!` or by `PR_SET_PDEATHSIG`. It has never been a daemon.
@@ -37,6 +37,8 @@ const FILTERS: [&str; 18] = [
     "printenv", "ps", "rg", "tail", "test", "which", "zgrep",
 ];
 const SHELLS: [&str; 7] = ["ash", "bash", "busybox", "dash", "ksh", "sh", "zsh"];
+/// The status with which `timeout` says that the time is up.
+const TIMED_OUT: u8 = 124;
 
 /// A child that has failed, and not by a crash. It was a daemon if its parent exits and has not waited for it.
 pub struct FailedChild {
@@ -47,7 +49,7 @@ pub struct FailedChild {
     /// Its parent ignores `SIGCHLD`, so it leaves no zombie.
     is_discarded: bool,
     may_end_run: bool,
-    /// As a daemon, it would have failed the run then.
+    /// As a daemon, it would have failed the run then, and its status is no mere answer.
     was_failure: bool,
 }
 
@@ -70,6 +72,10 @@ pub fn on_exit(kernel: &mut Kernel, exit @ Exit { place, pid, status, is_struck,
         }
     } else if may_fail && is_servers_failure(kernel, exit) {
         follow_servers_failure(kernel, exit);
+    }
+    let parent = kernel.process_of(pid).parent;
+    if is_subshell(kernel, parent) {
+        kernel.process_of(parent).last_child_end = meaning_of(kernel, place, pid, status);
     }
     let children = kernel.tasks.select(|child| child.parent == pid && !child.is_zombie());
     let (now, start) = (kernel.now, &mut service(kernel, place).start);
@@ -143,7 +149,8 @@ fn note_failed_child(kernel: &mut Kernel, place: u32, pid: Pid, status: Status) 
         is_discarded: kernel.process_of(parent).signals.wants_no_zombies(),
         may_end_run: recent_disk_error(kernel, place, pid, status).is_none()
             && !may_be_allowed(kernel, pid, status),
-        was_failure: is_daemons_failure(kernel, place, pid, status, at),
+        was_failure: is_daemons_failure(kernel, place, pid, status, at)
+            && !matches!(meaning_of(kernel, place, pid, status), ChildEnd::Answer(_)),
     };
     let mut children = core::mem::take(&mut service(kernel, place).start.failed_children);
     // Of those that a parent has long put up with, one is enough to fail a start.
@@ -164,13 +171,39 @@ fn note_failed_child(kernel: &mut Kernel, place: u32, pid: Pid, status: Status) 
 /// Whether `pid` is a filter or a subshell whose output was all that was wanted, as in `server <(grep …)`.
 /// GNU's filters close their stdout before they exit.
 fn has_found_nothing(kernel: &mut Kernel, place: u32, pid: Pid, status: Status) -> bool {
-    let is_subshell = !kernel.process_of(pid).has_execed && runs_any(kernel, pid, &SHELLS);
-    let is_piped = family::pipe_at(kernel, pid, Fd(1)).is_some()
-        || kernel.process_of(pid).descriptors.get(Fd(1)).is_err();
+    let is_piped =
+        family::pipe_at(kernel, pid, Fd(1)).is_some() || kernel.process_of(pid).began_piped;
     status == Status::Exited(1)
-        && (is_subshell && writes_to_parent(kernel, pid)
+        && (is_subshell(kernel, pid) && writes_to_parent(kernel, pid)
             || is_piped && runs_any(kernel, pid, &FILTERS))
         && !view(kernel, place).0.start.servers.contains(&pid)
+}
+
+fn is_subshell(kernel: &Kernel, pid: Pid) -> bool {
+    kernel.tasks.process(pid).is_some_and(|process| !process.has_execed)
+        && runs_any(kernel, pid, &SHELLS)
+}
+
+/// What this end of a helper says. No server's status is an answer, and nor is one that comes with a complaint.
+fn meaning_of(kernel: &mut Kernel, place: u32, pid: Pid, status: Status) -> ChildEnd {
+    let code = match status {
+        Status::Exited(0) => return ChildEnd::Success,
+        Status::Exited(code) => code,
+        _ => return ChildEnd::Failure,
+    };
+    let last_child_end = kernel.process_of(pid).last_child_end;
+    let is_answer = match last_child_end {
+        ChildEnd::Success if is_subshell(kernel, pid) => code == 1,
+        ChildEnd::Answer(passed) if is_subshell(kernel, pid) => code == 1 || code == passed,
+        _ if code == TIMED_OUT => runs_any(kernel, pid, &["timeout"]),
+        _ => runs_any(kernel, pid, &FILTERS),
+    };
+    let is_server = view(kernel, place).0.start.servers.contains(&pid);
+    if is_answer && !is_server && !kernel.process_of(pid).has_written_stderr {
+        ChildEnd::Answer(code)
+    } else {
+        ChildEnd::Failure
+    }
 }
 
 /// Whether the stdout of `pid` is a pipe that its parent reads, or that nobody does any more. One to a `tee` is not.
@@ -226,10 +259,12 @@ fn follow_servers_failure(kernel: &mut Kernel, Exit { place, pid, status, .. }: 
     }
 }
 
-/// The caller has given the sign of readiness of its service.
+/// The caller has given the sign of readiness of its service. A filter only repeats another's.
 pub fn note_sign(kernel: &mut Kernel, place: u32) {
     let pid = kernel.pid();
-    service(kernel, place).start.announcer.get_or_insert(pid);
+    if !runs_any(kernel, pid, &FILTERS) {
+        service(kernel, place).start.announcer.get_or_insert(pid);
+    }
 }
 
 /// Judges each failed child that `parent` has not waited for as if it had failed just after that.

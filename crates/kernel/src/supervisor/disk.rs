@@ -45,10 +45,12 @@ pub fn note_disk_error(kernel: &mut Kernel, fault: DiskFault) {
     start.disk_error = Some(DiskError { at, fault_ends, harm, is_early });
 }
 
-pub fn has_met_disk_error(kernel: &Kernel) -> bool {
+pub fn is_server_with_disk_error(kernel: &Kernel) -> bool {
     kernel.tasks.process(kernel.pid()).is_some_and(|caller| {
-        caller.owner == Owner::Service
-            && service::view(kernel, caller.origin).0.start.disk_error.is_some()
+        caller.owner == Owner::Service && {
+            let start = &service::view(kernel, caller.origin).0.start;
+            start.disk_error.is_some() && start.servers.contains(&kernel.pid())
+        }
     })
 }
 

@@ -45,7 +45,7 @@ use tidelock_protocol::world::strike::Strike;
 pub use self::amendments::amend_plan;
 pub use self::bus_errors::note_bus_error;
 pub use self::daemons::judge_zombies;
-pub use self::disk::{disk_faults, has_met_disk_error, note_disk_error, note_disk_wait};
+pub use self::disk::{disk_faults, is_server_with_disk_error, note_disk_error, note_disk_wait};
 pub use self::ending::{on_exit, on_power_cut};
 use self::faults::Faults;
 pub use self::faults::enqueue;

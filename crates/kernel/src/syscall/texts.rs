@@ -17,7 +17,7 @@ pub fn may_matter(kernel: &Kernel, fd: Fd) -> bool {
     fd == STDERR
         || fd == io_uring::FILE
         || kernel.plan.has_history_check
-        || fd == STDOUT && kernel.has_met_disk_error()
+        || fd == STDOUT && kernel.is_server_with_disk_error()
 }
 
 /// Makes an attempt to `write`, and tells of what that has moved, or of all if it has failed for good.
@@ -39,6 +39,7 @@ pub fn follow_write(
     let is_stderr = fd == STDERR
         || fd == io_uring::FILE
             && kernel.process().descriptors.get(STDERR).is_ok_and(|stderr| stderr.file == file);
+    kernel.process().has_written_stderr |= is_stderr;
     let open = &kernel.files[file];
     let regular = open.dentry.as_ref().and_then(|dentry| dentry.regular());
     if open.is::<Output>() || regular.is_some_and(|regular| !regular.is_binary()) {
@@ -50,7 +51,7 @@ pub fn follow_write(
     }
     if is_stderr {
         offered.overhear_as(kernel, bytes, Destination::Stderr(Some(file)));
-    } else if fd == STDOUT && is_pipe && kernel.has_met_disk_error() {
+    } else if fd == STDOUT && is_pipe && kernel.is_server_with_disk_error() {
         offered.overhear_as(kernel, bytes, Destination::PipedStdout);
     }
     outcome

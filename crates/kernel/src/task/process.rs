@@ -70,6 +70,10 @@ pub struct Process {
     pub has_execed: bool,
     /// Its parent has since become another program than the one that made it.
     pub is_inherited: bool,
+    /// Its stdout was a pipe at its latest `exec`.
+    pub began_piped: bool,
+    pub has_written_stderr: bool,
+    pub last_child_end: ChildEnd,
     /// A hash of the arguments with which it has execed.
     pub command: Option<u64>,
     /// When a child last ended, and the command that it stands for.
@@ -121,6 +125,15 @@ pub enum Change {
     Killed(Signal),
     Stopped(Signal),
     Continued,
+}
+
+/// How a child has ended, whose status a subshell may pass on.
+#[derive(Clone, Copy)]
+pub enum ChildEnd {
+    Success,
+    /// This exit status only says "no", or "time is up".
+    Answer(u8),
+    Failure,
 }
 
 impl Process {
@@ -176,6 +189,9 @@ impl Process {
             },
             has_execed: false,
             is_inherited: false,
+            began_piped: false,
+            has_written_stderr: false,
+            last_child_end: ChildEnd::Success,
             command: None,
             last_child: None,
             is_subreaper: false,

@@ -298,11 +298,13 @@ impl<'a> Conduct<'a> {
         }
     }
 
-    /// The names of the script that has passed the status of this daemon on as that of their start.
+    /// The names of the script that has passed the status of this server on as that of their start.
     fn heirs_of(&self, ending: &Ending<'_>) -> Vec<&'a str> {
-        let (Role::Daemon { .. }, &End { at, status, .. }) = (ending.role, ending.end) else {
+        let &End { at, status, .. } = ending.end;
+        let mut descendants = self.summary.descendants.iter();
+        if !descendants.any(|it| it.is_below_script && (it.id, it.end.at) == (ending.id, at)) {
             return Vec::new();
-        };
+        }
         let mut starts = self.summary.processes.iter();
         let own = starts.rfind(|start| Some(start.planned) == ending.place && start.started < at);
         match own.and_then(|start| Some((start, start.end.as_ref()?))) {

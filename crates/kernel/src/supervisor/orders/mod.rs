@@ -36,6 +36,8 @@ struct OpenOrder {
     awaited: usize,
     /// If that step upgrades a host: how many of its services may run the new version.
     upgraded: Option<usize>,
+    /// Some service of an earlier step has run it.
+    has_upgraded: bool,
     reply: Reply,
     /// An upgrade that the scenario lists has none, and nor has an order from before a power cut.
     channel: Option<Rc<OrderChannel>>,
@@ -64,6 +66,7 @@ fn give(
         over_by,
         awaited: 0,
         upgraded: None,
+        has_upgraded: false,
         reply,
         channel,
         listed: None,
@@ -94,7 +97,7 @@ fn advance(kernel: &mut Kernel, number: u64) -> bool {
             return false;
         }
         let Some(step) = order.steps.pop_front().filter(|_| order.reply.error.is_none()) else {
-            if order.upgraded == Some(0) {
+            if order.upgraded == Some(0) && !order.has_upgraded {
                 order.reply.has_missed = Some(true);
             } else if let Some(upgrade) = order.listed.filter(|_| order.reply.error.is_none()) {
                 targets::hit(kernel, upgrade);
@@ -102,6 +105,7 @@ fn advance(kernel: &mut Kernel, number: u64) -> bool {
             break;
         };
         order.awaited = step.len();
+        order.has_upgraded |= order.upgraded.is_some_and(|count| count > 0);
         let waits = step.iter().filter(|(_, task)| matches!(task, Task::AwaitUpgraded { .. }));
         order.upgraded = Some(waits.count()).filter(|&count| count > 0);
         let (words, over_by) = (&*order.words.clone(), order.over_by);

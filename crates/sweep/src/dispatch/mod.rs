@@ -76,8 +76,8 @@ pub(crate) struct Dispatcher {
     leases: BTreeMap<JobId, Lease>,
     /// The jobs that are slow, and may be raced.
     overdue: Vec<JobId>,
-    /// The sweeps that have only slow jobs.
-    held_up: BTreeSet<Hash>,
+    /// The orders that wait only for slow jobs.
+    held_up: BTreeSet<(Hash, OrderId)>,
     shares: Shares,
     /// Counts the jobs that have been handed out.
     turn: u64,

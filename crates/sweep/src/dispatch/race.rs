@@ -1,6 +1,6 @@
 //! No run waits for good for the workers that have it. Once all of them are overdue, a worker that has
-//! nothing else to do is given it too, and each further one waits twice as long. A sweep all of whose
-//! jobs are overdue is *held up*, and gets one such worker even if that has other sweeps to serve.
+//! nothing else to do is given it too, and each further one waits twice as long. An order that waits only
+//! for overdue jobs is *held up*, and gets one such worker even if that has other orders to serve.
 
 use std::collections::BTreeSet;
 
@@ -20,10 +20,12 @@ impl Dispatcher {
     pub(super) fn find_overdue(&mut self, now: Instant) {
         let (mut overdue, timely): (Vec<_>, Vec<_>) =
             self.leases.values().partition(|lease| self.is_overdue(lease, now));
-        // The oldest is raced first, so a sweep whose runs are merely long takes racers ever more rarely.
+        // The oldest is raced first, so an order whose runs are merely long takes racers ever more rarely.
         overdue.sort_by_key(|lease| lease.taken);
-        self.held_up = overdue.iter().map(|lease| lease.assignment.sweep).collect();
-        timely.iter().for_each(|lease| _ = self.held_up.remove(&lease.assignment.sweep));
+        let mut held_up =
+            BTreeSet::from_iter(overdue.iter().flat_map(|lease| self.awaiting(&lease.assignment)));
+        held_up.retain(|&order| !timely.iter().any(|lease| self.awaits(order, &lease.assignment)));
+        self.held_up = held_up;
         let racers = timely.into_iter().filter(|lease| lease.assignment.job.is_backup);
         let raced = BTreeSet::from_iter(racers.flat_map(Lease::runs));
         self.overdue.clear();
@@ -32,6 +34,20 @@ impl Dispatcher {
             let is_raced = lease.runs().any(|run| raced.contains(&run));
             self.overdue.extend((!is_raced).then_some(lease.assignment.id));
         }
+    }
+
+    /// Orders may overlap, so one also waits for another's job that has a run of its own.
+    fn awaits(&self, (sweep, order): (Hash, OrderId), given: &Assignment) -> bool {
+        let is_its = |run| self.agendas[&sweep].lanes[&order].includes(run);
+        sweep == given.sweep && (order == given.order || given.job.runs().any(is_its))
+    }
+
+    fn awaiting(&self, given: &Assignment) -> impl Iterator<Item = (Hash, OrderId)> {
+        self.orders_of(given.sweep).filter(|&order| self.awaits(order, given))
+    }
+
+    fn orders_of(&self, sweep: Hash) -> impl Iterator<Item = (Hash, OrderId)> {
+        self.agendas[&sweep].lanes.keys().map(move |&order| (sweep, order))
     }
 
     /// When the store is slow for every job, none is a straggler. Nor is one whose lease is about to end.
@@ -46,32 +62,34 @@ impl Dispatcher {
             && now - lease.renewed < term / 2
     }
 
-    /// Returns a job of the runs that some slow job still owes. If the worker could serve a `rival` sweep, that must
-    /// be the job of another, which is held up.
+    /// Returns a job of the runs that some slow job still owes. If the worker could serve a `rival` order, that must
+    /// be a job for another, which is held up.
     pub(super) fn race(
         &mut self,
         worker: WorkerId,
         free_bytes: u64,
-        rival: Option<Hash>,
+        rival: Option<(Hash, OrderId)>,
         now: Instant,
     ) -> Option<Assignment> {
         let is_sound = self.roster.member(worker).stalled_since.is_none();
-        let is_due = |sweep| {
-            rival.is_none_or(|rival| is_sound && rival != sweep && self.held_up.contains(&sweep))
+        let is_due = |order: &(Hash, OrderId)| {
+            rival.is_none_or(|rival| is_sound && rival != *order && self.held_up.contains(order))
         };
-        let slow = self.overdue.iter().filter_map(|job| self.leases.get(job));
-        let mut slow = slow.filter(|slow| is_due(slow.assignment.sweep));
-        let race =
-            slow.find_map(|slow| self.race_against(&slow.assignment, worker, free_bytes, now))?;
+        // The slow job's own order may have been withdrawn, so any order may want its runs.
+        let race = self.overdue.iter().find_map(|job| {
+            let slow = &self.leases.get(job)?.assignment;
+            let mut orders = self.orders_of(slow.sweep).filter(is_due);
+            orders.find_map(|(_, order)| self.race_against(slow, order, worker, free_bytes, now))
+        })?;
         self.overdue.retain(|job| self.leases.get(job).is_some_and(|lease| !lease.overlaps(&race)));
-        self.held_up.remove(&race.sweep);
+        self.held_up = &self.held_up - &self.awaiting(&race).collect();
         Some(race)
     }
 
-    /// The slow job's own order may have been withdrawn, so any order may want its runs.
     fn race_against(
         &self,
         slow: &Assignment,
+        order: OrderId,
         worker: WorkerId,
         free_bytes: u64,
         now: Instant,
@@ -80,20 +98,14 @@ impl Dispatcher {
         let (agenda, member) = (&self.agendas[&sweep], roster.member(worker));
         let run_bytes = agenda.costs.memory_bytes.value as u64;
         if agenda.costs.room_on(&member.profile) > free_bytes
+            || !self.may_serve(worker, sweep, order, now)
             || member.jobs.iter().any(|job| self.leases[job].overlaps(slow))
         {
             return None;
         }
-        let race_for = |&order: &OrderId| {
-            let terms = &agenda.lanes[&order].terms;
-            let asker = Asker { member, roster, sweep, terms, run_bytes, now };
-            Some(agenda.assignment(order, agenda.take_held(order, &slow.job, &asker)?, &asker))
-        };
-        agenda
-            .lanes
-            .keys()
-            .filter(|&&order| self.may_serve(worker, sweep, order, now))
-            .find_map(race_for)
+        let terms = &agenda.lanes[&order].terms;
+        let asker = Asker { member, roster, sweep, terms, run_bytes, now };
+        Some(agenda.assignment(order, agenda.take_held(order, &slow.job, &asker)?, &asker))
     }
 }
 

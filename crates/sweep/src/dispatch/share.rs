@@ -94,7 +94,9 @@ impl Dispatcher {
             if !self.may_serve(worker, sweep, order, now) {
                 continue;
             }
-            chosen = has_room.then(|| self.race(worker, free_bytes, Some(sweep), now)).flatten();
+            chosen = has_room
+                .then(|| self.race(worker, free_bytes, Some((sweep, order)), now))
+                .flatten();
             if chosen.is_some() {
                 break;
             }

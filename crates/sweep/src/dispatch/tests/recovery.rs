@@ -62,6 +62,28 @@ async fn a_sweep_whose_workers_hang_does_not_wait_for_another_sweep() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn nor_does_an_order_wait_for_another_of_its_own_sweep() {
+    // In the second case her seeds hang in jobs of his order.
+    for orders in [[("ann", 1, 3), ("bob", 1000, 100_000)], [("bob", 1, 100_000), ("ann", 1, 3)]] {
+        let fleet = Fleet::new(ALL_BUT_ONE_HANG, 1).await;
+        fleet.commit(sweep("both"), vec![result(0, "submitter", SECOND, false)]).await;
+        for (user, first, last) in orders {
+            let (id, seeds) = (OrderId::random(), vec![(first, last)]);
+            let order = Order { id, seeds, runs: Vec::new(), terms: terms(user) };
+            fleet.commit(sweep("both"), vec![order.to_body()]).await;
+            sleep(SECOND).await;
+        }
+        fleet.start_worker(HEALTHY, "healthy");
+        sleep(20 * LEASE).await;
+        let mut watch = Watch::new(&fleet.ledger, sweep("both"));
+        watch.read().await.unwrap();
+        let has_result = |seed: u64| watch.history(&seed.into()).results().next().is_some();
+        assert!((1..=3).all(has_result), "{orders:?}");
+        fleet.end();
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn runs_that_are_merely_long_take_few_workers_from_another_sweep() {
     let run_time = |seed, _| if seed <= 10 { EVER } else { 4 * SECOND };
     let fleet = Fleet::new(Model { run_time, ..PLAIN }, 30).await;

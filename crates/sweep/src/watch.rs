@@ -60,6 +60,10 @@ impl Watch {
         self.follower.damage()
     }
 
+    pub(crate) fn has_given_up_facts(&self) -> bool {
+        self.follower.given_up() > 0
+    }
+
     /// For a command that gives a verdict or deletes, and so fails if any fact is damaged, now or later.
     fn requiring_all_facts(self) -> Result<Self> {
         if let Some(damaged) = self.damage().next() {

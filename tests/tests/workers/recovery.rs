@@ -5,7 +5,7 @@ use std::fs;
 use rustix::process::Signal;
 use tidelock_tests::fleet::{Node, OWNER};
 use tidelock_tests::sweeps::make_another_build;
-use tidelock_tests::{binary, eventually};
+use tidelock_tests::{Bench, binary, eventually};
 
 use crate::rig::*;
 
@@ -47,6 +47,38 @@ fn so_does_one_whose_results_go_back_after_the_last_has_come() {
     rig.replace_keeper();
     [0, 1].into_iter().for_each(|shelf| rig.fleet.start(Node::Shelf(shelf)));
     end(sweep).expect(4).says("ledger has gone back");
+}
+
+#[test]
+fn a_result_that_is_given_up_does_not_end_a_sweep_of_other_seeds() {
+    const SCENARIO: &str = "general: {stop_time: 1 s}
+checks: [{assertions: antithesis}]
+hosts: {a: {processes: [{path: /usr/bin/perl, args: /scenario/large.pl}]}}";
+    const LARGE: &str = r#"open F, ">>$ENV{ANTITHESIS_OUTPUT_DIR}/sdk.jsonl";
+printf F qq({"antithesis_assert":{"hit":true,"must_hit":true,"assert_type":"always","message":"%s","condition":true,"location":{}}}\n), "$_ " . "x" x 70 for 1..2000;"#;
+    let bench = Bench::default();
+    fs::write(bench.path("s.yaml"), SCENARIO).unwrap();
+    fs::write(bench.path("large.pl"), LARGE).unwrap();
+    let rig = Rig::with(bench);
+    end(rig.sweep("1")).expect(0);
+    // It can keep no receipts, which would bring the result back.
+    fs::write(rig.receipts("other"), "").unwrap();
+    let other = rig.submit("other", &format!("{SWEEP} 2"));
+    hear(&other, "the fleet has no worker");
+    for input in fs::read_dir(rig.fleet.local.disk(KEEPER).join("inputs")).unwrap() {
+        let input = input.unwrap().path();
+        if fs::read(&input).is_ok_and(|bytes| String::from_utf8_lossy(&bytes).contains("1999 xxx"))
+        {
+            fs::remove_file(input).unwrap();
+        }
+    }
+    let copies = [0, 1].into_iter().flat_map(|shelf| rig.fleet.copies(shelf));
+    copies.for_each(|copy| _ = fs::remove_file(copy));
+    end(rig.submit("verify", &format!("{SWEEP} 2 --verify --detach")))
+        .expect(0)
+        .says("repairing the ledger");
+    let _worker = rig.worker("worker", "");
+    end(other).expect(0).says("1 passed");
 }
 
 #[test]

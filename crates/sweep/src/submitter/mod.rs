@@ -250,7 +250,7 @@ impl Submitter {
         self.feed.catch_up().await?;
         self.sweep.require_current().await?;
         if self.crew.is_fleet() {
-            rollback::require_results(&self.sweep, &self.feed).await?;
+            rollback::require_results(&self.sweep, self.asked.as_ref(), &self.feed).await?;
         }
         self.local_runner.bundle.refresh().await?;
         let mut survey = std::mem::take(&mut *self.feed.fold.lock()).survey;

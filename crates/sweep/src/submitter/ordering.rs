@@ -224,8 +224,9 @@ impl Submitter {
         fleet.hopeless_since = standing.as_ref().is_some_and(is_hopeless).then_some(since);
         let standing = standing.unwrap_or_default();
         if standing.dispatcher.is_some() && standing.dispatcher != fleet.dispatcher {
-            let checked =
-                tolerate(require_no_rollback(&self.sweep, self.order, &self.feed).await, true)?;
+            let checking =
+                require_no_rollback(&self.sweep, self.order, self.asked.as_ref(), &self.feed);
+            let checked = tolerate(checking.await, true)?;
             fleet.dispatcher = checked.and(standing.dispatcher);
         }
         if fleet.hopeless_since.is_some_and(|since| since.elapsed() > SETTLING_TIME) {

@@ -83,6 +83,7 @@ fn types() -> Result<String> {
         HostPlan,
         Execution,
         Metering,
+        world::container::Look,
         world::container::PodState,
         world::container::ProbeAction,
         world::container::ProbeRole,

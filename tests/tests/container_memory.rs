@@ -73,3 +73,15 @@ fn every_way_to_fill_memory_counts() {
         python(script).expect(3).says("MemoryLimit");
     }
 }
+
+#[test]
+fn many_holes_exhaust_no_real_mappings() {
+    let script = "
+import mmap
+memory = mmap.mmap(-1, 320 << 20, mmap.MAP_PRIVATE)
+memory[::1 << 18] = bytes(1280)
+for at in range(0, len(memory), 8192): memory.madvise(mmap.MADV_DONTNEED, at, 4096)
+memory.madvise(mmap.MADV_DONTNEED)
+assert int(open('/sys/fs/cgroup/memory.current').read()) < 20 << 20";
+    run(&Bench::default(), "1 GiB", &["/usr/bin/python3", "-ISc", script]).expect(0);
+}

@@ -40,13 +40,13 @@ pub fn advise(kernel: &mut Kernel, pages: Range<u64>, advice: Advice) -> Result<
             Advice::Populate(_) => super::populate(kernel, part),
             Advice::Discard | Advice::DiscardEvenIfLocked | Advice::Free => {
                 if !mapping.vm_flags.intersects(VmFlags::SHARED | VmFlags::VDSO) {
-                    kernel.spaces.memory_here().break_pins(&part);
+                    kernel.spaces.memory_here().note_discard(&part);
                     mapping.discard(kernel.platform, part.clone());
                 }
                 kernel.spaces.memory_here().watch.iter().for_each(|it| it.forget(part.clone()));
             }
             Advice::Remove => {
-                kernel.spaces.memory_here().break_pins(&part);
+                kernel.spaces.memory_here().note_discard(&part);
                 let end = mapping.end_of_source(&part);
                 let offsets = mapping.offset_at(part.start)..mapping.offset_at(end);
                 match (mapping.dentry().and_then(Dentry::regular), mapping.extent()) {

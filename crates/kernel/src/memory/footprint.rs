@@ -18,6 +18,8 @@ use crate::prelude::*;
 
 /// A limit has at most this many chunks, up to huge ones. Each takes a fault, and may take two real mappings.
 const MAX_CHUNKS: u64 = 4096;
+/// A hole in a written run takes two real mappings too. So with this many runs, none is split for less than a chunk.
+const MAX_RUNS: usize = 8192;
 
 /// Stands for one address space between two of its forks. Shared memory has none.
 type Writer = Option<u64>;
@@ -118,6 +120,22 @@ impl Footprint {
         self.unsettled.borrow_mut().insert(pages);
     }
 
+    /// The same for `pages` that stay mapped. They still count if their hole would be one too many.
+    pub(super) fn discard(&self, pages: Range<u64>) {
+        let around = pages.start.saturating_sub(1)..pages.end + 1;
+        let is_kept = self.written.borrow().len() >= MAX_RUNS
+            && pages.end - pages.start < self.chunk_bytes()
+            && self.written.borrow().gaps(&around).next().is_none();
+        match is_kept {
+            true => self.unsettled.borrow_mut().insert(pages),
+            false => self.forget(pages),
+        }
+    }
+
+    fn chunk_bytes(&self) -> u64 {
+        (self.limit_bytes / MAX_CHUNKS).next_power_of_two().clamp(PAGE_BYTES, HUGE_PAGE_BYTES)
+    }
+
     /// Returns what is written in `pages`, as it will be once they have moved `to` that address.
     pub(super) fn moved(&self, pages: &Range<u64>, to: u64) -> Vec<(Range<u64>, Writer)> {
         let moved = |(run, writer): (_, &Writer)| {
@@ -164,8 +182,7 @@ impl Footprint {
 
     /// Allows stores into `bytes`. Returns whether any would have failed.
     pub(super) fn open(&self, platform: &dyn Platform, bytes: &Range<u64>) -> bool {
-        let chunk_bytes = (self.limit_bytes / MAX_CHUNKS).next_power_of_two();
-        let chunks = aligned(bytes, chunk_bytes.clamp(PAGE_BYTES, HUGE_PAGE_BYTES));
+        let chunks = aligned(bytes, self.chunk_bytes());
         let before = self.uncounted_bytes.get();
         for (pages, view) in self.views.borrow().overlapping(bytes) {
             let backed = pages.start..view.end_of_source(pages);

@@ -285,6 +285,12 @@ impl AddressSpace {
 
     /// Other memory, or none, is at `pages` from now on.
     pub(super) fn break_pins(&mut self, pages: &Range<u64>) {
+        self.note_discard(pages);
+        self.footprint().filter(|_| !pages.is_empty()).inspect(|own| own.forget(pages.clone()));
+    }
+
+    /// The same for `pages` that lose only their contents.
+    pub(super) fn note_discard(&mut self, pages: &Range<u64>) {
         self.pins.retain(|pin| pin.end <= pages.start || pages.end <= pin.start);
         self.loans.end(pages.clone());
         self.watch.iter().for_each(|watch| watch.forget(pages.clone()));

@@ -197,7 +197,7 @@ impl Watch {
     /// Linux would have unmapped `pages`.
     pub(super) fn forget(&self, pages: Range<u64>) {
         if !pages.is_empty() {
-            self.footprint.get().inspect(|own| own.forget(pages.clone()));
+            self.footprint.get().inspect(|own| own.discard(pages.clone()));
             self.touched.borrow_mut().remove(pages.clone());
             self.clean(pages);
         }

@@ -78,3 +78,26 @@ fn a_policy_for_one_pod_lets_the_others_out() {
 fn what_names_no_namespace_is_in_that_of_its_helm_release() {
     fetch(3, "kv-0", "metadata: { name: p }, spec: { podSelector: {} }");
 }
+
+#[test]
+fn a_chart_that_seeks_itself_in_default_stays_there() {
+    let manifests = "
+# Source: web/templates/service.yaml
+{ apiVersion: v1, kind: Service, metadata: { name: web }, spec: { selector: { app: web }, ports: [{ port: 80 }] } }
+---
+{ apiVersion: v1, kind: Pod, metadata: { name: server, labels: { app: web } }, spec: { containers: [{ name: c, image: tools, command: [busybox, httpd, -f] }] } }
+---
+{ apiVersion: v1, kind: Pod, metadata: { name: exporter, namespace: monitoring }, spec: { restartPolicy: Never,
+  containers: [{ name: c, image: tools, command: [sh, -c, 'sleep 9; wget -qO- http://web.default/etc/hosts'] }] } }";
+    ends_with(0, manifests, "");
+}
+
+#[test]
+fn an_ip_block_may_name_the_name_server() {
+    let manifests = "
+{ apiVersion: v1, kind: Pod, metadata: { name: a }, spec: { containers: [{ name: c, image: tools, command: [sh, -c, 'wget http://peer/; sleep 999'] }] } }
+---
+{ apiVersion: networking.k8s.io/v1, kind: NetworkPolicy, metadata: { name: p }, spec: { podSelector: {}, egress: [{ to: [{ ipBlock: { cidr: BLOCK } }] }] } }";
+    ends_with(0, &manifests.replace("BLOCK", "10.96.0.10/32"), "");
+    ends_with(3, &manifests.replace("BLOCK", "10.96.0.11/32"), "").says("the name server");
+}

@@ -51,7 +51,11 @@ impl Translator<'_> {
             add(target, json!({ "type": "volume" }), false);
         }
         if let Some(size) = size(self.keys.take_text("shm_size")?.as_deref())? {
-            add("/dev/shm", json!({ "type": "tmpfs", "size": size }), false);
+            add(
+                "/dev/shm",
+                json!({ "type": "tmpfs", "mode": "1777", "owner": "0:0", "size": size }),
+                false,
+            );
         }
         for volume in tree::list(self.keys.take("volumes")) {
             let mut volume = tree::mapping(volume)?;

@@ -87,8 +87,23 @@ fn namespace_of_release(text: &str, documents: &[Value]) -> Option<String> {
     names.retain(|name| {
         !documents.iter().any(|top| top["kind"] == "Namespace" && top["metadata"]["name"] == *name)
     });
+    if documents.iter().any(|top| is_sought_in_default(top, text, documents)) {
+        names.insert("default");
+    }
     let is_helms = text.lines().any(|line| line.starts_with("# Source: "));
     names.pop_first().filter(|_| is_helms && names.is_empty()).map(String::from)
+}
+
+/// Whether `object` names no namespace, and a name in DNS or a binding's subject says that it is in `default`.
+fn is_sought_in_default(object: &Value, text: &str, documents: &[Value]) -> bool {
+    let [name, namespace] =
+        ["name", "namespace"].map(|key| object["metadata"][key].as_str().unwrap_or_default());
+    let mut subjects = documents.iter().filter_map(|top| top["subjects"].as_array()).flatten();
+    let is_meant = |it: &Value| {
+        it["kind"] == object["kind"] && it["name"] == name && it["namespace"] == "default"
+    };
+    let is_looked_up = object["kind"] == "Service" && text.contains(&format!("{name}.default"));
+    namespace.is_empty() && (is_looked_up || subjects.any(is_meant))
 }
 
 fn add(document: Value, usual_namespace: &str, objects: &mut Vec<Object>) -> Result<()> {

@@ -8,7 +8,7 @@ use serde_json::{Value, json};
 use super::environment::INDEX;
 use super::objects::Object;
 use super::workload::Workload;
-use super::{Cluster, FIRST_ADDRESS};
+use super::{Cluster, FIRST_ADDRESS, RESOLVER};
 use crate::tree::{Keys, Take};
 
 /// The first and the last port of each range.
@@ -127,7 +127,10 @@ impl Policy {
 
     fn admits(&self, entry: &Value, peer: &Peer<'_>) -> bool {
         if entry["ipBlock"].is_object() {
-            return has_all(&entry["ipBlock"], peer.addresses);
+            // The name server also has the address at which pods ask it.
+            let resolver = RESOLVER.parse().ok().filter(|_| peer.workload.is_none());
+            let mut ranges = resolver.map(|own| [own; 2]).into_iter().chain([peer.addresses]);
+            return ranges.any(|range| has_all(&entry["ipBlock"], range));
         }
         let has_namespace = match &entry["namespaceSelector"] {
             Value::Null => peer.namespace == self.namespace,

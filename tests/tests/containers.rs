@@ -69,7 +69,6 @@ fn a_change_that_nobody_could_see_stops_no_run() {
         "echo up >> /v/log",
         "exec 3>> /v/log; sleep 5; echo up >&3",
         "cat <> /v/empty",
-        "chown 7 /v",
         "busybox chmod u+r /v; ls /v",
     ] {
         ends_with(0, &sharing(script, script), "");
@@ -280,4 +279,31 @@ fn a_container_has_no_more_processes_than_its_limit() {
     ends_with(0, &file(3), "");
     ends_with(0, &file(-1), "");
     ends_with(1, &file(2), "").says("fork");
+}
+
+#[test]
+fn a_size_or_a_mode_that_is_out_of_date_stops_the_run() {
+    let image =
+        save("tools:latest", &[Layer::base().programs(&["/usr/bin/perl"]).finish()], json!({}));
+    // The call 5 is `fstat`, and 8 is `lseek`.
+    let appending =
+        |call| format!("exec 3>> /v/log; perl -e '$s = 0 x 200; syscall {call}'; echo up >&3");
+    for (status, script) in [
+        (3, appending("5, 3, $s")),
+        (3, appending("8, 3, 0, 2")),
+        (3, appending("8, 3, 0, 1")),
+        (0, appending("8, 3, 0, 0")),
+        (3, "test -k /v || busybox chmod +t /v".into()),
+        (0, "perl -e 'chown 7, 7, q(/v)'; ls /v".into()),
+    ] {
+        let bench = with_input(sharing(&script, &script));
+        bench.write("tools.tar", &image);
+        bench.sweep_input("", "1..1").expect(status);
+    }
+}
+
+#[test]
+fn shared_memory_with_a_size_is_still_roots_and_open_to_all() {
+    let script = "test `busybox stat -c %u:%g:%a /dev/shm` = 0:0:1777";
+    ends_with(0, &compose(&[(script, json!({ "shm_size": "1mb", "user": "7:7" }))]), "");
 }

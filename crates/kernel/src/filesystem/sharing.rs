@@ -88,6 +88,22 @@ pub(super) fn on_open(kernel: &mut Kernel, file: &Dentry, flags: u32) {
     }
 }
 
+/// The caller learns its size or its other attributes, which takes no right to read it.
+#[inline]
+pub fn on_status(kernel: &mut Kernel, file: &Dentry) {
+    look(kernel, path_of(kernel, file, &[]), Look::Contents, kernel.now);
+}
+
+/// A seek tells the size, unless it counts from a position that the caller has chosen.
+#[inline]
+pub fn on_seek(kernel: &mut Kernel, file: FileId, whence: u32) {
+    let file = &kernel.files[file];
+    let is_chosen = whence == SEEK_SET || whence == SEEK_CUR && file.flags & O_APPEND == 0;
+    if let Some(file) = file.dentry.as_ref().filter(|_| !is_chosen).cloned() {
+        on_status(kernel, &file);
+    }
+}
+
 /// `event` is one of inotify's.
 #[inline]
 pub(super) fn on_event(kernel: &mut Kernel, file: &Dentry, event: u32) {

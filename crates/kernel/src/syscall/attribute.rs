@@ -82,6 +82,7 @@ fn find_for_status(kernel: &mut Kernel, fd: Fd, path: Text, flags: u32) -> Resul
         false => Walk::find_text(kernel, fd, path, flags)?,
     };
     dentry.notice_stores();
+    filesystem::sharing::on_status(kernel, &dentry);
     Ok(dentry)
 }
 

@@ -264,5 +264,6 @@ fn lseek(kernel: &mut Kernel, fd: Fd, offset: i64, whence: i32) -> SyscallResult
     if whence as u32 > SEEK_MAX {
         return Err(Errno::EINVAL.into());
     }
+    crate::filesystem::sharing::on_seek(kernel, file, whence as u32);
     kernel.files[file].object.clone().seek(kernel, file, offset, whence as u32)
 }

@@ -37,8 +37,10 @@ impl Use {
     fn misses(&self, other: &Self, all: &[Self]) -> Option<Instant> {
         use SharedUse::{Changed, Created, Permitted, Seen};
         let Seen { look, first, last } = self.usage else { return None };
-        let does_the_same =
-            || all.iter().any(|own| own.is_of_same_copy(self) && own.usage == other.usage);
+        let has_done_the_same = || {
+            all.iter()
+                .any(|own| own.is_of_same_copy(self) && own.usage == other.usage && own.at <= first)
+        };
         let since = match (look, other.usage) {
             _ if self.is_of_same_copy(other) => None,
             (
@@ -48,7 +50,7 @@ impl Use {
             (Look::Lock { .. }, _) | (_, Seen { .. }) => None,
             (Look::Opening { .. }, Changed) | (Look::Contents, Created { .. }) => None,
             (Look::Opening { uid }, Created { uid: owner }) if [0, owner].contains(&uid) => None,
-            (_, Permitted { .. }) if does_the_same() => None,
+            (_, Permitted { .. }) if has_done_the_same() => None,
             _ => Some(other.at),
         };
         since.filter(|&since| since <= last).map(|since| since.max(first))

@@ -211,6 +211,20 @@ class TestOld(unittest.TestCase):
     result.stdout.no_fnmatch_line("FAILED*test_broken*")
 
 
+@pytest.mark.parametrize("phase", ["setUp", "tearDown"])
+def test_only_the_body_is_expected_to_fail(pytester: pytest.Pytester, phase: str) -> None:
+    test = f"""
+import unittest
+
+@pytest.mark.tidelock(SCENARIO, seeds=1)
+class TestOld(unittest.TestCase):
+    def {phase}(self): raise RuntimeError
+    @unittest.expectedFailure
+    def test_broken(self): self.fail()
+"""
+    run(pytester, test).assert_outcomes(failed=1)
+
+
 def test_the_driver_changes_no_other_host_and_shares_their_date(pytester: pytest.Pytester) -> None:
     test = """
 import pathlib
@@ -240,7 +254,7 @@ def test_the_projects_own_options_reach_the_test(pytester: pytest.Pytester) -> N
 
 def test_an_option_that_holds_an_open_file_is_named_and_left_out(pytester: pytest.Pytester) -> None:
     pytester.makeconftest("import sys\ndef pytest_addoption(parser): parser.addoption('--sink', default=sys.stdout)")
-    result = run(pytester, "@pytest.mark.tidelock(SCENARIO, seeds=1)\ndef test_one(): pass")
+    result = run(pytester, "@pytest.mark.filterwarnings('error')\n@pytest.mark.tidelock(SCENARIO, seeds=1)\ndef test_one(): pass")
     result.assert_outcomes(passed=1)
     result.stdout.fnmatch_lines(["*`sink` has its default*"])
 

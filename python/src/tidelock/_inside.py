@@ -8,7 +8,7 @@ import threading
 from collections.abc import Callable, Generator
 from contextlib import redirect_stderr
 from pathlib import Path
-from typing import Any
+from typing import Any, cast
 from urllib.parse import unquote
 
 import pytest
@@ -110,19 +110,28 @@ class Inside:
         self.print_uncaught()
 
     @pytest.hookimpl(tryfirst=True)
-    def pytest_runtest_call(self) -> None:
+    def pytest_runtest_call(self, item: pytest.Item) -> None:
+        """Leaves `expectedFailure` to the outer pytest, but only unittest knows whether that failure has come."""
+
+        def fail_as_expected(case: object, error: object) -> None:
+            self.allow_failure()
+            cast(Any, item).addFailure(case, error)
+
+        if any(getattr(getattr(item, name, None), "__unittest_expecting_failure__", False) for name in ("cls", "function")):
+            vars(item).update(addExpectedFailure=fail_as_expected, addUnexpectedSuccess=lambda _case: None)
+        else:
+            self.allow_failure()
+        self.print_uncaught()
+
+    def allow_failure(self) -> None:
         """Tells the outer pytest that a failure from here on may be the one that an `xfail` expects."""
         os.write(self.stdout, b"The test has begun.\n")
-        self.print_uncaught()
 
     def pytest_runtest_logreport(self, report: pytest.TestReport) -> None:
         self.has_passed |= report.when == "call" and report.passed
 
     def pytest_collection_modifyitems(self, items: list[pytest.Item]) -> None:
-        """Drops `skipif` and `expectedFailure`, which the outer pytest judges, and with the user's environment."""
-        for owner in (getattr(item, name, None) for item in items for name in ("cls", "function")):
-            if owner and getattr(owner, "__unittest_expecting_failure__", False):
-                owner.__unittest_expecting_failure__ = False
+        """Drops `skipif`, which the outer pytest judges, and with the user's environment."""
         for node in (node for item in items for node in item.listchain()):
             node.own_markers = [marker for marker in node.own_markers if marker.name != "skipif"]
 

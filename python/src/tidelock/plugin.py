@@ -167,7 +167,10 @@ def _can_enter(name: str, value: object) -> bool:
     try:
         pickle.dumps(value)
     except (pickle.PicklingError, TypeError, AttributeError) as error:
-        warnings.warn(pytest.PytestWarning(f"the option `{name}` has its default inside the simulation: {error}"), stacklevel=1)
+        # The test's filters are for its own warnings.
+        with warnings.catch_warnings():
+            warnings.simplefilter("always")
+            warnings.warn(pytest.PytestWarning(f"the option `{name}` has its default inside the simulation: {error}"), stacklevel=1)
         return False
     return True
 

@@ -104,6 +104,11 @@ impl Census {
         engine.read(*pid, cpu_of_process(*pid), 0, &mut self.file_bytes);
     }
 
+    /// The engine has filled guests' pages, of which their own time shows nothing.
+    pub(crate) fn forget_guests(&mut self) {
+        self.guests.clear();
+    }
+
     /// The same, at any cost.
     pub(crate) fn measure_exactly(&mut self) -> u64 {
         self.guests.clear();

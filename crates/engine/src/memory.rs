@@ -131,7 +131,11 @@ impl Guard {
         self.everybodys_bytes = taken_bytes;
         let shared = self.parking.as_ref().map(|(parking, _)| parking.shared());
         let spent = shared.as_ref().map(|shared| &shared.allowance).filter(|it| it.is_spent());
-        if self.is_census_due(spare_bytes, spent.is_some() && self.is_lenient) {
+        let is_awaited = spent.is_some() && self.is_lenient;
+        if self.is_census_due(spare_bytes, is_awaited) {
+            if is_awaited {
+                self.census.forget_guests();
+            }
             self.take_census(spare_bytes);
             let limit = self.limit(spare_bytes);
             if self.used_bytes > limit.start_bytes.max(self.retry_bytes).min(limit.most_bytes) {

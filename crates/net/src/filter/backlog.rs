@@ -47,8 +47,8 @@ pub struct Backlog {
     since: Instant,
     /// The stack may send while this is above zero.
     credit_bytes: isize,
-    /// The senders of datagrams, in order of when those would have left.
-    paced: VecDeque<(Instant, Detained)>,
+    /// The senders of datagrams, in order. Each has the bytes for which the next waits, at the rate of that time.
+    paced: VecDeque<(Detained, u64)>,
     paced_until: Instant,
 }
 
@@ -98,23 +98,30 @@ impl Backlog {
         joins: bool,
         bits_per_second: u64,
     ) {
-        let due = if self.paced.is_empty() && self.count() == 0 {
-            now
-        } else {
-            self.paced_until.max(now)
-        };
-        let share = if joins { SHARE_FOR_JOINING } else { 1 };
-        self.paced_until = due + transmission_time(bytes as u64, bits_per_second) * share;
-        self.paced.extend(sender.map(|sender| (due, sender)));
+        if self.paced.is_empty() {
+            self.paced_until = if self.count() == 0 { now } else { self.paced_until.max(now) };
+        }
+        let bytes = bytes as u64 * if joins { SHARE_FOR_JOINING } else { 1 };
+        match (sender, self.paced.back_mut()) {
+            (Some(sender), _) => self.paced.push_back((sender, bytes)),
+            (None, Some((_, earlier_bytes))) => *earlier_bytes += bytes,
+            (None, None) => self.paced_until += transmission_time(bytes, bits_per_second),
+        }
     }
 
     pub fn next_paced(&self) -> Instant {
-        self.paced.front().map_or(Instant::NEVER, |&(due, _)| due)
+        if self.paced.is_empty() { Instant::NEVER } else { self.paced_until }
     }
 
     /// Returns the sender of a datagram that would have left by `now`.
-    pub fn take_paced(&mut self, now: Instant) -> Option<Detained> {
-        self.paced.pop_front_if(|(due, _)| *due <= now).map(|(_, sender)| sender)
+    pub fn take_paced(
+        &mut self,
+        now: Instant,
+        bits_per_second: impl Fn() -> u64,
+    ) -> Option<Detained> {
+        let (sender, bytes) = self.paced.pop_front_if(|_| self.paced_until <= now)?;
+        self.paced_until += transmission_time(bytes, bits_per_second());
+        Some(sender)
     }
 
     /// Takes back a released packet, which has met another hold.

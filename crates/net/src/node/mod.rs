@@ -319,7 +319,11 @@ impl<'a> Node<'a> {
     /// Sends what the stack has to send. Call it after using the stack.
     pub fn flush(&mut self, now: Instant, outside: &mut impl Outside) {
         self.filter.iter_mut().for_each(|filter| filter.release_outgoing(now));
-        while let Some(sender) = self.filter.as_mut().and_then(|it| it.outgoing.take_paced(now)) {
+        let (world, host) = (self.world, self.host);
+        let rate = || world.link(host, now).up_bits_per_second;
+        while let Some(sender) =
+            self.filter.as_mut().and_then(|it| it.outgoing.take_paced(now, rate))
+        {
             self.stack.let_go(sender);
         }
         self.flush_stack(now, outside);

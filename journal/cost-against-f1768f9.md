@@ -42,6 +42,7 @@ The same was done for `a1fb8d6`, with its profile renewed and each crate built i
 | `commands/small/verify-store` | s | 0.44 | 0.41 | 0.94 (0.93 to 0.98) |
 
 **The binary** had grown from 61.7 MB to 69.3, past its test's 64 MiB. The limit stayed. Two units for every crate, where only seven had them, took 4.4 MB off, and a fresh profile 2.3 more, since unguided code is inlined without regard to size.
+Driftnet was measured in two units too, but has its sixteen back: with two, gdb couldn't show the variable that the tutorial prints.
 
 The one large cost is that of [a loop that polls and counts](fixed-prices.md), which none of these cases has.
 

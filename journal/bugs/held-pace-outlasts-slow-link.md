@@ -6,7 +6,7 @@
 
 **Fix.** Each is priced when its turn comes.
 
-**Test.** None yet.
+**Test.** `a_link_that_is_slow_during_a_hold_blocks_no_socket_afterwards` in `network_aims.rs`.
 
 **Cost.** None.
 

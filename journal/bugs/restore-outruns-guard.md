@@ -6,7 +6,7 @@
 
 **Fix.** The guard grants an allowance, which is the room that is left. When that is spent, restoring waits until the guard has measured, parked and granted again. It reads every guest anew for that, since a guest's own time shows nothing of what the engine has filled. Such runs now peak between 250 and 305 MiB.
 
-**Test.** None yet.
+**Test.** `restoring_does_not_outrun_the_guard_of_memory` in `snapshots.rs`.
 
 **Cost.** Near a limit, restoring waits up to 10 ms for each grant. One run of 0.5 s now takes 0.8, and others got quicker.
 

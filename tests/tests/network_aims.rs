@@ -205,3 +205,19 @@ fn crashes_that_overlap_make_one_absence() {
 faults: [{ do: crash, hosts: down, at: 10s, for: 30s }, { do: crash, hosts: down, at: 35s, for: 30s }]";
     assert_eq!(prints(program, scenario, ["client"]), ["11 113 111"]);
 }
+
+#[test]
+fn a_link_that_is_slow_during_a_hold_blocks_no_socket_afterwards() {
+    let program = "udp = socket(type=SOCK_DGRAM)
+for _ in range(1200):
+    udp.sendto(bytes(1400), ('11.0.0.2', 9)); udp.sendto(bytes(1400), ('11.0.0.3', 9)); sleep(.003)
+print(now() < 5.1)";
+    let scenario = "hosts:
+  s: { ip_addr: 11.0.0.1, bandwidth: 25Mbit, PYTHON }
+  a: { ip_addr: 11.0.0.2 }
+  b: { ip_addr: 11.0.0.3 }
+faults:
+  - { do: hold, hosts: s, peers: a, at: 1s, for: 1s }
+  - { do: link, hosts: s, bandwidth: 10Kbit, at: 1.1s, for: 100ms }";
+    assert_eq!(prints(program, scenario, ["s"]), ["True"]);
+}

@@ -2,6 +2,7 @@
 //!
 //! Every test that uses `--disturb` restores snapshots at random times too.
 
+use std::collections::BTreeMap;
 use std::fs;
 use std::os::unix::fs::{FileExt, PermissionsExt};
 use std::path::PathBuf;
@@ -124,10 +125,13 @@ fn peak_mib(bench: &Bench, arguments: &str) -> u64 {
         .stderr(Stdio::null())
         .spawn()
         .unwrap();
-    let mut peak_kib = 0;
+    let (mut peak_kib, mut before) = (0, BTreeMap::new());
     while tidelock.try_wait().unwrap().is_none() {
         let processes = children_of(tidelock.id()).into_iter().chain([tidelock.id()]);
-        peak_kib = peak_kib.max(processes.filter_map(kib_of).sum());
+        let after = BTreeMap::from_iter(processes.filter_map(|pid| Some((pid, kib_of(pid)?))));
+        // Within one pass, a page that is parked meanwhile would be added to the one that takes its room.
+        let between = after.iter().filter_map(|(pid, kib)| Some(*kib.min(before.get(pid)?)));
+        (peak_kib, before) = (peak_kib.max(between.sum()), after);
     }
     assert!(tidelock.wait().unwrap().success());
     peak_kib >> 10
@@ -153,6 +157,23 @@ fn a_preforking_server_that_could_not_be_restored_in_its_budget_does_without() {
 fn a_smaller_preforking_server_comes_back_within_its_budget() {
     let scenario = hosts(1, "./hoarder", "28 fork 9", "memory_budget: 270 MiB");
     assert_is_restored(&Bench::with_program("hoarder"), &scenario, 2.0, "");
+}
+
+/// With no page parked, they would take over 400 MiB.
+#[test]
+fn restoring_does_not_outrun_the_guard_of_memory() {
+    for (count, arguments) in [(1, "200 fork 1"), (8, "25 fork 1")] {
+        let bench = Bench::with_program("hoarder");
+        run(
+            &bench,
+            &hosts(count, "./hoarder", arguments, "memory_budget: 270 MiB"),
+            "unbroken",
+            "--snapshot 2s",
+        );
+        let mib = peak_mib(&bench, "run scenario.yaml --workers 3 --snapshot 2s --out restored");
+        assert!(mib < 330, "{count} of {arguments}: {mib} MiB");
+        assert_eq!(start_of(&bench, "restored"), 2.0);
+    }
 }
 
 #[test]

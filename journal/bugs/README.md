@@ -10,6 +10,7 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [abandoned-backup-wrecks-store](abandoned-backup-wrecks-store.md): After a rollback, one node's later backup wrecked the two sound nodes
 - [abandoned-osd-replaces-writes](abandoned-osd-replaces-writes.md): A backup of a history that was given up replaced confirmed writes, if it had no `mon`
 - [abandoned-run-restarts-job](abandoned-run-restarts-job.md): A run that was abandoned could make a launcher start again
+- [abort-excused-by-old-error](abort-excused-by-old-error.md): An old `Input/output error` excused an abort
 - [absent-flag-ignored](absent-flag-ignored.md): An entry of `absent` for a working or misspelt flag did nothing
 - [absent-half-a-call](absent-half-a-call.md): The advised `absent` line took away half of a feature
 - [acks-starve-uplink](acks-starve-uplink.md): Acknowledgments could take a whole uplink
@@ -23,6 +24,7 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [allowed-helper-kills-server](allowed-helper-kills-server.md): A helper's allowed failure killed the server beside it
 - [allowed-number-hides-others](allowed-number-hides-others.md): An allowed report hid those with other numbers
 - [any-disk-error-excuses](any-disk-error-excuses.md): An error of the disk excused a failure that had nothing to do with it
+- [any-ip-block-admits-all](any-ip-block-admits-all.md): Any `ipBlock` admitted all pods
 - [any-text-excuses-traceback](any-text-excuses-traceback.md): Any text at a Python program's end excused its traceback
 - [append-uploads-file](append-uploads-file.md): A sweep uploaded a file that a guest had only appended to
 - [argument-test-flaky](argument-test-flaky.md): A property test failed 4 runs in 2,000
@@ -30,6 +32,7 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [assertion-unheard](assertion-unheard.md): A broken Antithesis assertion could pass unheard
 - [audit-reads-no-input](audit-reads-no-input.md): `fleet audit` read no input
 - [audit-reads-page-cache](audit-reads-page-cache.md): The audit vouched for a copy that had rotted on its disk
+- [backdated-link-mixes-builds](backdated-link-mixes-builds.md): A linked file that is overwritten and backdated mixes builds
 - [backoff-spinners-never-rest](backoff-spinners-never-rest.md): Idle threads with delay loops retried each other for ever
 - [backup-blinds-fleet-status](backup-blinds-fleet-status.md): A restored backup that lacked one large fact blinded `fleet status`
 - [bad-buffer-searched-whole](bad-buffer-searched-whole.md): A huge write from a bad address nearly hung the run
@@ -57,6 +60,7 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [buried-report-passes](buried-report-passes.md): A thread's defect passed if much was logged after it
 - [burst-aborts-osds](burst-aborts-osds.md): A burst of writes ran small OSDs out of space (K75)
 - [bursts-taken-for-wait](bursts-taken-for-wait.md): A job that slept between bursts of polls was taken for a wait
+- [busy-fleet-never-races](busy-fleet-never-races.md): A busy fleet never raced a stalled job
 - [busy-poller-freezes](busy-poller-freezes.md): A poller that computed in each round froze all hosts
 - [bystander-translated](bystander-translated.md): The control of naps translated hosts that had never napped
 - [cache-never-refilled](cache-never-refilled.md): A worker never filled its cache again
@@ -64,6 +68,7 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [cache-shown-to-guests](cache-shown-to-guests.md): Guests see a cache that lies below the scenario's folder
 - [call-number-taken-for-restart](call-number-taken-for-restart.md): A trapped syscall with the number -514 became another
 - [calls-past-seccomp](calls-past-seccomp.md): Two syscalls reached the real kernel
+- [capabilities-in-wrong-order](capabilities-in-wrong-order.md): Added and dropped capabilities were combined wrongly
 - [capsys-hides-dead-thread](capsys-hides-dead-thread.md): `capsys` hid a dead thread
 - [careful-server-blamed](careful-server-blamed.md): A server that looked before it wrote was blamed
 - [cgroup-counters-stay-zero](cgroup-counters-stay-zero.md): The control group's counters stayed zero
@@ -88,6 +93,7 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [checker-swapped](checker-swapped.md): A store's writers could replace the submitter's checker
 - [child-defect-unseen](child-defect-unseen.md): A child's crash passed if its runtime turned it into an exit
 - [child-reason-lost](child-reason-lost.md): A descendant's crash had no reason in its signature
+- [ci-advises-needless-checkers](ci-advises-needless-checkers.md): The CI script advised `--allow-checkers` with no checker
 - [ci-bundles-stopped-run](ci-bundles-stopped-run.md): The script for CI bundled a stopped run in place of the failure
 - [clean-page-hides-race](clean-page-hides-race.md): A clean page hid a race inside an update
 - [cleaned-cache-ends-sweep](cleaned-cache-ends-sweep.md): One cleaning of a worker's cache ended the sweep
@@ -101,11 +107,14 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [closed-run-shown](closed-run-shown.md): A run that the user may not enter is shown to guests
 - [closed-sockets-queue](closed-sockets-queue.md): Closed sockets queued datagrams without bound
 - [cluster-overwrites](cluster-overwrites.md): `tidelock cluster` deleted and replaced files in any folder
+- [collect-crawls-after-loss](collect-crawls-after-loss.md): `collect` took many minutes once a shelf had been lost
 - [collect-hides-lost-batch](collect-hides-lost-batch.md): `collect` deleted a damaged batch for its first seed's sake, and so hid the loss of the others
+- [collect-needs-eightfold-room](collect-needs-eightfold-room.md): `collect` needed room for eight runs
 - [collect-takes-hunt-for-sweep](collect-takes-hunt-for-sweep.md): `collect` could take a hunt's damaged batch for a sweep's
 - [collected-report-passes](collected-report-passes.md): A defect passed under a restart policy if it was only sent to a collector, or written through a ring
 - [coloured-line-passes](coloured-line-passes.md): A coloured line escaped `must_not_print`
 - [commit-overtakes-writeback](commit-overtakes-writeback.md): A commit may overtake the writeback of a rewritten file
+- [common-line-strikes-many-picks](common-line-strikes-many-picks.md): One pick struck several hosts that printed a line together
 - [compose-files-refused](compose-files-refused.md): Compose files refused
 - [compose-network-names](compose-network-names.md): Docker's names with a network's name appended didn't resolve
 - [compose-numbers-differ](compose-numbers-differ.md): Compose numbers differ
@@ -119,6 +128,7 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [control-for-each-quitter](control-for-each-quitter.md): Each process that gave up had the same control again
 - [control-keeps-trigger](control-keeps-trigger.md): A fault with `on_output` left a launcher's run without a result
 - [controls-cost-nothing](controls-cost-nothing.md): A run's `cpu_s` left out the guests of its controls
+- [copied-bucket-store-refused](copied-bucket-store-refused.md): A bucket's store was refused once it had been copied
 - [copied-cluster-uses-original](copied-cluster-uses-original.md): A copy of a running cluster said "ready", and led to the original
 - [copied-half-line](copied-half-line.md): Half a line that was copied into a log was never matched whole
 - [copied-history-undecided](copied-history-undecided.md): A second copy of a history left it undecided
@@ -192,9 +202,11 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [echo-made-too-early](echo-made-too-early.md): A terminal's echo was made too early, and lost its column
 - [emptied-bucket-stays-finished](emptied-bucket-stays-finished.md): Seeds stayed finished after their fleet's bucket was emptied
 - [empty-cache-variable](empty-cache-variable.md): An empty `XDG_CACHE_HOME` made `./tidelock` the trusted cache
+- [empty-grep-fails-client](empty-grep-fails-client.md): A `grep` that matched nothing failed a correct client
 - [empty-version-args-dropped](empty-version-args-dropped.md): A written-out version lost its `args: []`
 - [emulated-timer-check](emulated-timer-check.md): The emulated Linux didn't boot on a busy machine
 - [emulator-refuses-iret](emulator-refuses-iret.md): The test on an emulated processor failed by chance
+- [encoded-prefixes-collide](encoded-prefixes-collide.md): The prefixes `a b` and `a%20b` were one store
 - [env-files-unchained](env-files-unchained.md): A service's later `env_file` didn't see the variables of an earlier one
 - [erlang-stepped](erlang-stepped.md): Most of Erlang's code was stepped
 - [errno-of-zero](errno-of-zero.md): A filter's errno of zero was traced as a failure
@@ -205,6 +217,7 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [excused-by-earlier-words](excused-by-earlier-words.md): An end was excused by words that were not its own
 - [exec-forgets-defect](exec-forgets-defect.md): A wrapper that execed after a defect hid it
 - [exec-unseen-by-inotify](exec-unseen-by-inotify.md): Running a watched program gave no inotify event
+- [expected-failure-fails-test](expected-failure-fails-test.md): `unittest.expectedFailure` failed a marked test
 - [expired-key-is-outage](expired-key-is-outage.md): An expired key was taken for an outage
 - [expired-loses-its-files](expired-loses-its-files.md): Expired runs became nondeterministic after a repair
 - [explain-blames-its-own-hold](explain-blames-its-own-hold.md): `explain` starred an innocent packet, when its own trials set off the bug
@@ -219,9 +232,12 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [explain-stops-before-read](explain-stops-before-read.md): `explain` took a log line for the reading of a packet
 - [explain-stops-early](explain-stops-early.md): `explain` took a failure that was put off for a rescue
 - [explain-unproven-answers](explain-unproven-answers.md): `explain` and `shrink` named causes that no run had shown (K23)
+- [failed-cat-daemon-passes](failed-cat-daemon-passes.md): A closed stdout excused a filter
+- [failed-disk-shelf-cannot-start](failed-disk-shelf-cannot-start.md): A shelf couldn't start on a disk that had failed
 - [failed-flush-hides-traceback](failed-flush-hides-traceback.md): Python's status 120 hid its traceback
 - [failed-hook-restarts-without-end](failed-hook-restarts-without-end.md): A failing `postStart` hook restarts its container without a pause
 - [failed-read-passes](failed-read-passes.md): `no_lost_writes` passed when the final read failed
+- [failed-slow-sync-loses-later-writes](failed-slow-sync-loses-later-writes.md): A slow sync that failed lost later writes too
 - [failed-sync-frees-code](failed-sync-frees-code.md): A failed sync let code run unswept
 - [failed-sync-sealed](failed-sync-sealed.md): A frame whose sync had failed was sealed as durable
 - [failed-write-unseen](failed-write-unseen.md): A run with many files could be called stored after a write had failed
@@ -240,6 +256,7 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [fetched-run-tests-guess](fetched-run-tests-guess.md): A fetched run told its store whether a guess at a file was right
 - [file-code-unlike-in-cache](file-code-unlike-in-cache.md): Code from a file did something else when generated code had called it
 - [filter-misses-clock](filter-misses-clock.md): A `seccomp` filter never saw a read of the clock (K27)
+- [filtered-server-cannot-give-up](filtered-server-cannot-give-up.md): A server behind a filter was blamed for giving up
 - [final-reads-disagree-passes](final-reads-disagree-passes.md): Of two final reads at once, only one was judged
 - [finally-hides-lookup](finally-hides-lookup.md): A cleanup that failed hid the failed lookup beside it
 - [finished-before-synced](finished-before-synced.md): A seed was reported before its record was synced
@@ -254,9 +271,11 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [forged-output-lines](forged-output-lines.md): A stranger's names could forge lines of output
 - [fork-after-the-end](fork-after-the-end.md): A sweep passed whose runs all ended before their fork
 - [forked-store-dies](forked-store-dies.md): Five store nodes forked their history, and never answered again
+- [forks-multiply-memory-limit](forks-multiply-memory-limit.md): Forks and untouched memory broke a container's limit
 - [forks-order-alike](forks-order-alike.md): All the seeds of a fork ordered the same faults
 - [forwarded-signal-loses-grace](forwarded-signal-loses-grace.md): A server to which its script forwarded `SIGTERM` lost its grace
 - [forwarded-signal-unjudged](forwarded-signal-unjudged.md): A server's answer to a forwarded signal wasn't judged
+- [four-socket-corners](four-socket-corners.md): Four small differences of sockets from Linux's
 - [fourth-outcome](fourth-outcome.md): `results --json` gave an outcome that scripts don't know
 - [full-blocks-reads](full-blocks-reads.md): Writes that waited on a full store stopped all reads
 - [full-disk-blamed](full-disk-blamed.md): A server that saw no room and stopped was blamed
@@ -268,6 +287,7 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [full-keepers-hide-added-shelves](full-keepers-hide-added-shelves.md): Full keepers hid the shelves that a client's plan lacked
 - [full-pipe-ends-catching-up](full-pipe-ends-catching-up.md): A poller that filled a pipe while it caught up stopped the run
 - [full-restart-stuck](full-restart-stuck.md): A full store that was restarted never served again
+- [full-shelf-called-failing](full-shelf-called-failing.md): The status didn't tell a full shelf from a failing one
 - [full-shelf-cannot-restart](full-shelf-cannot-restart.md): A shelf couldn't start on a full or read-only disk
 - [full-spill-blames-seed](full-spill-blames-seed.md): A full disk under a mapped file was counted against the seed
 - [full-worker-fails-checker](full-worker-fails-checker.md): A nearly full worker failed seeds through their checker
@@ -286,13 +306,17 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [give-up-stops-fleet](give-up-stops-fleet.md): `--give-up` stopped the fleet
 - [given-up-attempt-inputs](given-up-attempt-inputs.md): A packed run listed inputs that only a given-up attempt had read
 - [given-up-costs-nothing](given-up-costs-nothing.md): `cpu_s` left out a packed attempt that was given up
+- [given-up-journal-missed-again](given-up-journal-missed-again.md): A journal that was given up was missed again
+- [given-up-result-called-rollback](given-up-result-called-rollback.md): A result that was given up was called a rollback
 - [go-copier-blamed](go-copier-blamed.md): A program with Go's race detector was blamed for a sanitizer's lines that it copied
 - [go-race-passes](go-race-passes.md): A finding of Go's race detector passed
 - [graph-attribute-ignored](graph-attribute-ignored.md): A graph's unknown attributes were skipped
+- [grep-of-sign-taken-for-server](grep-of-sign-taken-for-server.md): A grep of the log was taken for the server
 - [group-limit-not-obeyed](group-limit-not-obeyed.md): A socket could join any number of IPv4 groups
 - [growing-log-stops-pytest](growing-log-stops-pytest.md): A growing log stopped a marked test
 - [guests-need-newer-linux](guests-need-newer-linux.md): Two conformance guests failed in a container, and on Linux before 6.7
 - [guide-test-misses-other-failure](guide-test-misses-other-failure.md): The test of the guide failed if the hunt met the guide's second problem
+- [half-credentials-use-instance](half-credentials-use-instance.md): Half a role's variables fell back to the instance's role
 - [half-deleted-receipts](half-deleted-receipts.md): A client kept no receipts after its folder was half deleted
 - [half-met-monitor](half-met-monitor.md): An OSD waited for a monitor that was paused in their handshake
 - [halted-daemon-blamed](halted-daemon-blamed.md): A daemon was blamed for time in which a disk fault kept it down
@@ -302,19 +326,26 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [handler-logs-elsewhere](handler-logs-elsewhere.md): A defect passed if a handler in Java logged it only to a file
 - [handler-raises-another](handler-raises-another.md): A handler's own exception or status hid the defect that it printed
 - [handover-in-memory-is-late](handover-in-memory-is-late.md): Spinning handovers that showed only in memory were late
+- [handover-in-vectors-is-late](handover-in-vectors-is-late.md): Handovers that showed only in a vector register were late
 - [handover-job-passes](handover-job-passes.md): A job that handed over by spinning was too slow to fail
 - [hang-up-spares-job](hang-up-spares-job.md): A job outlived the terminal that had hung up
+- [harmless-sharing-stops-run](harmless-sharing-stops-run.md): Harmless sharing stopped a run
 - [heal-widens-partition](heal-widens-partition.md): A heal widened a partition
+- [healed-hold-borrows-evidence](healed-hold-borrows-evidence.md): A healed fault counted as struck by a later one's packet
 - [healthy-seed-set-aside](healthy-seed-set-aside.md): Machines that die as often as a run ends can get a healthy seed set aside
 - [healthy-set-aside](healthy-set-aside.md): A healthy seed was set aside because workers died of other things
+- [held-pace-outlasts-slow-link](held-pace-outlasts-slow-link.md): A briefly slow link during a hold blocked a socket for seconds
 - [held-packets-escape-hold](held-packets-escape-hold.md): Packets left one hold in the middle of another
 - [held-packets-shown-delivered](held-packets-shown-delivered.md): Held packets that a power cut lost were shown as delivered
 - [held-write-fails](held-write-fails.md): An OSD confirmed a write that seccomp had made fail
+- [helm-chart-moved-to-exporters-namespace](helm-chart-moved-to-exporters-namespace.md): A chart moved to its exporter's namespace
+- [helm-objects-lose-namespace](helm-objects-lose-namespace.md): A chart's objects fell into two namespaces
 - [hidden-defect-excused](hidden-defect-excused.md): A defect was excused if its report was redirected
 - [history-check-waits](history-check-waits.md): The history check waits for a whole store before it empties a disk (K58)
 - [history-floats-misread](history-floats-misread.md): Two spellings of a double were different values
 - [history-line-skipped](history-line-skipped.md): An operation amid other output was dropped from the history
 - [history-search-stalls](history-search-stalls.md): The search of a history could take minutes, and ignored SIGTERM
+- [hold-starves-other-peers](hold-starves-other-peers.md): A hold on one peer stopped a socket's datagrams to the others
 - [holes-take-hours](holes-take-hours.md): Holes took hours to check (K21)
 - [hooks-of-one-weight-race](hooks-of-one-weight-race.md): Hooks of one weight race
 - [hung-after-restart-passes-liveness](hung-after-restart-passes-liveness.md): A server that hung after its restart passed
@@ -339,6 +370,7 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [idle-network-fault-called-struck](idle-network-fault-called-struck.md): Faults of the network counted as struck though no packet met them
 - [idle-service-refused](idle-service-refused.md): A service with no replicas was refused
 - [idle-spinlock-never-rests](idle-spinlock-never-rests.md): Idle threads on one spinlock retried each other for ever
+- [idle-stop-hook-refuses-file](idle-stop-hook-refuses-file.md): A hook that never ran got its file refused
 - [ignored-exception-runs-on](ignored-exception-runs-on.md): A harmless "Exception ignored" got a handled exception blamed
 - [ignored-relocation-hides-newline](ignored-relocation-hides-newline.md): A relocation that gdb ignores hid a newline from the cleaning
 - [ignored-signal-ends-service](ignored-signal-ends-service.md): An ignored signal was taken to have ended a service
@@ -359,10 +391,13 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [incomplete-credentials-ask-metadata](incomplete-credentials-ask-metadata.md): Incomplete `AWS_` variables would have led to the metadata service
 - [init-cannot-seed-volume](init-cannot-seed-volume.md): An init container could not seed a volume
 - [init-open-to-all](init-open-to-all.md): Any user could look inside process 1
+- [injected-sigbus-fails-run](injected-sigbus-fails-run.md): A process was blamed for the SIGBUS of a `disk_full` fault
 - [installation-lost](installation-lost.md): A power cut took back a server's installation
+- [installed-hard-links-split](installed-hard-links-split.md): Installed hard links are separate files
 - [installed-private-map-stale](installed-private-map-stale.md): A limit: a writable private mapping of an installed file can miss a later write
 - [instant-daemon-stays-down](instant-daemon-stays-down.md): A server that gave up while bash ran only builtins stayed down
 - [instant-restart-skips-recovery](instant-restart-skips-recovery.md): A start in the instant of the first readiness was never judged
+- [ip-block-misses-name-server](ip-block-misses-name-server.md): An `ipBlock` for the name server admitted no lookup
 - [javas-redirected-report-passes](javas-redirected-report-passes.md): Java's uncaught assertion passed after `System.setErr`
 - [job-beside-spinner](job-beside-spinner.md): A job passed before its failure if something spun beside it
 - [job-fails-before-first-probe](job-fails-before-first-probe.md): A Job failed the run before its server was ready
@@ -371,6 +406,7 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [journal-and-definition-stop-repair](journal-and-definition-stop-repair.md): A damaged journal and a damaged definition stopped each other's repair
 - [journalless-shelf-unsynced](journalless-shelf-unsynced.md): A shelf on ext4 with no journal lost confirmed copies
 - [junit-command-lost-store](junit-command-lost-store.md): The commands in the script's JUnit file named a deleted store
+- [jvm-misses-memory-limit](jvm-misses-memory-limit.md): A JVM didn't see its container's limit
 - [keep-stores-inits-copy](keep-stores-inits-copy.md): A checker got an init container's copy
 - [keepalive-acknowledges](keepalive-acknowledges.md): A keepalive acknowledged data, and so slowed a stream for hours
 - [keeper-etcd-loops](keeper-etcd-loops.md): A keeper with an older etcd tried to join for ever
@@ -404,6 +440,8 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [large-sectors-cover-snapshot](large-sectors-cover-snapshot.md): A device with sectors of 4 KiB went back to a snapshot unnoticed
 - [large-seed-rounded](large-seed-rounded.md): The recipes for CI lost the failing run if the build's number was large
 - [late-close-fails-trial](late-close-fails-trial.md): A node now and then took its file system for one that can't be watched
+- [late-file-mixes-builds](late-file-mixes-builds.md): A late seed could read a file of a newer build
+- [late-goodbye-hides-disk-error](late-goodbye-hides-disk-error.md): A server that took 200 ms to give up was blamed
 - [late-history-blamed](late-history-blamed.md): A history that reached the output late, and not through `tee` or `cat`, could blame a correct store
 - [late-image-times](late-image-times.md): An image's times after 2242 became zero
 - [late-link-followed](late-link-followed.md): A link that was put in a store during a sweep was followed
@@ -411,6 +449,7 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [late-quitter-stays-down](late-quitter-stays-down.md): A background server that gave up with 0 after the fault stayed down
 - [late-recovery-passes](late-recovery-passes.md): A late recovery passed its `recovery_time`
 - [late-result-ignored](late-result-ignored.md): A sweep threw away a late result that disagreed
+- [latency-entry-moves-losses](latency-entry-moves-losses.md): Removing an entry that slowed links moved the losses of another
 - [later-stop-forgets-zombie](later-stop-forgets-zombie.md): A later fault excused a server that had long been dead
 - [layer-asks-any-work](layer-asks-any-work.md): A forged layer could ask for any number of runs
 - [layer-names-seed](layer-names-seed.md): A store's writer could choose a seed that your machine ran
@@ -425,16 +464,23 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [library-report-passes](library-report-passes.md): A defect passed if a library that we didn't know printed it and went on
 - [liburing-rerun](liburing-rerun.md): liburing's tests, and thousands of reads on one pipe
 - [like-calls-fixed](like-calls-fixed.md): `hunt --like` called an unchanged program fixed
+- [like-calls-idle-strike-fixed](like-calls-idle-strike-fixed.md): `hunt --like` called a race fixed that its strike no longer met
 - [like-calls-livelock-fixed](like-calls-livelock-fixed.md): `hunt --like` calls a livelock fixed
+- [like-calls-unfixed-hang-fixed](like-calls-unfixed-hang-fixed.md): `hunt --like` called a hang fixed whose kill no longer struck
 - [like-counts-undecided](like-counts-undecided.md): `hunt --like` called a bug fixed on trials that were all undecided
+- [like-fixed-by-one-start](like-fixed-by-one-start.md): `hunt --like --fork-at` called an unchanged bug fixed
 - [like-fixed-despite-failures](like-fixed-despite-failures.md): `hunt --like` says "fixed" while trials fail
 - [like-fixed-unstruck](like-fixed-unstruck.md): `hunt --like` says "fixed" though the fault never struck
+- [like-fixed-without-chaos](like-fixed-without-chaos.md): `hunt --like` called a bug fixed on trials with no fault
 - [like-ignores-lost](like-ignores-lost.md): `hunt --like` left out the trials that never ended
+- [like-never-calls-hang-fixed](like-never-calls-hang-fixed.md): `hunt --like` never called a hang fixed
 - [line-appended-to-lent-page](line-appended-to-lent-page.md): A line that was appended into a spliced page made a hung server pass
 - [line-kept-in-names](line-kept-in-names.md): An old line that was kept in a name, a time or the environment made a server ready
 - [line-overwrites-lent-page](line-overwrites-lent-page.md): A line that overwrote a spliced page made a hung server pass
 - [link-excuses-other-thread](link-excuses-other-thread.md): One thread's chain of exceptions excused another thread's defect
 - [linked-copy-shares-queue](linked-copy-shares-queue.md): A copy of a store that was made of hard links shared the original's queue
+- [linked-file-stops-sweep](linked-file-stops-sweep.md): A hard link to an unchanged file stopped a sweep
+- [linked-upgrade-mixes-builds](linked-upgrade-mixes-builds.md): A version that was linked into place mixed two builds
 - [linked-write-sigpipe](linked-write-sigpipe.md): A write that was linked behind a worker's request raised `SIGPIPE`
 - [linked-write-unseen](linked-write-unseen.md): An io_uring request didn't see an earlier one's write in a mapping
 - [loan-ended-early](loan-ended-early.md): A page's loan to a pipe ended at `mremap`, and at a `fork` that left the page out
@@ -449,6 +495,7 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [long-job-blamed](long-job-blamed.md): A daemon's long job was taken for a wait, and blamed
 - [long-loop-is-late](long-loop-is-late.md): A loop of many calls saw its flag late
 - [long-names-refused](long-names-refused.md): Long names refused
+- [long-panic-hides-disk-error](long-panic-hides-disk-error.md): A long stack hid the error that a panic had named
 - [long-pause-unlists-writes](long-pause-unlists-writes.md): A node that was paused for over two minutes confirmed writes that no listing had
 - [long-write-searched-again](long-write-searched-again.md): A long text was searched again at every partial write
 - [loosened-examples](loosened-examples.md): Examples and the corpus were loosened after they had failed (K31, K56, K57)
@@ -459,6 +506,7 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [lost-runs-return-slowly](lost-runs-return-slowly.md): Lost runs came back too slowly, and the promise check never ended
 - [lost-server-called-defect](lost-server-called-defect.md): A client that lost its server was taken to have a defect
 - [low-water-too-early](low-water-too-early.md): TCP was readable before its low-water mark
+- [many-names-never-replay](many-names-never-replay.md): A run with many names fitted its budget, and its replay didn't
 - [mapped-holes-vanish](mapped-holes-vanish.md): A file that had been mapped reported no holes
 - [mapped-log-unsearched](mapped-log-unsearched.md): A defect passed under a restart policy if its mapped log was renamed, mostly binary or large
 - [mapped-sync-is-quadratic](mapped-sync-is-quadratic.md): Each sync of a mapped file compared all of it
@@ -470,9 +518,14 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [memory-budget-child-passes](memory-budget-child-passes.md): A child could break a budget of memory again and again
 - [memory-goes-back](memory-goes-back.md): A store's node can't tell that its machine has gone back to a snapshot with its memory
 - [memory-high-stalls-run](memory-high-stalls-run.md): A run under `memory.high` was throttled, and never parked pages
+- [memory-limit-counts-untouched](memory-limit-counts-untouched.md): The fault `memory_limit` counts untouched pages
+- [memory-limit-holes-exhaust-mappings](memory-limit-holes-exhaust-mappings.md): Holes in a limited container's memory ended the run
+- [memory-limit-misses-reservations](memory-limit-misses-reservations.md): A large reservation escapes a limit on memory
 - [message-from-beyond-user-space](message-from-beyond-user-space.md): Sockets, `vmsplice`, AIO and `getrandom` took a range beyond user space
+- [metered-far-branch-freezes](metered-far-branch-freezes.md): A metered loop with a far branch froze the run
 - [metered-pack-loops](metered-pack-loops.md): A wild pointer could keep a pack of metered hosts from ending
 - [metered-worker-never-charged](metered-worker-never-charged.md): A metered loop that moved new data was never charged
+- [metered-x87-spinner-counted](metered-x87-spinner-counted.md): A spinner that used the x87 unit had two digests
 - [metrics-port-stalls](metrics-port-stalls.md): Idle connections to the metrics port stopped a worker
 - [mishandled-error-excused](mishandled-error-excused.md): An assertion that a mishandled error of the disk causes was excused
 - [missed-instruction-before-generated-page](missed-instruction-before-generated-page.md): An instruction that the patcher had missed was emulated only in the cache
@@ -481,6 +534,8 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [more-mappings-than-the-machine](more-mappings-than-the-machine.md): Guests may have more mappings than the machine allows
 - [mount-hides-working-directory](mount-hides-working-directory.md): A bind could hide the working directory, and processes still started in it
 - [mount-points-move](mount-points-move.md): Volumes and bound files could be renamed over, moved and removed
+- [mount-size-misses-unlinked-files](mount-size-misses-unlinked-files.md): Unlinked files take no room in a mount
+- [mount-sizes-pass](mount-sizes-pass.md): A mount's size and a limit on processes were left out
 - [move-loses-synced-hosts-file](move-loses-synced-hosts-file.md): A new address lost synced lines of `/etc/hosts`
 - [mutator-wrecks-itself](mutator-wrecks-itself.md): The fuzzer `call_mutator` could wreck its own C library
 - [name-taken-twice-hides-failures](name-taken-twice-hides-failures.md): A failing sweep vanished behind another of the same name
@@ -507,7 +562,10 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [old-disk-votes](old-disk-votes.md): A store node with an old disk voted
 - [old-layout-hides-results](old-layout-hides-results.md): An earlier release's files hid all of a store's results
 - [old-log-blamed](old-log-blamed.md): A bound file's old lines counted as output once it became a log
+- [old-receipts-shown](old-receipts-shown.md): A stranger's plan saw one of an earlier release's receipts
+- [old-run-gets-other-faults](old-run-gets-other-faults.md): `trace scenario` gave an old run faults that it never had
 - [old-run-unreadable](old-run-unreadable.md): A run of an earlier build could be neither read, replayed nor bundled
+- [old-store-links-multiply](old-store-links-multiply.md): Hard links multiplied an old store's budget
 - [older-store-hides-damage](older-store-hides-damage.md): `verify` of an older build's store hid real damage
 - [older-trace-called-damaged](older-trace-called-damaged.md): An older build's intact trace was called damaged, or could be misread
 - [omitted-limits-pass](omitted-limits-pass.md): Some omitted limits still change a verdict
@@ -517,6 +575,7 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [one-fault-never-starred](one-fault-never-starred.md): `explain` took one fault for two
 - [one-full-keeper-stops-founding](one-full-keeper-stops-founding.md): One full keeper kept two healthy ones from founding a cluster
 - [one-link-stalls](one-link-stalls.md): One broken link between two store nodes stopped all writes
+- [one-pods-policy-bars-all](one-pods-policy-bars-all.md): One pod's policy barred its whole set
 - [one-signature-two-bugs](one-signature-two-bugs.md): `shrink` and `explain` took one bug for another with the same signature (K23)
 - [order-misses-unseen](order-misses-unseen.md): A fault that a guest had ordered could do nothing, and its test passed
 - [order-runs-in-dead-init](order-runs-in-dead-init.md): An order ran in an ended init container
@@ -531,8 +590,10 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [output-line-bomb](output-line-bomb.md): Unfinished lines took a thousand times the size of the trace
 - [outq-forgets-unsent](outq-forgets-unsent.md): `SIOCOUTQ` counted lost bytes as delivered
 - [outside-tests-in-ci](outside-tests-in-ci.md): CI ran neither liburing's tests nor the corpus's controls (K61)
+- [overlapping-crashes-stay-reachable](overlapping-crashes-stay-reachable.md): Crashes that overlapped gave no EHOSTUNREACH
 - [override-keeps-condition](override-keeps-condition.md): Override keeps condition
 - [overwritten-call-stays](overwritten-call-stays.md): A `syscall` that a program had overwritten was still made
+- [own-address-goes-stale](own-address-goes-stale.md): A moved host's server was started with the old address
 - [own-byte-taken-for-trap](own-byte-taken-for-trap.md): A program's own privileged or invalid byte was taken for a patch
 - [own-folder-bars-resume](own-folder-bars-resume.md): A sweep's own folder kept it from going on
 - [own-report-copied-blamed](own-report-copied-blamed.md): A program that copied a report of its very own code was blamed for it
@@ -558,9 +619,11 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [parked-worker-called-computing](parked-worker-called-computing.md): A parked worker was said to be computing
 - [parting-words-blamed](parting-words-blamed.md): A server was blamed for bad input that it had logged just before it failed for a peer
 - [partition-leaks](partition-leaks.md): Queued packets crossed a partition
+- [partition-of-dark-host-struck](partition-of-dark-host-struck.md): A partition of a host with no power counted as struck
 - [passed-before-the-audit](passed-before-the-audit.md): A run was shown as finished while no copy of it counted
 - [passed-hunt-leaves-failure](passed-hunt-leaves-failure.md): The script for CI left a failure after a hunt that passed
 - [passed-on-signal-unjudged](passed-on-signal-unjudged.md): A server's answer to a signal from its dying script was not judged
+- [passed-on-status-judged-twice](passed-on-status-judged-twice.md): A status that a script passed on needed a second allowance
 - [patches-can-be-read](patches-can-be-read.md): A limit: a program can read its patches
 - [path-placeholder-literal](path-placeholder-literal.md): Placeholders in paths were neither filled in nor refused
 - [paused-stamper-stalls-store](paused-stamper-stalls-store.md): One paused node stopped all writes of the store
@@ -568,8 +631,11 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [pcap-phantom-packets](pcap-phantom-packets.md): A capture showed packets that never arrived
 - [periodic-neighbour](periodic-neighbour.md): A neighbour that keeps step with the kernel's tick gives a second digest
 - [picked-line-makes-ready](picked-line-makes-ready.md): One old line, picked out by a filter, made a hung server ready
+- [picked-partition-is-cubic](picked-partition-is-cubic.md): A partition that picked anew took gigabytes
+- [picked-split-never-starts](picked-split-never-starts.md): Splitting a large group at a line kept a run from starting
 - [pinned-archive-unchecked](pinned-archive-unchecked.md): Pinned archive unchecked
 - [pinned-page-grows-stack](pinned-page-grows-stack.md): Calls that look up pages grew a stack
+- [piped-data-is-last-words](piped-data-is-last-words.md): Data in a pipe was taken for last words
 - [piped-history-blamed](piped-history-blamed.md): A correct store was called not linearizable if its clients' history went through a pipe
 - [piped-rotation-makes-ready](piped-rotation-makes-ready.md): Old lines that came through a pipe made a hung server ready
 - [piped-server-never-signalled](piped-server-never-signalled.md): A server that read a pipe was never signalled
@@ -584,6 +650,7 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [pod-keeps-root-files](pod-keeps-root-files.md): Pod keeps root files
 - [pod-log-behind-link-unheard](pod-log-behind-link-unheard.md): A pod's log behind a link was not heard
 - [pod-shell-shows-image](pod-shell-shows-image.md): A pod's shell showed the untouched image
+- [policy-misses-namespace-labels](policy-misses-namespace-labels.md): A policy missed a namespace's labels
 - [poller-unpacks-world](poller-unpacks-world.md): One polling daemon kept a whole world from being packed
 - [pollers-cannot-be-packed](pollers-cannot-be-packed.md): A world of pollers that fits only packed had no result
 - [polling-job-passes](polling-job-passes.md): A run passed before a daemon's job of many small parts was done
@@ -598,12 +665,15 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [preload-path-split](preload-path-split.md): `debug` loaded a stranger's library if TMPDIR had a space in it
 - [printed-path-is-uploaded](printed-path-is-uploaded.md): A file that a traceback only named went into the bundle
 - [printing-deadline-loop-freezes](printing-deadline-loop-freezes.md): A loop that printed until a deadline froze all hosts
+- [private-file-shared](private-file-shared.md): A private file became readable by all in a store or a bundle
+- [private-folder-file-shared](private-folder-file-shared.md): A key that was private by its folder or its group was shared
 - [private-map-stale](private-map-stale.md): A private mapping of an installed file missed later writes
 - [private-pages-unshifted](private-pages-unshifted.md): A private mapping kept its changes to pages that `fallocate` had moved
 - [probe-blames-server](probe-blames-server.md): A server was blamed for the assertion of its probe
 - [probe-never-tried](probe-never-tried.md): A probe was never tried after its launcher had finished
 - [probe-timeout-blames-service](probe-timeout-blames-service.md): A probe's children were blamed as daemons
 - [proc-of-the-dead](proc-of-the-dead.md): The directory of a reaped process still had its entries, and other corners of `/proc`
+- [process-1-outlives-shutdown](process-1-outlives-shutdown.md): Process 1 outlived its shutdown
 - [process-corners](process-corners.md): Rare requests got another answer than on Linux
 - [proxy-404-drops-result](proxy-404-drops-result.md): A proxy's 404 made `results` and `verify` leave out finished seeds
 - [pull-outlives-import](pull-outlives-import.md): A pull outlived its import
@@ -611,6 +681,8 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [pytest-drops-warning-rules](pytest-drops-warning-rules.md): The inner pytest dropped `-W` and `unittest.skip`
 - [pytest-hides-dead-thread](pytest-hides-dead-thread.md): Pytest hides dead thread
 - [pytest-hides-logged-reports](pytest-hides-logged-reports.md): Pytest hides logged reports
+- [pytest-option-not-picklable](pytest-option-not-picklable.md): One option failed every marked test
+- [pytest-plugin-misjudges-two-edges](pytest-plugin-misjudges-two-edges.md): A broken `setUp` was an expected failure
 - [question-crashes-osd](question-crashes-osd.md): Asking an OSD for its groups' states can crash it
 - [queue-without-leader](queue-without-leader.md): Why two of three NATS servers elected no leader (K10)
 - [quick-retry-reruns-step](quick-retry-reruns-step.md): A step was run again for a job that retried quickly
@@ -648,9 +720,11 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [relayed-pieces-blamed](relayed-pieces-blamed.md): A relay's copy of a harmless traceback was blamed
 - [released-pull-refused-offline](released-pull-refused-offline.md): An image that 0.1.0 had pulled was refused offline
 - [reload-ends-restart-for-good](reload-ends-restart-for-good.md): A reload in a graceful restart held the server down for good
+- [reload-entry-moves-kills](reload-entry-moves-kills.md): Removing a reload moved the kills of the same hosts
 - [reload-excuses-later-exit](reload-excuses-later-exit.md): A reload excused a server's later failure
 - [reload-taken-for-death](reload-taken-for-death.md): A reload by a successor was taken for a death
 - [relocated-otherwise-by-gdb](relocated-otherwise-by-gdb.md): gdb relocated an object in another way than the cleaning did
+- [repair-advises-itself](repair-advises-itself.md): A repair advised itself for ever
 - [repair-drops-trace](repair-drops-trace.md): A repair that keeps only failures didn't bring back a run whose record was damaged
 - [repair-only-screens](repair-only-screens.md): `sweep --verify --keep-failing-only` didn't replace a rotten trace
 - [repair-replaces-failures](repair-replaces-failures.md): A repair turned two failures into passes
@@ -658,18 +732,22 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [replaced-working-directory](replaced-working-directory.md): A host that replaced its working directory lost what it then saved there
 - [replay-believes-forgery](replay-believes-forgery.md): `replay` called forged runs identical
 - [replay-exceeds-budget](replay-exceeds-budget.md): A run that just fitted its `memory_budget` couldn't be replayed
+- [replay-hides-checkers-failure](replay-hides-checkers-failure.md): The advised replay of a checker's failure showed none
 - [report-after-nuls-passes](report-after-nuls-passes.md): A report after a line that only looks wide was not heard
 - [report-false-figures](report-false-figures.md): The report miscounted broadcasts and connections
+- [report-multiplies-name](report-multiplies-name.md): `report` repeated a forged name for each seed
 - [reports-excuse-each-other](reports-excuse-each-other.md): What excused one report could hide another
 - [rerun-hides-rebuild](rerun-hides-rebuild.md): An old rerun confirms files that have changed
 - [rerun-waits-forever](rerun-waits-forever.md): A rerun that looked at a new path was queued for ever
 - [reset-forgets-deaths](reset-forgets-deaths.md): A new queue forgot how many workers a seed had killed
 - [restart-always-kills-daemon](restart-always-kills-daemon.md): `restart: always` killed a healthy daemon
 - [restart-delay-guessed](restart-delay-guessed.md): Whether `restart_delay` applied was guessed
+- [restart-delay-never-resets](restart-delay-never-resets.md): A restart's delay never went back
 - [restart-hides-assert](restart-hides-assert.md): A restart policy hid failed assertions
 - [restart-opens-backup](restart-opens-backup.md): An OSD that was started again took a backup past the gate
 - [restart-waits-for-dead](restart-waits-for-dead.md): Letting a restarted node do without a dead one lost writes (K15, taken out again)
 - [restarted-launcher-blamed](restarted-launcher-blamed.md): A launcher was blamed for a start that the run cut short
+- [restore-outruns-guard](restore-outruns-guard.md): Restoring a snapshot went far beyond the budget
 - [restored-folder-is-not-synced](restored-folder-is-not-synced.md): Copies counted that a restore had not synced
 - [result-returns-without-its-files](result-returns-without-its-files.md): Receipts brought a result back without the list of its files
 - [resume-repeats-seed](resume-repeats-seed.md): A limit: a sweep that is resumed on a new machine repeats a finished seed
@@ -682,6 +760,7 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [ring-keeps-reset](ring-keeps-reset.md): A ring's `MSG_WAITALL` left a reset for the next call, which Linux forgets
 - [ring-known-answers](ring-known-answers.md): A fixed buffer followed `mmap`, and requests completed during `vfork`
 - [ring-reads-quadratic](ring-reads-quadratic.md): Thousands of io_uring reads on one pipe looked like a hang
+- [rollback-at-end-passes](rollback-at-end-passes.md): A sweep passed with results that had gone back
 - [rollback-loses-inputs](rollback-loses-inputs.md): After a rollback, inputs were neither missed nor restored
 - [rollback-strands-sweep](rollback-strands-sweep.md): A sweep waited for an order that had gone back
 - [rot-counts-as-finished](rot-counts-as-finished.md): A rotten trace counts as finished until something reads it
@@ -701,7 +780,9 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [same-lines-taken-for-copy](same-lines-taken-for-copy.md): A server that began a new log with the same lines was never ready again
 - [sampled-ticks-two-digests](sampled-ticks-two-digests.md): A job near the limit had two digests
 - [saved-image-outranks-pin](saved-image-outranks-pin.md): Saved image outranks pin
+- [scattered-stores-pass-disk-size](scattered-stores-pass-disk-size.md): Scattered stores outgrew the disk, and passed
 - [screened-hides-aside](screened-hides-aside.md): A seed that had a result hid that it was set aside
+- [script-allowance-covers-any-daemon](script-allowance-covers-any-daemon.md): A script's allowance covered any daemon
 - [script-still-drops-server](script-still-drops-server.md): A script still hid some failures of its server
 - [seal-passes-copies](seal-passes-copies.md): The seal of a disk held for two kinds of copy
 - [sealed-write-refused-whole](sealed-write-refused-whole.md): A write past the end of a file with `F_SEAL_GROW` was refused whole
@@ -729,6 +810,14 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [shared-buffer-blamed](shared-buffer-blamed.md): A harmless exception was blamed beside a thread that logged
 - [shared-control-costs-verdict](shared-control-costs-verdict.md): A failing run lost its verdict to a control that it shared
 - [shared-control-too-long](shared-control-too-long.md): A shared control went on for too long, and cost the run its result
+- [shared-hard-link-hides-change](shared-hard-link-hides-change.md): A hard link hides a change in a shared volume
+- [shared-idle-look-stops-run](shared-idle-look-stops-run.md): A look whose answer is ignored stops a run
+- [shared-lock-has-two-holders](shared-lock-has-two-holders.md): A lock on a shared volume had two holders
+- [shared-mkdir-stops-run](shared-mkdir-stops-run.md): Two services can't both make one shared folder
+- [shared-size-and-mode-missed](shared-size-and-mode-missed.md): A stale size or mode in a shared volume passed
+- [shared-store-never-races](shared-store-never-races.md): A stalled job was never raced while its store had other work
+- [shebang-script-drops-status](shebang-script-drops-status.md): A script that was run by its `#!` line dropped its server's status
+- [shebang-subshell-fails-server](shebang-subshell-fails-server.md): A subshell that had found nothing failed a healthy server
 - [shelf-ends-with-killed-nginx](shelf-ends-with-killed-nginx.md): A shelf ended when its nginx was killed
 - [shelf-passes-for-keeper](shelf-passes-for-keeper.md): A shelf's certificate passed for a keeper's
 - [shell-goes-back-silently](shell-goes-back-silently.md): A shell began earlier than it was asked to
@@ -737,18 +826,27 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [shelves-tests-under-load](shelves-tests-under-load.md): Three tests of shelves failed on a loaded machine
 - [shift-charges-spare-blocks](shift-charges-spare-blocks.md): A collapse or an insert could fill the disk
 - [shift-loses-blocks](shift-loses-blocks.md): Collapsing or inserting a range gave and took blocks by what the pages held
+- [shm-size-changes-owner](shm-size-changes-owner.md): `shm_size` gave `/dev/shm` to the service's user
 - [short-instruction-in-operand](short-instruction-in-operand.md): A limit: a short instruction inside another reaches the real processor
 - [short-queue-too-fast](short-queue-too-fast.md): TCP is faster than Linux's behind a very short queue
 - [shrink-drops-install-sync](shrink-drops-install-sync.md): `shrink` kept a power cut, and dropped the sync before it
 - [shrink-drops-remedy](shrink-drops-remedy.md): `shrink` left a scenario that fails with the bug fixed
 - [shrink-result-unconfined](shrink-result-unconfined.md): `shrink` didn't check what its final run read
 - [shrunk-fork-stays-undecided](shrunk-fork-stays-undecided.md): A shrunk scenario could never pass
+- [shrunk-loses-sometimes](shrunk-loses-sometimes.md): A shrunk scenario cut off an assertion's time
+- [shrunk-site-fails-fix](shrunk-site-fails-fix.md): A shrunk scenario failed for ever once its bug was fixed
+- [shrunk-waives-failed-assertion](shrunk-waives-failed-assertion.md): `shrink` waived the very assertion that had failed
+- [shrunk-waives-listed-trigger](shrunk-waives-listed-trigger.md): `shrink` waived the user's own trigger
+- [shut-down-upgrade-passes](shut-down-upgrade-passes.md): An upgrade passed though a shutdown kept it from running
+- [shutdown-blames-finished-helper](shutdown-blames-finished-helper.md): A helper's answer was taken for a failure
 - [shutdown-spares-daemon](shutdown-spares-daemon.md): `shutdown_time` did nothing to a daemon
 - [siblings-share-history](siblings-share-history.md): Two clients that one script started were paired as one
 - [sick-machine-checker-believed](sick-machine-checker-believed.md): A checker's failure on a sick machine is believed
 - [sick-worker](sick-worker.md): One sick worker used up the tries of healthy seeds
 - [sidecar-awaited-until-ready](sidecar-awaited-until-ready.md): Sidecar awaited until ready
+- [sigcont-leaves-children-paused](sigcont-leaves-children-paused.md): A guest's `SIGCONT` left a stopped script's children paused
 - [sigio-spinner-freezes](sigio-spinner-freezes.md): A spinner never got its SIGIO
+- [signal-check-ends-job-early](signal-check-ends-job-early.md): A job that polled between its parts was taken for an event loop
 - [signalled-zombie-passes](signalled-zombie-passes.md): A server that died of `SIGPIPE` passed if nobody waited for it
 - [signatures-vary](signatures-vary.md): A leak's size and a host's name stayed in signatures
 - [signed-numbers-split-signature](signed-numbers-split-signature.md): A number's sign split a signature
@@ -765,6 +863,7 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [slow-slices-escape-budget](slow-slices-escape-budget.md): Slow generated code escaped `cpu_budget`
 - [slow-sync-covers-later-writes](slow-sync-covers-later-writes.md): A slow sync also saved what was written while it waited
 - [slow-whole-sync-covers-later-writes](slow-whole-sync-covers-later-writes.md): A slow `sync`, `syncfs` or synchronous write saved later writes
+- [slow-write-cancelled](slow-write-cancelled.md): A write that had been made was called cancelled
 - [slowed-job-passes](slowed-job-passes.md): A daemon's job was slowed, and what failed at its end was never reached
 - [small-lag-passes](small-lag-passes.md): Small lags added up, and hid a failure
 - [small-node-lacks-copies](small-node-lacks-copies.md): Nodes of very different sizes kept only two copies of some objects
@@ -825,6 +924,7 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [stop-after-cuts-tee](stop-after-cuts-tee.md): `stop_after` cut off a client's last lines
 - [stop-after-outruns-hold](stop-after-outruns-hold.md): `stop_after` passed in the middle of a computation
 - [stop-after-spares-daemon](stop-after-spares-daemon.md): `stop_after` excused a daemon from its shutdown
+- [stop-excuses-silent-zombie](stop-excuses-silent-zombie.md): A later fault excused a dead worker
 - [stopped-mid-instruction](stopped-mid-instruction.md): A counted thread stayed inside an `inc` across a stop
 - [stopped-reader-blames-filter](stopped-reader-blames-filter.md): A stop blames the filter whose reader it has ended
 - [store-dated-late](store-dated-late.md): A store through a mapping was dated by the next look at its file
@@ -840,7 +940,9 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [streams-that-break-without-a-crash](streams-that-break-without-a-crash.md): Streams broke in random networks where nothing crashed: not our bug
 - [stress-corners](stress-corners.md): Three answers that `stress-ng --verify` took for failures
 - [strict-pytest-passes-dead-thread](strict-pytest-passes-dead-thread.md): A project whose warnings are errors passes a dead thread
+- [strike-given-to-twin-entry](strike-given-to-twin-entry.md): A strike was put down to an entry that waited for another line
 - [su-probe-refused](su-probe-refused.md): A probe under `su -c` was refused
+- [submitter-misses-own-input](submitter-misses-own-input.md): A submitter ended for lack of its own file
 - [subpath-file-is-folder](subpath-file-is-folder.md): Subpath file is folder
 - [supplement-forges-line](supplement-forges-line.md): Symbols that were forged across two files forged a line
 - [sweep-overfills-ids](sweep-overfills-ids.md): A sweep kept starting more runs than had process ids
@@ -849,6 +951,7 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [symbol-forges-line](symbol-forges-line.md): A newline in a symbol forged a line of gdb's output
 - [symbol-overwrites-line](symbol-overwrites-line.md): In gdb's TUI, a symbol wrote over its own line, and over others
 - [sync-moves-mtime](sync-moves-mtime.md): A sync moved the time of a mapped file that nobody had changed
+- [synced-zeros-lose-blocks](synced-zeros-lose-blocks.md): Synced zeros lost their blocks in a power cut
 - [syncfs-hides-loss](syncfs-hides-loss.md): `syncfs` hid a failed sync
 - [sysroot-path-cut](sysroot-path-cut.md): `debug` looked in the wrong folder if TMPDIR had a newline in it, or wasn't UTF-8
 - [task-defect-passes](task-defect-passes.md): An assertion that ended only a task or a request passed
@@ -863,6 +966,7 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [tests-without-limits](tests-without-limits.md): A hang in a test blocked CI for ever, and tests depended on what else was installed
 - [thousands-comma-from-zero](thousands-comma-from-zero.md): `--seeds 0..2,000` swept three seeds
 - [thousands-comma-sweeps-three](thousands-comma-sweeps-three.md): `--seeds 1..2,000` swept three seeds
+- [thousands-read-as-list](thousands-read-as-list.md): `--seeds 1..2,500` swept three seeds
 - [tight-keeper-stalls-sweep](tight-keeper-stalls-sweep.md): An elected keeper with little room held up sweeps
 - [timer-overruns-short](timer-overruns-short.md): A fast timer lost overruns, and its next signal was late
 - [timer-signal-merged](timer-signal-merged.md): Of two timers with one signal, the second was lost
@@ -877,6 +981,7 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [trailing-job-reruns-step](trailing-job-reruns-step.md): A step was run again for a job that it had left to finish
 - [trampolines-overwritten](trampolines-overwritten.md): A fixed mapping below a program took its trampolines away
 - [translated-fault-run-again](translated-fault-run-again.md): Generated code that had faulted was run again on the processor
+- [translated-signal-fails-server](translated-signal-fails-server.md): A server was blamed for answering its script's signal
 - [trap-flag-dropped](trap-flag-dropped.md): The trap flag gave one `SIGTRAP`, and was then silently off (K27)
 - [trap-flag-lost-in-kernel](trap-flag-lost-in-kernel.md): A program's trap flag was lost if its next instruction entered the kernel
 - [trap-flag-steps-trampoline](trap-flag-steps-trampoline.md): A program's trap flag stepped the way to a trampoline
@@ -891,12 +996,14 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [undefined-flags](undefined-flags.md): A limit: in native code, undefined flags are the vendor's
 - [undeletable-copy-stops-repair](undeletable-copy-stops-repair.md): A copy that couldn't be deleted kept its blob from being mended
 - [undelivered-kill-called-struck](undelivered-kill-called-struck.md): A kill that nobody felt was said to have struck
+- [unhashable-churn-crawls](unhashable-churn-crawls.md): Idle threads on a spinlock never rested beside a large mapping
 - [unhealthy-dependency-passes](unhealthy-dependency-passes.md): Unhealthy dependency passes
 - [unheard-log-passes](unheard-log-passes.md): A defect passed under a restart policy if it was only logged in a way that was not searched
 - [unheard-reports](unheard-reports.md): The end of Python's main thread was not heard
 - [unheld-writes-go-back](unheld-writes-go-back.md): Without seccomp, a store's node can miss that its disk has gone back
 - [unix-buffer-miscounted](unix-buffer-miscounted.md): Unix sockets held other numbers of messages than on Linux
 - [unknown-class-passes](unknown-class-passes.md): A defect that Java logged only to a file passed if its class came from no file that we know
+- [unknown-must-reach-passes](unknown-must-reach-passes.md): A message in `must_reach` that no run declared asked for nothing
 - [unknown-sickness-blames-seeds](unknown-sickness-blames-seeds.md): A machine that was sick in an unknown way set healthy seeds aside for good
 - [unlisted-corners](unlisted-corners.md): Sixteen flags, limits and entries were refused or ignored in silence
 - [unlisted-run-forgotten](unlisted-run-forgotten.md): A run whose layer was lost with its witness could be forgotten
@@ -908,9 +1015,11 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [unparsed-job-ends-worker](unparsed-job-ends-worker.md): A worker exited at a job that it couldn't read
 - [unprinted-report-passes](unprinted-report-passes.md): A report passed in a binary file or a mapped log
 - [unread-netlink-answers](unread-netlink-answers.md): Netlink kept every answer that nobody read
+- [unreadable-folder-stops-store](unreadable-folder-stops-store.md): One unreadable folder stopped a whole store
 - [unreadable-object-called-whole](unreadable-object-called-whole.md): An object that could never be read was called whole
+- [unreadable-shelf-bars-machine](unreadable-shelf-bars-machine.md): An unreadable shelf kept copies from its whole machine
 - [unreadable-shelf-never-retires](unreadable-shelf-never-retires.md): A shelf that could read no copy could not be retired
-- [unready-server-blamed-for-reads](unready-server-blamed-for-reads.md): A server with no `ready` is blamed for refusing to start
+- [unready-server-blamed-for-reads](unready-server-blamed-for-reads.md): A server with no `ready` was blamed for refusing to start
 - [unrecognised-report-passes](unrecognised-report-passes.md): A defect passed if a library caught it, printed it and went on
 - [unreported-defect-passes](unreported-defect-passes.md): A defect that a program kept to itself passed under a restart policy
 - [unseen-loss-untold](unseen-loss-untold.md): A sync succeeded after a loss that nobody had been told of
@@ -925,6 +1034,7 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [unwatched-log-passes](unwatched-log-passes.md): A log that nothing opened, or a silent SDK, let its check pass
 - [upgrade-blames-once-daemon](upgrade-blames-once-daemon.md): An upgrade blamed a daemon for its own `SIGKILL`
 - [upgrade-deafens-assertions](upgrade-deafens-assertions.md): After an upgrade, the SDK's assertions went unheard
+- [upgrade-misses-last-step](upgrade-misses-last-step.md): An upgrade missed if its last host had nothing to run
 - [upgrade-never-set-up](upgrade-never-set-up.md): After an upgrade, `setup_complete` could not come
 - [upgrade-skips-daemons-ready](upgrade-skips-daemons-ready.md): An upgrade didn't wait for a server that daemonizes
 - [upgrade-strikes-in-quiet](upgrade-strikes-in-quiet.md): An upgrade took hosts down in the quiet period
@@ -953,6 +1063,7 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [watch-freed-memory](watch-freed-memory.md): A watchpoint on memory that was unmapped ended the session
 - [watchdog-steps-odd-branches](watchdog-steps-odd-branches.md): The watchdog stepped far branches, and instructions that the translator refuses
 - [whiteout-undoes-file](whiteout-undoes-file.md): Whiteout undoes file
+- [whole-list-called-lost](whole-list-called-lost.md): A whole list of files was called lost
 - [whole-sync-never-struck](whole-sync-never-struck.md): A fault that held up `sync` was said not to have struck
 - [whole-without-a-beginning](whole-without-a-beginning.md): A fleet was called whole while every run of a fork was lost
 - [wide-text-misread](wide-text-misread.md): A forbidden word in UTF-16 passed behind a narrow prefix
@@ -980,7 +1091,10 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [written-chaos-other-jobs](written-chaos-other-jobs.md): Chaos that was written out as faults could give another digest
 - [written-chaos-other-program](written-chaos-other-program.md): A written scenario could give no result once its program had changed
 - [written-chaos-other-seed](written-chaos-other-seed.md): Other seeds of a written scenario were lost to chaos that it doesn't have
+- [written-scenario-drops-picked-partition](written-scenario-drops-picked-partition.md): A partition that picked at a line was not written out
 - [written-scenario-drops-unstruck](written-scenario-drops-unstruck.md): `trace scenario` wrote a failed run as one that passes
+- [written-scenario-seen-by-guests](written-scenario-seen-by-guests.md): A written-out scenario changed the run by being there
+- [written-triggers-swap](written-triggers-swap.md): Two faults at one line swapped places when written out
 - [wrong-library-loaded](wrong-library-loaded.md): The linker was handed another library than it had asked for
 - [wrong-service-name-resolves](wrong-service-name-resolves.md): Wrong service name resolves
 - [x87-pointers-vanish](x87-pointers-vanish.md): `fegetenv` showed when the real processor was interrupted

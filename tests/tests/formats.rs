@@ -101,12 +101,13 @@ fn the_stores_of_each_format_read_as_their_own_build_read_them() {
 }
 
 /// Each old format, with how a note names the build that made its sample.
-const RELEASES: [(u64, &str); 5] = [
+const RELEASES: [(u64, &str); 6] = [
     (3, "0.1.0+7f01fb6bf3b8 (commit b49ecbf)"),
     (4, "0.1.0+9dcff261981d (commit 77cac5d)"),
     (5, "0.1.0+5c45aabb21ee"),
     (6, "0.1.0+d6502edbdc2c"),
     (7, "0.1.0+6bcc33d19dd2"),
+    (8, "0.1.0+1de8322d19b4"),
 ];
 
 /// Replays to the end. Whether the digest holds depends on what has changed since.

@@ -16,7 +16,7 @@ use self::value::Value;
 use crate::{Error, Manifest, Result};
 
 /// The format that this build writes.
-pub const FORMAT: u64 = 8;
+pub const FORMAT: u64 = 9;
 /// The checksums of this format hash zeros like any other bytes.
 pub(crate) const PLAIN_FORMAT: u64 = 3;
 
@@ -32,7 +32,7 @@ pub(crate) struct OldFormat {
     upgrade: fn(&mut Value<'_>),
 }
 
-static OLD_FORMATS: [OldFormat; 5] = [
+static OLD_FORMATS: [OldFormat; 6] = [
     OldFormat {
         number: 3,
         release: ("0.1.0+7f01fb6bf3b8", "b49ecbf"),
@@ -66,6 +66,13 @@ static OLD_FORMATS: [OldFormat; 5] = [
         release: ("0.1.0+6bcc33d19dd2", "d0bfdee"),
         protocol: "",
         types: LazyLock::new(|| types(include_str!("7.json"))),
+        upgrade: |_| {},
+    },
+    OldFormat {
+        number: 8,
+        release: ("0.1.0+49f904026f7c", "07d2c80"),
+        protocol: "",
+        types: LazyLock::new(|| types(include_str!("8.json"))),
         upgrade: |_| {},
     },
 ];

@@ -2,6 +2,7 @@
 
 Every run of [the promise check](../tests/promises/README.md), against [the list](../tests/promises/promises.md), by somebody who didn't write the code.
 The seeds were chosen before the first run, and no run is left out.
+A bug that is called open here was open at that commit. Only [the README](../README.md#known-issues) says which are open now.
 The machine had 32 cores and a load of 100 to 900, so times are long, and fewer faults fit into a run than on a quiet one.
 
 ## The fleet
@@ -532,7 +533,7 @@ The new `content_expired` listed without `--all`, which leaves expired seeds out
 
 ### Promises that a new design has replaced
 
-No line of the list was changed; its remarks name each successor. These now promise less:
+The list's remarks name each successor. `2a2bfd13` also changed three lines in place: P96 and P97 came to excuse less, and P123 lost `written_from`. These now promise less:
 
 | was | is | what is less |
 |---|---|---|

@@ -62,3 +62,22 @@ fn the_folders_on_the_way_to_a_store_do_not_keep_its_sweep_from_going_on() {
     bench.tidelock(&format!("{sweep} 1")).expect(0);
     bench.tidelock(&format!("{sweep} 1..2")).expect(0).says("2 passed");
 }
+
+#[test]
+fn the_parents_of_the_cache_and_the_receipts_are_hidden_until_others_use_them() {
+    let bench = Bench::default();
+    bench.write("s.yaml", alone("/usr/bin/find", "/scenario"));
+    let tidelock = |arguments: &str| {
+        let mut command = bench.command(arguments.split(' '));
+        command.env_remove("XDG_CACHE_HOME").env_remove("XDG_STATE_HOME");
+        execute(command.env("HOME", bench.path(""))).expect(0)
+    };
+    bench.tidelock("run s.yaml --out plain").expect(0);
+    tidelock("sweep s.yaml --seeds 1..2 --store store");
+    assert!(bench.path(".cache/tidelock").exists() && bench.path(".local/state").exists());
+    tidelock("run s.yaml --out later");
+    assert_eq!(bench.digest("later"), bench.digest("plain"));
+
+    bench.write(".local/state/theirs", "");
+    tidelock("run s.yaml --out shared --follow").says("/scenario/.local/state/theirs");
+}

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ffi::OsStr;
-use std::fs::{File, Metadata};
+use std::fs::{DirEntry, File, Metadata};
 use std::io::{self, ErrorKind, Read, Take};
 use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::{FileExt, MetadataExt};
@@ -11,7 +11,7 @@ use std::sync::{Arc, Mutex};
 
 use rustix::fs::{FsWord, PROC_SUPER_MAGIC, SeekFrom, major, seek, statfs};
 use rustix::io::Errno;
-use tidelock_protocol::lower::{MARKER, Question, SCRATCH_DIRS, exports};
+use tidelock_protocol::lower::{MARKER, PARENT_MARKER, Question, SCRATCH_DIRS, exports};
 use tidelock_untrusted::label;
 
 use crate::bundle::is_bundle;
@@ -117,12 +117,22 @@ impl Folder {
     fn is_ours(&self, real: &Path, metadata: &Metadata) -> bool {
         let by_content = match metadata.is_dir() {
             true if real == self.root => Ok(false),
+            true if real.join(PARENT_MARKER).exists() && self.looks_empty(real) => Ok(true),
             true => real.join(MARKER).try_exists(),
             false if is_bundle(real, metadata.len()) => Ok(true),
             false if matches!(self.links, Links::Mounted { .. }) => is_export(real),
             false => Ok(false),
         };
         by_content.unwrap_or_else(|_| label::is_on(real))
+    }
+
+    /// Whether the folder holds nothing but hidden folders and names. No link is followed.
+    fn looks_empty(&self, real: &Path) -> bool {
+        let is_unseen = |entry: DirEntry| {
+            is_hidden(&entry.file_name())
+                || entry.metadata().is_ok_and(|it| it.is_dir() && self.is_ours(&entry.path(), &it))
+        };
+        real.read_dir().is_ok_and(|mut entries| entries.all(|entry| entry.is_ok_and(is_unseen)))
     }
 
     /// `None` for a relative link that leaves a mount. No target could lead there without showing

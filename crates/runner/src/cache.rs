@@ -1,11 +1,12 @@
 //! Where work is kept from one command to the next. All of it can be deleted at any time.
 
-use std::fs::File;
+use std::fs::{self, File};
 use std::io;
 use std::path::{Path, PathBuf};
 
-use tidelock_inputs::MARKER;
-use tidelock_untrusted::{label, private};
+use tempfile::TempDir;
+use tidelock_protocol::lower::{MARKER, PARENT_MARKER};
+use tidelock_untrusted::{drafts, label, parent_of, private};
 
 /// `tidelock` in the user's cache folder, if the environment names one and it is the user's alone.
 pub fn user_cache() -> Option<PathBuf> {
@@ -16,12 +17,28 @@ pub fn user_cache() -> Option<PathBuf> {
 
 /// Makes a folder that is the user's alone, and that guests don't see, or makes an existing one so.
 pub fn make_hidden_folder(path: &Path) -> io::Result<()> {
+    make_parent(parent_of(path))?;
     let folder = private::folder(path, |_| true)?;
     if folder.file(MARKER).is_err() {
         label::put_on(folder.as_file());
         File::create(path.join(MARKER))?;
     }
     Ok(())
+}
+
+/// Makes `path` and its parents, durably. Each appears with its marker, so no other run sees it meanwhile.
+fn make_parent(path: &Path) -> io::Result<()> {
+    if path.try_exists()? {
+        return Ok(());
+    }
+    let above = parent_of(path);
+    make_parent(above)?;
+    let draft = drafts::track(|| TempDir::with_prefix_in(drafts::UNFINISHED, above))?;
+    File::create(draft.path().join(PARENT_MARKER))?;
+    match fs::rename(&draft, path) {
+        Err(error) if !path.is_dir() => Err(error),
+        _ => File::open(above)?.sync_all(),
+    }
 }
 
 /// The [`user_cache`], or else a private folder among the temporary ones.

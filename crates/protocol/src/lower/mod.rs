@@ -21,6 +21,10 @@ use serde::{Deserialize, Serialize};
 /// beside its scenario would change the inputs of its own replay.
 pub const MARKER: &str = ".tidelock-run";
 
+/// Marks a folder that Tidelock has made on the way to one of its own, such as `~/.local`. Other programs
+/// may come to use it too, so it is omitted only while guests would find it empty.
+pub const PARENT_MARKER: &str = ".tidelock-parent";
+
 /// How each kind of file starts that Tidelock makes from a run. The scenario's folder is shown
 /// without them, because a program that lists it would otherwise change with every report.
 pub mod exports {

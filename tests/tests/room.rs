@@ -164,3 +164,28 @@ for step in [8192] * 20 + [4096]:
         ended.says(if code == 0 { "passed" } else { "DiskFull" });
     }
 }
+
+#[test]
+fn an_excess_of_scattered_stores_is_hidden_neither_by_freed_room_nor_by_a_pause() {
+    for (disk_size, between, then, code) in [
+        ("180 MiB", "", "os.unlink('other')", 0),
+        ("170 MiB", "os.unlink('other')", "", 0),
+        ("170 MiB", "", "os.unlink('other')", 3),
+        ("170 MiB", "", "time.sleep(1); os.truncate('other', 0)", 3),
+        ("170 MiB", "time.sleep(1); os.pwrite(file, bytes(160 << 20), 0)", "", 3),
+    ] {
+        let bench = with_python(&format!(
+            "open('other', 'wb').write(bytes(20 << 20))
+file = os.open('table', os.O_CREAT | os.O_RDWR)
+os.ftruncate(file, 160 << 20)
+pages = mmap.mmap(file, 0)
+for _ in range(20):
+    pages[::8192] = b'x' * 20480
+{between}
+pages[::4096] = b'x' * 40960
+{then}"
+        ));
+        let ended = bench.run(&scenario(disk_size, PYTHON, ""), "run", "").expect(code);
+        ended.says(if code == 0 { "passed" } else { "DiskFull" });
+    }
+}

@@ -185,7 +185,7 @@ impl Dentry {
     pub fn expect_unseen_stores(&self, kernel: &mut Kernel) -> Instant {
         let until = kernel.clocks.hold_tick(kernel.now);
         self.with_pages(|stored| stored.unseen_until = Some(until));
-        super::room::expect_unseen_stores(kernel, self);
+        super::room::expect_unseen_stores(kernel, self, until);
         until
     }
 

@@ -138,12 +138,15 @@ impl Stored {
 
     pub fn allocate(&mut self, bytes: Range<u64>) {
         let pages = pages_around(bytes);
-        let is_spare = || !self.spare.is_empty() && self.spare.overlaps(&pages);
-        if !pages.is_empty() && (self.unwritten_bytes(&pages) > 0 || is_spare()) {
+        let is_spare = !self.spare.is_empty() && self.spare.overlaps(&pages);
+        if !pages.is_empty() && (self.unwritten_bytes(&pages) > 0 || is_spare) {
             self.change_blocks(pages, |stored, pages| {
                 stored.spare.remove(pages.clone());
                 stored.pages.insert(pages);
             });
+            if is_spare && self.unseen_until.is_some() {
+                self.account.note_if_overdrawn();
+            }
         }
     }
 
@@ -185,16 +188,10 @@ impl Stored {
         self.allocate_nonzero(runs.iter().flat_map(|run| self.pages.gaps(run)).collect());
     }
 
-    /// Charges the spare blocks among `pages` that have been stored into unseen, whether or not they fit.
-    pub fn charge_unseen_stores(&mut self, pages: &Range<u64>) {
-        if self.unseen_until.is_none() || self.spare.is_empty() {
-            return;
-        }
-        let charged_bytes = self.charged_bytes(pages);
-        let spare = self.spare.overlapping(pages).filter_map(|run| overlap(run, pages));
-        self.allocate_nonzero(spare.collect());
-        if self.charged_bytes(pages) > charged_bytes {
-            self.account.note_if_overdrawn();
+    /// Charges the spare blocks that have been stored into unseen, whether or not they fit.
+    pub fn charge_unseen_stores(&mut self) {
+        if self.unseen_until.is_some() {
+            self.allocate_nonzero(self.spare.iter().cloned().collect());
         }
     }
 
@@ -311,7 +308,7 @@ impl Stored {
 
     pub fn erase(&mut self, bytes: Range<u64>) {
         if !bytes.is_empty() {
-            self.charge_unseen_stores(&pages_around(bytes.clone()));
+            self.account.clone().will_free(self);
             self.extent.erase(bytes.clone());
             self.unread.remove(bytes.clone());
         }
@@ -340,7 +337,7 @@ fn gap_around(set: &RangeSet<u64>, offset: u64) -> Range<u64> {
 
 impl Drop for Stored {
     fn drop(&mut self) {
-        self.charge_unseen_stores(&(0..Extent::BYTES));
+        self.account.clone().will_free(self);
         self.account.adjust(self.charged_bytes(&(0..u64::MAX)), 0);
     }
 }

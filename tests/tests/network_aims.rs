@@ -221,3 +221,40 @@ faults:
   - { do: link, hosts: s, bandwidth: 10Kbit, at: 1.1s, for: 100ms }";
     assert_eq!(prints(program, scenario, ["s"]), ["True"]);
 }
+
+/// These are the answers of Linux with the same routes.
+#[test]
+fn what_may_not_be_routed_reaches_only_the_subnet() {
+    let program = "from socket import *
+def show(call, *arguments):
+    try: call(*arguments); print(0)
+    except OSError as error: print(error.errno)
+def opened(kind, *options, family=AF_INET):
+    new = socket(family, kind | SOCK_NONBLOCK)
+    for name, value in options: new.setsockopt(SOL_SOCKET, name, value)
+    return new
+near, eth0 = (SO_DONTROUTE, 1), (SO_BINDTODEVICE, b'eth0')
+for to in ('12.0.0.1', 9), ('11.0.0.7', 9):
+    show(opened(SOCK_DGRAM).sendto, b'', MSG_DONTROUTE, to)
+    show(opened(SOCK_DGRAM, near).sendto, b'', to)
+    show(opened(SOCK_DGRAM, near).connect, to)
+    show(opened(SOCK_STREAM, near).connect, to)
+    show(opened(SOCK_DGRAM, near, eth0).sendto, b'', to)
+for to in '127.0.0.1', '224.0.0.1', '255.255.255.255', '11.0.0.255':
+    udp = opened(SOCK_DGRAM, near, (SO_BROADCAST, 1)); udp.bind(('11.0.0.1', 0)); show(udp.sendto, b'', (to, 9))
+show(opened(SOCK_DGRAM, near, family=AF_INET6).sendto, b'', ('fd01::1', 9))";
+    let answers = prints(program, "hosts: { a: { ip_addr: 11.0.0.1, PYTHON } }", ["a"]);
+    assert_eq!(answers, ["101 101 101 101 0 0 0 0 115 0 0 0 0 0 0"]);
+}
+
+/// Linux takes as much with `gso_max_segs 1`, and more without.
+#[test]
+fn a_low_mark_of_unsent_bytes_does_not_count_the_first_flight() {
+    let program = "if me == 'server': listener = create_server(('', 80)); sleep(9); raise SystemExit
+sleep(1)
+tcp = create_connection(('server', 80))
+tcp.setsockopt(SOL_TCP, TCP_NOTSENT_LOWAT, 1000)
+print(tcp.send(bytes(100000), MSG_DONTWAIT))";
+    let hosts = "hosts: { server: { PYTHON }, client: { PYTHON } }";
+    assert_eq!(prints(program, hosts, ["client"]), ["15928"]);
+}

@@ -38,6 +38,8 @@ pub struct Options {
     pub device: u32,
     /// `SO_BROADCAST`.
     pub broadcast: bool,
+    /// `SO_DONTROUTE`.
+    pub dont_route: bool,
     /// `SO_SNDBUF` as `getsockopt` reports it, so doubled. `None` leaves it to autotuning.
     pub send_buffer_bytes: Option<u32>,
     /// `SO_RCVBUF`, likewise.
@@ -136,6 +138,7 @@ impl Default for Options {
             defer_port: false,
             device: 0,
             broadcast: false,
+            dont_route: false,
             send_buffer_bytes: None,
             receive_buffer_bytes: None,
             initial_send_buffer_bytes: 16_384,

@@ -96,6 +96,8 @@ pub struct Outgoing {
     pub more: bool,
     /// `MSG_PROBE`: the destination is checked, and nothing is sent.
     pub probe: bool,
+    /// `MSG_DONTROUTE`.
+    pub dont_route: bool,
 }
 
 /// What is known of a received datagram.

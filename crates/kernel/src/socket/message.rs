@@ -9,13 +9,13 @@ use crate::prelude::*;
 pub type Address = smallvec::SmallVec<[u8; 32]>;
 
 bitflags::bitflags! {
-    /// Linux ignores the bits that it doesn't know, and those that don't apply. Two that it
-    /// knows change nothing here: `MSG_DONTROUTE`, because no route has a gateway, and `MSG_CONFIRM`,
-    /// because there is no neighbour table.
+    /// Linux ignores the bits that it doesn't know, and those that don't apply. One that it
+    /// knows changes nothing here: `MSG_CONFIRM`, because there is no neighbour table.
     #[derive(Clone, Copy, Default, PartialEq, Eq)]
     pub struct MessageFlags: u32 {
         const OUT_OF_BAND = MSG_OOB;
         const PEEK = MSG_PEEK;
+        const DONT_ROUTE = MSG_DONTROUTE;
         const CONTROL_TRUNCATED = MSG_CTRUNC;
         const PROBE = MSG_PROBE;
         const TRUNCATED = MSG_TRUNC;

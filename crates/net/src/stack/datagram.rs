@@ -173,6 +173,9 @@ impl Stack {
                 return Err(Error::NetworkUnreachable);
             }
         }
+        if socket.shuns_gateways(outgoing) && self.addresses.needs_v4_gateway(ends.1.ip()) {
+            return Err(Error::NetworkUnreachable);
+        }
         if socket.may_use(ends.1.ip()) { Ok(ends) } else { Err(Error::NetworkUnreachable) }
     }
 

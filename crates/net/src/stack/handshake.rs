@@ -12,7 +12,7 @@ use super::routes::Route;
 use super::socket::{Kind, Owner, Role, Socket};
 use crate::tcp::{Connection, STATE_CHANGE, Setup};
 use crate::wire::{IpHeader, Segment, TCP_FIXED_BYTES};
-use crate::{Error, Events, Protocol, SocketId};
+use crate::{Error, Events, Outgoing, Protocol, SocketId};
 
 /// Handshakes aren't limited, as they aren't on Linux with SYN cookies.
 #[derive(Default)]
@@ -114,7 +114,11 @@ impl Stack {
         let (source, remote) =
             self.addresses.ends(socket.local.ip(), socket.import_peer(address)?)?;
         let (claim, port) = (socket.claim, socket.local.port());
-        if self.addresses.is_group(remote.ip()) || !socket.may_use(remote.ip()) {
+        if self.addresses.is_group(remote.ip())
+            || !socket.may_use(remote.ip())
+            || socket.shuns_gateways(&Outgoing::default())
+                && self.addresses.needs_v4_gateway(remote.ip())
+        {
             return Err(Error::NetworkUnreachable);
         }
         if claim.is_some() && !self.vacate(SocketAddr::new(source, port), remote) {

@@ -78,6 +78,16 @@ impl Addresses {
         }
     }
 
+    /// Whether only the default route of IPv4 leads to `destination`.
+    pub fn needs_v4_gateway(&self, destination: IpAddr) -> bool {
+        let IpAddr::V4(to) = destination else { return false };
+        let is_neighbour = |own: Ipv4Addr| own.octets()[..3] == to.octets()[..3];
+        !(self.is_own(destination)
+            || self.is_group(destination)
+            || is_neighbour(self.v4)
+            || self.secondary.is_some_and(is_neighbour))
+    }
+
     pub fn mtu(&self, destination: IpAddr) -> usize {
         self.route(destination).mtu(destination)
     }

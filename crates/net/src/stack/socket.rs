@@ -13,7 +13,7 @@ use super::handshake::Listener;
 use super::ports::Claim;
 use crate::tcp::{Connection, UserEvents};
 use crate::wire::IpHeader;
-use crate::{ETHERNET_INDEX, Error, Family, LOOPBACK_INDEX, Options, Protocol, SocketId};
+use crate::{ETHERNET_INDEX, Error, Family, LOOPBACK_INDEX, Options, Outgoing, Protocol, SocketId};
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Owner {
@@ -123,6 +123,12 @@ impl Socket {
         let interface = if address.is_loopback() { LOOPBACK_INDEX } else { ETHERNET_INDEX };
         let is_on_both = address.is_multicast() || address == Ipv4Addr::BROADCAST;
         [0, interface].contains(&self.options.device) || is_on_both
+    }
+
+    /// Whether it may use no gateway. If an interface is named, Linux takes any address to be on its link.
+    pub fn shuns_gateways(&self, outgoing: &Outgoing) -> bool {
+        (self.options.dont_route || outgoing.dont_route)
+            && (self.options.device, outgoing.interface) == (0, 0)
     }
 
     /// The address that it must send to `destination` from, or else an unspecified one. The IPv6

@@ -10,7 +10,7 @@ use tidelock_protocol::{Instant, Span};
 use super::cubic::Cubic;
 
 /// RFC 6928.
-const INITIAL_CWND: u32 = 10;
+pub const INITIAL_CWND: u32 = 10;
 const INFINITE_SSTHRESH: u32 = i32::MAX as u32;
 
 pub struct Congestion {

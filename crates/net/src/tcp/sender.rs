@@ -5,6 +5,7 @@ use core::ops::Range;
 
 use tidelock_protocol::Instant;
 
+use super::congestion::INITIAL_CWND;
 use crate::Options;
 use crate::collections::{Buffer, Pool};
 
@@ -209,7 +210,12 @@ impl Sender {
         match options.unsent_low_water_bytes.map(u64::from) {
             None => free,
             Some(mark) if self.unsent_bytes() >= mark.max(1) => 0,
-            Some(mark) => free.min((mark - self.unsent_bytes()).max(self.mss().into())),
+            Some(mark) => {
+                // Linux sends this much during the write, so it doesn't count as unsent.
+                let first_flight_end = self.snd_una + u64::from(INITIAL_CWND * self.mss());
+                let leaving = first_flight_end.min(self.wnd_end).saturating_sub(self.write_seq);
+                free.min(leaving + (mark - self.unsent_bytes()).max(self.mss().into()))
+            }
         }
     }
 

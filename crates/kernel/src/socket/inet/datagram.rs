@@ -44,6 +44,7 @@ pub fn send(
         segment_bytes: settings.get(SOL_UDP, UDP_SEGMENT).unwrap_or(0) as u16,
         more: more && inet.protocol != Protocol::Ping,
         probe: message.flags.contains(MessageFlags::PROBE),
+        dont_route: message.flags.contains(MessageFlags::DONT_ROUTE),
         interface: address::scope_of(message.destination).unwrap_or(0),
         ..Default::default()
     };

@@ -36,6 +36,7 @@ const SETTINGS: &[Setting] = &[
     flag(SO_REUSEADDR).sets(|options, on| options.reuse_address = on != 0),
     flag(SO_REUSEPORT).sets(|options, on| options.reuse_port = on != 0),
     flag(SO_BROADCAST).sets(|options, on| options.broadcast = on != 0),
+    flag(SO_DONTROUTE).sets(|options, on| options.dont_route = on != 0),
     flag(SO_KEEPALIVE).sets(|options, on| options.keepalive = on != 0),
     flag(SO_OOBINLINE).sets(|options, on| options.urgent_inline = on != 0),
     number(SO_PASSCRED, 0, Rule::Custom(pass_credentials)),
@@ -54,9 +55,8 @@ const SETTINGS: &[Setting] = &[
     // Linux itself ignores these two.
     number(SO_DEBUG, 0, Rule::Custom(debug)),
     number(SO_BSDCOMPAT, 0, Rule::Custom(|_, _, _| Ok(0))),
-    // Nor would it act on these, on a host like ours: no route has a gateway, no security module
+    // Nor would it act on these, on a host like ours: no security module
     // is loaded, the driver doesn't poll, and no rule or queue looks at a mark or a priority.
-    flag(SO_DONTROUTE),
     flag(SO_PASSSEC),
     number(SO_BUSY_POLL, 0, Rule::Between(0, i32::MAX)),
     number(SO_MARK, 0, Rule::Custom(|kernel, _, mark| administer(kernel).map(|()| mark))),

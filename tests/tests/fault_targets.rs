@@ -255,6 +255,14 @@ fn the_oom_killer_takes_the_largest_process_alone() {
 }
 
 #[test]
+fn the_oom_killer_prefers_a_small_process_that_offers_itself() {
+    let services = "/usr/bin/python3 -IB /scenario/targets.py leak > /dev/null & \
+                    (echo 1000 > /proc/self/oom_score_adj; echo 0 $(cat /proc/self/oom_score); exec sleep 99); echo 0 $?";
+    let bench = suffer(&[("a", script(services))], "{ do: oom_kill, at: 2s, for: 1s }");
+    assert_eq!(lines(&bench, "a"), ["1333", "137"]);
+}
+
+#[test]
 fn a_fault_that_finds_no_target_has_not_struck() {
     let faults = [
         "do: reset, at: 2s, hosts: b, peers: c",

@@ -68,6 +68,11 @@ pub fn measure_host(kernel: &mut Kernel, added_bytes: u64) -> u64 {
     bytes
 }
 
+/// Linux's `oom_badness` of a process that has `bytes`, or `None` if its `oom_score_adj` exempts it.
+pub fn oom_badness(bytes: u64, adjustment: i32) -> Option<i64> {
+    (adjustment > -1000).then(|| bytes as i64 + i64::from(adjustment) * (HOST_BYTES / 1000) as i64)
+}
+
 /// A copy of this address space as it will be when the handler returns. Give it a thread.
 pub fn fork(kernel: &mut Kernel) -> SpaceId {
     growth::recall_rooms(kernel);

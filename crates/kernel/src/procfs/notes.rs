@@ -4,6 +4,7 @@ use linux_raw_sys::general::{CAP_AUDIT_CONTROL, CAP_SYS_NICE, CAP_SYS_RESOURCE};
 
 use super::Shape::{self, Control, Mode};
 use super::{Subject, line};
+use crate::memory::{HOST_BYTES, oom_badness};
 use crate::prelude::*;
 use crate::task::{Notes, Scheduling};
 
@@ -26,6 +27,13 @@ pub const OOM_ADJ: Shape = Control(
         _ => Err(Errno::EINVAL.into()),
     },
 );
+
+pub fn oom_score(kernel: &mut Kernel, subject: Subject) -> Result<Vec<u8>> {
+    let adjustment = notes(kernel, subject)?.oom_adjustment;
+    let memory = subject.memory(kernel).ok();
+    let badness = memory.and_then(|memory| oom_badness(memory.committed_bytes(), adjustment));
+    line(badness.map_or(0, |badness| (1000 + badness * 1000 / HOST_BYTES as i64) * 2 / 3))
+}
 
 pub const CORE_DUMP_FILTER: Shape = Control(
     |kernel, subject| match subject.living(kernel) {

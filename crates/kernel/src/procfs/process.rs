@@ -28,7 +28,7 @@ const COMMON: Table = &[
     ("mountinfo", Composed(machine::mount_details)),
     ("mounts", Composed(machine::mounts)),
     ("net", Dir(network::TABLES)),
-    ("oom_score", Fixed("0")),
+    ("oom_score", Composed(notes::oom_score)),
     ("oom_score_adj", notes::OOM_SCORE_ADJ),
     ("uid_map", IDENTITY_MAP),
     ("loginuid", notes::LOGIN_UID),

@@ -7,6 +7,7 @@ use tidelock_protocol::record::Event;
 use tidelock_protocol::world::HostFault;
 
 use super::{family, service, strikes, targets};
+use crate::memory::oom_badness;
 use crate::prelude::*;
 use crate::signal::{self, Info, Signal};
 
@@ -24,10 +25,13 @@ pub fn enforce_on_all(kernel: &mut Kernel, place: u32) {
     sizes(kernel, place).into_iter().for_each(|(bytes, pid)| enforce(kernel, pid, bytes));
 }
 
-/// Kills the largest process of the service at `place`, or the youngest of those that tie.
+/// Kills the largest process of the service at `place`, as `oom_score_adj` weighs them, or the youngest of those that tie.
 /// Returns whether there was any.
 pub fn kill_largest(kernel: &mut Kernel, place: u32, until: Instant) -> bool {
-    let Some((bytes, pid)) = sizes(kernel, place).into_iter().max() else { return false };
+    let victim = sizes(kernel, place).into_iter().max_by_key(|&(bytes, pid)| {
+        (oom_badness(bytes, kernel.process_of(pid).notes.oom_adjustment), bytes, pid)
+    });
+    let Some((bytes, pid)) = victim else { return false };
     targets::hit(kernel, HostFault::OomKill { process: place });
     strikes::excuse_kill(kernel, place, pid, until);
     kill(kernel, pid, bytes);

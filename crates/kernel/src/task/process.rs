@@ -99,8 +99,8 @@ pub enum Owner {
     Shell,
 }
 
-/// Settings in `/proc/PID` that children inherit, and that change nothing on a host with no OOM
-/// killer, core files or auditing.
+/// Settings in `/proc/PID` that children inherit, of which the last two change nothing on a host with no
+/// core files or auditing.
 #[derive(Clone, Copy)]
 pub struct Notes {
     pub oom_adjustment: i32,

@@ -66,12 +66,12 @@ None of those short runs stalled. Without chaos, the stall [has taken 6,000 runs
 ## TCP beside Linux and Shadow
 
 `bench/tcp/compare.py` runs iperf3 through a FIFO before a link of 20 Mbit/s, on Linux 7.3 in network namespaces and in Tidelock.
-The results are in Mbit/s over 30 s, with the mean round trip that the sender measured in brackets. The queue is in packets, and the last two rows have two flows.
+The results are in Mbit/s over 30 s, with the mean round trip that the sender measured in brackets. The queue is in packets, and the last two rows have two flows. The first two were [measured again](bugs/short-queue-too-fast.md).
 
 | TCP | queue | round trips, ms | Linux | Tidelock |
 |---|---|---|---|---|
-| reno | 20 | 100 | 13.0 (102 ms) | 15.9 (102 ms) |
-| cubic | 20 | 100 | 15.5 (104 ms) | 18.1 (102 ms) |
+| reno | 20 | 100 | 15.9 (101 ms) | 15.9 (102 ms) |
+| cubic | 20 | 100 | 18.2 (102 ms) | 18.1 (102 ms) |
 | reno | 170 | 100 | 19.3 (149 ms) | 19.3 (151 ms) |
 | cubic | 170 | 100 | 19.2 (173 ms) | 19.3 (172 ms) |
 | reno | 500 | 20 | 19.3 (219 ms) | 19.3 (223 ms) |
@@ -81,8 +81,6 @@ The results are in Mbit/s over 30 s, with the mean round trip that the sender me
 
 Where we differ from Linux:
 
-- Behind a queue that is far shorter than a round trip, we get about a fifth more. Our sender spaces its packets evenly at its link's
-  rate, where Linux sends bursts, which is the likely cause.
 - That kernel had no CoDel, so ours is checked only against the RFC's control law. It spares a packet that has at most 1,500 bytes *ahead* of it
   when it arrives, where the RFC looks at those *behind* it when it leaves. It never marks with ECN, and there is no `fq_codel`.
 - A host's own uplink has no queueing discipline: its flows take turns.

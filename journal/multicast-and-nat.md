@@ -61,7 +61,7 @@ time of leaving is known on joining, so the RFC's state machine can simply run a
 and looks ahead of the packet instead. Under a flood of twice the link's rate, every drop is within a packet's time of the control law.
 
 [The comparison with Linux](../docs/network.md#beside-linux-and-shadow) agrees within 0.1 to 0.2 Mbit/s and 4 ms for one flow behind a queue of a round trip or
-more, and behind 20 packets we get about a fifth more. A second run on a busy machine moved Linux's figures by up to 0.8 Mbit/s. The kernel had
+more, and behind 20 packets we first seemed to get a fifth more, which [didn't repeat](bugs/short-queue-too-fast.md). A second run on a busy machine moved Linux's figures by up to 0.8 Mbit/s. The kernel had
 neither `netem` nor `codel`, so a program between two TUN devices supplies the delay.
 
 **A wrong guess.** We gave the fuzzer that checks every byte the new queues on any link, and 3 of the first 30 seeds broke a stream that

@@ -66,6 +66,19 @@ safe on the disk. After the reboot, the first opener had been killed while it he
 Linux, with a stale `lock.mdb` copied into place, lost a commit and then damaged the database. It is LMDB's own bug, so the test's
 processes now open the database in turn.
 
+## A synced file in an unsynced directory
+
+POSIX lets a power cut lose such a file's name, and the model never does. So we asked ext4, XFS and Btrfs, with default options on Linux 7.3, by copying a loop device after each step and mounting the copy. All three agreed.
+
+| step | the copy had |
+|---|---|
+| create, write, and `fsync` or `fdatasync` | the name and the bytes |
+| the same with `fsync`, below two new directories | the whole path and the bytes |
+| `fsync`, and then rename | the old name |
+| `fsync`, rename and `fsync` again | the new name |
+
+To lose the name would blame servers that are safe on all three, so the model stays.
+
 ## Faults of the disk
 
 A failed sync could simply return `EIO` and leave the pages dirty. Retrying would then always work, and the commonest real bug, which is

@@ -6,7 +6,8 @@ This is still open.
 
 **Cause.** Placeholders are filled in once, before the run.
 
-**Fix.** None. Replacing the host's first address in arguments and variables at each start was tried, and undone. A path that is named with `{address}` changed too, so a server missed its settings or its data. Nothing in a text says which of the two is meant. A server that binds to `{name}` works.
+**Fix.** None. Replacing the host's first address in arguments and variables at each start was tried, and undone. A path that is named with `{address}` changed too, so a server missed its settings or its data. Nothing in a text says which of the two is meant. A second placeholder for the present address would say it, but can't mend the scenarios that exist.
+To let the host bind its old address would pass a server that has stored that, which is the bug that the fault is meant to find. A server that binds to `{name}` works.
 
 **Test.** `tests/known_bugs/kernel/own-address-goes-stale`.
 

@@ -1,6 +1,4 @@
-# TCP is faster than Linux's behind a very short queue
-
-This is still open.
+# TCP seemed faster than Linux's behind a very short queue
 
 **How it showed.** With a queue of 20 packets, 20 Mbit/s and a round trip of 100 ms, `bench/tcp/compare.py` gave Reno 15.9 Mbit/s and CUBIC 18.1, against 13.0 and 15.5 on Linux.
 
@@ -14,7 +12,7 @@ This is still open.
 
 Reno's sawtooth between 93 and 187 packets comes to 16.0 on paper. So ours is the rate of a path with no noise, which Linux's best run nearly reaches. The noise may be the comparison's own, whose delay is a relay in Python.
 
-**Fix.** None. The next step is to compare on a quiet machine whose kernel has `netem`.
+**Fix.** None is needed. In four more runs of each on Linux 7.3, with four cases at a time, Reno got 15.9 to 16.0 and CUBIC 18.2. So Linux reaches our rates. What slowed the earlier runs was not found.
 
 **Test.** None.
 

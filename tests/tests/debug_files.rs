@@ -89,3 +89,18 @@ fn a_debug_file_that_the_guest_has_read_gives_the_symbols() {
     let host = script("cd /scenario; read line < split; exec ./app1");
     assert_eq!(balances(&bench, "app1", &host, RESTART), ["100"; 3]);
 }
+
+#[test]
+fn a_gdb_that_reads_no_xml_gets_the_registers() {
+    let bench = with_versions("-static");
+    let scenario = format!(
+        "{{ general: {{ stop_time: 9s }}, hosts: {{ db: {{ {} }} }} }}",
+        script("exec /scenario/app1")
+    );
+    bench.run(&scenario, "run", "").expect(0);
+    let mut gdb =
+        bench.command("debug run --host db --at 5s -- -nx -batch -ex backtrace".split(' '));
+    execute(gdb.args(["-iex", "set remote target-features-packet off"]))
+        .expect(0)
+        .says("in main ()");
+}

@@ -36,12 +36,9 @@ impl Arch for X86 {
     type Registers = Values;
     type BreakpointKind = usize;
     type RegId = ();
-
-    fn target_description_xml() -> Option<&'static str> {
-        static DESCRIPTION: LazyLock<String> = LazyLock::new(description);
-        Some(&DESCRIPTION)
-    }
 }
+
+pub static DESCRIPTION: LazyLock<String> = LazyLock::new(description);
 
 fn description() -> String {
     fn each<T>(items: impl IntoIterator<Item = T>, show: impl Fn(T) -> String) -> String {
@@ -94,8 +91,9 @@ fn description() -> String {
 }
 
 impl Values {
-    /// `None` if the vector state is cut short.
-    pub fn of(processor: &Processor) -> Option<Self> {
+    /// `None` if the vector state is cut short. A gdb that hasn't read the description knows no AVX, and
+    /// would reject all the values.
+    pub fn of(processor: &Processor, is_described: bool) -> Option<Self> {
         /// A guest's calls are never restarted behind its back, which is what this tells gdb.
         const NO_CALL: u64 = u64::MAX;
         let area: &[u8; xsave::AREA_BYTES] = processor.xsave.first_chunk()?;
@@ -112,7 +110,9 @@ impl Values {
         bytes.extend(&area[xsave::MXCSR_AT..][..4]);
         bytes
             .extend([NO_CALL, processor.fs_base, processor.gs_base].map(u64::to_le_bytes).concat());
-        bytes.extend(&area[xsave::AVX_AT..]);
+        if is_described {
+            bytes.extend(&area[xsave::AVX_AT..]);
+        }
         Some(Self(bytes))
     }
 }

@@ -1,5 +1,7 @@
 //! A [`Session`] in the terms of gdb's remote protocol. Whatever would change the process is refused.
 
+use std::cell::Cell;
+
 use gdbstub::common::{Pid, Signal, Tid};
 use gdbstub::stub::MultiThreadStopReason;
 use gdbstub::target::ext::auxv::{Auxv, AuxvOps};
@@ -12,6 +14,7 @@ use gdbstub::target::ext::extended_mode::*;
 use gdbstub::target::ext::host_io::*;
 use gdbstub::target::ext::libraries::{LibrariesSvr4, LibrariesSvr4Ops};
 use gdbstub::target::ext::monitor_cmd::{ConsoleOutput, MonitorCmd, MonitorCmdOps, outputln};
+use gdbstub::target::ext::target_description_xml_override::*;
 use gdbstub::target::ext::thread_extra_info::{ThreadExtraInfo, ThreadExtraInfoOps};
 use gdbstub::target::{Target, TargetError, TargetResult};
 use linux_raw_sys::auxvec::AT_SYSINFO_EHDR;
@@ -21,7 +24,7 @@ use tidelock_trace::show::call_name;
 use crate::bookmark::Bookmark;
 use crate::generated::Generated;
 use crate::names::on_one_line;
-use crate::registers::{Values, X86};
+use crate::registers::{DESCRIPTION, Values, X86};
 use crate::reverse::Reverse;
 use crate::session::{Motion, Session, Stop};
 use crate::shortcut::Shortcut;
@@ -44,6 +47,8 @@ pub struct Stub<'a> {
     /// gdb keeps a watchpoint's old value until it connects again.
     has_had_watchpoint: bool,
     bookmark: Bookmark,
+    /// A gdb that was built with no XML parser never asks for the processor's description.
+    has_read_description: Cell<bool>,
 }
 
 impl<'a> Stub<'a> {
@@ -65,6 +70,7 @@ impl<'a> Stub<'a> {
             shortcut,
             has_had_watchpoint: false,
             bookmark,
+            has_read_description: Cell::new(false),
         }
     }
 
@@ -181,13 +187,28 @@ impl Target for Stub<'_> {
         support_host_io: HostIoOps,
         support_libraries_svr4: LibrariesSvr4Ops,
         support_monitor_cmd: MonitorCmdOps,
+        support_target_description_xml_override: TargetDescriptionXmlOverrideOps,
+    }
+}
+
+impl TargetDescriptionXmlOverride for Stub<'_> {
+    fn target_description_xml(
+        &self,
+        _: &[u8],
+        offset: u64,
+        length: usize,
+        into: &mut [u8],
+    ) -> TargetResult<usize, Self> {
+        self.has_read_description.set(true);
+        Ok(part(DESCRIPTION.as_bytes(), offset, length, into))
     }
 }
 
 impl MultiThreadBase for Stub<'_> {
     fn read_registers(&mut self, values: &mut Values, tid: Tid) -> TargetResult<(), Self> {
         let processor = self.ask(Request::Registers { thread: tid.get() as u32 })?;
-        *values = Values::of(&processor).ok_or(TargetError::NonFatal)?;
+        *values =
+            Values::of(&processor, self.has_read_description.get()).ok_or(TargetError::NonFatal)?;
         Ok(())
     }
 

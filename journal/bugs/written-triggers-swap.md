@@ -11,5 +11,3 @@
 **Cost.** A run has another digest if one call sets off a fault with `nth` and a later entry without.
 
 **Found by:** an independent test of hunts and tools.
-
-**Still open:** `windowed-triggers-swap`. An entry with `on_hosts` and `between` comes behind all written strikes, since drawn faults are ordered by their start. Ordering triggers by the list alone should cure it, and was not tried, since snapshots cut the late ones off the plan's end.

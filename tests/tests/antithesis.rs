@@ -89,3 +89,16 @@ fn what_the_go_sdk_asserts_of_its_own_build_fails_nothing() {
         assert!(!stderr.contains("CGO"), "{stderr}");
     }
 }
+
+#[test]
+fn test_commands_are_noticed_in_a_versions_image() {
+    let bench = Bench::default();
+    bench.compile("programs/versioned.c", &["-static", "-DVERSION=1", "-DFIXED=1"]);
+    bench.write("v2/opt/antithesis/test/v1/bank/first_pay", "");
+    bench.write("v1/other", "");
+    bench.copy("versioned", "v1/app");
+    bench.copy("versioned", "v2/app");
+    let scenario = "general: { stop_time: 1s }
+hosts: { h: { image: v1, versions: { two: { image: v2 } }, processes: [{ path: /app, args: version }] } }";
+    bench.run(scenario, "run", "").expect(1).says("were not run: h has them");
+}

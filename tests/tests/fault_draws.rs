@@ -91,7 +91,9 @@ fn a_partition_that_picks_at_a_line_is_written_out() {
 
 #[test]
 fn faults_that_one_line_or_call_sets_off_are_written_in_their_order() {
-    for trigger in ["on_output: leader", "before_call: sync"] {
+    let triggers = ["on_output: leader", "before_call: sync"];
+    let windowed = triggers.map(|trigger| format!("{trigger}, between: 1s..50s"));
+    for trigger in triggers.map(String::from).into_iter().chain(windowed) {
         assert_is_written_out(&format!(
             "general: {{ stop_time: 60s }}
 hosts: {{ h: {{ processes: [{{ path: sh, args: [-c, 'for i in 1 2; do sleep 2; echo leader; sync; done'] }}] }} }}
@@ -113,6 +115,19 @@ fn a_run_of_format_7_is_written_with_the_faults_that_it_had() {
     let at = words[0].replace('.', "").replace("000s", "us");
     let written = bench.tidelock("trace scenario old.run").expect(0);
     written.says(&format!("at: {at}, hosts: [{}]", words[1]));
+}
+
+#[test]
+fn a_run_of_format_7_is_replayed_with_the_faults_that_it_had() {
+    let (bench, run) = (Bench::default(), root().join("tests/programs/replayable_format_7.tar.gz"));
+    execute(Command::new("tar").arg("xzf").arg(run).current_dir(bench.path(""))).expect(0);
+    let first_fault = |run| {
+        let struck = bench.tidelock(&format!("trace faults {run}")).expect(0).stdout;
+        Vec::from_iter(struck.split_whitespace().take(2).map(String::from))
+    };
+    bench.tidelock("replay old.run --out new.run").says("digest");
+    assert_eq!(first_fault("new.run"), first_fault("old.run"));
+    bench.tidelock("replay new.run").expect(0);
 }
 
 #[test]

@@ -203,6 +203,7 @@ fn manifest() -> Manifest {
         ended_ns: Instant::ZERO,
         payloads: true,
         settings: Settings {
+            draws_of_format_7: true,
             fork: Some(String::new()),
             scenario: "scenario".into(),
             side_files: vec!["side file".into()],

@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 
 use serde::Deserialize;
 use tidelock_inputs::Listing;
-use tidelock_scenario::{Course, Places, Scenario};
+use tidelock_scenario::{Course, Draws, Places, Scenario};
 use tidelock_trace::{Draft, Manifest, Run, Settings, layout};
 
 use crate::{Error, Result};
@@ -36,6 +36,7 @@ pub(crate) fn attach(scenario: &Scenario, draft: &Draft) -> Result<Settings> {
         chaos: *chaos,
         branches: branches.iter().map(ToString::to_string).collect(),
         fork: fork.as_ref().map(ToString::to_string),
+        draws_of_format_7: scenario.draws() == Draws::UntilFormat7,
         ..Settings::default()
     })
 }
@@ -66,7 +67,11 @@ impl Recipe {
             branches.iter().map(|text| text.parse()).collect();
         let fork = fork.as_deref().map(str::parse).transpose().map_err(Error::Recipe)?;
         let course = Course { chaos: *chaos, branches: branches.map_err(Error::Recipe)?, fork };
-        let scenario = Scenario::parse(&text, path, &side_files)?;
+        let draws = match manifest.format <= 7 || manifest.settings.draws_of_format_7 {
+            true => Draws::UntilFormat7,
+            false => Draws::Current,
+        };
+        let scenario = Scenario::parse(&text, path, &side_files)?.drawn_by(draws);
         let (scenario, inputs) = (scenario.on_course(course)?, Self::inputs_of(manifest)?);
         Ok(Self { scenario, seed: manifest.seed, inputs })
     }

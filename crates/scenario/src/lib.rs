@@ -73,6 +73,7 @@ pub struct Scenario {
     lifecycles: Lifecycles,
     are_checkers_allowed: bool,
     course: Course,
+    draws: Draws,
 }
 
 impl Scenario {
@@ -106,7 +107,16 @@ impl Scenario {
             return Ok(self);
         }
         let built = Self::build(self.text, &self.path, course, reader_of(&self.side_files))?;
-        Ok(Self { are_checkers_allowed: self.are_checkers_allowed, ..built })
+        Ok(Self { are_checkers_allowed: self.are_checkers_allowed, draws: self.draws, ..built })
+    }
+
+    /// For a stored run, whose listed faults came from these `draws`.
+    pub fn drawn_by(self, draws: Draws) -> Self {
+        Self { draws, ..self }
+    }
+
+    pub fn draws(&self) -> Draws {
+        self.draws
     }
 
     pub fn course(&self) -> &Course {
@@ -193,6 +203,7 @@ impl Scenario {
             lifecycles,
             are_checkers_allowed: false,
             course,
+            draws: Draws::Current,
         })
     }
 
@@ -226,7 +237,6 @@ impl Scenario {
         &self.places.folder
     }
 
-    /// The seed to use if the command line gives none.
     /// The patterns of the files that chaos may damage or wipe, if the scenario gives any.
     pub fn files_of_chaos(&self) -> Option<&[String]> {
         Some(&self.document.chaos.as_ref()?.files.as_ref()?.0)
@@ -236,6 +246,7 @@ impl Scenario {
         self.hosts.all.len()
     }
 
+    /// The seed to use if the command line gives none.
     pub fn seed(&self) -> u64 {
         self.document.general.seed
     }

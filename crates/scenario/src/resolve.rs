@@ -64,7 +64,7 @@ pub fn resolve(
     look: &mut dyn FnMut(&str) -> Found,
 ) -> Result<Resolved> {
     let Scenario { document, hosts, network, .. } = scenario;
-    let drawn = scenario.draw_faults(faults::Draws::Current, seed)?;
+    let drawn = scenario.draw_faults(seed)?;
     let timelines = Timelines::new(hosts, &drawn)?;
     let events = faults::host_events(document, hosts, &drawn)?;
     let listed_faults = faults::listed(document, hosts, &drawn, &events)?;
@@ -250,8 +250,15 @@ impl<'a> Resolver<'a> {
         let processes = processes.collect::<Result<Vec<_>>>()?;
         view.bind_named(&processes, self.look);
         let versions = self.versions(id, &processes, &mut view)?;
+        let mut views = vec![view.clone()];
+        for image in versions.iter().filter_map(|version| version.image.clone()) {
+            let mut later = view.clone();
+            later.image = image;
+            views.push(later);
+        }
+        let has_root = scenario.places.root.is_some();
         if self.setting(host, |given| given.ignore_test_commands) != Some(&true)
-            && view.has_own(antithesis::TEST_COMMANDS, scenario.places.root.is_some(), self.look)
+            && views.iter().any(|view| view.has_own(antithesis::TEST_COMMANDS, has_root, self.look))
         {
             self.with_test_commands.insert(host.group().into());
         }

@@ -22,6 +22,9 @@ pub struct Settings {
     /// `TIME:SEED`: until that time, the run is that seed's.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub fork: Option<String>,
+    /// It replays a run of format 7 or earlier, so its listed faults are drawn as they were then.
+    #[serde(default, skip_serializing_if = "Not::not")]
+    pub draws_of_format_7: bool,
     /// Where each host, by its number, began to be counted.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub counted: BTreeMap<u32, Onset>,

@@ -5,6 +5,7 @@
 use std::collections::HashMap;
 
 use serde_json::json;
+use tidelock_protocol::Instant;
 use tidelock_protocol::random::Random;
 
 use super::healable::as_firewalls;
@@ -57,7 +58,7 @@ impl Splice {
     }
 }
 
-/// How a seed gives the listed faults. A run stores only its scenario, so its faults are drawn again to be shown.
+/// How a seed gives the listed faults. A run stores only its scenario, so its faults are drawn again to be shown or replayed.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Draws {
     /// An entry's streams go only by its kind and its times, and a call or a line picks once for the run.
@@ -65,23 +66,8 @@ pub enum Draws {
     Current,
 }
 
-impl Draws {
-    pub fn of_format(format: u64) -> Self {
-        if format <= 7 { Self::UntilFormat7 } else { Self::Current }
-    }
-}
-
-/// In order of time.
+/// Those that have a time are in its order.
 pub fn draw(
-    document: &Document,
-    hosts: &Hosts,
-    seed: u64,
-    splice: Option<Splice>,
-) -> Result<Vec<Located<Fault>>> {
-    draw_as(Draws::Current, document, hosts, seed, splice)
-}
-
-pub fn draw_as(
     draws: Draws,
     document: &Document,
     hosts: &Hosts,
@@ -134,7 +120,13 @@ pub fn draw_as(
             }
         }
     }
-    drawn.sort_by_key(|fault| fault.start());
+    // Late triggers go last, where snapshots can ignore them. But one with `on_hosts` is never written out as strikes,
+    // and only the list can keep its place among the strikes of the others.
+    let keeps_list = drawn.iter().any(|fault| fault.on_hosts.is_some());
+    drawn.sort_by_key(|fault| match keeps_list && fault.is_triggered() {
+        true => Instant::ZERO,
+        false => fault.start(),
+    });
     Ok(drawn)
 }
 

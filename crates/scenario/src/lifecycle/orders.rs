@@ -114,7 +114,8 @@ fn read(roster: &str, seed: u64, text: &str) -> Result<Order> {
     fault.value.at = Some(Drawn::exactly(Time(0)));
     document.faults = vec![fault];
     faults::validate(&document, &hosts)?;
-    let Some(fault) = faults::draw(&document, &hosts, seed, None)?.pop() else {
+    let Some(fault) = faults::draw(faults::Draws::Current, &document, &hosts, seed, None)?.pop()
+    else {
         return Ok(Order::default());
     };
     let order = match fault.kind {

@@ -29,7 +29,7 @@ use crate::document::{Chaos, Defaults, Fault, FaultKind, Host, Located, Words};
 use crate::homes::own_home;
 use crate::hosts::HostInstance;
 use crate::lifecycle::{STARTED, reference_of, split_reference};
-use crate::{Draws, Error, Scenario, chaos, faults};
+use crate::{Error, Scenario, chaos, faults};
 
 #[derive(Clone)]
 pub struct Variant<'a> {
@@ -78,13 +78,8 @@ impl DrawnFault {
 impl<'a> Variant<'a> {
     /// With nothing left out, it gives the same run as `scenario` does with `seed`.
     pub fn whole(scenario: &'a Scenario, seed: u64) -> Result<Self, Error> {
-        Self::drawn_by(Draws::Current, scenario, seed)
-    }
-
-    /// The same for a run whose listed faults came from these `draws`.
-    pub fn drawn_by(draws: Draws, scenario: &'a Scenario, seed: u64) -> Result<Self, Error> {
         let drawn = scenario
-            .draw_faults(draws, seed)
+            .draw_faults(seed)
             .map_err(|mistake| mistake.in_file(&scenario.path, &scenario.text))?;
         let document = &scenario.document;
         let with_window = |drawn: Located<Fault>| {

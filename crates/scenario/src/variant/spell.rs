@@ -38,6 +38,8 @@ impl Variant<'_> {
         let mut options = json!(options);
         if let Some(options) = options.as_object_mut().filter(|_| self.has_lost_hosts()) {
             options.retain(|key, _| !["files", "logs", "keep"].contains(&key.as_str()));
+            // Each host then has its variables as values, and the groups that these may name are gone.
+            options.retain(|key, _| key != "environment" || !self.spells_all_out());
         }
         options
     }

@@ -5,7 +5,7 @@ use tidelock_consistency::{write_edn, write_json};
 use tidelock_kernel::syscall::signature;
 use tidelock_protocol::Instant;
 use tidelock_runner::{MISSED_FAULT, Recipe, strikes_of};
-use tidelock_scenario::{Draws, Variant};
+use tidelock_scenario::Variant;
 use tidelock_trace::show::{self, Style};
 use tidelock_trace::{Connection, Filter, Run};
 use tidelock_untrusted::Escaping;
@@ -172,8 +172,7 @@ impl Trace {
                 original::require_recorded(run.manifest(), None)?;
                 allocator::limit_for(run.folder());
                 let recipe = Recipe::of(&run)?;
-                let draws = Draws::of_format(run.manifest().format);
-                let mut variant = Variant::drawn_by(draws, &recipe.scenario, recipe.seed)?;
+                let mut variant = Variant::whole(&recipe.scenario, recipe.seed)?;
                 if run.manifest().verdict.failures.iter().any(|it| it.signature == MISSED_FAULT) {
                     note(format_args!("{MISSED_FAULT}, so any chaos is not written out"));
                     return write_to(None, |out| Ok(out.write_all(variant.text().as_bytes())?));

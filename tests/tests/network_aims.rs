@@ -250,7 +250,8 @@ show(opened(SOCK_DGRAM, near, family=AF_INET6).sendto, b'', ('fd01::1', 9))";
 /// Linux takes as much with `gso_max_segs 1`, and more without.
 #[test]
 fn a_low_mark_of_unsent_bytes_does_not_count_the_first_flight() {
-    let program = "if me == 'server': listener = create_server(('', 80)); sleep(9); raise SystemExit
+    let program =
+        "if me == 'server': listener = create_server(('', 80)); sleep(9); raise SystemExit
 sleep(1)
 tcp = create_connection(('server', 80))
 tcp.setsockopt(SOL_TCP, TCP_NOTSENT_LOWAT, 1000)

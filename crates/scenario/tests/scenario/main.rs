@@ -8,6 +8,7 @@ mod mistakes;
 mod placeholders;
 mod places;
 mod robustness;
+mod round_trip;
 mod variants;
 
 use std::collections::BTreeMap;

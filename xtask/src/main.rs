@@ -45,7 +45,7 @@ enum Task {
     Pgo,
     /// Run the examples in pairs under different circumstances, and compare their digests
     Soak(soak::Soak),
-    /// Break a fleet of store nodes, queue servers and workers, and check what its clients were told
+    /// Break a fleet of keepers, shelves and workers, and check what its clients were told
     Promises(promises::Promises),
     /// Give every parser, TCP and the syscalls a million new cases of bad input each
     Fuzz(fuzz::Fuzz),

@@ -110,6 +110,20 @@ fn a_loop_that_is_alone_is_counted_whatever_it_waits_for() {
 }
 
 #[test]
+fn so_is_one_that_prints_by_another_descriptor() {
+    let bench = Bench::default();
+    bench.write(
+        "loop.py",
+        "import os, time
+log, end = os.open('/dev/stdout', os.O_WRONLY), time.monotonic() + 0.02
+while (now := time.monotonic()) < end:
+    os.write(log, b'%r %d\\n' % (now, sum(range(50000))))
+",
+    );
+    bench.run(&alone("python3", "/scenario/loop.py"), "run", "").expect(0).says(COUNTED);
+}
+
+#[test]
 fn the_turns_of_a_parked_thread_leave_no_trace_in_the_onset() {
     let bench = Bench::with_program("scripted_job");
     let server = daemon(&format!("y100000 h1 k{}", LIMIT_TURNS * 11 / 10));

@@ -197,7 +197,7 @@ impl Kernel {
         let hash = self.user.hash().of_all();
         let fresh_work = self.scheduler.fresh_work();
         let may_be_idle = self.scheduler.end_call(call, number, (result, hash), is_socket);
-        if self.scheduler.fresh_work() != fresh_work && !meter::is_printing(call) {
+        if self.scheduler.fresh_work() != fresh_work && !meter::is_printing(self, call) {
             self.meter.end_stretch(self.spaces.here());
         }
         if self.meter.is_active()

@@ -20,6 +20,7 @@ use tidelock_protocol::world::{ProcessPlan, World};
 use super::Next;
 use super::doubling::Doubling;
 use super::unfinished::LONG_COMPUTATION;
+use crate::file::Output;
 use crate::memory;
 use crate::platform::Registers;
 use crate::prelude::*;
@@ -124,11 +125,16 @@ impl Meter {
     }
 }
 
-/// Whether `call` writes to stdout or stderr. A loop that waits may say so as often as it likes.
+/// Whether `call` writes to stdout or stderr, by any descriptor. A loop that waits may say so as often as it likes.
 #[inline]
-pub(super) fn is_printing(call: &Call) -> bool {
-    matches!(call.arguments[0] as u32, 1 | 2)
-        && (call.number == Sysno::write as u64 || call.number == Sysno::writev as u64)
+pub(super) fn is_printing(kernel: &mut Kernel, call: &Call) -> bool {
+    let fd = Fd(call.arguments[0] as i32);
+    let mut is_output = || {
+        let file = kernel.process().descriptors.get(fd).map(|entry| entry.file);
+        file.is_ok_and(|file| kernel.files[file].is::<Output>())
+    };
+    (call.number == Sysno::write as u64 || call.number == Sysno::writev as u64)
+        && (matches!(fd.0, 1 | 2) || is_output())
 }
 
 fn is_planned(metering: Metering) -> bool {

@@ -155,6 +155,22 @@ fn doctor_names_a_limit_on_the_size_of_files() {
 }
 
 #[test]
+fn so_does_a_run_whose_guests_meet_that_limit() {
+    let mut limited = Command::new("prlimit");
+    limited.arg(format!("--fsize={}", 16u64 << 30)).arg(binary("tidelock")).arg("doctor");
+    execute(&mut limited).expect(4).says("ulimit -f");
+}
+
+#[test]
+fn a_run_starts_where_memory_files_are_not_executable_by_default() {
+    // The setting belongs to a namespace of process ids. It needs root, and Linux 6.3.
+    let script = r#"echo 1 > /proc/sys/vm/memfd_noexec; exec "$0" doctor"#;
+    let mut unshare = Command::new("unshare");
+    unshare.args(["--map-root-user", "--pid", "--fork", "--mount-proc", "sh", "-c", script]);
+    execute(unshare.arg(binary("tidelock"))).expect(0);
+}
+
+#[test]
 fn a_folder_that_a_run_could_not_name_is_refused() {
     let bench = Bench::default();
     let scenario = bench.path(OsStr::from_bytes(b"jos\xe9/s.yaml"));

@@ -44,7 +44,7 @@ impl Guests {
     /// The calling thread must outlive the guests: they die with it.
     pub fn launch(shared: &SharedMemory, inputs: &Inputs, cores: &Cores) -> Result<Self, Error> {
         let (group, messages) = spawn(shared, inputs, cores.all())
-            .map_err(cannot("start the shim (see `ulimit -u`)"))?;
+            .map_err(cannot("start the shim (see `ulimit -u` and `vm.memfd_noexec`)"))?;
         Ok(Self { group, messages, is_ending: Mutex::new(false), killed_cpu: Mutex::default() })
     }
 
@@ -107,6 +107,10 @@ impl Guests {
                 "a guest jumped into the shim, and tried a real call that the filter forbids"
                     .into(),
             ),
+            (Some(libc::SIGXFSZ), _) => Error::GuestLost(
+                "guests' memory lies in vast, sparse files, so they need `ulimit -f unlimited`"
+                    .into(),
+            ),
             _ => Error::GuestLost(format!(
                 "a guest process was killed from outside, or for lack of memory ({status})"
             )),
@@ -130,7 +134,10 @@ fn shim_file() -> io::Result<&'static File> {
         return Ok(file);
     }
     let embedded = || {
-        let mut file = File::from(memfd_create("tidelock-shim", MemfdFlags::CLOEXEC)?);
+        let create = |flags| memfd_create("tidelock-shim", MemfdFlags::CLOEXEC | flags);
+        // `vm.memfd_noexec` demands this flag, which Linux refuses before 6.3.
+        let mut file =
+            File::from(create(MemfdFlags::EXEC).or_else(|_| create(MemfdFlags::empty()))?);
         file.write_all(SHIM).map(|()| file)
     };
     let file = std::env::var_os(OTHER_SHIM).map_or_else(embedded, File::open)?;

@@ -1,9 +1,10 @@
 //! `--pack` changes no digest, keeps programs apart, and falls back to real processes by itself.
 
 use std::collections::BTreeSet;
+use std::process::Command;
 
 use tidelock_tests::sweeps::{by_seed, hooked_bench};
-use tidelock_tests::{Bench, Ended, driftnet, eventually, native};
+use tidelock_tests::{Bench, Ended, alone, binary, driftnet, eventually, execute, native};
 
 const RESTART: &str = "began again";
 
@@ -124,6 +125,24 @@ fn nor_does_one_whose_loop_moves_new_data_go_on() {
     let hosts = [("a", 3, &*lodger("rest work-if-poked")), ("b", 1, &lodger("poke"))];
     let scenario = scenario(&hosts).replace("1 s", "1 s, cpu_budget: 2 s");
     agrees(&bench, &scenario, 0).expect(1).says("no result while");
+}
+
+#[test]
+fn a_guest_that_is_killed_while_it_is_confirmed_does_not_get_its_kind_blamed() {
+    let bench = Bench::with_program("scripted_job");
+    bench.write("s.yaml", native(&alone("./scripted_job", "k100000000")));
+    // Each real run has a group of its own, and the second is the confirmation's.
+    let script = r#""$0" run s.yaml --out run --workers 1 --pack & run=$!
+        while [ -e /proc/$run/exe ]; do
+            for group in $(ps -C tidelock-guest -o pgid=); do
+                [ $group = ${first:=$group} ] || { kill -KILL -- -$group; break 2; }
+            done
+        done
+        wait $run"#;
+    let mut unshare = Command::new("unshare");
+    unshare.args(["--map-root-user", "--pid", "--fork", "--mount-proc", "bash", "-c", script]);
+    unshare.arg(binary("tidelock")).env("XDG_CACHE_HOME", bench.path("cache"));
+    execute(unshare.current_dir(bench.path(""))).expect(4).says("killed from outside");
 }
 
 #[test]

@@ -226,9 +226,7 @@ impl<'a> Transcripts<'a> {
         match ran.and_then(|_| single_host.finish(end, &mut listener)) {
             Ok(()) if again.digest128() == records.digest128() => Ok(()),
             // A host that has taken another way may well end in a spin.
-            Ok(()) | Err(Error::Guest(_) | Error::GuestLost(_)) => {
-                Err(self.placement.failure(host, Obstacle::Differs))
-            }
+            Ok(()) | Err(Error::Guest(_)) => Err(self.placement.failure(host, Obstacle::Differs)),
             Err(error) => Err(error),
         }
     }

@@ -3,7 +3,8 @@
 use std::fs::{self, File, TryLockError};
 use std::io;
 use std::path::{Path, PathBuf};
-use std::sync::Once;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, SystemTime};
 
 use tempfile::NamedTempFile;
@@ -22,7 +23,8 @@ pub(crate) struct CacheFolder {
     path: PathBuf,
     /// Beyond this, the entries that were used longest ago are removed.
     max_bytes: u64,
-    eviction: Once,
+    /// What this process may add before it next removes entries.
+    credit_bytes: AtomicU64,
 }
 
 impl CacheFolder {
@@ -32,7 +34,7 @@ impl CacheFolder {
             fs::create_dir_all(path)?;
             File::create(path.join(MARKER))?;
         }
-        Ok(Self { path: path.into(), max_bytes, eviction: Once::new() })
+        Ok(Self { path: path.into(), max_bytes, credit_bytes: 0.into() })
     }
 
     /// Returns what `read` finds in the entry, or else what `make` returns, which should [keep](Self::keep)
@@ -53,12 +55,16 @@ impl CacheFolder {
     }
 
     pub fn draft(&self) -> io::Result<NamedTempFile> {
-        self.eviction.call_once(|| _ = self.evict());
+        if self.credit_bytes.compare_exchange(0, self.max_bytes / 8, Relaxed, Relaxed).is_ok() {
+            let _only_costs_room = self.evict();
+        }
         drafts::track(|| NamedTempFile::with_prefix_in(DRAFT_PREFIX, &self.path))
     }
 
     /// Nothing is synced, so readers must check what they find.
     pub fn keep(&self, name: blake3::Hash, draft: NamedTempFile) -> io::Result<File> {
+        let bytes = self.weight(draft.as_file().metadata()?.len());
+        self.credit_bytes.update(Relaxed, Relaxed, |credit| credit.saturating_sub(bytes));
         Ok(draft.persist(self.path.join(name.to_string()))?)
     }
 
@@ -85,6 +91,11 @@ impl CacheFolder {
         Ok(file)
     }
 
+    /// Small entries count for more, which bounds their number too.
+    fn weight(&self, bytes: u64) -> u64 {
+        bytes.max(self.max_bytes / 1024)
+    }
+
     fn evict(&self) -> io::Result<()> {
         let folder = Directory::open(&self.path)?;
         let mut entries = folder.entries()?;
@@ -94,8 +105,7 @@ impl CacheFolder {
         entries.sort_by_key(|entry| entry.modified);
         let mut total_bytes = 0;
         for entry in entries.iter().rev() {
-            // Small entries count for more, which bounds their number too.
-            total_bytes += entry.bytes.max(self.max_bytes / 1024);
+            total_bytes += self.weight(entry.bytes);
             if total_bytes > self.max_bytes {
                 let _another_was_quicker = folder.remove_file(&entry.name);
             }
@@ -126,4 +136,17 @@ fn of_many_jobs_one_makes_an_entry_unless_it_is_stuck() {
     cache.remove(name).unwrap();
     let _stuck = cache.lock(name, Duration::ZERO).unwrap();
     assert!(cache.read_or_make(name, LOOK_PERIOD, read, make));
+}
+
+#[test]
+fn one_process_that_keeps_adding_stays_near_the_limit() {
+    let folder = tempfile::tempdir().unwrap();
+    let cache = CacheFolder::open(folder.path(), 16 << 10).unwrap();
+    for number in 0..100 {
+        let draft = cache.draft().unwrap();
+        draft.as_file().set_len(1 << 10).unwrap();
+        cache.keep(blake3::hash(&[number]), draft).unwrap();
+    }
+    let entries = fs::read_dir(folder.path()).unwrap().count() - [MARKER].len();
+    assert!((16..=18).contains(&entries), "{entries}");
 }

@@ -69,23 +69,32 @@ pub fn diff(first: &Run, second: &Run, signatures: Signatures) -> Result<Option<
         let (host, records, times) = (first.name(host).into(), number..=last, at..=last_at);
         return Ok(Some(Difference::Data { host, records, times }));
     }
-    let lines = |run: &Run, from: u64, to: u64| -> Result<Vec<String>> {
+    let lines = |run: &Run, from: u64, to: u64, in_full: bool| -> Result<Vec<String>> {
         let (mut cursor, mut lines) = (run.records(host), Vec::new());
         while let Some(entry) = cursor.read()?.filter(|entry| entry.number < to) {
             if entry.number >= from {
-                lines.push(
-                    Line { run, signatures, host, entry: &entry, accesses: None }.to_string(),
-                );
+                let line = Line { run, signatures, host, entry: &entry, accesses: None };
+                lines.push(if in_full {
+                    format!("{line} {:?}", entry.record)
+                } else {
+                    line.to_string()
+                });
             }
         }
         Ok(lines)
     };
+    let next = |in_full| -> Result<_> {
+        let line = |run| lines(run, number, number + 1, in_full);
+        Ok([line(first)?.pop(), line(second)?.pop()])
+    };
+    // A line leaves out some of its record's fields, and the difference may lie in those.
+    let brief = next(false)?;
     Ok(Some(Difference::Record(Divergence {
         host: first.name(host).into(),
         number,
         at,
-        before: lines(first, number.saturating_sub(CONTEXT_RECORDS), number)?,
-        next: [lines(first, number, number + 1)?.pop(), lines(second, number, number + 1)?.pop()],
+        before: lines(first, number.saturating_sub(CONTEXT_RECORDS), number, false)?,
+        next: if brief[0] == brief[1] { next(true)? } else { brief },
         hosts_differing: partings.len(),
     })))
 }

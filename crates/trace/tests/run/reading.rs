@@ -149,6 +149,20 @@ fn diff_names_the_call_whose_data_differs_or_else_says_how_near_it_gets() {
 }
 
 #[test]
+fn diff_shows_a_field_that_lines_leave_out_if_only_that_differs() {
+    let [first, second] = [7, 8].map(|work| {
+        let (mut script, event) =
+            (Script::new(false), Event::Counted { process: 1, thread: 1, work, backtrace: "" });
+        script.record(BOB, millis(1), Record::Event(event));
+        script.store()
+    });
+    let found = diff(&first.open(), &second.open(), signatures).unwrap();
+    let Some(Difference::Record(parting)) = found else { panic!("{found:?}") };
+    let [first, second] = parting.next.map(Option::unwrap);
+    assert!(first.contains("work: 7") && second.contains("work: 8"), "{first}\n{second}");
+}
+
+#[test]
 fn perfetto_gets_a_slice_for_each_call_and_crossing() {
     let stored = Script::chat(false).store();
     let text = printed(|out| show::perfetto(&stored.open(), &Filter::default(), signatures, out));

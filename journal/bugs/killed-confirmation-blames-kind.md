@@ -4,10 +4,10 @@
 
 **Cause.** The loss of a guest to the machine was taken for a difference from the packed run.
 
-**Fix.** It ends the attempt as it does at any other time, with exit 4, and nothing is remembered.
+**Fix.** It counts as at any other time of a packed run: that run begins again unpacked, and no kind is blamed.
 
 **Test.** `a_guest_that_is_killed_while_it_is_confirmed_does_not_get_its_kind_blamed` in `tests/tests/packing.rs`.
 
-**Cost.** That one `run` has no result, where it began again unpacked. A sweep tries the seed again.
+**Cost.** Nothing.
 
 **Found by** an independent test of the core, by reading.

@@ -142,7 +142,8 @@ fn a_guest_that_is_killed_while_it_is_confirmed_does_not_get_its_kind_blamed() {
     let mut unshare = Command::new("unshare");
     unshare.args(["--map-root-user", "--pid", "--fork", "--mount-proc", "bash", "-c", script]);
     unshare.arg(binary("tidelock")).env("XDG_CACHE_HOME", bench.path("cache"));
-    execute(unshare.current_dir(bench.path(""))).expect(4).says("killed from outside");
+    let ended = execute(unshare.current_dir(bench.path("")));
+    ended.expect(0).says("it had no result while it was packed");
 }
 
 #[test]

@@ -1,3 +1,3 @@
 gravity: 2
 kind: hang
-summary: "Of three keepers, one that restarts waits for a dead one, and a dead keeper also stops reads from full ones."
+summary: "Of three keepers, one that restarts waits for a dead one."

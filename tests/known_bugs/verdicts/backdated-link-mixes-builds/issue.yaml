@@ -1,3 +1,3 @@
 gravity: 3
 kind: wrong answer
-summary: "A sweep can mix two builds if a file with several hard links, which no seed has read yet, is overwritten in place and given an old date, as by `cp -p`."
+summary: "Beyond the first 4,096 files or 128 MiB of a scenario's folders, a sweep judges a file that no seed has read yet by its times. `cp -p` over one with several hard links can then mix two builds, and a `touch` stops the sweep once."

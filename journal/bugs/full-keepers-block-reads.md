@@ -8,7 +8,7 @@
 its journal includes each of theirs, and a majority has all of it. So the answer lacks no confirmed fact, and has none that a minority holds. A voter keeps 8 MiB allocated beyond its journal's end,
 so that it can still merge the last blocks of a keeper that was ahead.
 
-**Not chosen.** A majority of the journals is not enough, since two old disks may agree; so a dead keeper still stops these reads, as it stops a founding.
+**Not chosen.** A majority of the journals is not enough, since two old disks may agree, unless they [have served since they were opened](dead-keeper-stops-full-reads.md).
 With etcd's folder in memory, the first block that the journals couldn't take would stop every later read.
 
 **Test.** `while_most_disks_are_full_reads_go_on_and_stay_right` and `results_are_listed_by_a_lone_keeper_that_starts_on_a_full_disk` in `tests/tests/keepers/disks.rs`.

@@ -1,8 +1,8 @@
 # Of three keepers, one that restarts waits for a dead one
 
-**How it shows.** C is dead, and B restarts. The fleet stops until C returns, or somebody gives `--without c`. A dead keeper also stops [reads from full ones](full-keepers-block-reads.md). `tests/known_bugs/operator/keeper-waits-for-dead` shows the first.
+**How it shows.** C is dead, and B restarts. The fleet stops until C returns, or somebody gives `--without c`. `tests/known_bugs/operator/keeper-waits-for-dead` shows it.
 
-**Why it stays open.** Three things can't all hold: any disk may come back from a snapshot; any two keepers that have kept running serve; and B's restart needs no C. In one history A is cut off, and B and C confirm a fact, as they must. Then C dies, B restarts from a snapshot of the moment of the cut, and A is connected again. In another, B and C both lost power at that moment, and B restarts as late. A and B hold and hear the same in both. If they serve in the second, they deny a confirmed fact in the first. The same two histories hold for reads from full keepers. A wait costs only time, so the third is what gives way. Five keepers don't have it.
+**Why it stays open.** Three things can't all hold: any disk may come back from a snapshot; any two keepers that have kept running serve; and B's restart needs no C. In one history A is cut off, and B and C confirm a fact, as they must. Then C dies, B restarts from a snapshot of the moment of the cut, and A is connected again. In another, B and C both lost power at that moment, and B restarts as late. A and B hold and hear the same in both. If they serve in the second, they deny a confirmed fact in the first. Full keepers that have kept running [are read](dead-keeper-stops-full-reads.md). A wait costs only time, so the third is what gives way. Five keepers don't have it.
 
 **Weighed.** On paper:
 

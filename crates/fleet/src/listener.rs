@@ -1,5 +1,6 @@
 //! Accepts connections over mutual TLS, and tells the routes who is calling.
 
+use std::collections::VecDeque;
 use std::convert::Infallible;
 use std::io;
 use std::net::SocketAddr;
@@ -15,9 +16,10 @@ use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tidelock_untrusted::invalid;
 use tokio::io::AsyncWriteExt;
 use tokio::net::{TcpListener, TcpStream};
-use tokio::task::JoinSet;
+use tokio::task::{AbortHandle, JoinSet};
 use tokio::time::{sleep, timeout};
 use tokio_rustls::TlsAcceptor;
+use tokio_rustls::server::TlsStream;
 use tower::ServiceExt;
 use tracing::{info, warn};
 
@@ -26,6 +28,8 @@ use crate::{Address, Member};
 /// What a server logs once its port is its own.
 pub const LISTENING: &str = "listening for the fleet";
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
+/// More than a thousand workers open at once.
+const MAX_HANDSHAKES: u64 = 16_384;
 /// Longer than a client keeps a connection that it doesn't use.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(120);
 
@@ -42,29 +46,43 @@ pub async fn bind(planned: &Address, instead: Option<SocketAddr>) -> io::Result<
     Ok(listener)
 }
 
+/// Anybody can connect, so those that have yet to show a certificate get only a part of the descriptors.
+/// Beyond that, each takes the place of the oldest.
 pub async fn serve(listener: TcpListener, tls: rustls::ServerConfig, routes: Router) -> Infallible {
     let (acceptor, mut connections) = (TlsAcceptor::from(Arc::new(tls)), JoinSet::new());
+    let descriptors = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
+    let max_handshakes = (descriptors / 2).min(MAX_HANDSHAKES) as usize;
+    let (mut handshakes, mut by_age) = (JoinSet::new(), VecDeque::<AbortHandle>::new());
     loop {
-        match listener.accept().await {
-            Ok((stream, _)) => {
-                _ = connections.spawn(converse(stream, acceptor.clone(), routes.clone()))
-            }
-            Err(error) => {
-                warn!("can't accept a connection: {error}");
-                sleep(Duration::from_secs(1)).await;
-            }
+        tokio::select! {
+            Some(ended) = handshakes.join_next() => if let Ok(Some(stream)) = ended {
+                connections.spawn(converse(stream, routes.clone()));
+            },
+            accepted = listener.accept(), if handshakes.len() <= max_handshakes => match accepted {
+                Ok((stream, _)) => by_age.push_back(handshakes.spawn(greet(stream, acceptor.clone()))),
+                Err(error) => {
+                    warn!("can't accept a connection: {error}");
+                    sleep(Duration::from_secs(1)).await;
+                }
+            },
+        }
+        while by_age.pop_front_if(|oldest| oldest.is_finished()).is_some() {}
+        if let Some(oldest) = by_age.pop_front_if(|_| handshakes.len() > max_handshakes) {
+            oldest.abort();
         }
         while connections.try_join_next().is_some() {}
     }
 }
 
-async fn converse(stream: TcpStream, acceptor: TlsAcceptor, routes: Router) -> Option<()> {
+async fn greet(stream: TcpStream, acceptor: TlsAcceptor) -> Option<TlsStream<TcpStream>> {
     stream.set_nodelay(true).ok()?;
-    let mut stream =
-        match timeout(HANDSHAKE_TIMEOUT, acceptor.accept(stream).into_fallible()).await.ok()? {
-            Ok(stream) => stream,
-            Err((_, stream)) => return linger(stream).await,
-        };
+    match timeout(HANDSHAKE_TIMEOUT, acceptor.accept(stream).into_fallible()).await.ok()? {
+        Ok(stream) => Some(stream),
+        Err((_, stream)) => linger(stream).await.and(None),
+    }
+}
+
+async fn converse(mut stream: TlsStream<TcpStream>, routes: Router) -> Option<()> {
     let member = Member::of(stream.get_ref().1.peer_certificates()?.first()?)?;
     let service = service_fn(move |mut request: hyper::Request<Incoming>| {
         request.extensions_mut().insert(member.role);

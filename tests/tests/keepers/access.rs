@@ -1,14 +1,18 @@
 //! Roles, TLS, and what a keeper refuses at its start.
 
+use std::fs;
+use std::net::TcpStream;
+use std::os::unix::fs::PermissionsExt;
 use std::process::Command;
 use std::time::Duration;
 
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tidelock_fleet::Credentials;
 use tidelock_fleet::keeper::Standing;
 use tidelock_ledger::{
     Body, Content, Error, Event, Fact, Id, Reason, Result, SkippedJournal, Topic,
 };
-use tidelock_tests::fleet::{Fleet, Role};
+use tidelock_tests::fleet::{Fleet, Node, Role};
 use tidelock_tests::{Ended, eventually, execute};
 
 use crate::rig::*;
@@ -171,4 +175,43 @@ fn a_keeper_takes_no_folder_that_is_in_use_or_anothers() {
     start(&fleet.local.plan(A)).expect(2).says("another keeper is running");
     start(&other.local.plan(A)).expect(2).says("nor a keeper's folder of this fleet");
     start(&fleet.local.owners_plan()).expect(2).says("this needs keeper");
+}
+
+#[test]
+fn a_keeper_answers_however_many_strangers_connect() {
+    let most = getrlimit(Resource::Nofile).maximum;
+    setrlimit(Resource::Nofile, Rlimit { current: most, maximum: most }).unwrap();
+    let (mut fleet, servers) = (planned(1), [A, Node::Shelf(0), Node::Shelf(1)]);
+    for server in servers {
+        fleet.start_below(&["prlimit", "--nofile=256"], server, |command| command);
+    }
+    fleet.wait_until_whole();
+    for (node, server) in
+        servers.into_iter().zip([&fleet.local.keepers[0], &fleet.local.shelves[0]])
+    {
+        let connect = |_| {
+            assert!(!fleet.log(node).contains("Too many open files"), "{}", fleet.log(node));
+            TcpStream::connect(server.address.to_string()).unwrap()
+        };
+        let _strangers = Vec::from_iter((0..1000).map(connect));
+        fleet.commit(0..10);
+        fleet.expect(&[A], 0..10);
+        fleet.wait_until_whole();
+    }
+}
+
+#[test]
+fn no_other_user_can_read_a_servers_keys() {
+    let fleet = planned(1);
+    let folders = Vec::from_iter(fleet.local.servers().map(|server| fleet.local.disk(server)));
+    for folder in &folders {
+        fs::create_dir(folder).unwrap();
+        fs::set_permissions(folder, PermissionsExt::from_mode(0o755)).unwrap();
+    }
+    let fleet = fleet.started();
+    let plans = fleet.bench.files(&fleet.local.plans().to_string_lossy());
+    assert!(plans.len() >= 7, "{plans:?}");
+    for path in [folders, plans, vec![fleet.local.disk(A).join("etcd/key.pem")]].concat() {
+        assert_eq!(path.metadata().unwrap().permissions().mode() & 0o077, 0, "{path:?}");
+    }
 }

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use rustix::process::{Pid, Signal, kill_process};
 use tidelock_fleet::keeper::Standing;
-use tidelock_ledger::{Content, Error, Journal};
+use tidelock_ledger::{Content, Cursor, Error, Journal, Topic};
 use tidelock_tests::eventually;
 use tidelock_tests::fleet::{Fleet, Node, Process, READER, Role};
 use tidelock_tests::loop_disk::LoopDisk;
@@ -294,4 +294,63 @@ fn an_upload_leaves_a_keeper_whose_disk_hangs() {
         block_on(impatient.put_input(input.clone())).unwrap_err().to_string().contains("disk hangs")
     });
     block_on(ledger(&fleet.client(Role::Owner)).put_input(Content::of_bytes("another"))).unwrap();
+}
+
+#[test]
+fn full_keepers_that_have_kept_running_are_read_without_a_dead_one() {
+    for (full, silence) in [(&[A][..], Fleet::kill as fn(&mut _, _)), (&[A, B], Fleet::pause)] {
+        let mut fleet = planned(3);
+        let _disks = [A, B].map(|keeper| LoopDisk::new(&fleet.local.disk(keeper), "256M"));
+        fleet.restart(&[A, B, C]);
+        fleet.commit(0..10);
+        fleet.expect(&[A, B, C], 0..10);
+        silence(&mut fleet, C);
+        fleet.commit(10..20);
+        full.iter().for_each(|&keeper| fill(&fleet, keeper));
+        let large = |seed| fact_with(seed, tidelock_ledger::Event::SetAside("x".repeat(100_000)));
+        let writer = ledger(&fleet.client(Role::Worker).with_patience(Duration::ZERO));
+        eventually("A leaves its cluster", || {
+            block_on(writer.commit((20..40).map(large).collect())).unwrap_err();
+            matches!(fleet.standing(A), Some(Standing::WaitingFor(_) | Standing::ReadOnly))
+        });
+
+        let told =
+            read(&fleet.client(Role::Reader).with_patience(Duration::from_secs(100))).unwrap();
+        assert!((0..20).all(|seed| told.contains(&seed)), "{told:?}");
+        assert!([A, B].iter().all(|&keeper| facts_on_disk(&fleet, keeper) >= Some(told.len())));
+        // Its disk may be an old one now, and C may have confirmed facts with it.
+        fleet.restart(&[B]);
+        fleet.expect_no_answer();
+        [A, B].into_iter().for_each(|keeper| fleet.kill(keeper));
+    }
+}
+
+#[test]
+fn a_keeper_that_runs_on_a_failed_disk_is_skipped_only_when_the_owner_says_so() {
+    let mut fleet = planned(3);
+    let disk = LoopDisk::new(&fleet.local.disk(C), "400M");
+    fleet.restart(&[A, B, C]);
+    fleet.wait_for(&[A, B, C]);
+    disk.cut_power();
+    fleet.commit(0..10);
+    eventually("C leaves its cluster", || fleet.standing(C) == Some(Standing::Opening));
+    fleet.restart(&[A]);
+    fleet.expect_no_answer();
+    fleet.start_with(A, |command| command.args(["--without", "c"]));
+    fleet.wait_for(&[A, B]);
+    fleet.commit(10..20);
+    fleet.expect(&[A, B], 0..20);
+    assert_eq!(fleet.skipped(), ["c"]);
+    fleet.kill(C);
+}
+
+#[test]
+fn a_long_read_from_a_full_keeper_is_not_broken_off() {
+    let mut fleet = planned(1);
+    let _disk = LoopDisk::new(&fleet.local.disk(A), "16M");
+    fleet.start(A);
+    eventually("it answers reads", || fleet.standing(A) == Some(Standing::ReadOnly));
+    let reader = ledger(&fleet.client(Role::Reader).with_patience(Duration::from_secs(30)));
+    block_on(reader.read(Topic::Catalog, Cursor::default(), Duration::from_secs(2))).unwrap();
+    fleet.kill(A);
 }

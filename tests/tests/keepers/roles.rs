@@ -1,12 +1,13 @@
-//! The cells of the manual's table of roles that are about orders, copies, duties and sizes.
+//! The cells of the manual's table of roles that are about orders, copies, inputs, duties and the authority.
 
+use std::fs;
 use std::time::Duration;
 
 use serde_json::{Value, json};
 use tidelock_ledger::{BlobCopy, Body, Content, Fact, Hash, Id, Naming, Order, Runs};
 use tidelock_tests::fleet::Role::{self, Keeper, Owner, Reader, Shelf, Worker};
 
-use crate::access::is_allowed;
+use crate::access::{curl, is_allowed};
 use crate::rig::*;
 
 #[test]
@@ -48,7 +49,7 @@ fn each_duty_answers_only_its_roles() {
         "sequence": 1, "wish": "Leave", "held": [], "storing": [], "ended": [], "spent": [0, 0, 0],
         "has_idle_processor": true,
     });
-    let cases: [(_, _, &[Role]); 8] = [
+    let cases: [(_, _, &[Role]); 9] = [
         ("/jobs/call", call, &[Worker, Owner]),
         ("/jobs/overview", Value::Null, &clients),
         ("/jobs/incomplete", Value::Null, &clients),
@@ -56,6 +57,7 @@ fn each_duty_answers_only_its_roles() {
         ("/shelves/list", Value::Null, &clients),
         ("/shelves/mirror", json!(sweep()), &[Worker]),
         ("/shelves/read", json!(Id::random()), &[Owner]),
+        ("/shelves/report", Value::Null, &clients),
         ("/shelves/retire", json!("s3"), &[Owner]),
     ];
     for role in Role::ALL {
@@ -91,4 +93,50 @@ fn a_reader_gives_back_only_a_needed_input_of_up_to_256_mib() {
         tidelock_tests::eventually("the keeper decides", || give_back().is_ok() || !is_taken);
         assert_eq!(fleet.local.disk(A).join(format!("inputs/{}", input.hash)).exists(), is_taken);
     }
+}
+
+#[test]
+fn every_role_but_a_shelf_reads_results_and_inputs() {
+    let (fleet, input) = (started(1), Content::of_bytes("an input"));
+    fleet.commit(0..1);
+    block_on(ledger(&fleet.client(Owner)).put_input(input.clone())).unwrap();
+    for role in Role::ALL {
+        let client = fleet.client(role);
+        let reads =
+            [is_allowed(read(&client)), is_allowed(block_on(ledger(&client).document(input.hash)))];
+        assert_eq!(reads, [role != Shelf; 2], "{role}");
+    }
+}
+
+#[test]
+fn only_a_keeper_reaches_any_route_between_keepers() {
+    let fleet = started(1);
+    let routes = "report disk served-journal confirm journal contribute admit promote list-inputs catch-up \
+                  oldest-etcd keep-input";
+    let posts = routes.split(' ').map(|route| ("-XPOST", format!("/peer/{route}")));
+    for (method, path) in posts.chain([("-XGET", format!("/peer/inputs/{}", sweep()))]) {
+        for role in Role::ALL {
+            let answer = curl(&fleet, Some(&fleet.plan_of(role).credentials), 0, &path, &[method]);
+            assert_eq!(
+                answer.stdout.contains("may not act as a keeper"),
+                role != Keeper,
+                "{role}: {path}"
+            );
+        }
+    }
+}
+
+#[test]
+fn the_authority_makes_every_other_file_and_no_server_needs_it() {
+    let fleet = planned(1);
+    let (plans, safe) = (fleet.local.plans(), fleet.bench.path("safe"));
+    fs::create_dir(&safe).unwrap();
+    fs::rename(plans.join("authority.json"), safe.join("authority.json")).unwrap();
+    fleet.bench.tidelock("fleet plan safe").expect(0);
+    for name in fs::read_dir(&plans).unwrap().map(|file| file.unwrap().file_name()) {
+        fs::copy(safe.join(&name), plans.join(&name)).unwrap();
+    }
+    let fleet = fleet.started();
+    fleet.commit(0..1);
+    assert_eq!(read(&fleet.client(Reader)).unwrap(), [0].into());
 }

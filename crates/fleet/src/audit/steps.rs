@@ -3,7 +3,8 @@
 //! 1. A copy counts once it has been looked at since its shelf's start. One that is missing or
 //!    rotten is *lost*, and is *found* again if the blob is short of copies and it matches its hash.
 //! 2. A blob that is short of copies is copied from any sound one. Copies on a dead or a retired
-//!    shelf don't count towards that, and are given up only when they have been replaced.
+//!    shelf don't count towards that, and are given up only when they have been replaced. A third copy on a
+//!    shelf that is both need not be.
 //! 3. A copy is deleted only after those that stay have been read again.
 //! 4. A look that fails shows nothing, but the copy stops counting. It is lost only if another copy
 //!    comes whole from its shelf meanwhile. Otherwise it gets a stand-in, as on a dead shelf, and is kept
@@ -166,7 +167,7 @@ impl<'a> Case<'a> {
             self.copies.iter().filter(|seen| seen.answers() && !seen.is_undeletable());
         let step = match self.wanted.saturating_sub(self.machines_with(Seen::stays)) {
             0 => self.tidy(),
-            lacking => self.mend(lacking),
+            lacking => self.mend(lacking).or_else(|| self.write_off()),
         };
         step.or_else(|| deletable.find_map(|seen| self.deletion(seen)))
     }
@@ -222,6 +223,15 @@ impl<'a> Case<'a> {
         });
         let source = source.copy.clone();
         (!shelves.is_empty()).then_some(Step::Copy { source, shelves, count: lacking })
+    }
+
+    /// Gives up a copy on a shelf that is retired and dead, though no machine can take a further one. That
+    /// deletes nothing.
+    fn write_off(&self) -> Option<Step> {
+        let is_gone = |seen: &&Seen| seen.retired_at.is_some() && seen.reach == Reach::Dead;
+        let seen = self.copies.iter().filter(is_gone).find(|seen| seen.is_sound())?;
+        let holders = self.machines_with(|seen| seen.stays() && seen.is(Verdict::Present));
+        (holders >= self.capacity.ordinary).then(|| Step::GiveUp(seen.copy.clone()))
     }
 
     /// For a blob with enough copies that stay.

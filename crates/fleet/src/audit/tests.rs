@@ -255,6 +255,24 @@ fn a_retired_shelf_that_is_silent_is_not_empty_until_it_answers_or_is_dead() {
 }
 
 #[test]
+fn a_dead_shelf_is_retired_without_waiting_for_another_dead_one() {
+    for (dead, holders, condition) in
+        [("ad", "bc", Condition::Retired), ("acd", "abc", Condition::Emptying)]
+    {
+        let mut world = World::with_copies_on(&["a", "b", "c"], true);
+        SHELVES
+            .into_iter()
+            .filter(|shelf| dead.contains(shelf))
+            .for_each(|shelf| world.stop(shelf));
+        world.retire("a");
+        world.now += DEAD_AFTER;
+        world.settle();
+        assert_eq!((&*world.sound(), world.report().shelves[0].condition), (holders, condition));
+        assert_eq!(world.files.len(), 3);
+    }
+}
+
+#[test]
 fn the_audit_vouches_only_for_what_it_has_seen_on_a_shelf_that_still_answers() {
     let mut world = World::with_copies_on(&["a", "b"], false);
     let began = world.inventory.began;

@@ -312,7 +312,7 @@ impl Client {
             let mut probe = self.shared.probes[keeper].lock().await;
             if probe.0 <= since {
                 let problem = match self.status(&self.shared.keepers[keeper]).await {
-                    Ok(status) if status.standing.is_serving() => None,
+                    Ok(status) if status.standing.answers_reads() => None,
                     Ok(status) => Some(format!("it is {}", status.standing)),
                     Err(error) => Some(error.to_string()),
                 };

@@ -113,11 +113,14 @@ impl EtcdProcess {
     pub async fn ended(&mut self) -> Error {
         let ending = self.process.ended().await;
         let log = fs::read_to_string(&self.log).unwrap_or_default();
-        unavailable(format_args!(
-            "etcd has stopped: {ending}: {}",
-            log.lines().last().unwrap_or_default()
-        ))
+        unavailable(format_args!("etcd has stopped: {ending}: {}", last_words(&log)))
     }
+}
+
+/// Go follows the reason for a crash with its stacks.
+fn last_words(log: &str) -> &str {
+    let is_reason = |line: &&str| line.starts_with("panic: ") || line.starts_with("fatal error: ");
+    log.lines().find(is_reason).or(log.lines().last()).unwrap_or_default()
 }
 
 fn arguments(member: &Membership) -> Vec<String> {
@@ -359,4 +362,10 @@ fn number(value: &Value) -> Result<u64> {
 /// The gateway leaves out an empty list.
 fn list(value: &Value) -> impl Iterator<Item = &Value> {
     value.as_array().into_iter().flatten()
+}
+
+#[test]
+fn a_crash_is_told_by_its_reason() {
+    assert_eq!(last_words("old\npanic: why\n\ngoroutine 1 [running]:\n\tmain.go:1"), "panic: why");
+    assert_eq!(last_words("old\nwhy\n"), "why");
 }

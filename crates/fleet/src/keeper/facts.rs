@@ -8,6 +8,7 @@ use std::fs;
 use std::ops::Range;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::sync::{Arc, RwLock, RwLockReadGuard};
 
 use bytes::Bytes;
@@ -41,6 +42,7 @@ pub struct Facts {
     /// Held by the thread that appends, which goes on even if its caller is dropped.
     writer: Arc<Mutex<()>>,
     failure: watch::Sender<Option<String>>,
+    has_served: AtomicBool,
 }
 
 #[derive(Default)]
@@ -189,6 +191,7 @@ impl Facts {
             index: RwLock::default(),
             writer: Arc::default(),
             failure: watch::Sender::new(None),
+            has_served: AtomicBool::new(false),
         };
         // Whatever restored it from a backup need not have synced it.
         facts.journal.file().sync_all().map_err(Error::io("sync the journal"))?;
@@ -221,6 +224,16 @@ impl Facts {
     pub fn position(&self) -> Position {
         let index = self.index();
         index.all.position(index.count())
+    }
+
+    /// Notes that a round has shown this journal to have every fact that was confirmed before it.
+    pub fn note_serving(&self) {
+        self.has_served.store(true, SeqCst);
+    }
+
+    /// The position, if that has happened since the journal was opened, and it is still sound.
+    pub fn served_position(&self) -> Option<Position> {
+        (self.has_served.load(SeqCst) && !self.has_failed()).then(|| self.position())
     }
 
     pub fn position_after(&self, count: u64) -> Position {

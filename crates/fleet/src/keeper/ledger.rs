@@ -11,7 +11,6 @@ use tidelock_ledger::{
 };
 use tokio::time::{Instant, sleep, timeout};
 
-use super::decision::readable;
 use super::facts::Facts;
 use super::voter::Voter;
 use super::{Keeper, State};
@@ -64,9 +63,9 @@ impl OwnLedger {
         if !facts.is_empty() {
             return Err(wire::unavailable("it answers only reads, as keepers' disks are full"));
         }
-        let peers = &self.keeper.peers;
-        let reports = peers.reports(self.keeper.report()).await;
-        readable(peers.me, &reports, |position| self.facts.has_been_at(position))
+        self.keeper
+            .readable(&self.facts)
+            .await
             .ok_or_else(|| wire::unavailable("another keeper may have facts that it lacks"))
     }
 

@@ -6,6 +6,7 @@ use std::convert::Infallible;
 use std::io;
 use std::path::PathBuf;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -17,7 +18,7 @@ use tracing::info;
 
 use super::decision::{
     Founding, KeeperIndex, Phase, Start, Ticket, decide_start, excuse_full_keepers, has_room_for,
-    is_full, must_leave, readable,
+    is_full, must_leave,
 };
 use super::etcd::{self, Etcd, EtcdProcess, Membership};
 use super::facts::{Facts, RESERVE_BYTES};
@@ -59,7 +60,9 @@ impl Life {
     pub async fn run(mut self) -> Infallible {
         loop {
             self.keeper.state.send_replace(State::Opening);
-            match self.open().await {
+            let opened = self.open().await;
+            self.keeper.cannot_open.store(opened.is_err(), Relaxed);
+            match opened {
                 Ok(facts) => self.use_journal(&facts).await,
                 Err(error) => self.keeper.note_failure(error.to_string()),
             }
@@ -129,8 +132,7 @@ impl Life {
                 is_read_only,
             });
             let mut reports = peers.reports(keeper.report()).await;
-            is_read_only = (0..reports.len()).any(|keeper| is_full(keeper, &reports))
-                && readable(peers.me, &reports, |position| facts.has_been_at(position)).is_some();
+            let is_any_full = (0..reports.len()).any(|keeper| is_full(keeper, &reports));
             excuse_full_keepers(&mut reports, ticket.journal, |position| {
                 facts.has_been_at(position)
             });
@@ -159,8 +161,18 @@ impl Life {
                     info!("waiting for {}, as no majority runs", peers.names(&absent));
                     awaited = absent;
                 }
+                // Journals that have served can be read without the absent, once they are equal.
+                Start::WaitFor(_) if is_any_full && facts.served_position().is_some() => {
+                    for (other, position) in keeper.served_journals().await {
+                        if !facts.has_been_at(position) {
+                            let merge = Merge::new(peers, other, facts);
+                            merge.into_original(is_original).pull().await.ok();
+                        }
+                    }
+                }
                 Start::WaitFor(_) => {}
             }
+            is_read_only = is_any_full && keeper.readable(facts).await.is_some();
             sleep(POLL_INTERVAL).await;
         }
     }

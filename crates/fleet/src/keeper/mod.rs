@@ -17,6 +17,7 @@ mod merge;
 #[cfg(test)]
 mod model;
 mod peers;
+mod read_only;
 mod relay;
 mod rights;
 mod routes;
@@ -30,6 +31,7 @@ use std::io;
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use serde::{Deserialize, Serialize};
 use tidelock_ledger::{Hash, Result};
@@ -49,7 +51,7 @@ use crate::{KeeperSecrets, Plan, find_program, listener, wire};
 
 #[derive(Default)]
 pub struct Options {
-    /// Keepers that aren't waited for, if they are silent when a cluster must be founded.
+    /// Keepers that aren't waited for, if they are silent or their disks have failed when a cluster must be founded.
     pub without: Vec<String>,
     /// Keepers whose skipped journals will never be merged.
     pub give_up: Vec<String>,
@@ -102,6 +104,10 @@ impl Standing {
     pub fn is_serving(&self) -> bool {
         matches!(self, Self::Serving | Self::Elected)
     }
+
+    pub(crate) fn answers_reads(&self) -> bool {
+        self.is_serving() || *self == Self::ReadOnly
+    }
 }
 
 impl std::fmt::Display for Standing {
@@ -152,6 +158,7 @@ pub async fn serve(
         state: watch::Sender::new(State::Opening),
         office: watch::Sender::new(None),
         failure: watch::Sender::new(None),
+        cannot_open: AtomicBool::new(false),
         authority: plan.credentials.authority_hash()?,
         peers,
         secrets,
@@ -247,6 +254,8 @@ struct Keeper {
     office: watch::Sender<Option<Arc<Office>>>,
     /// As [`Status::last_failure`].
     failure: watch::Sender<Option<String>>,
+    /// Whether its last try to open its journal has failed.
+    cannot_open: AtomicBool,
 }
 
 #[derive(Clone)]
@@ -302,6 +311,12 @@ impl Keeper {
         let is_full = matches!(phase, Phase::Waiting(_)) && self.inputs.is_disk_full();
         let without = self.without.iter().copied().chain(self.unreplaced()).collect();
         Report { phase, without, is_full }
+    }
+
+    /// Whether its disk keeps it from taking part, and not for lack of room.
+    fn has_failed_disk(&self) -> bool {
+        let fails = self.inputs.disk.problem().is_some() && !self.inputs.is_disk_full();
+        fails || self.cannot_open.load(Relaxed)
     }
 
     /// The keepers that are given up, and under whose names none has answered.

@@ -14,7 +14,7 @@ use tokio::net::lookup_host;
 use tokio::time::timeout;
 
 use super::clocks::{self, Clocks};
-use super::decision::{Founding, KeeperIndex, Report, majority};
+use super::decision::{Founding, KeeperIndex, Phase, Report, majority};
 use super::etcd::{Revision, Version};
 use crate::tls::Dialer;
 use crate::wire::{self, Position};
@@ -51,6 +51,26 @@ impl Call for WhatAreYouDoing {
     const PATH: &str = "/peer/report";
     const TIMEOUT: Duration = REPORT_TIMEOUT;
     type Answer = Report;
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct HasYourDiskFailed;
+
+impl Call for HasYourDiskFailed {
+    const PATH: &str = "/peer/disk";
+    const TIMEOUT: Duration = REPORT_TIMEOUT;
+    type Answer = bool;
+}
+
+/// Asks where the keeper's journal is, if it has served since it opened that.
+#[derive(Serialize, Deserialize)]
+pub struct ServedJournal;
+
+impl Call for ServedJournal {
+    const PATH: &str = "/peer/served-journal";
+    const TIMEOUT: Duration = REPORT_TIMEOUT;
+    const NEEDS_CLOCK: bool = true;
+    type Answer = Option<Position>;
 }
 
 /// Succeeds once the keeper, as a voter of `cluster`, has synced the facts of `mark`. Returns its own mark.
@@ -240,13 +260,23 @@ impl Peers {
         })
     }
 
-    /// Returns a report for each keeper, with `own` for this one.
+    /// Returns a report for each keeper, with `own` for this one. A keeper that is not to be waited for counts as
+    /// silent if its disk has failed, unless it still votes.
     pub async fn reports(&self, own: Report) -> Vec<Option<Report>> {
         let mut reports = join_all(
             self.others().map(async |keeper| self.ask(keeper, &WhatAreYouDoing).await.ok()),
         )
         .await;
         reports.insert(self.me, Some(own));
+        for keeper in self.others() {
+            let is_out = |report: &Report| !matches!(report.phase, Phase::Voting { .. });
+            if reports[keeper].as_ref().is_some_and(is_out)
+                && reports.iter().flatten().any(|report| report.without.contains(&keeper))
+                && self.ask(keeper, &HasYourDiskFailed).await.unwrap_or(false)
+            {
+                reports[keeper] = None;
+            }
+        }
         reports
     }
 

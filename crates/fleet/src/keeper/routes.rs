@@ -17,8 +17,8 @@ use tracing::warn;
 
 use super::ledger::OwnLedger;
 use super::peers::{
-    Admit, Call, CatchUp, Confirm, Contribute, KeepInput, ListInputs, OWN_INPUTS, OldestEtcd,
-    Promote, ReadJournal, WhatAreYouDoing,
+    Admit, Call, CatchUp, Confirm, Contribute, HasYourDiskFailed, KeepInput, ListInputs,
+    OWN_INPUTS, OldestEtcd, Promote, ReadJournal, ServedJournal, WhatAreYouDoing,
 };
 use super::rights::{self, forbidden};
 use super::{Keeper, clocks, merge, relay, sponsor};
@@ -269,6 +269,10 @@ fn peer_routes() -> Router<Arc<Keeper>> {
         .route(&format!("{OWN_INPUTS}/{{hash}}"), get(own_input))
         .merge(call(read_journal))
         .merge(call(async |keeper: Arc<Keeper>, WhatAreYouDoing| Ok(keeper.report())))
+        .merge(call(async |keeper: Arc<Keeper>, HasYourDiskFailed| Ok(keeper.has_failed_disk())))
+        .merge(call(async |keeper: Arc<Keeper>, ServedJournal| {
+            Ok(keeper.state.borrow().facts().and_then(|facts| facts.served_position()))
+        }))
         .merge(call(async |keeper: Arc<Keeper>, question: Confirm| {
             keeper.voter()?.confirm(question).await
         }))

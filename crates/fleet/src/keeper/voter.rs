@@ -202,6 +202,7 @@ impl Voter {
         let answers = self.answered.borrow().clone();
         if has_quorum {
             clocks.settle(number, readings, &answers);
+            self.facts.note_serving();
             Ok(mark)
         } else if answers.iter().filter(|&&answer| answer >= number).count() < self.peers.majority()
         {

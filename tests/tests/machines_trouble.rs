@@ -231,3 +231,24 @@ fn a_seed_whose_mapped_file_fills_the_disk_needs_no_retry() {
     contained(&bench, before, "", &sweep).expect(4);
     bench.tidelock(&sweep).expect(0).says("4 passed");
 }
+
+#[test]
+fn a_sweep_that_gives_up_on_its_machine_still_reports_the_failure_that_it_has() {
+    let bench = hooked_bench("true", "");
+    let hook = "[ $TIDELOCK_SEED = 1 ] && exit 1; exit 127";
+    with_hook(&bench, hook, &format!("{SWEEP} 1..20 --jobs 1 --junit results.xml"))
+        .expect(1)
+        .says("can't run seeds on any machine")
+        .says("1 failed");
+    assert!(fs::read_to_string(bench.path("results.xml")).unwrap().contains("<failure"));
+}
+
+#[test]
+fn a_checker_whose_tools_meet_a_full_disk_passes_no_seed() {
+    let bench = hooked_bench("sh", "/scenario/twice.sh");
+    bench.write("twice.sh", "seq 100000; echo 7");
+    let hook = "! sort -S 64k host/*.stdout | uniq -d | grep .";
+    let before = "export TMPDIR=$PWD/.tidelock-tmp; mkdir $TMPDIR && mount -t tmpfs -o size=64k none $TMPDIR";
+    contained(&bench, before, hook, &format!("{SWEEP} 1")).expect(4).says("nearly full");
+    with_hook(&bench, hook, &format!("{SWEEP} 1")).expect(1).says("1 failed");
+}

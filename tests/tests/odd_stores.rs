@@ -1,10 +1,11 @@
 //! What happens to a sweep's files and folders while it is used.
 
 use std::fs;
+use std::os::unix::fs::MetadataExt;
 use std::process::Command;
 
-use tidelock_tests::sweeps::hooked_bench;
-use tidelock_tests::{Bench, alone, binary, execute};
+use tidelock_tests::sweeps::{by_seed, hooked_bench};
+use tidelock_tests::{Bench, Ended, alone, binary, execute};
 
 #[test]
 fn a_folder_among_the_blobs_that_can_not_be_listed_stops_nothing() {
@@ -74,4 +75,75 @@ fn another_version_that_is_linked_into_place_stops_the_sweep() {
     execute(bench.command(arguments).env("HOOK", install))
         .expect(2)
         .says("which has changed since");
+}
+
+/// Sweeps seeds that each read one of eight files. After the first, `command` is run for each `$file` that is unread.
+fn sweep_beside(bench: &Bench, command: &str) -> Ended {
+    let (plugins, done) = (bench.path("plugins"), bench.path(".tidelock-done"));
+    let hook = format!(
+        "mkdir {done:?} || exit 0; for file in {plugins:?}/*; do grep -rq \"^${{file##*/}}$\" . || {command}; done"
+    );
+    let arguments = "sweep s.yaml --seeds 1..16 --jobs 1 --store store".split(' ');
+    execute(bench.command(arguments).env("HOOK", hook).env("BENCH", bench.path("")))
+}
+
+fn bench_with_plugins() -> Bench {
+    let bench = hooked_bench("sh", "/scenario/app");
+    (0..8).for_each(|number| bench.write(&format!("plugins/{number}"), "old"));
+    bench.write("new", "new");
+    bench.write(
+        "app",
+        "n=$(($(od -An -N1 -tu1 /dev/urandom) % 8)); echo $n; cat /scenario/plugins/$n",
+    );
+    bench
+}
+
+#[test]
+fn a_file_that_is_touched_or_rebuilt_as_it_was_stops_no_sweep() {
+    for command in ["touch $file", "{ rm $file; printf old > $file; }"] {
+        sweep_beside(&bench_with_plugins(), command).expect(0).says("16 passed");
+    }
+}
+
+#[test]
+fn a_linked_file_that_is_overwritten_and_backdated_stops_the_sweep() {
+    let bench = bench_with_plugins();
+    let folders = ["plugins", ".tidelock-backup"].map(|it| bench.path(it));
+    execute(Command::new("cp").arg("-al").args(folders)).expect(0);
+    sweep_beside(&bench, "cp -p $BENCH/new $file").expect(2).says("which has changed since");
+}
+
+#[test]
+fn a_file_that_a_build_has_deleted_fails_no_seed() {
+    let bench = bench_with_plugins();
+    sweep_beside(&bench, "rm $file").expect(2).says("which has changed since");
+    (0..8).for_each(|number| bench.write(&format!("plugins/{number}"), "old"));
+    sweep_beside(&bench, "true").expect(0).says("16 passed");
+}
+
+#[test]
+fn a_sweep_that_goes_on_with_a_rebuilt_file_has_the_results_of_the_present_files() {
+    let bench = bench_with_plugins();
+    let digests = || {
+        sweep_beside(&bench, "true").expect(0);
+        let results = by_seed(&bench.tidelock("results store --json"));
+        fs::remove_dir_all(bench.path("store")).unwrap();
+        Vec::from_iter(results.into_values().map(|result| result["digest"].clone()))
+    };
+    sweep_beside(&bench, "cp $BENCH/new $file").expect(2);
+    let (resumed, fresh) = (digests(), digests());
+    assert_eq!((resumed.len(), resumed), (16, fresh));
+}
+
+#[test]
+fn expiry_needs_no_room_for_a_build_that_the_store_has() {
+    let bench = Bench::default();
+    bench.write("s.yaml", alone("true", ""));
+    let inode_of_build_after_expiry = |seeds: &str| {
+        bench.tidelock(&format!("sweep s.yaml --seeds {seeds} --store store")).expect(0);
+        bench.tidelock("collect store --expire-after 0s").expect(0);
+        let files = bench.files("store/inputs").into_iter().map(|file| file.metadata().unwrap());
+        files.max_by_key(fs::Metadata::len).unwrap().ino()
+    };
+    assert_eq!(inode_of_build_after_expiry("1"), inode_of_build_after_expiry("2"));
 }

@@ -12,6 +12,9 @@ pub struct Catalog {
     withdrawn: BTreeSet<Id>,
     skipped: BTreeSet<SkippedJournal>,
     settled: BTreeSet<SkippedJournal>,
+    /// The address of each shelf that has started.
+    shelves: BTreeMap<String, String>,
+    retired: BTreeSet<String>,
     pub(crate) damage: Vec<DamagedFact>,
 }
 
@@ -32,6 +35,10 @@ impl Catalog {
             (_, Body::JournalMerged(journal) | Body::JournalGivenUp(journal)) => {
                 self.settled.insert(journal.clone());
             }
+            (_, Body::ShelfJoined { name, address }) => {
+                self.shelves.insert(name.clone(), address.clone());
+            }
+            (_, Body::ShelfRetired { name }) => _ = self.retired.insert(name.clone()),
             _ => {}
         }
     }
@@ -67,6 +74,13 @@ impl Catalog {
     pub fn standing(&self) -> impl Iterator<Item = (Hash, &Order)> {
         let all = self.orders.iter().map(|(&(sweep, _), order)| (sweep, order));
         all.filter(|(_, order)| !self.withdrawn.contains(&order.id))
+    }
+
+    /// The host that `shelf` is on, unless it is retired. One of no known address is a machine of its own.
+    pub fn machine_of<'a>(&'a self, shelf: &'a str) -> Option<&'a str> {
+        let address = self.shelves.get(shelf).and_then(|address| address.rsplit_once(':'));
+        let machine = address.map_or(shelf, |(host, _port)| host.trim_end_matches('.'));
+        (!self.retired.contains(shelf)).then_some(machine)
     }
 
     /// The orders of `sweep` that could not be read.

@@ -60,8 +60,12 @@ impl Sweep {
     /// Stores this program, which is of the sweep's version, in place of any damaged copy.
     pub(crate) async fn keep_this_build(&self) -> Result<()> {
         let program = this_program().await?;
-        self.store.ledger.put_input(program.clone()).await?;
-        match self.builds().await?.contains(&program.hash) {
+        let is_named = self.builds().await?.contains(&program.hash);
+        // A full store, which expiry is to relieve, has no room for another copy.
+        if !is_named || contents::check(&self.store, program.hash).await.is_err() {
+            self.store.ledger.put_input(program.clone()).await?;
+        }
+        match is_named {
             true => Ok(()),
             false => self.commit(request_of(Vec::new(), Some(program.hash)).into()).await,
         }

@@ -24,8 +24,8 @@ use crate::feed::lock;
 use crate::watch::Located;
 use crate::{Error, Result, State, Sweep, Watch, blocking};
 
-/// All the runs of a fork rest on its beginning, so that stays on as many shelves as a failing run.
-const SHELVES_FOR_A_BEGINNING: usize = 3;
+/// All the runs of a fork rest on its beginning, so that stays on as many machines as a failing run.
+const MACHINES_FOR_A_BEGINNING: usize = 3;
 const BLOBS_AT_ONCE: usize = 8;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -95,15 +95,18 @@ impl Collector<'_> {
     /// `copies` are in order of their ids.
     async fn spare_copies_of_beginning(&self, copies: &[BlobCopy]) -> Result<Vec<BlobCopy>> {
         let standing = |copy: &BlobCopy| self.watch.holdings().standing(copy.id);
+        let catalog = self.sweep.store.ledger.catalog().await?;
         let (mut holders, mut spare) = (BTreeSet::new(), Vec::new());
         for copy in copies {
-            if standing(copy) != Standing::Sound {
+            let (Standing::Sound, Some(machine)) =
+                (standing(copy), catalog.machine_of(&copy.shelf))
+            else {
                 continue;
-            }
-            if holders.contains(&copy.shelf) || holders.len() >= SHELVES_FOR_A_BEGINNING {
+            };
+            if holders.contains(machine) || holders.len() >= MACHINES_FOR_A_BEGINNING {
                 spare.push(copy.clone());
             } else if self.is_whole(copy).await? == Some(true) {
-                holders.insert(&copy.shelf);
+                holders.insert(machine);
             }
         }
         for copy in copies {
@@ -169,7 +172,7 @@ impl Collector<'_> {
             let beginning = holdings.beginning_of(other).unwrap_or(other);
             let whole = self.whole_copies(other).await?;
             if whole.len() >= copies
-                && self.whole_copies(beginning).await?.len() >= copies.min(SHELVES_FOR_A_BEGINNING)
+                && self.whole_copies(beginning).await?.len() >= copies.min(MACHINES_FOR_A_BEGINNING)
                 && let Some(runs) = self.sweep.runs_in(&whole[0], holdings).await
                 && Some((runs.len(), other)) > rank
                 && runs.contains(run)

@@ -11,6 +11,7 @@ use tidelock_runner::{Attempt, VERSION, source_of};
 use tidelock_scenario::{Course, Fork, Scenario};
 
 use crate::origin::Origin;
+use crate::outset::Outset;
 use crate::{Choice, Error, Result};
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -78,7 +79,8 @@ impl Proposal {
             inputs,
         };
         let (path, named) = (definition.path.clone(), definition.inputs.clone());
-        Ok(Self { definition, origin: Origin::new(path, source, named, files, choice) })
+        let outset = Outset::record(&scenario.places().mounts);
+        Ok(Self { definition, origin: Origin::new(path, source, named, files, choice, outset) })
     }
 }
 

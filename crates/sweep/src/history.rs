@@ -180,7 +180,9 @@ impl History {
 
     /// Why `policy` won't get the result, the trace or the rerun that it asks for.
     pub fn given_up(&self, policy: &Policy) -> Option<&str> {
-        self.set_aside().filter(|_| self.lack(policy).is_some())
+        let is_stuck = self.is_waiting() && matches!(self.state(), State::Screened(_));
+        let wait = is_stuck.then_some("its exact run looked at a path that the bundle lacked");
+        self.set_aside().or(wait).filter(|_| self.lack(policy).is_some())
     }
 
     /// The processor time of all its runs, and of the attempts that gave no result.
@@ -203,7 +205,11 @@ impl History {
                 Some(Need::Result)
             }
             State::Screened(result) if !result.is_exact() && !policy.screens => Some(Need::Result),
-            State::Screened(_) => policy.keeps_passing.then_some(Need::Result),
+            // The first run of a sampled seed keeps its trace.
+            State::Screened(_) => {
+                let is_sampled = !policy.screens && policy.samples(&self.name) && !self.was_rerun();
+                (policy.keeps_passing || is_sampled).then_some(Need::Result)
+            }
             State::Finished(_) | State::Unreachable(_) => {
                 let is_due = policy.samples(&self.name) || self.results().any(|it| it.wants_rerun);
                 (is_due && !self.was_rerun()).then_some(Need::Rerun)
@@ -291,8 +297,12 @@ impl History {
 
     /// Whether it has looked at a path that the bundle lacked, and has got no further since.
     pub(crate) fn is_waiting(&self) -> bool {
-        matches!(self.state(), State::Waiting(_))
-            || self.is_unfounded() && self.waits().next().is_some()
+        let may_lack_inputs = || match self.state() {
+            State::Waiting(_) => true,
+            State::Screened(result) => !result.is_exact(),
+            _ => self.is_unfounded(),
+        };
+        self.waits().next().is_some() && may_lack_inputs()
     }
 
     /// The hash of all that its guests saw of the files.

@@ -59,6 +59,7 @@ mod local;
 mod location;
 mod name;
 mod origin;
+mod outset;
 mod packing;
 mod reach;
 mod receipt;

@@ -12,11 +12,8 @@
 
 use std::collections::BTreeSet;
 use std::fs;
-use std::os::fd::AsRawFd;
-use std::os::unix::fs::MetadataExt;
 use std::path::PathBuf;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
-use std::time::{Duration, SystemTime};
 
 use tidelock_inputs::{Change, Fact, Hash, Listing, Source};
 use tidelock_runner::user_cache;
@@ -26,6 +23,7 @@ use crate::choice::ALLOW_FILES;
 use crate::identity::USE_ANOTHER;
 use crate::job::{Job, Policy, Purpose};
 use crate::layers::Layers;
+use crate::outset::Outset;
 use crate::runner::Done;
 use crate::{
     Choice, Error, History, Result, RunName, Runner, State, Survey, Sweep, Watch, blocking,
@@ -38,8 +36,7 @@ pub(crate) struct Origin {
     pub source: Source,
     pub side_files: Arc<[Vec<u8>]>,
     pub choice: Choice,
-    /// When the command had read the scenario's programs.
-    began: SystemTime,
+    outset: Arc<Outset>,
     memory: Arc<Mutex<Memory>>,
 }
 
@@ -67,6 +64,7 @@ impl Origin {
         named: Listing,
         side_files: Vec<Vec<u8>>,
         choice: Choice,
+        outset: Outset,
     ) -> Self {
         let memory = Memory { seen: named.into(), ..Memory::default() };
         Self {
@@ -74,7 +72,7 @@ impl Origin {
             source,
             side_files: side_files.into(),
             choice,
-            began: SystemTime::now(),
+            outset: outset.into(),
             memory: Arc::new(memory.into()),
         }
     }
@@ -117,10 +115,7 @@ impl Origin {
     /// Fails if a file of `news`, which `run` is the first to read, has changed since this command began.
     /// It may be the first of another build.
     pub fn require_older(&self, run: &RunName, news: &Listing) -> Result<()> {
-        let is_new = |time| (self.began..SystemTime::now()).contains(&time);
-        let has_changed =
-            |path| self.source.open(path).is_some_and(|file| has_changed(file.get_ref(), is_new));
-        match news.contents().into_values().find(|path| has_changed(path)) {
+        match self.outset.first_change(news, &self.source) {
             None => Ok(()),
             Some(path) => Err(Error::refused(
                 format!("seed {run} needs {path}, which has changed since the sweep began"),
@@ -173,25 +168,6 @@ impl Origin {
         }
         Ok(())
     }
-}
-
-/// Whether `file` was written or put in place at a time that `is_new`. Package managers and backups
-/// also link a file from elsewhere, which changes its `ctime`, but not its folder's.
-fn has_changed(file: &fs::File, is_new: impl Fn(SystemTime) -> bool) -> bool {
-    let has_new_ctime = |it: &fs::Metadata| {
-        is_new(
-            SystemTime::UNIX_EPOCH
-                + Duration::new(it.ctime().max(0) as u64, it.ctime_nsec() as u32),
-        )
-    };
-    let folder = || {
-        fs::read_link(format!("/proc/self/fd/{}", file.as_raw_fd())).ok()?.parent()?.metadata().ok()
-    };
-    file.metadata().ok().filter(has_new_ctime).is_some_and(|file| {
-        file.nlink() == 1
-            || file.modified().is_ok_and(&is_new)
-            || folder().is_none_or(|it| has_new_ctime(&it))
-    })
 }
 
 /// The part of `stored` that is confirmed. Fails if another part contradicts what has been `seen`.

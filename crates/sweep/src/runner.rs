@@ -405,9 +405,7 @@ impl Runner {
             run,
             width: match self.workplace.workers() {
                 Some(workers) => Width::Exactly(workers),
-                None if self.is_alone => {
-                    Width::UpTo(std::thread::available_parallelism().map_or(1, usize::from))
-                }
+                None if self.is_alone => Width::UpTo(self.workplace.room.parallelism.jobs),
                 None => Width::UpTo(workers),
             },
             manner: Manner { pack_mode: self.packing.asked, ..Manner::default() },

@@ -212,10 +212,12 @@ impl Sweep {
         watch.read().await?;
         let mut failure = match watch.history(&seed.into()).state() {
             State::Diverged(results) if digest.is_none() => {
-                let choices =
-                    results.iter().map(|result| format!("--digest {:.12}", result.digest));
-                let help = format!("choose with {}", choices.collect::<Vec<_>>().join(" or "));
-                return Err(Error::refused(format!("seed {seed} gave different digests"), help));
+                let mut choices =
+                    Vec::from_iter(results.iter().map(|it| format!("--digest {:.12}", it.digest)));
+                choices.dedup();
+                let what = if choices.len() > 1 { "digests" } else { "results" };
+                let help = format!("choose with {}", choices.join(" or "));
+                return Err(Error::refused(format!("seed {seed} gave different {what}"), help));
             }
             State::Screened(_) => Error::refused(
                 format!("seed {seed} was only screened: it passed, and its trace was not kept"),

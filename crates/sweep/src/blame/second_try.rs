@@ -100,7 +100,15 @@ impl Runner {
 
     async fn try_once(&self, making: Making<'_>, is_cold: bool) -> Result<Try> {
         let (began, forks_before, kills_before) = (Instant::now(), refused_forks(), memory_kills());
-        let made = self.make_run(making, is_cold).await?;
+        let mut made = self.make_run(making, is_cold).await?;
+        // A checker whose tools can't write may find nothing wrong, as `! sort … | uniq -d | grep .` does.
+        if made.as_ref().is_ok_and(|manifest| manifest.verdict.failures.is_empty())
+            && free_bytes(making.out).min(free_bytes(&std::env::temp_dir())) < MIN_DISK_BYTES
+            && self.sweep.definition.has_checkers()
+        {
+            let doubt = "the disk is nearly full, so a checker's pass is no verdict";
+            made = Err(Ending::Unfit(Lack::Disk, doubt.into()));
+        }
         Ok(Try {
             took: began.elapsed(),
             was_fork_refused: refused_forks() > forks_before,

@@ -41,8 +41,8 @@ pub(super) struct Agenda {
     pub waiting: BTreeSet<RunName>,
     /// The runs of whose traces no copy is left.
     pub lost: BTreeSet<RunName>,
-    /// The runs for which no machine was fit, and since when that is known.
-    pub postponed: BTreeMap<RunName, Instant>,
+    /// The runs for which no machine was fit, and since when. `None` if that was before the sweep was woken.
+    pub postponed: BTreeMap<RunName, Option<Instant>>,
     pub costs: Costs,
     /// A run that has had a result.
     pub control: Option<RunName>,
@@ -135,6 +135,7 @@ impl Agenda {
         }
         self.fold = fold;
         stuck.iter().for_each(|run| self.review(run, now));
+        self.postponed.values_mut().for_each(|since| *since = None);
     }
 
     /// Forgets all that can be read again, if nothing is to do or being done. Returns whether that is so.
@@ -284,7 +285,7 @@ impl Agenda {
             false => _ = self.waiting.remove(run),
         }
         match is_postponed {
-            true => _ = self.postponed.entry(run.clone()).or_insert(now),
+            true => _ = self.postponed.entry(run.clone()).or_insert(Some(now)),
             false => _ = self.postponed.remove(run),
         }
         let wants = |(&order, lane): (&OrderId, &Lane)| {

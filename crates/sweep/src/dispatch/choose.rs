@@ -122,9 +122,9 @@ impl Agenda {
     /// A worker that has come since runs were postponed may be fit for them. Returns the facts that
     /// give those runs another chance.
     pub fn resume_postponed(&mut self, order: OrderId, asker: &Asker) -> Vec<Fact> {
-        let is_due = |(run, since): &(&RunName, &Instant)| {
+        let is_due = |(run, since): &(&RunName, &Option<Instant>)| {
             let is_lost = || order == REPAIRS && self.history(run).is_lost();
-            **since < asker.member.joined
+            **since < Some(asker.member.joined)
                 && (self.lanes[&order].includes(run) || is_lost())
                 && !blame::has_tried(&self.history(run), asker.member.profile.id)
         };

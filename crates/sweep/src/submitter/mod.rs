@@ -67,7 +67,7 @@ pub struct Submitter {
     postponed_in_a_row: u32,
     bottleneck: watch::Sender<Option<Bottleneck>>,
     receipt: Receipt,
-    /// Why some of its runs were unreachable in the end.
+    /// Why it has given up on the machines, or else why some of its runs were unreachable in the end.
     outage: Option<Error>,
 }
 
@@ -80,7 +80,7 @@ struct Asked {
 /// What a submitter has found in the end.
 pub struct Settled {
     pub survey: Survey,
-    /// Why runs had to be left out of it, or are unreachable.
+    /// Why runs had to be left out of it, were not made, or are unreachable.
     pub refusal: Option<Error>,
 }
 
@@ -222,6 +222,10 @@ impl Submitter {
     pub async fn submit(&mut self, watcher: &mut Watcher<'_>) -> Result<()> {
         self.local_runner.require_confirmed_layers().await?;
         self.begin(watcher).await?;
+        if let Some(outage) = self.outage.take() {
+            self.withdraw(true).await;
+            return Err(outage);
+        }
         while !self.outstanding.is_empty() && self.check().await?.refusal.is_some() {
             sleep(CHECK_PERIOD).await;
         }
@@ -341,10 +345,11 @@ impl Submitter {
 
     /// Waits a while for those of its runs that are unreachable.
     async fn await_copies(&mut self) -> Result<()> {
-        self.outage = self
+        let outage = self
             .sweep
             .reach(&self.feed, |run| self.follows(run), REACH_PATIENCE, OnLoss::Commit)
             .await?;
+        self.outage = self.outage.take().or(outage);
         Ok(())
     }
 
@@ -386,8 +391,7 @@ impl Submitter {
         if let Some(reason) = reason.filter(|_| self.postponed_in_a_row >= MAX_POSTPONED_RUNS) {
             let (action, cause) = ("run seeds on any machine".into(), io::Error::other(reason));
             // The workers would only go on to postpone every other seed.
-            self.withdraw(true).await;
-            return Err(Error::Machine { action, cause });
+            (self.is_stopping, self.outage) = (true, Some(Error::Machine { action, cause }));
         }
         Ok(())
     }

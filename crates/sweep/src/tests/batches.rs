@@ -2,7 +2,7 @@
 
 use std::sync::{Arc, Mutex};
 
-use tidelock_ledger::{Body, Ledger, MemoryLedger, Reason, Standing, Topic};
+use tidelock_ledger::{Body, Fact, Ledger, MemoryLedger, Reason, Standing, Topic};
 
 use super::{Fake, Fixture, POLICY, job, steady};
 use crate::runner::Done;
@@ -205,4 +205,30 @@ async fn each_branch_of_a_seed_is_a_run_of_its_own() {
         let out = fixture.folder.path().join(name.to_string());
         assert_eq!(fixture.sweep.fetch(7, wanted.as_deref(), &out).await.unwrap(), result.digest);
     }
+}
+
+#[tokio::test]
+async fn a_beginning_stays_on_three_machines_that_are_not_retired() {
+    let fixture = Fixture::current().await;
+    let (sweep, file) = (&fixture.sweep, tempfile::tempfile().unwrap());
+    let head = [Fact::of_sweep(sweep.id, sweep.naming())];
+    let blob::Opened { content, blob, .. } = blob::write(file, &head, &[]).unwrap();
+    let (hosts, mut copies) = (["old", "a", "a", "b", "c", "d"], Vec::new());
+    for _ in hosts {
+        copies.extend(sweep.store.shelves.store(content.clone(), true).await.unwrap());
+    }
+    copies.sort_by_key(|copy| copy.id);
+    let mut facts = vec![Body::Blob(blob), Body::ShelfRetired { name: "s0".into() }];
+    for (number, (copy, host)) in copies.into_iter().zip(hosts).enumerate() {
+        let (name, address) = (format!("s{number}"), format!("{host}:{number}"));
+        facts.push(Body::Copy(tidelock_ledger::BlobCopy { shelf: name.clone(), ..copy }));
+        facts.push(Body::ShelfJoined { name, address });
+    }
+    let fact = |body| match body {
+        Body::Blob(_) | Body::Copy(_) => Fact::of_sweep(sweep.id, body),
+        _ => Fact::of_fleet(body),
+    };
+    sweep.store.ledger.commit(facts.into_iter().map(fact).collect()).await.unwrap();
+    let spare = sweep.spare_copies(&sweep.watch().await.unwrap()).await.unwrap();
+    assert_eq!(Vec::from_iter(spare.iter().map(|copy| &copy.shelf)), ["s2", "s5"]);
 }

@@ -214,3 +214,30 @@ async fn a_worker_of_another_version_refuses() {
     let refusal = Fixture::new("0.0.0+other").await.runner(Fake(steady)).await.err().unwrap();
     assert!(matches!(refusal, Error::Refused { problem, .. } if problem.contains("0.0.0+other")));
 }
+
+#[tokio::test]
+async fn a_higher_share_of_reruns_also_takes_seeds_whose_traces_were_not_kept() {
+    let (fixture, policy) = (Fixture::current().await, Policy { keeps_passing: false, ..POLICY });
+    fixture.complete("1..3", policy, Fake(steady)).await;
+    let changed = Fake(|seed| steady(if seed == 2 { 9 } else { seed }));
+    let survey = fixture.complete("1..3", Policy { rerun_percent: 100.0, ..policy }, changed).await;
+    assert!(survey.values().all(|it| it.has_failed() == (it.name.seed == 2)));
+    assert!(survey.history(&1.into()).was_rerun());
+}
+
+#[tokio::test]
+async fn a_run_that_is_alone_keeps_to_the_processors_that_were_allowed() {
+    struct Measuring;
+
+    #[async_trait]
+    impl Simulator for Measuring {
+        async fn run(&self, spec: &RunSpec, _place: &JobSlot) -> Ending {
+            assert!(matches!(spec.width, crate::simulator::Width::UpTo(4)));
+            write_run(spec, "host".into())
+        }
+    }
+    let fixture = Fixture::current().await;
+    let mut runner = fixture.runner(Measuring).await.unwrap();
+    runner.is_alone = true;
+    assert!(runner.dry_run(1.into(), Arc::default()).await.unwrap().is_ok());
+}

@@ -53,3 +53,24 @@ async fn a_lost_run_that_looks_at_a_new_path_is_nondeterministic_since_no_layer_
     let survey = fixture.complete("1", POLICY, straying).await;
     assert!(matches!(survey.history(&1.into()).state(), State::Diverged(_)));
 }
+
+#[tokio::test]
+async fn a_screened_seed_whose_exact_run_lacks_a_file_is_not_run_without_end() {
+    let (fixture, policy) = (Fixture::current().await, Policy { keeps_passing: false, ..POLICY });
+    let other = fixture.complete("2", policy, Fake(steady)).await.history(&2.into());
+    let pass = RunResult { digest: attempt::NO_DIGEST, ..other.results().next().unwrap().clone() };
+    fixture.sweep.add_event(&1.into(), Event::Ran(pass)).await.unwrap();
+    let count = AtomicU64::new(0);
+    let straying = Fake(move |_| {
+        assert!(count.fetch_add(1, Relaxed) < 10, "it is handed out again and again");
+        Err(Ending::Unrecorded(request("/new")))
+    });
+    assert!(
+        fixture
+            .complete("1", POLICY, straying)
+            .await
+            .history(&1.into())
+            .given_up(&POLICY)
+            .is_some()
+    );
+}

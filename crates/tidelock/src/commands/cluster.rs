@@ -71,7 +71,7 @@ impl Cluster {
             for server in listening {
                 server.await.map_err(failed)?;
             }
-            until_ready(&keepers).await;
+            until_ready(&keepers, fleet).await;
             Result::Ok(())
         };
         tokio::select! {
@@ -102,10 +102,11 @@ impl Cluster {
     }
 }
 
-/// Returns when the keepers serve, and have heard from every shelf.
-async fn until_ready(keepers: &Client) {
+/// Returns when the keepers serve, and have heard from every shelf that the cluster starts.
+async fn until_ready(keepers: &Client, fleet: &LocalFleet) {
     let have_answered = |report: audit::Report| {
-        report.shelves.iter().all(|shelf| shelf.condition != Condition::Silent)
+        let mut silent = report.shelves.iter().filter(|it| it.condition == Condition::Silent);
+        silent.all(|shelf| fleet.shelves.iter().all(|own| own.name != shelf.name))
     };
     while !audit::report(keepers).await.is_ok_and(have_answered) {
         sleep(POLL_INTERVAL).await;

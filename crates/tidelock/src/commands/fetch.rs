@@ -88,7 +88,7 @@ impl Fetch {
         self.checkers.admit(&sweep.definition.text)?;
         self.admit_guests(sweep)?;
         let setup = Setup {
-            workplace: Workplace::new(1),
+            workplace: Workplace::new(std::thread::available_parallelism().map_or(1, usize::from)),
             pack_mode: PackMode::Auto,
             cache: &sweep.own_part_of(&default_cache()?),
             simulator: Box::new(ChildProcess::new(self.checkers.allow_checkers)),

@@ -84,7 +84,7 @@ const MAX_UNNAMED_SEEDS: usize = 1_000_000;
 
 const EXAMPLES: &str = "\
 Stopped at any moment and started again, it goes on where it was. Exits with 1 if a seed failed or
-gave two digests, and otherwise with 4 if a seed is left without a result.
+gave two digests, else with 3 if one was stopped, and else with 4 if one is left without a result.
 
 Examples:
   tidelock sweep relay.yaml --seeds 1..2000 --store relay.store --stop-at-first-failure

@@ -187,3 +187,20 @@ fn a_worker_keeps_room_for_the_largest_run_so_far_or_else_all_that_it_has() {
     assert!(ask(1, Some(2000), 900, Vec::new()).is_none());
     assert_eq!(ask(2, Some(600), u64::MAX, Vec::new()).unwrap().memory_bytes, 600);
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_worker_that_comes_during_an_election_gets_the_postponed_runs() {
+    let fleet = Fleet::new(PLAIN, 0).await;
+    fleet.order("ann", 1, SECOND).await;
+    let postponed = Entry::now(Event::Postponed("no room".into())).to_body(&1.into());
+    fleet.commit(sweep("ann"), vec![killed_on_the_healthy_worker(1), postponed]).await;
+    let office = Office::new(fleet.ledger.clone());
+    lock(&fleet.term).abort();
+    fleet.office.send_replace(office.clone());
+    fleet.start_worker(1, "new");
+    sleep(SECOND).await;
+    *lock(&fleet.term) = tokio::spawn(office.run()).abort_handle();
+    sleep(20 * LEASE).await;
+    assert_eq!(fleet.outcome("ann").await, (vec![], 2));
+    fleet.end();
+}

@@ -29,6 +29,7 @@ pub fn endpoints(location: &str) -> Result<Vec<StoreEndpoint>> {
         Url::parse(location).ok().filter(|url| url.scheme() == "s3" && is_free_of_secrets(url));
     let url = url.ok_or_else(|| Error::refused("the store's address is malformed", HELP))?;
     require_whole_prefix(location)?;
+    require_one_endpoint(|name| std::env::var(name).ok())?;
     #[expect(deprecated, reason = "it lacks post-quantum key exchange, but builds far quicker")]
     rustls::crypto::ring::default_provider().install_default().ok();
 
@@ -61,6 +62,15 @@ fn require_whole_prefix(location: &str) -> Result<()> {
         return Err(Error::refused(problem, "choose a prefix without those"));
     }
     Ok(())
+}
+
+/// Amazon's own variables would take the place of `AWS_ENDPOINT`, and the sweep would go to another server.
+fn require_one_endpoint(variable: impl Fn(&str) -> Option<String>) -> Result<()> {
+    let Some(ours) = variable("AWS_ENDPOINT") else { return Ok(()) };
+    let differs = |name: &&str| variable(name).is_some_and(|other| other != ours);
+    ["AWS_ENDPOINT_URL_S3", "AWS_ENDPOINT_URL"].into_iter().find(differs).map_or(Ok(()), |name| {
+        Err(Error::refused(format!("AWS_ENDPOINT and {name} differ"), "unset one of them"))
+    })
 }
 
 /// With no whole source the client would keep asking a cloud's metadata service, wherever it runs.
@@ -133,4 +143,17 @@ fn a_prefix_that_a_url_would_shorten_is_refused() {
         assert!(require_whole_prefix(&format!("s3://bucket/{prefix}")).is_err(), "{prefix}");
     }
     require_whole_prefix("s3://my.bucket/v1.2/a..b/").unwrap();
+}
+
+#[test]
+fn two_variables_that_name_different_servers_are_refused() {
+    for rival in ["AWS_ENDPOINT_URL_S3", "AWS_ENDPOINT_URL"] {
+        let with = |ours: Option<&str>| {
+            require_one_endpoint(|name| match name {
+                "AWS_ENDPOINT" => ours.map(String::from),
+                _ => (name == rival).then(|| "a".into()),
+            })
+        };
+        assert_eq!([None, Some("a"), Some("b")].map(|it| with(it).is_ok()), [true, true, false]);
+    }
 }

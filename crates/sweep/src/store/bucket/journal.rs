@@ -45,6 +45,8 @@ struct Shared {
 struct Known {
     /// All from the first on, each with the store's id.
     objects: Vec<Bytes>,
+    /// The numbers of those that this process has written.
+    own: Vec<usize>,
     has_checked_conditions: bool,
 }
 
@@ -138,10 +140,25 @@ impl Shared {
     }
 
     async fn require_current(&self, known: &Known) -> Result<()> {
-        let Some(last) = known.objects.last() else { return Ok(()) };
-        match self.objects().find(&key(known.objects.len() - 1)).await? {
-            Some(stored) if stored == *last => Ok(()),
-            _ => Err(Error::Replaced(self.bucket.location.to_string())),
+        match known.objects.len().checked_sub(1) {
+            Some(last) if !self.still_has(last, known).await? => {
+                Err(Error::Replaced(self.bucket.location.to_string()))
+            }
+            _ => Ok(()),
+        }
+    }
+
+    async fn still_has(&self, number: usize, known: &Known) -> Result<bool> {
+        Ok(self.objects().find(&key(number)).await?.is_some_and(|it| it == known.objects[number]))
+    }
+
+    /// A server whose put-if-absent isn't atomic passes [`Self::check_conditions`], and yet lets a slow
+    /// writer replace an object long after it was confirmed.
+    async fn require_own_objects(&self, known: &Known) -> Result<()> {
+        let reads = Vec::from_iter(known.own.iter().map(|&number| self.still_has(number, known)));
+        match stream::iter(reads).buffered(PARALLEL_READS).try_all(std::future::ready).await? {
+            true => Ok(()),
+            false => Err(self.unfit("it has lost or replaced an object that it had confirmed")),
         }
     }
 
@@ -151,13 +168,15 @@ impl Shared {
         let waiting = std::mem::take(&mut *self.waiting.lock().expect("no holder panics"));
         let (facts, waiters): (Vec<_>, Vec<_>) = waiting.into_iter().unzip();
         if !waiters.is_empty() {
-            self.add(known, &facts.concat()).await?;
+            let number = self.add(known, &facts.concat()).await?;
+            known.own.push(number);
         }
         waiters.into_iter().for_each(|waiter| _ = waiter.send(()));
         Ok(())
     }
 
-    async fn add(&self, known: &mut Known, facts: &[Fact]) -> Result<()> {
+    /// Returns the number of the object.
+    async fn add(&self, known: &mut Known, facts: &[Fact]) -> Result<usize> {
         if known.objects.is_empty() {
             self.refresh(known).await?;
         }
@@ -168,12 +187,12 @@ impl Shared {
             let object = encode(id.unwrap_or_else(Id::random), facts);
             if self.bucket.create(&key(number), &object).await? {
                 known.add(object, &mut id)?;
-                return self.check_conditions(known).await;
+                return self.check_conditions(known).await.map(|()| number);
             }
             self.refresh(known).await?;
             // The object may be ours, if only the answer to an earlier try was lost.
             match known.objects.get(number) {
-                Some(winner) if *winner == object => return Ok(()),
+                Some(winner) if *winner == object => return Ok(number),
                 Some(_) => {}
                 None => return Err(self.unfit("it denies an object that it has")),
             }
@@ -261,7 +280,9 @@ impl Log for ObjectJournal {
     }
 
     async fn require_current(&self) -> Result<()> {
-        self.0.require_current(&*self.0.known.lock().await).await
+        let known = &*self.0.known.lock().await;
+        self.0.require_current(known).await?;
+        self.0.require_own_objects(known).await
     }
 
     async fn salvage(&self) -> Result<Salvaged> {

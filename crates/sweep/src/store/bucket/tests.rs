@@ -113,6 +113,23 @@ async fn a_server_that_ignores_conditions_is_refused() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_server_that_lets_a_slow_writer_replace_confirmed_facts_is_refused() {
+    let (objects, key) = (Arc::new(InMemory::new()), "journal/000000000001".into());
+    let journal = journal_over(&objects);
+    journal.append(&[fact(0)]).await.unwrap();
+    let rivals = Arc::new(objects.fork());
+    journal_over(&rivals).append(&[fact(9)]).await.unwrap();
+    for number in 1..3 {
+        journal.append(&[fact(number)]).await.unwrap();
+    }
+    journal.require_current().await.unwrap();
+    let late = rivals.get(&key).await.unwrap().bytes().await.unwrap();
+    objects.put(&key, late.into()).await.unwrap();
+    let refusal = journal.require_current().await;
+    assert!(matches!(refusal, Err(Error::Refused(problem)) if problem.contains("had confirmed")));
+}
+
+#[tokio::test(start_paused = true)]
 async fn writers_that_race_for_the_journal_lose_nothing() {
     let objects = Arc::new(InMemory::new());
     let write = async |writer: u8| {

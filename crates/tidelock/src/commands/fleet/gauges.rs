@@ -35,7 +35,8 @@ fn render(overview: &Overview) -> String {
         for work in overview.work.iter() {
             gauge!("tidelock_fleet_workers").set(work.workers as f64);
             for share in &work.shares {
-                let user = [("user", share.user.clone())];
+                // The exporter takes two backslashes for one that is escaped already.
+                let user = [("user", share.user.replace('\\', r"\\"))];
                 gauge!("tidelock_user_jobs", &user).set(share.jobs as f64);
                 gauge!("tidelock_user_queued_runs", &user).set(share.queued_runs as f64);
             }
@@ -59,4 +60,14 @@ fn record_audit(report: &Report) {
             gauge!("tidelock_shelf_free_bytes", &name).set(bytes as f64);
         }
     }
+}
+
+#[test]
+fn each_user_has_a_series_of_their_own() {
+    use tidelock_sweep::dispatch::{self, Share};
+    let share = |user: &str| Share { user: user.into(), jobs: 0, queued_runs: 0 };
+    let (shares, mut overview) = ([r"a\b", r"a\\b"].map(share).into(), Overview::default());
+    overview.work = Some(dispatch::Overview { workers: 0, window: 0, shares });
+    let page = render(&overview);
+    assert!(page.contains(r#"jobs{user="a\\b"}"#) && page.contains(r#"jobs{user="a\\\\b"}"#));
 }

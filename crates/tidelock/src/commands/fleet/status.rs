@@ -131,6 +131,7 @@ impl Overview {
             && self.incomplete_sweeps.is_empty()
             && self.short_keepers.is_empty()
             && self.audit.as_ref().is_some_and(Report::is_whole)
+            && self.work.is_some()
     }
 
     pub fn exit(&self) -> Exit {
@@ -172,6 +173,8 @@ impl Display for Overview {
                     "user   {user} has {jobs} jobs, and about {queued_runs} runs queued"
                 )?;
             }
+        } else if self.audit.is_some() {
+            writeln!(out, "nothing is known of the workers, since the dispatcher doesn't answer")?;
         }
         out.write_str(if self.is_whole { "the fleet is whole" } else { "the fleet is NOT whole" })
     }
@@ -260,4 +263,12 @@ fn write_copies(out: &mut fmt::Formatter, report: &Report) -> fmt::Result {
         writeln!(out, "{lost_runs} runs are lost, until workers have run them again")?;
     }
     Ok(())
+}
+
+#[test]
+fn a_fleet_whose_dispatcher_does_not_answer_is_not_whole() {
+    let silent = Overview { audit: Some(Report::default()), ..Overview::default() };
+    assert!(!silent.shows_no_flaw() && silent.to_string().contains("dispatcher"));
+    let work = Some(dispatch::Overview { workers: 0, window: 0, shares: Vec::new() });
+    assert!(Overview { work, ..silent }.shows_no_flaw());
 }

@@ -59,6 +59,7 @@ pub struct Trials<'a> {
 impl Trials<'_> {
     /// The runs are not kept.
     pub fn measure(&self) -> Result<Option<Baseline>> {
+        const ACTIVITY: &str = "measuring how often the old programs fail";
         let Ok(original) = original::open_for_other_seeds(self.run) else {
             note("note: the run's programs are gone, so their rate of failure can't be measured");
             note("help: give --like a run that was fetched from a store, or a bundle");
@@ -73,7 +74,9 @@ impl Trials<'_> {
         let (chaos, mut scenario) = (recipe.scenario.course().chaos, recipe.scenario);
         checkers.apply_to(&mut scenario);
 
-        note("measuring how often the old programs fail");
+        note(ACTIVITY);
+        let heeding = crate::attendant::heed();
+        heeding.show(ACTIVITY.into());
         let is_interrupted = attempt::interruption()?;
         let watch = &mut |_| match is_interrupted.load(Ordering::Relaxed) {
             true => ControlFlow::Break(()),

@@ -1,0 +1,100 @@
+//! Whether a file that a late seed is the first to look at is still as it was when the command began.
+//!
+//! Only bytes tell a `touch` from a rebuild, so the files in the scenario's own folders are hashed at the outset,
+//! as far as that is cheap. Any other file is judged by its times.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::fs::{self, File};
+use std::io::Read;
+use std::os::fd::AsRawFd;
+use std::os::unix::fs::MetadataExt;
+use std::path::{Path, PathBuf};
+use std::time::{Duration, SystemTime};
+
+use tidelock_inputs::{Fact, Hash, Listing, MARKER, Name, Source};
+use tidelock_scenario::Mount;
+
+/// So many entries are looked at, the shallowest first.
+const MAX_ENTRIES: usize = 4096;
+/// Of those so much is hashed, the smallest files first.
+const MAX_BYTES: u64 = 128 << 20;
+
+pub(crate) struct Outset {
+    began: SystemTime,
+    /// By the guests' paths: the real path, and the hash.
+    files: BTreeMap<PathBuf, (PathBuf, Hash)>,
+}
+
+impl Outset {
+    pub fn record(mounts: &[Mount]) -> Self {
+        let (began, mut found, mut total) = (SystemTime::now(), files_in(mounts), 0_u64);
+        found.sort_unstable();
+        let affordable = found.into_iter().take_while(|(bytes, ..)| {
+            total = total.saturating_add(*bytes);
+            total <= MAX_BYTES
+        });
+        let hashed = affordable.filter_map(|(bytes, guest, real)| {
+            let hash = Hash::of_stream(File::open(&real).ok()?.take(bytes)).ok()?;
+            Some((guest, (real, hash)))
+        });
+        Self { began, files: hashed.collect() }
+    }
+
+    /// Returns a path that guests have found changed or deleted in `source`, by what they have `seen`.
+    pub fn first_change<'a>(&self, seen: &'a Listing, source: &Source) -> Option<&'a Name> {
+        let is_new = |time| (self.began..SystemTime::now()).contains(&time);
+        let has_changed = |path: &Name, fact: &Fact| match (fact, self.files.get(path.as_path())) {
+            (Fact::Blake3(now), Some((_, before))) => now != before,
+            (Fact::Blake3(_), None) => {
+                source.open(path).is_some_and(|file| has_new_times(file.get_ref(), is_new))
+            }
+            (Fact::Missing, _) => self.has_lost_any_in(path.as_path()),
+            _ => false,
+        };
+        seen.iter().find(|(_, path, fact)| has_changed(path, fact)).map(|(_, path, _)| path)
+    }
+
+    /// Guests also find a file missing that is only hidden from them.
+    fn has_lost_any_in(&self, path: &Path) -> bool {
+        let below = self.files.range(path.to_owned()..);
+        below.take_while(|(guest, _)| guest.starts_with(path)).any(|(_, (real, _))| !real.exists())
+    }
+}
+
+/// Returns the size, the guests' path and the real path of each file. No link is followed.
+fn files_in(mounts: &[Mount]) -> Vec<(u64, PathBuf, PathBuf)> {
+    let top = |mount: &Mount| Some((PathBuf::from(&mount.guest), mount.real.canonicalize().ok()?));
+    let tops = BTreeMap::from_iter(mounts.iter().filter_map(top));
+    let (mut pending, mut files) = (VecDeque::from_iter(tops.clone()), Vec::new());
+    let mut allowance = 0..MAX_ENTRIES;
+    while let Some((guest, real)) = pending.pop_front() {
+        let Ok(metadata) = real.symlink_metadata() else { continue };
+        if metadata.is_file() {
+            files.push((metadata.len(), guest, real));
+        } else if metadata.is_dir() && !real.ends_with(".git") && !real.join(MARKER).exists() {
+            let entries = fs::read_dir(&real).into_iter().flatten().flatten().zip(&mut allowance);
+            let children = entries.map(|(entry, _)| (guest.join(entry.file_name()), entry.path()));
+            pending.extend(children.filter(|(guest, _)| !tops.contains_key(guest)));
+        }
+    }
+    files
+}
+
+/// Whether `file` was written or put in place at a time that `is_new`. Package managers and backups
+/// also link a file from elsewhere, which changes its `ctime`, but not its folder's.
+fn has_new_times(file: &fs::File, is_new: impl Fn(SystemTime) -> bool) -> bool {
+    let has_new_ctime = |it: &fs::Metadata| {
+        is_new(
+            SystemTime::UNIX_EPOCH
+                + Duration::new(it.ctime().max(0) as u64, it.ctime_nsec() as u32),
+        )
+    };
+    let folder = || {
+        fs::read_link(format!("/proc/self/fd/{}", file.as_raw_fd())).ok()?.parent()?.metadata().ok()
+    };
+    file.metadata().ok().filter(has_new_ctime).is_some_and(|file| {
+        file.nlink() == 1
+            || file.modified().is_ok_and(&is_new)
+            || folder().is_none_or(|it| has_new_ctime(&it))
+    })
+}

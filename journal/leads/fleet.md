@@ -64,7 +64,7 @@
 | A stopped seed ends a hunt with 3 | as documented | That is no pass, and `--keep-going` goes on |
 | Three postponed seeds hide a failure | fixed now | [unfit-machine-hides-failure](../bugs/unfit-machine-hides-failure.md) |
 | A run that gave way counts as a failed control | refuted as a wrong result | By reading: that only keeps one failure from counting against the seed |
-| A checker's grandchildren overrun `--core-time` | not tried | They are counted when they end, so it is by one checker for each job |
+| A checker's grandchildren overrun `--core-time` | fixed now | [fleet-hunt-ignores-core-time](../bugs/fleet-hunt-ignores-core-time.md) |
 | A failed attempt is charged its wall time | not tried | It can only end a hunt's choosing early |
 | A higher `--rerun-percent` reruns no screened seed | fixed now | [screened-seed-never-rerun](../bugs/screened-seed-never-rerun.md) |
 | The recipe for CI fetches a branch's trunk | already fixed | [ci-bundles-stopped-run](../bugs/ci-bundles-stopped-run.md) |

@@ -11,7 +11,7 @@ use async_trait::async_trait;
 use futures_util::FutureExt;
 use futures_util::future::{BoxFuture, join_all};
 use metrics::gauge;
-use tidelock_engine::machine::has_idle_processor;
+use tidelock_engine::machine::{cpu_of_family, has_idle_processor};
 use tokio::task::{AbortHandle, JoinSet};
 use tokio::time::{Instant, timeout};
 use tracing::{info, warn};
@@ -25,6 +25,8 @@ use crate::{Activity, Result, Runner, Workplace};
 const LEAVING_TIME: Duration = Duration::from_secs(5);
 /// How long a worker leaves a sweep to others when other programs hold the process ids that it needs.
 const CROWDED_REST: Duration = Duration::from_secs(8);
+/// The processor time of all its runs is read no more often than this.
+const METERING_PERIOD: Duration = Duration::from_secs(1);
 
 /// A worker's way to its dispatcher.
 #[async_trait]
@@ -54,6 +56,8 @@ pub struct Worker {
     held: BTreeMap<JobId, Held>,
     /// They are repeated until a call with them has been answered.
     ended: Vec<Report>,
+    /// When its processor time was last shared out among the jobs, and what it was.
+    metered: (std::time::Instant, Duration),
 }
 
 struct Held {
@@ -61,6 +65,7 @@ struct Held {
     task: AbortHandle,
     /// A job that has given up its slot is only being stored.
     slot: Weak<()>,
+    cpu: Duration,
 }
 
 impl Worker {
@@ -71,7 +76,8 @@ impl Worker {
         executor: Arc<dyn Executor>,
     ) -> Self {
         let (tasks, held, ended) = Default::default();
-        Self { workplace, profile, line, executor, sequence: 0, slot: None, tasks, held, ended }
+        let (sequence, slot, metered) = (0, None, (std::time::Instant::now(), cpu_of_family()));
+        Self { workplace, profile, line, executor, sequence, slot, tasks, held, ended, metered }
     }
 
     /// Works until it can't go on, or until `stop`, at which it hands its jobs back.
@@ -116,7 +122,18 @@ impl Worker {
         }
     }
 
+    fn meter(&mut self) {
+        if self.metered.0.elapsed() < METERING_PERIOD {
+            return;
+        }
+        let (_, before) =
+            std::mem::replace(&mut self.metered, (std::time::Instant::now(), cpu_of_family()));
+        let share = self.metered.1.saturating_sub(before) / self.held.len().max(1) as u32;
+        self.held.values_mut().for_each(|held| held.cpu += share);
+    }
+
     fn call(&mut self, wish: Wish) -> BoxFuture<'static, Result<Answer>> {
+        self.meter();
         self.sequence += 1;
         gauge!("tidelock_jobs").set(self.held.len() as f64);
         let storing = self.held.iter().filter(|(_, held)| held.slot.strong_count() == 0);
@@ -126,6 +143,7 @@ impl Worker {
             wish,
             held: self.held.values().map(|held| held.assignment.clone()).collect(),
             storing: storing.map(|(&job, _)| job).collect(),
+            cpu: self.held.iter().map(|(&job, held)| (job, held.cpu)).collect(),
             ended: self.ended.clone(),
             spent: self.workplace.backpressure.take_spent(),
             has_idle_processor: has_idle_processor(),
@@ -147,7 +165,10 @@ impl Worker {
         for Held { assignment, task, .. } in
             answer.overtaken.iter().filter_map(|job| self.held.remove(job))
         {
-            info!(seed = assignment.job.first_seed(), "another worker finished first");
+            info!(
+                seed = assignment.job.first_seed(),
+                "another worker finished first, or the job is called off"
+            );
             task.abort();
             if assignment.job.is_trial() {
                 let executor = self.executor.clone();
@@ -165,7 +186,8 @@ impl Worker {
                 }
                 Ok(Report { job: job.id, ..report })
             });
-            self.held.insert(assignment.id, Held { assignment, task, slot: life });
+            self.held
+                .insert(assignment.id, Held { assignment, task, slot: life, cpu: Duration::ZERO });
         }
     }
 

@@ -5,7 +5,7 @@ use std::fs;
 use tidelock_tests::eventually;
 use tidelock_tests::sweeps::hooked_bench;
 
-use crate::rig::{HOLD, Rig, end};
+use crate::rig::{HOLD, Rig, end, hear};
 
 /// It fails for one random number. It then reads a file that no pass does, for which a worker must wait.
 const SCRIPT: &str = "drawn=$(od -An -N4 -tx4 /dev/urandom); echo $drawn; read bad < /scenario/bad
@@ -45,4 +45,29 @@ fn a_seed_that_came_to_wait_meanwhile_is_seen_through_whatever_the_budget() {
         let is_named = ended.code == Some(4) && ended.stdout.contains("the core time is used up");
         assert!(ended.code == Some(1) || is_named, "{budget}: {}", ended.stdout);
     }
+}
+
+/// Only the first seed, which the submitter makes, ever ends.
+const SPIN: &str = "while kill -0 $PPID; do :; done | cat";
+
+#[test]
+fn a_seed_that_spins_on_a_worker_uses_up_the_core_time_and_stays_owed() {
+    let rig = Rig::start();
+    let worker = rig.worker("one", SPIN);
+    let hunt = || end(rig.submit("hunt", "hunt s.yaml --store store --runs 2 --core-time 5s"));
+    hunt().expect(4).says("the core time is used up").says("unfinished");
+    hear(&worker, "called off");
+    drop(worker);
+    let _worker = rig.worker("two", "[ $TIDELOCK_SEED = 1 ]");
+    hunt().expect(1);
+}
+
+#[test]
+fn a_seed_that_spins_leaves_its_worker_once_its_sweep_is_cancelled() {
+    let rig = Rig::start();
+    let worker = rig.worker("one", &format!("[ $TIDELOCK_SEED != 2 ] || {SPIN}"));
+    end(rig.sweep("1..2 --detach")).expect(0);
+    hear(&worker, r#""started""#);
+    rig.fleet.as_owner("sweep --store store --cancel").expect(0);
+    end(rig.sweep("3..4")).expect(0);
 }

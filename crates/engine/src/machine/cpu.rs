@@ -6,14 +6,18 @@ use super::read;
 use crate::census::children_of;
 use crate::guests::{cpu_of_process, reaped_cpu};
 
-/// Returns what this process, its children and their guests have used so far.
+/// Returns what this process, its children and their guests and checkers have used so far.
 pub fn cpu_of_family() -> Duration {
     let own = std::process::id();
-    let of_child = |child| {
-        let guests = children_of(child).into_iter().map(cpu_of_process);
-        reaped_by(child).unwrap_or_default() + cpu_of_process(child) + guests.sum()
-    };
-    reaped_cpu() + cpu_of_process(own) + children_of(own).into_iter().map(of_child).sum()
+    reaped_cpu() + cpu_of_process(own) + children_of(own).into_iter().map(cpu_of_tree).sum()
+}
+
+fn cpu_of_tree(pid: u32) -> Duration {
+    // Any more are taken for guests, which have no children, and may be too many to ask.
+    const FEW: usize = 16;
+    let (reaped, children) = (reaped_by(pid).unwrap_or_default(), children_of(pid));
+    let of_child = if children.len() <= FEW { cpu_of_tree } else { cpu_of_process };
+    reaped + cpu_of_process(pid) + children.into_iter().map(of_child).sum()
 }
 
 /// Returns the sum of `cutime` and `cstime`, which are fields 16 and 17 in `proc_pid_stat(5)`.

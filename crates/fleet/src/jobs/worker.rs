@@ -23,6 +23,8 @@ use crate::Client;
 
 /// What is known of a sweep is dropped when it has had no job here for this long.
 const MEMORY: Duration = Duration::from_secs(600);
+/// Each holds a descriptor, so no more are remembered than this.
+const MAX_IDLE_SWEEPS: usize = 64;
 /// How long a worker leaves a sweep to others after an error that may pass, or after one that lasts.
 const OUTAGE_REST: Duration = Duration::from_millis(500);
 const MAX_ERROR_REST: Duration = Duration::from_secs(10);
@@ -126,8 +128,8 @@ impl Generalist {
             Some(Known { client, runner, .. }) if !client.is_outdated() => (client, runner),
             _ => (self.client.until_rollback(), Arc::default()),
         };
-        runners.retain(|_, known| {
-            known.last_used.elapsed() < MEMORY || Arc::strong_count(&known.runner) > 1
+        forget_idle(&mut runners, |known| {
+            (Arc::strong_count(&known.runner) == 1).then_some(known.last_used)
         });
         let known = Known { client, runner, last_used: Instant::now() };
         runners.insert(sweep, known.clone());
@@ -156,6 +158,15 @@ impl Generalist {
         info!(sweep = %sweep.id, "joined");
         Ok(runner)
     }
+}
+
+/// `last_used` is `None` for a sweep that has a job here.
+fn forget_idle<T>(sweeps: &mut BTreeMap<Hash, T>, last_used: impl Fn(&T) -> Option<Instant>) {
+    let mut times = Vec::from_iter(sweeps.values().filter_map(&last_used));
+    times.sort_unstable();
+    let too_old = times.into_iter().nth_back(MAX_IDLE_SWEEPS);
+    let is_recent = |time: Instant| Some(time) > too_old && time.elapsed() < MEMORY;
+    sweeps.retain(|_, known| last_used(known).is_none_or(is_recent));
 }
 
 fn refusal(problem: String) -> Error {
@@ -189,4 +200,14 @@ impl Executor for Generalist {
             warn!(%error, "can't record that this worker has outlived the seed");
         }
     }
+}
+
+#[test]
+fn a_worker_remembers_only_its_busy_sweeps_and_the_latest_others() {
+    let (now, id) = (Instant::now(), |number: u64| Hash::of(&number.to_le_bytes()));
+    let time = |number| (number > 0).then(|| now + Duration::from_secs(number));
+    let mut sweeps = BTreeMap::from_iter((0..1000).map(|number| (id(number), time(number))));
+    forget_idle(&mut sweeps, |last_used| *last_used);
+    assert_eq!(sweeps.len(), MAX_IDLE_SWEEPS + 1);
+    assert!(sweeps.contains_key(&id(0)) && sweeps.contains_key(&id(999)));
 }

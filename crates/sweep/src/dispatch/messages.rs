@@ -34,6 +34,9 @@ pub struct Call {
     pub held: Vec<Assignment>,
     /// Those of them that are only being stored, and take no processor.
     pub storing: Vec<JobId>,
+    /// About how much processor time each has taken.
+    #[serde(default)]
+    pub cpu: Vec<(JobId, Duration)>,
     pub ended: Vec<Report>,
     /// Since the last call.
     pub spent: Spent,
@@ -118,7 +121,7 @@ pub enum Obstacle {
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Answer {
     pub job: Option<Assignment>,
-    /// Jobs that another worker has finished first.
+    /// Jobs that another worker has finished first, or that are called off.
     pub overtaken: Vec<JobId>,
     /// For how long the call was kept waiting on purpose.
     pub waited: Duration,
@@ -139,6 +142,9 @@ pub struct Standing {
     /// Whether a worker has found an input missing or damaged.
     pub doubts_inputs: bool,
     pub is_withdrawn: bool,
+    /// The processor time of the slow jobs that it waits for, which no result may ever tell.
+    #[serde(default)]
+    pub slow_cpu: Duration,
     pub bottleneck: Option<Bottleneck>,
 }
 

@@ -95,6 +95,7 @@ struct Lease {
     assignment: Assignment,
     taken: Instant,
     renewed: Instant,
+    cpu: Duration,
 }
 
 impl Dispatcher {
@@ -210,6 +211,9 @@ impl Dispatcher {
                 None => self.adopt(worker, assignment, now),
             }
         }
+        for (job, cpu) in call.cpu {
+            self.leases.entry(job).and_modify(|lease| lease.cpu = cpu);
+        }
         call.storing.into_iter().for_each(|job| self.discharge(job, false));
         for job in let_go {
             self.discharge(job, true);
@@ -259,8 +263,9 @@ impl Dispatcher {
         let charge = (!hangs).then(|| self.shares.charge(user, assignment.order, time));
         self.roster.add_job(worker, assignment.id);
         self.roster.member_mut(worker).obstacles.remove(&assignment.sweep);
+        let (taken, renewed, cpu) = (now, now, Duration::ZERO);
         self.leases
-            .insert(assignment.id, Lease { worker, charge, assignment, taken: now, renewed: now });
+            .insert(assignment.id, Lease { worker, charge, assignment, taken, renewed, cpu });
     }
 
     fn discharge(&mut self, job: JobId, is_free: bool) {
@@ -316,7 +321,9 @@ impl Dispatcher {
     pub fn answer(&mut self, worker: WorkerId, now: Instant) -> Option<Answer> {
         let member = self.roster.member(worker);
         let wish = member.open_call?;
-        let is_overtaken = |job: &JobId| self.is_overtaken(&self.leases[job]);
+        let is_overtaken = |job: &JobId| {
+            self.is_overtaken(&self.leases[job]) || self.is_called_off(&self.leases[job], now)
+        };
         let overtaken = Vec::from_iter(member.jobs.iter().copied().filter(is_overtaken));
         let job = match wish {
             Wish::Job { free_bytes } => self.assign(worker, free_bytes, now),
@@ -332,6 +339,14 @@ impl Dispatcher {
     /// The worker's call has ended without news.
     pub fn close_call(&mut self, worker: WorkerId, now: Instant) {
         self.roster.close_call(worker, now);
+    }
+
+    /// Whether no order wants any run of the job now. A short job is left to end by itself.
+    fn is_called_off(&self, lease: &Lease, now: Instant) -> bool {
+        let Assignment { sweep, order, job, .. } = &lease.assignment;
+        self.is_withdrawn(*sweep, *order)
+            && now - lease.taken > job.policy.lease
+            && self.awaiting(&lease.assignment).next().is_none()
     }
 
     /// Whether other workers have given every run of the job what the job is for. A worker that has

@@ -3,6 +3,7 @@
 //! for overdue jobs is *held up*, and gets one such worker even if that has other orders to serve.
 
 use std::collections::BTreeSet;
+use std::time::Duration;
 
 use tidelock_inputs::Hash;
 use tokio::time::Instant;
@@ -42,7 +43,7 @@ impl Dispatcher {
         sweep == given.sweep && (order == given.order || given.job.runs().any(is_its))
     }
 
-    fn awaiting(&self, given: &Assignment) -> impl Iterator<Item = (Hash, OrderId)> {
+    pub(super) fn awaiting(&self, given: &Assignment) -> impl Iterator<Item = (Hash, OrderId)> {
         self.orders_of(given.sweep).filter(|&order| self.awaits(order, given))
     }
 
@@ -50,16 +51,29 @@ impl Dispatcher {
         self.agendas[&sweep].lanes.keys().map(move |&order| (sweep, order))
     }
 
-    /// When the store is slow for every job, none is a straggler. Nor is one whose lease is about to end.
-    fn is_overdue(&self, lease: &Lease, now: Instant) -> bool {
+    /// Returns the processor time of the slow jobs for which `order` waits.
+    pub(super) fn slow_cpu(&self, order: (Hash, OrderId), now: Instant) -> Duration {
+        let slow = self.leases.values().filter(|lease| now - lease.taken > self.patience(lease));
+        let own = slow.filter(|lease| self.awaiting(&lease.assignment).any(|it| it == order));
+        own.map(|lease| lease.cpu).fold(Duration::ZERO, Duration::saturating_add)
+    }
+
+    /// Returns after how long the job is slow. When the store is slow for every job, none is a straggler.
+    fn patience(&self, lease: &Lease) -> Duration {
         let Assignment { sweep, job, .. } = &lease.assignment;
         let (agenda, term) = (&self.agendas[sweep], job.policy.lease);
         let trial = usize::from(job.is_trial());
         let expected = agenda.costs.time_of(job.tasks.len() + trial) + term * trial as u32;
-        let racers = job.runs().next().map_or(0, |run| agenda.holders(run).saturating_sub(1));
-        let patience = term.max(2 * expected) + 2 * self.window.storing();
-        now - lease.taken > patience * (1 << racers.min(MAX_DOUBLINGS))
-            && now - lease.renewed < term / 2
+        term.max(2 * expected) + 2 * self.window.storing()
+    }
+
+    /// A job whose lease is about to end is no straggler.
+    fn is_overdue(&self, lease: &Lease, now: Instant) -> bool {
+        let Assignment { sweep, job, .. } = &lease.assignment;
+        let holders = job.runs().next().map_or(0, |run| self.agendas[sweep].holders(run));
+        let doublings = holders.saturating_sub(1).min(MAX_DOUBLINGS);
+        now - lease.taken > self.patience(lease) * (1 << doublings)
+            && now - lease.renewed < job.policy.lease / 2
     }
 
     /// Returns a job of the runs that some slow job still owes. If the worker could serve a `rival` order, that must

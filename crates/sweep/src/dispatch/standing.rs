@@ -45,6 +45,7 @@ impl Dispatcher {
             refusal: refusal.map(|reasons| Vec::from_iter(reasons.into_iter().take(3)).join("; ")),
             doubts_inputs: present.iter().any(doubts_inputs),
             is_withdrawn: self.is_withdrawn(sweep, order),
+            slow_cpu: self.slow_cpu((sweep, order), now),
             bottleneck: Some(self.recent_time.bottleneck(now)),
         }
     }

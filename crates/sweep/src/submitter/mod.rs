@@ -66,6 +66,7 @@ pub struct Submitter {
     is_stopping: bool,
     postponed_in_a_row: u32,
     bottleneck: watch::Sender<Option<Bottleneck>>,
+    slow_cpu: watch::Sender<Duration>,
     receipt: Receipt,
     /// Why it has given up on the machines, or else why some of its runs were unreachable in the end.
     outage: Option<Error>,
@@ -172,6 +173,7 @@ impl Submitter {
             is_stopping: false,
             postponed_in_a_row: 0,
             bottleneck: watch::Sender::new(None),
+            slow_cpu: watch::Sender::default(),
             receipt,
             outage: None,
         })
@@ -189,6 +191,11 @@ impl Submitter {
     /// What limits the sweep, while [`complete`](Self::complete) follows it.
     pub fn bottleneck(&self) -> watch::Receiver<Option<Bottleneck>> {
         self.bottleneck.subscribe()
+    }
+
+    /// As [`Standing::slow_cpu`]. It is sent anew with each answer of the dispatcher.
+    pub fn slow_cpu(&self) -> watch::Receiver<Duration> {
+        self.slow_cpu.subscribe()
     }
 
     pub async fn retry_set_aside(&self) -> Result<()> {

@@ -223,6 +223,7 @@ impl Submitter {
         let since = fleet.hopeless_since.unwrap_or_else(Instant::now);
         fleet.hopeless_since = standing.as_ref().is_some_and(is_hopeless).then_some(since);
         let standing = standing.unwrap_or_default();
+        self.slow_cpu.send_replace(standing.slow_cpu);
         if standing.dispatcher.is_some() && standing.dispatcher != fleet.dispatcher {
             let checking =
                 require_no_rollback(&self.sweep, self.order, self.asked.as_ref(), &self.feed);
@@ -262,7 +263,7 @@ impl Submitter {
 
     /// Withdraws its order, and the others that it has carried out. A sweep that `is_stopped` also
     /// withdraws those of the same user that ask for none but its seeds, as when it had been detached.
-    pub(super) async fn withdraw(&self, is_stopped: bool) {
+    pub async fn withdraw(&self, is_stopped: bool) {
         let Crew::Fleet(Fleet { user, .. }) = &self.crew else { return };
         let is_over = |order: &Order| {
             let is_called_off = is_stopped && order.terms.user == *user;

@@ -427,7 +427,17 @@ fn a_machines_extra_workers_get_jobs_only_while_a_processor_is_idle() {
         let (worker, wish) = (Profile { id, ..profile.clone() }, Wish::Nothing);
         let (sequence, held, storing, ended, spent) = Default::default();
         roster.hear(
-            &Call { worker, sequence, wish, held, storing, ended, spent, has_idle_processor },
+            &Call {
+                worker,
+                sequence,
+                wish,
+                held,
+                storing,
+                cpu: Vec::new(),
+                ended,
+                spent,
+                has_idle_processor,
+            },
             now,
         );
         roster.has_processor_for(roster.member(id)).then(|| roster.add_job(id, id)).is_some()

@@ -167,7 +167,17 @@ fn a_worker_keeps_room_for_the_largest_run_so_far_or_else_all_that_it_has() {
         let (wish, (sequence, held, storing, spent)) =
             (Wish::Job { free_bytes }, Default::default());
         dispatcher.hear(
-            Call { worker, sequence, wish, held, storing, ended, spent, has_idle_processor: true },
+            Call {
+                worker,
+                sequence,
+                wish,
+                held,
+                storing,
+                cpu: Vec::new(),
+                ended,
+                spent,
+                has_idle_processor: true,
+            },
             now,
         );
         dispatcher.answer(id, now)?.job

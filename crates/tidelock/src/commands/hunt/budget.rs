@@ -4,6 +4,7 @@
 use std::time::{Duration, Instant};
 
 use tidelock_sweep::cpu_of_family;
+use tokio::sync::watch;
 
 /// Runs that are under way may go past the core time by this share of it, or by the least time if that is more.
 const OVERRUN_SHARE: u32 = 20;
@@ -101,6 +102,20 @@ impl Meter {
         {
             tokio::time::sleep(READING_PERIOD.max(left / processors)).await;
         }
+    }
+}
+
+/// Returns once a fleet's slow jobs have used up the `allowance`.
+pub async fn run_out_on_fleet(
+    mut slow_cpu: watch::Receiver<Duration>,
+    allowance: impl Fn() -> Duration,
+) {
+    // A job that has just ended may count twice for a moment, by its result too.
+    const READINGS: u32 = 3;
+    let mut in_a_row = 0;
+    while in_a_row < READINGS {
+        slow_cpu.changed().await.expect("the submitter outlives this");
+        in_a_row = if *slow_cpu.borrow() > allowance() { in_a_row + 1 } else { 0 };
     }
 }
 

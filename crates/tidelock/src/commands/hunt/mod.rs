@@ -21,6 +21,7 @@ use crate::sweeping::{
     Junit, SessionOptions, VARIABLES, log_warnings, unless_refused, until_interrupted,
 };
 
+const USED_UP: &str = "note: the core time is used up, so the runs that were under way are dropped";
 const STATUS_PERIOD: Duration = Duration::from_secs(5);
 /// This many failures give a rate to within about a half.
 const FAILURES_FOR_A_RATE: u64 = 20;
@@ -170,10 +171,16 @@ impl Hunt {
             note(format_args!("resuming: {}", tally.borrow().status()));
         }
         let meter = tally.borrow_mut().begin();
+        let overspending =
+            budget::run_out_on_fleet(submitter.slow_cpu(), || tally.borrow().allowance());
         let exploring = submitter.explore(&tally, self.session.worker.jobs());
         tokio::select! {
             done = exploring => done?,
-            () = meter.run_out() => note("note: the core time is used up, so the runs that were under way are dropped"),
+            () = meter.run_out() => note(USED_UP),
+            () = overspending => {
+                note(USED_UP);
+                submitter.withdraw(true).await;
+            }
             never = report(&tally) => match never {},
         }
         let Settled { survey, refusal } = submitter.settle().await?;

@@ -108,6 +108,10 @@ impl Tally {
         *self.meter.insert(Meter::start(self.budget.allowance()))
     }
 
+    pub fn allowance(&self) -> Duration {
+        self.budget.allowance()
+    }
+
     pub fn compared_with(&self, before: Option<&Baseline>, exit: Exit) -> Comparison {
         let Totals { rate: now, failed_otherwise, undecided, .. } = self.totals;
         let (lost, has_passed) = (self.without_result(), exit == Exit::Passed);

@@ -610,20 +610,23 @@ fn forge_layer(bench: &Bench, seeds: &[u64], path: &str, text: &str) {
 
 #[test]
 fn a_guess_at_a_file_that_no_guest_reads_is_never_compared() {
-    let [right, wrong] = ["1234", "4321"].map(|guess| {
+    let guesses = [("pin", "1234"), ("pin", "4321"), ("other", "1234")];
+    let [right, wrong, elsewhere] = guesses.map(|(file, guess)| {
         let bench = swept();
         bench.write("a/pin", "1234");
-        forge_layer(&bench, &[1], "/scenario/pin", guess);
+        forge_layer(&bench, &[1], &format!("/scenario/{file}"), guess);
         let mut sweep = Command::new("strace");
         sweep.args("-f -b execve -e trace=%file -o calls".split(' ')).arg(binary("tidelock"));
         sweep.args(format!("{SWEEP} 1..4 --keep-failing-only --verify").split(' '));
         sweep.env("XDG_CACHE_HOME", bench.path(Bench::CACHE)).current_dir(bench.path(""));
         let ended = execute(&mut sweep).expect(0);
         let calls = fs::read_to_string(bench.path("calls")).unwrap();
-        assert!(calls.contains("s.yaml") && !calls.contains("pin\""));
-        (ended.stdout, bench.files("store").len())
+        // The scenario's folder is hashed before anything is known of the store.
+        let (before, after) = calls.split_once("ledger.journal").unwrap();
+        assert!(before.contains("s.yaml") && !after.contains("pin\""));
+        (ended.stdout, bench.files("store").len(), before.matches("pin\"").count())
     });
-    assert_eq!(right, wrong);
+    assert_eq!([&right; 2], [&wrong, &elsewhere]);
 }
 
 /// An honest layer and a forged guess look the same until a guest has looked, so it can't be fewer.

@@ -6,8 +6,8 @@
 
 **Cause.** Only committed mappings are followed, and a `MAP_NORESERVE` reservation of over 4 GiB never becomes one.
 
-**Fix.** None yet. Sparse mappings other than stacks could be followed too. That was not tried, for lack of time.
+**Fix.** First stores into reservations are followed too.
 
-**Test.** `tests/known_bugs/connectors/memory-limit-misses-reservations`, which is expected to fail.
+**Test.** `container_memory.rs`: `every_way_to_fill_memory_counts`.
 
-**Cost.** None.
+**Cost.** A fault for each chunk, only under a limit.

@@ -6,8 +6,8 @@
 
 **Cause.** The recount walks only names, and each mount has a tally of its own.
 
-**Fix.** None yet. The tally could keep a file until it is freed, and be shared by a volume's parts. That was not tried, for lack of time.
+**Fix.** Open files are counted with the named ones. The parts of an `emptyDir` with a size are mounted from one home.
 
-**Test.** `tests/known_bugs/connectors/mount-size-misses-unlinked-files`, which is expected to fail.
+**Test.** `containers.rs`: `unlinked_files_and_all_parts_count_toward_a_size`.
 
-**Cost.** None.
+**Cost.** `logs` and faults know such a volume by a path in `/.volumes`.

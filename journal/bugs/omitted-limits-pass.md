@@ -6,8 +6,8 @@
 
 **Cause.** The importer only names these keys, and knows none of these defaults.
 
-**Fix.** [Written sizes and `pids_limit`](mount-sizes-pass.md) are heeded. The rest was not tried: limits on processors, sysctls, DNS settings, seccomp profiles, claims' sizes and the default size of `/dev/shm`. Refusing them would refuse most charts.
+**Fix.** [Written sizes and `pids_limit`](mount-sizes-pass.md) are heeded, and show in a tmpfs's `statfs` and in `pids.max`. `/dev/shm` has its default size, stores into mappings count, and `dnsConfig.options` are written. The rest was not tried: limits on processors, sysctls, other DNS settings, seccomp profiles and claims' sizes. Refusing them would refuse most charts.
 
-**Test.** `tests/known_bugs/connectors/omitted-limits-pass`, which is expected to fail.
+**Test.** `containers.rs`: `shared_memory_has_64_mebibytes_by_default` and the two after it. `tests/known_bugs/connectors/omitted-limits-pass` is expected to fail.
 
-**Cost.** None.
+**Cost.** Not measured.

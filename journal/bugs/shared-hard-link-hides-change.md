@@ -6,8 +6,8 @@
 
 **Cause.** A change is recorded only under the name that was opened.
 
-**Fix.** None yet. `link` could count as a change of its source. That was not tried, for lack of time.
+**Fix.** `link` counts as a change of its source, and as a lasting look at it.
 
-**Test.** `tests/known_bugs/connectors/shared-hard-link-hides-change`, which is expected to fail.
+**Test.** `containers.rs`: `a_hard_link_hides_no_change`.
 
-**Cost.** None.
+**Cost.** A look at the source stops the run even if the link is never used.

@@ -6,8 +6,8 @@
 
 **Cause.** These ask for the status or the size first. Their calls are the same as those of a program that acts on the answer.
 
-**Fix.** None yet. To excuse such looks was tried, and [passed wrong runs](shared-size-and-mode-missed.md). The second host must get the true answer, which takes notices between hosts.
+**Fix.** The second host [gets the true answer](shared-mkdir-stops-run.md). To excuse such looks [passed wrong runs](shared-size-and-mode-missed.md).
 
-**Test.** `tests/known_bugs/connectors/shared-idle-look-stops-run`, which is expected to fail.
+**Test.** `containers.rs`: `a_service_sees_the_folders_owners_and_sizes_that_it_has_heard_of`.
 
-**Cost.** None.
+**Cost.** Reading a common log still stops the run, since copies may order its lines differently.

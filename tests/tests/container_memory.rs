@@ -49,6 +49,7 @@ assert read('max') == 64 and 30 <= read('current') < 40 and 30 <= resident < 40"
 #[test]
 fn memory_that_is_shared_or_given_back_counts_once() {
     for script in [
+        "NORESERVE = 0x4000; a = fill(new(9000, mmap.MAP_PRIVATE | NORESERVE), 40); together(int)",
         "a = fill(new(40), 40); together(lambda: a[::4096])",
         "a = new(500, mmap.MAP_SHARED); together(lambda: fill(a, 40))",
         "a = fill(new(40), 40); a.madvise(mmap.MADV_DONTNEED); fill(new(40), 40); fill(a, 40)",
@@ -62,6 +63,7 @@ fn memory_that_is_shared_or_given_back_counts_once() {
 fn every_way_to_fill_memory_counts() {
     for script in [
         "fill(new(70), 70)",
+        "NORESERVE = 0x4000; fill(new(9000, mmap.MAP_PRIVATE | NORESERVE), 70)",
         "together(lambda: fill(new(20), 20))",
         "a = fill(new(15), 15); together(lambda: fill(a, 15))",
         "a = fill(new(40), 40); os.fork() or time.sleep(9); fill(a, 40)",

@@ -23,24 +23,26 @@ fn a_run_stops_if_a_host_misses_a_change_to_a_shared_volume() {
     let pair = |writer, reader| compose(&[(writer, with("v:/out")), (reader, with("v:/in"))]);
     for (writer, reader) in [
         ("echo bad > /out/f", "sleep 1; test ! -e /in/f"),
-        ("mkdir /out/d", "sleep 1; ls /in"),
-        ("mkdir /out/lock", "sleep 1; mkdir /in/lock"),
-        ("chown 7 /out", "sleep 1; stat /in"),
+        ("mkdir /out/d; busybox mv /out/d /out/e", "sleep 1; ls /in"),
+        ("mkdir /out/lock; busybox rmdir /out/lock", "sleep 1; mkdir /in/lock"),
+        ("touch /out", "sleep 1; stat /in"),
         ("sleep 2; echo >> /out/f", "touch /in/f; exec sleep 999 < /in/f"),
     ] {
         ends_with(3, &pair(writer, reader), "").says("SharedVolume: v");
     }
     ends_with(
         3,
-        &pair("touch /out/f", "sleep 1; test ! -e /in/f; sleep 999"),
+        &pair("echo > /out/f", "sleep 1; test ! -s /in/f; sleep 999"),
         "faults: [{ do: crash, hosts: b, at: 5s }]",
     );
-    ends_with(3, &compose(&[("mkdir /v/lock", json!({ "volumes": ["v:/v"], "scale": 2 }))]), "");
+    let lock = compose(&[("mkdir /v/lock", json!({ "volumes": ["v:/v"], "scale": 2 }))]);
+    ends_with(3, &lock, UNHEARD).says("SharedVolume");
+    ends_with(1, &lock, "").says("File exists");
     ends_with(3, &compose(&[("touch /x/f; ls /y", json!({ "volumes": ["v:/x", "v:/y"] }))]), "");
     ends_with(
         3,
         &compose(&[
-            ("touch /v/f", with("/v")),
+            ("busybox ln -s g /v/f", with("/v")),
             ("sleep 1; ls /v", json!({ "volumes_from": ["a:ro"] })),
         ]),
         "",
@@ -57,6 +59,9 @@ fn a_run_stops_if_a_host_misses_a_change_to_a_shared_volume() {
     passes(&pair("sleep 1; touch /out/f", "ls /in; test ! -e /in/f; sleep 5"), "");
 }
 
+/// No service hears of a change in time.
+const UNHEARD: &str = "host_option_defaults: { latency: 3s }";
+
 /// Both services have the volume `/v`.
 fn sharing(first: &str, second: &str) -> String {
     let keys = json!({ "volumes": ["v:/v"] });
@@ -69,6 +74,7 @@ fn a_change_that_nobody_could_see_stops_no_run() {
         "echo up >> /v/log",
         "exec 3>> /v/log; sleep 5; echo up >&3",
         "cat <> /v/empty",
+        "chown 7 /v",
         "busybox chmod u+r /v; ls /v",
     ] {
         ends_with(0, &sharing(script, script), "");
@@ -77,14 +83,13 @@ fn a_change_that_nobody_could_see_stops_no_run() {
         ("echo up >> /v/log", "echo up >> /v/log; cat /v/log"),
         ("echo up >> /v/log", "cat <> /v/log"),
         ("echo up >> /v/log; sleep 5; cat <> /v/log", ": > /v/log"),
-        ("mkdir /v/log", "echo up >> /v/log"),
         ("echo up >> /v/log; sleep 5; echo up >> /v/log", "busybox rm -f /v/log"),
-        ("chown 7 /v", "chown 8 /v"),
     ] {
         ends_with(3, &sharing(first, second), "").says("SharedVolume");
     }
     let of = |user| ("echo up >> /tmp/log", json!({ "volumes": ["v:/tmp"], "user": user }));
-    ends_with(3, &compose(&[of("7"), of("8")]), "").says("SharedVolume");
+    ends_with(1, &compose(&[of("7"), of("8")]), "").says("Permission denied");
+    ends_with(3, &compose(&[of("7"), of("8")]), UNHEARD).says("SharedVolume");
 }
 
 #[test]
@@ -298,7 +303,7 @@ fn a_size_or_a_mode_that_is_out_of_date_stops_the_run() {
     ] {
         let bench = with_input(sharing(&script, &script));
         bench.write("tools.tar", &image);
-        bench.sweep_input("", "1..1").expect(status);
+        bench.sweep_input(UNHEARD, "1..1").expect(status);
     }
 }
 
@@ -306,4 +311,97 @@ fn a_size_or_a_mode_that_is_out_of_date_stops_the_run() {
 fn shared_memory_with_a_size_is_still_roots_and_open_to_all() {
     let script = "test `busybox stat -c %u:%g:%a /dev/shm` = 0:0:1777";
     ends_with(0, &compose(&[(script, json!({ "shm_size": "1mb", "user": "7:7" }))]), "");
+}
+
+#[test]
+fn a_service_sees_the_folders_owners_and_sizes_that_it_has_heard_of() {
+    for (status, first, second) in [
+        (0, "mkdir /v/d", "test `ls /v` = d"),
+        (0, "chown 7 /v", "test `stat -c %u /v` = 7"),
+        (0, "chown 7 /v; sleep 4; test `stat -c %u /v` = 8", "chown 8 /v"),
+        (0, "echo up >> /v/log", "echo up >> /v/log; test `stat -c %s /v/log` = 6"),
+        (1, "touch /v/f", "test ! -e /v/f"),
+        (1, "mkdir /v/lock", "mkdir /v/lock"),
+        (1, "mkdir /v/log", "echo up >> /v/log"),
+    ] {
+        ends_with(status, &sharing(first, second), "");
+        ends_with(3, &sharing(first, second), UNHEARD).says("SharedVolume");
+    }
+}
+
+#[test]
+fn replicas_may_prepare_one_volume_whoever_loses_power() {
+    let script = "mkdir -p /v/a/b; chown 7 /v/a; echo up >> /v/a/log; test -s /v/a/log; sleep 999";
+    let file = compose(&[(script, json!({ "volumes": ["v:/v"], "scale": 3 }))]);
+    passes(&file, "");
+    passes(
+        &file,
+        "faults: [{ do: crash, hosts: a0, at: 1s, for: 1s }, { do: crash, hosts: a1, at: 1500ms, for: 2s }]",
+    );
+}
+
+#[test]
+fn a_hard_link_hides_no_change() {
+    let keys = json!({ "volumes": [".:/v"] });
+    for (first, second) in [
+        ("echo new > /v/g", "sleep 2; cat /v/input.yaml"),
+        ("sleep 4; cat /v/g", "echo new > /v/input.yaml"),
+    ] {
+        let first = format!("busybox ln /v/input.yaml /v/g; {first}");
+        ends_with(3, &compose(&[(&first, keys.clone()), (second, keys.clone())]), UNHEARD)
+            .says("SharedVolume");
+    }
+}
+
+/// Returns a pod that runs `script` once, with these mounts and other keys of its `spec`.
+fn pod(script: &str, mounts: Value, mut spec: Value) -> String {
+    spec["restartPolicy"] = json!("Never");
+    spec["containers"] = json!([{ "name": "a", "image": "tools", "command": ["sh", "-ec", script], "volumeMounts": mounts }]);
+    json!({ "apiVersion": "v1", "kind": "Pod", "metadata": { "name": "a" }, "spec": spec })
+        .to_string()
+}
+
+#[test]
+fn unlinked_files_and_all_parts_count_toward_a_size() {
+    let fill = "busybox head -c 900000 /dev/zero";
+    for (status, close) in [(3, ":"), (0, "exec 3>&-")] {
+        let script = format!("exec 3> /t/a; busybox rm /t/a; {fill} >&3; {close}; {fill} > /t/b");
+        ends_with(status, &compose(&[(&script, json!({ "tmpfs": "/t:size=1m" }))]), "");
+    }
+    let parts =
+        ["a", "b"].map(|it| json!({ "name": "v", "mountPath": format!("/{it}"), "subPath": it }));
+    for (status, size) in [(3, "1Mi"), (0, "2Mi")] {
+        let spec = json!({ "volumes": [{ "name": "v", "emptyDir": { "sizeLimit": size } }] });
+        ends_with(status, &pod(&format!("{fill} > /a/f; {fill} > /b/f"), json!(parts), spec), "");
+    }
+}
+
+#[test]
+fn shared_memory_has_64_mebibytes_by_default() {
+    for (status, count) in [(0, 63), (3, 65)] {
+        let script = format!("busybox dd if=/dev/zero of=/dev/shm/f bs=1M count={count}");
+        ends_with(status, &compose(&[(&script, json!({}))]), "");
+        ends_with(status, &pod(&script, json!([]), json!({})), "");
+        ends_with(0, &compose(&[(&script, json!({ "ipc": "host" }))]), "");
+    }
+}
+
+#[test]
+fn stores_into_a_mapping_count_toward_a_size() {
+    for (status, pages) in [(0, 200), (3, 300)] {
+        let script = format!(
+            "import mmap; f = open('/t/f', 'w+'); f.truncate(9 << 20); mmap.mmap(f.fileno(), 0)[:{pages} << 12:4096] = b'x' * {pages}"
+        );
+        let host = json!({ "files": { "/t": { "type": "tmpfs", "size": "1 MiB" } }, "processes": [{ "path": "/usr/bin/python3", "args": ["-ISc", script] }] });
+        let scenario = json!({ "general": { "stop_time": "9s" }, "hosts": { "a": host } });
+        Bench::default().run(&scenario.to_string(), "run", "").expect(status);
+    }
+}
+
+#[test]
+fn a_container_sees_its_limits_and_its_resolvers_options() {
+    let script = "cd /sys/fs/cgroup; grep -x 9 pids.max; grep -x 2 pids.current; echo > /t/f; test `stat -fc %b:%f /t` = 256:255";
+    ends_with(0, &compose(&[(script, json!({ "pids_limit": 9, "tmpfs": "/t:size=1m" }))]), "");
+    let spec = json!({ "dnsConfig": { "options": [{ "name": "ndots", "value": "1" }, { "name": "edns0" }] } });
+    ends_with(0, &pod("grep -x 'options edns0 ndots:1' /etc/resolv.conf", json!([]), spec), "");
 }

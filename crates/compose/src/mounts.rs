@@ -16,6 +16,14 @@ use crate::{Error, Result, relative_to};
 /// These describe the real machine, which no guest may see.
 const MACHINES_OWN: [&str; 3] = ["/proc", "/sys", "/dev"];
 
+/// That of `/dev/shm`, in Docker and in Kubernetes.
+pub const DEFAULT_SHM_SIZE: &str = "64 MiB";
+
+/// Returns the entry of `files` for `/dev/shm`.
+pub fn shared_memory(size: &str) -> Value {
+    json!({ "type": "tmpfs", "mode": "1777", "owner": "0:0", "size": size })
+}
+
 /// `[SOURCE:]TARGET[:OPTIONS]` as a mapping.
 pub fn long_syntax(volume: Value) -> Result<Value> {
     let Value::String(short) = &volume else { return tree::mapping(volume).map(Value::Object) };
@@ -50,12 +58,12 @@ impl Translator<'_> {
         for target in self.image.config.volumes.iter().flat_map(BTreeMap::keys) {
             add(target, json!({ "type": "volume" }), false);
         }
-        if let Some(size) = size(self.keys.take_text("shm_size")?.as_deref())? {
-            add(
-                "/dev/shm",
-                json!({ "type": "tmpfs", "mode": "1777", "owner": "0:0", "size": size }),
-                false,
-            );
+        let is_own = self.keys.get("ipc").is_none_or(|it| it == "private" || it == "shareable");
+        let mut volumes = self.keys.get("volumes").and_then(Value::as_array).into_iter().flatten();
+        let is_covered = volumes.any(|it| it["target"] == "/dev/shm" || it["target"] == "/dev");
+        let default = (is_own && !is_covered).then(|| DEFAULT_SHM_SIZE.into());
+        if let Some(size) = size(self.keys.take_text("shm_size")?.as_deref())?.or(default) {
+            add("/dev/shm", shared_memory(&size), false);
         }
         for volume in tree::list(self.keys.take("volumes")) {
             let mut volume = tree::mapping(volume)?;

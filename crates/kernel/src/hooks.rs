@@ -7,6 +7,7 @@ use core::net::Ipv4Addr;
 use core::ops::Range;
 
 use tidelock_protocol::record::{Status, Stream};
+use tidelock_protocol::world::container::SharedChange;
 use tidelock_protocol::world::lifecycle::Port;
 use tidelock_protocol::world::{DiskFault, HostFault};
 
@@ -85,6 +86,10 @@ pub trait Hooks {
     fn on_disk_error(&mut self, fault: DiskFault);
     /// The caller's write waits for the device, as a sync does.
     fn on_synchronous_write(&mut self);
+
+    /// Tells the other hosts that have the volume of `path` of a `change` there, which has appended the `bytes`.
+    /// Returns its number, unless this host tells no more.
+    fn tell_sharers(&mut self, path: &[u8], change: SharedChange, bytes: &[u8]) -> Option<u64>;
 
     /// The caller's address space is about to grow to so many committed bytes.
     fn on_memory_growth(&mut self, bytes: u64);

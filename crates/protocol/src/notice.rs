@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use crate::order::{Outcome, Task};
 use crate::record::{Dropped, Stream, in_bulk};
 use crate::world::TimedFault;
-use crate::world::container::PodState;
+use crate::world::container::{PodState, SharedChange};
 use crate::{Envelope, Instant, Span};
 
 /// Notices are numbered from here, which tells their envelopes from those of packets.
@@ -53,6 +53,15 @@ pub enum Notice<'a> {
     Hold { barrier: u32 },
     /// Nobody answers for the IPv4 address with these bits `from` that time on, which is never once the sender is back.
     Absent { address: u32, from: Instant },
+    /// The sender has changed its copy of a volume, with whose name `path` begins. It has appended the `bytes`.
+    Shared {
+        number: u64,
+        #[serde(serialize_with = "in_bulk")]
+        path: &'a [u8],
+        change: SharedChange,
+        #[serde(serialize_with = "in_bulk")]
+        bytes: &'a [u8],
+    },
 }
 
 /// Why a run ends before its stop time.

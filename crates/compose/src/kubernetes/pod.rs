@@ -12,6 +12,7 @@ use super::volumes::Mounted;
 use super::workload::{Container, Role, Workload, host_name};
 use super::{Cluster, RESOLVER, Report, policies, volumes};
 use crate::images::Image;
+use crate::mounts::{DEFAULT_SHM_SIZE, shared_memory};
 use crate::tree::{Keys, Take};
 use crate::{Error, Result};
 
@@ -147,8 +148,18 @@ fn name_files(workload: &Workload, spec: &mut Keys) -> Result<Keys> {
     let mut config = spec.take_mapping("dnsConfig")?;
     let mut search = vec![format!("{namespace}.{DOMAIN} {DOMAIN} cluster.local")];
     search.extend(config.take_texts("searches")?);
+    let mut options = BTreeMap::from([(String::from("ndots"), String::from(":5"))]);
+    for mut option in config.take_mappings("options")? {
+        let value = option.take_text("value")?.filter(|value| !value.is_empty());
+        options.insert(
+            option.take_required("name")?,
+            value.map_or(String::new(), |it| format!(":{it}")),
+        );
+    }
+    let options = String::from_iter(options.iter().map(|(name, value)| format!(" {name}{value}")));
     spec.extend(config.into_iter().map(|(key, value)| (format!("dnsConfig.{key}"), value)));
-    let resolver = format!("search {}\nnameserver {RESOLVER}\noptions ndots:5\n", search.join(" "));
+    let resolver =
+        format!("search {}\nnameserver {RESOLVER}\noptions{options}\n", search.join(" "));
     let file = |(path, text): (&str, String)| {
         Ok((path.into(), json!({ "text": spell(&text)?, "owner": "0:0" })))
     };
@@ -202,6 +213,11 @@ impl<'a> Host<'a> {
         let mut files = self.files;
         for (path, file) in &pod.name_files {
             files.entry(path).or_insert(file.clone());
+        }
+        if !files.contains_key("/dev")
+            && pod.workload.spec.get("hostIPC").is_none_or(|it| it != "true")
+        {
+            files.entry("/dev/shm").or_insert(shared_memory(DEFAULT_SHM_SIZE));
         }
         // What all processes share is said once, where a shell and added processes get it too.
         let mut shared = self

@@ -97,12 +97,20 @@ impl<'a> Homes<'a> {
         let mut mounts = Vec::from_iter(uses.iter().flatten().map(|(mount, _)| mount.clone()));
         mounts.sort_by_key(|mount| (is_projected(workload, &mount.volume), mount.part.len()));
         let mut homes = Self { all: Vec::new(), workload };
-        for mut mount in mounts {
+        for mut mount in mounts.clone() {
+            // The parts of a volume with a size must be counted together.
+            let is_split = workload.volumes[&mount.volume]["emptyDir"]["sizeLimit"].is_string()
+                && mounts.iter().any(|it| {
+                    it.volume == mount.volume && !Path::new(&it.part).starts_with(&mount.part)
+                });
             let is_free = homes.all.iter().all(|Home { mount: other, .. }| {
                 may_lie_in(&mount, other, uses) && may_lie_in(other, &mount, uses)
             });
             if homes.source_of(&mount).is_none() {
-                if !is_free {
+                if is_split {
+                    mount.part = "/".into();
+                }
+                if !is_free || is_split {
                     mount.path = format!("{SPARE_HOMES}/{}-{}", mount.volume, homes.all.len());
                 }
                 homes.all.push(Home { mount, files: Keys::new() });

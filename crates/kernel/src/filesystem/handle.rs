@@ -191,6 +191,9 @@ impl RegularHandle {
             }
             Ok(taken)
         })?;
+        if flags & O_APPEND != 0 {
+            super::sharing::on_append(kernel, &self.dentry, start);
+        }
         self.regular().finish_change(kernel);
         let (end, earlier) = (start + done, self.written.take().unwrap_or(start..start));
         self.written.set(Some(earlier.start.min(start)..earlier.end.max(end)));

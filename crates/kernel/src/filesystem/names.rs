@@ -119,6 +119,7 @@ pub fn link(kernel: &mut Kernel, old: &Dentry, last: &Last) -> Result<()> {
         return Err(Errno::ENOENT.into());
     }
     old.awaits_name.set(false);
+    super::sharing::on_link(kernel, old);
     old.change(kernel, |attributes| attributes.links += 1);
     inotify::happened_to_inode(kernel, old, IN_ATTRIB);
     attach(kernel, last, old.inode());

@@ -1,12 +1,18 @@
 //! Hosts share no files, so each has a copy of a volume that containers share. The copies are as good as the
-//! volume until a host looks at what another has changed. This records what the verdict needs to tell that.
+//! volume until a host looks at what another has changed, before it has [heard](super::mirror) of that. This records
+//! what the verdict needs to tell so.
 
 use linux_raw_sys::general::*;
 use tidelock_protocol::record::Event;
-use tidelock_protocol::world::container::{Look, SharedUse};
+use tidelock_protocol::world::container::{Look, SharedChange, SharedUse};
 
 use super::dentry::Dentry;
 use crate::prelude::*;
+
+/// The others are told of this many changes of one path, so that a database's log doesn't fill the trace.
+const MAX_TOLD: u32 = 1024;
+/// The most that a notice has of a path, and of appended bytes.
+const NOTICE_BYTES: usize = 512;
 
 /// The place of a shared mount in the host's plan, and a path below that.
 type SharedPath = (u32, Vec<u8>);
@@ -18,6 +24,9 @@ pub type Sharing = BTreeMap<SharedPath, Uses>;
 pub struct Uses {
     /// Those that have been recorded.
     changes: Vec<SharedUse>,
+    told: u32,
+    /// The write that is under way has been recorded as an append.
+    is_appending: bool,
     /// The first and the last of each kind. An open file, a lock or a watch has no last while it is held.
     looks: BTreeMap<Look, (Instant, Instant)>,
 }
@@ -65,6 +74,52 @@ fn change(kernel: &mut Kernel, path: Option<SharedPath>, usage: SharedUse) {
     }
 }
 
+/// Returns false if the others can't be told, so that they miss it for good.
+fn tell(kernel: &mut Kernel, path: Option<SharedPath>, what: SharedChange, bytes: &[u8]) -> bool {
+    let Some(path) = path else { return false };
+    let volume = kernel.plan.files[path.0 as usize].shared.as_deref().unwrap_or_default();
+    let whole = [volume.as_bytes(), &path.1].concat();
+    let may_tell = uses(kernel, path.clone()).told < MAX_TOLD && whole.len() <= NOTICE_BYTES;
+    let Some(number) = may_tell.then(|| kernel.tell_sharers(&whole, what, bytes)).flatten() else {
+        change(kernel, Some(path), what.unheard());
+        return false;
+    };
+    record(kernel, &path, SharedUse::Told { number, change: what });
+    uses(kernel, path).told += 1;
+    true
+}
+
+/// Later looks at `path`, and at its directory's list, are recorded apart from those so far.
+pub(super) fn on_heard(kernel: &mut Kernel, path: SharedPath, heard: SharedUse) {
+    record(kernel, &path, heard);
+    let end = path.1.iter().rposition(|&byte| byte == b'/');
+    for path in end.map(|end| (path.0, path.1[..=end].into())).into_iter().chain([path]) {
+        let looks = &mut uses(kernel, path.clone()).looks;
+        let over = Vec::from_iter(looks.extract_if(.., |_, (_, last)| *last != Instant::NEVER));
+        for (look, (first, last)) in over {
+            record(kernel, &path, SharedUse::Seen { look, first, last });
+        }
+    }
+}
+
+/// A write with `O_APPEND` has added all from `start` on. [`on_change`] follows.
+#[inline]
+pub(super) fn on_append(kernel: &mut Kernel, file: &Dentry, start: u64) {
+    let Some(path) = path_of(kernel, file, &[]).filter(|_| !file.is_removed()) else { return };
+    let mut piece = [0; NOTICE_BYTES];
+    uses(kernel, path).is_appending = (start..file.size()).step_by(NOTICE_BYTES).all(|at| {
+        file.read_at(kernel.platform, at, &mut piece).is_ok_and(|length| {
+            tell(kernel, Some(path.clone()), SharedChange::Appended, &piece[..length])
+        })
+    });
+}
+
+/// It gets another name, through which it may be read or changed in any way.
+pub(super) fn on_link(kernel: &mut Kernel, file: &Dentry) {
+    change(kernel, path_of(kernel, file, &[]), SharedUse::Named);
+    look(kernel, path_of(kernel, file, &[]), Look::Contents, Instant::NEVER);
+}
+
 /// A guest's path has led to `name` in `dir`, and has `found` that there.
 #[inline]
 pub(super) fn on_lookup(
@@ -91,7 +146,7 @@ pub(super) fn on_open(kernel: &mut Kernel, file: &Dentry, flags: u32) {
 /// The caller learns its size or its other attributes, which takes no right to read it.
 #[inline]
 pub fn on_status(kernel: &mut Kernel, file: &Dentry) {
-    look(kernel, path_of(kernel, file, &[]), Look::Contents, kernel.now);
+    look(kernel, path_of(kernel, file, &[]), Look::Status, kernel.now);
 }
 
 /// A seek tells the size, unless it counts from a position that the caller has chosen.
@@ -109,7 +164,7 @@ pub fn on_seek(kernel: &mut Kernel, file: FileId, whence: u32) {
 pub(super) fn on_event(kernel: &mut Kernel, file: &Dentry, event: u32) {
     if event & IN_ACCESS != 0 {
         look(kernel, contents_of(kernel, file), Look::Contents, kernel.now);
-    } else if event & IN_CLOSE != 0 && file.opens.get() == 0 {
+    } else if event & IN_CLOSE != 0 && file.opens.get() == 0 && file.links() <= 1 {
         let_go(kernel, file, |look| *look == Look::Contents);
     } else if event & IN_MODIFY != 0 {
         on_change(kernel, file);
@@ -118,13 +173,25 @@ pub(super) fn on_event(kernel: &mut Kernel, file: &Dentry, event: u32) {
 
 /// Its contents, its times or its extended attributes change.
 pub fn on_change(kernel: &mut Kernel, file: &Dentry) {
-    change(kernel, path_of(kernel, file, &[]), SharedUse::Changed);
+    let Some(path) = path_of(kernel, file, &[]) else { return };
+    if !core::mem::take(&mut uses(kernel, path.clone()).is_appending) {
+        change(kernel, Some(path), SharedUse::Changed);
+    }
+}
+
+/// What comes of setting its mode or its owner depends on both, as an opening does.
+pub fn before_permissions(kernel: &mut Kernel, file: &Dentry) {
+    let uid = kernel.credentials().uid.filesystem;
+    look(kernel, path_of(kernel, file, &[]), Look::Opening { uid }, kernel.now);
 }
 
 /// It has got another mode or owner.
 pub fn on_permissions(kernel: &mut Kernel, file: &Dentry) {
-    let usage = SharedUse::Permitted { mode: file.mode(), owner: file.owner() };
-    change(kernel, path_of(kernel, file, &[]), usage);
+    let what = SharedChange::Permitted { mode: file.mode(), owner: file.owner() };
+    match file.is_removed() {
+        true => change(kernel, path_of(kernel, file, &[]), what.unheard()),
+        false => _ = tell(kernel, path_of(kernel, file, &[]), what, b""),
+    }
 }
 
 /// The caller asks for a lock of this `kind`, or whether it could have one. [`on_locks`] follows.
@@ -149,11 +216,13 @@ pub(super) fn on_entry(
     file: &Dentry,
     event: u32,
 ) {
-    let usage = match event == IN_CREATE && file.kind() == S_IFREG && file.size() == 0 {
-        true => SharedUse::Created { uid: file.owner().0 },
-        false => SharedUse::Named,
-    };
-    change(kernel, path_of(kernel, dir, &[b"/", name]), usage);
+    let path = path_of(kernel, dir, &[b"/", name]);
+    let is_empty_file = file.kind() == S_IFREG && file.size() == 0 && file.links() == 1;
+    if event == IN_CREATE && (file.is_dir() || is_empty_file) {
+        tell(kernel, path, SharedChange::Made { mode: file.mode(), owner: file.owner() }, b"");
+    } else {
+        change(kernel, path, SharedUse::Named);
+    }
 }
 
 /// No process is left, so nothing is held any longer.

@@ -156,13 +156,14 @@ impl Statx {
 impl StatFs {
     pub fn of(kernel: &mut Kernel, dentry: &Dentry) -> Self {
         const VALID_AND_NOATIME: u64 = 0x20 | 0x400;
-        let total_bytes = room::total_bytes(kernel, dentry.volume);
+        let (total_bytes, most_free_bytes) = super::sizes::room_of_tmpfs(kernel, dentry)
+            .unwrap_or((room::total_bytes(kernel, dentry.volume), u64::MAX));
         let blocks = if dentry.volume.stores_files() { total_bytes / BLOCK_BYTES } else { 0 };
         // To see no room is as good a reason to give up as `ENOSPC`.
         let is_full = super::disk::faults::meet(kernel, dentry, DiskFault::Full).is_err();
         let free_bytes =
             if is_full { 0 } else { room::Account::of(kernel, dentry.volume).free_bytes() };
-        let free_blocks = blocks.min(free_bytes / BLOCK_BYTES);
+        let free_blocks = blocks.min(free_bytes.min(most_free_bytes) / BLOCK_BYTES);
         let magic = match (&dentry.body, dentry.kind()) {
             (Body::Foreign(_), S_IFIFO) => PIPEFS_MAGIC,
             (Body::Foreign(_), S_IFSOCK) => SOCKFS_MAGIC,

@@ -38,7 +38,7 @@ pub(super) struct Footprint {
     place: u32,
     limit_bytes: u64,
     writer: Cell<Writer>,
-    /// A copy of the committed mappings, since a handler reaches the caller's memory without their list.
+    /// A copy of the mappings that count, since a handler reaches the caller's memory without their list.
     views: RefCell<RangeMap<u64, Mapping>>,
     written: RefCell<RangeMap<u64, Writer>>,
     /// These get their real protection before the next store.
@@ -105,7 +105,7 @@ impl Footprint {
 
     /// `mapping`, or nothing, is at `pages` from now on.
     pub(super) fn replace(&self, pages: &Range<u64>, mapping: Option<&Mapping>) {
-        match mapping.filter(|mapping| mapping.is_committed()) {
+        match mapping.filter(|mapping| mapping.counts_when_written()) {
             Some(view) => {
                 self.views.borrow_mut().insert(pages.clone(), view.clone());
                 self.unsettled.borrow_mut().insert(pages.clone());

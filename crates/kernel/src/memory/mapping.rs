@@ -36,6 +36,8 @@ bitflags::bitflags! {
         const TOUCHES_TMPFS = 1 << 12;
         /// Is private, and maps a file that was opened for writing too.
         const OPENED_WRITABLE = 1 << 13;
+        /// Is sparse, and no stack.
+        const RESERVATION = 1 << 14;
     }
 }
 
@@ -255,10 +257,15 @@ impl Mapping {
 
     /// Whether its pages count as the process's own memory.
     pub fn is_committed(&self) -> bool {
+        self.counts_when_written() && !self.vm_flags.contains(VmFlags::SPARSE)
+    }
+
+    /// Whether those that have been stored into count against a container's limit.
+    pub(super) fn counts_when_written(&self) -> bool {
         let is_memory = matches!(self.source(), None | Some(Source::Shared { .. }));
         is_memory
             && self.protection.contains(Protection::WRITE)
-            && !self.vm_flags.contains(VmFlags::SPARSE)
+            && self.vm_flags & (VmFlags::SPARSE | VmFlags::RESERVATION) != VmFlags::SPARSE
     }
 
     /// Where in `pages` the source ends. Touching what follows is a bus error.

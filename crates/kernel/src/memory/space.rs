@@ -152,7 +152,7 @@ impl AddressSpace {
         match &self.watch {
             _ if !mapping.protection.contains(Protection::WRITE) || backed.is_empty() => Vec::new(),
             Some(watch) if mapping.is_watched() => watch.dirty_within(&backed),
-            _ if let Some(own) = self.footprint().filter(|_| mapping.is_committed()) => {
+            _ if let Some(own) = self.footprint().filter(|_| mapping.counts_when_written()) => {
                 own.closed_within(&backed, mapping).gaps(&backed).collect()
             }
             _ => vec![backed],

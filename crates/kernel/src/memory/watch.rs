@@ -357,6 +357,7 @@ impl Watch {
             if may_store {
                 crate::filesystem::sharing::on_change(kernel, &file);
             }
+            crate::filesystem::sizes::guard(kernel, &file);
             if is_dated {
                 file.date_store(kernel);
             }

@@ -89,7 +89,7 @@ fn check_room(kernel: &mut Kernel, request: &Request) -> Result<()> {
     if !is_exempt && limit <= tasks.threads().len() as u64 && limit <= of_user() as u64 {
         return Err(Errno::EAGAIN.into());
     }
-    if is_container_full(kernel) == Some(true) {
+    if limited_pids(kernel).is_some_and(|(used, most)| used >= most) {
         return Err(Errno::EAGAIN.into());
     }
     let (name, most, what) = if tasks.threads().len() >= MAX_THREADS {
@@ -103,11 +103,12 @@ fn check_room(kernel: &mut Kernel, request: &Request) -> Result<()> {
     Err(Errno::EAGAIN.into())
 }
 
-fn is_container_full(kernel: &Kernel) -> Option<bool> {
+/// Returns how many threads the caller's container has and may have, if it has such a limit.
+pub fn limited_pids(kernel: &Kernel) -> Option<(usize, usize)> {
     let place = kernel.tasks.process(kernel.pid()).filter(|own| own.is_of(own.origin))?.origin;
     let limit = kernel.plan.processes[place as usize].lifecycle.container.as_ref()?.pids_limit?;
     let own = kernel.tasks.processes().filter(|(_, process)| process.is_of(place));
-    Some(own.map(|(_, process)| process.threads.len().max(1)).sum::<usize>() >= limit as usize)
+    Some((own.map(|(_, process)| process.threads.len().max(1)).sum(), limit as usize))
 }
 
 fn add_process(kernel: &mut Kernel, pid: Pid, request: &Request) -> Result<()> {

@@ -7,6 +7,7 @@ use crate::filesystem::Volume;
 use crate::filesystem::device::FIRST_TERMINAL;
 use crate::memory::{HOST_BYTES, HOST_FREE_BYTES, footprint_bytes, measure_host};
 use crate::prelude::*;
+use crate::process::create::limited_pids;
 use crate::time::Clock;
 
 pub static TERMINALS: Shape = Dir(&[("", Each(OPEN_TERMINALS, &Device(FIRST_TERMINAL)))]);
@@ -172,10 +173,18 @@ const CONTROL_GROUP: Table = &[
         Composed(|kernel, _| memory_limit(kernel).map_or(line("max"), |(_, bytes)| line(bytes))),
     ),
     ("memory.swap.max", Fixed("max")),
-    ("pids.max", Fixed("max")),
+    (
+        "pids.max",
+        Composed(|kernel, _| limited_pids(kernel).map_or(line("max"), |(_, most)| line(most))),
+    ),
     ("cgroup.procs", Composed(|kernel, _| members(kernel.tasks.processes().map(|(pid, _)| pid.0)))),
     ("cgroup.threads", Composed(|kernel, _| members(kernel.tasks.threads().map(|(tid, _)| tid.0)))),
-    ("pids.current", Composed(|kernel, _| line(kernel.tasks.threads().len() + 1))),
+    (
+        "pids.current",
+        Composed(|kernel, _| {
+            line(limited_pids(kernel).map_or(kernel.tasks.threads().len() + 1, |(used, _)| used))
+        }),
+    ),
     ("pids.peak", Composed(|kernel, _| line(kernel.tasks.usage().peak_threads + 1))),
     ("memory.stat", Composed(memory_statistics)),
     (

@@ -5,6 +5,7 @@ use core::ops::Range;
 
 use tidelock_protocol::counted::Execution;
 use tidelock_protocol::record::{Status, Stream};
+use tidelock_protocol::world::container::SharedChange;
 use tidelock_protocol::world::lifecycle::Port;
 use tidelock_protocol::world::{DiskFault, HostFault};
 
@@ -115,6 +116,10 @@ impl Hooks for Kernel {
 
     fn on_disk_wait(&mut self, since: Instant) {
         supervisor::note_disk_wait(self, since);
+    }
+
+    fn tell_sharers(&mut self, path: &[u8], change: SharedChange, bytes: &[u8]) -> Option<u64> {
+        supervisor::tell_sharers(self, path, change, bytes)
     }
 
     fn on_memory_growth(&mut self, bytes: u64) {

@@ -32,6 +32,7 @@ pub mod orders;
 mod readiness;
 mod sequel;
 mod service;
+mod sharers;
 pub mod shell;
 mod state;
 mod stops;
@@ -59,6 +60,7 @@ pub use self::memory::on_memory_growth;
 pub use self::notice::receive;
 pub use self::readiness::{on_file_read, on_old_log_read, on_port, on_send};
 use self::service::Service;
+pub use self::sharers::tell_sharers;
 pub use self::strikes::on_continued;
 pub use self::targets::meet as on_target_found;
 use crate::chaos;
@@ -82,6 +84,7 @@ pub struct Supervisor {
     coming_versions: VecDeque<u32>,
     amendments: Vec<amendments::Amendment>,
     notices_sent: u64,
+    sharers: sharers::Sharers,
     /// How many have arrived at each barrier that this host collects, less those that have held it.
     arrivals: BTreeMap<u32, i64>,
     open_barriers: BTreeSet<u32>,
@@ -110,6 +113,7 @@ impl Supervisor {
             lines: lines::Lines::default(),
             signed_files: readiness::SignedFiles::new(),
             notices_sent: 0,
+            sharers: sharers::Sharers::default(),
             orders: orders::Orders::default(),
             coming_versions: VecDeque::new(),
             amendments: Vec::new(),
@@ -143,6 +147,7 @@ impl Supervisor {
 }
 
 pub fn start(kernel: &mut Kernel) {
+    sharers::find(kernel);
     if !kernel.plan.spare_addresses.is_empty() {
         kernel.network.follow_move(kernel.host, kernel.world.ipv4(kernel.host));
     }

@@ -71,6 +71,9 @@ fn take(kernel: &mut Kernel, envelope: Envelope, notice: Notice<'_>, sent: Insta
             super::installation::sync_if_complete(kernel);
         }
         Notice::Strike(timed) => faults::schedule(kernel, Cue::Notice { source }, timed),
+        Notice::Shared { number, path, change, bytes } => {
+            crate::filesystem::mirror::repeat(kernel, (source, number), path, change, bytes)
+        }
         Notice::Pod(state) => return kernel.network.follow_pod(source, state),
         Notice::Moved { address } => return kernel.network.follow_move(source, address.into()),
         Notice::Absent { address, from } => {

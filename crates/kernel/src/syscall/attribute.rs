@@ -119,6 +119,7 @@ fn change(
 ) -> SyscallResult {
     dentry.require_writable_mount(kernel)?;
     let before = (dentry.mode(), dentry.owner());
+    filesystem::sharing::before_permissions(kernel, dentry);
     dentry.change(kernel, edit);
     if before != (dentry.mode(), dentry.owner()) {
         filesystem::sharing::on_permissions(kernel, dentry);

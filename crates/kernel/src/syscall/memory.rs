@@ -120,7 +120,9 @@ fn traits_of(flags: u32, bytes: u64, is_file: bool) -> Result<VmFlags, Errno> {
     // Allocators pass `MAP_NORESERVE` for memory that they will fill, too. Size tells them from
     // a sanitizer's shadow.
     let is_reservation = flags & MAP_NORESERVE != 0 && bytes > HOST_BYTES / 4;
-    vm_flags.set(VmFlags::SPARSE, is_reservation || flags & (MAP_STACK | MAP_GROWSDOWN) != 0);
+    let is_stack = flags & (MAP_STACK | MAP_GROWSDOWN) != 0;
+    vm_flags.set(VmFlags::SPARSE, is_reservation || is_stack);
+    vm_flags.set(VmFlags::RESERVATION, is_reservation && !is_stack);
     Ok(vm_flags)
 }
 

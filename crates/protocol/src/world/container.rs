@@ -153,6 +153,41 @@ pub enum SharedUse {
     Named,
     /// It has looked there between these times. A directory's list has a final slash.
     Seen { look: Look, first: Instant, last: Instant },
+    /// It has told the other hosts of this change. Each such counts, and has a number of its own.
+    Told { number: u64, change: SharedChange },
+    /// It has repeated in its own copy what `source` has told it.
+    Heard { source: HostId, number: u64 },
+}
+
+/// A change of a shared volume that other hosts can repeat.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum SharedChange {
+    /// A directory, or an empty regular file.
+    Made {
+        mode: u32,
+        owner: (u32, u32),
+    },
+    Permitted {
+        mode: u32,
+        owner: (u32, u32),
+    },
+    /// Copies get the same size from these, but perhaps not the same order.
+    Appended,
+}
+
+impl SharedChange {
+    /// Returns what it is to a host that hasn't heard of it.
+    pub fn unheard(self) -> SharedUse {
+        const S_IFREG: u32 = 0o100_000;
+        match self {
+            Self::Made { mode, owner: (uid, _) } if mode & S_IFREG != 0 => {
+                SharedUse::Created { uid }
+            }
+            Self::Made { .. } => SharedUse::Named,
+            Self::Permitted { mode, owner } => SharedUse::Permitted { mode, owner },
+            Self::Appended => SharedUse::Changed,
+        }
+    }
 }
 
 /// What a host can learn of a path.
@@ -168,4 +203,6 @@ pub enum Look {
     Lock {
         is_exclusive: bool,
     },
+    /// Its size and its other attributes.
+    Status,
 }

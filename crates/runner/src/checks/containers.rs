@@ -4,7 +4,7 @@
 use std::collections::BTreeMap;
 
 use tidelock_protocol::world::World;
-use tidelock_protocol::world::container::{Look, SharedUse};
+use tidelock_protocol::world::container::{Look, SharedChange, SharedUse};
 use tidelock_protocol::{HostId, Instant};
 use tidelock_trace::{Failure, HostSummary};
 
@@ -26,7 +26,12 @@ struct Use {
     host: HostId,
     place: u32,
     usage: SharedUse,
+    /// The number of a change that the others were told of, and what it was.
+    told: Option<(u64, SharedChange)>,
 }
+
+/// When each copy, by its host and place, repeated each change, by its host and number.
+type Hearings = BTreeMap<((HostId, u32), (HostId, u64)), Instant>;
 
 impl Use {
     fn is_of_same_copy(&self, other: &Self) -> bool {
@@ -34,12 +39,19 @@ impl Use {
     }
 
     /// Returns when this look would first have met the `other` use, if their copies were one. The path has `all` these.
-    fn misses(&self, other: &Self, all: &[Self]) -> Option<Instant> {
+    fn misses(&self, other: &Self, all: &[Self], hearings: &Hearings) -> Option<Instant> {
         use SharedUse::{Changed, Created, Permitted, Seen};
         let Seen { look, first, last } = self.usage else { return None };
         let has_done_the_same = || {
             all.iter()
                 .any(|own| own.is_of_same_copy(self) && own.usage == other.usage && own.at <= first)
+        };
+        let has_heard = || {
+            other.told.is_some_and(|(number, change)| {
+                let heard = hearings.get(&((self.host, self.place), (other.host, number)));
+                (look, change) != (Look::Contents, SharedChange::Appended)
+                    && heard.is_some_and(|&at| at < first)
+            })
         };
         let since = match (look, other.usage) {
             _ if self.is_of_same_copy(other) => None,
@@ -48,8 +60,11 @@ impl Use {
                 Seen { look: Look::Lock { is_exclusive: excludes }, first: from, last: to },
             ) => ((is_exclusive || excludes) && first <= to).then_some(from),
             (Look::Lock { .. }, _) | (_, Seen { .. }) => None,
-            (Look::Opening { .. }, Changed) | (Look::Contents, Created { .. }) => None,
+            (Look::Opening { .. }, Changed) | (Look::Contents | Look::Status, Created { .. }) => {
+                None
+            }
             (Look::Opening { uid }, Created { uid: owner }) if [0, owner].contains(&uid) => None,
+            _ if other.at > last || has_heard() => None,
             (_, Permitted { .. }) if has_done_the_same() => None,
             _ => Some(other.at),
         };
@@ -63,6 +78,11 @@ fn uses_by_path(world: World<'_>, hosts: &[HostSummary]) -> BTreeMap<String, Vec
     for (host, summary) in world.hosts().zip(hosts).filter(|(_, own)| !own.shared_uses.is_empty()) {
         let files = world.plan(host).files;
         for &(at, place, ref path, usage) in &summary.shared_uses {
+            let (usage, told) = match usage {
+                SharedUse::Heard { .. } => continue,
+                SharedUse::Told { number, change } => (change.unheard(), Some((number, change))),
+                _ => (usage, None),
+            };
             let volume = files.get(place as usize).and_then(|file| file.shared.as_deref());
             let path = format!("{}{}", volume.unwrap_or_default(), String::from_utf8_lossy(path));
             let is_named = matches!(usage, SharedUse::Named | SharedUse::Created { .. });
@@ -71,19 +91,29 @@ fn uses_by_path(world: World<'_>, hosts: &[HostSummary]) -> BTreeMap<String, Vec
             for (key, usage) in
                 list.into_iter().chain([(&*path, usage)]).filter(|_| !path.contains(CACHE))
             {
-                all.entry(key.to_owned()).or_default().push(Use { at, host, place, usage });
+                all.entry(key.to_owned()).or_default().push(Use { at, host, place, usage, told });
             }
         }
     }
     all
 }
 
+fn hearings(world: World<'_>, hosts: &[HostSummary]) -> Hearings {
+    let of_hosts = world.hosts().zip(hosts).flat_map(|(host, summary)| {
+        summary.shared_uses.iter().filter_map(move |&(at, place, _, usage)| match usage {
+            SharedUse::Heard { source, number } => Some((((host, place), (source, number)), at)),
+            _ => None,
+        })
+    });
+    of_hosts.collect()
+}
+
 fn missed_change(world: World<'_>, hosts: &[HostSummary]) -> Option<Failure> {
-    let all = uses_by_path(world, hosts);
+    let (all, hearings) = (uses_by_path(world, hosts), &hearings(world, hosts));
     let misses = all.iter().flat_map(|(path, uses)| {
         let pairs = uses.iter().flat_map(move |own| uses.iter().map(move |other| (own, other)));
         pairs.filter_map(move |(own, other)| {
-            Some((own.misses(other, uses)?, path, own.host, other.host))
+            Some((own.misses(other, uses, hearings)?, path, own.host, other.host))
         })
     });
     let (at, path, reader, writer) = misses.min()?;

@@ -287,6 +287,9 @@ impl fmt::Display for NoticeText<'_> {
             Notice::Absent { address, from } => {
                 write!(f, "{} is unreachable from {from}", std::net::Ipv4Addr::from_bits(address))
             }
+            Notice::Shared { path, change, .. } => {
+                write!(f, "change of the shared {}: {change:?}", path.escape_ascii())
+            }
             Notice::EndRun { at, .. } => write!(f, "the run ends at {at}"),
         }
     }

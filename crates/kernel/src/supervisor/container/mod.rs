@@ -102,7 +102,8 @@ fn watch(kernel: &mut Kernel, place: u32) -> &mut Watch {
 pub fn may_start(kernel: &Kernel, place: u32) -> bool {
     let Some(plan) = plan_of(kernel, place) else { return true };
     let created_at = view(kernel, place).0.container.created_at;
-    let is_created = created_at.map_or(plan.creation_time == Span::ZERO, |at| at <= kernel.now);
+    let creation_time = plan.creation_time + super::sharers::start_delay(kernel);
+    let is_created = created_at.map_or(creation_time == Span::ZERO, |at| at <= kernel.now);
     let earlier = (0..place).rfind(|&other| kernel.plan.is_pod && plan_of(kernel, other).is_some());
     is_created
         && earlier.map(|other| view(kernel, other).0).is_none_or(|other| {
@@ -159,6 +160,7 @@ pub fn on_probe_exit(kernel: &mut Kernel, place: u32, pid: Pid, status: Status) 
 
 pub fn reconcile(kernel: &mut Kernel, place: u32) {
     let Some(&Container { creation_time, .. }) = plan_of(kernel, place) else { return };
+    let creation_time = creation_time + super::sharers::start_delay(kernel);
     let ((own, plan), now) = (view(kernel, place), kernel.now);
     let (is_up, has_finished) = (own.pid().is_some(), own.phase == Phase::Finished);
     if plan.lifecycle.after_barrier.is_none_or(|barrier| kernel.supervisor.is_open(barrier)) {

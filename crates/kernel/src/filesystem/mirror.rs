@@ -1,0 +1,99 @@
+//! Repeats in this host's copies of a shared volume a change that another host has made in its own.
+//!
+//! A copy that can't take the change stays as it is, and [`super::sharing`] then has the run stop at the next look.
+
+use linux_raw_sys::general::*;
+use tidelock_protocol::HostId;
+use tidelock_protocol::world::container::{SharedChange, SharedUse};
+
+use super::content::Content;
+use super::dentry::Dentry;
+use super::directory::Dir;
+use super::disk::{self, Integrity};
+use super::image::Image;
+use super::inode::{Attributes, Inode, Timestamp};
+use super::{context, names, sharing};
+use crate::prelude::*;
+
+/// `path` begins with the volume's name.
+pub fn repeat(
+    kernel: &mut Kernel,
+    (source, number): (HostId, u64),
+    path: &[u8],
+    change: SharedChange,
+    bytes: &[u8],
+) {
+    context::top(kernel);
+    for (place, top) in kernel.filesystem.mounts.roots.clone() {
+        let volume = kernel.plan.files[place].shared.as_ref();
+        let below = volume.and_then(|volume| path.strip_prefix(volume.as_bytes()));
+        if let Some(below) = below.filter(|it| it.is_empty() || it.starts_with(b"/"))
+            && apply(kernel, top, below, change, bytes).is_some()
+        {
+            let heard = SharedUse::Heard { source, number };
+            sharing::on_heard(kernel, (place as u32, below.into()), heard);
+        }
+    }
+}
+
+/// The change is on the disk at once, since this host's power has no bearing on it.
+fn apply(
+    kernel: &mut Kernel,
+    top: Dentry,
+    path: &[u8],
+    change: SharedChange,
+    bytes: &[u8],
+) -> Option<()> {
+    let mut names = path.split(|&byte| byte == b'/').filter(|name| !name.is_empty());
+    let name = names.next_back();
+    let dir = names.try_fold(top, |dir, name| child(kernel, &dir, name))?;
+    let found = name.map_or(Some(dir.clone()), |name| child(kernel, &dir, name));
+    let changed = match change {
+        // Its maker has lost it in a power cut, or both have made it at once, which their looks show.
+        SharedChange::Made { mode, .. } if let Some(file) = &found => {
+            return (file.kind() == mode & S_IFMT).then_some(());
+        }
+        SharedChange::Made { mode, owner } => make(kernel, dir, name?, mode, owner)?,
+        SharedChange::Permitted { mode, owner } => {
+            let file = found.filter(|file| file.kind() == mode & S_IFMT)?;
+            file.change(kernel, |it| (it.mode, (it.uid, it.gid)) = (mode, owner));
+            file
+        }
+        SharedChange::Appended => found.filter(|file| append(kernel, file, bytes).is_ok())?,
+    };
+    disk::write_and_commit(kernel, &changed.inode(), disk::WHOLE_FILE, Some(Integrity::File)).ok()
+}
+
+fn child(kernel: &mut Kernel, dir: &Dentry, name: &[u8]) -> Option<Dentry> {
+    dir.is_dir().then(|| dir.child(kernel, name).ok()?)?
+}
+
+fn make(
+    kernel: &mut Kernel,
+    dir: Dentry,
+    name: &[u8],
+    mode: u32,
+    owner: (u32, u32),
+) -> Option<Dentry> {
+    let body = match mode & S_IFMT {
+        _ if !dir.is_dir() => return None,
+        _ if kernel.filesystem.names_added >= super::room::total_names(kernel) => return None,
+        S_IFDIR => Dir::body(None),
+        _ => Content::body(Image::default()),
+    };
+    let attributes = Attributes::new(mode, owner, Timestamp::now(kernel));
+    let number = names::next_number(&mut kernel.filesystem);
+    let file = Dentry::new(Some(&dir), name, Inode::new(number, dir.volume, attributes, body));
+    disk::inode_created(kernel, &file);
+    disk::name_will_change(kernel, &dir, name);
+    dir.set_child(name, Some(file.clone()));
+    kernel.filesystem.names_added += 1;
+    dir.touch(kernel);
+    Some(file)
+}
+
+fn append(kernel: &mut Kernel, file: &Dentry, bytes: &[u8]) -> Result<(), Errno> {
+    file.regular().ok_or(Errno::EINVAL)?.write(kernel, file.size(), bytes)?;
+    file.touch(kernel);
+    Ok(())
+}

@@ -77,5 +77,4 @@ Reading the packets host by host, and not as merged journeys, took that step fro
 Most of the time now goes into the proof. Its second and third runs start from the first one's snapshot, and cost 35 and 42 against 54.
 Where time is plenty, the next steps of a bisection are run at once, which changes no answer. That gain in real time was not measured.
 
-**Excerpts often miss under chaos.** In four chaotic Driftnets of 390 hosts, an excerpt led to the race in one. The other three were shown by the search of the whole run, in as many runs: 54 to 60.
-Why their excerpts led astray is not known. The test had demanded an excerpt of the first stall, and now takes any of the first four, with twice the core time.
+**The first cast often misses under chaos.** In six of seven chaotic Driftnets of 390 hosts it lacked one relay. [The second has it](bugs/explain-excerpt-astray.md), and led to the race in all six.

@@ -5,8 +5,6 @@ general:
 host_option_defaults:
   latency: 5ms..50ms
   bandwidth: 100Mbit
-  # An RSA key can take so long to make that `auto` would begin the run again, and count that host.
-  execution: native
 hosts:
   authority:
     count: 3

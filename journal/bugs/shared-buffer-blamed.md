@@ -4,9 +4,9 @@
 
 **Cause.** Threads that share a buffer write each other's lines, so no call shows whose a line was.
 
-**Fix, in part.** The failure is now marked as one that could not be decided. It can't pass, since a defect can write the same bytes. Of the script's 64 runs, 15 fail, and 14 of those are undecided. One `KeyError` is still blamed.
+**Fix, in part.** The failure is now marked as one that could not be decided. It can't pass, since a defect can write the same bytes. That goes too for an exception in overlapping tracebacks that suits a link as well as the one that has it.
 
-**Test.** `readings::a_traceback_that_may_be_harmless_is_undecided`. The script in `tests/limits` stays, since the run doesn't pass.
+**Test.** `readings::a_traceback_that_may_be_harmless_is_undecided` and `reports::links_that_a_relay_has_mixed_pass_or_are_undecided`. The script in `tests/limits` stays, since the run doesn't pass.
 
 **Cost.** A true defect of that shape is undecided too, and has another signature.
 

@@ -25,7 +25,7 @@ int main(void) {
     int wrong = 0;
     for (int turn = 1; turn <= 20000; turn++) {
         volatile long double number = turn;
-        sum += logl(number) + expl(1 / number) + atanl(number);
+        sum += logl(number) + expl(1 / number) + atanl(number) + powl(number, 0.3L);
         wrong += fabsf(_mm_cvtss_f32(reciprocal(_mm_set1_ps(turn))) * turn - 1) > 0.001f;
         swapcontext(&outer, &inner);
     }

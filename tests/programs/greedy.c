@@ -1,6 +1,7 @@
 // Wants something of memory or of its output that a conformance guest can't, named by its argument.
 #include "guest.h"
 #include <sys/mman.h>
+#include <sys/random.h>
 #include <sys/socket.h>
 
 // Leaves 256 MiB with the kernel, in what `kind` names. The child that wrote them is gone, so no
@@ -10,13 +11,16 @@ static void hoard(const char *kind) {
     int ends[256][2], most = sizeof bytes;
     for (int i = 0; i < 256; i++) {
         if (!strcmp(kind, "files")) ends[i][1] = MUST(open("/dev/shm", O_TMPFILE | O_RDWR, 0600));
+        if (!strcmp(kind, "disk-files")) ends[i][1] = MUST(open(".", O_TMPFILE | O_RDWR, 0600));
         if (!strcmp(kind, "pipes")) MUST(pipe(ends[i])), MUST(fcntl(ends[i][1], F_SETPIPE_SZ, most));
         if (!strcmp(kind, "sockets")) MUST(socketpair(AF_UNIX, SOCK_STREAM, 0, ends[i]));
         setsockopt(ends[i][1], SOL_SOCKET, SO_SNDBUFFORCE, &most, sizeof most);
+        // Equal pages would be spilled only once.
+        if (!strcmp(kind, "disk-files")) MUST(getrandom(bytes, sizeof bytes, 0));
         IN_CHILD(MUST(write(ends[i][1], bytes, sizeof bytes)));
     }
     for (int i = 0;; i = (i + 1) % 256, usleep(10000)) {
-        if (strcmp(kind, "files")) MUST(write(ends[i][1], bytes, MUST(read(ends[i][0], bytes, sizeof bytes))));
+        if (!strstr(kind, "files")) MUST(write(ends[i][1], bytes, MUST(read(ends[i][0], bytes, sizeof bytes))));
     }
 }
 

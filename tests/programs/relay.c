@@ -1,12 +1,12 @@
 // An event loop that never sleeps. It prints how late it saw each of two events, in microseconds.
-// The argument says whether its rounds change memory.
+// The argument says whether its rounds change memory. A second one gives the microseconds between the events.
 #include "task.h"
 
 #include <netinet/in.h>
 #include <sys/timerfd.h>
 
 static volatile int flag;
-static long rounds;
+static long rounds, gap_us = 20000000;
 
 static long microseconds(void) {
     struct timespec now;
@@ -14,7 +14,7 @@ static long microseconds(void) {
     return now.tv_sec * 1000000 + now.tv_nsec / 1000;
 }
 
-static void *raise_flag(void *unused) { return sleep(40), flag = 1, unused; }
+static void *raise_flag(void *unused) { return usleep(2 * gap_us), flag = 1, unused; }
 
 // Each loop keeps its progress out of its registers, as an interpreter does.
 static inline __attribute__((always_inline)) char has_counted_to(long end) {
@@ -98,10 +98,11 @@ int main(int count, char **arguments) {
     if (!strcmp(arguments[1], "await")) return await_datagram(), 0;
     if (!strcmp(arguments[1], "pair")) return pair(), 0;
     int timer = timerfd_create(CLOCK_MONOTONIC, TFD_NONBLOCK), step = strcmp(arguments[1], "still") != 0;
+    if (count > 2) gap_us = atol(arguments[2]);
     long start = microseconds(), expiries;
     pthread_t thread;
     pthread_create(&thread, 0, raise_flag, 0);
-    timerfd_settime(timer, 0, &(struct itimerspec){.it_value = {20}}, 0);
+    timerfd_settime(timer, 0, &(struct itimerspec){.it_value = {gap_us / 1000000, gap_us % 1000000 * 1000}}, 0);
     // A job that looks for an order to stop between the parts of its work.
     if (!strcmp(arguments[1], "job")) {
         char is_done = 0;
@@ -109,8 +110,8 @@ int main(int count, char **arguments) {
         return !is_done;
     }
     while (read(timer, &expiries, 8) < 0) __asm__ volatile("add %1, %0" : "+m"(rounds) : "r"((long)step));
-    printf("%ld\n", microseconds() - start - 20000000);
+    printf("%ld\n", microseconds() - start - gap_us);
     while (!flag) sched_yield(), ({ __asm__ volatile("add %1, %0" : "+m"(rounds) : "r"((long)step)); });
-    printf("%ld\n", microseconds() - start - 40000000);
+    printf("%ld\n", microseconds() - start - 2 * gap_us);
     if (step) pause();
 }

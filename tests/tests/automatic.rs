@@ -296,6 +296,10 @@ hosts: { host: { cpu_speed: 100 MHz, processes: [{ path: ./relay, args: parts 10
     bench.tidelock("replay run --disturb").says("identical");
     bench.run(&edited(scenario, &[("4s", "11s")]), "longer", "").expect(3).says("Unfinished");
     bench.run(&counted(scenario), "counted", "").expect(0);
+    // A job that the budget stops too, and whose failure a higher one reaches.
+    let shorter = edited(scenario, &[("parts 1000000", "parts 1000"), ("10s", "2 min")]);
+    bench.run(&shorter, "shorter", "").expect(3).says("EndlessComputation");
+    bench.run(&edited(&shorter, &[("4s", "2 min")]), "reached", "").expect(1).says("SIGABRT");
 }
 
 /// Each `alone` is 10 ms of work.

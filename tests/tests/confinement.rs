@@ -737,9 +737,10 @@ fn nor_does_one_in_a_separate_file_whose_symbols_are_still_read() {
         bench.write("p.c", SLEEPER);
         let search = format!("set debug-file-directory {}", bench.path("").display());
         // With a process, `goto` connects again, and gdb then reads the symbols anew.
-        let commands = [&search, "symbol-file", "goto 0.5s 1000", "whatis variable"];
+        let show = "whatis variable";
+        let commands = [&search, "symbol-file", "goto 0.4s 1000", show, "goto 0.5s", show];
         let text = shown_by_gdb(&bench, &build, "{path: ./p}", &commands);
-        assert!(text.contains("struct X?forged_type"), "{build}\n{text}");
+        assert_eq!(text.matches("type = struct X?forged_type").count(), 2, "{build}\n{text}");
     }
 }
 

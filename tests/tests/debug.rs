@@ -13,7 +13,10 @@ fn stored(part: &str, flags: &[&str], code: i32) -> Bench {
 }
 
 fn store(bench: &Bench, program: &str, arguments: &str, code: i32) {
-    let scenario = tidelock_tests::alone(program, arguments);
+    store_scenario(bench, tidelock_tests::alone(program, arguments), code);
+}
+
+fn store_scenario(bench: &Bench, scenario: String, code: i32) {
     let is_counted = env!("CARGO_CRATE_NAME") == "debug_counted";
     let scenario = if is_counted { tidelock_tests::counted(&scenario) } else { scenario };
     bench.run(&scenario, "run", "").expect(code);
@@ -473,7 +476,7 @@ hosts:
   host:
     processes: [{ path: redis-server, args: --protected-mode no, expected_final_state: running }]
   client:
-    processes: [{ path: redis-cli, args: -h host -r 25000 incr n, start_time: 1s }]";
+    processes: [{ path: redis-cli, args: -h host -r 40000 incr n, start_time: 1s, expected_final_state: running }]";
     bench.run(scenario, "run", "").expect(0);
     let near = debug(&bench, "run --at 2s", &["stepi", "when"]).expect(0);
     assert!(!near.stderr.contains("capturing"), "{near:?}");
@@ -498,14 +501,18 @@ fn threads_come_and_go_with_the_time_and_one_that_has_long_slept_steps_back() {
     let bench = Bench::default();
     let program = "import threading, time
 time.sleep(1); threading.Thread(target=time.sleep, args=[500]).start()
-for _ in range(550): time.sleep(1)";
+for _ in range(600): time.sleep(1)";
     bench.write("sleeper.py", program);
-    store(&bench, "python3", "/scenario/sleeper.py", 0);
+    let scenario = tidelock_tests::alone("python3", "/scenario/sleeper.py");
+    store_scenario(&bench, scenario.replace("10 min", "11 min"), 0);
     let count = "thread apply all -q print 7";
     let commands = [
         "goto 400s",
         count,
+        "reverse-stepi",
+        "when",
         "thread 2",
+        // Only then does gdb say which thread it means.
         "with scheduler-locking on -- reverse-stepi",
         "when",
         "goto 0.9s",
@@ -515,5 +522,5 @@ for _ in range(550): time.sleep(1)";
     ];
     let ended = debug(&bench, "run --at 0.8s", &commands).expect(0);
     assert_eq!(values(&ended), ["7", "7", "1", "7"], "{ended:?}");
-    ended.says("\n1.0").says(IDENTICAL);
+    ended.says("\n399.0").says("\n1.0").says(IDENTICAL);
 }

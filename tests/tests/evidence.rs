@@ -265,3 +265,20 @@ fn a_fault_that_holds_up_a_sync_of_the_whole_disk_has_struck() {
         assert!(strikes(Script { rest, ..Script::of("sleep 1.5; echo x > f; sync") }), "{fault}");
     }
 }
+
+#[test]
+fn a_logger_may_panic_with_a_message_that_it_has_logged_with_the_error() {
+    let (process, rest) = (RUNS_ON, "faults: [{ do: disk_full, at: 0s, for: 5s }]");
+    for (logged, panic, code) in [
+        ("no log", "no log", 0),
+        ("no log", "a record is missing", 1),
+        ("runtime error: overflow", "runtime error: overflow", 1),
+    ] {
+        let server = format!(
+            "echo x > f && exec sleep 1d; echo {logged} error=ENOSPC; echo panic: {panic}; exit 2"
+        );
+        for text in [&server, &format!("({server}) > /dev/shm/log; exec sleep 1d")] {
+            Script { process, rest, ..Script::of(text) }.run().expect(code);
+        }
+    }
+}

@@ -45,7 +45,6 @@ fn passes(example: &str) -> Result<(), Failed> {
     bench.tidelock("replay first --workers 1 --pack").expect(0);
     bench.tidelock("replay first --workers 8 --no-fast-path --strict-lockstep").expect(0);
 
-    let scenario = scenario.replace("\n  execution: native\n", "\n");
     bench.run(&counted(&scenario), "counted", "--workers 8").expect(0);
     bench.tidelock("replay counted --workers 3 --no-cpuid-faulting --pack").expect(0);
     Ok(())

@@ -5,11 +5,6 @@ use tidelock_tests::{Bench, Ended, driftnet, edited, execute};
 
 /// The first seed of Driftnet with chaos that stalls, in the folder `stall`.
 fn stall(relays: u32, clients: u32) -> Bench {
-    later_stall(relays, clients, 0)
-}
-
-/// The same, after so many `earlier` ones.
-fn later_stall(relays: u32, clients: u32, earlier: usize) -> Bench {
     let changes = [
         ("count: 900", format!("count: {relays}")),
         ("--relays 900", format!("--relays {relays}")),
@@ -20,7 +15,7 @@ fn later_stall(relays: u32, clients: u32, earlier: usize) -> Bench {
     let fails = |seed: &u32| {
         bench.run(&scenario, &format!("{seed}"), &format!("--seed {seed}")).code == Some(1)
     };
-    let seed = (1..300).filter(fails).nth(earlier).expect("chaos finds the stall");
+    let seed = (1..300).find(fails).expect("chaos finds the stall");
     std::fs::rename(bench.path(seed.to_string()), bench.path("stall")).unwrap();
     bench
 }
@@ -46,15 +41,11 @@ fn explained_race(bench: &Bench, core_time: &str) -> serde_json::Value {
     found
 }
 
-/// An excerpt may lead astray, and the whole run is then searched.
 #[test]
-fn of_four_races_among_many_hosts_one_is_found_in_an_excerpt() {
-    let excerpt_hosts = (0..4).find_map(|earlier| {
-        let found = explained_race(&later_stall(90, 300, earlier), "4min");
-        assert_eq!(found["conclusion"], "shown");
-        found["excerpt_hosts"].as_u64()
-    });
-    assert!((4..130).contains(&excerpt_hosts.unwrap()));
+fn a_race_among_many_hosts_is_found_in_an_excerpt() {
+    let found = explained_race(&stall(90, 300), "2min");
+    assert_eq!(found["conclusion"], "shown");
+    assert!((4..130).contains(&found["excerpt_hosts"].as_u64().unwrap()), "{found}");
 }
 
 #[test]

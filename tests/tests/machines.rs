@@ -137,9 +137,7 @@ fn linux_6_1_on_an_emulated_processor_gives_the_same_digests() {
     let sleeper = Bench::default();
     sleeper.compile("programs/sleeper.c", &["-static"]);
     bench.write("sleep/note", "note");
-    // A stall of the emulator looks like a long computation, for which `auto` may begin again from zero.
-    let native = "host_option_defaults: { execution: native }\n";
-    bench.write("sleep/scenario.yaml", alone("./sleeper", "") + native);
+    bench.write("sleep/scenario.yaml", alone("./sleeper", ""));
     fs::copy(sleeper.path("sleeper"), bench.path("sleep/sleeper")).unwrap();
     bench.write(
         "init",

@@ -97,14 +97,23 @@ fn a_pointer_that_is_a_whole_home_out_crashes_as_it_does_in_a_real_process() {
 
 #[test]
 fn an_error_that_a_wild_pointer_has_caused_in_a_neighbour_is_not_the_runs() {
-    for reaction in ["count-if-poked", "look-if-poked"] {
+    for (reaction, execution, note) in [
+        ("count-if-poked", "native", "no result while"),
+        // It may come to be metered before it has used up the budget.
+        ("count-if-poked", "auto", RESTART),
+        ("look-if-poked", "native", "no result while"),
+        ("look-if-poked", "auto", "no result while"),
+    ] {
         let bench = Bench::with_program("lodger");
         let (victim, rash) = (lodger(&format!("rest {reaction}")), lodger("poke"));
         let hosts = [("a", 3, &*victim), ("b", 1, &rash)];
-        let scenario = native(&scenario(&hosts).replace("1 s", "1 s, cpu_budget: 300 ms"));
-        bench.run(&scenario, "first", "--workers 1").expect(1);
-        bench.tidelock("replay first --workers 1 --pack").expect(0).says("no result while");
-        agrees(&bench, &scenario, 0).expect(1).says("signal 11");
+        let scenario = native(&scenario(&hosts).replace("1 s", "1 s, cpu_budget: 300 ms"))
+            .replace("native", execution);
+        bench.run(&scenario, "first", "--workers 1").expect(1).says("signal 11");
+        bench.tidelock("replay first --workers 1 --pack").expect(0).says(note);
+        if note != RESTART {
+            agrees(&bench, &scenario, 0).expect(1).says("signal 11");
+        }
     }
 }
 
@@ -181,6 +190,8 @@ fn the_watchdog_parks_those_that_spin_and_names_one_that_counts() {
     let hosts = [("calm", 3, &*lodger("file")), ("endless", 1, &lodger("file count"))];
     let scenario = native(&scenario(&hosts).replace("1 s", "1 s, cpu_budget: 300 ms"));
     bench.run(&scenario, "run", "--workers 1 --pack").expect(4).says("error: host endless0:");
+    let scenario = self::scenario(&hosts).replace("1 s", "100 ms");
+    bench.run(&scenario, "auto", "--workers 1 --pack").expect(1).says("endless0 is counted from");
 }
 
 #[test]

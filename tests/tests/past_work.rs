@@ -282,6 +282,19 @@ fn a_relay_that_counts_its_rounds_passes_at_the_stop_time() {
     Bench::with_program("scripted_job").run(&run, "run", "").expect(0).says(COUNTED);
 }
 
+/// Until its last part it does what that relay does. Its work takes 800 ms at the default `cpu_speed`.
+#[test]
+fn a_job_that_polls_for_input_passes_only_a_run_that_is_too_short_for_its_work() {
+    let bench = Bench::with_program("scripted_job");
+    let pasts = [("150ms", 0), ("800ms", 1)].map(|(end, status)| {
+        let run = edited(&scenario(&daemon("P250 a")), &[("10s", end), ("s50000 m", "s50000")]);
+        let said = bench.run(&run, end, "").expect(status).says(COUNTED).stderr;
+        assert_eq!(said.contains("SIGABRT"), status == 1, "{said}");
+        bench.tidelock(&format!("trace syscalls {end} --to 149ms")).expect(0).stdout
+    });
+    assert!(pasts[0].contains("poll") && pasts[0] == pasts[1]);
+}
+
 #[test]
 fn a_job_whose_handovers_show_only_in_vectors_or_in_a_vast_mapping_fails_in_time() {
     let bench = Bench::with_program("scripted_job");

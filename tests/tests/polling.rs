@@ -86,8 +86,22 @@ fn such_a_poller_naps_by_default_too_and_when_it_is_counted() {
         let calls = bench.json(&format!("{name}/stats.json"))["syscalls"].as_u64().unwrap();
         let output = bench.output(name, "host", "stdout");
         let in_time = output.lines().filter(|late_us| late_us.parse::<u64>().unwrap() <= 1_000);
-        assert!(calls < 100_000 && in_time.count() == 2, "{name}: {calls} calls, {output}");
+        assert!(calls < 16_000 && in_time.count() == 2, "{name}: {calls} calls, {output}");
         bench.tidelock(&format!("replay {name} --disturb")).expect(0);
+    }
+}
+
+/// Its count may be a job's progress, so none of the two million rounds of its 200 ms may be left out.
+#[test]
+fn by_default_a_poller_that_counts_makes_every_round_and_is_in_time() {
+    let bench = Bench::with_program("relay");
+    bench.run(&daemon("counting 100000", "10 min", ""), "run", "").expect(0).says("was spinning");
+    let calls = bench.json("run/stats.json")["syscalls"].as_u64().unwrap();
+    let output = bench.output("run", "host", "stdout");
+    let in_time = output.lines().filter(|late_us| late_us.parse::<u64>().unwrap() <= 1_000);
+    assert!((1_999_000..2_010_000).contains(&calls) && in_time.count() == 2, "{calls}, {output}");
+    for options in ["--disturb --no-fast-path", "--strict-lockstep --pack"] {
+        bench.tidelock(&format!("replay run {options}")).expect(0);
     }
 }
 
@@ -150,14 +164,17 @@ fn shell_daemon(script: &str, stop_time: &str, more: &str) -> String {
 #[test]
 fn a_daemons_job_is_in_time_whatever_it_then_does() {
     let bench = Bench::with_program("relay");
-    for (name, way, by) in [
-        ("many", "200000 0 pause", "25ms"),
-        ("costly", "5000 100000 pause", "6s"),
-        ("polls", "200000 0 poll", "25ms"),
+    for (name, way, by, end) in [
+        ("many", "200000 0 pause", "20500us", "20s"),
+        ("costly", "5000 100000 pause", "6s", "20s"),
+        ("polls", "200000 0 poll", "20500us", "21ms"),
     ] {
-        let scenario = daemon(&format!("parts {way}"), by, "");
-        bench.run(&(scenario + "checks: [{ must_print: done }]"), name, "").expect(0);
+        let scenario = daemon(&format!("parts {way}"), end, "");
+        let check = format!("checks: [{{ must_print: done, by: {by} }}]");
+        bench.run(&(scenario + &check), name, "").expect(0);
     }
+    let calls = bench.json("polls/stats.json")["syscalls"].as_u64().unwrap();
+    assert!((205_000..210_000).contains(&calls), "{calls}");
     bench.tidelock("replay polls --disturb").expect(0);
     let script = "(/scenario/relay jobs > out &); sleep 5; test $(wc -l < out) = 2 && sleep 999";
     bench.run(&shell_daemon(script, "10s", ""), "beside", "").expect(0);
@@ -344,21 +361,64 @@ fn a_long_job_meets_its_deadline() {
     bench.run(&shell_daemon(&script, "1 min", ""), "watched", "").expect(0);
 }
 
-/// At 25 µs a part, each simulated second of it would be over a minute's work.
+#[test]
+fn nobody_finds_a_job_late_after_its_end() {
+    let bench = Bench::with_program("relay");
+    let job = "start=$(date +%s); /scenario/relay beat 1500 | head -n 1";
+    let script = format!("{job}; sleep 10; test $(($(date +%s) - start)) -lt 13 || exit 1");
+    let long_job = format!("/scenario/relay {LONG_JOB} pause");
+    for (name, then) in [("short", "sleep 999"), ("long", &long_job)] {
+        bench.run(&shell_daemon(&format!("{script}; {then}"), "10 min", ""), name, "").expect(0);
+    }
+    assert!(bench.output("long", "host", "stdout").contains("done"));
+}
+
+const UNDECIDED: &str = "could not be decided";
+
+#[test]
+fn a_failure_beside_a_poller_keeps_its_signature() {
+    let bench = Bench::with_program("relay");
+    for (name, way, end, script) in [
+        ("during-job", "jobs", "10 min", "sleep 0.001; exit 1"),
+        ("after-job", "jobs", "10 min", "sleep 500; exit 1"),
+        ("crash", "jobs", "10 min", "sleep 0.001; kill -SEGV $$"),
+        ("during-wait", "counting 20000", "10 min", "sleep 0.005; exit 1"),
+        ("after-wait", "counting 20000", "10 min", "sleep 100; exit 1"),
+        ("during-nap", "still", "30s", "sleep 5; exit 1"),
+        ("between-beats", "beat 5000", "50ms", "sleep 0.01; exit 1"),
+    ] {
+        let client = format!(", {{ path: sh, args: [-c, '{script}'] }}");
+        let beside = signature(&bench, name, &daemon(way, end, &client));
+        let alone = signature(&bench, &format!("{name}-alone"), &daemon("await", end, &client));
+        assert!(beside == alone && !beside.ends_with(UNDECIDED), "{name}: {beside}");
+    }
+}
+
+/// Uncounted, each simulated second of it would be hours of work. A shorter job does the same until it aborts.
 #[test]
 fn a_poller_whose_rounds_are_long_is_counted() {
     let bench = Bench::with_program("relay");
     let scenario = daemon("parts 1000000 1000000 abort", "100ms", "");
     bench.run(&scenario, "run", "").expect(3).says("host is counted from").says("Unfinished");
     bench.tidelock("replay run --disturb").says("identical");
+    // The error advises either of these.
+    bench.run(&counted(&scenario), "counted", "").expect(0);
+    bench
+        .run(&daemon("parts 1200 1000000 abort", "2s", ""), "longer", "")
+        .expect(1)
+        .says("SIGABRT");
 }
 
 #[test]
 fn a_job_of_many_short_loops_is_in_time_too() {
-    let script =
-        "/scenario/relay beat 1600 | { head -n 100 > /dev/null; echo done; cat > /dev/null; }";
-    let scenario = shell_daemon(script, "100ms", "") + "checks: [{ must_print: done, by: 60ms }]";
-    Bench::with_program("relay").run(&scenario, "run", "").expect(0);
+    let bench = Bench::with_program("relay");
+    for (then, end) in [("sleep 999", "5s"), ("cat > /dev/null", "100ms")] {
+        let script = format!(
+            "/scenario/relay beat 1600 | {{ head -n 100 > /dev/null; echo done; {then}; }}"
+        );
+        let scenario = shell_daemon(&script, end, "") + "checks: [{ must_print: done, by: 60ms }]";
+        bench.run(&scenario, end, "").expect(0);
+    }
 }
 
 #[test]
@@ -371,6 +431,13 @@ fn long_work_beside_a_poller_takes_no_time() {
 }
 
 const ENDLESS_LOOP: &str = "while :; do i=$((i + 1)); done";
+
+#[test]
+fn a_loop_that_follows_a_job_costs_no_result() {
+    let script = format!("/scenario/relay jobs | {{ read _; {ENDLESS_LOOP}; }}");
+    let scenario = shell_daemon(&script, "100ms", ", { path: 'false', start_time: 50ms }");
+    assert!(!signature(&Bench::with_program("relay"), "run", &scenario).ends_with(UNDECIDED));
+}
 
 /// Whether a loop outlasts `cpu_budget` depends on the machine, so no answer may follow from that.
 #[test]
@@ -419,21 +486,25 @@ fn a_poller_sees_in_time_what_another_poller_stores() {
     assert!(rounds_late * 25 <= 1_000, "{rounds_late}");
 }
 
-/// The slowed job takes 2.5 s, and the chaos of the branch holds it up.
+/// The slowed job takes 2.5 s. The chaos of the branch keeps it from ending.
 #[test]
 fn what_a_branch_does_to_a_job_leaves_its_past_alone() {
     let bench = Bench::with_program("relay");
-    let scenario = native(&daemon("parts 100000 0 pause", "10s", ""));
+    let scenario = native(&daemon("parts 100000 0 pause", "3s", ""));
     let first_second = |name: &str, options: &str| {
+        std::fs::remove_dir_all(bench.path(name)).ok();
         bench.run(&scenario, name, options);
         let records =
             bench.tidelock(&format!("trace syscalls {name} --host host")).expect(0).stdout;
         Vec::from_iter(records.lines().filter(|it| it.starts_with("0.")).map(String::from))
     };
     let trunk = first_second("trunk", "");
-    assert!(first_second("branch", "--branch 1s:8") == trunk);
-    let done = bench.output("branch", "host", "stdout");
-    assert!(done.starts_with("done") && done != bench.output("trunk", "host", "stdout"));
+    let done = bench.tidelock("trace output trunk").expect(0).stdout;
+    assert!(done.starts_with("2.4") && done.contains("done"), "{done}");
+    assert!((8..200).any(|seed| {
+        assert!(first_second("branch", &format!("--branch 1s:{seed}")) == trunk);
+        bench.output("branch", "host", "stdout").is_empty()
+    }));
     let written = bench.tidelock("trace scenario branch").expect(0).stdout;
     bench.run(&written, "written", "");
     assert_eq!(bench.digest("written"), bench.digest("branch"));
@@ -470,6 +541,41 @@ hosts:
     bench.tidelock("replay run").expect(0);
 }
 
+/// The job of `b` begins when that of `a` has ended, and the translator lacks the trap flag.
+#[test]
+fn no_bystander_is_translated_for_a_chain_of_jobs() {
+    let scenario = "general: { stop_time: 2s }
+hosts:
+  a: { processes: [{ path: bash, args: [-c, '/scenario/relay parts 20000 0 pause | { read _; echo > /dev/udp/b/7; }'], expected_final_state: running }] }
+  b: { processes: [{ path: bash, args: [-c, '/scenario/relay await; /scenario/relay parts 20000 0 pause'], expected_final_state: running }] }
+  other: { processes: [{ path: ./relay, args: step, start_time: 1s, expected_final_state: { signaled: SIGTRAP } }] }
+checks: [{ hosts: b, must_print: done }]";
+    Bench::with_program("relay").run(scenario, "run", "").expect(0);
+}
+
+#[test]
+fn hosts_with_jobs_stay_packed_through_kills_and_crashes() {
+    let bench = Bench::with_program("relay");
+    let scenario = "general: { stop_time: 30ms }
+hosts:
+  worker:
+    count: 4
+    processes:
+      - { path: ./relay, args: parts 50000 0 poll, expected_final_state: running, restart: always }
+      - { path: env, args: /scenario/relay parts 100 1000 abort, start_time: 1ms..18ms, expected_final_state: { signaled: SIGABRT } }
+  idle:
+    count: 3
+    processes: [{ path: ./relay, args: await, expected_final_state: running }, { path: env, args: 'true' }]
+faults:
+  - { do: kill, hosts: worker0, process: relay, at: 2ms, for: 1ms }
+  - { do: crash, hosts: worker1, at: 3ms, for: 1ms }";
+    let said = bench.run(scenario, "run", "--pack --workers 1").expect(0).stderr;
+    assert_eq!(bench.json("run/stats.json")["packed_hosts"], 7, "{said}");
+    for options in ["--workers 2", "--pack --workers 2 --disturb"] {
+        bench.tidelock(&format!("replay run {options}")).expect(0).says("identical");
+    }
+}
+
 #[test]
 fn chaos_that_chooses_no_strike_ends_no_nap() {
     let bench = Bench::with_program("relay");
@@ -502,6 +608,10 @@ fn chaos_that_is_written_out_does_the_same_to_a_job() {
     assert!((14..200).any(|seed| is_held_up(&format!("--chaos --seed {seed}"))));
     bench.run(&bench.tidelock("trace scenario run").expect(0).stdout, "written", "").expect(0);
     assert_eq!(bench.digest("written"), bench.digest("run"));
+
+    bench.run(&daemon("parts 100000 0 pause", "3s", ""), "auto", "--chaos --seed 14").expect(0);
+    bench.run(&bench.tidelock("trace scenario auto").expect(0).stdout, "again", "").expect(0);
+    assert_eq!(bench.digest("again"), bench.digest("auto"));
 }
 
 /// The daemon exits once it is held up after its job.
@@ -513,6 +623,8 @@ fn chaos_that_is_written_out_gives_the_same_failure_after_a_job() {
     let failure = signature(&bench, "run", &scenario);
     let written = bench.tidelock("trace scenario run").expect(0).stdout;
     assert_eq!(signature(&bench, "written", &written), failure);
+    let again = bench.tidelock("trace scenario written").expect(0).stdout;
+    assert_eq!(signature(&bench, "again", &again), failure);
     assert_eq!(bench.digest("written"), bench.digest("run"));
 }
 

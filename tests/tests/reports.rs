@@ -169,6 +169,22 @@ fn a_link_excuses_no_traceback_that_another_thread_prints_just_before_it() {
     }
 }
 
+/// A relay hides whose link is whose, and a defect can write the same bytes: see `shared-buffer-blamed`.
+#[test]
+fn links_that_a_relay_has_mixed_pass_or_are_undecided() {
+    let bench = built(":");
+    bench.write("script", "/usr/bin/python3 /scenario/fail.py threads-busy 2>&1 | cat");
+    let passes = |seed: &u32| {
+        std::fs::remove_dir_all(bench.path(".tidelock-run")).ok();
+        let ended = bench.run(SCENARIO, ".tidelock-run", &format!("--seed {seed}"));
+        let manifest = bench.json(".tidelock-run/manifest.json");
+        let signature = manifest["signature"].as_str().unwrap_or_default();
+        assert!(ended.code == Some(0) || signature.ends_with("could not be decided"), "{ended:?}");
+        ended.code == Some(0)
+    };
+    assert!((1..=24).filter(passes).count() >= 12);
+}
+
 #[test]
 fn threads_that_end_at_once_are_judged_alike_however_their_lines_mix() {
     let bench = built("javac Fail.java");
@@ -334,6 +350,8 @@ fn a_report_is_heard_in_any_text_and_on_descriptor_2_wherever_it_leads() {
         ("printf '\\xe9t\\xe9\\0\\n\\e[31m panic: lost\\e[0m\\r\\n' > /tmp/any", heard),
         ("{ seq 9000; say; seq 9000; } | dd bs=1M iflag=fullblock of=/tmp/any", heard),
         ("printf '%65533s%s\\n' '' 'panic: lost' > /tmp/any", heard),
+        ("printf '%1048573s%s\\n' '' 'panic: lost' > /tmp/any", heard),
+        ("printf '%1048573s%s\\n' '' 'panic: lost'", heard),
         ("say | python3 -Sc 'import os; os.splice(0, 1, 99)' > /tmp/any", heard),
         ("for n in $(seq 600); do echo > /tmp/$n; done; say > /tmp/any", heard),
         (&format!("{on_2} 2> /dev/null"), heard),

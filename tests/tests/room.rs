@@ -71,7 +71,8 @@ fn a_store_into_a_hole_of_a_full_disk_is_a_bus_error_that_says_why() {
         "file = os.open('/data/table', os.O_CREAT | os.O_RDWR)
 os.ftruncate(file, 2 << 20)
 time.sleep(2)
-mmap.mmap(file, 0).write(bytes(2 << 20))",
+pages = mmap.mmap(file, 0)
+print(pages.write(bytes(2 << 20)))",
     );
     let filled = bench.run(&scenario("1 MiB", PYTHON, ""), "small", "");
     filled.expect(1).says("SIGBUS").says("had filled its `disk_size`");
@@ -80,8 +81,15 @@ mmap.mmap(file, 0).write(bytes(2 << 20))",
     };
     bench.run(&struck("/data/old"), "spared", "").expect(0);
     bench.run(&struck("/data"), "struck", "").expect(0).says("killed by signal 7");
+    assert_eq!(bench.output("struck", "db", "stdout"), "2097152\n", "it has to recover");
     let still_full = struck("/data").replace("9 MiB", "1 MiB");
     bench.run(&still_full, "both", "").expect(1).says("SIGBUS").says("ends alike without that");
+
+    let program = fs::read_to_string(bench.path("main.py")).unwrap();
+    bench.write("main.py", program.replace("os.O_CREAT", "os.O_CREAT | os.O_EXCL"));
+    bench.run(&struck("/data"), "frail", "").expect(1).says("FileExistsError");
+    bench.write("main.py", program.replace("print(", "os.ftruncate(file, 0); print("));
+    bench.run(&struck("/data"), "overrun", "").expect(1).says("SIGBUS");
 }
 
 #[test]

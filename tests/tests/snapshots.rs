@@ -8,7 +8,6 @@ use std::os::unix::fs::{FileExt, PermissionsExt};
 use std::path::PathBuf;
 use std::process::{Command, Stdio};
 
-use tidelock_tests::circumstances::children_of;
 use tidelock_tests::{Bench, alone, binary, counted, driftnet, edited, execute};
 
 const FOLDER: &str = ".tidelock-cache/tidelock/snapshots";
@@ -113,11 +112,20 @@ fn parked_pages_and_heaps_come_back_within_the_budget() {
     }
 }
 
-/// Returns the most anonymous memory that a `tidelock` with these `arguments` and its guests were seen to have.
-fn peak_mib(bench: &Bench, arguments: &str) -> u64 {
-    let kib_of = |pid: u32| -> Option<u64> {
-        let sizes = fs::read_to_string(format!("/proc/{pid}/smaps_rollup")).ok()?;
-        sizes.split_once("Pss_Anon:")?.1.split_whitespace().next()?.parse().ok()
+/// A file of a process, and its field for anonymous memory. A pass over these takes milliseconds.
+const SHARE: [&str; 2] = ["smaps_rollup", "Pss_Anon:"];
+/// This one is never less, since a shared page counts in full, and takes microseconds.
+const RESIDENT: [&str; 2] = ["status", "RssAnon:"];
+
+/// Runs `tidelock` with these `arguments`. Returns the KiB that it and each guest had, in pass after pass.
+fn sample_memory(
+    bench: &Bench,
+    arguments: &str,
+    [file, field]: [&str; 2],
+) -> Vec<BTreeMap<String, u64>> {
+    let kib_of = |pid: &str| -> Option<(String, u64)> {
+        let sizes = fs::read_to_string(format!("/proc/{pid}/{file}")).ok()?;
+        Some((pid.into(), sizes.split_once(field)?.1.split_whitespace().next()?.parse().ok()?))
     };
     let mut tidelock = bench
         .command(arguments.split(' '))
@@ -125,16 +133,15 @@ fn peak_mib(bench: &Bench, arguments: &str) -> u64 {
         .stderr(Stdio::null())
         .spawn()
         .unwrap();
-    let (mut peak_kib, mut before) = (0, BTreeMap::new());
+    let (engine, mut passes) = (tidelock.id().to_string(), Vec::new());
     while tidelock.try_wait().unwrap().is_none() {
-        let processes = children_of(tidelock.id()).into_iter().chain([tidelock.id()]);
-        let after = BTreeMap::from_iter(processes.filter_map(|pid| Some((pid, kib_of(pid)?))));
-        // Within one pass, a page that is parked meanwhile would be added to the one that takes its room.
-        let between = after.iter().filter_map(|(pid, kib)| Some(*kib.min(before.get(pid)?)));
-        (peak_kib, before) = (peak_kib.max(between.sum()), after);
+        let threads = fs::read_dir(format!("/proc/{engine}/task")).unwrap().flatten();
+        let guests = threads.flat_map(|thread| fs::read_to_string(thread.path().join("children")));
+        let processes = String::from_iter(guests) + &engine;
+        passes.push(processes.split(' ').filter_map(kib_of).collect());
     }
     assert!(tidelock.wait().unwrap().success());
-    peak_kib >> 10
+    passes
 }
 
 /// With a copy of the table for each worker, it would take 2,300 MiB.
@@ -143,8 +150,9 @@ fn a_preforking_server_that_could_not_be_restored_in_its_budget_does_without() {
     let bench = Bench::with_program("hoarder");
     run(&bench, &hosts(1, "./hoarder", "28 fork 80", "memory_budget: 250 MiB"), "unbroken", "");
     for out in ["first", "second"] {
-        let mib =
-            peak_mib(&bench, &format!("run scenario.yaml --workers 1 --snapshot 2s --out {out}"));
+        let arguments = format!("run scenario.yaml --workers 1 --snapshot 2s --out {out}");
+        let passes = sample_memory(&bench, &arguments, SHARE);
+        let mib = passes.iter().map(|pass| pass.values().sum::<u64>()).max().unwrap() >> 10;
         assert!(mib < 500, "{out}: {mib} MiB");
         assert_eq!(start_of(&bench, out), 0.0);
         let reason = bench.json(&format!("{out}/stats.json"))["snapshot_failure"].to_string();
@@ -170,8 +178,14 @@ fn restoring_does_not_outrun_the_guard_of_memory() {
             "unbroken",
             "--snapshot 2s",
         );
-        let mib = peak_mib(&bench, "run scenario.yaml --workers 3 --snapshot 2s --out restored");
-        assert!(mib < 330, "{count} of {arguments}: {mib} MiB");
+        let restore = "run scenario.yaml --workers 3 --snapshot 2s --out restored";
+        // A pass that is held up would add a page that is parked meanwhile to the one that takes its room.
+        let in_both = |pair: &[BTreeMap<String, u64>]| -> u64 {
+            pair[0].iter().filter_map(|(pid, kib)| Some(kib.min(pair[1].get(pid)?))).sum()
+        };
+        let passes = sample_memory(&bench, restore, RESIDENT);
+        let mib = passes.windows(2).map(in_both).max().unwrap() >> 10;
+        assert!((100..330).contains(&mib), "{count} of {arguments}: {mib} MiB");
         assert_eq!(start_of(&bench, "restored"), 2.0);
     }
 }
@@ -356,10 +370,15 @@ fn runs_that_share_the_cache_and_are_killed_spoil_nothing() {
 fn a_disturbed_run_is_restored_and_leaves_no_snapshot() {
     let (bench, scenario) = sleeper();
     run(&bench, &scenario, "unbroken", "");
+    let before = bench.files(Bench::CACHE);
     assert!(!run(&bench, &scenario, "run", "--disturb").contains("began again"));
     assert!(start_of(&bench, "run") > 0.0);
     assert!(bench.json("run/stats.json")["snapshot_failure"].is_null());
-    assert!(!format!("{:?}", bench.files(Bench::CACHE)).contains("disturbed"));
+    // Every stored run leaves these two marks.
+    let (kept, added): (Vec<_>, Vec<_>) =
+        bench.files(Bench::CACHE).into_iter().partition(|file| before.contains(file));
+    let folders = Vec::from_iter(added.iter().flat_map(|file| file.parent()?.file_name()));
+    assert!(kept == before && folders == ["allowed", "own"], "{added:?}");
 }
 
 /// Faults for a Driftnet, to which a time is added.

@@ -65,10 +65,14 @@ fn spills_at_random_change_nothing() {
     }
 }
 
-/// The run's folder and `/var/tmp` are on a file system of 48 MiB.
 fn run_on_a_small_disk(arguments: &str) -> Ended {
     let bench = Bench::with_program("spill");
     bench.write("it.yaml", scenario("memory_budget: 128 MiB", 8, arguments));
+    run_it_on_a_small_disk(&bench)
+}
+
+/// The run's folder and `/var/tmp` are on a file system of 48 MiB.
+fn run_it_on_a_small_disk(bench: &Bench) -> Ended {
     let script = r#"mount -t tmpfs -o size=48m small /var/tmp && "$0" run it.yaml --workers 2 --out /var/tmp/run
         code=$?; echo "left: [$(ls -A /var/tmp)]"; exit $code"#;
     let mut command = Command::new("unshare");
@@ -79,6 +83,17 @@ fn run_on_a_small_disk(arguments: &str) -> Ended {
 #[test]
 fn equal_pages_of_different_hosts_are_kept_once() {
     run_on_a_small_disk("same /data 32").expect(0).says("left: [run]");
+}
+
+/// They are 768 MiB, so the run can keep to its budget only with room on a real disk.
+#[test]
+fn nameless_files_whose_writers_are_gone_are_held_to_the_budget() {
+    let bench = Bench::with_program("greedy");
+    let scenario = "general: { stop_time: 10 min, memory_budget: 600 MiB }
+hosts: { host: { count: 3, processes: [{ path: ./greedy, args: hoard disk-files, expected_final_state: running }] } }";
+    bench.run(scenario, "run", "").expect(0);
+    bench.write("it.yaml", scenario.replace("10 min", "2 h"));
+    run_it_on_a_small_disk(&bench).expect(4).says("can't keep the hosts' files in");
 }
 
 #[test]

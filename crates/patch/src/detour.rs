@@ -16,6 +16,8 @@ use crate::sweep::{LinearSweep, jump_target};
 use crate::trampoline::JUMP_BYTES;
 
 const MAX_DISPLACED: usize = 16;
+/// Code for the x87 unit has few long instructions.
+const MAX_DISPLACED_FOR_COMPUTATION: usize = 32;
 
 /// `mov rax, 15`. Unwinders and debuggers recognise a signal frame by these very bytes.
 const BEFORE_SIGRETURN: &[u8] = &[0x48, 0xc7, 0xc0, 0x0f, 0, 0, 0];
@@ -110,7 +112,9 @@ impl<'a> Detour<'a> {
         if kind == Site::Fence {
             return Some(Self { code: sweep.code, displaced: Vec::new(), site, work: Work::Fence });
         }
-        let movable = (0..index).rev().take(MAX_DISPLACED).take_while(|&before| {
+        let most =
+            if kind == Site::Computation { MAX_DISPLACED_FOR_COMPUTATION } else { MAX_DISPLACED };
+        let movable = (0..index).rev().take(most).take_while(|&before| {
             sweep.is_plausible(before)
                 && is_movable(&sweep.instructions[before])
                 && !may_be_stepped(&sweep.instructions[..before])

@@ -88,6 +88,8 @@ struct Reader {
     latest_reports: VecDeque<Report>,
     /// When the last second of the next end began, if faults have stretched it.
     held_second: Option<Instant>,
+    /// Whether the next end follows an error of the disk.
+    gives_up: bool,
     last_words: BTreeMap<(u32, Instant), Vec<Said>>,
     holds: BTreeMap<(u32, Instant), Span>,
 }
@@ -116,7 +118,7 @@ impl Transcript {
     }
 
     /// The lines that the whole service of `process` wrote in the second before that ended `at` this time,
-    /// oldest first. There are none for a child whose exit is its parent's business.
+    /// oldest first. There are none for a child whose exit is its parent's business, unless it gives up.
     pub fn last_words(&self, process: u32, end: &End) -> &[Said] {
         let words = self.last_words.get(&(process, end.at)).map_or(&[][..], Vec::as_slice);
         &words[words.partition_point(|said| said.at < end.last_second)..]
@@ -171,6 +173,7 @@ impl Reader {
             Event::Supervised { action: Action::LastSecondBegan(began), .. } => {
                 self.held_second = Some(began)
             }
+            Event::Supervised { action: Action::GaveUp, .. } => self.gives_up = true,
             Event::ProcessEnded { process, status, .. } => self.end(process, at, status),
             _ => {}
         }
@@ -218,7 +221,8 @@ impl Reader {
         let Process { planned, parent, .. } = self.process(id);
         let usual = Instant::from_nanos(at.as_nanos().saturating_sub(LAST_WORDS_SPAN.as_nanos()));
         let since = self.held_second.take().unwrap_or(usual);
-        if status.is_crash()
+        if std::mem::take(&mut self.gives_up)
+            || status.is_crash()
             || self.daemons.contains(&(at, id))
             || !self.processes.get(&parent).is_some_and(Process::is_alive)
         {

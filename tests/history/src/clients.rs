@@ -48,10 +48,12 @@ pub struct Plan {
     /// How long to go on asking, even if the sweep is over sooner
     #[arg(long, value_name = "SECONDS", default_value_t = 0)]
     at_least_s: u64,
-    /// Also go on asking for as long as this file exists. Remove it after the last fault.
-    /// Before a shelf loses files, add its name to it as a line
+    /// Also go on asking for as long as this file exists. Remove it after the last fault
     #[arg(long, value_name = "FILE")]
-    pub while_exists: Option<PathBuf>,
+    while_exists: Option<PathBuf>,
+    /// The copies that `verify` may miss. Before a shelf comes back without some files, add each one's name as a line
+    #[arg(long, value_name = "FILE")]
+    pub destroyed: Option<PathBuf>,
     /// If the sweep ends during that time, ask for this many more seeds, so that every fault meets one
     #[arg(long, value_name = "N", default_value_t = 0)]
     more: u64,

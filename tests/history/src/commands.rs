@@ -86,11 +86,9 @@ impl Client<'_> {
 
     pub fn verify_store(&self) -> Result<()> {
         let mut command = self.on_store("verify");
-        let harmed =
-            || String::from_iter(self.plan.while_exists.iter().flat_map(fs::read_to_string));
-        let before = harmed();
-        let request = |ended: &Ended| match names_only_losses(&ended.stdout, &(harmed() + &before))
-        {
+        let destroyed =
+            || String::from_iter(self.plan.destroyed.iter().flat_map(fs::read_to_string));
+        let request = |ended: &Ended| match names_only_losses(&ended.stdout, &destroyed()) {
             true => Ok(Request::VerifyAfterLoss),
             false => Ok(Request::VerifyStore),
         };
@@ -194,12 +192,14 @@ fn hash_tree(folder: &Path) -> Result<String> {
     Ok(hasher.finalize().to_string())
 }
 
-/// Whether each problem in a `report` of `verify` is a copy that is missing from one of the `shelves`, a name a line.
+/// Whether each problem in a `report` of `verify` is a missing copy whose file is among the `destroyed`, a name a line.
 /// Copies are listed last, so the problems that a long report only counts are copies too.
-fn names_only_losses(report: &str, shelves: &str) -> bool {
+fn names_only_losses(report: &str, destroyed: &str) -> bool {
     let is_loss = |line: &str| {
-        let end = |shelf| format!(" on shelf {shelf} is missing from the store");
-        line.starts_with("  the copy ") && shelves.lines().any(|shelf| line.ends_with(&end(shelf)))
+        let copy = line.strip_prefix("  the copy ").and_then(|rest| rest.split_once(" on shelf "));
+        copy.is_some_and(|(id, rest)| {
+            rest.ends_with(" is missing from the store") && destroyed.contains(&format!(".{id}\n"))
+        })
     };
     let mut problems = report.lines().skip(1).filter(|line| !line.starts_with("  and ")).peekable();
     problems.peek().is_some() && problems.all(is_loss)
@@ -208,8 +208,8 @@ fn names_only_losses(report: &str, shelves: &str) -> bool {
 #[test]
 fn only_a_copy_that_the_check_has_taken_may_be_missing() {
     let report = "failed:\n  the copy a on shelf s2 is missing from the store\n";
-    assert!(names_only_losses(report, "s1\ns2\n"));
-    assert!(!names_only_losses(report, "s1\n"));
-    assert!(!names_only_losses(&format!("{report}  seed 1 is lost\n"), "s2\n"));
-    assert!(!names_only_losses("failed:\n", "s2\n"));
+    assert!(names_only_losses(report, "s2/blob.a\ns2/blob.b\n"));
+    assert!(!names_only_losses(report, "s2/blob.b\n"));
+    assert!(!names_only_losses(&format!("{report}  seed 1 is lost\n"), "s2/blob.a\n"));
+    assert!(!names_only_losses("failed:\n", "s2/blob.a\n"));
 }

@@ -46,7 +46,7 @@ pub enum Request {
     },
     Collect,
     VerifyStore,
-    /// A `verify` that has named only copies that are missing from shelves which did lose files.
+    /// A `verify` that has named only copies that were destroyed on purpose.
     VerifyAfterLoss,
 }
 

@@ -1,8 +1,9 @@
 //! The history check on one machine, with the real servers, while each kind of process is killed
 //! and paused, and servers come back with old and empty disks.
 
+use std::collections::BTreeSet;
 use std::fs;
-use std::ops::RangeInclusive;
+use std::io::Write;
 use std::thread::sleep;
 use std::time::Duration;
 
@@ -18,6 +19,7 @@ const SEEDS: u64 = 1500;
 const OUTAGE: Duration = Duration::from_secs(3);
 /// While this file exists the clients go on asking, so that no fault comes after their last round.
 const FAULTS_REMAIN: &str = "faults-remain";
+const DESTROYED: &str = "destroyed-copies";
 
 #[test]
 fn clients_are_told_one_story_whatever_fails() {
@@ -27,14 +29,12 @@ fn clients_are_told_one_story_whatever_fails() {
     for node in 0..SERVERS {
         pause(&mut fleet, &[Node::Worker(node), Node::Keeper(node)]);
         start_worker(&mut fleet, node + 1);
-        announce_losses(&fleet, 0..=node);
         return_with_old_disk(&mut fleet, Node::Shelf(node));
         pause(&mut fleet, &[Node::Worker(node), Node::Shelf(node)]);
         return_with_old_disk(&mut fleet, Node::Keeper(node));
     }
     // A disk that was rolled back may have left some blobs on one shelf alone.
     fleet.wait_until_whole();
-    announce_losses(&fleet, 1..=1);
     crash(&mut fleet, &[Node::Shelf(1), Node::Keeper(1)], Fleet::wipe);
     // All lose their memory, and with it every lease, and one its disk too.
     fleet.wipe(Node::Keeper(2));
@@ -76,7 +76,7 @@ fn start_checker(bench: &Bench) -> Process {
     let (program, log) = (env!("CARGO_BIN_EXE_history-check"), bench.path("checker.log"));
     let started = Process::start_group(program, &log, |command| {
         command.args(["record", "record.jsonl", "--scenario=scenario.yaml", "--store=history"]);
-        command.args(["--fleet", OWNER, "--while-exists", FAULTS_REMAIN]);
+        command.args(["--fleet", OWNER, "--while-exists", FAULTS_REMAIN, "--destroyed", DESTROYED]);
         command.arg("--tidelock").arg(binary("tidelock")).arg(format!("--last={SEEDS}"));
         command.args(["--more=50", "--submitter-life-s=10", "--at-least-s=70"]);
         command.args(["--", "--lease=2s", "--rerun-percent=10"]).current_dir(bench.path(""));
@@ -85,10 +85,16 @@ fn start_checker(bench: &Bench) -> Process {
     started.unwrap()
 }
 
-/// Tells the checker that `verify` may now find copies missing from these `shelves`, and from no others.
-fn announce_losses(fleet: &Fleet, shelves: RangeInclusive<usize>) {
-    let names = shelves.map(|index| format!("s{}\n", index + 1));
-    fleet.bench.write(FAULTS_REMAIN, String::from_iter(names));
+/// Ends a `server` by `end`. Tells the checker of the copies that this destroys, which alone `verify` may miss.
+fn end_and_announce(fleet: &mut Fleet, server: Node, end: impl Fn(&mut Fleet, Node)) {
+    let Node::Shelf(shelf) = server else { return end(fleet, server) };
+    fleet.kill(server);
+    let before = BTreeSet::from_iter(fleet.copies(shelf));
+    end(fleet, server);
+    let after = BTreeSet::from_iter(fleet.copies(shelf));
+    let mut list =
+        fs::File::options().create(true).append(true).open(fleet.bench.path(DESTROYED)).unwrap();
+    before.difference(&after).for_each(|file| writeln!(list, "{}", file.display()).unwrap());
 }
 
 fn pause(fleet: &mut Fleet, nodes: &[Node]) {
@@ -99,7 +105,7 @@ fn pause(fleet: &mut Fleet, nodes: &[Node]) {
 
 /// Ends the `servers` by `end`, and starts them again after an outage.
 fn crash(fleet: &mut Fleet, servers: &[Node], end: impl Fn(&mut Fleet, Node)) {
-    servers.iter().for_each(|&server| end(fleet, server));
+    servers.iter().for_each(|&server| end_and_announce(fleet, server, &end));
     sleep(OUTAGE);
     servers.iter().for_each(|&server| fleet.start(server));
 }

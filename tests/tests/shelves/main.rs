@@ -75,6 +75,17 @@ impl Rig {
         self.local.disk(self.node(copy)).join("blobs").join(copy.key())
     }
 
+    /// Leaves a `shelf` only the copies that the ledger has heard of. On a busy machine a worker may pass a shelf
+    /// over, whose write still lands.
+    fn drop_late_writes(&mut self, shelf: usize) {
+        self.kill(Node::Shelf(shelf));
+        let known = Vec::from_iter(self.holdings().copies().map(|copy| self.file(copy)));
+        let late = self.copies(shelf).into_iter().filter(|file| !known.contains(file));
+        late.for_each(|file| fs::remove_file(file).unwrap());
+        self.start(Node::Shelf(shelf));
+        self.wait_until_whole();
+    }
+
     fn node(&self, copy: &BlobCopy) -> Node {
         Node::Shelf(self.local.shelves.iter().position(|shelf| shelf.name == copy.shelf).unwrap())
     }

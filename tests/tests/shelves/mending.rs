@@ -88,12 +88,14 @@ fn a_disk_that_comes_late_only_adds_copies() {
 /// The history of `damage-counts-as-copy`: a copy rots unseen, and the disk with the other is replaced.
 #[test]
 fn a_shelf_is_not_retired_on_the_word_of_a_rotten_copy() {
-    let rig = Rig::with_shelves(3);
+    let mut rig = Rig::with_shelves(3);
     rig.store_seeds(0..20);
+    let leaving = on_fullest_shelf(rig.sound_copies().into_iter().flatten());
+    let Node::Shelf(index) = rig.node(&leaving[0]) else { unreachable!("a copy is on a shelf") };
+    rig.drop_late_writes(index);
     audit(&rig).expect(0);
     let read = report(&rig);
     assert!(read["unread_copies"] == 0 && read["oldest_read_s"].is_u64(), "{read}");
-    let leaving = on_fullest_shelf(rig.sound_copies().into_iter().flatten());
     let shelf = &leaving[0].shelf;
     for copies in rig.sound_copies() {
         if copies.iter().any(|copy| copy.shelf == *shelf) {
@@ -101,7 +103,7 @@ fn a_shelf_is_not_retired_on_the_word_of_a_rotten_copy() {
         }
     }
     retire(&rig, shelf).expect(0);
-    assert!(rig.holdings().copies().all(|copy| copy.shelf != *shelf || !rig.file(copy).exists()));
+    assert!(rig.copies(index).is_empty());
     rig.assert_all_are_there(20);
 }
 

@@ -161,8 +161,9 @@ fn a_shelf_joins_a_running_fleet_and_another_leaves_it() {
         rig.store(blobs - 1, 100, false).iter().any(|copy| copy.shelf == "s3")
     });
 
+    rig.drop_late_writes(0);
     retire(&rig, "s1").expect(0);
-    assert!(rig.holdings().copies().all(|copy| copy.shelf != "s1" || !rig.file(copy).exists()));
+    assert!(rig.copies(0).is_empty());
     rig.wipe(Node::Shelf(0));
     rig.start(Node::Keeper(0));
     rig.wait_until_whole();

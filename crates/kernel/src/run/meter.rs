@@ -53,6 +53,8 @@ pub struct Meter {
     doubling: Option<Doubling>,
     /// The thread that was timing its work when the host came to be counted, until its next call.
     calibrating: Option<Tid>,
+    /// The ticks have bounded all work before this period, in which the host was restored. Else no snapshot is saved.
+    trusted_until: Instant,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -90,6 +92,7 @@ impl Meter {
             parkings: Default::default(),
             doubling: None,
             calibrating: None,
+            trusted_until: Instant::ZERO,
         }
     }
 
@@ -137,6 +140,11 @@ pub(super) fn is_printing(kernel: &mut Kernel, call: &Call) -> bool {
         && (matches!(fd.0, 1 | 2) || is_output())
 }
 
+/// The start of the period that has `time`.
+fn period_of(time: Instant) -> Instant {
+    Instant::ZERO + PERIOD * (time.as_nanos() / PERIOD.as_nanos())
+}
+
 fn is_planned(metering: Metering) -> bool {
     matches!(metering, Metering::From(_) | Metering::Known(Some(_)))
 }
@@ -149,6 +157,7 @@ impl Kernel {
     pub fn resume(&mut self, world: World<'static>, at: Instant) -> HostId {
         let before = self.plan.metering;
         self.adopt(world);
+        self.meter.trusted_until = period_of(at);
         self.plan.metering = match (before, self.plan.metering) {
             (Metering::From(start), _) if start < at => before,
             (_, Metering::From(start)) => Metering::From(start.max(at)),
@@ -178,7 +187,7 @@ impl Kernel {
     }
 
     fn period(&self) -> Instant {
-        Instant::ZERO + PERIOD * (self.now.as_nanos() / PERIOD.as_nanos())
+        period_of(self.now)
     }
 
     fn stretch(&mut self) -> &mut Stretch {
@@ -286,10 +295,12 @@ impl Kernel {
     /// Some process has worked for too long between two looks at its clock, at a time that nobody knows. Doesn't
     /// return if that could have had the host counted.
     pub fn distrust_ticks(&self) {
+        let since = self.meter.trusted_until;
         if self.plan.processes.iter().any(|process| process.execution == Execution::Auto)
-            && !matches!(self.plan.metering, Metering::Known(_) | Metering::From(Instant::ZERO))
+            && !matches!(self.plan.metering, Metering::Known(_))
+            && !matches!(self.plan.metering, Metering::From(start) if start <= since)
         {
-            self.platform.begin_again_metered(Instant::ZERO);
+            self.platform.begin_again_metered(since);
         }
     }
 

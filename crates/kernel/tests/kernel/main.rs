@@ -9,4 +9,5 @@ mod fake;
 mod features;
 mod fuzz;
 mod layers;
+mod meter;
 mod syscalls;

@@ -138,7 +138,9 @@ impl Contract<'_> {
                 next_ends.clone().any(|end| end.id == report.process && end.is_expected_failure());
             let is_refusal = is_deliberate_panic(report)
                 && next_ends.clone().any(|ending| {
-                    ending.id == report.process && ending.end.refuses_to_start && gives_up(ending)
+                    ending.id == report.process
+                        && gives_up(ending)
+                        && (ending.end.refuses_to_start || conduct.logs_error_with(report, ending))
                 });
             let follows_disk_error =
                 next_ends.any(|end| gives_up(end) && (end.is_judged() || end.id == report.process));
@@ -329,6 +331,16 @@ impl<'a> Conduct<'a> {
         };
         names_disk_error(line)
             || names_bus_error(line) && self.endings.iter().any(is_recent_bus_error)
+    }
+
+    /// Whether the message of this `panic` has just been logged with an error of the disk, as Go's loggers do before they panic.
+    fn logs_error_with(&self, panic: &Report, ending: &Ending<'_>) -> bool {
+        let message = panic.line.split_once("panic: ").map_or("", |(_, message)| message.trim());
+        let mut words = self.transcript.last_words(ending.id, ending.end).iter();
+        !message.is_empty()
+            && words.any(|said| {
+                said.at <= panic.at && said.text.contains(message) && names_disk_error(&said.text)
+            })
     }
 
     /// Whether `report` is a crash handler's account of a fault's `SIGBUS`, which it may name only in a later line.

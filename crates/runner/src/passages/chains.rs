@@ -63,6 +63,8 @@ struct Exception {
 pub struct Chains {
     /// The numbers of the lines with an exception that is an earlier link of a chain.
     pub links: BTreeSet<usize>,
+    /// Those with an exception that suits a link as well as the one that has it, in a traceback that overlaps another.
+    pub rivals: BTreeSet<usize>,
     /// Those of the other exceptions, whose links may yet come in a later passage.
     pub loose_ends: Catchers,
 }
@@ -130,7 +132,12 @@ impl Chains {
                 (fits.max().unwrap_or(Fit::Unknown), exception.weight, Some(place))
             });
             let old_claim = best_fit(earlier, &next).map(|fit| (fit, Weight::Nothing, None));
-            if let Some((.., Some(place))) = claims.chain(old_claim).max() {
+            if let Some((best, _, Some(place))) = claims.clone().chain(old_claim).max() {
+                let equals = claims.filter_map(|(fit, _, place)| place.filter(|_| fit == best));
+                let rivals = equals.map(|place| &exceptions[place]);
+                chains.rivals.extend(
+                    rivals.filter(|rival| catchers_of(rival).len() > 1).map(|rival| rival.number),
+                );
                 chains.links.insert(exceptions.remove(place).number);
             }
         }

@@ -105,14 +105,14 @@ fn read(written: &[&Piece], writers: Writers, earlier: &Catchers) -> Findings {
     let (lines, times) = unwrapped(written);
     let (text, mut start) = (lines.join("\n"), 0);
     let lines = Vec::from_iter(lines.iter().map(String::as_str));
-    let Chains { links, loose_ends } = Chains::of(&lines, earlier);
+    let Chains { links, rivals, loose_ends } = Chains::of(&lines, earlier);
     let mut matches = Vec::new();
     for (number, line) in lines.iter().enumerate() {
         let with_next = start + line.len() + lines.get(number + 1).map_or(0, |next| next.len() + 1);
         matches.push(first_match(line, &text[start..with_next]));
         start += line.len() + 1;
     }
-    let passage = Passage { lines: &lines, times: &times, matches: &matches, links };
+    let passage = Passage { lines: &lines, times: &times, matches: &matches, links, rivals };
     let mut reports = passage.endings(writers.are_several);
     reports.retain(|found| has_main_thread || found.kind.reading != Reading::Outermost);
     reports.extend((0..lines.len()).filter_map(|number| passage.report_at(number)));
@@ -147,6 +147,8 @@ struct Passage<'a> {
     matches: &'a [Option<Match>],
     /// The numbers of the lines with an exception that is an earlier link of a chain.
     links: BTreeSet<usize>,
+    /// Those with one that may just as well be such a link.
+    rivals: BTreeSet<usize>,
 }
 
 /// Leaves out the margin of a group of exceptions too.
@@ -262,7 +264,8 @@ impl Passage<'_> {
             Reading::UnlessChained => {
                 let mut later = self.lines[number + 1..].iter().map(|line| trimmed(line));
                 let next = later.find(|line| !line.is_empty());
-                found.is_in_doubt = next.is_some_and(|line| CHAIN_LINKS.contains(&line));
+                found.is_in_doubt = self.rivals.contains(&number)
+                    || next.is_some_and(|line| CHAIN_LINKS.contains(&line));
             }
             Reading::Ending | Reading::Outermost => return None,
             Reading::Exit => {

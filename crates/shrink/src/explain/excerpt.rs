@@ -20,8 +20,8 @@ use crate::trials::{Cast, Manner};
 
 /// With fewer hosts, a cast would be too much of the whole.
 const MIN_HOSTS: usize = 128;
-/// A cast gets one in so many of all packets. The larger is tried if the first has led astray.
-const SHARES: [usize; 2] = [32, 6];
+/// A cast gets one in so many of all packets. One that leads astray shows a host that it lacks, which the next gets too.
+const SHARES: [usize; 4] = [32, 32, 32, 6];
 
 pub struct Excerpt {
     /// In order.
@@ -41,11 +41,12 @@ impl Explainer<'_, '_> {
         let Some(failing) = self.events.failing.filter(|_| is_suited) else { return Ok(None) };
         let within = [self.origin.max(earlier(self.latest, self.short_span())), self.latest];
         let suspects = self.aside(|this| this.events.suspects(within[0], within[1], true))?;
-        let mut needed = BTreeSet::from([failing]);
+        let arrivals = suspects.iter().filter(|suspect| suspect.event.host == failing);
+        let mut needed = BTreeSet::from_iter(arrivals.filter_map(sender).chain([failing]));
+        let mut tried = BTreeSet::new();
         for share in SHARES {
-            let Some(cast) = choose_cast(&suspects, hosts, &needed, suspects.len() / share) else {
-                continue;
-            };
+            let cast = choose_cast(&suspects, hosts, &needed, suspects.len() / share);
+            let Some(cast) = cast.filter(|cast| tried.insert(cast.clone())) else { continue };
             self.excerpt = self.record(cast, &suspects)?.map(Rc::new);
             let found = self.excerpt.is_some().then(|| self.search(Future::Held, within));
             let excerpt = self.excerpt.take();
@@ -55,9 +56,7 @@ impl Explainer<'_, '_> {
                 return Ok(Some(found));
             }
             // The cast can't do without what this host sent last.
-            needed.extend(
-                found.suspects.iter().filter_map(|suspect| Some(suspect.event.sent?.source)),
-            );
+            needed.extend(found.suspects.iter().filter_map(sender));
         }
         Ok(None)
     }
@@ -109,8 +108,12 @@ impl Excerpt {
     }
 }
 
-/// Returns the `needed` hosts, those that send them packets, and the most suspect of the others until the cast
-/// has about so many `events`. `None` if it would have more than half of all.
+fn sender(suspect: &Suspect) -> Option<HostId> {
+    Some(suspect.event.sent?.source)
+}
+
+/// Returns the `needed` hosts, and the most suspect of the others until those have about so many `events`.
+/// `None` if the cast would have more than half of all.
 fn choose_cast(
     suspects: &[Suspect],
     hosts: usize,
@@ -121,7 +124,6 @@ fn choose_cast(
     for Suspect { event, weight } in suspects {
         let (suspicion, count) = &mut totals[event.host.index()];
         (*suspicion, *count) = (*suspicion + weight, *count + 1);
-        cast.extend(event.sent.filter(|_| needed.contains(&event.host)).map(|sent| sent.source));
     }
     let mut ranked = Vec::from_iter((0..).map(HostId).zip(&totals));
     let usual = suspects.len() / hosts + 1;

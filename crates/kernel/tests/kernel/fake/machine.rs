@@ -142,8 +142,8 @@ impl Platform for Machine {
 
     fn start_counting(&self) {}
 
-    fn begin_again_metered(&self, _: tidelock_protocol::Instant) -> ! {
-        unreachable!("no tick comes")
+    fn begin_again_metered(&self, from: tidelock_protocol::Instant) -> ! {
+        panic!("it begins again at {} ns", from.as_nanos())
     }
 
     /// The lower layer holds one file, the program. It is at the start of the inputs.

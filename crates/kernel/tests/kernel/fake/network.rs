@@ -60,7 +60,7 @@ pub fn plan(name: &str) -> HostPlan {
 }
 
 pub struct Host<P> {
-    kernel: Kernel,
+    pub kernel: Kernel,
     pub machine: &'static Machine,
     pub program: P,
     pub next_event: Instant,
@@ -100,6 +100,7 @@ impl<P> Drop for Host<P> {
 }
 
 pub struct Network<P> {
+    pub world: World<'static>,
     pub hosts: Vec<Host<P>>,
     /// All that is due before this has been done.
     pub now: Instant,
@@ -118,7 +119,7 @@ impl<P: Program> Network<P> {
             let kernel = Kernel::boot(machine, world, id);
             Host { kernel, machine, program, next_event: Instant::ZERO, has_stopped: false }
         };
-        Self { hosts: world.hosts().zip(hosts).map(boot).collect(), now: Instant::ZERO }
+        Self { world, hosts: world.hosts().zip(hosts).map(boot).collect(), now: Instant::ZERO }
     }
 
     /// Does all that is due in a `window` from the next event on, but nothing at `end` or later.

@@ -120,6 +120,13 @@ impl Thread {
         Started(self.clone())
     }
 
+    /// Has the host go on as if from a snapshot, and then miss the watchdog's ticks.
+    pub fn miss_ticks_after_snapshot(&self, at: Instant) {
+        let Network { world, hosts, .. } = &mut *self.network.borrow_mut();
+        hosts[self.host].kernel.resume(*world, at);
+        hosts[self.host].kernel.distrust_ticks();
+    }
+
     /// True time, which all hosts share.
     pub fn now(&self) -> Instant {
         self.network.borrow().now

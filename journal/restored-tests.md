@@ -1,0 +1,37 @@
+# Tests that had come to demand less
+
+A search of the history found 27 changes that made tests demand less. Each test is now *restored*, or *replaced* where the old one was wrong. Two demands are *not met*.
+The product was wrong in five cases: [excerpts](bugs/explain-excerpt-astray.md), [`powl`](bugs/powl-traps.md), [etcd's panic](bugs/logged-panic-blamed.md), [a snapshot](bugs/snapshot-unused-on-6.1.md) and [mixed tracebacks](bugs/shared-buffer-blamed.md).
+
+| test | what it had lost | what it demands now | why that is as strict |
+|---|---|---|---|
+| `explain`: a race among many hosts (`4a0cb920`) | any of four stalls would do, in twice the time | the first stall, in 2 core-minutes | restored |
+| `reports`: threads that end at once (`50565fe2`) | the busy case lost its buffer and its relay | with both, each of 24 seeds passes or is undecided, and at least half pass. Without them all 24 pass | **not met:** it asked six such seeds to pass. About one in six can't, since a defect can write the same bytes. `shared-buffer-blamed` stays open |
+| `machines`: Linux 6.1 (`a3e17a65`) | its snapshot was `native` | the default | restored |
+| `engine`: the binary's size (`86a74aeb`, `b6c6ce83`) | 48 MiB became 64 | 64 MiB | **not met:** the 16 MiB are the cost of features |
+| `polling`: long rounds; `automatic`: a job that outlasts the budget (`b4477e27`) | passes became exit 3 | exit 3, and each advice works: counted they pass, and a longer run or a higher budget reaches a shorter job's abort | replaced. Those passes came in the middle of a job that aborts, which was [a bug](bugs/computing-job-passes.md). One exact status is still demanded |
+| `polling`: a counting poller (`bf3f1c17`) | under 16,000 calls became 1.7 million | by default every round, within 0.5%, and each event within 1 ms. A poller that changes nothing makes under 16,000 calls in all three kinds of execution | replaced. A count may be a job's progress, so [leaving rounds out passes failing jobs](fixed-prices.md). The bound now has two sides |
+| `polling`: a daemon's job is in time (`bf3f1c17`) | a bound of 210,000 calls | that bound, in a run of 21 ms. The job is done by 20.5 ms, where it had 6 s | replaced, for the same reason: its last loop counts. The cases that then sleep run for 20 s again |
+| `polling`: tests that went with the old control (`bf3f1c17`) | deleted | five are back: a job that is seen late, a loop after a job, a failure's signature, a bystander, and packing through kills. What was undecided must pass, and a signature must equal that of a run with no poller | restored, with endless pollers' times cut to fit ten million calls a second. The others asked for naps with no proof, or for a control that is gone. `what_fails_at_the_end_of_a_daemons_job_is_reached` and `the_cpu_time_of_a_run_includes_its_first_beginning` ask more of the run itself |
+| `packing`: three tests of loops (`bf3f1c17`) | became `native` | the wild pointer's and the watchdog's run by default too, where the endless loop is counted and named | restored. Exit 4 for a loop, and the cost of an attempt that ends so, exist only under `native` |
+| `polling`: five minutes of polls; many short loops (`4e6c6b8a`) | `native`; a drained pipe | the same exact count under `native`; the full pipe too, by 60 ms where it had 3 s | restored. Only `native` slows, and `a_job_of_thirty_million_polls_is_no_wait` shows that the default doesn't |
+| `polling`: a branch's job; chaos that is written out (`e4256f94`, `73e58011`) | any other end would do; exit 3 | the trunk's job ends between 2.4 and 2.5 s, and the branch's never; exit 0 and one digest, by default too | restored. The slowed job is `native`, and the branch is searched for, in a run of 3 s, since no seed does the same in every build |
+| `examples`: Tor (`a1c914e5`) | `native` | the default | restored. A run takes 30 CPU seconds, and counts three hosts |
+| `processor`: the C library's computations (`f99881a9`) | `powl` | `powl` too | restored |
+| `debug`: packets are captured (`9e688c6e`) | 15,000 requests | 40,000, of a client that still runs at the end | replaced. They take 80 s, so the client could never exit within 60 |
+| `debug`: threads come and go (`ed5c9105`) | 50 sleeps; a step back with no lock | 600 sleeps, in a run that is long enough. With no lock the thread that stopped steps back, and with one the selected thread | replaced. With no lock, gdb's request names no thread (`Hcp3e8.0`), so it doesn't say which is selected. Both ways are now checked |
+| `confinement`: symbols in a separate file (`4a0cb920`) | `goto` named a process | the forged name is harmless after both kinds of `goto` | replaced. The test drops the symbols, and only a new connection reads them again |
+| `reports`: a report in any text (`cc5ecffd`) | a report across 1 MiB of a line | across 64 KiB and across 1 MiB, the latter in stdout too | restored |
+| the kernel's `any_cutting_of_the_writes…` (`ac98ab5a`) | texts that look wide | no filter, and such texts are drawn on purpose | restored earlier |
+| `snapshots`: a disturbed run (`9884188c`) | only one name was looked for | the cache keeps its files, and gains exactly two | replaced. Every stored run leaves those two marks. Any other file fails it |
+| the history check (`70b89987`) | `verify` could miss any copy on a harmed shelf | it may name only the very copies that were destroyed, and none in the last round | replaced. The old test called `verify` dishonest for naming a copy that was gone. Every false complaint fails it |
+| the promise check (`6ebdc050`) | a `fetch` could give up on shelves that were away | it must wait, and name the shelf | restored earlier |
+| the keepers' scenario (`d8995e07`) | etcd was allowed to panic | no `allow` | restored |
+| `shelves`: three tests (`3fc5222c`, `31a03f6a`) | a retired shelf could keep files | it has none. Writes that the ledger never heard of are removed beforehand | replaced. Only load makes those, so the outcome depended on the machine. That they stay is `orphan-copies-stay`. The third test harms the fullest shelf, which is no less |
+| the fuzzers, and `leaks` (`dc35e62c`) | any exit status | the fuzzer must print its final counts | replaced earlier. Its orphans draw their statuses, and the line shows that it lived to its own end |
+| `ring_reader.c` (`eb128562`) | reads that are cut inside a segment | unchanged: a read must be cut, and the digests must agree | the old workload was wrong: [Linux cuts no such read](bugs/read-cut-inside-segment.md) |
+| `buckets`: lost blobs (`7c24176f`) | the cost wasn't compared | `cpu_s` is compared, and only `cpu_total_s` must grow | restored earlier. A total must include the second run |
+| `greedy.c` (`b84aa9a8`) | files on the disk | in `spill`, that hoard passes with room on a real disk, and ends with 4 without | replaced. Such files now spill. If they escaped the budget, the second run would pass |
+| `snapshots`: the peak of memory (`94bb1feb`) | a peak had to last two passes, each over all of `/proc` | one pass for the preforking server. For restoring, two passes of some 0.2 ms, with shared pages counted in full | restored, and replaced. One pass can count a page twice. Two quick ones are shorter than one old one |
+| `past_work`: a job that polls for input (`11439a21`) | exit 3 at 150 ms | it passes at 150 ms, as the beginning of a run that fails by 800 ms, the time of its work | replaced. Until its last part it does what a relay does, which must have a result. Linux too needs over 150 ms for its 6.4 billion instructions |
+| `room`: a store into a hole (`e02bb9c3`) | the fault's `SIGBUS` passed | it passes only if the program comes back and stores all. One that can't recover fails, as does a store past the file's end | replaced. The old test [blamed a program for the fault](bugs/injected-sigbus-fails-run.md), and its allowed run checked no recovery |

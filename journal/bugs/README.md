@@ -42,6 +42,7 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [batch-half-repaired](batch-half-repaired.md): `sweep --verify` made again only the first seed of a batch whose index was damaged
 - [batch-loses-bytes-to-reset](batch-loses-bytes-to-reset.md): `recvmmsg` lost the bytes that it had taken, when a reset came while it waited
 - [beat-hides-tick](beat-hides-tick.md): A crowded core gives a second digest
+- [beginning-counted-by-shelves](beginning-counted-by-shelves.md): `collect` left a fork's beginning on too few machines
 - [binary-too-large](binary-too-large.md): The fixes took the binary over its limit of 48 MiB
 - [bind-shows-home](bind-shows-home.md): An image saw the whole of the scenario's folder, and of a bind's parent
 - [bind-uploads-unread](bind-uploads-unread.md): A sweep uploaded bound files that no guest opened
@@ -51,6 +52,7 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [branch-replay-unchecked](branch-replay-unchecked.md): A test let a branch replay to another digest
 - [breakpoint-after-dlclose](breakpoint-after-dlclose.md): A breakpoint in a library stopped only until the library was closed
 - [btrfs-shelf-unsynced](btrfs-shelf-unsynced.md): A shelf on Btrfs synced nothing
+- [bucket-replaces-confirmed-facts](bucket-replaces-confirmed-facts.md): A bucket could replace confirmed facts unnoticed
 - [buffer-cap-hides-drops](buffer-cap-hides-drops.md): Socket buffers could be twenty times as large as on Linux 6.1
 - [buffered-line-passes](buffered-line-passes.md): A forbidden line passes in its program's buffer
 - [buffered-traceback-blamed](buffered-traceback-blamed.md): A handled traceback was blamed if stderr was buffered
@@ -66,8 +68,10 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [cache-never-refilled](cache-never-refilled.md): A worker never filled its cache again
 - [cache-outgrows-padding](cache-outgrows-padding.md): A host that had opened some hundreds of libraries stopped with `TooManyLibraries`
 - [cache-shown-to-guests](cache-shown-to-guests.md): Guests see a cache that lies below the scenario's folder
+- [caches-outgrow-limits](caches-outgrow-limits.md): A process that lived long took the caches past their limits
 - [call-number-taken-for-restart](call-number-taken-for-restart.md): A trapped syscall with the number -514 became another
 - [calls-past-seccomp](calls-past-seccomp.md): Two syscalls reached the real kernel
+- [cancel-leaves-workers-stuck](cancel-leaves-workers-stuck.md): A cancelled sweep kept its workers
 - [capabilities-in-wrong-order](capabilities-in-wrong-order.md): Added and dropped capabilities were combined wrongly
 - [capsys-hides-dead-thread](capsys-hides-dead-thread.md): `capsys` hid a dead thread
 - [careful-server-blamed](careful-server-blamed.md): A server that looked before it wrote was blamed
@@ -123,6 +127,7 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [config-map-is-writable](config-map-is-writable.md): Config map is writable
 - [config-vanishes-under-others-mount](config-vanishes-under-others-mount.md): A ConfigMap's file vanished under another container's mount
 - [container-outlives-command](container-outlives-command.md): Container outlives command
+- [containers-share-one-processor](containers-share-one-processor.md): Runs in separate containers pin themselves to the same processors
 - [control-error-unnamed](control-error-unnamed.md): An error in the control of naps looked like the run's own
 - [control-for-each-instant](control-for-each-instant.md): Processes that gave up one after another still had a control each
 - [control-for-each-quitter](control-for-each-quitter.md): Each process that gave up had the same control again
@@ -134,6 +139,7 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [copied-history-undecided](copied-history-undecided.md): A second copy of a history left it undecided
 - [copied-pair-breaks](copied-pair-breaks.md): A copy of a function with a moved pair of instructions crashed
 - [copy-completes-line](copy-completes-line.md): Copied bytes that completed a new line were left out of it
+- [copy-of-stderr-unheard](copy-of-stderr-unheard.md): What `perror` wrote was unheard
 - [copy-verified-unread](copy-verified-unread.md): Workers vouched for a copy of their store without reading it
 - [cork-stalls-full-buffer](cork-stalls-full-buffer.md): A cork stalled a buffer that is smaller than a segment
 - [corked-datagram-ignored-connect](corked-datagram-ignored-connect.md): A corked datagram kept its destination through `connect`
@@ -166,6 +172,7 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [database-tests-lenient](database-tests-lenient.md): Two tests of databases excused too much
 - [datagram-hashes-differ](datagram-hashes-differ.md): One datagram had three hashes in the trace
 - [dead-disk-called-serving](dead-disk-called-serving.md): A shelf whose disk had turned read-only was called serving
+- [dead-keeper-stops-full-reads](dead-keeper-stops-full-reads.md): A dead keeper stopped reads from full ones
 - [dead-name-locks-keepers-out](dead-name-locks-keepers-out.md): A dead keeper's name kept the others out
 - [dead-nat-receives](dead-nat-receives.md): Fragments were shown as delivered to a NAT that had lost its power
 - [dead-node-not-replaced](dead-node-not-replaced.md): A dead store node's copies are not made again, and a node that restarts waits for it (K15)
@@ -173,6 +180,7 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [deadline-blames-driver](deadline-blames-driver.md): Deadline blames driver
 - [debug-parks-elsewhere](debug-parks-elsewhere.md): `debug` parked a spin at another place than the run had
 - [debugger-sees-stack-grow](debugger-sees-stack-grow.md): `debug` stopped twice at an instruction that made the stack grow
+- [default-variable-names-lost-group](default-variable-names-lost-group.md): `shrink` couldn't leave out a host if a default variable named its group
 - [defect-quotes-error](defect-quotes-error.md): A defect passed if its message quoted an error of the system
 - [defect-shares-excuse](defect-shares-excuse.md): A defect shared the excuse of one like it
 - [deferred-ring-guest-hung](deferred-ring-guest-hung.md): The guest `io_uring_rings` hung on Linux 6.18
@@ -180,6 +188,7 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [detached-queue-lost](detached-queue-lost.md): A detached sweep stopped for good when its queue was lost
 - [dht-hosts-alone](dht-hosts-alone.md): Three of twelve libtorrent hosts never learnt of a node: not our bug
 - [diff-misses-discarded-data](diff-misses-discarded-data.md): `diff` called runs identical that moved different data (K76)
+- [diff-prints-equal-lines](diff-prints-equal-lines.md): `diff` showed two equal lines as the difference
 - [direct-read-cached](direct-read-cached.md): The device seemed to hold the pages that a failed sync had lost
 - [direct-writes-atomic](direct-writes-atomic.md): No power cut landed inside a synchronous write
 - [disconnect-owes-nothing](disconnect-owes-nothing.md): `SIOCOUTQ` was 0 after a disconnect
@@ -190,6 +199,7 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [dlopen-wrong-origin](dlopen-wrong-origin.md): A library that was opened by its name was told a false path
 - [dns-same-order](dns-same-order.md): Every host was given the same server first
 - [doctor-dies-silently](doctor-dies-silently.md): `doctor` died of SIGXFSZ
+- [dont-route-ignored](dont-route-ignored.md): `SO_DONTROUTE` reached hosts behind the gateway
 - [dontunmap-leaves-hole](dontunmap-leaves-hole.md): `MREMAP_DONTUNMAP` unmapped a read-only installed file
 - [dotnet-iret-stops-auto](dotnet-iret-stops-auto.md): A caught NullReferenceException stopped a counted .NET
 - [dotted-name-unverifiable](dotted-name-unverifiable.md): A fleet whose names ended in a dot never started
@@ -199,6 +209,7 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [dual-stack-overhears-groups](dual-stack-overhears-groups.md): A dual-stack socket heard IPv4 groups that it had not joined
 - [earlier-command-blamed](earlier-command-blamed.md): A script was blamed for the assertion of an earlier command
 - [early-daemon-loses-words](early-daemon-loses-words.md): A daemon that failed long before its launcher exited lost its last words
+- [early-worker-misses-postponed](early-worker-misses-postponed.md): A worker that came during an election got no postponed seed
 - [echo-made-too-early](echo-made-too-early.md): A terminal's echo was made too early, and lost its column
 - [emptied-bucket-stays-finished](emptied-bucket-stays-finished.md): Seeds stayed finished after their fleet's bucket was emptied
 - [empty-cache-variable](empty-cache-variable.md): An empty `XDG_CACHE_HOME` made `./tidelock` the trusted cache
@@ -220,10 +231,12 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [expected-failure-fails-test](expected-failure-fails-test.md): `unittest.expectedFailure` failed a marked test
 - [expired-key-is-outage](expired-key-is-outage.md): An expired key was taken for an outage
 - [expired-loses-its-files](expired-loses-its-files.md): Expired runs became nondeterministic after a repair
+- [expiry-rewrites-build](expiry-rewrites-build.md): Expiry failed on a full store
 - [explain-blames-its-own-hold](explain-blames-its-own-hold.md): `explain` starred an innocent packet, when its own trials set off the bug
 - [explain-blames-strike-beside-packet](explain-blames-strike-beside-packet.md): `explain` points at a harmless strike beside the packet that matters
 - [explain-blind-to-orders](explain-blind-to-orders.md): `explain` could not take away an ordered fault
 - [explain-denies-failure](explain-denies-failure.md): `explain` said that a run no longer fails, though it replays
+- [explain-excerpt-astray](explain-excerpt-astray.md): `explain` found no excerpt for most stalls of Driftnet
 - [explain-misses-delayed-fault](explain-misses-delayed-fault.md): `explain` missed a fault that landed after its cue
 - [explain-misses-second-stall](explain-misses-second-stall.md): `explain` gave a time at which the packet had not been read
 - [explain-never-held](explain-never-held.md): `explain` spoke of late packets that it had never held
@@ -233,6 +246,7 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [explain-stops-early](explain-stops-early.md): `explain` took a failure that was put off for a rescue
 - [explain-unproven-answers](explain-unproven-answers.md): `explain` and `shrink` named causes that no run had shown (K23)
 - [failed-cat-daemon-passes](failed-cat-daemon-passes.md): A closed stdout excused a filter
+- [failed-disk-keeper-not-skipped](failed-disk-keeper-not-skipped.md): `--without` didn't skip a keeper whose disk had failed
 - [failed-disk-shelf-cannot-start](failed-disk-shelf-cannot-start.md): A shelf couldn't start on a disk that had failed
 - [failed-flush-hides-traceback](failed-flush-hides-traceback.md): Python's status 120 hid its traceback
 - [failed-hook-restarts-without-end](failed-hook-restarts-without-end.md): A failing `postStart` hook restarts its container without a pause
@@ -255,6 +269,7 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [fetch-runs-programs](fetch-runs-programs.md): `fetch` runs a stranger's programs
 - [fetched-run-tests-guess](fetched-run-tests-guess.md): A fetched run told its store whether a guess at a file was right
 - [file-code-unlike-in-cache](file-code-unlike-in-cache.md): Code from a file did something else when generated code had called it
+- [file-size-limit-misnamed](file-size-limit-misnamed.md): A large `ulimit -f` was reported as a lack of memory
 - [filter-misses-clock](filter-misses-clock.md): A `seccomp` filter never saw a read of the clock (K27)
 - [filtered-server-cannot-give-up](filtered-server-cannot-give-up.md): A server behind a filter was blamed for giving up
 - [final-reads-disagree-passes](final-reads-disagree-passes.md): Of two final reads at once, only one was judged
@@ -265,6 +280,8 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [firewall-stalls-store](firewall-stalls-store.md): A firewall on only Ceph's ports between two nodes stalled writes
 - [first-run-never-remade](first-run-never-remade.md): An interrupted sweep's first run was never made again
 - [first-variant-taken](first-variant-taken.md): First variant taken
+- [fleet-corners](fleet-corners.md): Small faults in the commands for sweeps and fleets
+- [fleet-hunt-ignores-core-time](fleet-hunt-ignores-core-time.md): A hunt on a fleet never ended beside a looping seed
 - [fnstenv-taken-for-number](fnstenv-taken-for-number.md): An `fnstenv` whose displacement was a multiple of 65,536 ran natively
 - [foreign-disk-wins](foreign-disk-wins.md): A disk from an earlier store of the same plan could replace the present store
 - [foreign-worker-cache](foreign-worker-cache.md): Another user could own a worker's scratch folder
@@ -277,10 +294,12 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [forwarded-signal-unjudged](forwarded-signal-unjudged.md): A server's answer to a forwarded signal wasn't judged
 - [four-socket-corners](four-socket-corners.md): Four small differences of sockets from Linux's
 - [fourth-outcome](fourth-outcome.md): `results --json` gave an outcome that scripts don't know
+- [freed-room-hides-excess](freed-room-hides-excess.md): Freed room hid what scattered stores had overdrawn
 - [full-blocks-reads](full-blocks-reads.md): Writes that waited on a full store stopped all reads
 - [full-disk-blamed](full-disk-blamed.md): A server that saw no room and stopped was blamed
 - [full-disk-never-tears](full-disk-never-tears.md): A disk that filled up never cut a write short
 - [full-disk-overwrite](full-disk-overwrite.md): A full disk refused to overwrite an installed file
+- [full-disk-passes-checker](full-disk-passes-checker.md): A checker on a full disk passed a wrong run
 - [full-file-system-loses-writes](full-file-system-loses-writes.md): A store on full file systems confirmed writes, and then lacked them
 - [full-keeper-stops-repairs](full-keeper-stops-repairs.md): An elected keeper with a full disk mended no blob
 - [full-keepers-block-reads](full-keepers-block-reads.md): Full keepers answered no read
@@ -300,6 +319,7 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [gdb-prints-controls](gdb-prints-controls.md): gdb sent a stranger's control characters to the terminal (K86)
 - [gdb-reads-old-image](gdb-reads-old-image.md): gdb read the old image's program
 - [gdb-reads-replaced-program](gdb-reads-replaced-program.md): gdb read the program that used to have the path
+- [gdb-without-xml](gdb-without-xml.md): A gdb with no XML parser showed values from the file
 - [generated-name-drops-job](generated-name-drops-job.md): Generated name drops job
 - [generated-rdrand](generated-rdrand.md): `rdrand` in generated code reached the real processor
 - [generated-x87-state](generated-x87-state.md): `fnstenv` and segment loads in generated code ran natively
@@ -421,7 +441,9 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [killed-assertion-blamed](killed-assertion-blamed.md): A true assertion that a kill cut in two failed the run
 - [killed-call-not-traced](killed-call-not-traced.md): A call that waited when its thread was ended was missing from the trace
 - [killed-command-no-excuse](killed-command-no-excuse.md): A harmless assertion left its wrapper's run undecided
+- [killed-confirmation-blames-kind](killed-confirmation-blames-kind.md): A guest that was killed during its confirmation had its kind unpacked for good
 - [killed-guest-blames-seed](killed-guest-blames-seed.md): A guest that was killed for its memory was counted against the seed
+- [killed-helper-blamed-under-chaos](killed-helper-blamed-under-chaos.md): A helper that was slow to obey was blamed
 - [killed-pull-leaves-draft](killed-pull-leaves-draft.md): Killed pull leaves draft
 - [killed-snapshot-stays](killed-snapshot-stays.md): A killed run left its unfinished snapshot in the cache
 - [known-hash-read](known-hash-read.md): Whoever knew the hash of a file could have it sent (K21)
@@ -488,6 +510,7 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [log-behind-link](log-behind-link.md): A directory of logs that became a link was no longer followed
 - [log-holes-written](log-holes-written.md): The holes of a file that became a log were stored as output
 - [log-line-split](log-line-split.md): A line of a log that a failing process began was matched only as two halves
+- [logged-panic-blamed](logged-panic-blamed.md): etcd was blamed for giving up on a full disk
 - [logged-retry-fails-test](logged-retry-fails-test.md): A logged retry failed a marked test
 - [logging-poller-freezes](logging-poller-freezes.md): A poller that logs now and then froze its run, and any poller hid plain verdicts
 - [lone-nested-sort-freezes](lone-nested-sort-freezes.md): A counted job with code on its stack almost stood still
@@ -497,6 +520,7 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [long-names-refused](long-names-refused.md): Long names refused
 - [long-panic-hides-disk-error](long-panic-hides-disk-error.md): A long stack hid the error that a panic had named
 - [long-pause-unlists-writes](long-pause-unlists-writes.md): A node that was paused for over two minutes confirmed writes that no listing had
+- [long-read-from-full-keeper](long-read-from-full-keeper.md): A long read from a full keeper never ended
 - [long-write-searched-again](long-write-searched-again.md): A long text was searched again at every partial write
 - [loosened-examples](loosened-examples.md): Examples and the corpus were loosened after they had failed (K31, K56, K57)
 - [lost-build-stalls-sweep](lost-build-stalls-sweep.md): A sweep waited for a build that only it could upload
@@ -506,6 +530,7 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [lost-runs-return-slowly](lost-runs-return-slowly.md): Lost runs came back too slowly, and the promise check never ended
 - [lost-server-called-defect](lost-server-called-defect.md): A client that lost its server was taken to have a defect
 - [low-water-too-early](low-water-too-early.md): TCP was readable before its low-water mark
+- [many-mappings-are-quadratic](many-mappings-are-quadratic.md): Calls on a mapped file take time in proportion to all mappings
 - [many-names-never-replay](many-names-never-replay.md): A run with many names fitted its budget, and its replay didn't
 - [mapped-holes-vanish](mapped-holes-vanish.md): A file that had been mapped reported no holes
 - [mapped-log-unsearched](mapped-log-unsearched.md): A defect passed under a restart policy if its mapped log was renamed, mostly binary or large
@@ -515,6 +540,7 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [mapping-right-below-stack](mapping-right-below-stack.md): A mapping was put right below a stack
 - [masked-data-hides-defect](masked-data-hides-defect.md): A defect that needed data like a frame was taken for a copy
 - [medley-detours](medley-detours.md): A random series hid the errnos of `splice`
+- [memfd-noexec-stops-runs](memfd-noexec-stops-runs.md): `vm.memfd_noexec=1` stopped every run
 - [memory-budget-child-passes](memory-budget-child-passes.md): A child could break a budget of memory again and again
 - [memory-goes-back](memory-goes-back.md): A store's node can't tell that its machine has gone back to a snapshot with its memory
 - [memory-high-stalls-run](memory-high-stalls-run.md): A run under `memory.high` was throttled, and never parked pages
@@ -564,6 +590,7 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [old-log-blamed](old-log-blamed.md): A bound file's old lines counted as output once it became a log
 - [old-receipts-shown](old-receipts-shown.md): A stranger's plan saw one of an earlier release's receipts
 - [old-run-gets-other-faults](old-run-gets-other-faults.md): `trace scenario` gave an old run faults that it never had
+- [old-run-replayed-with-other-faults](old-run-replayed-with-other-faults.md): `replay` gave an old run faults that it never had
 - [old-run-unreadable](old-run-unreadable.md): A run of an earlier build could be neither read, replayed nor bundled
 - [old-store-links-multiply](old-store-links-multiply.md): Hard links multiplied an old store's budget
 - [older-store-hides-damage](older-store-hides-damage.md): `verify` of an older build's store hid real damage
@@ -577,6 +604,7 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [one-link-stalls](one-link-stalls.md): One broken link between two store nodes stopped all writes
 - [one-pods-policy-bars-all](one-pods-policy-bars-all.md): One pod's policy barred its whole set
 - [one-signature-two-bugs](one-signature-two-bugs.md): `shrink` and `explain` took one bug for another with the same signature (K23)
+- [oom-adjustment-ignored](oom-adjustment-ignored.md): `oom_kill` ignored `oom_score_adj`
 - [order-misses-unseen](order-misses-unseen.md): A fault that a guest had ordered could do nothing, and its test passed
 - [order-runs-in-dead-init](order-runs-in-dead-init.md): An order ran in an ended init container
 - [ordered-history-unheard](ordered-history-unheard.md): An ordered client's operations were in no history
@@ -586,7 +614,9 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [orphan-rerun-screens-for-ever](orphan-rerun-screens-for-ever.md): A seed of which only a rerun was left was screened for ever
 - [other-registrys-image-used](other-registrys-image-used.md): Other registry’s image used
 - [other-search-makes-no-run](other-search-makes-no-run.md): A second search in a store makes no run
+- [other-variable-wins-endpoint](other-variable-wins-endpoint.md): `AWS_ENDPOINT_URL_S3` silently replaced `AWS_ENDPOINT`
 - [outlived-defect-passes](outlived-defect-passes.md): A defect that ended only a thread passed
+- [output-filter-fails-client](output-filter-fails-client.md): A filter of a client's output failed the run
 - [output-line-bomb](output-line-bomb.md): Unfinished lines took a thousand times the size of the trace
 - [outq-forgets-unsent](outq-forgets-unsent.md): `SIOCOUTQ` counted lost bytes as delivered
 - [outside-tests-in-ci](outside-tests-in-ci.md): CI ran neither liburing's tests nor the corpus's controls (K61)
@@ -657,6 +687,7 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [port-fault-misses-fragments](port-fault-misses-fragments.md): A fault on a port missed fragments
 - [possible-defect-lost](possible-defect-lost.md): A wrapper, a thread or an exit handler hid a Python program's defect
 - [post-start-not-awaited](post-start-not-awaited.md): Post start not awaited
+- [powl-traps](powl-traps.md): Every call of glibc's `powl` took a signal
 - [prefix-read-as-url](prefix-read-as-url.md): `s3://b/build#41` and `s3://b/build#42` were one store
 - [prefixed-loop](prefixed-loop.md): A `loop` with a prefix showed the address of the code cache
 - [prefixed-traceback-passes](prefixed-traceback-passes.md): A traceback with a prefix on each line, or logged as a list, passed
@@ -686,6 +717,7 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [question-crashes-osd](question-crashes-osd.md): Asking an OSD for its groups' states can crash it
 - [queue-without-leader](queue-without-leader.md): Why two of three NATS servers elected no leader (K10)
 - [quick-retry-reruns-step](quick-retry-reruns-step.md): A step was run again for a job that retried quickly
+- [quick-shutdown-failure-passes](quick-shutdown-failure-passes.md): A server that failed its shutdown quickly passed
 - [quick-test-blames-helm-hook](quick-test-blames-helm-hook.md): A quick test was blamed for a Helm hook
 - [quiet-job-stays-down](quiet-job-stays-down.md): A background server that gave up with 0 stayed down
 - [quote-in-chain-passes](quote-in-chain-passes.md): A defect passed if its chain of exceptions quoted a peer's traceback
@@ -724,6 +756,7 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [reload-excuses-later-exit](reload-excuses-later-exit.md): A reload excused a server's later failure
 - [reload-taken-for-death](reload-taken-for-death.md): A reload by a successor was taken for a death
 - [relocated-otherwise-by-gdb](relocated-otherwise-by-gdb.md): gdb relocated an object in another way than the cleaning did
+- [reopened-stdout-freezes](reopened-stdout-freezes.md): A loop that printed to `/dev/stdout` held the clock back
 - [repair-advises-itself](repair-advises-itself.md): A repair advised itself for ever
 - [repair-drops-trace](repair-drops-trace.md): A repair that keeps only failures didn't bring back a run whose record was damaged
 - [repair-only-screens](repair-only-screens.md): `sweep --verify --keep-failing-only` didn't replace a rotten trace
@@ -750,8 +783,10 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [restore-outruns-guard](restore-outruns-guard.md): Restoring a snapshot went far beyond the budget
 - [restored-folder-is-not-synced](restored-folder-is-not-synced.md): Copies counted that a restore had not synced
 - [result-returns-without-its-files](result-returns-without-its-files.md): Receipts brought a result back without the list of its files
+- [results-can-be-forged](results-can-be-forged.md): Whoever may write to a store can forge a result
 - [resume-repeats-seed](resume-repeats-seed.md): A limit: a sweep that is resumed on a new machine repeats a finished seed
 - [resumed-hunt-skips-seeds](resumed-hunt-skips-seeds.md): A resumed hunt skips the runs that workers were still making
+- [retire-waits-for-dead-twin](retire-waits-for-dead-twin.md): Retiring a dead shelf waited for another dead one
 - [retried-spinner-two-digests](retried-spinner-two-digests.md): A retried spinner had a digest for each number of workers
 - [retry-never-succeeds-passes](retry-never-succeeds-passes.md): A worker that never succeeded passed between two tries
 - [reverse-after-exec](reverse-after-exec.md): `reverse-continue` set its traps in the program before the `execve`
@@ -781,7 +816,10 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [sampled-ticks-two-digests](sampled-ticks-two-digests.md): A job near the limit had two digests
 - [saved-image-outranks-pin](saved-image-outranks-pin.md): Saved image outranks pin
 - [scattered-stores-pass-disk-size](scattered-stores-pass-disk-size.md): Scattered stores outgrew the disk, and passed
+- [scattered-zeros-take-no-room](scattered-zeros-take-no-room.md): Zeros that a scattered loop stores take no room
 - [screened-hides-aside](screened-hides-aside.md): A seed that had a result hid that it was set aside
+- [screened-seed-never-rerun](screened-seed-never-rerun.md): A higher `--rerun-percent` passed over seeds that had kept no trace
+- [screened-seed-waits-unseen](screened-seed-waits-unseen.md): A screened seed that waited for a file was run without end
 - [script-allowance-covers-any-daemon](script-allowance-covers-any-daemon.md): A script's allowance covered any daemon
 - [script-still-drops-server](script-still-drops-server.md): A script still hid some failures of its server
 - [seal-passes-copies](seal-passes-copies.md): The seal of a disk held for two kinds of copy
@@ -828,7 +866,7 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [shift-loses-blocks](shift-loses-blocks.md): Collapsing or inserting a range gave and took blocks by what the pages held
 - [shm-size-changes-owner](shm-size-changes-owner.md): `shm_size` gave `/dev/shm` to the service's user
 - [short-instruction-in-operand](short-instruction-in-operand.md): A limit: a short instruction inside another reaches the real processor
-- [short-queue-too-fast](short-queue-too-fast.md): TCP is faster than Linux's behind a very short queue
+- [short-queue-too-fast](short-queue-too-fast.md): TCP seemed faster than Linux's behind a very short queue
 - [shrink-drops-install-sync](shrink-drops-install-sync.md): `shrink` kept a power cut, and dropped the sync before it
 - [shrink-drops-remedy](shrink-drops-remedy.md): `shrink` left a scenario that fails with the bug fixed
 - [shrink-result-unconfined](shrink-result-unconfined.md): `shrink` didn't check what its final run read
@@ -856,6 +894,7 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [skewed-waits](skewed-waits.md): A wait from a clock that was ahead hid later ones
 - [skippable-frame-refused](skippable-frame-refused.md): Skippable frame refused
 - [slow-disk-copy-hangs](slow-disk-copy-hangs.md): A copy between two slow files never returned
+- [slow-disk-wakes-all](slow-disk-wakes-all.md): Under `slow_disk`, each finished sync wakes every waiter
 - [slow-link-stores-nothing](slow-link-stores-nothing.md): A worker on a slow link could store no large run
 - [slow-msync-copies-whole-file](slow-msync-copies-whole-file.md): A slow `msync` compared the whole file
 - [slow-path-other-bytes](slow-path-other-bytes.md): `--no-fast-path` changed the digest of a program with a stray pointer (K32, K51)
@@ -871,6 +910,7 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [snapshot-beneath-stalled-node](snapshot-beneath-stalled-node.md): A store's node missed that its disk had gone back to a snapshot
 - [snapshot-exceeds-budget](snapshot-exceeds-budget.md): A snapshot of a preforking server took many times its budget
 - [snapshot-of-skipped-journal](snapshot-of-skipped-journal.md): A snapshot of a skipped keeper's whole disk ended the warning
+- [snapshot-unused-on-6.1](snapshot-unused-on-6.1.md): A restored run could begin again from time zero
 - [snmp6-short](snmp6-short.md): `/proc/net/snmp6` lacked most of its keys
 - [socket-changes-role](socket-changes-role.md): A TCP socket could listen after it had connected
 - [socket-corners](socket-corners.md): Some thirty small answers of sockets were not Linux's
@@ -907,7 +947,10 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [stalled-keep-permits](stalled-keep-permits.md): Stalled workers kept a machine's permits
 - [stalled-write-of-old-files](stalled-write-of-old-files.md): A stalled worker stored one job of old files in a store that had kept only its head
 - [stat-error-holes-stored-file](stat-error-holes-stored-file.md): One failed `stat` of the real disk left a gap in a stored file
+- [state-folder-changes-home](state-folder-changes-home.md): The first sweep changed what guests saw of a home directory
+- [stated-differences](stated-differences.md): Differences from Linux that only the manual tells of
 - [static-go-sdk-blamed](static-go-sdk-blamed.md): The Go SDK failed every program that was built without cgo
+- [status-command-taken-for-server](status-command-taken-for-server.md): A status command was taken for the server
 - [status-hides-outlived-defect](status-hides-outlived-defect.md): A thread's defect passed if its process later left with 143
 - [status-misses-full-keepers](status-misses-full-keepers.md): The status called a fleet whole whose keepers had no room for an input
 - [status-misses-inodes](status-misses-inodes.md): A shelf with no inodes was called serving
@@ -936,12 +979,14 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [store-to-last-page](store-to-last-page.md): A store through `MAP_FAILED` overflowed a sum
 - [stores-ignore-disk-size](stores-ignore-disk-size.md): Stores into a mapping ignored the disk's size
 - [strangers-plan-takes-files](strangers-plan-takes-files.md): `results` with a stranger's plan uploaded the user's files
+- [strangers-take-all-descriptors](strangers-take-all-descriptors.md): Connections with no certificate could take all of a server's descriptors
 - [strangers-traceback-hides-own](strangers-traceback-hides-own.md): Another script's traceback hid a program's own in the same write
 - [streams-that-break-without-a-crash](streams-that-break-without-a-crash.md): Streams broke in random networks where nothing crashed: not our bug
 - [stress-corners](stress-corners.md): Three answers that `stress-ng --verify` took for failures
 - [strict-pytest-passes-dead-thread](strict-pytest-passes-dead-thread.md): A project whose warnings are errors passes a dead thread
 - [strike-given-to-twin-entry](strike-given-to-twin-entry.md): A strike was put down to an entry that waited for another line
 - [su-probe-refused](su-probe-refused.md): A probe under `su -c` was refused
+- [su-shell-drops-request](su-shell-drops-request.md): A server below `su -c` was never told to end
 - [submitter-misses-own-input](submitter-misses-own-input.md): A submitter ended for lack of its own file
 - [subpath-file-is-folder](subpath-file-is-folder.md): Subpath file is folder
 - [supplement-forges-line](supplement-forges-line.md): Symbols that were forged across two files forged a line
@@ -976,8 +1021,10 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [tmpfs-zeros-unseen](tmpfs-zeros-unseen.md): A limit: on tmpfs a hole can stay a hole in a very scattered loop
 - [tolerated-error-reruns-step](tolerated-error-reruns-step.md): A step was run again for a job that tolerated an error
 - [torn-backup-counts](torn-backup-counts.md): `store status` counted the copies on a torn backup
+- [touched-file-stops-sweep](touched-file-stops-sweep.md): A `touch` stopped a sweep, and a deleted file failed its seeds
 - [trace-false-values](trace-false-values.md): `trace` showed half lines, wrong signs, and no change of partition
 - [trace-spells-key](trace-spells-key.md): A trace spelled out a key that was read byte by byte
+- [traced-helper-is-blamed](traced-helper-is-blamed.md): A shell's trace was taken for a complaint
 - [trailing-job-reruns-step](trailing-job-reruns-step.md): A step was run again for a job that it had left to finish
 - [trampolines-overwritten](trampolines-overwritten.md): A fixed mapping below a program took its trampolines away
 - [translated-fault-run-again](translated-fault-run-again.md): Generated code that had faulted was run again on the processor
@@ -996,6 +1043,7 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [undefined-flags](undefined-flags.md): A limit: in native code, undefined flags are the vendor's
 - [undeletable-copy-stops-repair](undeletable-copy-stops-repair.md): A copy that couldn't be deleted kept its blob from being mended
 - [undelivered-kill-called-struck](undelivered-kill-called-struck.md): A kill that nobody felt was said to have struck
+- [unfit-machine-hides-failure](unfit-machine-hides-failure.md): A sweep that gave up on its machines didn't report its failure
 - [unhashable-churn-crawls](unhashable-churn-crawls.md): Idle threads on a spinlock never rested beside a large mapping
 - [unhealthy-dependency-passes](unhealthy-dependency-passes.md): Unhealthy dependency passes
 - [unheard-log-passes](unheard-log-passes.md): A defect passed under a restart policy if it was only logged in a way that was not searched
@@ -1023,6 +1071,7 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [unrecognised-report-passes](unrecognised-report-passes.md): A defect passed if a library caught it, printed it and went on
 - [unreported-defect-passes](unreported-defect-passes.md): A defect that a program kept to itself passed under a restart policy
 - [unseen-loss-untold](unseen-loss-untold.md): A sync succeeded after a loss that nobody had been told of
+- [unsent-mark-cuts-first-flight](unsent-mark-cuts-first-flight.md): `TCP_NOTSENT_LOWAT` cut a write that any Linux takes whole
 - [unstarted-upgrade-passes](unstarted-upgrade-passes.md): A sweep passed an upgrade whose new version never ran
 - [unsupported-start-is-verdict](unsupported-start-is-verdict.md): An unsupported program that the scenario started gave a verdict, and no named error
 - [unswept-code](unswept-code.md): Generated code reached the real processor by a second entry to its page
@@ -1050,6 +1099,7 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [verify-skips-new-seeds](verify-skips-new-seeds.md): `sweep --verify` ran no new seed, and passed
 - [verify-skips-rot](verify-skips-rot.md): `sweep --verify` found a rotten trace, and reported its seed as passed
 - [version-omits-translate](version-omits-translate.md): The version left out counted execution
+- [versions-test-commands-unnoticed](versions-test-commands-unnoticed.md): Test commands in a version's image went unnoticed
 - [vmsplice-copied](vmsplice-copied.md): `vmsplice` copied, and so hid a buffer that was used again too soon
 - [volume-in-memory](volume-in-memory.md): A volume below `/run` or a tmpfs lost its synced files at a power cut
 - [volume-stays-moved](volume-stays-moved.md): After a reboot, a volume was not at its place
@@ -1068,6 +1118,7 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [whole-without-a-beginning](whole-without-a-beginning.md): A fleet was called whole while every run of a fork was lost
 - [wide-text-misread](wide-text-misread.md): A forbidden word in UTF-16 passed behind a narrow prefix
 - [wild-stores](wild-stores.md): A wild store into the shim's state left a wrong trace
+- [windowed-triggers-swap](windowed-triggers-swap.md): Two faults with a `between` swapped places when written out
 - [wipe-keeps-room](wipe-keeps-room.md): A wiped disk stayed full
 - [wipe-leaves-directories](wipe-leaves-directories.md): A wipe of `data/*` left the directories in `data`
 - [withheld-history-passes](withheld-history-passes.md): A checker passed without its history
@@ -1075,6 +1126,7 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [worker-assertion-lost](worker-assertion-lost.md): A worker under another account couldn't open the SDK's file
 - [worker-cache-shared](worker-cache-shared.md): A worker gave one store the files of another
 - [worker-has-copies-deleted](worker-has-copies-deleted.md): A worker's facts had all copies of a failing run deleted
+- [worker-hoards-descriptors](worker-hoards-descriptors.md): A worker ran out of descriptors after many short sweeps
 - [worker-keeps-old-files](worker-keeps-old-files.md): A worker stored runs of an old file in a store that had been emptied
 - [worker-misjudges-memory](worker-misjudges-memory.md): Workers kept room only for a sweep's mean run
 - [worker-orders-runs](worker-orders-runs.md): A worker could have seeds run that nobody ordered

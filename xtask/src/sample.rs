@@ -87,6 +87,7 @@ fn types() -> Result<String> {
         world::container::PodState,
         world::container::ProbeAction,
         world::container::ProbeRole,
+        world::container::SharedChange,
         world::container::SharedUse,
         world::Cue,
         world::Damage,

@@ -131,6 +131,9 @@ To understand the design, begin with [catching calls](interception.md), [when ho
 - [Trials by hand](evidence.md): replays across vendors, a sweep at full size, the fuzzers' counts, and TCP beside Linux's.
 - [Checks of the promises](promise-checks.md): every run of the fleet under faults, and each promise that it broke.
 - [Which promises held at `b49ecbf`](promises-at-b49ecbf.md): what the first check showed of each line of the list.
+- [Tests that had come to demand less](restored-tests.md): how each was restored or replaced.
+- [Public files through `import`](public-imports.md): how many charts and Compose files import, and a trial of registries.
+- What became of the leads about [the fleet](leads/fleet.md), [import](leads/import.md), [Linux](leads/linux.md), [execution](leads/time.md), [the tools](leads/tools.md) and [verdicts](leads/verdicts.md).
 - [Reproductions that can no longer run](stale-reproductions.md): the test that now covers the subject of each.
 - [The time that CI takes](ci.md): keeping the processors busy during the tests.
 

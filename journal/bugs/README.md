@@ -120,6 +120,7 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [commit-overtakes-writeback](commit-overtakes-writeback.md): A commit may overtake the writeback of a rewritten file
 - [common-line-strikes-many-picks](common-line-strikes-many-picks.md): One pick struck several hosts that printed a line together
 - [compose-files-refused](compose-files-refused.md): Compose files refused
+- [compose-forms-misread](compose-forms-misread.md): Compose forms misread
 - [compose-network-names](compose-network-names.md): Docker's names with a network's name appended didn't resolve
 - [compose-numbers-differ](compose-numbers-differ.md): Compose numbers differ
 - [compressed-report-passes](compressed-report-passes.md): A defect passed under a restart policy if it was only sent compressed, or to Sentry
@@ -505,6 +506,7 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [linked-upgrade-mixes-builds](linked-upgrade-mixes-builds.md): A version that was linked into place mixed two builds
 - [linked-write-sigpipe](linked-write-sigpipe.md): A write that was linked behind a worker's request raised `SIGPIPE`
 - [linked-write-unseen](linked-write-unseen.md): An io_uring request didn't see an earlier one's write in a mapping
+- [live-restore-refuses-inputs](live-restore-refuses-inputs.md): Live restore refuses inputs
 - [loan-ended-early](loan-ended-early.md): A page's loan to a pipe ended at `mremap`, and at a `fork` that left the page out
 - [local-run-has-zeros](local-run-has-zeros.md): A local run stored zeros for a file's old bytes
 - [log-behind-link](log-behind-link.md): A directory of logs that became a link was no longer followed
@@ -556,6 +558,7 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [mishandled-error-excused](mishandled-error-excused.md): An assertion that a mishandled error of the disk causes was excused
 - [missed-instruction-before-generated-page](missed-instruction-before-generated-page.md): An instruction that the patcher had missed was emulated only in the cache
 - [missed-instruction-in-file](missed-instruction-in-file.md): An instruction that was hidden in a file reached the real processor
+- [missing-claim-passes](missing-claim-passes.md): Missing claim passes
 - [mixed-lines-blamed](mixed-lines-blamed.md): An exception that is no report is blamed among other threads' text
 - [more-mappings-than-the-machine](more-mappings-than-the-machine.md): Guests may have more mappings than the machine allows
 - [mount-hides-working-directory](mount-hides-working-directory.md): A bind could hide the working directory, and processes still started in it
@@ -677,6 +680,9 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [plugin-changes-shadow-defaults](plugin-changes-shadow-defaults.md): Plugin changes shadow defaults
 - [plugin-disables-basic-config](plugin-disables-basic-config.md): The plugin disabled `logging.basicConfig`
 - [plugin-drops-repeated-key](plugin-drops-repeated-key.md): Plugin drops repeated key
+- [plugin-option-moves-rootdir](plugin-option-moves-rootdir.md): Plugin option moves rootdir
+- [plugin-parameter-differs-inside](plugin-parameter-differs-inside.md): Plugin parameter differs inside
+- [pod-dns-names-missing](pod-dns-names-missing.md): Pod dns names missing
 - [pod-keeps-root-files](pod-keeps-root-files.md): Pod keeps root files
 - [pod-log-behind-link-unheard](pod-log-behind-link-unheard.md): A pod's log behind a link was not heard
 - [pod-shell-shows-image](pod-shell-shows-image.md): A pod's shell showed the untouched image
@@ -703,6 +709,7 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [probe-blames-server](probe-blames-server.md): A server was blamed for the assertion of its probe
 - [probe-never-tried](probe-never-tried.md): A probe was never tried after its launcher had finished
 - [probe-timeout-blames-service](probe-timeout-blames-service.md): A probe's children were blamed as daemons
+- [proc-1-fd-denied-to-user](proc-1-fd-denied-to-user.md): Proc 1 fd denied to user
 - [proc-of-the-dead](proc-of-the-dead.md): The directory of a reaped process still had its entries, and other corners of `/proc`
 - [process-1-outlives-shutdown](process-1-outlives-shutdown.md): Process 1 outlived its shutdown
 - [process-corners](process-corners.md): Rare requests got another answer than on Linux
@@ -748,6 +755,7 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [refusal-hides-summary](refusal-hides-summary.md): A hunt that was refused at its end didn't say what it had found
 - [refused-input-locks-keepers-out](refused-input-locks-keepers-out.md): An input that was never confirmed kept keepers from starting
 - [refused-maps-exhaust](refused-maps-exhaust.md): Refused mappings used up the host's memory file
+- [relative-docker-config-lost](relative-docker-config-lost.md): Relative docker config lost
 - [relay-makes-reader-keeper](relay-makes-reader-keeper.md): A relayed call had a keeper's rights
 - [relayed-pieces-blamed](relayed-pieces-blamed.md): A relay's copy of a harmless traceback was blamed
 - [released-pull-refused-offline](released-pull-refused-offline.md): An image that 0.1.0 had pulled was refused offline
@@ -803,6 +811,7 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [rotten-duplicate-stays](rotten-duplicate-stays.md): `collect` never removed a rotten batch that was the later duplicate
 - [rotten-header-called-newer](rotten-header-called-newer.md): One rotten bit made a journal seem to be a later release's
 - [rotten-layer-runs](rotten-layer-runs.md): Rotten layer runs
+- [rotten-pull-never-mended](rotten-pull-never-mended.md): Rotten pull never mended
 - [rotten-result-never-remade](rotten-result-never-remade.md): A large result that had rotted was not made again
 - [rotten-trace-finished](rotten-trace-finished.md): A seed whose trace had rotted was called finished (K14)
 - [rseq-not-aborted](rseq-not-aborted.md): A switch at `rdtsc` or a fence left a restartable sequence running

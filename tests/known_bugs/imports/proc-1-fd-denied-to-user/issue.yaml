@@ -1,0 +1,3 @@
+gravity: 2
+kind: false failure
+summary: "A container that doesn't run as root can't write to /proc/1/fd/1."

@@ -11,3 +11,5 @@
 **Cost.** The trace of such a child has up to a second of its service's text.
 
 **Found by:** a review of weakened tests.
+
+**Still open.** The keepers' scenario keeps its `allow`, since etcd's panic "failed to open database" still fails a seed without it.

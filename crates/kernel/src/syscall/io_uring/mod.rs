@@ -24,6 +24,7 @@ mod submit;
 mod timeout;
 mod transfer;
 
+pub(super) use self::request::FILE;
 use core::ops::Range;
 
 use linux_raw_sys::general::O_RDWR;

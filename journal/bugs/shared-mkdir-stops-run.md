@@ -10,4 +10,4 @@
 
 **Test.** `containers.rs`: `replicas_may_prepare_one_volume_whoever_loses_power`.
 
-**Cost.** A new notice, and later starts. A host commits its journal when it repeats a change. It tells of 1,024 changes of a path and 8,192 in all, and later ones are missed as before.
+**Cost.** A new notice, and later starts. A host tells of 1,024 changes of a path and 8,192 in all, and later ones are missed as before.

@@ -340,6 +340,32 @@ fn replicas_may_prepare_one_volume_whoever_loses_power() {
     );
 }
 
+/// Sweeps a power cut of `a`, which runs `before` in its first boot and `after` in its second.
+fn cut_beside(status: i32, (before, after): (&str, &str), other: &str) {
+    let script = format!(
+        "if test -e /own/began; then {after}; else touch /own/began; busybox sync; {before}; fi; sleep 999"
+    );
+    let (first, second) = (json!({ "volumes": ["v:/v", "/own"] }), json!({ "volumes": ["v:/v"] }));
+    let file = compose(&[(&script, first), (&format!("sleep 1; {other}; sleep 999"), second)]);
+    let cut = "faults: [{ do: crash, hosts: a, at: 3s, for: 1s }]";
+    with_input(file).sweep_input(cut, "1..48").expect(status);
+}
+
+#[test]
+fn news_of_a_shared_volume_syncs_nothing_else() {
+    let other = "mkdir /v/d; echo up >> /v/d/log; chown 7 /v/d/log";
+    cut_beside(1, ("mkdir /own/d", "test -d /own/d"), other);
+    cut_beside(1, ("mkdir /v/mine", "test -d /v/mine"), other);
+    cut_beside(1, ("echo data >> /v/f", "test -s /v/f"), "chown 7 /v/f");
+}
+
+#[test]
+fn no_power_cut_undoes_what_another_service_has_done() {
+    let before = "mkdir -p /v/a/b; chown 8 /v/a; echo one >> /v/a/b/log";
+    let after = "test -d /v/a/c; test `stat -c %u /v/a` = 7; test `stat -c %s /v/a/b/log` = 8";
+    cut_beside(0, (before, after), "mkdir /v/a/c; chown 7 /v/a; echo two >> /v/a/b/log");
+}
+
 #[test]
 fn a_hard_link_hides_no_change() {
     let keys = json!({ "volumes": [".:/v"] });

@@ -9,13 +9,14 @@ use tidelock_protocol::world::container::{SharedChange, SharedUse};
 use super::content::Content;
 use super::dentry::Dentry;
 use super::directory::Dir;
-use super::disk::{self, Integrity};
+use super::disk;
 use super::image::Image;
 use super::inode::{Attributes, Inode, Timestamp};
 use super::{context, names, sharing};
 use crate::prelude::*;
 
-/// `path` begins with the volume's name.
+/// `path` begins with the volume's name. The change is on the disk at once, since this host's power has no bearing
+/// on it. What this host has left unsynced elsewhere stays so.
 pub fn repeat(
     kernel: &mut Kernel,
     (source, number): (HostId, u64),
@@ -28,40 +29,42 @@ pub fn repeat(
         let volume = kernel.plan.files[place].shared.as_ref();
         let below = volume.and_then(|volume| path.strip_prefix(volume.as_bytes()));
         if let Some(below) = below.filter(|it| it.is_empty() || it.starts_with(b"/"))
-            && apply(kernel, top, below, change, bytes).is_some()
+            && let Some(file) = disk::commit_apart(kernel, |kernel| {
+                apply(kernel, top.clone(), below, change, bytes)
+            })
         {
+            disk::commit_path(kernel, &top, &file, change == SharedChange::Appended);
             let heard = SharedUse::Heard { source, number };
             sharing::on_heard(kernel, (place as u32, below.into()), heard);
         }
     }
 }
 
-/// The change is on the disk at once, since this host's power has no bearing on it.
+/// Returns the file that has the change.
 fn apply(
     kernel: &mut Kernel,
     top: Dentry,
     path: &[u8],
     change: SharedChange,
     bytes: &[u8],
-) -> Option<()> {
+) -> Option<Dentry> {
     let mut names = path.split(|&byte| byte == b'/').filter(|name| !name.is_empty());
     let name = names.next_back();
     let dir = names.try_fold(top, |dir, name| child(kernel, &dir, name))?;
     let found = name.map_or(Some(dir.clone()), |name| child(kernel, &dir, name));
-    let changed = match change {
+    match change {
         // Its maker has lost it in a power cut, or both have made it at once, which their looks show.
-        SharedChange::Made { mode, .. } if let Some(file) = &found => {
-            return (file.kind() == mode & S_IFMT).then_some(());
+        SharedChange::Made { mode, .. } if found.is_some() => {
+            found.filter(|file| file.kind() == mode & S_IFMT)
         }
-        SharedChange::Made { mode, owner } => make(kernel, dir, name?, mode, owner)?,
+        SharedChange::Made { mode, owner } => make(kernel, dir, name?, mode, owner),
         SharedChange::Permitted { mode, owner } => {
             let file = found.filter(|file| file.kind() == mode & S_IFMT)?;
             file.change(kernel, |it| (it.mode, (it.uid, it.gid)) = (mode, owner));
-            file
+            Some(file)
         }
-        SharedChange::Appended => found.filter(|file| append(kernel, file, bytes).is_ok())?,
-    };
-    disk::write_and_commit(kernel, &changed.inode(), disk::WHOLE_FILE, Some(Integrity::File)).ok()
+        SharedChange::Appended => found.filter(|file| append(kernel, file, bytes).is_ok()),
+    }
 }
 
 fn child(kernel: &mut Kernel, dir: &Dentry, name: &[u8]) -> Option<Dentry> {
@@ -95,5 +98,5 @@ fn make(
 fn append(kernel: &mut Kernel, file: &Dentry, bytes: &[u8]) -> Result<(), Errno> {
     file.regular().ok_or(Errno::EINVAL)?.write(kernel, file.size(), bytes)?;
     file.touch(kernel);
-    Ok(())
+    disk::write_and_commit(kernel, &file.inode(), disk::WHOLE_FILE, None)
 }

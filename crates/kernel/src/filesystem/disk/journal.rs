@@ -128,6 +128,47 @@ pub fn commit_for(kernel: &mut Kernel, submitted: &Submitted) {
     }
 }
 
+/// Makes a `change` in a transaction of its own, which commits at once. The running one goes on.
+pub fn commit_apart<T>(kernel: &mut Kernel, change: impl FnOnce(&mut Kernel) -> T) -> T {
+    let Some(disk) = &mut kernel.filesystem.disk else { return change(kernel) };
+    let apart = Journal { commits: disk.journal.commits, ..Journal::default() };
+    let running = core::mem::replace(&mut disk.journal, apart);
+    let result = change(kernel);
+    commit(kernel);
+    Disk::of(&mut kernel.filesystem).journal = running;
+    result
+}
+
+/// No power cut will undo the names on the way from `top` to `file`, or its mode and owner, or with `has_data` its
+/// blocks. The rest of the running transaction may still be lost, unless it has moved, linked or removed one of those.
+pub fn commit_path(kernel: &mut Kernel, top: &Dentry, file: &Dentry, has_data: bool) {
+    let Some(disk) = &mut kernel.filesystem.disk else { return };
+    let path = Vec::from_iter(file.ancestry().take_while(|it| !it.is_same_file(top)));
+    let names = Vec::from_iter(path.iter().filter_map(|it| Some((it.parent()?.number, it.name()))));
+    let (now, mut is_entangled) = (file.attributes.get(), false);
+    disk.journal.records.retain_mut(|Record { inode, undo, .. }| match undo {
+        Undo::Name { name, child } => {
+            let is_on_path = names.iter().any(|it| it.0 == inode.number && it.1 == *name);
+            is_entangled |= (child.as_ref())
+                .is_some_and(|old| is_on_path || path.iter().any(|it| it.number == old.number));
+            !is_on_path
+        }
+        Undo::Attributes(old) if inode.number == file.number => {
+            is_entangled |= old.links != now.links;
+            (old.mode, old.uid, old.gid, old.changed) = (now.mode, now.uid, now.gid, now.changed);
+            if has_data {
+                old.modified = now.modified;
+            }
+            true
+        }
+        Undo::Blocks(_) => !has_data || inode.number != file.number,
+        Undo::Attributes(_) | Undo::ExtendedAttribute { .. } => true,
+    });
+    if is_entangled {
+        commit(kernel);
+    }
+}
+
 /// Ends the running transaction as if it had committed just before `first_lost`. The dentries of the
 /// names that come back have no parent yet.
 pub fn roll_back(kernel: &mut Kernel, first_lost: Instant) -> Result<(), Errno> {

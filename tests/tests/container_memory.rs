@@ -87,3 +87,29 @@ memory.madvise(mmap.MADV_DONTNEED)
 assert int(open('/sys/fs/cgroup/memory.current').read()) < 20 << 20";
     run(&Bench::default(), "1 GiB", &["/usr/bin/python3", "-ISc", script]).expect(0);
 }
+
+#[test]
+fn any_number_of_holes_give_memory_back_until_they_are_filled() {
+    const HEAD: &str = "
+import mmap, os
+def filled(size): memory = mmap.mmap(-1, size << 20, mmap.MAP_PRIVATE); memory[::4096] = b'x' * (size << 8); return memory
+first = filled(200)
+for at in range(0, len(first), 8192): first.madvise(mmap.MADV_DONTNEED, at, 4096)
+assert first[::4096] == b'\\0x' * 25600
+second = filled(120)
+";
+    for (status, rest) in [
+        (0, "os.fork() and os.wait()"),
+        (
+            0,
+            "second.close(); first[4096::8192] = b'y' * 25600; assert first[-8192::4096] == b'\\0y'",
+        ),
+        (3, "first[100 << 20::8192] = bytes(12800)"),
+        (3, "open('/dev/zero', 'rb', 0).readinto(memoryview(first)[100 << 20:])"),
+    ] {
+        let script = format!("{HEAD}print('room', flush=True); {rest}");
+        let bench = Bench::default();
+        run(&bench, "256 MiB", &["/usr/bin/python3", "-ISc", &script]).expect(status);
+        bench.tidelock("trace output run").says("room");
+    }
+}

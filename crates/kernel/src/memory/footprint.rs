@@ -18,7 +18,8 @@ use crate::prelude::*;
 
 /// A limit has at most this many chunks, up to huge ones. Each takes a fault, and may take two real mappings.
 const MAX_CHUNKS: u64 = 4096;
-/// A hole in a written run takes two real mappings too. So with this many runs, none is split for less than a chunk.
+/// A hole in a written run takes two real mappings too. So with this many runs, one that is smaller than a
+/// chunk closes the part of its run in that chunk, and counts again with the next store there.
 const MAX_RUNS: usize = 8192;
 
 /// Stands for one address space between two of its forks. Shared memory has none.
@@ -41,6 +42,9 @@ pub(super) struct Footprint {
     /// A copy of the mappings that count, since a handler reaches the caller's memory without their list.
     views: RefCell<RangeMap<u64, Mapping>>,
     written: RefCell<RangeMap<u64, Writer>>,
+    /// The parts of `written` that are closed for want of real mappings, and in those the pages that are gone.
+    shut: RefCell<RangeSet<u64>>,
+    holes: RefCell<RangeSet<u64>>,
     /// These get their real protection before the next store.
     unsettled: RefCell<RangeSet<u64>>,
     uncounted_bytes: Cell<u64>,
@@ -70,7 +74,7 @@ pub fn footprint_bytes(kernel: &Kernel, place: u32) -> u64 {
     let all = kernel.spaces.in_use().filter_map(|(_, space)| space.footprint());
     for own in all.filter(|own| own.place == place) {
         for (pages, writer) in own.written.borrow().iter().filter(|(_, writer)| writer.is_some()) {
-            private.entry(*writer).or_default().insert(pages.clone());
+            private.entry(*writer).or_default().extend(own.holes.borrow().gaps(pages));
         }
         for extent in own.views.borrow().iter().filter_map(|(_, view)| view.extent()) {
             shared.entry(extent.id()).or_insert_with(|| bytes_in(extent.charged.borrow().iter()));
@@ -101,6 +105,7 @@ fn bytes_in<'a>(ranges: impl Iterator<Item = &'a Range<u64>>) -> u64 {
 impl Footprint {
     pub(super) fn bytes(&self) -> u64 {
         bytes_in(self.written.borrow().iter().map(|(pages, _)| pages))
+            - bytes_in(self.holes.borrow().iter())
     }
 
     /// `mapping`, or nothing, is at `pages` from now on.
@@ -109,6 +114,7 @@ impl Footprint {
             Some(view) => {
                 self.views.borrow_mut().insert(pages.clone(), view.clone());
                 self.unsettled.borrow_mut().insert(pages.clone());
+                self.reopen_code(pages);
             }
             None => self.views.borrow_mut().remove(pages.clone()),
         }
@@ -117,18 +123,44 @@ impl Footprint {
     /// The contents of `pages` are gone.
     pub(super) fn forget(&self, pages: Range<u64>) {
         self.written.borrow_mut().remove(pages.clone());
+        self.reopen(pages.clone());
         self.unsettled.borrow_mut().insert(pages);
     }
 
-    /// The same for `pages` that stay mapped. They still count if their hole would be one too many.
+    /// The same for `pages` that stay mapped. See [`MAX_RUNS`].
     pub(super) fn discard(&self, pages: Range<u64>) {
         let around = pages.start.saturating_sub(1)..pages.end + 1;
-        let is_kept = self.written.borrow().len() >= MAX_RUNS
+        let is_one_too_many = self.written.borrow().len() >= MAX_RUNS
             && pages.end - pages.start < self.chunk_bytes()
             && self.written.borrow().gaps(&around).next().is_none();
-        match is_kept {
-            true => self.unsettled.borrow_mut().insert(pages),
-            false => self.forget(pages),
+        if !is_one_too_many {
+            return self.forget(pages);
+        }
+        let mut part = aligned(&pages, self.chunk_bytes());
+        for gap in self.written.borrow().gaps(&part.clone()) {
+            match gap.end <= pages.start {
+                true => part.start = gap.end,
+                false => part.end = part.end.min(gap.start),
+            }
+        }
+        self.shut.borrow_mut().insert(part.clone());
+        self.holes.borrow_mut().insert(pages);
+        self.reopen_code(&part);
+        self.unsettled.borrow_mut().insert(part);
+    }
+
+    /// `pages` are no longer shut, so their holes count.
+    fn reopen(&self, pages: Range<u64>) {
+        self.shut.borrow_mut().remove(pages.clone());
+        self.holes.borrow_mut().remove(pages);
+    }
+
+    /// The translator protects pages of code by itself.
+    fn reopen_code(&self, pages: &Range<u64>) {
+        for (whole, view) in self.views.borrow().overlapping(pages) {
+            if view.protection.contains(Protection::EXECUTE) {
+                self.reopen(overlap(whole, pages));
+            }
         }
     }
 
@@ -164,7 +196,9 @@ impl Footprint {
         let is_code = view.protection.contains(Protection::EXECUTE);
         let inherited =
             written.overlapping(pages).filter(|(_, by)| !is_code && ![None, own].contains(by));
-        written.gaps(pages).chain(inherited.map(|(run, _)| overlap(run, pages))).collect()
+        let shut = self.shut.borrow();
+        let closed = inherited.map(|(run, _)| run).chain(shut.overlapping(pages));
+        written.gaps(pages).chain(closed.map(|run| overlap(run, pages))).collect()
     }
 
     pub(super) fn protect(&self, platform: &dyn Platform) {
@@ -182,7 +216,10 @@ impl Footprint {
 
     /// Allows stores into `bytes`. Returns whether any would have failed.
     pub(super) fn open(&self, platform: &dyn Platform, bytes: &Range<u64>) -> bool {
-        let chunks = aligned(bytes, self.chunk_bytes());
+        let mut chunks = aligned(bytes, self.chunk_bytes());
+        if let Some(shut) = self.shut.borrow().get(&bytes.start).filter(|it| bytes.end <= it.end) {
+            chunks = overlap(&chunks, shut);
+        }
         let before = self.uncounted_bytes.get();
         for (pages, view) in self.views.borrow().overlapping(bytes) {
             let backed = pages.start..view.end_of_source(pages);
@@ -193,6 +230,7 @@ impl Footprint {
             for part in self.closed_within(&overlap(&backed, &chunks), view) {
                 platform.protect(part.clone(), view.real_protection());
                 self.uncounted_bytes.update(|bytes| bytes + (part.end - part.start));
+                self.reopen(part.clone());
                 let extent = view.extent();
                 extent.inspect(|extent| extent.charged.borrow_mut().insert(view.offsets(&part)));
                 self.written

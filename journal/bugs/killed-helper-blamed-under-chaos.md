@@ -11,5 +11,3 @@
 **Cost.** None.
 
 **Found by:** an independent test of verdicts.
-
-**Undone,** with its test, so it is open. The commit that held this fix let a daemon that fails on `SIGTERM` pass.

@@ -31,7 +31,7 @@ Seeds that fail, of 40 for each server under `chaos: { failures: [disks] }` with
 
 The first and the last column have the same signatures in the same seeds. So the rule blames none of these servers anew, and finds no new defect in them. Of five small programs that mishandle the error, all passed before, and none does now.
 
-**What is left.** A program that names the error in the same breath as its other reason can't be told from one that gives up.
+**What is left.** A program that names the error in the same breath as its other reason can't be told from one that gives up. A server that looks for its record before it confirms it makes the same calls and prints the same line, and neither ends in the control. Only a check of what clients were told can part them. The script is in `tests/limits/named-error-excuses-defect`.
 
 **Test.** `excuses::only_the_fatal_message_can_name_the_error_of_the_disk`, and the one after it.
 

@@ -11,5 +11,3 @@
 **Cost.** A server whose usual answer to `SIGTERM` is 1 needs an entry of `allow` behind such a script, as it does without one.
 
 **Found by:** an independent test of verdicts.
-
-**Undone,** with its test, so it is open. The commit that held this fix let a daemon that fails on `SIGTERM` pass.

@@ -6,8 +6,6 @@
 
 **Fix.** A zombie that is no server, and has written nothing to stderr, is left alone if it is a filter, a `timeout` with 124, or a subshell that passes such a status on, or exits with 1 though its last program hasn't failed.
 
-Still open: the trace of `set -x` counts as a complaint. To ignore stderr would excuse `worker > /missing/log &` too. See `tests/known_bugs/verdicts/traced-helper-is-blamed`.
-
 **Test.** `entry_points::a_helpers_answer_is_no_failure_though_nobody_waits_for_it`.
 
 **Cost.** A subshell's silent `exit 1` passes if nobody waits for it and its parent runs on.

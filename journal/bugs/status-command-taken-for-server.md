@@ -11,5 +11,3 @@
 **Cost.** A script can drop the status of a worker that fails within a second of its sign, beside a listener.
 
 **Found by:** an independent test of verdicts.
-
-**Undone,** with its test, so it is open. The commit that held this fix let a daemon that fails on `SIGTERM` pass.

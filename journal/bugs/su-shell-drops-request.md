@@ -11,5 +11,3 @@
 **Cost.** Such a restart now waits for the server, for up to its grace.
 
 **Found by:** an independent test of verdicts.
-
-**Undone,** with its test, so it is open. The commit that held this fix let a daemon that fails on `SIGTERM` pass.

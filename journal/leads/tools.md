@@ -17,5 +17,3 @@
 | patches-can-be-read, two-bugs-one-ending | open, with no fix | [one entry](../bugs/patches-can-be-read.md), [the other](../bugs/two-bugs-one-ending.md) |
 | step-into-patch | open | [its entry](../bugs/step-into-patch.md). To stop alike, the debugger's replay needs the patch that it leaves out. Not built |
 | stepping-program-uncovered, explain-excerpt-astray | open | no new attempt |
-
-The fixes of `d144d51c` were undone, as their entries say.

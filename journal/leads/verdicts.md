@@ -38,5 +38,3 @@
 | a control of NATS panics | refuted: it is NATS's own | an earlier test showed it without Tidelock |
 | tracebacks with a prefix pass | already fixed | [prefixed-traceback-passes](../bugs/prefixed-traceback-passes.md) |
 | the known issues list nothing | already fixed | [known-issues-empty](../bugs/known-issues-empty.md) |
-
-The fixes of `d144d51c` were undone, as their entries say.

@@ -280,3 +280,83 @@ fn an_upgrade_has_struck_though_its_last_host_has_nothing_left_to_run() {
         ..Script::of(text)
     }));
 }
+
+#[test]
+fn a_shells_trace_is_no_complaint_and_hides_none() {
+    for shell in ["bash", "dash"] {
+        for (helper, code) in [("[ -f seed ] && cat seed", 0), ("cd missing && sleep 1d", 1)] {
+            let text = &format!("exec {shell} -xc '(sleep 2; {helper}) & exec sleep 1d'");
+            Script { process: "expected_final_state: running", ..Script::of(text) }
+                .run()
+                .expect(code);
+        }
+    }
+}
+
+#[test]
+fn a_status_command_that_prints_the_sign_is_not_the_server() {
+    let process = "ready: { prints: up }, expected_final_state: running";
+    for (other, work, code) in
+        [(&*server(""), "", 0), (&server(""), "sleep 5", 1), ("sleep 1d", "", 1)]
+    {
+        let text =
+            &format!("{other} & sleep 1; perl -le '$| = 1; print q(up); {work}; exit 1'; wait");
+        Script { process, ..Script::of(text) }.run().expect(code);
+    }
+}
+
+#[test]
+fn a_server_is_told_to_end_though_su_tells_only_its_shell() {
+    let rest = "faults: [{ do: kill, signal: SIGTERM, at: 30s, for: 9s }]";
+    for (status, code) in [(0, 0), (3, 1)] {
+        let server = server(&format!("$SIG{{TERM}} = sub {{ print q(bye); exit {status} }}"));
+        let text = &format!("exec su -s /bin/sh nobody -c \"{}; :\"", server.replace('$', "\\$"));
+        let script = Script { process: RUNNING, host: "user: root", rest, ..Script::of(text) };
+        assert_eq!(script.prints(code), "bye");
+    }
+}
+
+#[test]
+fn what_goes_to_a_copy_of_stderr_is_heard() {
+    let rest = "faults: [{ do: disk_full, at: 10s, for: 4s, files: data }]";
+    for (words, code) in [("write: $!", 0), ("a record is missing", 1)] {
+        let text = &format!(
+            "exec perl -e 'open F, q(>data); sleep 1 while syswrite F, 1 x 4096; $said = qq({words}\\n);
+            open E, q(>&STDERR); syswrite E, $said; exit 1' 2<> /dev/null"
+        );
+        let process = "expected_final_state: running";
+        Script { process, rest, ..Script::of(text) }.run().expect(code);
+    }
+}
+
+#[test]
+fn a_server_is_judged_by_its_answer_though_it_ends_before_its_script() {
+    for (status, code) in [(0, 0), (143, 0), (3, 1)] {
+        let server = server(&format!("$SIG{{TERM}} = sub {{ exit {status} }}"));
+        after_each(&GRACEFUL, &format!("trap 'kill $!; wait; exit 0' TERM; {server} & wait"), code);
+    }
+}
+
+#[test]
+fn a_filter_of_a_clients_output_may_find_nothing() {
+    for (text, code) in [
+        ("echo fine | tee >(grep ERROR > errors)", 0),
+        ("sleep 1 2> >(grep -v noise | grep -v more >&2)", 0),
+        ("echo fine | tee >(diff - /etc/hosts > changes)", 1),
+        ("sleep 1 2> >(grep ERROR > missing/errors)", 1),
+        ("echo fine | tee >(sort | grep ERROR > errors)", 0),
+        ("echo fine | tee >(diff - /etc/hosts > changes; exit)", 1),
+        ("echo fine | tee >(read line; sleep 1; exit 1)", 1),
+        ("sleep 5 | (echo fine | grep -q ERROR; sleep 9; exit 1) &", 1),
+    ] {
+        assert_eq!(Script::of(text).run().code, Some(code), "{text}");
+    }
+}
+
+#[test]
+fn a_helper_that_its_script_has_told_to_end_may_take_its_time() {
+    for (status, code) in [(143, 0), (3, 1)] {
+        let helper = server(&format!("$SIG{{TERM}} = sub {{ sleep 3; exit {status} }}"));
+        Script::of(&format!("{helper} & sleep 5; kill $!")).run().expect(code);
+    }
+}

@@ -6,16 +6,12 @@ use tidelock_protocol::world::lifecycle::Runs;
 use super::ending::{Exit, may_be_allowed, recent_disk_error, report_failure};
 use super::sequel::Outcome;
 use super::service::{Phase, file_name, record, service, view};
-use super::strikes::{REQUESTS_TO_END, dies_of};
+use super::strikes::{REQUESTS_TO_END, asks_to_end, dies_of};
 use super::{barrier, family, lines};
 use crate::prelude::*;
 use crate::process::heir_of;
 use crate::signal::Signal;
-use crate::task::{Change, ChildEnd, Life};
-
-/// A process that one of the [`ORDERS`] ends this soon after its parent has gone with that, as after a
-/// script's `kill $!` or by `PR_SET_PDEATHSIG`. It has never been a daemon.
-const GOES_WITH_PARENT: Span = Span::from_secs(1);
+use crate::task::{Change, ChildEnd, Life, StderrText};
 
 /// The signals with which one process ends another.
 const ORDERS: [Signal; 7] = [
@@ -36,6 +32,8 @@ const FILTERS: [&str; 18] = [
     "cat", "cmp", "cut", "diff", "egrep", "fgrep", "find", "grep", "head", "pgrep", "pidof",
     "printenv", "ps", "rg", "tail", "test", "which", "zgrep",
 ];
+/// Those of them that leave lines out of what another program prints.
+const SIEVES: [&str; 4] = ["egrep", "fgrep", "grep", "rg"];
 const SHELLS: [&str; 7] = ["ash", "bash", "busybox", "dash", "ksh", "sh", "zsh"];
 /// The status with which `timeout` says that the time is up.
 const TIMED_OUT: u8 = 124;
@@ -76,13 +74,25 @@ pub fn on_exit(kernel: &mut Kernel, exit @ Exit { place, pid, status, is_struck,
     let parent = kernel.process_of(pid).parent;
     if is_subshell(kernel, parent) {
         kernel.process_of(parent).last_child_end = meaning_of(kernel, place, pid, status);
+        kernel.process_of(parent).had_empty_sieve |=
+            has_sieved_all(kernel, place, pid, status) && has_input_ended(kernel, parent);
     }
     let children = kernel.tasks.select(|child| child.parent == pid && !child.is_zombie());
-    let (now, start) = (kernel.now, &mut service(kernel, place).start);
-    start.announcer.take_if(|announcer| *announcer == pid);
+    let drops_request = matches!(status, Status::Signalled(signal) if asks_to_end(signal))
+        && runs_any(kernel, pid, &SHELLS);
+    for &child in &children {
+        let since =
+            if family::is_asked_to_end(kernel, child) { Instant::NEVER } else { kernel.now };
+        service(kernel, place).start.orphaned.insert(child, since);
+    }
+    let (now, own) = (kernel.now, service(kernel, place));
+    if drops_request && own.is_to_end(now) {
+        own.start.untold.extend(&children);
+    }
+    let start = &mut own.start;
+    start.announcer.take_if(|(announcer, _)| *announcer == pid);
     start.orphaned.remove(&pid);
     start.failed_children.remove(&pid);
-    start.orphaned.extend(children.into_iter().map(|child| (child, now)));
     if may_fail && has_failed_by_itself(kernel, pid, status) {
         note_failed_child(kernel, place, pid, status);
     }
@@ -115,10 +125,23 @@ fn lose_daemon(kernel: &mut Kernel, place: u32, pid: Pid) {
     spoil_start(kernel, place, pid);
 }
 
+/// The caller and its ancestors.
+fn lineage(kernel: &mut Kernel) -> Vec<Pid> {
+    let caller = kernel.pid();
+    let parent = |&pid: &Pid| Some(kernel.tasks.process(pid)?.parent);
+    Vec::from_iter(core::iter::successors(Some(caller), parent))
+}
+
+/// The caller listens on a port.
+pub fn note_listener(kernel: &mut Kernel, place: u32) {
+    let lineage = lineage(kernel);
+    service(kernel, place).start.listeners.extend(lineage);
+    note_server(kernel, place);
+}
+
 /// The caller listens on a port, or prints the sign of readiness.
 pub fn note_server(kernel: &mut Kernel, place: u32) {
-    let parent = |&pid: &Pid| Some(kernel.tasks.process(pid)?.parent);
-    let lineage = Vec::from_iter(core::iter::successors(Some(kernel.pid()), parent));
+    let lineage = lineage(kernel);
     let start = &mut service(kernel, place).start;
     start.servers.extend(lineage);
     start.has_lost_daemon = false;
@@ -168,15 +191,29 @@ fn note_failed_child(kernel: &mut Kernel, place: u32, pid: Pid, status: Status) 
     service(kernel, place).start.failed_children = children;
 }
 
-/// Whether `pid` is a filter or a subshell whose output was all that was wanted, as in `server <(grep …)`.
-/// GNU's filters close their stdout before they exit.
+/// Whether `pid` is a filter or a subshell whose output was all that was wanted, as in `server <(grep …)` or
+/// `client 2> >(grep …)`. GNU's filters close their stdout before they exit.
 fn has_found_nothing(kernel: &mut Kernel, place: u32, pid: Pid, status: Status) -> bool {
     let is_piped =
         family::pipe_at(kernel, pid, Fd(1)).is_some() || kernel.process_of(pid).began_piped;
     status == Status::Exited(1)
-        && (is_subshell(kernel, pid) && writes_to_parent(kernel, pid)
+        && (has_sieved_all(kernel, place, pid, status)
+            || is_subshell(kernel, pid) && writes_to_parent(kernel, pid)
             || is_piped && runs_any(kernel, pid, &FILTERS))
         && !view(kernel, place).0.start.servers.contains(&pid)
+}
+
+/// Whether `pid` is a sieve that has read a pipe to its end and let nothing through, or a subshell around one.
+/// Any other subshell that reads a pipe may be a server.
+fn has_sieved_all(kernel: &mut Kernel, place: u32, pid: Pid, status: Status) -> bool {
+    let is_around = is_subshell(kernel, pid) && kernel.process_of(pid).had_empty_sieve;
+    (is_around || runs_any(kernel, pid, &SIEVES))
+        && has_input_ended(kernel, pid)
+        && matches!(meaning_of(kernel, place, pid, status), ChildEnd::Answer(1))
+}
+
+fn has_input_ended(kernel: &Kernel, pid: Pid) -> bool {
+    family::pipe_at(kernel, pid, Fd(0)).is_some_and(|pipe| !pipe.has_writers())
 }
 
 fn is_subshell(kernel: &Kernel, pid: Pid) -> bool {
@@ -199,7 +236,7 @@ fn meaning_of(kernel: &mut Kernel, place: u32, pid: Pid, status: Status) -> Chil
         _ => runs_any(kernel, pid, &FILTERS),
     };
     let is_server = view(kernel, place).0.start.servers.contains(&pid);
-    if is_answer && !is_server && !kernel.process_of(pid).has_written_stderr {
+    if is_answer && !is_server && kernel.process_of(pid).stderr_text != StderrText::Complaint {
         ChildEnd::Answer(code)
     } else {
         ChildEnd::Failure
@@ -227,18 +264,36 @@ fn runs_any(kernel: &Kernel, pid: Pid, programs: &[&str]) -> bool {
 }
 
 /// Whether this is a failure of the program that gave its service's sign of readiness, or of a parent such as
-/// `timeout` that passes that on. It answers another process's request to end as it likes.
+/// `timeout` that passes that on. It answers another process's request to end as it likes, unless the whole service
+/// is to end. Then it must do so properly, and so must any that has listened.
 fn is_servers_failure(kernel: &Kernel, Exit { place, pid, status, .. }: Exit) -> bool {
     let Some(process) = kernel.tasks.process(pid) else { return false };
     let start = &view(kernel, place).0.start;
     let passes_on = start.bereaved.is_some_and(|(parent, at)| {
         parent == pid && start.holds.last_second_began(kernel.now) <= at
     });
-    (start.announcer == Some(pid) || passes_on)
-        && has_failed_by_itself(kernel, pid, status)
-        && process.has_execed
-        && !REQUESTS_TO_END.into_iter().any(|signal| process.signals.from_others.contains(signal))
-        && is_daemons_failure(kernel, place, pid, status, kernel.now)
+    // A status command prints the sign on behalf of another process, which listens, and then ends at once.
+    let speaks_for_other = !start.listeners.is_empty() && !start.listeners.contains(&pid);
+    let has_announced = start.announcer.is_some_and(|(announcer, at)| {
+        announcer == pid && !(speaks_for_other && start.holds.last_second_began(kernel.now) <= at)
+    });
+    let (own, plan) = view(kernel, place);
+    let is_judged = match REQUESTS_TO_END
+        .into_iter()
+        .any(|signal| process.signals.from_others.contains(signal))
+    {
+        true => {
+            (has_announced || passes_on || start.listeners.contains(&pid))
+                && own.is_to_end(kernel.now)
+                && !answers_request(kernel, pid, status)
+                && !plan.expects(status)
+        }
+        false => {
+            (has_announced || passes_on)
+                && is_daemons_failure(kernel, place, pid, status, kernel.now)
+        }
+    };
+    is_judged && has_failed_by_itself(kernel, pid, status) && process.has_execed
 }
 
 /// A script may drop the status of that failure, as `server; cleanup` does, so it is judged below one.
@@ -261,9 +316,9 @@ fn follow_servers_failure(kernel: &mut Kernel, Exit { place, pid, status, .. }: 
 
 /// The caller has given the sign of readiness of its service. A filter only repeats another's.
 pub fn note_sign(kernel: &mut Kernel, place: u32) {
-    let pid = kernel.pid();
+    let (pid, now) = (kernel.pid(), kernel.now);
     if !runs_any(kernel, pid, &FILTERS) {
-        service(kernel, place).start.announcer.get_or_insert(pid);
+        service(kernel, place).start.announcer.get_or_insert((pid, now));
     }
 }
 
@@ -355,8 +410,10 @@ fn is_daemons_failure(
 ) -> bool {
     let (service, plan) = view(kernel, place);
     let is_struck = service.start.strikes.iter().any(|strike| strike.explains(status, kernel.now));
+    // As after a script's `kill $!`, or by `PR_SET_PDEATHSIG`. It has never been a daemon.
+    let goes_with_parent = service.start.holds.last_second_began(kernel.now) <= orphaned;
     let is_ordinary = status == Status::Exited(0)
-        || obeys(kernel, pid, status) && (is_struck || kernel.now <= orphaned + GOES_WITH_PARENT);
+        || obeys(kernel, pid, status) && (is_struck || goes_with_parent);
     !(is_ordinary || is_left_over(kernel, place, pid, status) || plan.expects(status))
 }
 

@@ -4,6 +4,7 @@
 //! manager would. When a leader has ended, the rest [drain](Drain) before anything else is done with them.
 
 use super::service::{Phase, service, view};
+use super::strikes::REQUESTS_TO_END;
 use crate::file::Pipe;
 use crate::prelude::*;
 use crate::signal::{self, DefaultAction, Info, Signal, Target};
@@ -59,6 +60,14 @@ pub fn leaders(kernel: &Kernel, place: u32) -> Vec<Pid> {
         }
         Phase::Pending { .. } | Phase::Finished | Phase::Failed => Vec::new(),
     }
+}
+
+/// Whether another process has sent `pid` a request to end, which it doesn't ignore.
+pub fn is_asked_to_end(kernel: &mut Kernel, pid: Pid) -> bool {
+    let signals = &kernel.process_of(pid).signals;
+    REQUESTS_TO_END
+        .into_iter()
+        .any(|request| signals.from_others.contains(request) && !signals.ignores(request))
 }
 
 /// Sends a signal from process 1. Returns false if `pid` has thrown it away.

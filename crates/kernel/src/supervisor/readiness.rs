@@ -223,7 +223,7 @@ pub fn observe(kernel: &mut Kernel, place: u32, sign: &Readiness) {
 pub fn on_port(kernel: &mut Kernel, port: Port) {
     let place = kernel.process().origin;
     if kernel.process().owner == Owner::Service {
-        super::daemons::note_server(kernel, place);
+        super::daemons::note_listener(kernel, place);
         if view(kernel, place).1.lifecycle.ready == Readiness::Port(port) {
             super::daemons::note_sign(kernel, place);
             become_ready(kernel, place);

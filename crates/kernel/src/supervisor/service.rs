@@ -55,10 +55,14 @@ pub struct Start {
     pub awaited: BTreeSet<Pid>,
     /// Those of them that read a pipe, and get this signal only once the others have ended.
     pub deferred: BTreeMap<Pid, u8>,
+    /// Those whose shell has died of a request to end while the service was to end, and so hasn't passed it on.
+    pub untold: BTreeSet<Pid>,
     /// Those that have listened on a port or printed the sign of readiness, and their ancestors.
     pub servers: BTreeSet<Pid>,
-    /// The first living process that has given the sign of readiness.
-    pub announcer: Option<Pid>,
+    /// The same for ports alone.
+    pub listeners: BTreeSet<Pid>,
+    /// The first living process that has given the sign of readiness, and when it did.
+    pub announcer: Option<(Pid, Instant)>,
     /// The parent of one that has failed, unless that is a shell, and when it did.
     pub bereaved: Option<(Pid, Instant)>,
     /// A daemon has failed, and no server has come up since.
@@ -72,7 +76,8 @@ pub struct Start {
     pub elders: Vec<Pid>,
     /// The processes that were sent the shutdown signal, and have not ended.
     pub stopping: BTreeSet<Pid>,
-    /// Those of the family whose parent has ended, and when it did.
+    /// Those of the family whose parent has ended, and when it did. For one that had been asked to end by then,
+    /// and so may take its time, that is never.
     pub orphaned: BTreeMap<Pid, Instant>,
     /// Those that have exited with a failure while their parent lived. Some have been waited for since.
     pub failed_children: BTreeMap<Pid, FailedChild>,
@@ -156,6 +161,11 @@ impl Service {
             .chain(self.ending_until())
             .max()
             .filter(|_| self.is_up())
+    }
+
+    /// Whether it is up, though its shutdown or a fault has told it to end.
+    pub fn is_to_end(&self, now: Instant) -> bool {
+        self.is_shut_down && self.is_up() || Some(now) <= self.told_to_end_by()
     }
 
     /// When it may start, if it is waiting to.

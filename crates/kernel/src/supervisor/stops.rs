@@ -6,7 +6,7 @@ use super::ending::Exit;
 use super::family;
 use super::sequel::{Reason, end_start};
 use super::service::{Phase, service, view};
-use super::strikes::{REQUESTS_TO_END, Strike, asks_to_end};
+use super::strikes::{Strike, asks_to_end};
 use crate::prelude::*;
 
 /// The process ends in answer to `strikes`, or to the shutdown. The start does once all who were told have.
@@ -48,11 +48,12 @@ pub fn on_answer(kernel: &mut Kernel, exit @ Exit { place, pid, .. }: Exit, stri
 /// may have died of the `signal` with no chance to. A later stage of a pipeline is told only after the earlier.
 fn pass_on(kernel: &mut Kernel, Exit { place, pid, status, .. }: Exit, signal: u8) {
     for orphan in family::left_by(kernel, place, pid) {
-        let process = kernel.process_of(orphan);
-        let (is_child, received) = (process.parent == pid, process.signals.from_others);
+        let is_child = kernel.process_of(orphan).parent == pid;
         let is_downstream = family::is_downstream(kernel, orphan);
+        let is_asked = family::is_asked_to_end(kernel, orphan);
         let start = &mut service(kernel, place).start;
-        let is_owed = is_child && status == Status::Signalled(signal)
+        let is_owed = start.untold.remove(&orphan) && !is_asked
+            || is_child && status == Status::Signalled(signal)
             || start.daemons.contains(&orphan) && is_downstream;
         if start.awaited.contains(&orphan) {
             continue;
@@ -61,9 +62,7 @@ fn pass_on(kernel: &mut Kernel, Exit { place, pid, status, .. }: Exit, signal: u
             start.deferred.insert(orphan, signal);
         } else if is_owed {
             tell(kernel, place, orphan, signal);
-        } else if REQUESTS_TO_END.into_iter().any(|request| {
-            received.contains(request) && !kernel.process_of(orphan).signals.ignores(request)
-        }) {
+        } else if is_asked {
             expect_end(kernel, place, orphan, signal);
         }
     }

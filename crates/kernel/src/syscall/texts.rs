@@ -1,11 +1,11 @@
 //! Tells the [hooks](Hooks::on_text) of the text that neither an output nor a regular file gets: what goes
 //! to a standard error that leads elsewhere, and what may be a history on its way to a socket or a device.
 
-use super::io_uring;
 use super::transfer::Direction;
 use crate::file::{Output, Pipe, Transfer};
 use crate::hooks::Destination;
 use crate::prelude::*;
+use crate::task::StderrText;
 use crate::user::UserMemory;
 
 const STDOUT: Fd = Fd(1);
@@ -13,11 +13,19 @@ const STDERR: Fd = Fd(2);
 
 /// Whether [`follow_write`] may have anything to do for a write to `fd`.
 #[inline]
-pub fn may_matter(kernel: &Kernel, fd: Fd) -> bool {
-    fd == STDERR
-        || fd == io_uring::FILE
+pub fn may_matter(kernel: &mut Kernel, (fd, file): (Fd, FileId)) -> bool {
+    is_stderr(kernel, (fd, file))
         || kernel.plan.has_history_check
         || fd == STDOUT && kernel.is_server_with_disk_error()
+}
+
+/// A copy of descriptor 2 counts too, as glibc's `perror` makes one if that is a terminal. But what goes to
+/// stdout may be data, wherever it leads.
+#[inline]
+fn is_stderr(kernel: &mut Kernel, (fd, file): (Fd, FileId)) -> bool {
+    fd == STDERR
+        || fd != STDOUT
+            && kernel.process().descriptors.get(STDERR).is_ok_and(|stderr| stderr.file == file)
 }
 
 /// Makes an attempt to `write`, and tells of what that has moved, or of all if it has failed for good.
@@ -36,10 +44,10 @@ pub fn follow_write(
         }
         _ => offered_bytes - transfer.buffer.remaining(),
     };
-    let is_stderr = fd == STDERR
-        || fd == io_uring::FILE
-            && kernel.process().descriptors.get(STDERR).is_ok_and(|stderr| stderr.file == file);
-    kernel.process().has_written_stderr |= is_stderr;
+    let is_stderr = is_stderr(kernel, (fd, file));
+    if is_stderr && kernel.process().stderr_text != StderrText::Complaint {
+        offered.overhear(kernel, bytes, |kernel, piece| kernel.process().stderr_text.add(piece));
+    }
     let open = &kernel.files[file];
     let regular = open.dentry.as_ref().and_then(|dentry| dentry.regular());
     if open.is::<Output>() || regular.is_some_and(|regular| !regular.is_binary()) {

@@ -85,7 +85,7 @@ fn attempt(
     };
     let outcome = transfers::with_delays(kernel, ends, |kernel| match direction {
         Read => object.read(kernel, file, transfer),
-        Write if texts::may_matter(kernel, fd) => {
+        Write if texts::may_matter(kernel, (fd, file)) => {
             texts::follow_write(kernel, (fd, file), transfer, |kernel, transfer| {
                 object.write(kernel, file, transfer)
             })

@@ -24,7 +24,6 @@ mod submit;
 mod timeout;
 mod transfer;
 
-pub(super) use self::request::FILE;
 use core::ops::Range;
 
 use linux_raw_sys::general::O_RDWR;

@@ -28,7 +28,7 @@ The blocks go to the engine beside the trace, and so the replay's digest can be 
 | a hunt of 30 runs of the Go server, once | 26 for the hunt | 50 |
 
 On unoptimized C it agrees with gcov on every line that has code. The tests of spins, counting, the processor and conformance were partly run with a replay for coverage after each run.
-All but three of some 480 kept their digests. Those three set the trap flag, or jump into the middle of instructions that vendors take differently. The command then fails.
+All but three of some 480 kept their digests. Those three set the trap flag, or jump into the middle of instructions that vendors take differently. The command then fails. [The trap flag](bugs/stepping-program-uncovered.md) has since been mended.
 
 Three things were easy to miss. The instructions before a syscall run in a trampoline, and are mapped back. A counted process never sends the engine a program that it has unpacked, so
 coverage does. A cache that is kept for the next program would hide that program's blocks, so it is flushed.

@@ -1,15 +1,15 @@
-# A limit: a debugger's replay doesn't stop at a step into a patch
+# A debugger's replay didn't stop at a step into a patch
 
-**How it shows.** An `iretq` sets the trap flag and lands in a tiny function with a `syscall`. The run stops with `UnsupportedInstruction: a single step into a patch`.
-So it does with `--no-fast-path`. But the replay of `debug` goes on there, says that it has left the stored run, and ends.
+**How it showed.** An `iretq` set the trap flag and landed in a tiny function with a `syscall`. The run stopped with `UnsupportedInstruction: a single step into a patch`.
+But the replay of `debug` went on there, said that it had left the stored run, and ended.
 
-**Cause.** The jump to that function's trampoline covers several instructions. The step ends after the first, inside the jump, where no thread can go on.
+**Cause.** The jump to that function's trampoline covers several instructions. The step ends after the first, inside the jump, where [no thread can go on](trap-flag-steps-trampoline.md).
+The shim looked for that jump in memory, and a debugger's replay has none.
 
-**What was built.** [The step is right wherever the jump covers one instruction, and after any `popf`](trap-flag-steps-trampoline.md). The rest was a wrong address, and is now this stop.
-A debugger's replay has no such jump, so it doesn't stop alike. It gives no wrong answer, since it notices the difference.
+**Fix.** It looks in the copy of the code that runs have, which a debugger's replay is given too.
 
-**Script.** `tests/limits/step-into-patch`.
+**Test.** `a_program_that_steps_itself_does_the_same_under_a_debugger_and_for_coverage` in `processor.rs`.
 
-**Why it is a stated limit, and no open bug.** The run stops by name, and only a program that single-steps itself through `iretq` gets there.
+**Cost.** Five small reads for each trap of a program's own trap flag.
 
 **Found by:** not recorded.

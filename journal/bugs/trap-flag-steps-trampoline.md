@@ -8,6 +8,6 @@
 
 **Test.** `a_trap_flag_steps_no_jump_to_a_trampoline`, `a_trap_flag_that_would_stop_inside_such_a_jump_is_named` and `a_trap_flag_is_not_lost_on_the_way_into_the_kernel` in `processor.rs`.
 
-**Cost.** A call just after a `popf` traps. In a tiny function whose jump covers several instructions, no thread could go on after a step of the first, so the run stops with `UnsupportedInstruction`. [A debugger's replay goes on](step-into-patch.md).
+**Cost.** A call just after a `popf` traps. In a tiny function whose jump covers several instructions, no thread could go on after a step of the first, so the run stops with `UnsupportedInstruction`. [So does a debugger's replay](step-into-patch.md).
 
 **Found by:** not recorded.

@@ -180,6 +180,8 @@ __attribute__((aligned(4096))) int main(int count, char **arguments) {
     }
     // pushf; orb $1, 1(%rsp); popf; and then the instruction; ret
     if (!strcmp(arguments[1], "step-rdtsc")) return try(memcpy(page, "\x9c\x80\x4c\x24\1\1\x9d\x0f\x31\xc3", 10), 0), 0;
+    if (!strcmp(arguments[1], "step-rdtsc-after-ss"))
+        return try(memcpy(page, "\x8c\xd1\x9c\x80\x4c\x24\1\1\x9d\x8e\xd1\x0f\x31\xc3", 14), 0), 0;
     if (!strcmp(arguments[1], "step-syscall"))
         return try(memcpy(page, "\xb8\x27\0\0\0\x9c\x80\x4c\x24\1\1\x9d\x0f\5\xc3", 15), 0), 0;
     if (!strcmp(arguments[1], "call")) {

@@ -426,7 +426,7 @@ fn a_repeated_store_that_overwrites_itself_runs_on_into_other_code() {
 #[test]
 fn a_trap_flag_is_not_lost_on_the_way_into_the_kernel() {
     let bench = Bench::with_program("oddity");
-    for way in ["step-rdtsc", "step-syscall", "step-call"] {
+    for way in ["step-rdtsc", "step-rdtsc-after-ss", "step-syscall", "step-call"] {
         bench.run(&alone("./oddity", way), way, "").expect(3).says("a single step into the kernel");
     }
 }
@@ -444,6 +444,18 @@ fn a_trap_flag_steps_no_jump_to_a_trampoline() {
 fn a_trap_flag_that_would_stop_inside_such_a_jump_is_named() {
     let ended = Bench::with_program("oddity").run(&alone("./oddity", "step-into-patch"), "run", "");
     ended.expect(3).says("a single step into a patch");
+}
+
+#[test]
+fn a_program_that_steps_itself_does_the_same_under_a_debugger_and_for_coverage() {
+    let bench = Bench::with_program("oddity");
+    for (way, status) in [("step-before-call", 0), ("step-into-patch", 3), ("step-call", 3)] {
+        bench.run(&alone("./oddity", way), way, "").expect(status);
+        bench.tidelock(&format!("coverage {way} --lcov -")).expect(0).says("oddity.c");
+        let mut debug = bench.command(["debug", way, "--host", "host", "--", "-nx", "-batch"]);
+        debug.args(["-ex", "continue"].repeat(6));
+        execute(&mut debug).says("identical: host has digest");
+    }
 }
 
 #[test]

@@ -64,12 +64,12 @@ pub fn originals_of(copies: &Range<u64>) -> Option<Range<u64>> {
     Some(start..after_call.or_else(|| original_of(copies.end))?)
 }
 
-/// How far `original` lies within the jump to the trampoline that has its copy at `rip`, if it does.
-pub fn depth_in_jump(original: u64, rip: u64) -> Option<u64> {
-    (0..JUMP_BYTES).find(|depth| {
-        let start = original - depth;
-        matches!(read::<5>(start), Some([JUMP, distance @ ..])
-            if target(start + JUMP_BYTES, distance) == rip - depth)
+/// How far `original` lies within the jump to the trampoline that has its copy, if it does in a run with no debugger.
+pub fn depth_in_jump(original: u64) -> Option<u64> {
+    (0..JUMP_BYTES).find(|&depth| {
+        let code = host::kernel().code_with_detours::<5>(original.wrapping_sub(depth));
+        matches!(code, Some([JUMP, distance @ ..])
+            if original_of(target(original + JUMP_BYTES, distance)) == Some(original))
     })
 }
 

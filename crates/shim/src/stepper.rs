@@ -118,10 +118,14 @@ pub fn is_generated(rip: u64) -> bool {
         || kernel.is_generated(rip + instruction_bytes(&Vec::from_iter(code_at(rip))) - 1)
 }
 
-/// Whether a single step from `rip` shows nothing of the machine. After a load of `ss` it runs one more instruction.
+/// Whether a single step from `rip` shows nothing of the machine. After a load of `ss` it runs one more
+/// instruction, and processors differ if that is another such load.
 pub fn shows_nothing(rip: u64) -> bool {
     counted::prepare();
-    opcode_at(rip)[0] != Some(0x8e) && runs_as_translated(&Vec::from_iter(code_at(rip)))
+    let code = |at| Vec::from_iter(code_at(at));
+    let loads_segment = |at| opcode_at(at)[0] == Some(0x8e);
+    let last = if loads_segment(rip) { rip + instruction_bytes(&code(rip)) } else { rip };
+    !loads_segment(last) && [rip, last].into_iter().all(|at| runs_as_translated(&code(at)))
 }
 
 /// Whether the next instruction is a repeated store that will reach its own bytes. A translation goes on to

@@ -158,17 +158,19 @@ pub extern "C" fn on_signal(signal: i32, info: &mut SignalInfo, context: &mut Si
         panic!("signal {signal} at {rip:#x}, for address {:#x}", info.address);
     }
     generated::catch_entry(info, context, is_for_debugger);
-    if signal as u32 != SIGSYS
-        && let Some(original) = displaced::original_of(rip)
-    {
-        if signal as u32 == SIGTRAP && info.code as u32 == TRAP_TRACE {
-            match displaced::depth_in_jump(original, rip) {
-                // The guest's trap flag has stepped only our jump. Its own instruction comes next.
-                Some(0) => return,
-                Some(_) => enter(Trap::Unsupported("a single step into a patch"), context),
-                None => {}
+    let original = if signal as u32 == SIGSYS { None } else { displaced::original_of(rip) };
+    if signal as u32 == SIGTRAP && info.code as u32 == TRAP_TRACE {
+        match displaced::depth_in_jump(original.unwrap_or(rip)) {
+            // The guest's trap flag has stepped only our jump. Its own instruction comes next.
+            Some(0) if original.is_some() => return,
+            Some(1..) => {
+                context.registers.rip = original.unwrap_or(rip);
+                enter(Trap::Unsupported("a single step into a patch"), context)
             }
+            _ => {}
         }
+    }
+    if let Some(original) = original {
         context.registers.rip = original;
         info.address = if info.address == rip { original } else { info.address };
     } else if matches!(signal as u32, SIGSEGV | SIGBUS | SIGFPE | SIGILL)

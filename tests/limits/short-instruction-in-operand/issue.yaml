@@ -1,3 +1,3 @@
 gravity: 3
 kind: second digest
-summary: "A jump into an operand can reach an instruction such as rsqrtss, whose result depends on the processor's vendor."
+summary: "A jump into an operand can reach an instruction such as rsqrtss, whose result depends on the processor's vendor. The run then gets another digest under coverage too, which fails."

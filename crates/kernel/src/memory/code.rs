@@ -263,6 +263,18 @@ pub fn with_trampolines(space: &AddressSpace, pages: Range<u64>) -> Range<u64> {
 }
 
 impl Kernel {
+    /// The bytes at `address` as a run with no debugger has them, if they are code that uses trampolines.
+    pub fn code_with_detours<const COUNT: usize>(&mut self, address: u64) -> Option<[u8; COUNT]> {
+        let (_, mapping) = self.spaces.memory_here().at(address)?;
+        let (_, patched) = file_with_detours(mapping).and_then(|_| patches(mapping))?;
+        let offset = mapping.offset_at(address).checked_sub(patched.code.offset)?;
+        (offset + COUNT as u64 <= patched.code.length).then(|| {
+            let mut bytes = [0; COUNT];
+            self.platform.read_input(patched.direct + offset, &mut bytes);
+            bytes
+        })
+    }
+
     /// What the translator must know of `page`, if the guest may execute it, and whether the page
     /// must first be made the process's own copy.
     ///

@@ -83,13 +83,10 @@ impl Fuzz {
             let shares = if target == "call_mutator" { guests.len() as u64 } else { SHARES };
             let cases = self.cases.div_ceil(shares);
             let share = |index: u64| match target {
-                "call_mutator" => in_guest(fuzzers::with_mutated_calls(
-                    &guests[index as usize],
-                    fastrand::u32(..),
-                    cases,
-                )),
+                "call_mutator" => mutate_calls(&guests[index as usize], cases),
                 "random_calls" | "random_programs" => {
-                    in_guest(fuzzers::random(target, fastrand::u32(..), cases))
+                    let bench = fuzzers::random(target, fastrand::u32(..), cases);
+                    cases_tried(run_guest(&bench), bench)
                 }
                 "ourselves" => against_ourselves(cases.div_ceil(CASES_A_PAIR_OF_RUNS)),
                 "every_byte" => on_networks(&EVERY_BYTE, cases),
@@ -166,10 +163,24 @@ fn readers(cases: u64) -> Result<u64> {
     Ok(cases)
 }
 
-fn in_guest(bench: Bench) -> Result<u64> {
+/// A run that has rightly stopped counts for nothing: two others, with new seeds, each take half of its cases.
+fn mutate_calls(guest: &str, cases: u64) -> Result<u64> {
+    let bench = fuzzers::with_mutated_calls(guest, fastrand::u32(..), cases);
+    let ended = run_guest(&bench);
+    if cases > 1 && fuzzers::has_stopped_for_its_loan(&checked_tidelock(), &bench, &ended) {
+        return Ok(mutate_calls(guest, cases / 2)? + mutate_calls(guest, cases.div_ceil(2))?);
+    }
+    cases_tried(ended, bench)
+}
+
+fn run_guest(bench: &Bench) -> Ended {
     let mut run = Command::new(checked_tidelock());
-    run.args(["run", "scenario.yaml", "--out", "run"]).current_dir(bench.path(""));
-    let Ended { code, stderr, .. } = execute_patiently(&run);
+    execute_patiently(
+        run.args(["run", "scenario.yaml", "--out", "run"]).current_dir(bench.path("")),
+    )
+}
+
+fn cases_tried(Ended { code, stderr, .. }: Ended, bench: Bench) -> Result<u64> {
     ensure!(code == Some(0), "{code:?}, with the scenario in {}\n{stderr}", bench.keep().display());
     let said = bench.output("run", "host", "stdout");
     said.split(' ').next().and_then(|count| count.parse().ok()).context(said)

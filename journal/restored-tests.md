@@ -35,3 +35,19 @@ The product was wrong in five cases: [excerpts](bugs/explain-excerpt-astray.md),
 | `snapshots`: the peak of memory (`94bb1feb`) | a peak had to last two passes, each over all of `/proc` | one pass for the preforking server. For restoring, two passes of some 0.2 ms, with shared pages counted in full | restored, and replaced. One pass can count a page twice. Two quick ones are shorter than one old one |
 | `past_work`: a job that polls for input (`11439a21`) | exit 3 at 150 ms | it passes at 150 ms, as the beginning of a run that fails by 800 ms, the time of its work | replaced. Until its last part it does what a relay does, which must have a result. Linux too needs over 150 ms for its 6.4 billion instructions |
 | `room`: a store into a hole (`e02bb9c3`) | the fault's `SIGBUS` passed | it passes only if the program comes back and stores all. One that can't recover fails, as does a store past the file's end | replaced. The old test [blamed a program for the fault](bugs/injected-sigbus-fails-run.md), and its allowed run checked no recovery |
+
+## The findings of a second reader
+
+The reader wrote none of these changes. Each weakened test has a row above, and each row was held against its change. "Restored earlier" and "replaced earlier" were only spot-checked. The three demands that are not met are rightly called so.
+The other rows are as strict as they say, with these remarks. The last four are later changes.
+
+| test | finding |
+|---|---|
+| `packing`: a wild pointer's error | As strict. One of its two new cases with `auto` isn't compared with an unpacked run, but both old cases are. |
+| `polling`: a branch's job | As strict. It may try 192 branches, but each must have the trunk's past. |
+| `examples`: Tor | As strict. Only `resize` still writes `native`, so the default is tried at the example's own size alone. |
+| the history check | Stricter. Each copy has an id of its own, so the loss of one excuses no complaint about its twin. |
+| `stores`: a guess at a file (`425a230f`) | As strict. The old assertion forbade the hash of the folder too. A third case shows that the guess adds no call before the journal is opened. |
+| `keepers`: reads from full keepers (`d874b42a`) | Its assertions are unchanged, but **its workload is narrower:** only one keeper is now written to. That avoids a state in which reads do wait, which [the entry](bugs/dead-keeper-stops-full-reads.md) admits. It is part of the known issue keeper-waits-for-dead. |
+| `packing`: a guest that is killed while it is confirmed (`1e57e19d`) | Right. The test was new, and wrongly expected 4. Its message belongs to the one cause that the cache doesn't keep. |
+| `containers`: shared volumes (`293ceb15`) | As strict, but for one test: `a_size_or_a_mode_that_is_out_of_date_stops_the_run` no longer tried the usual latency. **Mended:** with that latency, `fstat`, both seeks and a mode must be exact, or stop the run. |

@@ -305,6 +305,21 @@ fn a_size_or_a_mode_that_is_out_of_date_stops_the_run() {
         bench.write("tools.tar", &image);
         bench.sweep_input(UNHEARD, "1..1").expect(status);
     }
+    // With the usual latency, a run may go on only if its service sees the truth.
+    for second in [
+        "perl -e '$s = 0 x 200; syscall 5, 3, $s; exit(unpack(q(x48 q), $s) != 3)'",
+        "perl -e 'exit(syscall(8, 3, 0, 2) != 3)'",
+        "echo up >&3; perl -e 'exit(syscall(8, 3, 0, 1) != 6)'",
+        "test -k /v",
+    ] {
+        let first = "echo up >> /v/log; busybox chmod +t /v";
+        let bench = with_input(sharing(first, &format!("exec 3>> /v/log; {second}")));
+        bench.write("tools.tar", &image);
+        let ended = bench.sweep_input("", "1..1");
+        if ended.code != Some(0) {
+            ended.expect(3).says("SharedVolume");
+        }
+    }
 }
 
 #[test]

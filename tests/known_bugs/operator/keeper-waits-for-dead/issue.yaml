@@ -1,3 +1,3 @@
 gravity: 2
 kind: hang
-summary: "Of three keepers, one that restarts waits for a dead one."
+summary: "Of three keepers, one that restarts waits for a dead one. So do reads from two full ones whose journals differ in their last block."

@@ -1,6 +1,7 @@
 # A relay that worked between its polls could never pass
 
-This is still open for a relay whose memory changes in each round, as Python's does, or is too large to hash, if the stop time lies beyond `cpu_budget`.
+This is still open for a relay whose memory changes in each round, as Python's does, or is too large to hash, if the stop time lies beyond `cpu_budget`. `tests/known_bugs/known/working-relay-has-no-result` shows it.
+The one rule that ended such a run early [passed failing jobs](signal-check-ends-job-early.md), and no other has been found.
 
 **How it showed.** A Python relay polled a socket and swept a table in each round. Every run of it stopped with `UnfinishedComputation`, whose advice is to make the run longer.
 

@@ -24,3 +24,6 @@ These are suspicions that independent tests of `f1768f9` left unsettled.
 | A timer that is due in the same nanosecond as the supervisor's doesn't end a nap | not tried |
 | `--follow` shows no output from before a snapshot | not tried. The stored output is whole |
 | MPICH, OpenBLAS, and `--disturb` under a tight budget are slow, and system time doesn't count towards `cpu_budget` | not tried. They only cost time |
+| Under `execution: native`, a loop of many calls sees its event late | open: [native-loop-is-late](../bugs/native-loop-is-late.md) |
+| Profiling timers don't fire while a native process computes | open, by default too: [cpu-timers-are-silent](../bugs/cpu-timers-are-silent.md) |
+| The mutator of calls is stopped by `LentPageChanged` | as documented: [the fuzzer was wrong](../bugs/fuzzer-fails-at-named-stop.md) |

@@ -1,0 +1,3 @@
+gravity: 2
+kind: wrong answer
+summary: "Under execution: native, a loop with many calls in a round sees its event more than 1 ms late, and a job that polls between its parts is slowed, so a run can end before its failure."

@@ -114,6 +114,23 @@ fn a_linked_file_that_is_overwritten_and_backdated_stops_the_sweep() {
 }
 
 #[test]
+fn a_file_that_is_too_large_to_hash_is_missed_neither_when_it_is_backdated_nor_when_it_is_deleted()
+{
+    for command in ["cp -p $BENCH/new $file", "rm $file"] {
+        let bench = bench_with_plugins();
+        let resize = |path: String, bytes| {
+            let file = fs::File::options().create(true).append(true).open(bench.path(&path));
+            file.unwrap().set_len(bytes).unwrap();
+        };
+        (0..128).for_each(|number| resize(format!("ballast-{number}"), 1 << 20));
+        (0..8).for_each(|number| resize(format!("plugins/{number}"), (1 << 20) + 1));
+        let folders = ["plugins", ".tidelock-backup"].map(|it| bench.path(it));
+        execute(Command::new("cp").arg("-al").args(folders)).expect(0);
+        sweep_beside(&bench, command).expect(2).says("which has changed since");
+    }
+}
+
+#[test]
 fn a_file_that_a_build_has_deleted_fails_no_seed() {
     let bench = bench_with_plugins();
     sweep_beside(&bench, "rm $file").expect(2).says("which has changed since");

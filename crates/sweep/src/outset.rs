@@ -1,7 +1,7 @@
 //! Whether a file that a late seed is the first to look at is still as it was when the command began.
 //!
 //! Only bytes tell a `touch` from a rebuild, so the files in the scenario's own folders are hashed at the outset,
-//! as far as that is cheap. Any other file is judged by its times.
+//! as far as that is cheap. Any other file is judged by its times, and by those that it had if it was listed then.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::fs::{self, File};
@@ -21,33 +21,56 @@ const MAX_BYTES: u64 = 128 << 20;
 
 pub(crate) struct Outset {
     began: SystemTime,
-    /// By the guests' paths: the real path, and the hash.
-    files: BTreeMap<PathBuf, (PathBuf, Hash)>,
+    /// By the guests' paths.
+    files: BTreeMap<PathBuf, Listed>,
+}
+
+/// A file as it was at the outset.
+struct Listed {
+    real: PathBuf,
+    stamp: Stamp,
+    hash: Option<Hash>,
+}
+
+/// What a new link to a file leaves as it is.
+#[derive(PartialEq)]
+struct Stamp {
+    bytes: u64,
+    modified: Option<SystemTime>,
+}
+
+impl Stamp {
+    fn of(metadata: &fs::Metadata) -> Self {
+        Self { bytes: metadata.len(), modified: metadata.modified().ok() }
+    }
 }
 
 impl Outset {
     pub fn record(mounts: &[Mount]) -> Self {
         let (began, mut found, mut total) = (SystemTime::now(), files_in(mounts), 0_u64);
-        found.sort_unstable();
-        let affordable = found.into_iter().take_while(|(bytes, ..)| {
-            total = total.saturating_add(*bytes);
-            total <= MAX_BYTES
+        found.sort_unstable_by(|(a, of_a), (b, of_b)| {
+            (of_a.stamp.bytes, a).cmp(&(of_b.stamp.bytes, b))
         });
-        let hashed = affordable.filter_map(|(bytes, guest, real)| {
-            let hash = Hash::of_stream(File::open(&real).ok()?.take(bytes)).ok()?;
-            Some((guest, (real, hash)))
-        });
-        Self { began, files: hashed.collect() }
+        for (_, Listed { real, stamp, hash }) in &mut found {
+            total = total.saturating_add(stamp.bytes);
+            if total <= MAX_BYTES {
+                *hash =
+                    File::open(real).ok().and_then(|it| Hash::of_stream(it.take(stamp.bytes)).ok());
+            }
+        }
+        Self { began, files: found.into_iter().collect() }
     }
 
     /// Returns a path that guests have found changed or deleted in `source`, by what they have `seen`.
     pub fn first_change<'a>(&self, seen: &'a Listing, source: &Source) -> Option<&'a Name> {
         let is_new = |time| (self.began..SystemTime::now()).contains(&time);
         let has_changed = |path: &Name, fact: &Fact| match (fact, self.files.get(path.as_path())) {
-            (Fact::Blake3(now), Some((_, before))) => now != before,
-            (Fact::Blake3(_), None) => {
-                source.open(path).is_some_and(|file| has_new_times(file.get_ref(), is_new))
-            }
+            (Fact::Blake3(now), Some(Listed { hash: Some(before), .. })) => now != before,
+            (Fact::Blake3(_), listed) => source.open(path).is_some_and(|file| {
+                let stamps = listed.zip(file.get_ref().metadata().ok());
+                stamps.is_some_and(|(before, now)| before.stamp != Stamp::of(&now))
+                    || has_new_times(file.get_ref(), is_new)
+            }),
             (Fact::Missing, _) => self.has_lost_any_in(path.as_path()),
             _ => false,
         };
@@ -57,12 +80,12 @@ impl Outset {
     /// Guests also find a file missing that is only hidden from them.
     fn has_lost_any_in(&self, path: &Path) -> bool {
         let below = self.files.range(path.to_owned()..);
-        below.take_while(|(guest, _)| guest.starts_with(path)).any(|(_, (real, _))| !real.exists())
+        below.take_while(|(guest, _)| guest.starts_with(path)).any(|(_, file)| !file.real.exists())
     }
 }
 
-/// Returns the size, the guests' path and the real path of each file. No link is followed.
-fn files_in(mounts: &[Mount]) -> Vec<(u64, PathBuf, PathBuf)> {
+/// Returns each file with the guests' path, and no hash yet. No link is followed.
+fn files_in(mounts: &[Mount]) -> Vec<(PathBuf, Listed)> {
     let top = |mount: &Mount| Some((PathBuf::from(&mount.guest), mount.real.canonicalize().ok()?));
     let tops = BTreeMap::from_iter(mounts.iter().filter_map(top));
     let (mut pending, mut files) = (VecDeque::from_iter(tops.clone()), Vec::new());
@@ -70,7 +93,7 @@ fn files_in(mounts: &[Mount]) -> Vec<(u64, PathBuf, PathBuf)> {
     while let Some((guest, real)) = pending.pop_front() {
         let Ok(metadata) = real.symlink_metadata() else { continue };
         if metadata.is_file() {
-            files.push((metadata.len(), guest, real));
+            files.push((guest, Listed { real, stamp: Stamp::of(&metadata), hash: None }));
         } else if metadata.is_dir() && !real.ends_with(".git") && !real.join(MARKER).exists() {
             let entries = fs::read_dir(&real).into_iter().flatten().flatten().zip(&mut allowance);
             let children = entries.map(|(entry, _)| (guest.join(entry.file_name()), entry.path()));

@@ -13,7 +13,7 @@ To hide all closed entries would only have moved the bug, since an ordinary priv
 
 **Why the rest has no fix.** Take two projects, one with a closed copy of a run and one with a closed folder of data, under the same name. Their owner must get two digests, since only the data is shown.
 The other user can't tell the projects apart, and so gets one digest for both, which is wrong for one of them. To show the owner every unlabelled run that others can't enter would make the two agree,
-but then, under `umask 077` on a file system without attributes, each run would change the digest of the next. The difference is at least on record: the two manifests list other inputs.
+but then, under `umask 077` on a file system without attributes, each run would change the digest of the next. To label such a run when its owner's guests meet it would help only those who come later, and change their digest with no change of files. The difference is at least on record: the two manifests list other inputs.
 
 **Test.** `entries_that_the_user_may_not_open_change_no_digest` in `hidden_files.rs`.
 

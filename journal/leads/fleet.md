@@ -3,7 +3,7 @@
 | lead | outcome | evidence |
 |---|---|---|
 | A `touch` of an unread input stops a sweep | fixed now | [touched-file-stops-sweep](../bugs/touched-file-stops-sweep.md) |
-| A linked file that is overwritten and backdated mixes builds | open, beyond the files that are hashed | [backdated-link-mixes-builds](../bugs/backdated-link-mixes-builds.md) |
+| A linked file that is overwritten and backdated mixes builds | open, beyond the files that are listed at the start | [backdated-link-mixes-builds](../bugs/backdated-link-mixes-builds.md) |
 | A resumed sweep takes a rebuilt file that no seed had read | refuted as a mix | Its digests are those of a new sweep: `a_sweep_that_goes_on_with_a_rebuilt_file_has_the_results_of_the_present_files` |
 | `--without` doesn't skip a keeper whose disk has failed | fixed now | [failed-disk-keeper-not-skipped](../bugs/failed-disk-keeper-not-skipped.md) |
 | A dead keeper stops reads from full ones | fixed now | [dead-keeper-stops-full-reads](../bugs/dead-keeper-stops-full-reads.md) |
@@ -80,3 +80,6 @@
 | A second keeper with the same plan evicts the first | not tried | An independent test lost no result by it |
 | A silent dispatcher leaves the fleet whole; two users share a series; etcd's last line is a stack frame; `cluster` waits for an added shelf; a lone run ignores `--jobs`; the progress of `--like`; the help on a stopped seed | fixed now | [fleet-corners](../bugs/fleet-corners.md) |
 | Forked trials of `--like` aren't independent | already fixed | [like-fixed-by-one-start](../bugs/like-fixed-by-one-start.md) |
+| A shelf whose `blobs/` belongs to root is called whole | fixed now | [closed-folder-called-whole](../bugs/closed-folder-called-whole.md) |
+| A backup that is restored over running keepers stops new sweeps | fixed now | [live-restore-refuses-inputs](../bugs/live-restore-refuses-inputs.md) |
+| A lost nondeterministic run keeps a fleet from being whole | fixed now | [diverged-run-never-whole](../bugs/diverged-run-never-whole.md) |

@@ -7,9 +7,11 @@ use std::mem::replace;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::pin::pin;
+use std::sync::Arc;
 use std::time::Duration;
 
-use rustix::fs::{Advice, fadvise, statvfs};
+use rustix::fs::{Access, Advice, access, fadvise, statvfs};
+use rustix::io::Errno;
 use tidelock_ledger::{Id, blocking};
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
@@ -25,16 +27,26 @@ const SPARE_INODES: u64 = 100;
 
 pub struct Disk {
     folder: PathBuf,
+    parts: Arc<[PathBuf]>,
     /// Why the last trial that has ended failed.
-    failure: watch::Sender<Option<String>>,
+    failure: watch::Sender<Option<Failure>>,
     hangs: watch::Sender<bool>,
 }
 
+#[derive(Clone)]
+enum Failure {
+    OfDisk(String),
+    /// Such as a folder that root has restored, and so owns.
+    OfPart(String),
+}
+
 impl Disk {
-    /// The disk that holds `folder`. Blocks for a first trial.
-    pub fn new(folder: &Path) -> Self {
-        let (failure, hangs) = (watch::Sender::new(trial(folder)), watch::Sender::new(false));
-        Self { folder: folder.into(), failure, hangs }
+    /// The disk that holds `folder`. The server adds files to the folders `parts`, and makes any that is missing.
+    /// Blocks for a first trial.
+    pub fn new(folder: &Path, parts: impl IntoIterator<Item = PathBuf>) -> Self {
+        let parts = Arc::from_iter(parts);
+        let failure = watch::Sender::new(trial(folder, &parts));
+        Self { folder: folder.into(), parts, failure, hangs: watch::Sender::new(false) }
     }
 
     /// What new files may take, which is nothing if no inode is left for them.
@@ -45,9 +57,19 @@ impl Disk {
         Ok(if has_inodes { disk.f_bavail * disk.f_frsize } else { 0 })
     }
 
-    /// Returns `None` if a file has lately been written, synced and read back.
+    /// Returns `None` if a file has lately been written, synced and read back, and every part could take one.
     pub fn problem(&self) -> Option<String> {
-        if *self.hangs.borrow() { Some(HUNG.into()) } else { self.failure.borrow().clone() }
+        if *self.hangs.borrow() {
+            return Some(HUNG.into());
+        }
+        let (Failure::OfDisk(problem) | Failure::OfPart(problem)) =
+            self.failure.borrow().clone()?;
+        Some(problem)
+    }
+
+    /// Whether it has a problem that is not just a part's.
+    pub fn has_failed(&self) -> bool {
+        *self.hangs.borrow() || matches!(*self.failure.borrow(), Some(Failure::OfDisk(_)))
     }
 
     pub async fn until_hung(&self) {
@@ -57,8 +79,8 @@ impl Disk {
     pub async fn keep_trying(&self) -> Infallible {
         loop {
             sleep(TRIAL_INTERVAL).await;
-            let folder = self.folder.clone();
-            let mut outcome = pin!(blocking(move || trial(&folder)));
+            let (folder, parts) = (self.folder.clone(), self.parts.clone());
+            let mut outcome = pin!(blocking(move || trial(&folder, &parts)));
             let failure = loop {
                 let ended = timeout(HANG, &mut outcome).await;
                 self.hangs.send_if_modified(|hangs| replace(hangs, ended.is_err()) != *hangs);
@@ -68,7 +90,9 @@ impl Disk {
                 }
             };
             match (self.failure.send_replace(failure.clone()), failure) {
-                (None, Some(problem)) => warn!(problem, "the disk takes no writes"),
+                (None, Some(Failure::OfDisk(problem) | Failure::OfPart(problem))) => {
+                    warn!(problem, "the disk takes no writes")
+                }
                 (Some(_), None) => info!("the disk takes writes again"),
                 _ => {}
             }
@@ -82,8 +106,15 @@ pub fn uncache(file: &File) -> io::Result<()> {
 }
 
 /// Returns why it has failed, if it has.
-fn trial(folder: &Path) -> Option<String> {
-    write_and_read_back(folder).err().map(|error| error.to_string())
+fn trial(folder: &Path, parts: &[PathBuf]) -> Option<Failure> {
+    if let Err(error) = write_and_read_back(folder) {
+        return Some(Failure::OfDisk(error.to_string()));
+    }
+    parts.iter().find_map(|part| {
+        let refusal = access(part, Access::READ_OK | Access::WRITE_OK | Access::EXEC_OK).err();
+        let error = refusal.filter(|error| *error != Errno::NOENT)?;
+        Some(Failure::OfPart(format!("{}: {error}", part.display())))
+    })
 }
 
 /// The file has no name, so a backup never meets it.

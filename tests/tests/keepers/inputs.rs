@@ -154,3 +154,15 @@ fn large_orders_take_a_keeper_no_memory() {
     // A list of the seeds takes 320 MB.
     assert!(peak_kib.parse::<u64>().unwrap() < 250_000, "{status}");
 }
+
+#[test]
+fn a_running_keeper_makes_its_folders_again() {
+    let fleet = with_a_sweep(planned(3));
+    let remove = |keeper, part| fs::remove_dir_all(fleet.local.disk(keeper).join(part)).unwrap();
+    [A, B, C].into_iter().for_each(|keeper| remove(keeper, "drafts"));
+    remove(A, "inputs");
+    fleet.bench.write("scenario/table", "another");
+    fleet.as_owner("sweep scenario/s.yaml --seeds 1 --rerun-percent 0 --store later").expect(0);
+    fleet.wait_until_whole();
+    assert!(path_of(&fleet, A, Hash::of(TABLE.as_bytes())).exists());
+}

@@ -1,7 +1,7 @@
 //! What a shelf does to make a write last, and what it says when its disk takes none.
 
 use std::fs::{self, File};
-use std::os::unix::fs::FileExt;
+use std::os::unix::fs::{FileExt, PermissionsExt};
 use std::process::Command;
 
 use tidelock_tests::fleet::{Fleet, Node, WORKER};
@@ -154,4 +154,23 @@ fn a_shelf_starts_on_a_disk_that_takes_no_write_and_gives_its_copies() {
         fleet.process(SHELF).check().unwrap();
         ask(&fleet, WORKER, &name, "") == "200"
     });
+}
+
+#[test]
+fn a_fleet_is_not_whole_while_a_server_may_not_write_in_one_of_its_folders() {
+    let mut fleet = Fleet::plan(Bench::default(), 1, 2);
+    for server in [Node::Keeper(0), SHELF, Node::Shelf(1)] {
+        fleet.start_below(&["setpriv", "--bounding-set=-dac_override"], server, |command| command);
+    }
+    fleet.wait_until_whole();
+    for (server, part) in [(SHELF, "blobs"), (SHELF, "blobs/e7"), (Node::Keeper(0), "inputs")] {
+        let folder = fleet.local.disk(server).join(part);
+        fs::create_dir_all(&folder).unwrap();
+        fs::set_permissions(&folder, PermissionsExt::from_mode(0o555)).unwrap();
+        let problem = format!("{part}: Permission denied");
+        eventually(&problem, || fleet.status().stdout.contains(&problem));
+        fleet.status().expect(1);
+        fs::set_permissions(&folder, PermissionsExt::from_mode(0o755)).unwrap();
+    }
+    fleet.wait_until_whole();
 }

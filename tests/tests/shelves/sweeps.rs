@@ -6,7 +6,7 @@ use std::path::PathBuf;
 use tidelock_ledger::Content;
 use tidelock_tests::fleet::{Fleet, Node, Process, READER};
 use tidelock_tests::loop_disk::LoopDisk;
-use tidelock_tests::sweeps::{by_seed, compare_with_plain_runs};
+use tidelock_tests::sweeps::{by_seed, compare_with_plain_runs, hooked_bench};
 use tidelock_tests::{Bench, alone, binary, eventually};
 
 use crate::{Rig, audit, report};
@@ -224,4 +224,24 @@ fn a_cluster_serves_a_sweep_and_still_has_it_after_a_restart() {
     compare_with_plain_runs(&bench, "scenario/s.yaml", &results);
     bench.tidelock(&format!("verify test --fleet {plan}")).expect(0);
     bench.tidelock(&format!("fleet audit {plan}")).expect(0);
+}
+
+#[test]
+fn a_fleet_that_has_lost_a_nondeterministic_run_says_so_and_becomes_whole() {
+    let mut fleet = Fleet::plan(hooked_bench("/bin/true", ""), 1, 2).started();
+    let lose_all = |fleet: &mut Fleet| {
+        (0..2).for_each(|shelf| fleet.wipe(Node::Shelf(shelf)));
+        (0..2).for_each(|shelf| fleet.start(Node::Shelf(shelf)));
+    };
+    fleet.as_owner("sweep s.yaml --seeds 1 --rerun-percent 0 --store test").expect(0);
+    lose_all(&mut fleet);
+    eventually("the run is known to be lost", || report(&fleet)["lost_runs"] == 1);
+    fleet.start_with(Node::Worker(0), |it| it.arg("--allow-checkers").env("HOOK", "exit 1"));
+    eventually("it differs", || {
+        fleet.as_reader("results test").stdout.contains("NONDETERMINISTIC")
+    });
+    lose_all(&mut fleet);
+    fleet.wait_until_whole();
+    fleet.status().expect(0).says("1 nondeterministic runs");
+    fleet.as_reader("results test").expect(1).says("NONDETERMINISTIC");
 }

@@ -7,6 +7,7 @@ use std::time::Duration;
 use tidelock_ledger::{BlobCopy, Body, Fact, Hash, Holdings, Id, Standing};
 use tokio::time::Instant;
 
+use super::divergence::Divergences;
 use crate::Server;
 use crate::disk::HUNG;
 use crate::shelf::State;
@@ -31,6 +32,7 @@ pub struct Inventory {
     /// The fleet has one shelf, with no name, that replicates by itself and is never taken for dead.
     pub is_bucket: bool,
     pub sweeps: BTreeMap<Hash, Holdings>,
+    pub divergences: BTreeMap<Hash, Divergences>,
     pub shelves: BTreeMap<String, Shelf>,
     /// When we learnt that each shelf is retired.
     pub retired: BTreeMap<String, Instant>,
@@ -126,6 +128,7 @@ impl Inventory {
             began: now,
             is_bucket,
             sweeps: BTreeMap::new(),
+            divergences: BTreeMap::new(),
             shelves: BTreeMap::new(),
             retired: BTreeMap::new(),
             records: BTreeMap::new(),
@@ -180,6 +183,7 @@ impl Inventory {
                     self.records.entry((*copy, sweep)).and_modify(|record| record.finding = None);
                 }
             }
+            Body::Attempt(attempt) => self.divergences.entry(sweep).or_default().apply(attempt),
             _ => _ = holdings.apply(fact),
         }
     }

@@ -6,6 +6,7 @@
 
 mod calls;
 mod chores;
+mod divergence;
 mod inventory;
 mod mirrors;
 mod report;

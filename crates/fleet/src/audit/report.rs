@@ -21,6 +21,9 @@ pub struct Report {
     pub short_blobs: u64,
     /// Runs with no copy left, or none of their beginning, which have not been made again yet.
     pub lost_runs: u64,
+    /// The same, but nondeterministic. Nothing can bring those back, so the fleet is whole without them.
+    #[serde(default)]
+    pub irreplaceable_runs: u64,
     /// The copies that count.
     pub copies: u64,
     /// Those of them whose bytes have not been read since their shelf's start, or since the election.
@@ -100,9 +103,14 @@ impl Report {
                 .flat_map(runs)
                 .for_each(|run| _ = lost_runs.remove(&run));
         }
+        let (irreplaceable, lost): (Vec<_>, Vec<_>) =
+            lost_runs.into_iter().partition(|(sweep, run)| {
+                inventory.divergences.get(sweep).is_some_and(|diverged| diverged.contains(run))
+            });
         Self {
             shelves: shelves.into_values().collect(),
-            lost_runs: lost_runs.len() as u64,
+            lost_runs: lost.len() as u64,
+            irreplaceable_runs: irreplaceable.len() as u64,
             ..report
         }
     }

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use tidelock_ledger::{Attempt, AttemptId, Event};
 use tidelock_ledger::{Blob, BlobCopy, Body, Fact, Hash, Held, Id, Reason, Standing};
 use tokio::time::Instant;
 
@@ -186,6 +187,23 @@ fn a_run_is_lost_without_its_beginning_which_gets_three_copies() {
     world.write("d");
     world.settle();
     assert_eq!((world.sound(), world.report().is_whole()), ("abd".into(), true));
+}
+
+#[test]
+fn a_lost_run_that_strays_when_it_is_made_again_is_not_waited_for() {
+    let mut world = World::with_copies_on(&["a", "b"], false);
+    world.files.clear();
+    world.settle();
+    let mut report_after = |seed: u64, event| {
+        let id = AttemptId { started_ms: 0, nonce: 0 };
+        world.commit(Body::Attempt(Attempt { run: seed.into(), id, event }));
+        let report = world.report();
+        (report.lost_runs, report.irreplaceable_runs, report.is_whole())
+    };
+    let strayed = Event::Strayed { question: 0, path: Vec::new() };
+    assert_eq!(report_after(1, Event::Inherited), (1, 0, false));
+    assert_eq!(report_after(2, strayed.clone()), (1, 0, false));
+    assert_eq!(report_after(1, strayed), (0, 1, true));
 }
 
 #[test]

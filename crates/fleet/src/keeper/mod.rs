@@ -154,7 +154,7 @@ pub async fn serve(
     );
 
     let keeper = Arc::new(Keeper {
-        inputs: Inputs::new(&folder.path, peers.clone()),
+        inputs: Inputs::new(&folder.path, &folder.label, peers.clone()),
         state: watch::Sender::new(State::Opening),
         office: watch::Sender::new(None),
         failure: watch::Sender::new(None),
@@ -315,7 +315,7 @@ impl Keeper {
 
     /// Whether its disk keeps it from taking part, and not for lack of room.
     fn has_failed_disk(&self) -> bool {
-        let fails = self.inputs.disk.problem().is_some() && !self.inputs.is_disk_full();
+        let fails = self.inputs.disk.has_failed() && !self.inputs.is_disk_full();
         fails || self.cannot_open.load(Relaxed)
     }
 

@@ -74,6 +74,12 @@ impl Folder {
         &self.parts[0].1
     }
 
+    /// All the folders to which a write may add a name.
+    pub fn written_folders(&self) -> impl Iterator<Item = PathBuf> {
+        let subfolders = (0..=u8::MAX).map(|byte| format!("{BLOBS}/{byte:02x}"));
+        [UPLOADS.into(), BLOBS.into()].into_iter().chain(subfolders).map(|it| self.path.join(it))
+    }
+
     /// Fails if a folder has been replaced.
     pub fn check(&self) -> io::Result<()> {
         for (name, held) in &self.parts {

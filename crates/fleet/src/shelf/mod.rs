@@ -71,7 +71,7 @@ impl Shelf {
         let shared = Arc::new(Shared {
             name: server.name,
             start: random_hex::<8>()?,
-            disk: Disk::new(&folder.path),
+            disk: Disk::new(&folder.path, folder.written_folders()),
             copies: Copies::new(folder),
             keep_free_bytes: options.keep_free_bytes,
         });

@@ -68,7 +68,7 @@ fn raw_causes(state: &State) -> Vec<String> {
         State::Diverged(results) if have_one_digest(results) => {
             vec!["two runs had the same digest, and a checker judged them differently".into()]
         }
-        State::Diverged(_) => vec!["two runs gave different digests; both are kept".into()],
+        State::Diverged(_) => vec!["two runs gave different digests".into()],
         State::Finished(result) => result.failures.clone(),
     }
 }

@@ -15,6 +15,7 @@ use futures_util::stream::{self, FuturesUnordered};
 use futures_util::{StreamExt, TryStreamExt};
 use tempfile::NamedTempFile;
 use tidelock_ledger::{ByteStream, Content, Error, Hash, Result, blocking, checked, read_stored};
+use tidelock_untrusted::create_directories;
 use tracing::warn;
 
 use self::upkeep::Upkeep;
@@ -34,6 +35,8 @@ pub struct Inputs {
     folder: PathBuf,
     drafts: PathBuf,
     etcd_folder: PathBuf,
+    /// The file that says whose all these are.
+    label: PathBuf,
     pub(super) disk: Arc<Disk>,
     peers: Peers,
     /// Held while a copy gets or loses its name.
@@ -42,11 +45,12 @@ pub struct Inputs {
 }
 
 impl Inputs {
-    pub(super) fn new(top: &Path, peers: Peers) -> Self {
-        let [folder, drafts, etcd_folder] =
-            ["inputs", "drafts", etcd::FOLDER].map(|name| top.join(name));
-        let (disk, (naming, upkeep)) = (Disk::new(top).into(), Default::default());
-        Self { folder, drafts, etcd_folder, disk, peers, naming, upkeep }
+    pub(super) fn new(top: &Path, label: &str, peers: Peers) -> Self {
+        let [folder, drafts, etcd_folder, label] =
+            ["inputs", "drafts", etcd::FOLDER, label].map(|name| top.join(name));
+        let disk = Disk::new(top, [folder.clone(), drafts.clone()]).into();
+        let (naming, upkeep) = Default::default();
+        Self { folder, drafts, etcd_folder, label, disk, peers, naming, upkeep }
     }
 
     fn path(&self, hash: Hash) -> PathBuf {
@@ -57,10 +61,17 @@ impl Inputs {
         self.path(hash).with_extension("damaged")
     }
 
+    /// A backup that is restored while the keeper runs may take the folders away. Nothing is added where the label
+    /// has gone too, since the keeper would then refuse its own folder as somebody else's.
+    fn make_folders(&self) -> io::Result<()> {
+        self.label.metadata()?;
+        [&self.folder, &self.drafts].into_iter().try_for_each(|it| create_directories(it))
+    }
+
     /// Makes the folders, and deletes what uploads left when they were cut short. Syncs the inputs,
     /// which may just have been restored from a backup.
     pub fn prepare(&self) -> io::Result<()> {
-        tidelock_untrusted::create_directories(&self.folder)?;
+        self.make_folders()?;
         for input in fs::read_dir(&self.folder)? {
             let path = input?.path();
             // One bad file is no reason for a keeper to stay away.
@@ -69,7 +80,6 @@ impl Inputs {
             }
         }
         File::open(&self.folder)?.sync_all()?;
-        fs::create_dir_all(&self.drafts)?;
         fs::read_dir(&self.drafts)?.try_for_each(|draft| fs::remove_file(draft?.path()))
     }
 
@@ -89,9 +99,11 @@ impl Inputs {
     }
 
     pub async fn list(&self) -> Result<Vec<Hash>> {
-        let folder = self.folder.clone();
-        let names = blocking(|| {
-            fs::read_dir(folder)?
+        let this = self.clone();
+        let names = blocking(move || {
+            // A disk that takes no writes may still be read.
+            this.make_folders().ok();
+            fs::read_dir(this.folder)?
                 .map(|entry| Ok(entry?.file_name()))
                 .collect::<io::Result<Vec<_>>>()
         });
@@ -129,7 +141,9 @@ impl Inputs {
     pub async fn receive(&self, hash: Hash, bytes: ByteStream) -> Result<Content> {
         let name = format!("the input {hash}");
         let failed = Error::io(format!("keep {name}"));
-        let (file, draft) = NamedTempFile::new_in(&self.drafts).map_err(&failed)?.into_parts();
+        let this = self.clone();
+        let begin = move || this.make_folders().and_then(|()| NamedTempFile::new_in(this.drafts));
+        let (file, draft) = blocking(begin).await.map_err(&failed)?.into_parts();
         let this = self.clone();
         let bytes = bytes.and_then(move |piece| {
             std::future::ready(this.require_room(piece.len() as u64).map(|()| piece))

@@ -96,6 +96,9 @@ impl Retire {
             }
             _ => {}
         }
+        if let runs @ 1.. = report.irreplaceable_runs {
+            note(format_args!("warning: {runs} nondeterministic runs have lost their traces"));
+        }
         match report.lost_runs {
             0 => conclude(Exit::Passed, done),
             lost => conclude(

@@ -262,6 +262,12 @@ fn write_copies(out: &mut fmt::Formatter, report: &Report) -> fmt::Result {
     if *lost_runs > 0 {
         writeln!(out, "{lost_runs} runs are lost, until workers have run them again")?;
     }
+    if let runs @ 1.. = report.irreplaceable_runs {
+        writeln!(
+            out,
+            "{runs} nondeterministic runs have lost their traces, which no worker can make again"
+        )?;
+    }
     Ok(())
 }
 

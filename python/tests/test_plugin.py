@@ -1,7 +1,9 @@
 """Each runs pytest on a project of its own, and looks at what a user would see."""
 
 import shlex
+import shutil
 import subprocess
+from pathlib import Path
 
 import pytest
 
@@ -257,6 +259,47 @@ def test_an_option_that_holds_an_open_file_is_named_and_left_out(pytester: pytes
     result = run(pytester, "@pytest.mark.filterwarnings('error')\n@pytest.mark.tidelock(SCENARIO, seeds=1)\ndef test_one(): pass")
     result.assert_outcomes(passed=1)
     result.stdout.fnmatch_lines(["*`sink` has its default*"])
+
+
+def test_a_parameter_has_the_value_with_which_it_was_collected(pytester: pytest.Pytester, monkeypatch: pytest.MonkeyPatch) -> None:
+    test = """
+import os, types, uuid
+from unittest import mock
+pytestmark = pytest.mark.tidelock(SCENARIO, seeds=1)
+MODE, SENTINEL = os.environ.get("MODE", "good"), object()
+
+@pytest.mark.parametrize("given", [{"mode": MODE}, {"mode": MODE, "hook": lambda: 0}])
+def test_wrong(given): assert given["mode"] == "good"
+
+@pytest.mark.parametrize("given", [types.SimpleNamespace(mode=MODE, key=uuid.uuid4())])
+def test_carried(given): assert given.mode == "bad"
+
+@pytest.mark.parametrize("given", [[SENTINEL, lambda: 0, set("abcdefgh"), mock.Mock(), bytes(1 << 20)]])
+def test_kept(given): assert given[0] is SENTINEL
+"""
+    monkeypatch.setenv("MODE", "bad")
+    result = run(pytester, test)
+    result.assert_outcomes(passed=2, failed=2)
+    result.stdout.fnmatch_lines(["*assert 'bad' == 'good'*", "*`given` has another value inside*"])
+
+
+def test_the_cache_starts_empty_in_each_seed(pytester: pytest.Pytester) -> None:
+    test = """
+@pytest.mark.tidelock(SCENARIO, seeds=2)
+def test_one(cache):
+    assert cache.get("a/b", 0) == 0
+    cache.set("a/b", 1)
+    assert cache.get("a/b", 0) == 1
+"""
+    run(pytester, test).assert_outcomes(passed=1)
+
+
+def test_the_binarys_folder_never_becomes_the_rootdir(pytester: pytest.Pytester, tmp_path: Path) -> None:
+    program, test = tmp_path / "tidelock", "@pytest.mark.tidelock(SCENARIO, seeds=1)\ndef test_one(): pass"
+    program.symlink_to(str(shutil.which("tidelock")))
+    pytester.makeini("[pytest]")
+    run(pytester, test, "--tidelock", str(program)).stderr.fnmatch_lines([f"*write --tidelock={program}*"])
+    run(pytester, test, "--tidelock", str(program), "test_it.py").assert_outcomes(passed=1)
 
 
 def test_there_is_no_cluster_outside() -> None:

@@ -55,8 +55,9 @@ class Inside:
 
     __name__ = "tidelock-inside"
 
-    def __init__(self, pickled_options: bytes) -> None:
-        self.pickled_options = pickled_options
+    def __init__(self, pickled_outside: bytes) -> None:
+        self.pickled_outside = pickled_outside
+        self.parameters: dict[str, tuple[str, bytes | None]] = {}
         self.has_passed = False
         self.thread_hook = threading.excepthook
         # A fixture such as `capfd` redirects the first descriptor.
@@ -65,7 +66,8 @@ class Inside:
     @pytest.hookimpl(tryfirst=True)
     def pytest_configure(self, config: pytest.Config) -> None:
         """Gives the project's own options the values that they have outside."""
-        vars(config.option).update(pickle.loads(self.pickled_options))
+        options, self.parameters = pickle.loads(self.pickled_outside)
+        vars(config.option).update(options)
 
     @pytest.hookimpl(specname="pytest_configure", trylast=True)
     def pytest_configure_logging(self, config: pytest.Config) -> None:
@@ -102,8 +104,12 @@ class Inside:
         sys.unraisablehook = BothHooks(sys.__unraisablehook__, sys.unraisablehook)
 
     @pytest.hookimpl(tryfirst=True)
-    def pytest_runtest_setup(self) -> None:
+    def pytest_runtest_setup(self, item: pytest.Item) -> None:
+        # Pytest warns if the package of a plugin was imported before it started.
+        from tidelock._parameters import adopt
+
         self.print_uncaught()
+        adopt(item, self.parameters)
 
     @pytest.hookimpl(tryfirst=True)
     def pytest_runtest_teardown(self) -> None:

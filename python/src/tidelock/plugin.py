@@ -19,6 +19,7 @@ from urllib.parse import quote
 
 import pytest
 
+from tidelock import _parameters
 from tidelock._json import to_json
 from tidelock.cluster import Cluster
 
@@ -50,6 +51,17 @@ def pytest_addoption(parser: pytest.Parser) -> None:
 
 def pytest_configure(config: pytest.Config) -> None:
     config.addinivalue_line("markers", "tidelock(scenario, seeds=10, chaos=False): run the test inside the scenario, once for each seed")
+    if _has_moved_rootdir(config):
+        raise pytest.UsageError(f"write --tidelock={config.option.tidelock}, or else pytest seeks its rootdir and its configuration from there")
+
+
+def _has_moved_rootdir(config: pytest.Config) -> bool:
+    """Pytest chooses its rootdir before it knows any plugin's options, and takes each argument that names a file for a test's path."""
+    program, here, root = config.option.tidelock, config.invocation_params.dir, config.rootpath
+    arguments = [*os.environ.get("PYTEST_ADDOPTS", "").split(), *map(str, config.invocation_params.args)]
+    is_apart = ("--tidelock", program) in zip(arguments, arguments[1:])
+    is_projects = root == here or config.option.rootdir or config.option.inifilename or (config.inipath and here.is_relative_to(root))
+    return is_apart and not is_projects and (here / program).exists() and Path(os.path.abspath(here / program)).is_relative_to(root)
 
 
 @pytest.fixture(scope="session")
@@ -140,9 +152,9 @@ class SimulatedTest(pytest.Item):
         arguments += [f"--rootdir={config.rootpath}", f"--import-mode={config.option.importmode}"]
         arguments += ["-c", str(config.inipath)] if config.inipath else []
         # Options such as `-n` and `--cov` are for the outer pytest, which also judges an `xfail`.
-        arguments += ["-o", "addopts=", "--runxfail", "-p", "no:cacheprovider", "--capture=no", "--quiet", "-rN"]
+        arguments += ["-o", "addopts=", "--runxfail", "-o", "cache_dir=/dev/shm/pytest", "--capture=no", "--quiet", "-rN"]
         arguments += [f"-W{rule}" for rule in config.option.pythonwarnings or []]
-        script, options = Path(__file__).with_name("_inside.py"), pickle.dumps(self._own_options()).hex()
+        script, options = Path(__file__).with_name("_inside.py"), pickle.dumps((self._own_options(), _parameters.pack(self.original))).hex()
         return {
             "path": sys.executable,
             "args": ["-B", "-u", str(script), options, *(quote(argument, safe="/:=[] ") for argument in arguments)],

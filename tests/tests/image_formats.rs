@@ -88,3 +88,21 @@ fn the_plainest_variant_of_amd64_is_taken() {
     bench.write("image/index.json", index.to_string());
     assert_eq!(output_of_cat(&bench, "/file"), "v1");
 }
+
+#[test]
+fn a_layer_may_be_a_hard_link_to_another_member() {
+    let bench = Bench::default();
+    bench.write("base", Layer::base().finish());
+    bench.write("one/layer", with_text("hello"));
+    bench.write("manifest.json", json!([{ "Layers": ["base", "two/layer"] }]).to_string());
+    shell(&bench, "mkdir two; ln one/layer two; tar cf image base one two manifest.json");
+    assert_eq!(output_of_cat(&bench, "/file"), "hello");
+}
+
+#[test]
+fn an_image_counts_that_only_dockers_list_has() {
+    let bench = with_layers(&[with_text("hello")]);
+    bench.write("index.json", json!({ "manifests": null }).to_string());
+    shell(&bench, "tar rf image index.json");
+    assert_eq!(output_of_cat(&bench, "/file"), "hello");
+}

@@ -293,3 +293,42 @@ fn a_pull_ends_with_its_import() {
         fs::metadata(format!("/proc/{}/cwd/pid", pid().trim())).is_err()
     });
 }
+
+#[test]
+fn a_relative_folder_has_the_login_and_a_rotten_archive_is_pulled_again() {
+    let bench = Bench::default();
+    let registry = Registry::start(&bench);
+    let digest = registry.push(&bench, "whole", "oci");
+    registry.log_in(&bench, LOGIN);
+    let name = format!("{}/app:1", registry.address);
+    bench.write("input.yaml", json!({ "services": { "a": { "image": name } } }).to_string());
+    let mut relative = importer(&bench, "first", "");
+    execute(relative.env("HOME", bench.path("bin")).env("DOCKER_CONFIG", "home/.docker")).expect(0);
+
+    let archive = bench.path(&format!("images/{}.tar", digest.replace(':', "/")));
+    let mut bytes = fs::read(&archive).unwrap();
+    let middle = bytes.len() / 2;
+    bytes[middle] ^= 1;
+    fs::write(archive, bytes).unwrap();
+    import(&bench, "none", "--pull never").expect(2).says("must be pulled again");
+    assert_eq!(output_after_import(&bench, "mended", ""), "whole\n");
+}
+
+#[test]
+fn an_image_for_another_processor_is_not_pinned() {
+    let bench = Bench::default();
+    let registry = Registry::start(&bench);
+    let name = format!("{}/app:1", registry.address);
+    bench.build_image("layout:arm", &[&Layer::base().finish()], &[]);
+    let mut umoci = Command::new("umoci");
+    umoci.args(["config", "--image", "layout:arm", "--architecture=arm64"]);
+    execute(umoci.current_dir(bench.path(""))).expect(0);
+    bench.convert_image(&format!(
+        "--dest-tls-verify=false --dest-creds=ann:sesame oci:layout:arm docker://{name}"
+    ));
+    registry.log_in(&bench, LOGIN);
+    bench.write("input.yaml", json!({ "services": { "a": { "image": name } } }).to_string());
+    import(&bench, "none", "").expect(2).says("no image for linux/amd64");
+    registry.push(&bench, "mended", "oci");
+    assert_eq!(output_after_import(&bench, "mended", ""), "mended\n");
+}

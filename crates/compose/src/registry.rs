@@ -4,6 +4,7 @@
 //! the digest, so a tag that moves changes no scenario.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ffi::{OsStr, OsString};
 use std::fs;
 use std::io::{self, ErrorKind};
 use std::net::Ipv4Addr;
@@ -120,11 +121,10 @@ impl Pulled {
     }
 }
 
-/// Whether `archive` has one image, whose manifest or index has this digest. Its layers are checked when
-/// they are unpacked.
+/// Whether `archive` has one whole image, whose manifest or index has this digest.
 fn holds(archive: &Path, digest: &String) -> bool {
     let images = StoredImage::all_in(archive);
-    matches!(images.as_deref(), Ok([image]) if image.digests.contains(digest))
+    matches!(images.as_deref(), Ok([image]) if image.digests.contains(digest) && image.has_whole_layers(archive))
 }
 
 /// Whether `archive` is as release 0.1.0 kept what it pulled: in Docker's format, with no name and no digest.
@@ -158,14 +158,18 @@ impl Remote {
         let (Self { url, verifies, pull }, mut copy) = (self, skopeo(self.pull)?);
         fs::create_dir_all(folder).map_err(Error::new)?;
         let draft = draft_in(folder)?;
-        copy.args(["--tmpdir=.", "copy", "--quiet", "--remove-signatures", "--retry-times=2"]);
-        copy.args([&format!("--src-tls-verify={verifies}"), url, "dir:parts"]);
-        bytes_of(copy.current_dir(draft.path()))?;
+        let parts = draft.path().join("parts");
+        copy.arg("--tmpdir").arg(draft.path());
+        copy.args(["copy", "--quiet", "--remove-signatures", "--retry-times=2"]);
+        copy.args([&format!("--src-tls-verify={verifies}"), url]);
+        bytes_of(copy.arg(OsString::from_iter([OsStr::new("dir:"), parts.as_os_str()])))?;
         // Of a multi-platform image, the copy has one platform's manifest, and not the index.
         let inspection = ["inspect", "--raw", &format!("--tls-verify={verifies}"), url];
         let top = bytes_of(skopeo(*pull)?.args(inspection))?;
         let packed = draft.path().join("image");
-        pack(&draft.path().join("parts"), (digest, &top), &packed).map_err(Error::new)?;
+        pack(&parts, (digest, &top), &packed).map_err(Error::new)?;
+        // What no guest can run is neither kept nor pinned.
+        StoredImage::all_in(&packed).map_err(|cause| Error::new(cause).within(url))?;
         publish(&packed, archive)
     }
 }

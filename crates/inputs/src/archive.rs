@@ -105,7 +105,9 @@ impl Archive {
             if entry.header().entry_type().is_file() {
                 members.insert(path, start..start.saturating_add(entry.size()));
             } else if let (Some(target), Some(parent)) = (entry.link_name()?, path.parent()) {
-                let target = normalise(&parent.join(target));
+                // A hard link names a member, and a symbolic one a way from its own folder.
+                let is_hard = entry.header().entry_type().is_hard_link();
+                let target = normalise(&if is_hard { target.into() } else { parent.join(target) });
                 limits.keep_name(&target)?;
                 links.push((target, path));
             }

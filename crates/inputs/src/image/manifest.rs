@@ -8,7 +8,7 @@ use serde::Deserialize;
 use serde::de::IgnoredAny;
 use tidelock_untrusted::{Allowance, budget, invalid};
 
-use super::digest::{digest_in_name, digest_of};
+use super::digest::{Digesting, digest_in_name, digest_of};
 use crate::archive::Archive;
 use crate::{Error, Result};
 
@@ -146,6 +146,18 @@ impl StoredImage {
         open_archive(path).and_then(|archive| Self::all(&archive)).map_err(Error::reading(path))
     }
 
+    /// Whether each of its layers in the archive at `path` has the digest after which it is named.
+    pub fn has_whole_layers(&self, path: &Path) -> bool {
+        let is_whole = |archive: &Archive, layer: &String| -> io::Result<bool> {
+            let mut stored = Digesting::new(archive.member(layer)?.0);
+            io::copy(&mut stored, &mut io::sink())?;
+            Ok(digest_in_name(layer).is_none_or(|named| named == stored.finish()))
+        };
+        open_archive(path).is_ok_and(|archive| {
+            self.layers.iter().all(|layer| is_whole(&archive, layer).unwrap_or(false))
+        })
+    }
+
     /// What tells it from the others in its archive.
     pub fn selector(&self) -> &str {
         self.names.first().unwrap_or(&self.id)
@@ -175,14 +187,23 @@ impl StoredImage {
             "its manifests and configurations together are far too long for its size",
         );
         let mut found = Finder { archive, images: Vec::new(), documents: 0, text, way: Vec::new() };
-        if archive.contains(OCI_INDEX) {
-            found.walk(OCI_INDEX, None)?;
-        } else if archive.contains(DOCKER_MANIFEST) {
-            for image in found.read::<Vec<DockerImage>>(DOCKER_MANIFEST)? {
-                found.add(image.config, image.layers, image.repo_tags.unwrap_or_default())?;
-            }
-        } else {
+        let (has_index, has_list) =
+            (archive.contains(OCI_INDEX), archive.contains(DOCKER_MANIFEST));
+        if !has_index && !has_list {
             return Err(invalid("it is no image; make one with `docker save` or `podman save`"));
+        }
+        if has_index {
+            found.walk(OCI_INDEX, None)?;
+        }
+        // Docker leaves out of its index what it has saved by a digest.
+        let indexed = BTreeSet::from_iter(found.images.iter().map(|image| image.id.clone()));
+        let listed =
+            has_list.then(|| found.read::<Vec<DockerImage>>(DOCKER_MANIFEST)).transpose()?;
+        for DockerImage { config, repo_tags, layers } in listed.into_iter().flatten() {
+            let is_new = |id: &String| !indexed.contains(id) && archive.contains(id);
+            if !has_index || config.as_ref().is_some_and(is_new) {
+                found.add(config, layers, repo_tags.unwrap_or_default())?;
+            }
         }
         match found.images.is_empty() {
             true => Err(invalid("it holds no image for linux/amd64")),

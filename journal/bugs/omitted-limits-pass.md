@@ -2,12 +2,21 @@
 
 **How it showed.** A service wrote 80 MiB to `/dev/shm`, which has 64 in Docker, and the run passed.
 
-**Found by:** the author of [the other guards](../container-guards.md), by going through the importer's omissions.
+**Found by** the author of [the other guards](../container-guards.md), by going through the importer's omissions.
 
-**Cause.** The importer only names these keys, and knows none of these defaults.
+**Cause.** The importer only named these keys, and knew none of these defaults.
 
-**Fix.** [Written sizes and `pids_limit`](mount-sizes-pass.md) are heeded, and show in a tmpfs's `statfs` and in `pids.max`. `/dev/shm` has its default size, stores into mappings count, and `dnsConfig.options` are written. The rest was not tried: limits on processors, sysctls, other DNS settings, seccomp profiles and claims' sizes. Refusing them would refuse most charts.
+**Fix.** In part.
 
-**Test.** `containers.rs`: `shared_memory_has_64_mebibytes_by_default` and the two after it. `tests/known_bugs/connectors/omitted-limits-pass` is expected to fail.
+| behaviour | now |
+|---|---|
+| [written sizes, `pids_limit`](mount-sizes-pass.md), `/dev/shm`, claims' sizes | exact, or a stop with `MountFull` |
+| `dnsPolicy`, with `hostNetwork` too, `dnsConfig`, `dns_search`, `dns_opt` | exact. A pod whose only name servers are outside is refused |
+| datagrams that a NetworkPolicy forbids | a stop, unless the pod has read one of that flow |
+| a pod's sysctls, and its own seccomp or AppArmor profile | refused |
+| limits on processors, a Compose service's sysctls, a Job's next pod and its `emptyDir` | open. Each needs a field in a container's plan, and so a new format. A stop at a read of `cpu.max` would end every JVM, and a Compose file has no `--without` |
+| the runtime's default seccomp profile, a Compose service's own, the command's id | open, and not tried |
 
-**Cost.** Not measured.
+**Test.** `containers.rs`: `shared_memory_has_64_mebibytes_by_default` and the two after it. `import_forms.rs`. `network_policies.rs`: `a_policy_guards_datagrams_but_not_their_answers`. `tests/known_bugs/connectors/omitted-limits-pass` is expected to fail.
+
+**Cost.** A chart with sysctls needs `--without`. A claim that is mounted only in several parts has its home in `/.volumes`.

@@ -1,9 +1,13 @@
-# Pod dns names missing
+# Pods weren't known by their addresses
 
-**How it showed.** A pod's name under pod.cluster.local doesn't resolve, and import doesn't say so.
-
-**Fix.** None has been tried yet, so it is open.
-
-**Test.** `tests/known_bugs/imports/pod-dns-names-missing/run.sh` is expected to fail, and its first comment has the likely cause.
+**How it showed.** `10-244-0-2.default.pod.cluster.local` didn't resolve. A headless Service's names for such pods had dots in place of dashes.
 
 **Found by** an independent test of import and the pytest plugin.
+
+**Cause.** The importer wrote records only for Services, and no placeholder spelt an address as one label.
+
+**Fix.** `{dashed}` does, and each workload has a record.
+
+**Test.** `import_forms.rs`: `a_pod_is_known_by_its_address`.
+
+**Cost.** One more record for each pod. CoreDNS also answers for addresses that no pod of that namespace has, and we don't.

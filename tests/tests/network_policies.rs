@@ -1,5 +1,6 @@
 //! A run stops at just those connections that a NetworkPolicy forbids.
 
+use tidelock_tests::Bench;
 use tidelock_tests::imports::ends_with;
 
 /// A client in the namespace `far` fetches from one of two servers in `shop`, which has a policy with this `spec`.
@@ -100,4 +101,28 @@ fn an_ip_block_may_name_the_name_server() {
 { apiVersion: networking.k8s.io/v1, kind: NetworkPolicy, metadata: { name: p }, spec: { podSelector: {}, egress: [{ to: [{ ipBlock: { cidr: BLOCK } }] }] } }";
     ends_with(0, &manifests.replace("BLOCK", "10.96.0.10/32"), "");
     ends_with(3, &manifests.replace("BLOCK", "10.96.0.11/32"), "").says("the name server");
+}
+
+#[test]
+fn a_policy_guards_datagrams_but_not_their_answers() {
+    let scenario = r#"
+general: { stop_time: 9s }
+hosts:
+  server:
+    role: pod
+    processes:
+      - path: /usr/bin/python3
+        args: [-Sc, "from _socket import *; s = socket(type=SOCK_DGRAM); s.bind(('', 7)); s.sendto(*s.recvfrom(9))"]
+        container: { network_policy: [{ group: client, tcp: [], udp: [] }] }
+  client:
+    role: pod
+    processes:
+      - path: /usr/bin/python3
+        args: [-Sc, "from _socket import *; s = socket(type=SOCK_DGRAM); s.sendto(b'x', ('{address:server}', 7)); s.recv(9)"]
+        start_time: 3s
+        container: { network_policy: [{ group: server, tcp: [[7, 7]], udp: [[PORT, PORT]] }] }"#;
+    let bench = Bench::default();
+    bench.run(&scenario.replace("PORT", "7"), "open", "").expect(0);
+    let closed = bench.run(&scenario.replace("PORT", "8"), "closed", "");
+    closed.expect(3).says("reach port 7 of server");
 }

@@ -42,6 +42,16 @@ fn pod(policy: &str, first: &[Value], main: Value) -> String {
 }
 
 #[test]
+fn a_volume_at_dev_shm_is_only_for_those_that_mount_it() {
+    let first = [
+        container("with", "touch /dev/shm/volume", &[("one", "/dev/shm")]),
+        container("without", "test ! -e /dev/shm/volume; touch /dev/shm/usual", &[]),
+    ];
+    let script = "test -e /dev/shm/volume; test ! -e /dev/shm/usual";
+    ends_with(0, &pod("Never", &first, container("main", script, &[("one", "/dev/shm")])), "");
+}
+
+#[test]
 fn an_init_container_seeds_a_volume_from_the_folder_that_it_will_cover() {
     let seed = "test -z \"`ls -A /seed`\"; busybox cp /usr/bin/dash /seed; ls /var/run/ /var/run/..; cd /seed
         test `/bin/busybox pwd -P` = /seed; test `busybox readlink /proc/self/cwd` = /seed

@@ -88,6 +88,8 @@ pub struct Options {
     pub without: Vec<String>,
     /// Containers that run in the image of their pod's first container, in place of their own.
     pub in_main_image: Vec<String>,
+    /// That of the objects which name none.
+    pub namespace: Option<String>,
 }
 
 pub struct Imported {
@@ -108,8 +110,13 @@ pub fn import(options: &Options) -> Result<Imported> {
 }
 
 fn import_compose(options: &Options) -> Result<Imported> {
-    if !options.without.is_empty() || !options.in_main_image.is_empty() {
-        return Err(Error::new("--without and --in-main-image are only for Kubernetes manifests"));
+    if !options.without.is_empty()
+        || !options.in_main_image.is_empty()
+        || options.namespace.is_some()
+    {
+        return Err(Error::new(
+            "--namespace, --without and --in-main-image are only for Kubernetes manifests",
+        ));
     }
     let mut omissions = Omissions::default();
     let mut project = Project::load(options, &mut omissions)?;
@@ -139,9 +146,10 @@ fn import_compose(options: &Options) -> Result<Imported> {
     }
     sharing::mark_shared(&services, &mut hosts, &project.volumes, &mut omissions);
     network::mark_separate(&services, &mut hosts, &project, &mut omissions);
+    network::rename_clashing(&mut hosts, &mut omissions);
     omissions.leftovers("the top level", &project.rest);
     let document = json!({
-        "general": { "first_address": addresses.first, "stop_time": stop_time(0) },
+        "general": { "first_address": addresses.first, "stop_time": stop_time(0, 0) },
         "dns": { "resolver": RESOLVER, "ipv6": addresses.has_ipv6 },
         "hosts": Value::Object(hosts),
     });
@@ -174,9 +182,10 @@ fn finish(
     })
 }
 
-/// Returns the length of a run in which so many seconds go by before the last probe is first tried.
-fn stop_time(delays_s: u64) -> String {
-    format!("{} min", LEAST_MINUTES + delays_s / 60)
+/// Returns the length of a run in which so many seconds go by before the last probe is first tried,
+/// and which outlasts a deadline.
+fn stop_time(delays_s: u64, deadline_s: u64) -> String {
+    format!("{} min", (LEAST_MINUTES + delays_s / 60).max(deadline_s / 60 + 1))
 }
 
 fn heading(omissions: &[String]) -> String {

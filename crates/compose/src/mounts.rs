@@ -29,11 +29,16 @@ pub fn long_syntax(volume: Value) -> Result<Value> {
     let Value::String(short) = &volume else { return tree::mapping(volume).map(Value::Object) };
     let (source, target, options) = match Vec::from_iter(short.split(':'))[..] {
         [target] => (None, target, ""),
-        [target, options] if !options.starts_with('/') => (None, target, options),
+        [target, options] if target.starts_with('/') && !options.starts_with('/') => {
+            (None, target, options)
+        }
         [source, target] => (Some(source), target, ""),
         [source, target, options] => (Some(source), target, options),
         _ => return Err(Error::new(format!("the volume `{short}` has too many colons"))),
     };
+    if source.is_some() && !target.starts_with('/') {
+        return Err(Error::new(format!("the target of the volume `{short}` must begin with `/`")));
+    }
     let is_path = source.is_some_and(|source| source.starts_with(['.', '/', '~']));
     let has = |option| options.split(',').any(|it| it == option).then_some("true");
     Ok(json!({
@@ -105,7 +110,9 @@ impl Translator<'_> {
         Ok(match volume.take_text("type")?.as_deref() {
             Some("bind") => self.bind(&source),
             Some("tmpfs") => {
-                let options = volume.take_mapping("tmpfs")?;
+                let mut options = volume.take_mapping("tmpfs")?;
+                let mode = options.take_text("mode")?;
+                options.insert("mode".into(), json!(mode.as_deref().map(octal)));
                 let texts = options.iter().filter_map(|(key, it)| Some((&**key, it.as_str()?)));
                 Some(self.tmpfs(texts))
             }
@@ -200,7 +207,7 @@ impl Translator<'_> {
             file["owner"] = json!(owner);
         }
         if let Some(mode) = grant.take_text("mode")? {
-            file["mode"] = json!(octal(&mode));
+            file["mode"] = json!(mode);
         }
         Ok(Some(file))
     }

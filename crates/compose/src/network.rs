@@ -6,11 +6,11 @@ use std::net::Ipv4Addr;
 use serde_json::{Value, json};
 use tidelock_scenario::{escape_placeholders, is_dns_name};
 
-use crate::Result;
 use crate::omissions::Omissions;
 use crate::project::{Project, Services};
 use crate::service::Translator;
 use crate::tree::{self, Keys, Take};
+use crate::{RESOLVER, Result};
 
 /// The subnet that Docker gives to a machine's first project. Software in containers often insists
 /// on a private address.
@@ -54,6 +54,15 @@ impl Addresses {
     }
 }
 
+/// Returns the text of an `/etc/resolv.conf`.
+pub fn resolver_file(search: &[String], servers: &[String], options: &[String]) -> String {
+    let line = |key, words: &[String]| {
+        if words.is_empty() { String::new() } else { format!("{key} {}\n", words.join(" ")) }
+    };
+    let servers = String::from_iter(servers.chunks(1).map(|server| line("nameserver", server)));
+    line("search", search) + &servers + &line("options", options)
+}
+
 /// What Docker calls the network that the Compose file lists under `key`.
 fn network_name(project: &Project, key: &str) -> String {
     let written = project.networks.get(key).unwrap_or(&Value::Null);
@@ -95,6 +104,37 @@ pub fn mark_separate(
     }
 }
 
+/// The replicas of `web` are the hosts `web0`, `web1` and so on. If a service has such a name, theirs gives way.
+pub fn rename_clashing(hosts: &mut Keys, omissions: &mut Omissions) {
+    let clashes = |(name, host): &(&String, &Value)| {
+        let mut indices = hosts.keys().filter_map(|other| other.strip_prefix(*name)?.parse().ok());
+        indices.any(|index: u64| host["count"].as_u64().is_some_and(|count| index < count))
+    };
+    for old in Vec::from_iter(hosts.iter().filter(clashes).map(|(name, _)| name.clone())) {
+        let (new, mut host) = (format!("{old}-replica"), hosts[&old].clone());
+        if hosts.contains_key(&new) {
+            continue;
+        }
+        host["aliases"] =
+            tree::list(host["aliases"].take()).into_iter().chain([json!(old)]).collect();
+        hosts.remove(&old);
+        hosts.insert(new.clone(), host);
+        let lists =
+            hosts.values_mut().filter_map(|host| host["processes"][0]["after"].as_array_mut());
+        for word in lists.flatten() {
+            let rest = word.as_str().and_then(|word| word.strip_prefix(&old));
+            if let Some(rest @ ("" | ":started")) = rest {
+                *word = json!(format!("{new}{rest}"));
+            }
+        }
+        omissions.add(
+            &old,
+            "scale",
+            format!("a replica would have a service's name, so its group is `{new}`"),
+        );
+    }
+}
+
 impl Translator<'_> {
     /// The host's keys for its address and its names. `linked` are the aliases that others' `links` give it.
     pub(crate) fn identity_on_network(&mut self, linked: &[String]) -> Result<Value> {
@@ -117,7 +157,7 @@ impl Translator<'_> {
             self.omit("network_mode", reason);
         }
         let (hostname, domain) =
-            (self.keys.take_text("hostname")?, self.keys.take_text("domainname")?);
+            (self.take_unless_empty("hostname")?, self.take_unless_empty("domainname")?);
         if hostname.is_none() && domain.is_some() {
             self.omit("domainname", "it is used only together with a `hostname`");
         }
@@ -125,7 +165,7 @@ impl Translator<'_> {
         aliases
             .extend(hostname.iter().zip(domain).map(|(host, domain)| format!("{host}.{domain}")));
         let numbered = format!("{}-{}-{{index+1}}", self.project.name, self.name);
-        let container = self.keys.take_text("container_name")?;
+        let container = self.take_unless_empty("container_name")?;
         let numbered = Some(numbered.trim_start_matches('-').into());
         aliases.extend(container.or(numbered.filter(|it: &String| it.len() <= MAX_LABEL_BYTES)));
         aliases.push(self.name.into());
@@ -152,6 +192,20 @@ impl Translator<'_> {
             }
         }
         names
+    }
+
+    /// The text of an `/etc/resolv.conf` with `dns_search` and `dns_opt` in it, if there are any.
+    pub(crate) fn own_resolver_file(&mut self) -> Result<Option<String>> {
+        let (mut search, mut options) =
+            (self.keys.take_texts("dns_search")?, self.keys.take_texts("dns_opt")?);
+        search.retain(|domain| !matches!(&**domain, "" | "."));
+        if search.is_empty() && options.is_empty() {
+            return Ok(None);
+        }
+        if !options.iter().any(|option| option.starts_with("ndots:")) {
+            options.push("ndots:0".into());
+        }
+        Ok(Some(escape_placeholders(&resolver_file(&search, &[RESOLVER.into()], &options))))
     }
 
     /// The text of an `/etc/hosts` with `extra_hosts` in it, if there are any.

@@ -33,10 +33,9 @@ const REASONS: &[(&str, &[&str])] = &[
           "oom_score_adj", "blkio_config", "deploy.resources",
           "resources"]),
     (NO_PROFILES, &["userns_mode", "securityContext.seccompProfile"]),
-    ("every host has its own resolver, which knows the scenario's names",
-        &["dns", "dns_opt", "dns_search", "dnsPolicy", "dnsConfig.nameservers", "dnsConfig.options"]),
+    ("Docker would ask these only for names that no service has", &["dns"]),
     ("stdin is /dev/null, and the output goes to no terminal", &["tty", "stdin_open"]),
-    ("the host has Linux's default values", &["ulimits", "sysctls", "securityContext.sysctls"]),
+    ("the host has Linux's default values", &["ulimits", "sysctls"]),
     ("hosts share nothing but the network", &["pid", "ipc", "uts", "cgroup"]),
 ];
 

@@ -44,7 +44,7 @@ impl Project {
         let directory = directory_of(first)?;
         let inherited = Variables { values: options.environment.clone(), ..Variables::default() };
         let mut variables = with_env_files(inherited, &directory, &options.env_files)?;
-        let name = project_name(first, &directory, &mut variables)?;
+        let name = project_name(&options.files, &directory, &mut variables)?;
         variables.values.insert("COMPOSE_PROJECT_NAME".into(), name.clone());
 
         let mut loader = Loader { variables, loads: &Cell::new(0) };
@@ -93,9 +93,10 @@ fn with_env_files(mut given: Variables, directory: &Path, files: &[PathBuf]) -> 
     Ok(given)
 }
 
-fn project_name(file: &Path, directory: &Path, variables: &mut Variables) -> Result<String> {
-    let mut written =
-        read(file)?.into_iter().rev().find_map(|mut top| top.remove("name")).unwrap_or_default();
+fn project_name(files: &[PathBuf], directory: &Path, variables: &mut Variables) -> Result<String> {
+    let documents = files.iter().map(|file| read(file)).collect::<Result<Vec<_>>>()?;
+    let mut names = documents.into_iter().flatten().filter_map(|mut top| top.remove("name"));
+    let mut written = names.next_back().unwrap_or_default();
     variables.apply(&mut written)?;
     let of_directory = directory.file_name().unwrap_or_default().to_string_lossy();
     let given = variables.values.get("COMPOSE_PROJECT_NAME").map(String::as_str);
@@ -126,6 +127,7 @@ fn enabled(
     omissions: &mut Omissions,
 ) -> Result<Services> {
     let listed = variables.values.get("COMPOSE_PROFILES").into_iter().flat_map(|it| it.split(','));
+    let listed = listed.map(str::trim).filter(|_| options.profiles.is_empty());
     let chosen = Vec::from_iter(options.profiles.iter().map(String::as_str).chain(listed));
     let mut services = Services::new();
     for (name, service) in all {
@@ -345,8 +347,8 @@ impl Loader<'_> {
 
     /// `path` made absolute, without looking at any file.
     fn path(&self, directory: &Path, path: &str) -> String {
-        let whole = match (path.strip_prefix("~/"), self.variables.values.get("HOME")) {
-            (Some(rest), Some(home)) => Path::new(home).join(rest),
+        let whole = match (Path::new(path).strip_prefix("~"), self.variables.values.get("HOME")) {
+            (Ok(rest), Some(home)) => Path::new(home).join(rest),
             _ => directory.join(path),
         };
         let mut normal = PathBuf::new();

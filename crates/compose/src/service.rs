@@ -125,6 +125,9 @@ impl Translator<'_> {
         files.extend(
             self.hosts_file(&hostname)?.map(|it| ("/etc/hosts".into(), json!({ "text": it }))),
         );
+        if let Some(text) = self.own_resolver_file()? {
+            files.entry("/etc/resolv.conf").or_insert(json!({ "text": text }));
+        }
 
         host["count"] =
             json!(replicas(&mut self.keys, &mut deploy, scale)?.filter(|&count| count != 1));
@@ -147,7 +150,7 @@ impl Translator<'_> {
     }
 
     /// An empty value, as from `${USER:-}`, leaves the image's in place.
-    fn take_unless_empty(&mut self, key: &str) -> Result<Option<String>> {
+    pub fn take_unless_empty(&mut self, key: &str) -> Result<Option<String>> {
         Ok(self.keys.take_text(key)?.filter(|text| !text.is_empty()))
     }
 
@@ -370,7 +373,9 @@ fn disputed_sign(text: &str) -> Option<char> {
     None
 }
 
-const UNITS_NS: [(&str, u64); 6] = [
+const UNITS_NS: [(&str, u64); 8] = [
+    ("w", 7 * 86_400_000_000_000),
+    ("d", 86_400_000_000_000),
     ("h", 3_600_000_000_000),
     ("m", 60_000_000_000),
     ("s", 1_000_000_000),
@@ -400,7 +405,7 @@ fn duration_ns(text: &str) -> Result<u64> {
 }
 
 fn duration_text(nanos: u64) -> String {
-    let whole = UNITS_NS[2..].iter().find(|unit| nanos.is_multiple_of(unit.1));
+    let whole = UNITS_NS[4..].iter().find(|unit| nanos.is_multiple_of(unit.1));
     whole.map(|(name, unit_ns)| format!("{}{name}", nanos / unit_ns)).unwrap_or_default()
 }
 

@@ -8,6 +8,7 @@ use serde::{Deserialize, Deserializer};
 use serde_json::{Map, Value};
 use serde_saphyr::{Spanned, Tagged};
 
+use crate::mounts::octal;
 use crate::{Error, Result};
 
 pub type Keys = Map<String, Value>;
@@ -49,17 +50,56 @@ pub fn parse_all(text: &str) -> Result<Vec<Value>> {
 fn documents(text: &str, options: serde_saphyr::Options) -> Result<Vec<Value>> {
     let all: Vec<_> =
         serde_saphyr::from_str_multiple_with_options(text, options).map_err(Error::new)?;
-    Ok(all.into_iter().map(|top| to_value(top, text, false)).filter(|top| !top.is_null()).collect())
+    Ok(all
+        .into_iter()
+        .map(|top| to_value(top, text, Place::Other))
+        .filter(|top| !top.is_null())
+        .collect())
+}
+
+/// Where a value stands, as far as that changes what a number means.
+#[derive(Clone, Copy, PartialEq)]
+enum Place {
+    Variable,
+    /// In a service's list of `secrets` or `configs`.
+    Grant,
+    /// The `mode` there. As a text it is octal, so a number is spelt as such a text.
+    GrantsMode,
+    Other,
+}
+
+impl Place {
+    fn of(self, key: &str, value: &Node) -> Self {
+        match (self, key, value) {
+            (Self::Variable, ..) | (_, "environment", Node::Mapping(_)) => Self::Variable,
+            (_, "secrets" | "configs", Node::List(_)) => Self::Grant,
+            (Self::Grant, "mode", _) => Self::GrantsMode,
+            _ => Self::Other,
+        }
+    }
 }
 
 /// Returns what Compose makes of a variable's number, given the `parsed` one of YAML 1.2.
 fn as_variable(written: &str, parsed: &str) -> String {
     let is_octal = written.trim_start_matches(['+', '-']).starts_with('0');
-    let octal = i64::from_str_radix(written, 8).ok().filter(|_| is_octal);
-    octal.map_or(parsed.into(), |number| number.to_string())
+    let is_whole = parsed.parse::<i64>().is_ok() || parsed.parse::<u64>().is_ok();
+    match (i64::from_str_radix(written, 8), parsed.parse::<f64>()) {
+        (Ok(number), _) if is_octal => number.to_string(),
+        (_, Ok(number)) if !is_whole => as_gos_float(number),
+        _ => parsed.into(),
+    }
 }
 
-fn to_value(node: Spanned<Node>, text: &str, is_variable: bool) -> Value {
+fn as_gos_float(number: f64) -> String {
+    let scientific = format!("{number:e}");
+    let parts = scientific.split_once('e').map(|(digits, power)| (digits, power.parse::<i32>()));
+    match parts {
+        Some((digits, Ok(power))) if !(-4..21).contains(&power) => format!("{digits}e{power:+03}"),
+        _ => number.to_string(),
+    }
+}
+
+fn to_value(node: Spanned<Node>, text: &str, place: Place) -> Value {
     match node.value {
         Node::Null => Value::Null,
         Node::Text(text) => text.into(),
@@ -69,11 +109,12 @@ fn to_value(node: Spanned<Node>, text: &str, is_variable: bool) -> Value {
             let written = text.get(start..start + span.byte_len().unwrap_or(0) as usize);
             let is_plain = |it: char| it.is_ascii_alphanumeric() || "+-._".contains(it);
             match written.filter(|it| !it.is_empty() && it.chars().all(is_plain)) {
-                Some(written) if is_variable => as_variable(written, &number).into(),
+                Some(written) if place == Place::Variable => as_variable(written, &number).into(),
+                Some(written) if place == Place::GrantsMode => octal(written).into(),
                 written => written.unwrap_or(&number).into(),
             }
         }
-        Node::List(items) => items.into_iter().map(|item| to_value(item, text, false)).collect(),
+        Node::List(items) => items.into_iter().map(|item| to_value(item, text, place)).collect(),
         Node::Mapping(entries) => {
             let mut keys = Keys::new();
             for (key, Tagged(value, tag)) in entries {
@@ -81,9 +122,8 @@ fn to_value(node: Spanned<Node>, text: &str, is_variable: bool) -> Value {
                     keys.insert(format!("{REPLACES}{key}"), Value::Null);
                 }
                 if tag.as_deref() != Some("!reset") {
-                    let has_variables =
-                        key == "environment" && matches!(value.value, Node::Mapping(_));
-                    keys.insert(key, to_value(value, text, is_variable || has_variables));
+                    let place = place.of(&key, &value.value);
+                    keys.insert(key, to_value(value, text, place));
                 }
             }
             keys.into()
@@ -123,6 +163,14 @@ impl<'de> Visitor<'de> for NodeVisitor {
     }
 
     fn visit_i64<E>(self, number: i64) -> std::result::Result<Node, E> {
+        Ok(Node::Number(number.to_string()))
+    }
+
+    fn visit_u128<E>(self, number: u128) -> std::result::Result<Node, E> {
+        Ok(Node::Number(number.to_string()))
+    }
+
+    fn visit_i128<E>(self, number: i128) -> std::result::Result<Node, E> {
         Ok(Node::Number(number.to_string()))
     }
 

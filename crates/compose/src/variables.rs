@@ -50,7 +50,7 @@ impl Variables {
                 done.push('$');
                 rest = after;
             } else if let Some(after) = after.strip_prefix('{') {
-                let end = closing_brace(after).filter(|_| depth < MAX_DEPTH);
+                let end = closing_brace(after).or(after.rfind('}')).filter(|_| depth < MAX_DEPTH);
                 let end = end.ok_or_else(|| malformed(text))?;
                 done += &self.braced(&after[..end], depth)?;
                 rest = &after[end + 1..];
@@ -112,6 +112,7 @@ impl Variables {
         let mut rest = text.trim_start_matches('\u{feff}').trim_start();
         while !rest.is_empty() {
             let (line, next_line) = rest.split_once('\n').unwrap_or((rest, ""));
+            let line = line.strip_suffix('\r').unwrap_or(line);
             let (name, value, after) = match line.find(['=', ':']) {
                 _ if line.starts_with('#') => ("", None, next_line),
                 None => (line, self.values.get(line.trim()).cloned(), next_line),

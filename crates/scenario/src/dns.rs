@@ -174,7 +174,9 @@ pub fn spelt_out(record: &Record, hosts: &Hosts) -> Result<Vec<(HostId, String, 
         Ok((id, fill(&record.name)?, fill(&record.value)?))
     };
     let is_personal = |text: &str| {
-        ["{name}", "{index", "{address}", "{address6}"].iter().any(|it| text.contains(it))
+        ["{name}", "{index", "{address}", "{address6}", "{dashed}"]
+            .iter()
+            .any(|it| text.contains(it))
     };
     if chosen.is_none() && !record.value.contains("{each:") && is_personal(&record.value) {
         return Err(record

@@ -12,8 +12,18 @@ use tidelock_protocol::world::IPV6_PREFIX;
 use crate::error::{Mistake, Result, suggest};
 use crate::hosts::{HostInstance, Hosts};
 
-const KNOWN: [&str; 9] =
-    ["index", "name", "address", "address6", "count", "names", "addresses", "each", "others"];
+const KNOWN: [&str; 10] = [
+    "index",
+    "name",
+    "address",
+    "address6",
+    "dashed",
+    "count",
+    "names",
+    "addresses",
+    "each",
+    "others",
+];
 /// As a list's separator, this makes several arguments of one.
 const WORDS: &str = "words";
 /// Stands between those arguments until they are split. No scenario can hold it.
@@ -96,6 +106,7 @@ impl<'a> Filler<'a> {
             }
             ("name", None) if rest.is_empty() => self.host.name.clone(),
             ("address" | "address6", None) if rest.is_empty() => address(word, self.host),
+            ("dashed", None) if rest.is_empty() => address("address", self.host).replace('.', "-"),
             ("address" | "address6", Some(name)) => match self.members(name)? {
                 [host] => address(word, host),
                 _ => {

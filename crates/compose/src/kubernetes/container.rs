@@ -15,6 +15,7 @@ use super::{Cluster, Report, volumes};
 use crate::accounts::Identity;
 use crate::container::in_scenario;
 use crate::images::Image;
+use crate::omissions::NO_PROFILES;
 use crate::privileges::{Runtime, capabilities};
 use crate::tree::{Keys, Take};
 use crate::{Error, Result};
@@ -47,6 +48,15 @@ pub(super) struct Translator<'a, 'r> {
     late_paths: Vec<&'a str>,
     variables: Variables,
     pub report: &'a mut Report<'r>,
+}
+
+/// A profile of the user's own may forbid any call. `context` is the `securityContext` of `owner`.
+pub fn refuse_profile(owner: &str, context: &Keys, report: &mut Report<'_>) {
+    for key in ["seccompProfile", "appArmorProfile"] {
+        if context.get(key).is_some_and(|profile| profile["type"] == "Localhost") {
+            report.refuse(&format!("{owner}/{key}"), NO_PROFILES);
+        }
+    }
 }
 
 impl Container {
@@ -206,6 +216,7 @@ impl Translator<'_, '_> {
         if context.take_flag("runAsNonRoot")? == Some(true) && identity.uid == 0 {
             return Err(Error::new("it has `runAsNonRoot`, but would run as root"));
         }
+        refuse_profile(&self.container.title, &context, self.report);
         self.report.omissions.used_leftovers(&self.container.title, "securityContext.", context);
         Ok(identity)
     }

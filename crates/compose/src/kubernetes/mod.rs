@@ -3,12 +3,15 @@
 //! Keys are *taken* as they are for Compose, and the rest is named. What would make the scenario another
 //! system is *refused*, until the user leaves it out by its name.
 
+mod claims;
 mod container;
 mod environment;
+mod namespace;
 mod objects;
 mod pod;
 mod policies;
 mod probes;
+mod resolver;
 mod services;
 mod volumes;
 mod workload;
@@ -17,6 +20,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use serde_json::json;
 
+use self::claims::Claims;
 pub use self::objects::is_manifest;
 use self::objects::{Object, Stores};
 use self::policies::Policy;
@@ -40,6 +44,7 @@ struct Cluster {
     /// The labels of those that have a manifest.
     namespaces: BTreeMap<String, Keys>,
     stores: Stores,
+    claims: Claims,
     images: Found,
 }
 
@@ -122,6 +127,7 @@ pub fn import(options: &Options) -> Result<Imported> {
 
     let mut hosts = Keys::new();
     for workload in &cluster.workloads {
+        cluster.claims.refuse_missing(workload, &mut report);
         let made = pod::hosts_of(workload, &cluster, &mut report);
         for (name, host) in made.map_err(|error| error.within(&workload.title))? {
             if hosts.insert(name.clone(), host).is_some() {
@@ -130,9 +136,15 @@ pub fn import(options: &Options) -> Result<Imported> {
         }
     }
     let (services, workloads) = (cluster.services.iter(), &cluster.workloads);
-    let records = Vec::from_iter(services.clone().flat_map(|service| service.records(workloads)));
+    let records = Vec::from_iter(
+        services
+            .clone()
+            .flat_map(|service| service.records(workloads))
+            .chain(workloads.iter().map(services::record_of_pods)),
+    );
     let forwards = Vec::from_iter(services.flat_map(|service| service.forwards(workloads)));
     let delays_s = probes::longest_delays_s(workloads);
+    let deadline_s = pod::longest_deadline_s(workloads, &mut report);
     let deadlines = cluster
         .workloads
         .iter()
@@ -145,7 +157,7 @@ pub fn import(options: &Options) -> Result<Imported> {
         ));
     }
     let document = json!({
-        "general": { "first_address": FIRST_ADDRESS, "stop_time": crate::stop_time(delays_s) },
+        "general": { "first_address": FIRST_ADDRESS, "stop_time": crate::stop_time(delays_s, deadline_s) },
         "dns": { "resolver": RESOLVER, "ipv6": false, "records": records, "forwards": forwards },
         "hosts": hosts,
         "checks": checks,
@@ -162,7 +174,7 @@ impl Cluster {
             }
             "NetworkPolicy" if object.version.starts_with("networking.k8s.io/") => {
                 omit(
-                    "it drops nothing, but a run stops at a connection or a lookup that it forbids",
+                    "it drops nothing, but a run stops at a connection or a datagram that it forbids",
                 );
                 self.policies.push(Policy::read(object));
             }
@@ -190,7 +202,8 @@ impl Cluster {
             }
             // Its disk is made for the pod that mounts it.
             "PersistentVolumeClaim" => {
-                omit("the claim starts empty, with the room of its host's `disk_size`")
+                omit("the claim starts empty, and a run stops if it outgrows its request");
+                self.claims.add(object);
             }
             _ => omit(NEEDS_API_SERVER),
         }

@@ -8,6 +8,7 @@ use base64::prelude::BASE64_STANDARD;
 use serde_json::Value;
 use tidelock_scenario::is_dns_name;
 
+use super::namespace;
 use super::workload::Workload;
 use crate::omissions::Omissions;
 use crate::tree::{self, Keys, Take};
@@ -20,6 +21,14 @@ pub enum Stage {
     Install,
     PostInstall,
     Test,
+}
+
+impl Stage {
+    /// Returns the last stage whose objects a pod of this one can use. What is installed waits for
+    /// those of `post-install` hooks. No later stage begins while a hook waits.
+    pub fn last_awaited(self) -> Self {
+        if self == Self::Install { Self::PostInstall } else { self }
+    }
 }
 
 #[derive(Clone)]
@@ -56,8 +65,11 @@ pub fn read_all(options: &Options, omissions: &mut Omissions) -> Result<Vec<Obje
         };
         let text = text.map_err(|error| error.within(&place))?;
         let documents = tree::parse_all(&text).map_err(|error| error.within(&place))?;
-        let namespace = namespace_of_release(&text, &documents).unwrap_or("default".into());
-        if namespace != "default" {
+        let namespace = match &options.namespace {
+            Some(given) => given.clone(),
+            None => namespace::of_release(&text, &documents).map_err(|it| it.within(&place))?,
+        };
+        if options.namespace.is_none() && namespace != namespace::DEFAULT {
             omissions.add(
                 &place,
                 "namespace",
@@ -73,37 +85,6 @@ pub fn read_all(options: &Options, omissions: &mut Omissions) -> Result<Vec<Obje
     let titles = BTreeSet::from_iter(objects.iter().map(Object::title));
     objects.retain(|object| !object.is_made_by_one_of(&titles));
     Ok(objects)
-}
-
-/// Helm installs what names no namespace into that of the release, which shows only where a template has written it.
-fn namespace_of_release(text: &str, documents: &[Value]) -> Option<String> {
-    const KINDS: [&str; 7] =
-        ["Deployment", "StatefulSet", "DaemonSet", "Job", "Pod", "Service", "NetworkPolicy"];
-    let own = documents.iter().filter(|top| KINDS.iter().any(|kind| top["kind"] == *kind));
-    let names = own.filter_map(|top| top["metadata"]["namespace"].as_str());
-    let mut names =
-        BTreeSet::from_iter(names.filter(|name| !name.is_empty() && !name.starts_with("kube-")));
-    // The release's namespace is there before the chart is installed.
-    names.retain(|name| {
-        !documents.iter().any(|top| top["kind"] == "Namespace" && top["metadata"]["name"] == *name)
-    });
-    if documents.iter().any(|top| is_sought_in_default(top, text, documents)) {
-        names.insert("default");
-    }
-    let is_helms = text.lines().any(|line| line.starts_with("# Source: "));
-    names.pop_first().filter(|_| is_helms && names.is_empty()).map(String::from)
-}
-
-/// Whether `object` names no namespace, and a name in DNS or a binding's subject says that it is in `default`.
-fn is_sought_in_default(object: &Value, text: &str, documents: &[Value]) -> bool {
-    let [name, namespace] =
-        ["name", "namespace"].map(|key| object["metadata"][key].as_str().unwrap_or_default());
-    let mut subjects = documents.iter().filter_map(|top| top["subjects"].as_array()).flatten();
-    let is_meant = |it: &Value| {
-        it["kind"] == object["kind"] && it["name"] == name && it["namespace"] == "default"
-    };
-    let is_looked_up = object["kind"] == "Service" && text.contains(&format!("{name}.default"));
-    namespace.is_empty() && (is_looked_up || subjects.any(is_meant))
 }
 
 fn add(document: Value, usual_namespace: &str, objects: &mut Vec<Object>) -> Result<()> {
@@ -236,8 +217,7 @@ impl Stores {
             .take_text("secretName")?
             .map_or_else(|| reference.take_required("name"), Ok)?;
         let found = self.0.get(&[kind, namespace, &name].map(String::from));
-        // What is installed waits for the stores of `post-install` hooks. No later stage begins while a hook waits.
-        let latest = if *stage == Stage::Install { Stage::PostInstall } else { *stage };
+        let latest = stage.last_awaited();
         let when = found.map_or("", |_| ", at the stage at which Helm makes this pod");
         let found = found.and_then(|made| Some(made.range(..=Some(latest)).next_back()?.1));
         if reference.take_flag("optional")? == Some(true) {

@@ -4,13 +4,13 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use serde_json::{Value, json};
 
-use super::container::{INHERITED, Translated};
+use super::container::{INHERITED, Translated, refuse_profile};
 use super::environment::{ADDRESS, spell};
 use super::objects::Stage;
 use super::services::DOMAIN;
 use super::volumes::Mounted;
 use super::workload::{Container, Role, Workload, host_name};
-use super::{Cluster, RESOLVER, Report, policies, volumes};
+use super::{Cluster, Report, policies, resolver, volumes};
 use crate::images::Image;
 use crate::mounts::{DEFAULT_SHM_SIZE, shared_memory};
 use crate::tree::{Keys, Take};
@@ -87,6 +87,26 @@ fn predecessors(workload: &Workload, cluster: &Cluster) -> Vec<String> {
     awaited.map(|other| other.host.clone()).collect()
 }
 
+/// Returns how long a run must last for each pod to have all the time that its deadline gives it.
+pub fn longest_deadline_s(workloads: &[Workload], report: &mut Report<'_>) -> u64 {
+    /// A longer deadline only guards against a hang, and to reach it would make every run dear.
+    const MOST_S: u64 = 3600;
+    let of_workload = |workload: &Workload| {
+        let seconds = workload.spec.get("activeDeadlineSeconds")?.as_str()?.parse().ok()?;
+        if seconds > MOST_S {
+            let reason = "the run ends sooner; raise its `stop_time` if this pod needs more time";
+            report.omissions.add(&workload.host, "activeDeadlineSeconds", reason);
+        }
+        Some(seconds).filter(|&seconds| seconds <= MOST_S)
+    };
+    workloads
+        .iter()
+        .filter(|workload| workload.is_finite())
+        .filter_map(of_workload)
+        .max()
+        .unwrap_or(0)
+}
+
 /// Returns the check that stands for the workload's `activeDeadlineSeconds`.
 pub fn deadline(
     workload: &Workload,
@@ -118,11 +138,13 @@ impl<'a> Pod<'a> {
             .into_iter()
             .map(number)
             .collect::<Result<_>>()?;
-        let name_files = name_files(workload, &mut spec)?;
-        spec.retain(|key, value| {
+        let resolver = resolver::configuration(workload, &mut spec, cluster, report)?;
+        let name_files = name_files(workload, &mut spec, resolver)?;
+        refuse_sysctls(&workload.host, context.take_mappings("sysctls")?, report)?;
+        refuse_profile(&workload.host, &context, report);
+        spec.retain(|key, _| {
             !["enableServiceLinks", "activeDeadlineSeconds", "terminationGracePeriodSeconds"]
                 .contains(&&**key)
-                && (key != "dnsPolicy" || value != "ClusterFirst")
         });
         report.omissions.used_leftovers(&workload.host, "securityContext.", context);
         report.omissions.used_leftovers(&workload.host, "", spec);
@@ -130,7 +152,26 @@ impl<'a> Pod<'a> {
     }
 }
 
-fn name_files(workload: &Workload, spec: &mut Keys) -> Result<Keys> {
+/// Only those may be written that a host has anyway.
+fn refuse_sysctls(host: &str, sysctls: Vec<Keys>, report: &mut Report<'_>) -> Result<()> {
+    const OF_HOSTS: [&str; 3] = [
+        "net.ipv4.ip_unprivileged_port_start=0",
+        "net.ipv4.ping_group_range=0 2147483647",
+        "net.core.somaxconn=4096",
+    ];
+    for mut sysctl in sysctls {
+        let written =
+            format!("{}={}", sysctl.take_required("name")?, sysctl.take_required("value")?);
+        if !OF_HOSTS.contains(&&*written) {
+            let reason =
+                format!("a host starts with Linux's default values, and not with {written}");
+            report.refuse(&format!("{host}/sysctls"), reason);
+        }
+    }
+    Ok(())
+}
+
+fn name_files(workload: &Workload, spec: &mut Keys, resolver: String) -> Result<Keys> {
     let Workload { hostname, namespace, subdomain, .. } = workload;
     let full =
         subdomain.as_ref().map(|subdomain| format!("{hostname}.{subdomain}.{namespace}.{DOMAIN} "));
@@ -145,21 +186,6 @@ fn name_files(workload: &Workload, spec: &mut Keys) -> Result<Keys> {
             alias.take_texts("hostnames")?.join(" ")
         );
     }
-    let mut config = spec.take_mapping("dnsConfig")?;
-    let mut search = vec![format!("{namespace}.{DOMAIN} {DOMAIN} cluster.local")];
-    search.extend(config.take_texts("searches")?);
-    let mut options = BTreeMap::from([(String::from("ndots"), String::from(":5"))]);
-    for mut option in config.take_mappings("options")? {
-        let value = option.take_text("value")?.filter(|value| !value.is_empty());
-        options.insert(
-            option.take_required("name")?,
-            value.map_or(String::new(), |it| format!(":{it}")),
-        );
-    }
-    let options = String::from_iter(options.iter().map(|(name, value)| format!(" {name}{value}")));
-    spec.extend(config.into_iter().map(|(key, value)| (format!("dnsConfig.{key}"), value)));
-    let resolver =
-        format!("search {}\nnameserver {RESOLVER}\noptions{options}\n", search.join(" "));
     let file = |(path, text): (&str, String)| {
         Ok((path.into(), json!({ "text": spell(&text)?, "owner": "0:0" })))
     };

@@ -21,7 +21,7 @@ pub struct Service {
     selector: Keys,
     stage: Option<Stage>,
     /// A headless Service has none, and nor has one with an external name.
-    address: Option<Ipv4Addr>,
+    pub address: Option<Ipv4Addr>,
     is_sticky: bool,
     publishes_unready: bool,
     external_name: Option<String>,
@@ -203,7 +203,7 @@ impl Service {
     fn of_endpoints(&self, workload: &Workload, hosts: &str) -> Vec<Value> {
         let own = match workload.names_its_host && workload.subdomain.as_ref() == Some(&self.name) {
             true => workload.hostname.replace(INDEX, "{index}"),
-            false => "{address}".into(),
+            false => "{dashed}".into(),
         };
         let own = format!("{own}.{}", self.domain());
         let mut all = Vec::from([&self.domain(), &own].map(|name| record(name, "A", "{address}")));
@@ -234,6 +234,12 @@ impl Port {
             all.filter(|container| matches!(container.role, Role::Main | Role::Sidecar));
         lasting.find_map(|container| container.port(target, &self.protocol))
     }
+}
+
+/// Returns the entry of `dns.records` by which each of the workload's pods is known by its address.
+pub fn record_of_pods(workload: &Workload) -> Value {
+    let name = format!("{{dashed}}.{}.pod.cluster.local", workload.namespace);
+    json!({ "name": name, "type": "A", "value": "{address}", "hosts": workload.host })
 }
 
 fn record(name: &str, kind: &str, value: &str) -> Value {

@@ -6,11 +6,11 @@ use std::path::Path;
 
 use serde_json::{Value, json};
 
-use super::Report;
 use super::environment::{self, downward, expand, only_entry, size_of_quantity, spell};
 use super::objects::as_text;
 use super::pod::Pod;
 use super::workload::{Container, Role, Workload};
+use super::{Report, claims};
 use crate::mounts::{absolute_in_image, octal};
 use crate::omissions::NEEDS_API_SERVER;
 use crate::tree::{self, Keys, Take};
@@ -65,7 +65,7 @@ pub fn lay_out(
     containers.sort_by_key(|container| container.role != Role::Main);
     let uses =
         containers.iter().map(|container| layout.uses(container)).collect::<Result<Vec<_>>>()?;
-    let mut homes = Homes::choose(&uses, pod.workload);
+    let mut homes = Homes::choose(&uses, pod);
     for Home { mount, files } in &mut homes.all {
         layout.mount(mount).map_err(|error| error.within(format!("volume `{}`", mount.volume)))?;
         *files = std::mem::take(&mut layout.files);
@@ -93,24 +93,27 @@ struct Homes<'a> {
 impl<'a> Homes<'a> {
     /// Each volume's home is its widest mount, so that `logs` and faults name the paths that the programs do.
     /// `uses` has the mounts of each container, the main ones first.
-    fn choose(uses: &[Vec<Use>], workload: &'a Workload) -> Self {
+    fn choose(uses: &[Vec<Use>], &Pod { workload, cluster, .. }: &Pod<'a>) -> Self {
         let mut mounts = Vec::from_iter(uses.iter().flatten().map(|(mount, _)| mount.clone()));
         mounts.sort_by_key(|mount| (is_projected(workload, &mount.volume), mount.part.len()));
         let mut homes = Self { all: Vec::new(), workload };
         for mut mount in mounts.clone() {
             // The parts of a volume with a size must be counted together.
-            let is_split = workload.volumes[&mount.volume]["emptyDir"]["sizeLimit"].is_string()
+            let is_split = cluster.claims.size_of(workload, &mount.volume).is_some()
                 && mounts.iter().any(|it| {
                     it.volume == mount.volume && !Path::new(&it.part).starts_with(&mount.part)
                 });
             let is_free = homes.all.iter().all(|Home { mount: other, .. }| {
                 may_lie_in(&mount, other, uses) && may_lie_in(other, &mount, uses)
             });
+            // All containers have the host's `/dev`, with whatever is mounted in it.
+            let would_leak = Path::new(&mount.path).starts_with("/dev")
+                && !uses.iter().all(|own| own.iter().any(|(other, _)| *other == mount));
             if homes.source_of(&mount).is_none() {
                 if is_split {
                     mount.part = "/".into();
                 }
-                if !is_free || is_split {
+                if !is_free || is_split || would_leak {
                     mount.path = format!("{SPARE_HOMES}/{}-{}", mount.volume, homes.all.len());
                 }
                 homes.all.push(Home { mount, files: Keys::new() });
@@ -228,23 +231,16 @@ impl Layout<'_, '_> {
         let source = tree::mapping(self.pod.workload.volumes[&mount.volume].clone())?;
         let (kind, mut settings) =
             if source.is_empty() { ("emptyDir".into(), source) } else { only_entry(source)? };
+        let is_in_memory = kind == "emptyDir" && settings.take("medium") == "Memory";
         match kind.as_str() {
             kind if PROJECTED.contains(&kind) => return self.project(mount, kind, settings),
             "emptyDir" => {
-                let is_in_memory = settings.take("medium") == "Memory";
-                let size = size_of_quantity(settings.take("sizeLimit").as_str())?;
+                settings.remove("sizeLimit");
                 self.report.omissions.used_leftovers(
                     &self.pod.workload.host,
                     "emptyDir.",
                     settings,
                 );
-                self.add_directory(
-                    &mount.path,
-                    if is_in_memory { "tmpfs" } else { "volume" },
-                    "777",
-                )?;
-                self.files[&spell(&mount.path)?]["size"] = json!(size);
-                return Ok(());
             }
             "ephemeral" => {}
             "persistentVolumeClaim" => {
@@ -265,16 +261,16 @@ impl Layout<'_, '_> {
                 return Ok(());
             }
         }
-        self.add_directory(&mount.path, "volume", "777")
+        self.add_directory(&mount.path, if is_in_memory { "tmpfs" } else { "volume" }, "777")?;
+        let size = self.pod.cluster.claims.size_of(self.pod.workload, &mount.volume);
+        self.files[&spell(&mount.path)?]["size"] = json!(size_of_quantity(size)?);
+        Ok(())
     }
 
     fn pods_with_claim(&self, claim: &str) -> u64 {
         let has_claim = |workload: &&Workload| {
             workload.namespace == self.pod.workload.namespace
-                && workload
-                    .volumes
-                    .values()
-                    .any(|source| source["persistentVolumeClaim"]["claimName"] == claim)
+                && workload.volumes.values().any(|source| claims::name_in(source) == Some(claim))
         };
         self.pod
             .cluster

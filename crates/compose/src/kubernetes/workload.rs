@@ -165,7 +165,7 @@ impl Workload {
         for mut claim in outer.take_mappings("volumeClaimTemplates")? {
             let name = dns_name(claim.take_mapping("metadata")?.take_required("name")?)?;
             // No pod is ever deleted, so a disk that lasts as long as its pod is the same.
-            self.volumes.insert(name, json!({ "ephemeral": {} }));
+            self.volumes.insert(name, json!({ "ephemeral": { "volumeClaimTemplate": claim } }));
         }
         Ok(())
     }

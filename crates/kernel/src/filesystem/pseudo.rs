@@ -201,6 +201,9 @@ impl PseudoEntry {
             && kernel.tasks.process(pseudo.subject.pid).is_some_and(|process| process.is_dumpable);
         let is_owned = mode == S_IFDIR | 0o555 || is_dumpable && &*dir.name() != b"net";
         let owner = kernel.tasks.thread_or_zombie(pseudo.subject.tid).filter(|_| is_owned);
+        let is_commands = name == b"fd" && pseudo.subject.pid <= Pid::INIT;
+        let command = is_commands.then(|| kernel.containers_command()).flatten();
+        let owner = owner.or(command.and_then(|pid| kernel.tasks.thread_or_zombie(Tid(pid.0))));
         let (uid, gid) =
             owner.map_or((0, 0), |it| (it.credentials.uid.effective, it.credentials.gid.effective));
         let attributes = Attributes { gid, ..Attributes::installed(mode, uid) };

@@ -257,8 +257,7 @@ fn holder_of_descriptors(kernel: &Kernel, subject: Subject) -> Result<&Process, 
     if subject.pid > Pid::INIT || kernel.plan.image.is_empty() {
         return subject.process(kernel);
     }
-    let started = kernel.tasks.select(|process| process.parent == Pid::INIT && process.is_alive());
-    started.into_iter().min().and_then(|pid| kernel.tasks.process(pid)).ok_or(Errno::ESRCH)
+    kernel.containers_command().and_then(|pid| kernel.tasks.process(pid)).ok_or(Errno::ESRCH)
 }
 
 fn descriptor(kernel: &Kernel, subject: Subject) -> Result<crate::task::Descriptor, Errno> {

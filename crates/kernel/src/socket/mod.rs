@@ -44,6 +44,7 @@ pub use open::{open, open_pair};
 pub struct Sockets {
     inet: inet::channels::Channels,
     unix: unix::Table,
+    flows: inet::policy::Flows,
     tuning: tuning::Tuning,
     netlink_ports: BTreeMap<u32, Rc<netlink::State>>,
 }

@@ -235,6 +235,18 @@ impl Kernel {
         self.process().credentials = self.thread().credentials.clone();
     }
 
+    /// Returns the process that the caller would know as process 1, if the host has an image.
+    pub(crate) fn containers_command(&self) -> Option<Pid> {
+        let own = self.tasks.process(self.pid()).map(|process| process.origin);
+        let started =
+            self.tasks.select(|process| process.parent == Pid::INIT && process.is_alive());
+        let is_foreign = |pid: Pid| {
+            self.plan.is_pod && self.tasks.process(pid).map(|process| process.origin) != own
+        };
+        let first = started.into_iter().min_by_key(|&pid| (is_foreign(pid), pid));
+        first.filter(|_| !self.plan.image.is_empty())
+    }
+
     /// Whether the caller may see the memory and the open files of `pid`: `ptrace_may_access`.
     pub(crate) fn may_look_inside(&self, pid: Pid) -> bool {
         let caller = self.credentials();

@@ -51,6 +51,9 @@ pub struct Import {
     /// Run this container in the image of its pod's first container
     #[arg(long, value_name = "WORKLOAD/CONTAINER")]
     in_main_image: Vec<String>,
+    /// The namespace of the manifests that name none: the one that Helm or kubectl would be given
+    #[arg(long, value_name = "NAME")]
+    namespace: Option<String>,
 }
 
 fn scale(text: &str) -> std::result::Result<(String, u32), &'static str> {
@@ -78,6 +81,7 @@ impl Import {
             pull: self.pull,
             without: self.without,
             in_main_image: self.in_main_image,
+            namespace: self.namespace,
             files: self.files,
             out_directory: parent_of(&self.out).into(),
             environment: variables.flatten().collect(),

@@ -3,7 +3,7 @@
 use linux_raw_sys::net::*;
 use tidelock_net::{self as net, Family, Fault, Protocol};
 
-use super::{Inet, address, ancillary};
+use super::{Inet, address, ancillary, policy};
 use crate::network::Network;
 use crate::prelude::*;
 use crate::socket::interfaces::ETHERNET_INDEX;
@@ -65,6 +65,12 @@ pub fn send(
         && peer(kernel).is_some_and(|it| it.ip().to_canonical().is_ipv4())
     {
         return Err(Errno::EINVAL.into());
+    }
+    if kernel.plan.is_pod
+        && inet.protocol == Protocol::Udp
+        && let Some(peer) = peer(kernel)
+    {
+        policy::guard_datagram(kernel, inet.id, peer);
     }
     let lent = message.buffer.lent_ahead(length);
     let fill = |piece: &mut [u8]| message.buffer.take(&kernel.user, piece).map_err(|_| Fault);
@@ -128,6 +134,9 @@ pub fn receive(
     let Some(datagram) = kernel.network.stack.receive_datagram(inet.id, peek, drain)? else {
         return message.end_of_datagrams();
     };
+    if kernel.plan.is_pod {
+        policy::note_datagram(kernel, inet.id, datagram.source);
+    }
     message.source = address::encode(kernel.network.as_asked(inet.id, datagram.source));
     ancillary::describe(kernel, inet, &socket.settings.borrow(), &datagram, &mut message.control);
     Ok(reported)

@@ -5,7 +5,7 @@ pub(super) mod address;
 pub(super) mod ancillary;
 pub(super) mod channels;
 mod datagram;
-mod policy;
+pub(super) mod policy;
 pub(super) mod stream;
 
 use core::net::SocketAddr;
@@ -134,7 +134,7 @@ impl Inet {
     fn forward_anew(&self, kernel: &mut Kernel, asked: SocketAddr) -> SocketAddr {
         kernel.network.forget_forwards(self.id);
         let peer = kernel.network.forward(self.id, self.protocol, asked);
-        policy::guard(kernel, self.protocol, peer);
+        policy::guard_connection(kernel, self.protocol, peer);
         peer
     }
 

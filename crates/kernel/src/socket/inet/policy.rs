@@ -1,17 +1,47 @@
 //! A cluster would drop what its network policies don't allow. All hosts reach each other, so the run stops there.
 
-use core::net::SocketAddr;
+use core::net::{IpAddr, SocketAddr};
 
-use tidelock_net::Protocol;
+use tidelock_net::{Protocol, SocketId};
 use tidelock_protocol::world::container::GuardedPeers;
 
 use crate::prelude::*;
 
 const DNS_PORT: u16 = 53;
 
+/// The local port and the source of datagrams that the host has read. A policy lets all answers through.
+#[derive(Default)]
+pub struct Flows(BTreeSet<(u16, IpAddr, u16)>);
+
+fn flow(kernel: &Kernel, id: SocketId, peer: SocketAddr) -> (u16, IpAddr, u16) {
+    (kernel.network.stack.local_address(id).port(), peer.ip().to_canonical(), peer.port())
+}
+
 /// The caller is about to connect to `peer`.
-pub fn guard(kernel: &mut Kernel, protocol: Protocol, peer: SocketAddr) {
-    if let Some(name) = kernel.plan.is_pod.then(|| barred(kernel, protocol, peer)).flatten() {
+pub(super) fn guard_connection(kernel: &mut Kernel, protocol: Protocol, peer: SocketAddr) {
+    // A resolver connects a UDP socket to each address that it sorts, and sends nothing.
+    if kernel.plan.is_pod && protocol == Protocol::Tcp {
+        guard(kernel, protocol, peer);
+    }
+}
+
+/// The caller is about to send a datagram to `peer`.
+pub(super) fn guard_datagram(kernel: &mut Kernel, id: SocketId, peer: SocketAddr) {
+    if !kernel.sockets.flows.0.contains(&flow(kernel, id, peer)) {
+        guard(kernel, Protocol::Udp, peer);
+    }
+}
+
+/// The caller has read a datagram from `peer`.
+pub(super) fn note_datagram(kernel: &mut Kernel, id: SocketId, peer: SocketAddr) {
+    if barred(kernel, Protocol::Udp, peer).is_some() {
+        let flow = flow(kernel, id, peer);
+        kernel.sockets.flows.0.insert(flow);
+    }
+}
+
+fn guard(kernel: &mut Kernel, protocol: Protocol, peer: SocketAddr) {
+    if let Some(name) = barred(kernel, protocol, peer) {
         kernel.stop(
             "NetworkPolicy",
             &format!("none lets this pod reach port {} of {name}", peer.port()),
@@ -31,11 +61,7 @@ fn barred(kernel: &Kernel, protocol: Protocol, peer: SocketAddr) -> Option<Strin
         _ => false,
     };
     let GuardedPeers { tcp, udp, .. } = container.guarded_peers.iter().find(is_meant)?;
-    // A resolver connects a UDP socket to each address that it sorts, and sends nothing.
-    let open = match protocol {
-        Protocol::Tcp => tcp,
-        _ => host.is_none().then_some(udp)?,
-    };
+    let open = if protocol == Protocol::Tcp { tcp } else { udp };
     let name = host.map_or("the name server", |host| kernel.world.name(host));
     open.iter().all(|&[first, last]| !(first..=last).contains(&port)).then(|| name.into())
 }

@@ -305,7 +305,7 @@ fn a_relative_folder_has_the_login_and_a_rotten_archive_is_pulled_again() {
     let mut relative = importer(&bench, "first", "");
     execute(relative.env("HOME", bench.path("bin")).env("DOCKER_CONFIG", "home/.docker")).expect(0);
 
-    let archive = bench.path(&format!("images/{}.tar", digest.replace(':', "/")));
+    let archive = bench.path(format!("images/{}.tar", digest.replace(':', "/")));
     let mut bytes = fs::read(&archive).unwrap();
     let middle = bytes.len() / 2;
     bytes[middle] ^= 1;

@@ -13,6 +13,7 @@ import tempfile
 import warnings
 from collections.abc import Generator, Iterable, Mapping
 from dataclasses import dataclass
+from itertools import pairwise
 from pathlib import Path
 from typing import TYPE_CHECKING
 from urllib.parse import quote
@@ -59,7 +60,7 @@ def _has_moved_rootdir(config: pytest.Config) -> bool:
     """Pytest chooses its rootdir before it knows any plugin's options, and takes each argument that names a file for a test's path."""
     program, here, root = config.option.tidelock, config.invocation_params.dir, config.rootpath
     arguments = [*os.environ.get("PYTEST_ADDOPTS", "").split(), *map(str, config.invocation_params.args)]
-    is_apart = ("--tidelock", program) in zip(arguments, arguments[1:])
+    is_apart = ("--tidelock", program) in pairwise(arguments)
     is_projects = root == here or config.option.rootdir or config.option.inifilename or (config.inipath and here.is_relative_to(root))
     return is_apart and not is_projects and (here / program).exists() and Path(os.path.abspath(here / program)).is_relative_to(root)
 

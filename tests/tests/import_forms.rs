@@ -126,6 +126,8 @@ fn a_pod_finds_services_only_if_its_dns_policy_says_so() {
         let client = pod("a", "busybox nslookup -type=a web.default.svc.cluster.local", spec);
         ends_with(status, &(client + &service), "");
     }
+    let on_node = json!({ "dnsPolicy": "Default" });
+    ends_with(0, &pod("a", "grep nameserver /etc/resolv.conf", on_node), "");
 }
 
 #[test]

@@ -9,6 +9,9 @@ use super::{Cluster, RESOLVER, Report};
 use crate::tree::{Keys, Take};
 use crate::{Error, Result};
 
+/// Nothing answers here. A node's own name server knows only names outside the simulation.
+const NODES_RESOLVER: &str = "127.0.0.53";
+
 /// Takes those keys from the pod's `spec`, and returns the file's text.
 pub fn configuration(
     workload: &Workload,
@@ -24,7 +27,6 @@ pub fn configuration(
         "Default" | "None" => false,
         other => return Err(Error::new(format!("`{other}` is no DNS policy"))),
     };
-    // A node's own name server knows only names outside the simulation, so none stands for it.
     let (mut servers, mut search, mut options) = (Vec::new(), Vec::new(), BTreeMap::new());
     if asks_cluster {
         servers.push(String::from(RESOLVER));
@@ -49,6 +51,8 @@ pub fn configuration(
             servers.push(RESOLVER.into());
         }
     }
+    // Some resolvers take a file with no server for a broken one.
+    servers.extend(servers.is_empty().then(|| NODES_RESOLVER.into()));
     search.extend(config.take_texts("searches")?);
     for mut option in config.take_mappings("options")? {
         let value = option.take_text("value")?.filter(|value| !value.is_empty());

@@ -2,7 +2,7 @@
 
 **How it showed.** A service made a folder in a volume of its own and didn't sync it. Alone, it lost that in a power cut. Beside a service that changed a shared volume, it passed 48 of 48 seeds.
 
-**Found by:** a reading of [the fix that repeats such changes](shared-mkdir-stops-run.md).
+**Found by:** a reading of [the fix that repeats such changes](shared-mkdir-stops-run.md), and an independent test of import.
 
 **Cause.** A host made a repeated change durable by an `fsync`, which commits the whole journal. For a new owner or mode it also wrote back the file's data.
 

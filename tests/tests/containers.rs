@@ -370,7 +370,7 @@ fn cut_beside(status: i32, (before, after): (&str, &str), other: &str) {
 fn news_of_a_shared_volume_syncs_nothing_else() {
     let other = "mkdir /v/d; echo up >> /v/d/log; chown 7 /v/d/log";
     cut_beside(1, ("mkdir /own/d", "test -d /own/d"), other);
-    cut_beside(1, ("mkdir /v/mine", "test -d /v/mine"), other);
+    cut_beside(1, ("touch /v/mine", "test -e /v/mine"), other);
     cut_beside(1, ("echo data >> /v/f", "test -s /v/f"), "chown 7 /v/f");
 }
 
@@ -379,6 +379,141 @@ fn no_power_cut_undoes_what_another_service_has_done() {
     let before = "mkdir -p /v/a/b; chown 8 /v/a; echo one >> /v/a/b/log";
     let after = "test -d /v/a/c; test `stat -c %u /v/a` = 7; test `stat -c %s /v/a/b/log` = 8";
     cut_beside(0, (before, after), "mkdir /v/a/c; chown 7 /v/a; echo two >> /v/a/b/log");
+}
+
+#[test]
+fn what_one_copy_loses_stops_a_run_in_which_another_looks_at_it() {
+    let sweep = |first: &str, second: &str, volume: Value, fault: &str| {
+        let first = format!(
+            "test -e /own/began || {{ touch /own/began; busybox sync; {first}; }}; sleep 999"
+        );
+        let keys = json!({ "volumes": ["v:/v", "/own"] });
+        let file =
+            compose(&[(&first, keys.clone()), (&format!("sleep 1; {second}; sleep 999"), keys)]);
+        let mut file: Value = serde_json::from_str(&file).unwrap();
+        file["volumes"]["v"] = volume;
+        let fault = format!("faults: [{{ do: {fault}, hosts: a, at: 3s, for: 1s }}]");
+        with_input(file.to_string()).sweep_input(&fault, "1..48")
+    };
+    let tmpfs = json!({ "driver_opts": { "type": "tmpfs", "device": "tmpfs" } });
+    for (status, first, second, volume, fault) in [
+        (3, "echo up >> /v/f", "sleep 5; test -s /v/f", json!({}), "crash"),
+        (3, "touch /own/x; : >> /v/f", "sleep 5; test -e /v/f", json!({}), "crash"),
+        (0, "chown 7 /v", "sleep 5; stat /v", json!({}), "crash"),
+        (3, ":", "mkdir /v/d; sleep 5; test -d /v/d", json!({}), "wipe"),
+        (3, ":", "mkdir /v/d; sleep 5; test -d /v/d", tmpfs, "crash"),
+        (0, "echo up >> /v/f", "test -s /v/f; echo up >> /v/g", json!({}), "crash"),
+        (0, "mkdir /v/d", "sleep 5; test -d /v/d", json!({}), "crash"),
+        (0, "sleep 2; echo up >> /v/f", "echo up >> /v/f; sleep 5; stat /v/f", json!({}), "crash"),
+    ] {
+        sweep(first, second, volume, fault).expect(status);
+    }
+    cut_beside(0, ("mkdir /v/lock", "test -d /v/lock"), ":");
+}
+
+#[test]
+fn a_rename_hides_no_change() {
+    let server = "exec 3>> /v/log; for it in 1 2 3 4 5; do sleep 1; echo line >&3; done";
+    let producer = "mkdir -p /v/job /v/box; echo payload > /v/job/data; busybox ln -s x /v/box/y";
+    for (status, first, second) in [
+        (3, server, "busybox mv /v/log /v/old; : >> /v/log; sleep 5; test -s /v/log"),
+        (3, server, "busybox rm /v/log; : >> /v/log; sleep 5; test -s /v/log"),
+        (3, server, "busybox mv /v/log /v/old; sleep 5; cat /v/old"),
+        (0, server, "busybox mv /v/log /v/old; sleep 5"),
+        (3, producer, "busybox mv /v/job /v/mine; cat /v/mine/data"),
+        (0, producer, "busybox mv /v/job /v/mine; test /v/mine/* = /v/mine/data"),
+        (3, producer, "busybox rmdir /v/box"),
+        (0, "mkdir /v/box", "busybox rmdir /v/box"),
+        (0, "echo a > /v/a.new; busybox mv /v/a.new /v/a; cat /v/a", "echo b > /v/b; cat /v/b"),
+    ] {
+        ends_with(status, &sharing(first, second), "");
+    }
+}
+
+#[test]
+fn a_change_stays_out_of_a_mount_that_covers_it() {
+    let first = "sleep 1; mkdir /v/own; chown 7 /v/own; echo up >> /v/own/f";
+    let second = "sleep 3; test `ls /v` = own; test ! -e /v/own/f; test `stat -c %u /v/own` = 0";
+    let keys = [json!({ "volumes": ["v:/v"] }), json!({ "volumes": ["v:/v", "/v/own"] })];
+    ends_with(0, &compose(&[(first, keys[0].clone()), (second, keys[1].clone())]), "");
+}
+
+#[test]
+fn a_watch_on_a_folder_looks_at_its_files() {
+    const WRITE: &str = "import time; time.sleep(1); open('/v/s.yaml', 'a').write('x')";
+    for (status, events) in [(3, "2"), (0, "0x100")] {
+        let watch = format!(
+            "import ctypes, time; c = ctypes.CDLL(None); c.inotify_add_watch(c.inotify_init(), b'/v', {events}); time.sleep(3)"
+        );
+        let host = |script: &str| json!({ "files": { "/v": { "bind": "v", "shared": "v" } }, "processes": [{ "path": "/usr/bin/python3", "args": ["-ISc", script] }] });
+        let scenario = json!({ "general": { "stop_time": "9s" }, "hosts": { "a": host(WRITE), "b": host(&watch) } });
+        let bench = Bench::default();
+        bench.write("v/s.yaml", "");
+        bench.run(&scenario.to_string(), "run", "").expect(status);
+    }
+}
+
+#[test]
+fn a_host_is_not_credited_with_anothers_lines_of_a_common_log() {
+    let host = |script: &str| json!({ "files": { "/v": { "type": "volume", "shared": "v" } }, "logs": ["/v/log"], "processes": [{ "path": "sh", "args": ["-c", script] }] });
+    let hosts =
+        json!({ "a": host("echo first >> /v/log"), "b": host("sleep 1; echo second >> /v/log") });
+    for (status, text) in [(1, "first"), (0, "second")] {
+        let checks = json!([{ "must_print": text, "hosts": "b" }]);
+        let scenario =
+            json!({ "general": { "stop_time": "9s" }, "hosts": hosts, "checks": checks });
+        Bench::default().run(&scenario.to_string(), "run", "").expect(status);
+    }
+}
+
+#[test]
+fn a_volume_is_shared_under_any_of_its_names() {
+    for (first, second, look) in [
+        ("v:/v", json!({ "volumes": ["w:/v"] }), "cat /v/f"),
+        ("./real:/v", json!({ "volumes": ["./link:/v"] }), "cat /v/f"),
+        ("./real:/v", json!({ "secrets": ["key"] }), "cat /run/secrets/key"),
+    ] {
+        let (write, look) = (json!({ "volumes": [first] }), format!("sleep 2; {look}"));
+        let file = compose(&[("echo new > /v/f", write), (&look, second)]);
+        let mut file: Value = serde_json::from_str(&file).unwrap();
+        file["volumes"] = json!({ "v": { "name": "same" }, "w": { "name": "same" } });
+        file["secrets"] = json!({ "key": { "file": "./real/f" } });
+        let bench = with_input(file.to_string());
+        bench.write("real/f", "old");
+        std::os::unix::fs::symlink("real", bench.path("link")).unwrap();
+        bench.sweep_input("", "1..1").expect(3).says("SharedVolume");
+    }
+}
+
+#[test]
+fn every_copy_of_a_volume_starts_with_the_files_of_the_first_image_that_has_any() {
+    let mut layer = Layer::base();
+    layer
+        .directory("www", 0o750, 7)
+        .file("www/app.js", 0o644, 7, "built")
+        .directory("empty", 0o700, 8);
+    layer.directory("html", 0o755, 0).file("html/index", 0o644, 0, "default");
+    let image = save("tools:latest", &[layer.finish()], json!({}));
+    let built = "test `ls .` = app.js; test `cat app.js` = built; test `stat -c %u:%a .` = 7:750";
+    for (first, second, check) in [
+        ("/www", "/srv", built),
+        ("/www", "/html", built),
+        ("/srv", "/www", built),
+        ("/empty", "/www", built),
+        ("/empty", "/srv", "test `stat -c %u:%a .` = 8:700"),
+    ] {
+        let service = |place: &str, after: &[&str]| {
+            (
+                format!("cd {place}; {check}"),
+                json!({ "volumes": [format!("v:{place}:ro")], "depends_on": after }),
+            )
+        };
+        let ((late, late_keys), (early, early_keys)) =
+            (service(second, &["b"]), service(first, &[]));
+        let bench = with_input(compose(&[(&late, late_keys), (&early, early_keys)]));
+        bench.write("tools.tar", &image);
+        bench.sweep_input("", "1..2").expect(0);
+    }
 }
 
 #[test]

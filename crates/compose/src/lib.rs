@@ -144,7 +144,7 @@ fn import_compose(options: &Options) -> Result<Imported> {
             ),
         }
     }
-    sharing::mark_shared(&services, &mut hosts, &project.volumes, &mut omissions);
+    sharing::mark_shared(&services, &mut hosts, &project, &mut omissions);
     network::mark_separate(&services, &mut hosts, &project, &mut omissions);
     network::rename_clashing(&mut hosts, &mut omissions);
     omissions.leftovers("the top level", &project.rest);

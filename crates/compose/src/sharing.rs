@@ -10,7 +10,7 @@ use tidelock_scenario::escape_placeholders;
 use crate::images::Found;
 use crate::mounts::absolute_in_image;
 use crate::omissions::Omissions;
-use crate::project::Services;
+use crate::project::{Project, Services};
 use crate::tree::{self, Keys, Take};
 use crate::{Error, Result};
 
@@ -61,7 +61,7 @@ fn with_names(service: &str, keys: &mut Keys, images: &Found) -> Vec<Value> {
 
 struct Mount<'a> {
     service: &'a str,
-    source: &'a str,
+    source: String,
     /// Its key in the host's `files`.
     target: String,
     /// A real path, or a volume's name and a path in that.
@@ -70,11 +70,11 @@ struct Mount<'a> {
     copies: u64,
 }
 
-/// `hosts` are the services as they were translated, and `volumes` the project's.
+/// `hosts` are the services as they were translated.
 pub fn mark_shared(
     services: &Services,
     hosts: &mut Keys,
-    volumes: &Keys,
+    project: &Project,
     omissions: &mut Omissions,
 ) {
     let mut mounts = Vec::new();
@@ -84,9 +84,26 @@ pub fn mark_shared(
         // Of two for one path, the later wins.
         let by_target =
             BTreeMap::from_iter(written.map(|volume| (volume["target"].as_str(), volume)));
-        mounts.extend(
-            by_target.into_values().filter_map(|volume| Mount::of(name, volume, volumes, copies)),
-        );
+        let of = |volume| Mount::of(name, volume, &project.volumes, copies);
+        let own = Vec::from_iter(by_target.into_values().filter_map(of));
+        // The other binds are configs and secrets.
+        let files =
+            hosts.get(name).and_then(|host| host["files"].as_object()).filter(|_| copies > 0);
+        for (target, file) in files.into_iter().flatten() {
+            if let Some(source) =
+                file["bind"].as_str().filter(|_| own.iter().all(|it| it.target != *target))
+            {
+                mounts.push(Mount {
+                    service: name,
+                    source: source.into(),
+                    target: target.clone(),
+                    place: real(project.directory.join(source)),
+                    is_written: false,
+                    copies,
+                });
+            }
+        }
+        mounts.extend(own);
     }
     mounts.retain(|mount| hosts[mount.service]["files"].get(&mount.target).is_some());
     for mount in mounts.iter().filter(|mount| mounts.iter().any(|other| mount.meets(other))) {
@@ -110,17 +127,22 @@ pub fn mark_shared(
     }
 }
 
+/// Follows the links in a real path. A volume's name stays as it is.
+fn real(place: PathBuf) -> PathBuf {
+    place.is_absolute().then(|| place.canonicalize().ok()).flatten().unwrap_or(place)
+}
+
 impl<'a> Mount<'a> {
     fn of(service: &'a str, volume: &'a Value, volumes: &Keys, copies: u64) -> Option<Self> {
         let source = volume["source"].as_str()?;
-        let device = volumes.get(source).and_then(|own| own["driver_opts"]["device"].as_str());
-        let mut place =
-            PathBuf::from(device.filter(|path| path.starts_with('/')).unwrap_or(source));
+        let definition = volumes.get(source).unwrap_or(&Value::Null);
+        let device = definition["driver_opts"]["device"].as_str().filter(|it| it.starts_with('/'));
+        let mut place = real(device.or(definition["name"].as_str()).unwrap_or(source).into());
         place.extend(volume["volume"]["subpath"].as_str());
         let target = escape_placeholders(&absolute_in_image(volume["target"].as_str()?));
         Some(Self {
             service,
-            source,
+            source: source.into(),
             target,
             place,
             is_written: volume["read_only"] != "true",
@@ -128,10 +150,12 @@ impl<'a> Mount<'a> {
         })
     }
 
-    /// Whether a write through one of the two would show in the other.
+    /// Whether a write through one of the two, or the files with which one's image fills a volume, would show in the other.
     fn meets(&self, other: &Self) -> bool {
         (self.copies > 1 || !std::ptr::eq(self, other))
-            && (self.is_written || other.is_written)
+            && (self.is_written
+                || other.is_written
+                || self.service != other.service && self.place.is_relative())
             && (self.place.starts_with(&other.place) || other.place.starts_with(&self.place))
     }
 }

@@ -56,7 +56,7 @@ pub fn strike(kernel: &mut Kernel, fault: HostFault) -> Option<String> {
 /// Leaves the disk as it was before the first boot. The power is off.
 pub fn wipe_disk(kernel: &mut Kernel) {
     // Parents and children hold each other, so only a tree that is taken apart frees its bytes.
-    discard(kernel, all_dentries(&kernel.filesystem));
+    super::sharing::record_loss(kernel, |kernel| discard(kernel, all_dentries(&kernel.filesystem)));
     let Filesystem { pseudo_roots, disk, inodes_created, room, logs, .. } =
         core::mem::take(&mut kernel.filesystem);
     let room = room.emptied();
@@ -67,6 +67,10 @@ pub fn wipe_disk(kernel: &mut Kernel) {
 /// Removes what the host has written of `files`. Returns whether there was any. A directory that they name
 /// stays, unless a `*` stands for its name, so `data` and `data/*` both leave `data` empty.
 pub fn wipe_files(kernel: &mut Kernel, files: Files) -> bool {
+    super::sharing::record_loss(kernel, |kernel| remove_written(kernel, files))
+}
+
+fn remove_written(kernel: &mut Kernel, files: Files) -> bool {
     let mut has_removed = false;
     for dentry in written(kernel, files).into_iter().rev() {
         let is_inner = dentry.parent().is_some_and(|parent| is_among(&kernel.plan, &parent, files));

@@ -83,7 +83,7 @@ impl Inotify {
         dentry: &Dentry,
         mask: u32,
     ) -> SyscallResult {
-        super::sharing::on_watch(kernel, dentry);
+        super::sharing::on_watch(kernel, dentry, mask);
         if mask & IN_CLOSE_NOWRITE != 0 {
             super::mapped::reopen_mapped(kernel, dentry);
         }

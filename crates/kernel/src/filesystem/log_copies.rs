@@ -1,5 +1,6 @@
-//! The bytes that are no news when they reach a log: those that a file had when the run began, and
-//! those that were copied from a log, as in its rotation. They are followed through files and pipes.
+//! The bytes that are no news when they reach a log: those that a file had when the run began, those
+//! that another host has appended, and those that were copied from a log, as in its rotation.
+//! They are followed through files and pipes.
 //!
 //! A write is a copy if it has exactly the bytes that its process last read from another file. That is
 //! how `read` and `write` copy, and how `copy_file_range`, `sendfile` and `splice` are carried out.
@@ -111,6 +112,12 @@ impl Copies {
         if size > 0 {
             self.old.entry(Place::File(file)).or_default().insert(0..size);
             self.installed.insert(file);
+        }
+    }
+
+    pub fn note_foreign(&mut self, file: u64, bytes: Range<u64>) {
+        if !bytes.is_empty() {
+            self.old.entry(Place::File(file)).or_default().insert(bytes);
         }
     }
 

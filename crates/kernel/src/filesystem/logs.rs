@@ -125,6 +125,14 @@ pub fn before_open(kernel: &mut Kernel, file: &Dentry, is_for_writing: bool) {
     }
 }
 
+/// `file` is about to get so many bytes that another host has appended, and that are no output of this one's.
+pub(super) fn before_foreign_append(kernel: &mut Kernel, file: &Dentry, bytes: u64) {
+    before_open(kernel, file, true);
+    if !kernel.plan.logs.is_empty() {
+        kernel.filesystem.logs.copies.note_foreign(file.number, file.size()..file.size() + bytes);
+    }
+}
+
 /// `path` has led to `file`, which has been opened for writing.
 pub fn on_open(kernel: &mut Kernel, fd: Fd, path: &[u8], file: &Dentry) {
     if kernel.plan.logs.is_empty() || file.regular().is_none() {

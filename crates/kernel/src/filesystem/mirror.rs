@@ -12,7 +12,7 @@ use super::directory::Dir;
 use super::disk;
 use super::image::Image;
 use super::inode::{Attributes, Inode, Timestamp};
-use super::{context, names, sharing};
+use super::{context, logs, names, sharing};
 use crate::prelude::*;
 
 /// `path` begins with the volume's name. The change is on the disk at once, since this host's power has no bearing
@@ -29,13 +29,15 @@ pub fn repeat(
         let volume = kernel.plan.files[place].shared.as_ref();
         let below = volume.and_then(|volume| path.strip_prefix(volume.as_bytes()));
         if let Some(below) = below.filter(|it| it.is_empty() || it.starts_with(b"/"))
+            && sharing::is_common(kernel, &(place as u32, below.into()))
             && let Some(file) = disk::commit_apart(kernel, |kernel| {
                 apply(kernel, top.clone(), below, change, bytes)
             })
         {
-            disk::commit_path(kernel, &top, &file, change == SharedChange::Appended);
+            let is_append = change == SharedChange::Appended;
+            disk::commit_path(kernel, &top, &file, is_append);
             let heard = SharedUse::Heard { source, number };
-            sharing::on_heard(kernel, (place as u32, below.into()), heard);
+            sharing::on_heard(kernel, (place as u32, below.into()), heard, is_append);
         }
     }
 }
@@ -50,13 +52,16 @@ fn apply(
 ) -> Option<Dentry> {
     let mut names = path.split(|&byte| byte == b'/').filter(|name| !name.is_empty());
     let name = names.next_back();
-    let dir = names.try_fold(top, |dir, name| child(kernel, &dir, name))?;
+    let dir = names
+        .try_fold(top, |dir, name| child(kernel, &dir, name).filter(|it| !it.is_mount_root()))?;
     let found = name.map_or(Some(dir.clone()), |name| child(kernel, &dir, name));
     match change {
         // Its maker has lost it in a power cut, or both have made it at once, which their looks show.
         SharedChange::Made { mode, .. } if found.is_some() => {
             found.filter(|file| file.kind() == mode & S_IFMT)
         }
+        // What another mount covers stays hidden.
+        _ if name.is_some() && found.as_ref().is_some_and(Dentry::is_mount_root) => None,
         SharedChange::Made { mode, owner } => make(kernel, dir, name?, mode, owner),
         SharedChange::Permitted { mode, owner } => {
             let file = found.filter(|file| file.kind() == mode & S_IFMT)?;
@@ -96,6 +101,7 @@ fn make(
 }
 
 fn append(kernel: &mut Kernel, file: &Dentry, bytes: &[u8]) -> Result<(), Errno> {
+    logs::before_foreign_append(kernel, file, bytes.len() as u64);
     file.regular().ok_or(Errno::EINVAL)?.write(kernel, file.size(), bytes)?;
     file.touch(kernel);
     disk::write_and_commit(kernel, &file.inode(), disk::WHOLE_FILE, None)

@@ -38,6 +38,7 @@ pub mod order_command;
 mod persistence;
 pub mod pseudo;
 pub mod room;
+mod seeding;
 pub mod sharing;
 pub mod sizes;
 pub mod status;

@@ -130,6 +130,10 @@ pub(super) fn bare_root(kernel: &mut Kernel, number: u64) -> Dentry {
 /// Gives a host that runs no process a new root, from the image that its plan now names. As when a
 /// container is made anew, only the working directory and the mounts on the disk are kept.
 pub fn replace_root(kernel: &mut Kernel) {
+    sharing::record_loss(kernel, change_root);
+}
+
+fn change_root(kernel: &mut Kernel) {
     let Some((old_root, first)) = kernel.filesystem.top.clone() else { return };
     let working_directory = super::context::working_directory(kernel).unwrap_or(first);
     let (root, path) = (bare_root(kernel, ROOT_NUMBER), kernel.plan.working_directory.clone());
@@ -353,7 +357,9 @@ fn own_directory(kernel: &mut Kernel, place: usize, dir: &Dentry, name: &str) ->
     let (image, is_volume) = (kernel.plan.image.clone(), source == FileSource::Volume);
     let volume = if is_volume { Volume::Disk } else { dir.volume };
     let is_containers = is_volume && !image.is_empty();
-    let own = if is_inside_bind(kernel, place) || is_containers && dir.volume != Volume::Disk {
+    let own = if let Some((image, path)) = super::seeding::foreign_seed(kernel, place) {
+        bind(kernel, &image, &path, dir, name, volume)
+    } else if is_inside_bind(kernel, place) || is_containers && dir.volume != Volume::Disk {
         bind(kernel, &image, &path, dir, name, volume)
     } else {
         dir.child(kernel, name.as_bytes()).ok().flatten()
@@ -384,10 +390,7 @@ fn bind(
     name: &str,
     volume: Volume,
 ) -> Option<Dentry> {
-    let top = root_at(kernel, image, ROOT_NUMBER);
-    kernel.filesystem.scratch_targets.insert(source.into());
-    let mut walk = Walk::unchecked(kernel, &top);
-    let found = walk.dentry(top.clone(), source.as_bytes(), true).ok()?;
+    let found = find_in_image(kernel, image, source)?;
     let mut inode = found.parent()?.origin()?.load(kernel, dir, &found.name()).ok()??;
     let new = Rc::get_mut(&mut inode)?;
     new.number = dir.number_of_child(name.as_bytes());
@@ -395,6 +398,12 @@ fn bind(
         new.volume = volume;
     }
     Some(cover(dir, name, inode))
+}
+
+pub(super) fn find_in_image(kernel: &mut Kernel, image: &str, path: &str) -> Option<Dentry> {
+    let top = root_at(kernel, image, ROOT_NUMBER);
+    kernel.filesystem.scratch_targets.insert(path.into());
+    Walk::unchecked(kernel, &top).dentry(top.clone(), path.as_bytes(), true).ok()
 }
 
 fn template(kernel: &mut Kernel) -> Option<Origin> {

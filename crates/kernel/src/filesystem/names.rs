@@ -169,6 +169,8 @@ pub fn rename(kernel: &mut Kernel, from: &Last, to: &Last, flags: u32) -> Result
         require_empty(kernel, target)?;
         disk::will_replace(kernel, &dentry)?;
     }
+    super::sharing::before_move(kernel, &dentry);
+    super::sharing::before_move(kernel, last_moved);
     set_entry(kernel, from, None);
     relocate(kernel, &dentry, from, to);
     match target {
@@ -321,9 +323,10 @@ fn require_removable(
     }
 }
 
-fn require_empty(kernel: &Kernel, dentry: &Dentry) -> Result<()> {
-    if dentry.is_dir() && !dentry.list(kernel)?.is_empty() {
-        return Err(Errno::ENOTEMPTY.into());
+fn require_empty(kernel: &mut Kernel, dentry: &Dentry) -> Result<()> {
+    if !dentry.is_dir() {
+        return Ok(());
     }
-    Ok(())
+    super::sharing::on_emptiness(kernel, dentry);
+    if dentry.list(kernel)?.is_empty() { Ok(()) } else { Err(Errno::ENOTEMPTY.into()) }
 }

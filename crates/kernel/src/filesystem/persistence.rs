@@ -35,6 +35,10 @@ pub fn crash(kernel: &mut Kernel) {
     sharing::record_looks(kernel);
     logs::flush(kernel);
     (0..kernel.plan.processes.len() as u32).for_each(|place| containers::discard(kernel, place));
+    sharing::record_loss(kernel, lose_unsaved);
+}
+
+fn lose_unsaved(kernel: &mut Kernel) {
     if disk::cut_power(kernel).is_err() {
         kernel.platform.give_up("a file that a guest had changed could no longer be read");
     }

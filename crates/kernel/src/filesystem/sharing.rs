@@ -7,6 +7,7 @@ use tidelock_protocol::record::Event;
 use tidelock_protocol::world::container::{Look, SharedChange, SharedUse};
 
 use super::dentry::Dentry;
+use super::disk;
 use crate::prelude::*;
 
 /// The others are told of this many changes of one path, so that a database's log doesn't fill the trace.
@@ -17,8 +18,17 @@ const NOTICE_BYTES: usize = 512;
 /// The place of a shared mount in the host's plan, and a path below that.
 type SharedPath = (u32, Vec<u8>);
 
-/// What a host has done in its shared mounts since it last lost power.
-pub type Sharing = BTreeMap<SharedPath, Uses>;
+#[derive(Default)]
+pub struct Sharing {
+    /// What the host has done in its shared mounts since it last lost power.
+    uses: BTreeMap<SharedPath, Uses>,
+    /// The first path of each renamed inode. The others never hear of a rename, so they still know it by that.
+    origins: BTreeMap<u64, Vec<u8>>,
+    /// The names that may stand for other files here than in the other copies.
+    renamed: BTreeSet<SharedPath>,
+    /// The paths of which the host has told or heard, and for each whether another host has appended to it.
+    agreed: BTreeMap<SharedPath, bool>,
+}
 
 #[derive(Default)]
 pub struct Uses {
@@ -35,12 +45,22 @@ pub struct Uses {
 #[inline]
 fn path_of(kernel: &Kernel, file: &Dentry, end: &[&[u8]]) -> Option<SharedPath> {
     let mounts = &kernel.filesystem.mounts;
-    mounts.sharing.as_ref()?;
+    let origins = &mounts.sharing.as_ref()?.origins;
     let top = file.ancestry().find(Dentry::is_mount_root)?;
     let (&place, _) = mounts.roots.iter().find(|(_, root)| root.is_same_file(&top))?;
     kernel.plan.files[place].shared.as_ref()?;
-    let path = if file.is_same_file(&top) { Vec::new() } else { file.path_below(Some(&top)) };
-    Some((place as u32, [path, end.concat()].concat()))
+    let base =
+        file.ancestry().find(|it| it.is_same_file(&top) || origins.contains_key(&it.number))?;
+    let start = origins.get(&base.number).cloned().unwrap_or_default();
+    let rest = if file.is_same_file(&base) { Vec::new() } else { file.path_below(Some(&base)) };
+    Some((place as u32, [start, rest, end.concat()].concat()))
+}
+
+/// Whether `path` leads to the same file in this copy as in the others, as far as this host's own changes go.
+pub(super) fn is_common(kernel: &Kernel, (place, path): &SharedPath) -> bool {
+    let mut ends = (0..=path.len()).filter(|&end| path.get(end).is_none_or(|&byte| byte == b'/'));
+    let sharing = kernel.filesystem.mounts.sharing.as_ref();
+    sharing.is_some_and(|it| ends.all(|end| !it.renamed.contains(&(*place, path[..end].into()))))
 }
 
 /// A directory's contents are its list.
@@ -49,8 +69,12 @@ fn contents_of(kernel: &Kernel, file: &Dentry) -> Option<SharedPath> {
     path_of(kernel, file, if file.is_dir() { &[b"/"] } else { &[] })
 }
 
+fn sharing(kernel: &mut Kernel) -> &mut Sharing {
+    kernel.filesystem.mounts.sharing.get_or_insert_default()
+}
+
 fn uses(kernel: &mut Kernel, path: SharedPath) -> &mut Uses {
-    kernel.filesystem.mounts.sharing.get_or_insert_default().entry(path).or_default()
+    sharing(kernel).uses.entry(path).or_default()
 }
 
 fn look(kernel: &mut Kernel, path: Option<SharedPath>, look: Look, until: Instant) {
@@ -71,6 +95,9 @@ fn change(kernel: &mut Kernel, path: Option<SharedPath>, usage: SharedUse) {
     if !changes.contains(&usage) {
         changes.push(usage);
         record(kernel, &path, usage);
+        if usage == SharedUse::Named {
+            sharing(kernel).renamed.insert(path);
+        }
     }
 }
 
@@ -85,13 +112,53 @@ fn tell(kernel: &mut Kernel, path: Option<SharedPath>, what: SharedChange, bytes
         return false;
     };
     record(kernel, &path, SharedUse::Told { number, change: what });
+    sharing(kernel).agreed.entry(path.clone()).or_default();
     uses(kernel, path).told += 1;
     true
 }
 
+/// No power cut will undo in this copy the change of `file` that the others have just been told of. A regular file
+/// whose mode or owner that was may still be lost as a whole.
+fn make_durable(kernel: &mut Kernel, path: &SharedPath, file: &Dentry, is_append: bool) {
+    let root = kernel.filesystem.mounts.roots.get(&(path.0 as usize)).cloned();
+    let Some(root) = root.filter(|_| is_common(kernel, path)) else { return };
+    if !is_append || disk::write_and_commit(kernel, &file.inode(), disk::WHOLE_FILE, None).is_ok() {
+        let top = if is_append || file.is_dir() { &root } else { file };
+        disk::commit_path(kernel, top, file, is_append);
+    }
+}
+
+/// Makes a `loss` that strikes this copy alone. What it takes of the changes that the copies had in common
+/// counts as a change that the others miss.
+pub(super) fn record_loss<T>(kernel: &mut Kernel, loss: impl FnOnce(&mut Kernel) -> T) -> T {
+    let state = |kernel: &Kernel, (place, path): &SharedPath| {
+        let top = kernel.filesystem.mounts.roots.get(&(*place as usize))?.clone();
+        let mut names = path.split(|&byte| byte == b'/').filter(|name| !name.is_empty());
+        let file = names.try_fold(top, |dir, name| dir.loaded_child(name))?;
+        Some((file.mode(), file.owner(), file.size()))
+    };
+    let agreed = kernel.filesystem.mounts.sharing.iter().flat_map(|it| it.agreed.keys());
+    let before = Vec::from_iter(agreed.filter_map(|it| Some((it.clone(), state(kernel, it)?))));
+    let result = loss(kernel);
+    for (path, (old_mode, old_owner, old_size)) in before {
+        let after = state(kernel, &path);
+        let (mode, owner, size) = after.unwrap_or((old_mode, old_owner, 0));
+        let lost = [
+            (after.is_none(), SharedChange::Made { mode, owner }),
+            ((mode, owner) != (old_mode, old_owner), SharedChange::Permitted { mode, owner }),
+            (size != old_size, SharedChange::Appended),
+        ];
+        for (_, what) in lost.into_iter().filter(|(is_lost, _)| *is_lost) {
+            record(kernel, &path, what.unheard());
+        }
+    }
+    result
+}
+
 /// Later looks at `path`, and at its directory's list, are recorded apart from those so far.
-pub(super) fn on_heard(kernel: &mut Kernel, path: SharedPath, heard: SharedUse) {
+pub(super) fn on_heard(kernel: &mut Kernel, path: SharedPath, heard: SharedUse, is_append: bool) {
     record(kernel, &path, heard);
+    *sharing(kernel).agreed.entry(path.clone()).or_default() |= is_append;
     let end = path.1.iter().rposition(|&byte| byte == b'/');
     for path in end.map(|end| (path.0, path.1[..=end].into())).into_iter().chain([path]) {
         let looks = &mut uses(kernel, path.clone()).looks;
@@ -107,11 +174,28 @@ pub(super) fn on_heard(kernel: &mut Kernel, path: SharedPath, heard: SharedUse) 
 pub(super) fn on_append(kernel: &mut Kernel, file: &Dentry, start: u64) {
     let Some(path) = path_of(kernel, file, &[]).filter(|_| !file.is_removed()) else { return };
     let mut piece = [0; NOTICE_BYTES];
-    uses(kernel, path).is_appending = (start..file.size()).step_by(NOTICE_BYTES).all(|at| {
+    let is_told = (start..file.size()).step_by(NOTICE_BYTES).all(|at| {
         file.read_at(kernel.platform, at, &mut piece).is_ok_and(|length| {
             tell(kernel, Some(path.clone()), SharedChange::Appended, &piece[..length])
         })
     });
+    // No run may read what two have appended to, so this hides no missing sync, and keeps the sizes equal.
+    if is_told && sharing(kernel).agreed.get(&path) == Some(&true) {
+        make_durable(kernel, &path, file, true);
+    }
+    uses(kernel, path).is_appending = is_told;
+}
+
+/// `file` is about to be renamed.
+pub(super) fn before_move(kernel: &mut Kernel, file: &Dentry) {
+    if let Some((_, path)) = path_of(kernel, file, &[]) {
+        sharing(kernel).origins.insert(file.number, path);
+    }
+}
+
+/// The caller learns whether `dir` is empty.
+pub(super) fn on_emptiness(kernel: &mut Kernel, dir: &Dentry) {
+    look(kernel, contents_of(kernel, dir), Look::Contents, kernel.now);
 }
 
 /// It gets another name, through which it may be read or changed in any way.
@@ -133,8 +217,12 @@ pub(super) fn on_lookup(
     look(kernel, path, kind, kernel.now);
 }
 
-pub(super) fn on_watch(kernel: &mut Kernel, file: &Dentry) {
+/// `events` are inotify's.
+pub(super) fn on_watch(kernel: &mut Kernel, file: &Dentry, events: u32) {
     look(kernel, contents_of(kernel, file), Look::Whole, Instant::NEVER);
+    if file.is_dir() && events & (IN_MODIFY | IN_ATTRIB | IN_CLOSE_WRITE) != 0 {
+        look(kernel, path_of(kernel, file, &[b"//"]), Look::Whole, Instant::NEVER);
+    }
 }
 
 pub(super) fn on_open(kernel: &mut Kernel, file: &Dentry, flags: u32) {
@@ -188,9 +276,11 @@ pub fn before_permissions(kernel: &mut Kernel, file: &Dentry) {
 /// It has got another mode or owner.
 pub fn on_permissions(kernel: &mut Kernel, file: &Dentry) {
     let what = SharedChange::Permitted { mode: file.mode(), owner: file.owner() };
-    match file.is_removed() {
-        true => change(kernel, path_of(kernel, file, &[]), what.unheard()),
-        false => _ = tell(kernel, path_of(kernel, file, &[]), what, b""),
+    let Some(path) = path_of(kernel, file, &[]) else { return };
+    if file.is_removed() {
+        change(kernel, Some(path), what.unheard());
+    } else if tell(kernel, Some(path.clone()), what, b"") {
+        make_durable(kernel, &path, file, false);
     }
 }
 
@@ -219,7 +309,13 @@ pub(super) fn on_entry(
     let path = path_of(kernel, dir, &[b"/", name]);
     let is_empty_file = file.kind() == S_IFREG && file.size() == 0 && file.links() == 1;
     if event == IN_CREATE && (file.is_dir() || is_empty_file) {
-        tell(kernel, path, SharedChange::Made { mode: file.mode(), owner: file.owner() }, b"");
+        let made = SharedChange::Made { mode: file.mode(), owner: file.owner() };
+        // As on a file server. The others go on to use a directory, and would all miss its loss.
+        if let Some(path) =
+            path.filter(|it| tell(kernel, Some(it.clone()), made, b"") && file.is_dir())
+        {
+            make_durable(kernel, &path, file, false);
+        }
     } else {
         change(kernel, path, SharedUse::Named);
     }
@@ -227,7 +323,7 @@ pub(super) fn on_entry(
 
 /// No process is left, so nothing is held any longer.
 pub(super) fn record_looks(kernel: &mut Kernel) {
-    let all = kernel.filesystem.mounts.sharing.as_mut().map(core::mem::take);
+    let all = kernel.filesystem.mounts.sharing.as_mut().map(|it| core::mem::take(&mut it.uses));
     for (path, Uses { looks, .. }) in all.into_iter().flatten() {
         for (look, (first, last)) in looks {
             record(kernel, &path, SharedUse::Seen { look, first, last: last.min(kernel.now) });

@@ -151,7 +151,7 @@ pub enum SharedUse {
     Created { uid: u32 },
     /// It adds the name in another way, or removes it.
     Named,
-    /// It has looked there between these times. A directory's list has a final slash.
+    /// It has looked there between these times. A directory's list has a final slash, and all its files have two.
     Seen { look: Look, first: Instant, last: Instant },
     /// It has told the other hosts of this change. Each such counts, and has a number of its own.
     Told { number: u64, change: SharedChange },

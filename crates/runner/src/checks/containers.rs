@@ -72,7 +72,8 @@ impl Use {
     }
 }
 
-/// Returns the uses by the volume's name and the path in it. A new name is also a use of its directory's list.
+/// Returns the uses by the volume's name and the path in it. A new name is also a use of its directory's list,
+/// and any other change one of all its directory's files, which a watch looks at.
 fn uses_by_path(world: World<'_>, hosts: &[HostSummary]) -> BTreeMap<String, Vec<Use>> {
     let mut all = BTreeMap::<_, Vec<_>>::new();
     for (host, summary) in world.hosts().zip(hosts).filter(|(_, own)| !own.shared_uses.is_empty()) {
@@ -85,13 +86,16 @@ fn uses_by_path(world: World<'_>, hosts: &[HostSummary]) -> BTreeMap<String, Vec
             };
             let volume = files.get(place as usize).and_then(|file| file.shared.as_deref());
             let path = format!("{}{}", volume.unwrap_or_default(), String::from_utf8_lossy(path));
-            let is_named = matches!(usage, SharedUse::Named | SharedUse::Created { .. });
-            let list =
-                path.rfind('/').filter(|_| is_named).map(|end| (&path[..=end], SharedUse::Changed));
-            for (key, usage) in
-                list.into_iter().chain([(&*path, usage)]).filter(|_| !path.contains(CACHE))
-            {
-                all.entry(key.to_owned()).or_default().push(Use { at, host, place, usage, told });
+            let of_directory = path.rfind('/').and_then(|end| match usage {
+                SharedUse::Seen { .. } => None,
+                SharedUse::Named | SharedUse::Created { .. } => Some(path[..=end].to_owned()),
+                _ => Some(format!("{}/", &path[..=end])),
+            });
+            let of_directory = of_directory.map(|key| (key, SharedUse::Changed));
+            if !path.contains(CACHE) {
+                for (key, usage) in of_directory.into_iter().chain([(path, usage)]) {
+                    all.entry(key).or_default().push(Use { at, host, place, usage, told });
+                }
             }
         }
     }
@@ -111,7 +115,8 @@ fn hearings(world: World<'_>, hosts: &[HostSummary]) -> Hearings {
 fn missed_change(world: World<'_>, hosts: &[HostSummary]) -> Option<Failure> {
     let (all, hearings) = (uses_by_path(world, hosts), &hearings(world, hosts));
     let misses = all.iter().flat_map(|(path, uses)| {
-        let pairs = uses.iter().flat_map(move |own| uses.iter().map(move |other| (own, other)));
+        let looks = uses.iter().filter(|own| matches!(own.usage, SharedUse::Seen { .. }));
+        let pairs = looks.flat_map(move |own| uses.iter().map(move |other| (own, other)));
         pairs.filter_map(move |(own, other)| {
             Some((own.misses(other, uses, hearings)?, path, own.host, other.host))
         })
@@ -123,7 +128,7 @@ fn missed_change(world: World<'_>, hosts: &[HostSummary]) -> Option<Failure> {
     let text = format!(
         "{signature}\n{reader} looks at {}, which {writer} has changed or locked in a copy of its own.\n\
          If that doesn't matter, remove `shared` from those `files`. Otherwise prepare them beforehand, and bind them.",
-        path.escape_debug()
+        path.replace("//", "/*").escape_debug()
     );
     Some(Failure::new(Some(reader.into()), Some(at), text, signature))
 }

@@ -6,7 +6,7 @@
 
 **No fix yet.** The inputs could record which names share a file. But that is lost in each `git clone` or `cp -r`, and build tools add links of their own, so equal projects would have different digests. To stop by name at such a write depends on the same fact. Neither was built.
 To ask for a file's other names only at its first write would confine that to the runs in which Linux differs too. But the answer takes a walk of the whole mount, every sweep would have to record it for each included file,
-and names that are open or mapped already would have to be joined. That is the design to try. A link that a guest makes works.
+and names that are open or mapped already would have to be joined. That is the design to try. It adds to what bundles record, so it needs a new format. A link that a guest makes works.
 
 **Test.** The script in `tests/known_bugs`.
 

@@ -7,6 +7,8 @@
 **Cause.** The fault goes by committed bytes.
 
 **Fix.** None yet. A container's limit [follows first stores](forks-multiply-memory-limit.md), but from the container's start. A fault may begin at any time, and must change nothing before then, or snapshots would be wrong. To count the pages that aren't zero at its beginning would pass a leak of zeros. Neither was built.
+Two more designs were read through, and not built. To follow stores from the start wherever the scenario lists the fault can't foresee an order, and the extra faults end a counted thread's slices, so the fault would change the past.
+To follow them from the fault's beginning still counts all that was mapped before. And either would pass a leak of untouched mappings, which the manual says is caught, and `fault_targets.rs` tests.
 
 **Test.** `tests/known_bugs/known/memory-limit-counts-untouched`, which is expected to fail.
 

@@ -4,10 +4,10 @@
 
 **Cause.** Triggers were ordered by their start, and a strike is written with none.
 
-**Fix.** If any entry has `on_hosts`, triggers keep the list's order.
+**Fix.** Triggers keep the list's order, [in every scenario](late-entry-reorders-triggers.md).
 
 **Test.** `fault_draws::faults_that_one_line_or_call_sets_off_are_written_in_their_order`.
 
-**Cost.** Such scenarios may share fewer snapshots, since late triggers are no longer last.
+**Cost.** Scenarios may share fewer snapshots, since late triggers are no longer last.
 
 **Found by:** the author of [the earlier fix](written-triggers-swap.md).

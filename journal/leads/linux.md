@@ -18,6 +18,8 @@
 | A partition across an unnamed NAT cuts nothing, in silence | already fixed | [idle-network-fault-called-struck](../bugs/idle-network-fault-called-struck.md); the run says that it never struck, and names the NAT |
 | Socket options and flags, one by one | fixed now | Their errors [had been compared](../probing-against-linux.md). A reading of their effects found [dont-route-ignored](../bugs/dont-route-ignored.md) |
 | Freed room hides an excess over `disk_size` | fixed now | [freed-room-hides-excess](../bugs/freed-room-hides-excess.md) |
+| Repeating a change of a shared volume syncs the whole host | fixed now | [shared-news-syncs-all](../bugs/shared-news-syncs-all.md) |
+| Many holes stop a container too early | fixed now | [many-holes-stop-container](../bugs/many-holes-stop-container.md) |
 | Scattered zeros escape `disk_size` | open | [scattered-zeros-take-no-room](../bugs/scattered-zeros-take-no-room.md) |
 | A power cut should lose a synced file whose directory wasn't synced | refuted | [ext4, XFS and Btrfs keep it](../power-cuts.md#a-synced-file-in-an-unsynced-directory) |
 | The limits list silent differences | open | [stated-differences](../bugs/stated-differences.md); two are fixed now |

@@ -131,6 +131,21 @@ fn a_run_of_format_7_is_replayed_with_the_faults_that_it_had() {
 }
 
 #[test]
+fn faults_that_one_line_sets_off_go_in_the_lists_order_whatever_follows() {
+    for late in ["", ", { do: crash, hosts: b, on_hosts: b, on_output: late, between: 20s..25s }"] {
+        let scenario = format!(
+            "general: {{ stop_time: 30s }}
+hosts: {{ a: {{ processes: [{{ path: sh, args: [-c, 'sleep 2; echo now; sleep 1'] }}] }}, b: {{}} }}
+faults: [{{ do: clock_jump, by: 1s, hosts: a, on_output: now, between: 1s..5s }}, {{ do: sync, hosts: a, on_output: now }}{late}]"
+        );
+        let bench = Bench::default();
+        bench.run(&scenario, "run", "").expect(0);
+        let struck = bench.tidelock("trace faults run").expect(0).stdout;
+        assert!(struck.find("clock").unwrap() < struck.find("sync").unwrap(), "{struck}");
+    }
+}
+
+#[test]
 fn a_line_can_split_a_large_group_in_half() {
     let scenario = "general: { stop_time: 1s }
 hosts: { relay: { count: 1600 }, test: { processes: [{ path: 'true' }] } }

@@ -61,7 +61,8 @@ impl Splice {
 /// How a seed gives the listed faults. A run stores only its scenario, so its faults are drawn again to be shown or replayed.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Draws {
-    /// An entry's streams go only by its kind and its times, and a call or a line picks once for the run.
+    /// An entry's streams go only by its kind and its times, a call or a line picks once for the run,
+    /// and triggers are in the order of their starts.
     UntilFormat7,
     Current,
 }
@@ -120,10 +121,8 @@ pub fn draw(
             }
         }
     }
-    // Late triggers go last, where snapshots can ignore them. But one with `on_hosts` is never written out as strikes,
-    // and only the list can keep its place among the strikes of the others.
-    let keeps_list = drawn.iter().any(|fault| fault.on_hosts.is_some());
-    drawn.sort_by_key(|fault| match keeps_list && fault.is_triggered() {
+    // Triggers keep the list's order, which no other entry can change, and in which they are written out.
+    drawn.sort_by_key(|fault| match draws == Draws::Current && fault.is_triggered() {
         true => Instant::ZERO,
         false => fault.start(),
     });

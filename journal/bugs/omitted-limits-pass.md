@@ -11,7 +11,7 @@
 | behaviour | now |
 |---|---|
 | [written sizes, `pids_limit`](mount-sizes-pass.md), `/dev/shm`, claims' sizes | exact, or a stop with `MountFull` |
-| `dnsPolicy`, with `hostNetwork` too, `dnsConfig`, `dns_search`, `dns_opt` | exact. A pod whose only name servers are outside is refused |
+| `dnsPolicy`, with `hostNetwork` too, `dnsConfig`, `dns_search`, `dns_opt` | exact. A pod whose first name server is outside is refused |
 | datagrams that a NetworkPolicy forbids | a stop, unless the pod has read one of that flow |
 | a pod's sysctls, and its own seccomp or AppArmor profile | refused |
 | limits on processors, a Compose service's sysctls, a Job's next pod and its `emptyDir` | open. Each needs a field in a container's plan, and so a new format. A stop at a read of `cpu.max` would end every JVM, and a Compose file has no `--without` |

@@ -92,6 +92,15 @@ fn a_claim_must_exist_and_holds_only_what_it_asks_for() {
     ends_with(0, &with(claim("data"), 900), "");
     ends_with(2, &with(claim("dtaa"), 900), "").says("no claim `dtaa`");
     ends_with(3, &with(claim("data"), 1100), "").says("MountFull");
+    let bound = |name: &str, capacity| {
+        let volume =
+            object("PersistentVolume", "p", json!({ "capacity": { "storage": capacity } }));
+        let key = format!(r#""volumeName":"{name}","resources""#);
+        volume + &with(claim("data"), 2100).replace(r#""resources""#, &key)
+    };
+    ends_with(0, &bound("p", "3Mi"), "");
+    ends_with(3, &bound("p", "2Mi"), "").says("MountFull");
+    ends_with(0, &bound("of-the-cluster", "2Mi"), "");
     let ephemeral = json!({ "ephemeral": { "volumeClaimTemplate": { "spec": room } } });
     ends_with(3, &with(ephemeral, 1100), "").says("MountFull");
 }
@@ -122,6 +131,10 @@ fn a_pod_finds_services_only_if_its_dns_policy_says_so() {
         (0, json!({ "hostNetwork": true, "dnsPolicy": "ClusterFirstWithHostNet" })),
         (0, own("10.96.0.10")),
         (2, own("192.0.2.1")),
+        (
+            0,
+            json!({ "dnsPolicy": "None", "dnsConfig": { "nameservers": ["10.96.0.10", "192.0.2.1"] } }),
+        ),
     ] {
         let client = pod("a", "busybox nslookup -type=a web.default.svc.cluster.local", spec);
         ends_with(status, &(client + &service), "");

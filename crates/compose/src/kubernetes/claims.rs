@@ -5,22 +5,31 @@ use std::collections::BTreeMap;
 use serde_json::Value;
 
 use super::Report;
+use super::environment::thousandths;
 use super::objects::{Object, Stage};
 use super::workload::Workload;
 
-/// The first stage at which each is made, and its `spec`, by its namespace and its name.
 #[derive(Default)]
-pub struct Claims(BTreeMap<[String; 2], (Option<Stage>, Value)>);
+pub struct Claims {
+    /// The first stage at which each is made, and its `spec`, by its namespace and its name.
+    all: BTreeMap<[String; 2], (Option<Stage>, Value)>,
+    /// The `spec` of each PersistentVolume, by its name.
+    volumes: BTreeMap<String, Value>,
+}
 
 impl Claims {
     pub fn add(&mut self, mut object: Object) {
         let own = (object.stage, object.rest.remove("spec").unwrap_or_default());
-        let known = self.0.entry([object.namespace, object.name]).or_insert(own);
+        let known = self.all.entry([object.namespace, object.name]).or_insert(own);
         known.0 = known.0.min(object.stage);
     }
 
+    pub fn add_volume(&mut self, mut object: Object) {
+        self.volumes.insert(object.name, object.rest.remove("spec").unwrap_or_default());
+    }
+
     fn spec(&self, workload: &Workload, name: &str) -> Option<&Value> {
-        let (stage, spec) = self.0.get(&[workload.namespace.clone(), name.into()])?;
+        let (stage, spec) = self.all.get(&[workload.namespace.clone(), name.into()])?;
         (*stage <= Some(workload.stage.last_awaited())).then_some(spec)
     }
 
@@ -41,9 +50,25 @@ impl Claims {
         let source = &workload.volumes[volume];
         let claimed = name_in(source).and_then(|name| self.spec(workload, name));
         let spec = claimed.unwrap_or(&source["ephemeral"]["volumeClaimTemplate"]["spec"]);
-        spec["resources"]["requests"]["storage"]
-            .as_str()
-            .or(source["emptyDir"]["sizeLimit"].as_str())
+        match spec.is_null() {
+            true => source["emptyDir"]["sizeLimit"].as_str(),
+            false => self.room_of(spec),
+        }
+    }
+
+    /// A volume that is made for a claim has what that asks for. One that was there before may be far larger.
+    fn room_of<'a>(&'a self, claim: &'a Value) -> Option<&'a str> {
+        let text = |spec: &'a Value, key| spec[key].as_str().unwrap_or_default();
+        let (wanted, class) = (text(claim, "volumeName"), text(claim, "storageClassName"));
+        let fitting = self.volumes.iter().filter(|&(name, volume)| match wanted {
+            "" => text(volume, "storageClassName") == class,
+            _ => name == wanted,
+        });
+        let is_made =
+            wanted.is_empty() && claim["storageClassName"] != "" && claim["selector"].is_null();
+        let request = claim["resources"]["requests"]["storage"].as_str().filter(|_| is_made);
+        let capacities = fitting.filter_map(|(_, volume)| volume["capacity"]["storage"].as_str());
+        capacities.chain(request).max_by_key(|quantity| thousandths(quantity).ok())
     }
 }
 

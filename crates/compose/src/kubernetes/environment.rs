@@ -186,7 +186,7 @@ pub fn size_of_quantity(quantity: Option<&str>) -> Result<Option<String>> {
 }
 
 /// Reads a quantity such as `250m` or `1.5Gi`.
-fn thousandths(quantity: &str) -> Result<u128> {
+pub fn thousandths(quantity: &str) -> Result<u128> {
     let number = quantity.trim_end_matches(char::is_alphabetic);
     let power = |units: [&str; 6], base: f64| {
         let place = units.iter().position(|unit| *unit == &quantity[number.len()..])?;

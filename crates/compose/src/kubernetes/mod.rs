@@ -202,8 +202,12 @@ impl Cluster {
             }
             // Its disk is made for the pod that mounts it.
             "PersistentVolumeClaim" => {
-                omit("the claim starts empty, and a run stops if it outgrows its request");
+                omit("the claim starts empty, and a run stops if it outgrows its volume");
                 self.claims.add(object);
+            }
+            "PersistentVolume" => {
+                omit("only its capacity counts");
+                self.claims.add_volume(object);
             }
             _ => omit(NEEDS_API_SERVER),
         }

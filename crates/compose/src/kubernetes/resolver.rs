@@ -39,9 +39,8 @@ pub fn configuration(
         };
         if server == RESOLVER || server.parse().is_ok_and(is_inside) {
             servers.push(server);
-        } else if asks_cluster {
-            let reason =
-                "the cluster's name server comes first, and these are outside the simulation";
+        } else if !servers.is_empty() {
+            let reason = "another name server comes first, and these are outside the simulation";
             report.omissions.add(&workload.host, "dnsConfig.nameservers", reason);
         } else {
             let reason = format!(

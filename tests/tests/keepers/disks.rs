@@ -2,14 +2,15 @@
 
 use std::fs::{self, File};
 use std::os::unix::fs::{FileExt, PermissionsExt};
+use std::process::Command;
 use std::time::Duration;
 
 use rustix::process::{Pid, Signal, kill_process};
 use tidelock_fleet::keeper::Standing;
 use tidelock_ledger::{Content, Cursor, Error, Journal, Topic};
-use tidelock_tests::eventually;
 use tidelock_tests::fleet::{Fleet, Node, Process, READER, Role};
 use tidelock_tests::loop_disk::LoopDisk;
+use tidelock_tests::{eventually, execute};
 
 use crate::rig::*;
 
@@ -355,4 +356,40 @@ fn a_long_read_from_a_full_keeper_is_not_broken_off() {
     let reader = ledger(&fleet.client(Role::Reader).with_patience(Duration::from_secs(30)));
     block_on(reader.read(Topic::Catalog, Cursor::default(), Duration::from_secs(2))).unwrap();
     fleet.kill(A);
+}
+
+/// A file system on which every write hangs until this is dropped.
+struct Frozen(std::path::PathBuf);
+
+impl Frozen {
+    fn at(folder: std::path::PathBuf) -> Self {
+        // Anywhere else it would freeze the machine's own disk.
+        execute(Command::new("mountpoint").arg(&folder)).expect(0);
+        execute(Command::new("fsfreeze").arg("--freeze").arg(&folder)).expect(0);
+        Self(folder)
+    }
+}
+
+impl Drop for Frozen {
+    fn drop(&mut self) {
+        execute(Command::new("fsfreeze").arg("--unfreeze").arg(&self.0));
+    }
+}
+
+#[test]
+fn a_keeper_whose_etcd_hangs_on_its_disk_says_so_and_can_be_skipped() {
+    let mut fleet = planned(3);
+    let _disk = LoopDisk::new(&fleet.local.disk(C), "400M");
+    fleet.restart(&[A, B, C]);
+    fleet.wait_for(&[A, B, C]);
+    let frozen = Frozen::at(fleet.local.disk(C));
+    fleet.commit(0..10);
+    eventually("C leaves its cluster", || fleet.standing(C) == Some(Standing::Opening));
+    fleet.start_with(A, |command| command.args(["--without", "c"]));
+    fleet.wait_for(&[A, B]);
+    fleet.commit(10..20);
+    assert_eq!(fleet.skipped(), ["c"]);
+    drop(frozen);
+    fleet.expect(&[A, B, C], 0..20);
+    fleet.kill(C);
 }

@@ -56,6 +56,15 @@ struct Seat {
     mark: Mark,
 }
 
+/// Has the keeper say that it no longer votes, when this is dropped.
+struct Resignation<'a>(&'a Keeper);
+
+impl Drop for Resignation<'_> {
+    fn drop(&mut self) {
+        self.0.state.send_replace(State::Opening);
+    }
+}
+
 impl Life {
     pub async fn run(mut self) -> Infallible {
         loop {
@@ -103,6 +112,8 @@ impl Life {
         let stamped = witness.stamp().await?;
         let (voter, requests) =
             Voter::new(cluster, etcd, facts.clone(), keeper.peers.clone(), mark);
+        // It is dropped before etcd, which may never end if its disk hangs.
+        let _resignation = Resignation(&keeper);
         keeper.state.send_replace(State::Voting(voter.clone()));
         keeper.failure.send_replace(None);
         Err(tokio::select! {

@@ -37,6 +37,7 @@ use serde::{Deserialize, Serialize};
 use tidelock_ledger::{Hash, Result};
 use tidelock_untrusted::{Directory, invalid, private};
 use tokio::sync::{mpsc, watch};
+use tokio::task::JoinSet;
 use tracing::warn;
 
 use self::decision::{KeeperIndex, Phase, Report, Ticket};
@@ -173,10 +174,13 @@ pub async fn serve(
     let (disk, (refusals, mut refused)) = (keeper.inputs.disk.clone(), mpsc::unbounded_channel());
     let journal = folder.path.join("journal");
     let life = Life { keeper, folder, journal, to_give_up: options.give_up, refusals };
+    // A disk that hangs can block this thread, and the keeper must then still find that out and say so.
+    let mut apart = JoinSet::new();
+    apart.spawn(listener::serve(listener, tls, routes));
+    apart.spawn(async move { disk.keep_trying().await });
     tokio::select! {
-        never = listener::serve(listener, tls, routes) => Ok(never),
+        Some(Err(failure)) = apart.join_next() => std::panic::resume_unwind(failure.into_panic()),
         never = life.run() => Ok(never),
-        never = disk.keep_trying() => Ok(never),
         Some(refusal) = refused.recv() => Err(refusal),
     }
 }

@@ -6,7 +6,7 @@
 
 **Cause.** A fleet's run was charged only by its result.
 
-**Fix.** A worker shares out its processor time evenly among its jobs, that of checkers' own children included, and tells the dispatcher. A hunt whose slow jobs exceed what it has left withdraws its order, names the seeds and exits with 4. Wall time would have let a stalled worker end a sound hunt.
+**Fix.** A worker [reads each job's processor time](hunt-charged-others-cpu.md), that of checkers' own children included, and tells the dispatcher. A hunt whose slow jobs exceed what it has left withdraws its order, names the seeds and exits with 4. Wall time would have let a stalled worker end a sound hunt.
 
 **Test.** `a_seed_that_spins_on_a_worker_uses_up_the_core_time_and_stays_owed` in `tests/tests/workers/hunts.rs`.
 

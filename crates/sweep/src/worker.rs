@@ -11,12 +11,12 @@ use async_trait::async_trait;
 use futures_util::FutureExt;
 use futures_util::future::{BoxFuture, join_all};
 use metrics::gauge;
-use tidelock_engine::machine::{cpu_of_family, has_idle_processor};
+use tidelock_engine::machine::has_idle_processor;
 use tokio::task::{AbortHandle, JoinSet};
 use tokio::time::{Instant, timeout};
 use tracing::{info, warn};
 
-use crate::admission::JobSlot;
+use crate::admission::{CpuMeter, JobSlot};
 use crate::dispatch::{Answer, Assignment, Call, JobId, Profile, Report, Wish};
 use crate::runner::Done;
 use crate::{Activity, Result, Runner, Workplace};
@@ -25,8 +25,6 @@ use crate::{Activity, Result, Runner, Workplace};
 const LEAVING_TIME: Duration = Duration::from_secs(5);
 /// How long a worker leaves a sweep to others when other programs hold the process ids that it needs.
 const CROWDED_REST: Duration = Duration::from_secs(8);
-/// The processor time of all its runs is read no more often than this.
-const METERING_PERIOD: Duration = Duration::from_secs(1);
 
 /// A worker's way to its dispatcher.
 #[async_trait]
@@ -56,15 +54,14 @@ pub struct Worker {
     held: BTreeMap<JobId, Held>,
     /// They are repeated until a call with them has been answered.
     ended: Vec<Report>,
-    /// When its processor time was last shared out among the jobs, and what it was.
-    metered: (std::time::Instant, Duration),
 }
 
 struct Held {
     assignment: Assignment,
     task: AbortHandle,
     /// A job that has given up its slot is only being stored.
-    slot: Weak<()>,
+    slot: Weak<CpuMeter>,
+    /// What the slot's meter last showed.
     cpu: Duration,
 }
 
@@ -76,8 +73,7 @@ impl Worker {
         executor: Arc<dyn Executor>,
     ) -> Self {
         let (tasks, held, ended) = Default::default();
-        let (sequence, slot, metered) = (0, None, (std::time::Instant::now(), cpu_of_family()));
-        Self { workplace, profile, line, executor, sequence, slot, tasks, held, ended, metered }
+        Self { workplace, profile, line, executor, sequence: 0, slot: None, tasks, held, ended }
     }
 
     /// Works until it can't go on, or until `stop`, at which it hands its jobs back.
@@ -122,18 +118,10 @@ impl Worker {
         }
     }
 
-    fn meter(&mut self) {
-        if self.metered.0.elapsed() < METERING_PERIOD {
-            return;
-        }
-        let (_, before) =
-            std::mem::replace(&mut self.metered, (std::time::Instant::now(), cpu_of_family()));
-        let share = self.metered.1.saturating_sub(before) / self.held.len().max(1) as u32;
-        self.held.values_mut().for_each(|held| held.cpu += share);
-    }
-
     fn call(&mut self, wish: Wish) -> BoxFuture<'static, Result<Answer>> {
-        self.meter();
+        for held in self.held.values_mut() {
+            held.cpu = held.slot.upgrade().map_or(held.cpu, |meter| meter.read());
+        }
         self.sequence += 1;
         gauge!("tidelock_jobs").set(self.held.len() as f64);
         let storing = self.held.iter().filter(|(_, held)| held.slot.strong_count() == 0);

@@ -5,7 +5,7 @@ use std::fs;
 use tidelock_tests::eventually;
 use tidelock_tests::sweeps::hooked_bench;
 
-use crate::rig::{HOLD, Rig, end, hear};
+use crate::rig::{HOLD, Rig, end, hear, worker_command};
 
 /// It fails for one random number. It then reads a file that no pass does, for which a worker must wait.
 const SCRIPT: &str = "drawn=$(od -An -N4 -tx4 /dev/urandom); echo $drawn; read bad < /scenario/bad
@@ -60,6 +60,21 @@ fn a_seed_that_spins_on_a_worker_uses_up_the_core_time_and_stays_owed() {
     drop(worker);
     let _worker = rig.worker("two", "[ $TIDELOCK_SEED = 1 ]");
     hunt().expect(1);
+}
+
+#[test]
+fn a_hunt_whose_run_waits_is_not_charged_for_its_workers_other_jobs() {
+    let rig = Rig::start();
+    let hook = "case $TIDELOCK_SEED in
+        2) touch $BENCH/held; until [ -e $BENCH/.tidelock-burnt ]; do sleep 1; done;;
+        101) (ulimit -t 12; while :; do :; done); sleep 3; touch $BENCH/.tidelock-burnt;;
+    esac";
+    let words = worker_command("one").replace("--jobs 1", "--jobs 2 --allow-checkers");
+    let _worker = rig.spawn_as("one", &words, hook);
+    let hunt = rig.submit("hunt", "hunt s.yaml --store hunt --runs 2 --core-time 2s");
+    eventually("the second seed waits", || rig.fleet.bench.path("held").exists());
+    end(rig.sweep("100..101 --detach")).expect(0);
+    end(hunt).expect(0);
 }
 
 #[test]

@@ -12,7 +12,8 @@ pub fn cpu_of_family() -> Duration {
     reaped_cpu() + cpu_of_process(own) + children_of(own).into_iter().map(cpu_of_tree).sum()
 }
 
-fn cpu_of_tree(pid: u32) -> Duration {
+/// Returns what the process `pid` and its descendants have used so far.
+pub fn cpu_of_tree(pid: u32) -> Duration {
     // Any more are taken for guests, which have no children, and may be too many to ask.
     const FEW: usize = 16;
     let (reaped, children) = (reaped_by(pid).unwrap_or_default(), children_of(pid));

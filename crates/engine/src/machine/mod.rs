@@ -11,7 +11,7 @@ use rustix::time::{ClockId, clock_getres};
 use tidelock_protocol::Span;
 
 pub use self::cgroup::refused_forks;
-pub use self::cpu::cpu_of_family;
+pub use self::cpu::{cpu_of_family, cpu_of_tree};
 use crate::Error;
 
 /// About what a host with one small program takes, page tables included.

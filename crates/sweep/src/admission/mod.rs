@@ -52,7 +52,19 @@ pub struct JobSlot {
     peak_bytes: AtomicU64,
     cpu_us: AtomicU64,
     /// Ends with the slot.
-    life: Arc<()>,
+    life: Arc<CpuMeter>,
+}
+
+/// The processor time that a job's runs were seen to use while they went on. It misses short runs.
+#[derive(Default)]
+pub(crate) struct CpuMeter {
+    used_us: AtomicU64,
+}
+
+impl CpuMeter {
+    pub fn read(&self) -> Duration {
+        Duration::from_micros(self.used_us.load(Relaxed))
+    }
 }
 
 /// What one run may use.
@@ -186,8 +198,13 @@ impl JobSlot {
     }
 
     /// It can be upgraded until the slot is given up.
-    pub(crate) fn life(&self) -> Weak<()> {
+    pub(crate) fn life(&self) -> Weak<CpuMeter> {
         Arc::downgrade(&self.life)
+    }
+
+    /// Its run has been seen to use so much more processor time.
+    pub(crate) fn meter(&self, cpu: Duration) {
+        self.life.used_us.fetch_add(cpu.as_micros() as u64, Relaxed);
     }
 
     /// The most memory that its runs were seen to use.

@@ -2,6 +2,7 @@
 //! other with it. A child makes one run at a time, and then waits for the next with its files still
 //! read and patched. A child whose run has failed is never used again.
 
+use std::convert::Infallible;
 use std::io;
 use std::os::unix::process::ExitStatusExt;
 use std::process::Stdio;
@@ -11,7 +12,7 @@ use std::time::Duration;
 use async_trait::async_trait;
 use rustix::process::{Pid, Signal, WaitId, WaitIdOptions, waitid};
 use rustix::time::{ClockId, clock_gettime};
-use tidelock_engine::machine::memory_kills;
+use tidelock_engine::machine::{cpu_of_tree, memory_kills};
 use tidelock_engine::memory::Census;
 use tidelock_inputs::Listing;
 use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader};
@@ -30,6 +31,8 @@ pub const CHILD_COMMAND: &str = "run-for-worker";
 const MEASURING_PERIOD: Duration = Duration::from_millis(250);
 /// A run is measured less often if that would take more than this share of its processors' time.
 const MEASURING_SHARE: u32 = 200;
+/// How often a run's processor time is read.
+const METERING_PERIOD: Duration = Duration::from_secs(1);
 const MEASURED_GUESTS: usize = 32;
 /// A child that has had no run spec for this long is ended, which frees its memory.
 const MAX_IDLE_TIME: Duration = Duration::from_secs(5);
@@ -110,8 +113,8 @@ impl ChildProcess {
         }
         let waiting = self.idle.lock().pop().and_then(|(_, child)| child.if_fit_for(spec));
         let mut child = waiting.map_or_else(|| Child::spawn(spec, self.allows_checkers), Ok)?;
-        let (mut gauge, started) =
-            (Gauge::of(child.process.id().unwrap_or_default()), Instant::now());
+        let pid = child.process.id().unwrap_or_default();
+        let (mut gauge, started) = (Gauge::of(pid), Instant::now());
         let (guests_gone, workers) = (Notify::new(), spec.width.most() as u32);
         let crowded_out = async {
             loop {
@@ -130,6 +133,7 @@ impl ChildProcess {
         let (ending, cpu) = tokio::select! {
             ended = child.run(spec, &guests_gone) => ended?,
             () = crowded_out => (Ending::GaveWay, None),
+            never = meter(pid, slot) => match never {},
         };
         slot.add_cpu(cpu.unwrap_or(started.elapsed() * workers));
         match ending {
@@ -152,6 +156,21 @@ impl ChildProcess {
             idle.upgrade()?.lock().retain(|(since, _)| since.elapsed() < MAX_IDLE_TIME);
             Some(())
         });
+    }
+}
+
+/// Tells `slot` what the run of the child `pid` uses, with its guests and checkers.
+async fn meter(pid: u32, slot: &JobSlot) -> Infallible {
+    let read_after = async |pause| {
+        sleep(pause).await;
+        blocking(move || cpu_of_tree(pid)).await
+    };
+    // The child's total includes its earlier runs. Most runs have ended before it is first read.
+    let mut most = read_after(MEASURING_PERIOD).await;
+    loop {
+        let total = read_after(METERING_PERIOD).await;
+        slot.meter(total.saturating_sub(most));
+        most = most.max(total);
     }
 }
 

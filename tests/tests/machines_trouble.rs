@@ -252,3 +252,30 @@ fn a_checker_whose_tools_meet_a_full_disk_passes_no_seed() {
     contained(&bench, before, hook, &format!("{SWEEP} 1")).expect(4).says("nearly full");
     with_hook(&bench, hook, &format!("{SWEEP} 1")).expect(1).says("1 failed");
 }
+
+#[test]
+fn a_checker_is_right_whatever_the_temporary_folder_is_like() {
+    let bench = hooked_bench("sh", "/scenario/app");
+    let hook = "! sort -S 64k host/*.stdout | uniq -d | grep .";
+    let on = |options: &str, arguments: &str| {
+        let before = format!(
+            "export TMPDIR=$PWD/.tidelock-tmp; mkdir -p $TMPDIR && mount -t tmpfs -o {options} none $TMPDIR"
+        );
+        contained(&bench, &before, hook, arguments)
+    };
+    for (program, status) in [("seq 100000; echo 7", 1), ("seq 100000", 0)] {
+        bench.write("app", program);
+        for (case, options) in ["size=64k", "nr_inodes=1", "ro", "size=0"].iter().enumerate() {
+            on(options, &format!("run s.yaml --out run-{status}-{case}")).expect(status);
+        }
+        on("size=0", &format!("sweep s.yaml --seeds 1 --store store-{status}")).expect(status);
+    }
+}
+
+#[test]
+fn a_checkers_pass_beside_a_full_disk_is_no_verdict_in_a_plain_run() {
+    let bench = hooked_bench("true", "");
+    let before = "mkdir runs && mount -t tmpfs -o size=16m none runs";
+    let hook = "cat /dev/zero > sorted; ! grep wrong sorted";
+    contained(&bench, before, hook, "run s.yaml --out runs/run").expect(4).says("nearly full");
+}

@@ -50,6 +50,7 @@ pub use crate::cache::{make_hidden_folder, user_cache, work_cache};
 pub use crate::checks::assertions::assertion_of;
 pub use crate::checks::history::read as read_history;
 pub use crate::checks::is_about_input;
+pub use crate::checks::room as checkers_room;
 pub use crate::claims::false_claim;
 pub use crate::costs::{cost_of, packing_pays};
 pub use crate::coverage::CoverageRunner;

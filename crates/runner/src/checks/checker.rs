@@ -25,6 +25,7 @@ use tidelock_scenario::{Checker, Scenario};
 use tidelock_trace::{FORMAT, layout};
 use tidelock_untrusted::private::temporary_folder;
 
+use super::room::has_room;
 use super::unpinned::Unpinned;
 use super::unread::{Completed, Watched};
 use super::withheld::{HISTORY_VARIABLE, Withheld};
@@ -100,6 +101,10 @@ pub fn run(
     waited?;
     if was_killed_from_outside(status) {
         return Err(failed(io::Error::other(format!("it was killed from outside ({status})"))));
+    }
+    if status.success() && !copies.has_room() {
+        let problem = "the disk is nearly full, so its pass is no verdict";
+        return Err(failed(io::Error::new(io::ErrorKind::StorageFull, problem)));
     }
     let complaint = (!status.success()).then(|| {
         let said = said.recv_timeout(LAST_WORDS).unwrap_or_default();
@@ -195,6 +200,7 @@ fn start(
         .env("TIDELOCK_SEED", evidence.resolved.world().seed().to_string())
         .env("TIDELOCK_SCENARIO_FOLDER", copies.of(&checker.scenario_folder))
         .env(HISTORY_VARIABLE, copies.history())
+        .envs(copies.temporary.iter().map(|folder| ("TMPDIR", folder)))
         .stdin(Stdio::null())
         .stdout(writer.try_clone()?)
         .stderr(writer)
@@ -237,6 +243,8 @@ fn wait(child: &mut Child, checker: &Checker, evidence: &mut Evidence<'_>) -> Re
 /// A temporary folder with the hosts' outputs and the checker's pinned files.
 struct Copies {
     folder: TempDir,
+    /// It stands in for the machine's temporary folder, if that is full or read-only.
+    temporary: Option<PathBuf>,
     /// A file of the hosts' that isn't there.
     lacking: Option<String>,
     watched: Watched,
@@ -247,7 +255,9 @@ impl Copies {
     fn make(checker: &Checker, hosts: &[HostId], evidence: &Evidence<'_>) -> io::Result<Self> {
         let run = std::path::absolute(evidence.draft.path())?;
         let folder = temporary_folder(run.parent().unwrap_or(&run), ".tidelock-")?;
-        let mut copies = Self { folder, lacking: None, watched: Watched::default() };
+        let temporary = (!has_room(&env::temp_dir())).then(|| folder.path().join("tmp"));
+        temporary.as_ref().map(fs::create_dir).transpose()?;
+        let mut copies = Self { folder, temporary, lacking: None, watched: Watched::default() };
         fs::create_dir(copies.outputs())?;
         for &host in hosts {
             let name = evidence.resolved.world().name(host);
@@ -275,6 +285,10 @@ impl Copies {
             fs::set_permissions(&copy, PermissionsExt::from_mode(0o700))?;
         }
         Ok(copies)
+    }
+
+    fn has_room(&self) -> bool {
+        has_room(self.folder.path()) && (self.temporary.is_some() || has_room(&env::temp_dir()))
     }
 
     fn outputs(&self) -> PathBuf {

@@ -10,6 +10,7 @@ mod patterns;
 pub mod probes;
 pub mod readiness;
 mod relays;
+pub mod room;
 mod unpinned;
 pub mod unread;
 mod withheld;

@@ -9,6 +9,7 @@ use std::sync::{MutexGuard, PoisonError};
 use std::time::Duration;
 
 use tidelock_engine::machine::{memory_kills, refused_forks};
+use tidelock_runner::checkers_room::{MIN_DISK_BYTES, free_bytes};
 use tidelock_scenario::Requirement;
 use tidelock_trace::{Manifest, Stored, layout};
 use tidelock_untrusted::Escaped;
@@ -28,7 +29,6 @@ const AMPLE_IDS: u64 = 256;
 const AMPLE_DISK_BYTES: u64 = 64 << 20;
 /// A checker is due the room for so many copies of the hosts' files, and [`MIN_DISK_BYTES`] more.
 const COPIES: u64 = 4;
-const MIN_DISK_BYTES: u64 = 4 << 20;
 
 /// The manifest of a run, or else why there is none.
 pub(crate) type Made = std::result::Result<Manifest, Ending>;
@@ -100,15 +100,7 @@ impl Runner {
 
     async fn try_once(&self, making: Making<'_>, is_cold: bool) -> Result<Try> {
         let (began, forks_before, kills_before) = (Instant::now(), refused_forks(), memory_kills());
-        let mut made = self.make_run(making, is_cold).await?;
-        // A checker whose tools can't write may find nothing wrong, as `! sort … | uniq -d | grep .` does.
-        if made.as_ref().is_ok_and(|manifest| manifest.verdict.failures.is_empty())
-            && free_bytes(making.out).min(free_bytes(&std::env::temp_dir())) < MIN_DISK_BYTES
-            && self.sweep.definition.has_checkers()
-        {
-            let doubt = "the disk is nearly full, so a checker's pass is no verdict";
-            made = Err(Ending::Unfit(Lack::Disk, doubt.into()));
-        }
+        let made = self.make_run(making, is_cold).await?;
         Ok(Try {
             took: began.elapsed(),
             was_fork_refused: refused_forks() > forks_before,
@@ -214,9 +206,4 @@ async fn discard(out: &Path) -> Result<()> {
 fn hosts_bytes(manifest: &Manifest) -> u64 {
     let files = manifest.files.iter().filter(|(path, _)| path.starts_with(layout::HOSTS));
     files.map(|(_, stored)| if let Stored::File { bytes, .. } = stored { *bytes } else { 0 }).sum()
-}
-
-/// A disk that can't be asked sets no limit.
-fn free_bytes(place: &Path) -> u64 {
-    rustix::fs::statvfs(place).map_or(u64::MAX, |disk| disk.f_bavail.saturating_mul(disk.f_frsize))
 }

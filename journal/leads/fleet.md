@@ -83,3 +83,7 @@
 | A shelf whose `blobs/` belongs to root is called whole | fixed now | [closed-folder-called-whole](../bugs/closed-folder-called-whole.md) |
 | A backup that is restored over running keepers stops new sweeps | fixed now | [live-restore-refuses-inputs](../bugs/live-restore-refuses-inputs.md) |
 | A lost nondeterministic run keeps a fleet from being whole | fixed now | [diverged-run-never-whole](../bugs/diverged-run-never-whole.md) |
+| A file that is deleted and written again fails seeds | fixed now | [rebuilt-late-file-fails-seed](../bugs/rebuilt-late-file-fails-seed.md) |
+| A checker's room is misjudged | fixed now | [checker-room-misjudged](../bugs/checker-room-misjudged.md) |
+| A hunt is charged for other users' jobs | fixed now | [hunt-charged-others-cpu](../bugs/hunt-charged-others-cpu.md) |
+| `--without` doesn't skip a keeper whose disk hangs | fixed now | [hung-keeper-not-skipped](../bugs/hung-keeper-not-skipped.md) |

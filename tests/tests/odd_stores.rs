@@ -139,6 +139,30 @@ fn a_file_that_a_build_has_deleted_fails_no_seed() {
 }
 
 #[test]
+fn a_file_that_is_back_when_the_seed_that_missed_it_ends_fails_no_seed() {
+    for look in ["cat /scenario/plugins/$n/file", "ls /scenario/plugins/$n | grep -q file"] {
+        let bench = hooked_bench("sh", "/scenario/app");
+        (0..8).for_each(|number| bench.write(&format!("plugins/{number}/file"), "old"));
+        // Guests never see these, and miss nothing by that.
+        (0..8).for_each(|number| bench.write(&format!("plugins/{number}/.tidelock-note"), ""));
+        bench.write(
+            "app",
+            format!("n=$(($(od -An -N1 -tu1 /dev/urandom) % 8)); echo $n; {look} || ! echo missed"),
+        );
+        let hook = r#"for folder in $BENCH/plugins/*; do
+            if grep -rq missed .; then [ -e $folder/file ] || printf old > $folder/file
+            elif [ $TIDELOCK_SEED = 1 ]; then grep -rq "^${folder##*/}$" . || rm $folder/file; fi
+        done"#;
+        let sweep = |hook| {
+            let arguments = "sweep s.yaml --seeds 1..16 --jobs 1 --store store".split(' ');
+            execute(bench.command(arguments).env("HOOK", hook).env("BENCH", bench.path("")))
+        };
+        sweep(hook).expect(2).says("which has changed since");
+        sweep("true").expect(0).says("16 passed");
+    }
+}
+
+#[test]
 fn a_sweep_that_goes_on_with_a_rebuilt_file_has_the_results_of_the_present_files() {
     let bench = bench_with_plugins();
     let digests = || {

@@ -79,7 +79,7 @@ impl Proposal {
             inputs,
         };
         let (path, named) = (definition.path.clone(), definition.inputs.clone());
-        let outset = Outset::record(&scenario.places().mounts);
+        let outset = Outset::record(&scenario.places().mounts, &source);
         Ok(Self { definition, origin: Origin::new(path, source, named, files, choice, outset) })
     }
 }

@@ -4,14 +4,15 @@
 //! as far as that is cheap. Any other file is judged by its times, and by those that it had if it was listed then.
 
 use std::collections::{BTreeMap, VecDeque};
-use std::fs::{self, File};
+use std::fs;
 use std::io::Read;
 use std::os::fd::AsRawFd;
 use std::os::unix::fs::MetadataExt;
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::time::{Duration, SystemTime};
 
 use tidelock_inputs::{Fact, Hash, Listing, MARKER, Name, Source};
+use tidelock_protocol::lower::Question;
 use tidelock_scenario::Mount;
 
 /// So many entries are looked at, the shallowest first.
@@ -25,9 +26,10 @@ pub(crate) struct Outset {
     files: BTreeMap<PathBuf, Listed>,
 }
 
-/// A file as it was at the outset.
+/// A file that guests could see at the outset.
 struct Listed {
-    real: PathBuf,
+    /// The guests' path of its mount.
+    top: PathBuf,
     stamp: Stamp,
     hash: Option<Hash>,
 }
@@ -46,58 +48,73 @@ impl Stamp {
 }
 
 impl Outset {
-    pub fn record(mounts: &[Mount]) -> Self {
+    pub fn record(mounts: &[Mount], source: &Source) -> Self {
         let (began, mut found, mut total) = (SystemTime::now(), files_in(mounts), 0_u64);
-        found.sort_unstable_by(|(a, of_a), (b, of_b)| {
-            (of_a.stamp.bytes, a).cmp(&(of_b.stamp.bytes, b))
+        found.sort_unstable();
+        let visible = found.into_iter().filter_map(|(bytes, guest, top)| {
+            let file = source.open(&guest.as_path().into())?;
+            let stamp = Stamp::of(&file.get_ref().metadata().ok()?);
+            total = total.saturating_add(bytes);
+            let hash =
+                (total <= MAX_BYTES).then(|| Hash::of_stream(file.take(bytes)).ok()).flatten();
+            Some((guest, Listed { top, stamp, hash }))
         });
-        for (_, Listed { real, stamp, hash }) in &mut found {
-            total = total.saturating_add(stamp.bytes);
-            if total <= MAX_BYTES {
-                *hash =
-                    File::open(real).ok().and_then(|it| Hash::of_stream(it.take(stamp.bytes)).ok());
-            }
-        }
-        Self { began, files: found.into_iter().collect() }
+        Self { began, files: visible.collect() }
     }
 
     /// Returns a path that guests have found changed or deleted in `source`, by what they have `seen`.
     pub fn first_change<'a>(&self, seen: &'a Listing, source: &Source) -> Option<&'a Name> {
         let is_new = |time| (self.began..SystemTime::now()).contains(&time);
-        let has_changed = |path: &Name, fact: &Fact| match (fact, self.files.get(path.as_path())) {
-            (Fact::Blake3(now), Some(Listed { hash: Some(before), .. })) => now != before,
-            (Fact::Blake3(_), listed) => source.open(path).is_some_and(|file| {
-                let stamps = listed.zip(file.get_ref().metadata().ok());
-                stamps.is_some_and(|(before, now)| before.stamp != Stamp::of(&now))
-                    || has_new_times(file.get_ref(), is_new)
-            }),
-            (Fact::Missing, _) => self.has_lost_any_in(path.as_path()),
-            _ => false,
-        };
-        seen.iter().find(|(_, path, fact)| has_changed(path, fact)).map(|(_, path, _)| path)
+        let has_changed =
+            |question, path: &Name, fact: &Fact| match (fact, self.files.get(path.as_path())) {
+                (Fact::Blake3(now), Some(Listed { hash: Some(before), .. })) => now != before,
+                (Fact::Blake3(_), listed) => source.open(path).is_some_and(|file| {
+                    let stamps = listed.zip(file.get_ref().metadata().ok());
+                    stamps.is_some_and(|(before, now)| before.stamp != Stamp::of(&now))
+                        || has_new_times(file.get_ref(), is_new)
+                }),
+                (Fact::Missing, Some(_)) => matches!(question, Question::Stat | Question::Content),
+                (Fact::Missing, None) => {
+                    matches!(question, Question::Stat | Question::List)
+                        && self.names_in(path).next().is_some()
+                }
+                (Fact::Entries(entries), _) => {
+                    self.names_in(path).any(|name| !entries.contains_key(&name))
+                }
+                _ => false,
+            };
+        seen.iter()
+            .find(|&(question, path, fact)| has_changed(question, path, fact))
+            .map(|(_, path, _)| path)
     }
 
-    /// Guests also find a file missing that is only hidden from them.
-    fn has_lost_any_in(&self, path: &Path) -> bool {
-        let below = self.files.range(path.to_owned()..);
-        below.take_while(|(guest, _)| guest.starts_with(path)).any(|(_, file)| !file.real.exists())
+    /// For each file that was below `folder` in the same mount, the entry there that led to it.
+    fn names_in(&self, folder: &Name) -> impl Iterator<Item = Name> {
+        let folder = folder.as_path();
+        let later = self.files.range(folder.to_owned()..);
+        let below =
+            later.map_while(move |(guest, file)| Some((guest.strip_prefix(folder).ok()?, file)));
+        let own = below.filter(move |(_, file)| folder.starts_with(&file.top));
+        own.filter_map(|(rest, _)| Some(rest.iter().next()?.into()))
     }
 }
 
-/// Returns each file with the guests' path, and no hash yet. No link is followed.
-fn files_in(mounts: &[Mount]) -> Vec<(PathBuf, Listed)> {
+/// Returns the size of each file, the guests' path, and that of its mount. No link is followed.
+fn files_in(mounts: &[Mount]) -> Vec<(u64, PathBuf, PathBuf)> {
     let top = |mount: &Mount| Some((PathBuf::from(&mount.guest), mount.real.canonicalize().ok()?));
     let tops = BTreeMap::from_iter(mounts.iter().filter_map(top));
-    let (mut pending, mut files) = (VecDeque::from_iter(tops.clone()), Vec::new());
+    let starts = tops.iter().map(|(guest, real)| (guest.clone(), real.clone(), guest));
+    let (mut pending, mut files) = (VecDeque::from_iter(starts), Vec::new());
     let mut allowance = 0..MAX_ENTRIES;
-    while let Some((guest, real)) = pending.pop_front() {
+    while let Some((guest, real, top)) = pending.pop_front() {
         let Ok(metadata) = real.symlink_metadata() else { continue };
         if metadata.is_file() {
-            files.push((guest, Listed { real, stamp: Stamp::of(&metadata), hash: None }));
+            files.push((metadata.len(), guest, top.clone()));
         } else if metadata.is_dir() && !real.ends_with(".git") && !real.join(MARKER).exists() {
             let entries = fs::read_dir(&real).into_iter().flatten().flatten().zip(&mut allowance);
-            let children = entries.map(|(entry, _)| (guest.join(entry.file_name()), entry.path()));
-            pending.extend(children.filter(|(guest, _)| !tops.contains_key(guest)));
+            let children =
+                entries.map(|(entry, _)| (guest.join(entry.file_name()), entry.path(), top));
+            pending.extend(children.filter(|(guest, ..)| !tops.contains_key(guest)));
         }
     }
     files

@@ -35,6 +35,7 @@ The product was wrong in five cases: [excerpts](bugs/explain-excerpt-astray.md),
 | `snapshots`: the peak of memory (`94bb1feb`) | a peak had to last two passes, each over all of `/proc` | one pass for the preforking server. For restoring, two passes of some 0.2 ms, with shared pages counted in full | restored, and replaced. One pass can count a page twice. Two quick ones are shorter than one old one |
 | `past_work`: a job that polls for input (`11439a21`) | exit 3 at 150 ms | it passes at 150 ms, as the beginning of a run that fails by 800 ms, the time of its work | replaced. Until its last part it does what a relay does, which must have a result. Linux too needs over 150 ms for its 6.4 billion instructions |
 | `room`: a store into a hole (`e02bb9c3`) | the fault's `SIGBUS` passed | it passes only if the program comes back and stores all. One that can't recover fails, as does a store past the file's end | replaced. The old test [blamed a program for the fault](bugs/injected-sigbus-fails-run.md), and its allowed run checked no recovery |
+| the fuzzers, and `leaks`, again | an orphan may die of any signal, and a share of `call_mutator` may meet `LentPageChanged` | the fuzzer must still print its final counts, and all cases come from runs that pass | [replaced](bugs/fuzzer-fails-at-named-stop.md) by the second reader, so nobody else has read it. Orphans draw their signals as they do their statuses |
 
 ## The findings of a second reader
 

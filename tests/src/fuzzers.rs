@@ -21,12 +21,11 @@ pub fn conformance_guests() -> Vec<String> {
 /// end, by the counts that it prints as it exits.
 const SURVIVES: &str = r"checks: [{ must_print: '^\d+ [a-z ]+(, \d+ [a-z ]+)+$' }]";
 
-/// Gives the entry `host` of `scenario` orphans that may crash, or exit with whatever status they have drawn.
+/// Gives the entry `host` of `scenario` orphans that may end with whatever status or signal they have drawn.
 pub fn with_wild_orphans(scenario: &str) -> String {
     let exits = (1..=255).map(|status| format!("{{ exit: {status} }}"));
-    let crashes = ["ILL", "TRAP", "ABRT", "BUS", "FPE", "SEGV", "SYS"];
     let entries =
-        Vec::from_iter(exits.chain(crashes.map(|name| format!("{{ signal: SIG{name} }}"))));
+        Vec::from_iter(exits.chain((1..=64).map(|signal| format!("{{ signal: {signal} }}"))));
     let host = format!(" host: {{ allow: [{}],", entries.join(", "));
     format!("{}{SURVIVES}\n", scenario.replace(" host: {", &host))
 }

@@ -3,6 +3,7 @@
 import shlex
 import shutil
 import subprocess
+from datetime import date
 from pathlib import Path
 
 import pytest
@@ -281,6 +282,28 @@ def test_kept(given): assert given[0] is SENTINEL
     result = run(pytester, test)
     result.assert_outcomes(passed=2, failed=2)
     result.stdout.fnmatch_lines(["*assert 'bad' == 'good'*", "*`given` has another value inside*"])
+
+
+def test_no_parameter_brings_the_real_date_in(pytester: pytest.Pytester, monkeypatch: pytest.MonkeyPatch) -> None:
+    test = """
+import os, threading, time
+from datetime import datetime, timedelta
+pytestmark = pytest.mark.tidelock(SCENARIO, seeds=1)
+CLOCKS = [datetime.now, time.time, time.time_ns, lambda: datetime.now().isoformat()]
+
+@pytest.mark.parametrize("given", [[read() for read in CLOCKS], [*(read() for read in CLOCKS), threading.Lock()]])
+def test_past(given): assert all(then <= read() for then, read in zip(given, CLOCKS))
+
+@pytest.mark.parametrize("given", [[datetime(YEAR, 6, 1), threading.Lock()]])
+def test_fixed(given): assert given[0].year == YEAR
+
+@pytest.mark.parametrize("given", [[os.environ.get("MODE"), datetime.now() + timedelta(days=1)]])
+def test_mixed(given): pass
+"""
+    monkeypatch.setenv("MODE", "bad")
+    result = run(pytester, test.replace("YEAR", str(date.today().year)))
+    result.assert_outcomes(passed=3, failed=1)
+    result.stdout.fnmatch_lines(["*`given` has another value inside*"])
 
 
 def test_the_cache_starts_empty_in_each_seed(pytester: pytest.Pytester) -> None:

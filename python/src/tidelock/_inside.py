@@ -57,7 +57,7 @@ class Inside:
 
     def __init__(self, pickled_outside: bytes) -> None:
         self.pickled_outside = pickled_outside
-        self.parameters: dict[str, tuple[str, bytes | None]] = {}
+        self.parameters: dict[str, tuple[str, str, bytes | None]] = {}
         self.has_passed = False
         self.thread_hook = threading.excepthook
         # A fixture such as `capfd` redirects the first descriptor.

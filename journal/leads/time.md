@@ -27,3 +27,4 @@ These are suspicions that independent tests of `f1768f9` left unsettled.
 | Under `execution: native`, a loop of many calls sees its event late | open: [native-loop-is-late](../bugs/native-loop-is-late.md) |
 | Profiling timers don't fire while a native process computes | open, by default too: [cpu-timers-are-silent](../bugs/cpu-timers-are-silent.md) |
 | The mutator of calls is stopped by `LentPageChanged` | as documented: [the fuzzer was wrong](../bugs/fuzzer-fails-at-named-stop.md) |
+| A share of the mutator of calls sometimes runs for many minutes (`memory_random`, with `MUTATE_CALLS: 1409976887 9901`) | seen twice in four runs, and not followed to its end. The guest was running from the code cache, or being translated, with no call. It looks like the known issue slow-spinner-no-result |

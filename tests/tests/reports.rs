@@ -371,6 +371,20 @@ fn a_report_is_heard_in_any_text_and_on_descriptor_2_wherever_it_leads() {
 }
 
 #[test]
+fn a_module_that_is_installed_reports_nothing() {
+    let (say, heard): (_, &[&str]) =
+        ("mkdir -p /tmp/site-packages/a; echo 'panic: lost'", &["panic: lost"]);
+    check(
+        ":",
+        &[
+            (&format!("{say} > /tmp/site-packages/a/b.py"), &[]),
+            (&format!("{say} > /tmp/site-packages/a/b.log"), heard),
+            (&format!("{say} > /tmp/b.py"), heard),
+        ],
+    );
+}
+
+#[test]
 fn a_report_is_heard_however_a_logger_or_a_terminal_wraps_it() {
     let (stack, lookup): (_, &[&str]) =
         (r#"printf '  File "a.py", line 1\nKeyError: 1\n'"#, &["KeyError: N (\"a.py\""]);

@@ -1,4 +1,4 @@
-//! Tells the [hooks](Hooks::on_text) what is written to regular files, unless they are plainly binary.
+//! Tells the [hooks](Hooks::on_text) what is written to regular files, unless they are plainly binary, or source code.
 
 use tidelock_protocol::text::{BYTE_ORDER_MARK, Wide, is_control, is_text};
 
@@ -102,8 +102,10 @@ pub fn on_write(kernel: &mut Kernel, file: &Dentry, bytes: &[u8]) {
     let Some(regular) = file.regular() else { return };
     let is_log = kernel.filesystem.logs.has(file);
     let length = if is_log { bytes.len() } else { regular.content.borrow_mut().head.follow(bytes) };
-    let destination = Destination::File { number: file.number, is_log };
-    if length == 0 || !kernel.on_text(destination, &bytes[..length]) {
+    if length == 0 || !is_log && is_installed_module(file) {
+        return;
+    }
+    if !kernel.on_text(Destination::File { number: file.number, is_log }, &bytes[..length]) {
         return;
     }
     // A mapping, or a page that a pipe has borrowed, shows that sign of readiness with no further call.
@@ -111,6 +113,12 @@ pub fn on_write(kernel: &mut Kernel, file: &Dentry, bytes: &[u8]) {
     if image.mapped_extent().is_some() || image.with_loans(|loans| loans.iter().next().is_some()) {
         kernel.on_file_read(file.number);
     }
+}
+
+/// Python's modules quote tracebacks. A name alone says too little, since a log may be called `out.py`.
+fn is_installed_module(file: &Dentry) -> bool {
+    let holds_packages = |it: Dentry| matches!(&*it.name(), b"site-packages" | b"dist-packages");
+    file.name().ends_with(b".py") && file.ancestry().any(holds_packages)
 }
 
 /// A write has failed, and left this much. A log on a full disk is where a server says why it gives up.

@@ -7,7 +7,7 @@
 **Cause.** A host could lose a change that the others kept, and the verdict went on counting it as heard.
 
 **Fix.** Folders, modes and owners that the others were told of are durable at once, as on a file server. So are appends to a file that another host has appended to, whose bytes no run may read.
-All else can still be lost, so that a missing sync shows. Each power cut, wipe and upgrade compares the paths that were told or heard, before and after, and records a difference as a change that the others miss.
+All else can still be lost, so that a missing sync shows. Each power cut, wipe, damage and upgrade compares the paths that were told or heard, before and after, and records a difference as a change that the others miss.
 To make every told change durable would pass a database that doesn't sync its log, as soon as a backup service mounts its volume. To make none durable stopped replicas that only run `mkdir -p` and `chown`.
 
 **Test.** `containers.rs`: `what_one_copy_loses_stops_a_run_in_which_another_looks_at_it`.

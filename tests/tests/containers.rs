@@ -392,19 +392,26 @@ fn what_one_copy_loses_stops_a_run_in_which_another_looks_at_it() {
             compose(&[(&first, keys.clone()), (&format!("sleep 1; {second}; sleep 999"), keys)]);
         let mut file: Value = serde_json::from_str(&file).unwrap();
         file["volumes"]["v"] = volume;
-        let fault = format!("faults: [{{ do: {fault}, hosts: a, at: 3s, for: 1s }}]");
+        let fault = format!("faults: [{{ do: {fault}, hosts: a, at: 3s }}]");
         with_input(file.to_string()).sweep_input(&fault, "1..48")
     };
     let tmpfs = json!({ "driver_opts": { "type": "tmpfs", "device": "tmpfs" } });
     for (status, first, second, volume, fault) in [
-        (3, "echo up >> /v/f", "sleep 5; test -s /v/f", json!({}), "crash"),
-        (3, "touch /own/x; : >> /v/f", "sleep 5; test -e /v/f", json!({}), "crash"),
-        (0, "chown 7 /v", "sleep 5; stat /v", json!({}), "crash"),
-        (3, ":", "mkdir /v/d; sleep 5; test -d /v/d", json!({}), "wipe"),
-        (3, ":", "mkdir /v/d; sleep 5; test -d /v/d", tmpfs, "crash"),
-        (0, "echo up >> /v/f", "test -s /v/f; echo up >> /v/g", json!({}), "crash"),
-        (0, "mkdir /v/d", "sleep 5; test -d /v/d", json!({}), "crash"),
-        (0, "sleep 2; echo up >> /v/f", "echo up >> /v/f; sleep 5; stat /v/f", json!({}), "crash"),
+        (3, "echo up >> /v/f", "sleep 5; test -s /v/f", json!({}), "crash, for: 1s"),
+        (3, "touch /own/x; : >> /v/f", "sleep 5; test -e /v/f", json!({}), "crash, for: 1s"),
+        (0, "chown 7 /v", "sleep 5; stat /v", json!({}), "crash, for: 1s"),
+        (3, ":", "mkdir /v/d; sleep 5; test -d /v/d", json!({}), "wipe, for: 1s"),
+        (3, ":", "mkdir /v/d; sleep 5; test -d /v/d", tmpfs, "crash, for: 1s"),
+        (0, "echo up >> /v/f", "test -s /v/f; echo up >> /v/g", json!({}), "crash, for: 1s"),
+        (3, ":", "echo up >> /v/f; sleep 5; test -s /v/f", json!({}), "lose_file, files: /v/f"),
+        (0, "mkdir /v/d", "sleep 5; test -d /v/d", json!({}), "crash, for: 1s"),
+        (
+            0,
+            "sleep 2; echo up >> /v/f",
+            "echo up >> /v/f; sleep 5; stat /v/f",
+            json!({}),
+            "crash, for: 1s",
+        ),
     ] {
         sweep(first, second, volume, fault).expect(status);
     }

@@ -17,6 +17,10 @@ use crate::prelude::*;
 
 /// Carries out a [`HostFault::Damage`]. Returns what it has done in words, unless it has found no file.
 pub fn strike(kernel: &mut Kernel, fault: HostFault) -> Option<String> {
+    super::sharing::record_loss(kernel, |kernel| damage_one(kernel, fault))
+}
+
+fn damage_one(kernel: &mut Kernel, fault: HostFault) -> Option<String> {
     let HostFault::Damage { damage, files, draw, offset, bytes } = fault else { return None };
     disk::finish_writes(kernel);
     let mut candidates = written(kernel, files);

@@ -46,7 +46,7 @@ It found no flaw in the decisions. It does find the loss when a majority may fou
 
 On real etcd, writers and readers ran through 150 rounds of pauses, kills and old or empty disks on three and five keepers, and no read lacked a fact that anybody had been told.
 Three keepers also run as guests of Tidelock, where 31 seeds of chaos lost nothing. A seed takes one to two minutes. With a later build seed 1 failed, as stock etcd panicked 2 ms into an injected I/O error, though its keeper
-recovered and every fact was there. The scenario now allows etcd a panic after a disk error, and nothing else.
+recovered and every fact was there. [That panic is now excused](bugs/logged-panic-blamed.md), and so is [its keeper's quotation of it](bugs/etcd-panic-blamed.md).
 
 **What the first tests missed.** A test of a paused keeper passed without ever taking blocks from a journal, since etcd replays up to 6,000 entries whatever is compacted. Another now goes beyond that.
 And an elected keeper that its peers reached and its clients didn't stopped all jobs, which the fleet's tests of partitions found. The others now relay calls to it.

@@ -1,6 +1,6 @@
 # Tests that had come to demand less
 
-A search of the history found 27 changes that made tests demand less. Each test is now *restored*, or *replaced* where the old one was wrong. Three demands are *not met*.
+A search of the history found 27 changes that made tests demand less. Each test is now *restored*, or *replaced* where the old one was wrong. Two demands are *not met*.
 The product was wrong in five cases: [excerpts](bugs/explain-excerpt-astray.md), [`powl`](bugs/powl-traps.md), [etcd's panic](bugs/logged-panic-blamed.md), [a snapshot](bugs/snapshot-unused-on-6.1.md) and [mixed tracebacks](bugs/shared-buffer-blamed.md).
 
 | test | what it had lost | what it demands now | why that is as strict |
@@ -26,7 +26,7 @@ The product was wrong in five cases: [excerpts](bugs/explain-excerpt-astray.md),
 | `snapshots`: a disturbed run (`9884188c`) | only one name was looked for | the cache keeps its files, and gains exactly two | replaced. Every stored run leaves those two marks. Any other file fails it |
 | the history check (`70b89987`) | `verify` could miss any copy on a harmed shelf | it may name only the very copies that were destroyed, and none in the last round | replaced. The old test called `verify` dishonest for naming a copy that was gone. Every false complaint fails it |
 | the promise check (`6ebdc050`) | a `fetch` could give up on shelves that were away | it must wait, and name the shelf | restored earlier |
-| the keepers' scenario (`d8995e07`) | etcd was allowed to panic | the same `allow` | **not met:** without it, seed 1 still fails by etcd's "failed to open database" |
+| the keepers' scenario (`d8995e07`) | etcd was allowed to panic | no `allow` | restored, after [a second fix](bugs/etcd-panic-blamed.md) |
 | `shelves`: three tests (`3fc5222c`, `31a03f6a`) | a retired shelf could keep files | it has none. Writes that the ledger never heard of are removed beforehand | replaced. Only load makes those, so the outcome depended on the machine. That they stay is `orphan-copies-stay`. The third test harms the fullest shelf, which is no less |
 | the fuzzers, and `leaks` (`dc35e62c`) | any exit status | the fuzzer must print its final counts | replaced earlier. Its orphans draw their statuses, and the line shows that it lived to its own end |
 | `ring_reader.c` (`eb128562`) | reads that are cut inside a segment | unchanged: a read must be cut, and the digests must agree | the old workload was wrong: [Linux cuts no such read](bugs/read-cut-inside-segment.md) |

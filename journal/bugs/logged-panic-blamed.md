@@ -12,4 +12,4 @@
 
 **Found by:** a review of weakened tests.
 
-**Still open.** The keepers' scenario keeps its `allow`, since etcd's panic "failed to open database" still fails a seed without it.
+The keeper's quotation of that panic was [another bug](etcd-panic-blamed.md).

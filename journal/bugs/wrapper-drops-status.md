@@ -6,7 +6,7 @@
 
 **Fix, in part.** If the child gave its service's sign of `ready`, the scenario has said that it is the server. Its failure below a shell is then judged as a daemon's is, unless another process has signalled it to end.
 
-**What is left.** With no sign, a probe, or a line that a relay prints, the script is the same program as `test-for-feature; server`. To judge every child that has listened was rejected: Erlang's command-line tools listen too, and fail in each `until` loop that waits for their server.
+**What is left.** [A line that a relay prints](relayed-sign-hides-server.md) and [a probe beside one listener](probed-server-status-dropped.md) now name the server too. With no sign, with a container's probes, or with a probe and no single listener, the script is the same program as `test-for-feature; server`. To judge every child that has listened was rejected: Erlang's command-line tools listen too, and fail in each `until` loop that waits for their server. To judge one that has accepted a connection was weighed and not built: it would blame `while :; do nc -l 7000; done`.
 
 **Test.** `excuses::a_script_does_not_drop_the_status_of_the_server_that_got_ready`, and the script in `tests/known_bugs` for the rest.
 

@@ -8,7 +8,7 @@
 | test commands in a version's image go unnoticed | fixed now | [its entry](../bugs/versions-test-commands-unnoticed.md) |
 | Redis refuses its append-only file under chaos | refuted: it is Redis's own | 4 of 16 seeds failed. Each file ends in zeros within its last block, [as on a real ext4](../power-cuts.md). Redis refused one of them outside Tidelock too |
 | a mishandled error of the disk is excused if the fatal message names it | open, with no fix | `tests/limits/named-error-excuses-defect`, and [the argument](../bugs/mishandled-error-excused.md) |
-| a forbidden line stays in a buffer | open | [buffered-line-passes](../bugs/buffered-line-passes.md) |
+| a forbidden line stays in a buffer | open | [buffered-line-passes](../bugs/buffered-line-passes.md). No new attempt: only reading each runtime's buffers is left |
 | a named `multiprocessing.Process` fails unheard | already fixed | [named-process-passes](../bugs/named-process-passes.md) |
 | `server & exec other` hides the server's exit | already fixed | [unwaited-server-passes](../bugs/unwaited-server-passes.md) |
 | a `deadline` beyond `stop_time` can never fail | refuted as a false pass | the unfinished process fails the run |
@@ -21,7 +21,7 @@
 | `quiet` drops a fault during its `delay` | refuted as a false pass | an earlier test saw it named as never struck |
 | a history that goes to two places is doubled | already fixed | [crash-doubles-history](../bugs/crash-doubles-history.md) |
 | an ordered command's history vanishes | already fixed | [ordered-history-unheard](../bugs/ordered-history-unheard.md) |
-| a flushed history that `order run` passes on is undecided | open | `tests/known_bugs/verdicts/ordered-history-undecided` |
+| a flushed history that `order run` passes on is undecided | fixed now | [its entry](../bugs/ordered-history-undecided.md) |
 | `setup_complete` can't come after an upgrade | already fixed | [upgrade-never-set-up](../bugs/upgrade-never-set-up.md) |
 | a partition that can be healed cuts more hosts | already fixed | [heal-widens-partition](../bugs/heal-widens-partition.md) |
 | a partition behind an unnamed NAT cuts nothing, in silence | already fixed | [idle-network-fault-called-struck](../bugs/idle-network-fault-called-struck.md), and `Scenario::notices` |
@@ -38,3 +38,10 @@
 | a control of NATS panics | refuted: it is NATS's own | an earlier test showed it without Tidelock |
 | tracebacks with a prefix pass | already fixed | [prefixed-traceback-passes](../bugs/prefixed-traceback-passes.md) |
 | the known issues list nothing | already fixed | [known-issues-empty](../bugs/known-issues-empty.md) |
+| `server \| tee log` with a printed sign passes a dead server | fixed now | [its entry](../bugs/relayed-sign-hides-server.md) |
+| etcd's panic fails the keepers' scenario | fixed now | [its entry](../bugs/etcd-panic-blamed.md) |
+| Redis with a port as its sign is blamed under `io_error` | fixed now | [its entry](../bugs/early-listener-blamed.md) |
+| Redis's saving child is blamed under dumb-init | fixed now | [its entry](../bugs/dismissed-fork-blamed.md) |
+| the `SIGPIPE` of `tail -f` is blamed | fixed now | [its entry](../bugs/cut-off-tail-blamed.md) |
+| one failure of Redis gets several signatures | fixed now, in the one form that showed | [its entry](../bugs/unprovoked-end-splits-signature.md) |
+| Redis's `DEBUG ASSERT`, `DEBUG PANIC` and `DEBUG OOM` share a signature | open | all abort in one place after a long dump, as in [two-bugs-one-ending](../bugs/two-bugs-one-ending.md). Each fails the run |

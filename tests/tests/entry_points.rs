@@ -360,3 +360,69 @@ fn a_helper_that_its_script_has_told_to_end_may_take_its_time() {
         Script::of(&format!("{helper} & sleep 5; kill $!")).run().expect(code);
     }
 }
+
+#[test]
+fn a_server_whose_sign_a_relay_prints_is_judged_as_without_that() {
+    let shapes = [
+        "SERVER | tee log",
+        "SERVER 2> >(cat) >&2; sleep 9",
+        "SERVER | sed -u 's/^/db: /' | tee log",
+        "SERVER | (sleep 5; cat)",
+        "exec > >(tee log); SERVER; echo cleaned",
+    ];
+    for (work, code) in [("sleep 2", 0), ("sleep 2; exit 3", 1), ("exit 3", 1)] {
+        for shape in shapes {
+            let server = format!("perl -e '$| = 1; print q(u); print qq(p\\n); {work}'");
+            let text = &shape.replace("SERVER", &server);
+            let ended = Script { process: "ready: { prints: up }", ..Script::of(text) }.run();
+            assert_eq!(ended.code, Some(code), "{text}: {ended:?}");
+        }
+    }
+}
+
+#[test]
+fn a_command_whose_sign_no_relay_prints_is_not_the_server() {
+    let failing = "perl -le 'print q(up); exit 1'";
+    for before in ["STATUS | grep -q up", "said=$(STATUS)", "STATUS | cat > file"] {
+        let text = &format!("{}; echo up | tee log", before.replace("STATUS", failing));
+        Script { process: "ready: { prints: up }", ..Script::of(text) }.run().expect(0);
+    }
+}
+
+#[test]
+fn a_fork_may_answer_its_parents_parting_signal_as_it_likes() {
+    for (answer, parent, code) in [
+        ("exit 255", "kill USR1, $child", 0),
+        ("exit 255", "kill USR1, $child; select undef, undef, undef, 0.1", 0),
+        ("exit 255", "kill USR1, $child; sleep 3", 1),
+        ("sleep 3; exit 255", "kill USR1, $child", 1),
+        ("kill SEGV, $$", "kill USR1, $child", 1),
+    ] {
+        let text = &format!(
+            "perl -e '$SIG{{USR1}} = sub {{ {answer} }}; $child = fork or sleep 99; sleep 5; {parent}'; sleep 9"
+        );
+        assert_eq!(Script::of(text).run().code, Some(code), "{text}");
+    }
+}
+
+#[test]
+fn a_filter_may_lose_its_reader_and_a_server_may_not() {
+    for (writer, code) in [("tail -f log", 0), ("perl -le '$| = 1; print q(up) while sleep 1'", 1)]
+    {
+        let text = &format!(
+            "echo up > log; ({writer} &) | grep -q up; sleep 3; echo more >> log; sleep 3"
+        );
+        assert_eq!(Script::of(text).run().code, Some(code), "{text}");
+    }
+}
+
+#[test]
+fn the_only_listener_is_the_server_that_a_probe_has_found_ready() {
+    let process = "ready: { run: [bash, -c, ': > /dev/tcp/127.0.0.1/7000'] }";
+    let tool = server("sleep 5; exit 1").replace("7000", "7001");
+    for (before, status, code) in [("", 0, 0), ("", 3, 1), (&format!("{tool} &"), 0, 0)] {
+        let text =
+            &format!("{before} {}; wait; echo cleaned", server(&format!("sleep 9; exit {status}")));
+        assert_eq!(Script { process, ..Script::of(text) }.run().code, Some(code), "{text}");
+    }
+}

@@ -282,3 +282,51 @@ fn a_logger_may_panic_with_a_message_that_it_has_logged_with_the_error() {
         }
     }
 }
+
+#[test]
+fn another_program_may_quote_a_panic_that_is_excused() {
+    let (process, rest) = (RUNS_ON, "faults: [{ do: disk_full, at: 0s, for: 5s }]");
+    let server =
+        "echo x > f && exec sleep 1d; echo no log error=ENOSPC; echo panic: no log; exit 2";
+    for (then, code) in [
+        ("cat /dev/shm/log", 0),
+        ("/bin/echo starting again: panic: no log", 0),
+        ("/bin/echo starting again: panic: a record is missing", 1),
+        ("/bin/echo panic: no log has the record", 1),
+        ("sleep 20; /bin/echo starting again: panic: no log", 1),
+        ("(echo panic: no log)", 1),
+    ] {
+        let text = &format!("({server}) > /dev/shm/log; {then}; exec sleep 1d");
+        assert_eq!(Script { process, rest, ..Script::of(text) }.run().code, Some(code), "{then}");
+    }
+}
+
+#[test]
+fn a_server_that_listens_before_it_loads_its_data_may_refuse_to_start() {
+    let process = "ready: { udp_port: 7000 }, expected_final_state: running";
+    let rest = "faults: [{ do: io_error, at: 10s, for: 5s }, { do: restart, at: 10s }]";
+    for (first, code) in [("", 0), ("sleep 2", 1), ("send $s, 1, 0, getsockname $s", 1)] {
+        let text = &format!(
+            "[ -f data ] || echo x > data; exec perl -MIO::Socket -e '
+            $s = IO::Socket::INET->new(LocalPort => 7000, Proto => udp); {first};
+            open F, data; sysread F, $_, 1 or die qq(bad manifest\\n); sleep 999'"
+        );
+        assert_eq!(Script { process, rest, ..Script::of(text) }.run().code, Some(code), "{first}");
+    }
+}
+
+#[test]
+fn an_end_that_the_control_has_too_is_known_by_what_it_says_there() {
+    let text = "[ -e f ] || { echo x > f; exec sleep 1d; }; cat f && echo bad record; exit 1";
+    let signature = |faults: &str| {
+        let (bench, rest) =
+            (Bench::default(), &format!("faults: [{faults} {{ do: restart, at: 10s }}]"));
+        let script = Script { process: RUNS_ON, rest, ..Script::of(text) };
+        bench.run(&script.scenario(), "run", "").expect(1);
+        let manifest = std::fs::read(bench.path("run/manifest.json")).unwrap();
+        serde_json::from_slice::<serde_json::Value>(&manifest).unwrap()["signature"].clone()
+    };
+    for faults in ["", "{ do: io_error, at: 10s, for: 5s },"] {
+        assert_eq!(signature(faults), "db: exited with 1: bad record");
+    }
+}

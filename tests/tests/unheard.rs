@@ -103,3 +103,21 @@ fn a_new_image_runs_its_steps_again_unless_they_run_once() {
         assert_eq!(bench.output(run, "db", "stdout"), said);
     }
 }
+
+#[test]
+fn a_history_that_an_order_passes_on_counts_once() {
+    for (value, hosts, code, words) in
+        [("null", "", 0, "passed"), ("7", "", 1, "a read of 7"), ("7", "hosts: test", 1, "flush")]
+    {
+        let text = &format!(
+            r#"cat > client <<'END'
+echo 'history: {{"type":"invoke","f":"read"}}'; sleep 1; echo 'history: {{"type":"ok","f":"read","value":{value}}}'
+END"#
+        );
+        let order =
+            "path: /dev/tidelock/order, args: run db -- sh client, start_time: 1s, may_order: true";
+        let other_hosts = &format!("test: {{ processes: [{{ {order} }}] }}");
+        let rest = &format!("checks: [{{ history: linearizable, {hosts} }}]");
+        Script { other_hosts, rest, ..Script::of(text) }.run().expect(code).says(words);
+    }
+}

@@ -20,6 +20,8 @@ pub enum Destination {
     Stderr(Option<FileId>),
     /// A server's descriptor 1, which is a pipe. It is told of only after an error of the disk, for its last words.
     PipedStdout,
+    /// The pipe with this number. It is told of only for the sign of readiness that a relay may take from it.
+    Pipe(u64),
     Syslog,
     /// The regular file with this inode number.
     File {
@@ -37,6 +39,8 @@ pub trait Hooks {
     fn is_probe(&self) -> bool;
     /// Whether the caller is a server, and a fault of the disk has given an error to its service's present start.
     fn is_server_with_disk_error(&self) -> bool;
+    /// Whether the caller's service prints a sign of readiness, and no living process of it is known to have.
+    fn lacks_announcer(&self) -> bool;
     /// Whether the caller's execution is counted by now.
     fn is_counted(&self) -> bool;
     /// The host's primary address, which a fault may have changed.

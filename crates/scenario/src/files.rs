@@ -17,7 +17,7 @@ use crate::places::{RUN_FOLDER, guest_path, image_in_lower_layer};
 use crate::{Found, ReadSideFile, Scenario};
 
 /// Each host's kernel supplies this program itself.
-const ORDER_COMMAND: &str = "/dev/tidelock/order";
+pub const ORDER_COMMAND: &str = "/dev/tidelock/order";
 
 /// Every entry of every `files` in the document.
 pub fn all_written(document: &Document) -> impl Iterator<Item = &(Located<String>, File)> {

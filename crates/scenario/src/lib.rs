@@ -46,6 +46,7 @@ pub use crate::driver::with_driver;
 pub use crate::error::Error;
 use crate::error::Result;
 pub use crate::faults::{Draws, ListedFault, could_set_off, kind_of};
+pub use crate::files::ORDER_COMMAND;
 pub use crate::fork::{Fork, ForkTime};
 use crate::hosts::Hosts;
 use crate::lifecycle::Lifecycles;

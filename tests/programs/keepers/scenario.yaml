@@ -4,8 +4,6 @@ host_option_defaults: { latency: 1ms..5ms, cpus: 2 }
 hosts:
   keeper:
     count: 3
-    # Stock etcd panics when its disk fails, and its keeper then starts another.
-    allow: [{ program: etcd, report: panic, after: disk_error }]
     processes:
       # A guest sees each file of the scenario as readable by all, which a keeper refuses of its plan.
       - path: sh

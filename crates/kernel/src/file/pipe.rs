@@ -179,7 +179,7 @@ impl Pipe {
         let (unread, offset) = (self.peek(usize::MAX), self.state.borrow().written_bytes);
         let added = &unread[unread.len().saturating_sub(added_bytes)..];
         self.state.borrow_mut().written_bytes += added.len() as u64;
-        kernel.on_pipe_write(self.channel.get().number(), offset, added);
+        kernel.on_pipe_write(self.number(), offset, added);
     }
 
     /// The caller has just written so many bytes, which are the last of the last pages.
@@ -194,19 +194,19 @@ impl Pipe {
         }
         for page in pages.range(first..) {
             let added = &page.bytes[core::mem::take(&mut skipped_bytes)..];
-            history.on_write(kernel, self.channel.get().number(), added);
+            history.on_write(kernel, self.number(), added);
         }
     }
 
     /// The caller is about to take so many bytes.
     pub(super) fn report_read(&self, kernel: &mut Kernel, bytes: usize) {
         self.state.borrow_mut().was_read |= bytes > 0;
-        self.state.borrow().history.on_read(kernel, self.channel.get().number());
+        self.state.borrow().history.on_read(kernel, self.number());
         if !kernel.plan.logs.is_empty() && bytes > 0 {
             let state = self.state.borrow();
             let offset = state.written_bytes.saturating_sub(state.unread_bytes() as u64);
             drop(state);
-            kernel.on_pipe_read(self.channel.get().number(), offset, &self.peek(bytes));
+            kernel.on_pipe_read(self.number(), offset, &self.peek(bytes));
         }
     }
 
@@ -282,6 +282,10 @@ impl Pipe {
         if has_new_room {
             kernel.notify(self.channel.get(), Events::WRITABLE);
         }
+    }
+
+    pub fn number(&self) -> u64 {
+        self.channel.get().number()
     }
 
     /// Whether any byte has been taken out.
@@ -363,7 +367,7 @@ impl State {
 
 impl Object for Pipe {
     fn describe(&self, _: &Kernel) -> Vec<u8> {
-        format!("pipe:[{}]", self.channel.get().number()).into_bytes()
+        format!("pipe:[{}]", self.number()).into_bytes()
     }
 
     fn read(&self, kernel: &mut Kernel, _: FileId, transfer: &mut Transfer) -> SyscallResult {
@@ -443,7 +447,7 @@ impl Object for Pipe {
     }
 
     fn mode_and_inode(&self) -> (u32, u64) {
-        (S_IFIFO | 0o600, self.channel.get().number())
+        (S_IFIFO | 0o600, self.number())
     }
 
     fn reopen(self: Rc<Self>, kernel: &mut Kernel, flags: u32) -> Result<FileId> {

@@ -36,6 +36,10 @@ impl Hooks for Kernel {
         supervisor::is_server_with_disk_error(self)
     }
 
+    fn lacks_announcer(&self) -> bool {
+        supervisor::lacks_announcer(self)
+    }
+
     fn on_output(&mut self, process: Pid, stream: Stream, bytes: &[u8]) {
         supervisor::on_output(self, process, stream, bytes);
         if stream != Stream::Assertions {

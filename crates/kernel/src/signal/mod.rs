@@ -76,6 +76,8 @@ pub struct ProcessSignals {
     pub pending: Pending,
     /// Those that anybody but the process itself has ever sent it.
     pub from_others: SignalSet,
+    /// When its parent last sent it `SIGUSR1` or `SIGUSR2`.
+    pub prompted_at: Option<Instant>,
     /// It is a container's process 1. What would crash it still does, so that the verdict has the true cause.
     pub is_init: bool,
 }

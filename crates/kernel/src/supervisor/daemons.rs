@@ -52,6 +52,21 @@ pub struct FailedChild {
 }
 
 impl FailedChild {
+    fn new(kernel: &mut Kernel, place: u32, pid: Pid, status: Status) -> Self {
+        let (at, parent) = (kernel.now, kernel.process_of(pid).parent);
+        Self {
+            parent,
+            status,
+            at,
+            last_second: view(kernel, place).0.start.holds.last_second_began(at),
+            is_discarded: kernel.process_of(parent).signals.wants_no_zombies(),
+            may_end_run: recent_disk_error(kernel, place, pid, status).is_none()
+                && !may_be_allowed(kernel, pid, status),
+            was_failure: is_daemons_failure(kernel, place, pid, status, at)
+                && !matches!(meaning_of(kernel, place, pid, status), ChildEnd::Answer(_)),
+        }
+    }
+
     /// A parent that ignores its children, and lives on for more than a second, may have put up with the failure.
     fn is_unseen(&self, kernel: &Kernel, pid: Pid) -> bool {
         match kernel.tasks.process(pid) {
@@ -62,14 +77,20 @@ impl FailedChild {
 }
 
 pub fn on_exit(kernel: &mut Kernel, exit @ Exit { place, pid, status, is_struck, .. }: Exit) {
-    let may_fail = !is_struck && !has_found_nothing(kernel, place, pid, status);
+    // As in `grep -m1 started <(tail -f log)`.
+    let is_spent = is_cut_off(kernel, pid, status) && runs_any(kernel, pid, &FILTERS);
+    let may_fail = !is_struck && !is_spent && !has_found_nothing(kernel, place, pid, status);
+    let announcer = view(kernel, place).0.start.announcer;
+    let mut unannounced_failure = None;
     if may_fail && fails_unseen(kernel, exit) {
         lose_daemon(kernel, place, pid);
         if recent_disk_error(kernel, place, pid, status).is_none() {
             report_failure(kernel, pid, status);
         }
-    } else if may_fail && is_servers_failure(kernel, exit) {
+    } else if may_fail && is_servers_failure(kernel, exit, announcer) {
         follow_servers_failure(kernel, exit);
+    } else if may_fail && fails_before_relay(kernel, exit) {
+        unannounced_failure = Some(FailedChild::new(kernel, place, pid, status));
     }
     let parent = kernel.process_of(pid).parent;
     if is_subshell(kernel, parent) {
@@ -91,6 +112,9 @@ pub fn on_exit(kernel: &mut Kernel, exit @ Exit { place, pid, status, is_struck,
     }
     let start = &mut own.start;
     start.announcer.take_if(|(announcer, _)| *announcer == pid);
+    if start.piped_signs.is_author(pid) {
+        start.piped_signs.end_author(pid, unannounced_failure);
+    }
     start.orphaned.remove(&pid);
     start.failed_children.remove(&pid);
     if may_fail && has_failed_by_itself(kernel, pid, status) {
@@ -125,23 +149,22 @@ fn lose_daemon(kernel: &mut Kernel, place: u32, pid: Pid) {
     spoil_start(kernel, place, pid);
 }
 
-/// The caller and its ancestors.
-fn lineage(kernel: &mut Kernel) -> Vec<Pid> {
-    let caller = kernel.pid();
+/// `pid` and its ancestors.
+fn lineage(kernel: &Kernel, pid: Pid) -> Vec<Pid> {
     let parent = |&pid: &Pid| Some(kernel.tasks.process(pid)?.parent);
-    Vec::from_iter(core::iter::successors(Some(caller), parent))
+    Vec::from_iter(core::iter::successors(Some(pid), parent))
 }
 
 /// The caller listens on a port.
 pub fn note_listener(kernel: &mut Kernel, place: u32) {
-    let lineage = lineage(kernel);
+    let lineage = lineage(kernel, kernel.pid());
     service(kernel, place).start.listeners.extend(lineage);
-    note_server(kernel, place);
+    note_server(kernel, place, kernel.pid());
 }
 
-/// The caller listens on a port, or prints the sign of readiness.
-pub fn note_server(kernel: &mut Kernel, place: u32) {
-    let lineage = lineage(kernel);
+/// `pid` listens on a port, or prints the sign of readiness.
+pub fn note_server(kernel: &mut Kernel, place: u32, pid: Pid) {
+    let lineage = lineage(kernel, pid);
     let start = &mut service(kernel, place).start;
     start.servers.extend(lineage);
     start.has_lost_daemon = false;
@@ -160,21 +183,10 @@ fn spoil_start(kernel: &mut Kernel, place: u32, pid: Pid) {
 }
 
 fn note_failed_child(kernel: &mut Kernel, place: u32, pid: Pid, status: Status) {
-    let (at, parent) = (kernel.now, kernel.process_of(pid).parent);
-    if parent == Pid::INIT {
+    if kernel.process_of(pid).parent == Pid::INIT {
         return;
     }
-    let child = FailedChild {
-        parent,
-        status,
-        at,
-        last_second: view(kernel, place).0.start.holds.last_second_began(at),
-        is_discarded: kernel.process_of(parent).signals.wants_no_zombies(),
-        may_end_run: recent_disk_error(kernel, place, pid, status).is_none()
-            && !may_be_allowed(kernel, pid, status),
-        was_failure: is_daemons_failure(kernel, place, pid, status, at)
-            && !matches!(meaning_of(kernel, place, pid, status), ChildEnd::Answer(_)),
-    };
+    let child = FailedChild::new(kernel, place, pid, status);
     let mut children = core::mem::take(&mut service(kernel, place).start.failed_children);
     // Of those that a parent has long put up with, one is enough to fail a start.
     let first = children.iter().find(|(_, child)| child.is_discarded).map(|(&first, _)| first);
@@ -266,7 +278,11 @@ fn runs_any(kernel: &Kernel, pid: Pid, programs: &[&str]) -> bool {
 /// Whether this is a failure of the program that gave its service's sign of readiness, or of a parent such as
 /// `timeout` that passes that on. It answers another process's request to end as it likes, unless the whole service
 /// is to end. Then it must do so properly, and so must any that has listened.
-fn is_servers_failure(kernel: &Kernel, Exit { place, pid, status, .. }: Exit) -> bool {
+fn is_servers_failure(
+    kernel: &Kernel,
+    Exit { place, pid, status, .. }: Exit,
+    announcer: Option<(Pid, Instant)>,
+) -> bool {
     let Some(process) = kernel.tasks.process(pid) else { return false };
     let start = &view(kernel, place).0.start;
     let passes_on = start.bereaved.is_some_and(|(parent, at)| {
@@ -274,7 +290,7 @@ fn is_servers_failure(kernel: &Kernel, Exit { place, pid, status, .. }: Exit) ->
     });
     // A status command prints the sign on behalf of another process, which listens, and then ends at once.
     let speaks_for_other = !start.listeners.is_empty() && !start.listeners.contains(&pid);
-    let has_announced = start.announcer.is_some_and(|(announcer, at)| {
+    let has_announced = announcer.is_some_and(|(announcer, at)| {
         announcer == pid && !(speaks_for_other && start.holds.last_second_began(kernel.now) <= at)
     });
     let (own, plan) = view(kernel, place);
@@ -314,9 +330,45 @@ fn follow_servers_failure(kernel: &mut Kernel, Exit { place, pid, status, .. }: 
     }
 }
 
-/// The caller has given the sign of readiness of its service. A filter only repeats another's.
-pub fn note_sign(kernel: &mut Kernel, place: u32) {
-    let (pid, now) = (kernel.pid(), kernel.now);
+/// Whether this end below a script is a server's failure if the sign that it has put in a pipe comes out.
+fn fails_before_relay(kernel: &Kernel, exit @ Exit { place, pid, .. }: Exit) -> bool {
+    let start = &view(kernel, place).0.start;
+    start.announcer.is_none()
+        && start.piped_signs.is_author(pid)
+        && !runs_any(kernel, pid, &FILTERS)
+        && kernel.tasks.process(pid).is_some_and(|child| runs_any(kernel, child.parent, &SHELLS))
+        && is_servers_failure(kernel, exit, Some((pid, kernel.now)))
+}
+
+/// It has come out, after the `failure` of its author `pid`.
+pub fn blame_author(kernel: &mut Kernel, place: u32, pid: Pid, failure: &FailedChild) {
+    service(kernel, place).start.failed_children.remove(&pid);
+    lines::record_words(kernel, place, failure.last_second..=failure.at);
+    record(kernel, place, Some(pid), Action::FailsUnseen);
+}
+
+/// The service's probe has succeeded. If only one of its programs has listened, that is the one which has got ready.
+pub fn note_probed(kernel: &mut Kernel, place: u32) {
+    let mut listeners = family::survivors(kernel, place);
+    listeners.retain(|pid| view(kernel, place).0.start.listeners.contains(pid));
+    let parents = Vec::from_iter(listeners.iter().map(|&pid| kernel.process_of(pid).parent));
+    listeners.retain(|pid| !parents.contains(pid) && !runs_any(kernel, *pid, &SHELLS));
+    if let [only] = listeners[..] {
+        note_sign(kernel, place, only);
+    }
+}
+
+/// A relay has printed the sign of readiness that `pid` wrote.
+pub fn note_author(kernel: &mut Kernel, place: u32, pid: Pid) {
+    if !runs_any(kernel, pid, &FILTERS) {
+        note_server(kernel, place, pid);
+        note_sign(kernel, place, pid);
+    }
+}
+
+/// `pid` has given the sign of readiness of its service. A filter only repeats another's.
+pub fn note_sign(kernel: &mut Kernel, place: u32, pid: Pid) {
+    let now = kernel.now;
     if !runs_any(kernel, pid, &FILTERS) {
         service(kernel, place).start.announcer.get_or_insert((pid, now));
     }
@@ -343,7 +395,9 @@ fn leave_failed_children(kernel: &mut Kernel, place: u32, parent: Pid) {
         if heir != Pid::INIT {
             let child = FailedChild { parent: heir, ..child };
             service(kernel, place).start.failed_children.insert(pid, child);
-        } else if is_daemons_failure(kernel, place, pid, child.status, kernel.now) {
+        } else if is_daemons_failure(kernel, place, pid, child.status, kernel.now)
+            && !is_dismissed(kernel, place, pid, child.status)
+        {
             blame_child(kernel, place, pid, &child);
             if child.may_end_run {
                 barrier::report_failure(kernel);
@@ -398,6 +452,19 @@ fn fails_unseen(kernel: &Kernel, Exit { place, pid, status, .. }: Exit) -> bool 
     kernel.tasks.process(pid).is_some_and(|process| process.parent == Pid::INIT)
         && service.pid() != Some(pid)
         && is_daemons_failure(kernel, place, pid, status, orphaned)
+        && !is_dismissed(kernel, place, pid, status)
+}
+
+/// Whether `pid`, whose parent is gone by now, is a program's mere fork that exits on that parent's parting signal.
+/// Redis ends the child that saves its data so, and has that exit with 255.
+fn is_dismissed(kernel: &Kernel, place: u32, pid: Pid, status: Status) -> bool {
+    let start = &view(kernel, place).0.start;
+    kernel.tasks.process(pid).is_some_and(|process| {
+        !process.has_execed
+            && Some(start.holds.last_second_began(kernel.now)) <= process.signals.prompted_at
+    }) && matches!(status, Status::Exited(_))
+        && !runs_any(kernel, pid, &SHELLS)
+        && !start.servers.contains(&pid)
 }
 
 /// Whether it is a failure of its own if a daemon that was `orphaned` then ends like this now.

@@ -151,8 +151,11 @@ fn harmless_reason(kernel: &Kernel, Exit { place, status, .. }: Exit) -> Option<
     // Otherwise it has gone on, with a disk that works.
     let is_prompt =
         kernel.now <= error.fault_ends || own.start.holds.last_second_began(kernel.now) <= error.at;
+    let is_new = error.is_early && !own.start.has_sent;
     let is_starting = match &plan.lifecycle.ready {
-        Readiness::Started => error.is_early && !own.start.has_sent,
+        Readiness::Started => is_new,
+        // Many servers listen before they load their data.
+        Readiness::Port(_) => is_new || !own.progress.is_ready,
         sign => sign.is_shown() && !own.progress.is_ready,
     };
     match error.harm {

@@ -29,6 +29,7 @@ mod lines;
 mod memory;
 pub mod notice;
 pub mod orders;
+mod piped_signs;
 mod readiness;
 mod sequel;
 mod service;
@@ -58,6 +59,7 @@ pub use self::lines::{
 };
 pub use self::memory::on_memory_growth;
 pub use self::notice::receive;
+pub use self::piped_signs::lacks_announcer;
 pub use self::readiness::{on_file_read, on_old_log_read, on_port, on_send};
 use self::service::Service;
 pub use self::sharers::tell_sharers;

@@ -154,10 +154,11 @@ pub fn become_ready(kernel: &mut Kernel, place: u32) {
 
 /// The caller has printed the sign of its service. A `tee` only passes another's sign on.
 pub fn on_line(kernel: &mut Kernel, place: u32) {
+    super::piped_signs::on_print(kernel, place);
     let input = super::family::pipe_at(kernel, kernel.pid(), Fd(0));
     if !input.is_some_and(|pipe| pipe.has_writers() && pipe.was_read()) {
-        super::daemons::note_server(kernel, place);
-        super::daemons::note_sign(kernel, place);
+        super::daemons::note_server(kernel, place, kernel.pid());
+        super::daemons::note_sign(kernel, place, kernel.pid());
     }
     if !progress(kernel, place).is_ready && may_repeat_sign(kernel, place) {
         service::record(kernel, place, Some(kernel.pid()), Action::MayRepeatSign);
@@ -225,7 +226,7 @@ pub fn on_port(kernel: &mut Kernel, port: Port) {
     if kernel.process().owner == Owner::Service {
         super::daemons::note_listener(kernel, place);
         if view(kernel, place).1.lifecycle.ready == Readiness::Port(port) {
-            super::daemons::note_sign(kernel, place);
+            super::daemons::note_sign(kernel, place, kernel.pid());
             become_ready(kernel, place);
         }
     }
@@ -269,6 +270,7 @@ pub fn on_probe_exit(kernel: &mut Kernel, place: u32, ended: Pid, status: Status
     if matches!(progress(kernel, place).probe, Probing::Running { pid, .. } if pid == ended) {
         progress(kernel, place).probe = Probing::Idle;
         if status == Status::Exited(0) {
+            super::daemons::note_probed(kernel, place);
             become_ready(kernel, place);
         }
     }

@@ -63,6 +63,7 @@ pub struct Start {
     pub listeners: BTreeSet<Pid>,
     /// The first living process that has given the sign of readiness, and when it did.
     pub announcer: Option<(Pid, Instant)>,
+    pub piped_signs: super::piped_signs::PipedSigns,
     /// The parent of one that has failed, unless that is a shell, and when it did.
     pub bereaved: Option<(Pid, Instant)>,
     /// A daemon has failed, and no server has come up since.

@@ -1,5 +1,6 @@
 //! Tells the [hooks](Hooks::on_text) of the text that neither an output nor a regular file gets: what goes
-//! to a standard error that leads elsewhere, and what may be a history on its way to a socket or a device.
+//! to a standard error that leads elsewhere, what may be a history on its way to a socket or a device, and what
+//! may be a sign of readiness on its way to a relay.
 
 use super::transfer::Direction;
 use crate::file::{Output, Pipe, Transfer};
@@ -17,6 +18,7 @@ pub fn may_matter(kernel: &mut Kernel, (fd, file): (Fd, FileId)) -> bool {
     is_stderr(kernel, (fd, file))
         || kernel.plan.has_history_check
         || fd == STDOUT && kernel.is_server_with_disk_error()
+        || kernel.lacks_announcer() && kernel.files[file].is::<Pipe>()
 }
 
 /// A copy of descriptor 2 counts too, as glibc's `perror` makes one if that is a terminal. But what goes to
@@ -53,7 +55,8 @@ pub fn follow_write(
     if open.is::<Output>() || regular.is_some_and(|regular| !regular.is_binary()) {
         return outcome;
     }
-    let is_pipe = open.is::<Pipe>();
+    let pipe = open.object_as::<Pipe>().map(|pipe| pipe.number());
+    let is_pipe = pipe.is_some();
     if kernel.plan.has_history_check && regular.is_none() && !is_pipe {
         offered.overhear_as(kernel, bytes, Destination::Elsewhere(file));
     }
@@ -61,6 +64,9 @@ pub fn follow_write(
         offered.overhear_as(kernel, bytes, Destination::Stderr(Some(file)));
     } else if fd == STDOUT && is_pipe && kernel.is_server_with_disk_error() {
         offered.overhear_as(kernel, bytes, Destination::PipedStdout);
+    }
+    if let Some(pipe) = pipe.filter(|_| kernel.lacks_announcer()) {
+        offered.overhear_as(kernel, bytes, Destination::Pipe(pipe));
     }
     outcome
 }

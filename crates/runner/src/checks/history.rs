@@ -1,6 +1,7 @@
 //! Gathers the history that clients have printed, stamped with virtual time.
 
 use std::cell::RefCell;
+use std::collections::BTreeSet;
 use std::ops::ControlFlow;
 
 use tidelock_consistency::{
@@ -25,7 +26,7 @@ pub fn read<'a>(
     hosts: impl Iterator<Item = (HostId, Cursor<'a>)>,
     format: u64,
 ) -> tidelock_trace::Result<std::result::Result<History, Anomaly>> {
-    let mut printed = Vec::new();
+    let (mut printed, mut orderers) = (Vec::new(), BTreeSet::new());
     for (host, records) in hosts {
         let (mut lines, mut relays) = lines_of(host, records)?;
         if format < FORMAT_WITH_STRAYS {
@@ -44,8 +45,24 @@ pub fn read<'a>(
             }));
         }
         printed.extend(lines.into_iter().map(|(_, line)| line));
+        orderers.extend(relays.orderers.into_iter().map(|process| (host, process)));
     }
+    drop_ordered_copies(&mut printed, orderers);
     Ok(History::new(printed))
+}
+
+/// `order run` prints what its command has. That is left out if the history has all of it from the command's own host.
+fn drop_ordered_copies(printed: &mut Vec<Printed>, mut orderers: BTreeSet<(HostId, u32)>) {
+    if orderers.is_empty() {
+        return;
+    }
+    let (copies, originals): (Vec<_>, Vec<_>) =
+        printed.iter().partition(|it| orderers.contains(&(it.host, it.writer)));
+    let known = BTreeSet::from_iter(originals.iter().map(|original| &original.line));
+    for only in copies.iter().filter(|copy| !known.contains(&copy.line)) {
+        orderers.remove(&(only.host, only.writer));
+    }
+    printed.retain(|it| !orderers.contains(&(it.host, it.writer)));
 }
 
 /// A line with no newline counts only if it is whole: its process may have been killed while it

@@ -7,6 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use tidelock_consistency::Printed;
 use tidelock_protocol::record::{Event, Status, Stream};
 use tidelock_protocol::{HostId, Instant};
+use tidelock_scenario::ORDER_COMMAND;
 
 use super::copies::{Filed, first_unprinted};
 
@@ -35,6 +36,8 @@ pub struct Relays {
     exited: BTreeSet<u32>,
     /// The file name of each process's program.
     programs: BTreeMap<u32, String>,
+    /// The processes that have run the command which gives an order.
+    pub orderers: BTreeSet<u32>,
 }
 
 #[derive(Default)]
@@ -68,6 +71,7 @@ impl Relays {
                 self.readers.remove(&process);
                 let name = program.rsplit('/').next().unwrap_or(program);
                 self.programs.insert(process, name.into());
+                self.orderers.extend((program == ORDER_COMMAND).then_some(process));
                 if RELAYS.contains(&name) {
                     self.readers.insert(process, Reader::default());
                 }

@@ -22,16 +22,16 @@ pub struct BadEnd<'a> {
     pub(super) ending: Ending<'a>,
     pub facts: EndFacts<'a>,
     pub last_words: &'a [Said],
-    pub objection: Objection,
+    pub objection: Objection<'a>,
 }
 
 #[derive(Clone, Copy)]
-pub enum Objection {
+pub enum Objection<'a> {
     NotAllowed,
     /// It followed an error of the disk, which its fatal message doesn't name.
     ErrorUnnamed,
-    /// It followed an error of the disk, but is the same in the control.
-    Unprovoked,
+    /// It followed an error of the disk, but is the same in the control, where this is its fatal line.
+    Unprovoked(Option<&'a str>),
 }
 
 pub struct BadReport<'a> {
@@ -104,7 +104,10 @@ fn describe_end(contract: &Contract<'_>, bad: &BadEnd<'_>, reports: &[BadReport<
     let fatal_line =
         bad.last_words.iter().find(quotes_reason).map(|said| cause::without_stamp(&said.text));
     let fatal_line = fatal_line.or_else(|| cause::fatal_line(bad.last_words, id, end));
-    let reason = reason.map(cause::describe_report).or(fatal_line.map(cause::describe_line));
+    // What it has said of the disk is not why it is blamed.
+    let of_control = if let Objection::Unprovoked(line) = bad.objection { line } else { None };
+    let reason =
+        reason.map(cause::describe_report).or(of_control.or(fatal_line).map(cause::describe_line));
 
     let service = cause::service_name(&contract.plan.name, &end.program);
     let mut signature = format!("{service}: {}", FinalState::from(end.status));
@@ -115,6 +118,9 @@ fn describe_end(contract: &Contract<'_>, bad: &BadEnd<'_>, reports: &[BadReport<
     let said = reports.iter().map(|bad| bad.report.line.as_str());
     for line in said.chain(fatal_line.filter(|_| reports.is_empty())) {
         write!(text, "\n  it said: {}", excerpt(line.trim())).ok();
+    }
+    if let Some(line) = of_control.filter(|&line| Some(line) != fatal_line) {
+        write!(text, "\n  with a sound disk it said: {}", excerpt(line.trim())).ok();
     }
     text.extend(end.backtrace.lines().map(|frame| format!("\n  {frame}")));
 
@@ -153,7 +159,9 @@ fn headline(BadEnd { ending, objection, .. }: &BadEnd<'_>) -> String {
         _ if end.breaks_budget => "; it has broken its `memory_limit`",
         Objection::NotAllowed => "",
         Objection::ErrorUnnamed => "; it had met an error of the disk, but didn't name that",
-        Objection::Unprovoked => "; it had met an error of the disk, but ends alike without that",
+        Objection::Unprovoked(_) => {
+            "; it had met an error of the disk, but ends alike without that"
+        }
     }
 }
 

@@ -80,6 +80,14 @@ enum Role<'a> {
     Child,
 }
 
+/// An end that followed an error of the disk, but comes without that too.
+struct Unprovoked<'a> {
+    id: u32,
+    end: &'a End,
+    /// That of the control.
+    fatal_line: Option<String>,
+}
+
 /// What a host did in one run.
 struct Conduct<'a> {
     summary: &'a HostSummary,
@@ -108,7 +116,8 @@ impl Contract<'_> {
         open.retain(|ending| !self.jobs.excuse(ending));
         let unprovoked = self.first_unprovoked(&conduct, &open, sound_disk)?;
         let gives_up = |ending: &Ending<'_>| {
-            ending.follows_disk_error() && unprovoked != Some((ending.id, ending.end))
+            let is_it = |it: &Unprovoked<'_>| (it.id, it.end) == (ending.id, ending.end);
+            ending.follows_disk_error() && !unprovoked.as_ref().is_some_and(is_it)
         };
 
         let mut bad_ends = Vec::new();
@@ -122,7 +131,9 @@ impl Contract<'_> {
             };
             let objection = match (ending.follows_disk_error(), gives_up(&ending)) {
                 (false, _) => Objection::NotAllowed,
-                (true, false) => Objection::Unprovoked,
+                (true, false) => Objection::Unprovoked(
+                    unprovoked.as_ref().and_then(|it| it.fatal_line.as_deref()),
+                ),
                 _ if ending.end.is_bus_error || names_error() => continue,
                 _ if is_permitted(&|entry| entry.permits_end(&facts)) => continue,
                 _ if ending.end.sees_no_room || ending.end.refuses_to_start => continue,
@@ -131,7 +142,7 @@ impl Contract<'_> {
             bad_ends.push(BadEnd { ending, facts, last_words, objection });
         }
 
-        let mut bad_reports = Vec::new();
+        let (mut bad_reports, mut refusals) = (Vec::new(), Vec::new());
         for report in &conduct.transcript.reports {
             let mut next_ends = conduct.ends_soon_after(report);
             let is_expected =
@@ -142,12 +153,14 @@ impl Contract<'_> {
                         && gives_up(ending)
                         && (ending.end.refuses_to_start || conduct.logs_error_with(report, ending))
                 });
+            refusals.extend(is_refusal.then_some(report));
             let follows_disk_error =
                 next_ends.any(|end| gives_up(end) && (end.is_judged() || end.id == report.process));
             let (programs, text) = (conduct.programs_of(report), with_place(report));
             let facts = ReportFacts { programs, text: &text, follows_disk_error };
             let is_excused = is_expected
                 || is_refusal
+                || refusals.iter().any(|refusal| quotes(report, refusal))
                 || conduct.tells_of_bus_error(report)
                 || follows_disk_error
                     && conduct.names_error(&report.line, report.planned, report.at);
@@ -208,7 +221,7 @@ impl Contract<'_> {
         conduct: &Conduct<'_>,
         open: &[Ending<'a>],
         sound_disk: &mut SoundDisk<'_>,
-    ) -> Result<Option<(u32, &'a End)>> {
+    ) -> Result<Option<Unprovoked<'a>>> {
         let in_doubt = Vec::from_iter(open.iter().filter(|ending| ending.follows_disk_error()));
         let times = Vec::from_iter(in_doubt.iter().map(|ending| ending.end.at));
         let mut waiting = &in_doubt[..];
@@ -221,9 +234,15 @@ impl Contract<'_> {
                 other.is_judged() && !self.allowances.iter().any(permits)
             }));
             let (asked, rest) = waiting.split_at(answered);
-            let recurs = |ending: &&&Ending<'_>| failed.iter().any(|other| ending.is_like(other));
-            if let Some(ending) = asked.iter().find(recurs) {
-                return Ok(Some((ending.id, ending.end)));
+            for ending in asked {
+                if let Some(&&Ending { id, end, .. }) =
+                    failed.iter().find(|other| ending.is_like(other))
+                {
+                    let fatal_line =
+                        cause::fatal_line(otherwise.transcript.last_words(id, end), id, end)
+                            .map(String::from);
+                    return Ok(Some(Unprovoked { id: ending.id, end: ending.end, fatal_line }));
+                }
             }
             waiting = rest;
         }
@@ -376,6 +395,15 @@ fn is_deliberate_panic(report: &Report) -> bool {
     (report.kind.name, report.kind.origin) == ("panic", "Go")
         && report.line.contains("panic: ")
         && !RUNTIME_PANICS.iter().any(|words| report.line.contains(words))
+}
+
+/// Whether `report` only passes on the `earlier` one of another program, as a supervisor or a `tee` does.
+fn quotes(report: &Report, earlier: &Report) -> bool {
+    let (line, quoted) = (report.line.trim(), earlier.line.trim());
+    report.planned == earlier.planned
+        && report.program != earlier.program
+        && report.at <= earlier.at + GRACE_AFTER_DISK_ERROR
+        && (line == quoted || line.find(quoted).is_some_and(|start| start > 0))
 }
 
 fn with_place(report: &Report) -> String {

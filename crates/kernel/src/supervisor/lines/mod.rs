@@ -21,7 +21,7 @@ use tidelock_protocol::world::lifecycle::{LAST_WORDS_SPAN, LineWatch, Meaning};
 
 use self::passage::Passage;
 use self::reader::{Finding, Reader, Source, Writer};
-use super::{barrier, readiness, service};
+use super::{barrier, piped_signs, readiness, service};
 use crate::chaos;
 use crate::hooks::Destination;
 use crate::prelude::*;
@@ -203,6 +203,7 @@ fn act_on(kernel: &mut Kernel, finding: Finding) {
     match finding {
         Finding::Watched(meaning) => set_off(kernel, meaning),
         Finding::Sign { file, place } => readiness::on_sign_in_file(kernel, file, place),
+        Finding::PipedSign { pipe, place } => piped_signs::on_write(kernel, place, pipe),
         Finding::StrayHistory(source, line) => record_stray(kernel, source, &line),
         Finding::Passage(passage, source) => record_passage(kernel, &passage, source),
     }

@@ -47,6 +47,11 @@ pub enum Finding {
         file: u64,
         place: u32,
     },
+    /// The same for the pipe with this number.
+    PipedSign {
+        pipe: u64,
+        place: u32,
+    },
     /// A line of a history has gone where no check looks.
     StrayHistory(Source, Vec<u8>),
     Passage(Passage, Source),
@@ -86,15 +91,17 @@ impl Source {
 
     /// What goes to a log was searched on its way to the file, or to syslog.
     pub fn may_have_reports(self) -> bool {
+        use Destination::{Elsewhere, Pipe, PipedStdout};
         !matches!(
             self,
             Self::Traced(_, Stream::Log | Stream::Assertions)
-                | Self::Untraced(_, Destination::Elsewhere(_) | Destination::PipedStdout)
+                | Self::Untraced(_, Elsewhere(_) | PipedStdout | Pipe(_))
         )
     }
 
     fn has_last_words(self) -> bool {
-        !matches!(self, Self::Traced(..) | Self::Untraced(_, Destination::Elsewhere(_)))
+        use Destination::{Elsewhere, Pipe};
+        !matches!(self, Self::Traced(..) | Self::Untraced(_, Elsewhere(_) | Pipe(_)))
     }
 
     pub fn is_file(self) -> bool {
@@ -114,6 +121,9 @@ impl Source {
                 .then_some(Finding::Watched(meaning)),
             (Self::Untraced(_, Destination::File { number, .. }), Meaning::Ready(place)) => {
                 (!watch.reads_assertions).then_some(Finding::Sign { file: number, place })
+            }
+            (Self::Untraced(_, Destination::Pipe(pipe)), Meaning::Ready(place)) => {
+                (!watch.reads_assertions).then_some(Finding::PipedSign { pipe, place })
             }
             _ => None,
         }

@@ -87,3 +87,4 @@
 | A checker's room is misjudged | fixed now | [checker-room-misjudged](../bugs/checker-room-misjudged.md) |
 | A hunt is charged for other users' jobs | fixed now | [hunt-charged-others-cpu](../bugs/hunt-charged-others-cpu.md) |
 | `--without` doesn't skip a keeper whose disk hangs | fixed now | [hung-keeper-not-skipped](../bugs/hung-keeper-not-skipped.md) |
+| A keeper never joins after a founder was paused | fixed now | [cluster-never-gets-version](../bugs/cluster-never-gets-version.md) |

@@ -272,3 +272,16 @@ fn no_majority_can_be_skipped() {
     fleet.start_with(A, |command| command.args(["--without", "b"]));
     wait_until_awaited(&fleet, A, &["b", "c"]);
 }
+
+#[test]
+fn a_keeper_joins_though_a_founder_fell_silent_when_it_was_asked_for_its_version() {
+    let mut fleet = planned(3);
+    fleet.bench.write("etcd", include_str!("../../programs/keepers/mute_etcd.py"));
+    let mut install = Command::new("install");
+    execute(install.args(["-D", "etcd", "mute/etcd"]).current_dir(fleet.bench.path(""))).expect(0);
+    let path = format!("{}:{}", fleet.bench.path("mute").display(), std::env::var("PATH").unwrap());
+    fleet.restart(&[A, C]);
+    fleet.start_with(B, |command| command.env("PATH", path));
+    fleet.wait_for(&[A, B, C]);
+    assert!(fleet.log(B).contains("etcd has stopped"), "{}", fleet.log(B));
+}

@@ -293,6 +293,17 @@ impl Etcd {
         self.call("cluster/member/promote", json!({"ID": id.to_string()})).await.map(drop)
     }
 
+    /// Has any other voting member lead. Fails unless this one does.
+    pub async fn hand_over(&self) -> Result<()> {
+        let status = self.call("maintenance/status", json!({})).await?;
+        let (own, mut others) = (number(&status["header"]["member_id"])?, self.members().await?);
+        others.retain(|member| member.id != own && !member.is_learner);
+        let heir =
+            fastrand::choice(others).ok_or_else(|| unavailable("etcd has no other member"))?;
+        let body = json!({"targetID": heir.id.to_string()});
+        self.call("maintenance/transfer-leadership", body).await.map(drop)
+    }
+
     /// Returns the index of the last entry of Raft's log that this member has applied.
     pub async fn applied_index(&self) -> Result<u64> {
         number(&self.call("maintenance/status", json!({})).await?["raftAppliedIndex"])

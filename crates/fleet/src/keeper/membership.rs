@@ -35,6 +35,8 @@ const RETRY_PAUSE: Duration = Duration::from_millis(500);
 /// A voter that could start again, and fails to serve in so many polls in a row, does so.
 const STALLED_POLLS: u32 = 100;
 const LEARNING_TIMEOUT: Duration = Duration::from_secs(60);
+/// etcd's leader tries every 4 s to settle a version, and a member that it can't reach costs it up to 10 s.
+const VERSION_PATIENCE: Duration = Duration::from_secs(20);
 /// So many facts of the journal are read again each second, to find rot before it matters.
 const SCRUBBED_FACTS: u64 = 2000;
 
@@ -121,6 +123,7 @@ impl Life {
             error = witness.keep_stamping(&voter, stamped) => error,
             error = process.ended() => error,
             error = watch_the_others(&keeper, &voter) => error,
+            error = settle_version(&voter.etcd) => error,
             error = election::stand(&keeper, &voter) => error,
             error = keeper.inputs.repair_forever() => error,
             error = self.give_up_journals(&voter) => error,
@@ -341,6 +344,20 @@ async fn watch_the_others(keeper: &Keeper, voter: &Voter) -> Error {
             return unavailable(
                 "the other keepers answer, but this one has long been unable to serve",
             );
+        }
+    }
+}
+
+/// No etcd can join a cluster that has no version. Its first leader asks every member for theirs, and waits for ever
+/// if one is paused just then. Another leader asks anew. Never returns.
+async fn settle_version(etcd: &Etcd) -> Error {
+    loop {
+        sleep(VERSION_PATIENCE).await;
+        if etcd.cluster_version().await.is_ok() {
+            return std::future::pending().await;
+        }
+        if etcd.hand_over().await.is_ok() {
+            info!("another etcd leads, since this one has settled no version");
         }
     }
 }

@@ -45,3 +45,5 @@
 | the `SIGPIPE` of `tail -f` is blamed | fixed now | [its entry](../bugs/cut-off-tail-blamed.md) |
 | one failure of Redis gets several signatures | fixed now, in the one form that showed | [its entry](../bugs/unprovoked-end-splits-signature.md) |
 | Redis's `DEBUG ASSERT`, `DEBUG PANIC` and `DEBUG OOM` share a signature | open | all abort in one place after a long dump, as in [two-bugs-one-ending](../bugs/two-bugs-one-ending.md). Each fails the run |
+| `popen` and `<(ls …)` are blamed | open, but for the `SIGPIPE` of `tr` | [its entry](../bugs/popen-answer-blamed.md) |
+| Go's logged panic, MariaDB and PostgreSQL are blamed for errors that they name | fixed now; open for PostgreSQL | [its entry](../bugs/named-errors-unrecognised.md) |

@@ -407,7 +407,8 @@ fn a_fork_may_answer_its_parents_parting_signal_as_it_likes() {
 
 #[test]
 fn a_filter_may_lose_its_reader_and_a_server_may_not() {
-    for (writer, code) in [("tail -f log", 0), ("perl -le '$| = 1; print q(up) while sleep 1'", 1)]
+    for (writer, code) in
+        [("tail -f log", 0), ("yes up", 0), ("perl -le '$| = 1; print q(up) while sleep 1'", 1)]
     {
         let text = &format!(
             "echo up > log; ({writer} &) | grep -q up; sleep 3; echo more >> log; sleep 3"
@@ -425,4 +426,38 @@ fn the_only_listener_is_the_server_that_a_probe_has_found_ready() {
             &format!("{before} {}; wait; echo cleaned", server(&format!("sleep 9; exit {status}")));
         assert_eq!(Script { process, ..Script::of(text) }.run().code, Some(code), "{text}");
     }
+}
+
+#[test]
+fn a_worker_that_dies_soon_after_its_sign_is_no_status_command() {
+    let process = "ready: { prints: up }, expected_final_state: running";
+    for (other, work) in
+        [("", "select undef, undef, undef, 0.5"), ("", "warn q(lost)"), ("exit", "")]
+    {
+        let worker = format!("perl -le '$| = 1; print q(up); {work}; exit 1'");
+        let text = &format!("{} & sleep 1; {worker}; sleep 1d", server(other));
+        assert_eq!(Script { process, ..Script::of(text) }.run().code, Some(1), "{text}");
+    }
+}
+
+#[test]
+fn a_script_may_end_what_runs_beside_its_server_as_it_likes() {
+    let listener = server("$SIG{TERM} = sub { exit 1 }").replace("7000", "7001");
+    for side in [&*listener, "(while :; do perl -e '$SIG{TERM} = sub { exit 1 }; sleep 99'; done)"]
+    {
+        let text = format!(
+            "{side} & side=$!; {} & trap 'kill $side $!; wait; exit 0' TERM; wait",
+            server("")
+        );
+        after_each(&GRACEFUL[1..], &text, 0);
+    }
+}
+
+#[test]
+fn a_request_that_a_daemon_has_survived_excuses_no_other_signal() {
+    let daemon = server("$SIG{QUIT} = sub {}");
+    let text = &format!(
+        "({daemon} & it=$!; sleep 1; kill -QUIT $it; (sleep 30; kill -9 $it) &); exec sleep 1d"
+    );
+    Script { process: RUNNING, ..Script::of(text) }.run().expect(1);
 }

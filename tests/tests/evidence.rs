@@ -330,3 +330,18 @@ fn an_end_that_the_control_has_too_is_known_by_what_it_says_there() {
         assert_eq!(signature(faults), "db: exited with 1: bad record");
     }
 }
+
+#[test]
+fn an_error_is_named_by_its_number_or_by_a_log_some_time_before_its_panic() {
+    let (process, rest) = (RUNS_ON, "faults: [{ do: disk_full, at: 0s, for: 5s }]");
+    for (words, code) in [
+        ("echo no log: ENOSPC; sleep 0.01; echo panic: no log", 0),
+        ("echo no log: ENOSPC; sleep 0.01; echo panic: a record is missing", 1),
+        ("echo FATAL: operating system error 28", 0),
+        ("echo 'FATAL: fdatasync() returned 5'", 0),
+        ("echo FATAL: operating system error 2", 1),
+    ] {
+        let text = &format!("echo x 2> /dev/null > f && exec sleep 1d; sleep 2; {words}; exit 2");
+        assert_eq!(Script { process, rest, ..Script::of(text) }.run().code, Some(code), "{words}");
+    }
+}

@@ -1,11 +1,11 @@
 //! The failures that no parent sees: those of daemons, and of children that nobody waits for.
 
 use tidelock_protocol::record::{Action, Status};
-use tidelock_protocol::world::lifecycle::Runs;
+use tidelock_protocol::world::lifecycle::{LAST_WORDS_SPAN, Runs};
 
 use super::ending::{Exit, may_be_allowed, recent_disk_error, report_failure};
 use super::sequel::Outcome;
-use super::service::{Phase, file_name, record, service, view};
+use super::service::{Phase, Start, file_name, record, service, view};
 use super::strikes::{REQUESTS_TO_END, asks_to_end, dies_of};
 use super::{barrier, family, lines};
 use crate::prelude::*;
@@ -24,6 +24,9 @@ const ORDERS: [Signal; 7] = [
     Signal::SIGTERM,
 ];
 
+/// A status command ends this soon after it has printed. Pauses and stalls don't count.
+const AT_ONCE: Span = Span::from_millis(100);
+
 /// A parent that has left a failed child alone for this long is not about to wait for it.
 const TIME_TO_WAIT: Span = Span::from_secs(1);
 
@@ -34,6 +37,8 @@ const FILTERS: [&str; 18] = [
 ];
 /// Those of them that leave lines out of what another program prints.
 const SIEVES: [&str; 4] = ["egrep", "fgrep", "grep", "rg"];
+/// Other programs that write for as long as anybody reads.
+const SOURCES: [&str; 3] = ["seq", "tr", "yes"];
 const SHELLS: [&str; 7] = ["ash", "bash", "busybox", "dash", "ksh", "sh", "zsh"];
 /// The status with which `timeout` says that the time is up.
 const TIMED_OUT: u8 = 124;
@@ -78,7 +83,8 @@ impl FailedChild {
 
 pub fn on_exit(kernel: &mut Kernel, exit @ Exit { place, pid, status, is_struck, .. }: Exit) {
     // As in `grep -m1 started <(tail -f log)`.
-    let is_spent = is_cut_off(kernel, pid, status) && runs_any(kernel, pid, &FILTERS);
+    let is_spent = is_cut_off(kernel, pid, status)
+        && (runs_any(kernel, pid, &FILTERS) || runs_any(kernel, pid, &SOURCES));
     let may_fail = !is_struck && !is_spent && !has_found_nothing(kernel, place, pid, status);
     let announcer = view(kernel, place).0.start.announcer;
     let mut unannounced_failure = None;
@@ -102,13 +108,17 @@ pub fn on_exit(kernel: &mut Kernel, exit @ Exit { place, pid, status, is_struck,
     let drops_request = matches!(status, Status::Signalled(signal) if asks_to_end(signal))
         && runs_any(kernel, pid, &SHELLS);
     for &child in &children {
-        let since =
-            if family::is_asked_to_end(kernel, child) { Instant::NEVER } else { kernel.now };
-        service(kernel, place).start.orphaned.insert(child, since);
+        let (now, received) = (kernel.now, kernel.process_of(child).signals.from_others);
+        let start = &mut service(kernel, place).start;
+        start.orphaned.insert(child, now);
+        start.signalled_before.insert(child, received);
     }
+    // A script that ends its own loop doesn't mean to end the job of that.
+    let is_scripts = runs_any(kernel, parent, &SHELLS);
     let (now, own) = (kernel.now, service(kernel, place));
     if drops_request && own.is_to_end(now) {
-        own.start.untold.extend(&children);
+        let Start { untold, servers, .. } = &mut own.start;
+        untold.extend(children.iter().filter(|child| !is_scripts || servers.contains(child)));
     }
     let start = &mut own.start;
     start.announcer.take_if(|(announcer, _)| *announcer == pid);
@@ -116,6 +126,7 @@ pub fn on_exit(kernel: &mut Kernel, exit @ Exit { place, pid, status, is_struck,
         start.piped_signs.end_author(pid, unannounced_failure);
     }
     start.orphaned.remove(&pid);
+    start.signalled_before.remove(&pid);
     start.failed_children.remove(&pid);
     if may_fail && has_failed_by_itself(kernel, pid, status) {
         note_failed_child(kernel, place, pid, status);
@@ -277,7 +288,7 @@ fn runs_any(kernel: &Kernel, pid: Pid, programs: &[&str]) -> bool {
 
 /// Whether this is a failure of the program that gave its service's sign of readiness, or of a parent such as
 /// `timeout` that passes that on. It answers another process's request to end as it likes, unless the whole service
-/// is to end. Then it must do so properly, and so must any that has listened.
+/// is to end. Then it must do so properly, and so must any that has listened, unless one of those gave the sign.
 fn is_servers_failure(
     kernel: &Kernel,
     Exit { place, pid, status, .. }: Exit,
@@ -289,9 +300,16 @@ fn is_servers_failure(
         parent == pid && start.holds.last_second_began(kernel.now) <= at
     });
     // A status command prints the sign on behalf of another process, which listens, and then ends at once.
-    let speaks_for_other = !start.listeners.is_empty() && !start.listeners.contains(&pid);
+    let is_serving = |&other: &Pid| {
+        kernel.tasks.process(other).is_some_and(|it| it.is_alive())
+            && !runs_any(kernel, other, &SHELLS)
+    };
+    let speaks_for_other = start.listeners.iter().any(is_serving)
+        && !start.listeners.contains(&pid)
+        && process.stderr_text != StderrText::Complaint;
+    let last_moment = start.holds.last_second_began(kernel.now + (LAST_WORDS_SPAN - AT_ONCE));
     let has_announced = announcer.is_some_and(|(announcer, at)| {
-        announcer == pid && !(speaks_for_other && start.holds.last_second_began(kernel.now) <= at)
+        announcer == pid && !(speaks_for_other && last_moment <= at)
     });
     let (own, plan) = view(kernel, place);
     let is_judged = match REQUESTS_TO_END
@@ -299,7 +317,9 @@ fn is_servers_failure(
         .any(|signal| process.signals.from_others.contains(signal))
     {
         true => {
-            (has_announced || passes_on || start.listeners.contains(&pid))
+            (has_announced
+                || passes_on
+                || start.listeners.contains(&pid) && !start.has_named_listener)
                 && own.is_to_end(kernel.now)
                 && !answers_request(kernel, pid, status)
                 && !plan.expects(status)
@@ -370,7 +390,10 @@ pub fn note_author(kernel: &mut Kernel, place: u32, pid: Pid) {
 pub fn note_sign(kernel: &mut Kernel, place: u32, pid: Pid) {
     let now = kernel.now;
     if !runs_any(kernel, pid, &FILTERS) {
-        service(kernel, place).start.announcer.get_or_insert((pid, now));
+        let is_shell = runs_any(kernel, pid, &SHELLS);
+        let start = &mut service(kernel, place).start;
+        start.announcer.get_or_insert((pid, now));
+        start.has_named_listener |= !is_shell && start.listeners.contains(&pid);
     }
 }
 
@@ -479,7 +502,12 @@ fn is_daemons_failure(
     let is_struck = service.start.strikes.iter().any(|strike| strike.explains(status, kernel.now));
     // As after a script's `kill $!`, or by `PR_SET_PDEATHSIG`. It has never been a daemon.
     let goes_with_parent = service.start.holds.last_second_began(kernel.now) <= orphaned;
+    // One that had been asked to end by then may take its time.
+    let is_slow = service.start.signalled_before.get(&pid).is_some_and(|received| {
+        REQUESTS_TO_END.into_iter().any(|it| received.contains(it) && dies_of(status, it.number()))
+    });
     let is_ordinary = status == Status::Exited(0)
+        || is_slow
         || obeys(kernel, pid, status) && (is_struck || goes_with_parent);
     !(is_ordinary || is_left_over(kernel, place, pid, status) || plan.expects(status))
 }

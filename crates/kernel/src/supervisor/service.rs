@@ -16,7 +16,7 @@ use super::strikes::Strike;
 use super::{barrier, state};
 use crate::prelude::*;
 use crate::process;
-use crate::signal::Signal;
+use crate::signal::{Signal, SignalSet};
 
 #[derive(Default)]
 pub struct Service {
@@ -63,6 +63,8 @@ pub struct Start {
     pub listeners: BTreeSet<Pid>,
     /// The first living process that has given the sign of readiness, and when it did.
     pub announcer: Option<(Pid, Instant)>,
+    /// A program that listens has given the sign, so any other listener is only beside the server.
+    pub has_named_listener: bool,
     pub piped_signs: super::piped_signs::PipedSigns,
     /// The parent of one that has failed, unless that is a shell, and when it did.
     pub bereaved: Option<(Pid, Instant)>,
@@ -77,9 +79,10 @@ pub struct Start {
     pub elders: Vec<Pid>,
     /// The processes that were sent the shutdown signal, and have not ended.
     pub stopping: BTreeSet<Pid>,
-    /// Those of the family whose parent has ended, and when it did. For one that had been asked to end by then,
-    /// and so may take its time, that is never.
+    /// Those of the family whose parent has ended, and when it did.
     pub orphaned: BTreeMap<Pid, Instant>,
+    /// The signals that others had sent to each of those by then.
+    pub signalled_before: BTreeMap<Pid, SignalSet>,
     /// Those that have exited with a failure while their parent lived. Some have been waited for since.
     pub failed_children: BTreeMap<Pid, FailedChild>,
     /// The latest injected disk error that any of the family has had.

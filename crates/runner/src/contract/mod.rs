@@ -29,6 +29,7 @@ use crate::{Result, cause};
 const DISK_ERRORS: &str = concat!(
     r"(?i)no space left|(not enough|out of|insufficient) (disk )?space|disk (is )?full|StorageFull",
     r"|short write|input/output error|i/o error|\bE(NOSPC|IO)\b|\b(errno|os error)\W{1,3}(5|28)\b",
+    r"|\b(operating system error( number)?|f(data)?sync\(\) returned) (5|28)\b",
 );
 static DISK_ERROR: LazyLock<Regex> = LazyLock::new(|| Regex::new(DISK_ERRORS).expect("valid"));
 
@@ -129,12 +130,20 @@ impl Contract<'_> {
                 cause::fatal_message(last_words, ending.id, ending.end, held_up, &DISK_ERROR)
                     .any(|line| conduct.names_error(line, ending.place, ending.end.at))
             };
+            let has_logged_it = || {
+                conduct.transcript.reports.iter().any(|report| {
+                    report.process == ending.id
+                        && (ending.end.last_second..=ending.end.at).contains(&report.at)
+                        && is_deliberate_panic(report)
+                        && conduct.logs_error_with(report, &ending)
+                })
+            };
             let objection = match (ending.follows_disk_error(), gives_up(&ending)) {
                 (false, _) => Objection::NotAllowed,
                 (true, false) => Objection::Unprovoked(
                     unprovoked.as_ref().and_then(|it| it.fatal_line.as_deref()),
                 ),
-                _ if ending.end.is_bus_error || names_error() => continue,
+                _ if ending.end.is_bus_error || names_error() || has_logged_it() => continue,
                 _ if is_permitted(&|entry| entry.permits_end(&facts)) => continue,
                 _ if ending.end.sees_no_room || ending.end.refuses_to_start => continue,
                 _ => Objection::ErrorUnnamed,

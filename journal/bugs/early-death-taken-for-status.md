@@ -1,0 +1,13 @@
+# A worker that died soon after its sign passed
+
+**How it showed.** Beside a local Redis, even one that had gone, a worker printed its sign and failed half a second later. The run passed.
+
+**Cause.** [The rule for status commands](status-command-taken-for-server.md) asked only that something had listened, and gave a whole second.
+
+**Fix.** A status command also makes no complaint on stderr, ends within 100 ms, and has a living listener beside it.
+
+**Test.** `entry_points::a_worker_that_dies_soon_after_its_sign_is_no_status_command`.
+
+**Cost.** A worker that fails in silence within those 100 ms, beside a listener, still looks like one.
+
+**Found by:** an independent test of the fixes for verdicts.

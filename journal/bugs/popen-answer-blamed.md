@@ -1,0 +1,13 @@
+# A command whose output was all that was wanted is blamed
+
+**How it showed.** A server that once runs `os.popen("git describe 2>/dev/null").read()` fails the run. So can `< <(ls *.conf 2>/dev/null)` before `exec server`, and a helper that answers `terminate()` with 1 and isn't waited for.
+
+**Cause.** A failed child that nobody waits for counts as a lost daemon, unless it is a filter or a subshell.
+
+**No fix.** To excuse every child whose stdout its parent reads was weighed, and not built: a dead worker that was started with a pipe would pass. Only `tr`, `seq` and `yes` may now [lose their reader](cut-off-tail-blamed.md).
+
+**Test.** The script in `tests/known_bugs`.
+
+**Cost.** None.
+
+**Found by:** an independent test of verdicts.

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
-use tidelock_ledger::BlobCopy;
+use tidelock_ledger::{Blob, BlobCopy, Body, Fact, Held};
 use tidelock_tests::fleet::{Fleet, Node};
 use tidelock_tests::{Bench, eventually};
 
@@ -207,4 +207,30 @@ fn no_blob_is_lost_if_disks_are_replaced_on_the_word_of_the_status_under_load() 
     let stored = writers.into_iter().map(|writer| rig.runtime.block_on(writer).unwrap()).sum();
     audit(&rig).expect(0);
     rig.assert_all_are_there(stored);
+}
+
+#[test]
+fn the_status_misses_no_loss_among_many_copies() {
+    let rig = Rig::with_shelves(2);
+    let (mut facts, mut files) = (Vec::new(), Vec::new());
+    for seed in 0..5000_u64 {
+        let hash = tidelock_ledger::Hash::of(&seed.to_le_bytes());
+        let held = Held { run: seed.into(), digest: hash, has_failed: false, range: 0..8, hash };
+        facts.push(Body::Blob(Blob { hash, bytes: 8, runs: vec![held] }));
+        for copy in ["s1", "s2"].map(|shelf| BlobCopy::new(shelf, hash, 8)) {
+            let file = rig.file(&copy);
+            fs::create_dir_all(file.parent().unwrap()).unwrap();
+            fs::write(&file, seed.to_le_bytes()).unwrap();
+            files.push(file);
+            facts.push(Body::Copy(copy));
+        }
+    }
+    for facts in facts.chunks(300) {
+        let facts = facts.iter().map(|body| Fact::of_sweep(crate::sweep(), body.clone()));
+        rig.runtime.block_on(rig.ledger.commit(facts.collect())).unwrap();
+    }
+    rig.wait_until_whole();
+    files[..2].iter().for_each(|file| fs::remove_file(file).unwrap());
+    rig.status().expect(1);
+    eventually("the loss is known", || report(&rig)["lost_runs"] == 1);
 }

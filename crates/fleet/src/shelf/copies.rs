@@ -16,6 +16,7 @@ use tidelock_ledger::{ByteStream, Error, Result, blocking, read_stored};
 use tokio::sync::Semaphore;
 
 use super::folder::{BLOBS, Folder, UPLOADS};
+use super::tampering::Tampering;
 use crate::disk::uncache;
 use crate::{is_hex, locked};
 
@@ -30,6 +31,7 @@ pub struct CopyName(String);
 
 pub struct Copies {
     pub folder: Folder,
+    pub tampering: Tampering,
     being_written: Mutex<HashSet<CopyName>>,
     /// For each copy of which a read has failed, the piece at which it did.
     bad_pieces: Mutex<HashMap<CopyName, Range<u64>>>,
@@ -53,7 +55,8 @@ impl Copies {
     pub fn new(folder: Folder) -> Arc<Self> {
         let (being_written, bad_pieces) = Default::default();
         let [readers, writers] = [THREADS; 2].map(Semaphore::new).map(Arc::new);
-        Arc::new(Self { folder, being_written, bad_pieces, readers, writers })
+        let tampering = Tampering::watch(folder.path.join(BLOBS));
+        Arc::new(Self { folder, tampering, being_written, bad_pieces, readers, writers })
     }
 
     /// Returns `None` while another write has that name.
@@ -111,9 +114,9 @@ impl Copies {
 
     pub async fn delete(self: &Arc<Self>, name: CopyName) -> Result<()> {
         let this = self.clone();
-        in_turn(&self.writers, move || this.folder.blobs().remove_file(&name.0))
-            .await
-            .map_err(Error::io("delete a copy"))
+        let delete =
+            move || this.tampering.allow(&name.0[3..], || this.folder.blobs().remove_file(&name.0));
+        in_turn(&self.writers, delete).await.map_err(Error::io("delete a copy"))
     }
 }
 
@@ -135,6 +138,7 @@ impl Claim {
         // Linux reports a failed sync once to each descriptor, so this write opens its own.
         let blobs = File::open(folder.path.join(BLOBS))?;
         let subfolder = folder.blobs().make_directory(&name[..2])?;
+        self.copies.tampering.watch_subfolder(&name[..2]).ok();
         draft.persist_noclobber(folder.path.join(BLOBS).join(name))?;
         subfolder.as_file().sync_all()?;
         blobs.sync_all()?;

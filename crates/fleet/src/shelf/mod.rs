@@ -4,6 +4,7 @@
 mod copies;
 mod folder;
 mod routes;
+mod tampering;
 
 use std::convert::Infallible;
 use std::io;
@@ -36,7 +37,7 @@ pub struct Options {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct State {
     pub name: String,
-    /// Drawn at each start, since the disk may then be another.
+    /// Drawn at each start, since the disk may then be another. It also changes when somebody tampers with a copy.
     pub start: String,
     pub free_bytes: u64,
     pub has_room: bool,
@@ -116,7 +117,8 @@ impl Shared {
             Err(error) => (0, Some(error.to_string())),
         };
         let has_room = free_bytes > self.keep_free_bytes && disk_problem.is_none();
-        let (name, start) = (self.name.clone(), self.start.clone());
+        let (name, start) =
+            (self.name.clone(), format!("{}-{}", self.start, self.copies.tampering.count()));
         State { name, start, free_bytes, has_room, disk_problem }
     }
 }

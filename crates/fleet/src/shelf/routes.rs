@@ -86,7 +86,7 @@ async fn write(
     if headers.contains_key(CONTENT_RANGE) {
         return Err(StatusCode::NOT_IMPLEMENTED);
     }
-    if !blocking(move || shelf.state().free_bytes > shelf.keep_free_bytes).await {
+    if !blocking(move || shelf.disk.free_bytes().unwrap_or(0) > shelf.keep_free_bytes).await {
         return Err(StatusCode::INSUFFICIENT_STORAGE);
     }
     claim

@@ -4,10 +4,10 @@
 
 **Cause.** [The rule for status commands](status-command-taken-for-server.md) asked only that something had listened, and gave a whole second.
 
-**Fix.** A status command also makes no complaint on stderr, ends within 100 ms, and has a living listener beside it.
+**Fix.** That rule is gone. A worker that fails at once makes the same calls as a status command.
 
 **Test.** `entry_points::a_worker_that_dies_soon_after_its_sign_is_no_status_command`.
 
-**Cost.** A worker that fails in silence within those 100 ms, beside a listener, still looks like one.
+**Cost.** A status command that prints the sign and fails is blamed again.
 
 **Found by:** an independent test of the fixes for verdicts.

@@ -4,10 +4,10 @@
 
 **Cause.** The first program to print the sign was [judged as the server](wrapper-drops-status.md).
 
-**Fix.** It is not, if another process of the service has listened, it hasn't, and it ends within a second of the sign. Each condition alone would excuse real servers. [They are narrower now](early-death-taken-for-status.md).
+**No fix.** To excuse one that ends within a second beside a listener was tried, and undone, since [a dead worker passed](early-death-taken-for-status.md). Limits of 100 ms and of silence on stderr only made that rarer.
 
-**Test.** `entry_points::a_status_command_that_prints_the_sign_is_not_the_server`.
+**Test.** The script in `tests/known_bugs`.
 
-**Cost.** A script can drop the status of a worker that fails in silence within 100 ms of its sign, beside a listener.
+**Cost.** None.
 
 **Found by:** an independent test of verdicts.

@@ -4,10 +4,10 @@
 
 **Cause.** A helper's status is [an answer](shutdown-blames-finished-helper.md) only if it has written nothing to stderr, and the trace goes there.
 
-**Fix.** A line that begins with `+` is no complaint, however many writes it takes. A shell's own errors begin with its name, so `cd missing && worker &` still fails.
+**No fix.** To take no line that begins with `+` for a complaint was tried, and undone: a helper's real complaint such as `+++ no seed` then passed. It has the same bytes as a trace.
 
-**Test.** `entry_points::a_shells_trace_is_no_complaint_and_hides_none`.
+**Test.** The script in `tests/known_bugs`, and `entry_points::a_helpers_complaint_counts_however_it_begins` for the other side.
 
-**Cost.** None. The trace of a script whose `PS4` doesn't begin with `+` still counts.
+**Cost.** None.
 
 **Found by:** an independent test of verdicts.

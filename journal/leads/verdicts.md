@@ -3,7 +3,7 @@
 | lead | outcome | evidence |
 |---|---|---|
 | `perror` behind `script -c` is unheard | fixed now | [its entry](../bugs/copy-of-stderr-unheard.md) |
-| a status command that prints the sign is blamed | fixed now | [its entry](../bugs/status-command-taken-for-server.md) |
+| a status command that prints the sign is blamed | open: its fix made a false pass | [its entry](../bugs/status-command-taken-for-server.md) |
 | a server's exit with 3 under `su` passes | fixed now for its answer to `SIGTERM`; open if it has no `ready` | [its entry](../bugs/su-shell-drops-request.md), [wrapper-drops-status](../bugs/wrapper-drops-status.md) |
 | test commands in a version's image go unnoticed | fixed now | [its entry](../bugs/versions-test-commands-unnoticed.md) |
 | Redis refuses its append-only file under chaos | refuted: it is Redis's own | 4 of 16 seeds failed. Each file ends in zeros within its last block, [as on a real ext4](../power-cuts.md). Redis refused one of them outside Tidelock too |

@@ -282,27 +282,9 @@ fn an_upgrade_has_struck_though_its_last_host_has_nothing_left_to_run() {
 }
 
 #[test]
-fn a_shells_trace_is_no_complaint_and_hides_none() {
-    for shell in ["bash", "dash"] {
-        for (helper, code) in [("[ -f seed ] && cat seed", 0), ("cd missing && sleep 1d", 1)] {
-            let text = &format!("exec {shell} -xc '(sleep 2; {helper}) & exec sleep 1d'");
-            Script { process: "expected_final_state: running", ..Script::of(text) }
-                .run()
-                .expect(code);
-        }
-    }
-}
-
-#[test]
-fn a_status_command_that_prints_the_sign_is_not_the_server() {
-    let process = "ready: { prints: up }, expected_final_state: running";
-    for (other, work, code) in
-        [(&*server(""), "", 0), (&server(""), "sleep 5", 1), ("sleep 1d", "", 1)]
-    {
-        let text =
-            &format!("{other} & sleep 1; perl -le '$| = 1; print q(up); {work}; exit 1'; wait");
-        Script { process, ..Script::of(text) }.run().expect(code);
-    }
+fn a_helpers_complaint_counts_however_it_begins() {
+    let text = "(sleep 2; echo +++ no seed >&2; exit 1) & exec sleep 1d";
+    Script { process: "expected_final_state: running", ..Script::of(text) }.run().expect(1);
 }
 
 #[test]
@@ -432,7 +414,7 @@ fn the_only_listener_is_the_server_that_a_probe_has_found_ready() {
 fn a_worker_that_dies_soon_after_its_sign_is_no_status_command() {
     let process = "ready: { prints: up }, expected_final_state: running";
     for (other, work) in
-        [("", "select undef, undef, undef, 0.5"), ("", "warn q(lost)"), ("exit", "")]
+        [("", "select undef, undef, undef, 0.5"), ("", "warn q(lost)"), ("exit", ""), ("", "")]
     {
         let worker = format!("perl -le '$| = 1; print q(up); {work}; exit 1'");
         let text = &format!("{} & sleep 1; {worker}; sleep 1d", server(other));

@@ -1,7 +1,7 @@
 //! The failures that no parent sees: those of daemons, and of children that nobody waits for.
 
 use tidelock_protocol::record::{Action, Status};
-use tidelock_protocol::world::lifecycle::{LAST_WORDS_SPAN, Runs};
+use tidelock_protocol::world::lifecycle::Runs;
 
 use super::ending::{Exit, may_be_allowed, recent_disk_error, report_failure};
 use super::sequel::Outcome;
@@ -11,7 +11,7 @@ use super::{barrier, family, lines};
 use crate::prelude::*;
 use crate::process::heir_of;
 use crate::signal::Signal;
-use crate::task::{Change, ChildEnd, Life, StderrText};
+use crate::task::{Change, ChildEnd, Life};
 
 /// The signals with which one process ends another.
 const ORDERS: [Signal; 7] = [
@@ -23,9 +23,6 @@ const ORDERS: [Signal; 7] = [
     Signal::SIGUSR2,
     Signal::SIGTERM,
 ];
-
-/// A status command ends this soon after it has printed. Pauses and stalls don't count.
-const AT_ONCE: Span = Span::from_millis(100);
 
 /// A parent that has left a failed child alone for this long is not about to wait for it.
 const TIME_TO_WAIT: Span = Span::from_secs(1);
@@ -121,7 +118,7 @@ pub fn on_exit(kernel: &mut Kernel, exit @ Exit { place, pid, status, is_struck,
         untold.extend(children.iter().filter(|child| !is_scripts || servers.contains(child)));
     }
     let start = &mut own.start;
-    start.announcer.take_if(|(announcer, _)| *announcer == pid);
+    start.announcer.take_if(|announcer| *announcer == pid);
     if start.piped_signs.is_author(pid) {
         start.piped_signs.end_author(pid, unannounced_failure);
     }
@@ -259,7 +256,7 @@ fn meaning_of(kernel: &mut Kernel, place: u32, pid: Pid, status: Status) -> Chil
         _ => runs_any(kernel, pid, &FILTERS),
     };
     let is_server = view(kernel, place).0.start.servers.contains(&pid);
-    if is_answer && !is_server && kernel.process_of(pid).stderr_text != StderrText::Complaint {
+    if is_answer && !is_server && !kernel.process_of(pid).has_written_stderr {
         ChildEnd::Answer(code)
     } else {
         ChildEnd::Failure
@@ -292,25 +289,14 @@ fn runs_any(kernel: &Kernel, pid: Pid, programs: &[&str]) -> bool {
 fn is_servers_failure(
     kernel: &Kernel,
     Exit { place, pid, status, .. }: Exit,
-    announcer: Option<(Pid, Instant)>,
+    announcer: Option<Pid>,
 ) -> bool {
     let Some(process) = kernel.tasks.process(pid) else { return false };
     let start = &view(kernel, place).0.start;
     let passes_on = start.bereaved.is_some_and(|(parent, at)| {
         parent == pid && start.holds.last_second_began(kernel.now) <= at
     });
-    // A status command prints the sign on behalf of another process, which listens, and then ends at once.
-    let is_serving = |&other: &Pid| {
-        kernel.tasks.process(other).is_some_and(|it| it.is_alive())
-            && !runs_any(kernel, other, &SHELLS)
-    };
-    let speaks_for_other = start.listeners.iter().any(is_serving)
-        && !start.listeners.contains(&pid)
-        && process.stderr_text != StderrText::Complaint;
-    let last_moment = start.holds.last_second_began(kernel.now + (LAST_WORDS_SPAN - AT_ONCE));
-    let has_announced = announcer.is_some_and(|(announcer, at)| {
-        announcer == pid && !(speaks_for_other && last_moment <= at)
-    });
+    let has_announced = announcer == Some(pid);
     let (own, plan) = view(kernel, place);
     let is_judged = match REQUESTS_TO_END
         .into_iter()
@@ -357,7 +343,7 @@ fn fails_before_relay(kernel: &Kernel, exit @ Exit { place, pid, .. }: Exit) -> 
         && start.piped_signs.is_author(pid)
         && !runs_any(kernel, pid, &FILTERS)
         && kernel.tasks.process(pid).is_some_and(|child| runs_any(kernel, child.parent, &SHELLS))
-        && is_servers_failure(kernel, exit, Some((pid, kernel.now)))
+        && is_servers_failure(kernel, exit, Some(pid))
 }
 
 /// It has come out, after the `failure` of its author `pid`.
@@ -388,11 +374,10 @@ pub fn note_author(kernel: &mut Kernel, place: u32, pid: Pid) {
 
 /// `pid` has given the sign of readiness of its service. A filter only repeats another's.
 pub fn note_sign(kernel: &mut Kernel, place: u32, pid: Pid) {
-    let now = kernel.now;
     if !runs_any(kernel, pid, &FILTERS) {
         let is_shell = runs_any(kernel, pid, &SHELLS);
         let start = &mut service(kernel, place).start;
-        start.announcer.get_or_insert((pid, now));
+        start.announcer.get_or_insert(pid);
         start.has_named_listener |= !is_shell && start.listeners.contains(&pid);
     }
 }

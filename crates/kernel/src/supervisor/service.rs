@@ -61,8 +61,8 @@ pub struct Start {
     pub servers: BTreeSet<Pid>,
     /// The same for ports alone.
     pub listeners: BTreeSet<Pid>,
-    /// The first living process that has given the sign of readiness, and when it did.
-    pub announcer: Option<(Pid, Instant)>,
+    /// The first living process that has given the sign of readiness.
+    pub announcer: Option<Pid>,
     /// A program that listens has given the sign, so any other listener is only beside the server.
     pub has_named_listener: bool,
     pub piped_signs: super::piped_signs::PipedSigns,

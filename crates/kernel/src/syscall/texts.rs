@@ -6,7 +6,6 @@ use super::transfer::Direction;
 use crate::file::{Output, Pipe, Transfer};
 use crate::hooks::Destination;
 use crate::prelude::*;
-use crate::task::StderrText;
 use crate::user::UserMemory;
 
 const STDOUT: Fd = Fd(1);
@@ -47,9 +46,7 @@ pub fn follow_write(
         _ => offered_bytes - transfer.buffer.remaining(),
     };
     let is_stderr = is_stderr(kernel, (fd, file));
-    if is_stderr && kernel.process().stderr_text != StderrText::Complaint {
-        offered.overhear(kernel, bytes, |kernel, piece| kernel.process().stderr_text.add(piece));
-    }
+    kernel.process().has_written_stderr |= is_stderr;
     let open = &kernel.files[file];
     let regular = open.dentry.as_ref().and_then(|dentry| dentry.regular());
     if open.is::<Output>() || regular.is_some_and(|regular| !regular.is_binary()) {

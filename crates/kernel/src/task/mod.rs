@@ -23,7 +23,7 @@ use crate::schedule::Scheduler;
 pub use credentials::{Capabilities, Credentials, Ids};
 pub use descriptors::{Descriptor, Descriptors};
 pub use limits::{Limit, Limits};
-pub use process::{Change, ChildEnd, Life, Notes, Owner, Process, StderrText};
+pub use process::{Change, ChildEnd, Life, Notes, Owner, Process};
 pub use thread::{Inspection, Name, Scheduling, Thread};
 
 /// The Linux that a host says it runs. Later calls and flags are not promised.

@@ -72,7 +72,7 @@ pub struct Process {
     pub is_inherited: bool,
     /// Its stdout was a pipe at its latest `exec`.
     pub began_piped: bool,
-    pub stderr_text: StderrText,
+    pub has_written_stderr: bool,
     pub last_child_end: ChildEnd,
     /// Since its own input ended, a child such as `grep` has found nothing in a pipe.
     pub had_empty_sieve: bool,
@@ -138,28 +138,6 @@ pub enum ChildEnd {
     Failure,
 }
 
-/// What a process has written to its stderr. A line that begins with `+` is a shell's trace, as of `set -x`.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub enum StderrText {
-    /// Nothing, or only such lines.
-    Blameless,
-    /// The last of those is unfinished.
-    WithinTrace,
-    Complaint,
-}
-
-impl StderrText {
-    pub fn add(&mut self, written: &[u8]) {
-        *self = match (*self, written) {
-            (Self::Blameless, [b'+', .., b'\n']) | (Self::WithinTrace, [.., b'\n']) => {
-                Self::Blameless
-            }
-            (Self::Blameless, [b'+', ..]) | (Self::WithinTrace, _) => Self::WithinTrace,
-            _ => Self::Complaint,
-        };
-    }
-}
-
 impl Process {
     /// Whether it is paused and killed with the process at `place` in the plan.
     pub fn is_of(&self, place: u32) -> bool {
@@ -214,7 +192,7 @@ impl Process {
             has_execed: false,
             is_inherited: false,
             began_piped: false,
-            stderr_text: StderrText::Blameless,
+            has_written_stderr: false,
             last_child_end: ChildEnd::Success,
             had_empty_sieve: false,
             command: None,

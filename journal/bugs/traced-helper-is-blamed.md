@@ -4,7 +4,7 @@
 
 **Cause.** A helper's status is [an answer](shutdown-blames-finished-helper.md) only if it has written nothing to stderr, and the trace goes there.
 
-**No fix.** To take no line that begins with `+` for a complaint was tried, and undone: a helper's real complaint such as `+++ no seed` then passed. It has the same bytes as a trace.
+**No fix.** To take no line that begins with `+` for a complaint was tried, and undone: a helper's real complaint that began so then passed. It has the same bytes as a trace.
 
 **Test.** The script in `tests/known_bugs`, and `entry_points::a_helpers_complaint_counts_however_it_begins` for the other side.
 

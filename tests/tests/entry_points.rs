@@ -283,7 +283,7 @@ fn an_upgrade_has_struck_though_its_last_host_has_nothing_left_to_run() {
 
 #[test]
 fn a_helpers_complaint_counts_however_it_begins() {
-    let text = "(sleep 2; echo +++ no seed >&2; exit 1) & exec sleep 1d";
+    let text = "exec bash -c '(sleep 2; cd missing) & exec sleep 1d' +name";
     Script { process: "expected_final_state: running", ..Script::of(text) }.run().expect(1);
 }
 

@@ -47,3 +47,4 @@
 | Redis's `DEBUG ASSERT`, `DEBUG PANIC` and `DEBUG OOM` share a signature | open | all abort in one place after a long dump, as in [two-bugs-one-ending](../bugs/two-bugs-one-ending.md). Each fails the run |
 | `popen` and `<(ls …)` are blamed | open, but for the `SIGPIPE` of `tr` | [its entry](../bugs/popen-answer-blamed.md) |
 | Go's logged panic, MariaDB and PostgreSQL are blamed for errors that they name | fixed now; open for PostgreSQL | [its entry](../bugs/named-errors-unrecognised.md) |
+| a Ruby or Perl thread that dies of an uncaught exception passes | as documented, and listed as a limit | the manual and P142 promise only the table of reports, which has neither language: [its entry](../bugs/other-threads-end-unheard.md) |

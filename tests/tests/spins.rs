@@ -249,3 +249,12 @@ fn no_thread_stays_inside_an_instruction_when_linux_would_interrupt_it() {
 fn a_signal_finds_a_loop_with_a_fence_in_its_own_code() {
     assert_eq!(switched("unwind", 1), ["whole\n"; 2]);
 }
+
+/// By default the timer would have the host counted.
+#[test]
+fn spinning_counts_as_cpu_time_natively_too() {
+    let bench = Bench::with_program("spinner");
+    bench.run(&native(&alone("./spinner", "profiler")), "run", "").expect(0);
+    let output = bench.output("run", "host", "stdout");
+    assert!((50..=57).any(|time| output == format!("done at {time} ms\n")), "{output}");
+}

@@ -43,6 +43,9 @@ pub trait Hooks {
     fn lacks_announcer(&self) -> bool;
     /// Whether the caller's execution is counted by now.
     fn is_counted(&self) -> bool;
+
+    /// The current process has asked for a signal after so much more CPU time.
+    fn on_cpu_timer(&mut self, left: Span);
     /// The host's primary address, which a fault may have changed.
     fn own_address(&self) -> Ipv4Addr;
 

@@ -175,8 +175,12 @@ pub fn summarise(finished: &Finished) -> Exit {
         named().filter_map(|(name, host)| {
             let Counted { onset, who, backtrace } = host.counted.as_ref()?;
             let frames: String = backtrace.lines().map(|frame| format!("\n  {frame}")).collect();
+            let deed = match backtrace.is_empty() {
+                true => "set a timer or a limit on CPU time",
+                false => "kept computing in",
+            };
             Some(format!(
-                "note: {name} is counted from {} on, because {who} kept computing in{frames}",
+                "note: {name} is counted from {} on, because {who} {deed}{frames}",
                 onset.at
             ))
         }),

@@ -1,3 +1,3 @@
 gravity: 2
 kind: false pass
-summary: "Profiling timers and RLIMIT_CPU don't fire while a process computes, under execution: native, or by default until its host is counted. So a job that overruns such a limit passes."
+summary: "Timers and limits on CPU time don't fire while a process computes under execution: native, nor by default if they are over 10 s away and nothing else has the host counted. So a job that overruns one passes."

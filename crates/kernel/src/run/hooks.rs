@@ -24,6 +24,10 @@ impl Hooks for Kernel {
         self.execution() == Execution::Counted
     }
 
+    fn on_cpu_timer(&mut self, left: Span) {
+        self.count_for_cpu_timer(left);
+    }
+
     fn own_address(&self) -> Ipv4Addr {
         self.network.stack.addresses().0
     }

@@ -1,6 +1,7 @@
 //! `execution: auto`: a host is counted from the point at which one of its processes has done [`LIMIT`] units
 //! of work within one [`PERIOD`] of virtual time, without moving new data. That is a *stretch*. [Printing](is_printing)
-//! doesn't end one. A [`Doubling`] is counted sooner, and so are [`MAX_PARKINGS`]. Only the host's past decides.
+//! doesn't end one. A [`Doubling`] is counted sooner, and so are [`MAX_PARKINGS`] and a process that sets a
+//! [near](NEAR_CPU_TIMER) timer on CPU time. Only the host's past decides.
 //!
 //! Native code counts nothing, so the work is known only while the process is *metered*: it then runs from
 //! translations, which no guest can tell. Real time decides when that begins, and never the result:
@@ -38,6 +39,9 @@ const MARGIN: u64 = 1 << 26;
 /// Catching so many native cycles takes about as much real time as the [`LIMIT`], so they too have a host counted
 /// if they come within one period.
 const MAX_PARKINGS: u32 = 64;
+/// A timer or a limit on CPU time that is due within this long has its host counted. A later one is only a safety net
+/// around most programs, whose hosts would get slower and keep other times for nothing.
+const NEAR_CPU_TIMER: Span = Span::from_millis(10_000);
 /// So many frames name the loop.
 const FRAMES: usize = 3;
 
@@ -355,16 +359,26 @@ impl Kernel {
 
     /// `work` is that of the [`Onset`].
     fn begin_counting(&mut self, work: u64) {
-        let (Pid(process), Tid(thread)) = (self.pid(), self.tid());
         let is_calibrating = self.context().pace.is_timing_itself();
         self.meter.calibrating = is_calibrating.then_some(self.tid());
-        (self.meter.phase, self.meter.doubling) = (Phase::Counted, None);
-        self.meter.stretches.clear();
         if !self.has_parked_too_often() {
             self.context().pace.computed = LONG_COMPUTATION;
         }
         let frames = backtrace::capture(self);
-        let backtrace = &String::from_iter(frames.split_inclusive('\n').take(FRAMES));
+        self.count_from_here(work, &String::from_iter(frames.split_inclusive('\n').take(FRAMES)));
+    }
+
+    /// The running thread's call has set a timer that is due after so much CPU time, which native work never takes.
+    pub(super) fn count_for_cpu_timer(&mut self, left: Span) {
+        if left <= NEAR_CPU_TIMER && self.execution() == Execution::Auto {
+            self.count_from_here(0, "");
+        }
+    }
+
+    fn count_from_here(&mut self, work: u64, backtrace: &str) {
+        let (Pid(process), Tid(thread)) = (self.pid(), self.tid());
+        (self.meter.phase, self.meter.doubling) = (Phase::Counted, None);
+        self.meter.stretches.clear();
         let event = Event::Counted { process, thread, work, backtrace };
         self.recorder.record(self.now, &Record::Event(event));
     }

@@ -21,7 +21,7 @@ const MIN_SIGNAL_GAP: Span = Span::from_micros(10);
 /// POSIX timers have their ids, from zero, and the three interval timers the keys just below.
 pub type Key = i32;
 const REAL_INTERVAL_TIMER: Key = -1;
-const SOFT_CPU_LIMIT: Key = -4;
+pub const SOFT_CPU_LIMIT: Key = -4;
 const HARD_CPU_LIMIT: Key = -5;
 
 #[derive(Default)]
@@ -129,6 +129,16 @@ pub fn set(kernel: &mut Kernel, pid: Pid, key: Key, expiry: Option<(Clock, Span)
         super::withdraw_timer_signal(&mut kernel.tasks, target, key);
     }
     arm(kernel, pid, key, Span::ZERO);
+}
+
+/// The caller has set this timer. If it is to signal after some CPU time, work may have to take time from now on.
+pub fn announce(kernel: &mut Kernel, pid: Pid, key: Key) {
+    if let Some(&mut Timer { expiry: Some((clock, reading)), notice: Some(_), .. }) =
+        kernel.process_of(pid).timers.get(key)
+        && matches!(clock, Clock::ProcessCpu(_) | Clock::ThreadCpu(_))
+    {
+        kernel.on_cpu_timer(reading - kernel.clock(clock));
+    }
 }
 
 /// Deletes those of a process's timers whose keys lie in `keys`.

@@ -43,6 +43,7 @@ fn set_interval_timer(
     let before = timer::setting(kernel, key);
     let expiry = (value != Span::ZERO).then(|| (clock, kernel.clock(clock) + value));
     timer::set(kernel, kernel.pid(), key, expiry, interval);
+    timer::announce(kernel, kernel.pid(), key);
     Ok(before)
 }
 
@@ -120,6 +121,7 @@ fn timer_settime(
         _ => (clock, value),
     };
     timer::set(kernel, kernel.pid(), id, (value != Span::ZERO).then_some(expiry), interval);
+    timer::announce(kernel, kernel.pid(), id);
     Ok(0)
 }
 

@@ -331,7 +331,8 @@ pub enum Event<'a> {
         bytes: &'a [u8],
     },
     /// The host is counted from here on, since this thread has computed for too long at these innermost
-    /// frames. The `work` is that of its [`Onset`](crate::counted::Onset).
+    /// frames. There are none if it has set a timer on CPU time. The `work` is that of its
+    /// [`Onset`](crate::counted::Onset).
     Counted {
         process: u32,
         thread: u32,

@@ -147,6 +147,10 @@ impl Line<'_> {
                 let quoted = bytes[..bytes.len().min(QUOTED_BYTES)].escape_ascii();
                 write!(f, "[{process}] --- it has just written \"{quoted}\" ---")
             }
+            Event::Counted { process, thread, backtrace: "", .. } => {
+                let who = ProcessAndThread(process, thread);
+                write!(f, "{who} --- limits CPU time, so its host is counted from here on ---")
+            }
             Event::Counted { process, thread, backtrace, .. } => {
                 let (who, place) = (ProcessAndThread(process, thread), backtrace.lines().next());
                 let place = place.unwrap_or_default().escape_debug();

@@ -524,6 +524,40 @@ fn every_copy_of_a_volume_starts_with_the_files_of_the_first_image_that_has_any(
 }
 
 #[test]
+fn the_owner_of_inherited_volumes_fills_them_and_nobody_fills_a_bind() {
+    let mut layer = Layer::base();
+    layer.directory("html", 0o755, 0).file("html/index", 0o644, 0, "default");
+    let tools = save("tools:latest", &[layer.finish()], json!({}));
+    let mut layer = Layer::base();
+    layer.directory("html", 0o755, 0).file("html/app.js", 0o644, 0, "built");
+    let app = save("app:latest", &[layer.finish()], json!({}));
+    for (first, (check, second)) in [
+        (json!({ "volumes_from": ["b"] }), ("test `ls /html` = app.js", "/html")),
+        (json!({ "volumes": ["./new:/html:ro"] }), ("test -z \"`ls /data`\"", "./new:/data")),
+    ] {
+        let file = compose(&[("true", first), (check, json!({ "volumes": [second] }))]);
+        let mut file: Value = serde_json::from_str(&file).unwrap();
+        file["services"]["b"]["image"] = json!("app");
+        let bench = with_input(file.to_string());
+        bench.write("tools.tar", &tools);
+        bench.write("app.tar", &app);
+        let images = "--pull never --image tools.tar --image app.tar";
+        bench.tidelock(&format!("import input.yaml {images} --out scenario.yaml")).expect(0);
+        bench.tidelock("run scenario.yaml --out run").expect(0);
+    }
+}
+
+#[test]
+fn a_service_shares_nothing_with_its_own_secret() {
+    let keys = json!({ "volumes": [".:/app"], "secrets": ["key"] });
+    let file = compose(&[("chown 7 /app/input.yaml; cat /run/secrets/key", keys)]);
+    let mut file: Value = serde_json::from_str(&file).unwrap();
+    file["secrets"]["key"]["file"] = json!("./input.yaml");
+    assert!(!with_input(file.to_string()).import_input().contains("shared"));
+    passes(&file.to_string(), "");
+}
+
+#[test]
 fn a_hard_link_hides_no_change() {
     let keys = json!({ "volumes": [".:/v"] });
     for (first, second) in [

@@ -14,7 +14,7 @@ use crate::project::{Project, Services};
 use crate::tree::{self, Keys, Take};
 use crate::{Error, Result};
 
-/// Puts the volumes themselves in the place of each `volumes_from`.
+/// Puts the volumes themselves in the place of each `volumes_from`. As with a link, their owner comes first.
 pub fn inherit_volumes(services: &mut Services, images: &Found) -> Result<()> {
     Vec::from_iter(services.keys().cloned())
         .iter()
@@ -39,6 +39,8 @@ fn inherit(name: &str, services: &mut Services, images: &Found) -> Result<()> {
         if let Some(keys) = services.get_mut(name) {
             volumes.extend(tree::list(keys.take("volumes")));
             keys.insert("volumes".into(), volumes.into());
+            let links = [keys.take_texts("links")?, vec![owner.into()]].concat();
+            keys.insert("links".into(), links.into());
         }
     }
     Ok(())
@@ -67,6 +69,8 @@ struct Mount<'a> {
     /// A real path, or a volume's name and a path in that.
     place: PathBuf,
     is_written: bool,
+    /// It is a config or a secret.
+    is_granted: bool,
     copies: u64,
 }
 
@@ -99,6 +103,7 @@ pub fn mark_shared(
                     target: target.clone(),
                     place: real(project.directory.join(source)),
                     is_written: false,
+                    is_granted: true,
                     copies,
                 });
             }
@@ -146,13 +151,16 @@ impl<'a> Mount<'a> {
             target,
             place,
             is_written: volume["read_only"] != "true",
+            is_granted: false,
             copies,
         })
     }
 
     /// Whether a write through one of the two, or the files with which one's image fills a volume, would show in the other.
+    /// A service's own configs and secrets don't count: a power cut takes less from a bind that is shared.
     fn meets(&self, other: &Self) -> bool {
         (self.copies > 1 || !std::ptr::eq(self, other))
+            && (self.service != other.service || !self.is_granted && !other.is_granted)
             && (self.is_written
                 || other.is_written
                 || self.service != other.service && self.place.is_relative())

@@ -1,5 +1,6 @@
 //! A container engine fills a new volume once, from the first container whose image has anything at its place. So all
-//! the copies of a shared volume start with that image's directory.
+//! the copies of a shared volume start with that image's directory. A name with a colon is that of a bound folder, which no
+//! image fills.
 
 use tidelock_protocol::HostId;
 use tidelock_protocol::world::{FileSource, HostPlan, World};
@@ -15,7 +16,7 @@ pub(super) fn foreign_seed(kernel: &mut Kernel, place: usize) -> Option<Seed> {
     let file = kernel.plan.files[place].clone();
     let (name, world) = (file.shared.as_ref()?, kernel.world);
     let own = (world.plan(kernel.host).image, file.path);
-    if file.source != FileSource::Volume || own.0.is_empty() {
+    if file.source != FileSource::Volume || own.0.is_empty() || name.contains(':') {
         return None;
     }
     let mut seeds = Vec::new();

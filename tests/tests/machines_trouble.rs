@@ -279,3 +279,11 @@ fn a_checkers_pass_beside_a_full_disk_is_no_verdict_in_a_plain_run() {
     let hook = "cat /dev/zero > sorted; ! grep wrong sorted";
     contained(&bench, before, hook, "run s.yaml --out runs/run").expect(4).says("nearly full");
 }
+
+#[test]
+fn a_relative_temporary_folder_passes_no_wrong_run() {
+    let bench = hooked_bench("sh", "/scenario/app");
+    bench.write("app", "seq 100000; echo 7");
+    let hook = "! sort -S 64k host/*.stdout | uniq -d | grep .";
+    contained(&bench, "export TMPDIR=tmp; mkdir tmp", hook, "run s.yaml --out run").expect(1);
+}

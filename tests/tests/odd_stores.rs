@@ -188,3 +188,17 @@ fn expiry_needs_no_room_for_a_build_that_the_store_has() {
     };
     assert_eq!(inode_of_build_after_expiry("1"), inode_of_build_after_expiry("2"));
 }
+
+#[test]
+fn a_file_that_is_away_only_while_the_first_seed_runs_fails_no_seed() {
+    let bench = hooked_bench("cat", "/scenario/plugin");
+    bench.write("plugin", "same");
+    // The first try gives no result, so the second is still the store's first run.
+    let hook = "cd $BENCH; mkdir .tidelock-once && rm plugin && exit 127; printf same > plugin";
+    let sweep = |hook| {
+        let arguments = "sweep s.yaml --seeds 1..2 --jobs 1 --store store".split(' ');
+        execute(bench.command(arguments).env("HOOK", hook).env("BENCH", bench.path("")))
+    };
+    sweep(hook).expect(2).says("which has changed since");
+    sweep("true").expect(0).says("2 passed");
+}

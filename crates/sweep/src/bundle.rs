@@ -159,10 +159,13 @@ impl Bundle {
         if let Some(listing) = beyond(layers) {
             confirmed(&layers.offered, seen, &self.sweep)?;
             let (ours, reader) = (origin.clone(), run.clone());
-            let late = (!layers.each.is_empty()).then(|| listing.clone());
+            let (is_first, news) = (layers.each.is_empty(), listing.clone());
             blocking(move || {
                 ours.require_unchanged(&reader)?;
-                late.map_or(Ok(()), |news| ours.require_older(&reader, &news))
+                match is_first {
+                    true => ours.require_no_gap(&reader, &news),
+                    false => ours.require_older(&reader, &news),
+                }
             })
             .await?;
             contents::put_all(&self.sweep.store, &listing, &origin.source).await?;

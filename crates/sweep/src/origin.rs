@@ -15,7 +15,7 @@ use std::fs;
 use std::path::PathBuf;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
-use tidelock_inputs::{Change, Fact, Hash, Listing, Source};
+use tidelock_inputs::{Change, Fact, Hash, Listing, Name, Source};
 use tidelock_runner::user_cache;
 use tracing::warn;
 
@@ -115,13 +115,19 @@ impl Origin {
     /// Fails if a file of `news`, which `run` is the first to read, has changed since this command began.
     /// It may be the first of another build.
     pub fn require_older(&self, run: &RunName, news: &Listing) -> Result<()> {
-        match self.outset.first_change(news, &self.source) {
-            None => Ok(()),
-            Some(path) => Err(Error::refused(
-                format!("seed {run} needs {path}, which has changed since the sweep began"),
-                format!("{USE_ANOTHER}, or give the same command again to go on with the new file"),
-            )),
-        }
+        refuse_change(run, self.outset.first_change(news, &self.source))
+    }
+
+    /// The sweep's first `run` may find any build. Fails if it has missed a file only while that was being rebuilt.
+    pub fn require_no_gap(&self, run: &RunName, news: &Listing) -> Result<()> {
+        let losses =
+            news.iter().filter(|&(question, path, fact)| self.outset.is_loss(question, path, fact));
+        let lost = BTreeSet::from_iter(losses.map(|(_, path, _)| path));
+        let changes = if lost.is_empty() { Vec::new() } else { news.changes(&self.source)? };
+        refuse_change(
+            run,
+            changes.iter().map(|change| &change.path).find(|path| lost.contains(path)),
+        )
     }
 
     fn has_made(&self, run: &RunName) -> bool {
@@ -174,6 +180,14 @@ impl Origin {
 pub(crate) fn confirmed(stored: &Listing, seen: &Listing, sweep: &Sweep) -> Result<Listing> {
     refuse(&stored.differences(seen), sweep)?;
     Ok(stored.beyond(&stored.beyond(seen)))
+}
+
+fn refuse_change(run: &RunName, path: Option<&Name>) -> Result<()> {
+    let Some(path) = path else { return Ok(()) };
+    Err(Error::refused(
+        format!("seed {run} needs {path}, which has changed since the sweep began"),
+        format!("{USE_ANOTHER}, or give the same command again to go on with the new file"),
+    ))
 }
 
 /// Whether files have only been added, such as a report beside the scenario. The sweep goes on without them.

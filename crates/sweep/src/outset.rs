@@ -73,19 +73,26 @@ impl Outset {
                     stamps.is_some_and(|(before, now)| before.stamp != Stamp::of(&now))
                         || has_new_times(file.get_ref(), is_new)
                 }),
-                (Fact::Missing, Some(_)) => matches!(question, Question::Stat | Question::Content),
-                (Fact::Missing, None) => {
-                    matches!(question, Question::Stat | Question::List)
-                        && self.names_in(path).next().is_some()
-                }
-                (Fact::Entries(entries), _) => {
-                    self.names_in(path).any(|name| !entries.contains_key(&name))
-                }
-                _ => false,
+                _ => self.is_loss(question, path, fact),
             };
         seen.iter()
             .find(|&(question, path, fact)| has_changed(question, path, fact))
             .map(|(_, path, _)| path)
+    }
+
+    /// Whether this answer lacks a file that was there at the outset.
+    pub fn is_loss(&self, question: Question, path: &Name, fact: &Fact) -> bool {
+        match fact {
+            Fact::Missing if self.files.contains_key(path.as_path()) => {
+                matches!(question, Question::Stat | Question::Content)
+            }
+            Fact::Missing => {
+                matches!(question, Question::Stat | Question::List)
+                    && self.names_in(path).next().is_some()
+            }
+            Fact::Entries(entries) => self.names_in(path).any(|name| !entries.contains_key(&name)),
+            _ => false,
+        }
     }
 
     /// For each file that was below `folder` in the same mount, the entry there that led to it.

@@ -243,7 +243,7 @@ fn wait(child: &mut Child, checker: &Checker, evidence: &mut Evidence<'_>) -> Re
 /// A temporary folder with the hosts' outputs and the checker's pinned files.
 struct Copies {
     folder: TempDir,
-    /// It stands in for the machine's temporary folder, if that is full or read-only.
+    /// It stands in for the machine's temporary folder, if that is full, read-only or relative.
     temporary: Option<PathBuf>,
     /// A file of the hosts' that isn't there.
     lacking: Option<String>,
@@ -255,7 +255,8 @@ impl Copies {
     fn make(checker: &Checker, hosts: &[HostId], evidence: &Evidence<'_>) -> io::Result<Self> {
         let run = std::path::absolute(evidence.draft.path())?;
         let folder = temporary_folder(run.parent().unwrap_or(&run), ".tidelock-")?;
-        let temporary = (!has_room(&env::temp_dir())).then(|| folder.path().join("tmp"));
+        let is_fit = env::temp_dir().is_absolute() && has_room(&env::temp_dir());
+        let temporary = (!is_fit).then(|| folder.path().join("tmp"));
         temporary.as_ref().map(fs::create_dir).transpose()?;
         let mut copies = Self { folder, temporary, lacking: None, watched: Watched::default() };
         fs::create_dir(copies.outputs())?;

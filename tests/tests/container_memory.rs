@@ -106,6 +106,11 @@ second = filled(120)
         ),
         (3, "first[100 << 20::8192] = bytes(12800)"),
         (3, "open('/dev/zero', 'rb', 0).readinto(memoryview(first)[100 << 20:])"),
+        (3, "first.resize(400 << 20); first[100 << 20:200 << 20:8192] = bytes(12800)"),
+        (
+            3,
+            "import ctypes as c; at = c.addressof(c.c_char.from_buffer(first)); c.CDLL(None).mprotect(c.c_void_p(at), len(first), 7); first[100 << 20::8192] = bytes(12800)",
+        ),
     ] {
         let script = format!("{HEAD}print('room', flush=True); {rest}");
         let bench = Bench::default();

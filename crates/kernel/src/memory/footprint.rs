@@ -149,8 +149,12 @@ impl Footprint {
         self.unsettled.borrow_mut().insert(part);
     }
 
-    /// `pages` are no longer shut, so their holes count.
+    /// `pages` are no longer shut, so their holes count, here or where they have moved to.
     fn reopen(&self, pages: Range<u64>) {
+        for hole in self.holes.borrow().overlapping(&pages) {
+            let Range { start, end } = overlap(hole, &pages);
+            self.uncounted_bytes.update(|bytes| bytes + (end - start));
+        }
         self.shut.borrow_mut().remove(pages.clone());
         self.holes.borrow_mut().remove(pages);
     }

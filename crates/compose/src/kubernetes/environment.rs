@@ -188,12 +188,16 @@ pub fn size_of_quantity(quantity: Option<&str>) -> Result<Option<String>> {
 /// Reads a quantity such as `250m` or `1.5Gi`.
 pub fn thousandths(quantity: &str) -> Result<u128> {
     let number = quantity.trim_end_matches(char::is_alphabetic);
-    let power = |units: [&str; 6], base: f64| {
+    let power = |units: &[&str], base: f64| {
         let place = units.iter().position(|unit| *unit == &quantity[number.len()..])?;
         Some(base.powi(place as i32))
     };
-    let binary = power(["", "Ki", "Mi", "Gi", "Ti", "Pi"], 1024.0).map(|scale| scale * 1000.0);
-    match (number.parse::<f64>(), binary.or(power(["m", "", "k", "M", "G", "T"], 1000.0))) {
+    let binary =
+        power(&["", "Ki", "Mi", "Gi", "Ti", "Pi", "Ei"], 1024.0).map(|scale| scale * 1000.0);
+    match (
+        number.parse::<f64>(),
+        binary.or(power(&["m", "", "k", "M", "G", "T", "P", "E"], 1000.0)),
+    ) {
         (Ok(number), Some(scale)) => Ok((number * scale).round() as u128),
         _ => Err(Error::new(format!("`{quantity}` is no quantity"))),
     }
@@ -207,6 +211,8 @@ fn references_and_quantities_mean_what_they_do_to_the_kubelet() {
         ["250m", "0.1", "1.5Ki", "1e3", "2x"].map(|text| thousandths(text).ok()),
         [Some(250), Some(100), Some(1_536_000), Some(1_000_000), None]
     );
+    assert_eq!(thousandths("8Ei").unwrap(), 1000 << 63);
+    assert_eq!(thousandths("1P").unwrap(), 10_u128.pow(18));
     assert_eq!(spell(&format!("{{name}} a-{INDEX}")).unwrap(), "{{name}} a-{index}");
     assert!(spell(&format!("{{name:a-{INDEX}}}")).is_err());
 }

@@ -83,7 +83,7 @@ impl Fuzz {
             let shares = if target == "call_mutator" { guests.len() as u64 } else { SHARES };
             let cases = self.cases.div_ceil(shares);
             let share = |index: u64| match target {
-                "call_mutator" => mutate_calls(&guests[index as usize], cases),
+                "call_mutator" => mutate_calls(&guests[index as usize], cases, MAX_HALVINGS),
                 "random_calls" | "random_programs" => {
                     let bench = fuzzers::random(target, fastrand::u32(..), cases);
                     cases_tried(run_guest(&bench), bench)
@@ -163,12 +163,20 @@ fn readers(cases: u64) -> Result<u64> {
     Ok(cases)
 }
 
+/// Rightful stops are rare, so one that comes back in this many ever shorter runs is a failure.
+const MAX_HALVINGS: u32 = 3;
+
 /// A run that has rightly stopped counts for nothing: two others, with new seeds, each take half of its cases.
-fn mutate_calls(guest: &str, cases: u64) -> Result<u64> {
+fn mutate_calls(guest: &str, cases: u64, halvings: u32) -> Result<u64> {
     let bench = fuzzers::with_mutated_calls(guest, fastrand::u32(..), cases);
     let ended = run_guest(&bench);
-    if cases > 1 && fuzzers::has_stopped_for_its_loan(&checked_tidelock(), &bench, &ended) {
-        return Ok(mutate_calls(guest, cases / 2)? + mutate_calls(guest, cases.div_ceil(2))?);
+    if cases > 1
+        && halvings > 0
+        && fuzzers::has_stopped_for_its_loan(&checked_tidelock(), &bench, &ended)
+    {
+        println!("{guest} stopped with LentPageChanged, so its {cases} cases go to two new runs");
+        let half = |cases| mutate_calls(guest, cases, halvings - 1);
+        return Ok(half(cases / 2)? + half(cases.div_ceil(2))?);
     }
     cases_tried(ended, bench)
 }

@@ -27,6 +27,7 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [any-ip-block-admits-all](any-ip-block-admits-all.md): Any `ipBlock` admitted all pods
 - [any-text-excuses-traceback](any-text-excuses-traceback.md): Any text at a Python program's end excused its traceback
 - [append-uploads-file](append-uploads-file.md): A sweep uploaded a file that a guest had only appended to
+- [archive-hard-link-misread](archive-hard-link-misread.md): A hard link in an image's archive led nowhere
 - [argument-test-flaky](argument-test-flaky.md): A property test failed 4 runs in 2,000
 - [assertion-forges-summary-line](assertion-forges-summary-line.md): A guest's assertion could write a line of a sweep's summary
 - [assertion-unheard](assertion-unheard.md): A broken Antithesis assertion could pass unheard
@@ -47,6 +48,7 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [bind-shows-home](bind-shows-home.md): An image saw the whole of the scenario's folder, and of a bind's parent
 - [bind-uploads-unread](bind-uploads-unread.md): A sweep uploaded bound files that no guest opened
 - [bind-zero-exhausted](bind-zero-exhausted.md): All addresses shared one set of ephemeral ports
+- [bound-claim-held-to-request](bound-claim-held-to-request.md): A bound claim was held to its request
 - [branch-changes-past](branch-changes-past.md): A branch could differ from its seed's run before its own time
 - [branch-not-repaired](branch-not-repaired.md): No command repaired a hunt's branch
 - [branch-replay-unchecked](branch-replay-unchecked.md): A test let a branch replay to another digest
@@ -91,8 +93,10 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [checker-operator-passes](checker-operator-passes.md): A check with `run: ./a && ./b` passed without running `./b`
 - [checker-pins-hosts-folder-name](checker-pins-hosts-folder-name.md): A checker pinned a folder that it never used
 - [checker-pins-unread-binds](checker-pins-unread-binds.md): A checker made inputs of a whole project
+- [checker-room-misjudged](checker-room-misjudged.md): A checker's room was judged only in sweeps, and only by free bytes
 - [checker-sees-less](checker-sees-less.md): A checker's copy silently lacked links and data behind large holes
 - [checker-sees-own-myid](checker-sees-own-myid.md): `diff -r` fails replicas for their unchanged `myid`
+- [checker-short-of-inodes](checker-short-of-inodes.md): Open: a checker's room is tried with one file
 - [checker-substitution-passes](checker-substitution-passes.md): A checker with `$(…)` could never fail
 - [checker-swapped](checker-swapped.md): A store's writers could replace the submitter's checker
 - [child-defect-unseen](child-defect-unseen.md): A child's crash passed if its runtime turned it into an exit
@@ -106,10 +110,12 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [client-excuses-server](client-excuses-server.md): A failed client excused its server's assertion
 - [clock-reads-time-out](clock-reads-time-out.md): A Redis script timed out because it read the clock
 - [clone-ids-below-stack](clone-ids-below-stack.md): `clone` stored no id below what a stack had grown to
+- [closed-folder-called-whole](closed-folder-called-whole.md): A shelf that may not write in `blobs/` was called whole
 - [closed-folder-refuses-python](closed-folder-refuses-python.md): A private folder refuses the scenario beside it
 - [closed-pipe-passes](closed-pipe-passes.md): A closed pipe turns a failure into exit status 0
 - [closed-run-shown](closed-run-shown.md): A run that the user may not enter is shown to guests
 - [closed-sockets-queue](closed-sockets-queue.md): Closed sockets queued datagrams without bound
+- [cluster-never-gets-version](cluster-never-gets-version.md): No keeper could join a cluster whose founder was paused at the wrong moment
 - [cluster-overwrites](cluster-overwrites.md): `tidelock cluster` deleted and replaced files in any folder
 - [collect-crawls-after-loss](collect-crawls-after-loss.md): `collect` took many minutes once a shelf had been lost
 - [collect-hides-lost-batch](collect-hides-lost-batch.md): `collect` deleted a damaged batch for its first seed's sake, and so hid the loss of the others
@@ -120,7 +126,7 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [commit-overtakes-writeback](commit-overtakes-writeback.md): A commit may overtake the writeback of a rewritten file
 - [common-line-strikes-many-picks](common-line-strikes-many-picks.md): One pick struck several hosts that printed a line together
 - [compose-files-refused](compose-files-refused.md): Compose files refused
-- [compose-forms-misread](compose-forms-misread.md): Compose forms misread
+- [compose-forms-misread](compose-forms-misread.md): Some forms of Compose were misread
 - [compose-network-names](compose-network-names.md): Docker's names with a network's name appended didn't resolve
 - [compose-numbers-differ](compose-numbers-differ.md): Compose numbers differ
 - [compressed-report-passes](compressed-report-passes.md): A defect passed under a restart policy if it was only sent compressed, or to Sentry
@@ -154,6 +160,7 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [counted-undefined-results](counted-undefined-results.md): A counted program saw the real processor's undefined results
 - [counters-test-counted-udp-lite](counters-test-counted-udp-lite.md): The test of the network's counters failed on a kernel with UDP-Lite
 - [counters-test-races-igmp](counters-test-races-igmp.md): The test of the network's counters failed on a busy machine
+- [cpu-timers-are-silent](cpu-timers-are-silent.md): A limit: far timers on CPU time, and all under `native`, don't fire while a process computes
 - [cpython-share-depended-on-kernel](cpython-share-depended-on-kernel.md): The share of CPython's cases that pass depended on the host's kernel
 - [crash-doubles-history](crash-doubles-history.md): A crash between two copies of a line doubled a history
 - [crashed-daemon-called-finished](crashed-daemon-called-finished.md): A crashed daemon counted as finished
@@ -161,6 +168,7 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [cut-at-a-call-loses-answer](cut-at-a-call-loses-answer.md): No power cut could fall between an answer and the sync after it
 - [cut-destroys-large-object](cut-destroys-large-object.md): A store's node that was cut off can destroy another client's object of over 64 MiB
 - [cut-gateway-destroys-run](cut-gateway-destroys-run.md): A store's node that had been cut off came back, and destroyed a finished run
+- [cut-off-tail-blamed](cut-off-tail-blamed.md): `tail -f` was blamed when its reader had had enough
 - [cut-replay-claims-divergence](cut-replay-claims-divergence.md): A replay that was cut short was said to diverge
 - [daemon-defect-unseen](daemon-defect-unseen.md): A daemon's failed assertion passed
 - [daemon-fails-before-launcher](daemon-fails-before-launcher.md): A daemon that failed just before its launcher exited passed
@@ -197,6 +205,8 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [disguised-line-makes-ready](disguised-line-makes-ready.md): A process that repeated its old line, and would have said the same anew, was taken to be ready
 - [disk-errors-blame-servers](disk-errors-blame-servers.md): Servers were blamed for refusing to start on a failing disk
 - [disk-warning-excuses](disk-warning-excuses.md): A warning about the disk excused an unrelated end
+- [dismissed-fork-blamed](dismissed-fork-blamed.md): Redis's saving child was blamed under dumb-init
+- [diverged-run-never-whole](diverged-run-never-whole.md): A lost nondeterministic run kept a fleet from ever being whole
 - [dlopen-wrong-origin](dlopen-wrong-origin.md): A library that was opened by its name was told a false path
 - [dns-same-order](dns-same-order.md): Every host was given the same server first
 - [doctor-dies-silently](doctor-dies-silently.md): `doctor` died of SIGXFSZ
@@ -210,8 +220,11 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [dual-stack-overhears-groups](dual-stack-overhears-groups.md): A dual-stack socket heard IPv4 groups that it had not joined
 - [earlier-command-blamed](earlier-command-blamed.md): A script was blamed for the assertion of an earlier command
 - [early-daemon-loses-words](early-daemon-loses-words.md): A daemon that failed long before its launcher exited lost its last words
+- [early-death-taken-for-status](early-death-taken-for-status.md): A worker that died soon after its sign passed
+- [early-listener-blamed](early-listener-blamed.md): Redis was blamed for refusing to start, if its sign was a port
 - [early-worker-misses-postponed](early-worker-misses-postponed.md): A worker that came during an election got no postponed seed
 - [echo-made-too-early](echo-made-too-early.md): A terminal's echo was made too early, and lost its column
+- [echoed-complaint-passes](echoed-complaint-passes.md): A subshell's echoed complaint passes
 - [emptied-bucket-stays-finished](emptied-bucket-stays-finished.md): Seeds stayed finished after their fleet's bucket was emptied
 - [empty-cache-variable](empty-cache-variable.md): An empty `XDG_CACHE_HOME` made `./tidelock` the trusted cache
 - [empty-grep-fails-client](empty-grep-fails-client.md): A `grep` that matched nothing failed a correct client
@@ -226,6 +239,8 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [error-taken-for-listing](error-taken-for-listing.md): A failed listing made every seed lost
 - [errors-beside-two-mistakes](errors-beside-two-mistakes.md): Three more calls gave another error than Linux
 - [escaped-quote-passes](escaped-quote-passes.md): A worker's assertion passed inside another exception's message
+- [etcd-panic-blamed](etcd-panic-blamed.md): A keeper was blamed for quoting etcd's excused panic
+- [exbibyte-volume-refused](exbibyte-volume-refused.md): A volume of `1Ei` was refused
 - [excused-by-earlier-words](excused-by-earlier-words.md): An end was excused by words that were not its own
 - [exec-forgets-defect](exec-forgets-defect.md): A wrapper that execed after a defect hid it
 - [exec-unseen-by-inotify](exec-unseen-by-inotify.md): Running a watched program gave no inotify event
@@ -256,6 +271,7 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [failed-sync-frees-code](failed-sync-frees-code.md): A failed sync let code run unswept
 - [failed-sync-sealed](failed-sync-sealed.md): A frame whose sync had failed was sealed as durable
 - [failed-write-unseen](failed-write-unseen.md): A run with many files could be called stored after a write had failed
+- [fallback-nameserver-refused](fallback-nameserver-refused.md): An outside fallback name server was refused
 - [far-neighbour-stops](far-neighbour-stops.md): A constructor that opened its neighbour in a directory with a long name stopped the run
 - [fault-draws-follow-neighbour](fault-draws-follow-neighbour.md): Removing one fault moved another's strikes
 - [fault-in-fence](fault-in-fence.md): A fault in a fence was reported in the trampolines
@@ -314,6 +330,7 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [futex-wake-lost](futex-wake-lost.md): A futex in an installed file lost its wake-up
 - [future-stream-wins](future-stream-wins.md): A queue from a clock that was ahead could always win
 - [fuzz-claim-stale](fuzz-claim-stale.md): The promise about bad input rested on old fuzzing (K70)
+- [fuzzer-fails-at-named-stop](fuzzer-fails-at-named-stop.md): The mutator of calls took a documented stop for a failure
 - [gate-port-starved](gate-port-starved.md): A few idle connections silenced a store node
 - [gate-test-race](gate-test-race.md): A test of the gate raced with the nodes that it watched (K46)
 - [gdb-loses-read-debug-file](gdb-loses-read-debug-file.md): gdb missed a debug file among the run's inputs
@@ -371,8 +388,10 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [hooks-of-one-weight-race](hooks-of-one-weight-race.md): Hooks of one weight race
 - [hung-after-restart-passes-liveness](hung-after-restart-passes-liveness.md): A server that hung after its restart passed
 - [hung-disk-stalls-store](hung-disk-stalls-store.md): One hung disk stopped all writes of the store
+- [hung-keeper-not-skipped](hung-keeper-not-skipped.md): `--without` didn't skip a keeper whose disk hung
 - [hung-keeper-takes-upload](hung-keeper-takes-upload.md): A sweep waited for ever on a keeper whose disk hung
 - [hung-shelf-not-replaced](hung-shelf-not-replaced.md): A shelf whose disk hung was not replaced
+- [hunt-charged-others-cpu](hunt-charged-others-cpu.md): A hunt was charged for other users' jobs
 - [hunt-drops-crashed-run](hunt-drops-crashed-run.md): A hunt drops a costly run, crash and all
 - [hunt-drops-failure](hunt-drops-failure.md): A hunt stored a failure, and exited with 0
 - [hunt-drops-faults](hunt-drops-faults.md): A hunt dropped the scenario's own faults
@@ -392,6 +411,7 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [idle-service-refused](idle-service-refused.md): A service with no replicas was refused
 - [idle-spinlock-never-rests](idle-spinlock-never-rests.md): Idle threads on one spinlock retried each other for ever
 - [idle-stop-hook-refuses-file](idle-stop-hook-refuses-file.md): A hook that never ran got its file refused
+- [idle-ticket-lock-never-rests](idle-ticket-lock-never-rests.md): Idle threads on a ticket lock never come to rest
 - [ignored-exception-runs-on](ignored-exception-runs-on.md): A harmless "Exception ignored" got a handled exception blamed
 - [ignored-relocation-hides-newline](ignored-relocation-hides-newline.md): A relocation that gdb ignores hid a newline from the cleaning
 - [ignored-signal-ends-service](ignored-signal-ends-service.md): An ignored signal was taken to have ended a service
@@ -421,6 +441,7 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [ip-block-misses-name-server](ip-block-misses-name-server.md): An `ipBlock` for the name server admitted no lookup
 - [javas-redirected-report-passes](javas-redirected-report-passes.md): Java's uncaught assertion passed after `System.setErr`
 - [job-beside-spinner](job-beside-spinner.md): A job passed before its failure if something spun beside it
+- [job-cut-before-deadline](job-cut-before-deadline.md): A Job was failed before its deadline
 - [job-fails-before-first-probe](job-fails-before-first-probe.md): A Job failed the run before its server was ready
 - [job-outlasts-budget](job-outlasts-budget.md): A daemon's job that worked for longer than `cpu_budget` was taken for a wait
 - [job-outlasts-credit](job-outlasts-credit.md): A job of over 20 million polls was taken for a wait
@@ -463,6 +484,7 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [large-sectors-cover-snapshot](large-sectors-cover-snapshot.md): A device with sectors of 4 KiB went back to a snapshot unnoticed
 - [large-seed-rounded](large-seed-rounded.md): The recipes for CI lost the failing run if the build's number was large
 - [late-close-fails-trial](late-close-fails-trial.md): A node now and then took its file system for one that can't be watched
+- [late-entry-reorders-triggers](late-entry-reorders-triggers.md): A later entry swapped two earlier faults
 - [late-file-mixes-builds](late-file-mixes-builds.md): A late seed could read a file of a newer build
 - [late-goodbye-hides-disk-error](late-goodbye-hides-disk-error.md): A server that took 200 ms to give up was blamed
 - [late-history-blamed](late-history-blamed.md): A history that reached the output late, and not through `tee` or `cat`, could blame a correct store
@@ -506,7 +528,7 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [linked-upgrade-mixes-builds](linked-upgrade-mixes-builds.md): A version that was linked into place mixed two builds
 - [linked-write-sigpipe](linked-write-sigpipe.md): A write that was linked behind a worker's request raised `SIGPIPE`
 - [linked-write-unseen](linked-write-unseen.md): An io_uring request didn't see an earlier one's write in a mapping
-- [live-restore-refuses-inputs](live-restore-refuses-inputs.md): Live restore refuses inputs
+- [live-restore-refuses-inputs](live-restore-refuses-inputs.md): A backup that was restored over running keepers stopped new sweeps
 - [loan-ended-early](loan-ended-early.md): A page's loan to a pipe ended at `mremap`, and at a `fork` that left the page out
 - [local-run-has-zeros](local-run-has-zeros.md): A local run stored zeros for a file's old bytes
 - [log-behind-link](log-behind-link.md): A directory of logs that became a link was no longer followed
@@ -532,6 +554,7 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [lost-runs-return-slowly](lost-runs-return-slowly.md): Lost runs came back too slowly, and the promise check never ended
 - [lost-server-called-defect](lost-server-called-defect.md): A client that lost its server was taken to have a defect
 - [low-water-too-early](low-water-too-early.md): TCP was readable before its low-water mark
+- [many-holes-stop-container](many-holes-stop-container.md): Memory that was given back in many holes still counted
 - [many-mappings-are-quadratic](many-mappings-are-quadratic.md): Calls on a mapped file take time in proportion to all mappings
 - [many-names-never-replay](many-names-never-replay.md): A run with many names fitted its budget, and its replay didn't
 - [mapped-holes-vanish](mapped-holes-vanish.md): A file that had been mapped reported no holes
@@ -558,7 +581,7 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [mishandled-error-excused](mishandled-error-excused.md): An assertion that a mishandled error of the disk causes was excused
 - [missed-instruction-before-generated-page](missed-instruction-before-generated-page.md): An instruction that the patcher had missed was emulated only in the cache
 - [missed-instruction-in-file](missed-instruction-in-file.md): An instruction that was hidden in a file reached the real processor
-- [missing-claim-passes](missing-claim-passes.md): Missing claim passes
+- [missing-claim-passes](missing-claim-passes.md): A pod with a missing claim passed
 - [mixed-lines-blamed](mixed-lines-blamed.md): An exception that is no report is blamed among other threads' text
 - [more-mappings-than-the-machine](more-mappings-than-the-machine.md): Guests may have more mappings than the machine allows
 - [mount-hides-working-directory](mount-hides-working-directory.md): A bind could hide the working directory, and processes still started in it
@@ -566,14 +589,18 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [mount-size-misses-unlinked-files](mount-size-misses-unlinked-files.md): Unlinked files take no room in a mount
 - [mount-sizes-pass](mount-sizes-pass.md): A mount's size and a limit on processes were left out
 - [move-loses-synced-hosts-file](move-loses-synced-hosts-file.md): A new address lost synced lines of `/etc/hosts`
+- [moved-holes-escape-limit](moved-holes-escape-limit.md): Holes that were moved or made executable escaped a container's limit
 - [mutator-wrecks-itself](mutator-wrecks-itself.md): The fuzzer `call_mutator` could wreck its own C library
 - [name-taken-twice-hides-failures](name-taken-twice-hides-failures.md): A failing sweep vanished behind another of the same name
+- [named-errors-unrecognised](named-errors-unrecognised.md): Go's logged panics and MariaDB's errors were not taken to name the disk
 - [named-exception-passes](named-exception-passes.md): A handler in Python hid a defect by naming it, and a server was blamed for the words "Unhandled exception in"
 - [named-process-passes](named-process-passes.md): A named Python process could die unheard
 - [nap-misses-neighbour](nap-misses-neighbour.md): A poller napped through another poller's store
 - [nap-proof-stalls-poller](nap-proof-stalls-poller.md): Proving a poller idle cost far more than its polls
 - [narrow-hold-silences-host](narrow-hold-silences-host.md): A hold on one port silenced its whole host
+- [native-loop-is-late](native-loop-is-late.md): A limit: under `execution: native`, a loop of many calls sees its event late
 - [native-xbegin](native-xbegin.md): `xbegin` ran on the real processor
+- [near-cpu-timer-silent](near-cpu-timer-silent.md): Profiling timers and a low `RLIMIT_CPU` didn't fire by default
 - [nested-dlopen-outranks-path](nested-dlopen-outranks-path.md): A constructor's `dlopen` took the cache's library before that of the search path
 - [nested-dlopen-wrong-path](nested-dlopen-wrong-path.md): A library that a constructor opened within `dlopen` was told a false path
 - [nested-search-misjudged](nested-search-misjudged.md): The linker's search within a search was missed, or seen where there was none
@@ -583,6 +610,7 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [no-default-gateway](no-default-gateway.md): The default route had no gateway
 - [no-home-no-receipts](no-home-no-receipts.md): With no `HOME`, a store's rollback went unnoticed
 - [no-host-unreachable](no-host-unreachable.md): No call ever gave EHOSTUNREACH
+- [nocopy-volume-filled](nocopy-volume-filled.md): Open: `nocopy` doesn't keep an image out of a volume
 - [node-folder-public](node-folder-public.md): Every local user could read a store node's keys
 - [nodes-read-all-sockets](nodes-read-all-sockets.md): Store nodes that shared a machine slowed each other down, until none started in time
 - [odd-branch-in-file](odd-branch-in-file.md): A branch with an odd prefix in a file differed between vendors
@@ -592,6 +620,7 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [old-layout-hides-results](old-layout-hides-results.md): An earlier release's files hid all of a store's results
 - [old-log-blamed](old-log-blamed.md): A bound file's old lines counted as output once it became a log
 - [old-receipts-shown](old-receipts-shown.md): A stranger's plan saw one of an earlier release's receipts
+- [old-request-excuses-kill](old-request-excuses-kill.md): An old request to end excused any later kill
 - [old-run-gets-other-faults](old-run-gets-other-faults.md): `trace scenario` gave an old run faults that it never had
 - [old-run-replayed-with-other-faults](old-run-replayed-with-other-faults.md): `replay` gave an old run faults that it never had
 - [old-run-unreadable](old-run-unreadable.md): A run of an earlier build could be neither read, replayed nor bundled
@@ -610,6 +639,7 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [oom-adjustment-ignored](oom-adjustment-ignored.md): `oom_kill` ignored `oom_score_adj`
 - [order-misses-unseen](order-misses-unseen.md): A fault that a guest had ordered could do nothing, and its test passed
 - [order-runs-in-dead-init](order-runs-in-dead-init.md): An order ran in an ended init container
+- [ordered-history-undecided](ordered-history-undecided.md): A history that `order run` printed was undecided
 - [ordered-history-unheard](ordered-history-unheard.md): An ordered client's operations were in no history
 - [ordered-poller-stops-run](ordered-poller-stops-run.md): An ordered command's polls stopped a correct run
 - [ordered-report-unheard](ordered-report-unheard.md): An ordered command's report was heard nowhere
@@ -617,6 +647,7 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [orphan-rerun-screens-for-ever](orphan-rerun-screens-for-ever.md): A seed of which only a rerun was left was screened for ever
 - [other-registrys-image-used](other-registrys-image-used.md): Other registry’s image used
 - [other-search-makes-no-run](other-search-makes-no-run.md): A second search in a store makes no run
+- [other-threads-end-unheard](other-threads-end-unheard.md): A limit: the end of a Ruby or Perl thread is no report
 - [other-variable-wins-endpoint](other-variable-wins-endpoint.md): `AWS_ENDPOINT_URL_S3` silently replaced `AWS_ENDPOINT`
 - [outlived-defect-passes](outlived-defect-passes.md): A defect that ended only a thread passed
 - [output-filter-fails-client](output-filter-fails-client.md): A filter of a client's output failed the run
@@ -630,6 +661,8 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [own-byte-taken-for-trap](own-byte-taken-for-trap.md): A program's own privileged or invalid byte was taken for a patch
 - [own-folder-bars-resume](own-folder-bars-resume.md): A sweep's own folder kept it from going on
 - [own-report-copied-blamed](own-report-copied-blamed.md): A program that copied a report of its very own code was blamed for it
+- [own-secret-makes-bind-shared](own-secret-makes-bind-shared.md): A service shared its bind with its own secret
+- [own-secret-misses-write](own-secret-misses-write.md): Open: a service's secret misses what it writes through a bind
 - [own-traffic-has-no-interface](own-traffic-has-no-interface.md): What a host sent to itself always came by its destination's interface (K82)
 - [own-words-quote-error](own-words-quote-error.md): A panic passed if its message quoted an error of the system
 - [pack-error-unconfirmed](pack-error-unconfirmed.md): A packed run ended with an error that the unpacked run doesn't have
@@ -677,19 +710,24 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [pktinfo-wrong-address](pktinfo-wrong-address.md): `IP_PKTINFO` named the wrong local address
 - [plain-daemon-stays-down](plain-daemon-stays-down.md): A plain background job that gave up stayed down
 - [planted-store-attribute](planted-store-attribute.md): A run's extended attribute could name the user's store
+- [plugin-carries-real-clock](plugin-carries-real-clock.md): A test's parameter brought the real date into its simulation
 - [plugin-changes-shadow-defaults](plugin-changes-shadow-defaults.md): Plugin changes shadow defaults
 - [plugin-disables-basic-config](plugin-disables-basic-config.md): The plugin disabled `logging.basicConfig`
 - [plugin-drops-repeated-key](plugin-drops-repeated-key.md): Plugin drops repeated key
-- [plugin-option-moves-rootdir](plugin-option-moves-rootdir.md): Plugin option moves rootdir
-- [plugin-parameter-differs-inside](plugin-parameter-differs-inside.md): Plugin parameter differs inside
-- [pod-dns-names-missing](pod-dns-names-missing.md): Pod dns names missing
+- [plugin-lacks-cache](plugin-lacks-cache.md): pytest's cache fixture was missing
+- [plugin-option-moves-rootdir](plugin-option-moves-rootdir.md): The binary's folder became pytest's rootdir
+- [plugin-parameter-differs-inside](plugin-parameter-differs-inside.md): A test ran with another parameter
+- [plugin-refuses-now-with-fixed-date](plugin-refuses-now-with-fixed-date.md): Open: a parameter with `now()` and a fixed date fails its test
+- [pod-dns-names-missing](pod-dns-names-missing.md): Pods weren't known by their addresses
 - [pod-keeps-root-files](pod-keeps-root-files.md): Pod keeps root files
 - [pod-log-behind-link-unheard](pod-log-behind-link-unheard.md): A pod's log behind a link was not heard
 - [pod-shell-shows-image](pod-shell-shows-image.md): A pod's shell showed the untouched image
+- [pod-shm-volume-leaks](pod-shm-volume-leaks.md): A volume at /dev/shm showed in every container
 - [policy-misses-namespace-labels](policy-misses-namespace-labels.md): A policy missed a namespace's labels
 - [poller-unpacks-world](poller-unpacks-world.md): One polling daemon kept a whole world from being packed
 - [pollers-cannot-be-packed](pollers-cannot-be-packed.md): A world of pollers that fits only packed had no result
 - [polling-job-passes](polling-job-passes.md): A run passed before a daemon's job of many small parts was done
+- [popen-answer-blamed](popen-answer-blamed.md): A command whose output was all that was wanted is blamed
 - [port-fault-misses-fragments](port-fault-misses-fragments.md): A fault on a port missed fragments
 - [possible-defect-lost](possible-defect-lost.md): A wrapper, a thread or an exit handler hid a Python program's defect
 - [post-start-not-awaited](post-start-not-awaited.md): Post start not awaited
@@ -709,7 +747,8 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [probe-blames-server](probe-blames-server.md): A server was blamed for the assertion of its probe
 - [probe-never-tried](probe-never-tried.md): A probe was never tried after its launcher had finished
 - [probe-timeout-blames-service](probe-timeout-blames-service.md): A probe's children were blamed as daemons
-- [proc-1-fd-denied-to-user](proc-1-fd-denied-to-user.md): Proc 1 fd denied to user
+- [probed-server-status-dropped](probed-server-status-dropped.md): A script dropped the status of a server that a probe had found ready
+- [proc-1-fd-denied-to-user](proc-1-fd-denied-to-user.md): A container's user couldn't reach /proc/1/fd
 - [proc-of-the-dead](proc-of-the-dead.md): The directory of a reaped process still had its entries, and other corners of `/proc`
 - [process-1-outlives-shutdown](process-1-outlives-shutdown.md): Process 1 outlived its shutdown
 - [process-corners](process-corners.md): Rare requests got another answer than on Linux
@@ -749,15 +788,17 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [reboot-ends-inward-hold](reboot-ends-inward-hold.md): A reboot ended a hold of all that comes in
 - [reboot-skips-after](reboot-skips-after.md): A group's own step was not awaited after a reboot
 - [rebuild-mixes-builds](rebuild-mixes-builds.md): A rebuild during a sweep mixed two builds
+- [rebuilt-late-file-fails-seed](rebuilt-late-file-fails-seed.md): A file that a build deleted and wrote again failed seeds for good
 - [records-miss-new-address](records-miss-new-address.md): The scenario's own DNS records kept a host's old address
 - [redial-from-fixed-port](redial-from-fixed-port.md): A fixed port could not dial the same peer again
 - [redirected-report-passes](redirected-report-passes.md): Python's assertion passed if `sys.stderr` was not descriptor 2
 - [refusal-hides-summary](refusal-hides-summary.md): A hunt that was refused at its end didn't say what it had found
 - [refused-input-locks-keepers-out](refused-input-locks-keepers-out.md): An input that was never confirmed kept keepers from starting
 - [refused-maps-exhaust](refused-maps-exhaust.md): Refused mappings used up the host's memory file
-- [relative-docker-config-lost](relative-docker-config-lost.md): Relative docker config lost
+- [relative-docker-config-lost](relative-docker-config-lost.md): A relative DOCKER_CONFIG was lost
 - [relay-makes-reader-keeper](relay-makes-reader-keeper.md): A relayed call had a keeper's rights
 - [relayed-pieces-blamed](relayed-pieces-blamed.md): A relay's copy of a harmless traceback was blamed
+- [relayed-sign-hides-server](relayed-sign-hides-server.md): A dead server passed behind `tee`
 - [released-pull-refused-offline](released-pull-refused-offline.md): An image that 0.1.0 had pulled was refused offline
 - [reload-ends-restart-for-good](reload-ends-restart-for-good.md): A reload in a graceful restart held the server down for good
 - [reload-entry-moves-kills](reload-entry-moves-kills.md): Removing a reload moved the kills of the same hosts
@@ -774,6 +815,7 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [replay-believes-forgery](replay-believes-forgery.md): `replay` called forged runs identical
 - [replay-exceeds-budget](replay-exceeds-budget.md): A run that just fitted its `memory_budget` couldn't be replayed
 - [replay-hides-checkers-failure](replay-hides-checkers-failure.md): The advised replay of a checker's failure showed none
+- [replica-has-services-name](replica-has-services-name.md): A replica had another service's name
 - [report-after-nuls-passes](report-after-nuls-passes.md): A report after a line that only looks wide was not heard
 - [report-false-figures](report-false-figures.md): The report miscounted broadcasts and connections
 - [report-multiplies-name](report-multiplies-name.md): `report` repeated a forged name for each seed
@@ -811,7 +853,7 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [rotten-duplicate-stays](rotten-duplicate-stays.md): `collect` never removed a rotten batch that was the later duplicate
 - [rotten-header-called-newer](rotten-header-called-newer.md): One rotten bit made a journal seem to be a later release's
 - [rotten-layer-runs](rotten-layer-runs.md): Rotten layer runs
-- [rotten-pull-never-mended](rotten-pull-never-mended.md): Rotten pull never mended
+- [rotten-pull-never-mended](rotten-pull-never-mended.md): A damaged pull was never mended
 - [rotten-result-never-remade](rotten-result-never-remade.md): A large result that had rotted was not made again
 - [rotten-trace-finished](rotten-trace-finished.md): A seed whose trace had rotted was called finished (K14)
 - [rseq-not-aborted](rseq-not-aborted.md): A switch at `rdtsc` or a fence left a restartable sequence running
@@ -854,15 +896,28 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [serving-before-listening](serving-before-listening.md): `store status` could say "serving" of a gateway that didn't listen yet
 - [settings-not-obeyed](settings-not-obeyed.md): Limits under `/proc/sys` were accepted and ignored
 - [setuid-ignored](setuid-ignored.md): A set-user-id program ran as its caller
+- [shared-append-follows-name](shared-append-follows-name.md): Appends to a rotated shared log went to the new file
+- [shared-bind-filled-from-image](shared-bind-filled-from-image.md): A shared bind of a missing folder was filled from another's image
 - [shared-buffer-blamed](shared-buffer-blamed.md): A harmless exception was blamed beside a thread that logged
+- [shared-change-enters-inner-mount](shared-change-enters-inner-mount.md): A shared volume's changes landed in a private one
 - [shared-control-costs-verdict](shared-control-costs-verdict.md): A failing run lost its verdict to a control that it shared
 - [shared-control-too-long](shared-control-too-long.md): A shared control went on for too long, and cost the run its result
+- [shared-copies-part-at-power-cut](shared-copies-part-at-power-cut.md): A power cut parted the copies of a shared volume
+- [shared-folder-rename-hides-writes](shared-folder-rename-hides-writes.md): A renamed shared folder hid another's writes
+- [shared-folder-time-stands](shared-folder-time-stands.md): A shared folder's time misses another's renames and removals
+- [shared-folder-watch-misses](shared-folder-watch-misses.md): A watch on a shared folder missed changes of its files
 - [shared-hard-link-hides-change](shared-hard-link-hides-change.md): A hard link hides a change in a shared volume
 - [shared-idle-look-stops-run](shared-idle-look-stops-run.md): A look whose answer is ignored stops a run
 - [shared-lock-has-two-holders](shared-lock-has-two-holders.md): A lock on a shared volume had two holders
+- [shared-log-credits-others-lines](shared-log-credits-others-lines.md): A host was credited with another's lines of a common log
+- [shared-mkdir-overtakes-rename](shared-mkdir-overtakes-rename.md): Open: a new folder in a shared volume outlasts earlier changes
 - [shared-mkdir-stops-run](shared-mkdir-stops-run.md): Two services can't both make one shared folder
+- [shared-mount-point-missing](shared-mount-point-missing.md): A mount point in a shared volume is missing in the other copies
+- [shared-news-syncs-all](shared-news-syncs-all.md): News of a shared volume hid a missing sync
 - [shared-size-and-mode-missed](shared-size-and-mode-missed.md): A stale size or mode in a shared volume passed
 - [shared-store-never-races](shared-store-never-races.md): A stalled job was never raced while its store had other work
+- [shared-under-two-names](shared-under-two-names.md): A volume under two names was not shared
+- [shared-volume-seeded-apart](shared-volume-seeded-apart.md): Each copy of a shared volume started with its own image's files
 - [shebang-script-drops-status](shebang-script-drops-status.md): A script that was run by its `#!` line dropped its server's status
 - [shebang-subshell-fails-server](shebang-subshell-fails-server.md): A subshell that had found nothing failed a healthy server
 - [shelf-ends-with-killed-nginx](shelf-ends-with-killed-nginx.md): A shelf ended when its nginx was killed
@@ -890,6 +945,7 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [siblings-share-history](siblings-share-history.md): Two clients that one script started were paired as one
 - [sick-machine-checker-believed](sick-machine-checker-believed.md): A checker's failure on a sick machine is believed
 - [sick-worker](sick-worker.md): One sick worker used up the tries of healthy seeds
+- [side-programs-blamed-at-stop](side-programs-blamed-at-stop.md): Programs beside a server were blamed at its stop
 - [sidecar-awaited-until-ready](sidecar-awaited-until-ready.md): Sidecar awaited until ready
 - [sigcont-leaves-children-paused](sigcont-leaves-children-paused.md): A guest's `SIGCONT` left a stopped script's children paused
 - [sigio-spinner-freezes](sigio-spinner-freezes.md): A spinner never got its SIGIO
@@ -966,12 +1022,14 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [status-misses-kept-build](status-misses-kept-build.md): The status missed the loss of the build for expired runs
 - [status-misses-lost-group](status-misses-lost-group.md): `store status` exited with 0 while some data was on no disk
 - [status-too-early](status-too-early.md): `store status` said that all copies were there before they were
+- [status-whole-beyond-1000-copies](status-whole-beyond-1000-copies.md): A large fleet was called whole after a blob had vanished
 - [stdout-false-pipe](stdout-false-pipe.md): Standard output was a pipe only to `fstat`
 - [step-after-ss](step-after-ss.md): A load of `ss` hid the next instruction from a step
-- [step-into-patch](step-into-patch.md): A limit: a debugger's replay doesn't stop at a step into a patch
+- [step-into-patch](step-into-patch.md): A debugger's replay didn't stop at a step into a patch
 - [step-unlike-translation](step-unlike-translation.md): The watchdog's step did something else than the translation
 - [stepped-for-ever](stepped-for-ever.md): A hot page of generated code was stepped for ever
 - [stepped-trap-flag](stepped-trap-flag.md): Stepped code lost its own trap flag, and could see ours
+- [stepping-program-uncovered](stepping-program-uncovered.md): A program that stepped over a load of `ss` had another digest under `coverage`
 - [stop-after-cuts-startup](stop-after-cuts-startup.md): `stop_after` stopped a run in a server's start
 - [stop-after-cuts-tee](stop-after-cuts-tee.md): `stop_after` cut off a client's last lines
 - [stop-after-outruns-hold](stop-after-outruns-hold.md): `stop_after` passed in the middle of a computation
@@ -1058,6 +1116,7 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [unheard-log-passes](unheard-log-passes.md): A defect passed under a restart policy if it was only logged in a way that was not searched
 - [unheard-reports](unheard-reports.md): The end of Python's main thread was not heard
 - [unheld-writes-go-back](unheld-writes-go-back.md): Without seccomp, a store's node can miss that its disk has gone back
+- [unindexed-image-missed](unindexed-image-missed.md): An image that Docker's index lacks was missed
 - [unix-buffer-miscounted](unix-buffer-miscounted.md): Unix sockets held other numbers of messages than on Linux
 - [unknown-class-passes](unknown-class-passes.md): A defect that Java logged only to a file passed if its class came from no file that we know
 - [unknown-must-reach-passes](unknown-must-reach-passes.md): A message in `must_reach` that no run declared asked for nothing
@@ -1071,6 +1130,7 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [unpadded-layer-refused](unpadded-layer-refused.md): Unpadded layer refused
 - [unparsed-job-ends-worker](unparsed-job-ends-worker.md): A worker exited at a job that it couldn't read
 - [unprinted-report-passes](unprinted-report-passes.md): A report passed in a binary file or a mapped log
+- [unprovoked-end-splits-signature](unprovoked-end-splits-signature.md): One failure of Redis had two signatures
 - [unread-netlink-answers](unread-netlink-answers.md): Netlink kept every answer that nobody read
 - [unreadable-folder-stops-store](unreadable-folder-stops-store.md): One unreadable folder stopped a whole store
 - [unreadable-object-called-whole](unreadable-object-called-whole.md): An object that could never be read was called whole
@@ -1084,6 +1144,7 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [unstarted-upgrade-passes](unstarted-upgrade-passes.md): A sweep passed an upgrade whose new version never ran
 - [unsupported-start-is-verdict](unsupported-start-is-verdict.md): An unsupported program that the scenario started gave a verdict, and no named error
 - [unswept-code](unswept-code.md): Generated code reached the real processor by a second entry to its page
+- [unusable-image-pinned](unusable-image-pinned.md): An image for arm64 was pinned
 - [unused-archive-blamed](unused-archive-blamed.md): A client was blamed, by a guess, for a zipapp's traceback that it had logged
 - [unused-state-accessible](unused-state-accessible.md): A wild pointer into the shim's range crashed in most runs of a seed, but not in all
 - [unwaited-cat-fails-server](unwaited-cat-fails-server.md): The zombie of a `cat` failed a healthy server
@@ -1104,6 +1165,7 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [utf16-report-passes](utf16-report-passes.md): A report in UTF-16 was not heard
 - [variant-drops-settings](variant-drops-settings.md): A variant was another scenario than the run's
 - [vendor-results-silent](vendor-results-silent.md): `rsqrtps` and `rcpps` gave the vendor's own results
+- [venv-source-taken-for-report](venv-source-taken-for-report.md): Making a virtual environment failed the run
 - [verify-misdescribed](verify-misdescribed.md): The page on `verify` misdescribed its check of bandwidth (K72)
 - [verify-skips-new-seeds](verify-skips-new-seeds.md): `sweep --verify` ran no new seed, and passed
 - [verify-skips-rot](verify-skips-rot.md): `sweep --verify` found a rotten trace, and reported its seed as passed
@@ -1112,6 +1174,7 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [vmsplice-copied](vmsplice-copied.md): `vmsplice` copied, and so hid a buffer that was used again too soon
 - [volume-in-memory](volume-in-memory.md): A volume below `/run` or a tmpfs lost its synced files at a power cut
 - [volume-stays-moved](volume-stays-moved.md): After a reboot, a volume was not at its place
+- [volumes-from-seeded-backwards](volumes-from-seeded-backwards.md): An inherited volume was filled from the heir's image
 - [waitall-cut-short](waitall-cut-short.md): `MSG_WAITALL` gave up on data that had arrived
 - [waiter-blamed](waiter-blamed.md): A process was blamed for waiting on a step that a fault had halted
 - [waiter-never-returns](waiter-never-returns.md): A server waited for ever for a sidecar that was shut down

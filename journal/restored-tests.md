@@ -52,3 +52,8 @@ The other rows are as strict as they say, with these remarks. The last four are 
 | `keepers`: reads from full keepers (`d874b42a`) | Its assertions are unchanged, but **its workload is narrower:** only one keeper is now written to. That avoids a state in which reads do wait, which [the entry](bugs/dead-keeper-stops-full-reads.md) admits. It is part of the known issue keeper-waits-for-dead. |
 | `packing`: a guest that is killed while it is confirmed (`1e57e19d`) | Right. The test was new, and wrongly expected 4. Its message belongs to the one cause that the cache doesn't keep. |
 | `containers`: shared volumes (`293ceb15`) | As strict, but for one test: `a_size_or_a_mode_that_is_out_of_date_stops_the_run` no longer tried the usual latency. **Mended:** with that latency, `fstat`, both seeks and a mode must be exact, or stop the run. |
+
+## The fuzzers' oracles, and two undone excuses
+
+A second reader accepted that a fuzzer's orphans may die of any signal. The excuse of `LentPageChanged` was right but unbounded, so it now covers three halvings of a share, and prints each.
+Another found that `fa3b2852`, which took out two excuses, had dropped four cases that must fail. They are back in `entry_points.rs`. They check the status, and not who is blamed.

@@ -282,6 +282,24 @@ fn an_upgrade_has_struck_though_its_last_host_has_nothing_left_to_run() {
 }
 
 #[test]
+fn a_shells_trace_hides_no_complaint() {
+    for shell in ["bash", "dash"] {
+        let text = &format!("exec {shell} -xc '(sleep 2; cd missing && sleep 1d) & exec sleep 1d'");
+        Script { process: "expected_final_state: running", ..Script::of(text) }.run().expect(1);
+    }
+}
+
+#[test]
+fn a_worker_that_has_printed_the_sign_is_judged_whatever_runs_beside_it() {
+    let process = "ready: { prints: up }, expected_final_state: running";
+    for (other, work) in [(&*server(""), "sleep 5"), ("sleep 1d", "")] {
+        let text =
+            &format!("{other} & sleep 1; perl -le '$| = 1; print q(up); {work}; exit 1'; wait");
+        Script { process, ..Script::of(text) }.run().expect(1);
+    }
+}
+
+#[test]
 fn a_helpers_complaint_counts_however_it_begins() {
     let text = "exec bash -c '(sleep 2; cd missing) & exec sleep 1d' +name";
     Script { process: "expected_final_state: running", ..Script::of(text) }.run().expect(1);

@@ -133,6 +133,7 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [computing-job-passes](computing-job-passes.md): A run passed while a daemon was still computing
 - [config-map-is-writable](config-map-is-writable.md): Config map is writable
 - [config-vanishes-under-others-mount](config-vanishes-under-others-mount.md): A ConfigMap's file vanished under another container's mount
+- [container-cpu-limit-silent](container-cpu-limit-silent.md): Open: a container's limit on CPU time doesn't have its host counted
 - [container-outlives-command](container-outlives-command.md): Container outlives command
 - [containers-share-one-processor](containers-share-one-processor.md): Runs in separate containers pin themselves to the same processors
 - [control-error-unnamed](control-error-unnamed.md): An error in the control of naps looked like the run's own
@@ -296,6 +297,7 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [firewall-leaks](firewall-leaks.md): A firewall let in what was already queued
 - [firewall-stalls-store](firewall-stalls-store.md): A firewall on only Ceph's ports between two nodes stalled writes
 - [first-run-never-remade](first-run-never-remade.md): An interrupted sweep's first run was never made again
+- [first-seed-outlasted-by-rebuild](first-seed-outlasted-by-rebuild.md): Open: a file that stays away for the whole first seed fails a sweep
 - [first-variant-taken](first-variant-taken.md): First variant taken
 - [fleet-corners](fleet-corners.md): Small faults in the commands for sweeps and fleets
 - [fleet-hunt-ignores-core-time](fleet-hunt-ignores-core-time.md): A hunt on a fleet never ended beside a looping seed
@@ -348,6 +350,7 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [given-up-result-called-rollback](given-up-result-called-rollback.md): A result that was given up was called a rollback
 - [go-copier-blamed](go-copier-blamed.md): A program with Go's race detector was blamed for a sanitizer's lines that it copied
 - [go-race-passes](go-race-passes.md): A finding of Go's race detector passed
+- [go-signal-excuses-dead-daemon](go-signal-excuses-dead-daemon.md): Open: the excuse for Redis's saving child covers a failed daemon
 - [graph-attribute-ignored](graph-attribute-ignored.md): A graph's unknown attributes were skipped
 - [grep-of-sign-taken-for-server](grep-of-sign-taken-for-server.md): A grep of the log was taken for the server
 - [group-limit-not-obeyed](group-limit-not-obeyed.md): A socket could join any number of IPv4 groups
@@ -745,6 +748,7 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [private-map-stale](private-map-stale.md): A private mapping of an installed file missed later writes
 - [private-pages-unshifted](private-pages-unshifted.md): A private mapping kept its changes to pages that `fallocate` had moved
 - [probe-blames-server](probe-blames-server.md): A server was blamed for the assertion of its probe
+- [probe-blames-side-listener](probe-blames-side-listener.md): Open: a probe is credited to the wrong program
 - [probe-never-tried](probe-never-tried.md): A probe was never tried after its launcher had finished
 - [probe-timeout-blames-service](probe-timeout-blames-service.md): A probe's children were blamed as daemons
 - [probed-server-status-dropped](probed-server-status-dropped.md): A script dropped the status of a server that a probe had found ready
@@ -796,6 +800,7 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [refused-input-locks-keepers-out](refused-input-locks-keepers-out.md): An input that was never confirmed kept keepers from starting
 - [refused-maps-exhaust](refused-maps-exhaust.md): Refused mappings used up the host's memory file
 - [relative-docker-config-lost](relative-docker-config-lost.md): A relative DOCKER_CONFIG was lost
+- [relay-by-name-hides-death](relay-by-name-hides-death.md): Open: a relay that opens its input by name hides a sign's author
 - [relay-makes-reader-keeper](relay-makes-reader-keeper.md): A relayed call had a keeper's rights
 - [relayed-pieces-blamed](relayed-pieces-blamed.md): A relay's copy of a harmless traceback was blamed
 - [relayed-sign-hides-server](relayed-sign-hides-server.md): A dead server passed behind `tee`

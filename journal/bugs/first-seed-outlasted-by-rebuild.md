@@ -4,7 +4,7 @@
 
 **Found by:** an independent test of the last fixes.
 
-**Cause.** [The check of the first seed](first-seed-misses-rebuilt-file.md) notices only a missing file that is back by its end.
+**Cause.** [The check of the first seed](rebuilt-late-file-fails-seed.md) notices only a missing file that is back by its end.
 
 **What was tried.** No code. It should also compare with the files that were listed at the outset, as for later seeds. A new store recovers.
 

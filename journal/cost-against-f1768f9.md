@@ -41,6 +41,19 @@ The same was done for `a1fb8d6`, with its profile renewed and each crate built i
 | `commands/small/sweep` | s | 0.90 | 0.80 | 0.90 (0.84 to 1.15) |
 | `commands/small/verify-store` | s | 0.44 | 0.41 | 0.94 (0.93 to 0.98) |
 
+The manual's steady figures are of one round for `bd1df3f1`, whose profile was 5% stale. Two more rounds ran out of time, on a busy host.
+
+| case | unit | `f1768f9` | `bd1df3f1` | share | screened: `f1768f9`, `bd1df3f1` |
+|---|---|---|---|---|---|
+| `main/sweep` | s | 53.5 | 52.4 | 0.98 | 48.5, 32.7 |
+| `main/steady` | core-s a simulated second | 1.12 | 1.08 | 0.97 | 1.16, 0.75 |
+| `main/5ms` | the same | 2.93 | 3.45 | 1.18 | 2.98, 1.75 |
+| `main/regions` | the same | 4.75 | 5.27 | 1.11 | 4.89, 2.83 |
+
+So short latencies may have become dearer by a tenth or more. One round can't tell that from noise.
+
+MongoDB and .NET both pass with the default execution at `8394d7a7`. In single runs on a busy machine, they took 12.5 and 15.2 core-s, against 14.1 and 15.7 at `f1768f9`.
+
 **The binary** had grown from 61.7 MB to 69.3, past its test's 64 MiB. The limit stayed. Two units for every crate, where only seven had them, took 4.4 MB off, and a fresh profile 2.3 more, since unguided code is inlined without regard to size.
 Driftnet was measured in two units too, but has its sixteen back: with two, gdb couldn't show the variable that the tutorial prints.
 

@@ -587,3 +587,16 @@ Seed 8803 didn't repeat [its great loss](bugs/lost-runs-return-slowly.md): of it
 compare digests, nor excuse three fetches of lost runs. The rules that need no plain run took 7 s over its 91 MB. For that seed's order of faults, leave out the four new kinds with `--without`.
 
 **Not run:** seed 8803 to its end, or with the last fixes; five nodes; a shelf's dead disk, a lack of inodes and an upgrade, which only ordinary tests have.
+
+## Every kind of fault, on three keepers and on five
+
+The seeds were chosen beforehand. The builds had a quick shim, and the load was 30 to 170. None of these three reached its verdict: the last round had fetched too slowly, at about one forked run a second, and was stopped.
+The unchanged judge then read each record, which has no plain runs. So digests and totals were not compared.
+
+| commit | seed, seconds, nodes | faults | what the judge said |
+|---|---|---|---|
+| `bd1df3f1`, by an independent test of the fleet | 8803, 420, 3 | all, until 2,751 s | **P54:** [whole beyond 1,000 copies](bugs/status-whole-beyond-1000-copies.md). P43 twice, which went when the ledger's digests stood in for the plain runs' |
+| `1a2ada39` | 8803, 420, 3 | all, until 2,018 s | P43 once |
+| `1a2ada39` | 9105, 420, 5 | all, until 2,084 s | P43 three times |
+
+Each P43 was a `fetch` that called a run lost in the first minute, during `fleet_rollback`. The judge needs a run's plain run to excuse that.

@@ -600,3 +600,7 @@ The unchanged judge then read each record, which has no plain runs. So digests a
 | `1a2ada39` | 9105, 420, 5 | all, until 2,084 s | P43 three times |
 
 Each P43 was a `fetch` that called a run lost in the first minute, during `fleet_rollback`. The judge needs a run's plain run to excuse that.
+
+A short check then ran to its end on the release build of `8394d7a7`: seed 9106, 30 s, five nodes, `--only fleet_rollback,content_beginning_lost`. With its 2,600 plain runs it showed no P43, and caught 42 of 42 planted answers.
+It exited with 1 for **P158**, in one of two episodes, by a race of its own. It takes 160 ms to delete a beginning from one shelf after another, and the ledger has three new copies of it half a second later, with no worker about.
+So the audit had copied the last one in time, nothing was lost, and `verify` was right to pass. `destroy_beginning` should pause the shelves while it deletes. The check was not changed, or run again.

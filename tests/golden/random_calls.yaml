@@ -2,6 +2,8 @@ general: { stop_time: 1h, root: ./root }
 hosts:
   host:
     user: root
+    # Otherwise the first CPU timer that it draws would have it counted.
+    execution: native
     absent: ["*"]
     may_crash: [random_calls]
     # Its orphans exit with what they have drawn.

@@ -41,6 +41,27 @@ The same was done for `a1fb8d6`, with its profile renewed and each crate built i
 | `commands/small/sweep` | s | 0.90 | 0.80 | 0.90 (0.84 to 1.15) |
 | `commands/small/verify-store` | s | 0.44 | 0.41 | 0.94 (0.93 to 0.98) |
 
+And for `985a8513`, with a profile that was 6% stale. Only two small fixes came after it. A share is the median of the rounds' own.
+
+| case | unit | `f1768f9` | `985a8513` | share |
+|---|---|---|---|---|
+| `main/32-workers`, the full Driftnet | s | 3.63 | 3.74 | 1.03 (0.91 to 1.10) |
+| `main/start` | core-s | 5.66 | 5.52 | 1.02 (0.97 to 1.04) |
+| `servers/redis` | core-s | 1.93 | 1.48 | 1.02 (0.73 to 1.08) |
+| `servers/rust` | core-s | 0.45 | 0.42 | 0.89 (0.83 to 1.02) |
+| `servers/go` | core-s | 0.56 | 0.57 | 1.02 (0.97 to 1.14) |
+| `servers/java` | core-s | 6.06 | 6.30 | 1.04 (1.02 to 1.08) |
+| `servers/node` | core-s | 3.56 | 3.85 | 0.94 (0.84 to 1.14) |
+| `servers/erlang` | core-s | 1.46 | 1.42 | 1.01 (0.81 to 1.02) |
+| `servers/python` | core-s | 1.32 | 1.42 | 1.05 (0.97 to 1.08) |
+| `servers/etcd` | core-s | 2.14 | 1.84 | 0.88 (0.86 to 0.90) |
+| `examples/tor` | core-s | 17.8 | 17.7 | 1.02 (0.96 to 1.04) |
+| `examples/etcd-chaos` | core-s | 6.87 | 7.45 | 1.08 (1.04 to 1.08) |
+| `commands/small/sweep` | s | 0.82 | 1.04 | 1.21 (1.11 to 1.41) |
+| `commands/small/verify-store` | s | 0.41 | 0.43 | 1.05 (0.92 to 1.05) |
+
+A small sweep takes 0.2 s more, and etcd under chaos 8%. Neither was traced to one fix.
+
 The manual's steady figures are of one round for `bd1df3f1`, whose profile was 5% stale. Two more rounds ran out of time, on a busy host.
 
 | case | unit | `f1768f9` | `bd1df3f1` | share | screened: `f1768f9`, `bd1df3f1` |

@@ -1,4 +1,4 @@
-//! Tests of the whole use the release binary, as a user would. This is what they have in common.
+//! Tests of the whole use the built binary, as a user would. This is what they have in common.
 
 pub mod bucket;
 pub mod circumstances;
@@ -22,7 +22,7 @@ use std::ffi::OsStr;
 use std::fs;
 use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
-use std::sync::{OnceLock, mpsc};
+use std::sync::{Once, mpsc};
 use std::thread;
 use std::time::{Duration, Instant};
 
@@ -47,19 +47,29 @@ pub fn cargo(arguments: &str) -> Command {
     cargo
 }
 
-/// A program of the workspace, as `cargo build --release` leaves it. The first call builds them.
-/// `TIDELOCK_BINARY` names another `tidelock`, to see a new test fail on an older build.
+/// A program of the workspace, or with no name the folder of `tidelock`. The first call builds it: `tidelock`
+/// as `cargo build` does, with the quick shim, and Driftnet's programs as a release.
+///
+/// `TIDELOCK_BINARY` names another `tidelock`, such as the release, or an older build on which a new test must
+/// fail. `TIDELOCK_BUILT` says that all is built already.
 pub fn binary(name: &str) -> PathBuf {
-    // Off so that tests judge this checkout. Gain not measured; no journal entry.
-    if let Some(other) = std::env::var_os("TIDELOCK_BINARY").filter(|_| name == "tidelock") {
-        return other.into();
-    }
-    static BUILT: OnceLock<()> = OnceLock::new();
+    static TIDELOCK: Once = Once::new();
+    static DRIFTNET: Once = Once::new();
     let target = root().join("target");
-    BUILT.get_or_init(|| {
-        execute(cargo("build --release --quiet --target-dir").arg(&target)).expect(0);
+    let build = |once: &Once, arguments: &str| {
+        if std::env::var_os("TIDELOCK_BUILT").is_none() {
+            once.call_once(|| _ = execute(cargo(arguments).arg(&target)).expect(0));
+        }
+    };
+    if name.starts_with("driftnet") {
+        build(&DRIFTNET, "build --quiet --release --package driftnet --target-dir");
+        return target.join("release").join(name);
+    }
+    let tidelock = std::env::var_os("TIDELOCK_BINARY").map(PathBuf::from).unwrap_or_else(|| {
+        build(&TIDELOCK, "build --quiet --package tidelock --target-dir");
+        target.join("debug/tidelock")
     });
-    target.join("release").join(name)
+    if name.is_empty() { tidelock.with_file_name("") } else { tidelock }
 }
 
 /// Debian 12's own kernel, fetched once. Its package is unpacked and not installed, so that this
@@ -94,7 +104,8 @@ pub fn examples() -> Vec<String> {
 /// The text of one of Driftnet's scenarios, which finds its programs from any folder.
 pub fn driftnet(name: &str) -> String {
     let text = fs::read_to_string(root().join("examples/driftnet").join(name)).expect("a scenario");
-    text.replace("../../target", &root().join("target").to_string_lossy())
+    let programs = binary("driftnet-relay").with_file_name("");
+    text.replace("../../target/release/", &programs.to_string_lossy())
 }
 
 /// `text` with each old part, which it must have, replaced by the new.

@@ -11,6 +11,7 @@ use tidelock_tests::root;
 use xshell::Shell;
 
 const SYSCALLS: &str = "docs/syscalls.md";
+const SIGNATURES: &str = "crates/protocol/src/signatures.rs";
 const REPORTS: &str = "docs/reports.md";
 const BUGS: &str = "journal/bugs/README.md";
 /// x86-64 keeps the numbers from here on for x32.
@@ -21,9 +22,10 @@ pub fn write(shell: &Shell) -> Result<()> {
 }
 
 /// Each page's path, and what it should hold.
-fn pages() -> Result<[(&'static str, String); 4]> {
+fn pages() -> Result<[(&'static str, String); 5]> {
     let readme = ("README.md", crate::known_issues::readme()?);
-    Ok([(SYSCALLS, syscalls()?), (REPORTS, reports()?), (BUGS, bugs()?), readme])
+    let signatures = (SIGNATURES, signatures()?);
+    Ok([(SYSCALLS, syscalls()?), signatures, (REPORTS, reports()?), (BUGS, bugs()?), readme])
 }
 
 fn syscalls() -> Result<String> {
@@ -49,6 +51,27 @@ the program can do without, list it under [`absent`](scenario.md#hosts), and it 
         writeln!(page, "| {number} | `{name}` | {status} |")?;
     }
     Ok(page)
+}
+
+/// The kernel's declarations as plain data, so that readers of traces need not link the kernel.
+fn signatures() -> Result<String> {
+    let mut code = String::from(
+        "//! Each call's number, name and arguments. Written by `cargo xtask docs` from the kernel's declarations.
+
+use crate::call::Kind::{self, *};
+use crate::call::Names::*;
+use crate::call::Pointee::*;
+
+#[rustfmt::skip]
+pub static SIGNATURES: &[(u16, &str, &[Kind])] = &[
+",
+    );
+    for number in 0..=u16::MAX {
+        if let Some(call) = signature(number) {
+            writeln!(code, "    ({number}, {:?}, &{:?}),", call.name, call.arguments)?;
+        }
+    }
+    Ok(code + "];\n")
 }
 
 /// The page as it is up to its comment, and then the table.

@@ -100,6 +100,8 @@ fn test_program(artifact: &serde_json::Value) -> Option<Job> {
     command.current_dir(Path::new(artifact["manifest_path"].as_str()?).parent()?);
     // One commit gets one answer. `cargo test` and `cargo xtask fuzz` draw new cases.
     command.env("PROPTEST_RNG_SEED", "1");
+    command.env("TIDELOCK_BINARY", tidelock_tests::root().join("target/release/tidelock"));
+    command.env("TIDELOCK_BUILT", "1");
     Some(Job { name: artifact["target"]["name"].as_str()?.into(), command })
 }
 

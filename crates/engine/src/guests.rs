@@ -20,9 +20,8 @@ use tidelock_protocol::layout::{EXIT_MACHINES_FAULT, INPUTS_FD, RUN_FD};
 
 use crate::cores::{self, Cores};
 use crate::shared_memory::SharedMemory;
-use crate::{Error, cannot};
+use crate::{Build, Error, cannot};
 
-static SHIM: &[u8] = include_bytes!(concat!(env!("OUT_DIR"), "/shim"));
 // Off because the built-in shim is sure to match the engine. Set it for `perf`; `cargo xtask pgo`
 // sets it itself. Gain not measured. See journal/guided-shim.md.
 /// Names another build of the same sources to run in its place, such as one with counters or symbols.
@@ -138,7 +137,7 @@ fn shim_file() -> io::Result<&'static File> {
         // `vm.memfd_noexec` demands this flag, which Linux refuses before 6.3.
         let mut file =
             File::from(create(MemfdFlags::EXEC).or_else(|_| create(MemfdFlags::empty()))?);
-        file.write_all(SHIM).map(|()| file)
+        file.write_all(Build::get().shim).map(|()| file)
     };
     let file = std::env::var_os(OTHER_SHIM).map_or_else(embedded, File::open)?;
     Ok(FILE.get_or_init(|| file))
@@ -147,7 +146,7 @@ fn shim_file() -> io::Result<&'static File> {
 /// Tells apart the builds of the shim.
 pub fn shim_hash() -> io::Result<u128> {
     let other = std::env::var_os(OTHER_SHIM).map(std::fs::read).transpose()?;
-    Ok(xxhash_rust::xxh3::xxh3_128(other.as_deref().unwrap_or(SHIM)))
+    Ok(xxhash_rust::xxh3::xxh3_128(other.as_deref().unwrap_or(Build::get().shim)))
 }
 
 fn spawn(shared: &SharedMemory, inputs: &Inputs, cpus: &[usize]) -> io::Result<(Pid, PipeReader)> {

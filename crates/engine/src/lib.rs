@@ -4,6 +4,7 @@
 
 mod allowance;
 mod beats;
+mod binary;
 mod census;
 mod confirmation;
 mod cores;
@@ -47,6 +48,7 @@ use tidelock_protocol::profile::{Activity, Cost};
 use tidelock_protocol::world::World;
 use tidelock_protocol::{HostId, Instant, echo};
 
+pub use crate::binary::Build;
 use crate::confirmation::Transcripts;
 use crate::cores::Cores;
 pub use crate::cores::unclaimed_processors;
@@ -64,9 +66,6 @@ pub use crate::shell::Shell;
 pub use crate::single_host::{Listener, SingleHost, TurnEnd};
 use crate::snapshot::RunSnapshots;
 pub use crate::snapshot::{HostSnapshot, SnapshotCache, SnapshotReport, Snapshots};
-
-/// Whether the compiler had a profile of the shim, and how well that fitted.
-pub const SHIM_GUIDANCE: &str = env!("SHIM_GUIDANCE");
 
 #[derive(Clone, Copy, Debug)]
 pub struct Options {

@@ -55,8 +55,6 @@ use tidelock_protocol::random::Random;
 use tidelock_protocol::world::{HostPlan, World};
 use tidelock_protocol::{HostId, Instant};
 
-pub use crate::supervisor::past_of;
-pub use cpu::missing_features;
 pub use id::{SpaceId, Tid};
 pub use platform::Platform;
 pub use run::{Next, Stall, Trap};

@@ -5,6 +5,8 @@ use alloc::vec::Vec;
 
 use serde::{Deserialize, Serialize};
 
+use crate::signatures::SIGNATURES;
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Kind {
     /// An `int`, which ignores the upper half of its register.
@@ -137,4 +139,11 @@ impl<'a> Access<'a> {
 pub struct Signature {
     pub name: &'static str,
     pub arguments: &'static [Kind],
+}
+
+/// Returns the signature that the kernel declares for a call, or `None` if Linux has no such call.
+pub fn signature(number: u16) -> Option<Signature> {
+    let row = SIGNATURES.binary_search_by_key(&number, |row| row.0).ok()?;
+    let (_, name, arguments) = SIGNATURES[row];
+    Some(Signature { name, arguments })
 }

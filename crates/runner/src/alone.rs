@@ -21,8 +21,8 @@ use crate::checks::unread::make_whole;
 use crate::costs::stats_of;
 use crate::metering::with_onsets;
 use crate::{
-    Attempt, Error, Options, Recipe, Result, VERSION, WarmState, check_processor, recipe,
-    snapshot_cache, work_cache,
+    Attempt, Error, Options, Recipe, Result, WarmState, check_processor, recipe, snapshot_cache,
+    version, work_cache,
 };
 
 /// How far the host goes between two calls of a watcher.
@@ -391,7 +391,7 @@ impl<'a> Alone<'a> {
             make_whole(&mut draft, world, &self.inputs(Calls::Direct)?)?;
         }
         draft.publish(Publication {
-            version: VERSION.into(),
+            version: version().into(),
             verdict: manifest.verdict.clone(),
             caveats: manifest.caveats.clone(),
             ended: manifest.ended_ns,

@@ -22,7 +22,7 @@ use tidelock_untrusted::{Directory, drafts};
 
 use crate::alone::lock;
 use crate::cache::{claim, stand_in};
-use crate::{Error, Result, VERSION, user_cache};
+use crate::{Error, Result, user_cache, version};
 
 /// A capture that hasn't been used for this long goes when another is made.
 const KEPT_FOR: Duration = Duration::from_secs(14 * 24 * 60 * 60);
@@ -76,7 +76,7 @@ fn is_owned_by_user(folder: &Path) -> bool {
 
 /// Anybody can claim a run's digest for a forged run, but not its whole manifest.
 pub fn cache_key(run: &Manifest) -> Digest {
-    Digest::of(&[VERSION.as_bytes(), &run.to_bytes()].concat())
+    Digest::of(&[version().as_bytes(), &run.to_bytes()].concat())
 }
 
 fn file_name(run: &Manifest, host: Option<HostId>) -> String {

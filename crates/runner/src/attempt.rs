@@ -22,8 +22,8 @@ use crate::packing::Packer;
 use crate::simulator::{Simulated, Simulator};
 use crate::snapshots::Planner;
 use crate::{
-    Interruption, Options, Profile, Result, Snapshots, VERSION, WarmState, check_processor, checks,
-    excerpt, files, interruption, metering, moments, recipe, strikes, verdict,
+    Interruption, Options, Profile, Result, Snapshots, WarmState, check_processor, checks, excerpt,
+    files, interruption, metering, moments, recipe, strikes, verdict, version,
 };
 
 /// A scenario that is ready to run: every draw is made, and every program found.
@@ -279,7 +279,7 @@ impl Run<'_> {
         stats.extend(costs_of(&summary, stopwatch.cpu(), &simulator));
         let (hosts, caveats) = (draft.hosts.clone(), caveats_of(world, &draft, &summary));
         let manifest = draft.publish(Publication {
-            version: VERSION.into(),
+            version: version().into(),
             verdict,
             caveats,
             ended: summary.end,

@@ -6,7 +6,7 @@ use rayon::prelude::*;
 use tidelock_inputs::{Fact, ImageBudget, ImageCache, Listing, Result, Source};
 use tidelock_scenario::{Found, Places, Scenario};
 
-use crate::{VERSION, user_cache};
+use crate::{user_cache, version};
 
 /// The scenario's root and mounts, as they are on this machine now.
 pub fn source_of(scenario: &Scenario) -> Result<Source> {
@@ -44,7 +44,7 @@ fn open_images(places: &Places) -> Result<Vec<(&str, Source)>> {
 
 fn open_image(path: &Path, name: Option<&str>, budget: &ImageBudget) -> Result<Source> {
     let cache =
-        user_cache().and_then(|cache| ImageCache::open(&cache.join("images"), VERSION).ok());
+        user_cache().and_then(|cache| ImageCache::open(&cache.join("images"), version()).ok());
     Source::one_of_many_images(path, name, budget, cache.as_ref())
 }
 

@@ -10,7 +10,7 @@ use tidelock_inputs::Inputs;
 use tidelock_scenario::Scenario;
 use tidelock_trace::{Draft, Manifest, Outcome, Publication, Verdict};
 
-use crate::{Result, VERSION, recipe};
+use crate::{Result, recipe, version};
 
 const LOOK_PERIOD: Duration = Duration::from_millis(50);
 
@@ -59,7 +59,7 @@ pub(crate) fn publish(
     known: Publication,
 ) -> Result<Manifest> {
     Ok(draft.publish(Publication {
-        version: VERSION.into(),
+        version: version().into(),
         verdict: Verdict { outcome: Outcome::Interrupted, ..Verdict::default() },
         settings: recipe::attach(scenario, draft)?,
         inputs: serde_json::json!(inputs.listing()),

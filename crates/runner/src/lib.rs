@@ -72,7 +72,9 @@ pub use crate::verdict::MISSED_FAULT;
 pub use crate::warm_state::WarmState;
 
 /// Runs of different versions need not agree.
-pub const VERSION: &str = concat!(env!("CARGO_PKG_VERSION"), "+", env!("SOURCES_HASH"));
+pub fn version() -> &'static str {
+    tidelock_engine::Build::get().version
+}
 
 #[derive(Debug, thiserror::Error)]
 pub enum Error {
@@ -116,7 +118,7 @@ pub type Result<T> = std::result::Result<T, Error>;
 pub fn check_processor() -> Result<()> {
     // In a virtual machine each `cpuid` is a trip to the hypervisor.
     static MISSING: LazyLock<Vec<&str>> = LazyLock::new(|| {
-        tidelock_kernel::missing_features(|leaf| {
+        tidelock_protocol::processor::missing_features(|leaf| {
             let answer = std::arch::x86_64::__cpuid_count(leaf, 0);
             [answer.eax, answer.ebx, answer.ecx, answer.edx]
         })

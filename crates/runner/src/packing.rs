@@ -12,7 +12,7 @@ use tidelock_engine::{PackFailure, PackLimits, Packing, machine};
 use tidelock_inputs::{Hash, Listing};
 use tidelock_scenario::Scenario;
 
-use crate::{Options, VERSION, user_cache};
+use crate::{Options, user_cache, version};
 
 /// Whether light hosts share real processes.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -55,7 +55,7 @@ impl Packer {
     pub fn recall(scenario: &Scenario, programs: &Listing, hosts: usize, options: Options) -> Self {
         // Some kinds of host are kept out of packs only by what it takes to confirm them.
         let is_screening = options.pack_mode == PackMode::Unconfirmed;
-        let subject = serde_json::to_vec(&(VERSION, scenario.text(), programs, is_screening));
+        let subject = serde_json::to_vec(&(version(), scenario.text(), programs, is_screening));
         let name = format!("packing/{}.json", Hash::of(&subject.expect("it is plain data")));
         let file = user_cache().map(|cache| cache.join(name));
         let read = |file| serde_json::from_slice(&fs::read(file).ok()?).ok();

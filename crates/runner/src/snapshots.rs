@@ -11,7 +11,7 @@ use tidelock_protocol::Instant;
 use tidelock_protocol::world::World;
 use tidelock_untrusted::private;
 
-use crate::{VERSION, work_cache};
+use crate::{version, work_cache};
 
 /// A test's programs may be over in a millisecond, or in an hour. So `--disturb` breaks a run off at times that grow
 /// from the first of these, each by up to so many doublings, and once more at any time.
@@ -94,7 +94,7 @@ impl Planner {
             saves_at_any_cost: self.wanted.saves_at_any_cost,
             waits_for_others: self.wanted.waits_for_others,
             ends_after_saving: matches!(self.purpose, Purpose::Start | Purpose::Disturbance { .. }),
-            ..tidelock_engine::Snapshots::new(&self.cache, VERSION.as_bytes())
+            ..tidelock_engine::Snapshots::new(&self.cache, version().as_bytes())
         }
     }
 

@@ -206,7 +206,7 @@ fn named_error(host: &str, summary: &HostSummary, stop: &Stop) -> Failure {
     let mut text =
         format!("{name}: {feature}\n  host:    {host}\n  process: {}\n", summary.label(*process));
     if let &Some(number) = number {
-        let signatures = tidelock_kernel::syscall::signature;
+        let signatures = tidelock_protocol::call::signature;
         let call = Invocation { signatures, number, arguments: *arguments, text: &[] };
         text += &format!("  call:    {call}\n");
     }

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use tidelock_inputs::{Calls, Inputs, PatchCache, Pool, Source};
 
 use crate::metering::Hints;
-use crate::{Result, VERSION, user_cache};
+use crate::{Result, user_cache, version};
 
 /// Seeds may each read or write other files, and a pool only grows. It is replaced when it holds
 /// this much that the last run didn't use.
@@ -47,5 +47,5 @@ impl WarmState {
 
 /// Patches become guests' code, so they are never kept where another user could put some.
 pub(crate) fn patch_cache() -> Option<PatchCache> {
-    PatchCache::open(&user_cache()?.join("patches"), VERSION).ok()
+    PatchCache::open(&user_cache()?.join("patches"), version()).ok()
 }

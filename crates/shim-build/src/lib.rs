@@ -4,14 +4,20 @@
 //! The compiler is guided by a committed [`Profile`] of which branches the shim takes. That changes
 //! only its speed. `cargo xtask pgo` makes the profile, with a build that has counters.
 
+mod cache;
 mod profile;
+mod shim;
+mod sources;
 mod wrapper;
 
 use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::{env, io};
 
-pub use crate::profile::{Fit, Profile};
+use crate::profile::Fit;
+pub use crate::profile::Profile;
+pub use crate::shim::Shim;
+pub use crate::sources::Sources;
 pub use crate::wrapper::run_if_called_as_wrapper;
 
 /// In place of the user's, since `target-cpu=native` would have the shim use a guest's vector registers.
@@ -33,48 +39,53 @@ const COUNTING_FLAGS: [&str; 5] = [
     "-Cllvm-args=-inline-threshold=50",
 ];
 
-// The gain in build time was not measured. Off because the shim then loses its profile, with which
-// small Driftnets took 0.87 of the time (and a larger one 1.01). Set them while working on the
-// kernel, and never for a release or a benchmark. See journal/guided-shim.md.
-/// Whoever sets one of these wants a quick build, and its functions wouldn't fit the profile.
-pub const QUICK_BUILD_VARIABLES: [&str; 2] =
-    ["CARGO_PROFILE_SHIM_LTO", "CARGO_PROFILE_SHIM_CODEGEN_UNITS"];
-
 pub struct Build<'a> {
     pub workspace: &'a Path,
     pub target: &'a Path,
 }
 
 impl Build<'_> {
-    /// Where each of the builds leaves the shim.
+    /// Where each build but the quick one leaves the shim.
     pub fn shim(&self) -> PathBuf {
         self.target.join("shim/tidelock-shim")
     }
 
-    pub fn plain(&self) -> io::Result<()> {
-        run(self.cargo(&[INLINE_MUCH])).map(drop)
+    /// Returns the shim's path.
+    fn quick(&self) -> io::Result<PathBuf> {
+        run(self.cargo("quick-shim", &[]))?;
+        Ok(self.target.join("quick-shim/tidelock-shim"))
+    }
+
+    fn plain(&self) -> io::Result<()> {
+        run(self.cargo("shim", &[INLINE_MUCH])).map(drop)
     }
 
     /// The calling program must begin with [`run_if_called_as_wrapper`].
-    pub fn guided(&self, profile: &Profile) -> io::Result<Fit> {
+    fn guided(&self, profile: &Profile) -> io::Result<Fit> {
         let use_profile = format!("-Cprofile-use={}", profile.unpack_in(self.target)?.display());
         let flags = [INLINE_MUCH, &use_profile, "-Cllvm-args=-pgo-warn-missing-function"];
-        Ok(profile.fit(&run(wrapper::wrap(self.cargo(&flags))?)?))
+        Ok(profile.fit(&run(wrapper::wrap(self.cargo("shim", &flags))?)?))
     }
 
     /// The calling program must begin with [`run_if_called_as_wrapper`].
     pub fn counting(&self) -> io::Result<()> {
-        let mut cargo = wrapper::wrap(self.cargo(&COUNTING_FLAGS))?;
+        let mut cargo = wrapper::wrap(self.cargo("shim", &COUNTING_FLAGS))?;
         // The counters are placed before link-time optimisation, which would double the time.
-        cargo.env("CARGO_PROFILE_SHIM_LTO", "off").env_remove("CARGO_PROFILE_SHIM_CODEGEN_UNITS");
+        cargo.env("CARGO_PROFILE_SHIM_LTO", "off");
         cargo.arg("--features=counting");
         run(cargo).map(drop)
     }
 
-    fn cargo(&self, flags: &[&str]) -> Command {
+    fn cargo(&self, profile: &str, flags: &[&str]) -> Command {
         let mut cargo = Command::new(env::var_os("CARGO").unwrap_or("cargo".into()));
         cargo
-            .args(["build", "--package=tidelock-shim", "--features=freestanding", "--profile=shim"])
+            .args([
+                "build",
+                "--package=tidelock-shim",
+                "--features=freestanding",
+                "--profile",
+                profile,
+            ])
             .arg("--target-dir")
             .arg(self.target)
             .current_dir(self.workspace)

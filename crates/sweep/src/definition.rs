@@ -7,7 +7,7 @@ use std::path::PathBuf;
 use serde::{Deserialize, Serialize};
 use tidelock_inputs::{ContentFolder, Contents, Hash, Listing};
 use tidelock_protocol::lower::Question;
-use tidelock_runner::{Attempt, VERSION, source_of};
+use tidelock_runner::{Attempt, source_of, version};
 use tidelock_scenario::{Course, Fork, Scenario};
 
 use crate::origin::Origin;
@@ -68,7 +68,7 @@ impl Proposal {
         };
         let side_files = scenario.side_files().iter();
         let definition = Definition {
-            version: VERSION.into(),
+            version: version().into(),
             path: scenario.absolute_path(),
             name: String::new(),
             text: scenario.text().into(),
@@ -97,10 +97,11 @@ impl Definition {
     }
 
     pub fn require_this_version(&self) -> Result<()> {
-        if self.version == VERSION {
+        if self.version == version() {
             return Ok(());
         }
-        let problem = format!("the sweep is for Tidelock {}, and this is {VERSION}", self.version);
+        let problem =
+            format!("the sweep is for Tidelock {}, and this is {}", self.version, version());
         Err(Error::refused(problem, "use that version, or sweep into another store"))
     }
 

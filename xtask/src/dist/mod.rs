@@ -8,7 +8,6 @@ mod licences;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Result, ensure};
-use tidelock_shim_build::QUICK_BUILD_VARIABLES;
 use tidelock_tests::{cargo, root};
 use xshell::{Shell, cmd};
 
@@ -75,7 +74,6 @@ fn build() -> Result<PathBuf> {
     let mut build =
         cargo("rustc --locked --release --package tidelock --bin tidelock --target-dir");
     build.arg(&target).args(["--", "-Ctarget-feature=+crt-static"]);
-    QUICK_BUILD_VARIABLES.iter().for_each(|name| _ = build.env_remove(name));
     run_cargo(build)?;
     Ok(target.join("release/tidelock"))
 }

@@ -16,6 +16,7 @@ mod helpers;
 mod image;
 mod maker;
 mod pages;
+mod past;
 mod process;
 mod run;
 
@@ -149,7 +150,7 @@ impl Found {
 }
 
 fn past_of(world: World<'_>, at: Instant) -> u128 {
-    xxh3_128(&tidelock_kernel::past_of(world, at))
+    xxh3_128(&past::past_of(world, at))
 }
 
 fn unusable(cause: io::Error) -> Error {

@@ -22,9 +22,9 @@ use tidelock_protocol::world::{HostFault, HostPlan, TimedFault};
 
 pub use self::calls::{after_call, before_attempt, on_synchronous_write};
 pub use self::lines::on_output;
-pub use self::rules::{cut_rules, follow_plan, next_event, strike_on_time};
+pub use self::rules::{follow_plan, next_event, strike_on_time};
 pub use self::short::{cut_read, cut_write};
-pub use self::triggers::{counted_passes, cut_triggers, on_matching_line};
+pub use self::triggers::on_matching_line;
 use crate::id_map::IdMap;
 use crate::prelude::*;
 use crate::supervisor;

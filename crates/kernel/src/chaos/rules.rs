@@ -8,7 +8,7 @@ use core::ops::Range;
 
 use tidelock_protocol::random::Random;
 use tidelock_protocol::world::HostFault;
-use tidelock_protocol::world::chaos::{Aim, Harm, Rule};
+use tidelock_protocol::world::chaos::{Aim, DELAY_AFTER_LINE, Harm, Rule};
 use tidelock_protocol::world::strike::{Cue, Peers, Phase, Site, Strike};
 
 use super::Chaos;
@@ -16,8 +16,6 @@ use super::rarity::{Role, Sites, spread};
 use crate::prelude::*;
 use crate::supervisor::{self, installation};
 
-/// A strike comes this soon after the line that sets it off.
-const DELAY_AFTER_LINE: Range<Span> = Span::from_micros(200)..Span::from_millis(500);
 /// For this long after a restart, a process is taken to be recovering.
 const RECOVERY: Span = Span::from_secs(1);
 /// A strike costs as much real time as several syscalls. So that chaos adds little to the cost of
@@ -162,15 +160,6 @@ impl Pass {
             Aim::Starts if self.is_start => Some(0),
             _ => None,
         }
-    }
-}
-
-/// Leaves only what can bear on a host before `at`.
-pub fn cut_rules(rules: &mut Vec<Rule>, at: Instant) {
-    rules.retain(|rule| rule.from < at);
-    for rule in rules {
-        let looks_ahead = if rule.aim == Aim::Lines { DELAY_AFTER_LINE.end } else { Span::ZERO };
-        rule.until = rule.until.min(at + looks_ahead);
     }
 }
 

@@ -2,7 +2,7 @@
 
 use tidelock_protocol::record::Event;
 use tidelock_protocol::world::TimedFault;
-use tidelock_protocol::world::strike::{Calls, Cue, Phase, Site, Strike, Trigger, TriggeredFault};
+use tidelock_protocol::world::strike::{Cue, Site, Strike, Trigger, TriggeredFault};
 
 use super::Chaos;
 use crate::prelude::*;
@@ -24,31 +24,16 @@ impl Triggers {
         for (place, fault) in (0..).zip(planned) {
             if let Trigger::Call(site) = fault.trigger {
                 triggers.at_sites.insert((site, fault.nth, place));
-                triggers.has_short_sites |= site.calls.length() < Calls::MAX_LENGTH;
-                triggers.watches_returns |= site.phase == Phase::After;
+                triggers.has_short_sites |= site.is_short();
+                triggers.watches_returns |= site.is_return();
             }
         }
         triggers
     }
 }
 
-/// Leaves only what can bear on a host before `at`. Those that are left keep their places.
-pub fn cut_triggers(planned: &mut Vec<TriggeredFault>, at: Instant) {
-    let is_unseen = |fault: &mut TriggeredFault| {
-        fault.from >= at && fault.nth.is_none() && matches!(fault.trigger, Trigger::Call(_))
-    };
-    while planned.pop_if(is_unseen).is_some() {}
-    planned.iter_mut().for_each(|fault| fault.until = fault.until.min(at));
-}
-
-/// What decides which passes a host counts from its start.
-pub fn counted_passes(planned: &[TriggeredFault]) -> [bool; 3] {
-    let Triggers { has_short_sites, watches_returns, .. } = Triggers::new(planned);
-    [planned.is_empty(), has_short_sites, watches_returns]
-}
-
 impl Triggers {
-    /// The plan is a new one, which differs only in what [`cut_triggers`] has cut.
+    /// The plan is a new one, which differs only in what can't have borne on the host so far.
     pub fn follow(&mut self, planned: &[TriggeredFault]) {
         self.at_sites = Self::new(planned).at_sites;
     }

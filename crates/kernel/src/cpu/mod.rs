@@ -22,7 +22,7 @@ use crate::signal;
 use crate::task::rseq;
 use crate::user::UserMemory;
 
-pub use model::{HWCAP, HWCAP2, cpuinfo, missing_features};
+pub use model::{HWCAP, HWCAP2, cpuinfo};
 
 const CARRY: u64 = 1;
 const ZERO: u64 = 1 << 6;

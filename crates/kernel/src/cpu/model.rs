@@ -6,6 +6,7 @@
 
 use core::fmt::Write;
 
+use tidelock_protocol::processor::{BASIC_EDX, EXTENDED, FEATURES};
 use tidelock_protocol::xsave;
 
 use crate::prelude::*;
@@ -24,48 +25,6 @@ const LINE_BYTES: u32 = 64;
 const SECOND_CACHE_KIB: u32 = 512;
 const PHYSICAL_BITS: u32 = 40;
 const VIRTUAL_BITS: u32 = 48;
-
-const EXTENDED: u32 = 0x8000_0000;
-
-/// One register of one leaf of `cpuid`, with its bits named as in `/proc/cpuinfo`.
-struct Features {
-    leaf: u32,
-    /// Its place among `eax`, `ebx`, `ecx` and `edx`.
-    register: usize,
-    names: &'static [(u32, &'static str)],
-}
-
-#[rustfmt::skip]
-const BASIC_EDX: Features = Features { leaf: 1, register: 3, names: &[
-    (0, "fpu"), (4, "tsc"), (8, "cx8"), (15, "cmov"), (19, "clflush"), (23, "mmx"), (24, "fxsr"),
-    (25, "sse"), (26, "sse2"),
-] };
-
-#[rustfmt::skip]
-const FEATURES: [Features; 5] = [
-    BASIC_EDX,
-    Features { leaf: EXTENDED + 1, register: 3, names: &[
-        (11, "syscall"), (20, "nx"), (27, "rdtscp"), (29, "lm"),
-    ] },
-    Features { leaf: 1, register: 2, names: &[
-        (0, "pni"), (1, "pclmulqdq"), (9, "ssse3"), (12, "fma"), (13, "cx16"), (19, "sse4_1"),
-        (20, "sse4_2"), (22, "movbe"), (23, "popcnt"), (25, "aes"), (26, "xsave"), (27, "osxsave"),
-        (28, "avx"), (29, "f16c"),
-    ] },
-    Features { leaf: EXTENDED + 1, register: 2, names: &[(0, "lahf_lm"), (5, "abm")] },
-    Features { leaf: 7, register: 1, names: &[(3, "bmi1"), (5, "avx2"), (8, "bmi2")] },
-];
-
-impl Features {
-    const fn bits(&self) -> u32 {
-        let (mut bits, mut index) = (0, 0);
-        while index < self.names.len() {
-            bits |= 1 << self.names[index].0;
-            index += 1;
-        }
-        bits
-    }
-}
 
 /// `eax`, `ebx`, `ecx` and `edx`, as the first of `cpus` cores gives them.
 pub fn cpuid(leaf: u32, subleaf: u32, cpus: u32) -> [u32; 4] {
@@ -113,18 +72,6 @@ fn word(text: &str, index: usize) -> u32 {
     }))
 }
 
-/// The model's features that a real processor lacks, given its `cpuid` for subleaf 0 of a leaf.
-/// Guests run these natively, so a machine that lacks any can't be used.
-pub fn missing_features(real: impl Fn(u32) -> [u32; 4]) -> Vec<&'static str> {
-    let mut missing = Vec::new();
-    for Features { leaf, register, names } in FEATURES {
-        let has_leaf = leaf <= real(leaf & EXTENDED)[0];
-        let bits = if has_leaf { real(leaf)[register] } else { 0 };
-        missing.extend(names.iter().filter(|(bit, _)| bits >> bit & 1 == 0).map(|(_, name)| *name));
-    }
-    missing
-}
-
 /// The text of `/proc/cpuinfo`.
 pub fn cpuinfo(cpus: u32) -> String {
     let names = FEATURES.iter().flat_map(|features| features.names).map(|(_, name)| *name);
@@ -151,6 +98,8 @@ pub fn cpuinfo(cpus: u32) -> String {
 
 #[cfg(test)]
 mod tests {
+    use tidelock_protocol::processor::missing_features;
+
     use super::*;
 
     #[test]

@@ -51,7 +51,6 @@ pub use self::disk::{disk_faults, is_server_with_disk_error, note_disk_error, no
 pub use self::ending::{on_exit, on_power_cut};
 use self::faults::Faults;
 pub use self::faults::enqueue;
-pub use self::future::past_of;
 pub use self::healing::is_quiet;
 pub use self::lines::{
     end_all_lines, on_abandoned_line, on_last_line, on_output, on_rejoined_line, on_text,

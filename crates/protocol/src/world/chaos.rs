@@ -11,6 +11,9 @@ use super::strike::Peers;
 use super::{Chance, HostFault};
 use crate::{Instant, Span};
 
+/// A strike comes this soon after the line that sets it off.
+pub const DELAY_AFTER_LINE: core::ops::Range<Span> = Span::from_micros(200)..Span::from_millis(500);
+
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ChaosPlan {
     /// How rare a call site or a kind of line is counts from here, which leaves out programs' starts.

@@ -87,6 +87,15 @@ impl Site {
     pub fn key(self) -> u32 {
         self.calls.0 << 2 | self.phase as u32
     }
+
+    /// Whether the site names fewer calls than a host remembers.
+    pub fn is_short(&self) -> bool {
+        self.calls.length() < Calls::MAX_LENGTH
+    }
+
+    pub fn is_return(&self) -> bool {
+        self.phase == Phase::After
+    }
 }
 
 /// The hosts with ids from `first` up to but not including `end`.

@@ -195,7 +195,7 @@ impl Answer {
 impl Allowed {
     /// This build alone.
     pub fn own_build(checkers: bool) -> Self {
-        let version = tidelock_runner::VERSION.into();
+        let version = tidelock_runner::version().into();
         Self { version, binaries: BTreeSet::new(), any_binary: false, checkers }
     }
 

@@ -95,7 +95,7 @@ impl Fixture {
     }
 
     async fn current() -> Self {
-        Self::new(tidelock_runner::VERSION).await
+        Self::new(tidelock_runner::version()).await
     }
 
     async fn runner(&self, simulator: impl Simulator + 'static) -> Result<Runner> {

@@ -16,7 +16,7 @@ use self::value::Value;
 use crate::{Error, Manifest, Result};
 
 /// The format that this build writes.
-pub const FORMAT: u64 = 9;
+pub const FORMAT: u64 = 10;
 /// The checksums of this format hash zeros like any other bytes.
 pub(crate) const PLAIN_FORMAT: u64 = 3;
 
@@ -32,7 +32,7 @@ pub(crate) struct OldFormat {
     upgrade: fn(&mut Value<'_>),
 }
 
-static OLD_FORMATS: [OldFormat; 6] = [
+static OLD_FORMATS: [OldFormat; 7] = [
     OldFormat {
         number: 3,
         release: ("0.1.0+7f01fb6bf3b8", "b49ecbf"),
@@ -73,6 +73,13 @@ static OLD_FORMATS: [OldFormat; 6] = [
         release: ("0.1.0+49f904026f7c", "07d2c80"),
         protocol: "",
         types: LazyLock::new(|| types(include_str!("8.json"))),
+        upgrade: |_| {},
+    },
+    OldFormat {
+        number: 9,
+        release: ("0.1.0+039cefcef037", "2d8b375"),
+        protocol: "",
+        types: LazyLock::new(|| types(include_str!("9.json"))),
         upgrade: |_| {},
     },
 ];

@@ -77,7 +77,7 @@ fn sweep(name: &str) -> Hash {
 }
 
 fn terms(user: &str) -> Terms {
-    let build = Build { version: tidelock_runner::VERSION.into(), binary: None };
+    let build = Build { version: tidelock_runner::version().into(), binary: None };
     Terms {
         user: user.into(),
         policy: POLICY,

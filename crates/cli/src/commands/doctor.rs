@@ -37,7 +37,7 @@ impl Doctor {
         let needs = tidelock_engine::machine::needs(hosts, hosts);
         findings.extend(needs.into_iter().map(|need| (need.what.into(), need.problem)));
         findings.push(("a trial run".into(), trial().err().map(|error| error.to_string())));
-        findings.push((format!("the shim, {}", tidelock_engine::SHIM_GUIDANCE), None));
+        findings.push((format!("the shim, {}", tidelock_engine::Build::get().shim_kind), None));
 
         let is_fit = findings.iter().all(|(_, problem)| problem.is_none());
         let lines = findings.iter().map(|(what, problem)| match problem {

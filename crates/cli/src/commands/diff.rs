@@ -1,6 +1,6 @@
 use std::path::PathBuf;
 
-use tidelock_kernel::syscall::signature;
+use tidelock_protocol::call::signature;
 use tidelock_trace::Run;
 
 use crate::error::{Exit, Result};

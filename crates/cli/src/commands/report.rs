@@ -1,6 +1,6 @@
 use std::path::PathBuf;
 
-use tidelock_kernel::syscall::signature;
+use tidelock_protocol::call::signature;
 use tidelock_sweep::Sweep;
 use tidelock_untrusted::Escaped;
 

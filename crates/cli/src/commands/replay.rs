@@ -3,8 +3,8 @@ use std::path::PathBuf;
 
 use tidelock_inputs::Error::Unrecorded;
 use tidelock_inputs::Listing;
-use tidelock_kernel::syscall::signature;
 use tidelock_protocol::Instant;
+use tidelock_protocol::call::signature;
 use tidelock_runner::{Attempt, Error, Options, Original, Recipe, false_claim};
 use tidelock_trace::{Detail, Durability, Manifest, Run, layout};
 use tidelock_untrusted::Escaped;

@@ -5,7 +5,7 @@ use std::path::Path;
 
 use tidelock_inputs::{Change, Listing, Source};
 use tidelock_protocol::Instant;
-use tidelock_runner::{Alone, Bundled, Kept, Original, Recipe, VERSION, source_in};
+use tidelock_runner::{Alone, Bundled, Kept, Original, Recipe, source_in, version};
 use tidelock_scenario::Places;
 use tidelock_trace::{Durability, Manifest, Outcome, Run};
 use tidelock_untrusted::private::temporary_folder;
@@ -49,7 +49,9 @@ fn open_with(path: &Path, confine: fn(Source, &Listing) -> Source) -> Result<Ori
         let recipe = Recipe::in_folder(path, &manifest)?;
         let source = provenance::source(&manifest, &recipe)?;
         let kept = match Run::open(path) {
-            Err(_) if manifest.digest_only || manifest.version != VERSION => Kept::Bundle(manifest),
+            Err(_) if manifest.digest_only || manifest.version != version() => {
+                Kept::Bundle(manifest)
+            }
             run => Kept::Folder(run?),
         };
         Original { source, recipe, kept }
@@ -68,7 +70,7 @@ pub fn for_this_build(
     manifest: &Manifest,
     recipe: &Recipe,
 ) -> Result<Source> {
-    Ok(if manifest.version == VERSION {
+    Ok(if manifest.version == version() {
         listed
     } else if run.is_dir() && provenance::was_made_by_user(manifest, recipe) {
         listed.or(source_in(recipe.scenario.places())?)
@@ -79,11 +81,12 @@ pub fn for_this_build(
 
 /// Says which build gives the run's digest, unless this one does.
 pub fn note_build(manifest: &Manifest) {
-    if manifest.version != VERSION {
+    let this = version();
+    if manifest.version != this {
         let version = Escaped::field(&manifest.version);
         let commit = manifest.commit().map(|commit| format!(" (commit {commit})"));
         note(format_args!(
-            "note: Tidelock {version}{} made this run, and gives its digest. This is {VERSION}, so the digest may not hold",
+            "note: Tidelock {version}{} made this run, and gives its digest. This is {this}, so the digest may not hold",
             commit.unwrap_or_default()
         ));
     }

@@ -2,8 +2,8 @@ use std::io::Write;
 use std::path::{Path, PathBuf};
 
 use tidelock_consistency::{write_edn, write_json};
-use tidelock_kernel::syscall::signature;
 use tidelock_protocol::Instant;
+use tidelock_protocol::call::signature;
 use tidelock_runner::{MISSED_FAULT, Recipe, strikes_of};
 use tidelock_scenario::Variant;
 use tidelock_trace::show::{self, Style};

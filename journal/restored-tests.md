@@ -33,7 +33,7 @@ The product was wrong in five cases: [excerpts](bugs/explain-excerpt-astray.md),
 | `buckets`: lost blobs (`7c24176f`) | the cost wasn't compared | `cpu_s` is compared, and only `cpu_total_s` must grow | restored earlier. A total must include the second run |
 | `greedy.c` (`b84aa9a8`) | files on the disk | in `spill`, that hoard passes with room on a real disk, and ends with 4 without | replaced. Such files now spill. If they escaped the budget, the second run would pass |
 | `snapshots`: the peak of memory (`94bb1feb`) | a peak had to last two passes, each over all of `/proc` | one pass for the preforking server. For restoring, two passes of some 0.2 ms, with shared pages counted in full | restored, and replaced. One pass can count a page twice. Two quick ones are shorter than one old one |
-| `past_work`: a job that polls for input (`11439a21`) | exit 3 at 150 ms | it passes at 150 ms, as the beginning of a run that fails by 800 ms, the time of its work | replaced. Until its last part it does what a relay does, which must have a result. Linux too needs over 150 ms for its 6.4 billion instructions |
+| `past_work`: a job that polls for input (`11439a21`) | exit 3 at 150 ms | the same | restored, after a replacement that let it pass at 150 ms. [A relay stops by name again](bugs/working-relay-has-no-result.md) |
 | `room`: a store into a hole (`e02bb9c3`) | the fault's `SIGBUS` passed | it passes only if the program comes back and stores all. One that can't recover fails, as does a store past the file's end | replaced. The old test [blamed a program for the fault](bugs/injected-sigbus-fails-run.md), and its allowed run checked no recovery |
 | the fuzzers, and `leaks`, again | an orphan may die of any signal, and a share of `call_mutator` may meet `LentPageChanged` | the fuzzer must still print its final counts, and all cases come from runs that pass | [replaced](bugs/fuzzer-fails-at-named-stop.md) by the second reader, so nobody else has read it. Orphans draw their signals as they do their statuses |
 

@@ -4,11 +4,11 @@
 
 **Cause.** [An earlier fix](working-relay-has-no-result.md) took any empty poll for the sign of a loop that is never done.
 
-**Fix.** Only a proof ends the wait of `stop_after`: all the thread's registers and memory are as they were at an earlier poll, and all its calls since were in vain.
-At the stop time, a poll of descriptors for input is still enough, and a look for a signal is not. The thread is counted, so it is no further behind than on Linux, and no relay could pass otherwise.
+**Fix.** Only a proof lets a run end in a computation: all the thread's registers and memory are as they were at an earlier poll, and all its calls since were in vain.
+For a while, a poll of descriptors for input was enough at the stop time, so that a relay could pass. That passed the job above at 150 ms, and was taken back: until its last part the job does all that a relay does, so no rule about the past can pass one and not the other.
 
 **Test.** `a_job_that_polls_between_its_parts_is_waited_for` in `past_work.rs`.
 
-**Cost.** A long computation that polls hashes a byte for each nanosecond of its work. Not measured. `stop_after` waits again for a relay that changes its memory in each round.
+**Cost.** A long computation that polls hashes a byte for each nanosecond of its work. Not measured. A relay that changes its memory in each round stops by name, and needs `execution: counted`.
 
 **Found by:** an independent test of the fixes to counting and parking.

@@ -270,23 +270,27 @@ fn a_job_that_polls_between_its_parts_is_waited_for() {
         ("signals", "G250 a", "1h, stop_after: client", 1, "SIGABRT"),
         ("input", "P250 a", "1h, stop_after: client", 1, "SIGABRT"),
         ("cut", "G250 a", "150ms", 3, "UnfinishedComputation"),
+        ("input-cut", "P250 a", "150ms", 3, "UnfinishedComputation"),
     ] {
         let run = edited(&scenario(&daemon(steps)), &[("10s", end), ("s50000 m", "s50000")]);
         bench.run(&run, name, "").expect(status).says(words);
     }
 }
 
+/// Nothing tells it from a job that fails after some more rounds.
 #[test]
-fn a_relay_that_counts_its_rounds_passes_at_the_stop_time() {
+fn a_relay_that_counts_its_rounds_passes_only_if_its_host_is_said_to_be_counted() {
+    let bench = Bench::with_program("scripted_job");
     let run = edited(&scenario(&daemon("P-1")), &[("10s", "300ms"), ("s50000 m", "s50000")]);
-    Bench::with_program("scripted_job").run(&run, "run", "").expect(0).says(COUNTED);
+    bench.run(&run, "auto", "").expect(3).says("UnfinishedComputation").says("execution: counted");
+    bench.run(&counted(&run), "counted", "").expect(0);
 }
 
 /// Until its last part it does what that relay does. Its work takes 800 ms at the default `cpu_speed`.
 #[test]
-fn a_job_that_polls_for_input_passes_only_a_run_that_is_too_short_for_its_work() {
+fn a_job_that_polls_for_input_passes_no_run_that_is_too_short_for_its_work() {
     let bench = Bench::with_program("scripted_job");
-    let pasts = [("150ms", 0), ("800ms", 1)].map(|(end, status)| {
+    let pasts = [("150ms", 3), ("800ms", 1)].map(|(end, status)| {
         let run = edited(&scenario(&daemon("P250 a")), &[("10s", end), ("s50000 m", "s50000")]);
         let said = bench.run(&run, end, "").expect(status).says(COUNTED).stderr;
         assert_eq!(said.contains("SIGABRT"), status == 1, "{said}");

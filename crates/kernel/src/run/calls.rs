@@ -204,9 +204,6 @@ impl Kernel {
             && let Some(is_vain) = schedule::is_vain_poll(call, number, result)
         {
             self.review_computation(is_vain);
-            if is_vain && number.is_some_and(|number| schedule::asks_for_input(call, number)) {
-                self.context().note_empty_poll();
-            }
         }
         if may_be_idle {
             match schedule::is_vain_poll(call, number, result) {

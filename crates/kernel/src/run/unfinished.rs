@@ -5,14 +5,11 @@
 //! moved new data, slept or was parked, less [`POLLING_WORK`] for each call.
 //!
 //! No end waits for a thread whose whole state comes back between its polls, since that proves that it would never be done.
-//! Any other that polls for input may be a job or an event loop. So an early end waits for it, but the run may pass at
-//! its stop time, when the thread is as far as it would be on Linux.
 
 use tidelock_protocol::counted::{Execution, UNFINISHED_COMPUTATION};
 use tidelock_protocol::record::{Event, Record};
 
 use crate::prelude::*;
-use crate::schedule::ThreadContext;
 use crate::supervisor::barrier;
 
 /// A loop that does less than this between its calls doesn't have its host counted, and is only polling.
@@ -75,7 +72,7 @@ impl Kernel {
     fn hold_early_end(&mut self) {
         if self.plan.early_end.is_some()
             && self.early_end == EarlyEnd::Free
-            && self.long_computations().next().is_some()
+            && self.long_computation().is_some()
         {
             self.early_end = EarlyEnd::Wanted;
             self.review_early_end_at(self.now);
@@ -89,7 +86,7 @@ impl Kernel {
 
     fn review_early_end(&mut self) {
         let Some(end) = self.plan.early_end else { return };
-        let is_computing = self.long_computations().next().is_some();
+        let is_computing = self.long_computation().is_some();
         match (self.early_end == EarlyEnd::Held, is_computing) {
             (false, true) => barrier::hold(self, end),
             (true, false) => barrier::arrive(self, end),
@@ -101,24 +98,22 @@ impl Kernel {
         }
     }
 
-    /// Returns the threads that are in a long computation, and that nothing holds up.
-    fn long_computations(&self) -> impl Iterator<Item = (Tid, &ThreadContext)> {
-        self.scheduler.threads().filter(|(_, context)| {
+    /// Returns a thread that is in a long computation, unless something holds it up.
+    fn long_computation(&self) -> Option<(Pid, Tid)> {
+        let (tid, context) = self.scheduler.threads().find(|(_, context)| {
             context.pace.computed >= LONG_COMPUTATION
                 && !context.has_recurred_within(LONG_COMPUTATION)
                 && !context.is_suspended()
                 && self.plan_of(context.pid()).execution == Execution::Auto
-        })
+        })?;
+        Some((context.pid(), tid))
     }
 
     /// At the end of the run, names such a thread. Its hold may have come too late for an early end.
     pub(super) fn record_unfinished_computation(&mut self) {
-        let is_early = self.now < self.world.stop_time();
-        let is_cut = |(_, context): &(_, &ThreadContext)| {
-            is_early || !context.has_polled_within(LONG_COMPUTATION)
+        let Some((Pid(process), Tid(thread))) = self.long_computation() else {
+            return;
         };
-        let Some((Tid(thread), context)) = self.long_computations().find(is_cut) else { return };
-        let Pid(process) = context.pid();
         let event = Event::Stopped {
             name: UNFINISHED_COMPUTATION,
             feature: STILL_COMPUTING,

@@ -1,3 +1,3 @@
 gravity: 3
 kind: false failure
-summary: "A relay that computes between its polls, never sleeps and changes its memory in each round, or has hundreds of MiB of it, keeps stop_after waiting, so a long run stops with EndlessComputation, unless its host has execution: counted."
+summary: "A relay that computes between its polls, never sleeps and changes its memory in each round, or has hundreds of MiB of it, stops the run with UnfinishedComputation or EndlessComputation, unless its host has execution: counted."

@@ -214,8 +214,11 @@ impl Kernel {
             }
             Step::Return if self.growing_stacks(signal::deliver) => {}
             Step::Return => {
-                if self.scheduler.was_preempted() {
-                    rseq::abort(self);
+                if self.context().take_switch()
+                    && rseq::notify_resume(self).is_err()
+                {
+                    signal::force(self, signal::Info::kernel(signal::Signal::SIGSEGV));
+                    return None;
                 }
                 filesystem::disk::finish_writes(self);
                 self.prepare_to_run();

@@ -35,8 +35,8 @@ pub struct ThreadContext {
     pub(super) is_suspended: bool,
     /// One of several processors is busy with work that the thread has done.
     pub(super) is_working: bool,
-    /// It has entered the kernel by no call of its own, perhaps inside a restartable sequence.
-    pub(super) is_interrupted: bool,
+    /// It has left its processor since it last ran its own code.
+    pub(super) was_switched_out: bool,
     pub(super) idleness: Option<Box<Idleness>>,
     pub(super) recurrence: Option<Box<Recurrence>>,
     /// Whether the scenario says that its loops only wait, which `execution: native` does.
@@ -91,7 +91,7 @@ impl ThreadContext {
             is_blocked: false,
             is_suspended: false,
             is_working: false,
-            is_interrupted: false,
+            was_switched_out: true,
             idleness: None,
             recurrence: None,
             may_be_slowed: false,
@@ -136,7 +136,13 @@ impl ThreadContext {
 
     /// It has entered the kernel with these registers, by no call of its own.
     pub fn interrupt(&mut self, registers: &Registers) {
-        (self.registers, self.is_interrupted) = (*registers, true);
+        self.registers = *registers;
+    }
+
+    /// It is about to run its own code. Returns whether it has left its processor since it last did.
+    #[inline]
+    pub fn take_switch(&mut self) -> bool {
+        core::mem::take(&mut self.was_switched_out)
     }
 
     /// Out of date while the state is loaded into a real processor.

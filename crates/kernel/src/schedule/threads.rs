@@ -38,8 +38,6 @@ pub struct Scheduler {
     random: Random,
     /// What varies the cost of reading the clock.
     jitter: Random,
-    /// The thread that last went back to its own code.
-    last_returned: Tid,
     /// How many calls threads have made, and how many of those moved new data or changed something.
     calls: u64,
     pub(super) fresh_work: u64,
@@ -90,7 +88,6 @@ impl Scheduler {
             is_stopped: false,
             random: stream("threads"),
             jitter: stream("clock jitter"),
-            last_returned: Tid(0),
             calls: 0,
             fresh_work: 0,
             disturbances: 0,
@@ -217,6 +214,11 @@ impl Scheduler {
         }
     }
 
+    /// A thread may be on another processor from now on.
+    pub fn migrate(&mut self, tid: Tid) {
+        self.change(tid, |context| context.was_switched_out = true);
+    }
+
     /// Adds a thread that is ready to run.
     pub fn add(&mut self, tid: Tid, context: ThreadContext) {
         assert!(self.get(tid).is_none() && context.can_run(), "a new thread is new and ready");
@@ -273,6 +275,7 @@ impl Scheduler {
         if context.space != here {
             return Step::Switch(context.space);
         }
+        context.was_switched_out |= self.current.1 != tid;
         self.current = (context.pid, tid);
         let step = match context.task_work.take().or_else(|| context.take_async_work()) {
             Some(work) => Step::Work(work),
@@ -285,14 +288,6 @@ impl Scheduler {
             self.disturb();
         }
         step
-    }
-
-    /// The current thread is about to go back to its own code. Returns whether it was interrupted
-    /// there, and another thread has run since.
-    #[inline]
-    pub fn was_preempted(&mut self) -> bool {
-        let is_switch = core::mem::replace(&mut self.last_returned, self.current.1) != self.tid();
-        core::mem::take(&mut self.current().is_interrupted) && is_switch
     }
 
     fn start_turn(&mut self) -> Tid {
@@ -405,6 +400,7 @@ impl Scheduler {
         self.change(tid, |context| {
             context.is_suspended = is_suspended;
             if is_suspended {
+                context.was_switched_out = true;
                 context.undo_half_update();
             }
         });

@@ -73,7 +73,6 @@ fn deliver_one(kernel: &mut Kernel) -> bool {
             return true;
         }
         kernel.signals.forget(kernel.tid());
-        task::rseq::publish(kernel);
         return false;
     };
     let (process, thread) = (kernel.pid().0, kernel.tid().0);
@@ -122,13 +121,14 @@ fn enter_handler(kernel: &mut Kernel, info: Info, action: Action) {
     if !action.has(SA_NODEFER) {
         mask |= info.signal();
     }
-    task::rseq::abort(kernel);
-    match frame::push(kernel, info, action, mask_after) {
-        Ok(()) => super::set_mask(kernel, mask),
-        Err(_) if info.signal() == Signal::SIGSEGV => {
-            kernel.die_of(Signal::SIGSEGV);
-        }
-        Err(_) => force(kernel, Info::kernel(Signal::SIGSEGV)),
+    if task::rseq::notify_resume(kernel).is_ok()
+        && frame::push(kernel, info, action, mask_after).is_ok()
+    {
+        super::set_mask(kernel, mask);
+    } else if info.signal() == Signal::SIGSEGV {
+        kernel.die_of(Signal::SIGSEGV);
+    } else {
+        force(kernel, Info::kernel(Signal::SIGSEGV));
     }
 }
 

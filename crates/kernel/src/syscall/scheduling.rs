@@ -5,7 +5,6 @@ use linux_raw_sys::general::{self as linux, CAP_SYS_NICE, SCHED_RESET_ON_FORK};
 
 use crate::prelude::*;
 use crate::schedule::Affinity;
-use crate::signal;
 use crate::task::rseq::Registration;
 use crate::task::{Scheduling, Thread};
 use crate::time::Timespec;
@@ -82,10 +81,7 @@ fn sched_setaffinity(kernel: &mut Kernel, id: i32, bytes: i32, from: UserPtr<u8>
     let tid = kernel.find_thread_or_zombie(id)?;
     require_owner(kernel, tid)?;
     kernel.thread_of(tid).scheduling.affinity = Affinity::of_mask(mask).ok_or(Errno::EINVAL)?;
-    // An alerted thread brings its `rseq` area up to date.
-    if kernel.scheduler.get(tid).is_some() {
-        signal::alert(kernel, tid);
-    }
+    kernel.scheduler.migrate(tid);
     Ok(0)
 }
 
@@ -114,6 +110,10 @@ fn rseq(kernel: &mut Kernel, area: u64, bytes: i32, flags: u32, signature: u32) 
         _ => return Err(Errno::EINVAL.into()),
     };
     given.write_cpu(&kernel.user, words)?;
+    if registration.is_some() {
+        // A new thread's area may lie in the stack of an old one.
+        given.clear_sequence(&kernel.user)?;
+    }
     kernel.thread().rseq = registration;
     Ok(0)
 }

@@ -1,11 +1,13 @@
-# Open: a container's limit on CPU time doesn't have its host counted
+# A container's limit on CPU time never fired
 
-**How it shows.** A job that overruns its container's `ulimits: cpu` passes, unless its host is counted.
+**How it showed.** A job that overran its container's `ulimits: cpu` passed.
 
 **Found by:** an independent test of the last fixes.
 
-**Cause.** A host is counted once a process [sets a near limit](cpu-timers-are-silent.md) by a call. A container's limits are set with no call.
+**Cause.** A container's limits are set with no call. So nothing [had the host counted](cpu-timers-are-silent.md), and the container's first process got no timer at all, even on a counted host.
 
-**What was tried.** No code. The same rule should apply where a container's process is made. `execution: counted` avoids it.
+**Fix.** A process that the supervisor starts takes its limit by the function that `prlimit64` uses, before its program is loaded.
 
-**Script.** `tests/known_bugs/verdicts/container-cpu-limit-silent`.
+**Test.** `a_containers_limit_kills_its_program_and_those_that_it_starts` in `cpu_timers.rs`.
+
+**Cost.** Such a host is counted from the container's start.

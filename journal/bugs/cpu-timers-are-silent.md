@@ -1,11 +1,16 @@
-# A limit: far timers on CPU time, and all under `native`, don't fire while a process computes
+# Far timers on CPU time didn't fire while a process computed
 
-**How it shows.** A job allows itself 11 s of CPU time by `ITIMER_PROF`, and computes for far longer. Linux and `execution: counted` kill it. It passes under `native`, and by default unless its work has its host counted.
+This is still a limit under `execution: native`, where the run now warns. `tests/limits/cpu-timers-are-silent` shows it.
 
-**Cause.** Native work takes no simulated time, since nothing measures it alike on every machine.
-
-**What was tried.** [A timer that is due within 10 s](near-cpu-timer-silent.md) now has its host counted. Doing so for every timer would make all that runs under a generous `ulimit -t` two or three times dearer, by the figures there, and move its times. That was not built.
-
-**Script.** `tests/limits/cpu-timers-are-silent`.
+**How it showed.** A job allowed itself 11 s of CPU time by `ITIMER_PROF`, and computed for far longer. Linux and `execution: counted` kill it, and by default it passed. So did one whose watchdog slept on the process's CPU clock.
 
 **Found by:** an independent review of the stated limits.
+
+**Cause.** Native work takes no simulated time, and only [a timer that was due within 10 s](near-cpu-timer-silent.md) had its host counted.
+
+**Fix.** Every timer, sleep or limit on CPU time has its host counted. The execution that decides is that of the process whose time is watched, and not the caller's.
+To count only for a timer that can fire before the stop time would spare a generous `ulimit -t`. But a run that is shortened to its failure would then have another past, and could pass.
+
+**Test.** `a_far_timer_fires_too` and `each_kind_fires_and_the_run_replays` in `cpu_timers.rs`.
+
+**Cost.** A host under `ulimit -t 3600` is now two or three times dearer, by the figures of that entry.

@@ -7,7 +7,7 @@
 **Cause.** Native work takes no CPU time, and only a long computation had a host counted.
 
 **Fix.** Under `execution: auto`, a call that sets a timer with a signal on a CPU clock, or `RLIMIT_CPU`, has its host counted if that is due within 10 s of CPU time. The point is a call, so it needs no metering.
-The bound is fixed: one that followed the stop time would give a shortened run another past. [Later timers](cpu-timers-are-silent.md) stay silent.
+The bound is fixed: one that followed the stop time would give a shortened run another past. [Later timers](cpu-timers-are-silent.md) have since come to count too.
 
 **Test.** `tests/tests/cpu_timers.rs`. The programs below all passed. All but the asyncio and Java examples were also replayed with four workers, packed, disturbed and in lockstep, with one digest each. The Go run kept its digest from snapshots before and after the timer. So did 60 seeds of `random_threads.c` under `auto`, disturbed, packed and with one host alone, in 50 of which a timer had a host counted.
 

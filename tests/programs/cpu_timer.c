@@ -1,6 +1,7 @@
 // Sets a timer or a limit on its CPU time, in the way and with the seconds that its arguments name, and then works.
 // It moves new data all along, so its work alone never has its host counted.
 #include <fcntl.h>
+#include <pthread.h>
 #include <signal.h>
 #include <stdio.h>
 #include <stdlib.h>
@@ -13,6 +14,11 @@
 static void on_signal(int number) {
     dprintf(1, "signal %d\n", number);
     _exit(0);
+}
+
+static void *watch(void *seconds) {
+    clock_nanosleep(CLOCK_PROCESS_CPUTIME_ID, 0, &(struct timespec){(long)seconds}, 0);
+    on_signal(0);
 }
 
 int main(int count, char **arguments) {
@@ -29,6 +35,7 @@ int main(int count, char **arguments) {
         timer_create(*way == 'p' ? CLOCK_PROCESS_CPUTIME_ID : CLOCK_THREAD_CPUTIME_ID, 0, &timer);
         timer_settime(timer, 0, &(struct itimerspec){.it_value = {seconds}}, 0);
     }
+    if (!strcmp(way, "sleep")) pthread_create(&(pthread_t){0}, 0, watch, (void *)seconds), usleep(1000);
     int results = open("results", O_WRONLY | O_CREAT, 0600);
     for (long part = 0; part < 100; part++) {
         for (volatile long turn = 0; turn < 40000; turn++) {}

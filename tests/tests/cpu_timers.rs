@@ -1,4 +1,4 @@
-//! By default a host is counted once one of its processes sets a near timer or limit on CPU time.
+//! By default a host is counted once one of its processes has a timer or a limit on CPU time.
 
 use tidelock_tests::sweeps::{by_seed, compare_with_plain_runs};
 use tidelock_tests::{Bench, alone, edited, execute};
@@ -13,9 +13,14 @@ fn slowly(program: &str, arguments: &str) -> String {
 #[test]
 fn each_kind_fires_and_the_run_replays() {
     let bench = Bench::with_program("cpu_timer");
-    for (way, signal) in
-        [("prof", 27), ("virtual", 26), ("process", 14), ("thread", 14), ("limit", 24)]
-    {
+    for (way, signal) in [
+        ("prof", 27),
+        ("virtual", 26),
+        ("process", 14),
+        ("thread", 14),
+        ("limit", 24),
+        ("sleep", 0),
+    ] {
         bench.run(&slowly("./cpu_timer", &format!("{way} 1")), way, "").expect(0).says(COUNTED);
         assert_eq!(bench.output(way, "host", "stdout"), format!("signal {signal}\n"));
         for options in ["--disturb --no-fast-path --pack", "--host host"] {
@@ -38,16 +43,45 @@ fn an_inherited_limit_fires_in_a_sweep_as_in_a_run() {
 }
 
 #[test]
+fn a_far_timer_fires_too() {
+    let bench = Bench::with_program("cpu_timer");
+    for (way, speed, signal) in [("prof 11", "1 MHz", 27), ("limit 3600", "3 kHz", 24)] {
+        let changes = [("10 MHz", speed), ("10 min", "2h, cpu_budget: 2h")];
+        let name = way.replace(' ', "-");
+        bench
+            .run(&edited(&slowly("./cpu_timer", way), &changes), &name, "")
+            .expect(0)
+            .says(COUNTED);
+        assert_eq!(bench.output(&name, "host", "stdout"), format!("signal {signal}\n"));
+    }
+}
+
+#[test]
+fn a_containers_limit_kills_its_program_and_those_that_it_starts() {
+    let bench = Bench::with_program("cpu_timer");
+    let limited = ("}]", ", container: { ulimits: { cpu: [1, 1] } } }]");
+    for (name, program, arguments) in [
+        ("own", "./cpu_timer", "none 0"),
+        ("child", "sh", "-c '/scenario/cpu_timer none 0; exit $?'"),
+    ] {
+        let scenario = edited(&slowly(program, arguments), &[limited]);
+        bench.run(&scenario, name, "").expect(1).says(COUNTED);
+        assert_eq!(bench.output(name, "host", "stdout"), "");
+        bench.tidelock(&format!("replay {name} --disturb --pack")).says("identical");
+    }
+}
+
+#[test]
 fn other_timers_and_native_hosts_count_nothing() {
     let bench = Bench::with_program("cpu_timer");
     let native =
         edited(&slowly("./cpu_timer", "prof 1"), &[("cpu_speed", "execution: native, cpu_speed")]);
-    let others =
-        ["real 1", "prof 0", "prof 11", "limit 3600"].map(|way| slowly("./cpu_timer", way));
+    let others = ["real 1", "prof 0", "limit -1"].map(|way| slowly("./cpu_timer", way));
     for (index, scenario) in others.iter().chain([&native]).enumerate() {
         let name = format!("run{index}");
         let said = bench.run(scenario, &name, "").expect(0).stderr;
         assert!(!said.contains("is counted from"), "{said}");
+        assert_eq!(said.contains("computing never sets off"), *scenario == native, "{said}");
         assert_eq!(bench.output(&name, "host", "stdout"), "done\n");
     }
 }

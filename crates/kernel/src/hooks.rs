@@ -44,8 +44,8 @@ pub trait Hooks {
     /// Whether the caller's execution is counted by now.
     fn is_counted(&self) -> bool;
 
-    /// The current process has asked for a signal after so much more CPU time.
-    fn on_cpu_timer(&mut self, left: Span);
+    /// The caller has set a timer or a limit on the CPU time of `pid`.
+    fn on_cpu_timer(&mut self, pid: Pid);
     /// The host's primary address, which a fault may have changed.
     fn own_address(&self) -> Ipv4Addr;
 

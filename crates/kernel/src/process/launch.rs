@@ -8,6 +8,7 @@ use crate::filesystem::{self, OpenHow, Walk};
 use crate::platform::{CpuState, Registers};
 use crate::prelude::*;
 use crate::schedule::ThreadContext;
+use crate::signal::timer;
 use crate::task::{Change, Credentials, Descriptor, Ids, Name, Owner, Process, Thread};
 use crate::{file, memory};
 
@@ -99,6 +100,7 @@ fn spawn(
 }
 
 fn run_program(kernel: &mut Kernel, arguments: &[String], owner: Owner) {
+    timer::limit_cpu_time(kernel, kernel.pid());
     let Err(error) = load_program(kernel, arguments, owner) else { return };
     let program = kernel.process().program.clone();
     let reason = match error {

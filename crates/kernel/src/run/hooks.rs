@@ -24,8 +24,8 @@ impl Hooks for Kernel {
         self.execution() == Execution::Counted
     }
 
-    fn on_cpu_timer(&mut self, left: Span) {
-        self.count_for_cpu_timer(left);
+    fn on_cpu_timer(&mut self, pid: Pid) {
+        self.count_for_cpu_timer(pid);
     }
 
     fn own_address(&self) -> Ipv4Addr {

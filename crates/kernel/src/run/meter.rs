@@ -1,7 +1,7 @@
 //! `execution: auto`: a host is counted from the point at which one of its processes has done [`LIMIT`] units
 //! of work within one [`PERIOD`] of virtual time, without moving new data. That is a *stretch*. [Printing](is_printing)
 //! doesn't end one. A [`Doubling`] is counted sooner, and so are [`MAX_PARKINGS`] and a process that sets a
-//! [near](NEAR_CPU_TIMER) timer on CPU time. Only the host's past decides.
+//! timer on CPU time. Only the host's past decides.
 //!
 //! Native code counts nothing, so the work is known only while the process is *metered*: it then runs from
 //! translations, which no guest can tell. Real time decides when that begins, and never the result:
@@ -39,9 +39,6 @@ const MARGIN: u64 = 1 << 26;
 /// Catching so many native cycles takes about as much real time as the [`LIMIT`], so they too have a host counted
 /// if they come within one period.
 const MAX_PARKINGS: u32 = 64;
-/// A timer or a limit on CPU time that is due within this long has its host counted. A later one is only a safety net
-/// around most programs, whose hosts would get slower and keep other times for nothing.
-const NEAR_CPU_TIMER: Span = Span::from_millis(10_000);
 /// So many frames name the loop.
 const FRAMES: usize = 3;
 
@@ -59,6 +56,7 @@ pub struct Meter {
     calibrating: Option<Tid>,
     /// The ticks have bounded all work before this period, in which the host was restored. Else no snapshot is saved.
     trusted_until: Instant,
+    has_warned_of_cpu_timer: bool,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -97,6 +95,7 @@ impl Meter {
             doubling: None,
             calibrating: None,
             trusted_until: Instant::ZERO,
+            has_warned_of_cpu_timer: false,
         }
     }
 
@@ -368,10 +367,22 @@ impl Kernel {
         self.count_from_here(work, &String::from_iter(frames.split_inclusive('\n').take(FRAMES)));
     }
 
-    /// The running thread's call has set a timer that is due after so much CPU time, which native work never takes.
-    pub(super) fn count_for_cpu_timer(&mut self, left: Span) {
-        if left <= NEAR_CPU_TIMER && self.execution() == Execution::Auto {
-            self.count_from_here(0, "");
+    /// The running thread has set a timer on the CPU time of `pid`, which native work never takes.
+    pub(super) fn count_for_cpu_timer(&mut self, pid: Pid) {
+        let Some(process) = self.tasks.process(pid).filter(|process| process.is_alive()) else {
+            return;
+        };
+        match self.plan_of(pid).execution {
+            Execution::Auto if self.meter.phase != Phase::Counted => self.count_from_here(0, ""),
+            Execution::Native if !self.meter.has_warned_of_cpu_timer => {
+                self.meter.has_warned_of_cpu_timer = true;
+                self.platform.warn(&format!(
+                    "{} has a timer or a limit on CPU time, which computing never sets off \
+                     under `execution: native`",
+                    process.program
+                ));
+            }
+            _ => {}
         }
     }
 

@@ -214,9 +214,7 @@ impl Kernel {
             }
             Step::Return if self.growing_stacks(signal::deliver) => {}
             Step::Return => {
-                if self.context().take_switch()
-                    && rseq::notify_resume(self).is_err()
-                {
+                if self.context().take_switch() && rseq::notify_resume(self).is_err() {
                     signal::force(self, signal::Info::kernel(signal::Signal::SIGSEGV));
                     return None;
                 }

@@ -8,7 +8,7 @@ use linux_raw_sys::general::RLIMIT_CPU;
 use super::{Info, Signal, Target};
 use crate::prelude::*;
 use crate::task::Limits;
-use crate::time::{Clock, catch_up};
+use crate::time::{Clock, Deadline, catch_up};
 use crate::timers::TimerId;
 
 /// While a timer's signal is pending or ignored its expiries are only counted, no more often than
@@ -21,7 +21,7 @@ const MIN_SIGNAL_GAP: Span = Span::from_micros(10);
 /// POSIX timers have their ids, from zero, and the three interval timers the keys just below.
 pub type Key = i32;
 const REAL_INTERVAL_TIMER: Key = -1;
-pub const SOFT_CPU_LIMIT: Key = -4;
+const SOFT_CPU_LIMIT: Key = -4;
 const HARD_CPU_LIMIT: Key = -5;
 
 #[derive(Default)]
@@ -131,13 +131,24 @@ pub fn set(kernel: &mut Kernel, pid: Pid, key: Key, expiry: Option<(Clock, Span)
     arm(kernel, pid, key, Span::ZERO);
 }
 
-/// The caller has set this timer. If it is to signal after some CPU time, work may have to take time from now on.
+/// The caller has set this timer. If it is to signal after some CPU time, work must take time from now on.
 pub fn announce(kernel: &mut Kernel, pid: Pid, key: Key) {
     if let Some(&mut Timer { expiry: Some((clock, reading)), notice: Some(_), .. }) =
         kernel.process_of(pid).timers.get(key)
-        && matches!(clock, Clock::ProcessCpu(_) | Clock::ThreadCpu(_))
     {
-        kernel.on_cpu_timer(reading - kernel.clock(clock));
+        announce_deadline(kernel, Deadline::at(clock, reading));
+    }
+}
+
+/// The same for any `deadline` that the caller is to wait for.
+pub fn announce_deadline(kernel: &mut Kernel, deadline: Deadline) {
+    let pid = match deadline.clock {
+        Clock::ProcessCpu(pid) => pid,
+        Clock::ThreadCpu(_) => kernel.pid(),
+        _ => return,
+    };
+    if kernel.instant_of(deadline.clock, deadline.reading) != Instant::NEVER {
+        kernel.on_cpu_timer(pid);
     }
 }
 
@@ -194,6 +205,12 @@ fn look(kernel: &mut Kernel, pid: Pid, key: Key) {
     timer.overruns = timer.overruns.saturating_add(expiries - u64::from(is_queued));
     timer.expiry = (interval != Span::ZERO).then_some((clock, next));
     arm(kernel, pid, key, if is_queued { Span::ZERO } else { COUNTING_PERIOD });
+}
+
+/// The caller has set the `RLIMIT_CPU` of `pid`, or has been started with one.
+pub fn limit_cpu_time(kernel: &mut Kernel, pid: Pid) {
+    watch_cpu_time(kernel, pid);
+    announce(kernel, pid, SOFT_CPU_LIMIT);
 }
 
 /// Sets the timers behind `RLIMIT_CPU`: a warning every second from the soft limit on, and death

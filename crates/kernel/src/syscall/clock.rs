@@ -5,6 +5,7 @@ use linux_raw_sys::general::{self as linux, CAP_SYS_TIME, TIMER_ABSTIME};
 use crate::prelude::*;
 use crate::settime::{set_discipline, set_realtime};
 use crate::signal;
+use crate::signal::timer;
 use crate::time::{Clock, Clocks, Deadline, Timespec, Timeval, Timex};
 
 syscalls![
@@ -148,7 +149,9 @@ fn clock_nanosleep(
             clock => clock.steady(),
         };
         let start = if is_absolute { Span::ZERO } else { kernel.clock(clock) };
-        Ok(Deadline::at(clock, start + kernel.user.read(time)?.span()?))
+        let deadline = Deadline::at(clock, start + kernel.user.read(time)?.span()?);
+        timer::announce_deadline(kernel, deadline);
+        Ok(deadline)
     })?;
     if deadline.has_passed(kernel) {
         return Ok(0);

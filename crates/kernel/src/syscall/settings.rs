@@ -264,8 +264,7 @@ fn prlimit64(
         }
         kernel.process_of(pid).limits.set(resource, new);
         kernel.user.stack_rooms().owner = None;
-        timer::watch_cpu_time(kernel, pid);
-        timer::announce(kernel, pid, timer::SOFT_CPU_LIMIT);
+        timer::limit_cpu_time(kernel, pid);
     }
     kernel.user.write_optional(old, &before)?;
     Ok(0)

@@ -111,6 +111,7 @@ static void events(void) {
 }
 
 static void bad_sequences(void) {
+    sysv_signal(SIGILL, nothing);
     IN_CHILD(ABORTED(0x12345678, "ud2"));
     IN_CHILD(begin(answer), ABORTED(0x12345678, "nop"));
     IN_CHILD(area()->rseq_cs = 4096; __asm__ volatile("ud2"));

@@ -5,8 +5,8 @@
 #include <netdb.h>
 #include <time.h>
 
-// Every run begins with the year 2000.
-#define START_S 946684800
+// By default, a run begins with the year 2027.
+#define START_S 1798761600
 
 static long now_us(void) {
     struct timespec now;

@@ -9,7 +9,7 @@
 static long now_us(void) {
     struct timespec time;
     clock_gettime(CLOCK_REALTIME, &time);
-    return (time.tv_sec - 946684800) * 1000000 + time.tv_nsec / 1000;
+    return (time.tv_sec - 1798761600) * 1000000 + time.tv_nsec / 1000;
 }
 
 #define TIMED(expected_us, call) ({ \

@@ -12,7 +12,7 @@ static const long SECOND = 1000000000;
 static long now(void) {
     struct timespec time;
     clock_gettime(CLOCK_REALTIME, &time);
-    return (time.tv_sec - 946684800) * SECOND + time.tv_nsec;
+    return (time.tv_sec - 1798761600) * SECOND + time.tv_nsec;
 }
 
 static void wait_for(struct pollfd *fds, int count, long deadline) {

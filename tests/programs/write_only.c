@@ -4,7 +4,7 @@
 #include <time.h>
 
 #define PAGE 4096L
-#define START 946684800
+#define START 1798761600
 
 static char bytes[3 * PAGE] __attribute__((aligned(PAGE)));
 

@@ -396,7 +396,7 @@ fn chaos_neither_moves_nor_drops_a_listed_fault() {
 - { do: restart, hosts: db, on_output: up, nth: 1, delay: 1s }
 - { do: restart, hosts: db, at: 40s }";
     bench.run(&with_late_spare("", listed), "run", "--chaos").expect(0);
-    assert_eq!(bench.output("run", "db", "stdout"), "2027\nup\n".repeat(3));
+    assert_eq!(bench.output("run", "db", "stdout"), "2054\nup\n".repeat(3));
     assert!(faults(&bench, "run").contains(&(40_000_000, "db".into(), "restart sh".into())));
     let written = bench.tidelock("trace scenario run").expect(0).stdout;
     bench.run(&written, "explicit", "").expect(0);

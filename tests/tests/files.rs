@@ -54,7 +54,7 @@ fn no_metadata_of_the_machine_shows() {
             file.set_permissions(Permissions::from_mode(mode)).unwrap();
         }
         fs::hard_link(bench.path("data").join(names[0]), bench.path("link")).unwrap();
-        assert!(shell(&bench, script, "", "out").contains("Modify: 1999-12-31"));
+        assert!(shell(&bench, script, "", "out").contains("Modify: 2026-12-31"));
         bench.digest("out")
     };
     assert_eq!(

@@ -5,7 +5,7 @@ use tidelock_tests::{Bench, Ended};
 
 /// A shell that prints the time of the run in milliseconds, after a word, with `mark WORD`.
 fn shell(script: &str, keys: Value) -> Value {
-    let mark = r#"mark() { echo "$1 $(($(date +%s%3N) - 946684800000))"; }"#;
+    let mark = r#"mark() { echo "$1 $(($(date +%s%3N) - 1798761600000))"; }"#;
     let mut process = json!({ "path": "bash", "args": ["-c", format!("{mark}; {script}")] });
     process.as_object_mut().unwrap().extend(keys.as_object().cloned().unwrap_or_default());
     process

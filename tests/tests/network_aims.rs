@@ -7,7 +7,7 @@ use tidelock_tests::services::Script;
 /// Runs `program` wherever the `scenario` says `PYTHON`, and returns what each of the `hosts` prints.
 fn prints<const N: usize>(program: &str, scenario: &str, hosts: [&str; N]) -> [String; N] {
     let bench = Bench::default();
-    let prelude = "from socket import *\nfrom time import sleep, time\nme = gethostname()\nnow = lambda: time() - 946684800";
+    let prelude = "from socket import *\nfrom time import sleep, time\nme = gethostname()\nnow = lambda: time() - 1798761600";
     bench.write("guest.py", format!("{prelude}\n{program}"));
     let python = "processes: [{ path: python3, args: -IBuS /scenario/guest.py }]";
     let scenario =

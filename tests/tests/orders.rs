@@ -7,7 +7,7 @@ use tidelock_tests::{Bench, counted, edited};
 /// Three web servers that take two seconds to start, and a host that runs `script`.
 fn driven(script: &str) -> String {
     let head = r#"PATH=$PATH:/dev/tidelock; exec 2>&1
-        now() { echo $(( $(date +%s) - 946684800 )); }
+        now() { echo $(( $(date +%s) - 1798761600 )); }
         reach() { order run $1 timeout=1s -- busybox wget -qO- $2:8080/starts >/dev/null 2>&1 && echo yes || echo no; }
     "#;
     format!(

@@ -205,7 +205,7 @@ listener = socket.create_server(('', 80))
 while sys.argv[1] == 'server': listener.accept()[0].close()
 time.sleep(4)
 for attempt in range(9):
-    try: socket.create_connection(('server', 80), 1); sys.exit(time.time() < 1.7e9)
+    try: socket.create_connection(('server', 80), 1); sys.exit(time.time() < 2.5e9)
     except OSError:
         break  # the bug
         time.sleep(1)
@@ -374,10 +374,10 @@ faults:
 fn another_bug_that_ends_alike_does_not_stand_in_for_the_first() {
     let date = "sleep 2; set -- $(date '+%H %Y')";
     let said = format!(
-        "{date}; [ $1 = 00 ] || {{ echo bad hour; exit 7; }}; [ $2 = 2000 ] || {{ echo bad year; exit 7; }}"
+        "{date}; [ $1 = 00 ] || {{ echo bad hour; exit 7; }}; [ $2 = 2027 ] || {{ echo bad year; exit 7; }}"
     );
     for (program, script, checks) in [
-        ("sh", "sleep 2; [ $(date +%H) = 00 ] || exit 7; [ $(date +%Y) = 2000 ] || exit 7", ""),
+        ("sh", "sleep 2; [ $(date +%H) = 00 ] || exit 7; [ $(date +%Y) = 2027 ] || exit 7", ""),
         ("sh", &said, ""),
         ("sh", &said.replace("exit 7", "exit 0"), "checks: [{ must_not_print: bad }]"),
         ("./two_bugs", "", ""),

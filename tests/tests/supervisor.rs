@@ -253,10 +253,10 @@ fn time_spent_stopped_by_a_kill_is_not_held_against_a_process() {
 
 #[test]
 fn a_jump_to_before_1970_is_undone_exactly() {
-    let faults = "faults: [{ do: clock_jump, at: 1s, for: 1s, by: -20000d }]";
+    let faults = "faults: [{ do: clock_jump, at: 1s, for: 1s, by: -30000d }]";
     let (bench, ended) = script("sleep 3; date +%Y:%S", "", faults);
     ended.expect(0);
-    assert_eq!(output_of(&bench, "host", "sh"), "2000:03\n");
+    assert_eq!(output_of(&bench, "host", "sh"), "2027:03\n");
 }
 
 #[test]

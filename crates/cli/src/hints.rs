@@ -38,6 +38,7 @@ pub fn after_failure(
             hints.push(format!("note: {} ends with:{lines}", path.display()));
             hints.extend(hidden_file(&lines, &run.manifest().inputs));
             hints.extend(reads_own_code(&lines));
+            hints.extend(distrusts_date(&lines));
         }
     }
     let plan = run.world().plan(host);
@@ -80,6 +81,16 @@ fn reads_own_code(last_lines: &str) -> Option<String> {
     ["self-test", "self test", "selftest", "integrity test", "valgrind"]
         .iter()
         .any(|word| lines.contains(word))
+        .then(|| help.into())
+}
+
+/// A certificate that was made after the scenario's date, or that has expired by then.
+fn distrusts_date(last_lines: &str) -> Option<String> {
+    let lines = last_lines.to_lowercase();
+    let help = "help: the hosts' clocks start at the scenario's `general.date`; set it to a time at which the certificate is valid";
+    ["not yet valid", "notvalidyet", "notyetvalid", "certificate has expired"]
+        .iter()
+        .any(|words| lines.contains(words))
         .then(|| help.into())
 }
 

@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 use std::rc::Rc;
 
 use tidelock_inputs::{Fact, ImageConfig, Listing, Reference, Source, StoredImage, is_oci_layout};
-use tidelock_scenario::antithesis;
+use tidelock_scenario::{Date, antithesis};
 use tidelock_untrusted::drafts;
 
 use crate::accounts::Accounts;
@@ -26,6 +26,7 @@ pub struct Image {
     /// As a scenario names it.
     pub location: String,
     pub config: ImageConfig,
+    pub created: Option<Date>,
     pub accounts: Accounts,
     pub has_sdk_library: bool,
     pub has_test_commands: bool,
@@ -333,6 +334,7 @@ impl<'a> Images<'a> {
             let opened = Image {
                 location: location.clone(),
                 config: image.config.clone(),
+                created: image.created.as_deref().and_then(|text| text.parse().ok()),
                 accounts,
                 has_sdk_library: has(&files, antithesis::LIBRARY)?,
                 has_test_commands: has(&files, antithesis::TEST_COMMANDS)?,

@@ -24,8 +24,10 @@ mod variables;
 
 use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
+use std::time::SystemTime;
 
 use serde_json::{Map, Value, json};
+use tidelock_scenario::Date;
 
 use crate::images::{Found, Images};
 use crate::omissions::Omissions;
@@ -172,6 +174,9 @@ fn finish(
     let out_directory = absolute(&options.out_directory)?;
     let folder = Some(relative_to(&out_directory, directory)).filter(|way| way != ".");
     document["general"]["folder"] = json!(folder);
+    // A certificate that was made with an image is valid only from then on.
+    let built = images.values().filter_map(|image| image.created).map(Date::rounded_up_to_hour);
+    document["general"]["date"] = json!(built.fold(Date::day_of(SystemTime::now()), Date::max));
     let mut checks = tree::list(document["checks"].take());
     checks.extend(uses_sdk.then(|| json!({ "assertions": "antithesis" })));
     document["checks"] = checks.into();

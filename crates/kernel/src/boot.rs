@@ -67,7 +67,7 @@ impl Kernel {
 
             tasks: task::Tasks::new(plan.hostname(), plan.first_pid),
             signals: signal::Signals::default(),
-            clocks: time::Clocks::default(),
+            clocks: time::Clocks::starting_at(plan.date),
             ipc: ipc::Ipc::default(),
             sysctl: Default::default(),
 

@@ -8,8 +8,16 @@ use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout};
 
 const NANOS_PER_SECOND: u64 = 1_000_000_000;
 
-/// The real time (`CLOCK_REALTIME`) at which every run starts, 2000-01-01 00:00:00 UTC, since the Unix epoch.
-pub const START_OF_RUN: Span = Span::from_secs(946_684_800);
+/// What `CLOCK_REALTIME` reads when a run starts: the time since the Unix epoch.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct StartDate(pub Span);
+
+impl Default for StartDate {
+    /// 2000-01-01 00:00:00 UTC, when every run started that has no date recorded.
+    fn default() -> Self {
+        Self(Span::from_secs(946_684_800))
+    }
+}
 
 /// A point in virtual time, counted from the start of the run.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]

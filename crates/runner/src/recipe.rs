@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 
 use serde::Deserialize;
 use tidelock_inputs::Listing;
-use tidelock_scenario::{Course, Draws, Places, Scenario};
+use tidelock_scenario::{Course, Edition, Places, Scenario};
 use tidelock_trace::{Draft, Manifest, Run, Settings, layout};
 
 use crate::{Error, Result};
@@ -36,7 +36,9 @@ pub(crate) fn attach(scenario: &Scenario, draft: &Draft) -> Result<Settings> {
         chaos: *chaos,
         branches: branches.iter().map(ToString::to_string).collect(),
         fork: fork.as_ref().map(ToString::to_string),
-        draws_of_format_7: scenario.draws() == Draws::UntilFormat7,
+        draws_of_format_7: scenario.edition() == Edition::UntilFormat7,
+        defaults_of_format_9: scenario.edition() == Edition::UntilFormat9,
+        date_ns: Some(scenario.date().start()),
         ..Settings::default()
     })
 }
@@ -67,11 +69,7 @@ impl Recipe {
             branches.iter().map(|text| text.parse()).collect();
         let fork = fork.as_deref().map(str::parse).transpose().map_err(Error::Recipe)?;
         let course = Course { chaos: *chaos, branches: branches.map_err(Error::Recipe)?, fork };
-        let draws = match manifest.format <= 7 || manifest.settings.draws_of_format_7 {
-            true => Draws::UntilFormat7,
-            false => Draws::Current,
-        };
-        let scenario = Scenario::parse(&text, path, &side_files)?.drawn_by(draws);
+        let scenario = Scenario::parse_as(edition_of(manifest), &text, path, &side_files)?;
         let (scenario, inputs) = (scenario.on_course(course)?, Self::inputs_of(manifest)?);
         Ok(Self { scenario, seed: manifest.seed, inputs })
     }
@@ -84,6 +82,16 @@ impl Recipe {
     pub fn places_of(folder: &Path, manifest: &Manifest) -> Result<Places> {
         let written = Written::read(manifest, &|name| Ok(manifest.attachment(folder, name)?))?;
         Ok(Places::parse(&written.text, &manifest.settings.scenario, &written.side_files)?)
+    }
+}
+
+fn edition_of(Manifest { format, settings, .. }: &Manifest) -> Edition {
+    if *format <= 7 || settings.draws_of_format_7 {
+        Edition::UntilFormat7
+    } else if settings.date_ns.is_none() || settings.defaults_of_format_9 {
+        Edition::UntilFormat9
+    } else {
+        Edition::Current
     }
 }
 

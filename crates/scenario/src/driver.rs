@@ -29,6 +29,7 @@ fn add(document: &Document, path: &Path, mut process: Value) -> Result<Value> {
     let last_clients = document.general.stop_after.iter().flat_map(|words| &words.0);
     general["stop_after"] = last_clients.map(String::as_str).chain([DRIVER]).collect();
     general["folder"] = json!(places::folder_for(document, path).to_string_lossy());
+    general["defaults"] = json!(document.defaults_to_write());
     // Without their sources' times, Python would compile all of pytest again in each run.
     let kept = document.general.keep_times.iter().map(|paths| json!(paths));
     general["keep_times"] = kept.chain([json!("*.py")]).collect();

@@ -63,7 +63,7 @@ impl Scenario {
     }
 
     pub(crate) fn draw_faults(&self, seed: u64) -> Result<Vec<Located<Fault>>> {
-        faults::draw(self.draws, &self.document, &self.hosts, seed, self.splice()?)
+        faults::draw(self.edition, &self.document, &self.hosts, seed, self.splice()?)
     }
 
     /// What is normal for each host after the fork, unless all links stay as they are.
@@ -88,7 +88,7 @@ impl Scenario {
 
     fn splice(&self) -> Result<Option<Splice>> {
         let Some(fork) = self.fork() else { return Ok(None) };
-        let mut drawn = faults::draw(self.draws, &self.document, &self.hosts, fork.seed, None)?;
+        let mut drawn = faults::draw(self.edition, &self.document, &self.hosts, fork.seed, None)?;
         drawn.retain(|_| self.document.general.faults_after.is_none());
         let timelines = Timelines::new(&self.hosts, &drawn)?;
         let booked_until = |(host, normal): (HostId, _)| {

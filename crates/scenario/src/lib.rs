@@ -13,6 +13,7 @@ mod container;
 mod dns;
 mod document;
 mod driver;
+mod edition;
 mod error;
 mod faults;
 mod files;
@@ -39,13 +40,14 @@ pub use crate::chaos::Course;
 pub use crate::checks::{Check, Checker, Pattern, Requirement, check_signatures, checker_commands};
 pub use crate::dns::is_dns_name;
 pub use crate::document::{
-    Allow, Branch, Consistency, Fault, FaultKind, FinalState, Signal, json_schema,
+    Allow, Branch, Consistency, Date, Fault, FaultKind, FinalState, Signal, json_schema,
 };
 use crate::document::{Defaults, Document};
 pub use crate::driver::with_driver;
+pub use crate::edition::Edition;
 pub use crate::error::Error;
 use crate::error::Result;
-pub use crate::faults::{Draws, ListedFault, could_set_off, kind_of};
+pub use crate::faults::{ListedFault, could_set_off, kind_of};
 pub use crate::files::ORDER_COMMAND;
 pub use crate::fork::{Fork, ForkTime};
 use crate::hosts::Hosts;
@@ -67,6 +69,7 @@ pub struct Scenario {
     side_files: BTreeMap<String, Vec<u8>>,
     document: Document,
     defaults: Defaults,
+    date: Date,
     hosts: Hosts,
     network: Network,
     places: Places,
@@ -74,13 +77,14 @@ pub struct Scenario {
     lifecycles: Lifecycles,
     are_checkers_allowed: bool,
     course: Course,
-    draws: Draws,
+    edition: Edition,
 }
 
 impl Scenario {
     pub fn load(path: &Path) -> Result<Self, Error> {
         let text = fs::read_to_string(path).map_err(|error| Error::unreadable(path, &error))?;
-        let scenario = Self::build(text, path, Course::default(), places::read_side_file)?;
+        let scenario =
+            Self::build(Edition::Current, text, path, Course::default(), places::read_side_file)?;
         checks::refuse_slips(&scenario.document, &scenario.text)
             .map_err(|mistake| mistake.in_file(path, &scenario.text))?;
         // A run names its folder in text, and could not find it again.
@@ -99,7 +103,17 @@ impl Scenario {
         path: &Path,
         side_files: &BTreeMap<String, Vec<u8>>,
     ) -> Result<Self, Error> {
-        Self::build(text.to_owned(), path, Course::default(), reader_of(side_files))
+        Self::parse_as(Edition::Current, text, path, side_files)
+    }
+
+    /// The same for the text of a stored run.
+    pub fn parse_as(
+        edition: Edition,
+        text: &str,
+        path: &Path,
+        side_files: &BTreeMap<String, Vec<u8>>,
+    ) -> Result<Self, Error> {
+        Self::build(edition, text.to_owned(), path, Course::default(), reader_of(side_files))
     }
 
     /// The same scenario with other additions to its chaos.
@@ -107,17 +121,17 @@ impl Scenario {
         if course == self.course {
             return Ok(self);
         }
-        let built = Self::build(self.text, &self.path, course, reader_of(&self.side_files))?;
-        Ok(Self { are_checkers_allowed: self.are_checkers_allowed, draws: self.draws, ..built })
+        let built =
+            Self::build(self.edition, self.text, &self.path, course, reader_of(&self.side_files))?;
+        Ok(Self { are_checkers_allowed: self.are_checkers_allowed, ..built })
     }
 
-    /// For a stored run, whose listed faults came from these `draws`.
-    pub fn drawn_by(self, draws: Draws) -> Self {
-        Self { draws, ..self }
+    pub fn edition(&self) -> Edition {
+        self.edition
     }
 
-    pub fn draws(&self) -> Draws {
-        self.draws
+    pub fn date(&self) -> Date {
+        self.date
     }
 
     pub fn course(&self) -> &Course {
@@ -161,6 +175,7 @@ impl Scenario {
 
     /// `read` is given the scenario's folder and a side file's name.
     fn build(
+        edition: Edition,
         text: String,
         path: &Path,
         course: Course,
@@ -169,6 +184,7 @@ impl Scenario {
         let mut side_files = BTreeMap::new();
         let mut check = || -> Result<_> {
             let mut document = Document::parse(&text)?;
+            edition.apply_to(&mut document);
             course.apply_to(&mut document);
             let folder = places::folder_for(&document, path);
             let mut read_and_keep = |name: &str| {
@@ -196,6 +212,7 @@ impl Scenario {
             text,
             side_files,
             defaults: document.defaults(),
+            date: document.date(),
             document,
             hosts,
             network,
@@ -204,7 +221,7 @@ impl Scenario {
             lifecycles,
             are_checkers_allowed: false,
             course,
-            draws: Draws::Current,
+            edition,
         })
     }
 
@@ -311,6 +328,7 @@ impl Scenario {
             .into_iter()
             .chain(self.places.notice.clone())
             .chain(of_nat)
+            .chain(self.hosts.notice_of_distant_nat(&self.document))
             .collect()
     }
 }

@@ -272,6 +272,7 @@ impl<'a> Resolver<'a> {
             name: host.name.clone(),
             template: scenario.places.template_for(&working_directory, self.look),
             working_directory,
+            date: scenario.date.start(),
             is_pod: host.written(&scenario.document).role == Some(document::Role::Pod),
             has_own_root: scenario.places.root.is_some(),
             cpu_budget: scenario

@@ -6,6 +6,7 @@ use std::path::PathBuf;
 
 use serde::{Deserialize, Serialize, Serializer};
 use tidelock_protocol::counted::Onset;
+use tidelock_protocol::time::StartDate;
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Settings {
@@ -25,6 +26,12 @@ pub struct Settings {
     /// It replays a run of format 7 or earlier, so its listed faults are drawn as they were then.
     #[serde(default, skip_serializing_if = "Not::not")]
     pub draws_of_format_7: bool,
+    /// It replays a run of format 9 or earlier, so its scenario has the defaults of that time.
+    #[serde(default, skip_serializing_if = "Not::not")]
+    pub defaults_of_format_9: bool,
+    /// What the hosts' clocks read at the start, in nanoseconds since 1970. Formats up to 9 have none.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub date_ns: Option<StartDate>,
     /// Where each host, by its number, began to be counted.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub counted: BTreeMap<u32, Onset>,

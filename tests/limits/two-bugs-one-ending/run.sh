@@ -8,7 +8,7 @@ cd "$folder" || exit 2
 export XDG_CACHE_HOME=$folder/cache
 
 write_app() {
-    echo "sleep 2; set -- \$(date '+%H %Y'); [ \$1 = 00 ] || exit $1; [ \$2 = 2000 ] || exit 7" > app
+    echo "sleep 2; set -- \$(date '+%H %Y'); [ \$1 = 00 ] || exit $1; [ \$2 = 2027 ] || exit 7" > app
 }
 cat > scenario.yaml <<'END'
 general: { stop_time: 5s }

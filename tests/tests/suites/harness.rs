@@ -17,8 +17,8 @@ use tidelock_tests::{Bench, Ended, execute};
 
 use crate::exceptions::Exceptions;
 
-/// A run starts in 2000, before the certificates in the suites were issued. This is to 2025.
-const YEARS_AHEAD: &str = "9132d";
+/// The certificates in the suites are valid then.
+const DATE: &str = "2025-01-01";
 /// However many exceptions are listed.
 const MIN_PERCENT: usize = 98;
 const NOBODY: u32 = 65534;
@@ -130,9 +130,8 @@ fn simulate(suite: &dyn Suite, cases: &[String], execution: &str) -> Ended {
     let process = json!({ "path": command[0], "args": command[1..], "environment": environment });
     let scenario = json!({
         // The suite gets the words and the variables that it gets natively, and no others.
-        "general": { "stop_time": "1 h", "defaults": "shadow" },
+        "general": { "stop_time": "1 h", "defaults": "shadow", "date": DATE },
         "host_option_defaults": { "execution": execution },
-        "faults": [{ "do": "clock_jump", "at": 0, "by": YEARS_AHEAD }],
         "hosts": { "host": { "cpus": 4, "may_crash": ["*"], "absent": suite.absent(), "processes": [process] } },
     });
     let bench = bench_for(suite);

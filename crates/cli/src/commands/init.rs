@@ -1,4 +1,7 @@
 use std::path::PathBuf;
+use std::time::SystemTime;
+
+use tidelock_scenario::Date;
 
 use crate::error::{Error, Exit, Result};
 use crate::output::{note, require_vacant, write_file};
@@ -31,7 +34,8 @@ impl Init {
                 Ok(writeln!(out, "{:#}", tidelock_scenario::json_schema())?)
             })?;
         }
-        write_file(&path, |out| Ok(out.write_all(SCENARIO.as_bytes())?))?;
+        let text = SCENARIO.replace("TODAY", &Date::day_of(SystemTime::now()).to_string());
+        write_file(&path, |out| Ok(out.write_all(text.as_bytes())?))?;
         note(format_args!(
             "wrote {shown}. Try it, and then put your own programs in:\n  \
              tidelock run {shown} --out first.run\n  \

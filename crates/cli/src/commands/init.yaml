@@ -4,6 +4,7 @@
 # so that this runs nearly anywhere. Put your own programs in their place.
 
 general:
+  date: TODAY # what the hosts' clocks read at the start, in UTC
   stop_time: 5 min # virtual time: waiting costs nothing
   quiet_period: 4 min # no faults for this long before the end
 

@@ -29,6 +29,8 @@ const NAME_ANNOTATIONS: [&str; 2] =
 pub struct StoredImage {
     pub names: Vec<String>,
     pub config: ImageConfig,
+    /// When it was built, as RFC 3339 writes it.
+    pub created: Option<String>,
     /// The members that hold the layers, lowest first.
     pub(super) layers: Vec<String>,
     /// The digest of each when it is not compressed, unless the configuration lists none.
@@ -71,6 +73,7 @@ struct ConfigFile {
     #[serde(flatten)]
     platform: Platform,
     config: Option<ImageConfig>,
+    created: Option<String>,
     rootfs: Option<Rootfs>,
 }
 
@@ -288,6 +291,7 @@ impl Finder<'_> {
             self.images.push(StoredImage {
                 names,
                 config: file.config.unwrap_or_default(),
+                created: file.created,
                 layers,
                 diff_ids,
                 digests,

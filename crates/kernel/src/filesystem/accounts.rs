@@ -179,10 +179,13 @@ pub fn attributes_of(kernel: &Kernel, path: &[u8], mode: u32) -> Attributes {
     if let Some(((uid, gid), permissions)) =
         is_owned.then(|| recorded_owner(kernel, path)).flatten()
     {
-        return Attributes { gid, ..Attributes::installed(mode & S_IFMT | permissions, uid) };
+        return Attributes {
+            gid,
+            ..Attributes::installed(kernel, mode & S_IFMT | permissions, uid)
+        };
     }
     let owner = has_accounts.then(|| customary_owner(kernel, path)).flatten();
-    Attributes::installed(mode, owner.unwrap_or(kernel.plan.uid))
+    Attributes::installed(kernel, mode, owner.unwrap_or(kernel.plan.uid))
 }
 
 fn recorded_owner(kernel: &Kernel, path: &[u8]) -> Option<((u32, u32), u32)> {

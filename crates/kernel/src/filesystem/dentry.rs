@@ -53,8 +53,9 @@ impl Dentry {
     pub fn foreign(kernel: &Kernel, object: Rc<dyn Object>) -> Self {
         let (mode, number) = object.mode_and_inode();
         let name = object.describe(kernel);
-        let attributes = (object.changed_attributes().and_then(Cell::get))
-            .unwrap_or_else(|| Attributes::installed(mode, kernel.credentials().uid.filesystem));
+        let attributes = (object.changed_attributes().and_then(Cell::get)).unwrap_or_else(|| {
+            Attributes::installed(kernel, mode, kernel.credentials().uid.filesystem)
+        });
         Self::new(
             None,
             &name,

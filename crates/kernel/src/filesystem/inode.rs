@@ -3,7 +3,6 @@
 use core::cell::{Cell, RefCell};
 
 use linux_raw_sys::general::*;
-use tidelock_protocol::time::START_OF_RUN;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::content::Content;
@@ -115,7 +114,9 @@ impl Access {
 impl Timestamp {
     /// The time of every file that exists when the run starts. It is a day earlier, so that no file
     /// seems to have just changed.
-    const INSTALLED: Self = Self { seconds: START_OF_RUN.as_secs() as i64 - 86_400, nanos: 0 };
+    fn installed(kernel: &Kernel) -> Self {
+        Self { seconds: kernel.plan.date.0.as_secs() as i64 - 86_400, nanos: 0 }
+    }
 
     pub fn now(kernel: &Kernel) -> Self {
         let time = kernel.clocks.coarse_realtime(kernel.now);
@@ -139,8 +140,8 @@ impl Attributes {
     }
 
     /// For what is there at the start. The group has the owner's number.
-    pub fn installed(mode: u32, owner: u32) -> Self {
-        Self::new(mode, (owner, owner), Timestamp::INSTALLED)
+    pub fn installed(kernel: &Kernel, mode: u32, owner: u32) -> Self {
+        Self::new(mode, (owner, owner), Timestamp::installed(kernel))
     }
 
     /// The mode without the bits that make a program run as its owner or group.

@@ -168,7 +168,7 @@ impl Builtin {
             Self::Program(write) => (here, 0o755, 0, Content::body(Image::generated(&write()))),
             Self::Absent => return None,
         };
-        let attributes = Attributes::installed(self.kind()? | permissions, owner);
+        let attributes = Attributes::installed(kernel, self.kind()? | permissions, owner);
         Some(Inode::new(parent.number_of_child(name), volume, attributes, body))
     }
 }

@@ -166,7 +166,8 @@ fn cache(kernel: &mut Kernel) -> Option<Dentry> {
     let body = Content::body(Image::lower(path.into(), content.original.length));
     let number =
         *kernel.filesystem.libraries.cache_number.insert(etc.number_of_child(SUBSTITUTE_NAME));
-    let inode = Inode::new(number, etc.volume, Attributes::installed(S_IFREG | 0o644, 0), body);
+    let inode =
+        Inode::new(number, etc.volume, Attributes::installed(kernel, S_IFREG | 0o644, 0), body);
     let cache = Dentry::new(Some(&etc), CACHE_NAME, inode);
     Some(kernel.filesystem.libraries.latest.insert(cache).clone())
 }

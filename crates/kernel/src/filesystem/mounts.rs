@@ -268,7 +268,7 @@ pub(super) fn assign(file: &Dentry, permissions: Option<u16>, owner: Option<(u32
 /// A new tree that shows the lower layer from `path` on.
 fn root_at(kernel: &Kernel, path: &str, number: u64) -> Dentry {
     let attributes = match path {
-        "" => Attributes::installed(S_IFDIR | 0o755, kernel.plan.uid),
+        "" => Attributes::installed(kernel, S_IFDIR | 0o755, kernel.plan.uid),
         _ => accounts::attributes_of(kernel, path.as_bytes(), S_IFDIR | 0o755),
     };
     let origin = Origin { path: path.as_bytes().into(), reach: LowerVisibility::All, withheld: 0 };
@@ -284,7 +284,7 @@ fn add(
     volume: Volume,
     body: Body,
 ) -> Dentry {
-    let attributes = Attributes::installed(mode, kernel.plan.uid);
+    let attributes = Attributes::installed(kernel, mode, kernel.plan.uid);
     // After the first boot, a file that a guest has renamed may have the number that follows from the name.
     let number = match kernel.filesystem.top.is_some() && volume == Volume::Disk {
         true => next_number(&mut kernel.filesystem),

@@ -206,7 +206,7 @@ impl PseudoEntry {
         let owner = owner.or(command.and_then(|pid| kernel.tasks.thread_or_zombie(Tid(pid.0))));
         let (uid, gid) =
             owner.map_or((0, 0), |it| (it.credentials.uid.effective, it.credentials.gid.effective));
-        let attributes = Attributes { gid, ..Attributes::installed(mode, uid) };
+        let attributes = Attributes { gid, ..Attributes::installed(kernel, mode, uid) };
         let make = |attributes| {
             let inode = Inode::new(dir.number_of_child(name), volume, attributes, body);
             Dentry::new(Some(dir), name, inode)

@@ -104,7 +104,7 @@ fn create(
     let (uid, gid) = (kernel.credentials().uid.filesystem, kernel.credentials().gid.filesystem);
     let queue = Rc::new(Queue {
         name: name.clone(),
-        attributes: Cell::new(Some(Attributes { gid, ..Attributes::installed(mode, uid) })),
+        attributes: Cell::new(Some(Attributes { gid, ..Attributes::installed(kernel, mode, uid) })),
         max_messages,
         message_bytes,
         messages: RefCell::default(),

@@ -1,6 +1,6 @@
 //! What each of a host's clocks reads, and when it will read something else.
 
-use tidelock_protocol::time::START_OF_RUN;
+use tidelock_protocol::time::StartDate;
 
 use super::NtpState;
 use crate::prelude::*;
@@ -167,15 +167,13 @@ impl Clocks {
         let booted = Self { monotonic, raw: monotonic, slew_ns: 0, ..self.anchored_at(now) };
         *self = booted.with_rate(self.crystal_rate, NtpState::default());
     }
-}
 
-impl Default for Clocks {
-    fn default() -> Self {
+    pub fn starting_at(date: StartDate) -> Self {
         Self {
             since: Instant::ZERO,
             monotonic: Self::UPTIME_AT_START,
             raw: Self::UPTIME_AT_START,
-            realtime: START_OF_RUN,
+            realtime: date.0,
             rate: BILLION as u64,
             crystal_rate: BILLION as u64,
             tick: None,

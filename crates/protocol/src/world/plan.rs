@@ -15,6 +15,7 @@ use crate::counted::{Execution, Metering};
 use crate::home::Home;
 use crate::order::Order;
 use crate::record::Status;
+use crate::time::StartDate;
 use crate::{Instant, Span};
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -23,6 +24,7 @@ pub struct HostPlan {
     /// What the host calls itself, if that isn't its name.
     pub hostname: Option<String>,
     pub working_directory: String,
+    pub date: StartDate,
     /// The path of its image in the lower layer, or empty if it has the root that all hosts share.
     pub image: String,
     /// In order of path.

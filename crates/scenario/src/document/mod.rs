@@ -5,6 +5,8 @@ mod allow;
 pub mod attachment;
 mod chaos;
 pub mod container;
+mod date;
+mod defaults;
 mod dns;
 mod fault;
 mod files;
@@ -28,6 +30,8 @@ pub use self::allow::{After, Allow};
 use self::attachment::{CongestionControl, Nat, NatKind, OrType, Queue, QueueKind};
 use self::chaos::ChaosSection;
 pub use self::chaos::{Branch, Chaos, Preset};
+pub use self::date::Date;
+pub use self::defaults::Defaults;
 pub use self::dns::{Dns, Forward, Record, RecordKind, While};
 pub use self::fault::{Direction, Fault, FaultKind};
 pub use self::files::{DirectoryKind, File};
@@ -108,17 +112,6 @@ impl Document {
         self.hosts.0.iter().flat_map(|(_, host)| self.layers(host))
     }
 
-    /// Shadow requires a graph, and a node for every host.
-    pub fn defaults(&self) -> Defaults {
-        let is_shadows = self.network.is_some()
-            && self.hosts.0.iter().all(|(_, host)| host.network_node_id.is_some());
-        self.general.defaults.unwrap_or(if is_shadows {
-            Defaults::Shadow
-        } else {
-            Defaults::Tidelock
-        })
-    }
-
     /// All but the seed, and what says which programs run with which arguments, variables, files and jobs.
     pub fn without_programs(&self) -> serde_json::Value {
         fn strip(value: &mut serde_json::Value) {
@@ -174,6 +167,8 @@ pub struct General {
     /// Decides every draw, unless the command line gives a seed.
     #[serde(default = "first_seed")]
     pub seed: u64,
+    /// What the hosts' clocks read at the start, in UTC. 2027-01-01 by default, and 2000-01-01 with Shadow's defaults.
+    pub date: Option<Date>,
     // The same as `--fork-at`, which says what it gains and why it is off. See journal/forks.md.
     /// Until its time, the run is that of its seed.
     pub fork: Option<crate::Fork>,
@@ -183,7 +178,7 @@ pub struct General {
     pub template_directory: Option<Located<String>>,
     /// A folder or an OCI image archive that guests see as `/`, in place of the machine's files.
     pub root: Option<Located<String>>,
-    /// Whose addresses and environment hosts get. Shadow's by default if every host has a `network_node_id`.
+    /// Whose addresses, environment and date hosts get. Shadow's by default in a file that was written for Shadow.
     pub defaults: Option<Defaults>,
     /// Hosts with no `ip_addr` get the addresses from this one on.
     pub first_address: Option<Located<Address>>,
@@ -247,15 +242,6 @@ pub struct General {
     model_unblocked_syscall_latency: Ignored,
     parallelism: Ignored,
     progress: Ignored,
-}
-
-#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
-#[serde(rename_all = "snake_case")]
-pub enum Defaults {
-    /// Addresses from 12.0.0.1, `PATH`, `HOME`, `USER` and `LOGNAME`, and placeholders for all hosts.
-    Tidelock,
-    /// Addresses from 11.0.0.1, an empty environment, and placeholders only in groups.
-    Shadow,
 }
 
 fn first_seed() -> u64 {

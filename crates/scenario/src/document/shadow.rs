@@ -142,7 +142,12 @@ impl Document {
         Ok(Some(SocketBuffer { bytes, autotunes }))
     }
 
-    pub fn notices(&self) -> Vec<String> {
+    /// Whether it has an option that is of use only under Shadow.
+    pub(super) fn tunes_shadow(&self) -> bool {
+        !self.ignored_options().is_empty()
+    }
+
+    fn ignored_options(&self) -> BTreeSet<&str> {
         let general = &self.general;
         let mut ignored: BTreeSet<&str> =
             present!(general, data_directory, heartbeat_interval, log_level, parallelism).collect();
@@ -151,13 +156,17 @@ impl Document {
         for keys in [SEND_BUFFER, RECEIVE_BUFFER] {
             ignored.retain(|key| ![keys.size, keys.autotune].contains(key));
         }
-        let disobeyed: Vec<_> = DISOBEYED.iter().filter(|(key, _)| ignored.remove(key)).collect();
         let of_hosts = self.hosts.0.iter().map(|(_, host)| &host.host_options);
         for options in of_hosts.chain([&self.host_option_defaults]).flatten() {
             ignored.extend(present!(options, log_level, pcap_enabled, pcap_capture_size));
         }
+        ignored
+    }
 
-        let mut notices = Vec::new();
+    pub fn notices(&self) -> Vec<String> {
+        let mut ignored = self.ignored_options();
+        let disobeyed: Vec<_> = DISOBEYED.iter().filter(|(key, _)| ignored.remove(key)).collect();
+        let mut notices = Vec::from_iter(self.notice_of_defaults());
         if !ignored.is_empty() {
             let keys = Vec::from_iter(ignored).join(", ");
             notices.push(format!("these options tune Shadow, and are ignored: {keys}"));
@@ -165,7 +174,7 @@ impl Document {
         notices.extend(disobeyed.iter().map(|(key, instead)| {
             format!("{key} is not obeyed, so results will differ from Shadow's: {instead}")
         }));
-        if general.bootstrap_end_time.0 > 0 {
+        if self.general.bootstrap_end_time.0 > 0 {
             notices.push("bootstrap_end_time suspends loss, but not bandwidth limits".to_owned());
         }
         notices

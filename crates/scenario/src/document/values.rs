@@ -14,6 +14,7 @@ use syscalls::Sysno;
 use tidelock_protocol::features;
 use tidelock_protocol::record::Status;
 
+use super::Date;
 use super::units::{Size, Time};
 use crate::error::suggest;
 
@@ -51,7 +52,7 @@ macro_rules! scalars {
 }
 
 scalars!(Time: "10 min", Signal: "SIGTERM", User: "root", Nodes: "0..11", Address: "12.0.0.1");
-scalars!(Size: "4 GiB", Mode: "600", Owner: "70:70");
+scalars!(Date: "2027-03-31", Size: "4 GiB", Mode: "600", Owner: "70:70");
 scalars!(Feature: "io_uring_setup", Account: "sshd", Paths: "/usr/lib/*.py");
 scalars!(LinePart: "KeyError: 'colour'", ProgramName: "worker");
 

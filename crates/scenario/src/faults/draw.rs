@@ -10,11 +10,11 @@ use tidelock_protocol::random::Random;
 
 use super::healable::as_firewalls;
 use super::{cuts_nothing, own_keys, quiet_start};
-use crate::Fork;
 use crate::document::units::{Count, Drawn, Quantity, Time};
 use crate::document::{Document, Fault, FaultKind, Located, Words};
 use crate::error::Result;
 use crate::hosts::Hosts;
+use crate::{Edition, Fork};
 
 const MAX_OCCURRENCES: usize = 100_000;
 /// The keys that say which effect a fault has, what it strikes, and what sets it off.
@@ -58,18 +58,9 @@ impl Splice {
     }
 }
 
-/// How a seed gives the listed faults. A run stores only its scenario, so its faults are drawn again to be shown or replayed.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub enum Draws {
-    /// An entry's streams go only by its kind and its times, a call or a line picks once for the run,
-    /// and triggers are in the order of their starts.
-    UntilFormat7,
-    Current,
-}
-
 /// Those that have a time are in its order.
 pub fn draw(
-    draws: Draws,
+    edition: Edition,
     document: &Document,
     hosts: &Hosts,
     seed: u64,
@@ -81,7 +72,7 @@ pub fn draw(
     let mut drawn = Vec::new();
     let mut entries_alike = HashMap::<String, usize>::new();
     for fault in &document.faults {
-        let identity = identity(fault, draws);
+        let identity = identity(fault, edition);
         let ordinal = *entries_alike.entry(identity.clone()).and_modify(|it| *it += 1).or_default();
         let own_since = splice.map_or(Time(0), |splice| splice.time_for(document, fault));
         let shared = splice.map(|splice| (splice.fork.seed, Time(0)..own_since));
@@ -93,7 +84,7 @@ pub fn draw(
             times.retain(|at| period.contains(at));
             for &at in &times {
                 let mut value = narrow(fault, at, quiet, values);
-                if draws == Draws::Current && picks_at_each_pass(fault) {
+                if edition > Edition::UntilFormat7 && picks_at_each_pass(fault) {
                     let key = Drawn::exactly(Count(victims.below(1 << u32::BITS)));
                     (value.pick, value.draw) = (fault.pick, value.draw.or(Some(key)));
                     drawn.push(Located { value, bytes: fault.bytes.clone() });
@@ -122,7 +113,7 @@ pub fn draw(
         }
     }
     // Triggers keep the list's order, which no other entry can change, and in which they are written out.
-    drawn.sort_by_key(|fault| match draws == Draws::Current && fault.is_triggered() {
+    drawn.sort_by_key(|fault| match edition > Edition::UntilFormat7 && fault.is_triggered() {
         true => Instant::ZERO,
         false => fault.start(),
     });
@@ -155,10 +146,10 @@ pub fn by_turns(hosts: &Hosts, fault: &Fault) -> Result<Vec<(u64, Fault)>> {
 }
 
 /// What happens, to whom, and from when. How long and how hard can be changed without drawing anew.
-fn identity(fault: &Fault, draws: Draws) -> String {
+fn identity(fault: &Fault, edition: Edition) -> String {
     let first = fault.at.or(fault.between).map(|range| range.low);
     let (keys, mut identity) = (json!(fault), json!([fault.kind, first, fault.every]).to_string());
-    if draws == Draws::UntilFormat7 {
+    if edition == Edition::UntilFormat7 {
         return identity;
     }
     identity.extend(AIM_KEYS.iter().filter_map(|&key| Some(format!(" {key} {}", keys.get(key)?))));

@@ -16,7 +16,7 @@ use std::path::Path;
 
 use tidelock_protocol::{HostId, Instant};
 
-pub use self::draw::{Draws, Splice, draw};
+pub use self::draw::{Splice, draw};
 pub use self::events::{
     HostEvents, hold, host_events, kind_of, parts_on, peer_ranges, usual_grace,
 };

@@ -114,7 +114,7 @@ fn read(roster: &str, seed: u64, text: &str) -> Result<Order> {
     fault.value.at = Some(Drawn::exactly(Time(0)));
     document.faults = vec![fault];
     faults::validate(&document, &hosts)?;
-    let Some(fault) = faults::draw(faults::Draws::Current, &document, &hosts, seed, None)?.pop()
+    let Some(fault) = faults::draw(crate::Edition::Current, &document, &hosts, seed, None)?.pop()
     else {
         return Ok(Order::default());
     };

@@ -7,7 +7,7 @@ use tidelock_protocol::HostId;
 
 use crate::document::{Direction, Document, Fault, FaultKind};
 use crate::error::Result;
-use crate::hosts::Hosts;
+use crate::hosts::{HostInstance, Hosts};
 
 /// So many NATs may stand behind each other. It also catches those that are behind themselves.
 const MAX_DEPTH: usize = 8;
@@ -43,6 +43,36 @@ impl Hosts {
     /// The NATs between a host and the outside, the nearest first.
     pub(crate) fn gateways(&self, host: HostId) -> impl Iterator<Item = HostId> {
         successors(Some(host), |id| self.all[id.index()].gateway).skip(1)
+    }
+
+    /// Returns the host whose `network_node_id` goes for `host`: itself, or else the nearest NAT that has one.
+    pub(crate) fn placed_with<'a>(
+        &'a self,
+        document: &Document,
+        mut host: &'a HostInstance,
+    ) -> &'a HostInstance {
+        while let (None, Some(nat)) = (&host.written(document).network_node_id, host.gateway) {
+            host = &self.all[nat.index()];
+        }
+        host
+    }
+
+    /// Names the first host that the scenario puts on another node than its NAT. A carrier's NAT may
+    /// be far away, but a home's is only by mistake.
+    pub(crate) fn notice_of_distant_nat(&self, document: &Document) -> Option<String> {
+        let node = |host| {
+            let placed = self.placed_with(document, host);
+            Some(placed.written(document).network_node_id.as_ref()?.of(placed.index))
+        };
+        self.all.iter().find_map(|host| {
+            let nat = &self.all[host.gateway?.index()];
+            let (own_node, nat_node) = (node(host)?, node(nat)?);
+            (own_node != nat_node).then(|| format!(
+                "{} is on node {own_node}, and its NAT {} on node {nat_node}, so all its packets travel between those. \
+                 Without a `network_node_id`, a host is on its NAT's node",
+                host.name, nat.name
+            ))
+        })
     }
 
     /// A fault acts on packets that one host hands to another. So one between `hosts` and `peers` does

@@ -49,7 +49,8 @@ impl Network {
             return Self::without_graph(document, hosts, plans);
         };
         let graph = read_graph(&section.graph, text, read)?;
-        let places = hosts.all.iter().map(|host| place(document, &graph, host));
+        let places =
+            hosts.all.iter().map(|host| place(document, &graph, hosts.placed_with(document, host)));
         let places: Vec<u32> = places.collect::<Result<_>>()?;
         let mut population = BTreeMap::<u32, usize>::new();
         places.iter().for_each(|&place| *population.entry(place).or_default() += 1);

@@ -25,7 +25,7 @@ pub use self::simplify::DELAYS;
 pub use self::strikes::Struck;
 pub use self::write::yaml as to_yaml;
 use crate::document::units::Time;
-use crate::document::{Chaos, Defaults, Fault, FaultKind, Host, Located, Words};
+use crate::document::{Chaos, Fault, FaultKind, Host, Located, Words};
 use crate::homes::own_home;
 use crate::hosts::HostInstance;
 use crate::lifecycle::{STARTED, reference_of, split_reference};
@@ -165,10 +165,7 @@ impl<'a> Variant<'a> {
         }
         general["stop_time"] = json!(Time(self.stop_time.as_nanos()));
         general["folder"] = json!(self.scenario.folder().to_string_lossy());
-        // With fewer hosts, the scenario might look like one for Shadow.
-        if document.network.is_some() && self.scenario.defaults == Defaults::Tidelock {
-            general["defaults"] = json!(Defaults::Tidelock);
-        }
+        general["defaults"] = json!(document.defaults_to_write());
         let quiet_ns = Some(self.quiet_period.as_nanos()).filter(|&nanos| nanos > 0);
         general["quiet_period"] = json!(quiet_ns.map(Time));
         if document.general.bootstrap_end_time.0 == 0 {

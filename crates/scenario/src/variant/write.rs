@@ -8,7 +8,7 @@ use serde_json::{Map, Value};
 const KEY_ORDER: &[&str] = &[
     "general", "network", "dns", "host_option_defaults", "do", "at", "before_call", "woken_in",
     "after_call", "on_output", "nth", "delay", "for", "name", "hosts", "faults", "chaos",
-    "stop_time", "seed", "count", "image", "user", "ip_addr", "type", "path", "args", "must_print",
+    "stop_time", "date", "seed", "count", "image", "user", "ip_addr", "type", "path", "args", "must_print",
 ];
 
 /// Under these keys, an empty list or mapping is the same as none. Under any other it may replace a

@@ -1,6 +1,7 @@
 //! Scenarios as users write them, through the crate's public interface.
 
 mod chaos;
+mod defaults;
 mod faults;
 mod format;
 mod graphs;

@@ -6,9 +6,8 @@ use std::collections::BTreeMap;
 use std::io::{self, Write};
 
 use tidelock_net::wire::fill_checksums;
-use tidelock_protocol::Instant;
 use tidelock_protocol::lower::exports;
-use tidelock_protocol::time::START_OF_RUN;
+use tidelock_protocol::{Instant, Span};
 
 use super::printer::print;
 use crate::{Filter, Journey, Result, Run};
@@ -19,8 +18,11 @@ const LINKTYPE_RAW: u32 = 101;
 pub fn pcap(run: &Run, filter: &Filter, out: &mut dyn Write) -> Result<()> {
     out.write_all(exports::PCAP)?;
     write_words(out, &[SNAP_LENGTH, LINKTYPE_RAW])?;
+    let start = run.manifest().settings.date_ns.unwrap_or_default().0;
     print(out, write_packet, |emit| {
-        in_order_seen(run, filter, |seen, journey| emit((seen, journey.length, journey.captured)))
+        in_order_seen(run, filter, |seen, journey| {
+            emit((start + (seen - Instant::ZERO), journey.length, journey.captured))
+        })
     })
 }
 
@@ -52,13 +54,12 @@ fn in_order_seen(
 }
 
 fn write_packet(
-    (seen, length, mut captured): (Instant, usize, Vec<u8>),
+    (time, length, mut captured): (Span, usize, Vec<u8>),
     out: &mut Vec<u8>,
 ) -> io::Result<()> {
     let captured_bytes = captured.len();
     captured.resize(length, 0);
     fill_checksums(&mut captured);
-    let time = START_OF_RUN + (seen - Instant::ZERO);
     let (seconds, nanos) = (time.as_secs() as u32, time.subsec_nanos() as u32);
     write_words(out, &[seconds, nanos, captured_bytes as u32, length as u32])?;
     out.write_all(&captured[..captured_bytes])

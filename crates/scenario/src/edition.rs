@@ -1,0 +1,27 @@
+//! A run stores only its scenario's text and its seed. So it is shown, replayed and shrunk by what
+//! that text meant to the release that made the run.
+
+use crate::document::{Date, Defaults, Document};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Edition {
+    /// As `UntilFormat9`. Also, a listed fault's streams go only by its kind and its times, a call or
+    /// a line picks once for the run, and triggers are in the order of their starts.
+    UntilFormat7,
+    /// Every run starts in 2000, and any file that puts all hosts on a graph has Shadow's defaults.
+    UntilFormat9,
+    Current,
+}
+
+impl Edition {
+    /// Writes into `document` the defaults that have changed since, so that its variants have them too.
+    pub(crate) fn apply_to(self, document: &mut Document) {
+        if self == Self::Current {
+            return;
+        }
+        document.general.date.get_or_insert(Date::SHADOWS);
+        if document.has_all_hosts_on_graph() {
+            document.general.defaults.get_or_insert(Defaults::Shadow);
+        }
+    }
+}

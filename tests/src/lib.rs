@@ -28,24 +28,7 @@ use std::time::{Duration, Instant};
 
 use rustix::process::{Pid, PidfdFlags, Signal, pidfd_open, pidfd_send_signal};
 use tempfile::TempDir;
-
-/// The root of the repository.
-pub fn root() -> &'static Path {
-    Path::new(env!("CARGO_MANIFEST_DIR")).parent().expect("this crate is in the workspace")
-}
-
-/// Cargo at the root of the repository, with arguments that are separated by spaces.
-pub fn cargo(arguments: &str) -> Command {
-    let mut cargo = Command::new(env!("CARGO"));
-    // What Cargo has told this program about itself would make build scripts run again.
-    let is_about_us =
-        |name: &str| name.starts_with("CARGO_PKG_") || name.starts_with("CARGO_MANIFEST_");
-    for (name, _) in std::env::vars().filter(|(name, _)| is_about_us(name)) {
-        cargo.env_remove(name);
-    }
-    cargo.args(arguments.split(' ')).current_dir(root());
-    cargo
-}
+pub use tidelock_workspace::{cargo, debians_kernel, root};
 
 /// A program of the workspace, or with no name the folder of `tidelock`. The first call builds it: `tidelock`
 /// as `cargo build` does, with the quick shim, and Driftnet's programs as a release.
@@ -70,26 +53,6 @@ pub fn binary(name: &str) -> PathBuf {
         target.join("debug/tidelock")
     });
     if name.is_empty() { tidelock.with_file_name("") } else { tidelock }
-}
-
-/// Debian 12's own kernel, fetched once. Its package is unpacked and not installed, so that this
-/// machine never boots from it. The lists of packages are our own, since the machine's may be stale.
-pub fn debians_kernel() -> PathBuf {
-    const SCRIPT: &str = r#"
-        mkdir -p lists/partial
-        own="-o Dir::State::Lists=$PWD/lists -o Dir::Cache=$PWD/cache"
-        apt-get $own update
-        name=$(apt-cache $own depends linux-image-cloud-amd64 | grep -o 'linux-image-[0-9].*')
-        apt-get $own download $name
-        dpkg-deb --fsys-tarfile $name*.deb | tar --extract --wildcards './boot/vmlinuz-*'
-        mv boot/vmlinuz-* "$0.new"; mv "$0.new" "$0""#;
-    let kernel = root().join("target/vmlinuz-debian");
-    if !kernel.exists() {
-        let (bench, mut shell) = (Bench::default(), Command::new("bash"));
-        shell.args(["-eo", "pipefail", "-c", SCRIPT]).arg(&kernel).current_dir(bench.path(""));
-        execute(&mut shell).expect(0);
-    }
-    kernel
 }
 
 /// The names of the folders in `examples/` that have a `scenario.yaml`.

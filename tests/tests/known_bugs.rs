@@ -1,9 +1,9 @@
 //! Each bug that is still open has a script, `known_bugs/AREA/NAME/run.sh`, and each stated limit one
-//! in `limits/NAME`. It is expected to fail, and the README links to it. A fix deletes its folder, and
+//! in `limits/NAME`. It is expected to fail, and docs/known-issues.md links to it. A fix deletes its folder, and
 //! adds an ordinary test.
 //!
 //! A script takes the binary. It exits with 1 while its bug is there, with 0 once it is gone, and
-//! with 2 if this machine can't show it. A file named `by-chance` beside it says why it may exit with
+//! with 2 if it can't tell, which fails the test. A file named `by-chance` beside it says why it may exit with
 //! 0 although the bug is there.
 
 use std::collections::BTreeSet;
@@ -16,7 +16,7 @@ use tidelock_tests::{binary, execute, root};
 
 /// Each folder of scripts, and the page that lists them.
 const LISTS: [(&str, &str); 2] =
-    [("tests/known_bugs/", "README.md"), ("tests/limits/", "docs/limits.md")];
+    [("tests/known_bugs/", "docs/known-issues.md"), ("tests/limits/", "docs/limits.md")];
 /// Many scripts start a fleet or a sweep, so it takes this many processors to run another at once.
 const PROCESSORS_PER_SCRIPT: usize = 8;
 
@@ -69,7 +69,7 @@ fn is_still_there(folder: PathBuf) -> Result<Completion, Failed> {
         Some(0) => {
             Err(format!("it is gone: delete its folder, and run `cargo xtask docs`\n{said}").into())
         }
-        Some(2) => Ok(Completion::ignored_with(said.lines().last().unwrap_or("it can't tell"))),
+        Some(2) => Err(format!("the script can't tell whether the bug is there\n{said}").into()),
         code => Err(format!("the script ended with {code:?}\n{said}").into()),
     }
 }

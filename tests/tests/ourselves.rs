@@ -1,27 +1,28 @@
 //! A short round of [`tidelock_tests::ourselves`]. For other seeds, or more of them:
-//! `SEEDS=1..20000 cargo test --test ourselves -- --quiet`. `TIDELOCK` names another build to try.
+//! `SEEDS=1..20000 cargo test --test ourselves -- --quiet`.
 
 use std::env;
-use std::sync::Arc;
 
-use libtest_mimic::{Arguments, Trial};
+use libtest_mimic::{Arguments, Failed, Trial};
 use tidelock_tests::binary;
 use tidelock_tests::ourselves::Fuzzer;
+
+/// Each test compiles the guests for itself, since it may have a process of its own.
+const SEEDS_PER_TEST: u64 = 20;
 
 fn main() {
     let seeds = env::var("SEEDS").unwrap_or("1..300".into());
     let (first, last) = seeds.split_once("..").unwrap_or((&seeds, &seeds));
     let [first, last] = [first, last].map(|seed| seed.parse::<u64>().expect("a seed"));
-    // `TIDELOCK` names another build, such as one with a fix taken out, to see that this test can
-    // fail. Off so that it judges this checkout. journal/ourselves.md has such counts.
-    let tidelock = env::var_os("TIDELOCK").map_or_else(|| binary("tidelock"), Into::into);
-    let fuzzer = Arc::new(Fuzzer::new(&tidelock));
-    let trials = (first..=last).map(|seed| {
-        let fuzzer = fuzzer.clone();
-        Trial::test(format!("seed_{seed}"), move || Ok(fuzzer.try_seed(seed)?))
+    let trials = (first..=last).step_by(SEEDS_PER_TEST as usize).map(|from| {
+        let to = last.min(from.saturating_add(SEEDS_PER_TEST - 1));
+        Trial::test(format!("seeds_{from}_to_{to}"), move || try_seeds(from, to))
     });
-    let conclusion = libtest_mimic::run(&Arguments::from_args(), trials.collect());
-    // `exit` would leave its folder behind.
-    drop(fuzzer);
-    conclusion.exit();
+    libtest_mimic::run(&Arguments::from_args(), trials.collect()).exit();
+}
+
+fn try_seeds(from: u64, to: u64) -> Result<(), Failed> {
+    let fuzzer = Fuzzer::new(&binary("tidelock"));
+    let problems = Vec::from_iter((from..=to).filter_map(|seed| fuzzer.try_seed(seed).err()));
+    if problems.is_empty() { Ok(()) } else { Err(problems.join("\n").into()) }
 }

@@ -22,10 +22,18 @@ pub fn write(shell: &Shell) -> Result<()> {
 }
 
 /// Each page's path, and what it should hold.
-fn pages() -> Result<[(&'static str, String); 5]> {
+fn pages() -> Result<[(&'static str, String); 6]> {
     let readme = ("README.md", crate::known_issues::readme()?);
+    let issues = ("docs/known-issues.md", crate::known_issues::page()?);
     let signatures = (SIGNATURES, signatures()?);
-    Ok([(SYSCALLS, syscalls()?), signatures, (REPORTS, reports()?), (BUGS, bugs()?), readme])
+    Ok([
+        (SYSCALLS, syscalls()?),
+        signatures,
+        (REPORTS, reports()?),
+        (BUGS, bugs()?),
+        readme,
+        issues,
+    ])
 }
 
 fn syscalls() -> Result<String> {

@@ -1,20 +1,27 @@
 //! The main job from start to finish, with the commands that a user would type.
 
+use std::thread;
 use std::time::Instant;
 
 use anyhow::{Context, Result};
 use serde_json::Value;
-use tidelock_tests::cargo;
+use tidelock_workspace::cargo;
 use xshell::{Shell, cmd};
-
-use crate::setup::run_cargo;
+use xtask::setup::{build_driftnet, run_cargo};
 
 const FOLDER: &str = "target/hunt";
 
 pub fn hunt(shell: &Shell) -> Result<()> {
-    run_cargo(cargo("build --release"))?;
+    println!(
+        "This is a quick build. `cargo build --release` takes longer, and runs about twice as fast."
+    );
+    thread::scope(|scope| {
+        let driftnet = scope.spawn(build_driftnet);
+        run_cargo(cargo("build --locked --package tidelock"))?;
+        driftnet.join().expect("no build panics")
+    })?;
     shell.remove_path(FOLDER)?;
-    let (started, tidelock) = (Instant::now(), "target/release/tidelock");
+    let (started, tidelock) = (Instant::now(), "target/debug/tidelock");
     let (store, run) = (format!("{FOLDER}/store"), format!("{FOLDER}/stall.run"));
 
     // One run has 3,900 processes, and keeps every processor busy.

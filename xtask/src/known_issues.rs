@@ -1,4 +1,4 @@
-//! The README's list of open bugs, which follows from the `issue.yaml` beside each test that is expected to fail.
+//! The list of open bugs, and the README's counts of them. Both follow from the `issue.yaml` beside each test that is expected to fail.
 
 use std::fmt::Write;
 use std::fs;
@@ -10,7 +10,6 @@ use tidelock_tests::root;
 
 const FOLDERS: [&str; 2] = ["tests/known_bugs", "tests/limits"];
 const HEADLINE: &str = "**Known issues.**";
-const HEADING: &str = "## Known issues\n";
 /// The worst first.
 const KINDS: [&str; 10] = [
     "lost data",
@@ -39,6 +38,8 @@ struct Description {
     gravity: usize,
     kind: String,
     summary: String,
+    /// The argument that no fix exists, if there is one.
+    no_fix: Option<String>,
 }
 
 /// The gravest is the least.
@@ -49,15 +50,44 @@ struct Issue {
     kind: usize,
     folder: PathBuf,
     summary: String,
+    no_fix: Option<String>,
 }
 
-/// Returns the README, with its headline and its last section written anew.
+/// Returns the README, with the paragraph of its headline written anew. It lists the bugs that plain use can meet.
 pub fn readme() -> Result<String> {
     let (written, issues) = (fs::read_to_string(root().join("README.md"))?, issues()?);
     let (start, rest) = written.split_once(HEADLINE).context("the README has no headline")?;
-    let (_, rest) = rest.split_once('\n').context("the README ends with its headline")?;
-    let (middle, _) = rest.split_once(HEADING).context("the README has no known issues")?;
-    Ok(format!("{start}{}\n{middle}{}", headline(&issues), section(&issues)?))
+    let (_, rest) = rest.split_once("\n\n").context("the README ends with its headline")?;
+    let mut text = format!("{start}{}", headline(&issues));
+    let plain = Vec::from_iter(issues.iter().filter(|issue| issue.gravity == 0));
+    text += if plain.is_empty() {
+        " None is known to show in plain use.\n"
+    } else {
+        " Plain use can meet these:\n"
+    };
+    for issue in plain {
+        text += &issue.line("")?;
+    }
+    Ok(format!("{text}\n{rest}"))
+}
+
+pub fn page() -> Result<String> {
+    let mut text = String::from(
+        "# Known issues
+
+<!-- Written by `cargo xtask docs` from the tests that are expected to fail. -->
+
+These are all the open bugs, the gravest first, with the [limits](limits.md) that break a promise. Each link leads to a script that shows one,
+and that CI expects to fail. The grades are model-labelled. [The journal](../journal/bugs/README.md) has the bugs that are fixed.
+",
+    );
+    for group in issues()?.chunk_by(|one, next| one.gravity == next.gravity) {
+        write!(text, "\n## {}\n\n", GRAVITIES[group[0].gravity])?;
+        for issue in group {
+            text += &issue.line("../")?;
+        }
+    }
+    Ok(text)
 }
 
 fn issues() -> Result<Vec<Issue>> {
@@ -73,7 +103,7 @@ fn issues() -> Result<Vec<Issue>> {
 }
 
 fn read(folder: &Path) -> Result<Issue> {
-    let Description { gravity, kind, summary } =
+    let Description { gravity, kind, summary, no_fix } =
         serde_saphyr::from_str(&fs::read_to_string(folder.join("issue.yaml"))?)?;
     Ok(Issue {
         gravity: (1..=GRAVITIES.len())
@@ -82,6 +112,7 @@ fn read(folder: &Path) -> Result<Issue> {
         kind: KINDS.iter().position(|&known| known == kind).context("no such kind")?,
         folder: folder.strip_prefix(root())?.into(),
         summary,
+        no_fix,
     })
 }
 
@@ -91,29 +122,26 @@ fn headline(issues: &[Issue]) -> String {
         (count > 0).then(|| format!("{harm} ({count})"))
     });
     let (all, harms) = (issues.len(), Vec::from_iter(harms).join(", "));
-    format!("{HEADLINE} [{all} bugs](#known-issues) are open. Among them are some that {harms}.")
+    format!(
+        "{HEADLINE} [{all} bugs](docs/known-issues.md) are open. Among them are some that {harms}."
+    )
 }
 
-fn section(issues: &[Issue]) -> Result<String> {
-    let mut text = format!(
-        "{HEADING}
-<!-- Written by `cargo xtask docs` from the tests that are expected to fail. -->
-
-These are all the open bugs, the gravest first, with the limits that break a promise. Each link leads to a script that shows one. The grades are model-labelled.
-"
-    );
-    for group in issues.chunk_by(|one, next| one.gravity == next.gravity) {
-        write!(text, "\n### {}\n\n", GRAVITIES[group[0].gravity])?;
-        for Issue { kind, folder, summary, .. } in group {
-            let (name, script) =
-                (folder.file_name().context("no name")?.display(), folder.join("run.sh"));
-            let name = match root().join(&script).exists() {
-                true => format!("[{name}]({})", script.display()),
-                false => format!("{name}, no script"),
-            };
-            let summary = summary.replace('*', "\\*").replace('<', "\\<");
-            writeln!(text, "- **{}:** {summary} ({name})", KINDS[*kind])?;
+impl Issue {
+    /// Returns an item of a list, for a page from which `to_root` leads to the root of the repository.
+    fn line(&self, to_root: &str) -> Result<String> {
+        let name = self.folder.file_name().context("no name")?.display();
+        let script = self.folder.join("run.sh");
+        let name = if root().join(&script).exists() {
+            format!("[{name}]({to_root}{})", script.display())
+        } else {
+            format!("{name}, no script")
+        };
+        let escape = |text: &str| text.replace('*', "\\*").replace('<', "\\<");
+        let mut line = format!("- **{}:** {} ({name})\n", KINDS[self.kind], escape(&self.summary));
+        if let Some(argument) = &self.no_fix {
+            writeln!(line, "  *Why there is no fix:* {}", escape(argument))?;
         }
+        Ok(line)
     }
-    Ok(text)
 }

@@ -1,10 +1,8 @@
 //! Breaks a whole fleet while clients use it, and judges what they were told: see `tests/promises`.
 
 use anyhow::Result;
-use tidelock_tests::cargo;
 use xshell::{Shell, cmd};
-
-use crate::setup::{install_packages, run_cargo};
+use xtask::setup::{build_release, install_packages};
 
 #[derive(clap::Args)]
 pub struct Promises {
@@ -16,8 +14,8 @@ pub struct Promises {
 impl Promises {
     pub fn run(self, shell: &Shell) -> Result<()> {
         install_packages(shell)?;
-        run_cargo(cargo("build --locked --release"))?;
+        let tidelock = build_release()?;
         let arguments = self.arguments;
-        Ok(cmd!(shell, "tests/promises/check.py target/release/tidelock {arguments...}").run()?)
+        Ok(cmd!(shell, "tests/promises/check.py {tidelock} {arguments...}").run()?)
     }
 }

@@ -1,9 +1,11 @@
 //! What the tests need beyond Rust. A missing dependency is installed, or fails the run.
 
 use std::collections::BTreeSet;
+use std::path::PathBuf;
 use std::process::Command;
 
 use anyhow::{Context, Result, ensure};
+use tidelock_workspace::{cargo, root};
 use xshell::{Shell, cmd};
 
 /// What `target` takes once all is built, and what the tests take for a while on top of that.
@@ -95,4 +97,21 @@ impl Drop for NoServices<'_> {
 pub fn run_cargo(mut command: Command) -> Result<()> {
     ensure!(command.status()?.success(), "this failed: {command:?}");
     Ok(())
+}
+
+/// Builds the binary that users install, with the guided shim, and returns its path.
+pub fn build_release() -> Result<PathBuf> {
+    run_cargo(cargo("build --locked --release --package tidelock"))?;
+    Ok(root().join("target/release/tidelock"))
+}
+
+/// Leaves Driftnet's programs in `target/release`, where its scenarios look. They are built elsewhere, since
+/// Cargo locks that folder for as long as the release takes.
+pub fn build_driftnet() -> Result<()> {
+    run_cargo(cargo("build --locked --release --package driftnet --target-dir target/driftnet"))?;
+    let (built, release) = (root().join("target/driftnet/release"), root().join("target/release"));
+    let mut install = Command::new("install");
+    install.args(["-D", "--target-directory"]).arg(release);
+    install.args(["driftnet-relay", "driftnet-client"].map(|name| built.join(name)));
+    run_cargo(install)
 }

@@ -9,6 +9,6 @@ static BUILD: Build = Build {
     shim_kind: env!("SHIM_KIND"),
 };
 
-fn main() {
+pub fn main() {
     tidelock_cli::main(&BUILD);
 }

@@ -10,12 +10,11 @@ use std::path::PathBuf;
 
 use anyhow::{Result, ensure};
 use rayon::prelude::*;
-use tidelock_tests::cargo;
 
 use self::bug::{Bug, Variant};
 use self::search::{Method, Search, Trial};
 use self::table::Table;
-use crate::setup::run_cargo;
+use crate::setup::build_driftnet;
 
 #[derive(clap::Args)]
 pub struct Corpus {
@@ -48,7 +47,7 @@ pub struct Corpus {
 impl Corpus {
     pub fn run(&self) -> Result<()> {
         let bugs = self.chosen_bugs()?;
-        run_cargo(cargo("build --release"))?;
+        build_driftnet()?;
         rayon::ThreadPoolBuilder::new().num_threads(self.jobs.unwrap_or(0)).build_global()?;
         let variants = bugs.iter().flat_map(|bug| [(bug, Variant::Buggy), (bug, Variant::Control)]);
         variants.clone().par_bridge().try_for_each(|(bug, variant)| bug.set_up(variant))?;

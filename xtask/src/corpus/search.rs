@@ -8,7 +8,7 @@ use std::process::{Command, Stdio};
 use anyhow::{Context, Result, bail, ensure};
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
-use tidelock_tests::root;
+use tidelock_tests::binary;
 use wait4::Wait4;
 
 use super::bug::{Bug, Variant};
@@ -175,7 +175,7 @@ impl Search<'_> {
 }
 
 fn tidelock() -> Command {
-    Command::new(root().join("target/release/tidelock"))
+    Command::new(binary("tidelock"))
 }
 
 /// Its cost in core-seconds, and the signatures of its failures.

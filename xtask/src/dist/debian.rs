@@ -3,7 +3,7 @@
 use std::path::Path;
 
 use anyhow::Result;
-use tidelock_tests::root;
+use tidelock_workspace::root;
 use xshell::{Shell, cmd};
 
 use super::{Contents, SUMMARY, VERSION};

@@ -4,10 +4,11 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::fmt::Write;
 use std::fs;
 use std::path::PathBuf;
+use std::process::Stdio;
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use serde::Deserialize;
-use tidelock_tests::{cargo, execute, root};
+use tidelock_workspace::{cargo, root};
 
 const C_LIBRARY: &str = "\
 The binary is linked statically with the GNU C Library, which is under the GNU Lesser General Public
@@ -31,12 +32,16 @@ struct Package {
 
 /// Each text appears once, below the crates that have it.
 pub fn notices() -> Result<String> {
-    let output = |arguments| execute(&mut cargo(arguments)).expect(0).stdout;
+    let output = |arguments| {
+        let ended = cargo(arguments).stderr(Stdio::inherit()).output()?;
+        ensure!(ended.status.success(), "this failed: cargo {arguments}");
+        Ok(String::from_utf8(ended.stdout)?)
+    };
     let metadata =
-        output("metadata --locked --format-version 1 --filter-platform x86_64-unknown-linux-gnu");
+        output("metadata --locked --format-version 1 --filter-platform x86_64-unknown-linux-gnu")?;
     let linked = output(
         "tree --locked --package tidelock --package tidelock-shim --all-features --edges normal --prefix none",
-    );
+    )?;
     let mut holders = BTreeMap::<String, BTreeSet<String>>::new();
     for package in serde_json::from_str::<Metadata>(&metadata)?.packages {
         let name = format!("{} v{}", package.name, package.version);

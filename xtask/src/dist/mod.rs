@@ -8,10 +8,9 @@ mod licences;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Result, ensure};
-use tidelock_tests::{cargo, root};
+use tidelock_workspace::{cargo, root};
 use xshell::{Shell, cmd};
-
-use crate::setup::{self, run_cargo};
+use xtask::setup::{self, run_cargo};
 
 const VERSION: &str = env!("CARGO_PKG_VERSION");
 const SUMMARY: &str = "Runs unmodified programs in a fake network and clock, and replays them";
@@ -68,20 +67,18 @@ pub fn dist(shell: &Shell) -> Result<()> {
     Ok(())
 }
 
-/// In a folder of its own, so that it doesn't replace the binary that tests and benchmarks use.
+/// Only the last link differs from the release's, which stays as it is for tests and benchmarks.
 fn build() -> Result<PathBuf> {
-    let target = root().join("target/static");
-    let mut build =
-        cargo("rustc --locked --release --package tidelock --bin tidelock --target-dir");
-    build.arg(&target).args(["--", "-Ctarget-feature=+crt-static"]);
+    let mut build = cargo("rustc --locked --release --package tidelock --example static");
+    build.args(["--", "-Ctarget-feature=+crt-static"]);
     run_cargo(build)?;
-    Ok(target.join("release/tidelock"))
+    Ok(root().join("target/release/examples/static"))
 }
 
 fn write_archive(shell: &Shell, contents: &Contents, out: &Path) -> Result<()> {
     let name = format!("tidelock-{VERSION}");
     let folder = shell.create_dir(&name)?;
-    shell.copy_file(&contents.binary, &folder)?;
+    shell.copy_file(&contents.binary, folder.join("tidelock"))?;
     shell.copy_file(root().join("CHANGELOG.md"), &folder)?;
     shell.write_file(folder.join("COPYRIGHT"), &contents.copyright)?;
     Ok(cmd!(shell, "tar --create --gzip --file {out} {name}").args(contents.tar_flags()).run()?)

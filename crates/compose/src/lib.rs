@@ -7,6 +7,7 @@
 
 mod accounts;
 mod container;
+mod env_file;
 mod helper;
 mod images;
 mod kubernetes;

@@ -85,12 +85,12 @@ pub fn directory_of(file: &Path) -> Result<PathBuf> {
 /// Adds the variables that `files` define, or else `.env`. Those that are set already win.
 fn with_env_files(mut given: Variables, directory: &Path, files: &[PathBuf]) -> Result<Variables> {
     let default = Some(directory.join(".env")).filter(|it| files.is_empty() && it.is_file());
-    let inherited = given.values.clone();
+    let mut values = BTreeMap::new();
     for file in files.iter().chain(&default) {
-        let defined = given.read_file(file, false, BTreeMap::new())?;
-        given.values.extend(defined.into_iter().filter(|it| !inherited.contains_key(&it.0)));
+        values = given.read_file(file, false, values)?;
     }
-    Ok(given)
+    values.append(&mut given.values);
+    Ok(Variables { values, ..given })
 }
 
 fn project_name(files: &[PathBuf], directory: &Path, variables: &mut Variables) -> Result<String> {

@@ -1,9 +1,7 @@
-//! `${NAME:-default}` and its relatives, and the files that define variables, as the Compose
-//! Specification has them.
+//! `${NAME:-default}` and its relatives, as `Substitute` in compose-go's `template` has them.
 
 use std::cell::RefCell;
 use std::collections::{BTreeMap, BTreeSet};
-use std::path::Path;
 use std::rc::Rc;
 
 use serde_json::Value;
@@ -15,7 +13,7 @@ const MAX_DEPTH: usize = 32;
 /// Each line of a file of variables can double the last. Linux allows an argument a fraction of this.
 const MAX_TEXT_BYTES: usize = 1 << 20;
 
-type Values = BTreeMap<String, String>;
+pub type Values = BTreeMap<String, String>;
 
 #[derive(Clone, Default)]
 pub struct Variables {
@@ -42,7 +40,7 @@ impl Variables {
         Ok(())
     }
 
-    fn interpolate(&mut self, text: &str, depth: usize) -> Result<String> {
+    pub fn interpolate(&mut self, text: &str, depth: usize) -> Result<String> {
         let (mut done, mut rest) = (String::new(), text);
         while let Some((before, after)) = rest.split_once('$') {
             done += before;
@@ -50,7 +48,7 @@ impl Variables {
                 done.push('$');
                 rest = after;
             } else if let Some(after) = after.strip_prefix('{') {
-                let end = closing_brace(after).or(after.rfind('}')).filter(|_| depth < MAX_DEPTH);
+                let end = closing_brace(after).filter(|_| depth < MAX_DEPTH);
                 let end = end.ok_or_else(|| malformed(text))?;
                 done += &self.braced(&after[..end], depth)?;
                 rest = &after[end + 1..];
@@ -98,70 +96,6 @@ impl Variables {
             _ => Err(malformed(inside)),
         }
     }
-
-    /// Adds the definitions in a file such as `.env` to `earlier`. Their values may use these variables and each other.
-    pub fn read_file(&mut self, path: &Path, is_raw: bool, earlier: Values) -> Result<Values> {
-        let definitions = crate::read_text(path);
-        let definitions = definitions.and_then(|text| self.definitions(&text, is_raw, earlier));
-        definitions.map_err(|error| error.within(path.display()))
-    }
-
-    fn definitions(&mut self, text: &str, is_raw: bool, mut defined: Values) -> Result<Values> {
-        let mut scope = Self { values: defined.clone(), ..self.clone() };
-        scope.values.extend(self.values.clone());
-        let mut rest = text.trim_start_matches('\u{feff}').trim_start();
-        while !rest.is_empty() {
-            let (line, next_line) = rest.split_once('\n').unwrap_or((rest, ""));
-            let line = line.strip_suffix('\r').unwrap_or(line);
-            let (name, value, after) = match line.find(['=', ':']) {
-                _ if line.starts_with('#') => ("", None, next_line),
-                None => (line, self.values.get(line.trim()).cloned(), next_line),
-                Some(at) if is_raw => (&line[..at], Some(line[at + 1..].into()), next_line),
-                Some(at) => {
-                    let (value, after) = scope.value(&rest[at + 1..])?;
-                    (&line[..at], Some(value), after)
-                }
-            };
-            let name = name.strip_prefix("export ").unwrap_or(name).trim();
-            if let Some(value) = value {
-                if !self.values.contains_key(name) {
-                    scope.values.insert(name.into(), value.clone());
-                }
-                defined.insert(name.into(), value);
-            }
-            rest = after.trim_start();
-        }
-        self.unset = scope.unset;
-        Ok(defined)
-    }
-
-    /// The value at the start of `text`, and what follows it. Quotes may span lines.
-    fn value<'a>(&mut self, text: &'a str) -> Result<(String, &'a str)> {
-        let quoted = text.trim_start_matches([' ', '\t']);
-        let Some(quote) = quoted.chars().next().filter(|it| matches!(it, '"' | '\'')) else {
-            let (line, rest) = text.split_once('\n').unwrap_or((text, ""));
-            let value = line.split_once(" #").map_or(line, |(value, _comment)| value);
-            return Ok((self.interpolate(value.trim(), 0)?, rest));
-        };
-        let (mut value, mut letters) = (String::new(), quoted[1..].chars());
-        let unclosed = || Error::new("a quote is left open");
-        loop {
-            match letters.next().ok_or_else(unclosed)? {
-                '\\' => match (quote, letters.next().ok_or_else(unclosed)?) {
-                    (_, escaped) if escaped == quote => value.push(quote),
-                    ('"', 'n') => value.push('\n'),
-                    ('"', 'r') => value.push('\r'),
-                    ('"', 't') => value.push('\t'),
-                    ('"', '\\') => value.push('\\'),
-                    ('"', '$') => value += "$$",
-                    (_, other) => value.extend(['\\', other]),
-                },
-                letter if letter != quote => value.push(letter),
-                '"' => return Ok((self.interpolate(&value, 0)?, letters.as_str())),
-                _ => return Ok((value, letters.as_str())),
-            }
-        }
-    }
 }
 
 fn split_name(text: &str) -> (&str, &str) {
@@ -170,13 +104,23 @@ fn split_name(text: &str) -> (&str, &str) {
     text.split_at(if is_name { end.unwrap_or(text.len()) } else { 0 })
 }
 
-/// Of the brace that was opened just before `text`.
+/// Returns the end of the brace that was opened just before `text`. If the braces of that line don't pair up, it is
+/// the line's last. Compose never counts the byte after an opening brace, so the first two of `{}}` are no pair.
 fn closing_brace(text: &str) -> Option<usize> {
-    let mut depth = 1;
-    text.bytes().position(|byte| {
-        depth += i32::from(byte == b'{') - i32::from(byte == b'}');
-        depth == 0
-    })
+    let line = text.split('\n').next()?;
+    let (mut depth, mut bytes) = (1, line.bytes().enumerate().skip(1));
+    while let Some((place, byte)) = bytes.next() {
+        match byte {
+            b'}' if depth == 1 => return Some(place),
+            b'}' => depth -= 1,
+            b'{' => {
+                depth += 1;
+                bytes.next();
+            }
+            _ => {}
+        }
+    }
+    line.rfind('}')
 }
 
 fn malformed(text: &str) -> Error {
@@ -208,28 +152,10 @@ mod tests {
         }
     }
 
-    #[test]
-    fn files_have_quotes_comments_and_references() {
-        let text = "# a=b\nexport A = 1 # one\r\nB='$A\n2' # two\nC=\"$A\\n\\$A\\\"\"\nSET\nNONE\n\
-                    D=a#b\nE=\nF: $SET$A";
-        let defined = variables().definitions(text, false, Values::new()).unwrap();
-        let expected = [
-            ("A", "1"),
-            ("B", "$A\n2"),
-            ("C", "1\n$A\""),
-            ("D", "a#b"),
-            ("E", ""),
-            ("F", "x1"),
-            ("SET", "x"),
-        ];
-        assert_eq!(defined, expected.map(|(name, it)| (name.into(), it.into())).into());
-    }
-
     proptest::proptest! {
         #[test]
         fn no_text_causes_a_panic(text in "[$}{:?+='\"\\\\#é \nSET-]{0,30}") {
             let _ = variables().interpolate(&text, 0);
-            let _ = variables().definitions(&text, false, Values::new());
         }
     }
 }

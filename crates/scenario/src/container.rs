@@ -116,7 +116,7 @@ fn privileges(container: &written::Container) -> Result<Privileges> {
 }
 
 fn action(probe: &Located<Probe>) -> Result<ProbeAction> {
-    let Probe { run, port, get, headers, grpc, .. } = probe.value.clone();
+    let Probe { run, port, get, headers, curl, grpc, .. } = probe.value.clone();
     let is_hook = matches!(probe.kind, ProbeKind::PostStart | ProbeKind::PreStop);
     match (run, port, get, grpc) {
         (None, None, None, None) if let Some(text) = &probe.unsupported => {
@@ -125,7 +125,7 @@ fn action(probe: &Located<Probe>) -> Result<ProbeAction> {
         (None, None, None, None) if is_hook && probe.delay.is_some() => Ok(ProbeAction::Nothing),
         (Some(words), None, None, None) if !words.is_empty() => Ok(ProbeAction::Run(words)),
         (None, Some(port), None, None) => Ok(ProbeAction::Connect { port }),
-        (None, Some(port), Some(path), None) => Ok(ProbeAction::Get { port, path, headers }),
+        (None, Some(port), Some(path), None) => Ok(ProbeAction::Get { port, path, headers, curl }),
         (None, Some(port), None, Some(service)) if service.len() <= MAX_GRPC_SERVICE_BYTES => {
             Ok(ProbeAction::Grpc { port, service })
         }

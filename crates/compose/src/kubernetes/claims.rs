@@ -52,16 +52,33 @@ impl Claims {
         let spec = claimed.unwrap_or(&source["ephemeral"]["volumeClaimTemplate"]["spec"]);
         match spec.is_null() {
             true => source["emptyDir"]["sizeLimit"].as_str(),
-            false => self.room_of(spec),
+            false => self.room_of(spec, (&workload.namespace, name_in(source))),
         }
     }
 
     /// A volume that is made for a claim has what that asks for. One that was there before may be far larger.
-    fn room_of<'a>(&'a self, claim: &'a Value) -> Option<&'a str> {
+    /// A volume with a `claimRef` is only for that claim, which then takes no other. A template's claim has no name here.
+    fn room_of<'a>(
+        &'a self,
+        claim: &'a Value,
+        (namespace, own_name): (&str, Option<&str>),
+    ) -> Option<&'a str> {
         let text = |spec: &'a Value, key| spec[key].as_str().unwrap_or_default();
+        let is_reserved = |volume: &&Value| {
+            let reference = &volume["claimRef"];
+            reference["namespace"] == namespace
+                && own_name.is_some_and(|name| reference["name"] == name)
+        };
+        if let Some(volume) = self.volumes.values().find(is_reserved) {
+            return volume["capacity"]["storage"].as_str();
+        }
         let (wanted, class) = (text(claim, "volumeName"), text(claim, "storageClassName"));
+        let is_anothers = |volume: &'a Value| {
+            let owner = ["namespace", "name"].map(|key| text(&volume["claimRef"], key).to_owned());
+            !owner[1].is_empty() && (own_name.is_some() || self.all.contains_key(&owner))
+        };
         let fitting = self.volumes.iter().filter(|&(name, volume)| match wanted {
-            "" => text(volume, "storageClassName") == class,
+            "" => text(volume, "storageClassName") == class && !is_anothers(volume),
             _ => name == wanted,
         });
         let is_made =

@@ -7,7 +7,9 @@ use std::path::Path;
 use serde_json::{Value, json};
 use tidelock_scenario::Signal;
 
-use super::environment::{self, Variables, expand, fill_in, size_of_quantity, spell, spell_all};
+use super::environment::{
+    self, Variables, expand_all, fill_in, size_of_quantity, spell, spell_all,
+};
 use super::objects::Stage;
 use super::volumes::Mounted;
 use super::workload::{Container, Role, Workload};
@@ -57,6 +59,19 @@ pub fn refuse_profile(owner: &str, context: &Keys, report: &mut Report<'_>) {
             report.refuse(&format!("{owner}/{key}"), NO_PROFILES);
         }
     }
+}
+
+/// As the kubelet's `verifyRunAsNonRoot`, which looks no name up. `user` is `USER[:GROUP]`.
+fn require_non_root(user: &str) -> Result<()> {
+    let user = user.split(':').next().unwrap_or_default();
+    let problem = match user.parse::<i32>() {
+        Ok(1..) => return Ok(()),
+        Err(_) if !matches!(user, "" | "root") => {
+            format!("its image's user `{user}` is no number, so no kubelet would start it")
+        }
+        _ => "would run as root".into(),
+    };
+    Err(Error::new(format!("it has `runAsNonRoot`, but {problem}")).help("give it a `runAsUser`"))
 }
 
 impl Container {
@@ -182,13 +197,9 @@ impl Translator<'_, '_> {
         }))
     }
 
-    pub(super) fn expanded(&self, words: &[String]) -> Vec<String> {
-        words.iter().map(|word| expand(word, &self.variables)).collect()
-    }
-
     fn take_words(&mut self, key: &str) -> Result<Option<Vec<String>>> {
         let words = self.keys.take_texts(key)?;
-        Ok((!words.is_empty()).then(|| self.expanded(&words)))
+        Ok((!words.is_empty()).then(|| expand_all(&words, &self.variables)))
     }
 
     fn spelt(&self, words: Vec<String>) -> Result<Vec<String>> {
@@ -211,11 +222,12 @@ impl Translator<'_, '_> {
             context.entry(key).or_insert(of_pod[key].clone());
         }
         let user = context.take_text("runAsUser")?.or(self.image.config.user.clone());
-        let mut identity = self.image.accounts.identify(&user.unwrap_or_default(), &[])?;
-        identity.gid = context.take_number("runAsGroup")?.unwrap_or(identity.gid);
-        if context.take_flag("runAsNonRoot")? == Some(true) && identity.uid == 0 {
-            return Err(Error::new("it has `runAsNonRoot`, but would run as root"));
+        let user = user.unwrap_or_default();
+        if context.take_flag("runAsNonRoot")? == Some(true) {
+            require_non_root(&user)?;
         }
+        let mut identity = self.image.accounts.identify(&user, &[])?;
+        identity.gid = context.take_number("runAsGroup")?.unwrap_or(identity.gid);
         refuse_profile(&self.container.title, &context, self.report);
         self.report.omissions.used_leftovers(&self.container.title, "securityContext.", context);
         Ok(identity)

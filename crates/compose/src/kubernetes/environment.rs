@@ -64,7 +64,21 @@ pub fn expand(text: &str, variables: &Variables) -> String {
     done + rest
 }
 
-/// Returns the variables that the kubelet gives, which are all that `$(VAR)` knows. `keys` are those
+pub fn expand_all(words: &[String], variables: &Variables) -> Vec<String> {
+    words.iter().map(|word| expand(word, variables)).collect()
+}
+
+/// Returns all that `$(VAR)` knows in a probe, as in the kubelet's `ExpandContainerCommandOnlyStatic`: the entries
+/// of `env`, each with its `value` unexpanded. So one with `valueFrom` is empty.
+pub fn as_written(container: &Container) -> Result<Variables> {
+    let mut all = Variables::new();
+    for mut entry in container.keys.clone().take_mappings("env")? {
+        all.insert(entry.take_required("name")?, entry.take_text("value")?.unwrap_or_default());
+    }
+    Ok(all)
+}
+
+/// Returns the variables that the kubelet gives, which are all that `$(VAR)` knows in a command. `keys` are those
 /// that are left of `container`.
 pub fn variables(
     keys: &mut Keys,

@@ -1,9 +1,10 @@
 //! A container's probes and its hooks, with the kubelet's defaults filled in.
 
 use serde_json::{Value, json};
+use tidelock_protocol::world::container::curl_words;
 
 use super::container::Translator;
-use super::environment::{ADDRESS, spell, spell_all};
+use super::environment::{ADDRESS, as_written, expand_all, spell, spell_all};
 use super::workload::Workload;
 use crate::tree::{Keys, Take};
 use crate::{Error, Result};
@@ -98,9 +99,8 @@ impl Translator<'_, '_> {
         let (mut action, part) =
             (probe.take_mapping(kind)?, format!("{}/{key}", self.container.title));
         if kind == "exec" {
-            return Ok(
-                json!({ "run": spell_all(&self.expanded(&action.take_texts("command")?))? }),
-            );
+            let words = expand_all(&action.take_texts("command")?, &as_written(self.container)?);
+            return Ok(json!({ "run": spell_all(&words)? }));
         }
         if action.take_text("host")?.is_some_and(|host| !host.is_empty()) {
             self.report.refuse(&format!("{part}.host"), "a probe connects to its pod's address");
@@ -128,7 +128,9 @@ impl Translator<'_, '_> {
         let path = get.take_text("path")?.unwrap_or_default().replace(' ', "%20");
         let path = format!("/{}", path.strip_prefix('/').unwrap_or(&path));
         if get.take("scheme") != "HTTPS" {
-            return Ok(json!({ "port": port, "get": spell(&path)?, "headers": headers }));
+            return Ok(
+                json!({ "port": port, "get": spell(&path)?, "headers": headers, "curl": self.image.tool("curl") }),
+            );
         }
         let Some(curl) = self.image.tool("curl") else {
             let reason = "only the image's curl could make this request, and it has none; without HTTPS, a connection counts";
@@ -136,8 +138,6 @@ impl Translator<'_, '_> {
             return Ok(json!({ "port": port }));
         };
         let url = spell(&format!("https://{ADDRESS}:{port}{path}"))?;
-        let mut words = vec![curl, "-qfgksL".into(), "--noproxy".into(), "*".into(), url];
-        words.extend(headers.into_iter().flat_map(|header| ["--header".into(), header]));
-        Ok(json!({ "run": words }))
+        Ok(json!({ "run": curl_words(curl, url, headers) }))
     }
 }

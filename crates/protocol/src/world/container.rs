@@ -119,6 +119,8 @@ pub enum ProbeAction {
         port: u16,
         path: String,
         headers: Vec<String>,
+        /// The program that follows a redirect to HTTPS.
+        curl: Option<String>,
     },
     Grpc {
         port: u16,
@@ -128,6 +130,13 @@ pub enum ProbeAction {
     Nothing,
     /// The run stops with this text.
     Unsupported(String),
+}
+
+/// Returns the command by which the program `curl` makes a probe's request with HTTPS.
+pub fn curl_words(curl: String, url: String, headers: Vec<String>) -> Vec<String> {
+    let mut words = alloc::vec![curl, "-qfgksL".into(), "--noproxy".into(), "*".into(), url];
+    words.extend(headers.into_iter().flat_map(|header| ["--header".into(), header]));
+    words
 }
 
 /// What the cluster knows of a pod.

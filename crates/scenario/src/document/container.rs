@@ -99,6 +99,8 @@ pub struct Probe {
     /// With `get`: each is `NAME: value`.
     #[serde(default)]
     pub headers: Vec<String>,
+    /// With `get`: the path of a curl, which follows a redirect to HTTPS. Without one, that stops the run if it connects.
+    pub curl: Option<String>,
     /// With `port`: gRPC's health check says that the service of this name is serving.
     pub grpc: Option<String>,
     /// Until this long after each start, no failure counts.

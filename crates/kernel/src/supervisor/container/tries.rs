@@ -6,9 +6,10 @@ use tidelock_net::{
     self as net, Family, Protocol, SendFlags, SocketId, State, drain_into, fill_from,
 };
 use tidelock_protocol::record::Status;
-use tidelock_protocol::world::container::ProbeAction;
+use tidelock_protocol::world::container::{ProbeAction, curl_words};
 
-use super::{grpc, http};
+use super::grpc;
+use super::http::{self, Url};
 use crate::prelude::*;
 use crate::process;
 use crate::supervisor::readiness;
@@ -25,7 +26,10 @@ pub enum Try {
 }
 
 pub struct Exchange {
+    place: u32,
     action: ProbeAction,
+    /// The URL of HTTPS to which a redirect has led, in an image with no curl. Only the connection can be tried.
+    unreachable: Option<String>,
     socket: SocketId,
     unsent: Vec<u8>,
     received: Vec<u8>,
@@ -37,8 +41,14 @@ pub struct Exchange {
 /// What a server's bytes amount to so far.
 pub enum Answer {
     Incomplete,
-    Final { is_success: bool },
-    Redirect { path: String },
+    Final {
+        is_success: bool,
+    },
+    /// Go's client keeps a header `Host` of the probe's own only for a relative URL.
+    Redirect {
+        url: Url,
+        keeps_host: bool,
+    },
 }
 
 impl Try {
@@ -55,7 +65,7 @@ impl Try {
                 return Self::Nothing;
             }
             &ProbeAction::Connect { port } => (port, Vec::new()),
-            ProbeAction::Get { port, path, headers } => {
+            ProbeAction::Get { port, path, headers, .. } => {
                 (*port, http::request(&format!("{address}:{port}"), path, headers))
             }
             ProbeAction::Grpc { port, service } => {
@@ -66,7 +76,18 @@ impl Try {
         let socket = stack.open(Family::V4, Protocol::Tcp);
         let _in_progress = stack.connect(since, socket, SocketAddr::from((address, port)));
         let (received, next_look) = (Vec::new(), since);
-        Self::Exchange(Exchange { action, socket, unsent, received, requests: 1, since, next_look })
+        let (unreachable, requests) = (None, 1);
+        Self::Exchange(Exchange {
+            place,
+            action,
+            unreachable,
+            socket,
+            unsent,
+            received,
+            requests,
+            since,
+            next_look,
+        })
     }
 
     pub fn on_exit(&mut self, ended: Pid, how: Status) {
@@ -89,22 +110,21 @@ impl Try {
             Self::Exchange(exchange) => exchange,
             Self::Nothing => return Some(true),
         };
-        match (exchange.advance(kernel), exchange.action.clone(), exchange.requests) {
-            (Answer::Incomplete, ..) => None,
-            (Answer::Final { is_success }, ..) => Some(is_success),
-            (
-                Answer::Redirect { path },
-                ProbeAction::Get { port, headers, .. },
-                made @ ..MAX_REQUESTS,
-            ) => {
-                let mut next = Self::begin(kernel, 0, ProbeAction::Get { port, path, headers });
-                if let Self::Exchange(next) = &mut next {
-                    next.requests += made;
-                }
+        match exchange.advance(kernel) {
+            Answer::Incomplete => None,
+            Answer::Final { is_success: true } if let Some(url) = &exchange.unreachable => {
+                let text =
+                    format!("it is redirected to {url}, and its image has no curl to follow");
+                kernel.stop_in(None, "UnsupportedProbe", &text);
+                None
+            }
+            Answer::Final { is_success } => Some(is_success),
+            Answer::Redirect { .. } if exchange.requests >= MAX_REQUESTS => Some(false),
+            Answer::Redirect { url, keeps_host } => {
+                let next = exchange.follow(kernel, url, keeps_host);
                 core::mem::replace(self, next).end(kernel);
                 None
             }
-            (Answer::Redirect { .. }, ..) => Some(false),
         }
     }
 
@@ -118,6 +138,25 @@ impl Try {
 }
 
 impl Exchange {
+    fn follow(&self, kernel: &mut Kernel, url: Url, keeps_host: bool) -> Try {
+        let ProbeAction::Get { mut headers, curl, .. } = self.action.clone() else {
+            unreachable!("only a request is redirected")
+        };
+        headers.retain(|header| keeps_host || !header.to_ascii_lowercase().starts_with("host:"));
+        let Url { is_https, port, path } = url;
+        let whole = format!("https://{}:{port}{path}", kernel.network.stack.addresses().0);
+        let (action, unreachable) = match curl {
+            _ if !is_https => (ProbeAction::Get { port, path, headers, curl }, None),
+            Some(curl) => (ProbeAction::Run(curl_words(curl, whole, headers)), None),
+            None => (ProbeAction::Connect { port }, Some(whole)),
+        };
+        let mut next = Try::begin(kernel, self.place, action);
+        if let Try::Exchange(next) = &mut next {
+            (next.requests, next.unreachable) = (self.requests + 1, unreachable);
+        }
+        next
+    }
+
     fn advance(&mut self, kernel: &mut Kernel) -> Answer {
         let (now, stack, socket) = (kernel.now, &mut kernel.network.stack, self.socket);
         if self.next_look <= now {
@@ -143,8 +182,8 @@ impl Exchange {
         };
         let answer = match &self.action {
             ProbeAction::Get { port, path, .. } => {
-                let origin = format!("http://{}:{port}", stack.addresses().0);
-                http::answer(&self.received, has_ended, (&origin, path))
+                let asked = Url { is_https: false, port: *port, path: path.clone() };
+                http::answer(&self.received, has_ended, &format!("{}", stack.addresses().0), &asked)
             }
             _ => grpc::answer(&self.received),
         };

@@ -1,6 +1,9 @@
 //! Each way in which a set-up for Antithesis reports is heard, and its workload is never passed over.
 
+use serde_json::json;
 use tidelock_tests::Bench;
+use tidelock_tests::images::{Layer, save};
+use tidelock_tests::imports::with_input;
 
 const BROKEN: &str = r#"{"antithesis_assert":{"hit":true,"must_hit":true,"assert_type":"always","message":"one leader","condition":false}}"#;
 
@@ -101,4 +104,27 @@ fn test_commands_are_noticed_in_a_versions_image() {
     let scenario = "general: { stop_time: 1s }
 hosts: { h: { image: v1, versions: { two: { image: v2 } }, processes: [{ path: /app, args: version }] } }";
     bench.run(scenario, "run", "").expect(1).says("were not run: h has them");
+}
+
+#[test]
+fn an_import_adds_the_check_wherever_a_reporter_lies() {
+    let script = format!(
+        "test -z \"$ANTITHESIS_OUTPUT_DIR\" || echo '{BROKEN}' >> $ANTITHESIS_OUTPUT_DIR/sdk.jsonl"
+    );
+    for (in_image, service) in [
+        (&*script, json!({ "command": "sh /work" })),
+        ("", json!({ "command": "sh /w/deep/work", "volumes": ["./w:/w"] })),
+        ("", json!({ "command": "sh /one", "volumes": ["./w/deep/work:/one"] })),
+        ("", json!({ "command": ["sh", "-c", script.replace('$', "$$")] })),
+    ] {
+        let mut file = json!({ "services": { "a": service } });
+        file["services"]["a"]["image"] = json!("tools");
+        let bench = with_input(file.to_string());
+        let layer = Layer::base().file("work", 0o644, 0, in_image).finish();
+        bench.write("tools.tar", save("tools:latest", &[layer], json!({})));
+        bench.write("w/deep/work", &script);
+        bench.sweep_input("", "1..1").expect(1).says("one leader");
+    }
+    let plain = with_input("services: { a: { image: tools, command: id, volumes: ['.:/w'] } }");
+    assert!(!plain.import_input().contains("assertions"));
 }

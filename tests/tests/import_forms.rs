@@ -1,7 +1,11 @@
 //! Forms that Compose and Kubernetes allow, each with the meaning that it has there.
 
+use std::fs;
+use std::process::Command;
+
 use serde_json::{Value, json};
 use tidelock_tests::execute;
+use tidelock_tests::images::{Layer, save};
 use tidelock_tests::imports::{ends_with, with_input};
 
 /// Returns a Compose file whose one service runs `script`, and has these other `keys`.
@@ -58,7 +62,7 @@ fn an_override_names_the_project_and_a_chosen_profile_outranks_the_variable() {
     let mut import = bench.command("import input.yaml override.yaml --profile x".split(' '));
     let ended = execute(import.env("COMPOSE_PROFILES", "y").env("HOME", bench.path("home")));
     ended.expect(0).says("without `--profile y`");
-    let scenario = std::fs::read_to_string(bench.path("scenario.yaml")).unwrap();
+    let scenario = fs::read_to_string(bench.path("scenario.yaml")).unwrap();
     assert!(scenario.contains("second-a-") && scenario.contains("bind: home"), "{scenario}");
 }
 
@@ -180,4 +184,49 @@ fn a_chart_is_moved_to_no_namespace_without_a_sign() {
     }
     let bench = with_input(chart("echo metrics:80", "id"));
     bench.tidelock("import input.yaml").expect(0).says("taken to be in `other`");
+}
+
+#[test]
+fn a_file_of_variables_is_read_or_refused_as_by_compose() {
+    let bench = with_input(service(r#"test "$A/$C" = '# note/2'"#, "env_file: e"));
+    bench.write("e", "export\tA= # note\nC=$B\n");
+    bench.write("first", "N=1\n");
+    bench.write("second", "N=2\nB=$N\n");
+    bench.tidelock("import input.yaml --env-file first --env-file second --out s.yaml").expect(0);
+    bench.tidelock("run s.yaml --out run").expect(0);
+    bench.write("e", "A=1\nSettings for production\n");
+    bench.tidelock("import input.yaml").expect(2).says("line 2");
+}
+
+#[test]
+fn each_import_takes_the_engines_present_image_and_keeps_the_old_one() {
+    let image = |status: i32| {
+        let layer = Layer::base().file("test", 0o644, 0, &format!("exit {status}")).finish();
+        save("shop-a:latest", &[layer], json!({}))
+    };
+    for (source, is_beside) in [("build: .", false), ("image: shop-a", false), ("build: .", true)] {
+        let bench =
+            with_input(format!("name: shop\nservices: {{ a: {{ {source}, command: sh /test }} }}"));
+        if is_beside {
+            bench.write("mine.tar", image(0));
+        }
+        bench.write("bin/docker", "#!/bin/sh\nexec /bin/cat built");
+        execute(Command::new("chmod").arg("+x").arg(bench.path("bin/docker"))).expect(0);
+        let import = |out: &str| {
+            let mut command = bench.command(["import", "input.yaml", "--out", out]);
+            execute(command.env("PATH", bench.path("bin"))).expect(0)
+        };
+        for (number, status) in [0, 0, 1].into_iter().enumerate() {
+            bench.write("built", image(status));
+            import(&format!("{number}.yaml"));
+            bench.tidelock(&format!("run {number}.yaml --out {number}.run")).expect(status);
+        }
+        let old =
+            if is_beside { vec![bench.path("mine.tar")] } else { bench.files("images/replaced") };
+        assert!(Vec::from_iter(old.iter().map(|path| std::fs::read(path).unwrap())) == [image(0)]);
+        if !is_beside {
+            fs::remove_file(bench.path("built")).unwrap();
+            import("last.yaml").says("may be an old build");
+        }
+    }
 }

@@ -8,15 +8,13 @@ use std::rc::Rc;
 
 use tidelock_inputs::{Fact, ImageConfig, Listing, Reference, Source, StoredImage, is_oci_layout};
 use tidelock_scenario::{Date, antithesis};
-use tidelock_untrusted::drafts;
 
 use crate::accounts::Accounts;
-use crate::helper::helper;
+use crate::engines::{Engines, Saved};
 use crate::omissions::Omissions;
 use crate::registry::{Fetched, Pull, Pulled, is_users_choice};
 use crate::{Error, Options, Result, absolute, relative_to};
 
-const ENGINES: [&str; 2] = ["docker", "podman"];
 const EXTENSIONS: [&str; 7] =
     [".tar.gz", ".tar.zst", ".oci.tar", ".tar", ".tgz", ".oci", ".docker"];
 /// Where images are looked for beside the Compose file, and saved beside the scenario.
@@ -28,7 +26,7 @@ pub struct Image {
     pub config: ImageConfig,
     pub created: Option<Date>,
     pub accounts: Accounts,
-    pub has_sdk_library: bool,
+    pub uses_sdk: bool,
     pub has_test_commands: bool,
     files: Source,
 }
@@ -39,7 +37,7 @@ impl Image {
     }
 }
 
-fn has(files: &Source, path: &str) -> Result<bool> {
+pub fn has(files: &Source, path: &str) -> Result<bool> {
     let found = Listing::default().follow(files, path.as_ref()).map_err(Error::new)?;
     Ok(matches!(found.1, Fact::Directory | Fact::File { .. }))
 }
@@ -81,12 +79,14 @@ pub struct Images<'a> {
     nearby: Option<Vec<Rc<Candidate>>>,
     /// Why some of the files there are not among them.
     unreadable: Vec<String>,
+    engines: Engines<'a>,
     opened: BTreeMap<String, Rc<Image>>,
 }
 
 impl<'a> Images<'a> {
     pub fn new(options: &'a Options, directory: &'a Path) -> Self {
-        Self { options, directory, nearby: None, unreadable: Vec::new(), opened: BTreeMap::new() }
+        let (engines, opened) = (Engines::new(&options.out_directory), BTreeMap::new());
+        Self { options, directory, nearby: None, unreadable: Vec::new(), engines, opened }
     }
 
     /// If any are missing, the error names them all.
@@ -113,8 +113,8 @@ impl<'a> Images<'a> {
         let others = self.nearby.iter().flatten().take(20).map(Rc::as_ref).map(
             |Candidate { path, image, .. }| format!("{} has {}", path.display(), image.selector()),
         );
-        let reasons: String =
-            others.chain(self.unreadable.clone()).map(|it| format!("\n  {it}")).collect();
+        let reasons = others.chain(self.engines.failures.clone()).chain(self.unreadable.clone());
+        let reasons = String::from_iter(reasons.map(|reason| format!("\n  {reason}")));
         Err(Error::new(format!("found no image {}{reasons}", missing.join(", "))).help(
             "pull or build it with docker or podman, put what `docker save` makes of it beside the \
              file, or give --image NAME=ARCHIVE",
@@ -173,6 +173,15 @@ impl<'a> Images<'a> {
         let mut nearby = self.nearby()?.to_vec();
         nearby.retain(|candidate| !is_registrys || self.is_given(&candidate.path));
         if let Some(candidate) = choose(&nearby, service, &references).cloned() {
+            // An archive of the project's own build, or one that an import has saved, only stands in for the engine.
+            let is_saved = |name: &String| candidate.path.ends_with(saved_path(name));
+            if (*is_built || names.iter().any(is_saved))
+                && !self.is_given(&candidate.path)
+                && let Some(newer) =
+                    self.find_in_engines(wanted, Some(&candidate.path), omissions)?
+            {
+                return Ok(Some(newer));
+            }
             self.require_no_rival(&candidate, &references)?;
             // With no service's name to go by, this asks whether the file is named after the image.
             if !references
@@ -192,7 +201,7 @@ impl<'a> Images<'a> {
         }
         names.iter().try_for_each(|name| require_plain(name))?;
         if !is_registrys {
-            let saved = self.find_in_engines(service, names, omissions)?;
+            let saved = self.find_in_engines(wanted, None, omissions)?;
             if saved.is_some() || *is_built {
                 return Ok(saved);
             }
@@ -223,15 +232,35 @@ impl<'a> Images<'a> {
         Ok(None)
     }
 
+    /// Returns `None` if no engine has the image, or if the archive `known` has just that.
     fn find_in_engines(
         &mut self,
-        service: &str,
-        names: &[String],
+        Wanted { user: service, names, .. }: &Wanted,
+        known: Option<&Path>,
         omissions: &mut Omissions,
     ) -> Result<Option<Rc<Candidate>>> {
         let references = Vec::from_iter(names.iter().map(|name| Reference::parse(name)));
-        let saved = names.iter().find_map(|name| self.save_from_engine(name).transpose());
-        let candidate = saved.transpose()?.map(|it| candidates_in(&it)).transpose()?;
+        names.iter().try_for_each(|name| require_plain(name))?;
+        let saved = self.engines.save(names, known)?;
+        let path = match (saved, known) {
+            (Some(Saved::Now(path)), _) => Some(path),
+            (Some(Saved::AsKnown), _) => None,
+            (None, Some(path)) => {
+                if let Some(failure) = self.engines.failures.last() {
+                    let path = relative_to(self.directory, path);
+                    let reason = format!("{path} is used, and may be an old build: {failure}");
+                    omissions.add(service, "image", reason);
+                }
+                None
+            }
+            // An image that was saved by its digest has no name in its archive.
+            (None, None) => {
+                let paths =
+                    names.iter().map(|name| self.options.out_directory.join(saved_path(name)));
+                paths.into_iter().find(|path| path.is_file())
+            }
+        };
+        let candidate = path.map(|path| candidates_in(&path)).transpose()?;
         let candidate = candidate.and_then(|all| all.into_iter().next());
         // The archive may have been there already.
         if let Some(saved) = &candidate
@@ -241,7 +270,10 @@ impl<'a> Images<'a> {
             let (path, name) = (saved.path.display(), saved.image.selector());
             omissions.add(service, "image", format!("{path} is used, though it has {name}"));
         }
-        self.nearby.get_or_insert_default().extend(candidate.clone());
+        if let (Some(saved), Some(nearby)) = (&candidate, &mut self.nearby) {
+            nearby.retain(|other| other.path != saved.path);
+            nearby.push(saved.clone());
+        }
         Ok(candidate)
     }
 
@@ -289,34 +321,6 @@ impl<'a> Images<'a> {
         Ok(self.nearby.get_or_insert_default())
     }
 
-    /// Has the first engine that knows the image write it to a new archive. Nothing is pulled.
-    fn save_from_engine(&mut self, name: &str) -> Result<Option<PathBuf>> {
-        let directory = self.options.out_directory.join(SUBDIRECTORY);
-        let path = directory.join(format!("{}.tar", file_stem_for(name)));
-        // An image that was saved by its digest has no name in its archive.
-        if path.is_file() {
-            return Ok(Some(path));
-        }
-        let failed = |cause| Error::new(format!("can't write {}: {cause}", path.display()));
-        // With no tag, `docker save` would write every tag of the repository.
-        let has_version = name.rsplit('/').next().is_some_and(|last| last.contains([':', '@']));
-        let name = if has_version { name.to_owned() } else { format!("{name}:latest") };
-        for engine in ENGINES {
-            let draft = drafts::file_in(&self.options.out_directory).map_err(failed)?;
-            let mut save = helper(engine);
-            save.args(["save", &name]).stdout(draft.reopen().map_err(failed)?);
-            let Ok(output) = save.output() else { continue };
-            if output.status.success() {
-                fs::create_dir_all(&directory).map_err(failed)?;
-                draft.persist_noclobber(&path).map_err(|it| failed(it.error))?;
-                return Ok(Some(path));
-            }
-            let reason = String::from_utf8_lossy(&output.stderr);
-            self.unreadable.push(format!("`{engine} save {name}` failed: {}", reason.trim()));
-        }
-        Ok(None)
-    }
-
     fn open(&mut self, candidate: &Candidate) -> Result<Rc<Image>> {
         let Candidate { path, image, is_alone } = candidate;
         let selector = (!is_alone).then(|| image.selector());
@@ -336,7 +340,7 @@ impl<'a> Images<'a> {
                 config: image.config.clone(),
                 created: image.created.as_deref().and_then(|text| text.parse().ok()),
                 accounts,
-                has_sdk_library: has(&files, antithesis::LIBRARY)?,
+                uses_sdk: crate::sdk::is_in_image(&files),
                 has_test_commands: has(&files, antithesis::TEST_COMMANDS)?,
                 files,
             };
@@ -381,7 +385,9 @@ impl Candidate {
 /// The name becomes an argument of other programs, and part of a file's name.
 fn require_plain(name: &str) -> Result<()> {
     let is_plain = |sign: char| sign.is_ascii_alphanumeric() || "._-/:@".contains(sign);
-    match name.starts_with(char::is_alphanumeric) && name.chars().all(is_plain) {
+    let by_name = name.strip_prefix("[::1]").map(|rest| format!("localhost{rest}"));
+    let checked = by_name.as_deref().unwrap_or(name);
+    match checked.starts_with(char::is_alphanumeric) && checked.chars().all(is_plain) {
         true => Ok(()),
         false => Err(Error::new(format!("`{name}` can't be the name of an image"))),
     }
@@ -417,6 +423,11 @@ fn archives_in(directory: &Path) -> Vec<PathBuf> {
 fn stem_of(path: &Path) -> &str {
     let name = path.file_name().and_then(OsStr::to_str).unwrap_or_default();
     EXTENSIONS.iter().find_map(|extension| name.strip_suffix(extension)).unwrap_or(name)
+}
+
+/// Returns where an engine's image is saved, from the scenario's folder.
+pub fn saved_path(name: &str) -> PathBuf {
+    Path::new(SUBDIRECTORY).join(format!("{}.tar", file_stem_for(name)))
 }
 
 fn file_stem_for(name: &str) -> String {

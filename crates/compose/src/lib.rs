@@ -7,6 +7,7 @@
 
 mod accounts;
 mod container;
+mod engines;
 mod env_file;
 mod helper;
 mod images;
@@ -17,6 +18,7 @@ mod omissions;
 mod privileges;
 mod project;
 mod registry;
+mod sdk;
 mod service;
 mod settings;
 mod sharing;
@@ -171,7 +173,7 @@ fn finish(
         let reason = "these test commands are not run, and until they are no run passes";
         omissions.add(name, tidelock_scenario::antithesis::TEST_COMMANDS, reason);
     }
-    let uses_sdk = images.values().any(|image| image.has_sdk_library || image.has_test_commands);
+    let uses_sdk = sdk::is_used(&document["hosts"], images, directory);
     let out_directory = absolute(&options.out_directory)?;
     let folder = Some(relative_to(&out_directory, directory)).filter(|way| way != ".");
     document["general"]["folder"] = json!(folder);

@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ffi::{OsStr, OsString};
 use std::fs;
 use std::io::{self, ErrorKind};
-use std::net::Ipv4Addr;
+use std::net::IpAddr;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::str::FromStr;
@@ -246,9 +246,12 @@ fn split(name: &str) -> (&str, Option<&str>) {
 
 /// As in Docker, only a registry on this machine may do without TLS.
 fn is_on_loopback(name: &str) -> bool {
-    let host = name.split_once('/').and_then(|(registry, _)| registry.split(':').next());
+    let host = name.split_once('/').and_then(|(registry, _)| match registry.strip_prefix('[') {
+        Some(bracketed) => bracketed.split(']').next(),
+        None => registry.split(':').next(),
+    });
     host.is_some_and(|host| {
-        host == "localhost" || host.parse().is_ok_and(|address: Ipv4Addr| address.is_loopback())
+        host == "localhost" || host.parse().is_ok_and(|address: IpAddr| address.is_loopback())
     })
 }
 
@@ -256,6 +259,10 @@ fn is_on_loopback(name: &str) -> bool {
 fn a_port_is_no_tag_and_only_loopback_does_without_tls() {
     assert_eq!(split("localhost:5000/a"), ("localhost:5000/a", None));
     assert_eq!(split("localhost:5000/a:1@sha256:0"), ("localhost:5000/a", Some("sha256:0")));
-    assert!(["localhost/a", "127.0.0.1:5000/a"].into_iter().all(is_on_loopback));
-    assert!(!["localhost:1", "127.0.0.1.example/a", "a/localhost"].into_iter().any(is_on_loopback));
+    assert!(["localhost/a", "127.0.0.1:5000/a", "[::1]:5000/a"].into_iter().all(is_on_loopback));
+    assert!(
+        !["localhost:1", "127.0.0.1.example/a", "a/localhost", "[::2]/a"]
+            .into_iter()
+            .any(is_on_loopback)
+    );
 }

@@ -6,6 +6,8 @@ use tidelock_protocol::world::{ASSERTIONS_NAME, FileSource, HostPlan, PlannedFil
 pub const LIBRARY: &str = "/usr/lib/libvoidstar.so";
 /// Where a set-up keeps its workload.
 pub const TEST_COMMANDS: &str = "/opt/antithesis/test/v1";
+/// Where a set-up has the sources whose assertions must all be reached.
+pub const CATALOG: &str = "/opt/antithesis/catalog";
 /// In memory, so that no fault of the disk loses an assertion.
 const OUTPUT_FOLDER: &str = "/dev/shm/antithesis";
 

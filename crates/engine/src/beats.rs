@@ -52,6 +52,11 @@ impl Metronome {
         Self { started: now, now, next_beat: now + PERIOD }
     }
 
+    /// When the last wait ended.
+    pub fn now(&self) -> Duration {
+        self.now
+    }
+
     /// The time from the start to the end of the last wait.
     pub fn elapsed(&self) -> Duration {
         self.now - self.started
@@ -62,7 +67,7 @@ impl Metronome {
         &mut self,
         shared: &SharedMemory,
         doorbell: Doorbell,
-        holder: impl Fn() -> Option<Holder>,
+        mut holder: impl FnMut() -> Option<Holder>,
     ) -> Doorbell {
         loop {
             if self.now >= self.next_beat {

@@ -42,7 +42,7 @@ pub struct KillOnDrop<'a>(&'a Guests);
 impl Guests {
     /// The calling thread must outlive the guests: they die with it.
     pub fn launch(shared: &SharedMemory, inputs: &Inputs, cores: &Cores) -> Result<Self, Error> {
-        let (group, messages) = spawn(shared, inputs, cores.all())
+        let (group, messages) = spawn(shared, inputs, &cores.all())
             .map_err(cannot("start the shim (see `ulimit -u` and `vm.memfd_noexec`)"))?;
         Ok(Self { group, messages, is_ending: Mutex::new(false), killed_cpu: Mutex::default() })
     }

@@ -8,6 +8,7 @@ mod binary;
 mod census;
 mod confirmation;
 mod cores;
+mod crowding;
 mod density;
 mod early_starts;
 mod guests;

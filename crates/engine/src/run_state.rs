@@ -176,7 +176,7 @@ impl<'a> RunState<'a> {
     pub fn abort(&self, error: Error) {
         self.error.lock().get_or_insert(self.early_starts.doubt(error, self.time()));
         self.is_aborted.store(true, SeqCst);
-        for worker in 0..self.cores.all().len() {
+        for worker in 0..self.cores.workers() {
             let doorbell = self.shared.doorbell_of_worker(worker);
             self.shared.ring(doorbell, doorbell);
         }

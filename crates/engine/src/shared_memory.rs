@@ -257,11 +257,11 @@ impl SharedMemory {
     }
 
     /// Waits until the `worker`'s forker has started, and confines it to `cpu`. The caller must then look
-    /// whether the run was aborted, since that ends the wait too.
-    pub fn meet_forker(&self, worker: Doorbell, cpu: usize) {
-        if let Some(greeting) = self.wait_until(worker, Duration::MAX) {
-            cores::pin_guest(greeting.ring(), cpu);
-        }
+    /// whether the run was aborted, since that ends the wait too. Returns the forker's process id.
+    pub fn meet_forker(&self, worker: Doorbell, cpu: usize) -> u32 {
+        let pid = self.wait_until(worker, Duration::MAX).map_or(0, Doorbell::ring);
+        cores::pin_guest(pid, cpu);
+        pid
     }
 
     /// Sleeps until `doorbell` is rung, and returns the doorbell of whoever rang it. Returns `None` when the

@@ -199,7 +199,7 @@ impl<I: Borrow<Inputs>> SingleHost<I> {
                 Some((parking, this.guests.group)),
             ))?;
         }
-        cores::pin(None, this.cores.all());
+        cores::pin(None, &this.cores.all());
         this.shared.meet_forker(this.shared.doorbell_of_worker(0), this.cores.of(0));
         this.failure.lock().take().map_or(Ok(()), Err)?;
         Ok(this)

@@ -14,6 +14,7 @@ use tidelock_protocol::{HostId, Instant, Span, prefetch};
 
 use crate::beats::{Holder, Metronome};
 use crate::cores;
+use crate::crowding::Mover;
 use crate::inbound::Due;
 use crate::parker::Parker;
 use crate::router::Router;
@@ -48,6 +49,7 @@ pub struct Worker<'a> {
     costs: Vec<(HostId, Duration)>,
     to_wake: Vec<usize>,
     router: Router<'a>,
+    mover: Mover<'a>,
     /// The packets of the turn whose command is being written, and of the next few.
     due: [Due; TURNS_AHEAD + 1],
     wakeups: u64,
@@ -85,6 +87,7 @@ impl<'a> Worker<'a> {
             costs,
             to_wake,
             router: Router::new(state, index),
+            mover: Mover::new(state.cores, index),
             due,
             wakeups,
             records: 0,
@@ -94,7 +97,7 @@ impl<'a> Worker<'a> {
 
     pub fn run(&mut self) -> Result<(), Error> {
         let state = self.state;
-        state.shared.meet_forker(self.doorbell, state.cores.of(self.index));
+        self.mover.forker = state.shared.meet_forker(self.doorbell, state.cores.of(self.index));
         if let Some(snapshots) = state.snapshots {
             snapshots.restore(state, self.index, &mut self.router)?;
         }
@@ -124,7 +127,7 @@ impl<'a> Worker<'a> {
     fn take_last_turns(&mut self) -> Result<(), Error> {
         let state = self.state;
         let worker_of = |host: HostId| {
-            state.placement.pack_of(host).unwrap_or(host.index()) % state.cores.all().len()
+            state.placement.pack_of(host).unwrap_or(host.index()) % state.cores.workers()
         };
         let own = Vec::from_iter(state.world.hosts().filter(|&host| worker_of(host) == self.index));
         let horizon = state.end();
@@ -233,6 +236,7 @@ impl<'a> Worker<'a> {
             let ringer = metronome.wait(state.shared, self.doorbell, || {
                 let at =
                     mailboxes.iter().position(|&mailbox| !state.shared.is_turn_over(mailbox))?;
+                self.mover.in_turn(state.shared.running_process(doorbell_of(&turns[at])));
                 Some(Holder { mailbox: mailboxes[at], process: doorbell_of(&turns[at]) })
             });
             self.state.check()?;
@@ -252,6 +256,7 @@ impl<'a> Worker<'a> {
             turns.iter().zip(&mailboxes).for_each(|(turn, &it)| self.count_ticks(turn.host, it));
         }
         (self.turns, self.mailboxes) = (turns, mailboxes);
+        self.mover.between_turns(metronome.now());
         Ok(())
     }
 

@@ -104,7 +104,7 @@ impl Meeting {
     fn attend(&self, state: &RunState<'_>, work: impl FnOnce()) -> Result<(), Error> {
         let mut arrivals = self.arrivals.lock();
         *arrivals += 1;
-        let complete = arrivals.next_multiple_of(state.cores.all().len());
+        let complete = arrivals.next_multiple_of(state.cores.workers());
         if *arrivals == complete {
             work();
             self.all_have_come.notify_all();

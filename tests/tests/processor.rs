@@ -30,7 +30,37 @@ fn each_has_its_own_registers_of_avx_512_too() {
         return holds_its_vector_registers(true);
     }
     let bench = Bench::with_program("wide");
-    assert_ne!(bench.run(&alone("./wide", "1"), "run", "").code, Some(0));
+    bench.run(&alone("./wide", "1"), "run", "").expect(4).says("AVX512");
+}
+
+/// No processor has both half floats and XOP. A signal for either would be a second digest.
+#[test]
+fn what_only_some_machines_can_do_works_or_gives_no_result() {
+    let bench = Bench::with_program("unasked");
+    let ways = [
+        ("sha", "SHA"),
+        ("evex", "AVX512F"),
+        ("half-floats", "AVX512_FP16"),
+        ("xop", "XOP"),
+        ("vsyscall", "vsyscall=emulate"),
+    ];
+    for (way, name) in ways {
+        let real = execute(Command::new(bench.path("unasked")).arg(way)).expect(0).stdout;
+        let (plain, generated) =
+            (alone("./unasked", way), alone("./unasked", &format!("{way} generated")));
+        for (index, scenario) in [counted(&plain), plain, generated].iter().enumerate() {
+            let run = format!("{way}{index}");
+            let ended = bench.run(scenario, &run, "");
+            if real == "refused\n" {
+                ended.expect(4).says(name);
+            } else {
+                ended.expect(0);
+                assert_eq!(bench.output(&run, "host", "stdout"), real);
+            }
+        }
+    }
+    bench.run(&alone("./unasked", "invalid"), "invalid", "").expect(0);
+    assert_eq!(bench.output("invalid", "host", "stdout"), "refused\n");
 }
 
 #[test]

@@ -7,7 +7,9 @@ use syscalls::Sysno;
 use tidelock_kernel::platform::{Exception, Registers};
 use tidelock_kernel::{Platform, Trap};
 use tidelock_protocol::layout::PAGE_BYTES;
+use tidelock_translate::revealing;
 
+use crate::linux::blame_machine;
 use crate::platform::RealPlatform;
 use crate::stepper::TRAP_FLAG;
 use crate::trap::{SignalContext, SignalInfo};
@@ -60,7 +62,36 @@ pub fn of(info: &SignalInfo, context: &mut SignalContext) -> Trap {
     }
 }
 
-/// The same for an instruction that the translator can't fetch from `address`.
+/// Ends the attempt if another machine would not have raised this exception at `rip`. The guest would go on
+/// there, so a signal here would give a second digest.
+pub fn refuse_if_machines_differ(exception: &Exception, rip: u64) {
+    if exception.trap_number == Exception::INVALID_OPCODE {
+        let mut code = [0; 15];
+        let in_page = code.len().min((PAGE_BYTES - rip % PAGE_BYTES) as usize);
+        let is_read = |&bytes: &usize| RealPlatform.read(rip, &mut code[..bytes]).is_ok();
+        let bytes = [15, in_page].into_iter().find(is_read).unwrap_or(0);
+        if !revealing::could_be_extension(&code[..bytes]) {
+            return;
+        }
+        crate::counted::prepare();
+        if let Some(extension) = revealing::missing_extension(&code[..bytes]) {
+            blame_machine(format_args!(
+                "a guest ran an instruction of {extension:?} at {rip:#x} without asking `cpuid`, and this \
+                 machine's processor lacks that; use a machine that has it, or build with `-march=x86-64-v3`"
+            ));
+        }
+    } else if exception.trap_number == Exception::PAGE_FAULT
+        && exception.error_code == Exception::USER
+        && is_in_vsyscall_page(exception.address)
+    {
+        blame_machine(format_args!(
+            "a guest read the vsyscall page at {rip:#x}, which only a Linux that was booted with \
+             `vsyscall=emulate` allows"
+        ));
+    }
+}
+
+/// Returns the cause for an instruction that the translator can't fetch from `address`.
 pub fn of_fetch(address: u64, registers: &mut Registers) -> Trap {
     match address {
         _ if is_in_vsyscall_page(address) => vsyscall(registers),

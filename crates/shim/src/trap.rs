@@ -206,6 +206,9 @@ extern "C" fn on_trap() {
     if counted::is_on() {
         counted::end_slice();
     }
+    if let Trap::Exception(exception) = this().cause.get() {
+        cause::refuse_if_machines_differ(&exception, counted::registers().rip);
+    }
     host::serve_cold(this().cause.get());
 }
 

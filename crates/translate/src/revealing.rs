@@ -1,7 +1,10 @@
 //! The one table of the instructions that would show the real machine. The kernel carries them out.
 //! The translator leaves its cache for them, and native code gets a trap in place of their first byte.
 
-use iced_x86::{Decoder, DecoderOptions, FlowControl, Instruction, Mnemonic, Register};
+use iced_x86::{
+    CpuidFeature, Decoder, DecoderOptions, EncodingKind, FlowControl, Instruction, Mnemonic,
+    Register,
+};
 use tidelock_protocol::layout::{
     TRAP_LONG_VEX, TRAP_OPCODE, TRAP_SEGMENT, TRAP_SHORT_VEX, TRAP_X87, TRAP_X87_SAVE,
 };
@@ -31,6 +34,25 @@ pub fn runs_as_translated(code: &[u8]) -> bool {
         FlowControl::Next | FlowControl::Interrupt => !is_emulated(&instruction),
         _ => crate::decode::is_ordinary_branch(&instruction, code),
     }
+}
+
+/// Whether `code` may have a [`missing_extension`]. Traps and `ud2` are frequent, and can't.
+pub fn could_be_extension(code: &[u8]) -> bool {
+    matches!(
+        code[prefix_count(code)..],
+        [0x62 | 0x8f | 0xc4 | 0xc5, ..] | [0x0f, 0x01 | 0x0e.., ..]
+    )
+}
+
+/// The first instruction of `code` has raised `#UD`. Returns its extension if other processors would have run it.
+pub fn missing_extension(code: &[u8]) -> Option<CpuidFeature> {
+    use CpuidFeature::*;
+    let instruction = Decoder::new(64, code, DecoderOptions::NONE).decode();
+    let extension = *instruction.cpuid_features().last()?;
+    let is_optional = instruction.encoding() != EncodingKind::Legacy
+        || matches!(extension, SHA | ADX | GFNI | SSE4A | D3NOW | RAO_INT | SERIALIZE | TSXLDTRK)
+        || matches!(extension, CLFLUSHOPT | CLWB | CLZERO | MOVDIRI | MOVDIR64B);
+    (is_optional && !instruction.is_invalid() && !is_emulated(&instruction)).then_some(extension)
 }
 
 /// How many bytes the first instruction of `code` has.

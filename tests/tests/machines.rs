@@ -20,10 +20,17 @@ done
 echo "all of them agree"
 "#;
 
+fn with_tidelock() -> Bench {
+    let bench = Bench::default();
+    execute(Command::new("strip").arg("-o").arg(bench.path("tidelock")).arg(binary("tidelock")))
+        .expect(0);
+    bench
+}
+
 /// Holds the binary, [`REPLAYS`] and the bundles: many light processes under chaos, and a shell
 /// with its children, each native and counted.
 fn with_bundles() -> Bench {
-    let (example, bench) = (Bench::with_example("busybox"), Bench::default());
+    let (example, bench) = (Bench::with_example("busybox"), with_tidelock());
     let shell = fs::read_to_string(example.path("scenario.yaml")).unwrap();
     let relays = edited(&driftnet("small.yaml"), &[("15 s", "3 s")]) + "chaos: true\n";
     for (name, scenario) in
@@ -35,8 +42,6 @@ fn with_bundles() -> Bench {
         let bundle = format!("{name}.bundle");
         bench.write(&bundle, fs::read(example.path(&bundle)).unwrap());
     }
-    execute(Command::new("strip").arg("-o").arg(bench.path("tidelock")).arg(binary("tidelock")))
-        .expect(0);
     bench.write("replays.sh", REPLAYS);
     fs::set_permissions(bench.path(""), Permissions::from_mode(0o755)).unwrap();
     bench
@@ -139,26 +144,51 @@ fn linux_6_1_on_an_emulated_processor_gives_the_same_digests() {
     bench.write("sleep/note", "note");
     bench.write("sleep/scenario.yaml", alone("./sleeper", ""));
     fs::copy(sleeper.path("sleeper"), bench.path("sleep/sleeper")).unwrap();
-    bench.write(
-        "init",
-        "#!/bin/busybox sh\n\
-         /bin/busybox --install -s /bin\n\
-         mount -t proc proc /proc; mount -t sysfs sys /sys; mount -t devtmpfs dev /dev\n\
-         mkdir cache; mount -t tmpfs cache cache\n\
-         for run in one two; do XDG_CACHE_HOME=/cache ./tidelock run sleep/scenario.yaml --snapshot 0.5s --out tmp/$run; done\n\
-         ./tidelock diff tmp/one tmp/two && echo both runs are alike\n\
-         uname -r; sh replays.sh; poweroff -f\n",
+    let commands = "mkdir cache; mount -t tmpfs cache cache
+        for run in one two; do XDG_CACHE_HOME=/cache ./tidelock run sleep/scenario.yaml --snapshot 0.5s --out tmp/$run; done
+        ./tidelock diff tmp/one tmp/two && echo both runs are alike
+        uname -r; sh replays.sh";
+    let ended = boot(&bench, "", commands).says("6.1.").says("all of them agree");
+    ended.says("began at its snapshot").says("both runs are alike");
+}
+
+/// Such a processor may stop its tick while one process runs, and ticks bound the work that a host has done natively.
+#[test]
+fn a_processor_with_nohz_full_counts_a_host_from_the_same_point() {
+    let (here, there) = (Bench::default(), with_tidelock());
+    here.compile("programs/scripted_job.c", &["-static"]);
+    there.write("job/scripted_job", fs::read(here.path("scripted_job")).unwrap());
+    fs::set_permissions(there.path("job/scripted_job"), Permissions::from_mode(0o755)).unwrap();
+    // One computation just over the limit, with no call, and then a spinning thread.
+    let scenario = alone("./scripted_job", "h1 k35000000 o");
+    there.write("job/scenario.yaml", edited(&scenario, &[("10 min", "10s, cpu_budget: 1h")]));
+    let run = "run job/scenario.yaml --workers 1 --out";
+    there.tidelock(&format!("{run} run")).expect(0).says("is counted from");
+    let commands = format!(
+        "echo tickless: $(cat /sys/devices/system/cpu/nohz_full)
+        taskset -c 1 ./tidelock {run} tmp/run && ./tidelock diff run tmp/run && echo both runs are alike"
     );
-    let kernel = debians_kernel();
+    boot(&there, "nohz_full=1", &commands).says("tickless: 1").says("both runs are alike");
+}
+
+/// Boots Debian's kernel with these `parameters`, on an emulated machine that has the files of `bench` and runs `commands`.
+fn boot(bench: &Bench, parameters: &str, commands: &str) -> Ended {
+    let init = format!(
+        "#!/bin/busybox sh
+        /bin/busybox --install -s /bin
+        mount -t proc proc /proc; mount -t sysfs sys /sys; mount -t devtmpfs dev /dev
+        {commands}
+        poweroff -f\n"
+    );
+    bench.write("init", init);
     // QEMU 7.2 reads the frame of a program's `iretq` as the supervisor, which SMAP forbids.
     let script = format!(
         "mkdir bin proc sys dev tmp; cp /bin/busybox bin; chmod +x init
          cp --parents --dereference $(ldd tidelock | grep -o '/[^ ]*') .
          find . -not -name initrd | cpio --quiet --create --format newc > initrd
          exec qemu-system-x86_64 -accel tcg -cpu max,-smap -smp 2 -m 2G -nic none -nographic \
-             -no-reboot -kernel '{}' -initrd initrd -append 'console=ttyS0 quiet panic=-1 no_timer_check'",
-        kernel.display()
+             -no-reboot -kernel '{}' -initrd initrd -append 'console=ttyS0 quiet panic=-1 no_timer_check {parameters}'",
+        debians_kernel().display()
     );
-    let ended = shell(&bench, &script).expect(0).says("6.1.").says("all of them agree");
-    ended.says("began at its snapshot").says("both runs are alike");
+    shell(bench, &script).expect(0)
 }

@@ -1,7 +1,5 @@
 # Differences from Linux that only the manual tells of
 
-This is still open, for a host's figures about itself.
-
 **How it showed.** [The limits](../../docs/limits.md) list differences at which no run stops. Each was read again, with the question whether some real Linux could give the same answer.
 
 | difference | outcome |
@@ -13,14 +11,15 @@ This is still open, for a host's figures about itself.
 | `MADV_FREE` discards at once, a FIN is acknowledged at once, io_uring keeps the order of operations on files, the seed picks among waiters | Within what the interface promises |
 | Clock skew misses `rdtsc` and TCP's timers | So does a slew on Linux |
 | Hard links, private mappings, lent pages, and holes on tmpfs | Each is a known issue with a script of its own |
-| Untouched pages count as resident, and free memory never falls | Open |
-| Faults, context switches, a process's `io`, the disk's traffic and load stay zero | Open |
+| Untouched pages count as resident, and free memory never falls | [Fixed](../residency.md), but for pages that hold only zeros |
+| Faults, context switches and a process's `io` stayed zero | Fixed. The whole disk's traffic and the load still do |
 
 **Cause.** Only the real machine sees a page being touched, and its answer would differ between machines. The other counters were never built.
 
-**Fix.** None. Runtimes and metrics libraries read these files as a matter of course, so neither a stop nor `ENOENT` will do. To [follow first stores](forks-multiply-memory-limit.md) in every process would cost each a fault for each chunk.
-Free memory that fell by what is committed would turn away programs that reserve much and touch little.
+**Fix.** Each thread counts its switches and transfers, and a process adds them up as Linux does. Resident and free memory, peaks and faults come from [a look at the pages](../residency.md) when a guest asks.
 
-**Test.** `tests/known_bugs/kernel/stated-differences`.
+**Test.** `tests/guests/task_usage.c` against Linux, and `host_figures.rs`, which also compares runs that are packed, parked, disturbed and begun at a snapshot.
+
+**Cost.** Two additions for each read, write or sleep, and a look at the descriptor after each write.
 
 **Found by:** a reading of the manual's admissions.

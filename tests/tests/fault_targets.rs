@@ -241,6 +241,22 @@ fn a_process_that_outgrows_its_memory_is_killed() {
 }
 
 #[test]
+fn a_budget_that_only_untouched_pages_break_leaves_the_run_undecided() {
+    for (touched_mib, is_decided) in [(1, false), (100, true)] {
+        let code = format!(
+            "import mmap, time; pages = mmap.mmap(-1, 256 << 20, mmap.MAP_PRIVATE); \
+             pages[:{touched_mib} << 20:4096] = bytes([1]) * ({touched_mib} << 8); time.sleep(99)"
+        );
+        let daemon =
+            format!("{{ path: python3, args: [-Ic, '{code}'], expected_final_state: running }}");
+        let (bench, ended) = attempt(&[("a", daemon)], "{ do: memory_limit, at: 1s, size: 64MiB }");
+        let said = ended.expect(1).says("has broken its `memory_limit`").says("SIGKILL }").stderr;
+        assert_eq!(said.contains("could not be decided"), !is_decided, "{said}");
+        bench.tidelock("replay run --disturb --pack").says("identical");
+    }
+}
+
+#[test]
 fn the_oom_killer_takes_the_largest_process_alone() {
     let kill = "{ do: oom_kill, at: 2s, for: 1s }";
     let bench = suffer(

@@ -1,6 +1,6 @@
 //! What a host's `/proc` and control group say, where no native run of the test could say the same.
 
-use tidelock_tests::Bench;
+use tidelock_tests::{Bench, alone, counted, edited};
 
 fn passes_as_root(program: &str) {
     let bench = Bench::default();
@@ -38,4 +38,98 @@ child = os.fork() or os._exit(0)
 os.waitid(os.P_PID, child, os.WEXITED | os.WNOWAIT)
 assert [open(f'/proc/{child}/{name}', 'rb').read() for name in ['environ', 'auxv']] == [b'', b'']",
     );
+}
+
+const FREE: &str = "import ctypes, mmap, os, re, time
+figure = lambda name, file='meminfo': int(re.findall(name + r':? +(\\d+)', open('/proc/' + file).read())[0])
+def free():
+    info = (ctypes.c_long * 16)()
+    ctypes.CDLL(None).sysinfo(info)
+    return [figure('MemFree') >> 10, figure('MemAvailable') >> 10, info[5] >> 20, figure('nr_free_pages', 'vmstat') >> 8]
+def fill(pages, mib):
+    pages[:mib << 20:4096] = b'x' * (mib << 8)
+first = free()
+def has_fallen(mib):
+    assert all(abs(before - now - mib) < 8 for before, now in zip(first, free())), (mib, first, free())
+";
+
+#[test]
+fn free_memory_falls_by_what_any_process_touches_and_counts_inherited_pages_once() {
+    passes_as_root(&format!(
+        "{FREE}
+private, shared = mmap.mmap(-1, 200 << 20, mmap.MAP_PRIVATE), mmap.mmap(-1, 50 << 20)
+has_fallen(0)
+fill(private, 40)
+has_fallen(40)
+switches = figure('ctxt', 'stat')
+for child in range(3):
+    if not os.fork():
+        fill(shared, 30)
+        fill(own := mmap.mmap(-1, 99 << 20, mmap.MAP_PRIVATE), 20)
+        time.sleep(2)
+        os._exit(0)
+time.sleep(1)
+has_fallen(40 + 30 + 3 * 20)
+time.sleep(2)
+private.close(), shared.close()
+has_fallen(0)
+assert figure('ctxt', 'stat') >= switches + 5"
+    ));
+}
+
+#[test]
+fn only_writes_to_files_on_the_disk_count_as_its_traffic() {
+    passes_as_root(
+        "import os, resource
+written = lambda: int(open('/proc/self/io').read().split()[11])
+before = written()
+for path in 'file', '/dev/shm/file', '/dev/null', '/dev/stdout':
+    os.write(os.open(path, os.O_WRONLY | os.O_CREAT), b'line\\n' * 1000)
+assert written() == before + 5000
+assert resource.getrusage(resource.RUSAGE_SELF).ru_oublock == -(-written() // 512)",
+    );
+}
+
+/// Every figure goes into the digest. The process asks until its looks are rationed, and fits the
+/// small budget only if its pages are parked.
+#[test]
+fn the_figures_are_the_same_however_the_run_is_computed() {
+    let bench = Bench::default();
+    let program = format!(
+        "{FREE}
+import resource, threading
+def grow():
+    pages = mmap.mmap(-1, 400 << 20, mmap.MAP_PRIVATE)
+    for step in range(40):
+        pages[step * 5 << 20:(step * 5 + 3) << 20:4096] = b'x' * (3 << 8)
+        print(free(), resource.getrusage(resource.RUSAGE_SELF), *(open('/proc/self/' + name).read() for name in ['status', 'io']))
+        time.sleep(0.05)
+for thread in range(2):
+    threading.Thread(target=grow).start()"
+    );
+    bench.write("main.py", program);
+    let plain = edited(
+        &alone("python3", "-I /scenario/main.py"),
+        &[("{ processes", "{ count: 2, processes")],
+    );
+    for (name, scenario) in [("counted", counted(&plain)), ("plain", plain)] {
+        bench.run(&scenario, name, "--workers 1").expect(0);
+        let squeezed = edited(&scenario, &[("general: {", "general: { memory_budget: 300 MiB,")]);
+        let ways = [
+            (&scenario, "--no-fast-path --workers 2 --disturb"),
+            (&scenario, "--pack"),
+            (&scenario, "--snapshot 1s"),
+            (&scenario, "--snapshot 1s"),
+            (&squeezed, ""),
+        ];
+        for (index, (scenario, options)) in ways.into_iter().enumerate() {
+            let other = format!("{name}{index}");
+            let said = bench.run(scenario, &other, options).expect(0).stderr;
+            assert_eq!(said.contains("began at its snapshot"), index == 3, "{said}");
+            assert_eq!(
+                bench.output(&other, "host1", "stdout"),
+                bench.output(name, "host1", "stdout")
+            );
+        }
+    }
 }

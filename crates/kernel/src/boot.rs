@@ -59,6 +59,7 @@ impl Kernel {
             spaces: schedule::Spaces::default(),
             traps: Default::default(),
             footprints: Default::default(),
+            host_residency: Default::default(),
             debugger: run::Debugger::default(),
             meter: run::Meter::new(plan.metering),
             early_end: run::EarlyEnd::Free,

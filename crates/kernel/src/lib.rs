@@ -118,6 +118,7 @@ pub struct Kernel {
     memory_file: memory_file::MemoryFile,
     traps: memory::Traps,
     footprints: memory::Footprints,
+    host_residency: memory::HostResidency,
     ipc: ipc::Ipc,
     sysctl: sysctl::Sysctl,
     rings: syscall::io_uring::Rings,

@@ -108,6 +108,8 @@ pub struct End {
     pub is_restarted: bool,
     /// It is killed for breaking a lasting limit on its memory.
     pub breaks_budget: bool,
+    /// The pages that it is known to have touched are within that limit.
+    pub may_fit_budget: bool,
     /// It gives up for a full disk, before any call has failed.
     pub sees_no_room: bool,
     /// It gives up before it is ready, and only reads have failed.
@@ -219,6 +221,7 @@ impl HostSummary {
             | Action::FailsUnseen
             | Action::WillRestart
             | Action::BreaksBudget
+            | Action::MayFitBudget
             | Action::SeesNoRoom
             | Action::RefusesToStart
             | Action::LastSecondBegan(_) => {
@@ -291,6 +294,7 @@ impl HostSummary {
             excuse,
             is_restarted,
             breaks_budget: has(Action::BreaksBudget),
+            may_fit_budget: has(Action::MayFitBudget),
             sees_no_room: has(Action::SeesNoRoom),
             refuses_to_start: has(Action::RefusesToStart),
             is_bus_error: has(Action::GaveUp) && has(Action::EndedByFault),

@@ -5,6 +5,7 @@ use core::ops::Range;
 
 use super::map::{install, unmap};
 use super::mapping::{Mapping, VmFlags};
+use super::residency::look_before_discard;
 use crate::filesystem::Dentry;
 use crate::filesystem::room::Supply;
 use crate::platform::Protection;
@@ -40,12 +41,14 @@ pub fn advise(kernel: &mut Kernel, pages: Range<u64>, advice: Advice) -> Result<
             Advice::Populate(_) => super::populate(kernel, part),
             Advice::Discard | Advice::DiscardEvenIfLocked | Advice::Free => {
                 if !mapping.vm_flags.intersects(VmFlags::SHARED | VmFlags::VDSO) {
+                    look_before_discard(kernel, &part);
                     kernel.spaces.memory_here().note_discard(&part);
                     mapping.discard(kernel.platform, part.clone());
                 }
                 kernel.spaces.memory_here().watch.iter().for_each(|it| it.forget(part.clone()));
             }
             Advice::Remove => {
+                look_before_discard(kernel, &part);
                 kernel.spaces.memory_here().note_discard(&part);
                 let end = mapping.end_of_source(&part);
                 let offsets = mapping.offset_at(part.start)..mapping.offset_at(end);

@@ -189,6 +189,7 @@ pub fn unmap(kernel: &mut Kernel, pages: Range<u64>) {
     for allowed in GUEST_RANGES {
         let part = pages.start.max(allowed.start)..pages.end.min(allowed.end);
         if !part.is_empty() {
+            super::residency::look_before_discard(kernel, &part);
             kernel.platform.unmap(part.clone());
             let bereft = code::served_from(kernel.spaces.memory_here(), part.clone());
             kernel.spaces.memory_here().clear(part);

@@ -21,6 +21,7 @@ mod map;
 mod mapping;
 mod program;
 mod remap;
+mod residency;
 mod shared;
 mod space;
 mod spilling;
@@ -40,6 +41,7 @@ pub use map::{Placement, map, may_lock, move_break, protect, require_room, unmap
 pub use mapping::{Mapping, VmFlags};
 pub use program::{Program, StringRoom, prepare};
 pub use remap::{Destination, remap};
+pub use residency::{HostResidency, count_resident_bytes, free_bytes, update_residency};
 pub use shared::{attach, attachments, detach, share_object, share_zeros};
 pub use space::AddressSpace;
 pub use traps::{Traps, is_trap};
@@ -50,8 +52,6 @@ use crate::prelude::*;
 
 /// The memory that a host says it has.
 pub const HOST_BYTES: u64 = 16 << 30;
-/// How much of it is reported as free, whatever is in use.
-pub const HOST_FREE_BYTES: u64 = HOST_BYTES / 4 * 3;
 
 /// What the host's contexts of `io_setup` have asked for together: `fs.aio-nr`.
 pub fn aio_events(kernel: &Kernel) -> u64 {
@@ -60,7 +60,7 @@ pub fn aio_events(kernel: &Kernel) -> u64 {
 }
 
 /// Returns what the host's processes have committed together once they have `added_bytes` more, and notes
-/// that if it is a peak. As in `/proc`, what is committed counts as resident.
+/// that if it is a peak.
 pub fn measure_host(kernel: &mut Kernel, added_bytes: u64) -> u64 {
     let committed = kernel.spaces.in_use().map(|(_, memory)| memory.committed_bytes());
     let bytes = HOST_BYTES.min(committed.sum::<u64>() + added_bytes);
@@ -82,6 +82,7 @@ pub fn fork(kernel: &mut Kernel) -> SpaceId {
     copy.watch = copy.watch.map(|watch| Rc::new(watch.for_child(&mut kernel.footprints)));
     copy.completions.clear();
     copy.pins.clear();
+    copy.inherit_residency(kernel.spaces.here());
     (copy.peak_mapped_bytes, copy.peak_committed_bytes) =
         (copy.mapped_bytes(), copy.committed_bytes());
     measure_host(kernel, copy.committed_bytes());

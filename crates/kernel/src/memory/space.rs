@@ -10,6 +10,7 @@ use tidelock_protocol::layout::{PAGE_BYTES, SHIM, USER_END};
 use super::footprint::Footprint;
 use super::growth::STACK_GAP_BYTES;
 use super::mapping::{Mapping, VmFlags};
+use super::residency::Residency;
 use super::watch::Watch;
 use crate::lent_page::Loans;
 use crate::platform::{Platform, Protection};
@@ -40,6 +41,7 @@ pub struct AddressSpace {
     /// The most that those two have been.
     pub peak_mapped_bytes: u64,
     pub peak_committed_bytes: u64,
+    pub residency: Residency,
     /// Mappings with no address of their own are placed downwards from here.
     pub(super) ceiling: u64,
     /// Whether its code runs from translations. Then no file is patched.
@@ -87,6 +89,7 @@ impl Default for AddressSpace {
             shared_bytes: 0,
             peak_mapped_bytes: 0,
             peak_committed_bytes: 0,
+            residency: Residency::default(),
             ceiling: USER_END,
             is_counted: false,
             heap: 0..0,
@@ -117,11 +120,6 @@ impl AddressSpace {
     /// The memory that the process could fill without another call, stacks apart.
     pub fn committed_bytes(&self) -> u64 {
         self.committed_bytes
-    }
-
-    /// What it has written of that, or all of it if stores are not followed.
-    pub fn resident_bytes(&self) -> u64 {
-        self.footprint().map_or(self.committed_bytes, Footprint::bytes)
     }
 
     pub(super) fn footprint(&self) -> Option<&Footprint> {
@@ -291,6 +289,7 @@ impl AddressSpace {
 
     /// The same for `pages` that lose only their contents.
     pub(super) fn note_discard(&mut self, pages: &Range<u64>) {
+        self.forget_residency(pages);
         self.pins.retain(|pin| pin.end <= pages.start || pages.end <= pin.start);
         self.loans.end(pages.clone());
         self.watch.iter().for_each(|watch| watch.forget(pages.clone()));

@@ -5,12 +5,11 @@
 
 use tidelock_protocol::record::{Event, Status};
 
-use super::{backtrace, context, inspect};
+use super::{backtrace, context, inspect, usage};
 use crate::ipc::semaphores;
 use crate::prelude::*;
 use crate::signal::{self, DefaultAction, FatalSignals, Info, Signal, job, timer};
 use crate::task::{Change, Life, Tasks, futex};
-use crate::time::Clock;
 
 impl FatalSignals for Kernel {
     fn die_of(&mut self, signal: Signal) {
@@ -78,10 +77,10 @@ pub(super) fn close_descriptors(kernel: &mut Kernel, pid: Pid, is_doomed: impl F
 /// `tid` is one of the caller's process.
 pub(super) fn remove_thread(kernel: &mut Kernel, tid: Tid) {
     leave_address_space(kernel, tid);
-    let (pid, time) = (kernel.pid(), kernel.clock(Clock::ThreadCpu(tid)));
-    kernel.tasks.usage().ended_threads_time += time;
+    let (pid, used) = (kernel.pid(), usage::of_thread(kernel, tid));
+    kernel.tasks.usage().ended_threads += used;
     let process = kernel.process();
-    process.ended_threads_time += time;
+    process.ended += used;
     process.threads.retain(|&other| other != tid);
     let heir = process.threads.first().copied().unwrap_or(tid);
     let thread = kernel.tasks.remove_thread(tid);
@@ -101,18 +100,12 @@ pub(super) fn remove_thread(kernel: &mut Kernel, tid: Tid) {
     }
 }
 
-/// The most memory that a process has had. As in `/proc`, what is committed counts as resident.
-pub fn peak_bytes(kernel: &Kernel, pid: Pid) -> u64 {
-    let Some(process) = kernel.tasks.process(pid) else { return 0 };
-    let context = process.threads.iter().find_map(|&tid| kernel.scheduler.get(tid));
-    let memory = context.map(|context| kernel.spaces.memory(context.space()));
-    memory.map_or(0, |memory| memory.peak_committed_bytes).max(process.peak_bytes)
-}
-
 /// Tells whoever shares this memory that `tid` is done with it, by ending or by exec.
 pub(super) fn leave_address_space(kernel: &mut Kernel, tid: Tid) {
     futex::abandon(kernel, tid);
-    kernel.process().peak_bytes = peak_bytes(kernel, kernel.pid());
+    if !kernel.spaces.is_shared() {
+        usage::end_program(kernel);
+    }
     let thread = kernel.thread_of(tid);
     let word = core::mem::replace(&mut thread.clear_on_exit, UserPtr::NULL);
     thread.rseq = None;

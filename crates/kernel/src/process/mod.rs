@@ -11,6 +11,7 @@ pub mod inspect;
 mod launch;
 mod privileges;
 mod site;
+pub mod usage;
 
-pub use exit::{end_process, end_thread, heir_of, peak_bytes, reap};
+pub use exit::{end_process, end_thread, heir_of, reap};
 pub use launch::{finish, launch, launch_beside, launch_visitor};

@@ -1,4 +1,4 @@
-//! The top of `/proc`: the host as a whole. It is an idle machine with plenty of memory.
+//! The top of `/proc`: the host as a whole. Its processors seem idle.
 
 use tidelock_protocol::layout::PAGE_BYTES;
 
@@ -6,8 +6,9 @@ use super::Shape::{self, *};
 use super::{Subject, block, line, process, sysctl};
 use crate::filesystem::{Mounted, Volume, mount_table};
 use crate::ipc;
-use crate::memory::{HOST_BYTES, HOST_FREE_BYTES};
+use crate::memory::{HOST_BYTES, free_bytes};
 use crate::prelude::*;
+use crate::process::usage;
 use crate::task::{RELEASE, VERSION};
 use crate::time::{self, Clock};
 
@@ -101,7 +102,9 @@ pty_master           /dev/ptm      128 0-1048575 pty:master";
 const SOFT_INTERRUPTS: [&str; 10] =
     ["HI", "TIMER", "NET_TX", "NET_RX", "BLOCK", "IRQ_POLL", "TASKLET", "SCHED", "HRTIMER", "RCU"];
 
-const FREE_PAGES: u64 = HOST_FREE_BYTES / PAGE_BYTES;
+fn free_pages(kernel: &mut Kernel) -> Result<u64> {
+    Ok(free_bytes(kernel)? / PAGE_BYTES)
+}
 
 /// A column of zeros for each processor. Each row has a name, of at most `width`, and a description.
 fn per_cpu(kernel: &Kernel, width: usize, rows: &[(&str, &str)]) -> Result<Vec<u8>> {
@@ -118,28 +121,32 @@ fn scheduling(kernel: &mut Kernel, _: Subject) -> Result<Vec<u8>> {
     line(format_args!("version 15\ntimestamp {}{cpus}", uptime_ticks(kernel)))
 }
 
-pub fn paging(_: &mut Kernel, _: Subject) -> Result<Vec<u8>> {
+pub fn paging(kernel: &mut Kernel, _: Subject) -> Result<Vec<u8>> {
     const UNUSED: &str = "nr_inactive_anon nr_active_anon nr_inactive_file nr_active_file nr_unevictable \
         nr_mlock nr_slab_reclaimable nr_slab_unreclaimable nr_anon_pages nr_mapped nr_file_pages nr_dirty \
         nr_writeback nr_shmem nr_dirtied nr_written pgpgin pgpgout pswpin pswpout pgalloc_normal pgfree \
         pgactivate pgdeactivate pgfault pgmajfault pgsteal_kswapd pgsteal_direct pgscan_kswapd \
         pgscan_direct oom_kill";
     let unused: String = UNUSED.split(' ').map(|name| format!("\n{name} 0")).collect();
-    line(format_args!("nr_free_pages {FREE_PAGES}{unused}"))
+    line(format_args!("nr_free_pages {}{unused}", free_pages(kernel)?))
 }
 
 /// All that is free is in blocks of the highest order.
-fn free_blocks(_: &mut Kernel, _: Subject) -> Result<Vec<u8>> {
-    line(format_args!("Node 0, zone   Normal {}{:>6} ", "     0 ".repeat(10), FREE_PAGES >> 10))
+fn free_blocks(kernel: &mut Kernel, _: Subject) -> Result<Vec<u8>> {
+    line(format_args!(
+        "Node 0, zone   Normal {}{:>6} ",
+        "     0 ".repeat(10),
+        free_pages(kernel)? >> 10
+    ))
 }
 
-fn zones(_: &mut Kernel, _: Subject) -> Result<Vec<u8>> {
-    let all = HOST_BYTES / PAGE_BYTES;
+fn zones(kernel: &mut Kernel, _: Subject) -> Result<Vec<u8>> {
+    let (all, free) = (HOST_BYTES / PAGE_BYTES, free_pages(kernel)?);
     let rows =
         [("min", 0), ("low", 0), ("high", 0), ("spanned", all), ("present", all), ("managed", all)];
     let rows = rows.map(|(name, pages)| format!("        {name:<8} {pages}\n")).concat();
     line(format_args!(
-        "Node 0, zone   Normal\n  pages free     {FREE_PAGES}\n{rows}        protection: (0, 0, 0, 0, 0)"
+        "Node 0, zone   Normal\n  pages free     {free}\n{rows}        protection: (0, 0, 0, 0, 0)"
     ))
 }
 
@@ -161,16 +168,17 @@ fn activity(kernel: &mut Kernel, _: Subject) -> Result<Vec<u8>> {
     let (cpus, idle) = (u64::from(kernel.plan.cpus), uptime_ticks(kernel));
     let each: String =
         (0..cpus).map(|cpu| format!("cpu{cpu} 0 0 0 {idle} 0 0 0 0 0 0\n")).collect();
+    let switches = usage::of_host(kernel).counters.switches();
     let booted = (kernel.realtime() - kernel.clock(Clock::Monotonic)).as_secs();
     line(format_args!(
-        "cpu  0 0 0 {} 0 0 0 0 0 0\n{each}intr 0\nctxt 0\nbtime {booted}\nprocesses {}\n\
+        "cpu  0 0 0 {} 0 0 0 0 0 0\n{each}intr 0\nctxt {switches}\nbtime {booted}\nprocesses {}\n\
          procs_running 1\nprocs_blocked 0\nsoftirq 0 0 0 0 0 0 0 0 0 0 0",
         idle * cpus,
         kernel.tasks.threads().len(),
     ))
 }
 
-fn memory(_: &mut Kernel, _: Subject) -> Result<Vec<u8>> {
+fn memory(kernel: &mut Kernel, _: Subject) -> Result<Vec<u8>> {
     let row =
         |(name, bytes): (&str, u64)| format!("{:<15} {:>8} kB\n", format!("{name}:"), bytes >> 10);
     let unused = [
@@ -204,8 +212,8 @@ fn memory(_: &mut Kernel, _: Subject) -> Result<Vec<u8>> {
         "VmallocChunk",
         "AnonHugePages",
     ];
-    let whole =
-        [("MemTotal", HOST_BYTES), ("MemFree", HOST_FREE_BYTES), ("MemAvailable", HOST_FREE_BYTES)];
+    let free = free_bytes(kernel)?;
+    let whole = [("MemTotal", HOST_BYTES), ("MemFree", free), ("MemAvailable", free)];
     let rows = whole
         .into_iter()
         .chain(unused.map(|name| (name, 0)))

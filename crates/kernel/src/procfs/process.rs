@@ -6,7 +6,7 @@ use tidelock_protocol::layout::PAGE_BYTES;
 use super::Shape::{self, *};
 use super::{Series, Subject, Table, line, machine, namespaces, network, notes, summary};
 use crate::filesystem::{self, Dentry, FsContext};
-use crate::memory::{AddressSpace, page_down};
+use crate::memory::{self, AddressSpace, page_down};
 use crate::prelude::*;
 use crate::task::{Limits, Name, Process, Thread};
 
@@ -16,15 +16,7 @@ const COMMON: Table = &[
     ("coredump_filter", notes::CORE_DUMP_FILTER),
     ("cpuset", Fixed("/")),
     ("gid_map", IDENTITY_MAP),
-    (
-        "io",
-        Mode(
-            0o400,
-            &Private(&Fixed(
-                "rchar: 0\nwchar: 0\nsyscr: 0\nsyscw: 0\nread_bytes: 0\nwrite_bytes: 0\ncancelled_write_bytes: 0",
-            )),
-        ),
-    ),
+    ("io", Mode(0o400, &Private(&Composed(summary::io)))),
     ("mountinfo", Composed(machine::mount_details)),
     ("mounts", Composed(machine::mounts)),
     ("net", Dir(network::TABLES)),
@@ -153,6 +145,14 @@ impl Subject {
 
     pub(super) fn memory(self, kernel: &Kernel) -> Result<&AddressSpace, Errno> {
         Ok(kernel.spaces.memory(self.space(kernel)?))
+    }
+
+    /// Its memory, with the resident pages up to date, unless it has none. The call may block for that.
+    pub(super) fn measured_memory(self, kernel: &mut Kernel) -> Result<Option<&AddressSpace>> {
+        if let Ok(space) = self.space(kernel) {
+            memory::update_residency(kernel, space)?;
+        }
+        Ok(self.memory(kernel).ok())
     }
 
     /// The arguments and the environment, as they are now. Only the caller's memory is within
@@ -312,7 +312,7 @@ fn limits(limits: &Limits) -> Result<Vec<u8>> {
     Ok(text.into())
 }
 
-/// The sizes that `smaps` gives for so much memory. As in `status`, what is committed counts as resident.
+/// The sizes that `smaps` gives for so much memory.
 fn sizes(resident_bytes: u64) -> String {
     const NAMES: &str = "Rss Pss Shared_Clean Shared_Dirty Private_Clean Private_Dirty Referenced \
         Anonymous LazyFree AnonHugePages Shared_Hugetlb Private_Hugetlb Swap SwapPss Locked";
@@ -327,19 +327,20 @@ fn size(name: &str, bytes: u64) -> String {
 
 fn mapping_details(kernel: &mut Kernel, subject: Subject) -> Result<Vec<u8>> {
     let mut text = Vec::new();
-    for (pages, mapping) in subject.memory(kernel).into_iter().flat_map(AddressSpace::iter) {
+    let Some(memory) = subject.measured_memory(kernel)? else { return Ok(text) };
+    for (pages, mapping) in memory.iter() {
         let bytes = pages.end - pages.start;
         text.extend(mapping.line(pages));
         for (name, bytes) in [("Size", bytes), ("KernelPageSize", 4096), ("MMUPageSize", 4096)] {
             text.extend(size(name, bytes).bytes());
         }
-        text.extend(sizes(if mapping.is_committed() { bytes } else { 0 }).bytes());
+        text.extend(sizes(memory.residency.bytes_in(pages)).bytes());
     }
     Ok(text)
 }
 
 fn mapping_totals(kernel: &mut Kernel, subject: Subject) -> Result<Vec<u8>> {
-    let memory = subject.memory(kernel).map_err(|_| Errno::ESRCH)?;
+    let memory = subject.measured_memory(kernel)?.ok_or(Errno::ESRCH)?;
     let start = memory.iter().next().map_or(0, |(pages, _)| pages.start);
     let end = memory.iter().last().map_or(0, |(pages, _)| pages.end);
     let title = format!("{start:08x}-{end:08x} ---p 00000000 00:00 0");

@@ -1,6 +1,4 @@
 //! `stat`, `statm` and `status`: a process or a thread summed up, as `ps` reads it.
-//!
-//! Which pages are resident is the real machine's business, so all committed memory counts as such.
 
 use linux_raw_sys::general::{RLIMIT_RSS, RLIMIT_SIGPENDING};
 use tidelock_protocol::layout::USER_END;
@@ -11,15 +9,17 @@ use crate::filesystem::device::FIRST_TERMINAL;
 use crate::memory::{AddressSpace, Mapping, VmFlags};
 use crate::platform::Protection;
 use crate::prelude::*;
+use crate::process::usage;
+use crate::schedule::Counters;
 use crate::signal::SignalSet;
 use crate::task::{Ids, Process};
 use crate::time::{self, Clock};
 
 impl Subject {
     /// All that is mapped, and what counts as resident.
-    fn memory_bytes(self, kernel: &Kernel) -> (u64, u64) {
-        self.memory(kernel)
-            .map_or((0, 0), |memory| (memory.mapped_bytes(), memory.resident_bytes()))
+    fn memory_bytes(self, kernel: &mut Kernel) -> Result<(u64, u64)> {
+        let memory = self.measured_memory(kernel)?;
+        Ok(memory.map_or((0, 0), |memory| (memory.mapped_bytes(), memory.resident_bytes())))
     }
 
     fn state(self, kernel: &Kernel) -> Result<&'static str, Errno> {
@@ -39,13 +39,29 @@ fn thread_count(process: &Process) -> u32 {
 }
 
 pub fn statm(kernel: &mut Kernel, subject: Subject) -> Result<Vec<u8>> {
-    let (mapped, resident) = subject.memory_bytes(kernel);
+    let (mapped, resident) = subject.memory_bytes(kernel)?;
     line(format_args!("{} {1} 0 0 0 {1} 0", mapped >> 12, resident >> 12))
 }
 
-/// A thread's time on a processor. Its time in the run queue and its slices are not counted.
+/// A thread's time on a processor, and its slices. Its time in the run queue is not counted.
 pub fn schedstat(kernel: &mut Kernel, subject: Subject) -> Result<Vec<u8>> {
-    line(format_args!("{} 0 0", kernel.clock(Clock::ThreadCpu(subject.tid)).as_nanos()))
+    let used = usage::of_thread(kernel, subject.tid);
+    line(format_args!("{} 0 {}", used.time.as_nanos(), used.counters.switches() + 1))
+}
+
+/// That of a process includes the children that it has waited for. Every file is in the page cache.
+pub fn io(kernel: &mut Kernel, subject: Subject) -> Result<Vec<u8>> {
+    let mut used = usage::of_thread(kernel, subject.tid);
+    if let Some(process) = kernel.tasks.process(subject.pid).filter(|_| !subject.is_thread) {
+        used = usage::of_process(kernel, subject.pid);
+        used += process.children;
+    }
+    let Counters { reads, writes, disk_bytes, .. } = used.counters;
+    line(format_args!(
+        "rchar: {}\nwchar: {}\nsyscr: {}\nsyscw: {}\nread_bytes: 0\nwrite_bytes: {disk_bytes}\n\
+         cancelled_write_bytes: 0",
+        reads.bytes, writes.bytes, reads.calls, writes.calls,
+    ))
 }
 
 /// The call in which a thread is blocked, with its arguments, stack pointer and program counter.
@@ -75,9 +91,9 @@ fn dispositions(process: &Process) -> (u64, u64) {
 }
 
 pub fn stat(kernel: &mut Kernel, subject: Subject) -> Result<Vec<u8>> {
+    let (mapped, resident) = subject.memory_bytes(kernel)?;
     let (process, thread) = (subject.process(kernel)?, subject.thread(kernel)?);
-    let ((mapped, resident), (ignored, caught)) =
-        (subject.memory_bytes(kernel), dispositions(process));
+    let (ignored, caught) = dispositions(process);
     let clock = if subject.is_thread {
         Clock::ThreadCpu(subject.tid)
     } else {
@@ -92,7 +108,8 @@ pub fn stat(kernel: &mut Kernel, subject: Subject) -> Result<Vec<u8>> {
     if let Some((number, foreground)) = terminal::controlling(&kernel.terminals, process) {
         set(7, &[FIRST_TERMINAL + number, foreground.0].map(i128::from));
     }
-    set(14, &[time::ticks(kernel.clock(clock)), 0, time::ticks(process.children_time)].map(wide));
+    set(10, &[usage::of_process(kernel, subject.pid).faults, process.children.faults].map(wide));
+    set(14, &[time::ticks(kernel.clock(clock)), 0, time::ticks(process.children.time)].map(wide));
     set(18, &[(20 + scheduling.nice).into(), scheduling.nice.into(), thread_count(process).into()]);
     set(
         22,
@@ -126,9 +143,9 @@ pub fn stat(kernel: &mut Kernel, subject: Subject) -> Result<Vec<u8>> {
 }
 
 pub fn status(kernel: &mut Kernel, subject: Subject) -> Result<Vec<u8>> {
+    let (mapped, resident) = subject.memory_bytes(kernel)?;
     let (process, thread) = (subject.process(kernel)?, subject.thread(kernel)?);
-    let ((mapped, resident), (ignored, caught)) =
-        (subject.memory_bytes(kernel), dispositions(process));
+    let (ignored, caught) = dispositions(process);
     let (who, capabilities) = (&thread.credentials, &thread.credentials.capabilities);
     let ids =
         |ids: Ids| format!("{}\t{}\t{}\t{}", ids.real, ids.effective, ids.saved, ids.filesystem);
@@ -138,7 +155,8 @@ pub fn status(kernel: &mut Kernel, subject: Subject) -> Result<Vec<u8>> {
     let may_use = |cpu: u32| thread.scheduling.affinity.allows(cpu);
     let highest_fd = process.descriptors.iter().last().map_or(0, |(fd, _)| fd.0 as u32);
     let table_size = (highest_fd + 1).next_power_of_two().max(64);
-    let memory = subject.memory(kernel).ok();
+    let (memory, counters) =
+        (subject.memory(kernel).ok(), usage::of_thread(kernel, subject.tid).counters);
     let size_of_all = |counts: &dyn Fn(&Mapping) -> bool| {
         size(memory.map_or(0, |memory| memory.bytes_where(0..USER_END, counts)))
     };
@@ -167,7 +185,7 @@ pub fn status(kernel: &mut Kernel, subject: Subject) -> Result<Vec<u8>> {
         ("VmSize", size(mapped)),
         ("VmLck", size_of_all(&|it| it.vm_flags.contains(VmFlags::LOCKED))),
         ("VmPin", size(0)),
-        ("VmHWM", size(memory.map_or(0, |memory| memory.peak_committed_bytes))),
+        ("VmHWM", size(memory.map_or(0, AddressSpace::peak_resident_bytes))),
         ("VmRSS", size(resident)),
         ("RssAnon", size(resident)),
         ("RssFile", size(0)),
@@ -209,8 +227,8 @@ pub fn status(kernel: &mut Kernel, subject: Subject) -> Result<Vec<u8>> {
         ("Cpus_allowed_list", sys::list(kernel, may_use)),
         ("Mems_allowed", "00000001".into()),
         ("Mems_allowed_list", number(0)),
-        ("voluntary_ctxt_switches", number(0)),
-        ("nonvoluntary_ctxt_switches", number(0)),
+        ("voluntary_ctxt_switches", format!("{}", counters.voluntary_switches)),
+        ("nonvoluntary_ctxt_switches", format!("{}", counters.involuntary_switches)),
     ];
     let is_of_the_living = |name: &str| {
         ["Umask", "Vm", "Rss", "Hugetlb", "Core", "THP"].iter().any(|it| name.starts_with(it))

@@ -5,10 +5,10 @@ use super::Shape::{self, *};
 use super::{Series, Subject, Table, block, line, machine, network};
 use crate::filesystem::Volume;
 use crate::filesystem::device::FIRST_TERMINAL;
-use crate::memory::{HOST_BYTES, HOST_FREE_BYTES, footprint_bytes, measure_host};
+use crate::memory::{HOST_BYTES, footprint_bytes, free_bytes, measure_host};
 use crate::prelude::*;
 use crate::process::create::limited_pids;
-use crate::time::Clock;
+use crate::process::usage;
 
 pub static TERMINALS: Shape = Dir(&[("", Each(OPEN_TERMINALS, &Device(FIRST_TERMINAL)))]);
 
@@ -250,12 +250,9 @@ pub fn mask(kernel: &Kernel, includes: impl Fn(u32) -> bool) -> String {
     words.collect::<Vec<_>>().join(",")
 }
 
-fn node_memory(_: &mut Kernel, _: Subject) -> Result<Vec<u8>> {
-    let rows = [
-        ("MemTotal:", HOST_BYTES),
-        ("MemFree:", HOST_FREE_BYTES),
-        ("MemUsed:", HOST_BYTES - HOST_FREE_BYTES),
-    ];
+fn node_memory(kernel: &mut Kernel, _: Subject) -> Result<Vec<u8>> {
+    let free = free_bytes(kernel)?;
+    let rows = [("MemTotal:", HOST_BYTES), ("MemFree:", free), ("MemUsed:", HOST_BYTES - free)];
     Ok(rows
         .map(|(name, bytes)| format!("Node 0 {name:<15} {:>8} kB\n", bytes >> 10))
         .concat()
@@ -268,9 +265,7 @@ fn members(ids: impl Iterator<Item = u32>) -> Result<Vec<u8>> {
 }
 
 fn cpu_statistics(kernel: &mut Kernel, _: Subject) -> Result<Vec<u8>> {
-    let ended = kernel.tasks.usage().ended_threads_time;
-    let living = kernel.tasks.threads().map(|(tid, _)| kernel.clock(Clock::ThreadCpu(tid)));
-    let micros = living.fold(ended, |sum, time| sum + time).as_micros();
+    let micros = usage::of_host(kernel).time.as_micros();
     line(format_args!(
         "usage_usec {micros}\nuser_usec {micros}\nsystem_usec 0\nnr_periods 0\nnr_throttled 0\nthrottled_usec 0"
     ))

@@ -9,6 +9,7 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 use super::{meter, seccomp};
 use crate::chaos;
 use crate::error::Unsupported;
+use crate::filesystem::Volume;
 use crate::platform::Registers;
 use crate::prelude::*;
 use crate::schedule::{self, CALL_COST, CLOCK_READ_COST, Call, Vain};
@@ -192,8 +193,11 @@ impl Kernel {
             };
             self.recorder.record(self.now, &Record::Call(record));
         }
-        let is_socket = |file| self.files[file].is::<Socket>();
         let number = syscall.map(|syscall| syscall.number);
+        if let Some(number) = number {
+            self.count_transfer(call, number, result);
+        }
+        let is_socket = |file| self.files[file].is::<Socket>();
         let hash = self.user.hash().of_all();
         let fresh_work = self.scheduler.fresh_work();
         let may_be_idle = self.scheduler.end_call(call, number, (result, hash), is_socket);
@@ -217,6 +221,20 @@ impl Kernel {
         }
         if number.is_some_and(interrupts_processors) {
             self.scheduler.interrupt_processors();
+        }
+    }
+
+    #[inline]
+    fn count_transfer(&mut self, call: &Call, number: Sysno, result: Returned) {
+        let Some(context) = self.scheduler.get_mut(self.tid()) else { return };
+        let written_bytes @ 1.. = context.counters.note_call(number, result) else { return };
+        let sink = call.arguments[if number == Sysno::copy_file_range { 2 } else { 0 }];
+        if let Ok(descriptor) = self.process().descriptors.get(Fd(sink as i32))
+            && let Some(dentry) = &self.files[descriptor.file].dentry
+            && dentry.volume == Volume::Disk
+            && dentry.regular().is_some()
+        {
+            self.context().counters.disk_bytes += written_bytes;
         }
     }
 

@@ -177,7 +177,8 @@ impl Scheduler {
             assert!(wait.channels.is_empty() && wait.timer.is_none(), "a thread waits twice");
             core::mem::swap(&mut wait.channels, &mut channels);
             wait.timer = timer;
-            (context.is_blocked, context.was_switched_out) = (true, true);
+            context.is_blocked = true;
+            context.leave_processor();
             context.pace.note_wait(call.number, now, deadline);
             context.call = Some(Call { has_blocked: true, ..call });
         });

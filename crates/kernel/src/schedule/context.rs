@@ -4,6 +4,7 @@
 use tidelock_protocol::record::Arguments;
 
 use super::attempt::Held;
+use super::counters::Counters;
 use super::idle::Idleness;
 use super::pace::CallPricing;
 use super::park::Parking;
@@ -43,6 +44,7 @@ pub struct ThreadContext {
     pub may_be_slowed: bool,
     pub(super) slowdown: Slowdown,
     pub pace: CallPricing,
+    pub counters: Counters,
     pub parking: Parking,
     /// Only a counted thread has one.
     pub(super) work: Option<Box<Work>>,
@@ -97,6 +99,7 @@ impl ThreadContext {
             may_be_slowed: false,
             slowdown: Slowdown::default(),
             pace: CallPricing::default(),
+            counters: Counters::default(),
             parking: Parking::default(),
             work: None,
         }
@@ -107,10 +110,11 @@ impl ThreadContext {
         self
     }
 
-    /// What the thread becomes by `execve`. It takes the accounts of CPU time with it.
+    /// What the thread becomes by `execve`. It takes the accounts of what it has used with it.
     pub fn successor(&mut self, space: SpaceId) -> Self {
         let (pace, work) = (core::mem::take(&mut self.pace), self.work.take());
-        Self { pace, work, ..Self::new(self.pid, space, Registers::default(), CpuState::default()) }
+        let fresh = Self::new(self.pid, space, Registers::default(), CpuState::default());
+        Self { pace, work, counters: self.counters, ..fresh }
     }
 
     pub fn pid(&self) -> Pid {
@@ -137,6 +141,13 @@ impl ThreadContext {
     /// It has entered the kernel with these registers, by no call of its own.
     pub fn interrupt(&mut self, registers: &Registers) {
         self.registers = *registers;
+    }
+
+    /// It blocks or stops.
+    #[inline]
+    pub(super) fn leave_processor(&mut self) {
+        self.was_switched_out = true;
+        self.counters.voluntary_switches += 1;
     }
 
     /// It is about to run its own code. Returns whether it has left its processor since it last did.

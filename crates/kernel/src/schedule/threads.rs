@@ -185,7 +185,7 @@ impl Scheduler {
         self.contexts.get(tid)
     }
 
-    pub(super) fn get_mut(&mut self, tid: Tid) -> Option<&mut ThreadContext> {
+    pub fn get_mut(&mut self, tid: Tid) -> Option<&mut ThreadContext> {
         self.contexts.get_mut(tid)
     }
 
@@ -275,7 +275,9 @@ impl Scheduler {
         if context.space != here {
             return Step::Switch(context.space);
         }
-        context.was_switched_out |= self.current.1 != tid;
+        if self.current.1 != tid && !core::mem::replace(&mut context.was_switched_out, true) {
+            context.counters.involuntary_switches += 1;
+        }
         self.current = (context.pid, tid);
         let step = match context.task_work.take().or_else(|| context.take_async_work()) {
             Some(work) => Step::Work(work),
@@ -398,11 +400,11 @@ impl Scheduler {
 
     pub fn set_suspended(&mut self, tid: Tid, is_suspended: bool) {
         self.change(tid, |context| {
-            context.is_suspended = is_suspended;
-            if is_suspended {
-                context.was_switched_out = true;
+            if is_suspended && !context.is_suspended {
+                context.leave_processor();
                 context.undo_half_update();
             }
+            context.is_suspended = is_suspended;
         });
     }
 

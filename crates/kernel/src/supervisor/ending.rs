@@ -112,7 +112,7 @@ pub fn on_exit(kernel: &mut Kernel, pid: Pid, status: Status) {
 /// Records what is known in defence of the process, or against it.
 fn account_for(kernel: &mut Kernel, exit @ Exit { place, pid, status, .. }: Exit) {
     if service(kernel, place).start.over_budget.remove(&pid) {
-        record(kernel, place, Some(pid), Action::BreaksBudget);
+        super::memory::record_broken_budget(kernel, place);
         return report_failure(kernel, pid, status);
     }
     // A daemon may give up before its launcher has exited.

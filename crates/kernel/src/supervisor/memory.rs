@@ -1,13 +1,15 @@
 //! Limits on memory, and the OOM killer.
 //!
 //! Which pages a process has touched is the real machine's business. So a limit is on what the process has
-//! *committed*, which `/proc` shows as resident, and which changes only in its own calls.
+//! *committed*, which changes only in its own calls. That is the most that Linux could have charged. The least is
+//! what is [resident](count_resident_bytes), and between the two the verdict is undecided.
 
-use tidelock_protocol::record::Event;
+use tidelock_protocol::record::{Action, Event};
 use tidelock_protocol::world::HostFault;
 
-use super::{family, service, strikes, targets};
-use crate::memory::oom_badness;
+use super::service::{self, record};
+use super::{family, strikes, targets};
+use crate::memory::{count_resident_bytes, oom_badness};
 use crate::prelude::*;
 use crate::signal::{self, Info, Signal};
 
@@ -51,10 +53,7 @@ fn sizes(kernel: &Kernel, place: u32) -> Vec<(u64, Pid)> {
 /// A limit that ends is a shortage, for which no process is blamed. One that lasts is a budget.
 fn enforce(kernel: &mut Kernel, pid: Pid, bytes: u64) {
     let place = kernel.process_of(pid).origin;
-    let exceeded = kernel.supervisor.faults.in_force().filter(|&(fault, _)| {
-        matches!(fault, HostFault::MemoryLimit { process, bytes: limit } if process == place && limit < bytes)
-    });
-    let Some(until) = exceeded.map(|(_, until)| until).max() else { return };
+    let Some(until) = end_of_exceeded_limits(kernel, place, bytes) else { return };
     if kernel.process_of(pid).is_alive() && family::survivors(kernel, place).contains(&pid) {
         if until < Instant::NEVER {
             strikes::excuse_kill(kernel, place, pid, until);
@@ -64,6 +63,23 @@ fn enforce(kernel: &mut Kernel, pid: Pid, bytes: u64) {
         }
         kill(kernel, pid, bytes);
     }
+}
+
+/// The caller, of the service at `place`, ends for having committed more than a lasting limit.
+pub fn record_broken_budget(kernel: &mut Kernel, place: u32) {
+    let (pid, bytes) = (kernel.pid(), count_resident_bytes(kernel));
+    record(kernel, place, Some(pid), Action::BreaksBudget);
+    if end_of_exceeded_limits(kernel, place, bytes) != Some(Instant::NEVER) {
+        record(kernel, place, Some(pid), Action::MayFitBudget);
+    }
+}
+
+/// Returns when the last limit ends that a process of the service at `place` exceeds with so many `bytes`.
+fn end_of_exceeded_limits(kernel: &Kernel, place: u32, bytes: u64) -> Option<Instant> {
+    let exceeded = kernel.supervisor.faults.in_force().filter(|&(fault, _)| {
+        matches!(fault, HostFault::MemoryLimit { process, bytes: limit } if process == place && limit < bytes)
+    });
+    exceeded.map(|(_, until)| until).max()
 }
 
 fn kill(kernel: &mut Kernel, pid: Pid, bytes: u64) {

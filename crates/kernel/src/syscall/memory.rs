@@ -316,14 +316,15 @@ fn msync(kernel: &mut Kernel, address: u64, length: usize, flags: u32) -> Syscal
     Ok(0)
 }
 
-/// Every page is resident: which ones really are depends on the machine.
 fn mincore(kernel: &mut Kernel, address: u64, length: usize, vector: UserPtr<u8>) -> SyscallResult {
-    const RESIDENT: [u8; 4096] = [1; 4096];
+    const BYTES_AT_ONCE: u64 = 4096 * PAGE_BYTES;
     let pages = pages(address, length.min(USER_END as usize))?;
     kernel.spaces.memory_here().require_mapped(pages.clone())?;
     let mut vector = Buffer::new(vector, ((pages.end - pages.start) / PAGE_BYTES) as usize);
-    while vector.remaining() > 0 {
-        vector.put(&kernel.user, &RESIDENT[..vector.remaining().min(RESIDENT.len())])?;
+    for start in pages.clone().step_by(BYTES_AT_ONCE as usize) {
+        let part = start..pages.end.min(start + BYTES_AT_ONCE);
+        let answers = kernel.spaces.memory_here().resident_pages(kernel.platform, part);
+        vector.put(&kernel.user, &answers)?;
     }
     Ok(0)
 }

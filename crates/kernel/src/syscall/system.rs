@@ -2,7 +2,7 @@
 
 use linux_raw_sys::general::{CAP_SYS_ADMIN, GRND_INSECURE, GRND_NONBLOCK, GRND_RANDOM};
 
-use crate::memory::{HOST_BYTES, HOST_FREE_BYTES};
+use crate::memory::{self, HOST_BYTES};
 use crate::prelude::*;
 use crate::task::{RELEASE, VERSION};
 use crate::time::Clock;
@@ -59,7 +59,7 @@ fn sysinfo(kernel: &mut Kernel, into: UserPtr<SysInfo>) -> SyscallResult {
     let info = SysInfo {
         uptime_s: kernel.clock(Clock::Monotonic).as_secs(),
         total_memory: HOST_BYTES,
-        free_memory: HOST_FREE_BYTES,
+        free_memory: memory::free_bytes(kernel)?,
         threads: kernel.tasks.threads().len() as u64,
         memory_unit_bytes: 1,
         ..SysInfo::default()

@@ -5,10 +5,11 @@ use linux_raw_sys::general::{
 };
 
 use crate::file::PidFd;
+use crate::memory;
 use crate::prelude::*;
-use crate::process::{self, inspect};
+use crate::process::{self, inspect, usage};
 use crate::signal::{Info, Signal};
-use crate::task::{Change, Life, Process};
+use crate::task::{Change, Life, Process, Usage};
 use crate::time::{self, Clock, Timeval};
 
 syscalls![wait4(_, Int, Wait, _), waitid, getrusage, times];
@@ -23,19 +24,33 @@ enum Which {
     OwnGroup,
 }
 
-/// `struct rusage`. All CPU time counts as the program's, and no events are counted.
+/// `struct rusage`. All CPU time counts as the program's, and every file is in the page cache.
 #[derive(Default, IntoBytes, Immutable)]
 #[repr(C)]
 struct RUsage {
     user_time: Timeval,
     system_time: Timeval,
     peak_kibibytes: u64,
-    counters: [u64; 13],
+    integral_sizes: [u64; 3],
+    minor_faults: u64,
+    major_faults_swaps_and_blocks_read: [u64; 3],
+    blocks_written: u64,
+    messages_and_signals: [u64; 3],
+    voluntary_switches: u64,
+    involuntary_switches: u64,
 }
 
-impl RUsage {
-    fn new(time: Span, peak_bytes: u64) -> Self {
-        Self { user_time: time.into(), peak_kibibytes: peak_bytes >> 10, ..Self::default() }
+impl From<Usage> for RUsage {
+    fn from(Usage { time, counters, faults, peak_bytes }: Usage) -> Self {
+        Self {
+            user_time: time.into(),
+            peak_kibibytes: peak_bytes >> 10,
+            minor_faults: faults,
+            blocks_written: counters.disk_bytes.div_ceil(512),
+            voluntary_switches: counters.voluntary_switches,
+            involuntary_switches: counters.involuntary_switches,
+            ..Self::default()
+        }
     }
 }
 
@@ -164,39 +179,37 @@ fn news(child: &Process, options: u32) -> Option<Change> {
 }
 
 fn collect(kernel: &mut Kernel, pid: Pid, change: Change, options: u32) -> ChildReport {
-    let time = kernel.clock(Clock::ProcessCpu(pid)) + kernel.process_of(pid).children_time;
-    let peak_bytes =
-        process::peak_bytes(kernel, pid).max(kernel.process_of(pid).children_peak_bytes);
+    let mut used = usage::of_process(kernel, pid);
+    used += kernel.process_of(pid).children;
     let info = Info::from_child(kernel, pid, change, Signal::SIGCHLD);
     if options & WNOWAIT == 0 {
         kernel.process_of(pid).unreported = None;
         if kernel.process_of(pid).is_zombie() {
-            let parent = kernel.process();
-            parent.children_time += time;
-            parent.children_peak_bytes = parent.children_peak_bytes.max(peak_bytes);
+            kernel.process().children += used;
             process::reap(kernel, pid);
         }
     }
-    ChildReport { pid, change, info, usage: RUsage::new(time, peak_bytes) }
+    ChildReport { pid, change, info, usage: used.into() }
 }
 
-fn getrusage(kernel: &mut Kernel, who: i32, usage: UserPtr<RUsage>) -> SyscallResult {
-    let (own, process) = (process::peak_bytes(kernel, kernel.pid()), kernel.process());
+fn getrusage(kernel: &mut Kernel, who: i32, into: UserPtr<RUsage>) -> SyscallResult {
     let used = match who as u32 {
-        linux::RUSAGE_SELF => RUsage::new(kernel.clock(Clock::ProcessCpu(kernel.pid())), own),
-        linux::RUSAGE_THREAD => RUsage::new(kernel.clock(Clock::ThreadCpu(kernel.tid())), own),
-        _ if who == linux::RUSAGE_CHILDREN => {
-            RUsage::new(process.children_time, process.children_peak_bytes)
+        linux::RUSAGE_SELF | linux::RUSAGE_THREAD => {
+            memory::update_residency(kernel, kernel.spaces.here())?;
+            let whole = usage::of_process(kernel, kernel.pid());
+            let Usage { time, counters, .. } = usage::of_thread(kernel, kernel.tid());
+            if who as u32 == linux::RUSAGE_SELF { whole } else { Usage { time, counters, ..whole } }
         }
+        _ if who == linux::RUSAGE_CHILDREN => kernel.process().children,
         _ => return Err(Errno::EINVAL.into()),
     };
-    kernel.user.write(usage, &used)?;
+    kernel.user.write(into, &used.into())?;
     Ok(0)
 }
 
 fn times(kernel: &mut Kernel, into: UserPtr<[u64; 4]>) -> SyscallResult {
     let own = time::ticks(kernel.clock(Clock::ProcessCpu(kernel.pid())));
-    let children = time::ticks(kernel.process().children_time);
+    let children = time::ticks(kernel.process().children.time);
     kernel.user.write_optional(into, &[own, 0, children, 0])?;
     Ok(time::ticks(kernel.clock(Clock::Monotonic)))
 }

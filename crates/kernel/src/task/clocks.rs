@@ -71,7 +71,7 @@ impl Kernel {
             }
             Clock::ProcessCpu(pid) => self.tasks.process(pid).map_or(Span::ZERO, |process| {
                 let live = process.threads.iter().map(|&tid| self.clock(Clock::ThreadCpu(tid)));
-                live.fold(process.ended_threads_time, |sum, time| sum + time)
+                live.fold(process.ended.time, |sum, time| sum + time)
             }),
         }
     }

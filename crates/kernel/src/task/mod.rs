@@ -15,6 +15,7 @@ mod process;
 pub mod rseq;
 pub mod seccomp;
 mod thread;
+mod usage;
 
 use crate::id_map::IdMap;
 use crate::prelude::*;
@@ -25,6 +26,7 @@ pub use descriptors::{Descriptor, Descriptors};
 pub use limits::{Limit, Limits};
 pub use process::{Change, ChildEnd, Life, Notes, Owner, Process};
 pub use thread::{Inspection, Name, Scheduling, Thread};
+pub use usage::Usage;
 
 /// The Linux that a host says it runs. Later calls and flags are not promised.
 pub const RELEASE: &str = "6.1.0-tidelock";
@@ -48,7 +50,7 @@ pub struct Tasks {
 /// What the host's one control group remembers of its tasks, since the boot.
 #[derive(Default)]
 pub struct GroupUsage {
-    pub ended_threads_time: Span,
+    pub ended_threads: Usage,
     pub peak_threads: usize,
     pub peak_bytes: u64,
 }

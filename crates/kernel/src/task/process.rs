@@ -56,12 +56,10 @@ pub struct Process {
     pub first_argument: Rc<str>,
     /// On the monotonic clock.
     pub started: Span,
-    pub ended_threads_time: Span,
-    /// The CPU time of the children that it has waited for.
-    pub children_time: Span,
-    /// The most memory that it has had in programs that have ended, and that any child has had.
-    pub peak_bytes: u64,
-    pub children_peak_bytes: u64,
+    /// What its threads and programs that have ended have used.
+    pub ended: super::Usage,
+    /// The same for the children that it has waited for, and theirs.
+    pub children: super::Usage,
     /// The session whose terminal it has given up with `TIOCNOTTY`, or was forked too early to inherit.
     pub left_terminal_of: Option<Pid>,
     /// For a session's leader whose terminal has hung up, the group that was in the foreground.
@@ -177,10 +175,8 @@ impl Process {
             program: Rc::default(),
             first_argument: Rc::default(),
             started: kernel.clock(Clock::Monotonic),
-            ended_threads_time: Span::ZERO,
-            children_time: Span::ZERO,
-            peak_bytes: 0,
-            children_peak_bytes: 0,
+            ended: Default::default(),
+            children: Default::default(),
             left_terminal_of: None,
             hung_up_foreground: None,
             notes: Notes {

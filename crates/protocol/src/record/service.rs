@@ -33,6 +33,8 @@ pub enum Action {
     LastSecondBegan(Instant),
     /// The process, whose end is recorded next, is killed for breaking a lasting limit on its memory.
     BreaksBudget,
+    /// With [`Self::BreaksBudget`]: the pages that it is known to have touched are within that limit.
+    MayFitBudget,
     /// The process that gives up has only been shown a full disk. No call of its start has failed.
     SeesNoRoom,
     /// The process that gives up is not ready yet, and only reads of its start have failed.
@@ -125,6 +127,7 @@ impl fmt::Display for Action {
                 return write!(f, "was held up, so its last second began at {at}");
             }
             Self::BreaksBudget => "loses a process to its budget of memory",
+            Self::MayFitBudget => "may not have touched all the memory that is held against it",
             Self::SeesNoRoom => "gives up before any call has failed",
             Self::RefusesToStart => "gives up before it is ready, and only reads have failed",
             Self::PassesProbe(role) => return write!(f, "passes its {}", role.name()),

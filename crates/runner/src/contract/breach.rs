@@ -132,8 +132,14 @@ fn describe_end(contract: &Contract<'_>, bad: &BadEnd<'_>, reports: &[BadReport<
         Role::Daemon { .. } => true,
         Role::Child => false,
     };
+    let mut failure = Failure { allow, ..Failure::new(None, Some(end.at), text, signature) };
+    if end.may_fit_budget {
+        failure = failure.undecided();
+        failure.text +=
+            "\n  that could not be decided: it had mapped more, but may have touched less";
+    }
     Finding {
-        failure: Failure { allow, ..Failure::new(None, Some(end.at), text, signature) },
+        failure,
         service: place.map(|place| (contract.host, place)),
         symptom: match end.status {
             Status::Exited(_) if reports.is_empty() => Symptom::Exit,

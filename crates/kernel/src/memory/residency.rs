@@ -1,0 +1,286 @@
+//! Which pages are resident, as far as every machine would agree.
+//!
+//! Only the real machine sees a page being touched. So when a guest asks, the kernel *looks* at the anonymous
+//! memory: a page is resident from the first look that finds a byte in it that isn't zero, until it is unmapped
+//! or discarded. Committed pages that go away unseen may have been touched, and count for peaks and faults.
+//!
+//! A server may ask ten times a second, so the zeros that looks read are rationed by virtual time. Past its
+//! ration a look reads only the ends of each stretch of zeros, which still follows a heap or a stack that grows.
+
+use core::ops::Range;
+
+use rangemap::RangeSet;
+use tidelock_protocol::layout::{PAGE_BYTES, USER_END};
+
+use super::mapping::Mapping;
+use super::{AddressSpace, HOST_BYTES};
+use crate::platform::{Platform, Protection};
+use crate::prelude::*;
+
+/// A host's memory that is free while its processes have none.
+const IDLE_FREE_BYTES: u64 = HOST_BYTES / 4 * 3;
+/// To read so many zeros takes about a ten-thousandth of a real second.
+const BYTES_A_SECOND: u64 = 8 << 20;
+/// Looks may run ahead of that by so many of the largest so far, but by 128 MiB at least and 1 GiB at most.
+const LOOKS_AHEAD: u64 = 16;
+const MIN_ADVANCE: Span = Span::from_secs(16);
+const MAX_ADVANCE: Span = Span::from_secs(128);
+/// What it costs to add one address space to the host's total.
+const BYTES_A_SPACE: u64 = 64 << 10;
+
+/// All ranges are addresses.
+#[derive(Clone, Default)]
+pub struct Residency {
+    touched: RangeSet<u64>,
+    peak_bytes: u64,
+    /// The committed memory that has gone away unseen since the last look.
+    unseen_bytes: u64,
+    faults: u64,
+    /// Pages that have just been looked at, and are about to go.
+    leaving: Range<u64>,
+    /// For a fork: the first address space of its family, and what it has inherited.
+    heritage: Option<(SpaceId, RangeSet<u64>)>,
+    whole_looks: Ration,
+    quick_looks: Ration,
+    /// The CPU time of its threads at the last whole look.
+    cpu_time: Option<Span>,
+}
+
+/// The last count of all that a host's processes have.
+#[derive(Default)]
+pub struct HostResidency {
+    bytes: u64,
+    counts: Ration,
+}
+
+#[derive(Clone, Copy, Default)]
+struct Ration {
+    paid_until: Instant,
+    highest_price: Span,
+}
+
+impl Ration {
+    fn is_left(self, now: Instant) -> bool {
+        self.paid_until <= now + (self.highest_price * LOOKS_AHEAD).clamp(MIN_ADVANCE, MAX_ADVANCE)
+    }
+
+    fn spend(&mut self, bytes: u64, now: Instant) {
+        let price = Span::from_micros(bytes * 1_000_000 / BYTES_A_SECOND);
+        self.paid_until = self.paid_until.max(now) + price;
+        self.highest_price = self.highest_price.max(price);
+    }
+}
+
+impl Residency {
+    /// What the looks so far have found in `pages`.
+    pub fn bytes_in(&self, pages: &Range<u64>) -> u64 {
+        pages.end - pages.start - bytes_of(self.touched.gaps(pages))
+    }
+
+    /// As many as the pages that have become resident, or may have.
+    pub fn faults(&self) -> u64 {
+        self.faults
+    }
+
+    fn add(&mut self, page: u64) {
+        self.touched.insert(page..page + PAGE_BYTES);
+        self.faults += 1;
+    }
+}
+
+impl AddressSpace {
+    /// What its container's limit has seen it write, or else what the looks so far have found.
+    pub fn resident_bytes(&self) -> u64 {
+        match self.footprint() {
+            Some(footprint) => footprint.bytes(),
+            None => self.residency.bytes_in(&(0..USER_END)),
+        }
+    }
+
+    pub fn peak_resident_bytes(&self) -> u64 {
+        let (Residency { peak_bytes, unseen_bytes, .. }, bytes) =
+            (&self.residency, self.resident_bytes());
+        self.peak_committed_bytes.min(bytes + unseen_bytes).max(bytes).max(*peak_bytes)
+    }
+
+    /// Returns `mincore`'s byte for each of the `pages` of this space, which is the present one. All that is not
+    /// committed memory is resident.
+    pub fn resident_pages(&self, platform: &dyn Platform, pages: Range<u64>) -> Vec<u8> {
+        let mut answers = Vec::new();
+        for (part, mapping) in self.within(pages) {
+            answers.extend(part.step_by(PAGE_BYTES as usize).map(|page| {
+                let is_known = !mapping.is_committed() || self.residency.touched.contains(&page);
+                u8::from(is_known || has_data(platform, mapping, page))
+            }));
+        }
+        answers
+    }
+
+    /// The contents of `pages`, which are still mapped, are about to go.
+    pub fn forget_residency(&mut self, pages: &Range<u64>) {
+        if pages.is_empty() {
+            return;
+        }
+        let is_seen = core::mem::take(&mut self.residency.leaving) == *pages;
+        let gaps = self.residency.touched.gaps(pages).filter(|_| !is_seen);
+        let unseen = gaps.map(|gap| self.usage(gap).1).sum::<u64>();
+        self.residency.faults += unseen / PAGE_BYTES;
+        self.residency.unseen_bytes += unseen + self.residency.bytes_in(pages);
+        self.residency.touched.remove(pages.clone());
+    }
+
+    /// This is a new copy of the address space `parent`.
+    pub(super) fn inherit_residency(&mut self, parent: SpaceId) {
+        let Residency { touched, heritage, .. } = core::mem::take(&mut self.residency);
+        let family = heritage.map_or(parent, |(family, _)| family);
+        let own = self.iter().filter(|(_, mapping)| mapping.is_writable_memory());
+        let heritage = Some((family, own.map(|(pages, _)| pages.clone()).collect()));
+        self.residency = Residency { touched, heritage, ..Residency::default() };
+    }
+}
+
+impl Mapping {
+    /// Whether it is anonymous or shared memory, and can be stored into.
+    fn is_writable_memory(&self) -> bool {
+        self.is_committed() || self.view.is_none() && self.protection.contains(Protection::WRITE)
+    }
+}
+
+/// Brings the figures of `space` up to date. Only the caller's memory is within reach, so for another's the call
+/// blocks until that has been looked at.
+pub fn update_residency(kernel: &mut Kernel, space: SpaceId) -> Result<()> {
+    look_at_all(kernel, |_| vec![space])
+}
+
+/// Returns how much of the host's memory is free. This may block as [`update_residency`] does.
+/// What a family of forks has inherited counts once, even after they have stored into it.
+pub fn free_bytes(kernel: &mut Kernel) -> Result<u64> {
+    if kernel.host_residency.counts.is_left(kernel.now) {
+        look_at_all(kernel, |kernel| kernel.spaces.in_use().map(|(id, _)| id).collect())?;
+        let (mut families, mut own_bytes) = (BTreeMap::<_, RangeSet<u64>>::new(), 0);
+        for (id, AddressSpace { residency, .. }) in kernel.spaces.in_use() {
+            let (family, inherited) =
+                residency.heritage.clone().unwrap_or((id, RangeSet::from_iter(Some(0..USER_END))));
+            own_bytes +=
+                inherited.gaps(&(0..USER_END)).map(|own| residency.bytes_in(&own)).sum::<u64>();
+            families.entry(family).or_default().extend(residency.touched.intersection(&inherited));
+            kernel.host_residency.counts.spend(BYTES_A_SPACE, kernel.now);
+        }
+        kernel.host_residency.bytes = own_bytes + bytes_of(families.into_values().flatten());
+    }
+    Ok(IDLE_FREE_BYTES.saturating_sub(kernel.host_residency.bytes))
+}
+
+/// Returns the resident bytes of the caller's address space, by a whole look whatever that costs.
+pub fn count_resident_bytes(kernel: &mut Kernel) -> u64 {
+    kernel.spaces.memory_here().residency.whole_looks = Ration::default();
+    look(kernel);
+    kernel.spaces.memory_here().resident_bytes()
+}
+
+fn look_at_all(kernel: &mut Kernel, choose: impl FnOnce(&Kernel) -> Vec<SpaceId>) -> Result<()> {
+    struct Pending(Vec<SpaceId>);
+    let attempt = |kernel: &mut Kernel, Pending(spaces): &mut Pending| {
+        let (times, mut must_wait) = (cpu_times(kernel), false);
+        for space in spaces.drain(..) {
+            let Residency { whole_looks, quick_looks, cpu_time, .. } =
+                kernel.spaces.memory(space).residency;
+            if space == kernel.spaces.here() {
+                look(kernel);
+            } else if cpu_time != times.get(&space).copied()
+                && (whole_looks.is_left(kernel.now) || quick_looks.is_left(kernel.now))
+            {
+                kernel.spaces.do_in(space, look);
+                must_wait = true;
+            }
+        }
+        if must_wait {
+            kernel.wake_at(kernel.now);
+            return Err(Error::Block(Interruption::Killable));
+        }
+        Ok(())
+    };
+    kernel.with_state(|kernel| Ok(Pending(choose(kernel))), attempt)
+}
+
+/// Returns the CPU time of the threads in each address space. Only one in which that has changed has run.
+fn cpu_times(kernel: &Kernel) -> BTreeMap<SpaceId, Span> {
+    let mut times = BTreeMap::new();
+    for (_, context) in kernel.scheduler.threads() {
+        *times.entry(context.space()).or_default() += context.cpu_time(kernel.now);
+    }
+    times
+}
+
+/// Looks at the present address space, as far as its rations allow.
+fn look(kernel: &mut Kernel) {
+    let Residency { whole_looks, quick_looks, .. } = kernel.spaces.memory_here().residency;
+    let is_whole = whole_looks.is_left(kernel.now);
+    if !is_whole && !quick_looks.is_left(kernel.now) {
+        return;
+    }
+    find_touched(kernel, 0..USER_END, is_whole);
+    let cpu_time = is_whole.then(|| cpu_times(kernel).remove(&kernel.spaces.here())).flatten();
+    let space = kernel.spaces.memory_here();
+    let peak_bytes = space.peak_resident_bytes();
+    let residency = &mut space.residency;
+    (residency.peak_bytes, residency.unseen_bytes, residency.cpu_time) = (peak_bytes, 0, cpu_time);
+}
+
+/// The caller is about to unmap or discard `pages`. If it has been asked about before, it may be asked for its peak.
+pub(super) fn look_before_discard(kernel: &mut Kernel, pages: &Range<u64>) {
+    let ration = kernel.spaces.memory_here().residency.whole_looks;
+    if ration.paid_until > Instant::ZERO && ration.is_left(kernel.now) {
+        find_touched(kernel, pages.clone(), true);
+        kernel.spaces.memory_here().residency.leaving = pages.clone();
+    }
+}
+
+/// Adds the pages with data among `pages`: all if the look `is_whole`, and else those at the ends of each gap.
+fn find_touched(kernel: &mut Kernel, pages: Range<u64>, is_whole: bool) {
+    let (platform, space) = (kernel.platform, kernel.spaces.memory_here());
+    let (mut residency, mut zero_pages) = (core::mem::take(&mut space.residency), 0);
+    for (part, mapping) in space.within(pages).filter(|(_, mapping)| mapping.is_writable_memory()) {
+        let backed = part.start..mapping.end_of_source(&part);
+        for gap in Vec::from_iter(residency.touched.gaps(&backed)) {
+            let mut take = |number: u64| {
+                let is_touched = has_data(platform, mapping, number * PAGE_BYTES);
+                if is_touched {
+                    residency.add(number * PAGE_BYTES);
+                }
+                zero_pages += u64::from(!is_touched);
+                is_touched
+            };
+            let mut numbers = gap.start / PAGE_BYTES..gap.end / PAGE_BYTES;
+            while numbers.next().is_some_and(&mut take) {}
+            while numbers.next_back().is_some_and(&mut take) {}
+            // A stack or a reservation is mostly zeros, and may be vast.
+            if is_whole && mapping.is_committed() {
+                for number in numbers {
+                    take(number);
+                }
+            }
+        }
+    }
+    let ration = if is_whole { &mut residency.whole_looks } else { &mut residency.quick_looks };
+    ration.spend(zero_pages * PAGE_BYTES, kernel.now);
+    space.residency = residency;
+}
+
+/// Whether a `page` of `mapping`, in the present address space, has a byte that isn't zero.
+fn has_data(platform: &dyn Platform, mapping: &Mapping, page: u64) -> bool {
+    let mut words = [0_u64; PAGE_BYTES as usize / size_of::<u64>()];
+    let offset = mapping.offset_at(page);
+    match mapping.extent().filter(|_| mapping.is_shared_memory()) {
+        // To read a hole through the mapping would fill it.
+        Some(extent) if extent.skip_hole(offset) >= offset + PAGE_BYTES => return false,
+        Some(extent) => extent.read(offset, words.as_mut_bytes()),
+        None if platform.read(page, words.as_mut_bytes()).is_err() => return false,
+        None => {}
+    }
+    words.iter().fold(0, |any, word| any | word) != 0
+}
+
+fn bytes_of(ranges: impl Iterator<Item = Range<u64>>) -> u64 {
+    ranges.map(|range| range.end - range.start).sum()
+}

@@ -1,0 +1,27 @@
+# Resident memory, when a guest asks
+
+**Problem.** All committed memory counted as resident, free memory never fell, and faults were zero. A server that sheds load by such a figure did so too early, or never. The real machine knows which pages were touched, but its answer changes with huge pages, swap, parking and snapshots, and every figure goes into the digest.
+
+| option | why not |
+|---|---|
+| Ask Linux, by `mincore` or `pagemap` | A page that is swapped out or parked looks untouched, and a snapshot drops pages of zeros |
+| Follow first stores in every process, as [a container's limit does](bugs/forks-multiply-memory-limit.md) | Exact to a chunk, but every program would pay a fault for each chunk, and again after each fork |
+| Follow them once a guest has asked | glibc's `qsort` asks, by `sysinfo`, so that is nearly the same. Not built |
+| **Read the pages when a guest asks** | Chosen. What a page holds is the same everywhere. [A page that was filled with zeros is missed](../tests/limits/zeros-are-not-resident/run.sh) |
+
+**A page is found once.** It stays resident until it is unmapped or discarded, as on Linux. So later looks read only the pages that were zeros, and bring no parked page back twice. Each page that is found is one fault.
+
+**Other processes.** A handler reaches only its caller's memory. So a read of another's figures, or of free memory, blocks while the kernel visits those that have run since their last look. Forks share their pages, and a plain sum would leave a hundred of PostgreSQL's backends no free memory, so what a family has inherited counts once.
+
+**Peaks.** A program may touch and free memory before it first asks, so committed pages that go away unseen count as touched. That gave 48 MiB where Linux had 32, for a program that had asked all along. So a process that has been asked about is also looked at before it frees memory.
+
+**The ration.** Redis reads `/proc/self/stat` ten times a second. Looks may read 8 MiB of zeros for each simulated second, and run some way ahead of that. Past the ration only the ends of each stretch of zeros are read, so a program that fills a mapping in order and asks after each step still stops in time.
+These are CPU seconds of an unoptimised build on a loaded machine, three runs each in turn:
+
+| | before | 1 GiB ahead | 16 looks ahead |
+|---|---|---|---|
+| the Redis example, five servers | 0.93, 0.73, 0.72 | 1.75, 1.49, 1.34 | REDIS |
+| the PostgreSQL example | 6.9, 5.5, 5.6 | 6.1, 5.3, 4.6 | |
+| three JVMs that only start, one run | 2.0 | 2.8 | |
+
+The JVMs pay for their first look, which takes a real fault for each untouched page of the heap. On a machine with no swap, `mincore` could say which pages need not be read. That was not built.

@@ -235,11 +235,17 @@ fn a_keeper_whose_etcd_cannot_join_says_why() {
             .expect(0);
         fleet.start_with(C, |command| command.env("PATH", &path));
     };
-    start_with_etcd(&mut fleet, "2.3.8");
-    eventually("it ends", || fleet.process(C).check().is_err());
-    assert_eq!(fleet.process(C).child.wait().unwrap().code(), Some(2));
-    assert!(fleet.log(C).contains("is etcd 2.3, which can't join"));
-    start_with_etcd(&mut fleet, "9.0.0");
+    for (version, refusal) in [
+        ("2.3.8", "is etcd 2.3, which can't join"),
+        ("3.6.0", "is etcd 3.6, which is too new"),
+        ("9.0.0", "is etcd 9.0, which is too new"),
+    ] {
+        start_with_etcd(&mut fleet, version);
+        eventually("it ends", || fleet.process(C).check().is_err());
+        assert_eq!(fleet.process(C).child.wait().unwrap().code(), Some(2));
+        assert!(fleet.log(C).contains(refusal));
+    }
+    start_with_etcd(&mut fleet, "3.5.21");
     eventually("the status says why", || fleet.status().stdout.contains("etcd has stopped"));
 }
 

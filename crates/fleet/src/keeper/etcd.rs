@@ -16,6 +16,7 @@ use futures_util::{Stream, stream};
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 use tidelock_ledger::{Error, Result};
+use tidelock_untrusted::invalid;
 
 use crate::wire::{self, unavailable};
 use crate::{Credentials, Process};
@@ -34,11 +35,23 @@ pub type Revision = u64;
 pub struct Version(u32, u32);
 
 impl Version {
+    /// etcd 3.6 renames one of the [`arguments`], and no keeper has been tested with it.
+    const NEWEST: Self = Self(3, 5);
+
+    /// Returns the version of `program`. Fails if it is later than any that keepers can use.
     pub fn of(program: &Path) -> io::Result<Self> {
         let said = Command::new(program).arg("--version").output()?.stdout;
         let version = String::from_utf8_lossy(&said).split_whitespace().find_map(Self::parse);
         let problem = || format!("`{} --version` names no version", program.display());
-        version.ok_or_else(|| io::Error::other(problem()))
+        let version = version.ok_or_else(|| io::Error::other(problem()))?;
+        if version > Self::NEWEST {
+            return Err(invalid(format_args!(
+                "{} is etcd {version}, which is too new; put etcd 3.4 or {} first in PATH",
+                program.display(),
+                Self::NEWEST
+            )));
+        }
+        Ok(version)
     }
 
     fn parse(text: &str) -> Option<Self> {

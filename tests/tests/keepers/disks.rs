@@ -309,12 +309,10 @@ fn full_keepers_that_have_kept_running_are_read_without_a_dead_one() {
         fleet.commit(10..20);
         full.iter().for_each(|&keeper| fill(&fleet, keeper));
         let large = |seed| fact_with(seed, tidelock_ledger::Event::SetAside("x".repeat(100_000)));
-        let writer = ledger(&fleet.client_of(A).with_patience(Duration::ZERO));
-        eventually("a full keeper leaves its cluster", || {
+        let writer = ledger(&fleet.client(Role::Worker).with_patience(Duration::ZERO));
+        eventually("A leaves its cluster", || {
             block_on(writer.commit((20..40).map(large).collect())).unwrap_err();
-            full.iter().any(|&it| {
-                matches!(fleet.standing(it), Some(Standing::WaitingFor(_) | Standing::ReadOnly))
-            })
+            matches!(fleet.standing(A), Some(Standing::WaitingFor(_) | Standing::ReadOnly))
         });
 
         let told =

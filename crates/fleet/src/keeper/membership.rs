@@ -338,6 +338,9 @@ async fn watch_the_others(keeper: &Keeper, voter: &Voter) -> Error {
         if must_leave(&voter.cluster, false, &reports) {
             return unavailable("most keepers have left this cluster");
         }
+        if keeper.holds_up_reads(&voter.facts, &reports).await {
+            return unavailable("full disks have stopped its cluster, and its vote holds up reads");
+        }
         stalled_polls =
             if must_leave(&voter.cluster, true, &reports) { stalled_polls + 1 } else { 0 };
         if stalled_polls >= STALLED_POLLS {

@@ -4,12 +4,15 @@
 //! show that ([`readable`]). So does a majority of equal journals, if each has *served* since it was opened: it had
 //! every fact then, and has only grown, so whichever of them has confirmed a later fact still has it.
 
+use std::sync::Arc;
+
 use futures_util::future::join_all;
 
 use super::Keeper;
-use super::decision::{KeeperIndex, readable};
-use super::facts::Facts;
+use super::decision::{KeeperIndex, Phase, Report, is_full, readable};
+use super::facts::{Facts, RESERVE_BYTES};
 use super::peers::ServedJournal;
+use super::voter::ROUND_BYTES;
 use crate::wire::Position;
 
 impl Keeper {
@@ -24,6 +27,27 @@ impl Keeper {
         }
         let reports = self.peers.reports(self.report()).await;
         readable(self.peers.me, &reports, |position| facts.has_been_at(position))
+    }
+
+    /// Whether a voter that can't serve must leave its cluster, because a full keeper has. Its vote is kept for
+    /// the day that the silent return, unless it has no room for their next round either, or a keeper that waits
+    /// has facts which it lacks. Journals are read only once they are equal, and a voter merges none.
+    pub(super) async fn holds_up_reads(
+        &self,
+        facts: &Arc<Facts>,
+        reports: &[Option<Report>],
+    ) -> bool {
+        let phase = |keeper: KeeperIndex| reports[keeper].as_ref().map(|report| &report.phase);
+        let keepers = || 0..reports.len();
+        let voters = keepers().filter(|&it| matches!(phase(it), Some(Phase::Voting { .. })));
+        if voters.count() >= self.peers.majority() || !keepers().any(|it| is_full(it, reports)) {
+            return false;
+        }
+        let is_ahead = |&(keeper, position): &(KeeperIndex, Position)| {
+            matches!(phase(keeper), Some(Phase::Waiting(_))) && !facts.has_been_at(position)
+        };
+        facts.make_room(&[], RESERVE_BYTES + ROUND_BYTES as u64).await.is_err()
+            || self.served_journals().await.iter().any(is_ahead)
     }
 
     /// Returns the other keepers that answer and whose journals have served, with where those are.

@@ -31,7 +31,7 @@ use crate::wire::{self, Position};
 const BLOCKS_KEY: &str = "blocks";
 /// etcd takes 1.5 MiB at most, and keeps its last 5,000 entries in memory.
 const BLOCK_BYTES: usize = 256 << 10;
-const ROUND_BYTES: usize = 2 << 20;
+pub const ROUND_BYTES: usize = 2 << 20;
 const WAITING_REQUESTS: usize = 4096;
 /// A round must find its mark among so many.
 const RECENT_MARKS: usize = 4096;

@@ -209,8 +209,8 @@ fn no_blob_is_lost_if_disks_are_replaced_on_the_word_of_the_status_under_load() 
     rig.assert_all_are_there(stored);
 }
 
-#[test]
-fn the_status_misses_no_loss_among_many_copies() {
+/// Returns a whole fleet with more copies than a status samples, and their files, two for each blob.
+fn with_many_copies() -> (Rig, Vec<std::path::PathBuf>) {
     let rig = Rig::with_shelves(2);
     let (mut facts, mut files) = (Vec::new(), Vec::new());
     for seed in 0..5000_u64 {
@@ -230,7 +230,24 @@ fn the_status_misses_no_loss_among_many_copies() {
         rig.runtime.block_on(rig.ledger.commit(facts.collect())).unwrap();
     }
     rig.wait_until_whole();
+    (rig, files)
+}
+
+#[test]
+fn the_status_misses_no_loss_among_many_copies() {
+    let (rig, files) = with_many_copies();
     files[..2].iter().for_each(|file| fs::remove_file(file).unwrap());
+    rig.status().expect(1);
+    eventually("the loss is known", || report(&rig)["lost_runs"] == 1);
+}
+
+#[test]
+fn the_status_misses_no_copy_that_another_file_has_replaced() {
+    let (rig, files) = with_many_copies();
+    for file in &files[..2] {
+        rig.bench.write("other", "short");
+        fs::rename(rig.bench.path("other"), file).unwrap();
+    }
     rig.status().expect(1);
     eventually("the loss is known", || report(&rig)["lost_runs"] == 1);
 }

@@ -16,7 +16,7 @@ use tidelock_ledger::{ByteStream, Error, Result, blocking, read_stored};
 use tokio::sync::Semaphore;
 
 use super::folder::{BLOBS, Folder, UPLOADS};
-use super::tampering::Tampering;
+use super::tampering::{ADDITION, DELETION, Tampering};
 use crate::disk::uncache;
 use crate::{is_hex, locked};
 
@@ -114,8 +114,10 @@ impl Copies {
 
     pub async fn delete(self: &Arc<Self>, name: CopyName) -> Result<()> {
         let this = self.clone();
-        let delete =
-            move || this.tampering.allow(&name.0[3..], || this.folder.blobs().remove_file(&name.0));
+        let delete = move || {
+            this.tampering
+                .allow(&name.0[3..], DELETION, || this.folder.blobs().remove_file(&name.0))
+        };
         in_turn(&self.writers, delete).await.map_err(Error::io("delete a copy"))
     }
 }
@@ -139,7 +141,9 @@ impl Claim {
         let blobs = File::open(folder.path.join(BLOBS))?;
         let subfolder = folder.blobs().make_directory(&name[..2])?;
         self.copies.tampering.watch_subfolder(&name[..2]).ok();
-        draft.persist_noclobber(folder.path.join(BLOBS).join(name))?;
+        let give_name =
+            || Ok(draft.persist_noclobber(folder.path.join(BLOBS).join(name)).map(drop)?);
+        self.copies.tampering.allow(&name[3..], ADDITION, give_name)?;
         subfolder.as_file().sync_all()?;
         blobs.sync_all()?;
         folder.check()

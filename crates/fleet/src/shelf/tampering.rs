@@ -1,4 +1,4 @@
-//! Notices when anybody but the shelf deletes, moves or changes a copy. No audit could look at every copy
+//! Notices when anybody but the shelf deletes, moves, replaces or changes a copy. No audit could look at every copy
 //! before each answer, so the shelf says when what was seen of them no longer holds.
 
 use std::collections::HashSet;
@@ -14,8 +14,10 @@ use tracing::warn;
 
 use crate::locked;
 
-const HARMS: WatchFlags =
-    WatchFlags::DELETE.union(WatchFlags::MOVED_FROM).union(WatchFlags::MODIFY);
+const HARMS: WatchFlags = WatchFlags::DELETE.union(WatchFlags::MOVE).union(WatchFlags::MODIFY);
+/// A new copy is renamed, or else linked, into its place.
+pub const ADDITION: ReadFlags = ReadFlags::MOVED_TO.union(ReadFlags::CREATE);
+pub const DELETION: ReadFlags = ReadFlags::DELETE;
 
 pub struct Tampering {
     blobs: PathBuf,
@@ -27,8 +29,8 @@ pub struct Tampering {
 #[derive(Default)]
 struct Seen {
     count: u64,
-    /// The files that the shelf deletes itself, until their events have come.
-    own_deletions: HashSet<String>,
+    /// The files that the shelf adds or deletes itself, each with the events that may show it, until one has come.
+    own_changes: HashSet<(String, ReadFlags)>,
 }
 
 impl Tampering {
@@ -51,16 +53,23 @@ impl Tampering {
     /// Does nothing if it is watched already, or is missing.
     pub fn watch_subfolder(&self, name: &str) -> Result<(), Errno> {
         let Some(inotify) = &self.inotify else { return Ok(()) };
-        match inotify::add_watch(inotify, self.blobs.join(name), HARMS) {
+        match inotify::add_watch(inotify, self.blobs.join(name), HARMS | WatchFlags::CREATE) {
             Ok(_) | Err(Errno::NOENT) => Ok(()),
             Err(error) => Err(error),
         }
     }
 
-    /// Has `delete` remove the `file` of a subfolder, which doesn't count.
-    pub fn allow(&self, file: &str, delete: impl FnOnce() -> io::Result<()>) -> io::Result<()> {
-        locked(&self.seen).own_deletions.extend(self.inotify.is_some().then(|| file.to_owned()));
-        delete().inspect_err(|_| _ = locked(&self.seen).own_deletions.remove(file))
+    /// Has `change` cause one of `events`, which are [`ADDITION`] or [`DELETION`], for the `file` of a
+    /// subfolder. That doesn't count.
+    pub fn allow(
+        &self,
+        file: &str,
+        events: ReadFlags,
+        change: impl FnOnce() -> io::Result<()>,
+    ) -> io::Result<()> {
+        let own = (file.to_owned(), events);
+        locked(&self.seen).own_changes.extend(self.inotify.is_some().then(|| own.clone()));
+        change().inspect_err(|_| _ = locked(&self.seen).own_changes.remove(&own))
     }
 
     /// Returns a number that has grown with all that was done before this call. Blocks.
@@ -72,9 +81,12 @@ impl Tampering {
         let mut events = inotify::Reader::new(inotify, &mut buffer);
         while let Ok(event) = events.next() {
             let file = event.file_name().unwrap_or_default().to_string_lossy();
-            let is_own =
-                event.events().contains(ReadFlags::DELETE) && seen.own_deletions.remove(&*file);
-            seen.count += u64::from(!is_own);
+            let kind = [ADDITION, DELETION].into_iter().find(|it| it.intersects(event.events()));
+            let is_own = kind.is_some_and(|kind| seen.own_changes.remove(&(file.into(), kind)));
+            seen.count += u64::from(!is_own && !event.events().contains(ReadFlags::CREATE));
+            if event.events().contains(ReadFlags::QUEUE_OVERFLOW) {
+                seen.own_changes.clear();
+            }
         }
         seen.count
     }
@@ -88,14 +100,23 @@ fn only_what_others_do_to_copies_counts() {
     fs::create_dir(path("0a")).unwrap();
     ["0a/own", "0a/gone", "0a/cut"].into_iter().for_each(|it| fs::write(path(it), "it").unwrap());
     tampering.watch_subfolder("0a").unwrap();
-    tampering.allow("own", || fs::remove_file(path("0a/own"))).unwrap();
-    tampering.allow("gone", || Err(io::Error::other("it fails"))).unwrap_err();
+    tampering.allow("own", DELETION, || fs::remove_file(path("0a/own"))).unwrap();
+    tampering.allow("gone", DELETION, || Err(io::Error::other("it fails"))).unwrap_err();
     fs::read(path("0a/cut")).unwrap();
     assert_eq!(tampering.count(), 0);
     fs::remove_file(path("0a/gone")).unwrap();
     assert_eq!(tampering.count(), 1);
     fs::File::create(path("0a/cut")).unwrap();
     assert_eq!(tampering.count(), 2);
-    fs::rename(path("0a"), path("away")).unwrap();
+    let elsewhere = tempfile::tempdir().unwrap();
+    let move_in = || {
+        fs::write(elsewhere.path().join("draft"), "other")?;
+        fs::rename(elsewhere.path().join("draft"), path("0a/new"))
+    };
+    tampering.allow("new", ADDITION, move_in).unwrap();
+    assert_eq!(tampering.count(), 2);
+    move_in().unwrap();
     assert_eq!(tampering.count(), 3);
+    fs::rename(path("0a"), path("away")).unwrap();
+    assert_eq!(tampering.count(), 5);
 }

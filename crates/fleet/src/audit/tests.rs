@@ -203,7 +203,12 @@ fn a_lost_run_that_strays_when_it_is_made_again_is_not_waited_for() {
     let strayed = Event::Strayed { question: 0, path: Vec::new() };
     assert_eq!(report_after(1, Event::Inherited), (1, 0, false));
     assert_eq!(report_after(2, strayed.clone()), (1, 0, false));
-    assert_eq!(report_after(1, strayed), (0, 1, true));
+    assert_eq!(report_after(1, strayed.clone()), (0, 1, true));
+    let pardon = |nonce| Event::Forgiven(vec![AttemptId { started_ms: 0, nonce }]);
+    assert_eq!(report_after(1, pardon(1)), (0, 1, true));
+    assert_eq!(report_after(2, pardon(0)), (0, 1, true));
+    assert_eq!(report_after(1, pardon(0)), (1, 0, false));
+    assert_eq!(report_after(1, strayed), (1, 0, false));
 }
 
 #[test]

@@ -1,5 +1,6 @@
 //! Uploads, which either end gives up only when they stand still. A slow link may take any time.
 
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use bytes::{Bytes, BytesMut};
@@ -10,6 +11,7 @@ use tidelock_ledger::{ByteStream, Result};
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout};
 
+use crate::locked;
 use crate::wire::{self, unavailable};
 
 const STALL: Duration = Duration::from_secs(30);
@@ -18,13 +20,34 @@ const STEP_BYTES: usize = 64 << 10;
 /// A receiver gathers so much for each write to its disk.
 const WRITE_BYTES: usize = 256 << 10;
 
+/// How many bytes of an upload its connection has taken, and when it last took any.
+#[derive(Clone)]
+pub struct Progress(Arc<Mutex<(u64, Instant)>>);
+
+impl Progress {
+    pub fn new() -> Self {
+        Self(Arc::new((0, Instant::now()).into()))
+    }
+
+    pub fn add(&self, bytes: u64) {
+        let mut progress = locked(&self.0);
+        *progress = (progress.0 + bytes, Instant::now());
+    }
+
+    pub fn get(&self) -> (u64, Instant) {
+        *locked(&self.0)
+    }
+}
+
 /// Sends a `body` of so many `bytes` as that of `request`. Returns `None` if the server has fallen silent.
 pub async fn send(
     request: RequestBuilder,
     body: ByteStream,
     bytes: u64,
+    progress: Progress,
 ) -> Option<reqwest::Result<Response>> {
     let (body, silence) = watched(body, bytes);
+    let body = body.inspect_ok(move |step| progress.add(step.len() as u64));
     let request = request.header(CONTENT_LENGTH, bytes);
     tokio::select! {
         response = request.body(reqwest::Body::wrap_stream(body)).send() => Some(response),

@@ -6,6 +6,7 @@ mod bucket;
 mod disks;
 mod mending;
 mod mirrors;
+mod slow_link;
 mod starting;
 mod sweeps;
 mod writing;

@@ -129,9 +129,8 @@ impl Audit {
         }
         fastrand::shuffle(&mut shelves);
         let from = self.shelf_of(source);
-        let placed =
-            place(&shelves, (1, count), source.bytes, |to| self.wire.relay(&from, source, to));
-        let mut placed = placed.await;
+        let relay = |to, progress| self.wire.relay(&from, source, to, progress);
+        let mut placed = place(&shelves, (1, count), source.bytes, relay).await;
         if placed.copies.is_empty() {
             return Err(placed.errors.pop().expect("a shelf was tried"));
         }

@@ -17,6 +17,7 @@ use tracing::{info, warn};
 use super::locked;
 use crate::Server;
 use crate::shelves::Wire;
+use crate::upload::Progress;
 
 /// Workers that ask for one input within this time are one crowd.
 const CROWD_TIME: Duration = Duration::from_secs(60);
@@ -81,7 +82,7 @@ impl Mirrors {
         };
         let content = crowd.content.get_or_try_init(read).await?;
         let _turn = self.writes.acquire().await;
-        let copy = self.wire.put(shelf, content).await?;
+        let copy = self.wire.put(shelf, content, Progress::new()).await?;
         info!(%input, shelf = shelf.name, "mirrored");
         let (wire, shelf, doomed) = (self.wire.clone(), shelf.clone(), copy.clone());
         tokio::spawn(async move {

@@ -159,8 +159,8 @@ impl Shelves for ShelfClient {
             let mut choices = self.choices().await;
             choices.retain(|shelf| stored.iter().all(|(has, _)| !has.shares_machine_with(shelf)));
             let counts = (COPIES - stored.len(), wanted - stored.len());
-            let placed = place(&choices, counts, blob.bytes, |shelf| self.wire.put(shelf, &blob));
-            let placed = placed.await;
+            let put = |shelf, progress| self.wire.put(shelf, &blob, progress);
+            let placed = place(&choices, counts, blob.bytes, put).await;
             let failures =
                 placed.passed_over.iter().map(|shelf| (shelf.name.clone(), Instant::now()));
             self.known().failed_at.extend(failures);

@@ -12,7 +12,8 @@ use tokio::time::timeout;
 
 use crate::shelf::{State, UNREADABLE};
 use crate::tls::Dialer;
-use crate::{Credentials, Role, Server, upload};
+use crate::upload::{self, Progress};
+use crate::{Credentials, Role, Server};
 
 /// The longest that a shelf may say nothing, other than while it is being written to.
 const SILENCE: Duration = Duration::from_secs(10);
@@ -39,19 +40,44 @@ impl Wire {
     }
 
     /// Returns once the new copy is synced. Each call writes another name, so none is ever repeated.
-    pub async fn put(&self, shelf: &Server, blob: &Content) -> Result<BlobCopy> {
-        self.write(shelf, BlobCopy::new(&shelf.name, blob.hash, blob.bytes), blob.stream()).await
+    pub async fn put(
+        &self,
+        shelf: &Server,
+        blob: &Content,
+        progress: Progress,
+    ) -> Result<BlobCopy> {
+        self.write(
+            shelf,
+            BlobCopy::new(&shelf.name, blob.hash, blob.bytes),
+            blob.stream(),
+            progress,
+        )
+        .await
     }
 
     /// The same for the blob of `source`, which flows from the shelf `from` through no disk of ours.
-    pub async fn relay(&self, from: &Server, source: &BlobCopy, to: &Server) -> Result<BlobCopy> {
+    pub async fn relay(
+        &self,
+        from: &Server,
+        source: &BlobCopy,
+        to: &Server,
+        progress: Progress,
+    ) -> Result<BlobCopy> {
         let bytes = self.get(from, source, Some(0..source.bytes)).await?;
         let bytes = one_piece_behind(checked(bytes, source.blob, &source.key()));
-        self.write(to, BlobCopy::new(&to.name, source.blob, source.bytes), bytes).await
+        self.write(to, BlobCopy::new(&to.name, source.blob, source.bytes), bytes, progress).await
     }
 
-    async fn write(&self, shelf: &Server, copy: BlobCopy, bytes: ByteStream) -> Result<BlobCopy> {
-        let sent = upload::send(self.request(Method::PUT, shelf, &copy), bytes, copy.bytes).await;
+    async fn write(
+        &self,
+        shelf: &Server,
+        copy: BlobCopy,
+        bytes: ByteStream,
+        progress: Progress,
+    ) -> Result<BlobCopy> {
+        let sent =
+            upload::send(self.request(Method::PUT, shelf, &copy), bytes, copy.bytes, progress)
+                .await;
         let response =
             sent.ok_or_else(|| silent(shelf))?.map_err(|error| unreachable(shelf, &error))?;
         expect(shelf, response, StatusCode::CREATED).map(|_| copy)

@@ -189,8 +189,12 @@ class ContentFaults(Faults):
     def destroy_beginning(self, store, damage):
         runs = self.insist("the ledger", lambda: self.users.witness.blobs_of(store[0]))
         beginnings = {self.users.witness.beginnings[blob] for blobs in runs.values() for blob in blobs}
-        for shelf in self.fleet.shelves:
-            shelf.damage([name for name in shelf.blobs() if name[:64] in beginnings], damage, may_lose_runs=True)
+        # The audit would otherwise copy the last one while the first are destroyed.
+        with contextlib.ExitStack() as pauses:
+            for shelf in self.fleet.shelves:
+                pauses.enter_context(shelf.paused())
+            for shelf in self.fleet.shelves:
+                shelf.damage([name for name in shelf.blobs() if name[:64] in beginnings], damage, may_lose_runs=True)
 
     def fetch_forks(self, store, plain):
         out = self.fleet.folder / "fork.run"

@@ -88,4 +88,4 @@
 | A hunt is charged for other users' jobs | fixed now | [hunt-charged-others-cpu](../bugs/hunt-charged-others-cpu.md) |
 | `--without` doesn't skip a keeper whose disk hangs | fixed now | [hung-keeper-not-skipped](../bugs/hung-keeper-not-skipped.md) |
 | A keeper never joins after a founder was paused | fixed now | [cluster-never-gets-version](../bugs/cluster-never-gets-version.md) |
-| The status misses a loss among many copies | fixed now for shelves, open for buckets | [status-whole-beyond-1000-copies](../bugs/status-whole-beyond-1000-copies.md) |
+| The status misses a loss among many copies | fixed now | [status-whole-beyond-1000-copies](../bugs/status-whole-beyond-1000-copies.md) |

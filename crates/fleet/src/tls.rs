@@ -51,6 +51,10 @@ impl Dialer {
         Ok(Self { role, config: config.into(), by_host, clients: Arc::default() })
     }
 
+    pub fn with_own_connections(&self) -> Self {
+        Self { clients: Arc::default(), ..self.clone() }
+    }
+
     /// `path` begins with a slash.
     pub fn request(&self, method: Method, server: &Server, path: &str) -> RequestBuilder {
         let mut clients = locked(&self.clients);

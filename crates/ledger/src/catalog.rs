@@ -8,6 +8,8 @@ use crate::{Body, DamagedFact, Fact, Hash, Id, Naming, Order, SkippedJournal};
 pub struct Catalog {
     /// In the order in which they were read.
     namings: Vec<(Hash, Naming)>,
+    /// Where each sweep is among those.
+    places: BTreeMap<Hash, Vec<usize>>,
     orders: BTreeMap<(Hash, Id), Order>,
     withdrawn: BTreeSet<Id>,
     skipped: BTreeSet<SkippedJournal>,
@@ -22,9 +24,10 @@ impl Catalog {
     pub fn apply(&mut self, fact: &Fact) {
         match (fact.sweep, &fact.body) {
             (Some(sweep), Body::Named(naming)) => {
-                let named = (sweep, naming.clone());
-                if !self.namings.contains(&named) {
-                    self.namings.push(named);
+                let places = self.places.entry(sweep).or_default();
+                if places.iter().all(|&place| self.namings[place].1 != *naming) {
+                    places.push(self.namings.len());
+                    self.namings.push((sweep, naming.clone()));
                 }
             }
             (Some(sweep), Body::Order(order)) => {
@@ -45,7 +48,7 @@ impl Catalog {
 
     /// Every sweep that has asked for a name, whether or not it got it.
     pub fn sweeps(&self) -> BTreeSet<Hash> {
-        self.namings.iter().map(|(sweep, _)| *sweep).collect()
+        self.places.keys().copied().collect()
     }
 
     /// The sweeps that have `name`. Submitters that race for a name all commit it, and read it back. Only
@@ -62,7 +65,7 @@ impl Catalog {
 
     /// A name that the sweep has asked for.
     pub fn naming_of(&self, sweep: Hash) -> Option<&Naming> {
-        self.namings.iter().find(|(named, _)| *named == sweep).map(|(_, naming)| naming)
+        Some(&self.namings[*self.places.get(&sweep)?.first()?].1)
     }
 
     /// All that were ever placed for `sweep`, withdrawn or not.

@@ -174,6 +174,15 @@ impl Fact {
         }
     }
 
+    /// Whether it is one of the facts that an ordinary run leaves, which are nearly all of a ledger. The others
+    /// make up its [outline](crate::Ledger::read_outline).
+    pub fn is_routine(&self) -> bool {
+        matches!(
+            self.body,
+            Body::Attempt(_) | Body::Blob(_) | Body::Copy(_) | Body::Continues { .. }
+        )
+    }
+
     /// Whether `bytes` encode an attempt or a blob, which are nearly all of a long journal. It decodes only
     /// their start.
     pub fn is_attempt_or_blob(bytes: &[u8]) -> bool {

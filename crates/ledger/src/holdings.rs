@@ -138,6 +138,11 @@ impl Holdings {
         }
     }
 
+    /// Whether any fact has ever called the copy lost, or ordered its deletion.
+    pub fn was_ever_doubted(&self, copy: Id) -> bool {
+        self.fates.contains_key(&copy)
+    }
+
     /// The findings that the copy is lost, other than those that a [`Body::Found`] has refuted.
     pub fn losses(&self, copy: Id) -> impl Iterator<Item = (Id, &str)> {
         self.fates.get(&copy).into_iter().flat_map(|fate| {

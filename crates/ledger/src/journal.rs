@@ -143,6 +143,11 @@ impl Journal {
         Ok(place)
     }
 
+    /// Checks all frames now, which the first [`append`](Self::append) would otherwise wait for.
+    pub fn prepare_to_append(&self) -> Result<()> {
+        self.end_after(&mut self.sealed.lock().unwrap_or_else(PoisonError::into_inner)).map(drop)
+    }
+
     fn sync(&self) -> io::Result<()> {
         let _alone = self.syncing.lock().unwrap_or_else(PoisonError::into_inner);
         self.file.sync_data().inspect_err(|_| _ = self.failed_syncs.fetch_add(1, SeqCst))

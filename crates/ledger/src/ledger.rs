@@ -41,6 +41,12 @@ pub trait Ledger: Send + Sync {
     /// waits for some, no longer than `wait`.
     async fn read(&self, topic: Topic, from: Cursor, wait: Duration) -> Result<Page>;
 
+    /// As [`read`](Self::read), for the facts of all topics that aren't [routine](Fact::is_routine). So one reader
+    /// can watch every sweep, at a cost that doesn't grow with their runs. Only a keeper's duties can ask that.
+    async fn read_outline(&self, _from: Cursor, _wait: Duration) -> Result<Page> {
+        Err(Error::Refused("this ledger has no outline".into()))
+    }
+
     /// Returns once the input is durable. It takes the place of a damaged one with that hash.
     async fn put_input(&self, content: Content) -> Result<()>;
 

@@ -30,6 +30,21 @@ impl MemoryLedger {
     pub fn inputs(&self) -> MutexGuard<'_, BTreeMap<Hash, Bytes>> {
         self.inputs.lock().unwrap_or_else(PoisonError::into_inner)
     }
+
+    async fn page(&self, is_wanted: impl Fn(&Fact) -> bool, from: Cursor, wait: Duration) -> Page {
+        let (start, mut facts) = (from.position as usize, self.facts.subscribe());
+        let has_news = |all: &Vec<Fact>| all[start..].iter().any(&is_wanted);
+        if !wait.is_zero() {
+            tokio::time::timeout(wait, facts.wait_for(has_news)).await.ok();
+        }
+        let all = facts.borrow();
+        let end = all.len().min(start + PAGE_FACTS);
+        Page {
+            facts: all[start..end].iter().filter(|fact| is_wanted(fact)).cloned().collect(),
+            next: Cursor { position: end as u64, check: 0 },
+            is_last: end == all.len(),
+        }
+    }
 }
 
 #[async_trait]
@@ -41,18 +56,11 @@ impl Ledger for MemoryLedger {
     }
 
     async fn read(&self, topic: Topic, from: Cursor, wait: Duration) -> Result<Page> {
-        let (start, mut facts) = (from.position as usize, self.facts.subscribe());
-        let has_news = |all: &Vec<Fact>| all[start..].iter().any(|fact| fact.topic() == topic);
-        if !wait.is_zero() {
-            tokio::time::timeout(wait, facts.wait_for(has_news)).await.ok();
-        }
-        let all = facts.borrow();
-        let end = all.len().min(start + PAGE_FACTS);
-        Ok(Page {
-            facts: all[start..end].iter().filter(|fact| fact.topic() == topic).cloned().collect(),
-            next: Cursor { position: end as u64, check: 0 },
-            is_last: end == all.len(),
-        })
+        Ok(self.page(|fact| fact.topic() == topic, from, wait).await)
+    }
+
+    async fn read_outline(&self, from: Cursor, wait: Duration) -> Result<Page> {
+        Ok(self.page(|fact| !fact.is_routine(), from, wait).await)
     }
 
     async fn put_input(&self, content: Content) -> Result<()> {

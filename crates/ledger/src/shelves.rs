@@ -29,6 +29,11 @@ pub trait Shelves: Send + Sync {
         Ok(checked(self.read(copy, range).await?, hash, &format!("the blob {}", copy.key())))
     }
 
+    /// The copies that are there, of the blobs whose hashes begin with `first_byte`. Only a store with one shelf can tell.
+    async fn list(&self, _first_byte: u8) -> Result<Vec<BlobCopy>> {
+        Err(crate::Error::Refused("these shelves can't be listed".into()))
+    }
+
     /// Succeeds also if the copy is gone already.
     async fn delete(&self, order: &DeletionOrder) -> Result<()>;
 }

@@ -14,7 +14,7 @@ use crate::Definition;
 
 const SWEEPS_AT_ONCE: usize = 32;
 
-/// It reads each fact once, and a count that is dropped loses none of its reading.
+/// It reads each fact of the ledger's outline once, and a count that is dropped loses none of its reading.
 pub struct InputCensus {
     ledger: Arc<dyn Ledger>,
     state: Mutex<State>,
@@ -31,14 +31,14 @@ pub struct InputCount {
 struct State {
     follower: Follower,
     catalog: Catalog,
+    /// In the outline. A [`Follower`] would hide which facts are inputs themselves.
+    cursor: Cursor,
     sweeps: BTreeMap<Hash, Needs>,
 }
 
 /// The inputs that one sweep's facts name.
 struct Needs {
     sweep: Hash,
-    /// A [`Follower`] would hide which facts are inputs themselves.
-    cursors: [(Topic, Cursor); 2],
     /// Its definition, its files and its large facts.
     inputs: BTreeSet<Hash>,
     /// Those of them that name others, and are still to be read.
@@ -50,18 +50,19 @@ struct Needs {
 impl InputCensus {
     pub fn new(ledger: Arc<dyn Ledger>) -> Self {
         let follower = ledger.follow(Topic::Catalog).on_damage(OnDamage::GoOn);
-        let (catalog, sweeps) = Default::default();
-        Self { ledger, state: State { follower, catalog, sweeps }.into() }
+        let (catalog, cursor, sweeps) = Default::default();
+        Self { ledger, state: State { follower, catalog, cursor, sweeps }.into() }
     }
 
     pub async fn count(&self) -> Result<InputCount> {
         let state = &mut *self.state.lock().await;
         state.catch_up(&self.ledger).await?;
-        let State { follower, catalog, sweeps } = &*state;
+        let State { follower, catalog, sweeps, .. } = &*state;
+        let ordered = || sweeps.values().filter(|needs| needs.is_ordered(catalog));
         let builds =
             |sweep| Vec::from_iter(catalog.orders_of(sweep).filter_map(|order| order.build));
         let of_sweep = |needs: &Needs| Vec::from_iter(needs.each().chain(builds(needs.sweep)));
-        let needed = BTreeSet::from_iter(sweeps.values().flat_map(of_sweep));
+        let needed = BTreeSet::from_iter(ordered().flat_map(of_sweep));
         let lacking = self.ledger.lacking_inputs(needed.iter().copied().collect()).await?;
         let kept = &needed - &lacking.into_iter().collect();
 
@@ -70,7 +71,7 @@ impl InputCensus {
             let has_build = builds(needs.sweep).iter().any(|build| kept.contains(build));
             needs.each().any(|input| !kept.contains(&input)) || needs.has_expired_runs && !has_build
         };
-        let incomplete = sweeps.values().filter(is_incomplete).map(|needs| needs.sweep);
+        let incomplete = ordered().filter(is_incomplete).map(|needs| needs.sweep);
         let lacks_build = |order: &Order| order.build.is_some_and(|build| !kept.contains(&build));
         let stranded = catalog.standing().filter(|(_, order)| lacks_build(order));
         let incomplete = incomplete.chain(stranded.map(|(sweep, _)| sweep));
@@ -82,13 +83,22 @@ impl InputCensus {
 
 impl State {
     async fn catch_up(&mut self, ledger: &Arc<dyn Ledger>) -> Result<()> {
-        let Self { follower, catalog, sweeps } = self;
+        let Self { follower, catalog, cursor, sweeps } = self;
         follower.catch_up(|fact| catalog.apply(&fact)).await?;
-        let is_ordered = |sweep: &Hash| catalog.orders_of(*sweep).next().is_some();
-        for sweep in catalog.sweeps().into_iter().filter(is_ordered) {
-            sweeps.entry(sweep).or_insert_with(|| Needs::new(sweep));
+        let mut is_last = false;
+        while !is_last {
+            let page = ledger.read_outline(*cursor, Duration::ZERO).await?;
+            (*cursor, is_last) = (page.next, page.is_last);
+            for fact in page.facts {
+                let Some(sweep) = fact.sweep else { continue };
+                let needs = sweeps.entry(sweep).or_insert_with(|| Needs::new(sweep));
+                if fact.topic() != Topic::Catalog {
+                    needs.note(fact);
+                }
+            }
         }
-        let reads = Vec::from_iter(sweeps.values_mut().map(|needs| needs.catch_up(ledger)));
+        let open = sweeps.values_mut().filter(|it| !it.unread.is_empty() && it.is_ordered(catalog));
+        let reads = Vec::from_iter(open.map(|needs| needs.read_documents(ledger)));
         stream::iter(reads).buffer_unordered(SWEEPS_AT_ONCE).try_collect().await
     }
 }
@@ -97,8 +107,6 @@ impl Needs {
     fn new(sweep: Hash) -> Self {
         Self {
             sweep,
-            cursors: [Topic::Inputs(sweep), Topic::Runs(sweep)]
-                .map(|topic| (topic, Cursor::default())),
             inputs: [sweep].into(),
             unread: [sweep].into(),
             given_up: BTreeSet::new(),
@@ -110,16 +118,11 @@ impl Needs {
         self.inputs.difference(&self.given_up).copied()
     }
 
-    async fn catch_up(&mut self, ledger: &Arc<dyn Ledger>) -> Result<()> {
-        for place in 0..self.cursors.len() {
-            let mut is_last = false;
-            while !is_last {
-                let (topic, cursor) = &mut self.cursors[place];
-                let page = ledger.read(*topic, *cursor, Duration::ZERO).await?;
-                (*cursor, is_last) = (page.next, page.is_last);
-                page.facts.into_iter().for_each(|fact| self.note(fact));
-            }
-        }
+    fn is_ordered(&self, catalog: &Catalog) -> bool {
+        catalog.orders_of(self.sweep).next().is_some()
+    }
+
+    async fn read_documents(&mut self, ledger: &Arc<dyn Ledger>) -> Result<()> {
         for input in self.unread.clone() {
             match ledger.document(input).await.into() {
                 Reading::Sound(document) => self.note_document(input, &document),

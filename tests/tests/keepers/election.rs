@@ -1,5 +1,6 @@
 //! One keeper is elected, and only it answers for the duties.
 
+use std::sync::Mutex;
 use std::thread;
 use std::time::Duration;
 
@@ -80,6 +81,45 @@ fn the_elected_keeper_does_the_duties_and_calls_follow_it() {
             });
             terms.push(seed);
             running[seed as usize] = None;
+        }
+    });
+}
+
+/// As a scan under a lock would, the duty stops every thread that gets one of its tasks, until the test lets it go.
+#[test]
+fn a_duty_that_takes_all_the_threads_that_it_can_get_does_not_unseat_its_keeper() {
+    static GATE: Mutex<()> = Mutex::new(());
+    let hog = |_| Duty {
+        routes: Router::new(),
+        task: Box::pin(async {
+            let tasks = (0..64).map(|_| tokio::spawn(async { drop(GATE.lock()) }));
+            futures_util::future::join_all(Vec::from_iter(tasks)).await;
+            std::future::pending().await
+        }),
+    };
+    let mut fleet = planned(3);
+    let (plan, disk) = (Plan::read(&fleet.local.plan(A)).unwrap(), fleet.local.disk(A));
+    thread::scope(|scope| {
+        let ((_stop, stopped), _closed) = (oneshot::channel::<()>(), GATE.lock());
+        scope.spawn(move || {
+            block_on(async {
+                tokio::select! {
+                    Err(error) = keeper::serve(&plan, &disk, Options::default(), vec![Box::new(hog)]) => panic!("{error}"),
+                    _ = stopped => {}
+                }
+            });
+        });
+        fleet.restart(&[B, C]);
+        fleet.wait_for(&[A, B, C]);
+        while let other @ (B | C) = elected(&fleet, &[A, B, C]) {
+            fleet.restart(&[other]);
+            fleet.wait_for(&[A, B, C]);
+        }
+        // Far longer than a lease.
+        for seed in 0..100 {
+            commit(&fleet.client_of(A), seed..seed + 1).unwrap();
+            assert_eq!(fleet.standing(A), Some(Standing::Elected));
+            thread::sleep(Duration::from_millis(100));
         }
     });
 }

@@ -2,10 +2,12 @@
 
 use std::fs;
 
+use tidelock_ledger::{Body, Fact, Naming};
 use tidelock_tests::bucket::Bucket;
 use tidelock_tests::fleet::{Fleet, Layout, LocalFleet, Node, OWNER, Process};
 use tidelock_tests::{Ended, eventually, execute, root};
 
+use crate::many_sweeps::forged_blob;
 use crate::sweeps::bench;
 use crate::{audit, report, rot};
 
@@ -113,4 +115,33 @@ fn an_object_that_cannot_be_read_is_lost_only_if_another_can() {
     refuse(keys[..1].to_vec());
     eventually("one is lost", || report(&audited.fleet)["lost_runs"] == 1);
     audited.run("results test").expect(1).says("1 passed");
+}
+
+#[test]
+fn the_status_misses_no_loss_among_many_objects_even_if_it_may_not_list_them() {
+    let audited = Audited::new();
+    let (fleet, bucket, mut keys) = (&audited.fleet, &audited.bucket, Vec::new());
+    let mut bodies =
+        vec![Body::Named(Naming { name: "many".into(), scenario: "".into(), start: 1 })];
+    for seed in 0..8000 {
+        bodies.extend(forged_blob(seed, &[""], |copy, bytes| {
+            keys.push(format!("fleet/blobs/{}", copy.key()));
+            bucket.state().objects.insert(keys[keys.len() - 1].clone(), bytes.into());
+        }));
+    }
+    let facts = bodies.into_iter().map(|body| Fact::of_sweep(crate::sweep(), body)).collect();
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    runtime.block_on(crate::clients(fleet, OWNER).0.commit(facts)).unwrap();
+    for (turn, key) in keys.iter().take(3).enumerate() {
+        if turn == 2 {
+            bucket.state().hook =
+                Box::new(|it| (it.method == "LIST").then_some((403, "AccessDenied")));
+        }
+        fleet.wait_until_whole();
+        let bytes = bucket.state().objects.remove(key).unwrap();
+        fleet.status().expect(1);
+        bucket.state().objects.insert(key.clone(), bytes);
+        eventually("an audit passes", || audit(fleet).code == Some(0));
+    }
+    assert!(bucket.state().served.iter().any(|(method, _)| method == "LIST"));
 }

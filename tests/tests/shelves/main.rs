@@ -4,6 +4,7 @@
 mod access;
 mod bucket;
 mod disks;
+mod many_sweeps;
 mod mending;
 mod mirrors;
 mod slow_link;

@@ -6,10 +6,11 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
-use tidelock_ledger::{Blob, BlobCopy, Body, Fact, Held};
+use tidelock_ledger::{BlobCopy, Fact};
 use tidelock_tests::fleet::{Fleet, Node};
 use tidelock_tests::{Bench, eventually};
 
+use crate::many_sweeps::{forged_blob, write_copy};
 use crate::{Rig, audit, report, retire, rot, store};
 
 /// Those of `copies` that are on the shelf with the most. On a busy machine any one shelf may be
@@ -214,16 +215,10 @@ fn with_many_copies() -> (Rig, Vec<std::path::PathBuf>) {
     let rig = Rig::with_shelves(2);
     let (mut facts, mut files) = (Vec::new(), Vec::new());
     for seed in 0..5000_u64 {
-        let hash = tidelock_ledger::Hash::of(&seed.to_le_bytes());
-        let held = Held { run: seed.into(), digest: hash, has_failed: false, range: 0..8, hash };
-        facts.push(Body::Blob(Blob { hash, bytes: 8, runs: vec![held] }));
-        for copy in ["s1", "s2"].map(|shelf| BlobCopy::new(shelf, hash, 8)) {
-            let file = rig.file(&copy);
-            fs::create_dir_all(file.parent().unwrap()).unwrap();
-            fs::write(&file, seed.to_le_bytes()).unwrap();
-            files.push(file);
-            facts.push(Body::Copy(copy));
-        }
+        facts.extend(forged_blob(seed, &["s1", "s2"], |copy, bytes| {
+            write_copy(&rig, copy, bytes);
+            files.push(rig.file(copy));
+        }));
     }
     for facts in facts.chunks(300) {
         let facts = facts.iter().map(|body| Fact::of_sweep(crate::sweep(), body.clone()));

@@ -9,17 +9,18 @@ use axum::extract::State;
 use axum::http::StatusCode;
 use axum::routing::post;
 use axum::{Extension, Json, Router};
-use tidelock_ledger::{BlobCopy, Body, Error, Fact, Hash, Id, Result, Standing, Topic};
+use tidelock_ledger::{BlobCopy, Body, Error, Fact, Hash, Id, Result, Standing};
 use tidelock_sweep::Auditor;
 use tokio::time::{Instant, sleep, timeout};
 
-use super::inventory::{Finding, Inventory, Reach};
+use super::inventory::{BlobKey, Finding, Inventory, Reach};
 use super::mirrors::Mirror;
 use super::report::unvouched_blobs;
 use super::rotation::Rotation;
-use super::{Audit, PROBE_INTERVAL, PROBE_PATIENCE, Report, locked};
+use super::steps::Case;
+use super::{Audit, PROBE_INTERVAL, PROBE_PATIENCE, Report};
 use crate::shelves::{COPIES, Listed};
-use crate::{Address, Client, Member, Role};
+use crate::{Address, Client, Member, Role, locked};
 
 const JOIN: &str = "/shelves/join";
 const LIST: &str = "/shelves/list";
@@ -67,7 +68,20 @@ pub async fn retire(keepers: &Client, name: &str) -> Result<()> {
 
 /// It covers every copy that was committed before the call.
 pub async fn report(keepers: &Client) -> Result<Report> {
-    keepers.call(REPORT, &(), CALL_PATIENCE).await
+    keepers.call(REPORT, &None::<Id>, CALL_PATIENCE).await
+}
+
+/// The same, and the size of each copy that nothing watches has been checked since the call, unless the report shows
+/// a flaw anyway.
+pub async fn checked_report(keepers: &Client) -> Result<Report> {
+    let demand = Some(Id::random());
+    loop {
+        let report: Report = keepers.call(REPORT, &demand, CALL_PATIENCE).await?;
+        if report.is_whole() || !report.shows_no_flaw() {
+            return Ok(report);
+        }
+        sleep(PROBE_INTERVAL).await;
+    }
 }
 
 /// Has every byte read that was stored before the first call with this `demand`. Returns for how many
@@ -101,7 +115,7 @@ async fn on_join(
     Json(address): Json<Address>,
 ) -> Answer<()> {
     admit(&caller, &[Role::Shelf])?;
-    audit.catch_up(Topic::Catalog).await.map_err(try_again)?;
+    audit.catch_up().await.map_err(try_again)?;
     let known =
         audit.inventory().shelves.get(&caller.name).map(|shelf| shelf.server.address.clone());
     if let Some(known) = known.filter(|known| *known != address) {
@@ -117,9 +131,7 @@ async fn on_list(
     Extension(caller): Extension<Member>,
 ) -> Answer<Vec<Listed>> {
     admit(&caller, &CLIENTS)?;
-    if !locked(&audit.followers).contains_key(&Topic::Catalog) {
-        audit.catch_up(Topic::Catalog).await.map_err(try_again)?;
-    }
+    audit.catalog_read.wait().await;
     Ok(Json(audit.inventory().list()))
 }
 
@@ -140,7 +152,7 @@ async fn on_retire(
 ) -> Answer<()> {
     admit(&caller, &[Role::Owner])?;
     let _retiring = audit.retiring.lock().await;
-    audit.catch_up(Topic::Catalog).await.map_err(try_again)?;
+    audit.catch_up().await.map_err(try_again)?;
     let mut others = audit.inventory().list();
     if !others.iter().any(|shelf| shelf.server.name == name) {
         let names = Vec::from_iter(others.iter().map(|shelf| &*shelf.server.name)).join(", ");
@@ -158,13 +170,32 @@ async fn on_retire(
 async fn on_report(
     State(audit): State<Arc<Audit>>,
     Extension(caller): Extension<Member>,
+    Json(demand): Json<Option<Id>>,
 ) -> Answer<Report> {
     admit(&caller, &CLIENTS)?;
-    let asked_at = catch_up_with_all(&audit).await?;
-    Rotation::sample(&mut audit.inventory(), REPORT_SAMPLE, asked_at);
-    let looked = timeout(REPORT_WAIT, until_looked_at(&audit, asked_at));
+    let asked_at = audit.catch_up().await.map_err(try_again)?;
+    let (checked_since, is_new) = match demand {
+        Some(demand) => {
+            let since = *locked(&audit.size_demands).entry(demand).or_insert(asked_at);
+            (since, since == asked_at)
+        }
+        None => (audit.inventory().began, true),
+    };
+    if is_new {
+        let mut inventory = audit.inventory();
+        Rotation::sample(&mut inventory, None, REPORT_SAMPLE, asked_at);
+        inventory.want_sizes(checked_since);
+        audit.has_work.notify_one();
+    }
+    let looked = timeout(REPORT_WAIT, until_looked_at(&audit, asked_at, checked_since));
     let (bucket_problem, _) = tokio::join!(bucket_problem(&audit), looked);
-    Ok(Json(Report { bucket_problem, ..Report::new(&audit.inventory(), asked_at, Instant::now()) }))
+    let (mut inventory, now) = (audit.inventory(), Instant::now());
+    inventory.heed_shelves(now);
+    let report = Report { bucket_problem, ..Report::new(&inventory, asked_at, checked_since, now) };
+    if let Some(demand) = demand.filter(|_| report.is_whole() || !report.shows_no_flaw()) {
+        locked(&audit.size_demands).remove(&demand);
+    }
+    Ok(Json(report))
 }
 
 async fn on_unvouched(
@@ -173,25 +204,28 @@ async fn on_unvouched(
     Json(sweep): Json<Hash>,
 ) -> Answer<Vec<Hash>> {
     admit(&caller, &CLIENTS)?;
-    // The audit keeps a follower for each topic that it has read.
-    let is_known = || audit.topics().contains(&Topic::Runs(sweep));
-    if !is_known()
-        && audit.catch_up(Topic::Catalog).await.map(|_| !is_known()).map_err(try_again)?
-    {
+    let asked_at = audit.catch_up().await.map_err(try_again)?;
+    if !audit.inventory().is_known(sweep) {
         return Err(refuse("the fleet has no such sweep".into()));
     }
-    let asked_at = Instant::now();
-    if audit.bucket.is_some() {
-        // The caller will look for itself, but only the audit can record what a reader would miss.
-        Rotation::sample(&mut audit.inventory(), BUCKET_SAMPLE, asked_at);
-    }
     let probed = timeout(VOUCHING_WAIT, until_probed(&audit, asked_at));
-    let (read, bucket_problem, _) =
-        tokio::join!(audit.catch_up(Topic::Runs(sweep)), bucket_problem(&audit), probed);
-    read.map_err(try_again)?;
-    match bucket_problem {
-        Some(problem) => Err(refuse(problem)),
-        None => Ok(Json(unvouched_blobs(&audit.inventory(), sweep, asked_at))),
+    if let (Some(problem), _) = tokio::join!(bucket_problem(&audit), probed) {
+        return Err(refuse(problem));
+    }
+    loop {
+        {
+            let mut inventory = audit.inventory();
+            inventory.heed_shelves(Instant::now());
+            if let Some(blobs) = unvouched_blobs(&inventory, sweep, asked_at) {
+                if audit.bucket.is_some() {
+                    // The caller will look for itself, but only the audit can record what a reader would miss.
+                    Rotation::sample(&mut inventory, Some(sweep), BUCKET_SAMPLE, asked_at);
+                }
+                return Ok(Json(blobs));
+            }
+            audit.read_soon(&mut inventory, sweep);
+        }
+        sleep(POLL).await;
     }
 }
 
@@ -211,21 +245,30 @@ async fn on_read_everything(
     Json(demand): Json<Id>,
 ) -> Answer<usize> {
     admit(&caller, &[Role::Owner])?;
-    let now = catch_up_with_all(&audit).await?;
+    let now = audit.catch_up().await.map_err(try_again)?;
     let asked_at = *audit.inventory().demands.entry(demand).or_insert(now);
     // A shelf that has not been probed yet would seem to need nothing.
     until_probed(&audit, asked_at).await;
-    let [needy, _] = audit.needy_blobs(Instant::now());
-    let inventory = audit.inventory();
-    Ok(Json(needy.into_iter().filter(|key| inventory.knew(*key, asked_at)).count()))
+    let (mut inventory, now) = (audit.inventory(), Instant::now());
+    inventory.heed_shelves(now);
+    let capacity = inventory.capacity();
+    let is_needy = |key: &BlobKey| {
+        inventory.knew(*key, asked_at)
+            && Case::new(&inventory, &capacity, *key, now).promising_step().is_some()
+    };
+    let unread = inventory.unaudited(asked_at).map(|sweep| {
+        inventory.summaries.get(&sweep).map_or(1, |summary| summary.tally.blobs.max(1) as usize)
+    });
+    let unfinished = inventory.summaries.values().map(|summary| summary.unfinished_blobs);
+    let closed: usize = unread.chain(unfinished).sum();
+    Ok(Json(unsettled(&inventory).filter(is_needy).count() + closed))
 }
 
-/// Returns a time by which every fact that was committed before the call had been applied.
-async fn catch_up_with_all(audit: &Audit) -> std::result::Result<Instant, Refusal> {
-    audit.catch_up(Topic::Catalog).await.map_err(try_again)?;
-    let topics = audit.topics().into_iter().map(|topic| audit.catch_up(topic));
-    futures_util::future::try_join_all(topics).await.map_err(try_again)?;
-    Ok(Instant::now())
+/// The blobs of the open sweeps that may need a step.
+fn unsettled(inventory: &Inventory) -> impl Iterator<Item = BlobKey> {
+    inventory.sweeps.iter().flat_map(|(&sweep, open)| {
+        BTreeSet::from_iter(open.unsettled()).into_iter().map(move |blob| BlobKey { sweep, blob })
+    })
 }
 
 /// Returns when every shelf that is not retired has been probed since `time`.
@@ -241,31 +284,38 @@ async fn until_probed(audit: &Audit, time: Instant) {
     }
 }
 
-/// Returns when the shelves have been probed since `time`, and every size is known that was due then.
-async fn until_looked_at(audit: &Audit, time: Instant) {
+/// Returns when the shelves have been probed since `time`, all sweeps have been read, and every size is known that
+/// was due then. A size that nothing watches is due unless it has been `checked_since`.
+async fn until_looked_at(audit: &Audit, time: Instant, checked_since: Instant) {
     let is_awaited = |inventory: &Inventory, sweep: Hash, copy: &BlobCopy| {
-        let record = &inventory.records[&(copy.id, sweep)];
-        let is_stale = |finding: Finding| finding.at < time && record.due.is_some();
+        let open = &inventory.sweeps[&sweep];
+        let record = &open.records[&copy.id];
+        let is_stale = |finding: Finding| {
+            finding.at < time && record.due.is_some()
+                || finding.at < checked_since && inventory.is_unwatched(&copy.shelf)
+        };
         record.known_at <= time
-            && inventory.sweeps[&sweep].standing(copy.id) == Standing::Sound
+            && open.holdings.standing(copy.id) == Standing::Sound
             && matches!(inventory.reach(&copy.shelf, time), Reach::Answers { .. })
             && inventory.failure(sweep, copy).is_none()
             && inventory.finding(sweep, copy).is_none_or(is_stale)
     };
-    until_probed(audit, time).await;
-    let awaited = {
-        let inventory = audit.inventory();
-        let copies = inventory
-            .sweeps
-            .iter()
-            .flat_map(|(&sweep, holdings)| holdings.copies().map(move |copy| (sweep, copy)));
-        let awaited = copies.filter(|(sweep, copy)| is_awaited(&inventory, *sweep, copy));
-        Vec::from_iter(awaited.map(|(sweep, copy)| (sweep, copy.clone())))
+    let awaits_any = |inventory: &mut Inventory| {
+        inventory.heed_shelves(Instant::now());
+        inventory.unaudited(time).next().is_some()
+            || inventory.sweeps.iter().any(|(&sweep, open)| {
+                let holdings = open.unsettled().filter_map(|blob| open.holdings.get(blob));
+                let mut copies = holdings.flat_map(|holding| &holding.copies);
+                copies.any(|copy| is_awaited(inventory, sweep, copy))
+            })
     };
-    for (sweep, copy) in awaited {
-        while is_awaited(&audit.inventory(), sweep, &copy) {
-            sleep(POLL).await;
+    until_probed(audit, time).await;
+    loop {
+        let began = Instant::now();
+        if !awaits_any(&mut audit.inventory()) {
+            return;
         }
+        sleep(POLL.max(4 * began.elapsed())).await;
     }
 }
 

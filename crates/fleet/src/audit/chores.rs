@@ -4,14 +4,14 @@ use std::ops::Range;
 
 use futures_util::TryStreamExt;
 use tidelock_ledger::{BlobCopy, Body, Error, Fact, Reason, Result};
-use tidelock_ledger::{ByteStream, DeletionOrder, Hash, Id, Topic, checked};
+use tidelock_ledger::{ByteStream, DeletionOrder, Hash, Id, checked};
 use tokio::sync::Notify;
 use tokio::time::{Instant, timeout};
 use tracing::info;
 
 use super::inventory::{Blame, BlobKey, Depth, Verdict, lost};
 use super::steps::{Case, Step};
-use super::{Audit, PROBE_PATIENCE, locked};
+use super::{Audit, PROBE_PATIENCE};
 use crate::Server;
 use crate::shelves::place;
 
@@ -38,14 +38,16 @@ impl Audit {
                     self.record(key, vec![Body::Deleted { copy: order.copy().id }]).await?;
                 }
             }
+            self.inventory().open_sweep(key.sweep).progressed_at = Instant::now();
         }
         Ok(())
     }
 
     /// Fails until every sweep has been read, since any of them may name a copy that seems spare.
     fn require_uncontested(&self, copy: Id) -> Result<()> {
-        let is_read = |topic: &Topic| locked(&self.followers).contains_key(topic);
-        if self.topics().iter().all(is_read) && !self.inventory().is_contested(copy) {
+        let inventory = self.inventory();
+        let has_read_all = inventory.behind.keys().all(|&sweep| inventory.has_read(sweep));
+        if has_read_all && !inventory.claims.is_contested(copy) {
             return Ok(());
         }
         Err(Error::Unavailable("another sweep may name the copy that is to be deleted".into()))
@@ -88,9 +90,12 @@ impl Audit {
         }
         let (neighbour, mut blame) = (self.inventory().neighbour(sweep, copy), Blame::Unknown);
         if let Some((its_sweep, neighbour)) = neighbour {
-            match self.look(&neighbour, Depth::Bytes, || {}).await {
-                Ok(()) => blame = Blame::Copy,
-                Err(_) => self.inventory().revoke(its_sweep, &neighbour, Depth::Bytes),
+            let (look, mut inventory) =
+                (self.look(&neighbour, Depth::Bytes, || {}).await, self.inventory());
+            if look.is_ok() {
+                blame = Blame::Copy;
+            } else if inventory.sweeps.contains_key(&its_sweep) {
+                inventory.revoke(its_sweep, &neighbour, Depth::Bytes);
             }
         }
         self.inventory().blame(sweep, copy, blame);
@@ -111,7 +116,7 @@ impl Audit {
     }
 
     /// For a copy whose shelf has answered.
-    fn shelf_of(&self, copy: &BlobCopy) -> Server {
+    pub(super) fn shelf_of(&self, copy: &BlobCopy) -> Server {
         self.inventory().shelves[&copy.shelf].server.clone()
     }
 
@@ -154,7 +159,7 @@ impl Audit {
         let (verdict, problem) = match seen {
             Ok(()) => (Verdict::Present, ""),
             Err(Error::Missing(_)) => {
-                self.inventory().missed(key.sweep, copy, began);
+                self.inventory().missed(key.sweep, copy, Instant::now());
                 (Verdict::Absent, "it is missing")
             }
             Err(Error::Damaged(_)) => (Verdict::Damaged, "it doesn't match its checksum"),

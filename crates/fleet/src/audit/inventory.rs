@@ -4,10 +4,11 @@
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::time::Duration;
 
-use tidelock_ledger::{BlobCopy, Body, Fact, Hash, Holdings, Id, Standing};
+use tidelock_ledger::{BlobCopy, Body, Fact, Hash, Id, Standing};
 use tokio::time::Instant;
 
-use super::divergence::Divergences;
+use super::ring::Ring;
+use super::sweeps::{Claims, OpenSweep, Summary};
 use crate::Server;
 use crate::disk::HUNG;
 use crate::shelf::State;
@@ -31,20 +32,58 @@ pub struct Inventory {
     pub began: Instant,
     /// The fleet has one shelf, with no name, that replicates by itself and is never taken for dead.
     pub is_bucket: bool,
-    pub sweeps: BTreeMap<Hash, Holdings>,
-    pub divergences: BTreeMap<Hash, Divergences>,
+    pub sweeps: BTreeMap<Hash, OpenSweep>,
+    /// Those of the sweeps that have been read, and are not open.
+    pub summaries: BTreeMap<Hash, Summary>,
+    /// The sweeps that are to be opened when there is room.
+    pub overdue: Ring,
+    /// The sweeps of which the ledger has facts that are still to be applied.
+    pub behind: BTreeMap<Hash, Lag>,
+    pub claims: Claims,
+    /// Whether each sweep that there was at the election has been read. Until then no copy is known to be spare.
+    pub has_read_all: bool,
     pub shelves: BTreeMap<String, Shelf>,
     /// When we learnt that each shelf is retired.
     pub retired: BTreeMap<String, Instant>,
-    /// By copy and sweep, since a worker can name another sweep's copy as its own.
-    pub records: BTreeMap<(Id, Hash), Record>,
     /// When each demand of an owner came, that every byte be read.
     pub demands: HashMap<Id, Instant>,
     /// When a copy that had been seen on each shelf was last found to be gone.
     shaken: BTreeMap<String, Instant>,
+    /// Each size that was checked before this is to be checked again, if nothing watches its shelf.
+    pub sizes_wanted_at: Instant,
+    pub last_outlook: Outlook,
+    /// When the first part of the outlook last changed.
+    pub changed_at: Instant,
+}
+
+/// All that the rules know besides a blob's own copies: what may bear on any blob, and what only on one that is
+/// short of copies or has spare ones.
+#[derive(Default, PartialEq)]
+pub struct Outlook(pub Footing, pub Means);
+
+#[derive(Default, PartialEq)]
+pub struct Footing {
+    /// For each, since when its findings count, and whether it is retired.
+    shelves: Vec<(Reach, Option<Instant>, bool)>,
+    last_demand: Option<Instant>,
+}
+
+#[derive(Default, PartialEq)]
+pub struct Means {
+    open_shelves: Vec<bool>,
+    may_delete: bool,
+}
+
+/// When the audit heard of the first and of the last fact of a sweep that it has yet to apply.
+#[derive(Clone, Copy)]
+pub struct Lag {
+    pub first: Instant,
+    pub last: Instant,
 }
 
 pub struct Shelf {
+    /// How many were known before it.
+    pub number: usize,
     pub server: Server,
     pub contact: Contact,
     pub probed_at: Option<Instant>,
@@ -71,6 +110,7 @@ pub enum Reach {
 }
 
 /// What the audit has seen of one copy.
+#[derive(Clone)]
 pub struct Record {
     pub blob: Hash,
     pub known_at: Instant,
@@ -79,6 +119,17 @@ pub struct Record {
     pub due: Option<Depth>,
     failure: Option<Failure>,
     pub failed_deletions: u8,
+}
+
+impl Record {
+    pub fn new(blob: Hash, known_at: Instant) -> Self {
+        Self { blob, known_at, finding: None, due: None, failure: None, failed_deletions: 0 }
+    }
+
+    /// Whether a look or a deletion has been asked for, and has not succeeded yet.
+    pub fn has_trouble(&self) -> bool {
+        self.due.is_some() || self.failure.is_some() || self.failed_deletions > 0
+    }
 }
 
 /// Looks at one copy that have all ended with no verdict.
@@ -128,12 +179,18 @@ impl Inventory {
             began: now,
             is_bucket,
             sweeps: BTreeMap::new(),
-            divergences: BTreeMap::new(),
+            summaries: BTreeMap::new(),
+            overdue: Ring::default(),
+            behind: BTreeMap::new(),
+            claims: Claims::default(),
+            has_read_all: false,
             shelves: BTreeMap::new(),
             retired: BTreeMap::new(),
-            records: BTreeMap::new(),
             demands: HashMap::new(),
             shaken: BTreeMap::new(),
+            sizes_wanted_at: now,
+            last_outlook: Outlook::default(),
+            changed_at: now,
         };
         planned.iter().for_each(|server| inventory.add_shelf(server.clone(), now));
         inventory
@@ -141,10 +198,11 @@ impl Inventory {
 
     fn add_shelf(&mut self, server: Server, now: Instant) {
         let contact = Contact::Silent { since: now, problem: "it hasn't been asked yet".into() };
-        let name = server.name.clone();
-        self.shelves.entry(name).or_insert(Shelf { server, contact, probed_at: None });
+        let (name, number) = (server.name.clone(), self.shelves.len());
+        self.shelves.entry(name).or_insert(Shelf { number, server, contact, probed_at: None });
     }
 
+    /// A fact about a sweep counts only if that is open.
     pub fn apply(&mut self, fact: &Fact, now: Instant) {
         match (fact.sweep, &fact.body) {
             (None, Body::ShelfJoined { name, address }) => {
@@ -156,35 +214,63 @@ impl Inventory {
                 _ = self.retired.entry(name.clone()).or_insert(now)
             }
             (None, _) => {}
-            (Some(sweep), _) => self.apply_to_sweep(sweep, fact, now),
+            (Some(sweep), body) => {
+                let Some(open) = self.sweeps.get_mut(&sweep) else { return };
+                open.apply(fact, now);
+                if let Body::Copy(copy) = body {
+                    self.claims.add(sweep, copy.id);
+                }
+            }
         }
     }
 
-    fn apply_to_sweep(&mut self, sweep: Hash, fact: &Fact, now: Instant) {
-        let holdings = self.sweeps.entry(sweep).or_default();
-        match &fact.body {
-            Body::Copy(copy) => {
-                holdings.apply(fact);
-                let new = Record {
-                    blob: copy.blob,
-                    known_at: now,
-                    finding: None,
-                    due: None,
-                    failure: None,
-                    failed_deletions: 0,
-                };
-                self.records.entry((copy.id, sweep)).or_insert(new);
-            }
-            // Whoever changes a copy's standing has looked at it later than we have.
-            Body::Lost { copy, .. } | Body::Found { copy, .. } => {
-                let was_sound = holdings.standing(*copy) == Standing::Sound;
-                holdings.apply(fact);
-                if was_sound != (holdings.standing(*copy) == Standing::Sound) {
-                    self.records.entry((*copy, sweep)).and_modify(|record| record.finding = None);
-                }
-            }
-            Body::Attempt(attempt) => self.divergences.entry(sweep).or_default().apply(attempt),
-            _ => _ = holdings.apply(fact),
+    pub fn is_known(&self, sweep: Hash) -> bool {
+        self.has_read(sweep) || self.behind.contains_key(&sweep)
+    }
+
+    pub fn has_read(&self, sweep: Hash) -> bool {
+        self.sweeps.contains_key(&sweep) || self.summaries.contains_key(&sweep)
+    }
+
+    pub fn fall_behind(&mut self, sweep: Hash, now: Instant) {
+        self.behind.entry(sweep).or_insert(Lag { first: now, last: now }).last = now;
+    }
+
+    /// Whether a fact of `sweep` that was heard of by that `time` is still to be applied.
+    pub fn is_behind(&self, sweep: Hash, time: Instant) -> bool {
+        self.behind.get(&sweep).is_some_and(|lag| lag.first <= time)
+    }
+
+    /// The sweeps of which it can't say how they stood at that `time`.
+    pub fn unaudited(&self, time: Instant) -> impl Iterator<Item = Hash> {
+        let behind = self.behind.keys().copied().filter(move |&sweep| self.is_behind(sweep, time));
+        let doubted = self.summaries.iter().filter(|(_, summary)| self.doubts(summary));
+        let doubted = doubted.map(|(&sweep, _)| sweep);
+        behind.chain(doubted.filter(move |&sweep| !self.is_behind(sweep, time)))
+    }
+
+    pub fn outlook(&self, now: Instant) -> Outlook {
+        let of_shelf = |name: &String| {
+            (self.reach(name, now), self.trusted_since(name), self.retired.contains_key(name))
+        };
+        let bucket = self.is_bucket.then(String::new);
+        let shelves = self.shelves.keys().chain(&bucket).map(of_shelf).collect();
+        let open_shelves = self.shelves.values().map(Shelf::is_open).collect();
+        Outlook(
+            Footing { shelves, last_demand: self.last_demand() },
+            Means { open_shelves, may_delete: self.has_read_all },
+        )
+    }
+
+    pub fn last_demand(&self) -> Option<Instant> {
+        self.demands.values().copied().max()
+    }
+
+    /// Whether a copy can vanish from `shelf` with no sign of that in the shelf's state.
+    pub fn is_unwatched(&self, shelf: &str) -> bool {
+        match self.shelves.get(shelf).map(|shelf| &shelf.contact) {
+            Some(Contact::Answers { state, .. }) => state.is_unwatched,
+            _ => self.is_bucket,
         }
     }
 
@@ -211,7 +297,7 @@ impl Inventory {
         verdict: Verdict,
         problem: &str,
     ) -> Vec<Body> {
-        let holdings = &self.sweeps[&sweep];
+        let holdings = &self.sweeps[&sweep].holdings;
         match (holdings.standing(copy.id), verdict) {
             (Standing::Lost(_), Verdict::Present) if depth == Depth::Bytes => holdings
                 .losses(copy.id)
@@ -239,12 +325,12 @@ impl Inventory {
         record.failure = None;
     }
 
-    /// Takes the news that a look which began `at` that time has missed `copy`. What takes one copy that
+    /// Takes the news that a look has just missed `copy`. What takes one copy that
     /// was there may have taken any, so none on that shelf counts until it has been looked at again.
-    pub fn missed(&mut self, sweep: Hash, copy: &BlobCopy, at: Instant) {
+    pub fn missed(&mut self, sweep: Hash, copy: &BlobCopy, now: Instant) {
         let was_seen = self.finding(sweep, copy).is_some();
-        if was_seen && self.sweeps[&sweep].standing(copy.id) == Standing::Sound {
-            self.shaken.insert(copy.shelf.clone(), at);
+        if was_seen && self.sweeps[&sweep].holdings.standing(copy.id) == Standing::Sound {
+            self.shaken.insert(copy.shelf.clone(), now);
         }
     }
 
@@ -252,6 +338,7 @@ impl Inventory {
     pub fn revoke(&mut self, sweep: Hash, copy: &BlobCopy, depth: Depth) {
         let record = self.record(sweep, copy);
         (record.finding, record.due) = (None, record.due.max(Some(depth)));
+        self.open_sweep(sweep).changed.push(copy.blob);
     }
 
     /// Notes that a look at `copy` has had no verdict. Returns whether it is time to [`blame`](Self::blame).
@@ -273,7 +360,7 @@ impl Inventory {
 
     /// The failures of `copy`, if its shelf has answered without a break since they began.
     pub fn failure(&self, sweep: Hash, copy: &BlobCopy) -> Option<Failure> {
-        let failure = self.records[&(copy.id, sweep)].failure?;
+        let failure = self.sweeps[&sweep].records[&copy.id].failure?;
         let reach = self.reach(&copy.shelf, self.began);
         matches!(reach, Reach::Answers { since } if failure.since >= since).then_some(failure)
     }
@@ -281,11 +368,12 @@ impl Inventory {
     /// Returns another sound copy on the shelf of `copy`, with its sweep: one that isn't failing if there is
     /// any, and of a like size.
     pub fn neighbour(&self, sweep: Hash, copy: &BlobCopy) -> Option<(Hash, BlobCopy)> {
-        let round =
-            self.records.range((copy.id, sweep)..).chain(self.records.range(..(copy.id, sweep)));
-        let neighbours = round.take(CANDIDATES).filter_map(|(&(id, sweep), record)| {
-            let other =
-                self.sweeps[&sweep].sound_copies(record.blob).find(|other| other.id == id)?;
+        let own = self.sweeps[&sweep].records.range(copy.id..).map(|(&id, _)| (sweep, id));
+        let all = (self.sweeps.iter())
+            .flat_map(|(&sweep, open)| open.records.keys().map(move |&id| (sweep, id)));
+        let neighbours = own.chain(all).take(CANDIDATES).filter_map(|(sweep, id)| {
+            let open = &self.sweeps[&sweep];
+            let other = open.copy(id).filter(|_| open.holdings.standing(id) == Standing::Sound)?;
             (other.shelf == copy.shelf && id != copy.id).then_some((sweep, other))
         });
         let rank = |&(sweep, other): &(Hash, &BlobCopy)| {
@@ -295,7 +383,7 @@ impl Inventory {
     }
 
     fn record(&mut self, sweep: Hash, copy: &BlobCopy) -> &mut Record {
-        self.records.get_mut(&(copy.id, sweep)).expect("no copy is ever forgotten")
+        self.open_sweep(sweep).records.get_mut(&copy.id).expect("no copy is ever forgotten")
     }
 
     pub fn reach(&self, shelf: &str, now: Instant) -> Reach {
@@ -313,14 +401,14 @@ impl Inventory {
     /// What was seen of `copy` since its shelf last began to answer, or was shaken. An earlier
     /// finding is worth nothing, since the disk may have been another.
     pub fn finding(&self, sweep: Hash, copy: &BlobCopy) -> Option<Finding> {
-        let Reach::Answers { since } = self.reach(&copy.shelf, self.began) else { return None };
-        let since = self.shaken.get(&copy.shelf).map_or(since, |&shaken| since.max(shaken));
-        self.records[&(copy.id, sweep)].finding.filter(|finding| finding.at >= since)
+        let since = self.trusted_since(&copy.shelf)?;
+        self.sweeps[&sweep].records[&copy.id].finding.filter(|finding| finding.at >= since)
     }
 
-    /// Whether more than one sweep names `copy`. What is spare to one may be the other's last.
-    pub fn is_contested(&self, copy: Id) -> bool {
-        self.sweeps.keys().filter(|sweep| self.records.contains_key(&(copy, **sweep))).count() > 1
+    /// Since when `shelf` has answered without being shaken, if it answers.
+    pub fn trusted_since(&self, shelf: &str) -> Option<Instant> {
+        let Reach::Answers { since } = self.reach(shelf, self.began) else { return None };
+        Some(self.shaken.get(shelf).map_or(since, |&shaken| since.max(shaken)))
     }
 
     /// How many machines have one of `copies`.
@@ -343,7 +431,7 @@ impl Inventory {
         let listed = |(name, shelf): (&String, &Shelf)| Listed {
             server: shelf.server.clone(),
             is_retired: self.retired.contains_key(name),
-            is_open: matches!(&shelf.contact, Contact::Answers { state, .. } if state.has_room),
+            is_open: shelf.is_open(),
         };
         self.shelves.iter().map(listed).collect()
     }
@@ -367,16 +455,16 @@ impl Inventory {
 
     /// Whether we had learnt of a copy of the blob by that `time`.
     pub fn knew(&self, key: BlobKey, time: Instant) -> bool {
-        let holding = self.sweeps[&key.sweep].get(key.blob).into_iter();
-        holding
-            .flat_map(|holding| &holding.copies)
-            .any(|copy| self.records[&(copy.id, key.sweep)].known_at <= time)
+        let open = &self.sweeps[&key.sweep];
+        let mut copies =
+            open.holdings.get(key.blob).into_iter().flat_map(|holding| &holding.copies);
+        copies.any(|copy| open.records[&copy.id].known_at <= time)
     }
+}
 
-    pub fn blobs(&self) -> impl Iterator<Item = BlobKey> {
-        self.sweeps.iter().flat_map(|(&sweep, holdings)| {
-            holdings.blobs().map(move |(blob, _)| BlobKey { sweep, blob })
-        })
+impl Shelf {
+    fn is_open(&self) -> bool {
+        matches!(&self.contact, Contact::Answers { state, .. } if state.has_room)
     }
 }
 

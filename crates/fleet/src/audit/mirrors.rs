@@ -14,10 +14,9 @@ use tokio::sync::{OnceCell, Semaphore};
 use tokio::time::sleep;
 use tracing::{info, warn};
 
-use super::locked;
-use crate::Server;
 use crate::shelves::Wire;
 use crate::upload::Progress;
+use crate::{Server, locked};
 
 /// Workers that ask for one input within this time are one crowd.
 const CROWD_TIME: Duration = Duration::from_secs(60);

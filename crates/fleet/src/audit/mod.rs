@@ -1,8 +1,9 @@
 //! The audit: a duty of the elected keeper, which compares the shelves with the ledger and mends them.
 //!
 //! It follows the ledger and probes each shelf, and keeps what it learns in an [`Inventory`]. The
-//! rules in [`steps`] say what is to be done for a blob, and [`chores`] does that. Nothing but facts
-//! outlasts a term, so a new keeper begins by looking at every copy's size.
+//! rules in [`steps`] say what is to be done for a blob, and [`chores`] does that. A blob is held against
+//! the rules only when something has changed for it, and only a few [`sweeps`] are in memory at a time.
+//! Nothing but facts outlasts a term, so a new keeper goes through all sweeps once, and checks every copy's size.
 
 mod calls;
 mod chores;
@@ -10,50 +11,66 @@ mod divergence;
 mod inventory;
 mod mirrors;
 mod report;
+mod ring;
 mod rotation;
+mod screening;
 mod steps;
+mod sweeps;
 #[cfg(test)]
 mod tests;
+mod work;
 
-use std::collections::{BTreeMap, BTreeSet, HashSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
 use futures_util::FutureExt;
-use tidelock_ledger::{Catalog, Fact, Follower, Ledger, OnDamage, Result, Shelves, Topic};
-use tokio::sync::{Notify, Semaphore};
+use tidelock_ledger::{Body, Fact, Follower, Hash, Id, Ledger, OnDamage, Result, Shelves, Topic};
+use tokio::sync::{Notify, Semaphore, SetOnce};
 use tokio::task::JoinSet;
-use tokio::time::{Instant, sleep, sleep_until, timeout};
+use tokio::time::{Instant, sleep, timeout};
 use tracing::warn;
 
+pub use self::calls::{checked_report, read_everything, report, retire};
 pub(crate) use self::calls::{join, list, mirror};
-pub use self::calls::{read_everything, report, retire};
-use self::inventory::{BlobKey, Inventory};
+use self::inventory::Inventory;
 use self::mirrors::Mirrors;
 pub use self::report::{Condition, Report, ShelfReport};
-use self::rotation::Rotation;
-use self::steps::Case;
-use crate::keeper::{Duty, MakeDuty, Term};
+use self::ring::Ring;
+use self::screening::BucketListing;
+use crate::keeper::{Duty, MakeDuty, OwnLedger, Term};
 use crate::shelves::Wire;
 use crate::{Plan, Server, locked};
 
 const PROBE_INTERVAL: Duration = Duration::from_millis(500);
 const PROBE_PATIENCE: Duration = Duration::from_secs(3);
-/// The least time between two searches for work. A long search is followed by a longer rest.
-const SEARCH_INTERVAL: Duration = Duration::from_millis(200);
+/// How soon a shelf that has joined is probed.
+const JOIN_INTERVAL: Duration = Duration::from_millis(200);
 const RETRY_PAUSE: Duration = Duration::from_secs(1);
-const BLOBS_AT_ONCE: usize = 32;
 const TRANSFERS_AT_ONCE: usize = 4;
 
 struct Audit {
     ledger: Arc<dyn Ledger>,
+    /// The same ledger, which also tells which sweeps have changed.
+    own: Arc<OwnLedger>,
     /// The fleet's bucket, if it has no shelves.
     bucket: Option<Arc<dyn Shelves>>,
+    bucket_listing: tokio::sync::Mutex<Option<BucketListing>>,
     wire: Wire,
+    /// Whoever holds it may take the other locks, but not the other way round.
     inventory: Mutex<Inventory>,
-    catalog: Mutex<Catalog>,
-    /// How far each topic has been applied. One is here only once it has been read to its end.
-    followers: Mutex<BTreeMap<Topic, Follower>>,
+    /// How far the catalog has been applied.
+    catalog: Mutex<Follower>,
+    catalog_read: SetOnce<()>,
+    /// The same for each open sweep.
+    followers: Mutex<BTreeMap<Hash, Follower>>,
+    /// Of so many facts of the keeper's journal it has heard which sweeps they are about.
+    heard: Mutex<u64>,
+    /// The sweeps that are to be read at once.
+    urgent: Mutex<Ring>,
+    has_work: Notify,
+    /// When each status first asked that is still waiting for sizes to be checked.
+    size_demands: Mutex<HashMap<Id, Instant>>,
     transfers: Semaphore,
     mirrors: Mirrors,
     /// Has each shelf probed again at once.
@@ -68,12 +85,19 @@ pub fn duty(plan: &Plan, bucket: Option<Arc<dyn Shelves>>) -> std::io::Result<Ma
     Ok(Box::new(move |term: Term| {
         let audit = Arc::new(Audit {
             mirrors: Mirrors::new(term.ledger.clone(), wire.clone()),
+            catalog: term.ledger.follow(Topic::Catalog).on_damage(OnDamage::GoOn).into(),
+            catalog_read: SetOnce::new(),
+            heard: term.own.facts.position().count.into(),
             ledger: term.ledger,
+            own: term.own,
             inventory: Inventory::new(&planned, bucket.is_some(), Instant::now()).into(),
             bucket: bucket.clone(),
+            bucket_listing: None.into(),
             wire: wire.clone(),
-            catalog: Mutex::default(),
             followers: Mutex::default(),
+            urgent: Mutex::default(),
+            has_work: Notify::new(),
+            size_demands: Mutex::default(),
             transfers: Semaphore::new(TRANSFERS_AT_ONCE),
             probe_now: Notify::new(),
             retiring: tokio::sync::Mutex::default(),
@@ -91,64 +115,72 @@ impl Audit {
     async fn run(self: Arc<Self>) {
         let mut tasks = JoinSet::new();
         tasks.spawn(self.clone().work());
-        let (mut followed, mut probed) = (BTreeSet::new(), BTreeSet::new());
+        tasks.spawn(self.clone().follow_catalog());
+        let mut probed = BTreeSet::new();
         while tasks.try_join_next().is_none() {
-            for topic in self.topics().into_iter().filter(|topic| followed.insert(*topic)) {
-                tasks.spawn(self.clone().follow(topic));
-            }
             for shelf in self.inventory().shelves.values() {
                 if probed.insert(shelf.server.name.clone()) {
                     tasks.spawn(self.clone().probe(shelf.server.clone()));
                 }
             }
-            sleep(SEARCH_INTERVAL).await;
+            sleep(JOIN_INTERVAL).await;
         }
     }
 
-    fn topics(&self) -> Vec<Topic> {
-        let sweeps = locked(&self.catalog).sweeps();
-        [Topic::Catalog].into_iter().chain(sweeps.into_iter().map(Topic::Runs)).collect()
-    }
-
-    fn apply(&self, facts: &[Fact]) {
-        let (mut catalog, mut inventory) = (locked(&self.catalog), self.inventory());
-        let now = Instant::now();
-        for fact in facts {
-            catalog.apply(fact);
-            inventory.apply(fact, now);
+    fn apply(&self, fact: &Fact) {
+        let (mut inventory, now) = (self.inventory(), Instant::now());
+        match (fact.sweep, &fact.body) {
+            (Some(sweep), Body::Named(_)) if !inventory.is_known(sweep) => {
+                inventory.fall_behind(sweep, now);
+                inventory.overdue.push(sweep);
+                if self.catalog_read.initialized() {
+                    self.read_soon(&mut inventory, sweep);
+                }
+            }
+            _ => inventory.apply(fact, now),
         }
     }
 
     async fn commit(&self, facts: Vec<Fact>) -> Result<()> {
         self.ledger.commit(facts.clone()).await?;
-        self.apply(&facts);
+        facts.iter().for_each(|fact| self.apply(fact));
         Ok(())
     }
 
-    /// Applies every fact of `topic` that has been committed by now.
-    async fn catch_up(&self, topic: Topic) -> Result<Follower> {
-        let known = locked(&self.followers).get(&topic).cloned();
-        let mut follower =
-            known.unwrap_or_else(|| self.ledger.follow(topic).on_damage(OnDamage::GoOn));
-        follower.catch_up(|fact| self.apply(&[fact])).await?;
-        locked(&self.followers).insert(topic, follower.clone());
-        Ok(follower)
+    /// Applies every fact of the catalog that has been committed by now.
+    async fn read_catalog(&self) -> Result<()> {
+        let mut follower = locked(&self.catalog).clone();
+        follower.catch_up(|fact| self.apply(&fact)).await?;
+        *locked(&self.catalog) = follower;
+        self.catalog_read.set(()).ok();
+        self.has_work.notify_one();
+        Ok(())
     }
 
-    async fn follow(self: Arc<Self>, topic: Topic) {
+    async fn follow_catalog(self: Arc<Self>) {
         loop {
-            let Err(error) = self.follow_until_error(topic).await;
+            let Err(error) = self.follow_catalog_until_error().await;
             warn!(%error, "the audit can't read the ledger");
             sleep(RETRY_PAUSE).await;
         }
     }
 
-    async fn follow_until_error(&self, topic: Topic) -> Result<std::convert::Infallible> {
-        let mut follower = self.catch_up(topic).await?;
+    async fn follow_catalog_until_error(&self) -> Result<std::convert::Infallible> {
+        self.read_catalog().await?;
+        let mut follower = locked(&self.catalog).clone();
         loop {
-            self.apply(&follower.more().await?);
-            locked(&self.followers).insert(topic, follower.clone());
+            follower.more().await?.iter().for_each(|fact| self.apply(fact));
+            *locked(&self.catalog) = follower.clone();
         }
+    }
+
+    /// Returns a time by which it had heard of every fact that was committed before the call.
+    async fn catch_up(&self) -> Result<Instant> {
+        // At the start of a term, a thousand callers would each read the whole catalog.
+        self.catalog_read.wait().await;
+        self.read_catalog().await?;
+        self.hear_news();
+        Ok(Instant::now())
     }
 
     async fn probe(self: Arc<Self>, shelf: Server) {
@@ -159,60 +191,5 @@ impl Audit {
             self.inventory().probed(&shelf.name, answer, began, Instant::now());
             timeout(PROBE_INTERVAL, wanted).await.ok();
         }
-    }
-
-    /// Tends the blobs that need it, several at a time.
-    async fn work(self: Arc<Self>) {
-        let (now, is_bucket) = (Instant::now(), self.bucket.is_some());
-        let mut rotations = [Rotation::of_sizes(is_bucket, now), Rotation::of_bytes(now)];
-        let (mut chores, mut busy, mut waiting) = (JoinSet::new(), HashSet::new(), VecDeque::new());
-        let mut next_search = now;
-        loop {
-            if Instant::now() >= next_search {
-                let began = Instant::now();
-                rotations
-                    .iter_mut()
-                    .for_each(|rotation| rotation.turn(&mut self.inventory(), began));
-                waiting = self.needy_blobs(began).concat().into();
-                next_search = Instant::now() + SEARCH_INTERVAL.max(20 * began.elapsed());
-            }
-            while chores.len() < BLOBS_AT_ONCE
-                && let Some(key) = waiting.pop_front()
-            {
-                if busy.insert(key) {
-                    chores.spawn(self.clone().tend_or_rest(key));
-                }
-            }
-            tokio::select! {
-                Some(ended) = chores.join_next() => match ended {
-                    Ok(key) => _ = busy.remove(&key),
-                    Err(_) => return,
-                },
-                () = sleep_until(next_search) => {}
-            }
-        }
-    }
-
-    async fn tend_or_rest(self: Arc<Self>, key: BlobKey) -> BlobKey {
-        if let Err(error) = self.tend(key).await {
-            warn!(%error, blob = %key.blob, "the audit will try a blob again");
-            sleep(RETRY_PAUSE).await;
-        }
-        key
-    }
-
-    /// The blobs for which there is a promising step, and those for which there is only another try. Both are
-    /// shuffled, so that neither a long repair nor some that keep failing hold up the others.
-    fn needy_blobs(&self, now: Instant) -> [Vec<BlobKey>; 2] {
-        let known = BTreeSet::from_iter(locked(&self.followers).keys().copied());
-        let inventory = self.inventory();
-        let capacity = inventory.capacity();
-        let case = |key: &BlobKey| Case::new(&inventory, &capacity, *key, now);
-        let is_needy = |key: &BlobKey| {
-            known.contains(&Topic::Runs(key.sweep)) && case(key).next_step().is_some()
-        };
-        let mut needy = Vec::from_iter(inventory.blobs().filter(is_needy));
-        fastrand::shuffle(&mut needy);
-        needy.into_iter().partition(|key| case(key).promising_step().is_some()).into()
     }
 }

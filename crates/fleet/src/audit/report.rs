@@ -1,6 +1,6 @@
 //! What the audit has to say of the shelves and their copies, for `tidelock fleet status`.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
 use tidelock_ledger::{Hash, Standing};
@@ -17,8 +17,14 @@ pub struct Report {
     pub bucket_problem: Option<String>,
     /// Those with a copy that isn't known to be lost.
     pub blobs: u64,
-    /// Blobs whose audited copies are on too few machines.
+    /// Blobs whose audited copies are on too few machines. Each unaudited sweep adds at least one.
     pub short_blobs: u64,
+    /// The sweeps that are still to be read, after an election or a change of a shelf.
+    #[serde(default)]
+    pub unaudited_sweeps: u64,
+    /// The sweeps with a copy that nothing watches, and whose size was last checked before the question.
+    #[serde(default)]
+    pub unchecked_sweeps: u64,
     /// Runs with no copy left, or none of their beginning, which have not been made again yet.
     pub lost_runs: u64,
     /// The same, but nondeterministic. Nothing can bring those back, so the fleet is whole without them.
@@ -66,69 +72,180 @@ pub enum Condition {
     Retired,
 }
 
-impl Report {
-    /// Blobs that the audit learnt of after `asked_at` are left out, since under load some always are new.
-    pub(super) fn new(inventory: &Inventory, asked_at: Instant, now: Instant) -> Self {
-        let mut report = Self { term_s: (now - inventory.began).as_secs(), ..Self::default() };
-        let describe = |(name, shelf)| (name, ShelfReport::new(inventory, shelf));
-        let mut shelves: BTreeMap<&String, _> = inventory.shelves.iter().map(describe).collect();
-        let (capacity, mut lost_runs) = (inventory.capacity(), BTreeSet::new());
-        let runs = |key: BlobKey| {
-            let blob =
-                inventory.sweeps[&key.sweep].get(key.blob).and_then(|held| held.blob.as_ref());
-            blob.into_iter().flat_map(|blob| &blob.runs).map(move |held| (key.sweep, &held.run))
+/// What one sweep adds to a report.
+#[derive(Default)]
+pub(super) struct Tally {
+    pub blobs: u64,
+    pub short_blobs: u64,
+    pub lost_runs: u64,
+    pub irreplaceable_runs: u64,
+    copies: u64,
+    unread_copies: u64,
+    /// This and the next two are of all sound copies that have been seen, whether or not they stay.
+    pub oldest_read: Option<Instant>,
+    pub oldest_look: Option<Instant>,
+    pub has_unread_copies: bool,
+    /// Of the copies that count, and that nothing watches.
+    pub oldest_unwatched_look: Option<Instant>,
+    /// Whether there is a lost copy, or one on a retired shelf, that may be deleted some day.
+    pub has_spare_copies: bool,
+    has_unvouched_blobs: bool,
+    /// Only those on which it has had a copy.
+    shelves: Vec<ShelfTally>,
+}
+
+#[derive(Clone, Default, PartialEq)]
+struct ShelfTally {
+    number: u16,
+    may_have_copies: bool,
+    copies: u32,
+    bytes: u64,
+    unaudited_copies: u32,
+    undeletable_copies: u32,
+}
+
+fn earliest(one: Option<Instant>, other: Option<Instant>) -> Option<Instant> {
+    one.into_iter().chain(other).min()
+}
+
+impl Tally {
+    /// `sweep` is open. Blobs that the audit learnt of after `asked_at` are left out, since under load some always are new.
+    pub fn of(inventory: &Inventory, sweep: Hash, asked_at: Instant, now: Instant) -> Self {
+        let (open, capacity) = (&inventory.sweeps[&sweep], inventory.capacity());
+        let (mut tally, mut lost_runs, holdings) =
+            (Self::default(), BTreeSet::new(), &open.holdings);
+        let mut shelves = vec![ShelfTally::default(); inventory.shelves.len()];
+        let case = |blob| Case::new(inventory, &capacity, BlobKey { sweep, blob }, now);
+        let runs = |blob| {
+            let blob = holdings.get(blob).and_then(|holding| holding.blob.as_ref());
+            blob.into_iter().flat_map(|blob| &blob.runs).map(|held| &held.run)
         };
-        let is_held = |key: &BlobKey| {
-            let holdings = &inventory.sweeps[&key.sweep];
+        let is_held = |blob, case: &Case| {
             let has_copy = |blob| holdings.sound_copies(blob).next().is_some();
-            has_copy(key.blob) && holdings.beginning_of(key.blob).is_none_or(has_copy)
-                || Case::new(inventory, &capacity, *key, now).copies.iter().any(Seen::has_expired)
+            case.copies.iter().any(Seen::is_sound)
+                && holdings.beginning_of(blob).is_none_or(has_copy)
+                || case.copies.iter().any(Seen::has_expired)
         };
-        for key in inventory.blobs().filter(|key| inventory.knew(*key, asked_at)) {
-            let case = Case::new(inventory, &capacity, key, now);
+        let blobs = || holdings.blobs().map(|(blob, _)| blob);
+        for blob in blobs().filter(|&blob| inventory.knew(BlobKey { sweep, blob }, asked_at)) {
+            let case = case(blob);
             for seen in &case.copies {
-                shelves.entry(&seen.copy.shelf).and_modify(|shelf| shelf.count(seen));
+                if let Some(shelf) = inventory.shelves.get(&seen.copy.shelf) {
+                    shelves[shelf.number].count(seen);
+                }
             }
-            if case.copies.iter().any(Seen::is_sound) {
-                report.count(&case, now);
-            }
-            if !is_held(&key) {
-                lost_runs.extend(runs(key));
+            tally.count(inventory, &case);
+            if !is_held(blob, &case) {
+                lost_runs.extend(runs(blob));
             }
         }
         if !lost_runs.is_empty() {
-            inventory
-                .blobs()
-                .filter(is_held)
-                .flat_map(runs)
-                .for_each(|run| _ = lost_runs.remove(&run));
+            for run in blobs().filter(|&blob| is_held(blob, &case(blob))).flat_map(runs) {
+                lost_runs.remove(run);
+            }
         }
-        let (irreplaceable, lost): (Vec<_>, Vec<_>) =
-            lost_runs.into_iter().partition(|(sweep, run)| {
-                inventory.divergences.get(sweep).is_some_and(|diverged| diverged.contains(run))
-            });
-        Self {
-            shelves: shelves.into_values().collect(),
-            lost_runs: lost.len() as u64,
-            irreplaceable_runs: irreplaceable.len() as u64,
-            ..report
-        }
+        let irreplaceable = lost_runs.iter().filter(|run| open.divergences.contains(run)).count();
+        tally.irreplaceable_runs = irreplaceable as u64;
+        tally.lost_runs = (lost_runs.len() - irreplaceable) as u64;
+        shelves.iter_mut().zip(0..).for_each(|(shelf, number)| shelf.number = number);
+        shelves.retain(|shelf| *shelf != ShelfTally { number: shelf.number, ..Default::default() });
+        shelves.shrink_to_fit();
+        Self { shelves, ..tally }
     }
 
-    fn count(&mut self, case: &Case, now: Instant) {
+    fn count(&mut self, inventory: &Inventory, case: &Case) {
         let counts = |seen: &Seen| seen.stays() && seen.is(Verdict::Present);
-        self.blobs += 1;
-        self.short_blobs += u64::from(case.machines_with(counts) < case.wanted);
-        for seen in case.copies.iter().filter(|seen| counts(seen)) {
-            let read_at = seen.finding.and_then(|finding| finding.read_at);
-            self.copies += 1;
-            self.unread_copies += u64::from(read_at.is_none());
-            self.oldest_read_s = self.oldest_read_s.max(read_at.map(|at| (now - at).as_secs()));
+        if case.copies.iter().any(Seen::is_sound) {
+            self.blobs += 1;
+            self.short_blobs += u64::from(case.machines_with(counts) < case.wanted);
+        }
+        self.has_unvouched_blobs |= is_unvouched(case, |_| true);
+        for seen in &case.copies {
+            let Some(finding) = seen.finding.filter(|it| it.verdict != Verdict::Absent) else {
+                continue;
+            };
+            self.has_spare_copies |= seen.is_lost() || seen.is_sound() && seen.retired_at.is_some();
+            if seen.is_sound() {
+                self.oldest_look = earliest(self.oldest_look, Some(finding.at));
+                self.oldest_read = earliest(self.oldest_read, finding.read_at);
+                self.has_unread_copies |= finding.read_at.is_none();
+            }
+            if counts(seen) {
+                self.copies += 1;
+                self.unread_copies += u64::from(finding.read_at.is_none());
+                let unwatched = inventory.is_unwatched(&seen.copy.shelf).then_some(finding.at);
+                self.oldest_unwatched_look = earliest(self.oldest_unwatched_look, unwatched);
+            }
+        }
+    }
+}
+
+impl Report {
+    /// It covers the blobs that the audit knew by `asked_at`. Sizes that nothing watches must have been checked
+    /// since `checked_since`.
+    pub(super) fn new(
+        inventory: &Inventory,
+        asked_at: Instant,
+        checked_since: Instant,
+        now: Instant,
+    ) -> Self {
+        let mut shelves = Vec::from_iter(inventory.shelves.values());
+        shelves.sort_by_key(|shelf| shelf.number);
+        let shelves = shelves.into_iter().map(|shelf| ShelfReport::new(inventory, shelf)).collect();
+        let mut report =
+            Self { shelves, term_s: (now - inventory.began).as_secs(), ..Self::default() };
+        for &sweep in inventory.sweeps.keys() {
+            report.add(&Tally::of(inventory, sweep, asked_at, now), checked_since, now);
+        }
+        for summary in inventory.summaries.values() {
+            report.add(&summary.tally, checked_since, now);
+        }
+        for sweep in inventory.unaudited(asked_at) {
+            let tally = inventory.summaries.get(&sweep).map(|summary| &summary.tally);
+            report.unaudited_sweeps += 1;
+            report.short_blobs += tally.map_or(1, |tally| (tally.blobs - tally.short_blobs).max(1));
+            report.copies -= tally.map_or(0, |tally| tally.copies);
+            report.unread_copies -= tally.map_or(0, |tally| tally.unread_copies);
+        }
+        for shelf in &mut report.shelves {
+            if shelf.condition == Condition::Retired && report.unaudited_sweeps > 0 {
+                shelf.condition = Condition::Emptying;
+            }
+        }
+        report.shelves.sort_by(|one, other| one.name.cmp(&other.name));
+        report
+    }
+
+    /// The shelves are in the order of their numbers.
+    fn add(&mut self, tally: &Tally, checked_since: Instant, now: Instant) {
+        self.blobs += tally.blobs;
+        self.short_blobs += tally.short_blobs;
+        self.lost_runs += tally.lost_runs;
+        self.irreplaceable_runs += tally.irreplaceable_runs;
+        self.copies += tally.copies;
+        self.unread_copies += tally.unread_copies;
+        self.oldest_read_s =
+            self.oldest_read_s.max(tally.oldest_read.map(|at| (now - at).as_secs()));
+        let is_unchecked = tally.oldest_unwatched_look.is_some_and(|at| at < checked_since);
+        self.unchecked_sweeps += u64::from(is_unchecked);
+        for part in &tally.shelves {
+            let shelf = &mut self.shelves[usize::from(part.number)];
+            if shelf.condition == Condition::Retired && part.may_have_copies {
+                shelf.condition = Condition::Emptying;
+            }
+            shelf.copies += u64::from(part.copies);
+            shelf.bytes = shelf.bytes.saturating_add(part.bytes);
+            shelf.unaudited_copies += u64::from(part.unaudited_copies);
+            shelf.undeletable_copies += u64::from(part.undeletable_copies);
         }
     }
 
     /// Whether every shelf serves or is done with, and every run has all its copies.
     pub fn is_whole(&self) -> bool {
+        self.shows_no_flaw() && self.unchecked_sweeps == 0
+    }
+
+    pub(super) fn shows_no_flaw(&self) -> bool {
         let is_well = |shelf: &ShelfReport| {
             matches!(shelf.condition, Condition::Serving | Condition::Retired)
                 && shelf.unaudited_copies == 0
@@ -140,21 +257,46 @@ impl Report {
     }
 }
 
-/// The blobs of `sweep` that are wanted, and of which no copy has been seen on a shelf that has answered since
-/// `asked_at` with no restart in between. Nothing watches a bucket so closely, so there those are all.
-pub(super) fn unvouched_blobs(inventory: &Inventory, sweep: Hash, asked_at: Instant) -> Vec<Hash> {
-    let (capacity, holdings) = (inventory.capacity(), inventory.sweeps.get(&sweep));
+/// Whether the blob is wanted, and no copy of it has been seen on a shelf that `has_answered`.
+fn is_unvouched(case: &Case, has_answered: impl Fn(&str) -> bool) -> bool {
     let counts = |seen: &Seen| {
-        let shelf = inventory.shelves.get(&seen.copy.shelf);
-        let has_answered = shelf.is_some_and(|shelf| shelf.probed_at >= Some(asked_at));
-        seen.is_sound() && seen.is(Verdict::Present) && has_answered
+        seen.is_sound() && seen.is(Verdict::Present) && has_answered(&seen.copy.shelf)
     };
-    let is_unvouched = |&blob: &Hash| {
-        let copies = Case::new(inventory, &capacity, BlobKey { sweep, blob }, asked_at).copies;
-        copies.iter().any(|seen| seen.is_sound() || seen.is_lost()) && !copies.iter().any(counts)
+    case.copies.iter().any(|seen| seen.is_sound() || seen.is_lost())
+        && !case.copies.iter().any(counts)
+}
+
+/// The blobs of `sweep` that are wanted, and of which no copy has been seen on a shelf that has answered since
+/// `asked_at` with no restart in between. Where nothing watches the copies, as in a bucket, those are all.
+/// Returns `None` if the sweep must first be read.
+pub(super) fn unvouched_blobs(
+    inventory: &Inventory,
+    sweep: Hash,
+    asked_at: Instant,
+) -> Option<Vec<Hash>> {
+    let has_answered = |name: &str| {
+        let shelf = inventory.shelves.get(name).filter(|_| !inventory.is_unwatched(name));
+        shelf.is_some_and(|shelf| shelf.probed_at >= Some(asked_at))
     };
-    let blobs = holdings.into_iter().flat_map(|holdings| holdings.blobs());
-    blobs.map(|(blob, _)| blob).filter(is_unvouched).collect()
+    if inventory.is_behind(sweep, asked_at) {
+        return None;
+    }
+    if let Some(summary) = inventory.summaries.get(&sweep) {
+        let is_silent_holder = |shelf: &Shelf| {
+            let is_its =
+                |part: &ShelfTally| usize::from(part.number) == shelf.number && part.copies > 0;
+            !has_answered(&shelf.server.name) && summary.tally.shelves.iter().any(is_its)
+        };
+        let is_in_doubt = inventory.is_bucket
+            || inventory.doubts(summary)
+            || summary.tally.has_unvouched_blobs
+            || inventory.shelves.values().any(is_silent_holder);
+        return (!is_in_doubt).then(Vec::new);
+    }
+    let capacity = inventory.capacity();
+    let blobs = inventory.sweeps.get(&sweep)?.holdings.blobs().map(|(blob, _)| blob);
+    let case = |blob| Case::new(inventory, &capacity, BlobKey { sweep, blob }, asked_at);
+    Some(blobs.filter(|&blob| is_unvouched(&case(blob), has_answered)).collect())
 }
 
 impl ShelfReport {
@@ -180,24 +322,23 @@ impl ShelfReport {
             undeletable_copies: 0,
         }
     }
+}
 
+impl ShelfTally {
     fn count(&mut self, seen: &Seen) {
         // Silence shows nothing, until it has lasted so long that the shelf is taken for dead.
-        let may_be_there = match seen.standing {
+        self.may_have_copies |= match seen.standing {
             Standing::Sound => true,
             _ if seen.is_beyond_reach() => false,
             Standing::Doomed(_) => !seen.is_undeletable(),
             Standing::Lost(_) => seen.finding.is_none() || seen.is(Verdict::Present),
             Standing::Deleted(_) => false,
         };
-        if self.condition == Condition::Retired && may_be_there {
-            self.condition = Condition::Emptying;
-        }
-        self.undeletable_copies += u64::from(seen.is_undeletable());
+        self.undeletable_copies += u32::from(seen.is_undeletable());
         if seen.is_sound() {
             self.copies += 1;
             self.bytes = self.bytes.saturating_add(seen.copy.bytes);
-            self.unaudited_copies += u64::from(seen.finding.is_none());
+            self.unaudited_copies += u32::from(seen.finding.is_none());
         }
     }
 }

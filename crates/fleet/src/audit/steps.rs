@@ -16,8 +16,9 @@ use tidelock_ledger::{BlobCopy, DeletionOrder, Hash, Holdings, Reason, Standing}
 use tokio::time::Instant;
 
 use super::inventory::{
-    Blame, BlobKey, Capacity, DEAD_AFTER, Depth, Finding, Inventory, Reach, Verdict,
+    Blame, BlobKey, Capacity, DEAD_AFTER, Depth, Finding, Inventory, Reach, Record, Verdict,
 };
+use super::sweeps::OpenSweep;
 use crate::Server;
 
 /// A deletion that has failed so often is still tried, but nobody waits for it.
@@ -120,7 +121,7 @@ impl<'a> Case<'a> {
         key: BlobKey,
         now: Instant,
     ) -> Self {
-        let holdings = &inventory.sweeps[&key.sweep];
+        let OpenSweep { holdings, records, .. } = &inventory.sweeps[&key.sweep];
         let holding = holdings.get(key.blob).expect("no blob is ever forgotten");
         let seen = |copy: &'a BlobCopy| Seen {
             copy,
@@ -128,7 +129,7 @@ impl<'a> Case<'a> {
             reach: inventory.reach(&copy.shelf, now),
             finding: inventory.finding(key.sweep, copy),
             retired_at: inventory.retired.get(&copy.shelf).copied(),
-            failed_deletions: inventory.records[&(copy.id, key.sweep)].failed_deletions,
+            failed_deletions: records[&copy.id].failed_deletions,
             stuck_for: (inventory.failure(key.sweep, copy))
                 .filter(|failure| failure.blame == Blame::Unknown)
                 .map(|failure| now - failure.since),
@@ -151,8 +152,9 @@ impl<'a> Case<'a> {
         let retry = || {
             let stuck =
                 self.copies.iter().filter(|seen| seen.stuck_for.is_some() || seen.is_undeletable());
-            let seen = fastrand::choice(Vec::from_iter(stuck))?;
-            self.due_look(seen).or_else(|| self.deletion(seen))
+            let tries =
+                stuck.filter_map(|seen| self.due_look(seen).or_else(|| self.deletion(seen)));
+            fastrand::choice(Vec::from_iter(tries))
         };
         self.promising_step().or_else(retry)
     }
@@ -187,12 +189,28 @@ impl<'a> Case<'a> {
         if !seen.is_sound() && !seen.is_lost() {
             return None;
         }
-        let record = &self.inventory.records[&(seen.copy.id, self.sweep)];
-        let demand =
-            self.inventory.demands.values().copied().max().filter(|at| record.known_at <= *at);
+        let (inventory, record) = (self.inventory, self.record(seen));
+        let demand = inventory.last_demand().filter(|at| record.known_at <= *at);
         let demanded = demand.filter(|at| !seen.was_read_since(*at)).map(|_| Depth::Bytes);
-        let first = seen.finding.is_none().then_some(Depth::Size);
-        demanded.max(record.due).max(first).map(|depth| Step::Examine(seen.copy.clone(), depth))
+        let is_outdated = |finding: Finding| {
+            finding.at < inventory.sizes_wanted_at && inventory.is_unwatched(&seen.copy.shelf)
+        };
+        let size = seen.finding.is_none_or(is_outdated).then_some(Depth::Size);
+        demanded.max(record.due).max(size).map(|depth| Step::Examine(seen.copy.clone(), depth))
+    }
+
+    fn record(&self, seen: &Seen) -> &Record {
+        &self.inventory.sweeps[&self.sweep].records[&seen.copy.id]
+    }
+
+    /// The copies of which nothing is suspected, and only the size is to be checked. That can be done for many at once.
+    pub fn routine_looks(&self) -> impl Iterator<Item = BlobCopy> {
+        let is_routine =
+            |seen: &&Seen| seen.is_sound() && seen.answers() && !self.record(seen).has_trouble();
+        self.copies.iter().filter(is_routine).filter_map(|seen| match self.due_look(seen)? {
+            Step::Examine(copy, Depth::Size) => Some(copy),
+            _ => None,
+        })
     }
 
     fn mend(&self, lacking: usize) -> Option<Step> {
@@ -245,7 +263,9 @@ impl<'a> Case<'a> {
             let finding = seen.finding.filter(|finding| finding.verdict != Verdict::Absent)?;
             let retired_at = seen.retired_at.filter(|_| seen.is_sound());
             let since = retired_at.or(seen.is_lost().then_some(finding.at))?;
-            (!self.inventory.is_contested(seen.copy.id)).then_some((seen.copy, since))
+            let is_ours =
+                self.inventory.has_read_all && !self.inventory.claims.is_contested(seen.copy.id);
+            is_ours.then_some((seen.copy, since))
         })?;
         match self.copies.iter().find(|seen| seen.stays() && !seen.was_read_since(spare_since)) {
             None => Some(Step::OrderDeletion(spare.clone())),

@@ -4,6 +4,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use axum::Router;
+use axum::extract::Request;
+use axum::http::StatusCode;
+use axum::middleware::{self, Next};
 use futures_util::FutureExt;
 use futures_util::future::{BoxFuture, select_all};
 use tidelock_ledger::{Error, Ledger};
@@ -30,11 +33,14 @@ pub struct Term {
     pub keeper: String,
     /// In the keeper's own process, and with its rights.
     pub ledger: Arc<dyn Ledger>,
+    /// The same ledger.
+    pub(crate) own: Arc<OwnLedger>,
     pub(crate) inputs: Inputs,
 }
 
 /// Work that only the elected keeper does. It is made anew for each term, and dropped with all
 /// its calls in flight when that ends. Its facts must be harmless if the next term repeats them.
+/// Its routes and its task run [apart](super::apart).
 pub struct Duty {
     /// Each gets the caller as `Extension<Role>` and `Extension<Member>`, and must check it.
     pub routes: Router,
@@ -103,14 +109,15 @@ pub async fn stand(keeper: &Arc<Keeper>, voter: &Arc<Voter>) -> Error {
 
 async fn serve_term(keeper: &Arc<Keeper>, voter: &Arc<Voter>, claim: Claim, asked: Instant) {
     let (mut routes, mut tasks) = (Router::new(), vec![trim(voter).boxed()]);
-    for make in &keeper.duties {
-        let (ledger, inputs) = (OwnLedger::of(keeper, voter), keeper.inputs.clone());
-        let duty = make(Term { keeper: keeper.name().into(), ledger, inputs });
-        routes = routes.merge(duty.routes);
-        // A task of its own, so that a busy duty doesn't hold up the journal.
-        let mut own = tokio::task::JoinSet::new();
-        own.spawn(duty.task);
-        tasks.push(async move { _ = own.join_next().await }.boxed());
+    for (make, apart) in &keeper.duties {
+        let (own, inputs) = (OwnLedger::of(keeper, voter), keeper.inputs.clone());
+        let duty = make(Term { keeper: keeper.name().into(), ledger: own.clone(), own, inputs });
+        tasks.push(apart.run(duty.task).map(drop).boxed());
+        let apart = apart.clone();
+        let answer_apart = move |request: Request, next: Next| {
+            apart.run(next.run(request)).map(|answer| answer.ok_or(StatusCode::SERVICE_UNAVAILABLE))
+        };
+        routes = routes.merge(duty.routes.layer(middleware::from_fn(answer_apart)));
     }
     let office =
         Arc::new(Office { routes, renewed: watch::Sender::new(asked), hurry: Notify::new() });

@@ -1,27 +1,26 @@
-//! A keeper's facts: its journal, with an index in memory of about 80 bytes a fact.
+//! A keeper's facts: its journal, with an [`Index`] in memory.
 //!
 //! The journal holds each fact once, in the order in which this keeper got it. Any failure to write
 //! or read it is final: the keeper leaves its cluster, and opens the journal again.
 
-use std::collections::{HashMap, HashSet};
-use std::fs;
+use std::collections::HashSet;
 use std::ops::Range;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::sync::{Arc, RwLock, RwLockReadGuard};
+use std::{fs, thread};
 
 use bytes::Bytes;
 use rustix::fs::{Advice, FallocateFlags, fadvise, fallocate};
 use rustix::io::Errno;
-use tidelock_ledger::{Cursor, Error, Fact, Hash, Id, Journal, Result, Topic, blocking};
-use tokio::sync::{Mutex, watch};
+use tidelock_ledger::{Chunk, Cursor, Error, Hash, Id, Journal, Result, Topic, blocking};
+use tokio::sync::{Mutex, Semaphore, watch};
 use tracing::warn;
 
+use super::index::{EXTENT_BYTES, Entry, FactId, Index, Ordinal, Part};
 use crate::wire::{self, BATCH_BYTES, Position};
 
-/// To read one fact, so much of the journal may have to be read, or else its whole frame.
-const EXTENT_BYTES: u64 = 64 << 10;
 /// A voter keeps so much room set aside beyond its journal's end, so that full keepers can still merge.
 pub const RESERVE_BYTES: u64 = 8 << 20;
 /// Room is set aside in such steps.
@@ -29,10 +28,11 @@ const ROOM_STEP_BYTES: u64 = 256 << 10;
 /// No fact needs more than this in the journal, beyond its own bytes.
 const FRAMING_BYTES: u64 = 64;
 const MAX_PAGE_FACTS: usize = 20_000;
-
-/// A fact's place in the journal, counted in facts.
-type Ordinal = u64;
-type FactId = u128;
+/// Each thread that has ever read keeps megabytes.
+const READS_AT_ONCE: usize = 16;
+/// At the start, so many threads each decode so many extents at a time.
+const LOADING_THREADS: usize = 4;
+const EXTENTS_PER_THREAD: usize = 16;
 
 pub struct Facts {
     path: PathBuf,
@@ -41,52 +41,9 @@ pub struct Facts {
     index: RwLock<Index>,
     /// Held by the thread that appends, which goes on even if its caller is dropped.
     writer: Arc<Mutex<()>>,
+    readers: Semaphore,
     failure: watch::Sender<Option<String>>,
     has_served: AtomicBool,
-}
-
-#[derive(Default)]
-struct Index {
-    ids: HashSet<FactId>,
-    all: Sums,
-    topics: HashMap<Topic, TopicIndex>,
-    /// The inputs without which some fact makes no sense.
-    needed_inputs: HashSet<Hash>,
-    /// Together these are the whole file, in order.
-    extents: Vec<Extent>,
-}
-
-/// For each fact of a sequence, the sum of the ids up to and with it.
-#[derive(Default)]
-struct Sums(Vec<u128>);
-
-#[derive(Default)]
-struct TopicIndex {
-    sums: Sums,
-    ordinals: Vec<Ordinal>,
-    /// The sums of sets of these facts that receipts have shown to be here, in whatever order.
-    subsets: HashSet<u128>,
-}
-
-/// What the index needs to know of a fact.
-struct Entry {
-    id: FactId,
-    topic: Topic,
-    needed_input: Option<Hash>,
-}
-
-impl Entry {
-    fn of(id: FactId, fact: &[u8]) -> Result<Self> {
-        let fact = Fact::decode_checksummed(fact)?;
-        Ok(Self { id, topic: fact.topic(), needed_input: wire::needed_input(&fact) })
-    }
-}
-
-/// Some whole frames of the journal.
-#[derive(Clone)]
-struct Extent {
-    facts: Range<Ordinal>,
-    bytes: Range<u64>,
 }
 
 pub struct TopicPage {
@@ -96,77 +53,6 @@ pub struct TopicPage {
     pub is_last: bool,
     /// Whether the page lies before the cursor `kept`.
     pub is_kept: bool,
-}
-
-impl Sums {
-    fn push(&mut self, id: FactId) {
-        self.0.push(self.0.last().unwrap_or(&0).wrapping_add(id));
-    }
-
-    fn of_first(&self, count: u64) -> Option<u128> {
-        count.checked_sub(1).map_or(Some(0), |last| self.0.get(last as usize).copied())
-    }
-
-    fn position(&self, count: u64) -> Position {
-        Position { count, digest: self.of_first(count).expect("there are so many facts") }
-    }
-
-    fn id(&self, ordinal: Ordinal) -> FactId {
-        self.position(ordinal + 1).digest.wrapping_sub(self.position(ordinal).digest)
-    }
-}
-
-impl TopicIndex {
-    /// How many facts precede `cursor`. None do if this journal has never been there.
-    fn place(&self, cursor: Cursor) -> usize {
-        let is_known = self.sums.of_first(cursor.position) == Some(cursor.check);
-        if is_known { cursor.position as usize } else { 0 }
-    }
-
-    fn cursor(&self, place: usize) -> Cursor {
-        let Position { count, digest } = self.sums.position(place as u64);
-        Cursor { position: count, check: digest }
-    }
-
-    fn count_within(&self, limit: Position) -> usize {
-        self.ordinals.partition_point(|&ordinal| ordinal < limit.count)
-    }
-
-    fn holds(&self, cursor: Cursor) -> bool {
-        self.sums.of_first(cursor.position) == Some(cursor.check)
-            || self.subsets.contains(&cursor.check)
-    }
-}
-
-impl Index {
-    fn count(&self) -> u64 {
-        self.all.0.len() as u64
-    }
-
-    fn end(&self) -> u64 {
-        self.extents.last().map_or(0, |extent| extent.bytes.end)
-    }
-
-    /// Notes the facts in the file from its known end up to `end`.
-    fn extend(&mut self, facts: Vec<Entry>, end: u64) {
-        let (first, start) = (self.count(), self.end());
-        for Entry { id, topic, needed_input } in facts {
-            self.needed_inputs.extend(needed_input);
-            let ordinal = self.count();
-            self.ids.insert(id);
-            self.all.push(id);
-            let topic = self.topics.entry(topic).or_default();
-            topic.sums.push(id);
-            topic.ordinals.push(ordinal);
-        }
-        let count = self.count();
-        match self.extents.last_mut() {
-            Some(last) if end - last.bytes.start <= EXTENT_BYTES => {
-                (last.facts.end, last.bytes.end) = (count, end)
-            }
-            _ => self.extents.push(Extent { facts: first..count, bytes: start..end }),
-        }
-    }
 }
 
 impl Facts {
@@ -190,6 +76,7 @@ impl Facts {
             key,
             index: RwLock::default(),
             writer: Arc::default(),
+            readers: Semaphore::new(READS_AT_ONCE),
             failure: watch::Sender::new(None),
             has_served: AtomicBool::new(false),
         };
@@ -197,19 +84,51 @@ impl Facts {
         facts.journal.file().sync_all().map_err(Error::io("sync the journal"))?;
         // After a failed sync, Linux's cache shows bytes that the disk lacks.
         fadvise(facts.journal.file(), 0, None, Advice::DontNeed).ok();
-        let mut index = Index::default();
-        loop {
-            let chunk = facts.journal.read(index.end(), EXTENT_BYTES)?;
-            let entry = |fact: &Bytes| Entry::of(facts.id(fact), fact);
-            index.extend(chunk.records.iter().map(entry).collect::<Result<_>>()?, chunk.next);
-            if chunk.is_last {
-                break;
-            }
-        }
-        if index.ids.len() as u64 != index.count() {
+        let (index, prepared) = thread::scope(|scope| {
+            let prepared = scope.spawn(|| facts.journal.prepare_to_append());
+            (facts.read_index(), joined(prepared))
+        });
+        let mut index = index?;
+        prepared?;
+        if !index.complete() {
             return Err(Error::Damaged(format!("{}, which repeats itself,", path.display())));
         }
         Ok(Arc::new(Self { index: RwLock::new(index), ..facts }))
+    }
+
+    /// Reads each batch of extents while other threads decode the batch before it.
+    fn read_index(&self) -> Result<Index> {
+        let entries = |chunks: &[Chunk]| -> Result<Vec<_>> {
+            let entries = |chunk: &Chunk| -> Result<Vec<Entry>> {
+                chunk.records.iter().map(|fact| Entry::of(self.id(fact), fact)).collect()
+            };
+            chunks.iter().map(|chunk| Ok((entries(chunk)?, chunk.next))).collect()
+        };
+        let (mut index, mut batch) = (Index::default(), self.read_batch(0)?);
+        while let Some(last) = batch.last() {
+            batch = thread::scope(|scope| {
+                let shares = batch.chunks(EXTENTS_PER_THREAD);
+                let threads = Vec::from_iter(shares.map(|share| scope.spawn(|| entries(share))));
+                let next = if last.is_last { Ok(Vec::new()) } else { self.read_batch(last.next) };
+                for thread in threads {
+                    for (entries, end) in joined(thread)? {
+                        index.extend(&entries, end);
+                    }
+                }
+                next
+            })?;
+        }
+        Ok(index)
+    }
+
+    fn read_batch(&self, offset: u64) -> Result<Vec<Chunk>> {
+        let mut batch = vec![self.journal.read(offset, EXTENT_BYTES)?];
+        while batch.len() < LOADING_THREADS * EXTENTS_PER_THREAD
+            && let Some(&Chunk { is_last: false, next, .. }) = batch.last()
+        {
+            batch.push(self.journal.read(next, EXTENT_BYTES)?);
+        }
+        Ok(batch)
     }
 
     fn index(&self) -> RwLockReadGuard<'_, Index> {
@@ -222,8 +141,8 @@ impl Facts {
     }
 
     pub fn position(&self) -> Position {
-        let index = self.index();
-        index.all.position(index.count())
+        let count = self.index().count();
+        self.position_after(count)
     }
 
     /// Notes that a round has shown this journal to have every fact that was confirmed before it.
@@ -237,7 +156,7 @@ impl Facts {
     }
 
     pub fn position_after(&self, count: u64) -> Position {
-        self.index().all.position(count)
+        self.index().position(count).expect("there are so many facts")
     }
 
     /// The position once every append that has begun has ended.
@@ -250,16 +169,16 @@ impl Facts {
     pub fn past_positions(&self) -> Vec<Position> {
         let index = self.index();
         let counts = (0..u64::BITS).map_while(|step| index.count().checked_sub((1 << step) - 1));
-        counts.map(|count| index.all.position(count)).collect()
+        counts.filter_map(|count| index.position(count)).collect()
     }
 
     /// Whether the journal begins with exactly the facts of `position`.
     pub fn has_been_at(&self, position: Position) -> bool {
-        self.index().all.of_first(position.count) == Some(position.digest)
+        self.index().position(position.count) == Some(position)
     }
 
     pub fn needs_input(&self, hash: Hash) -> bool {
-        self.index().needed_inputs.contains(&hash)
+        self.index().needs_input(hash)
     }
 
     /// Those of `facts` that the journal lacks, each once.
@@ -270,7 +189,7 @@ impl Facts {
     fn unknown(&self, facts: Vec<Bytes>, seen: &mut HashSet<FactId>) -> Vec<(FactId, Bytes)> {
         let mut facts: Vec<_> = facts.into_iter().map(|fact| (self.id(&fact), fact)).collect();
         let index = self.index();
-        facts.retain(|(id, _)| !index.ids.contains(id) && seen.insert(*id));
+        facts.retain(|(id, _)| !index.contains(*id) && seen.insert(*id));
         facts
     }
 
@@ -318,10 +237,11 @@ impl Facts {
     }
 
     fn write(&self, new: &[(FactId, Bytes)]) -> Result<()> {
-        let entries = new.iter().map(|(id, fact)| Entry::of(*id, fact)).collect::<Result<_>>()?;
+        let entries = new.iter().map(|(id, fact)| Entry::of(*id, fact));
+        let entries: Vec<_> = entries.collect::<Result<_>>()?;
         self.journal.append(&Vec::from_iter(new.iter().map(|(_, fact)| fact)))?;
         let end = self.length_in_place()?;
-        self.index.write().expect("nothing panics while it writes the index").extend(entries, end);
+        self.index.write().expect("nothing panics while it writes the index").extend(&entries, end);
         Ok(())
     }
 
@@ -337,45 +257,53 @@ impl Facts {
     }
 
     /// Returns the first facts of `range`, about one message's worth.
-    pub async fn read(self: &Arc<Self>, range: Range<Ordinal>) -> Result<Vec<Bytes>> {
-        self.on_disk(move |this| this.fetch(range.take(MAX_PAGE_FACTS))).await
+    pub async fn read(self: &Arc<Self>, range: Range<u64>) -> Result<Vec<Bytes>> {
+        let wanted = range.take(MAX_PAGE_FACTS).map(|ordinal| ordinal as Ordinal);
+        self.on_disk(move |this| this.fetch(wanted)).await
     }
 
-    /// Whether the journal has a fact of `topic` after `from`.
-    pub fn has_more(&self, topic: Topic, from: Cursor) -> bool {
-        self.index()
-            .topics
-            .get(&topic)
-            .is_some_and(|topic| topic.place(from) < topic.ordinals.len())
+    /// Whether the journal has a fact of `part` after `from`.
+    pub fn has_more(&self, part: Part, from: Cursor) -> bool {
+        let index = self.index();
+        let view = index.view(part);
+        view.place(from) < view.ordinals.len()
     }
 
-    /// Returns facts of `topic` that follow `from` and lie within `limit`. No page spans `kept`.
-    pub async fn read_topic(
+    pub fn count_of(&self, topic: Topic) -> usize {
+        self.index().view(Part::Topic(topic)).ordinals.len()
+    }
+
+    /// Returns the sweeps of whose runs there is a fact beyond the first `count`, and moves that to the end.
+    pub fn take_changed_sweeps(&self, count: &mut u64) -> Vec<Hash> {
+        let index = self.index();
+        index.sweeps_changed_since(std::mem::replace(count, index.count())).collect()
+    }
+
+    /// Returns facts of `part` that follow `from` and lie within `limit`. No page spans `kept`.
+    pub async fn read_part(
         self: &Arc<Self>,
-        topic: Topic,
+        part: Part,
         from: Cursor,
         kept: Cursor,
         limit: Position,
     ) -> Result<TopicPage> {
-        let none = TopicIndex::default();
+        let _turn = self.readers.acquire().await;
         let (start, kept, end, wanted) = {
             let index = self.index();
-            let topic = index.topics.get(&topic).unwrap_or(&none);
-            let (start, kept) = (topic.place(from), topic.place(kept));
-            let end = topic.count_within(limit).max(start);
+            let view = index.view(part);
+            let (start, kept) = (view.place(from), view.place(kept));
+            let end = view.count_within(limit).max(start);
             let page_end =
                 end.min(start + MAX_PAGE_FACTS).min(if start < kept { kept } else { end });
-            (start, kept, end, topic.ordinals[start..page_end].to_vec())
+            (start, kept, end, view.ordinals[start..page_end].to_vec())
         };
         let facts = self.on_disk(move |this| this.fetch(wanted)).await?;
-        let after = start + facts.len();
-        let index = self.index();
-        let topic = index.topics.get(&topic).unwrap_or(&none);
-        let (is_last, is_kept) = (after == end, start < kept);
+        let (after, index) = (start + facts.len(), self.index());
+        let (view, is_last, is_kept) = (index.view(part), after == end, start < kept);
         Ok(TopicPage {
             facts,
-            start: topic.cursor(start),
-            next: topic.cursor(after),
+            start: view.cursor(start),
+            next: view.cursor(after),
             is_last,
             is_kept,
         })
@@ -383,25 +311,21 @@ impl Facts {
 
     /// The cursor after the facts of `topic` that lie within `limit`, unless the topic is unknown.
     pub fn end_of(&self, topic: Topic, limit: Position) -> Option<Cursor> {
-        self.index().topics.get(&topic).map(|topic| topic.cursor(topic.count_within(limit)))
+        let index = self.index();
+        let view = index.view(Part::Topic(topic));
+        (!view.ordinals.is_empty()).then(|| view.cursor(view.count_within(limit)))
     }
 
-    /// Whether the journal is known to have all that preceded `cursor` in the journal that gave it.
+    /// As [`Index::holds`].
     pub fn holds(&self, topic: Topic, cursor: Cursor) -> bool {
-        self.index().topics.get(&topic).unwrap_or(&TopicIndex::default()).holds(cursor)
+        self.index().holds(topic, cursor)
     }
 
-    /// Learns the cursors that another journal had in a `page` from `start`, as far as this one holds them.
+    /// As [`Index::retrace`].
     pub fn retrace(&self, topic: Topic, start: Cursor, page: &[Bytes]) {
         let page = Vec::from_iter(page.iter().map(|fact| self.id(fact)));
-        let Index { ids, topics, .. } =
-            &mut *self.index.write().expect("nothing panics while it writes the index");
-        let Some(topic) = topics.get_mut(&topic).filter(|topic| topic.holds(start)) else { return };
-        let mut sum = start.check;
-        for id in page.into_iter().take_while(|id| ids.contains(id)) {
-            sum = sum.wrapping_add(id);
-            topic.subsets.insert(sum);
-        }
+        let mut index = self.index.write().expect("nothing panics while it writes the index");
+        index.retrace(topic, start, &page);
     }
 
     /// Reads the first of the `wanted` facts, which ascend, and checks each against the index.
@@ -410,20 +334,18 @@ impl Facts {
         let (mut facts, mut bytes) = (Vec::new(), 0);
         let (mut loaded, mut records) = (0..0, Vec::new());
         for ordinal in wanted {
-            if !loaded.contains(&ordinal) {
-                let extent = {
-                    let extents = &self.index().extents;
-                    extents[extents.partition_point(|extent| extent.facts.end <= ordinal)].clone()
-                };
+            if !loaded.contains(&u64::from(ordinal)) {
+                let extent = self.index().extent_of(ordinal);
                 records = self
                     .journal
                     .read(extent.bytes.start, extent.bytes.end - extent.bytes.start)?
                     .records;
                 loaded = extent.facts;
             }
-            let id = self.index().all.id(ordinal);
-            let fact =
-                records.get((ordinal - loaded.start) as usize).filter(|fact| self.id(fact) == id);
+            let id = self.index().id(ordinal);
+            let fact = records
+                .get((u64::from(ordinal) - loaded.start) as usize)
+                .filter(|fact| self.id(fact) == id);
             let fact = fact.ok_or_else(|| Error::Damaged(self.path.display().to_string()))?;
             // A slice would keep its whole extent in memory.
             facts.push(Bytes::copy_from_slice(fact));
@@ -462,6 +384,10 @@ impl Facts {
     pub fn has_failed(&self) -> bool {
         self.failure.borrow().is_some()
     }
+}
+
+fn joined<T>(thread: thread::ScopedJoinHandle<'_, T>) -> T {
+    thread.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic))
 }
 
 /// Replaces the journal by one with all that can be read of it. Returns the old file's new name.

@@ -11,7 +11,8 @@ use tidelock_ledger::{
 };
 use tokio::time::{Instant, sleep, timeout};
 
-use super::facts::Facts;
+use super::facts::{Facts, TopicPage};
+use super::index::Part;
 use super::voter::Voter;
 use super::{Keeper, State};
 use crate::wire::{
@@ -27,14 +28,14 @@ const RETRY_PAUSE: Duration = Duration::from_millis(100);
 
 #[derive(Clone)]
 pub struct OwnLedger {
-    pub keeper: Arc<Keeper>,
+    pub(super) keeper: Arc<Keeper>,
     pub facts: Arc<Facts>,
     /// `None` while full disks keep the keepers from founding a cluster.
     voter: Option<Arc<Voter>>,
 }
 
 impl OwnLedger {
-    pub fn of(keeper: &Arc<Keeper>, voter: &Arc<Voter>) -> Arc<dyn Ledger> {
+    pub(super) fn of(keeper: &Arc<Keeper>, voter: &Arc<Voter>) -> Arc<Self> {
         Arc::new(Self {
             keeper: keeper.clone(),
             facts: voter.facts.clone(),
@@ -43,7 +44,7 @@ impl OwnLedger {
     }
 
     /// Fails unless the keeper has lately been able to answer.
-    pub fn for_client(keeper: &Arc<Keeper>) -> Result<Self> {
+    pub(super) fn for_client(keeper: &Arc<Keeper>) -> Result<Self> {
         let state = keeper.state.borrow().clone();
         if let State::Waiting { facts, is_read_only: true, .. } = state {
             return Ok(Self { keeper: keeper.clone(), facts, voter: None });
@@ -96,16 +97,41 @@ impl OwnLedger {
         )
     }
 
-    pub async fn page(&self, Read { topic, from, kept, wait }: Read) -> Result<SignedPage> {
-        let facts = &self.facts;
-        let has_more = || facts.has_more(topic, from);
+    /// Returns when the journal has more than `count` facts, confirmed or not.
+    pub async fn until_more_than(&self, count: u64) {
+        match &self.voter {
+            Some(voter) => voter.until(|| self.facts.position().count > count).await,
+            None => std::future::pending().await,
+        }
+    }
+
+    /// Also returns the confirmed position within which the page lies.
+    async fn unsigned_page(
+        &self,
+        part: Part,
+        (from, kept): (Cursor, Cursor),
+        wait: Duration,
+    ) -> Result<(TopicPage, Position)> {
+        let has_more = || self.facts.has_more(part, from);
         match &self.voter {
             _ if wait.is_zero() || has_more() => {}
             Some(voter) => _ = timeout(wait.min(MAX_WAIT), voter.until(has_more)).await,
             None => sleep(wait.min(READ_ONLY_WAIT)).await,
         }
         let ledger = self.barrier().await?;
-        let page = facts.read_topic(topic, from, kept, ledger).await?;
+        Ok((self.facts.read_part(part, from, kept, ledger).await?, ledger))
+    }
+
+    /// A duty keeps no receipts, so its pages need no signatures.
+    async fn own_page(&self, part: Part, from: Cursor, wait: Duration) -> Result<Page> {
+        let read = || self.unsigned_page(part, (from, Cursor::default()), wait);
+        let (TopicPage { facts, next, is_last, .. }, _) = patiently(read).await?;
+        let facts = facts.iter().map(|fact| Fact::decode_checksummed(fact));
+        Ok(Page { facts: facts.collect::<Result<_>>()?, next, is_last })
+    }
+
+    pub async fn page(&self, Read { topic, from, kept, wait }: Read) -> Result<SignedPage> {
+        let (page, ledger) = self.unsigned_page(Part::Topic(topic), (from, kept), wait).await?;
         let follows = matches!(topic, Topic::Inputs(_)).then_some((topic, page.start));
         let is_news = !page.is_kept && !page.facts.is_empty();
         let voucher = is_news.then(|| self.vouch(&page.facts, follows, ledger)).transpose()?;
@@ -181,8 +207,11 @@ impl Ledger for OwnLedger {
     }
 
     async fn read(&self, topic: Topic, from: Cursor, wait: Duration) -> Result<Page> {
-        let kept = Cursor::default();
-        patiently(|| self.page(Read { topic, from, kept, wait })).await?.decode()
+        self.own_page(Part::Topic(topic), from, wait).await
+    }
+
+    async fn read_outline(&self, from: Cursor, wait: Duration) -> Result<Page> {
+        self.own_page(Part::Outline, from, wait).await
     }
 
     async fn put_input(&self, content: Content) -> Result<()> {

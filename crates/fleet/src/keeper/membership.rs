@@ -10,7 +10,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use bytes::Bytes;
-use tidelock_ledger::{Body, Error, Fact, Id, Result, blocking};
+use tidelock_ledger::{Body, Error, Fact, Id, Ledger, Result, blocking};
 use tidelock_untrusted::invalid;
 use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep};
@@ -298,7 +298,7 @@ impl Life {
 
     /// Carries out `--give-up`, and then never returns.
     async fn give_up_journals(&mut self, voter: &Arc<Voter>) -> Error {
-        let ledger = OwnLedger::of(&self.keeper, voter);
+        let ledger: Arc<dyn Ledger> = OwnLedger::of(&self.keeper, voter);
         // Each founding skips those anew.
         let gone = self.keeper.unreplaced().map(|gone| self.keeper.peers.name(gone).to_owned());
         self.to_give_up.extend(gone);

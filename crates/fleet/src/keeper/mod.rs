@@ -5,11 +5,13 @@
 //! that starts catches up with a cluster that runs, or else founds one with all the others on the
 //! union of their journals (`decision`, `membership`).
 
+mod apart;
 mod clocks;
 mod decision;
 mod election;
 mod etcd;
 mod facts;
+mod index;
 mod inputs;
 mod ledger;
 mod membership;
@@ -40,11 +42,13 @@ use tokio::sync::{mpsc, watch};
 use tokio::task::JoinSet;
 use tracing::warn;
 
+use self::apart::Apart;
 use self::decision::{KeeperIndex, Phase, Report, Ticket};
 use self::election::Office;
 pub use self::election::{Duty, MakeDuty, Term};
 use self::facts::Facts;
 pub(crate) use self::inputs::Inputs;
+pub(crate) use self::ledger::OwnLedger;
 use self::membership::Life;
 use self::peers::Peers;
 use self::voter::Voter;
@@ -154,8 +158,10 @@ pub async fn serve(
         etcd_address.port().checked_add(1).ok_or_else(|| invalid("etcd needs the next port"))?,
     );
 
+    let apart = |duty| Ok((duty, Arc::new(Apart::new()?)));
+    let duties = duties.into_iter().map(apart).collect::<io::Result<_>>()?;
     let keeper = Arc::new(Keeper {
-        inputs: Inputs::new(&folder.path, &folder.label, peers.clone()),
+        inputs: Inputs::new(&folder.path, &folder.label, peers.with_own_connections()),
         state: watch::Sender::new(State::Opening),
         office: watch::Sender::new(None),
         failure: watch::Sender::new(None),
@@ -251,7 +257,7 @@ struct Keeper {
     without: Vec<KeeperIndex>,
     /// These aren't waited for either, until they have been replaced.
     given_up: Vec<KeeperIndex>,
-    duties: Vec<MakeDuty>,
+    duties: Vec<(MakeDuty, Arc<Apart>)>,
     inputs: Inputs,
     state: watch::Sender<State>,
     /// While it is elected.

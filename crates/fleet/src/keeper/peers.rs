@@ -200,6 +200,11 @@ impl Peers {
         Ok(Self { dialer, all: plan.keepers.clone(), me, clocks })
     }
 
+    /// A connection is served by the threads that have opened it. So a duty must not share those of the rounds.
+    pub fn with_own_connections(&self) -> Self {
+        Self { dialer: self.dialer.with_own_connections(), ..self.clone() }
+    }
+
     pub fn majority(&self) -> usize {
         majority(self.all.len())
     }

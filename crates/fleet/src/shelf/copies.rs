@@ -7,6 +7,7 @@ use std::io::{self, Write};
 use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::sync::{Arc, Mutex};
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use futures_util::{Stream, StreamExt, TryStreamExt, stream};
@@ -23,6 +24,8 @@ use crate::{is_hex, locked};
 const PIECE_BYTES: u64 = 256 << 10;
 /// So many threads may wait for reads, and as many for writes.
 const THREADS: usize = 32;
+/// A cold disk seeks for each size.
+const SIZES_TIME: Duration = Duration::from_secs(1);
 
 /// A [`BlobCopy::key`](tidelock_ledger::BlobCopy::key).
 #[derive(Clone, PartialEq, Eq, Hash, Deserialize)]
@@ -78,6 +81,19 @@ impl Copies {
             read_stored(&name.0, open)
         })
         .await
+    }
+
+    /// Returns the sizes of as many of the first `names` as it finds in good time. A copy has none unless its first
+    /// byte can be read.
+    pub async fn sizes(self: &Arc<Self>, names: Vec<CopyName>) -> Vec<Option<u64>> {
+        let (this, give_up) = (self.clone(), Instant::now() + SIZES_TIME);
+        let size = move |name: CopyName| {
+            let file = this.folder.blobs().file(&name.0).ok()?;
+            file.read_exact_at(&mut [0], 0).ok()?;
+            Some(file.metadata().ok()?.len())
+        };
+        let names = names.into_iter().take_while(move |_| Instant::now() < give_up);
+        in_turn(&self.readers, move || names.map(size).collect()).await
     }
 
     /// A stream that breaks off looks like a fault of the network. So the piece at which it did is

@@ -19,7 +19,7 @@ use tracing::warn;
 
 use self::copies::Copies;
 use self::folder::Folder;
-pub(crate) use self::routes::UNREADABLE;
+pub(crate) use self::routes::{SIZES, UNREADABLE};
 use crate::disk::Disk;
 use crate::{Address, Client, Plan, Role, audit, listener, random_hex};
 
@@ -44,6 +44,9 @@ pub(crate) struct State {
     /// Why its disk takes no writes. It then has no room either.
     #[serde(default)]
     pub disk_problem: Option<String>,
+    /// Whether somebody could tamper with a copy unnoticed.
+    #[serde(default)]
+    pub is_unwatched: bool,
 }
 
 pub struct Shelf {
@@ -119,6 +122,7 @@ impl Shared {
         let has_room = free_bytes > self.keep_free_bytes && disk_problem.is_none();
         let (name, start) =
             (self.name.clone(), format!("{}-{}", self.start, self.copies.tampering.count()));
-        State { name, start, free_bytes, has_room, disk_problem }
+        let is_unwatched = self.copies.tampering.is_blind();
+        State { name, start, free_bytes, has_room, disk_problem, is_unwatched }
     }
 }

@@ -9,7 +9,7 @@ use axum::extract::{Path, Request, State};
 use axum::http::header::{CONTENT_LENGTH, CONTENT_RANGE, RANGE};
 use axum::http::{HeaderMap, Method, StatusCode};
 use axum::response::Response;
-use axum::routing::get;
+use axum::routing::{get, post};
 use axum::{Extension, Json, Router, middleware};
 use tidelock_ledger::{Error, blocking};
 use tracing::warn;
@@ -20,14 +20,19 @@ use crate::{Role, upload};
 
 /// The answer for a copy that is there, and that the shelf's disk has failed to read again and again.
 pub const UNREADABLE: StatusCode = StatusCode::GONE;
+/// Takes the names of copies, and gives the sizes of the first of them.
+pub const SIZES: &str = "/sizes";
 
 type Answer<T> = Result<T, StatusCode>;
 
 pub(super) fn all(shelf: Arc<Shared>) -> Router {
     let state =
         async |State(shelf): State<Arc<Shared>>| Json(blocking(move || shelf.state()).await);
+    let sizes =
+        async |State(shelf): State<Arc<Shared>>, Json(names)| Json(shelf.copies.sizes(names).await);
     Router::new()
         .route("/state", get(state))
+        .route(SIZES, post(sizes))
         .route("/blobs/{*name}", get(read).put(write).delete(delete))
         .fallback(StatusCode::BAD_REQUEST)
         .layer(middleware::map_request(admit))
@@ -39,6 +44,7 @@ async fn admit(Extension(role): Extension<Role>, request: Request) -> Answer<Req
         Method::GET | Method::HEAD => &[Role::Keeper, Role::Owner, Role::Worker, Role::Reader],
         Method::PUT => &[Role::Keeper, Role::Owner, Role::Worker],
         Method::DELETE => &[Role::Keeper],
+        Method::POST if request.uri().path() == SIZES => &[Role::Keeper],
         _ => &[],
     };
     if roles.contains(&role) { Ok(request) } else { Err(StatusCode::FORBIDDEN) }

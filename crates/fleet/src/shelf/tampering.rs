@@ -9,12 +9,16 @@ use std::path::PathBuf;
 use std::sync::Mutex;
 
 use rustix::fs::inotify::{self, CreateFlags, ReadFlags, WatchFlags};
+use rustix::fs::{FsWord, statfs};
 use rustix::io::Errno;
 use tracing::warn;
 
 use crate::locked;
 
 const HARMS: WatchFlags = WatchFlags::DELETE.union(WatchFlags::MOVE).union(WatchFlags::MODIFY);
+/// The file systems that no other machine can change: ext4, XFS, Btrfs, ZFS, F2FS, bcachefs and overlayfs.
+const LOCAL_MAGICS: [FsWord; 7] =
+    [0xef53, 0x5846_5342, 0x9123_683e, 0x2fc1_2fc1, 0xf2f5_2010, 0xca45_1a4e, 0x794c_7630];
 /// A new copy is renamed, or else linked, into its place.
 pub const ADDITION: ReadFlags = ReadFlags::MOVED_TO.union(ReadFlags::CREATE);
 pub const DELETION: ReadFlags = ReadFlags::DELETE;
@@ -23,12 +27,15 @@ pub struct Tampering {
     blobs: PathBuf,
     /// `None` if the user may have no more of them.
     inotify: Option<OwnedFd>,
+    is_local: bool,
     seen: Mutex<Seen>,
 }
 
 #[derive(Default)]
 struct Seen {
     count: u64,
+    /// Whether a folder could not be watched, the last time that was tried.
+    has_gap: bool,
     /// The files that the shelf adds or deletes itself, each with the events that may show it, until one has come.
     own_changes: HashSet<(String, ReadFlags)>,
 }
@@ -38,9 +45,10 @@ impl Tampering {
     pub fn watch(blobs: PathBuf) -> Self {
         let inotify = inotify::init(CreateFlags::CLOEXEC | CreateFlags::NONBLOCK);
         let failure = inotify.as_ref().err().copied();
-        let this = Self { blobs, inotify: inotify.ok(), seen: Mutex::default() };
+        let is_local = statfs(&blobs).is_ok_and(|system| LOCAL_MAGICS.contains(&system.f_type));
+        let this = Self { blobs, inotify: inotify.ok(), is_local, seen: Mutex::default() };
         if let Some(error) = failure.or(this.watch_all().err()) {
-            warn!(%error, "inotify can't watch the copies, so one that vanishes is found only in its turn");
+            warn!(%error, "inotify can't watch the copies, so each status checks all their sizes");
         }
         this
     }
@@ -76,8 +84,9 @@ impl Tampering {
     pub fn count(&self) -> u64 {
         let Some(inotify) = &self.inotify else { return 0 };
         // A backup may have brought a subfolder back.
-        self.watch_all().ok();
+        let has_gap = self.watch_all().is_err();
         let (mut seen, mut buffer) = (locked(&self.seen), [MaybeUninit::uninit(); 4096]);
+        seen.count += u64::from(std::mem::replace(&mut seen.has_gap, has_gap) != has_gap);
         let mut events = inotify::Reader::new(inotify, &mut buffer);
         while let Ok(event) = events.next() {
             let file = event.file_name().unwrap_or_default().to_string_lossy();
@@ -88,7 +97,15 @@ impl Tampering {
                 seen.own_changes.clear();
             }
         }
+        if has_gap {
+            seen.own_changes.clear();
+        }
         seen.count
+    }
+
+    /// Whether the last [`count`](Self::count) may have missed something.
+    pub fn is_blind(&self) -> bool {
+        self.inotify.is_none() || !self.is_local || locked(&self.seen).has_gap
     }
 }
 

@@ -5,12 +5,12 @@ use std::ops::Range;
 use std::time::Duration;
 
 use futures_util::{StreamExt, stream};
-use reqwest::header::{CONTENT_RANGE, RANGE};
+use reqwest::header::{CONTENT_RANGE, CONTENT_TYPE, RANGE};
 use reqwest::{Method, RequestBuilder, Response, StatusCode};
 use tidelock_ledger::{BlobCopy, ByteStream, Content, Error, Result, checked, collect};
 use tokio::time::timeout;
 
-use crate::shelf::{State, UNREADABLE};
+use crate::shelf::{SIZES, State, UNREADABLE};
 use crate::tls::Dialer;
 use crate::upload::{self, Progress};
 use crate::{Credentials, Role, Server};
@@ -18,6 +18,7 @@ use crate::{Credentials, Role, Server};
 /// The longest that a shelf may say nothing, other than while it is being written to.
 const SILENCE: Duration = Duration::from_secs(10);
 const MAX_STATE_BYTES: u64 = 4096;
+const MAX_SIZES_BYTES: u64 = 1 << 20;
 
 #[derive(Clone)]
 pub(crate) struct Wire(Dialer);
@@ -37,6 +38,22 @@ impl Wire {
             state.ok_or_else(|| unavailable(shelf, "is not the server that answers there"))
         };
         timeout(patience, ask).await.unwrap_or_else(|_| Err(silent(shelf)))
+    }
+
+    /// Returns the size on `shelf` of each of the first of `copies`, if it is there and can be read.
+    pub async fn sizes(
+        &self,
+        shelf: &Server,
+        copies: &[BlobCopy],
+        patience: Duration,
+    ) -> Result<Vec<Option<u64>>> {
+        let names = serde_json::json!(Vec::from_iter(copies.iter().map(BlobCopy::key))).to_string();
+        let request = self.0.request(Method::POST, shelf, SIZES);
+        let response =
+            send(shelf, request.header(CONTENT_TYPE, "application/json").body(names), patience);
+        let body = body(shelf, expect(shelf, response.await?, StatusCode::OK)?);
+        let sizes = serde_json::from_slice(&collect(body, MAX_SIZES_BYTES, "sizes").await?);
+        sizes.map_err(|error| unavailable(shelf, format_args!("gives no sizes: {error}")))
     }
 
     /// Returns once the new copy is synced. Each call writes another name, so none is ever repeated.

@@ -141,14 +141,25 @@ impl Agenda {
     /// Forgets all that can be read again, if nothing is to do or being done. Returns whether that is so.
     pub fn let_sleep(&mut self) -> bool {
         let is_done = |lane: &Lane| lane.state == LaneState::Open && lane.queued() == 0;
-        let is_idle = self.held.is_empty()
-            && self.waiting.is_empty()
-            && self.postponed.is_empty()
-            && self.lanes.values().all(is_done);
+        let is_idle = !self.has_open_runs() && self.lanes.values().all(is_done);
         if is_idle {
             self.forget();
         }
         is_idle
+    }
+
+    fn has_open_runs(&self) -> bool {
+        !(self.held.is_empty() && self.waiting.is_empty() && self.postponed.is_empty())
+    }
+
+    /// Whether no order wants anything of any run. It stops at the first run that has no result.
+    pub fn lacks_nothing(&self) -> bool {
+        let is_done = |(&order, lane): (&OrderId, &Lane)| {
+            let seeds = lane.seeds.iter().flat_map(|&(first, last)| first..=last);
+            let others = lane.runs.iter().chain(&self.lost).cloned();
+            seeds.map(RunName::from).chain(others).all(|run| self.lack(order, &run).is_none())
+        };
+        !self.has_open_runs() && self.lanes.iter().all(is_done)
     }
 
     /// Forgets all that follows from the sweep's facts, until it is woken again.

@@ -152,6 +152,16 @@ impl Dispatcher {
         self.agenda(sweep).let_sleep()
     }
 
+    /// The same for a sweep that has just been woken, whose orders are still to be compared with its results.
+    pub fn let_sleep_if_done(&mut self, sweep: Hash) -> bool {
+        let agenda = self.agenda(sweep);
+        let is_done = agenda.lacks_nothing();
+        if is_done {
+            agenda.forget();
+        }
+        is_done
+    }
+
     pub fn learn(&mut self, sweep: Hash, news: News, now: Instant) {
         let agenda = self.agenda(sweep);
         news.orders.into_iter().for_each(|order| agenda.place(order, LaneState::New));

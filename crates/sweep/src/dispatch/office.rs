@@ -1,15 +1,16 @@
 //! A fleet's dispatcher, together with its reading of the ledger.
 //!
 //! A fleet keeps its sweeps for good, so only those with something to do are held in memory. The others
-//! are *dormant*: their facts are read and dropped, until one may give workers something to do.
+//! are *dormant*, and cost nothing until the ledger's outline has a fact that may give workers something to do.
 
-use std::collections::BTreeMap;
+use std::collections::btree_map::Entry;
+use std::collections::{BTreeMap, BTreeSet};
 use std::convert::Infallible;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
-use tidelock_ledger::{Body, Fact, Follower, Hash, Ledger, OnDamage, Runs, Topic};
-use tokio::sync::{Notify, SetOnce};
+use tidelock_ledger::{Body, Cursor, Fact, Follower, Hash, Ledger, OnDamage, Runs, Topic};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, SetOnce, mpsc};
 use tokio::task::JoinSet;
 use tokio::time::sleep;
 use tracing::warn;
@@ -26,6 +27,19 @@ const RETRY_PAUSE: Duration = Duration::from_millis(500);
 const IDLE_PERIOD: Duration = Duration::from_secs(60);
 /// How often the dispatcher is asked whether it has facts to commit, or runs that wait for an input.
 const LOOK_PERIOD: Duration = Duration::from_millis(250);
+const OUTLINE_WAIT: Duration = Duration::from_secs(20);
+/// Of the sweeps that an earlier dispatcher may have left unfinished, so many are read at a time.
+const CHECKS_AT_ONCE: usize = 2;
+
+/// Why a sweep is woken.
+enum Alarm {
+    /// More facts are likely to follow, so it stays awake for a while.
+    News,
+    /// It goes back to sleep at once if it lacks nothing. The turn is held until that is known.
+    Check(Option<OwnedSemaphorePermit>),
+}
+
+type Alarms = mpsc::UnboundedSender<(Hash, Alarm)>;
 
 pub struct Office {
     desk: Arc<Desk>,
@@ -71,7 +85,7 @@ impl Office {
     pub async fn run(self: Arc<Self>) -> Infallible {
         tokio::select! {
             never = self.desk.run() => never,
-            never = self.follow_catalog() => never,
+            never = self.follow_ledger() => never,
             never = self.commit_pardons() => never,
         }
     }
@@ -91,34 +105,112 @@ impl Office {
         }
     }
 
-    async fn follow_catalog(self: &Arc<Self>) -> Infallible {
+    async fn follow_ledger(self: &Arc<Self>) -> Infallible {
         let (mut catalog, mut facts) = (self.follow(Topic::Catalog), Vec::new());
         while let Err(error) = catalog.catch_up(|fact| facts.push(fact)).await {
             pause_after(error).await;
         }
-        let (mut tasks, mut alarms) = (JoinSet::new(), BTreeMap::<Hash, Arc<Notify>>::new());
-        let mut is_inherited = true;
-        loop {
-            for sweep in self.take_in(facts, std::mem::take(&mut is_inherited)) {
-                let alarm = alarms.entry(sweep).or_insert_with(|| {
-                    let alarm = Arc::new(Notify::new());
-                    tasks.spawn(self.clone().tend(sweep, alarm.clone()));
-                    alarm
-                });
-                alarm.notify_one();
+        let ordered = self.take_in(facts, true);
+        self.catalog_read.set(()).ok();
+        let ((alarms, rung), turns) = (mpsc::unbounded_channel(), Semaphore::new(CHECKS_AT_ONCE));
+        let turns = Arc::new(turns);
+        let check = async |sweeps: Vec<Hash>| {
+            // The latest orders are the likeliest to be under way.
+            for sweep in sweeps.into_iter().rev() {
+                let turn = turns.clone().acquire_owned().await.ok();
+                alarms.send((sweep, Alarm::Check(turn))).ok();
             }
-            self.catalog_read.set(()).ok();
-            facts = tokio::select! {
-                facts = catalog.more() => match facts {
-                    Ok(facts) => facts,
-                    Err(error) => (pause_after(error).await, Vec::new()).1,
-                },
-                Some(Err(failure)) = tasks.join_next() => std::panic::resume_unwind(failure.into_panic()),
-            };
+        };
+        let outline = async {
+            let (mut cursor, mut suspects) = (Cursor::default(), BTreeSet::new());
+            while !self.read_outline(&mut cursor, Duration::ZERO, &mut suspects).await {}
+            tokio::join!(check(Vec::from_iter(suspects)), self.follow_outline(cursor, &alarms)).1
+        };
+        tokio::select! {
+            never = async { tokio::join!(check(ordered), outline).1 } => never,
+            never = self.follow_catalog(catalog, &alarms) => never,
+            never = self.wake_sweeps(rung) => never,
         }
     }
 
-    /// Tells the dispatcher of the catalog's `facts`. Returns the sweeps that have got an order.
+    async fn follow_catalog(&self, mut catalog: Follower, alarms: &Alarms) -> Infallible {
+        loop {
+            match catalog.more().await {
+                Ok(facts) => ring(alarms, self.take_in(facts, false)),
+                Err(error) => pause_after(error).await,
+            }
+        }
+    }
+
+    async fn follow_outline(&self, mut cursor: Cursor, alarms: &Alarms) -> Infallible {
+        loop {
+            let mut sweeps = BTreeSet::new();
+            self.read_outline(&mut cursor, OUTLINE_WAIT, &mut sweeps).await;
+            ring(alarms, sweeps);
+        }
+    }
+
+    /// Adds the `sweeps` for whose runs the next page may mean work. Returns whether that page was the last.
+    async fn read_outline(
+        &self,
+        cursor: &mut Cursor,
+        wait: Duration,
+        sweeps: &mut BTreeSet<Hash>,
+    ) -> bool {
+        let page = match self.ledger.read_outline(*cursor, wait).await {
+            Ok(page) => page,
+            Err(error) => return (pause_after(error).await, false).1,
+        };
+        for fact in page.facts {
+            let Topic::Runs(sweep) = fact.topic() else { continue };
+            let means_work = match fact.body {
+                Body::Order(order) => {
+                    !self.desk.ask(|dispatcher, _| dispatcher.is_withdrawn(sweep, order.id))
+                }
+                body => {
+                    matches!(body, Body::Lost { .. } | Body::Delete { .. } | Body::Large { .. })
+                }
+            };
+            sweeps.extend(means_work.then_some(sweep));
+        }
+        *cursor = page.next;
+        page.is_last
+    }
+
+    /// Gives each sweep a task for as long as it is awake.
+    async fn wake_sweeps(
+        self: &Arc<Self>,
+        mut rung: mpsc::UnboundedReceiver<(Hash, Alarm)>,
+    ) -> Infallible {
+        // For each, whether news has come since it was woken, which it may have fallen asleep without.
+        let (mut awake, mut tasks) = (BTreeMap::<Hash, bool>::new(), JoinSet::new());
+        loop {
+            let (sweep, alarm) = tokio::select! {
+                Some(rung) = rung.recv() => rung,
+                Some(ended) = tasks.join_next() => match ended {
+                    Ok((sweep, again)) if awake.remove(&sweep) == Some(true) => (sweep, again),
+                    Ok(_) => continue,
+                    Err(failure) => std::panic::resume_unwind(failure.into_panic()),
+                },
+            };
+            let is_news = matches!(alarm, Alarm::News);
+            match awake.entry(sweep) {
+                Entry::Occupied(mut has_news) => *has_news.get_mut() |= is_news,
+                Entry::Vacant(place) => {
+                    place.insert(false);
+                    let again = if is_news { Alarm::Check(None) } else { Alarm::News };
+                    let this = self.clone();
+                    tasks.spawn(async move {
+                        this.stay_awake(sweep, alarm).await;
+                        (sweep, again)
+                    });
+                }
+            }
+        }
+    }
+
+    /// Tells the dispatcher of the catalog's `facts`. Returns the sweeps that have got an order, unless all their
+    /// orders are withdrawn.
     fn take_in(&self, facts: Vec<Fact>, is_inherited: bool) -> Vec<Hash> {
         let mut ordered = Vec::new();
         self.desk.tell(|dispatcher, _| {
@@ -142,42 +234,36 @@ impl Office {
                     _ => {}
                 }
             }
+            let mut seen = BTreeSet::new();
+            ordered.reverse();
+            ordered.retain(|&sweep| seen.insert(sweep) && dispatcher.has_orders(sweep));
+            ordered.reverse();
         });
         ordered
     }
 
-    /// Lets one sweep wake and sleep. `alarm` rings for each of its orders.
-    async fn tend(self: Arc<Self>, sweep: Hash, alarm: Arc<Notify>) -> Infallible {
-        let mut follower = self.follow(Topic::Runs(sweep));
-        loop {
-            let has_order = async {
-                alarm.notified().await;
-                while !self.desk.ask(|dispatcher, _| dispatcher.has_orders(sweep)) {
-                    alarm.notified().await;
-                }
-            };
-            tokio::select! {
-                () = has_order => {}
-                () = self.until_news_of_work(sweep, &mut follower) => {}
+    /// Returns once the sweep is dormant again.
+    async fn stay_awake(&self, sweep: Hash, alarm: Alarm) {
+        let mut feed = self.wake(sweep).await;
+        let mut is_dormant = match alarm {
+            Alarm::News => false,
+            Alarm::Check(_turn) => {
+                self.desk.ask(|dispatcher, _| dispatcher.let_sleep_if_done(sweep))
             }
-            follower = self.stay_awake(sweep).await;
-        }
-    }
-
-    /// Returns where to go on reading, once the sweep is dormant again.
-    async fn stay_awake(&self, sweep: Hash) -> Follower {
-        loop {
-            let feed = self.wake(sweep).await;
-            tokio::select! {
+        };
+        while !is_dormant {
+            is_dormant = tokio::select! {
                 never = follow_runs(&feed) => match never {},
                 never = self.follow_inputs(sweep) => match never {},
-                () = until_fact_given_up(&feed) => self.desk.tell(|dispatcher, _| dispatcher.agenda(sweep).forget()),
-                follower = self.until_idle(sweep, &feed) => {
-                    lock(&self.feeds).remove(&sweep);
-                    return follower;
-                }
+                () = until_fact_given_up(&feed) => false,
+                () = self.until_idle(sweep) => true,
+            };
+            if !is_dormant {
+                self.desk.tell(|dispatcher, _| dispatcher.agenda(sweep).forget());
+                feed = self.wake(sweep).await;
             }
         }
+        lock(&self.feeds).remove(&sweep);
     }
 
     /// A run that has added to the sweep's files was made by its owner, though no order of an earlier version may name it.
@@ -236,31 +322,18 @@ impl Office {
         }
     }
 
-    /// Returns where to go on reading, once the dispatcher has let the sweep go dormant.
-    async fn until_idle(&self, sweep: Hash, feed: &Feed) -> Follower {
-        loop {
+    /// Returns once the dispatcher has let the sweep go dormant.
+    async fn until_idle(&self, sweep: Hash) {
+        sleep(IDLE_PERIOD).await;
+        while !self.desk.ask(|dispatcher, _| dispatcher.let_sleep(sweep)) {
             sleep(IDLE_PERIOD).await;
-            let follower = feed.follower();
-            if self.desk.ask(|dispatcher, _| dispatcher.let_sleep(sweep)) {
-                return follower;
-            }
         }
     }
+}
 
-    async fn until_news_of_work(&self, sweep: Hash, follower: &mut Follower) {
-        let means_work = |fact: &Fact| match &fact.body {
-            Body::Order(order) => {
-                !self.desk.ask(|dispatcher, _| dispatcher.is_withdrawn(sweep, order.id))
-            }
-            body => matches!(body, Body::Lost { .. } | Body::Delete { .. }),
-        };
-        loop {
-            match follower.more().await {
-                Ok(facts) if facts.iter().any(means_work) => return,
-                Ok(_) => {}
-                Err(error) => pause_after(error).await,
-            }
-        }
+fn ring(alarms: &Alarms, sweeps: impl IntoIterator<Item = Hash>) {
+    for sweep in sweeps {
+        alarms.send((sweep, Alarm::News)).ok();
     }
 }
 

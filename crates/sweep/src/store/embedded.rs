@@ -115,7 +115,11 @@ impl Embedded {
 
     /// What the shelf has, whether or not the ledger knows of it.
     pub async fn shelved(&self) -> Result<Vec<BlobCopy>> {
-        let objects = self.objects.list(BLOBS, "").await?.into_iter();
+        self.shelved_in(BLOBS).await
+    }
+
+    async fn shelved_in(&self, folder: &str) -> Result<Vec<BlobCopy>> {
+        let objects = self.objects.list(folder, "").await?.into_iter();
         let copies = objects.filter_map(|object| {
             BlobCopy::of_key(
                 object.key.strip_prefix(BLOBS)?.strip_prefix('/')?,
@@ -171,6 +175,10 @@ impl Shelves for Embedded {
         let key = key_of(copy);
         let found = self.objects.open(&key, range.unwrap_or(WHOLE)).await?;
         if found.bytes == copy.bytes { Ok(found.stream) } else { Err(Error::Damaged(key)) }
+    }
+
+    async fn list(&self, first_byte: u8) -> Result<Vec<BlobCopy>> {
+        self.shelved_in(&format!("{BLOBS}/{first_byte:02x}")).await
     }
 
     async fn delete(&self, order: &DeletionOrder) -> Result<()> {

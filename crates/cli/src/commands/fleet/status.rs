@@ -93,7 +93,7 @@ impl Overview {
             ledger.catalog(),
             duties.incomplete_sweeps(),
             duties.short_keepers(),
-            audit::report(&client)
+            audit::checked_report(&client)
         ) {
             Ok((catalog, incomplete_sweeps, short_keepers, report)) => {
                 let skipped = catalog.skipped_journals().map(|journal| journal.keeper.clone());
@@ -256,7 +256,12 @@ fn write_copies(out: &mut fmt::Formatter, report: &Report) -> fmt::Result {
             "{unread_copies} copies have not been read in full since their shelf started, or since the election {term} ago"
         )?;
     }
-    if *short_blobs > 0 {
+    if let stores @ 1.. = report.unaudited_sweeps {
+        writeln!(
+            out,
+            "{stores} stores are still to be audited, and their copies don't count until then"
+        )?;
+    } else if *short_blobs > 0 {
         writeln!(out, "{short_blobs} blobs have too few copies")?;
     }
     if *lost_runs > 0 {

@@ -1,156 +1,6 @@
-//! The audit's rules, on shelves that are only a table.
+//! Each rule by itself, and all together under random faults.
 
-use std::collections::BTreeMap;
-use std::time::Duration;
-
-use tidelock_ledger::{Attempt, AttemptId, Event};
-use tidelock_ledger::{Blob, BlobCopy, Body, Fact, Hash, Held, Id, Reason, Standing};
-use tokio::time::Instant;
-
-use super::inventory::{Blame, BlobKey, DEAD_AFTER, Depth, Inventory, Verdict};
-use super::report::unvouched_blobs;
-use super::rotation::Rotation;
-use super::steps::{Case, Step};
-use super::{Condition, Report};
-use crate::Server;
-use crate::disk::HUNG;
-use crate::shelf::State;
-
-const SHELVES: [&str; 4] = ["a", "b", "c", "d"];
-
-/// Four shelves and one blob.
-struct World {
-    inventory: Inventory,
-    key: BlobKey,
-    now: Instant,
-    /// Whether each file that exists has the right bytes.
-    files: BTreeMap<Id, bool>,
-}
-
-impl World {
-    fn with_copies_on(shelves: &[&str], has_failed: bool) -> Self {
-        let server = |name: &str| Server {
-            name: name.into(),
-            address: format!("{name}:1").parse().unwrap(),
-        };
-        let (now, hash) = (Instant::now(), Hash::of(b""));
-        let inventory = Inventory::new(&SHELVES.map(server), false, now);
-        let key = BlobKey { sweep: hash, blob: hash };
-        let mut world = Self { inventory, key, now, files: BTreeMap::new() };
-        let held = Held { run: 1.into(), digest: hash, has_failed, range: 0..1, hash };
-        world.commit(Body::Blob(Blob { hash, bytes: 1, runs: vec![held] }));
-        shelves.iter().for_each(|shelf| world.write(shelf));
-        SHELVES.iter().for_each(|shelf| world.start(shelf));
-        world
-    }
-
-    fn tick(&mut self) -> Instant {
-        self.now += Duration::from_millis(1);
-        self.now
-    }
-
-    fn commit(&mut self, body: Body) {
-        let now = self.tick();
-        self.inventory.apply(&Fact::of_sweep(self.key.sweep, body), now);
-    }
-
-    fn write(&mut self, shelf: &str) {
-        let copy = BlobCopy::new(shelf, self.key.blob, 1);
-        self.files.insert(copy.id, true);
-        self.commit(Body::Copy(copy));
-    }
-
-    fn start(&mut self, shelf: &str) {
-        let (start, now) = (Id::random().to_string(), self.tick());
-        let state =
-            State { name: shelf.into(), start, free_bytes: 1, has_room: true, disk_problem: None };
-        self.inventory.probed(shelf, Ok(state), now, now);
-    }
-
-    fn stop(&mut self, shelf: &str) {
-        let now = self.tick();
-        self.inventory.probed(shelf, Err(String::new()), now, now);
-    }
-
-    fn retire(&mut self, shelf: &str) {
-        let now = self.tick();
-        self.inventory.apply(&Fact::of_fleet(Body::ShelfRetired { name: shelf.into() }), now);
-    }
-
-    fn copy_on(&self, shelf: &str) -> Id {
-        let mut copies = self.inventory.sweeps[&self.key.sweep].copies();
-        copies.find(|copy| copy.shelf == shelf).unwrap().id
-    }
-
-    fn sound(&self) -> String {
-        let copies = self.inventory.sweeps[&self.key.sweep].sound_copies(self.key.blob);
-        let mut shelves = Vec::from_iter(copies.map(|copy| &*copy.shelf));
-        shelves.sort();
-        shelves.concat()
-    }
-
-    fn report(&self) -> Report {
-        Report::new(&self.inventory, self.now, self.now)
-    }
-
-    fn look(&mut self, copy: &BlobCopy, depth: Depth) -> bool {
-        let verdict = match self.files.get(&copy.id) {
-            None => Verdict::Absent,
-            Some(false) if depth == Depth::Bytes => Verdict::Damaged,
-            Some(_) => Verdict::Present,
-        };
-        let began = self.tick();
-        if verdict == Verdict::Absent {
-            self.inventory.missed(self.key.sweep, copy, began);
-        }
-        let news = self.inventory.news(self.key.sweep, copy, depth, verdict, "lost");
-        news.into_iter().for_each(|body| self.commit(body));
-        self.inventory.examined(self.key.sweep, copy, depth, verdict, began);
-        verdict == Verdict::Present
-    }
-
-    /// Takes one step, if there is one.
-    fn step(&mut self) -> bool {
-        let capacity = self.inventory.capacity();
-        let Some(step) = Case::new(&self.inventory, &capacity, self.key, self.now).next_step()
-        else {
-            return false;
-        };
-        match step {
-            Step::Examine(copy, depth) => _ = self.look(&copy, depth),
-            Step::Copy { source, shelves, count } if self.look(&source, Depth::Bytes) => {
-                shelves.iter().take(count).for_each(|shelf| self.write(&shelf.name));
-            }
-            Step::Copy { .. } => {}
-            Step::GiveUp(copy) => {
-                self.commit(Body::Lost {
-                    copy: copy.id,
-                    loss: Id::random(),
-                    problem: String::new(),
-                });
-            }
-            Step::OrderDeletion(copy) => {
-                self.commit(Body::Delete { copy: copy.id, reason: Reason::Spare })
-            }
-            Step::Delete(order) => {
-                self.files.remove(&order.copy().id);
-                self.commit(Body::Deleted { copy: order.copy().id });
-            }
-        }
-        true
-    }
-
-    fn take_promising_steps(&mut self) {
-        let capacity = self.inventory.capacity();
-        while Case::new(&self.inventory, &capacity, self.key, self.now).promising_step().is_some() {
-            self.step();
-        }
-    }
-
-    fn settle(&mut self) {
-        assert!((0..1000).any(|_| !self.step()), "the audit never rests");
-    }
-}
+use super::*;
 
 #[test]
 fn a_copy_counts_only_once_it_has_been_looked_at_since_its_shelf_started() {
@@ -300,7 +150,7 @@ fn the_audit_vouches_only_for_what_it_has_seen_on_a_shelf_that_still_answers() {
     let mut world = World::with_copies_on(&["a", "b"], false);
     let began = world.inventory.began;
     let vouches = |world: &World, asked_at| {
-        unvouched_blobs(&world.inventory, world.key.sweep, asked_at).is_empty()
+        unvouched_blobs(&world.inventory, world.key.sweep, asked_at).unwrap().is_empty()
     };
     assert!(!vouches(&world, began));
     world.settle();
@@ -317,9 +167,10 @@ fn a_copy_that_another_sweep_names_too_is_never_deleted() {
     let mut world = World::with_copies_on(&["a", "b"], false);
     let theirs = BlobCopy::new("c", world.key.blob, 1);
     world.files.insert(theirs.id, true);
-    world
-        .inventory
-        .apply(&Fact::of_sweep(Hash::of(b"other"), Body::Copy(theirs.clone())), world.now);
+    let other = Hash::of(b"other");
+    world.inventory.open(other, OpenSweep::new(world.now));
+    world.inventory.apply(&Fact::of_sweep(other, Body::Copy(theirs.clone())), world.now);
+    world.inventory.close(other, world.now);
     world.commit(Body::Copy(theirs.clone()));
     world.commit(Body::Lost { copy: theirs.id, loss: Id::random(), problem: String::new() });
     world.settle();
@@ -329,7 +180,7 @@ fn a_copy_that_another_sweep_names_too_is_never_deleted() {
 #[test]
 fn errors_count_against_a_copy_only_while_its_shelf_answers() {
     let mut world = World::with_copies_on(&["a"], false);
-    let copy = world.inventory.sweeps[&world.key.sweep].copies().next().unwrap().clone();
+    let copy = world.inventory.sweeps[&world.key.sweep].holdings.copies().next().unwrap().clone();
     let fails_again = |world: &mut World| {
         world.now += Duration::from_secs(6);
         world.inventory.failed(world.key.sweep, &copy, world.now, world.now)
@@ -346,7 +197,7 @@ fn copies_that_cannot_be_looked_at_neither_count_nor_are_lost() {
     let mut world = World::with_copies_on(&["a", "b"], false);
     world.settle();
     let (sweep, now) = (world.key.sweep, world.tick());
-    let copies = Vec::from_iter(world.inventory.sweeps[&sweep].copies().cloned());
+    let copies = Vec::from_iter(world.inventory.sweeps[&sweep].holdings.copies().cloned());
     for copy in &copies {
         world.inventory.revoke(sweep, copy, Depth::Bytes);
         world.inventory.failed(sweep, copy, now, now);
@@ -376,7 +227,14 @@ fn a_shelf_whose_disk_hangs_is_replaced_but_one_that_only_refuses_writes_is_not(
         let mut world = World::with_copies_on(&["a", "b"], false);
         world.settle();
         let (name, start, disk_problem) = ("a".into(), String::new(), Some(problem.into()));
-        let state = State { name, start, free_bytes: 1, has_room: false, disk_problem };
+        let state = State {
+            name,
+            start,
+            free_bytes: 1,
+            has_room: false,
+            disk_problem,
+            is_unwatched: false,
+        };
         world.inventory.probed("a", Ok(state), world.now, world.now);
         world.settle();
         assert_eq!(world.sound(), "ab");
@@ -392,8 +250,12 @@ fn a_retired_shelf_that_can_read_nothing_is_done_with_once_its_copies_are_replac
     for (shelves, holders, condition) in cases {
         let mut world = World::with_copies_on(shelves, false);
         let (sweep, now) = (world.key.sweep, world.tick());
-        let copy =
-            world.inventory.sweeps[&sweep].copies().find(|copy| copy.shelf == "a").unwrap().clone();
+        let copy = world.inventory.sweeps[&sweep]
+            .holdings
+            .copies()
+            .find(|copy| copy.shelf == "a")
+            .unwrap()
+            .clone();
         world.inventory.failed(sweep, &copy, now, now);
         world.inventory.blame(sweep, &copy, Blame::Unknown);
         world.retire("a");
@@ -410,8 +272,12 @@ fn a_shelf_that_can_read_nothing_is_replaced_by_another_of_its_machine() {
     world.inventory.shelves.get_mut("c").unwrap().server.address = "a:2".parse().unwrap();
     world.stop("d");
     let (sweep, now) = (world.key.sweep, world.tick());
-    let copy =
-        world.inventory.sweeps[&sweep].copies().find(|copy| copy.shelf == "a").unwrap().clone();
+    let copy = world.inventory.sweeps[&sweep]
+        .holdings
+        .copies()
+        .find(|copy| copy.shelf == "a")
+        .unwrap()
+        .clone();
     world.inventory.failed(sweep, &copy, now, now);
     world.inventory.blame(sweep, &copy, Blame::Unknown);
     world.retire("a");
@@ -424,7 +290,7 @@ fn a_shelf_that_can_read_nothing_is_replaced_by_another_of_its_machine() {
 fn a_copy_that_vanishes_puts_all_on_its_shelf_in_doubt() {
     let mut world = World::with_copies_on(&["a", "a", "b"], false);
     world.settle();
-    let mut copies = world.inventory.sweeps[&world.key.sweep].copies();
+    let mut copies = world.inventory.sweeps[&world.key.sweep].holdings.copies();
     let gone = copies.find(|copy| copy.shelf == "a").unwrap().clone();
     drop(copies);
     world.files.remove(&gone.id);
@@ -467,9 +333,12 @@ fn the_audit_never_deletes_the_last_good_copy_and_mends_all_that_can_be() {
                 (3, _) => world.stop(shelf),
                 (4, _) => world.now += DEAD_AFTER,
                 (5, _) if shelf < "c" => world.retire(shelf),
-                (6, _) => {
-                    world.inventory.records.values_mut().for_each(|record| record.finding = None)
-                }
+                (6, _) => world
+                    .inventory
+                    .open_sweep(world.key.sweep)
+                    .records
+                    .values_mut()
+                    .for_each(|record| record.finding = None),
                 _ => world.start(shelf),
             }
             let had_good_copy = world.files.values().any(|is_good| *is_good);
@@ -477,7 +346,7 @@ fn the_audit_never_deletes_the_last_good_copy_and_mends_all_that_can_be() {
             assert_eq!(world.files.values().any(|is_good| *is_good), had_good_copy, "seed {seed}");
         }
         world.files.extend(hidden);
-        let holdings = &world.inventory.sweeps[&world.key.sweep];
+        let holdings = &world.inventory.sweeps[&world.key.sweep].holdings;
         world.files.retain(|id, _| !matches!(holdings.standing(*id), Standing::Deleted(_)));
         let has_good_copy = world.files.values().any(|is_good| *is_good);
         SHELVES.into_iter().for_each(|shelf| world.start(shelf));

@@ -1,0 +1,269 @@
+//! The audit holds in memory only the sweeps that it is working on, which are *open*. Of any other it keeps a
+//! [`Summary`], and reads its facts again when it has news, when a shelf has changed, or when its turn has come.
+//!
+//! In an open sweep, a blob that a change may bear on is first *screened*, with many others. Only one that still
+//! needs a step after that gets a chore of its own.
+
+use std::collections::hash_map::RandomState;
+use std::collections::{BTreeMap, BTreeSet};
+use std::hash::BuildHasher;
+use std::time::Duration;
+
+use tidelock_ledger::{BlobCopy, Body, Fact, Hash, Holdings, Id, Standing};
+use tokio::time::Instant;
+
+use super::divergence::Divergences;
+use super::inventory::{BlobKey, Capacity, Finding, Inventory, Reach, Record, Verdict};
+use super::report::Tally;
+use super::ring::Ring;
+use super::steps::Case;
+
+/// A sweep stays open for so long after it had news or was asked about, and for so long while all its steps fail.
+const STAY: Duration = Duration::from_secs(60);
+
+pub struct OpenSweep {
+    pub holdings: Holdings,
+    pub divergences: Divergences,
+    pub records: BTreeMap<Id, Record>,
+    /// The blobs that are still to be screened.
+    pub changed: Ring,
+    /// Those for which there is a promising step, and those for which there is only another try.
+    pub needy: [Ring; 2],
+    /// Those that are being screened or tended.
+    pub busy: BTreeSet<Hash>,
+    /// How many it has in the ledger, which is a measure of its memory.
+    pub facts: usize,
+    pub wanted_at: Option<Instant>,
+    pub progressed_at: Instant,
+}
+
+pub struct Summary {
+    pub tally: Tally,
+    pub closed_at: Instant,
+    /// For how many blobs a promising step may have been left, because the sweep had to make way.
+    pub unfinished_blobs: usize,
+    /// The copies that are not simply present, or lost, or on a silent shelf.
+    exceptions: BTreeMap<Id, Record>,
+}
+
+/// Which sweep names each copy. A worker can name another sweep's copy as its own.
+#[derive(Default)]
+pub struct Claims {
+    hasher: RandomState,
+    /// By the hashes of the copies' ids. This is all that the audit keeps of each copy for good: about 20 bytes.
+    first: BTreeMap<u64, u32>,
+    contested: BTreeSet<Id>,
+    /// Each sweep's number.
+    numbers: BTreeMap<Hash, u32>,
+}
+
+impl Claims {
+    /// Returns whether `sweep` was known to name `copy`, and no other does.
+    pub fn add(&mut self, sweep: Hash, copy: Id) -> bool {
+        let next = self.numbers.len() as u32;
+        let (number, known) = (*self.numbers.entry(sweep).or_insert(next), self.first.len());
+        if *self.first.entry(self.hasher.hash_one(copy)).or_insert(number) != number {
+            self.contested.insert(copy);
+        }
+        self.first.len() == known && !self.is_contested(copy)
+    }
+
+    /// Whether more than one sweep names `copy`. What is spare to one may be the other's last.
+    pub fn is_contested(&self, copy: Id) -> bool {
+        self.contested.contains(&copy)
+    }
+
+    pub fn len(&self) -> usize {
+        self.first.len()
+    }
+}
+
+impl OpenSweep {
+    pub fn new(now: Instant) -> Self {
+        let (holdings, divergences, records, changed, needy, busy) = Default::default();
+        let (facts, wanted_at, progressed_at) = (0, None, now);
+        Self {
+            holdings,
+            divergences,
+            records,
+            changed,
+            needy,
+            busy,
+            facts,
+            wanted_at,
+            progressed_at,
+        }
+    }
+
+    /// A copy that is new is taken to be known since `known_at`.
+    pub fn apply(&mut self, fact: &Fact, known_at: Instant) {
+        let is_sound = |holdings: &Holdings, copy| holdings.standing(copy) == Standing::Sound;
+        let judged = match &fact.body {
+            Body::Attempt(attempt) => return self.divergences.apply(attempt),
+            Body::Copy(copy) => {
+                self.records.entry(copy.id).or_insert(Record::new(copy.blob, known_at));
+                None
+            }
+            &Body::Lost { copy, .. } | &Body::Found { copy, .. } => {
+                Some((copy, is_sound(&self.holdings, copy)))
+            }
+            _ => None,
+        };
+        if let Some(blob) = self.holdings.apply(fact)
+            && self.holdings.get(blob).is_some()
+        {
+            self.changed.push(blob);
+        }
+        // Whoever changes a copy's standing has looked at it later than we have.
+        if let Some((copy, was_sound)) = judged
+            && was_sound != is_sound(&self.holdings, copy)
+        {
+            self.records.entry(copy).and_modify(|record| record.finding = None);
+        }
+    }
+
+    pub fn copy(&self, id: Id) -> Option<&BlobCopy> {
+        self.holdings.get(self.records.get(&id)?.blob)?.copies.iter().find(|copy| copy.id == id)
+    }
+
+    pub fn change_all(&mut self) {
+        for (blob, _) in self.holdings.blobs() {
+            self.changed.push(blob);
+        }
+    }
+
+    /// The blobs that may need a step. Some come twice.
+    pub fn unsettled(&self) -> impl Iterator<Item = Hash> {
+        let queued = [&self.changed].into_iter().chain(&self.needy).flat_map(Ring::iter);
+        queued.chain(self.busy.iter().copied())
+    }
+
+    pub fn has_work(&self) -> bool {
+        self.unsettled().next().is_some()
+    }
+
+    pub fn is_wanted(&self, now: Instant) -> bool {
+        self.wanted_at.is_some_and(|at| now < at + STAY)
+    }
+
+    /// Whether it had better make way for another sweep, though it may have work left.
+    pub fn is_stuck(&self, now: Instant) -> bool {
+        !self.is_wanted(now) && now >= self.progressed_at + STAY
+    }
+}
+
+impl Inventory {
+    /// Takes in a sweep whose facts have just been read. What was seen of its copies before still counts.
+    pub fn open(&mut self, sweep: Hash, mut open: OpenSweep) {
+        let mut summary = self.summaries.remove(&sweep);
+        for copy in open.holdings.copies() {
+            let was_known = self.claims.add(sweep, copy.id);
+            let Some(summary) = summary.as_mut().filter(|_| was_known) else { continue };
+            let record = open.records.get_mut(&copy.id).expect("each copy has one");
+            // A demand for all bytes holds for the copies that were known by then, until it has been met.
+            let is_finished = summary.unfinished_blobs == 0;
+            let known_at = if is_finished { summary.closed_at } else { self.began };
+            record.known_at = record.known_at.min(known_at);
+            if let Some(exception) = summary.exceptions.remove(&copy.id) {
+                *record = exception;
+                record.finding = None;
+            } else if !open.holdings.was_ever_doubted(copy.id) {
+                record.finding = self.finding_in(summary, &copy.shelf);
+            }
+        }
+        open.change_all();
+        self.sweeps.insert(sweep, open);
+    }
+
+    /// Returns the least that is known of any of the summary's ordinary copies on `shelf`.
+    fn finding_in(&self, summary: &Summary, shelf: &str) -> Option<Finding> {
+        let since = self.trusted_since(shelf).filter(|since| *since <= summary.closed_at)?;
+        let Tally { oldest_look, oldest_read, has_unread_copies, .. } = summary.tally;
+        let read_at = oldest_read.filter(|_| !has_unread_copies);
+        Some(Finding { verdict: Verdict::Present, at: since.max(oldest_look?), read_at })
+    }
+
+    /// Leaves only the summary of a sweep that has no busy blob. Returns the rest, which takes a while to drop.
+    pub fn close(&mut self, sweep: Hash, now: Instant) -> OpenSweep {
+        self.heed_shelves(now);
+        let open = &self.sweeps[&sweep];
+        let is_exception = |copy: &&BlobCopy| {
+            let record = &open.records[&copy.id];
+            let is_unseen = open.holdings.standing(copy.id) == Standing::Sound
+                && matches!(self.reach(&copy.shelf, now), Reach::Answers { .. })
+                && self.finding(sweep, copy).is_none_or(|it| it.verdict != Verdict::Present);
+            is_unseen || record.has_trouble()
+        };
+        let exceptions = open.holdings.copies().filter(is_exception);
+        let summary = Summary {
+            exceptions: exceptions.map(|copy| (copy.id, open.records[&copy.id].clone())).collect(),
+            tally: Tally::of(self, sweep, now, now),
+            closed_at: now,
+            unfinished_blobs: open.changed.iter().chain(open.needy[0].iter()).count(),
+        };
+        if open.has_work() {
+            self.overdue.push(sweep);
+        }
+        self.summaries.insert(sweep, summary);
+        self.sweeps.remove(&sweep).expect("it is open")
+    }
+
+    /// Whether the summary may be wrong by now, because a shelf has changed or a reading has been demanded.
+    pub fn doubts(&self, summary: &Summary) -> bool {
+        summary.closed_at < self.changed_at
+    }
+
+    /// Has all that is known compared with the rules again, if anything has changed that holds for all blobs.
+    pub fn heed_shelves(&mut self, now: Instant) {
+        let outlook = self.outlook(now);
+        if outlook == self.last_outlook {
+            return;
+        }
+        let shakes_all = outlook.0 != self.last_outlook.0;
+        self.last_outlook = outlook;
+        if shakes_all {
+            self.changed_at = now;
+        }
+        self.review(now, |tally| shakes_all || tally.short_blobs > 0 || tally.has_spare_copies);
+    }
+
+    /// Has each size checked again that nothing watches, unless it has been `since` then.
+    pub fn want_sizes(&mut self, since: Instant) {
+        let has_unwatched =
+            self.is_bucket || self.shelves.keys().any(|name| self.is_unwatched(name));
+        if has_unwatched && since > self.sizes_wanted_at {
+            self.sizes_wanted_at = since;
+            self.review(since, |tally| tally.oldest_unwatched_look.is_some());
+        }
+    }
+
+    /// Has each open sweep screened again, and those others opened whose tallies are `chosen`.
+    fn review(&mut self, now: Instant, is_chosen: impl Fn(&Tally) -> bool) {
+        for open in self.sweeps.values_mut() {
+            if !open.has_work() {
+                open.progressed_at = now;
+            }
+            open.change_all();
+        }
+        for (&sweep, summary) in &self.summaries {
+            if is_chosen(&summary.tally) {
+                self.overdue.push(sweep);
+            }
+        }
+    }
+
+    /// Ends the screening or the chore of a blob, and queues it if it needs a step.
+    pub fn release(&mut self, key: BlobKey, capacity: &Capacity, now: Instant) {
+        let case = Case::new(self, capacity, key, now);
+        let queue = case.next_step().map(|_| usize::from(case.promising_step().is_none()));
+        let open = self.open_sweep(key.sweep);
+        open.busy.remove(&key.blob);
+        if let Some(queue) = queue {
+            open.needy[queue].push(key.blob);
+        }
+    }
+
+    pub fn open_sweep(&mut self, sweep: Hash) -> &mut OpenSweep {
+        self.sweeps.get_mut(&sweep).expect("a sweep stays open while any of its blobs is busy")
+    }
+}

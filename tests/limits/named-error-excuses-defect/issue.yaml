@@ -1,3 +1,4 @@
 gravity: 2
 kind: false pass
 summary: "An exit for a mishandled error of the disk passes if its fatal message also names that error, unless a check sees the damage."
+no_fix: "A correct server that gives up makes the same calls and prints the same line. Only a check of what clients were told can part the two."

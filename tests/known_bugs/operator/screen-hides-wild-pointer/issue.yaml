@@ -1,3 +1,4 @@
 gravity: 3
 kind: false pass
 summary: "Under --screen, a wild pointer into a packed neighbour may go unnoticed."
+no_fix: "The unpacked second run is just what `--screen` leaves out. Such a seed is shown as screened, and never as finished."

@@ -81,6 +81,9 @@ To understand the design, begin with [catching calls](interception.md), [when ho
 - [More failures for chaos](chaos-failures.md): presets, overlaps and damage, what they find, and what they cost.
 - [The search, and the check of a fix](search.md): why a hunt tries fresh seeds.
 - [Seeds that share their start](forks.md): how a run changes its seed, and how its beginning is stored once.
+- [What forks and branches share](what-forks-share.md): which fork is advised, which is refused, and why a branch reseeds.
+- [A limit on restarts](restart-limit.md): ending storms of reboots, and what that costs the corpus.
+- [The date, and whose defaults a file gets](date-and-defaults.md): a fixed recent date, and telling Shadow's files from ours.
 - [A corpus of bugs](corpus.md): measuring chaos on bugs that it wasn't tuned on.
 - [Verdicts that fail closed](verdicts.md): the ways in which Tidelock once gave a false verdict.
 - [A contract, and no guesses](contract.md): judging ends by what the scenario allows.

@@ -239,9 +239,67 @@ fn one_snapshot_serves_all_seeds_and_gives_the_digests_of_reruns() {
     }
 }
 
+/// Returns the word for `--fork-at` that a hunt advises, where the server's start is nearly all of a run's cost.
+fn advice(scenario: &str) -> Option<String> {
+    let bench = slow_bench(&scenario.replace("12s", "6s"));
+    bench.write("server.sh", format!("head -c 3G /dev/zero | md5sum\n{SERVER}"));
+    let said = bench.tidelock("hunt s.yaml --store store --runs 1").expect(0).stderr;
+    Some(said.split_once("`--fork-at ")?.1.split_once('`')?.0.into())
+}
+
 #[test]
 fn a_hunt_says_when_a_fork_would_pay() {
-    let bench = slow_bench(&SCENARIO.replace("12s", "6s"));
-    bench.write("server.sh", format!("head -c 3G /dev/zero | md5sum\n{SERVER}"));
-    bench.tidelock("hunt s.yaml --store store --runs 1").expect(0).says("`--fork-at ready`");
+    assert_eq!(advice(&SCENARIO.replace("start_time: 1s..5s", "after: server")).unwrap(), "ready");
+}
+
+#[test]
+fn no_fork_is_advised_that_would_share_a_workload_or_a_drawn_fault() {
+    let early_workload = "start_time: 0, ready: { prints: . }";
+    assert_eq!(advice(&SCENARIO.replace("start_time: 1s..5s", early_workload)), None);
+    let waiting = SCENARIO.replace("start_time: 1s..5s", "after: server");
+    let fault = "faults: [{ do: pause, hosts: client, on_output: ., for: 1ms..9ms }]";
+    assert_eq!(advice(&(waiting + fault)), None);
+}
+
+#[test]
+fn the_advised_fork_comes_before_chaos_and_not_when_a_late_probe_starts() {
+    let scenario = SCENARIO.replace("ready: { prints: ^up$ }, ", "").replace("1s..5s", "5s");
+    let advised = advice(&(scenario + "chaos: { between: 2s..4s }"));
+    assert_eq!(advised.unwrap(), "2.000000000s");
+}
+
+#[test]
+fn a_fork_after_all_chaos_is_refused() {
+    let scenario = SCENARIO.to_owned() + "chaos: { between: 1s..4s }";
+    let bench = bench(&scenario);
+    bench.write("own.yaml", scenario.replace("seed: 7", "fork: { at: 5s, seed: 7 }"));
+    bench.write("calm.yaml", SCENARIO);
+    for command in [
+        "hunt s.yaml --fork-at 4s",
+        "sweep s.yaml --seeds 1..2 --fork-at 5s",
+        "sweep own.yaml --seeds 1..2",
+        "hunt calm.yaml --fork-at 11s",
+    ] {
+        bench.tidelock(&format!("{command} --store store")).expect(2).says("chaos is over at");
+        assert!(!bench.path("store").exists());
+    }
+}
+
+#[test]
+fn what_comes_before_a_chosen_fork_is_named() {
+    let said = |scenario: &str, command: &str| {
+        bench(scenario).tidelock(&format!("{command} s.yaml --store store")).expect(0).stderr
+    };
+    let timed =
+        said(&(SCENARIO.to_owned() + FAULTS), "sweep --seeds 1..3 --chaos --fork-at 1500ms");
+    for part in [
+        "the same chaos until the fork",
+        "for fault 1 (`do: partition`), fault 2 (`do: link`), fault 4 (`do: pause`)\n",
+        "generator that they seed by then is the same in all seeds: client/sh, server/sh.",
+    ] {
+        assert!(timed.contains(part), "{timed}");
+    }
+    let waiting = SCENARIO.replace("start_time: 1s..5s", "after: server");
+    let ready = said(&waiting, "hunt --runs 1 --fork-at ready");
+    assert!(ready.contains("in all seeds: server/sh.") && !ready.contains("same chaos"), "{ready}");
 }

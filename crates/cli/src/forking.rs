@@ -2,7 +2,7 @@
 
 use tidelock_protocol::Instant;
 use tidelock_runner::{Attempt, Options, Readiness, source_of};
-use tidelock_scenario::{Course, Fork, ForkTime, Scenario};
+use tidelock_scenario::{Course, Fork, ForkTime, Scenario, Start};
 use tidelock_untrusted::private::temporary_folder;
 
 use crate::attempt;
@@ -19,12 +19,39 @@ pub struct Forking {
 }
 
 impl Forking {
-    /// `options` are for the run that finds out when the scenario is ready.
+    /// For one run. `options` are for the run that finds out when the scenario is ready.
     pub fn apply_to(&self, scenario: Scenario, options: Options) -> Result<Scenario> {
-        let at = match self.fork_at {
-            None => return Ok(scenario),
-            Some(ForkTime::At(at)) => at,
-            Some(ForkTime::Ready) => time_of_readiness(&scenario, options)?,
+        Ok(self.forked(scenario, options)?.0)
+    }
+
+    /// The same for a sweep or a hunt. It says what their seeds share, by this option or by the scenario's own `fork`.
+    pub fn apply_to_seeds(&self, scenario: Scenario, options: Options) -> Result<Scenario> {
+        let (scenario, start) = self.forked(scenario, options)?;
+        let Some(at) = scenario.fork().map(Fork::at) else { return Ok(scenario) };
+        if let Some(end) = scenario.end_of_chaos_before(at) {
+            let problem = format_args!(
+                "chaos is over at {end}, so with a fork at {at} no seed would have any of its own"
+            );
+            let begins = scenario.time_of_chaos().start;
+            let help =
+                format_args!("fork by {begins}, when it begins, or give `chaos` a later `between`");
+            return Err(Error::new(Exit::BadInput, problem).help(help));
+        }
+        for notice in scenario.shared_by_fork(at, start.as_ref()) {
+            note(format_args!("note: {notice}"));
+        }
+        Ok(scenario)
+    }
+
+    /// Also returns the shared start, if it had to be run.
+    fn forked(&self, scenario: Scenario, options: Options) -> Result<(Scenario, Option<Start>)> {
+        let (at, start) = match self.fork_at {
+            None => return Ok((scenario, None)),
+            Some(ForkTime::At(at)) => (at, None),
+            Some(ForkTime::Ready) => {
+                let (at, start) = run_until_ready(&scenario, options)?;
+                (at, Some(start))
+            }
         };
         if at >= scenario.stop_time() {
             let problem = format_args!("with a fork at {at}, all seeds would have the same run");
@@ -32,7 +59,7 @@ impl Forking {
             return Err(Error::new(Exit::BadInput, problem).help(help));
         }
         let course = forking_at(&scenario, at);
-        Ok(scenario.on_course(course)?)
+        Ok((scenario.on_course(course)?, start))
     }
 }
 
@@ -40,7 +67,7 @@ fn forking_at(scenario: &Scenario, at: Instant) -> Course {
     Course { fork: Some(Fork::new(at, scenario.seed())), ..scenario.course().clone() }
 }
 
-fn time_of_readiness(scenario: &Scenario, options: Options) -> Result<Instant> {
+fn run_until_ready(scenario: &Scenario, options: Options) -> Result<(Instant, Start)> {
     // A scenario that is parsed again runs no checkers.
     let start = Scenario::parse(scenario.text(), &scenario.absolute_path(), scenario.side_files())?;
     let start = start.on_course(forking_at(scenario, scenario.stop_time()))?;
@@ -50,11 +77,11 @@ fn time_of_readiness(scenario: &Scenario, options: Options) -> Result<Instant> {
     let found =
         attempt::watched(start.stop_time(), |watch| attempt.find_readiness(&out, options, watch))?;
     let (problem, help) = match found {
-        Readiness::At(at) => {
+        Readiness::At(at, start) => {
             note(format_args!(
                 "note: ready at {at}; `--fork-at {at}` spares the run that has shown it"
             ));
-            return Ok(at);
+            return Ok((at, start));
         }
         Readiness::Never(host) => (
             format!(

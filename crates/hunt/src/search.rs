@@ -5,7 +5,6 @@
 //! On the corpus that gained nothing (`journal/search.md`), so the user must ask for it.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::ops::Range;
 use std::rc::Rc;
 
 use fastrand::Rng;
@@ -27,8 +26,8 @@ const MAX_WITNESSES: usize = 8;
 const MAX_BRANCHES: usize = 16;
 
 pub struct Search {
-    /// When chaos may strike.
-    chaos: Range<Instant>,
+    /// A branch from this time on would vary nothing.
+    end: Instant,
     may_branch: bool,
     seeds: FreshSeeds,
     /// The fresh seeds that have results. A hunt that resumes passes over them.
@@ -52,10 +51,10 @@ struct Kind {
 }
 
 impl Search {
-    pub fn new(seed: u64, runs: u64, chaos: Range<Instant>, may_branch: bool) -> Self {
+    pub fn new(seed: u64, runs: u64, end: Instant, may_branch: bool) -> Self {
         let (seeds, random) = (FreshSeeds::new(seed, runs), Rng::with_seed(seed));
         Self {
-            chaos,
+            end,
             may_branch,
             seeds,
             tried: BTreeSet::new(),
@@ -115,7 +114,7 @@ impl Strategy for Search {
             return;
         }
         let run = Rc::new(run.clone());
-        for moment in moments.iter().take(MAX_MOMENTS).filter(|it| it.at < self.chaos.end) {
+        for moment in moments.iter().take(MAX_MOMENTS).filter(|it| it.at < self.end) {
             if !self.kinds.contains_key(&moment.kind) {
                 self.runs_at_last_find = self.runs;
                 if self.kinds.len() >= MAX_KINDS {
@@ -167,8 +166,7 @@ mod tests {
 
     /// A search that has seen seeds 1 to 1,000, all with kind 0, and seed 7 with `rare` too.
     fn search(rare: Option<Instant>) -> Search {
-        let mut search =
-            Search::new(0, u64::MAX, Instant::ZERO..Instant::from_nanos(1_000_000), true);
+        let mut search = Search::new(0, u64::MAX, Instant::from_nanos(1_000_000), true);
         let moment = |kind, at| Moment { kind, at, host: HostId(0) };
         for seed in 1..=1000 {
             let rare = rare.filter(|_| seed == 7).map(|at| moment(1, at));

@@ -49,7 +49,7 @@ impl Kernel {
             boot,
             now: Instant::ZERO,
             quiet_until: Instant::ZERO,
-            entropy: stream("entropy"),
+            entropy: crate::random::Entropy::new(stream("entropy")),
             user: crate::user::UserMemory::new(platform),
             memory_file: memory_file::MemoryFile::new(platform),
             recorder: recorder::Recorder::new(platform),

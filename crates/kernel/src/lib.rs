@@ -51,7 +51,6 @@ mod wait;
 
 use alloc::boxed::Box;
 
-use tidelock_protocol::random::Random;
 use tidelock_protocol::world::{HostPlan, World};
 use tidelock_protocol::{HostId, Instant};
 
@@ -89,7 +88,7 @@ pub struct Kernel {
     /// While a guest runs: nothing else is due before this, nor is the horizon.
     quiet_until: Instant,
     /// The bytes behind `getrandom`, `/dev/urandom`, `AT_RANDOM` and `rdrand`.
-    entropy: Random,
+    entropy: random::Entropy,
 
     user: user::UserMemory,
     recorder: recorder::Recorder,

@@ -26,16 +26,19 @@ impl Limit {
     }
 }
 
-/// Those that have been written.
 #[derive(Default)]
-pub struct Sysctl(BTreeMap<Limit, u64>);
+pub struct Sysctl {
+    written: BTreeMap<Limit, u64>,
+    /// Whether this boot has been given the scenario's `sysctls`.
+    pub has_planned_values: bool,
+}
 
 impl Sysctl {
     pub fn get(&self, limit: Limit) -> u64 {
-        self.0.get(&limit).copied().unwrap_or(limit.default())
+        self.written.get(&limit).copied().unwrap_or(limit.default())
     }
 
     pub fn set(&mut self, limit: Limit, value: u64) {
-        self.0.insert(limit, value);
+        self.written.insert(limit, value);
     }
 }

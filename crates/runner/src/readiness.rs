@@ -6,10 +6,10 @@ use std::time::Duration;
 
 use tidelock_protocol::notice::EndReason;
 use tidelock_protocol::record::State;
-use tidelock_protocol::world::World;
 use tidelock_protocol::world::lifecycle::{Barrier, Collection, Effect, Lifecycle};
+use tidelock_protocol::world::{HostFault, World};
 use tidelock_protocol::{HostId, Instant, Span};
-use tidelock_scenario::Scenario;
+use tidelock_scenario::{Scenario, Start};
 use tidelock_trace::{Detail, Durability, Outcome};
 
 use crate::{Attempt, Finished, Options, Result};
@@ -20,8 +20,8 @@ const ALL_READY: Barrier = Barrier { id: u32::MAX, collector: HostId(0) };
 const MIN_START: Duration = Duration::from_millis(300);
 
 pub enum Readiness {
-    /// The first instant after the last process has become ready.
-    At(Instant),
+    /// The first instant after the last process has become ready, and what the run did until then.
+    At(Instant, Start),
     /// The name of a host with a process that never did.
     Never(String),
     NothingToAwait,
@@ -81,7 +81,24 @@ fn readiness_in(run: &Finished, awaited: &[(HostId, u32)]) -> Readiness {
             None => return Readiness::Never(run.manifest.hosts[host.index()].name.clone()),
         }
     }
-    last.map_or(Readiness::NothingToAwait, Readiness::At)
+    last.map_or(Readiness::NothingToAwait, |at| Readiness::At(at, start_of(run)))
+}
+
+fn start_of(run: &Finished) -> Start {
+    let mut start = Start::default();
+    for (id, host) in (0..).map(HostId).zip(&run.hosts) {
+        for process in &host.processes {
+            start.started.entry((id, process.planned)).or_insert(process.started);
+        }
+        for (&place, states) in &host.states {
+            let first = |wanted| states.iter().find(|(_, state)| *state == wanted);
+            start.ready.extend(first(State::Ready).map(|&(at, _)| ((id, place), at)));
+            start.finished.extend(first(State::Finished).map(|&(at, _)| ((id, place), at)));
+        }
+    }
+    let strikes = run.hosts.iter().flat_map(|host| &host.strikes);
+    let harms = strikes.filter(|(_, strike)| strike.fault != HostFault::Sync);
+    Start { first_strike: harms.map(|&(at, _)| at).min(), ..start }
 }
 
 /// How long a run takes to come to each virtual time.
@@ -105,13 +122,11 @@ impl Pace {
         self.reached.push((at, self.began.elapsed()));
     }
 
-    /// Returns what to tell the user, if a fork at the end of the start would have spared most of the `run`.
+    /// Returns what to tell the user, if a fork that shares only the start would have spared most of the `run`.
     pub fn advice(&self, scenario: &Scenario, run: &Finished) -> Option<String> {
         let (at, word) = match readiness_in(run, &self.awaited) {
-            Readiness::At(at) => (at, "ready".into()),
-            Readiness::NothingToAwait => {
-                (scenario.end_of_start(), scenario.end_of_start().to_string())
-            }
+            Readiness::At(at, start) => scenario.harmless_fork(&start, Some(at))?,
+            Readiness::NothingToAwait => scenario.harmless_fork(&start_of(run), None)?,
             Readiness::Never(_) => return None,
         };
         let &(_, start) = self.reached.iter().rfind(|&&(reached, _)| reached < at)?;

@@ -71,7 +71,7 @@ impl Commands<'_> {
             let filler = Filler::new(&self.scenario.hosts, self.host, &name.bytes);
             Ok((
                 name.value.clone(),
-                if has_placeholders { filler.text(value)? } else { value.clone() },
+                if has_placeholders { filler.variable(value)? } else { value.clone() },
             ))
         };
         written.0.iter().map(variable).collect()

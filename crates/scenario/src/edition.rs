@@ -8,7 +8,8 @@ pub enum Edition {
     /// As `UntilFormat9`. Also, a listed fault's streams go only by its kind and its times, a call or
     /// a line picks once for the run, and triggers are in the order of their starts.
     UntilFormat7,
-    /// Every run starts in 2000, and any file that puts all hosts on a graph has Shadow's defaults.
+    /// Every run starts in 2000, and any file that puts all hosts on a graph has Shadow's defaults. A branch
+    /// keeps the programs' random bytes, and chaos may restart a host any number of times.
     UntilFormat9,
     Current,
 }
@@ -20,6 +21,7 @@ impl Edition {
             return;
         }
         document.general.date.get_or_insert(Date::SHADOWS);
+        document.general.reseeds = Some(Vec::new());
         if document.has_all_hosts_on_graph() {
             document.general.defaults.get_or_insert(Defaults::Shadow);
         }

@@ -6,7 +6,8 @@ use std::str::FromStr;
 
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
-use tidelock_protocol::world::{Conditions, ForkPlan};
+use tidelock_protocol::random::Random;
+use tidelock_protocol::world::{Conditions, ForkPlan, Reseed};
 use tidelock_protocol::{HostId, Instant};
 
 use crate::document::units::{Drawn, Time};
@@ -55,7 +56,7 @@ impl Scenario {
     }
 
     /// When chaos or the last of the processes may begin, whichever is later.
-    pub fn end_of_start(&self) -> Instant {
+    pub(crate) fn end_of_start(&self) -> Instant {
         let processes = self.document.hosts.0.iter().flat_map(|(_, host)| &host.processes);
         let starts =
             processes.filter_map(|process| Some(process.start_time.as_ref()?.low.instant()));
@@ -84,6 +85,22 @@ impl Scenario {
                 .iter()
                 .any(|fault| matches!(fault.kind, Crash | Wipe | DropCache | FailedSync));
         Some(ForkPlan { at: fork.at(), seed_before: fork.seed, seed_after: seed, may_lose_power })
+    }
+
+    /// Each depends on the seed that the run has at its time. So the last before a fork is repeated at the fork.
+    pub(crate) fn reseeds(&self, seed: u64) -> Vec<Reseed> {
+        let reseed = |at: Instant, branch: &Branch| {
+            let seed = self.fork().filter(|fork| at < fork.at()).map_or(seed, |fork| fork.seed);
+            Reseed { at, key: Random::new(seed, "", &format!("reseed {branch} at {at}")).draw() }
+        };
+        let branches = self.document.general.reseeds.as_deref().unwrap_or_default();
+        let mut all = Vec::from_iter(branches.iter().map(|branch| reseed(branch.at, branch)));
+        if let Some(fork) = self.fork()
+            && let earlier @ 1.. = branches.partition_point(|branch| branch.at < fork.at())
+        {
+            all.insert(earlier, reseed(fork.at(), &branches[earlier - 1]));
+        }
+        all
     }
 
     fn splice(&self) -> Result<Option<Splice>> {

@@ -26,6 +26,8 @@ mod placeholders;
 mod places;
 pub mod reports;
 mod resolve;
+mod sharing;
+mod sysctls;
 mod variant;
 
 use std::collections::BTreeMap;
@@ -57,6 +59,7 @@ use crate::network::Network;
 pub use crate::placeholders::escape as escape_placeholders;
 pub use crate::places::{Found, Image, Mount, Places, SEARCH_PATH};
 pub use crate::resolve::Resolved;
+pub use crate::sharing::Start;
 pub use crate::variant::{DELAYS, DrawnFault, Struck, Variant, to_yaml};
 
 /// Reads a file by the name that the scenario gives it. A name that ends in `/` asks only whether
@@ -173,6 +176,12 @@ impl Scenario {
         self.document.chaos.as_ref().map(between).unwrap_or_default()
     }
 
+    /// A later branch could vary no strike, and no choice of a workload that draws from the Antithesis SDK.
+    pub fn end_of_branching(&self) -> Instant {
+        let is_of_sdk = |check: &Check| matches!(check.requirement, Requirement::Assertions);
+        if self.checks.iter().any(is_of_sdk) { self.stop_time() } else { self.time_of_chaos().end }
+    }
+
     /// `read` is given the scenario's folder and a side file's name.
     fn build(
         edition: Edition,
@@ -184,8 +193,8 @@ impl Scenario {
         let mut side_files = BTreeMap::new();
         let mut check = || -> Result<_> {
             let mut document = Document::parse(&text)?;
-            edition.apply_to(&mut document);
             course.apply_to(&mut document);
+            edition.apply_to(&mut document);
             let folder = places::folder_for(&document, path);
             let mut read_and_keep = |name: &str| {
                 let bytes = read(&folder, name)?;

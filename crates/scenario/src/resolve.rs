@@ -25,6 +25,7 @@ use crate::lifecycle::{orders, versions};
 use crate::places::{SEARCH_PATH, image_in_lower_layer};
 use crate::{
     Allowance, Check, Found, Requirement, Scenario, antithesis, chaos, dns, homes, lifecycle,
+    sysctls,
 };
 
 /// Two hosts that say nothing are 1 ms apart at 1 Gbit/s, as on Shadow's `1_gbit_switch`.
@@ -68,7 +69,7 @@ pub fn resolve(
     let timelines = Timelines::new(hosts, &drawn)?;
     let events = faults::host_events(document, hosts, &drawn)?;
     let listed_faults = faults::listed(document, hosts, &drawn, &events)?;
-    let events = events.into_iter().zip(chaos::plans(document, hosts, seed)?);
+    let events = events.into_iter().zip(chaos::plans(scenario.edition, document, hosts, seed)?);
 
     let mut builder = WorldBuilder::new(seed, document.stop_time());
     builder.set_routes(&network.routes);
@@ -83,6 +84,7 @@ pub fn resolve(
         builder.postpone_faults(quiet.unwrap_or(Instant::NEVER));
     }
     let (mut resolver, fork) = (Resolver::new(scenario, seed, look), scenario.fork_plan(seed));
+    let reseeds = scenario.reseeds(seed);
     let roster = document.has_orders().then(|| orders::roster(document));
     let file_patterns = faults::file_patterns(document);
     let mut spares = faults::spare_addresses(document, hosts)?;
@@ -94,6 +96,7 @@ pub fn resolve(
             watches,
             rollouts,
             chaos,
+            reseeds: reseeds.clone(),
             calm_from: document.general.calm_from.map(|from| from.instant()),
             ..resolver.plan(id, host)?
         };
@@ -294,6 +297,7 @@ impl<'a> Resolver<'a> {
             logs: patterns(|given| given.logs)?,
             kept: patterns(|given| given.keep)?,
             accounts: self.all_of(host, |given| given.accounts).map(|it| it.0.clone()).collect(),
+            sysctls: sysctls::of(&scenario.document, host.written(&scenario.document))?,
             dirty_expire: self
                 .setting(host, |given| given.dirty_expire)
                 .map_or(DEFAULT_DIRTY_EXPIRE, |age| Span::from_nanos(age.0)),

@@ -71,7 +71,7 @@ impl SessionOptions {
         }
         let workers = Some(self.worker.jobs().min(scenario.host_count()).max(1));
         let options = Options { workers, pack_mode: self.worker.pack_mode(), ..Options::default() };
-        let scenario = self.forking.apply_to(scenario, options)?;
+        let scenario = self.forking.apply_to_seeds(scenario, options)?;
         Ok(Proposal::new(scenario, choice.widened(self.allow_files), self.payloads)?)
     }
 

@@ -30,6 +30,7 @@ pub fn past_of(world: World<'_>, at: Instant) -> Vec<u8> {
         plan.faults.retain(|timed| timed.at < at && !are_faults_unknown);
         cut_triggers(&mut plan.triggered, at);
         cut_rules(&mut plan.chaos.rules, at);
+        plan.reseeds.retain(|reseed| reseed.at < at);
         plan.sound_disk_from.take_if(|from| *from >= at);
         plan.calm_from.take_if(|from| *from >= at);
         if let Metering::From(_) = plan.metering {

@@ -8,7 +8,7 @@ use core::ops::Range;
 
 use tidelock_protocol::random::Random;
 use tidelock_protocol::world::HostFault;
-use tidelock_protocol::world::chaos::{Aim, DELAY_AFTER_LINE, Harm, Rule};
+use tidelock_protocol::world::chaos::{Aim, DELAY_AFTER_LINE, Harm, RestartLimit, Rule};
 use tidelock_protocol::world::strike::{Cue, Peers, Phase, Site, Strike};
 
 use super::Chaos;
@@ -25,6 +25,8 @@ const FREE_STRIKES: u64 = 32;
 const CALLS_PER_STRIKE: u64 = 100;
 /// A short transfer needs no timer and no wake-up, so it costs less.
 const CALLS_PER_CUT: u64 = 25;
+/// Strikes that can repeat leave so many of a host's restarts to the failures with which rounds end.
+const RESERVED_RESTARTS: u64 = 2;
 /// A connection's number is counted round those that are open, so it only has to be large enough.
 const CONNECTIONS: u64 = 10_000;
 
@@ -53,6 +55,8 @@ struct Limits {
     /// as the series itself.
     row: Range<Instant>,
     failed_until: Instant,
+    /// How many strikes may have had a process start again.
+    restarts: u64,
 }
 
 /// A thread at a call site.
@@ -65,6 +69,12 @@ pub struct Pass {
 }
 
 impl Limits {
+    /// Whether a rule with this `aim` may cause one more restart, `elapsed` after chaos has begun.
+    fn has_restart_left(&self, limit: RestartLimit, elapsed: Span, aim: Aim) -> bool {
+        let reserved = if aim == Aim::Once { 0 } else { RESERVED_RESTARTS };
+        self.restarts + reserved < limit.at_first + elapsed.as_nanos() / limit.interval.as_nanos()
+    }
+
     /// How much of a strike over `wanted` is allowed.
     fn admit(&mut self, harm: Harm, wanted: Range<Instant>, longest_delay: Span) -> Option<Span> {
         let Range { start, mut end } = wanted;
@@ -314,13 +324,20 @@ fn strike_caller(kernel: &mut Kernel, place: usize, cue: Cue, at: Instant) {
 /// The parts of one strike by the rule at `place`. There are none if the limits leave no room.
 fn draw(kernel: &mut Kernel, place: usize, cue: Cue, at: Instant) -> Vec<Strike> {
     let (longest_delay, peer) = (kernel.plan.chaos.longest_delay, kernel.network.recent_peer());
+    let (restart_limit, elapsed) = (kernel.plan.chaos.restarts, at - kernel.plan.chaos.since);
     let Rules { active, limits, .. } = &mut Chaos::of(kernel).rules;
     let active = &mut active[place];
+    let restarts = active.rule.faults.iter().any(|fault| fault.may_restart());
+    let is_spent = |limit| !limits.has_restart_left(limit, elapsed, active.rule.aim);
+    if restarts && restart_limit.is_some_and(is_spent) {
+        return Vec::new();
+    }
     let length = active.draw_span(active.rule.shortest..active.rule.longest);
     let end = at + length.min(in_microseconds(active.rule.over_by - at));
     let Some(lasts) = limits.admit(active.rule.harm, at..end, longest_delay) else {
         return Vec::new();
     };
+    limits.restarts += u64::from(restarts);
     let strike = |&fault: &HostFault| {
         let fault = with_target(fault, peer.map_or(Peers::ALL, Peers::only), &mut active.random);
         // Errors end halfway to their repair, so that a program that tries again succeeds and goes on.

@@ -125,7 +125,7 @@ fn execute(kernel: &mut Kernel, operation: Operation) -> Result<(), Fault> {
             into.set(&mut kernel.context().registers, processor.into());
         }
         Operation::Random(into) => {
-            let value = kernel.entropy.draw();
+            let value = kernel.entropy().draw();
             let registers = &mut kernel.context().registers;
             into.set(registers, value);
             registers.flags = registers.flags & !ARITHMETIC_FLAGS | CARRY;

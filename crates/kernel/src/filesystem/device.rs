@@ -61,7 +61,7 @@ impl Object for Device {
         let length = if self.number == NULL { 0 } else { transfer.buffer.remaining() };
         in_pieces(length as u64, |_, piece| {
             if self.is_random() {
-                kernel.entropy.fill(piece);
+                kernel.entropy().fill(piece);
             }
             Ok(transfer.buffer.put_until_fault(&kernel.user, piece)?)
         })

@@ -343,6 +343,25 @@ impl PseudoHandle {
         matches!(&*self.dentry.name(), b"mounts" | b"mountinfo")
     }
 
+    fn set(&self, kernel: &mut Kernel, bytes: &[u8]) -> Result<()> {
+        match self.pseudo.shape {
+            Shape::Control(_, write) => write(kernel, self.pseudo.subject, bytes)?,
+            Shape::Obeyed(_) | Shape::Planned(_)
+                if is_same_value(bytes, &self.compose(kernel)?) => {}
+            Shape::Tuned(tunable) if tunable.set(kernel, number_in(bytes)?) => {}
+            Shape::Setting(_) => self.remember(kernel, bytes),
+            Shape::Ceiling(_, least) if number_in(bytes)? >= *least => self.remember(kernel, bytes),
+            _ => {
+                let path = self.dentry.path();
+                return Err(Error::unsupported(
+                    format!("write:{}", path.escape_ascii()),
+                    Errno::EACCES,
+                ));
+            }
+        }
+        Ok(())
+    }
+
     fn remember(&self, kernel: &mut Kernel, written: &[u8]) {
         let text = [written.trim_ascii(), b"\n"].concat();
         kernel.filesystem.settings.insert(self.dentry.number, text);
@@ -387,23 +406,7 @@ impl Object for PseudoHandle {
     fn write(&self, kernel: &mut Kernel, _: FileId, transfer: &mut Transfer) -> SyscallResult {
         let mut bytes = vec![0; transfer.buffer.remaining().min(4096)];
         transfer.buffer.take(&kernel.user, &mut bytes)?;
-        match self.pseudo.shape {
-            Shape::Control(_, write) => write(kernel, self.pseudo.subject, &bytes)?,
-            Shape::Obeyed(_) | Shape::Planned(_)
-                if is_same_value(&bytes, &self.compose(kernel)?) => {}
-            Shape::Tuned(tunable) if tunable.set(kernel, number_in(&bytes)?) => {}
-            Shape::Setting(_) => self.remember(kernel, &bytes),
-            Shape::Ceiling(_, least) if number_in(&bytes)? >= *least => {
-                self.remember(kernel, &bytes)
-            }
-            _ => {
-                let path = self.dentry.path();
-                return Err(Error::unsupported(
-                    format!("write:{}", path.escape_ascii()),
-                    Errno::EACCES,
-                ));
-            }
-        }
+        self.set(kernel, &bytes)?;
         Ok(bytes.len() as u64)
     }
 
@@ -437,6 +440,25 @@ impl Object for PseudoHandle {
         }
         handle::seek(&mut kernel.files, file, offset, whence, 0)
     }
+}
+
+/// Writes the scenario's `sysctls`, unless this boot has them already. Only a process can look a path up, so the first
+/// to start does it. Returns the first setting that the kernel lacks or can't obey, as `NAME=VALUE`.
+pub fn apply_sysctls(kernel: &mut Kernel) -> Result<(), String> {
+    if core::mem::replace(&mut kernel.sysctl.has_planned_values, true) {
+        return Ok(());
+    }
+    for (path, value) in kernel.plan.sysctls.clone() {
+        let mut write = || {
+            let whole_path = format!("/proc/sys/{path}");
+            let dentry =
+                super::Walk::find(kernel, Fd::WORKING_DIRECTORY, whole_path.as_bytes(), 0)?;
+            let Body::Pseudo(pseudo) = dentry.body else { return Err(Errno::ENOENT.into()) };
+            PseudoHandle::open(kernel, dentry.clone(), pseudo)?.set(kernel, value.as_bytes())
+        };
+        write().map_err(|_| format!("{}={value}", path.replace('/', ".")))?;
+    }
+    Ok(())
 }
 
 /// A read from a file that holds `text`.

@@ -32,7 +32,7 @@ struct Pointers {
 /// Returns the bytes from the first stack pointer up to the top of the stack.
 pub fn build(kernel: &mut Kernel, program: &Program, addresses: &Addresses) -> Vec<u8> {
     let mut data = vec![0; RANDOM_BYTES];
-    kernel.entropy.fill(&mut data);
+    kernel.entropy().fill(&mut data);
     data.extend_from_slice(PLATFORM);
     let mut offsets = Vec::new();
     for string in program.arguments.iter().chain(&program.environment).chain([&program.path]) {

@@ -2,6 +2,7 @@
 
 use linux_raw_sys::general::{O_RDONLY, O_WRONLY};
 use tidelock_protocol::record::{Event, Status, Stream};
+use tidelock_protocol::world::CURRENT_ADDRESSES;
 
 use super::{context, exec, privileges};
 use crate::filesystem::{self, OpenHow, Walk};
@@ -101,6 +102,9 @@ fn spawn(
 
 fn run_program(kernel: &mut Kernel, arguments: &[String], owner: Owner) {
     timer::limit_cpu_time(kernel, kernel.pid());
+    if let Err(setting) = filesystem::pseudo::apply_sysctls(kernel) {
+        kernel.stop("UnsupportedSysctl", &setting);
+    }
     let Err(error) = load_program(kernel, arguments, owner) else { return };
     let program = kernel.process().program.clone();
     let reason = match error {
@@ -132,6 +136,16 @@ fn run_program(kernel: &mut Kernel, arguments: &[String], owner: Owner) {
     super::end_process(kernel, Change::Exited(CANNOT_RUN));
 }
 
+/// Returns an argument or a variable with the host's current addresses in place of their marks.
+fn completed(kernel: &Kernel, text: &str) -> Vec<u8> {
+    let [(_, ipv4_mark), (_, ipv6_mark)] = CURRENT_ADDRESSES;
+    if !text.contains([ipv4_mark, ipv6_mark]) {
+        return text.into();
+    }
+    let (ipv4, ipv6) = kernel.network.stack.addresses();
+    text.replace(ipv4_mark, &format!("{ipv4}")).replace(ipv6_mark, &format!("{ipv6}")).into()
+}
+
 fn load_program(kernel: &mut Kernel, arguments: &[String], owner: Owner) -> Result<()> {
     for (fd, stream) in (0..).zip([None, Some(Stream::Stdout), Some(Stream::Stderr)]) {
         if let Ok(Descriptor { file, .. }) = kernel.process().descriptors.get(Fd(fd)) {
@@ -161,7 +175,7 @@ fn load_program(kernel: &mut Kernel, arguments: &[String], owner: Owner) -> Resu
     }
     let path = find_program(kernel, &arguments[0])?;
     let plan = &kernel.plan.processes[origin as usize];
-    let bytes = |strings: &[String]| strings.iter().map(|text| text.as_bytes().to_vec()).collect();
+    let bytes = |texts: &[String]| texts.iter().map(|text| completed(kernel, text)).collect();
     let (arguments, environment) = (bytes(arguments), bytes(&plan.environment));
     let mut program =
         memory::prepare(kernel, Fd::WORKING_DIRECTORY, path.as_bytes(), 0, arguments, environment)?;

@@ -91,7 +91,8 @@ const KERNEL: Table = &[
                 "uuid",
                 Composed(|kernel, _| {
                     uuid(
-                        u128::from(kernel.entropy.draw()) << 64 | u128::from(kernel.entropy.draw()),
+                        u128::from(kernel.entropy().draw()) << 64
+                            | u128::from(kernel.entropy().draw()),
                     )
                 }),
             ),

@@ -77,7 +77,7 @@ fn getrandom(kernel: &mut Kernel, into: UserPtr<u8>, length: usize, flags: u32) 
         (Buffer::new(into, length.min(Buffer::MAX_BYTES)).in_user_space()?, [0; 256]);
     while buffer.remaining() > 0 {
         let piece = &mut piece[..buffer.remaining().min(256)];
-        kernel.entropy.fill(piece);
+        kernel.entropy().fill(piece);
         match buffer.put_until_fault(&kernel.user, piece) {
             Err(error) if buffer.done() == 0 => return Err(error.into()),
             Ok(bytes) if bytes == piece.len() => {}

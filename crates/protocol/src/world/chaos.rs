@@ -27,8 +27,18 @@ pub struct ChaosPlan {
     pub syncs_installation: Option<(Instant, Instant)>,
     /// The longest that one delay may last, or a series of delays with little time between them.
     pub longest_delay: Span,
+    pub restarts: Option<RestartLimit>,
     /// In order of `from`.
     pub rules: Vec<Rule>,
+}
+
+/// How many strikes of all rules together may have the host's programs start again.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RestartLimit {
+    /// So many from [`ChaosPlan::since`] on,
+    pub at_first: u64,
+    /// and one more each time that this has passed. It is not zero.
+    pub interval: Span,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -97,6 +97,10 @@ pub struct HostPlan {
     /// What ends the run once its clients are done. A long computation holds it.
     pub early_end: Option<Barrier>,
     pub fork: Option<super::ForkPlan>,
+    /// In order of time.
+    pub reseeds: Vec<Reseed>,
+    /// The settings that each boot begins with, by their paths below `/proc/sys`.
+    pub sysctls: Vec<(String, String)>,
     /// Only in a control: from when faults of the disk have no effect.
     pub sound_disk_from: Option<Instant>,
     /// From when a strike begins only if it is set for a time, or ends an earlier one.
@@ -109,6 +113,13 @@ pub struct HostPlan {
 
 impl HostPlan {
     pub const DEFAULT_DISK_BYTES: u64 = 4 << 30;
+}
+
+/// From `at` on, the random bytes that programs ask for come from a stream with this `key`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Reseed {
+    pub at: Instant,
+    pub key: u64,
 }
 
 /// As much of an entry of `allow` as a host can check.
@@ -207,6 +218,11 @@ impl HostPlan {
         self.fault_files.iter().find(|(key, _)| *key == files).map_or(&[], |(_, patterns)| patterns)
     }
 }
+
+/// Two placeholders, each with the character that stands for it in a process's arguments and variables until
+/// the process starts. Unicode keeps these characters for such uses. The first is for IPv4, and the second for IPv6.
+pub const CURRENT_ADDRESSES: [(&str, char); 2] =
+    [("current_address", '\u{fdd0}'), ("current_address6", '\u{fdd1}')];
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ProcessPlan {
@@ -430,6 +446,20 @@ impl HostFault {
     /// Whether it ends the faults that are in force on its host.
     pub fn heals(self) -> bool {
         matches!(self, Self::Heal | Self::Quiet)
+    }
+
+    /// Whether a process may have to start again for it.
+    pub fn may_restart(self) -> bool {
+        self.cuts_power()
+            || matches!(
+                self,
+                Self::Kill { .. }
+                    | Self::Restart { .. }
+                    | Self::GracefulRestart { .. }
+                    | Self::OomKill { .. }
+                    | Self::Repair
+                    | Self::DropCache
+            )
     }
 
     pub fn cuts_power(self) -> bool {

@@ -14,7 +14,7 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 
 use tidelock_protocol::random::Random;
-use tidelock_protocol::world::chaos::{Aim, Harm, Rule};
+use tidelock_protocol::world::chaos::{Aim, Harm, RestartLimit, Rule};
 use tidelock_protocol::world::{Chance, HostFault};
 use tidelock_protocol::{HostId, Instant, Span};
 
@@ -28,6 +28,10 @@ const MOMENT: Span = Span::from_micros(1);
 const FLAPS: Range<u64> = 3..24;
 /// No round is prompt while the average one has lasted less than so many of [`Mix::least_gap`].
 const GAPS_PER_ROUND: u64 = 4;
+/// A pool's members share so many restarts in a run, which are its dearest part. See journal/restart-limit.md.
+const RESTARTS_PER_POOL: u64 = 192;
+/// In a large pool, each member still gets so many.
+const LEAST_RESTARTS_PER_HOST: u64 = 24;
 
 /// Hosts that share one `at_most`: those of a group, or all that are in none.
 pub(super) struct Pool {
@@ -95,6 +99,13 @@ pub(super) fn pools(bounds: &Bounds<'_>, seed: u64) -> Result<Vec<Pool>> {
 impl Pool {
     pub(super) fn members(&self) -> &[HostId] {
         &self.members
+    }
+
+    /// For each member. A quarter of its restarts may come at once, and it earns the rest evenly, so that the last rounds have some too.
+    pub(super) fn restart_limit(&self, bounds: &Bounds<'_>) -> RestartLimit {
+        let all = (RESTARTS_PER_POOL / self.members.len() as u64).max(LEAST_RESTARTS_PER_HOST);
+        let (at_first, length) = (all / 4, bounds.between.end - bounds.between.start);
+        RestartLimit { at_first, interval: (length / (all - at_first)).max(MOMENT) }
     }
 
     /// Adds the epoch's failures to the members' rules.

@@ -19,12 +19,12 @@ use tidelock_protocol::world::strike::Files;
 use tidelock_protocol::{HostId, Instant, Span};
 
 use self::kinds::{KINDS, Kind};
-use crate::Fork;
 use crate::document::units::{Drawn, Time};
 use crate::document::{Branch, Chaos, Document, Execution, FaultKind, Preset};
 use crate::error::{Mistake, Result};
 use crate::faults::{kind_of, quiet_start};
 use crate::hosts::Hosts;
+use crate::{Edition, Fork};
 
 const DEFAULT_LONGEST_DELAY: Span = Span::from_secs(1);
 const DEFAULT_LONGEST_OUTAGE: Span = Span::from_secs(10);
@@ -104,6 +104,11 @@ impl Epoch {
 impl Course {
     pub(crate) fn apply_to(&self, document: &mut Document) {
         document.general.fork = self.fork.or(document.general.fork);
+        let written = document.chaos.as_ref().map_or(&[][..], |chaos| &chaos.branches);
+        let reseeds = document.general.reseeds.get_or_insert_with(|| written.into());
+        reseeds.extend(&self.branches);
+        reseeds.retain(|branch| branch.seed.is_some());
+        reseeds.sort_by_key(|branch| branch.at);
         if document.chaos.is_none() && !self.chaos && self.branches.is_empty() {
             return;
         }
@@ -192,7 +197,12 @@ pub fn with_fixed_window(document: &Document, chaos: Chaos) -> Chaos {
 }
 
 /// For each host.
-pub fn plans(document: &Document, hosts: &Hosts, seed: u64) -> Result<Vec<ChaosPlan>> {
+pub fn plans(
+    edition: Edition,
+    document: &Document,
+    hosts: &Hosts,
+    seed: u64,
+) -> Result<Vec<ChaosPlan>> {
     let mut rules = vec![Vec::<Rule>::new(); hosts.all.len()];
     let Some(chaos) = &document.chaos else { return Ok(vec![ChaosPlan::default(); rules.len()]) };
     let bounds = Bounds {
@@ -208,9 +218,13 @@ pub fn plans(document: &Document, hosts: &Hosts, seed: u64) -> Result<Vec<ChaosP
     let mut pools = failures::pools(&bounds, fork.map_or(seed, |fork| fork.seed))?;
     let epochs = epochs(seed, fork, &chaos.branches, &bounds.between);
     let first = epochs.first().filter(|_| !chaos.without.contains(&FaultKind::Sync));
-    let mut syncs = vec![None; rules.len()];
-    for host in pools.iter().flat_map(failures::Pool::members) {
-        syncs[host.index()] = first.map(|epoch| (epoch.time.start, bounds.between.end));
+    let sync = first.map(|epoch| (epoch.time.start, bounds.between.end));
+    let mut terms_of_failing = vec![(None, None); rules.len()];
+    for pool in &pools {
+        let restarts = (edition == Edition::Current).then(|| pool.restart_limit(&bounds));
+        for host in pool.members() {
+            terms_of_failing[host.index()] = (sync, restarts);
+        }
     }
     for epoch in epochs {
         delays::draw(&bounds, &epoch, &mut rules);
@@ -225,7 +239,7 @@ pub fn plans(document: &Document, hosts: &Hosts, seed: u64) -> Result<Vec<ChaosP
             rules.retain_mut(|rule| fit_to_nat(rule, bounds.permits(Kind::PowerCut)));
         }
     }
-    let plan = |(mut rules, syncs_installation): (Vec<Rule>, _)| {
+    let plan = |(mut rules, (syncs_installation, restarts)): (Vec<Rule>, _)| {
         rules.retain_mut(|rule| {
             rule.faults.retain(|&fault| !is_left_out(kind_of(fault)));
             rule.faults.iter().any(|it| !matches!(it, HostFault::Repair | HostFault::DropCache))
@@ -239,10 +253,11 @@ pub fn plans(document: &Document, hosts: &Hosts, seed: u64) -> Result<Vec<ChaosP
             spares_first_starts,
             syncs_installation,
             longest_delay,
+            restarts,
             rules,
         }
     };
-    Ok(rules.into_iter().zip(syncs).map(plan).collect())
+    Ok(rules.into_iter().zip(terms_of_failing).map(plan).collect())
 }
 
 /// A NAT has no process or disk to fail, and no call or line to aim at. So its failures come at random

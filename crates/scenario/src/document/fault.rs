@@ -196,6 +196,19 @@ fault! {
 
 impl Fault {
     /// The keys that are set, as they are written.
+    /// Whether seeds differ in its times, its victims or its values.
+    pub(crate) fn is_drawn(&self) -> bool {
+        const WITHOUT_DRAWS: [&str; 4] = ["on_output", "process", "to", "between"];
+        let written = serde_json::to_value(self).unwrap_or_default();
+        let is_range = |(key, value): (&String, &serde_json::Value)| {
+            !WITHOUT_DRAWS.contains(&key.as_str())
+                && value.as_str().is_some_and(|text| text.contains(".."))
+        };
+        self.every.is_some()
+            || self.pick.is_some()
+            || written.as_object().into_iter().flatten().any(is_range)
+    }
+
     pub(crate) fn keys(&self) -> Vec<String> {
         let value = serde_json::to_value(self).unwrap_or_default();
         value.as_object().map(|map| map.keys().cloned().collect()).unwrap_or_default()

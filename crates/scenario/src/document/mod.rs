@@ -172,6 +172,9 @@ pub struct General {
     // The same as `--fork-at`, which says what it gains and why it is off. See journal/forks.md.
     /// Until its time, the run is that of its seed.
     pub fork: Option<crate::Fork>,
+    /// From each of these times on, the random bytes that programs ask for also depend on that seed. By default these are the branches.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub reseeds: Option<Vec<Branch>>,
     /// Where relative paths start, and what guests see as `/scenario`. The file's own by default.
     pub folder: Option<String>,
     /// A host's working directory starts with the contents of `hosts/NAME` in this folder.
@@ -378,6 +381,9 @@ with_settings! {
         aliases: Vec<Located<String>>,
         /// Users to add, each with a group of its name, for daemons that drop their privileges.
         accounts: Vec<Account>,
+        /// Settings below /proc/sys, as `sysctl` names them, with which each boot begins.
+        #[schemars(with = "Option<BTreeMap<String, serde_json::Value>>")]
+        sysctls: Entries<String>,
         /// How long a written file may stay in the page cache before it is written back to the disk.
         dirty_expire: Time,
         /// How much the files that the host writes may take. 4 GiB by default.

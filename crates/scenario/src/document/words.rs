@@ -8,6 +8,9 @@ use serde::de::{self, Error as _, SeqAccess, Visitor};
 use serde::{Deserialize, Deserializer, Serialize};
 
 use super::Located;
+use crate::placeholders;
+
+const HOLDS_NUL: &str = "this holds a NUL character; remove it";
 
 /// A list of strings, or one string that is split as a shell would split it.
 #[derive(Clone, Debug, Default, Serialize)]
@@ -75,7 +78,7 @@ impl Words {
     fn read<'de, D: Deserializer<'de>>(from: D, visitor: WordsVisitor) -> Result<Self, D::Error> {
         let words = from.deserialize_any(visitor)?;
         if words.iter().any(|word| word.contains('\0')) {
-            return Err(D::Error::custom("this holds a NUL character; remove it"));
+            return Err(D::Error::custom(HOLDS_NUL));
         }
         Ok(Self(words))
     }
@@ -111,7 +114,10 @@ impl<'de> Visitor<'de> for WordsVisitor {
                 "no shell runs this, so {sign:?} would do nothing; write `[sh, -ec, '...']`, or quote it"
             )));
         }
-        shlex::split(text)
+        if text.contains('\0') {
+            return Err(E::custom(HOLDS_NUL));
+        }
+        placeholders::split_words(text)
             .ok_or_else(|| E::custom("a quote is left open; close it, or write a list of words"))
     }
 

@@ -95,6 +95,9 @@ pub fn parse_value<T: serde::de::DeserializeOwned>(text: &str) -> Result<T> {
 
 fn explain(error: &Error, text: &str) -> Mistake {
     let bytes = written_at(error, text);
+    if let Some(mistake) = false_space_near(&bytes, text) {
+        return mistake;
+    }
     match error.original_error() {
         Error::SerdeUnknownField { field, expected, .. } => {
             match shadow::successor(field).filter(|key| expected.contains(key)) {
@@ -124,6 +127,37 @@ fn explain(error: &Error, text: &str) -> Mistake {
             Mistake::new(bytes, message, help)
         }
     }
+}
+
+/// A text that was copied from a web page or a document may have characters that look like a space, or like
+/// nothing, and that YAML takes for letters. This finds one that indents a line at `bytes`, or follows a key or a dash there.
+/// The parser may place its error a line before or after the cause.
+fn false_space_near(bytes: &Range<usize>, text: &str) -> Option<Mistake> {
+    let line_breaks_before = text.get(..bytes.start)?.rmatch_indices('\n');
+    let start = line_breaks_before.map(|(at, _)| at + 1).nth(1).unwrap_or(0);
+    let line_breaks_after = text.get(bytes.end..)?.match_indices('\n');
+    let end = line_breaks_after.map(|(at, _)| bytes.end + at).nth(1).unwrap_or(text.len());
+    text[start..end].char_indices().find_map(|(offset, letter)| {
+        let name = match letter {
+            '\u{a0}' | '\u{2007}' | '\u{202f}' => "a no-break space",
+            '\u{200b}' | '\u{2060}' => "a zero-width space",
+            _ if letter.is_whitespace() && !letter.is_ascii() => "a typographic space",
+            _ => return None,
+        };
+        let (at, line) = (start + offset, text[..start + offset].rsplit('\n').next()?);
+        let before = line.trim_end_matches(' ');
+        let is_syntax = before.is_empty()
+            || before.ends_with([':', '-', ',', '{', '['])
+            || text[at + letter.len_utf8()..].starts_with(':');
+        let is_in_text = line.contains('#') || line.matches(['"', '\'']).count() % 2 == 1;
+        let message = format!(
+            "this is {name} (U+{:04X}), which YAML doesn't take for a space",
+            letter as u32
+        );
+        (is_syntax && !is_in_text).then(|| {
+            Mistake::new(at..at + letter.len_utf8(), message, "type an ordinary space in its place")
+        })
+    })
 }
 
 /// For a value that came through an alias, the place of the value itself.

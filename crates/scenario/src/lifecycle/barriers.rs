@@ -283,6 +283,10 @@ impl Barriers {
         Ok(())
     }
 
+    pub fn does_chaos_await(&self, member: Member) -> bool {
+        self.startup.is_some_and(|barrier| self.members[barrier as usize].contains(&member))
+    }
+
     pub fn add_to(&self, host: HostId, plan: &mut HostPlan) {
         plan.collections = self.collections.get(&host).cloned().unwrap_or_default();
         (plan.when_failed, plan.chaos.after_barrier) = (self.when_failed, self.startup);

@@ -79,6 +79,11 @@ impl Lifecycles {
     }
 
     /// Adds what concerns more than one process. `processes` are the host's, as written.
+    /// Whether chaos waits until the process at this place of this host is ready.
+    pub fn does_chaos_await(&self, process: (HostId, u32)) -> bool {
+        self.barriers.does_chaos_await(process)
+    }
+
     pub fn add_to(
         &self,
         host: HostId,

@@ -44,8 +44,8 @@ impl Variant<'_> {
         variant
     }
 
-    /// From `at` on, faults and chaos are drawn from `seed`. A scenario that draws neither gets
-    /// chaos's delays, or its future could not differ.
+    /// From `at` on, faults, chaos and the programs' random bytes are drawn from `seed`. A scenario that
+    /// draws no fault gets chaos's delays, or its races could not go another way.
     pub fn redrawn_from(&self, at: Instant, origin: Instant, seed: u64) -> Result<Self, Error> {
         let (mut variant, since_origin) = (self.clone(), Instant::ZERO + (at.max(origin) - origin));
         let is_past = |drawn: &DrawnFault| {
@@ -61,7 +61,10 @@ impl Variant<'_> {
             let delays = crate::document::Chaos { branches: calm, ..Default::default() };
             variant.chaos = Some(chaos::with_fixed_window(&self.scenario.document, delays));
         }
-        variant.branch(Branch { at, seed: Some(seed) });
+        let branch = Branch { at, seed: Some(seed) };
+        variant.branch(branch);
+        variant.reseeds.retain(|earlier| earlier.at < at);
+        variant.reseeds.push(branch);
         Ok(variant)
     }
 

@@ -25,7 +25,7 @@ pub use self::simplify::DELAYS;
 pub use self::strikes::Struck;
 pub use self::write::yaml as to_yaml;
 use crate::document::units::Time;
-use crate::document::{Chaos, Fault, FaultKind, Host, Located, Words};
+use crate::document::{Branch, Chaos, Fault, FaultKind, Host, Located, Words};
 use crate::homes::own_home;
 use crate::hosts::HostInstance;
 use crate::lifecycle::{STARTED, reference_of, split_reference};
@@ -43,6 +43,8 @@ pub struct Variant<'a> {
     pub faults: Vec<DrawnFault>,
     /// Until it is [written out](Self::with_strikes) as faults.
     chaos: Option<Chaos>,
+    /// These stay when chaos is written out.
+    reseeds: Vec<Branch>,
     calm_from: Option<Instant>,
     pub stops_at_first_failure: bool,
     /// Whether arguments [follow](Self::scaled_to) the counts of groups.
@@ -102,6 +104,7 @@ impl<'a> Variant<'a> {
             hosts: (0..scenario.hosts.all.len() as u32).map(HostId).collect(),
             faults: drawn.into_iter().map(with_window).collect(),
             chaos: document.chaos.clone().map(|chaos| chaos::with_fixed_window(document, chaos)),
+            reseeds: document.general.reseeds.clone().unwrap_or_default(),
             calm_from: document.general.calm_from.map(Time::instant),
             stops_at_first_failure: document.general.stop_at_first_failure == Some(true),
             follows_counts: false,
@@ -172,6 +175,9 @@ impl<'a> Variant<'a> {
             general["bootstrap_end_time"] = Value::Null;
         }
         general["calm_from"] = json!(self.calm_from.map(|from| Time(from.as_nanos())));
+        let branches = self.chaos.iter().flat_map(|chaos| &chaos.branches);
+        let are_implied = branches.filter(|branch| branch.seed.is_some()).eq(&self.reseeds);
+        general["reseeds"] = json!((!are_implied).then_some(&self.reseeds));
         general["stop_at_first_failure"] = json!(self.stops_at_first_failure.then_some(true));
         general["faults_after"] = self.references(document.general.faults_after.as_ref(), 0..0);
         general["stop_after"] = self.references(document.general.stop_after.as_ref(), 0..0);

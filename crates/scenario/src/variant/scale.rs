@@ -34,6 +34,7 @@ impl Variant<'_> {
         let mut variant = Self {
             hosts: Vec::from_iter(kept),
             faults: as_written.collect(),
+            reseeds: Vec::new(),
             follows_counts: true,
             ..self.clone()
         };

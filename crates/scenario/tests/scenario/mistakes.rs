@@ -35,6 +35,23 @@ fn a_report_has_file_line_snippet_and_suggestion() {
 }
 
 #[test]
+fn a_character_that_only_looks_like_a_space_is_named() {
+    for (lines, line) in [
+        ("    latency:\u{a0}5ms", 4),
+        ("    latency:\u{a0}5ms\n    cpus: 2", 4),
+        ("    cpus: 2\n    latency:\u{a0}5ms\n    loss: 0", 5),
+        ("  \u{a0} latency: 5ms", 4),
+        ("    latency\u{a0}: 5ms", 4),
+        ("    processes:\n      -\u{a0}path: a", 5),
+        ("    processes: [{ path:\u{a0}a }]", 4),
+    ] {
+        assert_reported(&with_host(lines), line, &["a no-break space (U+00A0)"]);
+    }
+    let in_text = "    environment: { A: 'note:\u{a0}' }\n    latncy: 5ms";
+    assert_reported(&with_host(in_text), 5, &["unknown key `latncy`"]);
+}
+
+#[test]
 fn mistakes_in_a_host() {
     for (line, phrase) in [
         ("latency: 5 parsecs", "is not a time"),

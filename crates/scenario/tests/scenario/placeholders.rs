@@ -40,6 +40,43 @@ fn placeholders_tell_of_a_host_and_its_peers() {
 }
 
 #[test]
+fn arithmetic_is_computed() {
+    for (word, expected) in [
+        ("{index%2} {index*2} {index + 1} {index-3} {index/2}", "0 4 3 -1 1"),
+        ("{9000+index*10} {2 * (index+1)} {count/2+1} {count-1}", "9020 6 2 2"),
+        ("{(index+1)%count} {(index-3) % count} {address:db{(index+1)%count}}", "0 2 12.0.0.1"),
+        ("{index%{count:db}} {index + {count:solo}} {index:03} {index+1:02d}", "2 3 002 03"),
+        ("{each:db:,:{index*index}} {{index%2}} {{1+index}}", "0,1,4 {index%2} {1+index}"),
+    ] {
+        assert_eq!(arguments(&with_argument(word), "db2"), [expected]);
+    }
+}
+
+#[test]
+fn other_languages_keep_their_braces() {
+    for word in [
+        r#"{count++} {count+=1} {count[$1]++} {count = count + 1} {index($0, "a")} { count + 1 }"#,
+        r#"{{index .Tags 0}} {{ index + 1 }} {{index $map "a"}} {{count | printf "%d"}} {{- 1 -}}"#,
+        "${index%4} ${count:-1} $((index % 4)) {1..3} {2,3} { echo; } %{index}",
+        r#"{"index": 1} {index: 1} {index:1} {index, count} {count/total:.2f} {each: 1,"#,
+    ] {
+        assert_eq!(arguments(&with_argument(word), "db2"), [word]);
+    }
+}
+
+#[test]
+fn a_string_of_arguments_is_not_split_within_a_placeholder() {
+    for (text, expected) in [
+        ("-v {others:db:words:--join {name}} last", "-v|--join|db0|--join|db2|last"),
+        ("'{others:db:words:--join {name}}' {index + 1}", "--join|db0|--join|db2|2"),
+        ("--all={each:db: :{name}} {a: b} {print $1}", "--all=db0 db1 db2|{a:|b}|{print|$1}"),
+    ] {
+        let scenario = with_argument("HERE").replace(r#"["HERE"]"#, &json!(text).to_string());
+        assert_eq!(arguments(&scenario, "db1").join("|"), expected);
+    }
+}
+
+#[test]
 fn an_unknown_placeholder_is_an_error() {
     for (word, expected) in [
         ("--id {indx}", "did you mean `index`?"),
@@ -48,6 +85,17 @@ fn an_unknown_placeholder_is_an_error() {
         ("{addresses}", "{addresses:GROUP}"),
         ("{each:db}", "{each:GROUP:SEPARATOR:TEXT}"),
         ("{names:dbs}", "unknown host `dbs`"),
+        ("{index%0}", "divides by zero"),
+        ("{index**2}", "can't compute `{index**2}`"),
+        ("{index << 1}", "double the braces: `{{index << 1}}`"),
+        ("{index+port}", "may have only `index`, `count`"),
+        ("{index*1.5}", "whole numbers"),
+        ("{(index+1}", "can't compute"),
+        ("{index+99999999999999999999}", "too large"),
+        ("{address+1}", "unknown placeholder"),
+        ("{others:db:words:--join", "`{others:db:words:--join` is not closed"),
+        ("{each:db:,:\n{name}}", "is not closed"),
+        ("{each:db:,:{current_address}}", "can't be in another placeholder"),
         ("{address:db}", "`db` is a group"),
     ] {
         let error = try_resolve(&with_argument(word), 1).err().expect(word).to_string();
@@ -72,6 +120,10 @@ fn mistakes_in_files_and_records_are_named() {
         ("host_option_defaults: { files: { a: { template: none } } }", "can't read the template"),
         ("host_option_defaults: { files: { a: { text: '{port}' } } }", "unknown placeholder"),
         ("host_option_defaults: { files: { a: { text: a, mode: 99 } } }", "is not a mode"),
+        (
+            "host_option_defaults: { files: { a: { text: '{current_address}' } } }",
+            "is only for `args`",
+        ),
         ("host_option_defaults: { aliases: ['a b'] }", "no DNS name"),
         ("dns: { records: [{ name: a, type: SRV, value: 80 db0 }] }", "PRIORITY WEIGHT PORT"),
         ("dns: { records: [{ name: a, type: A, value: '{address}' }] }", "add `hosts`"),
@@ -85,7 +137,10 @@ fn mistakes_in_files_and_records_are_named() {
 fn hosts_that_a_variant_keeps_are_still_told_of_those_that_it_leaves_out() {
     let defaults = "host_option_defaults: { environment: { N: '{count}' }, hostname: 'h{index}{name}', \
         files: { conf: { text: '{others:db:,:{address}} {{kept}}' } } }";
-    let text = format!("{}\n{defaults}", with_argument("{names:db} {index} {{x}}"));
+    let text = format!(
+        "{}\n{defaults}",
+        with_argument("{names:db} {index} {{x}} {index%count} {current_address}")
+    );
     let text = text.replace("count: 3", "count: 12");
     let scenario = parse(&text).unwrap();
     let mut variant = Variant::whole(&scenario, 1).unwrap();
@@ -100,7 +155,7 @@ fn hosts_that_a_variant_keeps_are_still_told_of_those_that_it_leaves_out() {
 
 proptest::proptest! {
     #[test]
-    fn any_text_can_be_escaped(word in r"(\{|\}|\$|:|\.|a|name|db|each| |é|\n){0,14}") {
+    fn any_text_can_be_escaped(word in r"(\{|\}|\$|:|\.|a|name|db|each|\{each:db:|index|count|%|1|\(| |é|\n){0,14}") {
         assert_eq!(arguments(&with_argument(&escape_placeholders(&word)), "db0"), [word.as_str()]);
         let _may_be_refused = try_resolve(&with_argument(&word), 1);
     }

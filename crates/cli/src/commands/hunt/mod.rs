@@ -22,6 +22,8 @@ use crate::sweeping::{
 };
 
 const USED_UP: &str = "note: the core time is used up, so the runs that were under way are dropped";
+const KEEPS_GENERATORS: &str = "note: a branch has new chaos, and new random numbers from the kernel and the Antithesis SDK. \
+    A generator that a program has seeded earlier goes on as it did";
 const STATUS_PERIOD: Duration = Duration::from_secs(5);
 /// This many failures give a rate to within about a half.
 const FAILURES_FOR_A_RATE: u64 = 20;
@@ -94,7 +96,10 @@ impl Hunt {
     fn search(&self, scenario: Scenario) -> Result<Exit> {
         let scenario = scenario.on_course(Course { chaos: true, ..Course::default() })?;
         let goal = self.goal(self.until.clone(), 1);
-        let search = Search::new(self.seed, goal.runs, scenario.time_of_chaos(), self.branches);
+        let search = Search::new(self.seed, goal.runs, scenario.end_of_branching(), self.branches);
+        if self.branches {
+            note(KEEPS_GENERATORS);
+        }
         let proposal = self.session.propose(scenario, search.choice())?;
         let (exit, tally) = until_interrupted(self.hunt(&proposal, goal, Box::new(search)))?;
         let others = tally.has_found_only_others().then_some("\nbut runs failed in other ways");

@@ -1,22 +1,29 @@
 //! `{name}`, `{address:db0}`, `{each:db:,:{name}:2379}` and the like, in arguments, variables and files.
 //!
 //! Such texts are full of other braces: JSON, awk, the shell's `${x}`. So only a lower-case word in
-//! braces is taken for a placeholder. It is an error if it is none of ours, and doubled braces keep it
-//! as it is.
+//! braces, or [`arithmetic`], is taken for a placeholder. It is an error if it is none of ours, and doubled
+//! braces keep it as it is.
+
+mod arithmetic;
+mod braces;
 
 use std::net::Ipv6Addr;
 use std::ops::Range;
 
-use tidelock_protocol::world::IPV6_PREFIX;
+use tidelock_protocol::world::{CURRENT_ADDRESSES, IPV6_PREFIX};
 
+use self::braces::{Candidate, next_candidate, word_length};
+pub use self::braces::{escape, may_refer_to_others, split_words};
 use crate::error::{Mistake, Result, suggest};
 use crate::hosts::{HostInstance, Hosts};
 
-const KNOWN: [&str; 10] = [
+const KNOWN: [&str; 12] = [
     "index",
     "name",
     "address",
     "address6",
+    "current_address",
+    "current_address6",
     "dashed",
     "count",
     "names",
@@ -47,7 +54,20 @@ impl<'a> Filler<'a> {
         Self { hosts, host, bytes: bytes.clone(), depth: 0 }
     }
 
+    /// For a text that is fixed before the run.
     pub fn text(&self, text: &str) -> Result<String> {
+        let filled = self.variable(text)?;
+        match CURRENT_ADDRESSES.iter().find(|(_, mark)| filled.contains(*mark)) {
+            Some((word, _)) => Err(self.mistake(
+                format!("`{{{word}}}` is only for `args`, `environment` and `ready`'s `run`"),
+                "write `{name}`, which DNS resolves to the host's current address",
+            )),
+            None => Ok(filled),
+        }
+    }
+
+    /// For a variable's value, which the host completes at each start.
+    pub fn variable(&self, text: &str) -> Result<String> {
         let filled = self.fill(text)?;
         match filled.contains(WORD_BREAK) && !text.contains(WORD_BREAK) {
             true => {
@@ -75,7 +95,16 @@ impl<'a> Filler<'a> {
 
     fn fill(&self, text: &str) -> Result<String> {
         let (mut done, mut rest) = (String::new(), text);
-        while let Some(Range { start, end }) = next_candidate(rest) {
+        while let Some(candidate) = next_candidate(rest) {
+            let Range { start, end } = match candidate {
+                Candidate::Closed(braces) => braces,
+                Candidate::Unclosed(start) if rest[..start].ends_with('{') => {
+                    done += &rest[..start];
+                    rest = &rest[start + 1..];
+                    continue;
+                }
+                Candidate::Unclosed(start) => return Err(self.unclosed(&rest[start..])),
+            };
             let (before, inside, after) = (&rest[..start], &rest[start + 1..end - 1], &rest[end..]);
             if let (Some(before), Some(after)) = (before.strip_suffix('{'), after.strip_prefix('}'))
             {
@@ -97,13 +126,18 @@ impl<'a> Filler<'a> {
 
     /// `None` for what only looks a little like a placeholder, such as `{color:red}`.
     fn value_of(&self, inside: &str) -> Result<Option<String>> {
+        if arithmetic::is_meant(inside) {
+            return self.computed(inside).map(Some);
+        }
+        if let Some((_, mark)) = CURRENT_ADDRESSES.iter().find(|(word, _)| *word == inside) {
+            let help = "a host knows only its own; write `{name}`, which DNS resolves to it";
+            let in_list =
+                || self.mistake(format!("`{{{inside}}}` can't be in another placeholder"), help);
+            return (self.depth == 0).then(|| Some(mark.to_string())).ok_or_else(in_list);
+        }
         let (word, rest) = inside.split_at(word_length(inside));
-        let index = u64::from(self.host.index.unwrap_or(0));
-        let offset = rest.strip_prefix('+').and_then(|number| number.parse::<u32>().ok());
         Ok(Some(match (word, rest.strip_prefix(':')) {
-            ("index", None) if rest.is_empty() || offset.is_some() => {
-                (index + u64::from(offset.unwrap_or(0))).to_string()
-            }
+            ("index", None) if rest.is_empty() => self.host.index.unwrap_or(0).to_string(),
             ("name", None) if rest.is_empty() => self.host.name.clone(),
             ("address" | "address6", None) if rest.is_empty() => address(word, self.host),
             ("dashed", None) if rest.is_empty() => address("address", self.host).replace('.', "-"),
@@ -129,12 +163,35 @@ impl<'a> Filler<'a> {
                 }
             }
             _ if rest.is_empty()
+                || (KNOWN.contains(&word)
+                    && rest
+                        .strip_prefix('+')
+                        .is_some_and(|number| number.parse::<u32>().is_ok()))
                 || inside.split([':', '.']).any(|it| self.hosts.find(it).is_some()) =>
             {
                 return Err(self.unknown(inside, word));
             }
             _ => return Ok(None),
         }))
+    }
+
+    fn computed(&self, formula: &str) -> Result<String> {
+        // `%{` begins no placeholder elsewhere, but here it is a remainder.
+        let operands_filled = self.deeper(self.host)?.fill(&formula.replace("%{", "% {"))?;
+        let count = self.hosts.named(self.host.group()).len();
+        arithmetic::value_of(&operands_filled, self.host.index.unwrap_or(0), count).map_err(
+            |reason| {
+                let help = format!("to keep it as it is, double the braces: `{{{{{formula}}}}}`");
+                self.mistake(format!("can't compute `{{{formula}}}`: {reason}"), help)
+            },
+        )
+    }
+
+    fn unclosed(&self, text: &str) -> Mistake {
+        let beginning = text.lines().next().unwrap_or_default();
+        let help =
+            "keep it whole, in quotes and on one line; or, to pass it on, double its first brace";
+        self.mistake(format!("the placeholder `{beginning:.60}` is not closed"), help)
     }
 
     fn unknown(&self, inside: &str, word: &str) -> Mistake {
@@ -185,43 +242,4 @@ impl<'a> Filler<'a> {
 fn address(kind: &str, host: &HostInstance) -> String {
     let ipv6 = Ipv6Addr::from_bits(IPV6_PREFIX.to_bits() | u128::from(host.address.to_bits()));
     if kind == "address6" { ipv6.to_string() } else { host.address.to_string() }
-}
-
-fn word_length(text: &str) -> usize {
-    let is_in_word = |it: u8| it.is_ascii_lowercase() || it.is_ascii_digit() || b"_-".contains(&it);
-    text.bytes().take_while(|&byte| is_in_word(byte)).count()
-}
-
-/// The first pair of braces that may be a placeholder. It lies within one line.
-fn next_candidate(text: &str) -> Option<Range<usize>> {
-    text.match_indices('{').find_map(|(start, _)| {
-        let inside = &text[start + 1..];
-        let is_shaped = inside.starts_with(|it: char| it.is_ascii_lowercase())
-            && inside[word_length(inside)..].starts_with(['}', ':', '+', '.'])
-            && !text[..start].ends_with(['$', '%']);
-        let mut depth = 1;
-        let line = inside.bytes().take_while(|&byte| is_shaped && byte != b'\n');
-        let length = line.take(4096).position(|byte| {
-            depth += i32::from(byte == b'{') - i32::from(byte == b'}');
-            depth == 0
-        })?;
-        Some(start..start + length + 2)
-    })
-}
-
-/// What to write in a scenario so that a guest gets `text`.
-pub fn escape(text: &str) -> String {
-    let (mut done, mut rest) = (String::new(), text);
-    while let Some(braces) = next_candidate(rest) {
-        done.extend([&rest[..braces.start], "{", &rest[braces.clone()], "}"]);
-        rest = &rest[braces.end..];
-    }
-    done + rest
-}
-
-/// Whether `text` may have a placeholder whose value depends on other hosts.
-pub fn may_refer_to_others(text: &str) -> bool {
-    let starts =
-        ["{count", "{address:", "{address6:", "{addresses:", "{names:", "{each:", "{others:"];
-    starts.iter().any(|start| text.contains(start))
 }

@@ -132,13 +132,21 @@ impl Dentry {
         self.with_pages(|stored| stored.will_write(pages));
     }
 
-    /// A mapping may store into `pages` unseen, until they are written back.
+    /// A mapping may store into `pages` unseen, until they are written back. So none of them may pass for a hole.
     pub fn allow_stores(&self, pages: Range<u64>) {
-        if self.is_on_disk() {
-            self.with_pages(|stored| {
+        self.with_pages(|stored| {
+            stored.reserved.remove(pages.clone());
+            if self.is_on_disk() {
                 stored.writable.insert(pages.clone());
                 stored.stored_into.insert(pages);
-            });
+            }
+        });
+    }
+
+    /// `bytes` have been read into the page cache.
+    pub fn note_cached(&self, bytes: Range<u64>) {
+        if let Some(file) = self.regular().filter(|_| self.is_on_disk()) {
+            file.content.borrow_mut().image.note_cached(bytes);
         }
     }
 
@@ -158,16 +166,6 @@ impl Dentry {
         self.with_pages(|stored| stored.blocks_around(offset)).unwrap_or(offset..offset)
     }
 
-    /// See [`Stored::open`].
-    pub fn open_holes(&self, offset: u64, pages: Range<u64>) -> Range<u64> {
-        self.with_pages(|stored| stored.open(offset, pages)).unwrap_or(offset..offset)
-    }
-
-    /// Gives the file the blocks that unseen stores have filled. It comes before whatever shows those.
-    pub fn notice_stores(&self) {
-        self.with_pages(Stored::find_stores);
-    }
-
     /// See [`Stored::data_around`].
     pub fn data_around(&self, offset: u64) -> Range<u64> {
         self.with_pages(|stored| stored.data_around(offset)).unwrap_or(offset..offset)
@@ -185,7 +183,6 @@ impl Dentry {
     pub fn expect_unseen_stores(&self, kernel: &mut Kernel) -> Instant {
         let until = kernel.clocks.hold_tick(kernel.now);
         self.with_pages(|stored| stored.unseen_until = Some(until));
-        super::room::expect_unseen_stores(kernel, self, until);
         until
     }
 
@@ -220,8 +217,9 @@ impl Regular<'_> {
         self.content.borrow_mut().image.fetch(platform).map(drop)
     }
 
+    /// The first data from `offset` on, as `SEEK_DATA` and `SEEK_HOLE` find it.
     pub(super) fn data_from(self, offset: u64) -> Option<Range<u64>> {
-        self.content.borrow().image.data_in(offset..u64::MAX)
+        self.content.borrow().image.seek_data(offset)
     }
 
     /// The same, without the bytes that nobody has read.
@@ -331,7 +329,12 @@ impl Regular<'_> {
     fn reserve(self, kernel: &mut Kernel, range: Range<u64>, mode: u32) -> Result<(), Errno> {
         self.prepare_change(kernel, self.seal_against(range.end.max(self.dentry.size())))?;
         if mode & FALLOC_FL_ZERO_RANGE != 0 {
+            // ext4 keeps the blocks, so those that took no room must take none afterwards.
+            let blocks = self.content.borrow_mut().image.stored(kernel)?.blocks_in(range.clone());
             self.erase(kernel, range.clone())?;
+            for (pages, _) in blocks.into_iter().filter(|(_, kind)| *kind == BlockKind::Installed) {
+                self.dentry.with_pages(|stored| stored.mark_installed(pages));
+            }
         }
         self.content.borrow_mut().image.allocate(kernel, range.clone())?;
         disk::allocated(kernel, self.dentry, range.clone())?;

@@ -256,6 +256,9 @@ impl Object for RegularHandle {
         })?;
         advance(&mut kernel.files, file, transfer, start + done);
         if done > 0 {
+            if !is_direct {
+                self.dentry.note_cached(start..start + done);
+            }
             kernel.on_file_read(self.dentry.number);
             inotify::happened(kernel, &self.dentry, IN_ACCESS);
         }
@@ -291,9 +294,6 @@ impl Object for RegularHandle {
 
     fn seek(&self, kernel: &mut Kernel, file: FileId, offset: i64, whence: u32) -> SyscallResult {
         let (from, size) = (offset as u64, self.dentry.size());
-        if matches!(whence, SEEK_DATA | SEEK_HOLE) {
-            self.dentry.notice_stores();
-        }
         let found = match whence {
             SEEK_DATA | SEEK_HOLE if from >= size => return Err(Errno::ENXIO.into()),
             SEEK_DATA => self.regular().data_from(from).ok_or(Errno::ENXIO)?.start,

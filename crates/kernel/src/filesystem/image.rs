@@ -14,7 +14,7 @@ use super::stored::Stored;
 use super::unread::{Original, Part};
 use crate::lent_page::{LentPage, Loans};
 use crate::memory_file::Extent;
-use crate::page::page_down;
+use crate::page::{page_down, page_up};
 use crate::platform::Platform;
 use crate::prelude::*;
 
@@ -28,6 +28,8 @@ pub struct Image {
     pub(super) place: Place,
     /// Until it has an extent, which takes them over.
     loans: Loans,
+    /// The pages that were read into the page cache while they held no data, and haven't been dropped.
+    pub(super) cached: RangeSet<u64>,
 }
 
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
@@ -145,8 +147,7 @@ impl Image {
         matches!(&self.source, Source::Stored(stored) if stored.is_mapped_shared)
     }
 
-    /// The first part of `range` that is neither a hole nor beyond the end. It knows of the stores that
-    /// [`Stored::find_stores`] has found.
+    /// The first part of `range` that is neither a hole nor beyond the end.
     pub fn data_in(&self, range: Range<u64>) -> Option<Range<u64>> {
         let range = range.start..range.end.min(self.size);
         match &self.source {
@@ -154,6 +155,37 @@ impl Image {
             Source::Zeros => None,
             Source::Stored(stored) => overlap(&stored.first_data(range.clone())?, &range),
             _ => Some(range),
+        }
+    }
+
+    /// As [`Self::data_in`], from `offset` on. A page that has only been allocated is a hole too, unless
+    /// it is in the page cache (`iomap_seek_data`).
+    pub fn seek_data(&self, mut offset: u64) -> Option<Range<u64>> {
+        loop {
+            let data = self.data_in(offset..u64::MAX)?;
+            let Source::Stored(stored) = &self.source else { return Some(data) };
+            let hole = stored.unwritten_in(&data).find_map(|run| {
+                overlap(&run, &data).and_then(|run| self.cached.gaps(&run).next())
+            });
+            match hole {
+                Some(hole) if hole.start == data.start => offset = hole.end,
+                Some(hole) => return Some(data.start..hole.start),
+                None => return Some(data),
+            }
+        }
+    }
+
+    pub fn note_cached(&mut self, bytes: Range<u64>) {
+        let Some(pages) = overlap(&bytes, &(0..self.size)).map(pages_around) else { return };
+        let lacks_data = match &self.source {
+            Source::Zeros => true,
+            Source::Stored(stored) => {
+                stored.reserved.overlaps(&pages) || stored.unwritten_bytes(&pages) > 0
+            }
+            _ => false,
+        };
+        if lacks_data {
+            self.cached.insert(pages);
         }
     }
 
@@ -271,6 +303,9 @@ impl Image {
     }
 
     pub fn erase(&mut self, kernel: &mut Kernel, range: Range<u64>) -> Result<(), Errno> {
+        if !self.cached.is_empty() && page_up(range.start) < page_down(range.end) {
+            self.cached.remove(page_up(range.start)..page_down(range.end));
+        }
         if matches!(self.source, Source::Zeros) {
             self.loans.end(range.start..page_down(range.end));
             return Ok(());
@@ -360,7 +395,7 @@ impl Image {
         Ok(())
     }
 
-    /// As [`Self::data_in`], but allows for stores that haven't been found, and leaves out unread pages.
+    /// As [`Self::data_in`], but allows for stores through mappings, and leaves out unread pages.
     fn possible_data_in(&self, range: Range<u64>) -> Option<Range<u64>> {
         let range = Some(range.start..range.end.min(self.size)).filter(|it| !it.is_empty())?;
         match &self.source {

@@ -65,7 +65,6 @@ fn answer(kernel: &mut Kernel, dentry: &Dentry, request: u32, number: UserPtr<u3
         FIGETBSZ => kernel.user.write(number, &4096),
         _ if !matches!(dentry.kind(), S_IFREG | S_IFDIR) => return Err(Errno::ENOTTY.into()),
         FIOQSIZE => {
-            dentry.notice_stores();
             kernel.user.write(number.cast(), &Stat::of(kernel, dentry).used_bytes())
         }
         _ if !dentry.volume.stores_files() => return Err(Errno::ENOTTY.into()),

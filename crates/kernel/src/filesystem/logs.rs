@@ -231,7 +231,6 @@ fn adopt(kernel: &mut Kernel, path: &[u8], file: &Dentry) {
     if regular.content.borrow().image.is_exposed() {
         kernel.filesystem.logs.copies.forget_file(file.number);
     }
-    file.notice_stores();
     let (mut offset, mut buffer) = (0, vec![0; MAX_HELD_BYTES]);
     let is_written = !regular.content.borrow().image.is_installed();
     while let Some(data) = regular.known_data_from(offset).filter(|_| is_written) {

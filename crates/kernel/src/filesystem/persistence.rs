@@ -6,7 +6,7 @@ use tidelock_protocol::record::{Event, FileKind};
 use super::dentry::Dentry;
 use super::inode::{Body, Volume};
 use super::unread::Part;
-use super::{Filesystem, containers, context, disk, logs, mounts, room, sharing, unchanged};
+use super::{Filesystem, containers, context, disk, logs, mounts, sharing, unchanged};
 use crate::prelude::*;
 
 /// What is kept from outside the working directory is stored under this name in it. If a guest has
@@ -31,7 +31,6 @@ pub(super) fn all_dentries(filesystem: &Filesystem) -> Vec<Dentry> {
 /// Leaves what a power cut would: what [`disk`] has kept, and nothing of the file systems that live
 /// in memory. No process runs again in this kernel.
 pub fn crash(kernel: &mut Kernel) {
-    room::charge_unseen_stores(kernel);
     sharing::record_looks(kernel);
     logs::flush(kernel);
     (0..kernel.plan.processes.len() as u32).for_each(|place| containers::discard(kernel, place));

@@ -4,12 +4,8 @@
 //! A page takes room from when the host gives it a block until that block is freed. The blocks that the host
 //! was installed with take none. Whatever needs new blocks gets them in the order of their offsets, for as
 //! long as any are free, and under a `disk_full` fault none are.
-//!
-//! A very scattered loop can store into spare blocks unseen. Those are charged when its jiffy ends, and before
-//! any room is freed. It is then too late to refuse them, so the run stops if they don't fit.
 
-use alloc::rc::Weak;
-use core::cell::{Cell, RefCell};
+use core::cell::Cell;
 use core::ops::Range;
 
 use tidelock_protocol::layout::PAGE_BYTES;
@@ -20,8 +16,7 @@ use tidelock_protocol::world::{DiskFault, HostPlan};
 use super::content::Regular;
 use super::dentry::Dentry;
 use super::disk::faults;
-use super::inode::{Body, Inode, Volume};
-use super::stored::Stored;
+use super::inode::Volume;
 use crate::memory_file::Extent;
 use crate::page::page_up;
 use crate::prelude::*;
@@ -32,28 +27,6 @@ pub struct Room {
     disk_bytes: Rc<Cell<u64>>,
     memory_bytes: Rc<Cell<u64>>,
     was_full: bool,
-    unseen: Rc<UnseenStores>,
-}
-
-#[derive(Default)]
-struct UnseenStores {
-    /// The files that may have had some that aren't charged yet, by their numbers.
-    files: RefCell<BTreeMap<u64, Weak<Inode>>>,
-    was_overdrawn: Cell<bool>,
-}
-
-impl UnseenStores {
-    /// Leaves out a file that the caller is changing.
-    fn visit(&self, mut visit: impl FnMut(&mut Stored)) {
-        for inode in self.files.borrow().values().filter_map(Weak::upgrade) {
-            if let Body::Regular(content) = &inode.body
-                && let Ok(mut content) = content.try_borrow_mut()
-                && let Some(stored) = content.image.written()
-            {
-                visit(stored);
-            }
-        }
-    }
 }
 
 /// The room that the files of a volume share. The default is for copies that no guest sees.
@@ -61,7 +34,6 @@ impl UnseenStores {
 pub struct Account {
     used_bytes: Rc<Cell<u64>>,
     total_bytes: u64,
-    unseen: Rc<UnseenStores>,
 }
 
 /// All that decides whether a file can have a new block, for use where the kernel is out of reach.
@@ -77,7 +49,7 @@ pub struct Supply {
 impl Room {
     /// Returns the room of a disk that has been wiped.
     pub(super) fn emptied(&self) -> Self {
-        Self { was_full: self.was_full, unseen: self.unseen.clone(), ..Self::default() }
+        Self { was_full: self.was_full, ..Self::default() }
     }
 }
 
@@ -88,30 +60,12 @@ impl Account {
         Self {
             used_bytes: used_bytes.clone(),
             total_bytes: total_bytes(kernel, volume),
-            unseen: room.unseen.clone(),
         }
     }
 
     /// Returns the size of the whole blocks that are free.
     pub fn free_bytes(&self) -> u64 {
         self.total_bytes.saturating_sub(self.used_bytes.get()) / PAGE_BYTES * PAGE_BYTES
-    }
-
-    pub(super) fn note_if_overdrawn(&self) {
-        self.unseen.was_overdrawn.update(|was| was || self.used_bytes.get() > self.total_bytes);
-    }
-
-    /// `file` is about to free blocks, which must not hide an excess. Nothing is read if there can be none.
-    pub(super) fn will_free(&self, file: &mut Stored) {
-        if self.unseen.files.borrow().is_empty() {
-            return;
-        }
-        let mut most_unseen_bytes = file.used_bytes;
-        self.unseen.visit(|other| most_unseen_bytes += other.used_bytes);
-        if most_unseen_bytes > self.free_bytes() {
-            file.charge_unseen_stores();
-            self.unseen.visit(Stored::charge_unseen_stores);
-        }
     }
 
     /// Something that took `old_bytes` now takes `new_bytes`.
@@ -229,33 +183,4 @@ pub fn refuse(kernel: &mut Kernel, file: &Dentry) -> Errno {
         kernel.record_event(Event::DiskFilled);
     }
     Errno::ENOSPC
-}
-
-pub(super) fn expect_unseen_stores(kernel: &mut Kernel, file: &Dentry, until: Instant) {
-    let mut files = kernel.filesystem.room.unseen.files.borrow_mut();
-    if files.is_empty() {
-        kernel.timers.arm(until, |kernel, _| charge_unseen_stores(kernel), 0);
-    }
-    files.insert(file.number, Rc::downgrade(&file.inode()));
-}
-
-pub(super) fn charge_unseen_stores(kernel: &Kernel) {
-    let unseen = &kernel.filesystem.room.unseen;
-    unseen.visit(Stored::charge_unseen_stores);
-    unseen.files.take();
-}
-
-/// The run is over.
-pub fn stop_if_overdrawn(kernel: &mut Kernel) {
-    charge_unseen_stores(kernel);
-    if kernel.filesystem.room.unseen.was_overdrawn.get() && !kernel.scheduler.is_stopped() {
-        kernel.record_event(Event::Stopped {
-            name: "DiskFull",
-            feature: "scattered stores into a mapped file have taken more than the `disk_size`, with no SIGBUS",
-            process: 0,
-            thread: 0,
-            number: None,
-            arguments: Default::default(),
-        });
-    }
 }

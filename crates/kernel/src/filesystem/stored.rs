@@ -18,7 +18,7 @@ pub struct Stored {
     pub pages: RangeSet<u64>,
     /// Those of them that have only been allocated, and never written.
     pub reserved: RangeSet<u64>,
-    /// Those of them that got a block only along with others. They
+    /// Those of them that `MAP_POPULATE` or the like has given a page on tmpfs. They
     /// may never take memory, so no write may be refused for them.
     spare: RangeSet<u64>,
     /// The pages that came with the host. Each has a block, but those that are zeros or
@@ -37,8 +37,6 @@ pub struct Stored {
     pub is_exposed: bool,
     /// What a mapping stores beyond the end, in the last page, stays there when the file grows, as on tmpfs.
     pub keeps_tail: bool,
-    /// On tmpfs, holes among these pages may have been stored into unseen. One that isn't all zeros has.
-    pub opened: RangeSet<u64>,
     /// Stores until then may be unseen, though only into `pages`.
     pub unseen_until: Option<Instant>,
     /// On the disk, the pages that some mapping may be able to store into unseen.
@@ -71,7 +69,6 @@ impl Stored {
             is_mapped_shared: false,
             is_exposed: false,
             keeps_tail: false,
-            opened: RangeSet::new(),
             unseen_until: None,
             writable: RangeSet::new(),
             stored_into: RangeSet::new(),
@@ -102,8 +99,7 @@ impl Stored {
     }
 
     /// Returns the first of `pages` that has no block, once the first `skipped_bytes` of such pages have.
-    pub fn hole_after(&mut self, pages: Range<u64>, mut skipped_bytes: u64) -> Option<u64> {
-        self.scan(&pages);
+    pub fn hole_after(&self, pages: Range<u64>, mut skipped_bytes: u64) -> Option<u64> {
         let mut page_in = |hole: Range<u64>| {
             let page = hole.start + skipped_bytes;
             skipped_bytes = page.saturating_sub(hole.end);
@@ -144,9 +140,6 @@ impl Stored {
                 stored.spare.remove(pages.clone());
                 stored.pages.insert(pages);
             });
-            if is_spare && self.unseen_until.is_some() {
-                self.account.note_if_overdrawn();
-            }
         }
     }
 
@@ -170,58 +163,6 @@ impl Stored {
         taken
     }
 
-    /// Brings `pages` up to date.
-    pub fn find_stores(&mut self) {
-        self.scan(&(0..Extent::BYTES));
-        if !self.is_mapped() {
-            self.opened.clear();
-        }
-    }
-
-    /// Allocates the opened holes among `pages` that aren't all zeros.
-    fn scan(&mut self, pages: &Range<u64>) {
-        if self.opened.is_empty() {
-            return;
-        }
-        let runs = self.opened.overlapping(pages);
-        let runs = Vec::from_iter(runs.map(|it| it.start.max(pages.start)..it.end.min(pages.end)));
-        self.allocate_nonzero(runs.iter().flat_map(|run| self.pages.gaps(run)).collect());
-    }
-
-    /// Charges the spare blocks that have been stored into unseen, whether or not they fit.
-    pub fn charge_unseen_stores(&mut self) {
-        if self.unseen_until.is_some() {
-            self.allocate_nonzero(self.spare.iter().cloned().collect());
-        }
-    }
-
-    fn allocate_nonzero(&mut self, holes: Vec<Range<u64>>) {
-        const ZEROS: [u8; PAGE_BYTES as usize] = [0; _];
-        let mut page = vec![0; ZEROS.len()];
-        for hole in holes {
-            let mut offset = hole.start;
-            while offset < hole.end {
-                offset = self.extent.skip_hole(offset) / PAGE_BYTES * PAGE_BYTES;
-                if offset >= hole.end {
-                    break;
-                }
-                self.extent.read(offset, &mut page);
-                if page != ZEROS {
-                    self.allocate(offset..offset + PAGE_BYTES);
-                }
-                offset += PAGE_BYTES;
-            }
-        }
-    }
-
-    /// Returns the run around `offset` that may be stored into unseen, once `pages` may too.
-    pub fn open(&mut self, offset: u64, pages: Range<u64>) -> Range<u64> {
-        self.opened.insert(pages);
-        let opened = self.opened.get(&offset).expect("it was just added");
-        let (blocks, kept) = (self.blocks_around(offset), gap_around(&self.lost, offset));
-        blocks.start.min(opened.start).max(kept.start)..blocks.end.max(opened.end).min(kept.end)
-    }
-
     /// The run around `offset`, which has a block, of pages that have one and are not lost.
     pub fn blocks_around(&self, offset: u64) -> Range<u64> {
         let blocks = self.pages.get(&offset).expect("the page has a block");
@@ -236,7 +177,6 @@ impl Stored {
     }
 
     pub fn reserve(&mut self, bytes: Range<u64>) {
-        self.scan(&pages_around(bytes.clone()));
         self.reserved.extend(self.pages.gaps(&pages_around(bytes.clone())));
         self.allocate(bytes);
     }
@@ -274,6 +214,14 @@ impl Stored {
         Some(run)
     }
 
+    /// The runs around `range` that have only been allocated. Unread bytes are data, whatever is allocated over them.
+    pub fn unwritten_in(&self, range: &Range<u64>) -> impl Iterator<Item = Range<u64>> {
+        self.reserved.overlapping(range).flat_map(|run| {
+            let unread = RangeSet::from_iter(self.unread_pages(run.clone()));
+            Vec::from_iter(unread.gaps(run))
+        })
+    }
+
     /// Brings in all that is unread. That is no write: it makes no page dirty, or less lost.
     pub fn fetch(&mut self, platform: &dyn Platform) -> Result<(), Errno> {
         let Some(original) = self.unread.original() else { return Ok(()) };
@@ -308,7 +256,6 @@ impl Stored {
 
     pub fn erase(&mut self, bytes: Range<u64>) {
         if !bytes.is_empty() {
-            self.account.clone().will_free(self);
             self.extent.erase(bytes.clone());
             self.unread.remove(bytes.clone());
         }
@@ -337,7 +284,6 @@ fn gap_around(set: &RangeSet<u64>, offset: u64) -> Range<u64> {
 
 impl Drop for Stored {
     fn drop(&mut self) {
-        self.account.clone().will_free(self);
         self.account.adjust(self.charged_bytes(&(0..u64::MAX)), 0);
     }
 }

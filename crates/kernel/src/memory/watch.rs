@@ -12,9 +12,9 @@
 //! [`MAX_RUNS`] all become clean, as if they had been written back. But a loop that has made so many within
 //! one jiffy might then fault at every store, with no end. So the watch is then *crowded*: a store makes the
 //! whole run of blocks around it dirty, for a jiffy in which the clock that dates files stands still, so that
-//! every store has its date already. If a loop still comes back to too many runs, with holes between
-//! them, a store gives blocks to a whole folio, as on a Linux with large folios, and the folios grow until it stops.
-//! tmpfs usually has no such folios, so there their holes are only opened, and stores are found by their bytes.
+//! every store has its date already. Holes stay closed, so that each gets its block, or its `SIGBUS`, at its
+//! own first store. They may split the dirty pages into more runs than there are real mappings. Then a few runs
+//! become clean for each few that are made, and the loop only gets slower.
 //!
 //! Slower stores that are scattered widely would reach [`MAX_RUNS`] again and again, and nearly all fault. So after
 //! [`EXACT_OVERFLOWS`] a store also makes dirty the written pages near it, again as a large folio would.
@@ -39,9 +39,10 @@ use crate::user::{AdmittedStore, StoreAdmitter};
 const MAX_RUNS: usize = 8192;
 /// A process with more mappings than this has room for only half the runs.
 const MANY_MAPPINGS: usize = 32_768;
-/// Folios grow once this many faults of a crowded watch have been in pages that had their blocks already.
-/// That takes a second or two, and until then every block is exact.
-const MAX_REPEATS: usize = 32_768;
+/// What a process's own mappings and the runs of a crowded watch may take together.
+const MAX_REAL_MAPPINGS: usize = 57_344;
+/// At that limit, one run in so many becomes clean.
+const RUNS_AN_EVICTION: usize = 61;
 /// From this many writebacks for want of runs on, each doubles how far a store reaches.
 const EXACT_OVERFLOWS: u32 = 2;
 /// The largest folio, and on tmpfs the most that one fault maps.
@@ -66,9 +67,9 @@ pub(super) struct Watch {
     /// The time of the first store since all were clean, and whether that was over a jiffy ago.
     first_store: Cell<Option<Instant>>,
     is_past_burst: Cell<bool>,
-    /// See [`MAX_REPEATS`]. A folio has two to the power of `folio_order` pages.
-    repeats: Cell<usize>,
-    folio_order: Cell<u32>,
+    /// How many mappings the process has, and how often its runs have left it no room for more.
+    mapping_count: Cell<usize>,
+    evictions: Cell<usize>,
     /// See [`EXACT_OVERFLOWS`].
     overflows: Cell<u32>,
     /// Whether the process has ever had [`MANY_MAPPINGS`].
@@ -114,11 +115,10 @@ fn settle_stores(kernel: &mut Kernel) {
     let watch = kernel.spaces.memory_here().watch.clone();
     if let Some(watch) = &watch {
         watch.supply.replace(Supply::now(kernel));
-        if kernel.spaces.memory_here().mapping_count() > MANY_MAPPINGS
-            && !watch.is_cramped.replace(true)
-            && watch.dirty.borrow().len() >= watch.max_runs()
-        {
-            watch.clean_all();
+        watch.mapping_count.set(kernel.spaces.memory_here().mapping_count());
+        watch.is_cramped.update(|was| was || watch.mapping_count.get() > MANY_MAPPINGS);
+        while watch.dirty.borrow().len() > watch.max_crowded_runs() {
+            watch.evict();
         }
         if watch.expiry.get().is_some_and(|expiry| expiry <= kernel.now) {
             watch.write_back();
@@ -261,32 +261,37 @@ impl Watch {
         }
     }
 
-    /// Cleans all pages if there are too many runs for a fault in `view`.
+    /// Cleans pages if there are too many runs for a fault in `view`.
     fn make_room(&self, view: &Mapping) {
-        let may_write_back = self.is_past_burst.get() && !view.is_on_tmpfs();
-        // Holes and lost pages stay clean, and may split even a whole mapping into any number of runs.
-        let most = if may_write_back { self.max_runs() } else { self.max_runs() * 3 / 2 };
-        if self.dirty.borrow().len() < most {
-            return;
+        let runs = self.dirty.borrow().len();
+        if self.is_past_burst.get() && !view.is_on_tmpfs() && runs >= self.max_runs() {
+            self.overflows.update(|count| count.saturating_add(1));
+            self.write_back();
+            self.clean(0..u64::MAX);
+        } else if runs >= self.max_crowded_runs() {
+            self.evict();
         }
-        if self.repeats.get() >= MAX_REPEATS && self.folio_bytes() < HUGE_PAGE_BYTES {
-            self.folio_order.update(|order| order + 1);
-        }
-        self.overflows.update(|count| count.saturating_add(may_write_back.into()));
-        self.clean_all();
     }
 
-    fn clean_all(&self) {
-        self.write_back();
-        self.clean(0..u64::MAX);
+    /// Cleans a few runs from all over. To clean the oldest, or all, would have a loop fault at every store.
+    fn evict(&self) {
+        let first = self.evictions.replace(self.evictions.get() + 1) * 23 % RUNS_AN_EVICTION;
+        let dirty = self.dirty.borrow();
+        let chosen = Vec::from_iter(dirty.iter().skip(first).step_by(RUNS_AN_EVICTION).cloned());
+        drop(dirty);
+        for run in chosen {
+            self.clean(run);
+        }
+    }
+
+    /// A footprint takes real mappings too, and leaves the runs only their least share.
+    fn max_crowded_runs(&self) -> usize {
+        let free = MAX_REAL_MAPPINGS.saturating_sub(self.mapping_count.get());
+        (self.max_runs() * 3 / 2).max(if self.footprint.get().is_some() { 0 } else { free / 2 })
     }
 
     fn max_runs(&self) -> usize {
         if self.is_cramped.get() { MAX_RUNS / 2 } else { MAX_RUNS }
-    }
-
-    fn folio_bytes(&self) -> u64 {
-        PAGE_BYTES << self.folio_order.get()
     }
 
     /// Returns the start of the `pages` of `view` for which its file can have blocks.
@@ -310,16 +315,9 @@ impl Watch {
         let addresses =
             |it: Range<u64>| view.address_of(it.start, &backed)..view.address_of(it.end, &backed);
         let is_crowded = self.dirty.borrow().len() >= self.max_runs();
-        self.repeats
-            .update(|it| it + usize::from(is_crowded && !file.has_hole_in(offsets.clone())));
         file.will_be_touched(offsets.clone());
         let mut around = wanted.clone();
-        if is_crowded && view.is_on_tmpfs() && self.folio_order.get() > 0 {
-            let folio = addresses(aligned(&offsets, self.folio_bytes()));
-            around = addresses(file.open_holes(offsets.start, view.offsets(&folio)));
-        } else if is_crowded {
-            let folio = addresses(aligned(&offsets, self.folio_bytes()));
-            file.fill_holes(view.offsets(&folio));
+        if is_crowded {
             around = addresses(file.blocks_around(offsets.start));
         } else if !view.is_on_tmpfs() && self.overflows.get() > EXACT_OVERFLOWS {
             let order = (self.overflows.get() - EXACT_OVERFLOWS)

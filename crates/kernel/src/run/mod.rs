@@ -302,7 +302,6 @@ impl Kernel {
         self.record_waiting_threads();
         self.record_parked_threads();
         self.record_unfinished_computation();
-        filesystem::room::stop_if_overdrawn(self);
         supervisor::end_all_lines(self);
         supervisor::judge_zombies(self);
         process::finish(self);

@@ -81,7 +81,6 @@ fn find_for_status(kernel: &mut Kernel, fd: Fd, path: Text, flags: u32) -> Resul
         true => Walk::find(kernel, fd, b"", flags)?,
         false => Walk::find_text(kernel, fd, path, flags)?,
     };
-    dentry.notice_stores();
     filesystem::sharing::on_status(kernel, &dentry);
     Ok(dentry)
 }

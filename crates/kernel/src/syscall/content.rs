@@ -218,16 +218,18 @@ fn fadvise64(kernel: &mut Kernel, fd: Fd, offset: i64, length: i64, advice: u32)
         let end = if bytes.end >= dentry.size() { WHOLE_FILE.end } else { page_down(bytes.end) };
         disk::faults::drop_unmapped_pages(kernel, &dentry, page_up(bytes.start)..end)?;
         disk::start_write_back(kernel, &dentry, bytes);
+    } else if advice == POSIX_FADV_WILLNEED {
+        dentry.note_cached(span(offset, length));
     }
     Ok(0)
 }
 
-fn readahead(kernel: &mut Kernel, fd: Fd, _offset: i64, _length: usize) -> SyscallResult {
+fn readahead(kernel: &mut Kernel, fd: Fd, offset: i64, length: i64) -> SyscallResult {
     if !open_file(kernel, fd)?.is_readable() {
         return Err(Errno::EBADF.into());
     }
     filesystem::usable_node(kernel, fd)?.regular().ok_or(Errno::EINVAL)?;
-    Ok(0)
+    fadvise64(kernel, fd, offset, length, POSIX_FADV_WILLNEED)
 }
 
 fn flock(kernel: &mut Kernel, fd: Fd, operation: u32) -> SyscallResult {

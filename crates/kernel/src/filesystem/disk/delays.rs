@@ -88,9 +88,6 @@ fn wait_for_faults(kernel: &mut Kernel, request: Request) -> Result<Submitted> {
             _ => None,
         });
         let (since, until) = (kernel.now, kernel.now + latencies.max().unwrap_or_default());
-        if since < until {
-            kernel.timers.arm(until, |kernel, _| wake_waiters(kernel), 0);
-        }
         let must_wait = since < until || is_hung;
         let submitted = if must_wait { submit(kernel, request)? } else { Submitted::default() };
         Ok(DeviceWait { since, until, submitted })
@@ -99,6 +96,9 @@ fn wait_for_faults(kernel: &mut Kernel, request: Request) -> Result<Submitted> {
         if kernel.now < until || is_hung {
             let channel = kernel.filesystem.device_channel.expect("delays are possible");
             kernel.wait_on(channel, Events::OUT);
+            if kernel.now < until {
+                kernel.wake_at(until);
+            }
             return Err(Error::Block(Interruption::Killable));
         }
         if since < kernel.now {
@@ -125,7 +125,7 @@ fn submit(kernel: &mut Kernel, request: Request) -> Result<Submitted, Errno> {
     Ok(Submitted { submissions, files, since: Some(kernel.now) })
 }
 
-/// Has each waiting call see whether its wait is over.
+/// A fault has ended, so each waiting call sees whether its wait is over.
 pub fn wake_waiters(kernel: &mut Kernel) {
     if let Some(channel) = kernel.filesystem.device_channel {
         kernel.notify(channel, Events::OUT);

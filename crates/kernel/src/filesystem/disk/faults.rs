@@ -168,16 +168,21 @@ pub fn drop_lost_pages(
     })
 }
 
-/// The same for advice to drop them, which Linux doesn't take for pages that are mapped.
+/// Takes advice to drop clean pages, but for those that are mapped. Only lost and unwritten ones can show that.
 pub fn drop_unmapped_pages(
     kernel: &mut Kernel,
     dentry: &Dentry,
     pages: Range<u64>,
 ) -> Result<(), Errno> {
-    if !dentry.lost_pages(pages.clone()).is_empty() {
+    let Some(file) = dentry.regular().filter(|_| !pages.is_empty()) else { return Ok(()) };
+    let has_unwritten = file.content.borrow().image.cached.overlaps(&pages);
+    if has_unwritten || !dentry.lost_pages(pages.clone()).is_empty() {
         let mut unmapped = rangemap::RangeSet::from_iter([pages]);
         kernel.mapped_pages(dentry).into_iter().for_each(|mapped| unmapped.remove(mapped));
-        unmapped.into_iter().try_for_each(|pages| drop_lost_pages(kernel, dentry, pages))?;
+        for pages in unmapped {
+            file.content.borrow_mut().image.cached.remove(pages.clone());
+            drop_lost_pages(kernel, dentry, pages)?;
+        }
     }
     Ok(())
 }

@@ -15,8 +15,9 @@ use tidelock_protocol::lower::{MARKER, PARENT_MARKER, Question, SCRATCH_DIRS, ex
 use tidelock_untrusted::label;
 
 use crate::bundle::is_bundle;
+use crate::hard_links::HardLinks;
 use crate::source::{Found, Tree};
-use crate::{Error, Fact, Result, is_oci_layout, lock};
+use crate::{Error, Fact, Name, Result, is_oci_layout, lock};
 
 /// Guests see no name that starts like this, which covers a folder that has no [`MARKER`] yet.
 const HIDDEN_PREFIX: &[u8] = b".tidelock-";
@@ -28,6 +29,7 @@ pub(crate) struct Folder {
     links: Links,
     /// The real paths that guests are known to see as folders, as they do all the way there.
     entered: Arc<Mutex<BTreeSet<PathBuf>>>,
+    hard_links: Arc<Mutex<HardLinks>>,
 }
 
 #[derive(Clone, Debug)]
@@ -47,12 +49,12 @@ impl Folder {
         // To guests these are always folders, even on a machine that has links in their places.
         let entered = SCRATCH_DIRS.into_iter().chain(["/", "/etc", "/var"]).map(PathBuf::from);
         let entered = Arc::new(Mutex::new(entered.collect()));
-        Self { root: PathBuf::from("/"), links: Links::AsWritten, entered }
+        Self { root: PathBuf::from("/"), links: Links::AsWritten, entered, hard_links: Arc::default() }
     }
 
     pub fn new(root: &Path, links: Links) -> Result<Self> {
         let root = root.canonicalize().map_err(Error::reading(root))?;
-        Ok(Self { root, links, entered: Arc::default() })
+        Ok(Self { root, links, entered: Arc::default(), hard_links: Arc::default() })
     }
 
     /// Whether guests see folders all the way to `real`. A guest's kernel asks only about paths
@@ -171,6 +173,16 @@ impl Folder {
         Ok(Fact::Entries(entries))
     }
 
+    /// The other names of the file that guests can see, as paths in this tree.
+    fn other_names(&self, real: &Path) -> io::Result<Fact> {
+        let others = lock(&self.hard_links).others(&self.root, real, &real.metadata()?);
+        let is_seen = |other: &&PathBuf| {
+            self.answer(Question::Stat, other).is_ok_and(|it| matches!(it.fact, Fact::File { .. }))
+        };
+        let within = others.iter().filter(is_seen).flat_map(|other| other.strip_prefix(&self.root));
+        Ok(Fact::of_links(within.map(|rest| Name::from(&*Path::new("/").join(rest)))))
+    }
+
     fn answer(&self, question: Question, real: &Path) -> io::Result<Found> {
         if !self.is_reachable(real)? {
             return Ok(Fact::Missing.into());
@@ -179,6 +191,7 @@ impl Folder {
             (Question::Stat, fact) => fact.into(),
             (Question::List, Fact::Directory) => self.list(real)?.into(),
             (Question::Content, Fact::File { size, .. }) => Found::content(read(real, size)?),
+            (Question::Links, Fact::File { .. }) => self.other_names(real)?.into(),
             _ => Fact::Missing.into(),
         })
     }
@@ -201,7 +214,7 @@ impl Tree for Folder {
 }
 
 /// Unlike [`Path::join`], takes `rest` as relative and adds no trailing slash.
-fn join(base: &Path, rest: &Path) -> PathBuf {
+pub(crate) fn join(base: &Path, rest: &Path) -> PathBuf {
     base.components().chain(rest.components().filter(|&part| part != Component::RootDir)).collect()
 }
 

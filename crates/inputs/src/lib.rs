@@ -12,6 +12,7 @@ mod cache_folder;
 mod coverage;
 mod error;
 mod folder;
+mod hard_links;
 mod hash;
 mod image;
 mod inputs;

@@ -40,9 +40,23 @@ pub enum Fact {
         names: String,
         mode: u16,
     },
+    /// The paths of the file's other names, in order.
+    Links(Vec<Name>),
 }
 
 impl Fact {
+    /// The answer to [`Question::Links`] for a file that has these other names.
+    pub(crate) fn of_links(others: impl IntoIterator<Item = Name>) -> Self {
+        let others = Vec::from_iter(others);
+        if others.is_empty() { Self::Missing } else { Self::Links(others) }
+    }
+
+    /// Changes or drops each path, if these are links.
+    pub(crate) fn map_links(self, change: impl FnMut(Name) -> Option<Name>) -> Self {
+        let Self::Links(others) = self else { return self };
+        Self::of_links(others.into_iter().filter_map(change))
+    }
+
     /// What a directory's entry says of a path with this answer to [`Question::Stat`].
     pub(crate) fn kind(&self) -> Option<Kind> {
         match self {
@@ -67,6 +81,10 @@ impl fmt::Display for Fact {
             Self::Directory | Self::Entries(_) => write!(formatter, "a folder"),
             Self::Symlink(target) => write!(formatter, "a link to {target}"),
             Self::Owner { names, mode } => write!(formatter, "owned by {names} with mode {mode:o}"),
+            Self::Links(others) => {
+                let others = Vec::from_iter(others.iter().map(Name::to_string));
+                write!(formatter, "a hard link to {}", others.join(" and "))
+            }
             Self::Blake3(hash) => write!(formatter, "a file with hash {:.12}", hash.to_string()),
         }
     }
@@ -93,6 +111,11 @@ impl Change {
 impl fmt::Display for Change {
     fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
         let Self { path, before, now } = self;
+        match (before, now) {
+            (Fact::Missing, Fact::Links(_)) => return write!(formatter, "{path} has become {now}"),
+            (Fact::Links(_), Fact::Missing) => return write!(formatter, "{path} is no longer {before}"),
+            _ => {}
+        }
         let (Fact::Entries(before), Fact::Entries(now)) = (before, now) else {
             return write!(formatter, "{path} was {before}, and is now {now}");
         };
@@ -252,7 +275,7 @@ impl Listing {
         let mut pending = Vec::from_iter(fact.kind().map(|_| top));
         while let Some(path) = pending.pop() {
             let question = match self.record(source, Question::Stat, &path)? {
-                Fact::File { .. } => Question::Content,
+                Fact::File { .. } => self.record(source, Question::Links, &path).and(Ok(Question::Content))?,
                 Fact::Directory => Question::List,
                 _ => continue,
             };

@@ -13,7 +13,7 @@ use tidelock_protocol::lower::{Kind, Question, REVEALED, SCRATCH_DIRS, split_ima
 use tidelock_untrusted::Readers;
 
 use crate::accounts::WithAccounts;
-use crate::folder::{Folder, Links};
+use crate::folder::{Folder, Links, join};
 use crate::image::{Image, ImageBudget, ImageCache, is_oci_layout};
 use crate::linker::{self, WithLinker};
 use crate::python::Installation;
@@ -288,7 +288,9 @@ impl Source {
         }
         let (root, rest) = split_image(path.as_bytes());
         if let Some(image) = self.images.get(&root.into()) {
-            return image.look(question, &if rest.is_empty() { b"/" } else { rest }.into());
+            let Found { fact, bytes } = image.look(question, &if rest.is_empty() { b"/" } else { rest }.into())?;
+            let in_image = |other: Name| Some(Name::from(&*[root, other.as_bytes()].concat()));
+            return Ok(Found { fact: fact.map_links(in_image), bytes });
         }
         let path = path.as_path();
         let mut below = self.mounts.keys().filter_map(|guest| guest.strip_prefix(path).ok());
@@ -308,13 +310,23 @@ impl Source {
         Ok(Found::from(match question {
             Question::Stat => Fact::Directory,
             Question::List => Fact::Entries(self.entries_above_mounts(path)?),
-            Question::Content | Question::Owner => Fact::Missing,
+            Question::Content | Question::Owner | Question::Links => Fact::Missing,
         }))
     }
 
     fn look_in_tree(&self, question: Question, path: &Path) -> Result<Found> {
-        let (tree, path) = self.tree_of(path);
-        tree.look(question, &path)
+        let (tree, within) = self.tree_of(path);
+        let Found { fact, bytes } = tree.look(question, &within)?;
+        let fact = fact.map_links(|other| {
+            let other = join(self.mount_of(path), other.as_path());
+            (self.mount_of(&other) == self.mount_of(path)).then(|| other.as_path().into())
+        });
+        Ok(Found { fact, bytes })
+    }
+
+    /// The guest's path of the deepest mount that holds `path`, or `/`.
+    fn mount_of(&self, path: &Path) -> &Path {
+        self.mounts.keys().rfind(|guest| path.starts_with(guest)).map_or(Path::new("/"), |guest| guest)
     }
 
     /// The tree that holds `path`, and its path there.

@@ -13,7 +13,7 @@ pub(crate) struct Unlisted(pub Listing);
 impl Tree for Unlisted {
     fn look(&self, question: Question, path: &Path) -> Result<Found> {
         match question {
-            Question::Stat | Question::Owner => Ok(Fact::Missing.into()),
+            Question::Stat | Question::Owner | Question::Links => Ok(Fact::Missing.into()),
             Question::List => {
                 let entries = self.0.iter().filter_map(|(_, child, fact)| {
                     let child =

@@ -65,6 +65,8 @@ struct Node {
     bytes: Range<u64>,
     hash: Option<Hash>,
     owner: Owner,
+    /// Names that have the same are hard links to one file.
+    link_group: Option<u64>,
     /// The last layer to write this path or one below it. Whiteouts spare their own layer.
     layer: usize,
 }
@@ -164,7 +166,7 @@ impl Unpacked {
         let (output, limits) =
             (BufWriter::with_capacity(1 << 20, Sparse::new(&bytes)), &archive.limits());
         let mut unpacker =
-            Unpacker { nodes: Nodes::default(), output, limits, length: 0, layer: 0 };
+            Unpacker { nodes: Nodes::default(), output, limits, length: 0, layer: 0, links: 0 };
         let StoredImage { layers, diff_ids, .. } = StoredImage::choose(&archive, selector)?;
         for (place, name) in layers.iter().enumerate() {
             let digest = unpacker.apply_layer(archive.read(name)?)?;
@@ -197,6 +199,10 @@ impl Tree for Image {
             (Question::Owner, fact, node) if *fact != Fact::Missing => {
                 let Owner { uid, gid, mode } = node.map_or(Owner::DEFAULT, |node| node.owner);
                 Fact::Owner { names: format!("{uid}:{gid}"), mode }.into()
+            }
+            (Question::Links, Fact::File { .. }, Some(Node { link_group: group @ Some(_), .. })) => {
+                let others = nodes.0.iter().filter(|(at, node)| node.link_group == *group && *at != path);
+                Fact::of_links(others.map(|(at, _)| at.as_path().into())).into()
             }
             (Question::List, Fact::Directory, _) => {
                 let children = nodes.below(path).filter(|(at, _)| at.parent() == Some(path));
@@ -268,6 +274,8 @@ struct Unpacker<'a> {
     limits: &'a Limits,
     length: u64,
     layer: usize,
+    /// How many hard links the layers have had.
+    links: u64,
 }
 
 impl Unpacker<'_> {
@@ -340,7 +348,7 @@ impl Unpacker<'_> {
             let known = self.nodes.0.get(path).filter(|node| node.fact == Fact::Directory);
             let owner = owner.or(known.map(|node| node.owner)).unwrap_or(Owner::DEFAULT);
             let node =
-                Node { fact: Fact::Directory, bytes: 0..0, hash: None, owner, layer: self.layer };
+                Node { fact: Fact::Directory, bytes: 0..0, hash: None, owner, link_group: None, layer: self.layer };
             if self.nodes.0.insert(path.to_owned(), node).is_none() {
                 self.limits.keep_name(path)?;
             }
@@ -366,12 +374,16 @@ impl Unpacker<'_> {
             }
             EntryType::Symlink => Fact::Symlink(target),
             EntryType::Link => {
-                return Ok(self.nodes.0.get(&self.nodes.resolve(target.as_path())?).cloned());
+                let target = self.nodes.resolve(target.as_path())?;
+                let Some(node) = self.nodes.0.get_mut(&target) else { return Ok(None) };
+                self.links += 1;
+                node.link_group.get_or_insert(self.links);
+                return Ok(Some(node.clone()));
             }
             _ => return Ok(None),
         };
         let owner = Owner::of(entry.header())?;
-        Ok(Some(Node { fact, bytes: start..self.length, hash, owner, layer: self.layer }))
+        Ok(Some(Node { fact, bytes: start..self.length, hash, owner, link_group: None, layer: self.layer }))
     }
 
     fn finish(mut self) -> io::Result<Nodes> {

@@ -187,6 +187,10 @@ impl Inputs {
             Fact::Owner { names, mode } => {
                 Answer::Owner { names: self.intern(names.into())?.original, mode }
             }
+            Fact::Links(others) => {
+                let paths = Vec::from_iter(others.iter().map(Name::as_bytes)).join(&0);
+                Answer::Links { paths: self.intern(paths)?.original }
+            }
             Fact::Blake3(hash) => {
                 Answer::Content(self.pool_for(hash, false).insert(hash, found.bytes)?)
             }

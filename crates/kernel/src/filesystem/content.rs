@@ -485,6 +485,7 @@ impl Regular<'_> {
             return Err(Errno::EPERM);
         }
         if self.content.borrow().image.is_installed() {
+            super::hard_links::join(kernel, self.dentry);
             kernel.file_will_change(self.dentry);
         }
         let extent = self.content.borrow().image.mapped_extent();

@@ -1,12 +1,12 @@
 //! A place in the tree: Linux's dentry. It follows its file through renames, and knows its path.
 
-use core::cell::{Cell, RefCell};
+use core::cell::{Cell, OnceCell, RefCell};
 use core::ops::Deref;
 
 use linux_raw_sys::general::*;
 
-use super::disk;
 use super::inode::{Attributes, Body, Inode, Timestamp, Volume};
+use super::{disk, hard_links};
 use crate::file::Object;
 use crate::prelude::*;
 
@@ -14,17 +14,26 @@ use crate::prelude::*;
 pub struct Dentry(Rc<Entry>);
 
 struct Entry {
-    inode: Rc<Inode>,
+    first_inode: Rc<Inode>,
+    /// It takes the place of the first, once that has proved to be [a hard link](hard_links) to it.
+    joined_inode: OnceCell<Rc<Inode>>,
     /// A removed dentry keeps its parent and name. The root and foreign dentries have no parent.
     parent: RefCell<Option<Dentry>>,
     name: RefCell<Box<[u8]>>,
     is_removed: Cell<bool>,
 }
 
+impl Entry {
+    #[inline]
+    fn inode(&self) -> &Rc<Inode> {
+        self.joined_inode.get().unwrap_or(&self.first_inode)
+    }
+}
+
 impl Drop for Entry {
     fn drop(&mut self) {
-        self.inode.dentries.update(|dentries| dentries - 1);
-        if let (0, Body::Regular(content)) = (self.inode.dentries.get(), &self.inode.body) {
+        self.inode().dentries.update(|dentries| dentries - 1);
+        if let (0, Body::Regular(content)) = (self.inode().dentries.get(), &self.inode().body) {
             content.borrow_mut().evict();
         }
         // A chain of removed directories may be too long to drop by recursion.
@@ -39,7 +48,7 @@ impl Deref for Dentry {
     type Target = Inode;
 
     fn deref(&self) -> &Inode {
-        &self.0.inode
+        self.0.inode()
     }
 }
 
@@ -47,7 +56,8 @@ impl Dentry {
     pub(super) fn new(parent: Option<&Dentry>, name: &[u8], inode: Rc<Inode>) -> Self {
         inode.dentries.update(|dentries| dentries + 1);
         let (parent, name) = (RefCell::new(parent.cloned()), RefCell::new(name.into()));
-        Self(Rc::new(Entry { inode, parent, name, is_removed: Cell::new(false) }))
+        let (joined_inode, is_removed) = Default::default();
+        Self(Rc::new(Entry { first_inode: inode, joined_inode, parent, name, is_removed }))
     }
 
     pub fn foreign(kernel: &Kernel, object: Rc<dyn Object>) -> Self {
@@ -64,7 +74,20 @@ impl Dentry {
     }
 
     pub(super) fn inode(&self) -> Rc<Inode> {
-        self.0.inode.clone()
+        self.0.inode().clone()
+    }
+
+    /// From now on it is another name of `file`, also to all that has it open or mapped. Neither has been changed.
+    pub(super) fn join(&self, file: &Dentry) {
+        file.dentries.update(|dentries| dentries + self.dentries.get());
+        file.opens.update(|opens| opens + self.opens.get());
+        file.attributes.update(|it| Attributes { links: it.links + 1, ..it });
+        if let Some((own, shared)) = self.regular().zip(file.regular()) {
+            for (offset, page) in own.content.borrow_mut().image.with_loans(core::mem::take).iter() {
+                shared.lend(offset, &page);
+            }
+        }
+        self.0.joined_inode.get_or_init(|| file.inode());
     }
 
     pub fn is_same_file(&self, other: &Dentry) -> bool {
@@ -73,6 +96,7 @@ impl Dentry {
 
     /// Edits the attributes, and notes the time of the change.
     pub fn change(&self, kernel: &mut Kernel, edit: impl FnOnce(&mut Attributes)) {
+        hard_links::join(kernel, self);
         disk::attributes_will_change(kernel, self);
         let mut attributes =
             Attributes { changed: Timestamp::now(kernel), ..self.attributes.get() };
@@ -89,6 +113,7 @@ impl Dentry {
 
     /// Sets or removes an extended attribute.
     pub fn set_extended(&self, kernel: &mut Kernel, name: Vec<u8>, value: Option<Vec<u8>>) {
+        hard_links::join(kernel, self);
         let old = self.swap_extended(name.clone(), value);
         disk::extended_attribute_changed(kernel, self, name, old);
         self.change(kernel, |_| {});

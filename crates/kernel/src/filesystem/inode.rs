@@ -26,6 +26,8 @@ pub struct Inode {
     pub(super) transactions: Cell<Transactions>,
     /// The id of the plan's mount whose root it is.
     pub(super) planned_mount: Cell<Option<u32>>,
+    /// See [`super::hard_links`].
+    pub(super) are_links_joined: Cell<bool>,
     /// How many dentries refer to it.
     pub(super) dentries: Cell<u32>,
     /// How many open files refer to it.
@@ -167,6 +169,7 @@ impl Inode {
             extended_attributes,
             transactions: Cell::default(),
             planned_mount: Cell::new(None),
+            are_links_joined: Cell::new(false),
             dentries: Cell::new(0),
             opens,
             awaits_name,
@@ -177,7 +180,12 @@ impl Inode {
     /// The number of an entry that no guest created. It follows from the name, so that a directory
     /// can be listed without loading its entries, and fits the integers of JavaScript.
     pub fn number_of_child(&self, name: &[u8]) -> u64 {
-        xxh3_64_with_seed(name, self.number) >> 12 | DERIVED_NUMBER
+        Self::number_below(self.number, name)
+    }
+
+    /// The same in the directory that has the number `parent`.
+    pub(super) fn number_below(parent: u64, name: &[u8]) -> u64 {
+        xxh3_64_with_seed(name, parent) >> 12 | DERIVED_NUMBER
     }
 
     /// Whether its number is not one that follows from a name.

@@ -83,6 +83,7 @@ impl Inotify {
         dentry: &Dentry,
         mask: u32,
     ) -> SyscallResult {
+        super::hard_links::join(kernel, dentry);
         super::sharing::on_watch(kernel, dentry, mask);
         if mask & IN_CLOSE_NOWRITE != 0 {
             super::mapped::reopen_mapped(kernel, dentry);

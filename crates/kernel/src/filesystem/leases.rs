@@ -70,6 +70,7 @@ pub fn get(filesystem: &Filesystem, file: FileId) -> u32 {
 
 pub fn set(kernel: &mut Kernel, fd: Fd, file: FileId, kind: u32) -> SyscallResult {
     let dentry = super::dentry_of(kernel, file);
+    super::hard_links::join(kernel, &dentry);
     let credentials = kernel.credentials();
     if credentials.uid.filesystem != dentry.owner().0 && !credentials.can(CAP_LEASE) {
         return Err(Errno::EACCES.into());

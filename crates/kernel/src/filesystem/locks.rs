@@ -166,8 +166,16 @@ impl Locks {
     }
 }
 
+/// A lock holds for all the names of its file.
+fn join_links(kernel: &mut Kernel, file: FileId) {
+    if let Some(dentry) = kernel.files[file].dentry.clone() {
+        super::hard_links::join(kernel, &dentry);
+    }
+}
+
 /// `kind` is that of a record lock.
 pub fn flock(kernel: &mut Kernel, file: FileId, kind: u32, waits: bool) -> SyscallResult {
+    join_links(kernel, file);
     let (inode, taker) = (inode_of(&kernel.files, file), kernel.pid());
     let device = kernel.files[file].dentry.as_ref().map_or(0, |dentry| dentry.device());
     let request = Lock { inode, device, taker, owner: Owner::Flock(file), bytes: 0..END, kind };
@@ -183,6 +191,7 @@ pub fn control(
     pointer: UserPtr<FlockArgs>,
 ) -> SyscallResult {
     let file = kernel.file(fd)?;
+    join_links(kernel, file);
     if matches!(command, F_GETLK | F_OFD_GETLK) {
         let record = kernel.user.peek(pointer)?;
         let request = decode(kernel, file, command, record)?;

@@ -18,6 +18,7 @@ pub mod disk;
 mod dnotify;
 mod etc;
 mod handle;
+pub mod hard_links;
 mod image;
 mod inode;
 pub mod inotify;

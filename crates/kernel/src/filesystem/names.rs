@@ -150,6 +150,7 @@ pub fn remove(kernel: &mut Kernel, last: &Last, wants_dir: bool) -> Result<()> {
 pub fn rename(kernel: &mut Kernel, from: &Last, to: &Last, flags: u32) -> Result<()> {
     let exchanges = flags & RENAME_EXCHANGE != 0;
     let (dentry, target) = find_both(kernel, from, to, flags)?;
+    super::hard_links::join(kernel, &dentry);
     if target.as_ref().is_some_and(|target| target.is_same_file(&dentry)) {
         return Ok(());
     }

@@ -143,7 +143,7 @@ impl OpenHow {
         }
     }
 
-    fn admit(self, kernel: &Kernel, dentry: &Dentry) -> Result<(), Errno> {
+    fn admit(self, kernel: &mut Kernel, dentry: &Dentry) -> Result<(), Errno> {
         let mut access = Access::of_flags(self.flags);
         if access.is_empty() {
             access = Access::READ | Access::WRITE;
@@ -164,6 +164,7 @@ impl OpenHow {
         let may_write = self.has(O_TRUNC) || Access::of_flags(self.flags).contains(Access::WRITE);
         if may_write {
             dentry.require_writable_mount(kernel)?;
+            super::hard_links::join(kernel, dentry);
         }
         if may_write && dentry.is_running(kernel) {
             return Err(Errno::ETXTBSY);

@@ -92,12 +92,14 @@ pub enum Question {
     Content = 2,
     /// Whose is it? `Owner` for a file of an image or of a system account, and else `Missing`.
     Owner = 3,
+    /// What other names has this file within its mount or image? `Links`, or `Missing` if it has none.
+    Links = 4,
 }
 
 impl Question {
     /// The inverse of `question as u64`.
     pub fn from_word(word: u64) -> Option<Self> {
-        [Self::Stat, Self::List, Self::Content, Self::Owner]
+        [Self::Stat, Self::List, Self::Content, Self::Owner, Self::Links]
             .into_iter()
             .find(|&known| known as u64 == word)
     }
@@ -136,6 +138,10 @@ pub enum Answer {
         names: Extent,
         /// Without the file's type.
         mode: u16,
+    },
+    Links {
+        /// They are separated by NULs.
+        paths: Extent,
     },
 }
 
@@ -204,6 +210,7 @@ impl Answer {
             Self::Directory => short(3, 0, 0),
             Self::Symlink { target } => short(4, target.offset, target.length),
             Self::Listing { entries } => short(5, entries.offset, entries.length),
+            Self::Links { paths } => short(9, paths.offset, paths.length),
             Self::Owner { names, mode } => padded(&[8, names.offset, names.length, mode.into()]),
             Self::Content(Content { original, patched: None, native }) => {
                 padded(&[6, original.offset, original.length, native.offset, native.length])
@@ -257,6 +264,7 @@ impl Answer {
             6 => Self::Content(content(None)),
             7 => Self::Content(content(Some(patched))),
             8 => Self::Owner { names: extent(1), mode: words[3] as u16 },
+            9 => Self::Links { paths: extent(1) },
             _ => return None,
         })
     }

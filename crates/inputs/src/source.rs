@@ -16,7 +16,7 @@ use crate::accounts::WithAccounts;
 use crate::folder::{Folder, Links, join};
 use crate::image::{Image, ImageBudget, ImageCache, is_oci_layout};
 use crate::linker::{self, WithLinker};
-use crate::python::Installation;
+use crate::python::{Installation, Module};
 use crate::recorded::Recorded;
 use crate::unlisted::Unlisted;
 use crate::{Change, Contents, Error, Fact, Hash, Listing, Name, Result, Unchecked};
@@ -84,7 +84,12 @@ enum Times {
 impl Source {
     /// This machine's own files.
     pub fn machine() -> Self {
-        let python = Some(Installation::at("/usr").into());
+        Self::machine_with_cache(None)
+    }
+
+    /// The same. What is learnt of Python's compiled modules is kept in the folder `cache`.
+    pub fn machine_with_cache(cache: Option<PathBuf>) -> Self {
+        let python = Some(Installation::at("/usr", cache).into());
         Self { python, ..Self::over(WithLinker::new(WithAccounts::new(Folder::machine()))) }
     }
 
@@ -301,9 +306,13 @@ impl Source {
                 && !kept.iter().any(|pattern| pattern.matches_path(path))
             {
                 let is_mounted = self.mounts.keys().any(|guest| path.starts_with(guest));
-                let python = self.python.as_ref().filter(|_| !is_mounted);
-                *modified =
-                    python.map_or(Ok(None), |python| python.time_of(path, *size, real_time))?;
+                let open = &|path: &Path| {
+                    let (tree, path) = self.tree_of(path);
+                    tree.open(&path)
+                };
+                let real_time = Some(real_time).filter(|_| !is_mounted);
+                let module = Module { path, size: *size, real_time, open };
+                *modified = self.python.as_ref().map_or(Ok(None), |python| python.time_of(module))?;
             }
             return Ok(found);
         }

@@ -15,7 +15,8 @@ pub fn source_of(scenario: &Scenario) -> Result<Source> {
 
 pub fn source_in(places: &Places) -> Result<Source> {
     let open_root = |root| open_image(root, None, &ImageBudget::default());
-    let root = places.root.as_deref().map_or_else(|| Ok(Source::machine()), open_root)?;
+    let machine = || Ok(Source::machine_with_cache(user_cache().map(|cache| cache.join("python"))));
+    let root = places.root.as_deref().map_or_else(machine, open_root)?;
     let mut mounts = Vec::from_iter(&places.mounts);
     for mount in places.neighbours.iter().filter(|mount| mount.real.exists()) {
         // A neighbour called `lib` must not take the place of the system's.

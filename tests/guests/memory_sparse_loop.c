@@ -16,4 +16,9 @@ int main(void) {
     SHOW(status_of(fd).st_blocks / 8);
     for (long page = 0; page < PAGES; page += 2) map[page * STRIDE + 4096] = 1;
     SHOW(lseek(fd, 5000 * STRIDE, SEEK_HOLE) - 5000 * STRIDE), SHOW(status_of(fd).st_blocks / 8);
+    // A store of zeros gives a hole a page, and so does a load.
+    for (long page = 1; page < PAGES; page += 2) map[page * STRIDE + 4096] = 0;
+    SHOW(status_of(fd).st_blocks / 8);
+    for (long page = 0; page < PAGES; page += 2) (void)map[page * STRIDE + 8192];
+    SHOW(status_of(fd).st_blocks / 8);
 }

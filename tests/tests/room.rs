@@ -151,11 +151,11 @@ time.sleep(99)",
 }
 
 #[test]
-fn scattered_stores_that_outgrow_the_disk_unseen_stop_the_run() {
+fn scattered_stores_that_outgrow_the_disk_get_a_bus_error() {
     for (disk_size, then, faults, code) in [
         ("160 MiB", "time.sleep(99)", "{ do: crash, at: 9s, for: 1s }", 0),
-        ("150 MiB", "", "", 3),
-        ("150 MiB", "os.unlink('table')", "", 3),
+        ("150 MiB", "", "", 1),
+        ("150 MiB", "os.unlink('table')", "", 1),
     ] {
         let bench = with_python(&format!(
             "file = os.open('table', os.O_CREAT | os.O_RDWR)
@@ -169,7 +169,7 @@ for step in [8192] * 20 + [4096]:
 {then}"
         ));
         let ended = bench.run(&scenario(disk_size, PYTHON, faults), "run", "").expect(code);
-        ended.says(if code == 0 { "passed" } else { "DiskFull" });
+        ended.says(if code == 0 { "passed" } else { "SIGBUS" });
     }
 }
 
@@ -178,9 +178,9 @@ fn an_excess_of_scattered_stores_is_hidden_neither_by_freed_room_nor_by_a_pause(
     for (disk_size, between, then, code) in [
         ("180 MiB", "", "os.unlink('other')", 0),
         ("170 MiB", "os.unlink('other')", "", 0),
-        ("170 MiB", "", "os.unlink('other')", 3),
-        ("170 MiB", "", "time.sleep(1); os.truncate('other', 0)", 3),
-        ("170 MiB", "time.sleep(1); os.pwrite(file, bytes(160 << 20), 0)", "", 3),
+        ("170 MiB", "", "os.unlink('other')", 1),
+        ("170 MiB", "", "time.sleep(1); os.truncate('other', 0)", 1),
+        ("170 MiB", "time.sleep(1); os.pwrite(file, bytes(160 << 20), 0)", "", 1),
     ] {
         let bench = with_python(&format!(
             "open('other', 'wb').write(bytes(20 << 20))
@@ -194,6 +194,75 @@ pages[::4096] = b'x' * 40960
 {then}"
         ));
         let ended = bench.run(&scenario(disk_size, PYTHON, ""), "run", "").expect(code);
-        ended.says(if code == 0 { "passed" } else { "DiskFull" });
+        ended.says(if code == 0 { "passed" } else { "SIGBUS" });
     }
+}
+
+/// The larger loop has more runs of pages than a process has real mappings for.
+#[test]
+fn zeros_between_the_pages_of_a_scattered_loop_take_room() {
+    for (mebibytes, disk_size, code) in [(160, 120, 1), (160, 160, 0), (280, 279, 1), (280, 280, 0)] {
+        let bench = with_python(&format!(
+            "file = os.open('/tmp/table', os.O_CREAT | os.O_RDWR)
+os.ftruncate(file, {mebibytes} << 20)
+pages, count = mmap.mmap(file, 0), {mebibytes} << 7
+for _ in range(20):
+    pages[::8192] = b'x' * count
+assert os.fstat(file).st_blocks < count * 8 + 1
+pages[4096::8192] = bytes(count)"
+        ));
+        let ended = bench.run(&scenario(&format!("{disk_size} MiB"), PYTHON, ""), "run", "");
+        ended.expect(code).says(if code == 0 { "passed" } else { "SIGBUS" });
+    }
+}
+
+#[test]
+fn unwritten_blocks_are_holes_as_on_ext4_and_tmpfs() {
+    let bench = Bench::with_program("unwritten");
+    bench.write("seed/old", "");
+    let on_linux = |folder: &std::path::Path, kind| {
+        execute(Command::new(bench.path("unwritten")).arg(folder).arg(kind)).expect(0).stdout
+    };
+    let memory = tempfile::tempdir_in("/dev/shm").unwrap();
+    bench.run(&scenario("1 MiB", "path: ./unwritten, args: /dev/shm tmpfs", ""), "tmpfs", "").expect(0);
+    assert_eq!(bench.output("tmpfs", "db", "stdout"), on_linux(memory.path(), "tmpfs"));
+
+    let folder = memory.path().join("ext4");
+    let disk = LoopDisk::with_options(&folder, "8M", &PLAIN_EXT4);
+    let before = on_linux(&folder, "ext4");
+    disk.cut_power();
+    disk.restore_power();
+    let after = on_linux(&folder, "ext4");
+    bench.run(&scenario("1 MiB", "path: ./unwritten, args: /data ext4", ""), "calm", "").expect(0);
+    assert_eq!(bench.output("calm", "db", "stdout"), before);
+    let crash = "{ do: crash, at: 5s, for: 1s }";
+    bench.run(&scenario("1 MiB", "path: ./unwritten, args: /data ext4 wait", crash), "cut", "").expect(0);
+    assert_eq!(bench.output("cut", "db", "stdout"), before + &after);
+}
+
+#[test]
+fn installed_blocks_that_are_zeroed_take_no_room() {
+    let bench = with_python(
+        "import ctypes
+file, size = os.open('/data/old', os.O_RDWR), ctypes.c_long(2 << 20)
+assert ctypes.CDLL(None).fallocate(file, 16, ctypes.c_long(4096), ctypes.c_long(size.value - 4096)) == 0
+assert os.lseek(file, 0, os.SEEK_HOLE) == 4096
+assert os.pwrite(file, b'x' * size.value, 0) == size.value
+assert os.write(os.open('new', os.O_CREAT | os.O_WRONLY), bytes(1 << 20)) == 1 << 20",
+    );
+    bench.run(&scenario("1 MiB", PYTHON, ""), "run", "").expect(0);
+}
+
+/// A copy that skips holes would lose a store that was taken for one.
+#[test]
+fn no_store_of_a_scattered_loop_into_unwritten_blocks_is_a_hole() {
+    let bench = with_python(
+        "for folder in ['/tmp', '/dev/shm']:
+    file = os.open(folder + '/table', os.O_CREAT | os.O_RDWR)
+    os.posix_fallocate(file, 0, 80 << 20)
+    pages = mmap.mmap(file, 0)
+    pages[::8192] = b'x' * 10240
+    assert all(os.lseek(file, at, os.SEEK_DATA) == at for at in range(0, 80 << 20, 8192))",
+    );
+    bench.run(&scenario("80 MiB", PYTHON, ""), "run", "").expect(0);
 }

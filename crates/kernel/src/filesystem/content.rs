@@ -11,7 +11,7 @@ use tidelock_protocol::lower;
 use super::dentry::Dentry;
 use super::disk::faults::WritebackErrors;
 use super::disk::{self, Blocks};
-use super::image::{Image, Place};
+use super::image::{Image, Place, pages_around};
 use super::inode::{Body, Timestamp, Volume};
 use super::stored::{BlockKind, Stored};
 use super::unread::Part;
@@ -335,6 +335,9 @@ impl Regular<'_> {
             for (pages, _) in blocks.into_iter().filter(|(_, kind)| *kind == BlockKind::Installed) {
                 self.dentry.with_pages(|stored| stored.mark_installed(pages));
             }
+        } else if !self.dentry.is_on_disk() {
+            // tmpfs clears a page that is allocated a second time, and it is then data (`shmem_get_folio_gfp`).
+            self.dentry.with_pages(|stored| stored.reserved.remove(pages_around(range.clone())));
         }
         self.content.borrow_mut().image.allocate(kernel, range.clone())?;
         disk::allocated(kernel, self.dentry, range.clone())?;

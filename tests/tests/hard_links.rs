@@ -1,0 +1,71 @@
+//! Hard links among the files that a host starts with are one file, and only a run that changes it depends on that.
+
+use std::fs;
+use std::process::Command;
+
+use tidelock_tests::{Bench, execute};
+
+/// Makes `folder` what `programs/hard_links.c` expects.
+fn install(bench: &Bench, folder: &str) {
+    let path = |name| bench.path(&format!("{folder}/{name}"));
+    bench.write(&format!("{folder}/deep/three"), "old");
+    bench.write(&format!("{folder}/twin"), "old");
+    for name in ["one", "two"] {
+        fs::hard_link(path("deep/three"), path(name)).unwrap();
+    }
+}
+
+/// A host that runs `script` in `/data`, which is a bind of `data`, as `/again` is.
+fn scenario(script: &str) -> String {
+    format!(
+        "general: {{ stop_time: 20s }}
+hosts:
+  host:
+    files: {{ /data: {{ bind: data }}, /again: {{ bind: data }} }}
+    processes: [{{ path: sh, args: [-c, 'cd /data; {script}'] }}]\n"
+    )
+}
+
+#[test]
+fn whatever_first_changes_a_linked_file_does_as_on_linux() {
+    let bench = Bench::with_program("hard_links");
+    install(&bench, "data");
+    for case in "write truncate readers watch chmod unlink replace rename move move_own lock".split(' ') {
+        let real = Bench::default();
+        install(&real, "data");
+        let mut on_linux = Command::new(bench.path("hard_links"));
+        let expected = execute(on_linux.arg(case).current_dir(real.path("data"))).expect(0).stdout;
+        bench.run(&scenario(&format!("/scenario/hard_links {case}")), case, "").expect(0);
+        assert_eq!(bench.output(case, "host", "stdout"), expected, "{case}");
+    }
+}
+
+#[test]
+fn links_stay_within_their_mount_and_outlast_a_power_cut() {
+    let bench = Bench::default();
+    install(&bench, "data");
+    fs::hard_link(bench.path("data/one"), bench.path("outside")).unwrap();
+    let script = "test -e mark && exec cat deep/three /again/two /scenario/outside
+        echo new >one; stat -c %h one; rm one; touch mark; sync; sleep 99";
+    let faults = "faults: [{ do: crash, at: 5s, for: 1s }]";
+    bench.run(&(scenario(&script.replace('\n', ";")) + faults), "run", "").expect(0);
+    assert_eq!(bench.output("run", "host", "stdout"), "3\nnew\noldold");
+}
+
+#[test]
+fn only_a_run_that_changes_a_file_depends_on_its_links() {
+    let bench = Bench::default();
+    install(&bench, "data");
+    bench.run(&scenario("cat one two; stat -c %h.%i one two"), "reader", "").expect(0);
+    bench.run(&scenario("echo new >one; cat two"), "writer", "").expect(0);
+    bench.tidelock("bundle writer --out writer.bundle").expect(0);
+    bench.tidelock("sweep scenario.yaml --seeds 1..2 --store store").expect(0);
+    bench.tidelock("fetch store --seed 2 --out swept").expect(0);
+    assert_eq!(bench.output("swept", "host", "stdout"), "new\n");
+
+    fs::remove_file(bench.path("data/two")).unwrap();
+    bench.write("data/two", "old");
+    bench.tidelock("replay reader").expect(0);
+    bench.tidelock("replay writer").expect(2).says("/scenario/data/one was a hard link to");
+    bench.tidelock("replay writer.bundle").expect(0);
+}

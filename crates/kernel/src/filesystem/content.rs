@@ -92,6 +92,11 @@ impl Dentry {
         self.regular()?.content.borrow().image.input().map(Vec::from)
     }
 
+    /// See [`Image::mapped_extent`].
+    pub fn mapped_extent(&self) -> Option<Rc<Extent>> {
+        self.regular()?.content.borrow().image.mapped_extent()
+    }
+
     pub fn is_zero_device(&self) -> bool {
         matches!(self.body, Body::Special(device::ZERO))
     }

@@ -29,7 +29,7 @@ pub struct RegularHandle {
     /// Each write widens this to take in its bytes, for a caller that syncs them afterwards.
     pub(super) written: Cell<Option<Range<u64>>>,
     /// See [`super::MappedFile`].
-    pub(super) mappings: Cell<Weak<ErrorsSeen>>,
+    pub(super) mappings: Cell<Weak<super::mapped::Description>>,
     pub errors_seen: ErrorsSeen,
     pub volume_errors_seen: ErrorsSeen,
 }

@@ -1,7 +1,7 @@
 //! A mapping keeps its open file description alive after the last descriptor is closed, and with
 //! it the description's locks, its lease, and the `IN_CLOSE` event.
 
-use alloc::rc::Weak;
+use core::cell::{OnceCell, RefCell};
 use core::ops::Range;
 
 use linux_raw_sys::general::{IN_ACCESS, IN_OPEN, O_RDONLY};
@@ -55,15 +55,43 @@ pub trait Mappings {
 
 /// What the mappings that were made through one open file description have in common.
 #[derive(Clone)]
-pub struct MappedFile(Rc<ErrorsSeen>);
+pub struct MappedFile(Rc<Description>);
+
+#[derive(Default)]
+pub(super) struct Description {
+    errors_seen: ErrorsSeen,
+    /// If only the mappings keep it open: its key in [`KeptOpen`], and where to report their end.
+    kept: OnceCell<(u64, Rc<RefCell<Vec<u64>>>)>,
+}
 
 /// The open files that only mappings keep open.
 #[derive(Default)]
-pub struct KeptOpen(Vec<(FileId, Weak<ErrorsSeen>)>);
+pub struct KeptOpen {
+    /// Their keys count up.
+    files: BTreeMap<u64, FileId>,
+    /// The keys of those whose last mapping has gone.
+    unmapped: Rc<RefCell<Vec<u64>>>,
+}
+
+impl KeptOpen {
+    fn add(&mut self, file: FileId, description: &Description) {
+        let key = self.files.last_key_value().map_or(0, |(key, _)| key + 1);
+        self.files.insert(key, file);
+        assert!(description.kept.set((key, self.unmapped.clone())).is_ok(), "it is kept twice");
+    }
+}
+
+impl Drop for Description {
+    fn drop(&mut self) {
+        if let Some((key, unmapped)) = self.kept.get() {
+            unmapped.borrow_mut().push(*key);
+        }
+    }
+}
 
 impl super::Filesystem {
     pub fn files_kept_by_mappings(&self) -> impl Iterator<Item = FileId> {
-        self.kept_open.0.iter().map(|&(file, _)| file)
+        self.kept_open.files.values().copied()
     }
 }
 
@@ -77,26 +105,26 @@ impl MappedFile {
     pub fn of(files: &OpenFiles, file: FileId) -> Option<Self> {
         let handle = files[file].object_as::<RegularHandle>()?;
         let shared = handle.mappings.take().upgrade();
-        let shared = shared.unwrap_or_else(|| Rc::new(handle.errors_seen.clone()));
+        let shared = shared.unwrap_or_else(|| Rc::new(Description { errors_seen: handle.errors_seen.clone(), kept: OnceCell::new() }));
         handle.mappings.set(Rc::downgrade(&shared));
         Some(Self(shared))
     }
 
     /// For a mapping of an object outside the tree, such as an io_uring, which always keeps it open.
     pub fn holding(kernel: &mut Kernel, file: FileId) -> Self {
-        let shared = Rc::new(ErrorsSeen::default());
+        let shared = Rc::new(Description::default());
         kernel.files.retain(file);
-        kernel.filesystem.kept_open.0.push((file, Rc::downgrade(&shared)));
+        kernel.filesystem.kept_open.add(file, &shared);
         Self(shared)
     }
 
     /// For a file that `execve` opens and reads. As in [`keep_open`], it has a description only if anything is watched.
     pub(super) fn executed(kernel: &mut Kernel, dentry: &Dentry) -> Self {
-        let shared = Rc::new(ErrorsSeen::default());
+        let shared = Rc::new(Description::default());
         inotify::happened(kernel, dentry, IN_OPEN);
         inotify::happened(kernel, dentry, IN_ACCESS);
         if !kernel.filesystem.watches.is_empty() {
-            open_for_mappings(kernel, dentry.clone(), Rc::downgrade(&shared));
+            open_for_mappings(kernel, dentry.clone(), &shared);
         }
         Self(shared)
     }
@@ -110,7 +138,7 @@ impl MappedFile {
         submitted: &disk::Submitted,
     ) -> Result<(), Errno> {
         let synced = disk::sync(kernel, dentry, bytes, Integrity::Data, submitted);
-        self.0.report(kernel, dentry, synced)
+        self.0.errors_seen.report(kernel, dentry, synced)
     }
 }
 
@@ -122,14 +150,13 @@ pub fn keep_open(kernel: &mut Kernel, file: FileId) -> bool {
     let (open, filesystem) = (&kernel.files[file], &mut kernel.filesystem);
     let Some(dentry) = &open.dentry else { return false };
     let Some(handle) = open.object_as::<RegularHandle>() else { return false };
-    let mappings = handle.mappings.take();
-    let is_kept = mappings.strong_count() > 0
-        && (open.is_writable()
+    let Some(description) = handle.mappings.take().upgrade() else { return false };
+    let is_kept = open.is_writable()
             || filesystem.locks.are_held_on(dentry)
             || !filesystem.leases.is_empty()
-            || !filesystem.watches.is_empty());
+            || !filesystem.watches.is_empty();
     if is_kept {
-        filesystem.kept_open.0.push((file, mappings));
+        filesystem.kept_open.add(file, &description);
     }
     is_kept
 }
@@ -144,33 +171,34 @@ pub(super) fn reopen_mapped(kernel: &mut Kernel, watched: &Dentry) {
     for (dentry, mapped) in
         Vec::from_iter(found.map(|(file, mapped)| (file.clone(), mapped.clone())))
     {
-        let weak = Rc::downgrade(&mapped.0);
         let mut open = kernel
             .files
             .iter()
             .filter(|(_, open)| open.dentry.as_ref().is_some_and(|it| it.is_same_file(&dentry)));
-        let is_open = kernel.filesystem.kept_open.0.iter().any(|(_, kept)| kept.ptr_eq(&weak))
+        let is_open = mapped.0.kept.get().is_some()
             || open.any(|(file, _)| MappedFile::of(&kernel.files, file).as_ref() == Some(&mapped));
         drop(open);
         if !is_open {
-            open_for_mappings(kernel, dentry, weak);
+            open_for_mappings(kernel, dentry, &mapped.0);
         }
     }
 }
 
 /// Makes a read-only description that stays open for as long as these `mappings` last.
-fn open_for_mappings(kernel: &mut Kernel, dentry: Dentry, mappings: Weak<ErrorsSeen>) {
+fn open_for_mappings(kernel: &mut Kernel, dentry: Dentry, mappings: &Description) {
     let handle = RegularHandle::new(kernel, dentry.clone(), O_RDONLY);
     let file = kernel.files.open(Rc::new(handle), O_RDONLY);
     dentry.opens.update(|opens| opens + 1);
     kernel.files[file].dentry = Some(dentry);
-    kernel.filesystem.kept_open.0.push((file, mappings));
+    kernel.filesystem.kept_open.add(file, mappings);
 }
 
 /// Follows whatever may have removed the last mapping of a file.
 pub fn release_unmapped(kernel: &mut Kernel) {
-    let done = kernel.filesystem.kept_open.0.extract_if(.., |(_, it)| it.strong_count() == 0);
-    for (file, _) in Vec::from_iter(done) {
+    let KeptOpen { files, unmapped } = &mut kernel.filesystem.kept_open;
+    let mut keys = unmapped.take();
+    keys.sort_unstable();
+    for file in Vec::from_iter(keys.iter().filter_map(|key| files.remove(key))) {
         kernel.release_file(file);
     }
     inotify::end_unheld(kernel);

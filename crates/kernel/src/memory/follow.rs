@@ -6,7 +6,6 @@ use core::ops::Range;
 use super::code::{showing, without_copy};
 use super::map::install;
 use super::mapping::{Mapping, Source, VmFlags};
-use super::shared::views_of;
 use super::{AddressSpace, page_up};
 use crate::filesystem::{Dentry, Mappings, Pages};
 use crate::memory_file::Extent;
@@ -37,7 +36,7 @@ impl Mappings for Kernel {
     }
 
     fn may_write_through(&self, extent: &Extent) -> bool {
-        let mut views = self.spaces.in_use().flat_map(|(_, space)| views_of(space, extent));
+        let mut views = self.spaces.in_use().flat_map(|(_, space)| space.views_of(extent));
         views.any(|(_, mapping)| mapping.writes_through())
     }
 
@@ -111,7 +110,7 @@ fn file_resized(kernel: &mut Kernel, extent: &Rc<Extent>, old_bytes: u64, new_by
     }
     let mut affected = Vec::new();
     for (id, space) in kernel.spaces.in_use() {
-        for (pages, mapping) in views_of(space, extent) {
+        for (pages, mapping) in space.views_of(extent) {
             let part =
                 mapping.address_of(changed.start, pages)..mapping.address_of(changed.end, pages);
             affected.extend((!part.is_empty()).then_some((id, part)));
@@ -136,11 +135,11 @@ fn file_resized(kernel: &mut Kernel, extent: &Rc<Extent>, old_bytes: u64, new_by
 /// Processes that run a copy of the file's code go over to the file itself, and so see the change.
 fn code_will_change(kernel: &mut Kernel, extent: &Rc<Extent>) {
     let spaces = kernel.spaces.in_use();
-    let affected = spaces.filter_map(|(id, space)| views_of(space, extent).next().map(|_| id));
+    let affected = spaces.filter_map(|(id, space)| space.views_of(extent).next().map(|_| id));
     for id in Vec::from_iter(affected) {
         let extent = extent.clone();
         kernel.spaces.do_in(id, move |kernel| {
-            let views = views_of(kernel.spaces.memory_here(), &extent);
+            let views = kernel.spaces.memory_here().views_of(&extent);
             let followers =
                 views.filter_map(|(pages, it)| Some((pages.clone(), without_copy(it)?)));
             for (pages, mapping) in Vec::from_iter(followers) {

@@ -1,12 +1,10 @@
 //! Memory that processes share without a file: it lives in an extent of the host's memory file.
 
-use core::ops::Range;
-
 use tidelock_protocol::layout::USER_END;
 
 use super::map::{Placement, map, unmap};
 use super::mapping::{Mapping, Source, VmFlags};
-use super::{AddressSpace, page_up};
+use super::page_up;
 use crate::memory_file::{Extent, MemoryFile};
 use crate::platform::Protection;
 use crate::prelude::*;
@@ -71,14 +69,7 @@ pub fn detach(kernel: &mut Kernel, address: u64, bytes: u64) {
 
 /// How many mappings of `extent` the host's processes have.
 pub fn attachments(kernel: &Kernel, extent: &Extent) -> usize {
-    kernel.spaces.in_use().map(|(_, space)| views_of(space, extent).count()).sum()
-}
-
-pub(super) fn views_of<'a>(
-    space: &'a AddressSpace,
-    extent: &'a Extent,
-) -> impl Iterator<Item = (&'a Range<u64>, &'a Mapping)> {
-    space.iter().filter(|(_, mapping)| mapping.extent().is_some_and(|own| own.id() == extent.id()))
+    kernel.spaces.in_use().map(|(_, space)| space.views_of(extent).count()).sum()
 }
 
 impl SharedMemory for Kernel {

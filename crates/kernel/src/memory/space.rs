@@ -1,7 +1,9 @@
 //! The list of an address space's mappings, and of the gaps between them. Only bookkeeping: no
 //! real mapping changes here.
 
+use alloc::collections::btree_map::Entry;
 use alloc::rc::Weak;
+use core::cell::Cell;
 use core::ops::Range;
 
 use rangemap::{RangeMap, RangeSet};
@@ -13,6 +15,7 @@ use super::mapping::{Mapping, VmFlags};
 use super::residency::Residency;
 use super::watch::Watch;
 use crate::lent_page::Loans;
+use crate::memory_file::Extent;
 use crate::platform::{Platform, Protection};
 use crate::prelude::*;
 use crate::user::StoreAdmitter;
@@ -29,8 +32,10 @@ pub const GUEST_RANGES: [Range<u64>; 2] =
 #[derive(Clone)]
 pub struct AddressSpace {
     mappings: RangeMap<u64, Mapping>,
-    /// Far fewer than the mappings, which mostly touch, so searching them in order is quick.
+    /// Where each extent of the memory file is mapped, by its id.
+    views: BTreeMap<u64, RangeSet<u64>>,
     gaps: RangeSet<u64>,
+    small_gaps: Cell<SmallGaps>,
     /// The mappings that grow down.
     stacks: RangeSet<u64>,
     /// The room below each of them under these limits, until any mapping changes.
@@ -77,11 +82,24 @@ pub struct AddressSpace {
     pub(super) watch: Option<Rc<Watch>>,
 }
 
+/// No gap between `start` and the ceiling has more than `most_bytes`, so a search for more may begin below them.
+#[derive(Clone, Copy)]
+struct SmallGaps {
+    start: u64,
+    most_bytes: u64,
+}
+
+impl SmallGaps {
+    const NONE: Self = Self { start: USER_END, most_bytes: 0 };
+}
+
 impl Default for AddressSpace {
     fn default() -> Self {
         Self {
             mappings: RangeMap::new(),
+            views: BTreeMap::new(),
             gaps: GUEST_RANGES.into_iter().collect(),
+            small_gaps: Cell::new(SmallGaps::NONE),
             stacks: RangeSet::new(),
             stack_rooms: None,
             mapped_bytes: 0,
@@ -173,6 +191,12 @@ impl AddressSpace {
         self.mappings.iter()
     }
 
+    /// The mappings of `extent`, in order.
+    pub(super) fn views_of<'a>(&'a self, extent: &Extent) -> impl Iterator<Item = (&'a Range<u64>, &'a Mapping)> + use<'a> {
+        let runs = self.views.get(&extent.id()).into_iter().flat_map(RangeSet::iter);
+        runs.flat_map(|run| self.mappings.overlapping(run))
+    }
+
     /// The mappings that overlap `pages`, cut to fit.
     pub fn within(&self, pages: Range<u64>) -> impl Iterator<Item = (Range<u64>, &Mapping)> {
         let (start, end) = (pages.start, pages.end);
@@ -230,11 +254,23 @@ impl AddressSpace {
         above: u64,
         alignment: u64,
     ) -> Option<u64> {
-        self.gaps.overlapping(&bounds).rev().find_map(|gap| {
-            let address =
-                self.usable_end(gap).min(bounds.end).checked_sub(above)? & !(alignment - 1);
-            (address.checked_sub(below)? >= gap.start.max(bounds.start)).then_some(address)
-        })
+        let is_usual = bounds == (0..self.ceiling);
+        let known = Some(self.small_gaps.get()).filter(|it| is_usual && it.most_bytes < above);
+        let mut skipped = known.unwrap_or(SmallGaps::NONE);
+        for gap in self.gaps.overlapping(bounds.start..bounds.end.min(skipped.start)).rev() {
+            let highest = self.usable_end(gap).min(bounds.end).saturating_sub(above);
+            let address = highest & !(alignment - 1);
+            if address.checked_sub(below).is_some_and(|start| start >= gap.start.max(bounds.start)) {
+                // A small mapping that fits into one of the small gaps must not make them forgotten.
+                if is_usual && (known.is_some() || skipped.start <= self.small_gaps.get().start) {
+                    self.small_gaps.set(skipped);
+                }
+                return Some(address);
+            }
+            let bytes = gap.end.min(bounds.end) - gap.start;
+            skipped = SmallGaps { start: gap.start, most_bytes: skipped.most_bytes.max(bytes) };
+        }
+        None
     }
 
     /// Replaces whatever is at `pages`, which lie within one of [`GUEST_RANGES`].
@@ -250,6 +286,9 @@ impl AddressSpace {
         if mapping.vm_flags.contains(VmFlags::GROWS_DOWN) {
             self.stacks.insert(pages.clone());
         }
+        if let Some(extent) = mapping.extent() {
+            self.views.entry(extent.id()).or_default().insert(pages.clone());
+        }
         self.update_watch(&pages, Some(&mapping));
         self.mappings.insert(pages, mapping);
     }
@@ -259,6 +298,12 @@ impl AddressSpace {
         self.break_pins(&pages);
         self.discount(pages.clone());
         self.gaps.insert(pages.clone());
+        let gap = self.gaps.get(&pages.start).expect("it was just added");
+        let small = self.small_gaps.get_mut();
+        if gap.end > small.start {
+            let bytes = gap.end.min(self.ceiling).saturating_sub(gap.start);
+            small.most_bytes = small.most_bytes.max(bytes);
+        }
         self.update_watch(&pages, None);
         self.mappings.remove(pages);
     }
@@ -311,6 +356,14 @@ impl AddressSpace {
         assert_eq!((self.mapped_bytes, self.committed_bytes), self.usage(0..USER_END));
         let gaps = GUEST_RANGES.iter().flat_map(|range| self.mappings.gaps(range));
         assert!(gaps.eq(self.gaps.iter().cloned()), "the gaps are what the mappings leave");
+        let mut views = BTreeMap::<_, RangeSet<_>>::new();
+        for (pages, extent) in self.iter().filter_map(|(pages, it)| Some((pages, it.extent()?))) {
+            views.entry(extent.id()).or_default().insert(pages.clone());
+        }
+        assert!(views == self.views, "the views are the mappings of extents");
+        let SmallGaps { start, most_bytes } = self.small_gaps.get();
+        let is_small = |gap: &Range<u64>| gap.end.min(self.ceiling).saturating_sub(gap.start) <= most_bytes;
+        assert!(self.gaps.overlapping(start..USER_END).all(is_small), "a large gap would be skipped");
         assert!(self.iter().all(|(pages, _)| is_guests(pages)), "a mapping is not the guest's");
     }
 
@@ -324,6 +377,16 @@ impl AddressSpace {
         let (mapped, committed) = self.usage(pages.clone());
         if self.has_shared_memory() {
             self.shared_bytes -= self.bytes_where(pages.clone(), Mapping::is_shared_memory);
+        }
+        if !self.views.is_empty() {
+            for extent in self.mappings.overlapping(&pages).filter_map(|(_, it)| it.extent()) {
+                if let Entry::Occupied(mut views) = self.views.entry(extent.id()) {
+                    views.get_mut().remove(pages.clone());
+                    if views.get().is_empty() {
+                        views.remove();
+                    }
+                }
+            }
         }
         self.stacks.remove(pages);
         self.stack_rooms = None;

@@ -2,7 +2,6 @@
 //! maps them makes its real mappings anew. No guest can tell.
 
 use super::mapping::{Mapping, VmFlags};
-use super::shared::views_of;
 use crate::memory_file::Extent;
 use crate::platform::Protection;
 use crate::prelude::*;
@@ -11,13 +10,13 @@ use crate::prelude::*;
 pub(super) fn move_stranded(kernel: &mut Kernel) {
     let mut moved = BTreeMap::<SpaceId, Vec<Rc<Extent>>>::new();
     for extent in kernel.memory_file.take_stranded() {
-        let mut views = kernel.spaces.in_use().flat_map(|(_, space)| views_of(space, &extent));
+        let mut views = kernel.spaces.in_use().flat_map(|(_, space)| space.views_of(&extent));
         if views.any(|(_, mapping)| may_have_own_pages(mapping)) {
             continue;
         }
         extent.move_to_windows();
         for (id, space) in kernel.spaces.in_use() {
-            if views_of(space, &extent).next().is_some() {
+            if space.views_of(&extent).next().is_some() {
                 moved.entry(id).or_default().push(extent.clone());
             }
         }
@@ -39,7 +38,7 @@ fn may_have_own_pages(mapping: &Mapping) -> bool {
 
 fn remap(kernel: &mut Kernel, extent: &Extent) {
     let space = &*kernel.spaces.memory_here();
-    for (pages, mapping) in views_of(space, extent) {
+    for (pages, mapping) in space.views_of(extent) {
         mapping.realise(kernel.platform, pages.clone());
         mapping.realise_protection(kernel.platform, pages.clone());
         for dirty in space.freely_writable(pages, mapping) {

@@ -169,13 +169,18 @@ pub fn populate(kernel: &mut Kernel, pages: Range<u64>) {
 
 /// The pages around the `bytes` of `file`, or of every file on the disk, are clean in all processes.
 pub(super) fn clean_everywhere(kernel: &Kernel, file: Option<&Dentry>, bytes: Range<u64>) {
-    let is_meant = |it: &Dentry| file.map_or(it.is_on_disk(), |file| it.is_same_file(file));
-    for watch in kernel.spaces.in_use().filter_map(|(_, space)| space.watch.as_ref()) {
-        for (pages, view) in watch.views.borrow().iter() {
-            if view.dentry().is_some_and(is_meant) {
-                let end = view.address_of(page_up(bytes.end), pages);
-                watch.forget(view.address_of(bytes.start, pages)..end);
-            }
+    let extent = file.and_then(Dentry::mapped_extent);
+    for (_, space) in kernel.spaces.in_use() {
+        let Some(watch) = &space.watch else { continue };
+        let forget = |(pages, view): (&Range<u64>, &Mapping)| {
+            let end = view.address_of(page_up(bytes.end), pages);
+            watch.forget(view.address_of(bytes.start, pages)..end);
+        };
+        if let Some(extent) = &extent {
+            space.views_of(extent).filter(|(_, view)| view.is_watched()).for_each(forget);
+        } else if file.is_none() {
+            let views = watch.views.borrow();
+            views.iter().filter(|(_, view)| view.watched_file().is_on_disk()).for_each(forget);
         }
     }
 }

@@ -282,7 +282,8 @@ impl Kernel {
     /// built or unpacked in the run should be quick. So it runs from a copy, as in a native run, until
     /// its file is written.
     pub fn code_page(&mut self, page: u64) -> Option<(CodePage, bool)> {
-        let (pages, mapping) = self.spaces.memory_here().at(page)?;
+        let space = self.spaces.memory_here();
+        let (pages, mapping) = space.at(page).filter(|_| !space.awaits_touch(page))?;
         if !mapping.protection.contains(Protection::EXECUTE) || page >= mapping.end_of_source(pages)
         {
             return None;

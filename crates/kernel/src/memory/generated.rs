@@ -69,11 +69,13 @@ impl Kernel {
 
     /// Lets the processor itself run the instruction at `rip`, or takes that right away again.
     pub fn open_generated_code(&self, rip: u64, is_open: bool) {
-        for (page, mapping) in pages_of(rip).filter_map(|it| Some((it, self.generated_at(it)?))) {
+        let space = self.spaces.memory(self.spaces.here());
+        let touched = pages_of(rip).filter(|&page| !space.awaits_touch(page));
+        for (page, mapping) in touched.filter_map(|it| Some((it, self.generated_at(it)?))) {
             let pages = page..page + PAGE_BYTES;
             let mut protection = mapping.protection.in_effect();
             protection.set(Protection::EXECUTE, is_open);
-            if self.spaces.memory(self.spaces.here()).freely_writable(&pages, mapping).is_empty() {
+            if space.freely_writable(&pages, mapping).is_empty() {
                 protection = protection.in_effect() - Protection::WRITE;
             }
             mapping.protect_as(self.platform, pages, protection);
@@ -82,7 +84,8 @@ impl Kernel {
 
     /// As [`Self::code_page`], for a native process. Its patched code changes only by being mapped anew.
     pub fn native_code_page(&self, page: u64) -> Option<CodePage> {
-        let mapping = self.executable_at(page)?;
+        let is_touched = !self.spaces.memory(self.spaces.here()).awaits_touch(page);
+        let mapping = self.executable_at(page).filter(|_| is_touched)?;
         let is_generated = self.is_generated(page);
         let is_copy = matches!(mapping.backing_at(page), Backing::Input { .. });
         Some(CodePage {

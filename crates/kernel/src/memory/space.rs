@@ -175,6 +175,14 @@ impl AddressSpace {
         }
     }
 
+    /// Whether the page at `address` is inaccessible until its first touch, which may be to run its code.
+    pub(super) fn awaits_touch(&self, address: u64) -> bool {
+        self.watch.as_ref().is_some_and(|watch| {
+            self.at(address).is_some_and(|(_, mapping)| mapping.hides_clean_pages())
+                && watch.dirty_within(&(address..address + 1)).is_empty()
+        })
+    }
+
     /// Reads the memory of this space, which is the present one, and leaves no mark of that.
     pub fn read_unseen(&self, platform: &dyn Platform, address: u64, into: &mut [u8]) -> bool {
         match &self.watch {

@@ -344,7 +344,10 @@ impl Watch {
             around = overlap(touched.get(&wanted.start).expect("it was just added"), &backed);
         }
         let pages = around.start.min(wanted.start)..around.end.max(wanted.end);
-        platform.protect(pages.clone(), view.real_protection());
+        // To protect a page again would make its translations suspect.
+        for clean in self.dirty.borrow().gaps(&pages) {
+            platform.protect(clean, view.real_protection());
+        }
         file.allow_stores(view.offsets(&pages));
         self.dirty.borrow_mut().insert(pages);
         let (watch, may_store) = (self.clone(), view.stores_into_file());
@@ -444,9 +447,9 @@ impl Mapping {
         self.stores_into_file() || self.is_on_tmpfs()
     }
 
-    /// Whether its clean pages are really inaccessible. Code is read in too many ways for that.
+    /// Whether its clean pages are really inaccessible. Patched code is left alone: it runs from a copy.
     pub(super) fn hides_clean_pages(&self) -> bool {
-        self.is_on_tmpfs() && !self.protection.contains(Protection::EXECUTE)
+        self.is_on_tmpfs() && (!self.protection.contains(Protection::EXECUTE) || self.is_all_generated())
     }
 
     /// Whether this `access` to `pages` would need a block that its file can't have.

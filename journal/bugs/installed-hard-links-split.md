@@ -1,15 +1,17 @@
-# Installed hard links are separate files
+# Installed hard links were separate files
 
 **How it showed.** A guest wrote to one of two hard links in a bound folder, and the other kept its old bytes.
 
-**Cause.** An input is a path with its bytes, and each name gets an inode of its own, as on overlayfs without its index.
+**Cause.** An input is a path with its bytes, and each name got an inode of its own.
 
-**No fix yet.** The inputs could record which names share a file. But that is lost in each `git clone` or `cp -r`, and build tools add links of their own, so equal projects would have different digests. To stop by name at such a write depends on the same fact. Neither was built.
-To ask for a file's other names only at its first write would confine that to the runs in which Linux differs too. But the answer takes a walk of the whole mount, every sweep would have to record it for each included file,
-and names that are open or mapped already would have to be joined. That is the design to try. It adds to what bundles record, so it needs a new format. A link that a guest makes works.
+**Fix.** Just before an installed file is first changed, renamed, opened for writing, locked or watched, the kernel asks for its other names in the mount or image. That answer is an input like any other.
+Those names then take the file's inode, even if they are open or mapped, so nothing has to stop. A folder that is bound twice keeps two sets of files.
 
-**Test.** The script in `tests/known_bugs`.
+**Not built.** To give the links with each `stat` would have been simpler, and right for `st_ino` and `st_nlink` from the start. But `git clone` and `cp -r` lose links, and Cargo and uv add their own, so equal projects would have had different digests.
 
-**Cost.** None.
+**Test.** `hard_links.rs`, which compares eleven first changes with Linux, and a test of images in the crate `inputs`.
+
+**Cost.** One more question for each installed file that is changed, and for each file that a sweep includes. If the real file has several links, the folders around it are walked until all are found, and at worst the whole mount, once.
+Each use of a dentry has one more branch.
 
 **Found by:** not known.

@@ -1,14 +1,18 @@
-# Zeros that a scattered loop stores take no room
-
-This is still open.
+# Zeros that a scattered loop stored took no room
 
 **How it showed.** Within 4 ms of a long loop over 20,000 scattered pages, a program stored zeros into the holes between them. That made 160 MiB on a disk of 120 MiB, and it passed.
 
-**Cause.** Those holes are [spare blocks](zeros-stay-a-hole.md), whose stores are found by their bytes.
+**Cause.** Such a loop had [whole folios opened](zeros-stay-a-hole.md), and its stores there were found by their bytes. A store of zeros changes none.
 
-**Fix.** None. To see each store, each run of pages needs two real mappings, of which a process has 65,530. Without that, such a loop faults at every store, and ten million stores take minutes.
-A store of zeros changes no byte. Whether the real page exists can't tell either, since a load makes it too. To stop whenever the spare blocks might not fit would stop a correct program that uses 117 MiB of a sparse table of 16 GiB.
+**Fix.** No hole is ever opened, so each gets its block, or `SIGBUS`, at its own first store. That deletes the spare blocks of the disk, the search for stores, and the late stop with `DiskFull`.
+The folios were there because a loop over more than 12,288 runs faulted at every store. Two changes replace them. The runs may take all the real mappings that the process leaves of 57,344, so some 28,600 fit.
+Beyond that, one run in 61 becomes clean whenever there is no room, where all used to. So a loop that is a little too large faults at only a part of its stores.
 
-**Test.** `tests/known_bugs/kernel/scattered-zeros-take-no-room`.
+**Not built.** To open only the folios that fit `disk_size` would still miss zeros that fit, and let a later write have their room. To charge whole folios would refuse programs that have room on Linux 6.1.
+
+**Test.** `zeros_between_the_pages_of_a_scattered_loop_take_room` in `room.rs`.
+
+**Cost.** On a busy machine, a quick build against the release before it: 10 million stores into 20,000 scattered pages took 0.8 s of CPU for 2.7, and into 30,000 pages 33 s for 3.0. Three million into 100,000 pages took 97 s for 5.2.
+So a loop over more runs than fit is now exact, and slow.
 
 **Found by:** the author of [the fix for other bytes](scattered-stores-pass-disk-size.md).

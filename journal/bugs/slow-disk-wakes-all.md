@@ -1,13 +1,13 @@
-# Under `slow_disk`, each finished sync wakes every waiter
+# Under `slow_disk`, each finished sync woke every waiter
 
-This is still open.
+**How it showed.** 4,000 threads that synced five times each took about a second of real time with no fault, and over 25 s with it.
 
-**How it showed.** 4,000 threads that synced five times each took about a second of real time with no fault, and over 25 s with it. No verdict changes.
+**Cause.** Each wait armed a timer that notified the device's one channel (`filesystem/disk/delays.rs`).
 
-**Cause.** Each wait arms a timer that notifies the device's one channel (`filesystem/disk/delays.rs`).
+**Fix.** A slow call has a deadline of its own. The channel is notified only when a fault ends.
 
-**Fix.** None yet. A slow call could be woken by its own timer, and the channel be kept for the end of a hung disk. That would change only speed.
+**Test.** `the_end_of_a_slow_sync_wakes_only_its_thread` in `crowds.rs`.
 
-**Test.** `tests/known_bugs/kernel/slow-disk-wakes-all`.
+**Cost.** None. Threads wake in another order, so digests under `slow_disk` change.
 
 **Found by:** an independent test of the kernel.

@@ -1,12 +1,16 @@
-# A limit: a load on tmpfs is unseen if its mapping is executable
+# A load on tmpfs was unseen if its mapping was executable
 
-**How it shows.** A program loads from a hole through an executable mapping of a file on tmpfs. Linux gives the hole a page, and if the mapping is shared, a later store there doesn't date the file. Here the hole stays, and the store dates it
-([script](../../tests/limits/tmpfs-load-unseen/run.sh)). The hole also stays after a load through a private mapping that had no holes when it was made. And a hole that is punched beneath a private copy of a page gets a page at the next touch of that copy, where Linux's doesn't. All bytes are right.
+**How it showed.** A program loaded from a hole through an executable mapping of a file on tmpfs. Linux gives the hole a page, and if the mapping is shared, a later store there doesn't date the file. Here the hole stayed, and the store dated it.
 
-**Cause.** [The fix for other mappings](tmpfs-store-dated.md) makes untouched pages inaccessible, and these are what it leaves.
+**Cause.** [The fix for other mappings](tmpfs-store-dated.md) makes untouched pages inaccessible. It left out code, which the translator and the watchdog read at moments that depend on the machine.
 
-**Why.** Code is also read by the translator and the watchdog, at moments that depend on the machine, so their reads can't count as touches, and they would each need a way round the protection. Private mappings with no holes are those of programs and libraries, which the loader reads in the same ways. Which private pages are copies [isn't known](lent-page-after-fork.md).
+**Fix.** Untouched pages of generated code are inaccessible too, and the translator is told that they aren't executable. So only a thread that really comes to one faults, and that fetch is its first touch.
+Neither reader needs a way round the protection, since it looks only at code that has run. A touch now protects only the pages that it opens, or it would make all the translations of its run suspect.
 
-**Why it is a stated limit, and no open bug.** Every byte is right, and only a file's count of blocks and its time can differ.
+Private mappings that had no holes when they were made, and patched programs, are still not watched. A hole that is punched beneath one stays a hole at a load.
+
+**Test.** The guest `memory_tmpfs_code`.
+
+**Cost.** A compiler that maps its code twice takes a fault for each 64 KiB that it first runs. A counted thread's slice ends there, so its digests change.
 
 **Found by:** not recorded.

@@ -8,6 +8,8 @@
 would then fault at every store. So after some 100,000 such faults its stores give blocks to whole folios, which double, up to 2 MiB, until the runs are few enough. ext4 with large folios does that too: on a real one, 8,192 stores into every other page
 gave blocks to 15,360 pages, and 16 stores under `MADV_HUGEPAGE` to 8,192. Those spare blocks don't count against the host's 4 GiB, so no write is refused for them. [On tmpfs it is otherwise](tmpfs-zeros-unseen.md).
 
+[The folios are gone again](scattered-zeros-take-no-room.md).
+
 **Test.** The guest `memory_scattered_zeros`.
 
 **Cost.** Such a loop now shows more blocks than it has stored into, where the count used to be exact unless it stored zeros: 30,000 pages of a 16 GiB file, stored into 333 times each, show about 11 GiB for 117 MiB. A real ext4 with large folios showed 14.6 GiB for such a loop.

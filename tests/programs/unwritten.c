@@ -10,7 +10,8 @@ static _Alignas(PAGE) char bytes[16 * PAGE];
 static void show(const char *name, int fd) {
     struct stat status;
     MUST(fstat(fd, &status));
-    printf("%s: %ld blocks,", name, status.st_blocks / 8);
+    // Rounded, since ext4 also counts a block for a long list of extents.
+    printf("%s: %ld blocks,", name, (status.st_blocks / 8 + 8) / 16 * 16);
     for (long start, end = 0; (start = lseek(fd, end, SEEK_DATA)) >= 0;)
         end = MUST(lseek(fd, start, SEEK_HOLE)), printf(" %ld-%ld", start, end);
     printf(", a hole at %ld\n", lseek(fd, 5 * PAGE + 7, SEEK_HOLE));

@@ -30,7 +30,9 @@ hosts:
 fn whatever_first_changes_a_linked_file_does_as_on_linux() {
     let bench = Bench::with_program("hard_links");
     install(&bench, "data");
-    for case in "write truncate readers watch chmod unlink replace rename move move_own lock".split(' ') {
+    for case in
+        "write truncate readers watch chmod unlink replace rename move move_own lock".split(' ')
+    {
         let real = Bench::default();
         install(&real, "data");
         let mut on_linux = Command::new(bench.path("hard_links"));

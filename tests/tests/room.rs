@@ -201,7 +201,8 @@ pages[::4096] = b'x' * 40960
 /// The larger loop has more runs of pages than a process has real mappings for.
 #[test]
 fn zeros_between_the_pages_of_a_scattered_loop_take_room() {
-    for (mebibytes, disk_size, code) in [(160, 120, 1), (160, 160, 0), (280, 279, 1), (280, 280, 0)] {
+    for (mebibytes, disk_size, code) in [(160, 120, 1), (160, 160, 0), (280, 279, 1), (280, 280, 0)]
+    {
         let bench = with_python(&format!(
             "file = os.open('/tmp/table', os.O_CREAT | os.O_RDWR)
 os.ftruncate(file, {mebibytes} << 20)
@@ -224,7 +225,9 @@ fn unwritten_blocks_are_holes_as_on_ext4_and_tmpfs() {
         execute(Command::new(bench.path("unwritten")).arg(folder).arg(kind)).expect(0).stdout
     };
     let memory = tempfile::tempdir_in("/dev/shm").unwrap();
-    bench.run(&scenario("1 MiB", "path: ./unwritten, args: /dev/shm tmpfs", ""), "tmpfs", "").expect(0);
+    bench
+        .run(&scenario("1 MiB", "path: ./unwritten, args: /dev/shm tmpfs", ""), "tmpfs", "")
+        .expect(0);
     assert_eq!(bench.output("tmpfs", "db", "stdout"), on_linux(memory.path(), "tmpfs"));
 
     let folder = memory.path().join("ext4");
@@ -236,7 +239,9 @@ fn unwritten_blocks_are_holes_as_on_ext4_and_tmpfs() {
     bench.run(&scenario("1 MiB", "path: ./unwritten, args: /data ext4", ""), "calm", "").expect(0);
     assert_eq!(bench.output("calm", "db", "stdout"), before);
     let crash = "{ do: crash, at: 5s, for: 1s }";
-    bench.run(&scenario("1 MiB", "path: ./unwritten, args: /data ext4 wait", crash), "cut", "").expect(0);
+    bench
+        .run(&scenario("1 MiB", "path: ./unwritten, args: /data ext4 wait", crash), "cut", "")
+        .expect(0);
     assert_eq!(bench.output("cut", "db", "stdout"), before + &after);
 }
 

@@ -49,7 +49,12 @@ impl Folder {
         // To guests these are always folders, even on a machine that has links in their places.
         let entered = SCRATCH_DIRS.into_iter().chain(["/", "/etc", "/var"]).map(PathBuf::from);
         let entered = Arc::new(Mutex::new(entered.collect()));
-        Self { root: PathBuf::from("/"), links: Links::AsWritten, entered, hard_links: Arc::default() }
+        Self {
+            root: PathBuf::from("/"),
+            links: Links::AsWritten,
+            entered,
+            hard_links: Arc::default(),
+        }
     }
 
     pub fn new(root: &Path, links: Links) -> Result<Self> {

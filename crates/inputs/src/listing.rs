@@ -113,7 +113,9 @@ impl fmt::Display for Change {
         let Self { path, before, now } = self;
         match (before, now) {
             (Fact::Missing, Fact::Links(_)) => return write!(formatter, "{path} has become {now}"),
-            (Fact::Links(_), Fact::Missing) => return write!(formatter, "{path} is no longer {before}"),
+            (Fact::Links(_), Fact::Missing) => {
+                return write!(formatter, "{path} is no longer {before}");
+            }
             _ => {}
         }
         let (Fact::Entries(before), Fact::Entries(now)) = (before, now) else {
@@ -275,7 +277,9 @@ impl Listing {
         let mut pending = Vec::from_iter(fact.kind().map(|_| top));
         while let Some(path) = pending.pop() {
             let question = match self.record(source, Question::Stat, &path)? {
-                Fact::File { .. } => self.record(source, Question::Links, &path).and(Ok(Question::Content))?,
+                Fact::File { .. } => {
+                    self.record(source, Question::Links, &path).and(Ok(Question::Content))?
+                }
                 Fact::Directory => Question::List,
                 _ => continue,
             };

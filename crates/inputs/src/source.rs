@@ -293,7 +293,8 @@ impl Source {
         }
         let (root, rest) = split_image(path.as_bytes());
         if let Some(image) = self.images.get(&root.into()) {
-            let Found { fact, bytes } = image.look(question, &if rest.is_empty() { b"/" } else { rest }.into())?;
+            let Found { fact, bytes } =
+                image.look(question, &if rest.is_empty() { b"/" } else { rest }.into())?;
             let in_image = |other: Name| Some(Name::from(&*[root, other.as_bytes()].concat()));
             return Ok(Found { fact: fact.map_links(in_image), bytes });
         }
@@ -312,7 +313,8 @@ impl Source {
                 };
                 let real_time = Some(real_time).filter(|_| !is_mounted);
                 let module = Module { path, size: *size, real_time, open };
-                *modified = self.python.as_ref().map_or(Ok(None), |python| python.time_of(module))?;
+                *modified =
+                    self.python.as_ref().map_or(Ok(None), |python| python.time_of(module))?;
             }
             return Ok(found);
         }
@@ -335,7 +337,10 @@ impl Source {
 
     /// The guest's path of the deepest mount that holds `path`, or `/`.
     fn mount_of(&self, path: &Path) -> &Path {
-        self.mounts.keys().rfind(|guest| path.starts_with(guest)).map_or(Path::new("/"), |guest| guest)
+        self.mounts
+            .keys()
+            .rfind(|guest| path.starts_with(guest))
+            .map_or(Path::new("/"), |guest| guest)
     }
 
     /// The tree that holds `path`, and its path there.

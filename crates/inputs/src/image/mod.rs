@@ -200,8 +200,13 @@ impl Tree for Image {
                 let Owner { uid, gid, mode } = node.map_or(Owner::DEFAULT, |node| node.owner);
                 Fact::Owner { names: format!("{uid}:{gid}"), mode }.into()
             }
-            (Question::Links, Fact::File { .. }, Some(Node { link_group: group @ Some(_), .. })) => {
-                let others = nodes.0.iter().filter(|(at, node)| node.link_group == *group && *at != path);
+            (
+                Question::Links,
+                Fact::File { .. },
+                Some(Node { link_group: group @ Some(_), .. }),
+            ) => {
+                let others =
+                    nodes.0.iter().filter(|(at, node)| node.link_group == *group && *at != path);
                 Fact::of_links(others.map(|(at, _)| at.as_path().into())).into()
             }
             (Question::List, Fact::Directory, _) => {
@@ -347,8 +352,14 @@ impl Unpacker<'_> {
         if path.parent().is_some() {
             let known = self.nodes.0.get(path).filter(|node| node.fact == Fact::Directory);
             let owner = owner.or(known.map(|node| node.owner)).unwrap_or(Owner::DEFAULT);
-            let node =
-                Node { fact: Fact::Directory, bytes: 0..0, hash: None, owner, link_group: None, layer: self.layer };
+            let node = Node {
+                fact: Fact::Directory,
+                bytes: 0..0,
+                hash: None,
+                owner,
+                link_group: None,
+                layer: self.layer,
+            };
             if self.nodes.0.insert(path.to_owned(), node).is_none() {
                 self.limits.keep_name(path)?;
             }
@@ -383,7 +394,14 @@ impl Unpacker<'_> {
             _ => return Ok(None),
         };
         let owner = Owner::of(entry.header())?;
-        Ok(Some(Node { fact, bytes: start..self.length, hash, owner, link_group: None, layer: self.layer }))
+        Ok(Some(Node {
+            fact,
+            bytes: start..self.length,
+            hash,
+            owner,
+            link_group: None,
+            layer: self.layer,
+        }))
     }
 
     fn finish(mut self) -> io::Result<Nodes> {

@@ -30,7 +30,8 @@ impl Comparer {
             python.pre_exec(move || {
                 // A worker traps `rdtsc`, and its child would inherit that.
                 libc::prctl(libc::PR_SET_TSC, libc::PR_TSC_ENABLE as libc::c_ulong);
-                let program = libc::sock_fprog { len: filter.len() as u16, filter: filter.as_mut_ptr() };
+                let program =
+                    libc::sock_fprog { len: filter.len() as u16, filter: filter.as_mut_ptr() };
                 libc::prctl(libc::PR_SET_NO_NEW_PRIVS, 1_u64, 0_u64, 0_u64, 0_u64);
                 let mode = libc::c_ulong::from(libc::SECCOMP_MODE_FILTER);
                 let is_confined = libc::prctl(libc::PR_SET_SECCOMP, mode, &raw const program) == 0;
@@ -77,7 +78,8 @@ fn filter() -> Vec<sock_filter> {
     let allow = step(BPF_RET, SECCOMP_RET_ALLOW, 0, 0);
     let refuse = step(BPF_RET, SECCOMP_RET_ERRNO | ENOSYS as u32, 0, 0);
     // The offsets are those of the architecture, the call's number and its arguments in `seccomp_data`.
-    let mut steps = vec![load(4), step(BPF_JMP | BPF_JEQ, AUDIT_ARCH_X86_64, 1, 0), refuse, load(0)];
+    let mut steps =
+        vec![load(4), step(BPF_JMP | BPF_JEQ, AUDIT_ARCH_X86_64, 1, 0), refuse, load(0)];
     steps.extend(ALLOWED.iter().flat_map(|&number| [unless(number as u32, 1), allow]));
     let for_writing = step(BPF_JMP | BPF_JSET, (O_ACCMODE | O_CREAT | O_TRUNC) as u32, 1, 0);
     steps.extend([unless(SYS_openat as u32, 4), load(32), for_writing, allow, refuse]);

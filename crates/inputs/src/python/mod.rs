@@ -57,7 +57,10 @@ impl Installation {
     }
 
     /// Returns the time that guests see on a file, if they see one.
-    pub fn time_of(&self, Module { path, size, real_time, open }: Module<'_>) -> Result<Option<i64>> {
+    pub fn time_of(
+        &self,
+        Module { path, size, real_time, open }: Module<'_>,
+    ) -> Result<Option<i64>> {
         let is_module = path.extension().is_some_and(|extension| extension == "py");
         let real_time = real_time.filter(|_| path.starts_with(&self.prefix));
         let Some(name) = path.file_stem().filter(|_| is_module) else { return Ok(None) };
@@ -116,7 +119,8 @@ impl Installation {
         let question = (&interpreter.program, build.len(), build.ctime(), hashes);
         let name = blake3::hash(format!("{question:?}").as_bytes());
         // An entry holds the hash of its answer, so one that is damaged counts as missing.
-        let entry_of = |answer: bool| *blake3::keyed_hash(name.as_bytes(), &[answer.into()]).as_bytes();
+        let entry_of =
+            |answer: bool| *blake3::keyed_hash(name.as_bytes(), &[answer.into()]).as_bytes();
         let read = |mut file: File| {
             let mut entry = [0; _];
             file.read_exact(&mut entry).ok()?;

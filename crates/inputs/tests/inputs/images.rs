@@ -8,6 +8,7 @@ use proptest::collection::vec;
 use serde_json::json;
 use tar::EntryType::{self, Char, Directory, Link, Regular, Symlink};
 use tidelock_inputs::{ImageBudget, ImageCache, Listing, Result, Source, StoredImage};
+use tidelock_protocol::lower::{Answer, Question};
 
 use crate::{Guest, damage, spoil};
 
@@ -198,6 +199,25 @@ fn walk(archive: &[u8]) {
     if let Ok(source) = open(archive) {
         Listing::default().record_tree(&source, Path::new("/")).unwrap();
     }
+}
+
+#[test]
+fn a_layers_hard_links_are_one_file_until_a_later_layer_replaces_one() {
+    let lower = tar(&[
+        (Regular, "empty", ""),
+        (Regular, "one", ""),
+        (Link, "deep/two", "one"),
+        (Link, "three", "deep/two"),
+        (Link, "replaced", "one"),
+    ]);
+    let image = open(&oci([lower, tar(&[(Regular, "replaced", "")])])).unwrap();
+    let guest = Guest::new(Source::machine().with_image("/.tidelock-images/a", image));
+    let others = |name| match guest.ask(Question::Links, &format!("/.tidelock-images/a/{name}")) {
+        Answer::Links { paths } => String::from_utf8(guest.bytes(paths)).unwrap(),
+        _ => String::new(),
+    };
+    assert_eq!(others("one"), "/.tidelock-images/a/deep/two\0/.tidelock-images/a/three");
+    assert_eq!(["empty", "replaced"].map(others), ["", ""]);
 }
 
 fn hostile_layer() -> impl proptest::strategy::Strategy<Value = Vec<(EntryType, String, String)>> {

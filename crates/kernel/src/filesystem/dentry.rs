@@ -83,7 +83,8 @@ impl Dentry {
         file.opens.update(|opens| opens + self.opens.get());
         file.attributes.update(|it| Attributes { links: it.links + 1, ..it });
         if let Some((own, shared)) = self.regular().zip(file.regular()) {
-            for (offset, page) in own.content.borrow_mut().image.with_loans(core::mem::take).iter() {
+            for (offset, page) in own.content.borrow_mut().image.with_loans(core::mem::take).iter()
+            {
                 shared.lend(offset, &page);
             }
         }

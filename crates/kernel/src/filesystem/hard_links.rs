@@ -53,7 +53,10 @@ fn join_names(kernel: &mut Kernel, file: &Dentry, path: &[u8], others: &[u8]) {
 }
 
 /// The names that lead from `dir`, as it was installed, to the lower layer's `path`.
-fn names_below<'a>(dir: &Dentry, path: &'a [u8]) -> Option<impl Iterator<Item = &'a [u8]> + use<'a>> {
+fn names_below<'a>(
+    dir: &Dentry,
+    path: &'a [u8],
+) -> Option<impl Iterator<Item = &'a [u8]> + use<'a>> {
     let rest = path.strip_prefix(&*dir.origin()?.path)?.strip_prefix(b"/")?;
     Some(rest.split(|&byte| byte == b'/'))
 }

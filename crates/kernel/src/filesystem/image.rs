@@ -164,9 +164,9 @@ impl Image {
         loop {
             let data = self.data_in(offset..u64::MAX)?;
             let Source::Stored(stored) = &self.source else { return Some(data) };
-            let hole = stored.unwritten_in(&data).find_map(|run| {
-                overlap(&run, &data).and_then(|run| self.cached.gaps(&run).next())
-            });
+            let hole = stored
+                .unwritten_in(&data)
+                .find_map(|run| overlap(&run, &data).and_then(|run| self.cached.gaps(&run).next()));
             match hole {
                 Some(hole) if hole.start == data.start => offset = hole.end,
                 Some(hole) => return Some(data.start..hole.start),

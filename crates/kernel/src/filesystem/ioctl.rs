@@ -64,9 +64,7 @@ fn answer(kernel: &mut Kernel, dentry: &Dentry, request: u32, number: UserPtr<u3
         }
         FIGETBSZ => kernel.user.write(number, &4096),
         _ if !matches!(dentry.kind(), S_IFREG | S_IFDIR) => return Err(Errno::ENOTTY.into()),
-        FIOQSIZE => {
-            kernel.user.write(number.cast(), &Stat::of(kernel, dentry).used_bytes())
-        }
+        FIOQSIZE => kernel.user.write(number.cast(), &Stat::of(kernel, dentry).used_bytes()),
         _ if !dentry.volume.stores_files() => return Err(Errno::ENOTTY.into()),
         FS_IOC_GETFLAGS => kernel.user.write(number, &(dentry.attributes.get().flags | extents)),
         _ => return set_flags(kernel, dentry, kernel.user.read(number)? & !extents),

@@ -105,7 +105,9 @@ impl MappedFile {
     pub fn of(files: &OpenFiles, file: FileId) -> Option<Self> {
         let handle = files[file].object_as::<RegularHandle>()?;
         let shared = handle.mappings.take().upgrade();
-        let shared = shared.unwrap_or_else(|| Rc::new(Description { errors_seen: handle.errors_seen.clone(), kept: OnceCell::new() }));
+        let shared = shared.unwrap_or_else(|| {
+            Rc::new(Description { errors_seen: handle.errors_seen.clone(), kept: OnceCell::new() })
+        });
         handle.mappings.set(Rc::downgrade(&shared));
         Some(Self(shared))
     }
@@ -152,9 +154,9 @@ pub fn keep_open(kernel: &mut Kernel, file: FileId) -> bool {
     let Some(handle) = open.object_as::<RegularHandle>() else { return false };
     let Some(description) = handle.mappings.take().upgrade() else { return false };
     let is_kept = open.is_writable()
-            || filesystem.locks.are_held_on(dentry)
-            || !filesystem.leases.is_empty()
-            || !filesystem.watches.is_empty();
+        || filesystem.locks.are_held_on(dentry)
+        || !filesystem.leases.is_empty()
+        || !filesystem.watches.is_empty();
     if is_kept {
         filesystem.kept_open.add(file, &description);
     }

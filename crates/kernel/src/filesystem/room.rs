@@ -57,10 +57,7 @@ impl Account {
     pub fn of(kernel: &Kernel, volume: Volume) -> Self {
         let room = &kernel.filesystem.room;
         let used_bytes = if volume == Volume::Disk { &room.disk_bytes } else { &room.memory_bytes };
-        Self {
-            used_bytes: used_bytes.clone(),
-            total_bytes: total_bytes(kernel, volume),
-        }
+        Self { used_bytes: used_bytes.clone(), total_bytes: total_bytes(kernel, volume) }
     }
 
     /// Returns the size of the whole blocks that are free.

@@ -200,7 +200,10 @@ impl AddressSpace {
     }
 
     /// The mappings of `extent`, in order.
-    pub(super) fn views_of<'a>(&'a self, extent: &Extent) -> impl Iterator<Item = (&'a Range<u64>, &'a Mapping)> + use<'a> {
+    pub(super) fn views_of<'a>(
+        &'a self,
+        extent: &Extent,
+    ) -> impl Iterator<Item = (&'a Range<u64>, &'a Mapping)> + use<'a> {
         let runs = self.views.get(&extent.id()).into_iter().flat_map(RangeSet::iter);
         runs.flat_map(|run| self.mappings.overlapping(run))
     }
@@ -268,7 +271,8 @@ impl AddressSpace {
         for gap in self.gaps.overlapping(bounds.start..bounds.end.min(skipped.start)).rev() {
             let highest = self.usable_end(gap).min(bounds.end).saturating_sub(above);
             let address = highest & !(alignment - 1);
-            if address.checked_sub(below).is_some_and(|start| start >= gap.start.max(bounds.start)) {
+            if address.checked_sub(below).is_some_and(|start| start >= gap.start.max(bounds.start))
+            {
                 // A small mapping that fits into one of the small gaps must not make them forgotten.
                 if is_usual && (known.is_some() || skipped.start <= self.small_gaps.get().start) {
                     self.small_gaps.set(skipped);
@@ -370,8 +374,12 @@ impl AddressSpace {
         }
         assert!(views == self.views, "the views are the mappings of extents");
         let SmallGaps { start, most_bytes } = self.small_gaps.get();
-        let is_small = |gap: &Range<u64>| gap.end.min(self.ceiling).saturating_sub(gap.start) <= most_bytes;
-        assert!(self.gaps.overlapping(start..USER_END).all(is_small), "a large gap would be skipped");
+        let is_small =
+            |gap: &Range<u64>| gap.end.min(self.ceiling).saturating_sub(gap.start) <= most_bytes;
+        assert!(
+            self.gaps.overlapping(start..USER_END).all(is_small),
+            "a large gap would be skipped"
+        );
         assert!(self.iter().all(|(pages, _)| is_guests(pages)), "a mapping is not the guest's");
     }
 

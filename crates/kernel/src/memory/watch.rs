@@ -449,7 +449,8 @@ impl Mapping {
 
     /// Whether its clean pages are really inaccessible. Patched code is left alone: it runs from a copy.
     pub(super) fn hides_clean_pages(&self) -> bool {
-        self.is_on_tmpfs() && (!self.protection.contains(Protection::EXECUTE) || self.is_all_generated())
+        self.is_on_tmpfs()
+            && (!self.protection.contains(Protection::EXECUTE) || self.is_all_generated())
     }
 
     /// Whether this `access` to `pages` would need a block that its file can't have.

@@ -143,7 +143,8 @@ impl Blocks {
         for (blocks, kind) in touched.iter().flat_map(|pages| stored.blocks_in(pages.clone())) {
             if kind == BlockKind::Written {
                 self.dirty.extend(self.extents.gaps(&blocks));
-                let unwritten = self.extents.overlapping(&blocks).filter(|it| *it.1 == State::Unwritten);
+                let unwritten =
+                    self.extents.overlapping(&blocks).filter(|it| *it.1 == State::Unwritten);
                 self.dirty.extend(unwritten.filter_map(|(extent, _)| overlap(extent, &blocks)));
             }
         }

@@ -36,6 +36,7 @@ To understand the design, begin with [catching calls](interception.md), [when ho
 - [What a power cut leaves](power-cuts.md): modelling ext4's journal and writeback, and faults of the disk.
 - [Spilling files to a real disk](spilling.md): writing more than fits in memory, and storing a kept file once.
 - [One account of a disk's room](room.md): what takes room, for writes, mappings and faults alike.
+- [Knowing which private pages have had a store](first-stores.md): why a run begins again for `vmsplice`, and what else was tried.
 - [What survives a reboot](reboots.md): why resetting the kernel piece by piece was not enough.
 - [Guests that order faults](orders.md): where an order is parsed, how it travels, upgrades, and a pytest that runs inside.
 - [One supervisor for each process](supervisor.md): carrying out faults that overlap, and knowing why a process died.

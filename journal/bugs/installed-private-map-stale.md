@@ -1,13 +1,15 @@
-# A limit: a writable private mapping of an installed file can miss a later write
+# A writable private mapping of an installed file missed a later write
 
-**How it shows.** A program opens a file that came with the host for reading only, and maps it privately and writable. Then the file is written. On ext4 the pages that it hasn't stored into show the new bytes, and here the old
-([script](../../tests/limits/installed-private-map-stale/run.sh)). POSIX allows either. A real overlayfs keeps the old bytes too, unless the file had been copied up before, as by opening it for writing.
+**How it showed.** A program opened a file that came with the host for reading only, and mapped it privately and writable. Then the file was written. On ext4 the pages that it hasn't stored into show the new bytes, and here they showed the old.
 
-**Cause.** Such a mapping [can't go over to the copy](private-map-stale.md), since we can't tell which pages are its own.
+**Cause.** Such a mapping [couldn't go over to the copy](private-map-stale.md), since we couldn't tell which pages were its own.
 
-**Tried.** To copy the file up just before the mapping becomes writable works, and is done if its descriptor was writable, now for `mprotect` too (`a_mapping_of_an_installed_file_that_is_made_writable_shows_later_writes` in `files.rs`).
-That file then takes its host's memory. It wasn't built for read-only descriptors, since the data of every library is mapped through one: each host would hold a copy of all its libraries.
+**Not built.** To copy the file up before the mapping becomes writable would give each host a copy of all its libraries. To take each page that still has the old bytes for the file's would misjudge a store of the same bytes, which was right before.
 
-**Why it is a stated limit, and no open bug.** POSIX leaves it open, and a container's overlayfs gives the same answer as we do.
+**Fix.** At such a write the run begins again with [that host's first stores watched](../first-stores.md). The mapping then goes over to the copy, and takes its own pages along.
+
+**Test.** `a_writable_mapping_through_a_read_only_descriptor_keeps_only_its_own_pages` in `files.rs`, which compares with Linux.
+
+**Cost.** Such a run's past is computed twice, and that host takes a fault for each page that it writes.
 
 **Found by:** not recorded.

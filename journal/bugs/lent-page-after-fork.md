@@ -1,7 +1,6 @@
-# A limit: the reader of a pipe sees the first store after a `fork` into a lent page
+# The reader of a pipe saw the first store after a `fork` into a lent page
 
-**How it shows.** A process gives `vmsplice` a page that it hasn't written since a `fork`, and then stores into it. On Linux the store goes to a copy, so the reader gets the old bytes. Here it gets the new
-([script](../../tests/limits/lent-page-after-fork/run.sh)). Only a program that changes a buffer while it is lent can tell.
+**How it showed.** A process gave `vmsplice` a page that it hadn't written since a `fork`, and then stored into it. On Linux the store goes to a copy, so the reader gets the old bytes. Here it got the new.
 
 **Cause.** The real kernel copies such pages, unseen. So we don't know whether a page has been written since the `fork`, and its bytes don't say: a store may have left them as they were.
 
@@ -21,10 +20,10 @@ A limit that lasted across forks would leave more pages in doubt, and stop progr
 It stopped the script, for the parent and for the child. But it also stopped `file_splice`, whose child fills its buffer with the bytes that were there already, and gets Linux's answers now. To give the old bytes instead would give that guest wrong ones.
 And it missed every page whose other holders had ended or run another program, as after `system`. So bytes can't decide it.
 
-**What is left.** A fix is possible, but must see the first store into every private page after every `fork`, since any process may call `vmsplice` later. The [watch on files](store-dated-late.md) would do that for a signal
-and a real `mprotect` for each page, in every shell and server. And its fallback for many runs of pages forgets just what is needed here. A hash of all private memory at each `fork` would only tell when to stop by name.
-Whether the real page is shared depends on the machine's swapping and merging of pages, so asking the real kernel would break replays.
+**Fix.** At a host's first loan of a private page, the run begins again with [its first stores watched](../first-stores.md). The stop `LentPageChanged` is gone too.
 
-**Why it is a stated limit, and no open bug.** Only a program that changes a buffer which it has lent can tell, and such a program has a race on Linux too.
+**Test.** The guest `file_lending_first_stores`, and four tests in `memory.rs`.
+
+**Cost.** Such a run's past is computed twice, and that host takes a fault for each page that it writes.
 
 **Found by:** not recorded.

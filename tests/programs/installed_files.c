@@ -32,6 +32,21 @@ static void made_writable(void) {
     printf("%s %s, %s %s\n", own, own + PAGE, untouched, untouched + PAGE);
 }
 
+// A store makes a page the process's own even if it changes no byte, and a fork or a protection doesn't undo that.
+static void read_only_descriptor(void) {
+    volatile char *views[5];
+    for (int index = 0; index < 5; index++) views[index] = map("private", O_RDONLY, PROT_READ | PROT_WRITE, MAP_PRIVATE);
+    views[1][0] = 'o', views[2][0] = 'O', views[3][0] = 'O', views[4][0] = 'O';
+    MUST(mprotect((char *)views[2], PAGE, PROT_NONE)), MUST(madvise((char *)views[3], PAGE, MADV_DONTNEED));
+    IN_CHILD(change("private"), printf("%s %s\n", views[0], views[1]));
+    MUST(mprotect((char *)views[2], PAGE, PROT_READ)), MUST(madvise((char *)views[4], PAGE, MADV_DONTNEED));
+    for (int index = 0; index < 5; index++) printf("%s ", views[index]);
+    MUST(pwrite(MUST(open("private", O_WRONLY)), "two", 3, 0)), printf("%s %s\n", views[0], views[1]);
+
+    char *cut = map("writable", O_RDONLY, PROT_READ | PROT_WRITE, MAP_PRIVATE);
+    cut[0] = 'O', MUST(truncate("writable", 0)), change("writable"), printf("%s\n", cut);
+}
+
 // The child wakes until it has found the waiter, so their order doesn't matter.
 static void futex(void) {
     int *word = (int *)map("futex", O_RDONLY, PROT_READ, MAP_SHARED) + 1;
@@ -62,6 +77,7 @@ static void linked_requests(void) {
 int main(int count, char **arguments) {
     if (!strcmp(arguments[1], "private")) private_views();
     if (!strcmp(arguments[1], "made_writable")) made_writable();
+    if (!strcmp(arguments[1], "read_only")) read_only_descriptor();
     if (!strcmp(arguments[1], "futex")) futex();
     if (!strcmp(arguments[1], "linked")) linked_requests();
 }

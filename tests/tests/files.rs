@@ -318,6 +318,12 @@ fn a_mapping_of_an_installed_file_that_is_made_writable_shows_later_writes() {
 }
 
 #[test]
+fn a_writable_mapping_through_a_read_only_descriptor_keeps_only_its_own_pages() {
+    let expected = "new old\nchild: exit 0\nnew old Old new new two old\nnew\n";
+    assert_follows_installed_files("read_only", expected);
+}
+
+#[test]
 fn a_futex_in_an_installed_file_is_the_same_once_it_is_copied_up() {
     let expected = "syscall(SYS_futex, word, FUTEX_WAIT, 0, &(struct timespec){60, 0}) = 0\n";
     assert_follows_installed_files("futex", expected);

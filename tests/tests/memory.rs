@@ -74,22 +74,56 @@ fn what_is_written_through_a_vast_and_empty_mapping_is_found() {
 }
 
 #[test]
-fn a_store_into_a_lent_page_that_may_have_been_untouched_stops_by_name() {
+fn a_store_into_a_lent_page_shows_only_if_the_page_has_had_one() {
     let bench = Bench::with_program("untouched_loan");
-    let run = |name| bench.run(&tidelock_tests::alone("./untouched_loan", name), name, "");
-    run("filled").expect(0);
-    run("zeros").expect(3).says("LentPageChanged");
-    run("program").expect(3).says("LentPageChanged");
+    for name in ["filled", "zeros", "program"] {
+        bench.run(&tidelock_tests::alone("./untouched_loan", name), name, "").expect(0);
+    }
 }
 
 #[test]
-fn a_counted_program_is_stopped_for_a_lent_page_at_one_time_wherever_the_horizons_fall() {
+fn a_counted_program_lends_a_page_alike_wherever_the_horizons_fall() {
     let bench = Bench::with_program("untouched_loan");
     // At this speed a few instructions take longer than any gap between disturbed horizons.
     let slow =
         alone("./untouched_loan", "zeros").replace("{ processes", "{ cpu_speed: 10 kHz, processes");
-    bench.run(&counted(&slow), "run", "").expect(3).says("LentPageChanged");
+    bench.run(&counted(&slow), "run", "").expect(0);
     bench.tidelock("replay run --disturb").expect(0);
+}
+
+#[test]
+fn first_stores_are_seen_in_more_pages_than_a_process_may_have_mappings() {
+    let bench = Bench::default();
+    bench.compile("guests/file_lending_first_stores.c", &[]);
+    bench.run(&alone("./file_lending_first_stores", "scattered"), "run", "").expect(0);
+    assert!(
+        bench.output("run", "host", "stdout").ends_with("the first of many: n\nbetween two: 0\n")
+    );
+    bench.tidelock("replay run --host host").expect(0);
+}
+
+/// A sweep's worker goes on watching once one seed has needed it, and that must change no other seed.
+#[test]
+fn a_watch_on_first_stores_changes_no_digest() {
+    let bench = Bench::with_program("untouched_loan");
+    let script = "-c '[ $(od -An -N1 -tu1 /dev/urandom) -lt 128 ] && /scenario/untouched_loan zeros; seq 9999 | sort'";
+    for (name, scenario) in
+        [("native", alone("sh", script)), ("counted", counted(&alone("sh", script)))]
+    {
+        bench.write("scenario.yaml", scenario);
+        bench
+            .tidelock(&format!("sweep scenario.yaml --seeds 1..8 --jobs 1 --store {name}"))
+            .expect(0);
+        let mut watched = std::collections::BTreeSet::new();
+        for seed in 1..=8 {
+            bench.tidelock(&format!("fetch {name} --seed {seed} --out {name}{seed}")).expect(0);
+            bench.tidelock(&format!("replay {name}{seed}")).expect(0);
+            let calls =
+                bench.tidelock(&format!("trace syscalls {name}{seed} --call vmsplice")).expect(0);
+            watched.insert(calls.stdout.contains("vmsplice"));
+        }
+        assert_eq!(watched.len(), 2, "some seeds lend a page, and some don't");
+    }
 }
 
 #[test]

@@ -208,6 +208,10 @@ pub enum Error {
     NeedsProcesses(u64),
     #[error("{host} computed for so long, from {from} on, that its work had to be measured")]
     NeedsMetering { host: String, from: Instant },
+    #[error(
+        "{host} lent a private page, or wrote to a file that it had mapped privately, so its stores had to be watched"
+    )]
+    NeedsFirstStores { host: String },
     #[error("something happened before a host's start, which had been computed in advance")]
     StartedEarly,
     /// It has been removed, so the next attempt can't meet it.
@@ -284,6 +288,7 @@ pub fn run(
             Error::Interrupted
             | Error::CannotPack(_)
             | Error::NeedsMetering { .. }
+            | Error::NeedsFirstStores { .. }
             | Error::StartedEarly
             | Error::BadSnapshot { .. }
             | Error::BetterWithoutSnapshots(_)
@@ -390,6 +395,7 @@ pub fn run(
                 Error::CannotPack(_)
                     | Error::BetterPacked(_)
                     | Error::NeedsMetering { .. }
+                    | Error::NeedsFirstStores { .. }
                     | Error::StartedEarly
                     | Error::BadSnapshot { .. }
                     | Error::BetterWithoutSnapshots(_)

@@ -184,7 +184,9 @@ fn fill_packs(world: World<'_>, options: Options, limits: &PackLimits) -> Vec<Pa
     let mut kinds = BTreeMap::<HostKind, Vec<_>>::new();
     for (host, plan) in world.hosts().map(|host| (host, world.plan(host))) {
         // A host that is to be metered will probably be counted, and would then have to leave its pack.
-        if plan.metering == Metering::OnSuspicion || options.is_disturbed {
+        if !plan.watches_first_stores
+            && (plan.metering == Metering::OnSuspicion || options.is_disturbed)
+        {
             let (kind, homes) = kind_and_homes(plan);
             kinds.entry(kind).or_default().push((host, homes));
         }

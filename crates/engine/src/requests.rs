@@ -57,6 +57,9 @@ pub fn serve(
             let from = Instant::from_nanos(mailbox.report.question);
             return Err(Error::NeedsMetering { host: name.into(), from });
         }
+        TurnReport::NEEDS_FIRST_STORES => {
+            return Err(Error::NeedsFirstStores { host: name.into() });
+        }
         TurnReport::NEEDS_DISK => shared.spill_file.serve(name, mailbox)?,
         TurnReport::NEEDS_MOVE => {
             cores::pin_guest(mailbox.report.question as u32, mailbox.command.cpu as usize);

@@ -3,7 +3,7 @@
 
 use alloc::rc::{Rc, Weak};
 use alloc::vec::Vec;
-use core::cell::{Cell, RefCell};
+use core::cell::RefCell;
 use core::ops::Range;
 
 use tidelock_net::{LentBytes, LentParts};
@@ -20,14 +20,11 @@ pub struct LentPage {
     /// What they are while they have no lender to follow.
     pub copy: RefCell<Vec<u8>>,
     place: RefCell<Option<(Rc<dyn Lender>, u64)>>,
-    /// The lender may never have stored into the page, and then its first store goes to another.
-    pub may_be_untouched: Cell<bool>,
 }
 
 impl LentPage {
     pub fn new(bytes: &[u8]) -> Rc<Self> {
-        let (place, may_be_untouched) = Default::default();
-        Rc::new(Self { copy: RefCell::new(bytes.to_vec()), place, may_be_untouched })
+        Rc::new(Self { copy: RefCell::new(bytes.to_vec()), place: RefCell::default() })
     }
 
     /// From now on they are those at `offset` in `lender`.

@@ -324,6 +324,8 @@ impl TurnReport {
     pub const CANNOT_BE_PACKED: u32 = 10;
     /// The host can't go on, since it should have been metered from the instant in `question`.
     pub const NEEDS_METERING: u32 = 11;
+    /// The host can't go on, since its first stores into private pages should have been watched.
+    pub const NEEDS_FIRST_STORES: u32 = 12;
     /// The parts that were sent are no program but an [`order::Request`](crate::order::Request). The
     /// worker is to read that, put the first part of its answer in `part`, and ring back.
     pub const NEEDS_ORDER_READ: u32 = 40;

@@ -19,7 +19,7 @@ use tidelock_trace::{Digest, HostHasher, Manifest, PastCheck, Publication, Run, 
 use crate::arrivals::{Arrivals, Capture, cache_key};
 use crate::checks::unread::make_whole;
 use crate::costs::stats_of;
-use crate::metering::with_onsets;
+use crate::metering::with_findings;
 use crate::{
     Attempt, Error, Options, Recipe, Result, WarmState, check_processor, recipe, snapshot_cache,
     version, work_cache,
@@ -65,7 +65,7 @@ impl Original {
         let Original { recipe, source, .. } = self;
         // The kernel trusts its table, so it never gets the one that a stranger's run holds.
         let resolved = Attempt::new(&recipe.scenario, recipe.seed, source.clone())?.resolved;
-        let table = with_onsets(resolved.world(), &self.manifest().settings.counted);
+        let table = with_findings(resolved.world(), &self.manifest().settings);
         let host = World::new(&table).and_then(|world| world.resolve(name));
         let host = host.filter(|host| host.index() < self.manifest().hosts.len());
         let host =
@@ -382,6 +382,7 @@ impl<'a> Alone<'a> {
         let (mut draft, manifest) = (writer.finish()?, self.original.manifest());
         let settings = Settings {
             counted: manifest.settings.counted.clone(),
+            watched: manifest.settings.watched.clone(),
             whole_files: manifest.settings.whole_files,
             only_host: Some(self.name().into()),
             ..recipe::attach(&self.original.recipe.scenario, &draft)?

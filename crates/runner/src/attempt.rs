@@ -269,6 +269,7 @@ impl Run<'_> {
         listing.merge(&attempt.looked_at)?;
         let settings = Settings {
             counted: metering::onsets_among(&draft.hosts),
+            watched: metering::watched_among(&draft.hosts),
             whole_files: is_made_whole,
             ..recipe::attach(attempt.scenario, &draft)?
         };

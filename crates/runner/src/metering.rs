@@ -1,16 +1,17 @@
-//! Which hosts are metered, to learn whether they must be counted (`kernel/src/run/meter.rs`).
+//! Which hosts are metered, to learn whether they must be counted (`kernel/src/run/meter.rs`), and which have
+//! their first stores watched (`shim/src/first_stores.rs`).
 //!
 //! [`Hints`] only spare a run from beginning again, so a wrong one costs time and changes no result.
 //! Onsets are what a run has found, for replays of one host.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::hash::{BuildHasher, RandomState};
 
 use tidelock_engine::{HostKind, kind_of};
 use tidelock_protocol::Instant;
 use tidelock_protocol::counted::{Metering, Onset};
 use tidelock_protocol::world::World;
-use tidelock_trace::HostSummary;
+use tidelock_trace::{HostSummary, Settings};
 
 /// Metering slows a host, so a hint is dropped after so many runs in a row in which no such host was counted.
 const MAX_IDLE_RUNS: u32 = 16;
@@ -18,7 +19,10 @@ const MAX_IDLE_RUNS: u32 = 16;
 const HOSTS_A_DISTURBANCE: u64 = 4;
 
 #[derive(Default)]
-pub struct Hints(BTreeMap<HostKind, Hint>);
+pub struct Hints {
+    metered: BTreeMap<HostKind, Hint>,
+    watched: BTreeSet<HostKind>,
+}
 
 struct Hint {
     from: Instant,
@@ -31,13 +35,16 @@ impl Hints {
     /// The table of `world` with these hints, unless there are none.
     pub fn mark(&self, world: World<'_>, is_disturbed: bool) -> Option<Vec<u8>> {
         let random = RandomState::new();
-        (is_disturbed || !self.0.is_empty()).then(|| {
+        (is_disturbed || !self.metered.is_empty() || !self.watched.is_empty()).then(|| {
             world.with_plans(|host, plan| {
+                plan.watches_first_stores = self.watched.contains(&kind_of(world, host));
                 let is_for_host =
                     |hint: &&Hint| hint.only.as_ref().is_none_or(|name| *name == plan.name);
                 if is_disturbed && random.hash_one(host.0).is_multiple_of(HOSTS_A_DISTURBANCE) {
                     plan.metering = Metering::From(Instant::ZERO);
-                } else if let Some(hint) = self.0.get(&kind_of(world, host)).filter(is_for_host) {
+                } else if let Some(hint) =
+                    self.metered.get(&kind_of(world, host)).filter(is_for_host)
+                {
                     plan.metering = Metering::From(hint.from);
                 }
             })
@@ -47,19 +54,31 @@ impl Hints {
     /// The host with this `name` should have been metered `from` that time. It is from now on.
     pub fn learn(&mut self, world: World<'_>, name: &str, from: Instant) {
         let kind = kind_of(world, world.resolve(name).expect("the engine has named a host"));
-        let hint =
-            self.0.entry(kind).or_insert(Hint { from, only: Some(name.into()), idle_runs: 0 });
+        let hint = self.metered.entry(kind).or_insert(Hint {
+            from,
+            only: Some(name.into()),
+            idle_runs: 0,
+        });
         hint.only.take_if(|only| only != name);
         (hint.from, hint.idle_runs) = (hint.from.min(from), 0);
     }
 
+    /// The host with this `name` should have been watched. It is from now on, as are all that run the same programs.
+    pub fn watch(&mut self, world: World<'_>, name: &str) {
+        self.watched
+            .insert(kind_of(world, world.resolve(name).expect("the engine has named a host")));
+    }
+
     /// A run of `world` has ended with these `hosts`.
     pub fn age(&mut self, world: World<'_>, hosts: &[HostSummary]) {
-        self.0.values_mut().for_each(|hint| hint.idle_runs += 1);
+        self.metered.values_mut().for_each(|hint| hint.idle_runs += 1);
         for host in world.hosts().filter(|host| hosts[host.index()].counted.is_some()) {
-            self.0.get_mut(&kind_of(world, host)).into_iter().for_each(|hint| hint.idle_runs = 0);
+            self.metered
+                .get_mut(&kind_of(world, host))
+                .into_iter()
+                .for_each(|hint| hint.idle_runs = 0);
         }
-        self.0.retain(|_, hint| hint.idle_runs <= MAX_IDLE_RUNS);
+        self.metered.retain(|_, hint| hint.idle_runs <= MAX_IDLE_RUNS);
     }
 }
 
@@ -68,7 +87,15 @@ pub fn onsets_among(hosts: &[HostSummary]) -> BTreeMap<u32, Onset> {
     (0..).zip(hosts).filter_map(|(id, host)| Some((id, host.counted.as_ref()?.onset))).collect()
 }
 
-/// The table of `world`, in which no host has to find its onset.
-pub fn with_onsets(world: World<'_>, onsets: &BTreeMap<u32, Onset>) -> Vec<u8> {
-    world.with_plans(|host, plan| plan.metering = Metering::Known(onsets.get(&host.0).copied()))
+/// The numbers of the hosts that had to be watched.
+pub fn watched_among(hosts: &[HostSummary]) -> BTreeSet<u32> {
+    (0..).zip(hosts).filter_map(|(id, host)| host.needs_first_stores.then_some(id)).collect()
+}
+
+/// The table of `world`, in which each host knows from the start what a run with these `settings` has found.
+pub fn with_findings(world: World<'_>, settings: &Settings) -> Vec<u8> {
+    world.with_plans(|host, plan| {
+        plan.metering = Metering::Known(settings.counted.get(&host.0).copied());
+        plan.watches_first_stores = settings.watched.contains(&host.0);
+    })
 }

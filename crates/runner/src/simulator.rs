@@ -1,12 +1,12 @@
 //! Has the engine run a world into a draft of a trace. The engine may find that hosts are better packed, or that
-//! one can't stay packed or should have been metered. None of that changes the digest, so the world simply begins again.
+//! one can't stay packed or should have been metered or watched. None of that changes the digest, so the world simply begins again.
 
 use std::ops::ControlFlow;
 use std::path::Path;
 
 use tidelock_engine::Error::{
-    BadSnapshot, BetterPacked, BetterWithoutSnapshots, CannotPack, NeedsMetering, Saved,
-    StartedEarly,
+    BadSnapshot, BetterPacked, BetterWithoutSnapshots, CannotPack, NeedsFirstStores, NeedsMetering,
+    Saved, StartedEarly,
 };
 use tidelock_engine::{Echo, Observers, Summary};
 use tidelock_inputs::Inputs;
@@ -137,6 +137,7 @@ impl Simulator<'_> {
                         .iter_mut()
                         .for_each(|planner| planner.restore_no_later_than(*from));
                 }
+                (Err(NeedsFirstStores { host }), _) => self.warm_state.hints.watch(world, host),
                 (Err(BadSnapshot { at, .. }), _) => {
                     self.planner.iter_mut().for_each(|planner| {
                         planner.restore_no_later_than(*at - Span::from_nanos(1))

@@ -297,8 +297,7 @@ unsafe impl Process for RealPlatform {
 
     fn set_writable(&mut self, page: u64, is_writable: bool) {
         let protection = PROT_READ | if is_writable { PROT_WRITE } else { 0 };
-        // SAFETY: the page is the guest's.
-        unsafe { real!(mprotect, page, PAGE_BYTES, protection) };
+        crate::first_stores::protect(page..page + PAGE_BYTES, protection);
     }
 
     fn count_block(&mut self) {

@@ -8,10 +8,9 @@ use tidelock_kernel::platform::{Exception, Protection};
 use tidelock_protocol::debug::MAX_GUARDS;
 use tidelock_protocol::layout::PAGE_BYTES;
 
-use crate::counted;
-use crate::linux::real;
 use crate::process::this;
 use crate::trap::{SignalContext, SignalInfo};
+use crate::{counted, first_stores};
 
 #[derive(Clone)]
 pub struct Guards {
@@ -42,8 +41,7 @@ pub fn set(page: u64, protection: Protection) {
         let protection = protection.in_effect().bits();
         free.set(page | u64::from(protection));
         count.set(count.get() + 1);
-        // SAFETY: the page is the guest's.
-        unsafe { real!(mprotect, page, PAGE_BYTES, protection & !PROT_WRITE) };
+        first_stores::protect(page..page + PAGE_BYTES, protection & !PROT_WRITE);
     }
 }
 
@@ -52,8 +50,8 @@ pub fn lift_all() {
     for guard in pages[..count.take()].iter().map(Cell::get) {
         let page = guard - guard % PAGE_BYTES;
         counted::before_change(&(page..page + PAGE_BYTES));
-        // SAFETY: the page is the guest's, and no mapping has changed since it was guarded.
-        unsafe { real!(mprotect, page, PAGE_BYTES, guard % PAGE_BYTES) };
+        // No mapping has changed since the page was guarded.
+        first_stores::protect(page..page + PAGE_BYTES, (guard % PAGE_BYTES) as u32);
     }
 }
 

@@ -314,6 +314,9 @@ fn fork(child: SpaceId, is_empty: bool) {
     }
     guard::lift_all();
     kernel().show_breakpoints(here(), false);
+    if !is_empty {
+        child.first_stores.replace(crate::first_stores::share());
+    }
     match if is_empty { linux::fork_shim_alone() } else { linux::fork() } {
         Some(pid) => {
             child.pid.set(pid);

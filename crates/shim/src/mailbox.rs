@@ -212,6 +212,11 @@ pub fn ask_for_metering(from: Instant) -> ! {
     unreachable!("a turn for a host that can't go on");
 }
 
+pub fn ask_for_first_stores() -> ! {
+    pass_turn(command().worker, TurnReport::NEEDS_FIRST_STORES);
+    unreachable!("a turn for a host that can't go on");
+}
+
 /// Shows the user a warning, which is not part of the trace.
 pub fn warn(text: &str) {
     if mail!(warning).set(text.as_bytes()) {

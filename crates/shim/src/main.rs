@@ -25,6 +25,7 @@ mod doorbell;
 mod extended_state;
 mod far_return;
 mod filter;
+mod first_stores;
 mod gate;
 mod generated;
 mod guard;

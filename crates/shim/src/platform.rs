@@ -21,7 +21,10 @@ use xxhash_rust::xxh3::Xxh3Default;
 use crate::guard;
 use crate::linux::{self, attempt, real};
 use crate::process::{host, space, this};
-use crate::{bytes, counted, doorbell, gate, mailbox, memory_file, pack, place, saved_registers};
+use crate::{
+    bytes, counted, doorbell, first_stores, gate, mailbox, memory_file, pack, place,
+    saved_registers,
+};
 
 /// A writable mapping of an input is a program's data. Up to this size a dynamic linker writes to
 /// nearly every page, so they are copied at once, which saves one or two faults for each. The copy is
@@ -85,6 +88,7 @@ impl Platform for RealPlatform {
         };
         if guest_bytes(&pages) > 0 {
             pack::admit(&pages);
+            first_stores::forget(&pages);
             // SAFETY: the pages are the guest's.
             unsafe { linux::map(pages.clone(), protection.in_effect().bits(), flags, fd, offset) };
             if let (Backing::Input { offset }, true) = (backing, is_data) {
@@ -93,6 +97,10 @@ impl Platform for RealPlatform {
                 let copy =
                     unsafe { core::slice::from_raw_parts_mut(pages.start as *mut u8, bytes) };
                 self.read_input(offset, copy);
+            }
+            if flags & MAP_PRIVATE != 0 {
+                let protection = protection.in_effect().bits();
+                first_stores::on_private_mapping(pages, protection, backing == Backing::Zero);
             }
         }
     }
@@ -103,6 +111,7 @@ impl Platform for RealPlatform {
             if let bytes @ 1.. = guest_bytes(&pages) {
                 // SAFETY: the pages are the guest's.
                 unsafe { real!(munmap, pages.start, bytes) };
+                first_stores::forget(&pages);
             }
         };
         if pack::is_packed() { pack::at_home(pages).for_each(unmap) } else { unmap(pages) }
@@ -127,8 +136,9 @@ impl Platform for RealPlatform {
 
     fn protect(&self, pages: Range<u64>, protection: Protection) {
         guard::lift_all();
-        // SAFETY: the pages are the guest's.
-        unsafe { real!(mprotect, pages.start, guest_bytes(&pages), protection.in_effect().bits()) };
+        if guest_bytes(&pages) > 0 {
+            first_stores::protect(pages, protection.in_effect().bits());
+        }
     }
 
     fn move_pages(&self, pages: Range<u64>, to: u64) {
@@ -146,12 +156,36 @@ impl Platform for RealPlatform {
             self.move_pages(pages.start + half..pages.end, to + half);
         } else {
             linux::must(syscalls::Sysno::mremap, moved);
+            first_stores::on_move(&pages, to);
         }
     }
 
     fn discard(&self, pages: Range<u64>) {
         // SAFETY: the pages are the guest's.
         unsafe { real!(madvise, pages.start, guest_bytes(&pages), MADV_DONTNEED) };
+        first_stores::on_discard(&pages);
+    }
+
+    fn watch_first_stores(&self) {
+        first_stores::start();
+    }
+
+    fn require_first_stores(&self) {
+        if !first_stores::is_on() {
+            mailbox::ask_for_first_stores();
+        }
+    }
+
+    fn own_pages(&self, pages: Range<u64>) -> Vec<Range<u64>> {
+        first_stores::own_pages(&pages)
+    }
+
+    fn is_exclusive(&self, address: u64) -> bool {
+        first_stores::is_exclusive(address)
+    }
+
+    fn note_stores(&self, pages: Range<u64>) {
+        first_stores::note_stores(&pages);
     }
 
     fn start_counting(&self) {

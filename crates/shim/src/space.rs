@@ -9,6 +9,7 @@ use core::sync::atomic::AtomicU32;
 use tidelock_kernel::SpaceId;
 use tidelock_protocol::home::Home;
 
+use crate::first_stores::FirstStores;
 use crate::prefetch::footprint::Footprint;
 use crate::saved_registers::SavedRegisters;
 use crate::watchdog;
@@ -28,6 +29,7 @@ pub struct Space {
     /// The processor to which that process is confined.
     pub cpu: Cell<u32>,
     pub watchdog: Cell<watchdog::Account>,
+    pub first_stores: RefCell<Option<Box<FirstStores>>>,
 }
 
 /// A [`Space`] is never freed, only used again, so no reference to one can dangle.
@@ -68,12 +70,14 @@ impl Spaces {
                 pid,
                 cpu,
                 watchdog,
+                first_stores: RefCell::default(),
             }))
         });
         space.id.set(id);
         space.home.set(None);
         space.cpu.set(cpu);
         space.watchdog.take();
+        space.first_stores.take();
         self.live.borrow_mut().insert(id, space);
         space
     }

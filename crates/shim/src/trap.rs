@@ -125,7 +125,10 @@ pub extern "C" fn on_signal(signal: i32, info: &mut SignalInfo, context: &mut Si
             "this machine could not provide a page of a mapped file; free memory or disk space"
         ));
     }
-    if parking::catch(info, context) || place::open_piece(info, context) {
+    if parking::catch(info, context)
+        || place::open_piece(info, context)
+        || crate::first_stores::catch(info, context)
+    {
         return;
     }
     let is_fault = signal as u32 == SIGSEGV && context.trap_number == Exception::PAGE_FAULT;

@@ -1,6 +1,6 @@
 //! How a run was made, beyond its seed, its attachments and its inputs.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Not;
 use std::path::PathBuf;
 
@@ -35,6 +35,9 @@ pub struct Settings {
     /// Where each host, by its number, began to be counted.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub counted: BTreeMap<u32, Onset>,
+    /// The numbers of the hosts whose first stores into private pages have to be watched.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    pub watched: BTreeSet<u32>,
     /// `hosts/` has the old bytes that no guest read. A replay must store them too.
     #[serde(default, skip_serializing_if = "Not::not")]
     pub whole_files: bool,

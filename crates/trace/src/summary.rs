@@ -53,6 +53,7 @@ pub struct HostSummary {
     pub may_have_history: bool,
     pub spinners: Vec<Spinner>,
     pub counted: Option<Counted>,
+    pub needs_first_stores: bool,
     pub stop: Option<Stop>,
     /// A thread that was still computing at the end. That has cut nothing short.
     pub unfinished: Option<Stop>,
@@ -383,6 +384,7 @@ impl HostSummary {
             }
             Event::PipedHistory { .. } | Event::StrayHistory { .. } => self.may_have_history = true,
             Event::Passage { .. } => self.has_reports = true,
+            Event::NeedsFirstStores => self.needs_first_stores = true,
             Event::DiskFilled => _ = self.disk_filled.get_or_insert(at),
             Event::TriggerMissed => _ = self.missed_trigger.get_or_insert(at),
             Event::Shared { place, path, usage } => {

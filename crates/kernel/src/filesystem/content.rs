@@ -123,8 +123,8 @@ impl Dentry {
         self.with_pages(|it| (it.is_exposed, it.keeps_tail) = (true, !self.is_on_disk()));
     }
 
-    /// A private mapping through a writable descriptor is about to be made. If it could have changes
-    /// of its own it couldn't follow the file later, so the file is copied up now.
+    /// A private mapping through a writable descriptor is about to become writable. The file will probably be written,
+    /// and to copy it up now spares the run from beginning again to learn which pages are the mapping's own.
     pub fn copy_up(&self, kernel: &mut Kernel) -> Result<(), Errno> {
         let is_installed = |file: &Regular| file.content.borrow().image.is_installed();
         let Some(file) = self.regular().filter(is_installed) else { return Ok(()) };

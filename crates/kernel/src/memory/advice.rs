@@ -33,6 +33,7 @@ pub fn advise(kernel: &mut Kernel, pages: Range<u64>, advice: Advice) -> Result<
         match advice {
             Advice::Hint => {}
             Advice::Populate(Protection::WRITE) => {
+                kernel.platform.note_stores(part.clone());
                 kernel.user.admit_store(part.clone());
                 if mapping.lacks_room(&Supply::now(kernel), &part, Protection::WRITE) {
                     return Err(Errno::EFAULT);

@@ -12,6 +12,9 @@ use crate::memory_file::Extent;
 use crate::platform::Protection;
 use crate::prelude::*;
 
+/// A process's own pages pass through the kernel's heap in pieces of at most this size.
+const MOVED_BYTES: usize = 1 << 20;
+
 impl Mappings for Kernel {
     fn file_resized(&mut self, extent: &Rc<Extent>, old_bytes: u64, new_bytes: u64) {
         file_resized(self, extent, old_bytes, new_bytes);
@@ -166,7 +169,7 @@ fn file_will_change(kernel: &mut Kernel, file: &Dentry) {
     }
 }
 
-/// This is the last chance for private mappings among `pages` to follow their files. See [`Dentry::copy_up`].
+/// Private mappings among `pages` are about to become writable. See [`Dentry::copy_up`].
 pub(super) fn will_be_writable(kernel: &mut Kernel, pages: Range<u64>) -> Result<(), Errno> {
     for (_, mapping) in kernel.spaces.memory_here().pieces(pages) {
         if mapping.vm_flags.contains(VmFlags::OPENED_WRITABLE)
@@ -179,17 +182,12 @@ pub(super) fn will_be_writable(kernel: &mut Kernel, pages: Range<u64>) -> Result
     Ok(())
 }
 
-/// A private mapping that has been writable keeps the pages that it has, since any may be its own.
+/// Each mapping of the file as it was installed goes over to the copy, and takes along the pages that are its own.
 fn move_to_copy(kernel: &mut Kernel, file: &Dentry) {
     let Ok(Pages::MemoryFile(extent)) = file.pages(kernel, false) else { return };
     let views = views_of_file(kernel.spaces.memory_here(), file);
-    for (mut pages, old) in Vec::from_iter(views.map(|(pages, it)| (pages.clone(), it.clone()))) {
-        if old.vm_flags.contains(VmFlags::WAS_WRITABLE) {
-            pages.start = old.end_of_source(&pages);
-        }
-        if pages.is_empty() || !matches!(old.source(), Some(Source::Input { .. })) {
-            continue;
-        }
+    let views = views.filter(|(_, old)| matches!(old.source(), Some(Source::Input { .. })));
+    for (pages, old) in Vec::from_iter(views.map(|(pages, it)| (pages.clone(), it.clone()))) {
         let new = match old.protection.contains(Protection::EXECUTE) {
             true => showing(&old, file, &extent),
             false => Mapping::of_file(
@@ -202,6 +200,32 @@ fn move_to_copy(kernel: &mut Kernel, file: &Dentry) {
             .map(|new| Mapping { policy: old.policy, ..new.through(old.file().cloned()) })
             .ok(),
         };
-        new.into_iter().for_each(|new| install(kernel, pages.clone(), new));
+        let Some(new) = new else { continue };
+        let mut rest = pages.clone();
+        if old.vm_flags.contains(VmFlags::WAS_WRITABLE) {
+            super::require_first_stores(kernel);
+            let end = old.end_of_source(&pages).min(new.end_of_source(&pages));
+            for run in kernel.platform.own_pages(pages.start..end) {
+                for start in run.clone().step_by(MOVED_BYTES) {
+                    let own = start..run.end.min(start + MOVED_BYTES as u64);
+                    install_keeping(kernel, rest.start..own.end, &new, own.clone());
+                    rest.start = own.end;
+                }
+            }
+        }
+        if !rest.is_empty() {
+            install(kernel, rest, new);
+        }
     }
+}
+
+/// Puts `mapping` at `pages`. Those that are the process's `own` keep their bytes.
+fn install_keeping(kernel: &mut Kernel, pages: Range<u64>, mapping: &Mapping, own: Range<u64>) {
+    let (platform, mut bytes) = (kernel.platform, vec![0; (own.end - own.start) as usize]);
+    platform.protect(own.clone(), Protection::READ);
+    platform.read(own.start, &mut bytes).expect("the pages are readable");
+    install(kernel, pages, mapping.clone());
+    platform.protect(own.clone(), Protection::READ | Protection::WRITE);
+    platform.write(own.start, &bytes).expect("the pages are writable");
+    mapping.realise_protection(platform, own);
 }

@@ -34,6 +34,9 @@ pub fn load(kernel: &mut Kernel, program: Program) {
         .clamp(*STACK_ROOM_BYTES.start(), *STACK_ROOM_BYTES.end());
     let home = home_for(kernel, &program);
     kernel.platform.will_load(&program.path, home);
+    if kernel.plan.watches_first_stores {
+        kernel.platform.watch_first_stores();
+    }
     let layout = home.unwrap_or(Home::FIRST);
     let (program_base, stack_top) = (layout.program_base(), layout.stack_top());
     kernel.spaces.memory_here().ceiling = stack_top - stack_room;

@@ -34,7 +34,7 @@ pub use advice::{Advice, advise, set_traits};
 pub use code::{count_running_program, is_trampolines, send_calls_direct, undo_detour_at};
 pub use fault::{Fault, examine_fault};
 pub use footprint::{Footprints, footprint_bytes, limit_footprint};
-pub use lending::{lend, renew_loans, stop_if_in_doubt};
+pub use lending::{lend, renew_loans};
 pub use listing::{Module, module_at};
 pub use load::load;
 pub use map::{Placement, map, may_lock, move_break, protect, require_room, unmap};
@@ -71,6 +71,15 @@ pub fn measure_host(kernel: &mut Kernel, added_bytes: u64) -> u64 {
 /// Linux's `oom_badness` of a process that has `bytes`, or `None` if its `oom_score_adj` exempts it.
 pub fn oom_badness(bytes: u64, adjustment: i32) -> Option<i64> {
     (adjustment > -1000).then(|| bytes as i64 + i64::from(adjustment) * (HOST_BYTES / 1000) as i64)
+}
+
+/// Comes before an answer that depends on which private pages have had a store. Few hosts ever need one, so a run
+/// begins without knowing, and then begins again. The record tells replays of one host, which can't.
+fn require_first_stores(kernel: &mut Kernel) {
+    kernel.platform.require_first_stores();
+    if !core::mem::replace(&mut kernel.spaces.memory_here().needs_first_stores, true) {
+        kernel.record_event(tidelock_protocol::record::Event::NeedsFirstStores);
+    }
 }
 
 /// A copy of this address space as it will be when the handler returns. Give it a thread.

@@ -76,8 +76,8 @@ pub struct AddressSpace {
     pub(super) pins: Vec<Rc<Range<u64>>>,
     /// What `vmsplice` has lent of its private memory.
     pub(super) loans: Loans,
-    /// One of those pages has changed, and Linux may have hidden that from its reader.
-    pub(super) is_loan_in_doubt: bool,
+    /// Whether an answer has depended on which of its private pages have had a store.
+    pub(super) needs_first_stores: bool,
     /// While any mapping can change a file. A forked child has its own.
     pub(super) watch: Option<Rc<Watch>>,
 }
@@ -124,7 +124,7 @@ impl Default for AddressSpace {
             completions: BTreeMap::new(),
             pins: Vec::new(),
             loans: Loans::default(),
-            is_loan_in_doubt: false,
+            needs_first_stores: false,
             watch: None,
         }
     }

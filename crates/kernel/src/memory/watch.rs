@@ -94,7 +94,6 @@ impl Kernel {
         }
         if self.user.has_lent() {
             super::renew_loans(self);
-            super::stop_if_in_doubt(self);
         }
         result
     }

@@ -87,10 +87,6 @@ impl Kernel {
         debug_assert_eq!(self.scheduler.running(), Some(self.tid()), "a thread ran out of turn");
         if self.user.has_lent() {
             memory::renew_loans(self);
-            // Whether a thread must pay before its call depends on the horizon.
-            if !matches!(trap, Trap::Working) {
-                memory::stop_if_in_doubt(self);
-            }
         }
         match trap {
             Trap::Syscall if self.take_call(registers) => return Next::Run,

@@ -341,6 +341,8 @@ pub enum Event<'a> {
     },
     /// For the first time, a call gets `ENOSPC` because the disk is no larger.
     DiskFilled,
+    /// For the first time in some program, an answer depends on which private pages have had a store.
+    NeedsFirstStores,
     /// Stands for the [`Event::File`] of a regular file's bytes. It has a chunk to itself, whose payload those
     /// bytes are. So they needn't be stored in the trace as well as in the host's folder.
     FileData {

@@ -92,6 +92,8 @@ pub struct HostPlan {
     pub has_history_check: bool,
     /// A stored table always has the default.
     pub metering: Metering,
+    /// Whether the first store into each private page is to be seen. It is false in a stored table.
+    pub watches_first_stores: bool,
     /// Where to report a failure, if the first one is to end the run.
     pub when_failed: Option<Barrier>,
     /// What ends the run once its clients are done. A long computation holds it.

@@ -164,6 +164,9 @@ impl Line<'_> {
             }
             Event::LogUnopened { place } => write!(f, "--- log {place} was never opened ---"),
             Event::HeldBack { since } => write!(f, "--- the next line was written at {since} ---"),
+            Event::NeedsFirstStores => {
+                f.write_str("--- it matters which private pages have had a store ---")
+            }
             Event::DiskFilled => f.write_str("--- the disk is full ---"),
             Event::TargetFound { .. } | Event::LinkFaultMet { .. } => {
                 f.write_str("--- a fault finds its target ---")

@@ -210,6 +210,7 @@ pub(super) fn is_wanted(filter: &Filter, signatures: Signatures, record: &Record
             Event::Fault { .. }
             | Event::Struck { .. }
             | Event::DiskFilled
+            | Event::NeedsFirstStores
             | Event::TriggerMissed
             | Event::TargetFound { .. }
             | Event::NoticeSent { .. }

@@ -140,6 +140,21 @@ impl Platform for Machine {
         self.process().memory.discard(pages);
     }
 
+    fn watch_first_stores(&self) {}
+
+    fn require_first_stores(&self) {}
+
+    /// Here every private page counts as stored into.
+    fn own_pages(&self, pages: Range<u64>) -> Vec<Range<u64>> {
+        Vec::from_iter(Some(pages).filter(|pages| !pages.is_empty()))
+    }
+
+    fn is_exclusive(&self, _: u64) -> bool {
+        true
+    }
+
+    fn note_stores(&self, _: Range<u64>) {}
+
     fn start_counting(&self) {}
 
     fn begin_again_metered(&self, from: tidelock_protocol::Instant) -> ! {

@@ -1,0 +1,216 @@
+//! Sees the first store into each private page, where Linux would give the process a page of its own. Only
+//! a host that [needs to know](tidelock_kernel::Platform::require_first_stores) is watched so.
+//!
+//! A private page is really read-only until its first store since it was mapped, and again after each fork. As with
+//! a parked page, the fault is served beneath the rest of the shim, so neither the guest nor its kernel can tell.
+//! Every change to the real protection of a guest's pages passes through [`protect`].
+
+use alloc::boxed::Box;
+use alloc::vec::Vec;
+use core::ops::Range;
+
+use linux_raw_sys::general::{MADV_DONTNEED, PROT_READ, PROT_WRITE};
+use rangemap::{RangeMap, RangeSet};
+use tidelock_protocol::layout::PAGE_BYTES;
+
+use crate::linux::real;
+use crate::process::{space, this};
+use crate::trap::{SignalContext, SignalInfo};
+
+/// Each open run takes two real mappings. With so many, all are closed, and open again at their next store.
+const MAX_OPEN_RUNS: usize = 4096;
+/// A smaller mapping can't be split into enough pieces to matter.
+const MIN_UNITED_BYTES: u64 = 1 << 20;
+
+/// Each set lies within the one before.
+#[derive(Clone, Default)]
+pub struct FirstStores {
+    /// With the protection that the rest of the shim has asked for.
+    private: RangeMap<u64, u32>,
+    /// They have had a store since they were mapped or discarded.
+    own: RangeSet<u64>,
+    /// They have had one since the last fork.
+    exclusive: RangeSet<u64>,
+    /// They really have their protection. All others lack the right to write.
+    open: RangeSet<u64>,
+}
+
+/// Returns `None` unless this address space is watched.
+#[inline]
+fn with_state<T>(visit: impl FnOnce(&mut FirstStores) -> T) -> Option<T> {
+    this().space.get()?.first_stores.borrow_mut().as_deref_mut().map(visit)
+}
+
+/// The address space is empty.
+pub fn start() {
+    space().first_stores.replace(Some(Box::default()));
+}
+
+pub fn is_on() -> bool {
+    with_state(|_| ()).is_some()
+}
+
+/// Does what `mprotect` would to `pages`, which are the guest's.
+#[inline]
+pub fn protect(pages: Range<u64>, protection: u32) {
+    really_protect(&pages, protection);
+    with_state(|state| {
+        for part in Vec::from_iter(state.private_within(&pages).map(|(part, _)| part)) {
+            state.private.insert(part.clone(), protection);
+            state.open.gaps(&part).for_each(|closed| close(&closed, protection));
+        }
+    });
+}
+
+/// `pages` have just been mapped privately. They hold no bytes of the shim's if they `are_zeros`.
+#[inline]
+pub fn on_private_mapping(pages: Range<u64>, protection: u32, are_zeros: bool) {
+    with_state(|state| {
+        if are_zeros && pages.end - pages.start >= MIN_UNITED_BYTES {
+            unite(pages.start..pages.start + PAGE_BYTES, protection);
+        }
+        close(&pages, protection);
+        state.private.insert(pages, protection);
+    });
+}
+
+/// Linux never joins two pieces of a mapping if each had its first store while they were apart. So a new
+/// mapping of zeros gets one store, into its `first` page, before it is ever split.
+fn unite(first: Range<u64>, protection: u32) {
+    really_protect(&first, PROT_READ | PROT_WRITE);
+    // SAFETY: the page is the guest's, is writable, and stays all zeros.
+    unsafe {
+        (first.start as *mut u8).write_volatile(0);
+        real!(madvise, first.start, PAGE_BYTES, MADV_DONTNEED);
+    }
+    really_protect(&first, protection);
+}
+
+/// What was mapped at `pages` is gone.
+#[inline]
+pub fn forget(pages: &Range<u64>) {
+    with_state(|state| {
+        if !pages.is_empty() {
+            state.private.remove(pages.clone());
+            state.forget_stores(pages);
+        }
+    });
+}
+
+/// `pages` have lost their private changes.
+pub fn on_discard(pages: &Range<u64>) {
+    with_state(|state| {
+        if !pages.is_empty() {
+            state.close_within(pages);
+            state.forget_stores(pages);
+        }
+    });
+}
+
+/// `pages` have moved `to` that address, with their real protection.
+pub fn on_move(pages: &Range<u64>, to: u64) {
+    let moved = |part: Range<u64>| part.start - pages.start + to..part.end - pages.start + to;
+    forget(&moved(pages.clone()));
+    with_state(|state| {
+        let private =
+            state.private_within(pages).map(|(part, protection)| (moved(part), protection));
+        state.private.extend(Vec::from_iter(private));
+        for set in [&mut state.own, &mut state.exclusive, &mut state.open] {
+            set.extend(Vec::from_iter(within(set, pages).map(moved)));
+        }
+    });
+    forget(pages);
+}
+
+/// Comes before a fork, after which both sides share all pages. Returns the child's state.
+pub fn share() -> Option<Box<FirstStores>> {
+    with_state(|state| {
+        state.close_within(&(0..u64::MAX));
+        state.exclusive.clear();
+        Box::new(state.clone())
+    })
+}
+
+/// Counts the private pages among `pages` that are writable as stored into.
+pub fn note_stores(pages: &Range<u64>) {
+    with_state(|state| {
+        let writable = state.private_within(pages).filter(|(_, it)| it & PROT_WRITE != 0);
+        for (part, _) in Vec::from_iter(writable) {
+            state.own.insert(part.clone());
+            state.exclusive.insert(part);
+        }
+    });
+}
+
+pub fn own_pages(pages: &Range<u64>) -> Vec<Range<u64>> {
+    with_state(|state| within(&state.own, pages).collect()).unwrap_or_default()
+}
+
+pub fn is_exclusive(address: u64) -> bool {
+    with_state(|state| state.exclusive.contains(&address)) == Some(true)
+}
+
+/// Returns whether the signal was for a store into a closed page, which is now open.
+pub fn catch(info: &SignalInfo, context: &SignalContext) -> bool {
+    info.is_write(context) && with_state(|state| state.admit(info.address)) == Some(true)
+}
+
+impl FirstStores {
+    fn admit(&mut self, address: u64) -> bool {
+        let Some((mapping, &protection)) = self.private.get_key_value(&address) else {
+            return false;
+        };
+        if protection & PROT_WRITE == 0 || self.open.contains(&address) {
+            return false;
+        }
+        let (mapping, start) = (mapping.clone(), address - address % PAGE_BYTES);
+        if self.open.len() >= MAX_OPEN_RUNS {
+            self.close_within(&(0..u64::MAX));
+        }
+        self.own.insert(start..start + PAGE_BYTES);
+        self.exclusive.insert(start..start + PAGE_BYTES);
+        let run = overlap(self.exclusive.get(&start).expect("it was just added"), &mapping);
+        self.open.gaps(&run).for_each(|closed| really_protect(&closed, protection));
+        self.open.insert(run);
+        true
+    }
+
+    fn private_within(&self, pages: &Range<u64>) -> impl Iterator<Item = (Range<u64>, u32)> {
+        let parts = self.private.overlapping(pages).map(|(run, &it)| (overlap(run, pages), it));
+        parts.filter(|(part, _)| !part.is_empty())
+    }
+
+    fn close_within(&mut self, pages: &Range<u64>) {
+        for run in within(&self.open, pages) {
+            self.private_within(&run).for_each(|(part, protection)| close(&part, protection));
+        }
+        self.open.remove(pages.clone());
+    }
+
+    fn forget_stores(&mut self, pages: &Range<u64>) {
+        for set in [&mut self.own, &mut self.exclusive, &mut self.open] {
+            set.remove(pages.clone());
+        }
+    }
+}
+
+fn within(set: &RangeSet<u64>, pages: &Range<u64>) -> impl Iterator<Item = Range<u64>> {
+    set.overlapping(pages).map(|run| overlap(run, pages)).filter(|part| !part.is_empty())
+}
+
+fn overlap(one: &Range<u64>, other: &Range<u64>) -> Range<u64> {
+    one.start.max(other.start)..one.end.min(other.end)
+}
+
+/// `pages` really have `protection`, and lose the right to write.
+fn close(pages: &Range<u64>, protection: u32) {
+    if protection & PROT_WRITE != 0 {
+        really_protect(pages, protection & !PROT_WRITE);
+    }
+}
+
+#[inline]
+fn really_protect(pages: &Range<u64>, protection: u32) {
+    // SAFETY: the pages are the guest's.
+    unsafe { real!(mprotect, pages.start, pages.end - pages.start, protection) };
+}

@@ -35,7 +35,7 @@ The product was wrong in five cases: [excerpts](bugs/explain-excerpt-astray.md),
 | `snapshots`: the peak of memory (`94bb1feb`) | a peak had to last two passes, each over all of `/proc` | one pass for the preforking server. For restoring, two passes of some 0.2 ms, with shared pages counted in full | restored, and replaced. One pass can count a page twice. Two quick ones are shorter than one old one |
 | `past_work`: a job that polls for input (`11439a21`) | exit 3 at 150 ms | the same | restored, after a replacement that let it pass at 150 ms. [A relay stops by name again](bugs/working-relay-has-no-result.md) |
 | `room`: a store into a hole (`e02bb9c3`) | the fault's `SIGBUS` passed | it passes only if the program comes back and stores all. One that can't recover fails, as does a store past the file's end | replaced. The old test [blamed a program for the fault](bugs/injected-sigbus-fails-run.md), and its allowed run checked no recovery |
-| the fuzzers, and `leaks`, again | an orphan may die of any signal, and a share of `call_mutator` may meet `LentPageChanged` | the fuzzer must still print its final counts, and all cases come from runs that pass | [replaced](bugs/fuzzer-fails-at-named-stop.md) by the second reader, so nobody else has read it. Orphans draw their signals as they do their statuses |
+| the fuzzers, and `leaks`, again | an orphan may die of any signal, and a share of `call_mutator` may meet `LentPageChanged` | every share passes, with only the signals of crashes allowed | [restored](bugs/fuzzer-fails-at-named-stop.md). The stop is gone, and a fuzzer collects its own orphans |
 
 ## The findings of a second reader
 

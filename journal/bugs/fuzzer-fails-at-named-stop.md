@@ -5,11 +5,14 @@
 **Cause.** In the case that was followed, a spoilt `vmsplice` lent an untouched page of a private mapping, and the guest then truncated its file. The page changed, and [that stops the run](lent-page-untouched.md), since it can't be told from a first store.
 The fuzzer escapes all other gaps by `absent`, which can't cover this one.
 
-**Fix.** Such a run counts for nothing, and two with new seeds each take half of its cases, so every case still comes from a run that passes. The stop is excused only if its process has lent something, and a disturbed replay agrees.
-The orphans had mostly got their signals from spoilt calls, such as `kill(0, SIGKILL)`, and [a daemon that dies so fails a run](../../docs/processes.md#services). They could already crash, or exit with any status, and may now die of any signal.
-The fuzzer itself must still print its final counts.
+The orphans had got their signals from spoilt calls, such as `kill(0, SIGKILL)`, or from their own guest's timers, and [a daemon that dies so fails a run](../../docs/processes.md#services).
 
-**Test.** `a_fuzzer_is_excused_only_the_stop_for_a_page_that_its_process_has_lent` in `leaks.rs`.
+**Undone.** For a while such a stop was excused, and its cases went to new runs, and an orphan could die of any signal. Both made the fuzzers demand less.
+
+**Fix.** The stop is gone, since [a lent page now gives Linux's answer](lent-page-after-fork.md). And each fuzzer is a subreaper, so it collects the processes that its rounds leave behind, as it always did the rounds themselves.
+Every share must pass again, with the older and shorter list of allowed signals. The fuzzers no longer hand a process to the host's own reaper, which the tests of services do.
+
+**Test.** `cargo xtask fuzz call_mutator random_calls`, and `leaks.rs`.
 
 **Cost.** None in the product.
 

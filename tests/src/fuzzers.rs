@@ -2,10 +2,8 @@
 //! the number of cases that it has tried.
 
 use std::fs;
-use std::path::Path;
-use std::process::Command;
 
-use crate::{Bench, Ended, execute, root};
+use crate::{Bench, root};
 
 /// The names of the programs in `guests/`.
 pub fn conformance_guests() -> Vec<String> {
@@ -21,11 +19,12 @@ pub fn conformance_guests() -> Vec<String> {
 /// end, by the counts that it prints as it exits.
 const SURVIVES: &str = r"checks: [{ must_print: '^\d+ [a-z ]+(, \d+ [a-z ]+)+$' }]";
 
-/// Gives the entry `host` of `scenario` orphans that may end with whatever status or signal they have drawn.
+/// Gives the entry `host` of `scenario` orphans that may crash, or exit with whatever status they have drawn.
 pub fn with_wild_orphans(scenario: &str) -> String {
     let exits = (1..=255).map(|status| format!("{{ exit: {status} }}"));
+    let crashes = ["ILL", "TRAP", "ABRT", "BUS", "FPE", "SEGV", "SYS"];
     let entries =
-        Vec::from_iter(exits.chain((1..=64).map(|signal| format!("{{ signal: {signal} }}"))));
+        Vec::from_iter(exits.chain(crashes.map(|name| format!("{{ signal: SIG{name} }}"))));
     let host = format!(" host: {{ allow: [{}],", entries.join(", "));
     format!("{}{SURVIVES}\n", scenario.replace(" host: {", &host))
 }
@@ -43,23 +42,6 @@ pub fn with_mutated_calls(guest: &str, seed: u32, cases: u64) -> Bench {
         bench,
         &format!("path: ./{guest}, environment: {{ MUTATE_CALLS: {seed} {cases} }}"),
     )
-}
-
-/// A spoilt call may lend an untouched page that then changes, and no `absent` line covers that stop. Returns whether the
-/// run in the folder `run` has `ended` so, in a process that did lend something, and does so again in a replay.
-pub fn has_stopped_for_its_loan(tidelock: &Path, bench: &Bench, ended: &Ended) -> bool {
-    let tidelock = |arguments: &str| {
-        execute(Command::new(tidelock).args(arguments.split(' ')).current_dir(bench.path("")))
-    };
-    let has_lent = |pid: &str| {
-        let calls = tidelock(&format!("trace syscalls run --json --call vmsplice --process {pid}"));
-        let mut calls = calls.stdout.lines().flat_map(serde_json::from_str::<serde_json::Value>);
-        calls.any(|call| call["result"].as_i64() > Some(0))
-    };
-    let stop = ended.stderr.split_once("error: LentPageChanged:").filter(|_| ended.code == Some(3));
-    let process = stop.and_then(|(_, rest)| rest.lines().find(|it| it.starts_with("  process:")));
-    process.and_then(|line| line.rsplit('.').next()).is_some_and(has_lent)
-        && tidelock("replay run --disturb").code == Some(0)
 }
 
 /// Where we lack something, the guest goes on to its next case. The power fails at the very end, so

@@ -9,7 +9,7 @@ use std::process::{Command, Stdio};
 
 use rayon::prelude::*;
 use tidelock_tests::circumstances::{TWISTS, Twist};
-use tidelock_tests::{Bench, alone, binary, execute, fuzzers};
+use tidelock_tests::{Bench, alone, execute, fuzzers};
 
 /// Where we lack something, the guest goes on to its next attempt.
 const LENIENT: &str =
@@ -126,19 +126,6 @@ fn a_fuzzer_that_crashes_itself_fails_its_run() {
     let scenario = std::fs::read_to_string(bench.path("scenario.yaml")).unwrap();
     bench.run(&scenario, "whole", "").expect(0);
     bench.run(&scenario.replace(", args: 1 1", ""), "crashed", "").expect(1);
-}
-
-#[test]
-fn a_fuzzer_is_excused_only_the_stop_for_a_page_that_its_process_has_lent() {
-    let bench = Bench::with_program("untouched_loan");
-    let mut ended = bench.run(&alone("./untouched_loan", "zeros"), "run", "").expect(3);
-    let is_excused = |it: &_| fuzzers::has_stopped_for_its_loan(&binary("tidelock"), &bench, it);
-    assert!(is_excused(&ended));
-    let said = ended.stderr.clone();
-    for (true_words, others) in [("loan.1000", "loan.1001"), ("LentPageChanged", "MappedLog")] {
-        ended.stderr = said.replace(true_words, others);
-        assert!(!is_excused(&ended), "{ended:?}");
-    }
 }
 
 #[test]

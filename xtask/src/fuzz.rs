@@ -83,10 +83,13 @@ impl Fuzz {
             let shares = if target == "call_mutator" { guests.len() as u64 } else { SHARES };
             let cases = self.cases.div_ceil(shares);
             let share = |index: u64| match target {
-                "call_mutator" => mutate_calls(&guests[index as usize], cases, MAX_HALVINGS),
+                "call_mutator" => in_guest(fuzzers::with_mutated_calls(
+                    &guests[index as usize],
+                    fastrand::u32(..),
+                    cases,
+                )),
                 "random_calls" | "random_programs" => {
-                    let bench = fuzzers::random(target, fastrand::u32(..), cases);
-                    cases_tried(run_guest(&bench), bench)
+                    in_guest(fuzzers::random(target, fastrand::u32(..), cases))
                 }
                 "ourselves" => against_ourselves(cases.div_ceil(CASES_A_PAIR_OF_RUNS)),
                 "every_byte" => on_networks(&EVERY_BYTE, cases),
@@ -163,32 +166,10 @@ fn readers(cases: u64) -> Result<u64> {
     Ok(cases)
 }
 
-/// Rightful stops are rare, so one that comes back in this many ever shorter runs is a failure.
-const MAX_HALVINGS: u32 = 3;
-
-/// A run that has rightly stopped counts for nothing: two others, with new seeds, each take half of its cases.
-fn mutate_calls(guest: &str, cases: u64, halvings: u32) -> Result<u64> {
-    let bench = fuzzers::with_mutated_calls(guest, fastrand::u32(..), cases);
-    let ended = run_guest(&bench);
-    if cases > 1
-        && halvings > 0
-        && fuzzers::has_stopped_for_its_loan(&checked_tidelock(), &bench, &ended)
-    {
-        println!("{guest} stopped with LentPageChanged, so its {cases} cases go to two new runs");
-        let half = |cases| mutate_calls(guest, cases, halvings - 1);
-        return Ok(half(cases / 2)? + half(cases.div_ceil(2))?);
-    }
-    cases_tried(ended, bench)
-}
-
-fn run_guest(bench: &Bench) -> Ended {
+fn in_guest(bench: Bench) -> Result<u64> {
     let mut run = Command::new(checked_tidelock());
-    execute_patiently(
-        run.args(["run", "scenario.yaml", "--out", "run"]).current_dir(bench.path("")),
-    )
-}
-
-fn cases_tried(Ended { code, stderr, .. }: Ended, bench: Bench) -> Result<u64> {
+    run.args(["run", "scenario.yaml", "--out", "run"]).current_dir(bench.path(""));
+    let Ended { code, stderr, .. } = execute_patiently(&run);
     ensure!(code == Some(0), "{code:?}, with the scenario in {}\n{stderr}", bench.keep().display());
     let said = bench.output("run", "host", "stdout");
     said.split(' ').next().and_then(|count| count.parse().ok()).context(said)

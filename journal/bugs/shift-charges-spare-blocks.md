@@ -6,7 +6,7 @@
 
 **Fix.** They stay spare unless they hold something, and don't reach the device, so a power cut doesn't charge them either.
 
-**Test.** `spare_blocks_stay_spare_when_they_move` in `memory.rs`.
+**Test.** `a_scattered_loop_gets_no_spare_blocks_even_when_its_pages_move` in `memory.rs`.
 
 **Cost.** None.
 

@@ -1,4 +1,4 @@
-// The blocks that a scattered loop gets beside its own pages take no room from other files, even after a shift.
+// A scattered loop gets blocks for its own pages alone, and leaves room for other files, even after a shift.
 #include "files.h"
 #include <sys/mman.h>
 
@@ -15,7 +15,7 @@ int main(void) {
     long blocks = status_of(fd).st_blocks;
     MUST(write(other, "a", 1));
     MUST(fallocate(fd, FALLOC_FL_INSERT_RANGE, 0, PAGE));
-    SHOW(blocks > (4L << 30) / 512), SHOW(status_of(fd).st_blocks == blocks);
+    SHOW(blocks / 8), SHOW(status_of(fd).st_blocks == blocks);
     MUST(pwrite(other, "b", 1, PAGE));
     long sum = 0;
     for (long run = 0; run < RUNS; run++) sum += map[run * STRIDE + PAGE];

@@ -375,8 +375,6 @@ impl Regular<'_> {
             self.content.borrow_mut().image.stored(kernel)?.add_blocks(pages.clone(), kind);
             match kind {
                 BlockKind::Reserved => disk::allocated(kernel, self.dentry, pages)?,
-                // The disk hears of these only once they hold something.
-                BlockKind::Spare => {}
                 _ => disk::written(kernel, self.dentry, pages.start..pages.end.min(size))?,
             }
         }

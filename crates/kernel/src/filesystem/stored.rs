@@ -51,7 +51,6 @@ pub enum BlockKind {
     Written,
     Reserved,
     Installed,
-    Spare,
 }
 
 impl Stored {
@@ -113,7 +112,6 @@ impl Stored {
         let (range, mut blocks) = (pages_around(bytes), RangeMap::new());
         for (set, kind) in [
             (&self.pages, BlockKind::Written),
-            (&self.spare, BlockKind::Spare),
             (&self.reserved, BlockKind::Reserved),
             (&self.installed, BlockKind::Installed),
         ] {
@@ -128,7 +126,6 @@ impl Stored {
             BlockKind::Written => self.will_write(pages),
             BlockKind::Reserved => self.reserve(pages),
             BlockKind::Installed => self.mark_installed(pages),
-            BlockKind::Spare => self.allocate_spare(pages),
         }
     }
 

@@ -222,9 +222,10 @@ impl HostPlan {
 }
 
 /// Two placeholders, each with the character that stands for it in a process's arguments and variables until
-/// the process starts. Unicode keeps these characters for such uses. The first is for IPv4, and the second for IPv6.
+/// the process starts. Unicode keeps these characters for such uses, and the import of manifests takes others.
+/// The first is for IPv4, and the second for IPv6.
 pub const CURRENT_ADDRESSES: [(&str, char); 2] =
-    [("current_address", '\u{fdd0}'), ("current_address6", '\u{fdd1}')];
+    [("current_address", '\u{fdee}'), ("current_address6", '\u{fdef}')];
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ProcessPlan {

@@ -2,7 +2,7 @@
 
 use std::fs;
 
-use serde_json::json;
+use serde_json::{Value, json};
 
 use crate::images::{Layer, save};
 use crate::{Bench, Ended};
@@ -43,4 +43,16 @@ pub fn passes(input: &str, more: &str) {
 #[track_caller]
 pub fn ends_with(status: i32, input: &str, more: &str) -> Ended {
     with_input(input).sweep_input(more, "1..1").expect(status)
+}
+
+/// Returns a Compose file with the services `a`, `b` and so on, each with its script and its other keys.
+pub fn compose(services: &[(&str, Value)]) -> String {
+    let mut file = json!({});
+    for (name, (script, keys)) in ('a'..).zip(services) {
+        let service = &mut file["services"][name.to_string()];
+        *service = keys.clone();
+        service["image"] = json!("tools");
+        service["command"] = json!(["sh", "-ec", script.replace('$', "$$")]);
+    }
+    file.to_string()
 }

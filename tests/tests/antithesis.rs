@@ -1,9 +1,9 @@
 //! Each way in which a set-up for Antithesis reports is heard, and its workload is never passed over.
 
 use serde_json::json;
-use tidelock_tests::Bench;
 use tidelock_tests::images::{Layer, save};
-use tidelock_tests::imports::with_input;
+use tidelock_tests::imports::{compose, ends_with, with_input};
+use tidelock_tests::{Bench, edited};
 
 const BROKEN: &str = r#"{"antithesis_assert":{"hit":true,"must_hit":true,"assert_type":"always","message":"one leader","condition":false}}"#;
 
@@ -127,4 +127,50 @@ fn an_import_adds_the_check_wherever_a_reporter_lies() {
     }
     let plain = with_input("services: { a: { image: tools, command: id, volumes: ['.:/w'] } }");
     assert!(!plain.import_input().contains("assertions"));
+}
+
+#[test]
+fn no_tidying_of_shared_memory_or_of_the_folder_silences_an_assertion() {
+    for tidying in ["busybox rm -rf /dev/shm/*", "busybox rm -rf $ANTITHESIS_OUTPUT_DIR || :"] {
+        let script = format!("{tidying}; echo '{BROKEN}' >> $ANTITHESIS_OUTPUT_DIR/sdk.jsonl || :");
+        ends_with(1, &compose(&[(&script, json!({ "read_only": true }))]), "").says("one leader");
+        let main = json!({ "name": "c", "image": "tools", "command": ["sh", "-c", script] });
+        let spec = json!({ "restartPolicy": "Never", "containers": [main] });
+        let pod =
+            json!({ "apiVersion": "v1", "kind": "Pod", "metadata": { "name": "a" }, "spec": spec });
+        ends_with(1, &pod.to_string(), "").says("one leader");
+    }
+}
+
+#[test]
+fn a_workload_can_stop_all_faults_for_some_seconds() {
+    let bench = Bench::default();
+    let reaches = "timeout 1 busybox nc server 80 < /dev/null";
+    let steps = [
+        format!("sleep 3; {reaches} && exit 4"),
+        "$ANTITHESIS_STOP_FAULTS soon && exit 5".into(),
+        "/dev/tidelock/order heal && exit 6".into(),
+        format!("$ANTITHESIS_STOP_FAULTS 8.5 || exit 7; sleep 1; {reaches} || exit 8"),
+        format!("echo '{}' >> $ANTITHESIS_SDK_LOCAL_OUTPUT", BROKEN.replace("false", "true")),
+    ];
+    bench.write("work", steps.join("\n"));
+    let text = "general: { stop_time: 20s }
+hosts:
+  server: { processes: [{ path: busybox, args: httpd -f, expected_final_state: running }] }
+  h: { processes: [{ path: sh, args: /scenario/work }] }
+faults: [{ do: partition, hosts: server, at: 1s, for: 15s }]
+checks: [{ assertions: antithesis, hosts: h }]";
+    bench.run(text, "run", "").expect(0);
+    assert!(bench.output("run", "h", "stderr").contains("takes a number of seconds"));
+    bench.tidelock("replay run --workers 2").expect(0);
+
+    let rounds = format!(
+        "sleep 5; for it in 1 2 3 4; do $ANTITHESIS_STOP_FAULTS 8; sleep 4; {reaches} || exit 9; sleep 6; done\n{}",
+        steps[4]
+    );
+    bench.write("work", rounds);
+    let chaos = "chaos: { may_fail: server, failures: [network, crashes], longest_delay: 100ms }";
+    let faults = text.lines().find(|line| line.starts_with("faults")).unwrap();
+    bench.write("chaos.yaml", edited(text, &[("20s", "70s"), (faults, chaos)]));
+    bench.tidelock("sweep chaos.yaml --seeds 1..12 --jobs 2 --store store").expect(0);
 }

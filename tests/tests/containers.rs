@@ -2,20 +2,8 @@
 
 use serde_json::{Value, json};
 use tidelock_tests::images::{Layer, save};
-use tidelock_tests::imports::{ends_with, passes, with_input};
+use tidelock_tests::imports::{compose, ends_with, passes, with_input};
 use tidelock_tests::{Bench, edited};
-
-/// Returns a Compose file with the services `a`, `b` and so on, each with its script and its other keys.
-fn compose(services: &[(&str, Value)]) -> String {
-    let mut file = json!({});
-    for (name, (script, keys)) in ('a'..).zip(services) {
-        let service = &mut file["services"][name.to_string()];
-        *service = keys.clone();
-        service["image"] = json!("tools");
-        service["command"] = json!(["sh", "-ec", script.replace('$', "$$")]);
-    }
-    file.to_string()
-}
 
 #[test]
 fn a_run_stops_if_a_host_misses_a_change_to_a_shared_volume() {
@@ -439,7 +427,7 @@ fn a_rename_hides_no_change() {
 
 #[test]
 fn a_change_stays_out_of_a_mount_that_covers_it() {
-    let first = "sleep 1; mkdir /v/own; chown 7 /v/own; echo up >> /v/own/f";
+    let first = "sleep 1; test -d /v/own; chown 7 /v/own; echo up >> /v/own/f";
     let second = "sleep 3; test `ls /v` = own; test ! -e /v/own/f; test `stat -c %u /v/own` = 0";
     let keys = [json!({ "volumes": ["v:/v"] }), json!({ "volumes": ["v:/v", "/v/own"] })];
     ends_with(0, &compose(&[(first, keys[0].clone()), (second, keys[1].clone())]), "");

@@ -15,6 +15,8 @@ use crate::{HostId, Instant, Span};
 
 /// The longest text of an order.
 pub const MAX_BYTES: usize = 32 << 10;
+/// The command by which a workload for Antithesis asks for so many seconds without faults.
+pub const STOP_FAULTS: &str = "/dev/tidelock/stop_faults";
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Request<'a> {

@@ -1,6 +1,11 @@
 //! What a set-up that was made for Antithesis expects of its hosts.
 
+use tidelock_protocol::order::STOP_FAULTS;
 use tidelock_protocol::world::{ASSERTIONS_NAME, FileSource, HostPlan, PlannedFile};
+
+use crate::document::Document;
+pub use crate::files::View;
+use crate::files::{ORDER_COMMAND, plain};
 
 /// Where every SDK looks first. An image has a stub there, which reports to nobody.
 pub const LIBRARY: &str = "/usr/lib/libvoidstar.so";
@@ -8,15 +13,24 @@ pub const LIBRARY: &str = "/usr/lib/libvoidstar.so";
 pub const TEST_COMMANDS: &str = "/opt/antithesis/test/v1";
 /// Where a set-up has the sources whose assertions must all be reached.
 pub const CATALOG: &str = "/opt/antithesis/catalog";
-/// In memory, so that no fault of the disk loses an assertion.
-const OUTPUT_FOLDER: &str = "/dev/shm/antithesis";
+/// A mount of its own in memory, so that no fault of the disk and no program's tidying loses an assertion.
+const OUTPUT_FOLDER: &str = "/dev/tidelock/antithesis";
 
-/// The variables by which an SDK finds its file. They replace any of the scenario's own.
-pub fn variables() -> [(String, String); 2] {
+/// The variables by which an SDK finds its file, and a workload its quiet period. They replace any of the scenario's own.
+pub fn variables() -> [(String, String); 3] {
     [
+        ("ANTITHESIS_STOP_FAULTS".into(), STOP_FAULTS.into()),
         ("ANTITHESIS_OUTPUT_DIR".into(), OUTPUT_FOLDER.into()),
         ("ANTITHESIS_SDK_LOCAL_OUTPUT".into(), output_file()),
     ]
+}
+
+/// Whether any host has those variables.
+pub(crate) fn may_stop_faults(document: &Document) -> bool {
+    let processes = document.hosts.0.iter().flat_map(|(_, host)| &host.processes);
+    let mut signs = processes.filter_map(|process| process.ready.as_ref());
+    document.checks.iter().any(|check| check.assertions.is_some())
+        || signs.any(|sign| sign.setup_complete.is_some())
 }
 
 fn output_file() -> String {
@@ -29,19 +43,14 @@ pub fn hear_assertions(plan: &mut HostPlan) {
     let output = output_file();
     // Processes under all accounts write there.
     for (path, source, mode) in [
-        (OUTPUT_FOLDER, FileSource::Directory, 0o777),
+        (OUTPUT_FOLDER, FileSource::Tmpfs, 0o777),
+        // A script whose interpreter is no shell, since an image may have none.
+        (STOP_FAULTS, FileSource::Text(format!("#!{ORDER_COMMAND} stop_faults\n")), 0o755),
         (&output, FileSource::Text(String::new()), 0o666),
         (LIBRARY, FileSource::AssertionLibrary, 0o755),
     ] {
         plan.files.retain(|file| file.path != path);
-        plan.files.push(PlannedFile {
-            path: path.into(),
-            source,
-            mode: Some(mode),
-            owner: None,
-            shared: None,
-            size_bytes: None,
-        });
+        plan.files.push(PlannedFile { mode: Some(mode), ..plain(path.into(), source) });
     }
     plan.files.sort_by(|first, second| first.path.cmp(&second.path));
 }

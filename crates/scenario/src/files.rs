@@ -5,7 +5,7 @@ use std::ops::Range;
 
 use tidelock_protocol::world::lifecycle::Readiness;
 use tidelock_protocol::world::{
-    FileOwner, FileSource, HOSTS_FOLDER, PlannedFile, ProcessPlan, SCENARIO_FOLDER,
+    FileOwner, FileSource, HOSTS_FOLDER, HostPlan, PlannedFile, ProcessPlan, SCENARIO_FOLDER,
 };
 
 use crate::document::values::Owner;
@@ -35,6 +35,9 @@ pub fn read(document: &Document, read: &mut ReadSideFile<'_>) -> Result<()> {
             return Err(path.mistake("a file has exactly one source", help));
         }
         check_path(path, &path.bytes)?;
+        if file.watched.is_some() && file.bind.is_none() {
+            return Err(path.mistake("`watched` goes with `bind`", "remove it"));
+        }
         if let Some(template) = &file.template {
             let text =
                 read(template).and_then(|it| String::from_utf8(it).map_err(std::io::Error::other));
@@ -141,7 +144,7 @@ pub struct View {
 }
 
 impl View {
-    pub fn of(
+    pub(crate) fn of(
         scenario: &Scenario,
         host: &HostInstance,
         look: &mut dyn FnMut(&str) -> Found,
@@ -161,12 +164,14 @@ impl View {
             };
             let owner = file.owner.as_ref().map(|it| owner_on(document, host, it)).transpose()?;
             let mode = file.mode.map(|it| it.0);
+            // A watched file is a copy of a volume that no other host has.
+            let own_name = || format!("{}:{}", host.name, path.rsplit('/').next().unwrap_or(&path));
             files.push(PlannedFile {
                 path: absolute(&path, host),
                 source,
                 mode,
                 owner,
-                shared: file.shared.clone(),
+                shared: file.shared.clone().or((file.watched == Some(true)).then(own_name)),
                 size_bytes: file.size.map(|size| size.0),
             });
         }
@@ -191,6 +196,11 @@ impl View {
             binds_named: document.setting(host.written(document), |given| given.bind_named)
                 != Some(&false),
         })
+    }
+
+    /// Returns the view of a host that has been planned.
+    pub fn planned(HostPlan { image, files, working_directory, .. }: HostPlan) -> Self {
+        Self { image, files, working_directory, own_programs: BTreeSet::new(), binds_named: false }
     }
 
     /// What the host finds at `path`, given a way to `look` at the lower layer.
@@ -283,7 +293,7 @@ impl View {
     }
 }
 
-fn plain(path: String, source: FileSource) -> PlannedFile {
+pub fn plain(path: String, source: FileSource) -> PlannedFile {
     PlannedFile { path, source, mode: None, owner: None, shared: None, size_bytes: None }
 }
 

@@ -21,6 +21,8 @@ pub struct File {
     pub kind: Option<DirectoryKind>,
     /// The name of the volume that this mount is a copy of. No run passes that looks at what another copy has changed.
     pub shared: Option<String>,
+    /// For the `bind` of one file. No run passes that reads it after a write to its source through another bind of this host.
+    pub watched: Option<bool>,
     /// The run stops with `MountFull` once this mount holds more.
     pub size: Option<Size>,
     /// In octal.

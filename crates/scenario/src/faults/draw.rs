@@ -68,7 +68,9 @@ pub fn draw(
 ) -> Result<Vec<Located<Fault>>> {
     let quiet = quiet_start(document);
     let heals = |fault: &Located<Fault>| matches!(fault.kind, FaultKind::Heal | FaultKind::Quiet);
-    let may_heal = document.has_orders() || document.faults.iter().any(heals);
+    let may_heal = document.has_orders()
+        || crate::antithesis::may_stop_faults(document)
+        || document.faults.iter().any(heals);
     let mut drawn = Vec::new();
     let mut entries_alike = HashMap::<String, usize>::new();
     for fault in &document.faults {

@@ -82,6 +82,11 @@ impl OrderChannel {
     }
 
     fn read_order(&self, kernel: &Kernel, text: &[u8]) -> Reading {
+        if let Some(words) = text.strip_prefix(b"\0stop_faults\0")
+            && kernel.plan.hears_assertions
+        {
+            return super::stop_faults::read(kernel, words);
+        }
         let plan = service::view(kernel, self.origin).1;
         if !plan.lifecycle.may_order {
             let (name, host) = (service::file_name(&plan.path), &kernel.plan.name);

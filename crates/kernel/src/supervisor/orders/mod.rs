@@ -5,6 +5,7 @@
 
 mod channel;
 mod reply;
+mod stop_faults;
 pub mod tasks;
 
 use tidelock_protocol::HostId;

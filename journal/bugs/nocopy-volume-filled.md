@@ -1,11 +1,13 @@
-# Open: `nocopy` doesn't keep an image out of a volume
+# `nocopy` didn't keep an image out of a volume
 
-**How it shows.** nginx mounts `static:/html:nocopy`, and doesn't depend on web. Its welcome page fills the volume, and web lacks its own files. web had them before [all copies started alike](shared-volume-seeded-apart.md).
+**How it showed.** nginx mounted `static:/html:nocopy`, and didn't depend on web. Its welcome page filled the volume, and web lacked its own files.
 
-**Found by:** an independent test of import.
+**Found by** an independent test of import.
 
-**Cause.** The import leaves `nocopy` out, and a plan has no field for it.
+**Cause.** The import left `nocopy` out, and a plan had no field for it.
 
-**What was tried.** Two ways were weighed, and not built. Filling each copy of such a volume from its own image brings back that false pass. Starting the service after the others would hide races. The right fix is a field in the plan, which is a new format. `depends_on` is a way round.
+**Fix.** A container lists such volumes beside its read-only ones. They are filled from the first image without it, or stay empty and root's.
 
-**Script.** `tests/known_bugs/kernel/nocopy-volume-filled`.
+**Test.** `shared_volumes.rs`: `no_image_fills_a_volume_that_it_mounts_with_nocopy`.
+
+**Cost.** None.

@@ -14,9 +14,14 @@
 | `dnsPolicy`, with `hostNetwork` too, `dnsConfig`, `dns_search`, `dns_opt` | exact. A pod whose first name server is outside is refused |
 | datagrams that a NetworkPolicy forbids | a stop, unless the pod has read one of that flow |
 | a pod's sysctls, and its own seccomp or AppArmor profile | refused |
-| limits on processors, a Compose service's sysctls, a Job's next pod and its `emptyDir` | open. Each needs a field in a container's plan, and so a new format. A stop at a read of `cpu.max` would end every JVM, and a Compose file has no `--without` |
-| the runtime's default seccomp profile, a Compose service's own, the command's id | open, and not tried |
+| limits on processors | `cpu.max` shows them. Nothing is throttled |
+| a Compose service's sysctls | open |
+| a Compose service's own seccomp or AppArmor profile | refused |
+| the runtime's default seccomp profile | its errors, by moby's `default.json`, but for families of sockets. As a real filter it would have kept every imported host off the fast path; it costs one look at a table in each other call |
+| a Job's next pod | a try removes what the earlier ones have added to `emptyDir`s and `/dev/shm`. If they have changed an init container's files, or a second container may have used theirs, the run stops with `JobVolume` |
+| a pod's restarts | they back off as in the kubelet's `doBackOff` |
+| the command's id | open. No stop can tell when it matters, since every shell asks for its id. Answering 1 to `getpid` alone was weighed: the id also lies in robust and priority-inheriting futexes, signals, credentials, locks and `/proc`, so it takes a namespace of ids |
 
-**Test.** `containers.rs`: `shared_memory_has_64_mebibytes_by_default` and the two after it. `import_forms.rs`. `network_policies.rs`: `a_policy_guards_datagrams_but_not_their_answers`. `tests/known_bugs/connectors/omitted-limits-pass` is expected to fail.
+**Test.** `containers.rs`: `shared_memory_has_64_mebibytes_by_default` and the two after it. `container_limits.rs`. `import_forms.rs`. `network_policies.rs`: `a_policy_guards_datagrams_but_not_their_answers`. `tests/known_bugs/connectors/command-is-not-process-1` is expected to fail.
 
-**Cost.** A chart with sysctls needs `--without`. A claim that is mounted only in several parts has its home in `/.volumes`.
+**Cost.** A chart with sysctls needs `--without`. A claim that is mounted only in several parts has its home in `/.volumes`. A service that needs io_uring needs `seccomp=unconfined`, as under Docker.

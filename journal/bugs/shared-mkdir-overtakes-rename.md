@@ -1,11 +1,13 @@
-# Open: a new folder in a shared volume outlasts earlier changes
+# A new folder in a shared volume outlasted earlier changes
 
-**How it shows.** `mv t final; mkdir done` came back from a power cut with `done` and no `final` in 6 of 12 seeds, beside an idle reader of the volume. ext4 keeps their order.
+**How it showed.** `mv t final; mkdir done` came back from a power cut with `done` and no `final` in 6 of 12 seeds, beside an idle reader of the volume. ext4 keeps their order.
 
-**Found by:** an independent test of import.
+**Found by** an independent test of import.
 
-**Cause.** [A folder, mode or owner that the others were told of is durable at once](shared-copies-part-at-power-cut.md), and is picked out of the running transaction.
+**Cause.** [A folder, mode or owner that the others were told of was durable at once](shared-copies-part-at-power-cut.md), and was picked out of the running transaction.
 
-**What was tried.** Two ways were weighed, and not built. Committing the mount's earlier changes too would hide a missing sync after any rename that a `mkdir` or `chmod` follows, which is a false pass in place of a false failure. Leaving the folder to the journal stopped replicas that only run `mkdir -p`.
+**Fix.** It outlasts a cut only if the earlier changes of names in its mount do, which the cut itself decides. Otherwise both are lost, and the others miss that loss as any other. If another host has written inside the folder, that stays, and a look at what was lost before it stops the run. Committing the earlier changes too would have hidden a missing sync, and leaving all to the journal stopped replicas that only run `mkdir -p`. Names in other mounts don't count, since to a program those are other file systems.
 
-**Script.** `tests/known_bugs/kernel/shared-mkdir-overtakes-rename`.
+**Test.** `shared_volumes.rs`: `no_power_cut_keeps_a_told_change_without_the_names_before_it`.
+
+**Cost.** A seed that tore the order may now stop, if another host looks at the lost folder.

@@ -7,7 +7,7 @@
 **Cause.** Each host filled its copy from its own image, at its own path.
 
 **Fix.** All take the directory of the first image that has anything there, in the order of their dependencies and then of the hosts. If all are empty, a host whose image lacks the directory takes the first one's mode and owner. `import` also marks a volume that is mounted only for reading.
-The engine's rule was recalled and not read. [Mount points](shared-mount-point-missing.md) are still open.
+The engine's rule was recalled and not read. [Mount points](shared-mount-point-missing.md) were fixed later.
 
 **Test.** `containers.rs`: `every_copy_of_a_volume_starts_with_the_files_of_the_first_image_that_has_any`.
 

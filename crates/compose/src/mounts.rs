@@ -50,11 +50,18 @@ pub fn long_syntax(volume: Value) -> Result<Value> {
     }))
 }
 
+/// Each is by the guest's paths.
+pub struct Mounts {
+    pub files: Keys,
+    pub read_only: BTreeSet<String>,
+    pub nocopy: BTreeSet<String>,
+}
+
 impl Translator<'_> {
-    /// Returns the files by the guest's paths, and those of the paths that are read-only. Of two entries for
-    /// one path, the later wins.
-    pub(crate) fn files(&mut self) -> Result<(Keys, BTreeSet<String>)> {
-        let (mut files, mut read_only) = (Keys::new(), BTreeSet::new());
+    /// Of two entries for one path, the later wins.
+    pub(crate) fn files(&mut self) -> Result<Mounts> {
+        let (mut files, mut read_only, mut nocopy) =
+            (Keys::new(), BTreeSet::new(), BTreeSet::new());
         let mut add = |target: &str, file, is_read_only| {
             let path = absolute_in_image(target);
             _ = if is_read_only { read_only.insert(path.clone()) } else { read_only.remove(&path) };
@@ -75,6 +82,12 @@ impl Translator<'_> {
             let target = volume.take_text("target")?;
             let target = target.ok_or_else(|| Error::new("a volume has no `target`"))?;
             let is_read_only = volume.take_flag("read_only")? == Some(true);
+            let mut options = volume.take_mapping("volume")?;
+            nocopy.remove(&absolute_in_image(&target));
+            if options.take_flag("nocopy")? == Some(true) {
+                nocopy.insert(absolute_in_image(&target));
+            }
+            volume.extend((!options.is_empty()).then(|| ("volume".into(), options.into())));
             self.volume(&mut volume)?.map(|file| add(&target, file, is_read_only));
             self.omissions.leftovers_below(self.name, "volumes.", &volume);
         }
@@ -102,7 +115,7 @@ impl Translator<'_> {
                 }
             }
         }
-        Ok((files, read_only))
+        Ok(Mounts { files, read_only, nocopy })
     }
 
     fn volume(&mut self, volume: &mut Keys) -> Result<Option<Value>> {

@@ -7,7 +7,8 @@ use serde_json::{Value, json};
 use crate::tree::Keys;
 
 pub const NEEDS_API_SERVER: &str = "this needs an API server, and the simulation has none";
-pub const NO_PROFILES: &str = "only users and capabilities confine a container";
+pub const NO_PROFILES: &str =
+    "only users, capabilities and the default seccomp profile confine a container";
 
 /// Keys that a scenario has no place for, by the reason.
 #[rustfmt::skip]
@@ -27,15 +28,15 @@ const REASONS: &[(&str, &[&str])] = &[
     ("the image is used as it was built", &["build"]),
     ("only a fault or a `shutdown_time` stops it, and those have their own signal and grace",
         &["stop_signal", "stop_grace_period"]),
-    ("of all resources, only the limits on memory and on processes are heeded",
-        &["cpus", "cpu_count", "cpu_percent", "cpu_shares", "cpu_period", "cpu_quota", "cpuset",
+    ("of all resources, only the limits on memory and on processes are heeded, and that on processors is only shown",
+        &["cpu_count", "cpu_percent", "cpu_shares", "cpuset",
           "mem_reservation", "mem_swappiness", "memswap_limit", "oom_kill_disable",
           "oom_score_adj", "blkio_config", "deploy.resources",
           "resources"]),
     (NO_PROFILES, &["userns_mode", "securityContext.seccompProfile"]),
     ("Docker would ask these only for names that no service has", &["dns"]),
     ("stdin is /dev/null, and the output goes to no terminal", &["tty", "stdin_open"]),
-    ("the host has Linux's default values", &["ulimits", "sysctls"]),
+    ("the host has Linux's default values", &["sysctls"]),
     ("hosts share nothing but the network", &["pid", "ipc", "uts", "cgroup"]),
 ];
 

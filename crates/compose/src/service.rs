@@ -8,6 +8,7 @@ use tidelock_scenario::escape_placeholders;
 
 use crate::container::in_scenario;
 use crate::images::{Image, Wanted};
+use crate::mounts::Mounts;
 use crate::omissions::Omissions;
 use crate::project::{Project, Services};
 use crate::tree::{self, Keys, Take};
@@ -114,7 +115,7 @@ impl Translator<'_> {
         let identity = self.image.accounts.identify(&user.unwrap_or_default(), &added_groups)?;
 
         let directory = self.image.working_directory(self.take_unless_empty("working_dir")?);
-        let (mut files, mut read_only) = self.files()?;
+        let Mounts { mut files, mut read_only, nocopy } = self.files()?;
         read_only.extend((self.keys.take_flag("read_only")? == Some(true)).then(|| "/".into()));
         let is_bound = |(path, file): (&String, &Value)| {
             file["bind"].is_string() && std::path::Path::new(&directory).starts_with(path)
@@ -142,6 +143,8 @@ impl Translator<'_> {
         let mut process = self.process(roles, &mut deploy, &directory)?;
         process["container"]["read_only"] =
             read_only.iter().map(|path| escape_placeholders(path)).collect();
+        process["container"]["nocopy"] =
+            nocopy.iter().map(|path| escape_placeholders(path)).collect();
         self.add_settings(&mut process["container"], &mut deploy, identity.uid)?;
         host["processes"] = json!([process]);
         self.omissions.leftovers_below(self.name, "deploy.", &deploy);

@@ -9,6 +9,9 @@ use crate::service::Translator;
 use crate::tree::{Keys, Take};
 use crate::{Error, Result};
 
+/// The default period of a limit on processors.
+pub const CPU_PERIOD_US: u64 = 100_000;
+
 impl Translator<'_> {
     /// Adds to `container`, which runs as the user `uid`.
     pub(crate) fn add_settings(
@@ -24,6 +27,7 @@ impl Translator<'_> {
         let pids = self.limit(deploy, "pids", "pids_limit")?.map(|text| text.parse::<i32>());
         let pids = pids.transpose().map_err(|cause| Error::new(cause).within("pids_limit"))?;
         container["pids_limit"] = json!(pids.filter(|&most| most > 0));
+        container["cpu_max"] = json!(self.cpu_max(deploy)?);
         self.add_privileges(container)?;
         for kind in ["post_start", "pre_stop"] {
             for hook in self.keys.take_mappings(kind)? {
@@ -49,12 +53,25 @@ impl Translator<'_> {
             &self.keys.take_texts("cap_add")?,
             &self.keys.take_texts("cap_drop")?,
         )?;
-        container["capabilities"] =
-            json!((self.keys.take_flag("privileged")? != Some(true)).then_some(own));
+        let is_confined = self.keys.take_flag("privileged")? != Some(true);
+        container["capabilities"] = json!(is_confined.then_some(own));
+        container["default_seccomp"] = json!(is_confined.then_some(true));
         for option in self.keys.take_texts("security_opt")? {
-            match option.strip_prefix("no-new-privileges") {
-                Some(value) => container["no_new_privileges"] = json!(!value.ends_with("false")),
-                None => self.omit("security_opt", NO_PROFILES),
+            match option.split_once(['=', ':']).unwrap_or((&option, "")) {
+                ("no-new-privileges", value) => {
+                    container["no_new_privileges"] = json!(value != "false")
+                }
+                ("seccomp", "unconfined") => container["default_seccomp"] = Value::Null,
+                ("seccomp", "builtin") | ("apparmor", "unconfined") => {}
+                (kind @ ("seccomp" | "apparmor"), name) if name != "docker-default" => {
+                    let problem = format!(
+                        "its {kind} profile `{name}` may forbid any call, and can't be simulated"
+                    );
+                    return Err(Error::new(problem).help(
+                        "to do without it, also name a Compose file that gives the service `security_opt: !reset []`",
+                    ));
+                }
+                _ => self.omit("security_opt", NO_PROFILES),
             }
         }
         for (resource, limits) in self.keys.take_mapping("ulimits")? {
@@ -66,6 +83,21 @@ impl Translator<'_> {
                 json!(number("soft").zip(number("hard")).ok_or_else(wrong)?);
         }
         Ok(())
+    }
+
+    fn cpu_max(&mut self, deploy: &mut Keys) -> Result<Option<[u64; 2]>> {
+        let cpus = self.limit(deploy, "cpus", "cpus")?.map(|text| text.parse::<f64>());
+        let cpus = cpus.transpose().map_err(|cause| Error::new(cause).within("cpus"))?;
+        let mut micros = |key| -> Result<Option<u64>> {
+            let number = self.keys.take_text(key)?.map(|text| text.parse::<i64>()).transpose();
+            let number = number.map_err(|cause| Error::new(cause).within(key))?;
+            Ok(number.filter(|&number| number > 0).map(i64::unsigned_abs))
+        };
+        let (quota_us, period_us) =
+            (micros("cpu_quota")?, micros("cpu_period")?.unwrap_or(CPU_PERIOD_US));
+        let of_cpus =
+            cpus.filter(|&cpus| cpus > 0.0).map(|cpus| (cpus * period_us as f64).round() as u64);
+        Ok(quota_us.or(of_cpus).map(|quota_us| [quota_us, period_us]))
     }
 
     fn hook_command(&mut self, mut hook: Keys, uid: u32) -> Result<Vec<String>> {

@@ -111,7 +111,14 @@ pub fn mark_shared(
         mounts.extend(own);
     }
     mounts.retain(|mount| hosts[mount.service]["files"].get(&mount.target).is_some());
-    for mount in mounts.iter().filter(|mount| mounts.iter().any(|other| mount.meets(other))) {
+    for mount in &mounts {
+        let met = Vec::from_iter(mounts.iter().filter(|other| mount.meets(other)));
+        if met.iter().all(|other| mount.is_grant_within(other) || other.is_grant_within(mount)) {
+            if mount.is_granted && !met.is_empty() {
+                hosts[mount.service]["files"][&mount.target]["watched"] = json!(true);
+            }
+            continue;
+        }
         let around =
             mounts.iter().map(|other| &other.place).filter(|outer| mount.place.starts_with(outer));
         let above = around.min().and_then(|widest| widest.parent()).unwrap_or(Path::new(""));
@@ -156,11 +163,15 @@ impl<'a> Mount<'a> {
         })
     }
 
+    /// Whether it is a config's or a secret's file, and the `other` a mount of the same container. A power cut takes less
+    /// from a bind that is shared, so the file is only watched.
+    fn is_grant_within(&self, other: &Self) -> bool {
+        self.is_granted && self.place.is_file() && self.service == other.service && self.copies == 1
+    }
+
     /// Whether a write through one of the two, or the files with which one's image fills a volume, would show in the other.
-    /// A service's own configs and secrets don't count: a power cut takes less from a bind that is shared.
     fn meets(&self, other: &Self) -> bool {
         (self.copies > 1 || !std::ptr::eq(self, other))
-            && (self.service != other.service || !self.is_granted && !other.is_granted)
             && (self.is_written
                 || other.is_written
                 || self.service != other.service && self.place.is_relative())

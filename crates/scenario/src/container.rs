@@ -34,7 +34,13 @@ impl Commands<'_> {
             let Probe { run, get, headers, grpc, .. } = &mut probe.value;
             run.iter_mut().flatten().chain(get).chain(headers).chain(grpc)
         });
-        let paths = [&mut value.without, &mut value.read_only, &mut value.writable];
+        let paths = [
+            &mut value.without,
+            &mut value.read_only,
+            &mut value.nocopy,
+            &mut value.writable,
+            &mut value.renewed,
+        ];
         let filler = Filler::new(&self.scenario.hosts, self.host, &bytes);
         let fill = |text: &str| filler.text(text).map(|text| finished(&text));
         for text in paths.into_iter().flatten().chain(of_probes) {
@@ -85,6 +91,9 @@ impl Commands<'_> {
             is_main: written.main == Some(true),
             is_init: written.pid_1 == Some(true),
             memory_limit_bytes: written.memory_limit.map(|size| size.0),
+            cpu_max: written.cpu_max,
+            backs_off: written.back_off == Some(true),
+            renewed: written.renewed,
             pids_limit: written.pids_limit,
             networks: written.networks,
             stop_signal: written.stop_signal.unwrap_or(Signal::TERMINATE).0,
@@ -95,6 +104,7 @@ impl Commands<'_> {
             mounts: written.mounts.into_iter().collect(),
             read_only: written.read_only,
             writable: written.writable,
+            nocopy: written.nocopy,
         })))
     }
 }
@@ -109,6 +119,7 @@ fn privileges(container: &written::Container) -> Result<Privileges> {
     Ok(Privileges {
         dropped_capabilities: !container.capabilities.as_ref().map_or(Ok(u64::MAX), bits)?,
         has_no_new_privileges: container.no_new_privileges == Some(true),
+        has_default_profile: container.default_seccomp == Some(true),
         limits: limits
             .map(|(&resource, both)| (resource as u32, both.map(i64::cast_unsigned)))
             .collect(),

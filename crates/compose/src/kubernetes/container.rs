@@ -8,7 +8,7 @@ use serde_json::{Value, json};
 use tidelock_scenario::Signal;
 
 use super::environment::{
-    self, Variables, expand_all, fill_in, size_of_quantity, spell, spell_all,
+    self, Variables, expand_all, fill_in, size_of_quantity, spell, spell_all, thousandths,
 };
 use super::objects::Stage;
 use super::volumes::Mounted;
@@ -19,10 +19,11 @@ use crate::container::in_scenario;
 use crate::images::Image;
 use crate::omissions::NO_PROFILES;
 use crate::privileges::{Runtime, capabilities};
+use crate::settings::CPU_PERIOD_US;
 use crate::tree::{Keys, Take};
 use crate::{Error, Result};
 
-/// The kubelet restarts at once, and then backs off from 10 s to 5 min. Our delay is constant.
+/// The kubelet makes the first restart as soon as it has noticed the end, and only then backs off.
 const RESTART_DELAY: &str = "1s";
 /// The Job controller's first delay, which it doubles.
 const JOBS_BACK_OFF: &str = "10s";
@@ -52,13 +53,14 @@ pub(super) struct Translator<'a, 'r> {
     pub report: &'a mut Report<'r>,
 }
 
-/// A profile of the user's own may forbid any call. `context` is the `securityContext` of `owner`.
-pub fn refuse_profile(owner: &str, context: &Keys, report: &mut Report<'_>) {
+/// A profile of the user's own may forbid any call. `context` is what is left of the `securityContext` of `owner`.
+pub fn refuse_profile(owner: &str, context: &mut Keys, report: &mut Report<'_>) {
     for key in ["seccompProfile", "appArmorProfile"] {
         if context.get(key).is_some_and(|profile| profile["type"] == "Localhost") {
             report.refuse(&format!("{owner}/{key}"), NO_PROFILES);
         }
     }
+    context.retain(|key, profile| key != "seccompProfile" || profile["type"] == "Localhost");
 }
 
 /// As the kubelet's `verifyRunAsNonRoot`, which looks no name up. `user` is `USER[:GROUP]`.
@@ -179,12 +181,28 @@ impl Translator<'_, '_> {
             &changes.take_texts("add")?,
             &changes.take_texts("drop")?,
         )?;
+        let is_privileged = context.take_flag("privileged")? == Some(true);
+        let of_pod = workload.spec.get("securityContext").map(|all| &all["seccompProfile"]["type"]);
+        let profile = context.get("seccompProfile").and_then(|own| own.get("type")).or(of_pod);
+        let has_default_profile = profile.is_some_and(|kind| kind == "RuntimeDefault");
+        let cpus =
+            self.container.keys.get("resources").and_then(|all| all["limits"]["cpu"].as_str());
+        let cpus = cpus.filter(|text| !text.is_empty()).map(thousandths).transpose()?;
+        // As in the kubelet's `MilliCPUToQuota`.
+        let cpu_max = cpus.filter(|&share| share > 0).map(|share| {
+            [(share as u64).saturating_mul(CPU_PERIOD_US / 1000).max(1000), CPU_PERIOD_US]
+        });
+        let is_tried_in_new_pod = workload.is_replaced && self.retries(workload).is_some();
         Ok(json!({
-            "capabilities": (context.take_flag("privileged")? != Some(true)).then_some(capabilities),
+            "capabilities": (!is_privileged).then_some(capabilities),
             "no_new_privileges": context.take_flag("allowPrivilegeEscalation")?.map(|is_allowed| !is_allowed),
             "main": (self.container.title == workload.main().title).then_some(true),
             "pid_1": (!shares_pids).then_some(true),
             "memory_limit": size_of_quantity(limit)?,
+            "cpu_max": cpu_max,
+            "default_seccomp": (has_default_profile && !is_privileged).then_some(true),
+            "back_off": (workload.restart.is_some() && self.retries(workload).is_none()).then_some(true),
+            "renewed": spell_all(mounted.pods_own.iter().filter(|_| is_tried_in_new_pod))?,
             "probes": probes,
             "stop_signal": self.image.config.stop_signal.as_ref().filter(|name| name.parse::<Signal>().is_ok()),
             "grace": grace.map(|seconds| format!("{seconds}s")),
@@ -228,7 +246,7 @@ impl Translator<'_, '_> {
         }
         let mut identity = self.image.accounts.identify(&user, &[])?;
         identity.gid = context.take_number("runAsGroup")?.unwrap_or(identity.gid);
-        refuse_profile(&self.container.title, &context, self.report);
+        refuse_profile(&self.container.title, &mut context, self.report);
         self.report.omissions.used_leftovers(&self.container.title, "securityContext.", context);
         Ok(identity)
     }

@@ -141,7 +141,7 @@ impl<'a> Pod<'a> {
         let resolver = resolver::configuration(workload, &mut spec, cluster, report)?;
         let name_files = name_files(workload, &mut spec, resolver)?;
         refuse_sysctls(&workload.host, context.take_mappings("sysctls")?, report)?;
-        refuse_profile(&workload.host, &context, report);
+        refuse_profile(&workload.host, &mut context, report);
         spec.retain(|key, _| {
             !["enableServiceLinks", "activeDeadlineSeconds", "terminationGracePeriodSeconds"]
                 .contains(&&**key)

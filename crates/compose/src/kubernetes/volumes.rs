@@ -52,6 +52,8 @@ pub struct Mounted {
     /// For each of its mounts that is no home, the host's path of those files.
     pub elsewhere: BTreeMap<String, String>,
     pub read_only: Vec<String>,
+    /// The host's paths of the volumes that last only as long as the pod.
+    pub pods_own: Vec<String>,
 }
 
 /// Returns the host's `files`, and what each container has of them, by its title.
@@ -150,7 +152,16 @@ impl<'a> Homes<'a> {
         };
         let others = self.all.iter().filter(|home| mounts.clone().all(|own| *own != home.mount));
         let read_only = mounts.clone().filter(|mount| !is_written(mount));
+        let pods_own = self.all.iter().filter(|Home { mount, files }| {
+            let is_claim = claims::name_in(&self.workload.volumes[&mount.volume]).is_some();
+            !files.is_empty() && !is_claim && !is_projected(self.workload, &mount.volume)
+        });
+        let mut pods_own = Vec::from_iter(pods_own.map(|home| home.mount.path.clone()));
+        if self.all.iter().all(|home| home.mount.path != "/dev/shm") {
+            pods_own.push("/dev/shm".into());
+        }
         Mounted {
+            pods_own,
             without: others.flat_map(|home| home.files.keys().cloned()).collect(),
             elsewhere: mounts.clone().filter_map(from_elsewhere).collect(),
             read_only: read_only.map(|mount| mount.path.clone()).collect(),

@@ -51,6 +51,8 @@ pub struct Workload {
     pub restart: Option<&'static str>,
     /// How often each of a Job's pods may be tried again.
     pub retries: Option<u32>,
+    /// Whether each of those tries has a new pod.
+    pub is_replaced: bool,
     /// Whether each pod waits until the one before it is ready.
     pub is_ordered: bool,
     /// In the order in which they start.
@@ -114,6 +116,7 @@ impl Workload {
                 Some(other) => return Err(Error::new(format!("`{other}` is no restart policy"))),
             },
             retries: None,
+            is_replaced: false,
             is_ordered: false,
             containers: Vec::new(),
             volumes: Keys::new(),
@@ -182,6 +185,7 @@ impl Workload {
         // The pods share the limit.
         let limit = outer.take_number("backoffLimit")?.unwrap_or(BACKOFF_LIMIT);
         self.retries = limit.checked_div(self.count).filter(|&retries| retries > 0);
+        self.is_replaced = self.restart.is_none();
         self.restart = self.retries.and(Some("on_failure"));
         if outer.take("completionMode") == "Indexed" {
             self.annotations.insert(COMPLETION_INDEX.into(), json!(INDEX));

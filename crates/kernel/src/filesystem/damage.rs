@@ -138,7 +138,7 @@ fn truncate(kernel: &mut Kernel, file: &Dentry, size: u64) -> Result<(), Errno> 
     disk::write_and_commit(kernel, &file.inode(), size..size + 1, Some(Integrity::File))
 }
 
-fn remove(kernel: &mut Kernel, dentry: &Dentry) -> Result<(), Errno> {
+pub(super) fn remove(kernel: &mut Kernel, dentry: &Dentry) -> Result<(), Errno> {
     let (dir, name) = (dentry.parent().ok_or(Errno::EINVAL)?, dentry.name().to_vec());
     disk::name_will_change(kernel, &dir, &name);
     dir.set_child(&name, None);

@@ -32,6 +32,7 @@ pub struct Mounts {
     volatile: Vec<usize>,
     /// A host has this only if one of its mounts is shared.
     pub(super) sharing: Option<Sharing>,
+    pub(super) first_starts: super::containers::renewal::FirstStarts,
     /// By the places of the mounts that have a size.
     pub(super) tallies: BTreeMap<usize, super::sizes::Tally>,
 }
@@ -314,6 +315,7 @@ pub(super) fn make_dirs(kernel: &mut Kernel, root: &Dentry, path: &str) -> Dentr
 fn mount_point(kernel: &mut Kernel, root: &Dentry, place: usize) -> Option<(Dentry, String)> {
     let path = String::from_utf8(resolved(kernel, root, place)).ok()?;
     let (above, name) = path.rsplit_once('/').filter(|(_, name)| !name.is_empty())?;
+    sharing::before_laying(kernel, root, &path);
     Some((make_dirs(kernel, root, above), name.into()))
 }
 
@@ -359,6 +361,8 @@ fn own_directory(kernel: &mut Kernel, place: usize, dir: &Dentry, name: &str) ->
     let is_containers = is_volume && !image.is_empty();
     let own = if let Some((image, path)) = super::seeding::foreign_seed(kernel, place) {
         bind(kernel, &image, &path, dir, name, volume)
+    } else if is_volume && !super::seeding::copies_image(&kernel.plan, &path) {
+        None
     } else if is_inside_bind(kernel, place) || is_containers && dir.volume != Volume::Disk {
         bind(kernel, &image, &path, dir, name, volume)
     } else {

@@ -1,4 +1,5 @@
-//! A container engine fills a new volume once, from the first container whose image has anything at its place. So all
+//! A container engine fills a new volume once, from the first container whose image has anything at its place, and
+//! that has no `nocopy`. So all
 //! the copies of a shared volume start with that image's directory. A name with a colon is that of a bound folder, which no
 //! image fills.
 
@@ -15,21 +16,25 @@ type Seed = (String, String);
 pub(super) fn foreign_seed(kernel: &mut Kernel, place: usize) -> Option<Seed> {
     let file = kernel.plan.files[place].clone();
     let (name, world) = (file.shared.as_ref()?, kernel.world);
-    let own = (world.plan(kernel.host).image, file.path);
-    if file.source != FileSource::Volume || own.0.is_empty() || name.contains(':') {
+    let image = world.plan(kernel.host).image;
+    if file.source != FileSource::Volume || image.is_empty() || name.contains(':') {
         return None;
     }
+    let own = copies_image(&kernel.plan, &file.path).then_some((image, file.path));
+    let is_foreign = |seed: &Seed| Some(seed) != own.as_ref();
     let mut seeds = Vec::new();
     for plan in in_order_of_creation(world).into_iter().filter(|plan| !plan.image.is_empty()) {
-        let copies = plan.files.into_iter().filter(|it| it.shared.as_ref() == Some(name));
-        for copy in copies.filter(|it| it.source == FileSource::Volume) {
-            let seed = (plan.image.clone(), copy.path);
+        let copies = plan.files.iter().filter(|it| it.shared.as_ref() == Some(name));
+        for copy in copies
+            .filter(|copy| copy.source == FileSource::Volume && copies_image(&plan, &copy.path))
+        {
+            let seed = (plan.image.clone(), copy.path.clone());
             if !seeds.contains(&seed) {
                 seeds.push(seed);
             }
         }
     }
-    if seeds.len() < 2 {
+    if !seeds.iter().any(is_foreign) {
         return None;
     }
     let mut empty = Vec::new();
@@ -37,12 +42,19 @@ pub(super) fn foreign_seed(kernel: &mut Kernel, place: usize) -> Option<Seed> {
         let dir = find_in_image(kernel, &seed.0, &seed.1);
         match dir.and_then(|dir| dir.list(kernel).ok()) {
             Some(entries) if entries.is_empty() => empty.push(seed),
-            Some(_) => return Some(seed).filter(|seed| *seed != own),
+            Some(_) => return Some(seed).filter(is_foreign),
             None => {}
         }
     }
     // An empty one gives only its mode and owner. Which of several does so is a race.
-    empty.first().filter(|_| !empty.contains(&own)).cloned()
+    empty.first().filter(|_| empty.iter().all(is_foreign)).cloned()
+}
+
+/// Whether the host's image may fill its volume at `path`.
+pub(super) fn copies_image(plan: &HostPlan, path: &str) -> bool {
+    let containers =
+        plan.processes.iter().filter_map(|process| process.lifecycle.container.as_ref());
+    containers.flat_map(|container| &container.nocopy).all(|own| own != path)
 }
 
 /// Each comes after those that it waits for.

@@ -160,7 +160,7 @@ const NODE_COUNTERS: &str =
 
 const CONTROL_GROUP: Table = &[
     ("cgroup.controllers", Fixed("cpuset cpu memory pids")),
-    ("cpu.max", Fixed("max 100000")),
+    ("cpu.max", Composed(cpu_limit)),
     ("cpu.weight", Fixed("100")),
     ("cpuset.cpus.effective", ALL_PROCESSORS),
     ("cpuset.mems.effective", Fixed("0")),
@@ -276,6 +276,15 @@ fn memory_limit(kernel: &Kernel) -> Option<(u32, u64)> {
     let place = kernel.tasks.process(kernel.pid())?.origin;
     let container = kernel.plan.processes[place as usize].lifecycle.container.as_ref()?;
     Some((place, container.memory_limit_bytes?))
+}
+
+fn cpu_limit(kernel: &mut Kernel, _: Subject) -> Result<Vec<u8>> {
+    let place = kernel.process().origin as usize;
+    let container = kernel.plan.processes[place].lifecycle.container.as_ref();
+    match container.and_then(|container| container.cpu_max) {
+        Some([quota_us, period_us]) => line(format!("{quota_us} {period_us}")),
+        None => line("max 100000"),
+    }
 }
 
 fn used_bytes(kernel: &mut Kernel) -> u64 {

@@ -17,6 +17,8 @@ pub struct Container {
     pub is_init: bool,
     /// The run stops once it has written more, since it then might have been killed.
     pub memory_limit_bytes: Option<u64>,
+    /// Its control group shows these microseconds: a quota of processor time, and its period.
+    pub cpu_max: Option<[u64; 2]>,
     /// The most threads that it may have.
     pub pids_limit: Option<u32>,
     /// It could reach only containers that have one of these too, or have none.
@@ -30,6 +32,10 @@ pub struct Container {
     pub creation_time: Span,
     /// How often it is started again after a failure. The restart's delay doubles with each.
     pub retries: Option<u32>,
+    /// After its first restart, it waits as the kubelet makes it.
+    pub backs_off: bool,
+    /// The host's volumes at these paths belong to the pod, and each start stands for a new pod.
+    pub renewed: Vec<String>,
     /// The paths of the host's planned files that its root lacks.
     pub without: Vec<String>,
     /// Paths of its own, each with the host's path of what it has there.
@@ -37,6 +43,8 @@ pub struct Container {
     /// It can change nothing at or below these paths, down to the next mount or one of `writable`.
     pub read_only: Vec<String>,
     pub writable: Vec<String>,
+    /// Its image doesn't fill the host's volumes at these paths.
+    pub nocopy: Vec<String>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -44,6 +52,8 @@ pub struct Privileges {
     /// The bits that its bounding set lacks.
     pub dropped_capabilities: u64,
     pub has_no_new_privileges: bool,
+    /// It has the runtime's default seccomp profile.
+    pub has_default_profile: bool,
     /// Each has one of `RLIMIT_*`, and the soft and the hard limit.
     pub limits: Vec<(u32, [u64; 2])>,
 }
@@ -149,7 +159,8 @@ pub enum PodState {
     Ready,
 }
 
-/// What a host has done at a path in its copy of a volume that containers share. Of equal changes, only the first counts.
+/// What a host has done at a path in its copy of a volume that containers share. Of equal changes, only the first counts,
+/// unless they are `Named`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum SharedUse {
     /// It changes the file's contents or times.
@@ -166,6 +177,8 @@ pub enum SharedUse {
     Told { number: u64, change: SharedChange },
     /// It has repeated in its own copy what `source` has told it.
     Heard { source: HostId, number: u64 },
+    /// From now on its own copy has something there that one volume couldn't have.
+    Diverged,
 }
 
 /// A change of a shared volume that other hosts can repeat.
@@ -214,4 +227,6 @@ pub enum Look {
     },
     /// Its size and its other attributes.
     Status,
+    /// That a directory's time of modification is still what it was.
+    Standstill,
 }

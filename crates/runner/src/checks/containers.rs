@@ -40,7 +40,7 @@ impl Use {
 
     /// Returns when this look would first have met the `other` use, if their copies were one. The path has `all` these.
     fn misses(&self, other: &Self, all: &[Self], hearings: &Hearings) -> Option<Instant> {
-        use SharedUse::{Changed, Created, Permitted, Seen};
+        use SharedUse::{Changed, Created, Diverged, Permitted, Seen};
         let Seen { look, first, last } = self.usage else { return None };
         let has_done_the_same = || {
             all.iter()
@@ -54,7 +54,14 @@ impl Use {
             })
         };
         let since = match (look, other.usage) {
+            (Look::Opening { .. } | Look::Lock { .. } | Look::Standstill, Diverged) => None,
+            (_, Diverged) => self.is_of_same_copy(other).then_some(other.at),
             _ if self.is_of_same_copy(other) => None,
+            // What the others are told of moves their times too.
+            (Look::Standstill, Changed) if other.told.is_none() && first < other.at => {
+                return Some(last).filter(|&last| other.at < last);
+            }
+            (Look::Standstill, _) => None,
             (
                 Look::Lock { is_exclusive },
                 Seen { look: Look::Lock { is_exclusive: excludes }, first: from, last: to },
@@ -88,10 +95,12 @@ fn uses_by_path(world: World<'_>, hosts: &[HostSummary]) -> BTreeMap<String, Vec
             let path = format!("{}{}", volume.unwrap_or_default(), String::from_utf8_lossy(path));
             let of_directory = path.rfind('/').and_then(|end| match usage {
                 SharedUse::Seen { .. } => None,
-                SharedUse::Named | SharedUse::Created { .. } => Some(path[..=end].to_owned()),
-                _ => Some(format!("{}/", &path[..=end])),
+                SharedUse::Diverged => Some((path[..=end].to_owned(), usage)),
+                SharedUse::Named | SharedUse::Created { .. } => {
+                    Some((path[..=end].to_owned(), SharedUse::Changed))
+                }
+                _ => Some((format!("{}/", &path[..=end]), SharedUse::Changed)),
             });
-            let of_directory = of_directory.map(|key| (key, SharedUse::Changed));
             if !path.contains(CACHE) {
                 for (key, usage) in of_directory.into_iter().chain([(path, usage)]) {
                     all.entry(key).or_default().push(Use { at, host, place, usage, told });
@@ -122,12 +131,16 @@ fn missed_change(world: World<'_>, hosts: &[HostSummary]) -> Option<Failure> {
         })
     });
     let (at, path, reader, writer) = misses.min()?;
-    let (volume, reader, writer) =
-        (path.split('/').next()?, world.name(reader), world.name(writer));
+    let cause = if reader == writer {
+        "where its copy is not as the volume itself would be".into()
+    } else {
+        format!("which {} has changed or locked in a copy of its own", world.name(writer))
+    };
+    let (volume, reader) = (path.split('/').next()?, world.name(reader));
     let signature = format!("SharedVolume: {volume}");
     let text = format!(
-        "{signature}\n{reader} looks at {}, which {writer} has changed or locked in a copy of its own.\n\
-         If that doesn't matter, remove `shared` from those `files`. Otherwise prepare them beforehand, and bind them.",
+        "{signature}\n{reader} looks at {}, {cause}.\n\
+         If that doesn't matter, remove `shared` or `watched` from those `files`. Otherwise prepare them beforehand, and bind them.",
         path.replace("//", "/*").escape_debug()
     );
     Some(Failure::new(Some(reader.into()), Some(at), text, signature))

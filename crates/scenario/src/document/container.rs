@@ -21,6 +21,8 @@ pub struct Container {
     pub pid_1: Option<bool>,
     /// Its control group shows this. The run stops with `MemoryLimit` once its processes have written to more.
     pub memory_limit: Option<Size>,
+    /// Its control group's `cpu.max` shows this quota and this period, in microseconds. Nothing slows it down.
+    pub cpu_max: Option<[u64; 2]>,
     /// The most threads that it may have.
     pub pids_limit: Option<u32>,
     /// No run passes in which it talks with a container that has only other networks.
@@ -33,6 +35,8 @@ pub struct Container {
     pub capabilities: Option<Located<String>>,
     /// A set-user-id program gains nothing.
     pub no_new_privileges: Option<bool>,
+    /// The calls that Docker's default seccomp profile forbids fail as they do there.
+    pub default_seccomp: Option<bool>,
     /// The soft and the hard limit of each resource, or -1 for none.
     #[serde(default)]
     pub ulimits: BTreeMap<Resource, [i64; 2]>,
@@ -44,6 +48,11 @@ pub struct Container {
     pub creation_time: Option<Time>,
     /// Its `restart` follows only so many failures, with a delay that doubles each time.
     pub retries: Option<u32>,
+    /// Only its first restart has the `restart_delay`. The next waits 10 s, and each later one twice as long, up to 5 min.
+    pub back_off: Option<bool>,
+    /// In a pod: the paths of the host's volumes that each start finds as the first did. The run stops with `JobVolume` if it can't.
+    #[serde(default)]
+    pub renewed: Vec<String>,
     /// In a pod: the paths of the host's `files` that it doesn't get.
     #[serde(default)]
     pub without: Vec<String>,
@@ -56,6 +65,9 @@ pub struct Container {
     /// Exceptions to `read_only`.
     #[serde(default)]
     pub writable: Vec<String>,
+    /// The paths of the host's volumes into which nothing of its image is copied.
+    #[serde(default)]
+    pub nocopy: Vec<String>,
 }
 
 /// Each range has its first and its last port.

@@ -39,6 +39,7 @@ pub fn cut_power(kernel: &mut Kernel) -> Result<(), Errno> {
     Disk::of(&mut kernel.filesystem).in_flight.clear();
     finish_writeback(kernel)?;
     let first_lost = first_lost_step(&mut kernel.filesystem);
+    crate::filesystem::sharing::before_cut(kernel, first_lost);
     journal::roll_back(kernel, first_lost)?;
     let disk = Disk::of(&mut kernel.filesystem);
     disk.flusher = Flusher::new(&mut disk.random);

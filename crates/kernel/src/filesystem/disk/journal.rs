@@ -169,6 +169,23 @@ pub fn commit_path(kernel: &mut Kernel, top: &Dentry, file: &Dentry, has_data: b
     }
 }
 
+/// Returns the time of the first change that a power cut may undo.
+pub fn oldest_step(kernel: &Kernel) -> Instant {
+    let first = kernel.filesystem.disk.as_ref().and_then(|disk| disk.journal.records.first());
+    first.map_or(Instant::NEVER, |record| record.at)
+}
+
+/// Whether a power cut may undo a change of a name that was made `at` this time.
+pub fn may_lose_name(kernel: &Kernel, at: Instant) -> bool {
+    let Some(Disk { journal: Journal { records, .. }, .. }) = kernel.filesystem.disk.as_deref()
+    else {
+        return false;
+    };
+    let later = &records[records.partition_point(|record| record.at < at)..];
+    let mut step = later.iter().take_while(|record| record.at == at);
+    step.any(|record| matches!(record.undo, Undo::Name { .. }))
+}
+
 /// Ends the running transaction as if it had committed just before `first_lost`. The dentries of the
 /// names that come back have no parent yet.
 pub fn roll_back(kernel: &mut Kernel, first_lost: Instant) -> Result<(), Errno> {

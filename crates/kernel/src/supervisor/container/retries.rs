@@ -1,8 +1,9 @@
-//! A container with `retries` is started again only so often, after a delay that doubles.
+//! A container with `retries` is started again only so often, after a delay that doubles. One that backs off is
+//! started again for ever, as by the kubelet's `doBackOff`.
 
 use tidelock_protocol::world::lifecycle::Restart;
 
-use super::{plan_of, watch};
+use super::{BACK_OFF, plan_of, watch};
 use crate::prelude::*;
 use crate::supervisor::service::view;
 
@@ -10,12 +11,18 @@ use crate::supervisor::service::view;
 const MAX_DOUBLINGS: u32 = 6;
 /// Docker goes back to its first delay after a start that has lasted this long. A Job's controller never does.
 const LONG_START: Span = Span::from_secs(10);
+const MAX_BACK_OFF: Span = Span::from_secs(300);
 
 /// Returns how often the delay after the present start is doubled.
 fn doublings(kernel: &Kernel, place: u32) -> u32 {
     let own = &view(kernel, place).0.container;
-    let has_lasted = own.started_at.is_some_and(|at| at + LONG_START <= kernel.now);
-    if has_lasted && !kernel.plan.is_pod { 0 } else { own.doublings.min(MAX_DOUBLINGS) }
+    let has_lasted = |span| own.started_at.is_some_and(|at| at + span <= kernel.now);
+    let is_forgotten = if plan_of(kernel, place).is_some_and(|plan| plan.backs_off) {
+        has_lasted(MAX_BACK_OFF * 2)
+    } else {
+        has_lasted(LONG_START) && !kernel.plan.is_pod
+    };
+    if is_forgotten { 0 } else { own.doublings.min(MAX_DOUBLINGS) }
 }
 
 pub fn use_one(kernel: &mut Kernel, place: u32) {
@@ -27,11 +34,14 @@ pub fn use_one(kernel: &mut Kernel, place: u32) {
 pub fn policy(kernel: &Kernel, place: u32) -> Option<Restart> {
     let (own, plan) = view(kernel, place);
     let (policy, used) = (plan.lifecycle.restart?, own.container.retries_used);
-    match plan_of(kernel, place).and_then(|container| container.retries) {
-        None => Some(policy),
-        Some(limit) => (used < limit)
-            .then(|| Restart { delay: policy.delay * (1 << doublings(kernel, place)), ..policy }),
-    }
+    let Some(container) = plan_of(kernel, place) else { return Some(policy) };
+    let delay = match (doublings(kernel, place), container.retries) {
+        (_, Some(limit)) if used >= limit => return None,
+        (count @ 1.., _) if container.backs_off => MAX_BACK_OFF.min(BACK_OFF * (1 << (count - 1))),
+        (count, Some(_)) => policy.delay * (1 << count),
+        (_, None) => policy.delay,
+    };
+    Some(Restart { delay, ..policy })
 }
 
 /// Whether the service is a Job, whose failed tries only the verdict can judge.

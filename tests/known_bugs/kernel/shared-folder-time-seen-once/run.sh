@@ -1,8 +1,9 @@
 #!/bin/bash
-# What goes wrong: a program polls a shared folder's time, and never sees that another host has removed a file in it.
+# What goes wrong: a program compares a shared folder's time with a file's, and doesn't see that another host has removed a file in it.
 # Promise: compose.md (a run in which one copy misses a change is stopped with SharedVolume).
 . "$(dirname "$0")/../lib/common.sh"
 
+# Why no run stops: `test -d` makes the same call.
 mkdir data && touch data/old
 simulate shared <<'G'
 general: { stop_time: 9s }
@@ -12,7 +13,7 @@ hosts:
     processes: [{ path: sh, args: [-c, 'sleep 2; rm /v/old'] }]
   b:
     files: { /v: { bind: data, shared: v } }
-    processes: [{ path: sh, args: [-c, 'old=$(stat -c %Y /v); sleep 4; test $old != $(stat -c %Y /v) || exit 7'] }]
+    processes: [{ path: sh, args: [-c, 'touch mark; sleep 4; test /v -nt mark || exit 7'] }]
 G
 grep -q SharedVolume <<< "$said" && gone "the run stops"
 [ $status = 0 ] && gone "the other host sees it"

@@ -2,10 +2,16 @@
 //! volume until a host looks at what another has changed, before it has [heard](super::mirror) of that. This records
 //! what the verdict needs to tell so.
 
+mod folder_times;
+mod journal_order;
+mod laying;
+
 use linux_raw_sys::general::*;
 use tidelock_protocol::record::Event;
 use tidelock_protocol::world::container::{Look, SharedChange, SharedUse};
 
+pub(super) use self::journal_order::before_cut;
+pub(super) use self::laying::{before_laying, on_start};
 use super::dentry::Dentry;
 use super::disk;
 use crate::prelude::*;
@@ -28,6 +34,9 @@ pub struct Sharing {
     renamed: BTreeSet<SharedPath>,
     /// The paths of which the host has told or heard, and for each whether another host has appended to it.
     agreed: BTreeMap<SharedPath, bool>,
+    folder_times: folder_times::FolderTimes,
+    order: journal_order::Order,
+    laid: laying::Laid,
 }
 
 #[derive(Default)]
@@ -92,12 +101,13 @@ fn let_go(kernel: &mut Kernel, file: &Dentry, is_meant: fn(&Look) -> bool) {
 fn change(kernel: &mut Kernel, path: Option<SharedPath>, usage: SharedUse) {
     let Some(path) = path else { return };
     let changes = &mut uses(kernel, path.clone()).changes;
-    if !changes.contains(&usage) {
+    // Each of these moves its folder's time.
+    if usage == SharedUse::Named {
+        record(kernel, &path, usage);
+        sharing(kernel).renamed.insert(path);
+    } else if !changes.contains(&usage) {
         changes.push(usage);
         record(kernel, &path, usage);
-        if usage == SharedUse::Named {
-            sharing(kernel).renamed.insert(path);
-        }
     }
 }
 
@@ -128,13 +138,17 @@ fn make_durable(kernel: &mut Kernel, path: &SharedPath, file: &Dentry, is_append
     }
 }
 
+fn loaded(kernel: &Kernel, (place, path): &SharedPath) -> Option<Dentry> {
+    let top = kernel.filesystem.mounts.roots.get(&(*place as usize))?.clone();
+    let mut names = path.split(|&byte| byte == b'/').filter(|name| !name.is_empty());
+    names.try_fold(top, |dir, name| dir.loaded_child(name))
+}
+
 /// Makes a `loss` that strikes this copy alone. What it takes of the changes that the copies had in common
 /// counts as a change that the others miss.
 pub(super) fn record_loss<T>(kernel: &mut Kernel, loss: impl FnOnce(&mut Kernel) -> T) -> T {
-    let state = |kernel: &Kernel, (place, path): &SharedPath| {
-        let top = kernel.filesystem.mounts.roots.get(&(*place as usize))?.clone();
-        let mut names = path.split(|&byte| byte == b'/').filter(|name| !name.is_empty());
-        let file = names.try_fold(top, |dir, name| dir.loaded_child(name))?;
+    let state = |kernel: &Kernel, path: &SharedPath| {
+        let file = loaded(kernel, path)?;
         Some((file.mode(), file.owner(), file.size()))
     };
     let agreed = kernel.filesystem.mounts.sharing.iter().flat_map(|it| it.agreed.keys());
@@ -212,6 +226,9 @@ pub(super) fn on_lookup(
     found: Option<&Dentry>,
     kind: Look,
 ) {
+    if found.is_none() {
+        folder_times::on_naming(kernel, dir, name);
+    }
     let path = found
         .map_or_else(|| path_of(kernel, dir, &[b"/", name]), |file| path_of(kernel, file, &[]));
     look(kernel, path, kind, kernel.now);
@@ -234,7 +251,11 @@ pub(super) fn on_open(kernel: &mut Kernel, file: &Dentry, flags: u32) {
 /// The caller learns its size or its other attributes, which takes no right to read it.
 #[inline]
 pub fn on_status(kernel: &mut Kernel, file: &Dentry) {
-    look(kernel, path_of(kernel, file, &[]), Look::Status, kernel.now);
+    let Some(path) = path_of(kernel, file, &[]) else { return };
+    if file.is_dir() {
+        folder_times::on_status(kernel, &path, file);
+    }
+    look(kernel, Some(path), Look::Status, kernel.now);
 }
 
 /// A seek tells the size, unless it counts from a position that the caller has chosen.
@@ -261,6 +282,7 @@ pub(super) fn on_event(kernel: &mut Kernel, file: &Dentry, event: u32) {
 
 /// Its contents, its times or its extended attributes change.
 pub fn on_change(kernel: &mut Kernel, file: &Dentry) {
+    laying::on_change(kernel, file);
     let Some(path) = path_of(kernel, file, &[]) else { return };
     if !core::mem::take(&mut uses(kernel, path.clone()).is_appending) {
         change(kernel, Some(path), SharedUse::Changed);
@@ -280,7 +302,7 @@ pub fn on_permissions(kernel: &mut Kernel, file: &Dentry) {
     if file.is_removed() {
         change(kernel, Some(path), what.unheard());
     } else if tell(kernel, Some(path.clone()), what, b"") {
-        make_durable(kernel, &path, file, false);
+        journal_order::on_told(kernel, path, file, false);
     }
 }
 
@@ -307,6 +329,9 @@ pub(super) fn on_entry(
     event: u32,
 ) {
     let path = path_of(kernel, dir, &[b"/", name]);
+    if let Some(path) = &path {
+        journal_order::on_entry(kernel, path.clone());
+    }
     let is_empty_file = file.kind() == S_IFREG && file.size() == 0 && file.links() == 1;
     if event == IN_CREATE && (file.is_dir() || is_empty_file) {
         let made = SharedChange::Made { mode: file.mode(), owner: file.owner() };
@@ -314,7 +339,7 @@ pub(super) fn on_entry(
         if let Some(path) =
             path.filter(|it| tell(kernel, Some(it.clone()), made, b"") && file.is_dir())
         {
-            make_durable(kernel, &path, file, false);
+            journal_order::on_told(kernel, path, file, true);
         }
     } else {
         change(kernel, path, SharedUse::Named);
@@ -323,6 +348,7 @@ pub(super) fn on_entry(
 
 /// No process is left, so nothing is held any longer.
 pub(super) fn record_looks(kernel: &mut Kernel) {
+    folder_times::record_all(kernel);
     let all = kernel.filesystem.mounts.sharing.as_mut().map(|it| core::mem::take(&mut it.uses));
     for (path, Uses { looks, .. }) in all.into_iter().flatten() {
         for (look, (first, last)) in looks {

@@ -5,6 +5,8 @@
 //! the disk's faults find a volume in one place, however many containers have it. A mount inside a borrowed
 //! directory gets no entry, since other containers would see that. Only this container's paths cross into it.
 
+pub(super) mod renewal;
+
 use tidelock_protocol::world::container::Container;
 
 use super::dentry::Dentry;
@@ -39,6 +41,7 @@ enum Layer {
 
 /// The process at `place` is about to start. If it is a container, it gets its files.
 pub fn prepare(kernel: &mut Kernel, place: u32) {
+    super::sharing::on_start(kernel);
     let Some(container) = kernel.plan.processes[place as usize].lifecycle.container.clone() else {
         return;
     };
@@ -56,6 +59,7 @@ pub fn prepare(kernel: &mut Kernel, place: u32) {
         builder.lay_all(&container);
     }
     builder.restrict(&container);
+    renewal::renew(kernel, place, &container.renewed);
 }
 
 /// Gives `pid`, which is about to start as the process at `place`, the root of the pod's main container. Until

@@ -1,5 +1,7 @@
 //! Runs a thread's `seccomp` filters before each of its calls, and does what they say.
 
+mod default_profile;
+
 use linux_raw_sys::ptrace::AUDIT_ARCH_X86_64;
 use syscalls::Sysno;
 
@@ -15,7 +17,10 @@ use crate::task::seccomp::{ALLOW, FAIL, KILL_THREAD, LOG, NOTIFY, Sandbox, TRACE
 /// Comes before every attempt at a call.
 #[inline]
 pub fn admit(kernel: &mut Kernel, call: &Call) -> Result<()> {
-    if kernel.tasks.has_sandboxes() && !call.has_blocked { judge(kernel, call) } else { Ok(()) }
+    if kernel.tasks.has_sandboxes() && !call.has_blocked {
+        judge(kernel, call)?;
+    }
+    Ok(default_profile::admit(kernel, call)?)
 }
 
 #[cold]

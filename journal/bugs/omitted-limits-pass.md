@@ -15,7 +15,7 @@
 | datagrams that a NetworkPolicy forbids | a stop, unless the pod has read one of that flow |
 | a pod's sysctls, and its own seccomp or AppArmor profile | refused |
 | limits on processors | `cpu.max` shows them. Nothing is throttled |
-| a Compose service's sysctls | open |
+| a Compose service's sysctls | the host's `sysctls`, which are obeyed or stop the run. One that Docker would refuse is refused |
 | a Compose service's own seccomp or AppArmor profile | refused |
 | the runtime's default seccomp profile | its errors, by moby's `default.json`, but for families of sockets. As a real filter it would have kept every imported host off the fast path; it costs one look at a table in each other call |
 | a Job's next pod | a try removes what the earlier ones have added to `emptyDir`s and `/dev/shm`. If they have changed an init container's files, or a second container may have used theirs, the run stops with `JobVolume` |

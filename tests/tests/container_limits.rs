@@ -38,6 +38,19 @@ fn a_limit_on_processors_shows_in_the_control_group() {
 }
 
 #[test]
+fn a_services_sysctls_are_obeyed_or_stop_the_run() {
+    let with = |sysctls| {
+        let keys = json!({ "sysctls": sysctls, "user": "7" });
+        compose(&[("grep -x 9 /proc/sys/net/core/somaxconn", keys)])
+    };
+    ends_with(0, &with(json!({ "net.core.somaxconn": 9 })), "");
+    ends_with(0, &with(json!(["net.core.somaxconn=9", "net.ipv4.ip_forward=0"])), "");
+    ends_with(3, &with(json!({ "net.ipv4.tcp_retries2": 3 })), "").says("UnsupportedSysctl");
+    ends_with(3, &with(json!({ "net.misspelt": 3 })), "").says("UnsupportedSysctl");
+    ends_with(2, &with(json!({ "vm.max_map_count": 3 })), "").says("Docker would refuse");
+}
+
+#[test]
 fn the_default_profile_forbids_calls_and_any_other_is_refused() {
     // The profile lets no program turn the randomness of its addresses off.
     let script = "setarch -R id";

@@ -36,7 +36,6 @@ const REASONS: &[(&str, &[&str])] = &[
     (NO_PROFILES, &["userns_mode", "securityContext.seccompProfile"]),
     ("Docker would ask these only for names that no service has", &["dns"]),
     ("stdin is /dev/null, and the output goes to no terminal", &["tty", "stdin_open"]),
-    ("the host has Linux's default values", &["sysctls"]),
     ("hosts share nothing but the network", &["pid", "ipc", "uts", "cgroup"]),
 ];
 

@@ -276,9 +276,12 @@ impl Loader<'_> {
         service.insert("volumes".into(), volumes);
         let tmpfs = tree::list(service.take("tmpfs"));
         service.insert("tmpfs".into(), tmpfs.into());
-        for (key, separators) in
-            [("environment", &['='][..]), ("depends_on", &[]), ("networks", &[])]
-        {
+        for (key, separators) in [
+            ("environment", &['='][..]),
+            ("sysctls", &['=']),
+            ("depends_on", &[]),
+            ("networks", &[]),
+        ] {
             let entries = as_entries(service.take(key), separators).map_err(|it| it.within(key))?;
             service.insert(key.into(), entries.into_iter().collect());
         }

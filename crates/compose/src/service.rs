@@ -136,6 +136,7 @@ impl Translator<'_> {
         // The image has written much of the command and the environment.
         host["bind_named"] = json!(false);
         host["user"] = json!(format!("{}:{}", identity.uid, identity.gid));
+        host["sysctls"] = self.sysctls()?.into();
         host["groups"] = json!(identity.groups);
         host["environment"] = json!(self.environment(&identity.home, hostname)?);
         host["files"] =

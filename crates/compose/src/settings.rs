@@ -100,6 +100,21 @@ impl Translator<'_> {
         Ok(quota_us.or(of_cpus).map(|quota_us| [quota_us, period_us]))
     }
 
+    /// A runtime refuses those that would change the whole machine.
+    pub(crate) fn sysctls(&mut self) -> Result<Keys> {
+        const OF_NAMESPACES: [&str; 6] =
+            ["net.", "fs.mqueue.", "kernel.msg", "kernel.sem", "kernel.shm", "kernel.domainname"];
+        let all = self.keys.take_mapping("sysctls")?;
+        for name in all.keys() {
+            if !OF_NAMESPACES.iter().any(|start| name.replace('/', ".").starts_with(start)) {
+                return Err(Error::new(format!(
+                    "Docker would refuse the sysctl `{name}`, which is the machine's"
+                )));
+            }
+        }
+        Ok(all)
+    }
+
     fn hook_command(&mut self, mut hook: Keys, uid: u32) -> Result<Vec<String>> {
         let words = self.words("command", hook.take("command"))?.unwrap_or_default();
         let user = hook.take_text("user")?.map(|user| self.image.accounts.identify(&user, &[]));

@@ -11,7 +11,7 @@ const CHART: &str = include_str!("chart.yaml");
 #[rustfmt::skip]
 const SCRAPS: &[&str] = &[
     "", "~", "[]", "{}", "''", "0", "-1", "4294967295", "/", "../..", "$(", "$(POD)", "'{name}'", "data",
-    "kv", "tools", "Always", "\u{fdd0}", "\"\\0\"", "[[a]]", "{a: b}", "\n---\n", "&a", "*a", "hostPath:",
+    "kv", "tools", "Always", "\u{fde0}", "\"\\0\"", "[[a]]", "{a: b}", "\n---\n", "&a", "*a", "hostPath:",
 ];
 
 /// Every image is an empty one.

@@ -15,8 +15,9 @@ use crate::settings::size_text;
 use crate::tree::{Keys, Take};
 use crate::{Error, Result};
 
-pub const INDEX: char = '\u{fdd0}';
-pub const ADDRESS: char = '\u{fdd1}';
+/// The first noncharacters stand for a scenario's own placeholders of the current addresses.
+pub const INDEX: char = '\u{fde0}';
+pub const ADDRESS: char = '\u{fde1}';
 
 pub type Variables = BTreeMap<String, String>;
 

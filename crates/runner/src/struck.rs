@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
-use tidelock_protocol::world::{Conditions, MetChange, World};
+use tidelock_protocol::world::{Conditions, HostFault, MetChange, World};
 use tidelock_protocol::{HostId, Instant};
 use tidelock_scenario::{FaultKind, Resolved, kind_of};
 use tidelock_trace::HostSummary;
@@ -17,7 +17,7 @@ pub fn kinds(resolved: &Resolved, hosts: &[HostSummary], end: Instant) -> BTreeS
     let of_links =
         listed.filter(|fault| fault.is_met_on_links(&met, has_power)).map(|fault| fault.kind);
     let mut kinds = Vec::new();
-    for kind in hosts.iter().flat_map(kinds_on).map(|(_, kind)| kind).chain(of_links) {
+    for kind in of_hosts(resolved, hosts).map(|(_, kind)| kind).chain(of_links) {
         if !kinds.contains(&kind) {
             kinds.push(kind);
         }
@@ -38,7 +38,7 @@ pub fn first_strikes(
         Some((origin(world, hosts)? + (first.since - Instant::ZERO), fault.kind))
     });
     let mut firsts = BTreeMap::<String, Instant>::new();
-    for (at, kind) in hosts.iter().flat_map(kinds_on).chain(of_links) {
+    for (at, kind) in of_hosts(resolved, hosts).chain(of_links) {
         firsts.entry(kind.name()).and_modify(|first| *first = at.min(*first)).or_insert(at);
     }
     firsts
@@ -49,11 +49,29 @@ pub fn origin(world: World<'_>, hosts: &[HostSummary]) -> Option<Instant> {
     world.fault_origin().or(hosts.iter().find_map(|host| host.fault_origin))
 }
 
-fn kinds_on(host: &HostSummary) -> impl Iterator<Item = (Instant, FaultKind)> {
+/// Hosts carry out as firewalls a listed partition that may have to be healed.
+fn of_hosts(
+    resolved: &Resolved,
+    hosts: &[HostSummary],
+) -> impl Iterator<Item = (Instant, FaultKind)> {
+    let partitions =
+        resolved.listed_faults.iter().filter(|fault| fault.kind == FaultKind::Partition);
+    let parts = partitions.flat_map(|partition| &partition.timed);
+    (0..).map(HostId).zip(hosts).flat_map(move |(id, host)| {
+        let own = Vec::from_iter(
+            parts.clone().filter(|(other, _)| *other == id).map(|(_, part)| part.fault),
+        );
+        faults_on(host).map(move |(at, fault)| {
+            (at, if own.contains(&fault) { FaultKind::Partition } else { kind_of(fault) })
+        })
+    })
+}
+
+fn faults_on(host: &HostSummary) -> impl Iterator<Item = (Instant, HostFault)> {
     let hits = host.strikes.iter().filter(|&&(at, strike)| finds_target(host, at, strike));
     // Those strikes have only the first of the holds.
     let on_target = host.faults_on_target.iter().copied();
-    hits.map(|&(at, strike)| (at, strike.fault)).chain(on_target).map(|(at, it)| (at, kind_of(it)))
+    hits.map(|&(at, strike)| (at, strike.fault)).chain(on_target)
 }
 
 /// Returns a test of whether a host is ever up in a time that counts from the [`origin`], and before the run's `end`.

@@ -178,3 +178,23 @@ fn a_folder_that_a_run_could_not_name_is_refused() {
     std::fs::write(&scenario, alone("true", "")).unwrap();
     execute(bench.command(["run", "--out", "run"]).arg(scenario)).expect(2).says("not UTF-8");
 }
+
+#[test]
+fn a_connection_that_is_abandoned_while_it_opens_is_closed_and_not_stuck() {
+    for (timeout_s, stalled) in [(0.5, 0), (5.0, 0), (40.0, 0), (200.0, 1)] {
+        let program = format!(
+            "import socket, time\npeer = socket.socket(); peer.settimeout({timeout_s})\npeer.connect_ex(('b', 80)); peer.close(); time.sleep(999)"
+        );
+        let scenario = "general: { stop_time: 100s }
+host_option_defaults: { lan: none }
+hosts:
+  a: { processes: [{ path: python3, args: /scenario/app.py, start_time: 2s, expected_final_state: running }] }
+  b: { processes: [{ path: sleep, args: 1d, expected_final_state: running }] }
+faults: [{ do: crash, at: 1s, hosts: b }]";
+        let connections = &report(&run(&program, scenario))["connections"];
+        assert_eq!(connections["total_stalled"], stalled, "{timeout_s}");
+        let only = &connections["busiest"][0];
+        assert_eq!(only["closed_ns"].is_null(), stalled == 1, "{timeout_s}");
+        assert_eq!(only["ends"][0]["needs"].is_string(), stalled == 1, "{timeout_s}");
+    }
+}

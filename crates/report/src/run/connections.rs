@@ -132,12 +132,13 @@ impl Shown {
         other: Option<&Flow>,
         until: Instant,
     ) -> Self {
+        let abandoned = flow.abandoned_by(run.manifest().ended_ns);
         let end = |(host, port), own: Option<&Flow>, opposite| End {
             host,
             port,
             bytes: own.map_or(0, |it| it.bytes),
             retransmissions: own.map_or(0, |it| it.retransmissions),
-            needs: own.and_then(|it| it.needs(opposite)),
+            needs: own.filter(|_| abandoned.is_none()).and_then(|it| it.needs(opposite)),
         };
         let flows = || [Some(flow), other].into_iter().flatten();
         let progressed_ns = flows().map(|it| it.progressed).fold(flow.opened, Instant::max);
@@ -145,6 +146,7 @@ impl Shown {
             flows().any(|it| it.was_reset) || flows().filter(|it| it.closed.is_some()).count() == 2;
         let closes = flows().filter_map(|it| it.closed).filter(|_| is_over);
         let closed_ns = closes.map(|closed| (closed < progressed_ns, closed)).min().map(|it| it.1);
+        let closed_ns = closed_ns.or(abandoned.map(|due| due.min(until).max(progressed_ns)));
         let closed_ns = closed_ns.or((until < Instant::NEVER).then_some(until.max(progressed_ns)));
         let silence_ns = closed_ns.unwrap_or(run.manifest().ended_ns) - progressed_ns;
         // A close that is under way is not silence.

@@ -1,6 +1,6 @@
 //! One direction of a TCP connection, as its sender's packets show it.
 
-use tidelock_protocol::{HostId, Instant};
+use tidelock_protocol::{HostId, Instant, Span};
 use tidelock_trace::headers::Tcp;
 
 #[derive(Clone, Copy)]
@@ -20,7 +20,13 @@ pub struct Flow {
     window: u16,
     /// If it began with a reset, what that acknowledged.
     refused: Option<u32>,
+    /// While it has sent only SYNs that open a connection: when its timer will send the next.
+    next_syn: Option<Instant>,
 }
+
+/// TCP repeats a SYN after this long, and then waits twice as long each time, up to the greatest.
+const FIRST_SYN_TIMEOUT: Span = Span::from_secs(1);
+const GREATEST_SYN_TIMEOUT: Span = Span::from_secs(120);
 
 /// How far `later` is ahead in sequence space, or 0 if it is behind.
 fn ahead(later: u32, earlier: u32) -> u32 {
@@ -42,6 +48,7 @@ impl Flow {
             acknowledged: None,
             window: first.window,
             refused: first.acknowledgment.filter(|_| first.reset),
+            next_syn: None,
         }
     }
 
@@ -64,6 +71,9 @@ impl Flow {
         let new_bytes = new.saturating_sub(u32::from(tcp.syn) + u32::from(tcp.fin));
         self.bytes += u64::from(new_bytes);
         self.retransmissions += u64::from(new < length);
+        let timeout =
+            (FIRST_SYN_TIMEOUT * (1 << self.retransmissions.min(8))).min(GREATEST_SYN_TIMEOUT);
+        self.next_syn = (tcp.syn && tcp.acknowledgment.is_none()).then(|| at + timeout);
         // An acknowledgment that moves by one is likely that of a FIN.
         let moved =
             tcp.acknowledgment.zip(self.acknowledged).map_or(0, |(now, was)| ahead(now, was));
@@ -74,6 +84,12 @@ impl Flow {
             self.acknowledged = tcp.acknowledgment.or(self.acknowledged);
             self.window = tcp.window;
         }
+    }
+
+    /// A socket that is closed while it connects sends nothing, and so shows that only by not repeating its SYN.
+    /// Returns when that SYN was due, if it was before the run `ended`.
+    pub fn abandoned_by(&self, ended: Instant) -> Option<Instant> {
+        self.next_syn.filter(|&due| due < ended)
     }
 
     /// What this end needs from the network, if anything. `other` is the opposite direction.

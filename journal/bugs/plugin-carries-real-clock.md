@@ -9,6 +9,6 @@ If those agree, the test keeps its own value. If both sides have such a reading 
 
 **Test.** `test_plugin.py`: `test_no_parameter_brings_the_real_date_in`.
 
-**Cost.** This goes by looks, so a time that is further off, monotonic or in another form, is still carried in. A random parameter, or one from the clock, gives each call of pytest other inputs. That is the known issue plugin-carries-distant-dates.
+**Cost.** This goes by looks, so a time that is further off, monotonic or in another form, was still carried in. [Controls](plugin-carries-distant-dates.md) have since replaced it.
 
 **Found by** an independent test of import and the pytest plugin.

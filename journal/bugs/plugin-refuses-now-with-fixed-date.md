@@ -1,9 +1,13 @@
-# Open: a parameter with `now()` and a fixed date fails its test
+# A parameter with `now()` and a fixed date failed its test
 
-**How it shows.** The parameter `{"created": now(), "version": "2026-06-01"}` fails at setup with "has another value inside the simulation".
+**How it showed.** The parameter `{"created": now(), "version": "2026-06-01"}` failed at setup with "has another value inside the simulation". So did a reading of the clock beside a random value.
 
-**Found by:** an independent test of [the fix for the real clock in parameters](plugin-carries-real-clock.md).
+**Cause.** The plugin knew a reading of the clock by its looks, and the fixed date looked like one on one side only.
 
-**Cause.** The fixed date looks like a reading of the clock on one side only, so the two digests without such readings differ.
+**Fix.** [Two controls](plugin-carries-distant-dates.md) show which parts come from the clock. Those are made inside, and the rest is carried in around them.
 
-**What was tried.** No code. To leave out dates near either clock, or to keep the inner value, would let a date that comes from a variable differ unseen, which is a false pass. The failure names the parameter, and making the time in the test's body avoids it.
+**Test.** `test_plugin.py`: `test_a_reading_of_the_clock_is_known_by_no_looks`.
+
+**Cost.** That of the controls.
+
+**Found by** an independent test of [the fix for the real clock in parameters](plugin-carries-real-clock.md).

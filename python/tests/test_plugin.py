@@ -298,12 +298,47 @@ def test_past(given): assert all(then <= read() for then, read in zip(given, CLO
 def test_fixed(given): assert given[0].year == YEAR
 
 @pytest.mark.parametrize("given", [[os.environ.get("MODE"), datetime.now() + timedelta(days=1)]])
-def test_mixed(given): pass
+def test_mixed(given): assert given[0] == "bad" and abs(given[1] - datetime.now() - timedelta(days=1)) < timedelta(minutes=1)
+
+@pytest.mark.parametrize("given", [[os.environ.get("MODE"), datetime.now(), threading.Lock()]])
+def test_mixed_and_not_to_be_carried(given): pass
 """
     monkeypatch.setenv("MODE", "bad")
     result = run(pytester, test.replace("YEAR", str(date.today().year)))
-    result.assert_outcomes(passed=3, failed=1)
-    result.stdout.fnmatch_lines(["*`given` has another value inside*"])
+    result.assert_outcomes(passed=4, failed=1)
+    result.stdout.fnmatch_lines(["*_ test_mixed_and_not_to_be_carried*", "*`given` has another value inside*"])
+
+
+def test_a_reading_of_the_clock_is_known_by_no_looks(pytester: pytest.Pytester, monkeypatch: pytest.MonkeyPatch) -> None:
+    test = """
+import dataclasses, os, uuid
+from datetime import date, datetime, timedelta
+pytestmark = pytest.mark.tidelock(SCENARIO, seeds=1)
+FAR = timedelta(days=3000)
+
+@dataclasses.dataclass(frozen=True)
+class Token:
+    key: uuid.UUID
+    made: float
+
+@pytest.mark.parametrize("given", [[date.today() - FAR], [date.today() + FAR]])
+def test_distant(given): assert abs(given[0] - date.today()) == FAR
+
+@pytest.mark.parametrize("given", [[time.monotonic(), time.strftime("%d %b %y")]])
+def test_unusual(given): assert 0 <= time.monotonic() - given[0] < 60 and given[1] == time.strftime("%d %b %y")
+
+@pytest.mark.parametrize("given", [{"created": datetime.now(), "since": "YEAR-06-01", "until": date(2000, 6, 1)}])
+def test_beside_fixed_dates(given): assert given["since"] == "YEAR-06-01" and given["created"].date() == date.today()
+
+@pytest.mark.parametrize("given", [Token(uuid.uuid4(), time.time())])
+def test_beside_a_random_value(given): assert 0 <= time.time() - given.made < 60
+
+@pytest.mark.parametrize("given", [[os.environ.get("DAY", "YEAR-01-01")]])
+def test_date_of_a_variable(given): assert given == ["YEAR-02-02"]
+"""
+    year = str(date.today().year)
+    monkeypatch.setenv("DAY", f"{year}-02-02")
+    run(pytester, test.replace("YEAR", year)).assert_outcomes(passed=6)
 
 
 def test_the_cache_starts_empty_in_each_seed(pytester: pytest.Pytester) -> None:

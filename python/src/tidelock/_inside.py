@@ -1,5 +1,6 @@
 """Runs pytest inside a simulation. Its arguments are percent-encoded, so that a scenario finds no placeholder in them."""
 
+import json
 import logging
 import os
 import pickle
@@ -57,7 +58,7 @@ class Inside:
 
     def __init__(self, pickled_outside: bytes) -> None:
         self.pickled_outside = pickled_outside
-        self.parameters: dict[str, tuple[str, str, bytes | None]] = {}
+        self.parameters: dict[str, Any] = {}
         self.has_passed = False
         self.thread_hook = threading.excepthook
         # A fixture such as `capfd` redirects the first descriptor.
@@ -140,6 +141,13 @@ class Inside:
         """Drops `skipif`, which the outer pytest judges, and with the user's environment."""
         for node in (node for item in items for node in item.listchain()):
             node.own_markers = [marker for marker in node.own_markers if marker.name != "skipif"]
+
+    def pytest_collection_finish(self, session: pytest.Session) -> None:
+        """Tells the outer pytest of the parameters, if this is one of their controls."""
+        if session.config.option.collectonly:
+            from tidelock._parameters import outlines
+
+            print("The parameters are:", json.dumps({item.nodeid: outlines(item) for item in session.items}))
 
 
 def main() -> int:

@@ -7,9 +7,12 @@ import subprocess
 from collections.abc import Mapping
 from dataclasses import dataclass
 from pathlib import Path
+from typing import Any
 
 #: `_inside.py` prints this when it calls the test.
 BEGUN = "The test has begun.\n"
+#: In a control, `_inside.py` prints this before the outlines of all parameters.
+OUTLINES = "The parameters are: "
 #: So much of the end of the test's output is shown. The run's folder has all of it.
 SHOWN_CHARACTERS = 20_000
 
@@ -60,6 +63,19 @@ class Sweep:
         replay = shlex.join([self.program, "replay", str(run)])
         text = f"seed {seed} failed. The test printed:\n{output or '(nothing)'}\n\n{summary}\n\nTo replay seed {seed}:\n  {replay}"
         return Report(text, has_failed_seed=BEGUN in printed and any(result["outcome"] == "failed" for result in results))
+
+    def collect(self, origin: Path, driver: Mapping[str, object], start_s: int) -> dict[str, Any]:
+        """Runs a `driver` that only collects tests, from this time on. Returns the outlines that it prints, or none if it fails."""
+        idle = {"general": {"stop_time": f"{start_s + 3600}s"}, "hosts": {"idle": {"processes": [{"path": "true"}]}}}
+        process = json.dumps({**driver, "start_time": f"{start_s}s"})
+        path, run = self.folder / "control.yaml", self.folder / "control"
+        path.write_text(self._tidelock("with-driver", str(origin), process, stdin=json.dumps(idle)).stdout, encoding="utf-8")
+        self._tidelock("run", str(path), "--workers", "1", "--out", str(run))
+        printed = "".join(file.read_text(encoding="utf-8", errors="replace") for file in run.glob("hosts/driver/*.stdout"))
+        shutil.rmtree(run, ignore_errors=True)
+        path.unlink()
+        outlines: dict[str, Any] = json.loads(printed.partition(OUTLINES)[2].partition("\n")[0] or "{}")
+        return outlines
 
     def _tidelock(self, *arguments: str, stdin: str = "") -> subprocess.CompletedProcess[str]:
         command = [self.program, *arguments]

@@ -25,10 +25,14 @@ from tidelock._json import to_json
 from tidelock.cluster import Cluster
 
 if TYPE_CHECKING:
-    from tidelock._sweep import Report
+    from tidelock._sweep import Report, Sweep
 
 #: Guests see no name that begins with `.tidelock-`, so what is kept here changes no later run.
 RUNS = ".tidelock-runs"
+#: When the two controls of a file's parameters start. No part of one's date or time is the other's, or today's.
+CONTROL_STARTS_S = (10_000 * 86_400, 10_400 * 86_400 + 47_231)
+#: By the test's file and the control's start, the outlines of each of its tests.
+CONTROLS = pytest.StashKey[dict[tuple[Path, int], dict[str, dict[str, _parameters.Outline]]]]()
 
 
 @dataclass(frozen=True)
@@ -144,18 +148,34 @@ class SimulatedTest(pytest.Item):
         options = ["--chaos"] if marked.chaos or option.tidelock_chaos else []
         options += ["--jobs", str(option.tidelock_jobs)] if option.tidelock_jobs is not None else []
         sweep = Sweep(option.tidelock, Path(folder), option.tidelock_seeds or _seeds(marked.seeds), options)
-        return sweep.run(scenario, origin, self._process())
+        test = f"{self.path}::{self.nodeid.partition('::')[2]}"
+        return sweep.run(scenario, origin, self._process([test], self._packed_parameters(sweep, origin)))
 
-    def _process(self) -> dict[str, object]:
-        """Returns the scenario's entry for a pytest that runs only this test."""
+    def _packed_parameters(self, sweep: "Sweep", origin: Path) -> _parameters.Parameters:
+        """Makes the controls, once for each file. One is enough for a test whose parameters are the same there."""
+        own, known = _parameters.outlines(self.original), self.config.stash.setdefault(CONTROLS, {})
+
+        def in_control(start_s: int) -> dict[str, _parameters.Outline] | None:
+            if (self.path, start_s) not in known:
+                known[self.path, start_s] = sweep.collect(origin, self._process([str(self.path), "--collect-only"], {}), start_s)
+            return known[self.path, start_s].get(self.nodeid)
+
+        if not own:
+            return {}
+        first = in_control(CONTROL_STARTS_S[0])
+        second = first if first in (own, None) else in_control(CONTROL_STARTS_S[1])
+        return _parameters.pack(self.original, (first, second) if first and second else None)
+
+    def _process(self, tests: list[str], parameters: _parameters.Parameters) -> dict[str, object]:
+        """Returns the scenario's entry for a pytest that takes only these `tests`."""
         config = self.config
-        arguments = [f"{self.path}::{self.nodeid.partition('::')[2]}"]
+        arguments = list(tests)
         arguments += [f"--rootdir={config.rootpath}", f"--import-mode={config.option.importmode}"]
         arguments += ["-c", str(config.inipath)] if config.inipath else []
         # Options such as `-n` and `--cov` are for the outer pytest, which also judges an `xfail`.
         arguments += ["-o", "addopts=", "--runxfail", "-o", "cache_dir=/dev/shm/pytest", "--capture=no", "--quiet", "-rN"]
         arguments += [f"-W{rule}" for rule in config.option.pythonwarnings or []]
-        script, options = Path(__file__).with_name("_inside.py"), pickle.dumps((self._own_options(), _parameters.pack(self.original))).hex()
+        script, options = Path(__file__).with_name("_inside.py"), pickle.dumps((self._own_options(), parameters)).hex()
         return {
             "path": sys.executable,
             "args": ["-B", "-u", str(script), options, *(quote(argument, safe="/:=[] ") for argument in arguments)],

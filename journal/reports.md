@@ -74,10 +74,10 @@ We guessed that a thread would seldom write another's line. Beside a busy logger
 So among several threads a passage takes all lines for 100 ms after a heading. A logged line that looks like an exception can then come from the failing thread itself, and is blamed.
 
 **The main thread.** Take `raise ValueError` as a program's last statement, and the same inside `try`, with `traceback.print_exc()`. Both write the same bytes from the same thread, and then wait on the same futex for the other threads.
-They differ in an exit status that never leaves the interpreter. So both fail (`tests/limits/handled-at-top-blamed`). To blame every traceback that begins at `<module>` would be simpler, but would hit each client that logs and retries in a loop at its top level.
+They differ in an exit status that never leaves the interpreter. So both fail ([as undecided](bugs/handled-at-top-blamed.md)). To blame every traceback that begins at `<module>` would be simpler, but would hit each client that logs and retries in a loop at its top level.
 The host therefore adds one fact, in Linux's terms: the main thread was never woken from its last futex with no timeout.
 
-**A relay** writes all pieces as one thread. `ConnectionRefusedErrorWARNING:root:tick` in its copy could be the name of any class, so that fails too (`tests/limits/relayed-pieces-blamed`).
+**A relay** writes all pieces as one thread. `ConnectionRefusedErrorWARNING:root:tick` in its copy could be the name of any class, so that fails too ([as undecided](bugs/relayed-pieces-blamed.md)).
 
 ## Readiness and histories
 

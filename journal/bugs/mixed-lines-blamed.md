@@ -5,9 +5,9 @@
 **Cause.** Unbuffered, Python writes an exception's line in four pieces, and other text lands between them. A relay writes all lines as one thread, so a foreign line ends the passage before the chain goes on.
 
 **Fix.** A passage says which thread wrote each piece, and the verdict [chooses one reading](../reports.md#threads). A passage that seems over holds the next 24 lines, and keeps them if the chain goes on.
-A relay's copy of lines that were already cut up has no threads, and still fails: `tests/limits/relayed-pieces-blamed`.
+A relay's copy of lines that were already cut up has no threads, and [is undecided](relayed-pieces-blamed.md).
 
-**A limit** is a buffered stderr (`tests/limits/shared-buffer-blamed`). The threads' pieces are mixed inside the process, and any thread flushes them, so the calls show no more than a relay's do.
+**A limit** is a buffered stderr ([undecided now](shared-buffer-blamed.md)). The threads' pieces are mixed inside the process, and any thread flushes them, so the calls show no more than a relay's do.
 A reading that excused those lines would also excuse a real exception with the same bytes, so the run fails. Of 16 seeds each, a refused thread is blamed in 2, a link in 1,
 and a refused thread beside lines that look like exceptions in 6.
 

@@ -6,8 +6,6 @@
 
 **Fix.** Such a panic excuses its end too. Both wordings name the error.
 
-**Still open.** PostgreSQL's postmaster may exit 5 s after the child that named the error, and is then blamed: `tests/known_bugs/verdicts/late-parent-blamed`. Nothing was tried.
-
 **Test.** `evidence::an_error_is_named_by_its_number_or_by_a_log_some_time_before_its_panic`.
 
 **Cost.** None.

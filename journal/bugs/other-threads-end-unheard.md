@@ -1,12 +1,13 @@
-# A limit: the end of a Ruby or Perl thread is no report
+# The end of a Ruby or Perl thread was no report
 
-**Found by:** an independent test of verdicts.
+**How it showed.** A Ruby or Perl thread died of a division by zero, its runtime said so on stderr, and the run passed.
 
-**How it shows.** A Ruby or Perl thread dies of a division by zero, its runtime says so on stderr, and the process goes on. The run passes. The same in Python or Java fails it.
+**Cause.** The table of reports had no row for either language.
 
-**Cause.** The [table of reports](../../docs/reports.md#the-table) has no row for either language.
+**Fix.** Each has a row that always gives undecided. So neither needs a list of its errors of the system, and an exception that `join` goes on to handle is not blamed for sure.
 
-**What was tried.** Nothing. The headings are easy to match, but each language also needs its errors of the system, or a thread that loses its peer would fail a correct program. Ruby also prints its heading for an exception that `join` goes on to handle.
-`must_not_print: "terminated (abnormally|with exception)"` matches both headings.
+**Test.** `reports::the_end_of_a_thread_of_perl_or_ruby_is_undecided`.
 
-**Script.** `tests/limits/other-threads-end-unheard`.
+**Cost.** Two more cues. A thread that ends of a refused connection needs an entry of `allow`.
+
+**Found by** an independent test of verdicts.

@@ -8,6 +8,6 @@
 
 **Test.** `an_exception_that_ends_the_main_thread_does_not_pass_while_others_run_on`.
 
-**Cost.** A program that logs such an exception and then waits for good fails too: `tests/limits/handled-at-top-blamed`.
+**Cost.** A program that logs such an exception and then waits for good [is undecided](handled-at-top-blamed.md).
 
 **Found by** an independent tester of the contract.

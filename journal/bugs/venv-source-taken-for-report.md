@@ -5,7 +5,7 @@
 **Cause.** All text that is written to a file is searched, and a traceback is read behind a prefix on each line.
 
 **Fix.** A `.py` file below `site-packages` or `dist-packages` is not searched, unless it is in `logs`. To go by the ending alone could pass a report in a log called `out.py` or `log.c`.
-So source code or a manual that quotes a report, and is written elsewhere, still fails the run. That is the known issue quoted-report-fails-run.
+So source code or a manual that quotes a report, and is written elsewhere, is [undecided unless it is a plain copy](quoted-report-fails-run.md).
 
 **Test.** `a_module_that_is_installed_reports_nothing` in `reports.rs`.
 

@@ -3,7 +3,7 @@
 
 use serde_json::json;
 use tidelock_tests::Bench;
-use tidelock_tests::contract::Verdict::{End, Passed, Report};
+use tidelock_tests::contract::Verdict::{self, End, Passed, Report};
 use tidelock_tests::contract::{RUNS_ON, SHELLS, THREAD_ASSERTS, check, judge, python};
 
 /// Runs `script` with a disk that is full for its first `seconds`, and counts its starts if it passes.
@@ -19,6 +19,19 @@ fn starts(bench: &Bench, program: &str, script: &str, seconds: u32, keys: &str) 
 }
 
 const FULL_DISK: &str = "faults: [{ do: disk_full, at: 0s, for: 20s }]";
+
+/// Runs a Python server whose `log` is listed. It only sleeps if it is started after 4 s.
+fn logging(script: &str, faults: &str) -> Verdict {
+    let bench = Bench::default();
+    bench.write(
+        "app.py",
+        format!("import os, sys, time\nif time.time() % 60 > 4: time.sleep(99)\n{script}"),
+    );
+    let host = format!(
+        "{{ logs: [log, /dev/shm/log], processes: [{{ path: python3, args: /scenario/app.py, {RUNS_ON} }}] }}"
+    );
+    judge(&bench, &format!("general: {{ stop_time: 40s }}\nhosts: {{ db: {host} }}\n{faults}"))
+}
 
 /// A server that does `answer` if it can't make a file, with the exception in `error`.
 fn answering(answer: &str) -> String {
@@ -61,7 +74,7 @@ fn a_fault_that_holds_a_process_up_between_its_last_words_and_its_exit_does_not_
                 "print(error, file={place}, flush=True); [time.sleep({seconds} / 50) for _ in range(50)]; os._exit(1)"
             );
             let faults = FULL_DISK.replace(']', &format!(", {{ {hold} }}]"));
-            (format!("{hold}: {answer}"), python(&answering(&answer), RUNS_ON, &faults), expected)
+            (format!("{hold}: {answer}"), logging(&answering(&answer), &faults), expected)
         })
     }));
 }
@@ -71,7 +84,7 @@ fn a_line_that_the_full_disk_refuses_names_the_error_all_the_same() {
     let script = "log = open('log', 'wb', 0); time.sleep(2)\ntry: open('journal', 'w')\n\
                   except OSError as error:\n try: log.write(f'{error}\\n'.encode())\n finally: os._exit(1)";
     let fault = "faults: [{ do: disk_full, at: 1s, for: 20s }]";
-    assert_eq!(python(script, RUNS_ON, fault), Passed);
+    assert_eq!(logging(script, fault), Passed);
 }
 
 #[test]

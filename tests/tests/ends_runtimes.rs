@@ -1,5 +1,5 @@
 //! Programs in C, Go, Java, Node.js and Rust that end for a defect, outlive one, or only copy an old report.
-//! A copy is a report too: nothing asks whose text a line is.
+//! A copy is a report too, unless it goes straight from an open input to a file that `logs` doesn't list.
 
 use std::process::Command;
 
@@ -117,7 +117,7 @@ fn a_panic_is_found_wherever_its_hook_writes() {
 fn a_sanitizers_report_is_found_wherever_its_log_path_leads() {
     let run =
         |end| format!("env ASAN_OPTIONS=log_path=a UBSAN_OPTIONS=log_path=u /scenario/app {end}");
-    let cases = [(run("freed"), Report), (run("overflow"), Report), (run("copy"), Report)];
+    let cases = [(run("freed"), Report), (run("overflow"), Report), (run("copy"), End)];
     for linked in ["", " -static-libasan -static-libubsan"] {
         let build = format!("cc -g -fsanitize=address,undefined{linked} -o app");
         check_reports(&build, "sanitized.c", &cases);
@@ -138,8 +138,15 @@ fn gos_races_and_panics_are_found_wherever_it_logs() {
 }
 
 #[test]
-fn a_java_program_that_copies_reports_needs_entries_for_them() {
-    check_reports("javac -d .", "Copier.java", &[("java -cp /scenario Copier", Report)]);
+fn a_java_program_that_copies_reports_to_a_log_needs_entries_for_them() {
+    let bench = Bench::default();
+    bench.write("old.log", OLD_LOG);
+    let source = root().join("tests/programs/reports/Copier.java");
+    execute(Command::new("javac").args(["-d", "."]).arg(source).current_dir(bench.path("")))
+        .expect(0);
+    let verdicts =
+        ["logs: [copy]", ""].map(|host| verdict_in(&bench, "java -cp /scenario Copier", host));
+    assert_eq!(verdicts, [Report, End]);
 }
 
 #[test]

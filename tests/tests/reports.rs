@@ -8,6 +8,8 @@ use tidelock_tests::{Bench, Ended, edited, execute, root};
 const SCENARIO: &str = "general: { stop_time: 2 min }
 hosts: { db: { processes: [{ path: bash, args: /scenario/script }] } }";
 
+const UNLISTED: &[&str] = &["a report in a file that `logs` doesn't list could not be decided"];
+
 fn run(bench: &Bench, scenario: &str, script: &str) -> Ended {
     bench.write("script", format!("{script}\nexit 0"));
     std::fs::remove_dir_all(bench.path(".tidelock-run")).ok();
@@ -29,9 +31,17 @@ fn built(build: &str) -> Bench {
 
 /// Each case is a command, and parts of the signatures that it must get.
 fn check(build: &str, cases: &[(&str, &[&str])]) {
+    check_in(SCENARIO, build, cases);
+}
+
+fn listing(logs: &str) -> String {
+    edited(SCENARIO, &[("processes:", &format!("logs: [{logs}], processes:"))])
+}
+
+fn check_in(scenario: &str, build: &str, cases: &[(&str, &[&str])]) {
     let (bench, mut wrong) = (built(build), Vec::new());
     for (command, expected) in cases {
-        let ended = run(&bench, SCENARIO, &format!("cd /scenario; {command}"));
+        let ended = run(&bench, scenario, &format!("cd /scenario; {command}"));
         let manifest = bench.json(".tidelock-run/manifest.json");
         let failures = manifest["failures"].as_array().cloned().unwrap_or_default();
         let found =
@@ -49,7 +59,8 @@ fn check(build: &str, cases: &[(&str, &[&str])]) {
 
 #[test]
 fn c_and_cpp() {
-    check(
+    check_in(
+        &listing("'/tmp/asan.*'"),
         "cc -w -o plain fail.c; cc -w -g -fsanitize=address,undefined -o checked fail.c; c++ -o cpp fail.cpp",
         &[
             ("./plain assert", &["!= N' failed. (fail.c:15)"]),
@@ -145,7 +156,8 @@ fn python() {
         ("json-link", &[]),
     ];
     let commands = cases.map(|(mode, _)| format!("/usr/bin/python3 fail.py {mode}"));
-    check(
+    check_in(
+        &listing("/tmp/app.log"),
         ":",
         &Vec::from_iter(commands.iter().zip(cases).map(|(command, case)| (&command[..], case.1))),
     );
@@ -169,7 +181,7 @@ fn a_link_excuses_no_traceback_that_another_thread_prints_just_before_it() {
     }
 }
 
-/// A relay hides whose link is whose, and a defect can write the same bytes: see `shared-buffer-blamed`.
+/// A relay hides whose link is whose, and a defect can write the same bytes.
 #[test]
 fn links_that_a_relay_has_mixed_pass_or_are_undecided() {
     let bench = built(":");
@@ -191,7 +203,7 @@ fn threads_that_end_at_once_are_judged_alike_however_their_lines_mix() {
     let (python, java) = ("/usr/bin/python3 /scenario/fail.py threads", "java -cp /scenario Fail");
     for (command, seeds, stale) in [
         (format!("{python}-refused 2>&1 | cat"), 6, false),
-        // Through a buffer or a relay, nothing shows whose links these are: see `shared-buffer-blamed`.
+        // Through a buffer or a relay, nothing shows whose links these are.
         (format!("PYTHONUNBUFFERED=1 {python}-busy"), 24, false),
         (format!("{python}-mixed 2>&1 | cat"), 6, true),
         (format!("{python}-links 2>&1 | cat"), 24, true),
@@ -226,7 +238,7 @@ fn a_traceback_is_judged_alike_however_another_thread_cuts_up_its_lines() {
         ("lookalikes-stale", Some("ValueError: stale term")),
     ] {
         for (seed, option) in (1..=16).flat_map(|seed| [(seed, "-u"), (seed, "")]) {
-            // With a shared buffer, the cases that should pass are the known bug `shared-buffer-blamed`.
+            // With a shared buffer, the harmless cases may be undecided, which has a test of its own.
             let is_ambiguous = option.is_empty() && mode.starts_with("lookalikes");
             if option.is_empty() && reason.is_none() {
                 continue;
@@ -338,6 +350,76 @@ fn erlang() {
 }
 
 #[test]
+fn the_end_of_a_thread_of_perl_or_ruby_is_undecided() {
+    check(
+        ":",
+        &[
+            (
+                "perl -Mthreads -e 'async { 1 / $parts }->join'",
+                &["Illegal division by zero at -e line N. could not be decided"],
+            ),
+            ("perl -Mthreads -e 'async { eval { 1 / $parts } }->join'", &[]),
+            (
+                "ruby -e 'Thread.new { 1 / 0 }; sleep 1'",
+                &["divided by N (ZeroDivisionError) could not be decided"],
+            ),
+            ("ruby -e 'Thread.new { 1 / 0 rescue 0 }; sleep 1'", &[]),
+        ],
+    );
+}
+
+/// A defect can write the same bytes in each of these, so a question is right, and a sure failure is not.
+#[test]
+fn a_harmless_exception_whose_thread_cannot_be_told_is_at_most_undecided() {
+    let bench = built(":");
+    let modes = ["ticks-refused", "ticks-link", "lookalikes-refused", "threads-busy"];
+    let buffered = modes.map(|mode| format!("/usr/bin/python3 /scenario/fail.py {mode}"));
+    let relayed =
+        modes.map(|mode| format!("/usr/bin/python3 -u /scenario/fail.py {mode} 2>&1 | cat"));
+    let mut blamed = Vec::new();
+    for (command, seed) in
+        buffered.iter().chain(&relayed).flat_map(|it| (1..=16).map(move |seed| (it, seed)))
+    {
+        bench.write("script", command);
+        std::fs::remove_dir_all(bench.path(".tidelock-run")).ok();
+        let ended = bench.run(SCENARIO, ".tidelock-run", &format!("--seed {seed}"));
+        assert!(matches!(ended.code, Some(0 | 1)), "{ended:?}");
+        let manifest = bench.json(".tidelock-run/manifest.json");
+        let sure = manifest["failures"]
+            .as_array()
+            .into_iter()
+            .flatten()
+            .filter(|it| it["undecided"] != true);
+        blamed.extend(sure.map(|failure| format!("{command}, seed {seed}: {}", failure["text"])));
+    }
+    assert!(blamed.is_empty(), "{}", blamed.join("\n"));
+}
+
+#[test]
+fn a_failed_task_that_is_kept_is_heard_when_its_server_is_interrupted() {
+    let bench = Bench::default();
+    let scenario = edited(
+        SCENARIO,
+        &[(
+            "bash, args: /scenario/script",
+            "/usr/bin/python3, args: /scenario/script, shutdown_time: 55s, shutdown_signal: SIGINT",
+        )],
+    );
+    for (work, code) in [("[][0]", 1), ("pass", 0)] {
+        bench.write(
+            "script",
+            format!(
+                "import asyncio\nasync def work(): {work}\n\
+             async def main(): task = asyncio.create_task(work()); await asyncio.sleep(999)\n\
+             try: asyncio.run(main())\nexcept KeyboardInterrupt: pass"
+            ),
+        );
+        let ended = bench.run(&scenario, &format!(".tidelock-{code}"), "").expect(code);
+        assert_eq!(ended.stderr.contains("IndexError"), code == 1);
+    }
+}
+
+#[test]
 fn a_report_is_heard_in_any_text_and_on_descriptor_2_wherever_it_leads() {
     let (say, heard): (_, &[&str]) = ("say() { echo 'panic: lost'; }", &["panic: lost"]);
     let on_2 =
@@ -364,16 +446,21 @@ fn a_report_is_heard_in_any_text_and_on_descriptor_2_wherever_it_leads() {
         ("head -c 99 /dev/zero > /tmp/any; say > /tmp/any", heard),
     ];
     let commands = cases.map(|(command, _)| format!("{say}; {command}"));
-    check(
-        ":",
-        &Vec::from_iter(commands.iter().zip(cases).map(|(command, case)| (&command[..], case.1))),
-    );
+    let mut cases =
+        Vec::from_iter(commands.iter().zip(cases).map(|(command, case)| (&command[..], case.1)));
+    check_in(&listing("/tmp/any"), ":", &cases);
+    for (command, expected) in &mut cases {
+        if command.contains("/tmp/any") && !command.ends_with("2>&1") {
+            *expected = UNLISTED;
+        }
+    }
+    check(":", &cases);
 }
 
 #[test]
 fn a_module_that_is_installed_reports_nothing() {
     let (say, heard): (_, &[&str]) =
-        ("mkdir -p /tmp/site-packages/a; echo 'panic: lost'", &["panic: lost"]);
+        ("mkdir -p /tmp/site-packages/a; echo 'panic: lost'", UNLISTED);
     check(
         ":",
         &[
@@ -472,6 +559,7 @@ fn a_thread_that_never_names_its_exception_fails_the_run_unless_it_was_killed() 
 #[test]
 fn last_words_are_the_whole_services_wherever_they_went_and_are_no_older_than_a_second() {
     let scenario = allowing("{ exit: 3, says: the peer is away }");
+    let scenario = edited(&scenario, &[("processes:", "logs: [/tmp/log], processes:")]);
     let say = "/bin/echo the peer is away";
     for (script, code) in [
         (format!("{say} > /tmp/log; seq 99999 > /tmp/data"), 0),

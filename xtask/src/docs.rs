@@ -102,6 +102,7 @@ A line is a report if a match of one of these patterns begins in it.
             Reading::Outermost => {
                 "its exception is an error of the system, or [the thread goes on](#threads)"
             }
+            Reading::Doubtful => "(it is always undecided)",
             Reading::Alone | Reading::WithMessage | Reading::Heading => "",
         };
         let pattern = kind.pattern.replace('|', "\\|");

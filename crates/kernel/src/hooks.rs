@@ -27,6 +27,8 @@ pub enum Destination {
     File {
         number: u64,
         is_log: bool,
+        /// The writer's descriptor 2 leads to it.
+        is_stderr: bool,
     },
     /// A socket or a device. Only a host whose history is checked tells of those.
     Elsewhere(FileId),
@@ -51,8 +53,11 @@ pub trait Hooks {
 
     /// The caller has written `bytes` to the `stream` that the trace files under `process`.
     fn on_output(&mut self, process: Pid, stream: Stream, bytes: &[u8]);
-    /// The same for any other `destination`. Returns whether they complete a sign of readiness.
-    fn on_text(&mut self, destination: Destination, bytes: &[u8]) -> bool;
+    /// The same for any other `destination` but a regular file.
+    fn on_text(&mut self, destination: Destination, bytes: &[u8]);
+    /// The same for the regular `file` at `path`. Returns whether the bytes complete a sign of readiness.
+    fn on_file_text(&mut self, file: Destination, path: &dyn Fn() -> Vec<u8>, bytes: &[u8])
+    -> bool;
     /// The caller has read or mapped the regular file with this inode number.
     fn on_file_read(&mut self, file: u64);
     /// The caller has read `bytes` that a log had when the run began.

@@ -1,7 +1,7 @@
 //! The parts of a signature: which service failed, where, and with which words. They should be the
 //! same in every run that has the same bug. Whether a run passes depends only on the [`fatal_message`].
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::LazyLock;
 
 use regex::{Regex, RegexSet};
@@ -58,18 +58,8 @@ pub fn fatal_message<'a>(
 ) -> impl Iterator<Item = &'a str> + use<'a> {
     static WARNING: LazyLock<Regex> =
         LazyLock::new(|| Regex::new(r"(?i)\bwarn(ing)?\b").expect("valid"));
-    // The names of the `errors` have alarming words themselves.
-    let is_alarm = |said: &Said| {
-        let rest = errors.replace_all(&said.text, "");
-        !is_of_stack(&said.text) && ALARM.iter().any(|words| words.is_match(&rest))
-    };
-    let fatal = find_fatal(last_words, process, end).filter(|said| is_alarm(said));
-    // A later alarm of the same writer, or of the process that ends, gives another reason.
-    let mut writers = BTreeSet::new();
-    let alarms = last_words.iter().enumerate().rev().filter(|(_, said)| is_alarm(said));
-    let announcement = alarms
-        .filter(|(_, said)| !writers.contains(&process) && writers.insert(said.process))
-        .find_map(|(number, said)| announces_end(&last_words[number..]).then_some(said));
+    let fatal = find_fatal(last_words, process, end).filter(|said| is_alarm(said, errors));
+    let announcement = announcement(last_words, process, errors);
     let fatal_at =
         fatal.or(last_words.last()).into_iter().chain(announcement).map(|said| said.at).min();
     let breath = fatal_at.map_or(Span::ZERO, |at| breath_before(last_words, at, held_up));
@@ -80,28 +70,63 @@ pub fn fatal_message<'a>(
     reasons.map(|(_, said)| said.text.as_str())
 }
 
+/// Whether it has a word such as `fatal` or `error`. The names of the `errors` have those too, and don't count.
+pub fn is_alarm(said: &Said, errors: &Regex) -> bool {
+    let rest = errors.replace_all(&said.text, "");
+    !is_of_stack(said) && ALARM.iter().any(|words| words.is_match(&rest))
+}
+
+/// The alarm among the `last_words` of `process` that says that its service will end. A later alarm of the same
+/// writer, or of `process`, gives another reason.
+pub fn announcement<'a>(last_words: &'a [Said], process: u32, errors: &Regex) -> Option<&'a Said> {
+    let mut writers = BTreeSet::new();
+    let alarms = last_words.iter().enumerate().rev().filter(|(_, said)| is_alarm(said, errors));
+    alarms
+        .filter(|(_, said)| !writers.contains(&process) && writers.insert(said.process))
+        .find_map(|(number, said)| announces_end(&last_words[number..]).then_some(said))
+}
+
 /// How long the breath is that ends `at` this time. To print a stack takes none of it.
 fn breath_before(words: &[Said], at: Instant, held_up: Span) -> Span {
     let mut breath = ONE_BREATH + held_up;
     for [earlier, later] in words.array_windows().rev().filter(|[_, later]| later.at <= at) {
         let gap = later.at - earlier.at;
-        if at <= later.at + breath && gap <= ONE_BREATH && is_of_stack(&later.text) {
+        if at <= later.at + breath && gap <= ONE_BREATH && is_of_stack(later) {
             breath += gap;
         }
     }
     breath
 }
 
-/// Whether it is indented as a frame is, or is one of the lines of Go's stacks that aren't.
-fn is_of_stack(line: &str) -> bool {
+/// Whether it is a detail, or one of the lines of Go's stacks that aren't indented.
+fn is_of_stack(said: &Said) -> bool {
     static OF_GO: LazyLock<Regex> = LazyLock::new(|| {
         Regex::new(r"^(goroutine \d.*:|created by .*|\S+\([0-9a-fx{}?_., ]*\))$").expect("valid")
     });
-    is_frame(line) || OF_GO.is_match(line)
+    said.is_detail || OF_GO.is_match(&said.text)
 }
 
-fn is_frame(line: &str) -> bool {
-    line.starts_with(char::is_whitespace) && !line.contains("what(): ")
+/// An indented line is a detail if it begins as a frame does, or stands beneath a frame or an error of its writer.
+/// Any other is a line in its own right, as those of a logger that indents all its lines are.
+pub fn mark_details(words: &mut [Said]) {
+    static FRAME: LazyLock<Regex> = LazyLock::new(|| {
+        let words = r#"at |from |File "|\.\.\. \d|[|+^~]"#;
+        let numbers = r"#\d|\d+[:#] |\[?0x|\S+\.[a-z]+:\d+( \+0x.*)?$";
+        Regex::new(&format!(r"^\s+({words}|{numbers}|$)")).expect("valid")
+    });
+    // For each writer, the indentation of the lines that its next may stand beneath, and whether they have details.
+    let mut headings = BTreeMap::<u32, Vec<(usize, bool)>>::new();
+    for said in words.iter_mut().filter(|said| !said.text.is_empty()) {
+        let (line, above) = (&said.text, headings.entry(said.process).or_default());
+        let indentation = line.len() - line.trim_start().len();
+        above.retain(|&(margin, _)| margin < indentation);
+        let is_beneath = above.last().is_some_and(|&(_, has_details)| has_details);
+        said.is_detail = (is_beneath || FRAME.is_match(line)) && !line.contains("what(): ");
+        above.push((
+            indentation,
+            is_of_stack(said) || ALARM.iter().any(|words| words.is_match(line)),
+        ));
+    }
 }
 
 /// Whether the first breath of these `words` says that the program will end, however long that then takes.
@@ -124,7 +149,7 @@ fn find_fatal<'a>(last_words: &'a [Said], process: u32, end: &End) -> Option<&'a
     let own = Vec::from_iter(last_words.iter().filter(|said| !is_abort || said.process == process));
     let reasons = reasons_of_groups(&Vec::from_iter(own.iter().map(|said| said.text.as_str())));
     let lines = own.into_iter().enumerate().rev().filter_map(|(number, said)| {
-        (is_prose(&said.text) || reasons.values().any(|&reason| reason == number)).then_some(said)
+        (is_prose(said) || reasons.values().any(|&reason| reason == number)).then_some(said)
     });
     let lines = Vec::from_iter(lines.take(LAST_LINES));
     let unheld_end = end.at.min(end.last_second + LAST_WORDS_SPAN);
@@ -137,11 +162,9 @@ fn find_fatal<'a>(last_words: &'a [Said], process: u32, end: &End) -> Option<&'a
     alarming(recent).or(last).or_else(|| alarming(older))
 }
 
-/// Whether it has words, and is neither a frame of a stack nor an operation of a history.
-fn is_prose(line: &str) -> bool {
-    !is_frame(line)
-        && line.contains(char::is_alphabetic)
-        && !line.as_bytes().starts_with(HISTORY_PREFIX)
+/// Whether it has words, and is neither a detail nor an operation of a history.
+fn is_prose(Said { text: line, is_detail, .. }: &Said) -> bool {
+    !is_detail && line.contains(char::is_alphabetic) && !line.as_bytes().starts_with(HISTORY_PREFIX)
 }
 
 /// The line without the times and ids that a logger has put before it.

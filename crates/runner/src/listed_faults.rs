@@ -120,9 +120,13 @@ impl Strikes {
             }
         }
         if !strikes.lines.is_empty() {
-            lines::for_each_reading(streams.records(host, name), |line| {
-                strikes.lines.entry(line.at).and_modify(|lines| lines.push(line.text));
-            })?;
+            lines::for_each_reading(
+                streams.records(host, name),
+                |_, _| {},
+                |line| {
+                    strikes.lines.entry(line.at).and_modify(|lines| lines.push(line.text));
+                },
+            )?;
         }
         Ok(strikes)
     }

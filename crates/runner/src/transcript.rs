@@ -1,23 +1,29 @@
 //! What a host's processes have said, as far as the verdict asks: their reports, and their last words.
+//!
+//! Only output and listed logs are what they said. Text in an *unlisted* file may be data, and is kept apart.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::RangeInclusive;
+use std::rc::Rc;
 
 use tidelock_protocol::record::{Action, Event, Record, Status, Stream};
+use tidelock_protocol::text::is_control;
 use tidelock_protocol::world::lifecycle::LAST_WORDS_SPAN;
 use tidelock_protocol::{Instant, Span};
 use tidelock_scenario::reports::{Reading, ReportKind};
 use tidelock_trace::summary::End;
 use tidelock_trace::{Cursor, Lines};
 
-use crate::Result;
 use crate::checks::excerpt;
 use crate::passages::{self, Found, Piece};
+use crate::{Result, cause};
 
 /// Of each of a service's streams, at least so much of the end may be among its last words.
 const TAIL_BYTES: usize = 256 << 10;
 /// So many of the latest reports are among the last words, however much has been written since.
 const MAX_LATEST_REPORTS: usize = 64;
+/// Fewer bytes after a binary header are no message.
+const MIN_FRAMED_BYTES: usize = 16;
 
 #[derive(Default)]
 pub struct Transcript {
@@ -25,6 +31,10 @@ pub struct Transcript {
     pub reports: Vec<Report>,
     /// By the process that ended, and when.
     last_words: BTreeMap<(u32, Instant), Vec<Said>>,
+    /// The same, for what went to each unlisted file.
+    filed: BTreeMap<(u32, Instant), BTreeMap<Rc<str>, Vec<Said>>>,
+    /// The same, for the process's ancestors that were alive.
+    ancestors: BTreeMap<(u32, Instant), Vec<u32>>,
     /// The same, for how long faults have held up its service in its last second.
     holds: BTreeMap<(u32, Instant), Span>,
 }
@@ -46,6 +56,8 @@ pub struct Report {
     pub place: Option<String>,
     /// A correct program can write the same bytes.
     pub is_in_doubt: bool,
+    /// The path of the file that got it, if that is unlisted.
+    pub unlisted: Option<Rc<str>>,
 }
 
 /// A line, and who wrote it.
@@ -54,6 +66,16 @@ pub struct Said {
     pub at: Instant,
     pub process: u32,
     pub text: String,
+    /// It is an indented part of a stack, or of the error above it.
+    pub is_detail: bool,
+}
+
+#[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
+enum Outlet {
+    /// All that an [`Event::Said`] has of logs, and of standard errors that are no output.
+    Untraced,
+    Output(Stream),
+    Unlisted(Rc<str>),
 }
 
 #[derive(Clone, Default)]
@@ -75,8 +97,8 @@ struct Tail {
 struct Reader {
     processes: BTreeMap<u32, Process>,
     daemons: BTreeSet<(Instant, u32)>,
-    /// By the service, and the output. `None` stands for all that [`Event::Said`] has.
-    tails: BTreeMap<(Option<u32>, Option<Stream>), Tail>,
+    /// By the service, and where the text went.
+    tails: BTreeMap<(Option<u32>, Outlet), Tail>,
     /// Each process's reports, and whether each lacks its exception.
     reports: BTreeMap<u32, Vec<(Report, bool)>>,
     /// The pieces so far of one that goes on.
@@ -85,13 +107,15 @@ struct Reader {
     loose_ends: BTreeMap<u32, passages::Catchers>,
     /// The processes whose main thread was left waiting for the others.
     never_woken: BTreeSet<u32>,
+    /// The service and the time of each passage that several threads wrote.
+    mixed: BTreeSet<(Option<u32>, Instant)>,
     latest_reports: VecDeque<Report>,
     /// When the last second of the next end began, if faults have stretched it.
     held_second: Option<Instant>,
     /// Whether the next end follows an error of the disk.
     gives_up: bool,
-    last_words: BTreeMap<(u32, Instant), Vec<Said>>,
-    holds: BTreeMap<(u32, Instant), Span>,
+    /// It has no reports yet.
+    transcript: Transcript,
 }
 
 impl Transcript {
@@ -108,8 +132,25 @@ impl Transcript {
             report.kind.reading != Reading::Outermost
                 || reader.never_woken.contains(&report.process)
         });
+        // Threads may share a buffer, so no call shows whose a line was. Nor does a relay's copy of their lines.
+        for report in
+            reports.iter_mut().filter(|report| report.kind.reading.depends_on_neighbours())
+        {
+            let (service, at) = (report.planned, report.at);
+            let near = (service, second_before(at))..=(service, at + LAST_WORDS_SPAN);
+            report.is_in_doubt |= reader.mixed.range(near).next().is_some();
+        }
+        // What a process has also said aloud raises no question.
+        let identity =
+            |report: &Report| (report.process, report.gist.clone(), report.place.clone());
+        let aloud =
+            BTreeSet::from_iter(reports.iter().filter(|it| it.unlisted.is_none()).map(identity));
+        reports.retain(|report| report.unlisted.is_none() || !aloud.contains(&identity(report)));
         reports.sort_by_key(|report| report.at);
-        Ok(Self { reports, last_words: reader.last_words, holds: reader.holds })
+        for words in reader.transcript.last_words.values_mut() {
+            cause::mark_details(words);
+        }
+        Ok(Self { reports, ..reader.transcript })
     }
 
     /// By how much faults have stretched the last second of `process`, even if its start is younger than that.
@@ -123,6 +164,57 @@ impl Transcript {
         let words = self.last_words.get(&(process, end.at)).map_or(&[][..], Vec::as_slice);
         &words[words.partition_point(|said| said.at < end.last_second)..]
     }
+
+    /// The unlisted files that got text in that second.
+    pub fn unlisted_files(&self, process: u32, end: &End) -> impl Iterator<Item = &str> {
+        let files = self.filed.get(&(process, end.at)).into_iter().flatten();
+        let began = end.last_second;
+        files
+            .filter(move |(_, words)| words.iter().any(|said| began <= said.at))
+            .map(|(file, _)| &**file)
+    }
+
+    /// The [last words](Self::last_words) as they would be if `logs` listed this `file`.
+    pub fn last_words_with(&self, process: u32, end: &End, file: Option<&str>) -> Vec<Said> {
+        let filed = file.and_then(|file| self.filed.get(&(process, end.at))?.get(file));
+        let filed = filed.into_iter().flatten().filter(|said| end.last_second <= said.at);
+        let mut words = Vec::from_iter(filed.chain(self.last_words(process, end)).cloned());
+        words.sort_by_key(|said| said.at);
+        cause::mark_details(&mut words);
+        words
+    }
+
+    /// Whether `process` was a descendant of `ancestor` at its `end`. That is known of those that have last words.
+    pub fn descends_from(&self, process: u32, end: &End, ancestor: u32) -> bool {
+        self.ancestors.get(&(process, end.at)).is_some_and(|all| all.contains(&ancestor))
+    }
+}
+
+impl Report {
+    /// Whether it counts as said, if `logs` lists this `file` too.
+    pub fn is_said_with(&self, file: Option<&str>) -> bool {
+        self.unlisted.is_none() || self.unlisted.as_deref() == file
+    }
+}
+
+impl Said {
+    fn new(at: Instant, process: u32, line: &[u8]) -> Self {
+        Self { at, process, text: passages::plain(line), is_detail: false }
+    }
+}
+
+fn second_before(at: Instant) -> Instant {
+    Instant::from_nanos(at.as_nanos().saturating_sub(LAST_WORDS_SPAN.as_nanos()))
+}
+
+/// A process may frame what it sends to a collector of logs, as those of PostgreSQL do on their standard error.
+fn without_header(line: &[u8]) -> &[u8] {
+    let text = line.rsplit(|&byte| is_control(byte)).next().unwrap_or_default();
+    if line.contains(&0) && text.len() >= MIN_FRAMED_BYTES { text } else { line }
+}
+
+fn path_of(unlisted: &[u8]) -> Option<Rc<str>> {
+    (!unlisted.is_empty()).then(|| String::from_utf8_lossy(unlisted).into())
 }
 
 impl Process {
@@ -152,20 +244,29 @@ impl Reader {
                 bytes,
                 ..
             } => {
-                self.keep(Some(stream), at, writer, bytes.to_vec());
+                self.keep(Outlet::Output(stream), at, writer, bytes.to_vec());
             }
-            Event::Said { process, since, bytes } => {
-                let lines = bytes.strip_suffix(b"\n").unwrap_or(bytes);
-                self.recall(since..=at, process, lines);
-                self.keep(None, since, process, [lines, b"\n"].concat());
+            Event::Said { process, since, bytes, unlisted } => {
+                let lines = bytes.strip_suffix(b"\n").unwrap_or(bytes).split(|&byte| byte == b'\n');
+                let lines = &Vec::from_iter(lines.map(without_header)).join(&b'\n')[..];
+                if unlisted.is_empty() {
+                    self.recall(since..=at, process, lines);
+                }
+                let outlet = path_of(unlisted).map_or(Outlet::Untraced, Outlet::Unlisted);
+                self.keep(outlet, since, process, [lines, b"\n"].concat());
             }
-            Event::Passage { process, thread, since, goes_on, text } => {
+            Event::Passage { process, thread, since, goes_on, text, unlisted } => {
                 self.passage.push(Piece { at: since, thread, text: text.to_vec() });
                 if !goes_on {
                     let pieces = std::mem::take(&mut self.passage);
+                    if pieces.iter().any(|piece| piece.thread != pieces[0].thread) {
+                        self.mixed.insert((self.process(process).planned, pieces[0].at));
+                    }
                     let loose_ends = self.loose_ends.entry(process).or_default();
                     let found = passages::reports_in(&pieces, process, loose_ends);
-                    found.into_iter().for_each(|found| self.add_report(process, found));
+                    for found in found {
+                        self.add_report(process, found, path_of(unlisted));
+                    }
                 }
             }
             Event::NeverWoken { process } => self.never_woken.extend([process]),
@@ -179,12 +280,13 @@ impl Reader {
         }
     }
 
-    fn keep(&mut self, stream: Option<Stream>, at: Instant, writer: u32, bytes: Vec<u8>) {
+    fn keep(&mut self, outlet: Outlet, at: Instant, writer: u32, bytes: Vec<u8>) {
         let planned = self.processes.get(&writer).and_then(|process| process.planned);
-        let tail = self.tails.entry((planned, stream)).or_default();
-        // A host has set its own limits to what it tells of.
-        let is_full = |tail: &Tail| stream.is_some() && tail.bytes > TAIL_BYTES;
-        while is_full(tail)
+        // A host has set its own limits to what else it tells of.
+        let is_output = matches!(outlet, Outlet::Output(_));
+        let tail = self.tails.entry((planned, outlet)).or_default();
+        while is_output
+            && tail.bytes > TAIL_BYTES
             && let Some((.., old)) = tail.writes.pop_front()
         {
             tail.bytes -= old.len();
@@ -193,17 +295,29 @@ impl Reader {
         tail.writes.push_back((at, writer, bytes));
     }
 
-    fn add_report(&mut self, process: u32, found: Found) {
+    fn add_report(&mut self, process: u32, found: Found, unlisted: Option<Rc<str>>) {
         let Found { at, kind, line, gist, place, lacks_exception, is_in_doubt } = found;
         let Process { program, planned, .. } = self.process(process);
         let own = self.reports.entry(process).or_default();
         own.pop_if(|(last, _)| {
             (last.kind.reading, last.kind.name) == (Reading::Heading, kind.name)
                 && kind.reading != Reading::Heading
+                && last.unlisted == unlisted
         });
-        let report = Report { at, process, program, planned, kind, line, gist, place, is_in_doubt };
+        let report = Report {
+            at,
+            process,
+            program,
+            planned,
+            kind,
+            line,
+            gist,
+            place,
+            is_in_doubt,
+            unlisted,
+        };
         own.push((report.clone(), lacks_exception));
-        if kind.reading != Reading::Outermost {
+        if kind.reading != Reading::Outermost && report.unlisted.is_none() {
             self.latest_reports.truncate(MAX_LATEST_REPORTS - 1);
             self.latest_reports.push_front(report);
         }
@@ -219,7 +333,7 @@ impl Reader {
             });
         }
         let Process { planned, parent, .. } = self.process(id);
-        let usual = Instant::from_nanos(at.as_nanos().saturating_sub(LAST_WORDS_SPAN.as_nanos()));
+        let usual = second_before(at);
         let since = self.held_second.take().unwrap_or(usual);
         if std::mem::take(&mut self.gives_up)
             || status.is_crash()
@@ -231,8 +345,15 @@ impl Reader {
                     tail.bytes -= old.len();
                 }
             }
-            self.holds.insert((id, at), usual - since.min(usual));
-            self.last_words.insert((id, at), self.last_words_of(planned, since));
+            self.tails.retain(|_, tail| !tail.writes.is_empty());
+            let (words, filed) = self.last_words_of(planned, since);
+            let living = |id: &u32| self.processes.get(id).filter(|process| process.is_alive());
+            let ancestors = std::iter::successors(Some(parent), |id| Some(living(id)?.parent));
+            let ancestors = ancestors.take(self.processes.len()).collect();
+            self.transcript.holds.insert((id, at), usual - since.min(usual));
+            self.transcript.last_words.insert((id, at), words);
+            self.transcript.filed.insert((id, at), filed);
+            self.transcript.ancestors.insert((id, at), ancestors);
         }
         self.processes.entry(id).and_modify(|process| process.has_ended = true);
     }
@@ -245,46 +366,48 @@ impl Reader {
             self.daemons.range((at, 0)..).take_while(|(ended, _)| delay.contains(ended))
         {
             if self.process(id).planned == service
-                && let Some(words) = self.last_words.get_mut(&(id, ended))
+                && let Some(words) = self.transcript.last_words.get_mut(&(id, ended))
             {
                 let lines = lines.split(|&byte| byte == b'\n').filter(|line| !line.contains(&0));
                 let place = words.partition_point(|said| said.at <= at);
-                words.splice(
-                    place..place,
-                    lines.map(|line| Said { at, process: writer, text: passages::plain(line) }),
-                );
+                words.splice(place..place, lines.map(|line| Said::new(at, writer, line)));
             }
         }
     }
 
-    fn last_words_of(&self, planned: Option<u32>, since: Instant) -> Vec<Said> {
+    /// Returns what the service has said `since` then, and what it has written to each unlisted file.
+    fn last_words_of(
+        &self,
+        planned: Option<u32>,
+        since: Instant,
+    ) -> (Vec<Said>, BTreeMap<Rc<str>, Vec<Said>>) {
         let is_recent = |at: Instant| since <= at;
         let (mut cutter, mut lines) = (Lines::default(), Vec::new());
-        for ((_, stream), tail) in self.tails.iter().filter(|((service, _), _)| *service == planned)
+        for ((_, outlet), tail) in self.tails.iter().filter(|((service, _), _)| *service == planned)
         {
             for &(at, writer, ref bytes) in tail.writes.iter().filter(|write| is_recent(write.0)) {
-                lines.extend(
-                    cutter.add((writer, *stream), at, bytes).map(|text| (at, writer, text)),
-                );
+                let stream = (writer, outlet);
+                lines.extend(cutter.add(stream, at, bytes).map(|text| (at, stream, text)));
             }
         }
-        lines.extend(cutter.unfinished().map(|(at, (writer, _), text)| (at, writer, text)));
+        lines.extend(cutter.unfinished());
         lines.retain(|(.., text)| !text.contains(&0));
-        let said = |(at, process, text): (Instant, u32, Vec<u8>)| Said {
-            at,
-            process,
-            text: passages::plain(&text),
-        };
-        let mut words = Vec::from_iter(lines.into_iter().map(said));
+        let (mut words, mut filed) = (Vec::new(), BTreeMap::<_, Vec<_>>::new());
+        for (at, (writer, outlet), text) in lines {
+            let place = match outlet {
+                Outlet::Unlisted(file) => filed.entry(file.clone()).or_default(),
+                _ => &mut words,
+            };
+            place.push(Said::new(at, writer, &text));
+        }
         // A long dump may have crowded out the report with which it began.
         let reports = self.latest_reports.iter().rev();
         for report in reports.filter(|report| report.planned == planned && is_recent(report.at)) {
             if !words.iter().any(|said| said.text.contains(&report.gist)) {
-                let Report { at, process, line: text, .. } = report.clone();
-                words.push(Said { at, process, text });
+                words.push(Said::new(report.at, report.process, report.line.as_bytes()));
             }
         }
         words.sort_by_key(|said| said.at);
-        words
+        (words, filed)
     }
 }

@@ -38,6 +38,16 @@ pub enum Reading {
     /// If it is the first frame of a [`TRACEBACK`], an exception has reached the top of the program. That counts
     /// as an [`Ending`](Self::Ending) if the main thread wrote it, and is left waiting for the others.
     Outermost,
+    /// It says that an exception has ended a thread, as [`Exit`](Self::Exit) does. But the table lacks that runtime's
+    /// errors of the system, so the report is always undecided.
+    Doubtful,
+}
+
+impl Reading {
+    /// Whether another thread's line may pass for its exception, or its link of a chain may go astray.
+    pub fn depends_on_neighbours(self) -> bool {
+        matches!(self, Self::Ending | Self::UnlessChained)
+    }
 }
 
 /// With these lines Python goes on from one exception of a chain to the next.
@@ -197,6 +207,18 @@ pub const REPORTS: &[ReportKind] = &[
         r"\bError in process <.* with exit value: ?|^( +|escript: )exception error: ",
         &["with exit value:", "exception error: "],
         (1, Reading::Exit),
+    ),
+    kind(
+        ("end of a thread", "Perl"),
+        r"\bThread \d+ terminated abnormally: ?",
+        &["terminated abnormally:"],
+        (0, Reading::Doubtful),
+    ),
+    kind(
+        ("end of a thread", "Ruby"),
+        r"#<Thread:.*> terminated with exception.*:$",
+        &["terminated with exception"],
+        (1, Reading::Doubtful),
     ),
 ];
 

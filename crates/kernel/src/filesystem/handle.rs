@@ -260,6 +260,7 @@ impl Object for RegularHandle {
                 self.dentry.note_cached(start..start + done);
             }
             kernel.on_file_read(self.dentry.number);
+            texts::on_read(kernel, file, &self.dentry, start..start + done);
             inotify::happened(kernel, &self.dentry, IN_ACCESS);
         }
         Ok(done)

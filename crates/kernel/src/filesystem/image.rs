@@ -97,6 +97,15 @@ impl Image {
         }
     }
 
+    /// Where the run's inputs have its bytes, if it is an input that has been read.
+    pub fn offset_in_inputs(&self) -> Option<u64> {
+        if let Source::Input(content, _) = &self.source {
+            Some(content.original.offset)
+        } else {
+            None
+        }
+    }
+
     /// Whether to read it would add it to the run's inputs.
     pub fn is_unread(&self) -> bool {
         self.original().is_some_and(|original| !original.is_read())

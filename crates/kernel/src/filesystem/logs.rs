@@ -87,6 +87,10 @@ impl Logs {
     }
 }
 
+pub fn is_log(kernel: &Kernel, file: &Dentry) -> bool {
+    kernel.filesystem.logs.has(file)
+}
+
 /// Whether `path` is `pattern`, in which each `*` stands for any text.
 pub fn matches(pattern: &str, path: &[u8]) -> bool {
     let mut pieces = pattern.as_bytes().split(|&byte| byte == b'*');

@@ -1,10 +1,13 @@
-//! Tells the [hooks](Hooks::on_text) what is written to regular files, unless they are plainly binary, or source code.
+//! Tells the [hooks](Hooks::on_file_text) what is written to regular files, unless they are plainly binary, or source code.
+
+use core::ops::Range;
 
 use tidelock_protocol::text::{BYTE_ORDER_MARK, Wide, is_control, is_text};
 
 use super::dentry::Dentry;
 use crate::hooks::Destination;
 use crate::prelude::*;
+use crate::task::InputRead;
 
 /// A file is binary from the moment when the first so many bytes written to it have so many control
 /// characters, unless they are UTF-16 or UTF-32. Random bytes have 27, and a text has a stray NUL at most.
@@ -12,6 +15,10 @@ const HEAD_BYTES: u16 = 256;
 const BINARY_CONTROLS: u16 = 16;
 /// With no byte order mark, those bytes are wide text only if they have so many ASCII characters.
 const WIDE_ASCII_UNITS: u8 = 8;
+/// A copy is known for one if its line is among so many bytes of its writer's latest read of an input.
+const MAX_QUOTABLE_BYTES: u64 = 16 << 20;
+/// So many bytes before that read count too, since they may have waited in a buffer.
+const BUFFERED_BYTES: u64 = 64 << 10;
 
 /// What the first bytes that were written to a file have shown.
 #[derive(Clone, Copy, Default)]
@@ -105,7 +112,9 @@ pub fn on_write(kernel: &mut Kernel, file: &Dentry, bytes: &[u8]) {
     if length == 0 || !is_log && is_installed_module(file) {
         return;
     }
-    if !kernel.on_text(Destination::File { number: file.number, is_log }, &bytes[..length]) {
+    let destination =
+        Destination::File { number: file.number, is_log, is_stderr: is_stderr(kernel, file) };
+    if !kernel.on_file_text(destination, &|| file.path(), &bytes[..length]) {
         return;
     }
     // A mapping, or a page that a pipe has borrowed, shows that sign of readiness with no further call.
@@ -113,6 +122,27 @@ pub fn on_write(kernel: &mut Kernel, file: &Dentry, bytes: &[u8]) {
     if image.mapped_extent().is_some() || image.with_loans(|loans| loans.iter().next().is_some()) {
         kernel.on_file_read(file.number);
     }
+}
+
+fn is_stderr(kernel: &Kernel, file: &Dentry) -> bool {
+    let process = kernel.tasks.process(kernel.pid());
+    let stderr = process.and_then(|process| process.descriptors.get(Fd(2)).ok());
+    let target = stderr.and_then(|stderr| kernel.files[stderr.file].dentry.as_ref());
+    target.is_some_and(|target| target.is_same_file(file))
+}
+
+/// The caller has read these `bytes` of the open `file`. If that is an input, the caller may be about to copy them.
+pub fn on_read(kernel: &mut Kernel, file: FileId, dentry: &Dentry, bytes: Range<u64>) {
+    let Some(base) = dentry.regular().and_then(|it| it.content.borrow().image.offset_in_inputs())
+    else {
+        return;
+    };
+    let (start, end) = (base + bytes.start, base + bytes.end.min(bytes.start + MAX_QUOTABLE_BYTES));
+    let (latest, number) = (&mut kernel.process().latest_input, dentry.number);
+    let before = latest.take().filter(|read| (read.number, read.bytes.end) == (number, start));
+    let start =
+        before.map_or(start, |read| read.bytes.start.max(start.saturating_sub(BUFFERED_BYTES)));
+    *latest = Some(InputRead { file, number, bytes: start..end });
 }
 
 /// Python's modules quote tracebacks. A name alone says too little, since a log may be called `out.py`.

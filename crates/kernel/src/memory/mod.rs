@@ -26,6 +26,7 @@ mod shared;
 mod space;
 mod spilling;
 mod stack;
+pub mod stdout;
 mod traps;
 mod vdso;
 mod watch;

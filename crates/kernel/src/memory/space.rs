@@ -80,6 +80,8 @@ pub struct AddressSpace {
     pub(super) needs_first_stores: bool,
     /// While any mapping can change a file. A forked child has its own.
     pub(super) watch: Option<Rc<Watch>>,
+    /// For each [`Library`](super::stdout::Library).
+    pub(super) stdout: [super::stdout::StdoutBuffer; 2],
 }
 
 /// No gap between `start` and the ceiling has more than `most_bytes`, so a search for more may begin below them.
@@ -126,6 +128,7 @@ impl Default for AddressSpace {
             loans: Loans::default(),
             needs_first_stores: false,
             watch: None,
+            stdout: Default::default(),
         }
     }
 }

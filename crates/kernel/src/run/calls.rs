@@ -132,6 +132,10 @@ impl Kernel {
         if !self.plan.absent.is_empty() {
             self.refuse_absent(syscall.number.name(), call)?;
         }
+        // Whether a clock read comes here depends on the horizon.
+        if self.plan.has_forbidden_lines && !is_clock_read(syscall) {
+            crate::supervisor::note_unflushed_text(self, syscall.number, call.arguments[0] as u32);
+        }
         (syscall.run)(self, &call.arguments)
     }
 

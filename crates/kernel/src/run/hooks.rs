@@ -51,8 +51,17 @@ impl Hooks for Kernel {
         }
     }
 
-    fn on_text(&mut self, destination: Destination, bytes: &[u8]) -> bool {
-        supervisor::on_text(self, destination, bytes)
+    fn on_text(&mut self, destination: Destination, bytes: &[u8]) {
+        supervisor::on_text(self, destination, bytes);
+    }
+
+    fn on_file_text(
+        &mut self,
+        file: Destination,
+        path: &dyn Fn() -> Vec<u8>,
+        bytes: &[u8],
+    ) -> bool {
+        supervisor::on_file_text(self, file, path, bytes)
     }
 
     #[inline]

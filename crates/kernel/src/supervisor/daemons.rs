@@ -204,7 +204,7 @@ fn note_failed_child(kernel: &mut Kernel, place: u32, pid: Pid, status: Status) 
     children.insert(pid, child);
     let mut seconds = Vec::from_iter(children.values().map(|child| (child.at, child.last_second)));
     seconds.sort_unstable();
-    lines::set_words_aside(kernel, place, began).retain(|(written, ..)| {
+    lines::set_words_aside(kernel, place, began).retain(|lines::Words { at: written, .. }| {
         let next = seconds.get(seconds.partition_point(|(ended, _)| ended < written));
         next.is_some_and(|(_, began)| began <= written)
     });

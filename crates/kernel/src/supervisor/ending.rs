@@ -11,9 +11,6 @@ use crate::prelude::*;
 use crate::signal::Signal;
 use crate::task::Owner;
 
-/// How a Go program ends of a panic.
-const GO_PANIC: Status = Status::Exited(2);
-
 /// An error that a fault of the disk has given to a call.
 #[derive(Clone, Copy)]
 pub struct DiskError {
@@ -127,11 +124,6 @@ fn account_for(kernel: &mut Kernel, exit @ Exit { place, pid, status, .. }: Exit
         record(kernel, place, Some(pid), Action::EndedByFault);
     } else if exit.gives_up.is_some() || lost_to.is_some() && matches!(status, Status::Exited(1..))
     {
-        // A child's exit isn't judged, but its panic is, and its last words may excuse that.
-        if !exit.leads && status == GO_PANIC {
-            let began = view(kernel, place).0.start.holds.last_second_began(kernel.now);
-            super::lines::record_words(kernel, place, began..=kernel.now);
-        }
         record(kernel, place, Some(pid), Action::GaveUp);
         if ends_of_bus_error(kernel, place, pid, status) {
             record(kernel, place, Some(pid), Action::EndedByFault);

@@ -24,7 +24,7 @@ use crate::schedule::Scheduler;
 pub use credentials::{Capabilities, Credentials, Ids};
 pub use descriptors::{Descriptor, Descriptors};
 pub use limits::{Limit, Limits};
-pub use process::{Change, ChildEnd, Life, Notes, Owner, Process};
+pub use process::{Change, ChildEnd, InputRead, Life, Notes, Owner, Process};
 pub use thread::{Inspection, Name, Scheduling, Thread};
 pub use usage::Usage;
 

@@ -60,6 +60,7 @@ pub struct Process {
     pub ended: super::Usage,
     /// The same for the children that it has waited for, and theirs.
     pub children: super::Usage,
+    pub latest_input: Option<InputRead>,
     /// The session whose terminal it has given up with `TIOCNOTTY`, or was forked too early to inherit.
     pub left_terminal_of: Option<Pid>,
     /// For a session's leader whose terminal has hung up, the group that was in the foreground.
@@ -136,6 +137,16 @@ pub enum ChildEnd {
     Failure,
 }
 
+/// A process's latest read of one of the run's inputs.
+#[derive(Clone)]
+pub struct InputRead {
+    pub file: FileId,
+    /// The inode number, since another file may get that id.
+    pub number: u64,
+    /// Where the inputs have those bytes, and some that it read just before them.
+    pub bytes: core::ops::Range<u64>,
+}
+
 impl Process {
     /// Whether it is paused and killed with the process at `place` in the plan.
     pub fn is_of(&self, place: u32) -> bool {
@@ -177,6 +188,7 @@ impl Process {
             started: kernel.clock(Clock::Monotonic),
             ended: Default::default(),
             children: Default::default(),
+            latest_input: None,
             left_terminal_of: None,
             hung_up_foreground: None,
             notes: Notes {

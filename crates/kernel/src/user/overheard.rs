@@ -41,6 +41,6 @@ impl Rest {
     }
 
     pub fn overhear_as(&self, kernel: &mut Kernel, bytes: usize, destination: Destination) {
-        self.overhear(kernel, bytes, |kernel, piece| _ = kernel.on_text(destination, piece));
+        self.overhear(kernel, bytes, |kernel, piece| kernel.on_text(destination, piece));
     }
 }

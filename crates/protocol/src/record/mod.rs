@@ -317,6 +317,9 @@ pub enum Event<'a> {
         goes_on: bool,
         #[serde(serialize_with = "in_bulk")]
         text: &'a [u8],
+        /// As in [`Event::Said`].
+        #[serde(default, serialize_with = "in_bulk")]
+        unlisted: &'a [u8],
     },
     /// A process with a passage is over, and its main thread was never woken from a futex with no timeout.
     NeverWoken {
@@ -329,6 +332,9 @@ pub enum Event<'a> {
         since: Instant,
         #[serde(serialize_with = "in_bulk")]
         bytes: &'a [u8],
+        /// The path of that file, if it is neither a log nor the writer's standard error. Old formats have none.
+        #[serde(default, serialize_with = "in_bulk")]
+        unlisted: &'a [u8],
     },
     /// The host is counted from here on, since this thread has computed for too long at these innermost
     /// frames. There are none if it has set a timer on CPU time. The `work` is that of its
@@ -407,6 +413,14 @@ pub enum Event<'a> {
     PacketReleased {
         source: HostId,
         sequence: u64,
+    },
+    /// A piece of what a process has printed, the last of it `since` then, and will never flush to its stdout.
+    /// Only a host with a `must_not_print` records this.
+    Unflushed {
+        process: u32,
+        since: Instant,
+        #[serde(serialize_with = "in_bulk")]
+        bytes: &'a [u8],
     },
 }
 

@@ -90,6 +90,8 @@ pub struct HostPlan {
     pub watches: Vec<LineWatch>,
     /// Whether a check reads the history that its processes print.
     pub has_history_check: bool,
+    /// Whether a `must_not_print` reads its lines.
+    pub has_forbidden_lines: bool,
     /// A stored table always has the default.
     pub metering: Metering,
     /// Whether the first store into each private page is to be seen. It is false in a stored table.

@@ -35,8 +35,12 @@ pub fn find<T>(records: Cursor<'_>, look: impl FnMut(Line) -> Option<T>) -> Resu
     find_among(records, |_, _| {}, look)
 }
 
-/// Shows `look` each line in every way that a pattern may match it.
-pub fn for_each_reading(records: Cursor<'_>, mut look: impl FnMut(Line)) -> Result<()> {
+/// Shows `look` each line in every way that a pattern may match it, and tells `note` of the events between the lines.
+pub fn for_each_reading(
+    records: Cursor<'_>,
+    note: impl FnMut(Instant, &Event<'_>),
+    mut look: impl FnMut(Line),
+) -> Result<()> {
     let look = |line: Line| {
         let others = if is_cut(&line.text) { Vec::new() } else { other_readings(&line.text) };
         for text in [line.text].into_iter().chain(others) {
@@ -44,7 +48,7 @@ pub fn for_each_reading(records: Cursor<'_>, mut look: impl FnMut(Line)) -> Resu
         }
         None::<()>
     };
-    search(records, |_| true, |_, _| {}, look).map(drop)
+    search(records, |_| true, note, look).map(drop)
 }
 
 /// The same as [`find`], and it tells `note` of the events between the lines.

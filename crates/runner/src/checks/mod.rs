@@ -34,6 +34,7 @@ use crate::{Error, Result};
 /// How the claims begin that checks make of their own accord.
 const SDK_CLAIM: &str = "the SDK writes something for check";
 const LOG_CLAIM: &str = "a program writes to the log";
+const UNFLUSHED: &str = "the line never left its buffer. Have the program flush its lines, as `python3 -u` and `stdbuf -oL` do";
 /// Until then all seeds make the same run.
 pub const FORK_CLAIM: &str = "the run lasts until its fork";
 
@@ -132,7 +133,15 @@ pub fn evaluate(check: &Check, evidence: &mut Evidence<'_>, verdict: &mut Verdic
             }
             Requirement::MustNotPrint { pattern } => {
                 evidence.patterns.search(host, checks, records)?;
-                evidence.patterns.first_offence(host, pattern)
+                let offence = evidence.patterns.first_offence(host, pattern);
+                if let (None, Some(held)) =
+                    (&offence, evidence.patterns.first_unflushed(host, pattern))
+                {
+                    let problem =
+                        format!("{}\n  that could not be decided: {UNFLUSHED}", held.offence);
+                    verdict.failures.push(failure(Some(host), Some(held.at), problem).undecided());
+                }
+                offence
             }
             &Requirement::Deadline(deadline) => late_process(evidence, host, deadline)
                 .map(|label| (deadline, format!("{label} had not ended"))),

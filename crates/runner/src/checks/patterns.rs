@@ -4,12 +4,14 @@ use std::borrow::Cow;
 use std::collections::BTreeMap;
 
 use regex::bytes::{RegexSet, RegexSetBuilder};
+use tidelock_protocol::record::{Event, Stream};
+use tidelock_protocol::text::other_readings;
 use tidelock_protocol::{HostId, Instant};
 use tidelock_scenario::{Check, Pattern, Requirement};
 use tidelock_trace::Cursor;
 
 use super::excerpt;
-use super::lines::{self, Line};
+use super::lines;
 use crate::Result;
 
 /// The first line that a pattern matches.
@@ -32,6 +34,8 @@ struct Printed {
 #[derive(Default)]
 pub struct Patterns {
     hosts: BTreeMap<HostId, Printed>,
+    /// The same for the text that their processes have left in buffers.
+    unflushed: BTreeMap<HostId, Printed>,
     /// By the texts of their patterns. Most hosts have the same checks.
     sets: BTreeMap<Vec<String>, RegexSet>,
 }
@@ -61,8 +65,32 @@ impl Patterns {
             builder.build().expect("each has been compiled by itself")
         });
         let mut printed = Printed::default();
-        lines::for_each_reading(records(), |line| printed.add(&line, set, &patterns))?;
+        // For each process, what it has left in its buffers, and the start of a line that a flush has cut in two.
+        let (mut buffers, mut beginnings) = (BTreeMap::<_, Vec<u8>>::new(), BTreeMap::new());
+        let note = |_, event: &Event<'_>| {
+            if let Event::Unflushed { process, since, bytes } = *event {
+                buffers.entry((process, since)).or_default().extend(bytes);
+            }
+        };
+        lines::for_each_reading(records(), note, |line| {
+            printed.add(line.at, &line.text, set, &patterns);
+            if let Some(source) =
+                line.source.filter(|source| !line.has_newline && source.stream != Stream::Stderr)
+            {
+                beginnings.entry(source.writer).or_insert(line.text);
+            }
+        })?;
+        let mut unflushed = Printed::default();
+        for ((process, since), text) in buffers {
+            let text = [beginnings.remove(&process).unwrap_or_default(), text].concat();
+            for line in text.strip_suffix(b"\n").unwrap_or(&text).split(|&byte| byte == b'\n') {
+                for reading in other_readings(line).iter().map(Vec::as_slice).chain([line]) {
+                    unflushed.add(since, reading, set, &patterns);
+                }
+            }
+        }
         self.hosts.insert(host, printed);
+        self.unflushed.insert(host, unflushed);
         Ok(())
     }
 
@@ -79,12 +107,17 @@ impl Patterns {
             first_cut_line.map(|at| (at, "printed a line that is too long to be checked".into()));
         seen.into_iter().chain(cut).min_by_key(|(at, _)| *at)
     }
+
+    /// The first line that matches, of those that `host` has printed and never flushed.
+    pub fn first_unflushed(&self, host: HostId, pattern: &Pattern) -> Option<&Sighting> {
+        self.unflushed[&host].sightings.get(pattern.as_str())
+    }
 }
 
 impl Printed {
     /// No class of Unicode's, not even `.`, takes a byte that isn't UTF-8. So a line with such bytes is tried
     /// with U+FFFD for them too.
-    fn add(&mut self, &Line { at, ref text, .. }: &Line, set: &RegexSet, patterns: &[&Pattern]) {
+    fn add(&mut self, at: Instant, text: &[u8], set: &RegexSet, patterns: &[&Pattern]) {
         if lines::is_cut(text) {
             self.first_cut_line.get_or_insert(at);
             return;
@@ -92,7 +125,7 @@ impl Printed {
         let repaired =
             if text.is_ascii() { Cow::Borrowed("") } else { String::from_utf8_lossy(text) };
         let repaired = matches!(repaired, Cow::Owned(_)).then_some(repaired.as_bytes());
-        for line in [&text[..]].into_iter().chain(repaired).filter(|line| set.is_match(line)) {
+        for line in [text].into_iter().chain(repaired).filter(|line| set.is_match(line)) {
             for pattern in set.matches(line).into_iter().map(|place| patterns[place]) {
                 if self.sightings.get(pattern.as_str()).is_none_or(|seen| at < seen.at) {
                     let sighting = Sighting { at, offence: offence(line, pattern) };

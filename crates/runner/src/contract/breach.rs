@@ -8,6 +8,7 @@ use tidelock_protocol::record::Status;
 use tidelock_scenario::{Allow, EndFacts, FinalState, ReportFacts};
 use tidelock_trace::Failure;
 
+use super::unlisted::{self, Unlisted};
 use super::{Contract, Ending, Role};
 use crate::cause::{self, LAST_MOMENT};
 use crate::checks::excerpt;
@@ -23,6 +24,7 @@ pub struct BadEnd<'a> {
     pub facts: EndFacts<'a>,
     pub last_words: &'a [Said],
     pub objection: Objection<'a>,
+    pub unlisted: Unlisted<'a>,
 }
 
 #[derive(Clone, Copy)]
@@ -35,13 +37,19 @@ pub enum Objection<'a> {
 }
 
 pub struct BadReport<'a> {
-    report: &'a Report,
-    entry: Allow,
+    pub report: &'a Report,
+    pub entry: Allow,
+    /// If `logs` listed this file, the report would pass.
+    excusing_file: Option<&'a str>,
 }
 
 impl<'a> BadReport<'a> {
-    pub fn new(report: &'a Report, facts: &ReportFacts<'_>) -> Self {
-        Self { report, entry: Allow::for_report(facts, &report.gist) }
+    pub fn new(
+        report: &'a Report,
+        facts: &ReportFacts<'_>,
+        excusing_file: Option<&'a str>,
+    ) -> Self {
+        Self { report, entry: Allow::for_report(facts, &report.gist), excusing_file }
     }
 }
 
@@ -52,14 +60,19 @@ pub fn describe(
     mut reports: Vec<BadReport<'_>>,
 ) -> Vec<Finding> {
     let of_ends = ends.into_iter().map(|end| {
-        let own = take_dying_reports(&end.ending, &mut reports);
-        describe_end(contract, &end, &own)
+        let [said, filed] =
+            [false, true].map(|is_filed| take_dying_reports(&end.ending, &mut reports, is_filed));
+        let mut finding = describe_end(contract, &end, &said);
+        let is_sure = said.iter().any(|bad| bad.excusing_file.is_none());
+        finding.failure = unlisted::add_to_end(finding.failure, &end.unlisted, &filed, is_sure);
+        finding
     });
     let mut all = Vec::from_iter(of_ends);
     let mut entries = BTreeMap::<_, BTreeSet<String>>::new();
-    reports.retain(|BadReport { report, entry }| {
-        let alike =
-            entries.entry((&report.program, report.kind.pattern, &report.place)).or_default();
+    reports.retain(|BadReport { report, entry, .. }| {
+        let alike = entries
+            .entry((&report.program, report.kind.pattern, &report.place, report.unlisted.is_some()))
+            .or_default();
         alike.extend((alike.len() < MAX_ALIKE_REPORTS).then(|| entry.to_string()));
         alike.contains(&entry.to_string())
     });
@@ -70,13 +83,15 @@ pub fn describe(
 
 /// The last report of the service's last second, and the lines of that kind that came with it, such as
 /// a sanitizer's first and its summary. A crash takes only those of the process that crashes.
+/// With `is_filed` these are the reports in unlisted files, and otherwise the rest.
 fn take_dying_reports<'a>(
     ending: &Ending<'_>,
     reports: &mut Vec<BadReport<'a>>,
+    is_filed: bool,
 ) -> Vec<BadReport<'a>> {
     let end = ending.end;
     let is_last_word = |report: &Report| {
-        report.planned == ending.place
+        (report.planned, report.unlisted.is_some()) == (ending.place, is_filed)
             && (end.last_second..=end.at).contains(&report.at)
             && (report.process == ending.id || matches!(end.status, Status::Exited(_)))
     };
@@ -86,6 +101,7 @@ fn take_dying_reports<'a>(
     };
     let came_with_it = |BadReport { report, .. }: &mut BadReport<'_>| {
         (report.process, report.kind.name) == (last.process, last.kind.name)
+            && report.unlisted == last.unlisted
             && (report.at..=report.at + LAST_MOMENT).contains(&last.at)
     };
     reports.extract_if(.., came_with_it).collect()
@@ -173,15 +189,22 @@ fn headline(BadEnd { ending, objection, .. }: &BadEnd<'_>) -> String {
 
 fn describe_report(
     contract: &Contract<'_>,
-    BadReport { report, entry }: &BadReport<'_>,
+    BadReport { report, entry, excusing_file }: &BadReport<'_>,
 ) -> Finding {
     let Report { at, process, program, planned, line, .. } = report;
     let service = cause::service_name(&contract.plan.name, program);
-    let signature = format!("{service}: reported: {}", cause::describe_report(report));
+    let signature = match report.unlisted {
+        Some(_) => format!("{service}: a report in a file that `logs` doesn't list"),
+        None => format!("{service}: reported: {}", cause::describe_report(report)),
+    };
     let text = format!("{program}.{process} reported: {}", excerpt(line.trim()));
     let allow = vec![entry.to_string()];
     let mut failure = Failure { allow, ..Failure::new(None, Some(*at), text, signature) };
-    if report.is_in_doubt {
+    if let Some(file) = &report.unlisted {
+        failure = unlisted::ask(failure, "that line may be data", file);
+    } else if let Some(file) = excusing_file {
+        failure = unlisted::ask(failure, unlisted::EXCUSE, file);
+    } else if report.is_in_doubt {
         failure = failure.undecided();
         failure.text +=
             "\n  that could not be decided: a harmless exception can give the same lines";

@@ -4,6 +4,7 @@
 
 mod breach;
 mod jobs;
+mod unlisted;
 mod words;
 
 use std::collections::BTreeMap;
@@ -116,13 +117,14 @@ impl Contract<'_> {
                 _ if ending.end.sees_no_room || ending.end.refuses_to_start => continue,
                 _ => Objection::ErrorUnnamed,
             };
-            bad_ends.push(BadEnd { ending, facts, last_words, objection });
+            let unlisted = conduct.unlisted_files(&ending, gives_up(&ending), self.allowances);
+            bad_ends.push(BadEnd { ending, facts, last_words, objection, unlisted });
         }
 
         let mut bad_reports = Vec::new();
-        conduct.for_unexcused_reports(&gives_up, |report, facts| {
+        conduct.for_unexcused_reports(&gives_up, |report, facts, excusing_file| {
             if !is_permitted(&|entry| entry.permits_report(facts)) {
-                bad_reports.push(BadReport::new(report, facts));
+                bad_reports.push(BadReport::new(report, facts, excusing_file));
             }
         });
         Ok(breach::describe(self, bad_ends, bad_reports))
@@ -256,7 +258,6 @@ impl<'a> Conduct<'a> {
         let started_as =
             if let Role::Leader { started_as, .. } = role { Some(started_as) } else { None };
         let last_words = self.transcript.last_words(id, end);
-        let mut reports = self.transcript.reports.iter();
         EndFacts {
             programs: [end.program.as_str()]
                 .into_iter()
@@ -265,9 +266,7 @@ impl<'a> Conduct<'a> {
                 .collect(),
             status: end.status,
             last_lines: last_words.iter().map(|said| said.text.as_str()).collect(),
-            has_reported: reports.any(|report| {
-                report.process == id && (end.last_second..=end.at).contains(&report.at)
-            }),
+            has_reported: self.dying_reports(ending, None).next().is_some(),
             is_final_state: matches!(
                 role,
                 Role::Leader { comes_back: false, .. } | Role::Daemon { is_final: true }

@@ -1,16 +1,22 @@
 //! What a host's processes said: whether one that gave up has named its error, and which reports need an
 //! entry of `allow`.
+//!
+//! Text in a file that `logs` doesn't list excuses nothing. Each question is asked again as if one such file were
+//! listed, and if that would excuse a failure, the failure is undecided and names the file.
 
+use std::collections::BTreeSet;
 use std::sync::LazyLock;
 
 use regex::Regex;
 use tidelock_protocol::Instant;
 use tidelock_protocol::world::lifecycle::GRACE_AFTER_DISK_ERROR;
-use tidelock_scenario::ReportFacts;
+use tidelock_scenario::{Allowance, EndFacts, ReportFacts};
+use tidelock_trace::summary::End;
 
+use super::unlisted::Unlisted;
 use super::{Conduct, Ending};
 use crate::cause;
-use crate::transcript::Report;
+use crate::transcript::{Report, Said};
 
 /// How C libraries, runtimes and databases name `ENOSPC`, `EIO` and the short write of a full disk.
 const DISK_ERRORS: &str = concat!(
@@ -33,52 +39,133 @@ const RUNTIME_PANICS: [&str; 5] =
 impl<'a> Conduct<'a> {
     /// Whether the last words of a process that gives up name the error of the disk.
     pub(super) fn names_its_error(&self, ending: &Ending<'_>) -> bool {
-        let last_words = self.transcript.last_words(ending.id, ending.end);
-        let held_up = self.transcript.held_up(ending.id, ending.end);
-        let names_error = || {
-            cause::fatal_message(last_words, ending.id, ending.end, held_up, &DISK_ERROR)
-                .any(|line| self.names_error(line, ending.place, ending.end.at))
-        };
-        let has_logged_it = || {
-            self.transcript.reports.iter().any(|report| {
-                report.process == ending.id
-                    && (ending.end.last_second..=ending.end.at).contains(&report.at)
-                    && is_deliberate_panic(report)
-                    && self.logs_error_with(report, ending)
-            })
-        };
-        names_error() || has_logged_it()
+        self.names_its_error_with(ending, None)
     }
 
-    /// Calls `ask` with each report that neither an expected failure nor a process that `gives_up` accounts for.
+    /// The same, if `logs` listed this `file` too.
+    fn names_its_error_with(&self, ending: &Ending<'_>, file: Option<&str>) -> bool {
+        let words_of =
+            |ending: &Ending<'_>| self.transcript.last_words_with(ending.id, ending.end, file);
+        let names_error = |&Ending { id, place, end, .. }: &Ending<'_>, words: &[Said]| {
+            let held_up = self.transcript.held_up(id, end);
+            cause::fatal_message(words, id, end, held_up, &DISK_ERROR)
+                .any(|line| self.names_error(line, place, end.at))
+        };
+        let words = words_of(ending);
+        let has_logged_it = || {
+            self.dying_reports(ending, file).any(|report| {
+                is_deliberate_panic(report) && self.logs_error_with(report, ending, file)
+            })
+        };
+        // A parent may take its time to shut down, once a child has announced the end.
+        let child_has_said_it = || {
+            !words
+                .iter()
+                .any(|said| said.process == ending.id && cause::is_alarm(said, &DISK_ERROR))
+                && self.descendants_that_gave_up(ending).any(|child| {
+                    let words = words_of(child);
+                    cause::announcement(&words, child.id, &DISK_ERROR).is_some()
+                        && names_error(child, &words)
+                })
+        };
+        names_error(ending, &words) || has_logged_it() || child_has_said_it()
+    }
+
+    /// Those that did so within the grace of an error of the disk, before the end of their `ancestor`.
+    fn descendants_that_gave_up(&self, ancestor: &Ending<'_>) -> impl Iterator<Item = &Ending<'a>> {
+        let &Ending { id, end: &End { at, .. }, .. } = ancestor;
+        let recent =
+            self.endings.partition_point(|other| other.end.at + GRACE_AFTER_DISK_ERROR < at);
+        let earlier = self.endings[recent..].iter().take_while(move |other| other.end.at <= at);
+        earlier.filter(move |other| {
+            other.follows_disk_error() && self.transcript.descends_from(other.id, other.end, id)
+        })
+    }
+
+    /// The reports that a process has made in its last second, if `logs` listed this `file` too.
+    pub(super) fn dying_reports(
+        &self,
+        ending: &Ending<'_>,
+        file: Option<&str>,
+    ) -> impl Iterator<Item = &Report> {
+        let (id, second) = (ending.id, ending.end.last_second..=ending.end.at);
+        self.transcript.reports.iter().filter(move |report| {
+            report.process == id && second.contains(&report.at) && report.is_said_with(file)
+        })
+    }
+
+    /// The unlisted files among the last words of an `ending` that fails the run, and whether one would excuse it.
+    pub(super) fn unlisted_files(
+        &'a self,
+        ending: &Ending<'a>,
+        gives_up: bool,
+        allowances: &[Allowance],
+    ) -> Unlisted<'a> {
+        let files = Vec::from_iter(self.transcript.unlisted_files(ending.id, ending.end));
+        let would_excuse = |&file: &&str| {
+            let words = self.transcript.last_words_with(ending.id, ending.end, Some(file));
+            let facts = EndFacts {
+                last_lines: words.iter().map(|said| said.text.as_str()).collect(),
+                has_reported: self.dying_reports(ending, Some(file)).next().is_some(),
+                ..self.facts(ending, gives_up)
+            };
+            allowances.iter().any(|entry| entry.permits_end(&facts))
+                || gives_up && self.names_its_error_with(ending, Some(file))
+        };
+        // A descendant's last words may be in a file that has been silent since.
+        let of_descendants = self
+            .descendants_that_gave_up(ending)
+            .flat_map(|child| self.transcript.unlisted_files(child.id, child.end));
+        let candidates = BTreeSet::from_iter(files.iter().copied().chain(of_descendants));
+        Unlisted { excusing: candidates.into_iter().find(would_excuse), files }
+    }
+
+    /// Calls `ask` with each report that neither an expected failure nor a process that `gives_up` accounts for,
+    /// and with the unlisted file whose text would excuse that report, if there is one.
     pub(super) fn for_unexcused_reports(
         &'a self,
         gives_up: &dyn Fn(&Ending<'_>) -> bool,
-        mut ask: impl FnMut(&'a Report, &ReportFacts<'_>),
+        mut ask: impl FnMut(&'a Report, &ReportFacts<'_>, Option<&'a str>),
     ) {
-        let mut refusals = Vec::new();
+        let mut refusals = Vec::<(&Report, Option<&str>)>::new();
         for report in &self.transcript.reports {
-            let mut next_ends = self.ends_soon_after(report);
+            let next_ends = self.ends_soon_after(report);
             let is_expected =
                 next_ends.clone().any(|end| end.id == report.process && end.is_expected_failure());
-            let is_refusal = is_deliberate_panic(report)
-                && next_ends.clone().any(|ending| {
-                    ending.id == report.process
-                        && gives_up(ending)
-                        && (ending.end.refuses_to_start || self.logs_error_with(report, ending))
-                });
-            refusals.extend(is_refusal.then_some(report));
-            let follows_disk_error =
-                next_ends.any(|end| gives_up(end) && (end.is_judged() || end.id == report.process));
-            let (programs, text) = (self.programs_of(report), with_place(report));
-            let facts = ReportFacts { programs, text: &text, follows_disk_error };
+            let is_refusal = |file: Option<&str>| {
+                is_deliberate_panic(report)
+                    && next_ends.clone().any(|ending| {
+                        ending.id == report.process
+                            && gives_up(ending)
+                            && (ending.end.refuses_to_start
+                                || self.logs_error_with(report, ending, file))
+                    })
+            };
+            let follows_disk_error = next_ends
+                .clone()
+                .any(|end| gives_up(end) && (end.is_judged() || end.id == report.process));
+            // A report's own file may account for it. Any other would have to be listed.
+            let own = report.unlisted.as_deref();
+            let others = next_ends.clone().filter(|end| end.follows_disk_error());
+            let others = others.flat_map(|end| self.transcript.unlisted_files(end.id, end.end));
+            let others = BTreeSet::from_iter(others);
+            let mut files = [own].into_iter().chain(others.iter().copied().map(Some));
+            let refused_in = files.clone().find(|&file| is_refusal(file));
+            refusals.extend(refused_in.map(|file| (report, file)));
+            let quoted = refusals.iter().find(|(refusal, _)| quotes(report, refusal));
+            let excusing = refused_in
+                .or(quoted.map(|&(_, file)| file))
+                .or_else(|| files.find(|&file| self.tells_of_bus_error(report, file)));
             let is_excused = is_expected
-                || is_refusal
-                || refusals.iter().any(|refusal| quotes(report, refusal))
-                || self.tells_of_bus_error(report)
+                || excusing.is_some_and(|file| file.is_none() || file == own)
                 || follows_disk_error && self.names_error(&report.line, report.planned, report.at);
             if !is_excused {
-                ask(report, &facts);
+                let (programs, text) = (self.programs_of(report), with_place(report));
+                ask(
+                    report,
+                    &ReportFacts { programs, text: &text, follows_disk_error },
+                    excusing.flatten(),
+                );
             }
         }
     }
@@ -100,21 +187,21 @@ impl<'a> Conduct<'a> {
     }
 
     /// Whether the message of this `panic` has just been logged with an error of the disk, as Go's loggers do before they panic.
-    fn logs_error_with(&self, panic: &Report, ending: &Ending<'_>) -> bool {
+    fn logs_error_with(&self, panic: &Report, ending: &Ending<'_>, file: Option<&str>) -> bool {
         let message = panic.line.split_once("panic: ").map_or("", |(_, message)| message.trim());
-        let mut words = self.transcript.last_words(ending.id, ending.end).iter();
+        let words = self.transcript.last_words_with(ending.id, ending.end, file);
         !message.is_empty()
-            && words.any(|said| {
+            && words.iter().any(|said| {
                 said.at <= panic.at && said.text.contains(message) && names_disk_error(&said.text)
             })
     }
 
     /// Whether `report` is a crash handler's account of a fault's `SIGBUS`, which it may name only in a later line.
-    fn tells_of_bus_error(&self, report: &Report) -> bool {
+    fn tells_of_bus_error(&self, report: &Report, file: Option<&str>) -> bool {
         self.ends_soon_after(report).filter(|ending| ending.end.is_bus_error).any(|ending| {
-            let words = self.transcript.last_words(ending.id, ending.end).iter();
+            let words = self.transcript.last_words_with(ending.id, ending.end, file);
             let mut later =
-                words.filter(|said| ending.id == report.process && report.at <= said.at);
+                words.iter().filter(|said| ending.id == report.process && report.at <= said.at);
             names_bus_error(&report.line) || later.any(|said| names_bus_error(&said.text))
         })
     }

@@ -69,9 +69,6 @@ pub fn reports_in(pieces: &[Piece], main_thread: u32, loose_ends: &mut Catchers)
             true => readings = apart,
             false => readings.insert(0, read(&lines, None)),
         }
-        let has_chain = readings.iter().any(|findings| findings.has_chain);
-        let reports = readings.iter_mut().flat_map(|findings| &mut findings.reports);
-        reports.for_each(|found| found.is_in_doubt |= found.depends_on_neighbours(has_chain));
     }
     let (mut reports, mut known) = (Vec::new(), BTreeSet::new());
     for findings in readings {
@@ -97,7 +94,6 @@ struct Findings {
     rows: Vec<&'static ReportKind>,
     loose_ends: Catchers,
     is_torn: bool,
-    has_chain: bool,
 }
 
 fn read(written: &[&Piece], writers: Writers, earlier: &Catchers) -> Findings {
@@ -122,8 +118,7 @@ fn read(written: &[&Piece], writers: Writers, earlier: &Catchers) -> Findings {
         (kind.reading != Reading::Outermost || passage.is_top_frame(number)).then_some(kind)
     };
     let rows = (0..lines.len()).filter_map(row_at).collect();
-    let has_chain = CHAIN_LINKS.iter().any(|link| text.contains(link));
-    Findings { reports, rows, loose_ends, is_torn: passage.is_torn(), has_chain }
+    Findings { reports, rows, loose_ends, is_torn: passage.is_torn() }
 }
 
 /// The row that a line matches, and where in the line that match is.
@@ -251,7 +246,7 @@ impl Passage<'_> {
             gist,
             place: self.place_near(number),
             lacks_exception: false,
-            is_in_doubt: kind.reading == Reading::Outermost,
+            is_in_doubt: matches!(kind.reading, Reading::Outermost | Reading::Doubtful),
         })
     }
 
@@ -268,9 +263,11 @@ impl Passage<'_> {
                     || next.is_some_and(|line| CHAIN_LINKS.contains(&line));
             }
             Reading::Ending | Reading::Outermost => return None,
-            Reading::Exit => {
+            Reading::Exit | Reading::Doubtful => {
                 found.complete_with(if end < line.len() { &line[end..] } else { next });
-                return Some(found).filter(|found| !self.is_of_the_system(number, &found.gist));
+                return Some(found).filter(|found| {
+                    found.is_in_doubt || !self.is_of_the_system(number, &found.gist)
+                });
             }
             _ => {}
         }
@@ -364,16 +361,6 @@ impl Passage<'_> {
 }
 
 impl Found {
-    /// Whether another thread's line may have passed for its exception, or its link of a chain may have gone astray.
-    fn depends_on_neighbours(&self, has_chain: bool) -> bool {
-        let name = self.gist.split(':').next().unwrap_or_default();
-        match self.kind.reading {
-            Reading::Ending => !name.ends_with("Error") && !name.ends_with("Exception"),
-            Reading::UnlessChained => has_chain,
-            _ => false,
-        }
-    }
-
     fn complete_with(&mut self, message: &str) {
         if !message.trim().is_empty() {
             self.gist = message.trim().into();

@@ -104,6 +104,9 @@ impl Lifecycles {
         plan.has_history_check = own_checks.clone().any(|check| {
             matches!(check.requirement, Requirement::History(_) | Requirement::Checker(_))
         });
+        plan.has_forbidden_lines = own_checks
+            .clone()
+            .any(|check| matches!(check.requirement, Requirement::MustNotPrint { .. }));
         plan.has_checker =
             own_checks.clone().any(|check| matches!(check.requirement, Requirement::Checker(_)));
         let has_bind = plan.files.iter().any(|file| matches!(file.source, FileSource::Bind(_)));

@@ -143,6 +143,10 @@ impl Line<'_> {
             Event::NeverWoken { process } => {
                 write!(f, "[{process}] --- its main thread has waited for another in vain ---")
             }
+            Event::Unflushed { process, bytes, .. } => {
+                let quoted = bytes[..bytes.len().min(QUOTED_BYTES)].escape_ascii();
+                write!(f, "[{process}] --- it never flushes \"{quoted}\" ---")
+            }
             Event::Said { process, bytes, .. } => {
                 let quoted = bytes[..bytes.len().min(QUOTED_BYTES)].escape_ascii();
                 write!(f, "[{process}] --- it has just written \"{quoted}\" ---")

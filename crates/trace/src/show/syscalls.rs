@@ -240,6 +240,7 @@ pub(super) fn is_wanted(filter: &Filter, signatures: Signatures, record: &Record
             | Event::Passage { .. }
             | Event::NeverWoken { .. }
             | Event::Said { .. }
+            | Event::Unflushed { .. }
             | Event::LogUnopened { .. }
             | Event::Shared { .. }
             | Event::ExitSite { .. }

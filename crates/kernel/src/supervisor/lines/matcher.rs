@@ -13,6 +13,7 @@ use tidelock_protocol::world::lifecycle::LineWatch;
 
 use super::cutter::{Cut, first_newline};
 use super::passage::{Line, Passage, Role, for_each_part, is_indented};
+use super::quotations::{Quotations, ReadInputs};
 use super::reader::{Finding, Source, Writer};
 use super::sieve::{Hit, Sieve};
 use crate::prelude::*;
@@ -39,6 +40,7 @@ pub struct Matcher {
     unsieved: Vec<u32>,
     /// Those that may go on.
     passages: BTreeMap<(Author, Source), Passage>,
+    quotations: Quotations,
     pub findings: Vec<Finding>,
 }
 
@@ -57,13 +59,20 @@ pub struct Lines<'a> {
     /// The same for each time that another thread of one process did, and who had written until then.
     pub pieces: &'a [(usize, Tid)],
     pub source: Source,
+    /// The path of its file, if that is [unlisted](Source::is_unlisted), and else empty.
+    pub unlisted: &'a Rc<[u8]>,
     pub writer: Writer,
     pub watches: &'a [LineWatch],
     pub matches: &'a Matches,
 }
 
 impl Matcher {
-    pub fn new(cues: Vec<&Cue<'_>>, watches: &[LineWatch], has_history: bool) -> Self {
+    pub fn new(
+        cues: Vec<&Cue<'_>>,
+        watches: &[LineWatch],
+        has_history: bool,
+        read_inputs: ReadInputs,
+    ) -> Self {
         let of_reports = cues.into_iter().map(|cue @ &Cue { text, begins, takes, is_shared }| {
             let role = Role { begins, carries_on: !begins, takes, is_shared };
             let needle = match cue.is_indentation() {
@@ -80,7 +89,7 @@ impl Matcher {
             unsieved.extend(cues.is_empty().then_some(place));
         }
         let (sieve, passages, findings) = (Sieve::new(needles), BTreeMap::new(), Vec::new());
-        Self { sieve, unsieved, passages, findings }
+        Self { sieve, unsieved, passages, quotations: Quotations::new(read_inputs), findings }
     }
 
     pub fn end_thread(&mut self, thread: Tid) {
@@ -95,6 +104,7 @@ impl Matcher {
 
     pub fn end_processes(&mut self, is_over: impl Fn(Pid) -> bool) {
         self.end_passages(|_, _, passage| is_over(passage.process));
+        self.quotations.end_processes(is_over);
     }
 
     fn end_passages(&mut self, is_over: impl Fn(Author, Source, &Passage) -> bool) {
@@ -216,6 +226,13 @@ impl Matcher {
                 _ => {}
             }
         }
+        let (start, end) = writer.latest_input;
+        if !cues.is_empty()
+            && source.is_unlisted()
+            && self.quotations.has(writer.process, start..end, line)
+        {
+            cues.clear();
+        }
         for_each_part(line, &cues, |part, role| {
             let pieces = if is_mixed && part.len() == line.len() { &pieces[..] } else { &[] };
             let line = Line {
@@ -254,7 +271,8 @@ impl Matcher {
         }
         if line.role.is_some_and(|role| role.begins) {
             let key = if is_shared { shared } else { (Author::Thread(writer.thread), source) };
-            self.passages.insert(key, Passage::new(writer.process, line, before));
+            self.passages
+                .insert(key, Passage::new(writer.process, lines.unlisted.clone(), line, before));
         }
     }
 

@@ -3,16 +3,18 @@
 //! Each stream of writes is [cut into lines](cutter), and [sieved](sieve) once for the cues of the world's
 //! table of reports and of the plan's watches. A line that a watch matches sets something off. One with
 //! the cue of a report is recorded as a [passage], for the verdict to judge. Nothing here knows a
-//! language or a logger.
+//! language or a logger. Text that was never written is [read from its buffer](unflushed).
 
 mod cutter;
 mod matcher;
 mod passage;
+mod quotations;
 mod reader;
 mod sieve;
 mod syslog;
 #[cfg(test)]
 mod tests;
+mod unflushed;
 
 use core::ops::RangeInclusive;
 
@@ -20,7 +22,9 @@ use tidelock_protocol::record::{Action, Event, Status, Stream};
 use tidelock_protocol::world::lifecycle::{LAST_WORDS_SPAN, LineWatch, Meaning};
 
 use self::passage::Passage;
-use self::reader::{Finding, Reader, Source, Writer};
+pub use self::reader::Words;
+use self::reader::{Finding, PathOf, Reader, Source, Writer};
+pub use self::unflushed::before_call as note_unflushed_text;
 use super::{barrier, piped_signs, readiness, service};
 use crate::chaos;
 use crate::hooks::Destination;
@@ -33,9 +37,6 @@ const MAX_PASSAGES_BYTES: usize = 64 << 20;
 const MIN_PASSAGE_BYTES: usize = 256;
 const MAX_FINGERPRINTS: usize = MAX_PASSAGES_BYTES / MIN_PASSAGE_BYTES;
 
-/// Runs of lines, each with its time and its writer.
-type Words = Vec<(Instant, Pid, Vec<u8>)>;
-
 #[derive(Default)]
 pub struct Lines {
     /// Made for the first text.
@@ -47,29 +48,48 @@ pub struct Lines {
     authors: BTreeSet<Pid>,
     /// The processes of which the trace says that they have written a stray line of a history.
     strays: BTreeSet<Pid>,
+    unflushed: unflushed::Unflushed,
     /// By the place of each service, what may yet turn out to be the last words of a daemon.
-    set_aside: BTreeMap<u32, Words>,
+    set_aside: BTreeMap<u32, Vec<Words>>,
 }
 
 /// The caller has written `bytes` to the `stream` that the trace files under `process`.
 pub fn on_output(kernel: &mut Kernel, process: Pid, stream: Stream, bytes: &[u8]) {
     if matches!(stream, Stream::Stdout | Stream::Stderr) || !kernel.plan.watches.is_empty() {
         let writer = caller(kernel);
-        read(kernel, Source::Traced(process, stream), writer, bytes);
+        read(kernel, Source::Traced(process, stream), &Vec::new, writer, bytes);
     }
 }
 
-/// The same for any other `destination`. Returns whether they have a sign of readiness.
-pub fn on_text(kernel: &mut Kernel, destination: Destination, bytes: &[u8]) -> bool {
+/// The same for any other `destination` but a regular file.
+pub fn on_text(kernel: &mut Kernel, destination: Destination, bytes: &[u8]) {
     let bytes = if destination == Destination::Syslog { syslog::message(bytes) } else { bytes };
+    on_file_text(kernel, destination, &Vec::new, bytes);
+}
+
+/// The same for the regular `file` at `path`. Returns whether the bytes have a sign of readiness.
+pub fn on_file_text(
+    kernel: &mut Kernel,
+    file: Destination,
+    path: PathOf<'_>,
+    bytes: &[u8],
+) -> bool {
     let writer = caller(kernel);
     !super::is_probe(kernel)
-        && read(kernel, Source::Untraced(writer.process, destination), writer, bytes)
+        && read(kernel, Source::Untraced(writer.process, file), path, writer, bytes)
 }
 
 fn caller(kernel: &mut Kernel) -> Writer {
     let service = kernel.process().origin;
     let second_began = service::view(kernel, service).0.start.holds.last_second_began(kernel.now);
+    // A program that has closed its old log is not copying that, though it may well write one of its lines again.
+    let copied = kernel.process().latest_input.clone().filter(|read| {
+        kernel.files.is_open(read.file)
+            && kernel.files[read.file]
+                .dentry
+                .as_ref()
+                .is_some_and(|file| file.number == read.number)
+    });
     Writer {
         process: kernel.pid(),
         thread: kernel.tid(),
@@ -77,24 +97,32 @@ fn caller(kernel: &mut Kernel) -> Writer {
         service,
         at: kernel.now,
         second_began,
+        latest_input: copied.map_or((0, 0), |read| (read.bytes.start, read.bytes.end)),
     }
 }
 
-fn read(kernel: &mut Kernel, source: Source, writer: Writer, bytes: &[u8]) -> bool {
+fn read(
+    kernel: &mut Kernel,
+    source: Source,
+    path: PathOf<'_>,
+    writer: Writer,
+    bytes: &[u8],
+) -> bool {
+    let platform = kernel.platform;
     let Kernel { supervisor, world, plan, .. } = kernel;
-    let fresh = || Box::new(Reader::new(&world.cues(), &plan.watches, plan.has_history_check));
+    let fresh = || {
+        let read_inputs =
+            Box::new(move |offset, into: &mut [u8]| platform.read_input(offset, into));
+        Box::new(Reader::new(&world.cues(), &plan.watches, plan.has_history_check, read_inputs))
+    };
     let reader = supervisor.lines.reader.get_or_insert_with(fresh);
-    reader.add(&plan.watches, source, writer, bytes);
+    reader.add(&plan.watches, source, path, writer, bytes);
     let mut has_sign = false;
     for finding in reader.take_findings() {
-        if let Finding::Sign { file, place } = finding {
+        if let Finding::Sign { place, .. } = finding {
             has_sign = true;
             // A log passes over what looks like a copy. But the service must not be blamed for that.
-            if source
-                == Source::Untraced(
-                    writer.process,
-                    Destination::File { number: file, is_log: true },
-                )
+            if matches!(source, Source::Untraced(_, Destination::File { is_log: true, .. }))
                 && readiness::may_repeat_sign(kernel, place)
             {
                 set_off(kernel, Meaning::Ready(place));
@@ -135,17 +163,26 @@ fn record_vain_wait(kernel: &mut Kernel, Pid(process): Pid) {
 }
 
 /// The caller's process is ending. The verdict may ask what its service has just said, unless this is only
-/// a child's exit, or the success that the scenario expects.
+/// the success that the scenario expects, or a child's exit that follows no error of the disk.
 pub fn on_last_line(kernel: &mut Kernel, status: Status) {
     let (process, place) = (kernel.pid(), kernel.process().origin);
     let began = service::view(kernel, place).0.start.holds.last_second_began(kernel.now);
     tell(kernel, |reader, watches| reader.end_processes(watches, began, |other| other == process));
     kernel.supervisor.lines.strays.remove(&process);
+    if kernel.plan.has_forbidden_lines {
+        unflushed::update(kernel);
+        unflushed::record(kernel, |(other, _)| other == process);
+    }
     let is_child = kernel.process().parent != Pid::INIT;
     let (service, plan) = service::view(kernel, place);
     let is_plain =
         status == Status::Exited(0) && plan.expects(status) && service.start.disk_error.is_none();
-    if status.is_crash() || !is_child && !is_plain && kernel.process().owner == Owner::Service {
+    let may_give_up = matches!(status, Status::Exited(1..))
+        && super::ending::recent_disk_error(kernel, place, process, status).is_some();
+    if status.is_crash()
+        || may_give_up
+        || !is_child && !is_plain && kernel.process().owner == Owner::Service
+    {
         record_last_second(kernel, place, began);
         record_words(kernel, place, began..=kernel.now);
     }
@@ -154,6 +191,7 @@ pub fn on_last_line(kernel: &mut Kernel, status: Status) {
 /// No process will write any more: the power is failing, or the run is over.
 pub fn end_all_lines(kernel: &mut Kernel) {
     tell(kernel, |reader, watches| reader.end_processes(watches, Instant::NEVER, |_| true));
+    unflushed::record(kernel, |_| true);
     for process in core::mem::take(&mut kernel.supervisor.lines.authors) {
         record_vain_wait(kernel, process);
     }
@@ -167,7 +205,7 @@ pub fn record_last_second(kernel: &mut Kernel, place: u32, began: Instant) {
 }
 
 /// Takes what the service has written, other than to its output, from `began` on, before the reader forgets it.
-pub fn set_words_aside(kernel: &mut Kernel, place: u32, began: Instant) -> &mut Words {
+pub fn set_words_aside(kernel: &mut Kernel, place: u32, began: Instant) -> &mut Vec<Words> {
     let reader = kernel.supervisor.lines.reader.as_mut();
     let news = reader.map(|reader| reader.take_last_words(place, began));
     let words = kernel.supervisor.lines.set_aside.entry(place).or_default();
@@ -178,10 +216,10 @@ pub fn set_words_aside(kernel: &mut Kernel, place: u32, began: Instant) -> &mut 
 /// Records those words of this `second` that the trace still lacks.
 pub fn record_words(kernel: &mut Kernel, place: u32, second: RangeInclusive<Instant>) {
     let words = set_words_aside(kernel, place, *second.start());
-    for (since, Pid(process), bytes) in
-        Vec::from_iter(words.extract_if(.., |(at, ..)| second.contains(at)))
+    for Words { at: since, writer: Pid(process), text, unlisted } in
+        Vec::from_iter(words.extract_if(.., |words| second.contains(&words.at)))
     {
-        kernel.record_event(Event::Said { process, since, bytes: &bytes });
+        kernel.record_event(Event::Said { process, since, bytes: &text, unlisted: &unlisted });
     }
 }
 

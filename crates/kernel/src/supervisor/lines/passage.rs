@@ -48,6 +48,8 @@ pub struct Line<'a> {
 
 pub struct Passage {
     pub process: Pid,
+    /// The path of the file that got it, if that is neither a log nor a standard error, and else empty.
+    unlisted: Rc<[u8]>,
     /// Where each piece of the text begins, the time of the latest cue, and who wrote it.
     pieces: Vec<(usize, Instant, Tid)>,
     pub text: Vec<u8>,
@@ -133,7 +135,7 @@ fn likeness(word: &[u8], quote: &[u8]) -> Option<u8> {
 
 impl Passage {
     /// Begins with the last indented lines of the stream `before` its `first` line.
-    pub fn new(process: Pid, first: &Line<'_>, before: &[u8]) -> Self {
+    pub fn new(process: Pid, unlisted: Rc<[u8]>, first: &Line<'_>, before: &[u8]) -> Self {
         let mut start = before.len();
         while let Some(earlier) = before[..start].strip_suffix(b"\n") {
             let near = before.len().saturating_sub(CONTEXT_BYTES)..earlier.len();
@@ -145,6 +147,7 @@ impl Passage {
         }
         let mut passage = Self {
             process,
+            unlisted,
             pieces: vec![(0, first.at, first.writers().next().unwrap_or(first.writer))],
             text: before[start..].to_vec(),
             sure_bytes: 0,
@@ -275,7 +278,8 @@ impl Passage {
         self.pieces.iter().enumerate().map(|(place, &(start, since, Tid(thread)))| {
             let end = self.pieces.get(place + 1).map(|(next, ..)| *next);
             let text = &self.text[start..end.unwrap_or(self.text.len())];
-            Event::Passage { process: self.process.0, thread, since, goes_on: end.is_some(), text }
+            let (process, unlisted) = (self.process.0, &*self.unlisted);
+            Event::Passage { process, thread, since, goes_on: end.is_some(), text, unlisted }
         })
     }
 
@@ -300,6 +304,7 @@ impl Passage {
         // The verdict asks whether the main thread, or several threads, wrote it.
         let turns = self.pieces.chunk_by(|(.., first), (.., second)| first == second);
         shape.extend(turns.map(|turn| u8::from(turn[0].2 == Tid(self.process.0))));
+        shape.push(self.unlisted.is_empty().into());
         xxh3_64_with_seed(&shape, self.process.0.into())
     }
 }

@@ -10,6 +10,7 @@ use tidelock_protocol::world::lifecycle::{LAST_WORDS_SPAN, LineWatch, Meaning};
 use super::cutter::Cutter;
 use super::matcher::{Lines, Matcher, Matches};
 use super::passage::Passage;
+use super::quotations::ReadInputs;
 use crate::hooks::Destination;
 use crate::prelude::*;
 
@@ -37,6 +38,21 @@ pub struct Writer {
     pub at: Instant,
     /// What the service has written before this time can no longer be among its last words.
     pub second_began: Instant,
+    /// The offsets between which the run's inputs have the bytes that the process has read from them last, if
+    /// that file is still open.
+    pub latest_input: (u64, u64),
+}
+
+/// Finds the path of a stream's file. That is done once for each stream.
+pub type PathOf<'a> = &'a dyn Fn() -> Vec<u8>;
+
+/// A run of lines that may be among a service's last.
+pub struct Words {
+    pub at: Instant,
+    pub writer: Pid,
+    pub text: Vec<u8>,
+    /// The path of the file that got them, if that is [unlisted](Source::is_unlisted), and else empty.
+    pub unlisted: Rc<[u8]>,
 }
 
 pub enum Finding {
@@ -66,6 +82,8 @@ pub struct Reader {
 
 struct Flow {
     source: Source,
+    /// As in [`Words`].
+    unlisted: Rc<[u8]>,
     cutter: Cutter,
     wide: WideLines,
     /// The text of those.
@@ -108,6 +126,11 @@ impl Source {
         matches!(self, Self::Untraced(_, Destination::File { .. }))
     }
 
+    /// Whether it is a file that is neither in `logs` nor its writer's standard error, and so may hold data.
+    pub fn is_unlisted(self) -> bool {
+        matches!(self, Self::Untraced(_, Destination::File { is_log: false, is_stderr: false, .. }))
+    }
+
     pub fn is_lost_to_checks(self) -> bool {
         use Destination::{Elsewhere, File};
         matches!(self, Self::Untraced(_, File { is_log: false, .. } | Elsewhere(_)))
@@ -131,21 +154,37 @@ impl Source {
 }
 
 impl Reader {
-    pub fn new(cues: &[Cue<'_>], watches: &[LineWatch], has_history: bool) -> Self {
+    pub fn new(
+        cues: &[Cue<'_>],
+        watches: &[LineWatch],
+        has_history: bool,
+        read_inputs: ReadInputs,
+    ) -> Self {
         let (quoted, cues) = cues.iter().partition::<Vec<&Cue<'_>>, _>(|cue| cue.is_quotation());
         let quoted = quoted.iter().map(|cue| cue.text.as_bytes().into()).collect();
-        Self { streams: BTreeMap::new(), matcher: Matcher::new(cues, watches, has_history), quoted }
+        Self {
+            streams: BTreeMap::new(),
+            matcher: Matcher::new(cues, watches, has_history, read_inputs),
+            quoted,
+        }
     }
 
     pub fn take_findings(&mut self) -> Vec<Finding> {
         take(&mut self.matcher.findings)
     }
 
-    pub fn add(&mut self, watches: &[LineWatch], source: Source, writer: Writer, bytes: &[u8]) {
+    pub fn add(
+        &mut self,
+        watches: &[LineWatch],
+        source: Source,
+        path: PathOf<'_>,
+        writer: Writer,
+        bytes: &[u8],
+    ) {
         if self.streams.len() >= MAX_STREAMS && !self.streams.contains_key(&source) {
             self.make_room(watches, writer.at);
         }
-        let flow = self.streams.entry(source).or_insert_with(|| Flow::new(source, writer));
+        let flow = self.streams.entry(source).or_insert_with(|| Flow::new(source, path, writer));
         flow.change_writer(writer);
         let (offset, mut done) = (flow.wide.bytes(), 0);
         for line in flow.wide.add(bytes) {
@@ -161,7 +200,7 @@ impl Reader {
         let untraced = self.streams.iter().filter(|it| matches!(it.0, Source::Untraced(..)));
         let stalest = untraced.min_by_key(|(source, flow)| {
             let is_recent = now <= flow.latest.at + LAST_WORDS_SPAN;
-            (is_recent && !source.is_file(), flow.latest.at)
+            (is_recent && !source.is_unlisted(), flow.latest.at)
         });
         if let Some((&source, _)) = stalest {
             self.end_stream(watches, source);
@@ -205,33 +244,36 @@ impl Reader {
     }
 
     /// What the processes of `service` have written `since` then and the trace lacks, in order of time.
-    pub fn take_last_words(
-        &mut self,
-        service: u32,
-        since: Instant,
-    ) -> Vec<(Instant, Pid, Vec<u8>)> {
+    pub fn take_last_words(&mut self, service: u32, since: Instant) -> Vec<Words> {
         let own = self.streams.iter_mut().filter(|(source, flow)| {
             source.has_last_words() && flow.latest.service == service && since <= flow.latest.at
         });
         let (mut own, mut words) = (Vec::from_iter(own), Vec::new());
-        own.sort_by_key(|(source, flow)| (source.is_file(), core::cmp::Reverse(flow.latest.at)));
-        // Neither files nor the standard errors of many processes may crowd out the others.
-        let (others, files) = own.into_iter().partition::<Vec<_>, _>(|it| !it.0.is_file());
-        for (_, flow) in
-            [others, files].into_iter().flat_map(|it| it.into_iter().take(MAX_LAST_STREAMS))
-        {
-            let runs = flow.take_last_words(since).into_iter();
-            words.extend(runs.map(|(at, text)| (at, flow.latest.process, text)));
+        // Of logs, unlisted files and the standard errors of many processes, none may crowd out the others.
+        let kind = |source: &Source| (source.is_file(), source.is_unlisted());
+        own.sort_by_key(|(source, flow)| (kind(source), core::cmp::Reverse(flow.latest.at)));
+        for alike in own.chunk_by_mut(|first, second| kind(first.0) == kind(second.0)) {
+            for (_, flow) in alike.iter_mut().take(MAX_LAST_STREAMS) {
+                for (at, text) in flow.take_last_words(since) {
+                    words.push(Words {
+                        at,
+                        writer: flow.latest.process,
+                        text,
+                        unlisted: flow.unlisted.clone(),
+                    });
+                }
+            }
         }
-        words.sort_by_key(|(at, ..)| *at);
+        words.sort_by_key(|words| words.at);
         words
     }
 }
 
 impl Flow {
-    fn new(source: Source, writer: Writer) -> Self {
+    fn new(source: Source, path: PathOf<'_>, writer: Writer) -> Self {
         Self {
             source,
+            unlisted: if source.is_unlisted() { path().into() } else { Rc::default() },
             cutter: Cutter::new(source.max_line_bytes()),
             wide: WideLines::default(),
             decoded: Cutter::new(source.max_line_bytes()),
@@ -263,25 +305,34 @@ impl Flow {
 
     fn add_narrow(&mut self, matcher: &mut Matcher, watches: &[LineWatch], bytes: &[u8]) {
         let (source, writer, matches) = (self.source, self.latest, &self.matches);
-        let time = self.time();
+        let (time, unlisted) = (self.time(), &self.unlisted);
         self.cutter.add(bytes, time, |cut| {
             let (seam, pieces) = (take(&mut self.seam), &take(&mut self.pieces));
-            matcher.read(&Lines { cut, seam, pieces, source, writer, watches, matches });
+            matcher.read(&Lines { cut, seam, pieces, source, unlisted, writer, watches, matches });
         });
     }
 
     fn add_wide(&mut self, matcher: &mut Matcher, watches: &[LineWatch], line: WideLine) {
         let (source, time, matches) = (self.source, self.time(), &self.matches);
         let (writer, seam, pieces) = (self.latest, 0, &[][..]);
-        let cut = self.decoded.unfinished();
-        let lines = Lines { cut, seam, pieces, source, writer, watches, matches };
+        let (cut, unlisted) = (self.decoded.unfinished(), &self.unlisted);
+        let lines = Lines { cut, seam, pieces, source, unlisted, writer, watches, matches };
         for reading in line.text.iter().chain(&line.rivals) {
             matcher.watch_wide(&lines, reading, line.newline);
         }
         let Some(mut text) = line.text else { return };
         text.push(b'\n');
         self.decoded.add(&text, time, |cut| {
-            matcher.read(&Lines { cut, seam, pieces, source, writer, watches: &[], matches });
+            matcher.read(&Lines {
+                cut,
+                seam,
+                pieces,
+                source,
+                unlisted,
+                writer,
+                watches: &[],
+                matches,
+            });
         });
     }
 
@@ -290,10 +341,11 @@ impl Flow {
         if core::mem::replace(&mut self.is_ended, true) {
             return;
         }
-        let Self { source, latest: writer, seam, ref pieces, ref matches, .. } = *self;
+        let Self { source, latest: writer, seam, ref pieces, ref matches, ref unlisted, .. } =
+            *self;
         let watches = if source.is_file() { watches } else { &[] };
         let cut = self.cutter.unfinished();
-        matcher.read(&Lines { cut, seam, pieces, source, writer, watches, matches });
+        matcher.read(&Lines { cut, seam, pieces, source, unlisted, writer, watches, matches });
         if let Some(line) = self.wide.unfinished() {
             self.add_wide(matcher, watches, line);
             self.wide.forget();

@@ -15,8 +15,10 @@ const CUES: [Cue<'_>; 3] = [
     Cue { text: "Caused by", begins: false, takes: 1, is_shared: false },
 ];
 const OUTPUT: Source = Source::Traced(WRITER.process, Stream::Stdout);
-const FILE: Source =
-    Source::Untraced(WRITER.process, Destination::File { number: 1, is_log: false });
+const FILE: Source = Source::Untraced(
+    WRITER.process,
+    Destination::File { number: 1, is_log: false, is_stderr: false },
+);
 const WRITER: Writer = Writer {
     process: Pid(7),
     thread: Tid(7),
@@ -24,6 +26,7 @@ const WRITER: Writer = Writer {
     service: 0,
     at: Instant::ZERO,
     second_began: Instant::ZERO,
+    latest_input: (0, 0),
 };
 
 /// Matches the lines that have a `!`, which only ever follows `cue`, if there is one.
@@ -44,8 +47,8 @@ fn read<'a>(
     writes: impl Iterator<Item = &'a [u8]>,
 ) -> (Vec<String>, Vec<u8>) {
     let watches = core::slice::from_ref(watch);
-    let mut reader = Reader::new(&CUES, watches, true);
-    writes.for_each(|bytes| reader.add(watches, source, WRITER, bytes));
+    let mut reader = Reader::new(&CUES, watches, true, Box::new(|_, _| {}));
+    writes.for_each(|bytes| reader.add(watches, source, &Vec::new, WRITER, bytes));
     reader.end_processes(watches, WRITER.at, |_| true);
     let findings = reader.take_findings().into_iter().map(|finding| match finding {
         Finding::Watched(_) | Finding::Sign { .. } | Finding::PipedSign { .. } => "ready".into(),
@@ -54,7 +57,7 @@ fn read<'a>(
     });
     (
         findings.collect(),
-        reader.take_last_words(0, WRITER.at).into_iter().flat_map(|run| run.2).collect(),
+        reader.take_last_words(0, WRITER.at).into_iter().flat_map(|run| run.text).collect(),
     )
 }
 

@@ -15,7 +15,7 @@ use tidelock_scenario::reports::{
 pub use self::chains::{Catchers, reasons_of_groups};
 use self::chains::{Chains, is_system_error};
 pub use self::text::plain;
-use self::text::{lines_of, unwrapped};
+use self::text::{lines_of, unwrapped, without_chatter};
 
 /// Text that one thread wrote, with the time of the latest cue.
 pub struct Piece {
@@ -53,8 +53,8 @@ pub fn reports_in(pieces: &[Piece], main_thread: u32, loose_ends: &mut Catchers)
     let threads = BTreeSet::from_iter(pieces.iter().map(|piece| piece.thread));
     let writers = Writers { main_thread, are_several: threads.len() > 1 };
     let read = |lines: &[Piece], only: Option<u32>| {
-        let lines = lines.iter().filter(|line| only.is_none_or(|thread| thread == line.thread));
-        read(&Vec::from_iter(lines), writers, loose_ends)
+        let lines = without_chatter(lines, |line| only.is_none_or(|thread| thread == line.thread));
+        read(&lines, writers, loose_ends)
     };
     let mut readings = vec![read(&lines_of(pieces, |_| 0), None)];
     if writers.are_several {

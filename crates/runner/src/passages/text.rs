@@ -112,18 +112,20 @@ pub fn lines_of(pieces: &[Piece], owner: impl Fn(&Piece) -> u32) -> Vec<Piece> {
     }
     begun.values_mut().for_each(|line| line.text.push(b'\n'));
     lines.extend(begun.into_values());
-    without_chatter(lines)
+    lines
 }
 
-/// A word in lower case is taken for an exception after a frame. It is none if another line is the same, and follows no frame.
-fn without_chatter(mut lines: Vec<Piece>) -> Vec<Piece> {
+/// Returns the `lines` that are `wanted`. A word in lower case is taken for an exception after a frame, so it is
+/// left out there if another of all the lines is the same, and follows no frame.
+pub fn without_chatter(lines: &[Piece], wanted: impl Fn(&Piece) -> bool) -> Vec<&Piece> {
     let chatter = lines.windows(2).filter(|pair| {
         let word = pair[1].text.trim_ascii_end();
         !pair[0].text.starts_with(b" ")
             && !word.is_empty()
             && word.iter().all(u8::is_ascii_lowercase)
     });
-    let chatter = BTreeSet::from_iter(chatter.map(|pair| pair[1].text.clone()));
+    let chatter = BTreeSet::from_iter(chatter.map(|pair| &pair[1].text));
+    let mut lines = Vec::from_iter(lines.iter().filter(|line| wanted(line)));
     lines.dedup_by(|line, earlier| earlier.text.starts_with(b" ") && chatter.contains(&line.text));
     lines
 }

@@ -297,7 +297,9 @@ fn another_program_may_quote_a_panic_that_is_excused() {
         ("(echo panic: no log)", 1),
     ] {
         let text = &format!("({server}) > /dev/shm/log; {then}; exec sleep 1d");
-        assert_eq!(Script { process, rest, ..Script::of(text) }.run().code, Some(code), "{then}");
+        let listed = Script { process, rest, host: "logs: [/dev/shm/log]", ..Script::of(text) };
+        assert_eq!(listed.run().code, Some(code), "{then}");
+        Script { process, rest, ..Script::of(text) }.run().expect(1);
     }
 }
 

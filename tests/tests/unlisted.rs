@@ -79,7 +79,7 @@ fn rows_of_a_data_file_push_out_no_message() {
 #[test]
 fn a_message_counts_behind_the_header_that_a_collector_of_logs_wants() {
     let framed = |text: &str| {
-        format!("exec 2> >(sleep 9); printf '\\0\\0\\1\\0\\21%s\\n' '{text}' >&2; exit 1")
+        format!("exec 2> >(sleep 9); perl -e 'print STDERR qq(\\0\\0\\1\\0\\21{text}\\n)'; exit 1")
     };
     check_signatures(
         FAILS_TO_WRITE,

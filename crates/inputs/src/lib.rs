@@ -11,6 +11,7 @@ mod bundle;
 mod cache_folder;
 mod coverage;
 mod error;
+mod family;
 mod folder;
 mod hard_links;
 mod hash;
@@ -33,6 +34,7 @@ use std::sync::{Mutex, MutexGuard, PoisonError};
 pub use bundle::Bundle;
 pub use coverage::Covered;
 pub use error::{Error, Result};
+pub use family::Family;
 pub use folder::is_export;
 pub use hash::Hash;
 pub use image::{

@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 use tidelock_protocol::lower::{Kind, Question, split_image};
 
 use crate::name::{MAX_LINKS, normalise};
-use crate::{Error, Hash, Name, Result, Source};
+use crate::{Error, Family, Hash, Name, Result, Source};
 
 /// About a minute of hashing.
 const MAX_HOLE_BYTES: u64 = 64 << 30;
@@ -118,6 +118,9 @@ impl fmt::Display for Change {
             }
             _ => {}
         }
+        if let Some(family) = Family::at(path) {
+            return write!(formatter, "a file such as {family} has been added or removed");
+        }
         let (Fact::Entries(before), Fact::Entries(now)) = (before, now) else {
             return write!(formatter, "{path} was {before}, and is now {now}");
         };
@@ -144,16 +147,37 @@ impl From<Change> for Error {
 pub struct Listing(BTreeMap<Name, BTreeMap<Question, Fact>>);
 
 impl Listing {
-    /// The recorded answer, or the one that follows from the recorded entries of the parent.
+    /// The recorded answer, or the one that follows from the recorded entries of the parent, or of a [`Family`].
     pub fn get(&self, question: Question, path: &Name) -> Option<&Fact> {
         if let Some(fact) = self.0.get(path).and_then(|facts| facts.get(&question)) {
             return Some(fact);
         }
         let (parent, name) = (path.as_path().parent()?, path.as_path().file_name()?);
-        match self.0.get(&parent.into())?.get(&Question::List)? {
-            Fact::Entries(entries) if !entries.contains_key(&name.into()) => Some(&Fact::Missing),
+        let is_missing = match self.entries(&parent.into()) {
+            _ if Family::at(path).is_some() => false,
+            Some(entries) => !entries.contains_key(&name.into()),
+            None => self.families_in(parent).any(|(family, members)| {
+                members.is_some_and(|members| family.rules_out(name.as_bytes(), members))
+            }),
+        };
+        is_missing.then_some(&Fact::Missing)
+    }
+
+    fn entries(&self, folder: &Name) -> Option<&BTreeMap<Name, Kind>> {
+        match self.0.get(folder)?.get(&Question::List)? {
+            Fact::Entries(entries) => Some(entries),
             _ => None,
         }
+    }
+
+    fn families_in(
+        &self,
+        folder: &Path,
+    ) -> impl Iterator<Item = (Family<'_>, Option<&BTreeMap<Name, Kind>>)> {
+        self.0.range(Family::start_in(folder)..).map_while(move |(path, _)| {
+            let family = Family::at(path).filter(|family| family.folder == folder)?;
+            Some((family, self.entries(path)))
+        })
     }
 
     pub fn iter(&self) -> impl Iterator<Item = (Question, &Name, &Fact)> {

@@ -19,7 +19,7 @@ use crate::linker::{self, WithLinker};
 use crate::python::{Installation, Module};
 use crate::recorded::Recorded;
 use crate::unlisted::Unlisted;
-use crate::{Change, Contents, Error, Fact, Hash, Listing, Name, Result, Unchecked};
+use crate::{Change, Contents, Error, Fact, Family, Hash, Listing, Name, Result, Unchecked};
 
 /// An answer, with the bytes of the file if it is [`Fact::Blake3`].
 pub(crate) struct Found {
@@ -287,6 +287,12 @@ impl Source {
     }
 
     pub(crate) fn look(&self, question: Question, path: &Name) -> Result<Found> {
+        if let (Question::List, Some(family)) = (question, Family::at(path)) {
+            return Ok(match self.look(question, &family.folder.into())?.fact {
+                Fact::Entries(entries) => family.members(entries).into(),
+                absence => absence.into(),
+            });
+        }
         require_normal(path)?;
         if let (Question::List, Some(entries)) = (question, self.given_entries.get(path)) {
             return Ok(entries.clone().into());

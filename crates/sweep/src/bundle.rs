@@ -147,8 +147,7 @@ impl Bundle {
     /// which a file leaves this machine once the sweep has begun. Fails if it contradicts the store,
     /// or may be of another build than the rest.
     pub async fn add(&self, run: &RunName, seen: &Listing, origin: &Origin) -> Result<()> {
-        origin.remember(&seen.beyond(&origin.seen()), &self.sweep);
-        origin.saw(seen)?;
+        let seen = &origin.take_in(seen, &self.sweep).await?;
         let layers = &mut self.state.lock().await.layers;
         let beyond = |layers: &Layers| {
             Some(seen.beyond(&layers.listing)).filter(|news| *news != Listing::default())
@@ -173,5 +172,26 @@ impl Bundle {
             refuse(&layers.push(&layer, &self.sweep).await?, &self.sweep)?;
         }
         Ok(())
+    }
+}
+
+impl Origin {
+    /// Returns the [families](tidelock_inputs::Family) of names that first show in what a run here has `seen`.
+    pub(crate) async fn new_families(&self, seen: &Listing) -> Result<Listing> {
+        let (earlier, source) = (self.seen(), self.source.clone());
+        if seen.misses().all(|path| earlier.get(Question::Stat, path).is_some()) {
+            return Ok(Listing::default());
+        }
+        let seen = seen.clone();
+        Ok(blocking(move || seen.families_since(&earlier, &source)).await?)
+    }
+
+    /// Notes what a run here has `seen`, and returns that with its new families.
+    pub(crate) async fn take_in(&self, seen: &Listing, sweep: &Sweep) -> Result<Listing> {
+        let mut all = self.new_families(seen).await?;
+        all.merge(seen)?;
+        self.remember(&all.beyond(&self.seen()), sweep);
+        self.saw(seen)?;
+        self.saw(&all).map(|()| all)
     }
 }

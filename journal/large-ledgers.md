@@ -11,7 +11,7 @@ Two rules came out of it: **work follows changes, and not the ledger's size,** a
 |---|---|---|
 | The duties' threads | the two that also answered etcd and the other keepers | two for each duty, with connections of their own (`keeper/apart.rs`) |
 | The audit's search for work | every blob, five times a second | the blobs that a fact, a look or the rotation has touched. All, only when a shelf has changed |
-| The audit's memory | all facts of all stores, 1.2 kB a blob | those of the stores that it is working on; a summary of each other; 20 bytes a copy (`audit/sweeps.rs`) |
+| The audit's memory | all facts of all stores, 1.2 kB a blob | those of the stores that it is working on; a summary of each other; 10 bytes a copy (`audit/sweeps.rs`) |
 | Checking sizes after an election | a request for each copy | one for each 1,000, or a bucket's listings (`audit/screening.rs`) |
 | Watching stores | the audit and the dispatcher each had a waiting read for each store, and every commit woke them all | the index says which stores have changed, and one reader follows the *outline*: all facts but those that an ordinary run leaves |
 | The dispatcher after an election | read all facts of all stores, and held for a minute each that ever had an order standing or a copy lost | reads only those, two at a time, the latest first, and drops at once one that lacks nothing |
@@ -26,12 +26,12 @@ Two rules came out of it: **work follows changes, and not the ledger's size,** a
 | Keep all, and add a queue of changed blobs | 12 GB | It would have ended the elections, and no more |
 | Keep all, packed: a hash, two ids, two times | about 1 GB by a count of its fields, beside 1.1 GB of index | It still grows with the ledger, and the rules would need a second form of a blob |
 | An index on disk | little | Another file that a backup, a power cut or rot can spoil. The journal already is one, by store |
-| **A summary of each store, and read a store again when it is needed** | 0.4 GB, and the open stores | Chosen. The rules in `audit/steps.rs` are as they were |
+| **A summary of each store, and read a store again when it is needed** | 0.2 GB, and the open stores | Chosen. The rules in `audit/steps.rs` are as they were |
 
 A summary is the store's share of the status. It holds as long as no shelf has started, fallen silent, been shaken or retired, and no reading has been demanded. After any of those it is *in doubt*:
 the status doesn't count its copies, and the fleet isn't whole, until the store has been opened again. Opening keeps what was seen on the other shelves, as the oldest time of any copy.
 Counting blobs by their pairs of shelves would keep the status exact without opening anything, but 48 shelves have 1,128 pairs, which is more than most stores have blobs.
 
-The 20 bytes say which store names each copy. Without them a worker could name another store's copy as its own, report it lost, and have the audit delete it.
+The 10 bytes say which store names each copy. Without them a worker could name another store's copy as its own, report it lost, and have the audit delete it.
 
 Two mistakes were found by reading the first version. A store that had to make way during `fleet audit` counted as read. And a shelf was shaken as of the start of the look that missed a copy, so a store that closed during that look kept its findings.

@@ -7,8 +7,9 @@ use std::time::Duration;
 use tidelock_ledger::{BlobCopy, Body, Fact, Hash, Id, Standing};
 use tokio::time::Instant;
 
+use super::claims::Claims;
 use super::ring::Ring;
-use super::sweeps::{Claims, OpenSweep, Summary};
+use super::sweeps::{OpenSweep, Summary};
 use crate::Server;
 use crate::disk::HUNG;
 use crate::shelf::State;

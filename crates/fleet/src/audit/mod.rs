@@ -7,6 +7,7 @@
 
 mod calls;
 mod chores;
+mod claims;
 mod divergence;
 mod inventory;
 mod mirrors;

@@ -4,9 +4,7 @@
 //! In an open sweep, a blob that a change may bear on is first *screened*, with many others. Only one that still
 //! needs a step after that gets a chore of its own.
 
-use std::collections::hash_map::RandomState;
 use std::collections::{BTreeMap, BTreeSet};
-use std::hash::BuildHasher;
 use std::time::Duration;
 
 use tidelock_ledger::{BlobCopy, Body, Fact, Hash, Holdings, Id, Standing};
@@ -44,38 +42,6 @@ pub struct Summary {
     pub unfinished_blobs: usize,
     /// The copies that are not simply present, or lost, or on a silent shelf.
     exceptions: BTreeMap<Id, Record>,
-}
-
-/// Which sweep names each copy. A worker can name another sweep's copy as its own.
-#[derive(Default)]
-pub struct Claims {
-    hasher: RandomState,
-    /// By the hashes of the copies' ids. This is all that the audit keeps of each copy for good: about 20 bytes.
-    first: BTreeMap<u64, u32>,
-    contested: BTreeSet<Id>,
-    /// Each sweep's number.
-    numbers: BTreeMap<Hash, u32>,
-}
-
-impl Claims {
-    /// Returns whether `sweep` was known to name `copy`, and no other does.
-    pub fn add(&mut self, sweep: Hash, copy: Id) -> bool {
-        let next = self.numbers.len() as u32;
-        let (number, known) = (*self.numbers.entry(sweep).or_insert(next), self.first.len());
-        if *self.first.entry(self.hasher.hash_one(copy)).or_insert(number) != number {
-            self.contested.insert(copy);
-        }
-        self.first.len() == known && !self.is_contested(copy)
-    }
-
-    /// Whether more than one sweep names `copy`. What is spare to one may be the other's last.
-    pub fn is_contested(&self, copy: Id) -> bool {
-        self.contested.contains(&copy)
-    }
-
-    pub fn len(&self) -> usize {
-        self.first.len()
-    }
 }
 
 impl OpenSweep {

@@ -1,0 +1,56 @@
+//! Which sweep names each copy. A worker can name another sweep's copy as its own.
+//!
+//! This is all that the audit keeps of each copy for good, so it takes only about 10 bytes: 56 bits of a keyed
+//! hash of the copy's id, and the sweep's number. If two hashes meet by chance, one spare copy is kept for a term.
+
+use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::hash::{BuildHasher, RandomState};
+
+use tidelock_ledger::{Hash, Id};
+
+const NUMBER_BITS: u32 = 24;
+
+#[derive(Default)]
+pub struct Claims {
+    hasher: RandomState,
+    /// By the lowest 16 bits of the hash. Each is in order, and has the highest 40 bits above the first sweep's number.
+    lists: HashMap<u16, Vec<u64>>,
+    count: usize,
+    contested: BTreeSet<Id>,
+    numbers: BTreeMap<Hash, u64>,
+}
+
+impl Claims {
+    /// Returns whether `sweep` was known to name `copy`, and no other does.
+    pub fn add(&mut self, sweep: Hash, copy: Id) -> bool {
+        let next = self.numbers.len() as u64 % (1 << NUMBER_BITS);
+        let (number, hash) =
+            (*self.numbers.entry(sweep).or_insert(next), self.hasher.hash_one(copy));
+        let (list, high) = (self.lists.entry(hash as u16).or_default(), hash >> NUMBER_BITS);
+        let claim = high << NUMBER_BITS | number;
+        match list.binary_search_by_key(&high, |claim| claim >> NUMBER_BITS) {
+            Ok(place) => {
+                self.contested.extend((list[place] != claim).then_some(copy));
+                !self.contested.contains(&copy)
+            }
+            Err(place) => {
+                if list.len() == list.capacity() {
+                    list.reserve_exact(1 + list.len() / 8);
+                }
+                list.insert(place, claim);
+                self.count += 1;
+                false
+            }
+        }
+    }
+
+    /// Whether more than one sweep names `copy`. What is spare to one may be the other's last.
+    pub fn is_contested(&self, copy: Id) -> bool {
+        self.contested.contains(&copy)
+    }
+
+    /// How many copies are known.
+    pub fn len(&self) -> usize {
+        self.count
+    }
+}

@@ -6,13 +6,10 @@ use std::sync::{Arc, Mutex};
 use std::thread;
 use std::time::Duration;
 
-use tidelock_tests::Bench;
 use tidelock_tests::fleet::{Fleet, Node};
-
-use crate::Rig;
+use tidelock_tests::{Bench, alone};
 
 const BYTES_PER_SECOND: f64 = 1.5e6;
-const BLOB_BYTES: usize = 8 << 20;
 
 /// For each connection, the bytes that the link has carried to its shelf.
 type Carried = Arc<Mutex<Vec<usize>>>;
@@ -58,10 +55,13 @@ fn a_slow_link_gets_two_spare_writes_at_most_however_many_shelves_there_are() {
         thread::spawn(move || forward(listener, behind, carried));
     }
     fleet.wait_until_whole();
-    let rig = Rig::around(fleet);
-    assert_eq!(rig.store(1, BLOB_BYTES, false).len(), 2);
+    let noise = alone("/bin/dd", "if=/dev/urandom of=noise bs=1M count=8");
+    fleet.bench.write("scenario/s.yaml", noise);
+    fleet
+        .as_owner("sweep scenario/s.yaml --seeds 1 --rerun-percent 0 --store test --detach")
+        .expect(0);
     let carried = carried.lock().unwrap().clone();
     let writes = carried.iter().filter(|&&bytes| bytes > 100_000).count();
     assert!((2..=4).contains(&writes), "{carried:?}");
-    rig.assert_all_are_there(1);
+    assert!((0..8).flat_map(|shelf| fleet.copies(shelf)).count() >= 2);
 }

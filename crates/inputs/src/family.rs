@@ -68,12 +68,13 @@ impl fmt::Display for Family<'_> {
 impl Listing {
     /// Lists from `source` the families that show if these answers, of one run, are held against those of
     /// `earlier` runs. Each has a name that only this run has missed, and one that only an earlier run has.
-    pub fn families_since(&self, earlier: &Self, source: &Source) -> Result<Self> {
-        let mut families = Self::default();
+    /// Also returns the whole listings of their folders, which are not to leave this machine.
+    pub fn families_since(&self, earlier: &Self, source: &Source) -> Result<(Self, Self)> {
+        let (mut families, mut folders) = (Self::default(), Self::default());
         let is_new = |path: &&Name| earlier.get(Question::Stat, path).is_none();
         let new = Vec::from_iter(self.misses().filter(is_new));
         if new.is_empty() {
-            return Ok(families);
+            return Ok((families, folders));
         }
         let mut old = BTreeMap::<_, BTreeSet<_>>::new();
         for path in earlier.misses().filter(|path| self.get(Question::Stat, path).is_none()) {
@@ -89,11 +90,32 @@ impl Listing {
                     .min_by_key(|pattern| pattern.iter().filter(|&&byte| byte == MARK).count())
             {
                 let family = path_of(folder, &pattern);
-                if let members @ Fact::Entries(_) = source.look(Question::List, &family)?.fact
-                    && earlier.get(Question::List, &family).is_none()
+                if earlier.get(Question::List, &family).is_none()
+                    && let Fact::Entries(all) =
+                        folders.record(source, Question::List, &folder.into())?
                 {
+                    let members = Family { folder, pattern: &pattern }.members(all);
                     families.insert(Question::List, &family, members)?;
                 }
+            }
+        }
+        Ok((families, folders))
+    }
+
+    /// Lists from `source` those families of `stored` that two of these misses bear out. Anybody may have stored a
+    /// family, and to compare any other would tell them about names that are like none that a guest has asked for.
+    pub fn families_among(&self, stored: &Self, source: &Source) -> Result<Self> {
+        let mut families = Self::default();
+        for (_, path, _) in stored.iter().filter(|(question, ..)| *question == Question::List) {
+            let Some(family) = Family::at(path) else { continue };
+            let missed = self.misses().filter_map(split).filter(|(at, _)| *at == family.folder);
+            let missed =
+                Vec::from_iter(missed.map(|(_, name)| name).filter(|it| family.includes(it)));
+            let bears_out = |one, other| pattern_of(one, other).as_deref() == Some(family.pattern);
+            if self.get(Question::List, path).is_none()
+                && missed.iter().any(|one| missed.iter().any(|other| bears_out(one, other)))
+            {
+                families.record(source, Question::List, path)?;
             }
         }
         Ok(families)

@@ -15,7 +15,7 @@ use crate::contents::{self, PARALLEL_FILES};
 use crate::layers::{Layer, Layers};
 use crate::location::CACHE;
 use crate::origin::{Origin, confirmed, refuse};
-use crate::{History, Result, RunName, Sweep, blocking};
+use crate::{History, Result, RunName, Runner, Sweep, blocking};
 
 const CONTENTS: &str = "contents";
 
@@ -147,7 +147,7 @@ impl Bundle {
     /// which a file leaves this machine once the sweep has begun. Fails if it contradicts the store,
     /// or may be of another build than the rest.
     pub async fn add(&self, run: &RunName, seen: &Listing, origin: &Origin) -> Result<()> {
-        let seen = &origin.take_in(seen, &self.sweep).await?;
+        let seen = &origin.take_in(run, seen, &self.sweep).await?;
         let layers = &mut self.state.lock().await.layers;
         let beyond = |layers: &Layers| {
             Some(seen.beyond(&layers.listing)).filter(|news| *news != Listing::default())
@@ -176,22 +176,48 @@ impl Bundle {
 }
 
 impl Origin {
-    /// Returns the [families](tidelock_inputs::Family) of names that first show in what a run here has `seen`.
-    pub(crate) async fn new_families(&self, seen: &Listing) -> Result<Listing> {
-        let (earlier, source) = (self.seen(), self.source.clone());
+    /// Returns the [families](tidelock_inputs::Family) of names that first show in what `run` has `seen` here.
+    /// Fails if their folders have lost a file since the command began, which a build may be about to put back.
+    pub(crate) async fn new_families(&self, run: &RunName, seen: &Listing) -> Result<Listing> {
+        let earlier = self.seen();
         if seen.misses().all(|path| earlier.get(Question::Stat, path).is_some()) {
             return Ok(Listing::default());
         }
-        let seen = seen.clone();
-        Ok(blocking(move || seen.families_since(&earlier, &source)).await?)
+        let (origin, run, seen) = (self.clone(), run.clone(), seen.clone());
+        blocking(move || {
+            let (families, folders) = seen.families_since(&earlier, &origin.source)?;
+            origin.require_older(&run, &folders).map(|()| families)
+        })
+        .await
     }
 
-    /// Notes what a run here has `seen`, and returns that with its new families.
-    pub(crate) async fn take_in(&self, seen: &Listing, sweep: &Sweep) -> Result<Listing> {
-        let mut all = self.new_families(seen).await?;
+    /// Notes what `run` has `seen` here, and returns that with its new families.
+    async fn take_in(&self, run: &RunName, seen: &Listing, sweep: &Sweep) -> Result<Listing> {
+        let mut all = self.new_families(run, seen).await?;
         all.merge(seen)?;
         self.remember(&all.beyond(&self.seen()), sweep);
         self.saw(seen)?;
         self.saw(&all).map(|()| all)
+    }
+}
+
+impl Runner {
+    /// As [`confirm_layers`](Self::confirm_layers), and then for the families that those runs bear out.
+    pub(crate) async fn confirm_layers_and_families(&self) -> Result<()> {
+        let (Some(origin), Some(layers)) = (self.origin.clone(), self.confirm_layers().await?)
+        else {
+            return Ok(());
+        };
+        let sweep = self.sweep.clone();
+        blocking(move || {
+            let families = origin.seen().families_among(&layers.listing, &origin.source)?;
+            if families == Listing::default() {
+                return Ok(());
+            }
+            confirmed(&layers.listing, &families, &sweep)?;
+            origin.remember(&families, &sweep);
+            origin.saw(&families)
+        })
+        .await
     }
 }

@@ -3,6 +3,7 @@
 //! It owns no state, so it may die at any moment, and any number may run. Every result that it reports
 //! was read from the ledger, and not heard from a worker.
 
+mod drawn_names;
 mod guided;
 mod ordering;
 mod rollback;
@@ -13,7 +14,6 @@ use std::ops::ControlFlow;
 use std::sync::Arc;
 use std::time::Duration;
 
-use tidelock_inputs::Listing;
 use tokio::sync::{mpsc, watch};
 use tokio::time::{Instant, sleep};
 use tracing::warn;
@@ -133,7 +133,7 @@ impl Submitter {
         if matches!(workers, Workers::Fleet { .. }) {
             local_runner.restore_lacking_inputs().await?;
         }
-        local_runner.confirm_layers().await?;
+        local_runner.confirm_layers_and_families().await?;
         let mut receipt = sweep.receipt();
         let (follower, fold) = sweep.watch_noting_losses(Located::None).await?.into_parts();
         if let Some(rollback) = receipt.renew(&fold.survey) {
@@ -240,26 +240,6 @@ impl Submitter {
         self.find_drawn_names().await
     }
 
-    /// A name that the first run has missed may be drawn from the seed, as by `mkstemp`. Every other seed would
-    /// then wait for a submitter that has left. Only a second run shows that, so it makes one, and stores no result.
-    async fn find_drawn_names(&self) -> Result<()> {
-        let runner = &self.local_runner;
-        let (Some(origin), Some(run)) = (&runner.origin, self.outstanding.first()) else {
-            return Ok(());
-        };
-        let has_result = |history: &Arc<History>| history.results().next().is_some();
-        let results = self.feed.fold.lock().survey.values().filter(has_result).take(2).count();
-        if results == 1
-            && origin.seen().misses().next().is_some()
-            && runner.sees_origin(run)
-            && let Ok(seen) = runner.dry_run(run.clone(), runner.bundle.listing().await?).await?
-            && origin.new_families(&seen).await? != Listing::default()
-        {
-            runner.bundle.add(run, &seen, origin).await?;
-        }
-        Ok(())
-    }
-
     /// Places the order, and then follows the workers to the end. Runs that are lost meanwhile are made again.
     pub async fn complete(&mut self, watcher: &mut Watcher<'_>) -> Result<()> {
         self.follow(watcher, &mut |_| Vec::new()).await?;
@@ -290,6 +270,7 @@ impl Submitter {
         survey.retain(|run| self.follows(run));
         let asked = self.asked.iter().flat_map(Asked::runs);
         asked.chain(std::mem::take(&mut self.chosen)).for_each(|run| survey.owe(run));
+        self.local_runner.confirm_layers_and_families().await?;
         let refusal = self.local_runner.confirm_results(&mut survey, self.policy).await?;
         Ok(Settled { survey, refusal: refusal.or(self.outage) })
     }

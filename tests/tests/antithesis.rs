@@ -174,3 +174,35 @@ checks: [{ assertions: antithesis, hosts: h }]";
     bench.write("chaos.yaml", edited(text, &[("20s", "70s"), (faults, chaos)]));
     bench.tidelock("sweep chaos.yaml --seeds 1..12 --jobs 2 --store store").expect(0);
 }
+
+#[test]
+fn an_assertion_in_the_catalog_must_be_reached() {
+    const SOURCE: &str =
+        "from antithesis.assertions import always\nalways(True, 'one leader', {})\n";
+    let (unreached, held) =
+        (SOURCE.replace("one leader", "conserved"), BROKEN.replace("false", "true"));
+    let script = format!("echo '{held}' >> $ANTITHESIS_SDK_LOCAL_OUTPUT");
+    for (status, path, text, said) in [
+        (0, "app/work.py", SOURCE, "1 of 1"),
+        (1, "app/deep/work.py", &unreached, "conserved"),
+        (0, "app/.venv/work.py", &unreached, "1 of 1"),
+        (0, "elsewhere/work.py", &unreached, "1 of 1"),
+        (1, "app/work.jar", "", "must_reach"),
+    ] {
+        for is_bound in [false, true] {
+            let mut layer = Layer::base();
+            layer.link("opt/antithesis/catalog/app", "../../../app");
+            if !is_bound {
+                layer.file(path, 0o644, 0, text);
+            }
+            let keys = json!({ "volumes": Vec::from_iter(is_bound.then_some("./app:/app")) });
+            let bench = with_input(compose(&[(&script, keys)]));
+            bench.write("tools.tar", save("tools:latest", &[layer.finish()], json!({})));
+            bench.write("app/other.txt", "");
+            bench.write(path, text);
+            bench.sweep_input("", "1..2").expect(status).says(said);
+            bench.tidelock("fetch store --seed 1 --out run").expect(0);
+            bench.tidelock("replay run").expect(0);
+        }
+    }
+}

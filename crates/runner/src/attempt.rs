@@ -15,6 +15,7 @@ use tidelock_scenario::{Requirement, Resolved, Scenario};
 use tidelock_trace::{Draft, HostSummary, Manifest, Publication, Settings, Verdict};
 
 use crate::checks::Evidence;
+use crate::checks::catalog;
 use crate::checks::unread::make_whole;
 use crate::controls::{Control, SoundDisk};
 use crate::costs::{Stopwatch, costs_of, stats_of};
@@ -31,8 +32,9 @@ pub struct Attempt<'a> {
     pub(crate) scenario: &'a Scenario,
     pub(crate) resolved: Resolved,
     pub(crate) source: Source,
-    /// What was looked at to find the programs.
+    /// What was looked at to find the programs, and to read the catalogs.
     looked_at: Listing,
+    catalogs: catalog::Catalogs,
     echo: Option<&'a Echo<'a>>,
     follows_output: bool,
     on_guests_gone: Option<&'a dyn Fn()>,
@@ -71,21 +73,24 @@ impl<'a> Attempt<'a> {
             })
         };
         let resolved = scenario.resolve(seed, &mut look);
-        match failure {
-            Some(error) => Err(error.into()),
-            None => Ok(Self {
-                scenario,
-                resolved: resolved?,
-                source,
-                looked_at,
-                echo: None,
-                follows_output: false,
-                on_guests_gone: None,
-                snapshots: None,
-                interruption: None,
-                part: excerpt::Part::default(),
-            }),
+        if let Some(error) = failure {
+            return Err(error.into());
         }
+        let resolved = resolved?;
+        let catalogs = catalog::read_all(scenario, resolved.world(), (&source, &mut looked_at))?;
+        Ok(Self {
+            scenario,
+            resolved,
+            source,
+            looked_at,
+            catalogs,
+            echo: None,
+            follows_output: false,
+            on_guests_gone: None,
+            snapshots: None,
+            interruption: None,
+            part: excerpt::Part::default(),
+        })
     }
 
     /// Gives `echo` all output as it is written if it `follows`, and otherwise the hosts' last output if
@@ -249,10 +254,11 @@ impl Run<'_> {
     }
 
     fn judge(&mut self, Simulated { draft, summary, .. }: &Simulated) -> Result<Verdict> {
-        let Attempt { scenario, resolved, source, .. } = self.attempt;
+        let Attempt { scenario, resolved, source, catalogs, .. } = self.attempt;
         let Simulator { inputs, watch, .. } = self.simulator;
         let (watch, patterns) = (&mut || watch(summary.end), Default::default());
-        let evidence = &mut Evidence { scenario, resolved, draft, inputs, patterns, watch };
+        let evidence =
+            &mut Evidence { scenario, resolved, draft, inputs, catalogs, patterns, watch };
         let control = &mut |control: Control<'_>| self.simulator.control(control);
         let write_out = || strikes::written_out(scenario, resolved, draft, source);
         let sound_disk = SoundDisk::new(&draft.hosts, &write_out, control);

@@ -42,9 +42,17 @@ struct Assertion {
     details: Option<Box<RawValue>>,
 }
 
-#[derive(Deserialize)]
+/// An assertion that a host's catalog has.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Declaration {
+    pub kind: Kind,
+    pub must_hit: bool,
+    pub message: String,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Deserialize)]
 #[serde(rename_all = "snake_case")]
-enum Kind {
+pub enum Kind {
     Always,
     Sometimes,
     Reachability,
@@ -53,12 +61,18 @@ enum Kind {
 /// Each assertion fails at most once on a host. Returns whether the SDK wrote anything there.
 pub fn judge(
     host: &str,
-    records: Cursor<'_>,
+    (records, declarations): (Cursor<'_>, &[Declaration]),
     must_reach: Option<&[String]>,
     verdict: &mut Verdict,
 ) -> Result<bool> {
     for message in must_reach.unwrap_or_default() {
         verdict.sometimes.entry(claim_of(message)).or_default();
+    }
+    for Declaration { kind: assert_type, must_hit, message } in declarations.iter().cloned() {
+        let (hit, condition, location, details) = Default::default();
+        let declared =
+            Assertion { assert_type, message, hit, must_hit, condition, location, details };
+        declared.judge(host, Instant::ZERO, must_reach, verdict);
     }
     let (mut failed, mut has_written) = (BTreeSet::new(), false);
     each_line(records, |at, line, is_cut_by_fault| {

@@ -1,6 +1,7 @@
 //! The scenario's `checks`, judged on a complete trace.
 
 pub mod assertions;
+pub mod catalog;
 pub mod checker;
 pub mod containers;
 mod copies;
@@ -33,6 +34,7 @@ use crate::{Error, Result};
 
 /// How the claims begin that checks make of their own accord.
 const SDK_CLAIM: &str = "the SDK writes something for check";
+const CATALOG_CLAIM: &str = "the check has a `must_reach`, since no assertion can be read from";
 const LOG_CLAIM: &str = "a program writes to the log";
 const UNFLUSHED: &str = "the line never left its buffer. Have the program flush its lines, as `python3 -u` and `stdbuf -oL` do";
 /// Until then all seeds make the same run.
@@ -41,7 +43,8 @@ pub const FORK_CLAIM: &str = "the run lasts until its fork";
 /// Whether `claim`, of a verdict's `sometimes`, is that a check has its input. Until some run meets
 /// it, the check is undecided.
 pub fn is_about_input(claim: &str) -> bool {
-    claim.starts_with(SDK_CLAIM) || claim.starts_with(LOG_CLAIM) || claim == FORK_CLAIM
+    [SDK_CLAIM, CATALOG_CLAIM, LOG_CLAIM].iter().any(|start| claim.starts_with(start))
+        || claim == FORK_CLAIM
 }
 
 /// A run that is being judged.
@@ -50,6 +53,7 @@ pub struct Evidence<'a> {
     pub resolved: &'a Resolved,
     pub draft: &'a Draft,
     pub inputs: &'a Inputs,
+    pub catalogs: &'a catalog::Catalogs,
     pub patterns: Patterns,
     /// Asked now and then whether to go on.
     pub watch: &'a mut dyn FnMut() -> ControlFlow<()>,
@@ -102,9 +106,18 @@ pub fn evaluate(check: &Check, evidence: &mut Evidence<'_>, verdict: &mut Verdic
         let mut has_written = false;
         for &host in &check.hosts {
             let name = world.name(host);
+            let catalog = evidence.catalogs.get(&host);
+            if let (Some(catalog::Catalog { unread: Some(path), .. }), None) =
+                (catalog, &check.must_reach)
+            {
+                verdict
+                    .sometimes
+                    .insert(excerpt(&format!("{CATALOG_CLAIM} {}", path.display())), false);
+            }
+            let declarations = catalog.map_or(&[][..], |catalog| &catalog.declarations);
             has_written |= assertions::judge(
                 name,
-                streams.records(host, name),
+                (streams.records(host, name), declarations),
                 check.must_reach.as_deref(),
                 verdict,
             )?;

@@ -17,3 +17,8 @@ The guards err on the side of stopping. A page that a mapping may store into cou
 The tests run PostgreSQL within a limit of 192 MiB, etcd within 128, Redis within 64 and nginx within 32.
 
 A pod that turns unready for good still passes. Standbys do that on purpose, and Kubernetes takes it for no failure.
+
+## Hosts' copies, where a new rule of copying was no option
+
+Four more differences of shared volumes were met without one. [Mount points](bugs/shared-mount-point-missing.md) use the notice of a new folder. [The order at a power cut](bugs/shared-mkdir-overtakes-rename.md) is kept by losing more.
+[A stale secret](bugs/own-secret-misses-write.md) and [a folder's time](bugs/shared-folder-time-stands.md) stop the run. The last shows where such guards end: a record has the call, and not which of its answers the program used.

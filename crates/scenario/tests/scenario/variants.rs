@@ -115,10 +115,14 @@ fn hosts_that_are_left_keep_their_plans_addresses_and_paths() {
     variant.hosts = [0, 3, 4].map(HostId).into();
     let (original, smaller) = (resolve(WITH_EVERYTHING, 41), resolve(&variant.text(), 41));
     for name in ["h0", "h3", "idle"] {
-        let [before, after] = [original.world(), smaller.world()].map(|world| {
+        let [mut before, after] = [original.world(), smaller.world()].map(|world| {
             let address = world.ipv4(world.resolve(name).unwrap());
             (plan(world, name), address, path(world, name, "h3", 0).latency)
         });
+        // The partition goes with `h1`. A workload may heal it, so it was the one fault in the plan of `idle`.
+        if name == "idle" {
+            assert_eq!(std::mem::take(&mut before.0.faults).len(), 1);
+        }
         assert_eq!(before, after);
     }
     assert_eq!((smaller.faults.len(), parse(&variant.text()).unwrap().checks().len()), (1, 1));

@@ -63,7 +63,7 @@ fn unsynced_names<'a>(
         let rest = path.strip_prefix(&own[..]);
         own_place == place
             && times.contains(at)
-            && !rest.is_some_and(|rest| rest.first().is_none_or(|&byte| byte == b'/'))
+            && rest.is_none_or(|rest| rest.first().is_some_and(|&byte| byte != b'/'))
             && disk::may_lose_name(kernel, *at)
     });
     unsynced.map(|(_, path)| path)

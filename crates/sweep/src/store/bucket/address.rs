@@ -39,7 +39,8 @@ pub fn endpoints(location: &str) -> Result<Vec<StoreEndpoint>> {
         .with_bucket_name(url.host_str().unwrap_or_default())
         .with_retry(RetryConfig { max_retries: 0, ..RetryConfig::default() })
         .with_config(client(ClientConfigKey::Timeout), "1h");
-    let builders = match builder.get_config_value(&AmazonS3ConfigKey::Endpoint) {
+    let own = builder.get_config_value(&AmazonS3ConfigKey::S3Endpoint);
+    let builders = match own.or(builder.get_config_value(&AmazonS3ConfigKey::Endpoint)) {
         None => vec![builder],
         Some(list) => list.split(',').map(|it| at(builder.clone(), it)).collect::<Result<_>>()?,
     };
@@ -94,13 +95,17 @@ fn require_credentials(variable: impl Fn(&str) -> Option<String>) -> Result<()> 
 fn at(builder: AmazonS3Builder, endpoint: &str) -> Result<AmazonS3Builder> {
     let url = Url::parse(endpoint).ok().filter(is_free_of_secrets);
     let help = "write http://HOST:PORT or https://HOST:PORT, or several with commas between them";
-    let builder = builder.with_endpoint(endpoint);
+    // This key, which is that of `AWS_ENDPOINT_URL_S3`, takes the place of any other.
+    let builder = builder.with_config(AmazonS3ConfigKey::S3Endpoint, endpoint);
     match url.as_ref().map(Url::scheme) {
         Some("https") => Ok(builder),
         Some("http") => Ok(builder
             .with_allow_http(true)
             .with_config(AmazonS3ConfigKey::Client(ClientConfigKey::NoSystemCertificates), "true")),
-        _ => Err(Error::refused("AWS_ENDPOINT is malformed", help)),
+        _ => Err(Error::refused(
+            "AWS_ENDPOINT is malformed, or AWS_ENDPOINT_URL or AWS_ENDPOINT_URL_S3",
+            help,
+        )),
     }
 }
 

@@ -37,11 +37,10 @@ replay() {
     echo "tidelock replay $1$option"
 }
 
-# A seed is quoted first, since jq rounds large numbers.
 read -r seed digest branches < <(
-    sed -E 's/"seed":([0-9]+)/"seed":"\1"/' "$out/results.jsonl" | jq --slurp --raw-output '
+    jq --slurp --raw-output '
         map(select(.outcome != "passed")) | sort_by(.undecided == true, .outcome != "failed")[0] // {} |
-        "\(.seed // "") \(.digest // "") \(.branches // [] | map("+") | join(""))"'
+        "\(.seed_text // "") \(.digest // "") \(.branches // [] | map("+") | join(""))"' "$out/results.jsonl"
 )
 if [ -n "$seed" ]; then
     "$tidelock" fetch "$work/store" --seed "$seed" --digest "$digest" --out "$work/failure.bundle.run" --bundle "$out/failure.bundle"

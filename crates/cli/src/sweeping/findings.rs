@@ -146,6 +146,8 @@ struct FinishedLine<'a> {
     outcome: Outcome,
     run_ms: u64,
     seed: u64,
+    /// For `jq` and JavaScript, which round large numbers.
+    seed_text: String,
     started_ms: u64,
     state: &'static str,
     undecided: bool,
@@ -157,7 +159,8 @@ pub fn to_json(history: &History) -> String {
     let (&RunName { seed, ref branches }, state) = (&history.name, history.state());
     let State::Finished(result) = state else {
         let line = json!({
-            "seed": seed, "branches": branches, "state": status(&state).to_lowercase().replace(' ', "_"),
+            "seed": seed, "seed_text": seed.to_string(), "branches": branches,
+            "state": status(&state).to_lowercase().replace(' ', "_"),
             "cause": raw_causes(&state).first(), "digests": digests(&state),
         });
         return line.to_string();
@@ -175,6 +178,7 @@ pub fn to_json(history: &History) -> String {
         outcome,
         run_ms: result.run_ms,
         seed,
+        seed_text: seed.to_string(),
         started_ms: result.started_ms,
         state: "finished",
         undecided: outcome != result.outcome,

@@ -1,11 +1,11 @@
-# Open: a file that stays away for the whole first seed fails a sweep
+# A file that stayed away for the whole first seed failed a sweep
 
-**How it shows.** If a build removes a file during a sweep's first seed, and it is still away when that ends, all seeds are stored as failed, and the store later refuses the same command.
+**How it showed.** A build removed a file during a sweep's first seed, and it was still away when that ended. All seeds were stored as failed, and the store later refused the same command.
 
-**Found by:** an independent test of the last fixes.
+**Cause.** [The check of the first seed](rebuilt-late-file-fails-seed.md) noticed only a missing file that was back by its end.
 
-**Cause.** [The check of the first seed](rebuilt-late-file-fails-seed.md) notices only a missing file that is back by its end.
+**Fix.** The first seed is refused for any file that was there at the outset, as later seeds are. The same command then goes on, with or without the file.
 
-**What was tried.** No code. It should also compare with the files that were listed at the outset, as for later seeds. A new store recovers.
+**Test.** `a_file_that_stays_away_beyond_the_first_seed_fails_no_seed` in `odd_stores.rs`.
 
-**Script.** `tests/known_bugs/verdicts/first-seed-outlasted-by-rebuild`.
+**Found by:** an independent test of earlier fixes.

@@ -202,3 +202,52 @@ fn a_file_that_is_away_only_while_the_first_seed_runs_fails_no_seed() {
     sweep(hook).expect(2).says("which has changed since");
     sweep("true").expect(0).says("2 passed");
 }
+
+#[test]
+fn a_file_that_stays_away_beyond_the_first_seed_fails_no_seed() {
+    let bench = hooked_bench("cat", "/scenario/plugin");
+    bench.write("plugin", "same");
+    let sweep = |hook| {
+        let arguments = "sweep s.yaml --seeds 1..2 --jobs 1 --store store".split(' ');
+        execute(bench.command(arguments).env("HOOK", hook).env("BENCH", bench.path("")))
+    };
+    sweep("! rm $BENCH/plugin || exit 127").expect(2).says("which has changed since");
+    bench.write("plugin", "same");
+    sweep("true").expect(0).says("2 passed");
+}
+
+/// The plugins have a second link, and come after `crowd` files that are nearer the top.
+fn bench_with_crowded_plugins(crowd: usize) -> Bench {
+    let bench = bench_with_plugins();
+    let folders = ["plugins", ".tidelock-backup"].map(|it| bench.path(it));
+    execute(Command::new("cp").arg("-al").args(folders)).expect(0);
+    for number in 0..crowd {
+        let name = bench.path(format!("crowd-{number}"));
+        // Links are quicker to make than files, up to a limit for each file.
+        if number % 1000 == 0 {
+            fs::write(name, "").unwrap();
+        } else {
+            fs::hard_link(bench.path(format!("crowd-{}", number - 1)), name).unwrap();
+        }
+    }
+    bench
+}
+
+/// The first crowd leaves the plugins unhashed, and the second unlisted.
+#[test]
+fn no_number_of_files_hides_one_that_is_overwritten_or_deleted() {
+    let backdate = "{ touch -r $file $BENCH/new; cp -p $BENCH/new $file; }";
+    for (crowd, command) in
+        [4096, 100_000].into_iter().flat_map(|crowd| [(crowd, backdate), (crowd, "rm $file")])
+    {
+        sweep_beside(&bench_with_crowded_plugins(crowd), command)
+            .expect(2)
+            .says("which has changed since");
+    }
+}
+
+#[test]
+fn an_unhashed_file_that_is_only_linked_from_elsewhere_stops_no_sweep() {
+    let link = "ln $file $BENCH/.tidelock-backup/again-${file##*/}";
+    sweep_beside(&bench_with_crowded_plugins(4096), link).expect(0).says("16 passed");
+}

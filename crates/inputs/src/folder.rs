@@ -259,7 +259,8 @@ fn is_kernels(path: &Path) -> bool {
     statfs(path).is_ok_and(|it| matches!(it.f_type, PROC_SUPER_MAGIC | SYSFS_MAGIC))
 }
 
-fn is_hidden(name: &OsStr) -> bool {
+/// Whether guests are shown no entry of this name.
+pub fn is_hidden(name: &OsStr) -> bool {
     name.as_bytes().starts_with(HIDDEN_PREFIX)
 }
 

@@ -118,16 +118,12 @@ impl Origin {
         refuse_change(run, self.outset.first_change(news, &self.source))
     }
 
-    /// The sweep's first `run` may find any build. Fails if it has missed a file only while that was being rebuilt.
+    /// The sweep's first `run` may find any build. Fails if it has missed a file that was there at the outset.
     pub fn require_no_gap(&self, run: &RunName, news: &Listing) -> Result<()> {
-        let losses =
-            news.iter().filter(|&(question, path, fact)| self.outset.is_loss(question, path, fact));
-        let lost = BTreeSet::from_iter(losses.map(|(_, path, _)| path));
-        let changes = if lost.is_empty() { Vec::new() } else { news.changes(&self.source)? };
-        refuse_change(
-            run,
-            changes.iter().map(|change| &change.path).find(|path| lost.contains(path)),
-        )
+        let mut answers = news.iter();
+        let loss =
+            answers.find(|&(question, path, fact)| self.outset.is_loss(question, path, fact));
+        refuse_change(run, loss.map(|(_, path, _)| path))
     }
 
     fn has_made(&self, run: &RunName) -> bool {

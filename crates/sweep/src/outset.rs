@@ -1,147 +1,192 @@
 //! Whether a file that a late seed is the first to look at is still as it was when the command began.
 //!
-//! Only bytes tell a `touch` from a rebuild, so the files in the scenario's own folders are hashed at the outset,
-//! as far as that is cheap. Any other file is judged by its times, and by those that it had if it was listed then.
+//! Only bytes tell a `touch` from a rebuild, so the files in the scenario's own folders are listed at the outset, and
+//! hashed as far as that is cheap. The less is known of a file, the less it takes to count as changed.
 
 use std::collections::{BTreeMap, VecDeque};
-use std::fs;
+use std::fs::{self, Metadata};
 use std::io::Read;
 use std::os::fd::AsRawFd;
 use std::os::unix::fs::MetadataExt;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::time::{Duration, SystemTime};
 
-use tidelock_inputs::{Fact, Hash, Listing, MARKER, Name, Source};
+use tidelock_inputs::{Fact, Hash, Listing, MARKER, Name, Source, is_hidden};
 use tidelock_protocol::lower::Question;
 use tidelock_scenario::Mount;
 
-/// So many entries are looked at, the shallowest first.
-const MAX_ENTRIES: usize = 4096;
-/// Of those so much is hashed, the smallest files first.
-const MAX_BYTES: u64 = 128 << 20;
+/// Folders are listed, the shallowest first, until they have given so many entries.
+const MAX_ENTRIES: usize = 100_000;
+/// Of the shallowest so many files so much is hashed, the smallest first.
+const MAX_HASHED_FILES: usize = 4096;
+const MAX_HASHED_BYTES: u64 = 128 << 20;
 
+/// Its paths are the guests'.
 pub(crate) struct Outset {
     began: SystemTime,
-    /// By the guests' paths.
+    /// The real place of each mount.
+    mounts: BTreeMap<PathBuf, PathBuf>,
     files: BTreeMap<PathBuf, Listed>,
+    /// The real place of each folder in a mount that the listing has not reached.
+    unlisted: BTreeMap<PathBuf, PathBuf>,
 }
 
-/// A file that guests could see at the outset.
+/// A file that was in a mount at the outset.
 struct Listed {
-    /// The guests' path of its mount.
-    top: PathBuf,
     stamp: Stamp,
     hash: Option<Hash>,
 }
 
-/// What a new link to a file leaves as it is.
-#[derive(PartialEq)]
 struct Stamp {
+    inode: u64,
     bytes: u64,
     modified: Option<SystemTime>,
+    ctime: SystemTime,
+    links: u64,
 }
 
 impl Stamp {
-    fn of(metadata: &fs::Metadata) -> Self {
-        Self { bytes: metadata.len(), modified: metadata.modified().ok() }
+    fn of(file: &Metadata) -> Self {
+        let (inode, bytes, links) = (file.ino(), file.len(), file.nlink());
+        Self { inode, bytes, modified: file.modified().ok(), ctime: ctime(file), links }
+    }
+
+    /// A link from elsewhere gives a file a new `ctime`, and so does a backdated write. Only the link is counted.
+    fn may_differ_from(&self, now: &Self) -> bool {
+        (self.inode, self.bytes, self.modified) != (now.inode, now.bytes, now.modified)
+            || self.ctime != now.ctime && self.links == now.links
     }
 }
 
 impl Outset {
     pub fn record(mounts: &[Mount], source: &Source) -> Self {
-        let (began, mut found, mut total) = (SystemTime::now(), files_in(mounts), 0_u64);
-        found.sort_unstable();
-        let visible = found.into_iter().filter_map(|(bytes, guest, top)| {
-            let file = source.open(&guest.as_path().into())?;
-            let stamp = Stamp::of(&file.get_ref().metadata().ok()?);
-            total = total.saturating_add(bytes);
-            let hash =
-                (total <= MAX_BYTES).then(|| Hash::of_stream(file.take(bytes)).ok()).flatten();
-            Some((guest, Listed { top, stamp, hash }))
-        });
-        Self { began, files: visible.collect() }
+        let place =
+            |mount: &Mount| Some((mount.guest.clone().into(), mount.real.canonicalize().ok()?));
+        let (mounts, (files, unlisted)) =
+            (mounts.iter().filter_map(place).collect(), Default::default());
+        let mut outset = Self { began: SystemTime::now(), mounts, files, unlisted };
+        let mut found = outset.list_mounts(MAX_ENTRIES);
+        let deep = found.split_off(found.len().min(MAX_HASHED_FILES));
+        outset.files.extend(deep);
+        found.sort_by_key(|(_, file)| file.stamp.bytes);
+        let mut total = 0_u64;
+        for (guest, Listed { stamp, .. }) in found {
+            let Some(file) = source.open(&guest.as_path().into()) else { continue };
+            total = total.saturating_add(stamp.bytes);
+            let hash = (total <= MAX_HASHED_BYTES).then(|| Hash::of_stream(file.take(stamp.bytes)));
+            outset.files.insert(guest, Listed { stamp, hash: hash.and_then(Result::ok) });
+        }
+        outset
+    }
+
+    /// Returns the files, the shallowest first, and notes the folders that are left. No link is followed.
+    fn list_mounts(&mut self, max_entries: usize) -> Vec<(PathBuf, Listed)> {
+        let (mut pending, mut files) = (VecDeque::from_iter(self.mounts.clone()), Vec::new());
+        let mut entries = 0;
+        while let Some((guest, real)) = pending.pop_front() {
+            let Ok(metadata) = real.symlink_metadata() else { continue };
+            if metadata.is_file() {
+                files.push((guest, Listed { stamp: Stamp::of(&metadata), hash: None }));
+            } else if !metadata.is_dir() || real.join(MARKER).exists() {
+                continue;
+            } else if entries >= max_entries || real.ends_with(".git") {
+                self.unlisted.insert(guest, real);
+            } else {
+                for entry in fs::read_dir(&real).into_iter().flatten().flatten() {
+                    let child = guest.join(entry.file_name());
+                    if !self.mounts.contains_key(&child) && !is_hidden(&entry.file_name()) {
+                        pending.push_back((child, entry.path()));
+                        entries += 1;
+                    }
+                }
+            }
+        }
+        files
     }
 
     /// Returns a path that guests have found changed or deleted in `source`, by what they have `seen`.
     pub fn first_change<'a>(&self, seen: &'a Listing, source: &Source) -> Option<&'a Name> {
-        let is_new = |time| (self.began..SystemTime::now()).contains(&time);
-        let has_changed =
-            |question, path: &Name, fact: &Fact| match (fact, self.files.get(path.as_path())) {
-                (Fact::Blake3(now), Some(Listed { hash: Some(before), .. })) => now != before,
-                (Fact::Blake3(_), listed) => source.open(path).is_some_and(|file| {
-                    let stamps = listed.zip(file.get_ref().metadata().ok());
-                    stamps.is_some_and(|(before, now)| before.stamp != Stamp::of(&now))
-                        || has_new_times(file.get_ref(), is_new)
-                }),
-                _ => self.is_loss(question, path, fact),
-            };
+        let has_changed = |question, path: &Name, fact: &Fact| match fact {
+            Fact::Blake3(hash) => self.has_other_bytes(path, *hash, source),
+            _ => self.is_loss(question, path, fact),
+        };
         seen.iter()
             .find(|&(question, path, fact)| has_changed(question, path, fact))
             .map(|(_, path, _)| path)
     }
 
-    /// Whether this answer lacks a file that was there at the outset.
+    /// Whether the file at `path`, which has that `hash` now, may have had another at the outset.
+    fn has_other_bytes(&self, path: &Name, hash: Hash, source: &Source) -> bool {
+        let listed = self.files.get(path.as_path());
+        if let Some(before) = listed.and_then(|file| file.hash) {
+            return before != hash;
+        }
+        let Some(file) = source.open(path).map(|file| file.into_inner()) else { return false };
+        let Ok(now) = file.metadata() else { return true };
+        listed.is_some_and(|before| before.stamp.may_differ_from(&Stamp::of(&now)))
+            || self.is_new(ctime(&now))
+                && (self.unlisted_place(path.as_path()).is_some()
+                    || !self.is_only_linked(&file, &now))
+    }
+
+    /// Whether a link from elsewhere explains the new `ctime` of `file`. Package managers and backups make those,
+    /// which leave its `mtime` and its folder as they were.
+    fn is_only_linked(&self, file: &fs::File, now: &Metadata) -> bool {
+        let real = fs::read_link(format!("/proc/self/fd/{}", file.as_raw_fd())).ok();
+        let folder = real.and_then(|real| real.parent()?.metadata().ok());
+        now.nlink() > 1
+            && !now.modified().is_ok_and(|time| self.is_new(time))
+            && folder.is_some_and(|folder| !self.is_new(ctime(&folder)))
+    }
+
+    fn is_new(&self, time: SystemTime) -> bool {
+        (self.began..SystemTime::now()).contains(&time)
+    }
+
+    /// Whether this answer may lack a file that was there at the outset.
     pub fn is_loss(&self, question: Question, path: &Name, fact: &Fact) -> bool {
-        match fact {
-            Fact::Missing if self.files.contains_key(path.as_path()) => {
-                matches!(question, Question::Stat | Question::Content)
-            }
-            Fact::Missing => {
-                matches!(question, Question::Stat | Question::List)
-                    && self.names_in(path).next().is_some()
-            }
-            Fact::Entries(entries) => self.names_in(path).any(|name| !entries.contains_key(&name)),
-            _ => false,
+        let path = path.as_path();
+        let shown = match fact {
+            Fact::Missing if question != Question::Owner => &BTreeMap::new(),
+            Fact::Entries(entries) => entries,
+            _ => return false,
+        };
+        if let Some(real) = self.unlisted_place(path) {
+            let nearest = real.ancestors().find_map(|place| place.symlink_metadata().ok());
+            return nearest.is_some_and(|nearest| self.is_new(ctime(&nearest)));
         }
+        let mount = self.mount_of(path);
+        let later = self.files.range(path.to_owned()..);
+        let mut below =
+            later.map_while(|(guest, file)| Some((guest.strip_prefix(path).ok()?, guest, file)));
+        below.any(|(rest, guest, file)| {
+            rest.iter().next().is_none_or(|name| !shown.contains_key(&name.into()))
+                && self.mount_of(guest) == mount
+                && (file.hash.is_some() || !self.is_in_place(guest, file))
+        })
     }
 
-    /// For each file that was below `folder` in the same mount, the entry there that led to it.
-    fn names_in(&self, folder: &Name) -> impl Iterator<Item = Name> {
-        let folder = folder.as_path();
-        let later = self.files.range(folder.to_owned()..);
-        let below =
-            later.map_while(move |(guest, file)| Some((guest.strip_prefix(folder).ok()?, file)));
-        let own = below.filter(move |(_, file)| folder.starts_with(&file.top));
-        own.filter_map(|(rest, _)| Some(rest.iter().next()?.into()))
+    /// Whether a listed `file` has never been away. If guests miss it, it is one that they aren't shown, such as a report.
+    fn is_in_place(&self, guest: &Path, file: &Listed) -> bool {
+        let now = real_place(&self.mounts, guest).and_then(|real| real.symlink_metadata().ok());
+        now.is_some_and(|now| !file.stamp.may_differ_from(&Stamp::of(&now)))
+    }
+
+    fn mount_of(&self, path: &Path) -> Option<&PathBuf> {
+        path.ancestors().find_map(|above| self.mounts.get_key_value(above)).map(|(guest, _)| guest)
+    }
+
+    fn unlisted_place(&self, path: &Path) -> Option<PathBuf> {
+        real_place(&self.unlisted, path).and_then(|_| real_place(&self.mounts, path))
     }
 }
 
-/// Returns the size of each file, the guests' path, and that of its mount. No link is followed.
-fn files_in(mounts: &[Mount]) -> Vec<(u64, PathBuf, PathBuf)> {
-    let top = |mount: &Mount| Some((PathBuf::from(&mount.guest), mount.real.canonicalize().ok()?));
-    let tops = BTreeMap::from_iter(mounts.iter().filter_map(top));
-    let starts = tops.iter().map(|(guest, real)| (guest.clone(), real.clone(), guest));
-    let (mut pending, mut files) = (VecDeque::from_iter(starts), Vec::new());
-    let mut allowance = 0..MAX_ENTRIES;
-    while let Some((guest, real, top)) = pending.pop_front() {
-        let Ok(metadata) = real.symlink_metadata() else { continue };
-        if metadata.is_file() {
-            files.push((metadata.len(), guest, top.clone()));
-        } else if metadata.is_dir() && !real.ends_with(".git") && !real.join(MARKER).exists() {
-            let entries = fs::read_dir(&real).into_iter().flatten().flatten().zip(&mut allowance);
-            let children =
-                entries.map(|(entry, _)| (guest.join(entry.file_name()), entry.path(), top));
-            pending.extend(children.filter(|(guest, ..)| !tops.contains_key(guest)));
-        }
-    }
-    files
+/// Where `path` really is, if it is in one of the `folders`.
+fn real_place(folders: &BTreeMap<PathBuf, PathBuf>, path: &Path) -> Option<PathBuf> {
+    let (above, real) = path.ancestors().find_map(|above| folders.get_key_value(above))?;
+    Some(real.components().chain(path.strip_prefix(above).ok()?.components()).collect())
 }
 
-/// Whether `file` was written or put in place at a time that `is_new`. Package managers and backups
-/// also link a file from elsewhere, which changes its `ctime`, but not its folder's.
-fn has_new_times(file: &fs::File, is_new: impl Fn(SystemTime) -> bool) -> bool {
-    let has_new_ctime = |it: &fs::Metadata| {
-        is_new(
-            SystemTime::UNIX_EPOCH
-                + Duration::new(it.ctime().max(0) as u64, it.ctime_nsec() as u32),
-        )
-    };
-    let folder = || {
-        fs::read_link(format!("/proc/self/fd/{}", file.as_raw_fd())).ok()?.parent()?.metadata().ok()
-    };
-    file.metadata().ok().filter(has_new_ctime).is_some_and(|file| {
-        file.nlink() == 1
-            || file.modified().is_ok_and(&is_new)
-            || folder().is_none_or(|it| has_new_ctime(&it))
-    })
+fn ctime(file: &Metadata) -> SystemTime {
+    SystemTime::UNIX_EPOCH + Duration::new(file.ctime().max(0) as u64, file.ctime_nsec() as u32)
 }
